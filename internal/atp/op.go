@@ -1,0 +1,53 @@
+package atp
+
+// Entry is one record of a repo.
+type Entry struct {
+	Path   string // "collection/key"
+	CID    CID
+	Record Record
+}
+
+// Action says what an Op did. The zero value is no action.
+type Action uint8
+
+// The three actions.
+const (
+	Create Action = iota + 1
+	Update
+	Delete
+)
+
+// String returns the action's name on the wire.
+func (a Action) String() string {
+	switch a {
+	case Create:
+		return "create"
+	case Update:
+		return "update"
+	case Delete:
+		return "delete"
+	}
+	return "unknown"
+}
+
+// Op is a change to one record.
+type Op struct {
+	Action Action
+	Path   string // "collection/key"
+	CID    CID    // of the new record; none on delete
+	Prev   CID    // of the old record; none on create
+	Record Record // the new record; nil on delete
+	Old    Record // the old record; nil on create
+}
+
+// Collection returns the first part of the path.
+func (o Op) Collection() string {
+	collection, _ := SplitPath(o.Path)
+	return collection
+}
+
+// RKey returns the second part of the path.
+func (o Op) RKey() string {
+	_, rkey := SplitPath(o.Path)
+	return rkey
+}

@@ -1,0 +1,102 @@
+package atp
+
+import "strings"
+
+// Longest identifiers, in bytes.
+const (
+	MaxDIDBytes       = 2048
+	MaxNSIDBytes      = 317
+	MaxRecordKeyBytes = 512
+	maxHandleBytes    = 253
+	maxLabelBytes     = 63
+)
+
+// charset is a table, because every path of every export passes through here.
+type charset [256]bool
+
+const (
+	lower  = "abcdefghijklmnopqrstuvwxyz"
+	letter = lower + "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	alnum  = letter + "0123456789"
+)
+
+var (
+	lowerChars     = newCharset(lower)
+	letterChars    = newCharset(letter)
+	alnumChars     = newCharset(alnum)
+	labelChars     = newCharset(alnum + "-")
+	didChars       = newCharset(alnum + "._:%-")
+	recordKeyChars = newCharset(alnum + "._:~-")
+)
+
+func newCharset(members string) (set charset) {
+	for _, c := range []byte(members) {
+		set[c] = true
+	}
+	return set
+}
+
+// spells reports whether s is 1 to limit characters of the set.
+func (set *charset) spells(s string, limit int) bool {
+	if s == "" || len(s) > limit {
+		return false
+	}
+	for i := range len(s) {
+		if !set[s[i]] {
+			return false
+		}
+	}
+	return true
+}
+
+// ValidDID reports whether s has the syntax of a DID, of any method.
+func ValidDID(s string) bool {
+	rest, ok := strings.CutPrefix(s, "did:")
+	method, id, _ := strings.Cut(rest, ":")
+	return ok && len(s) <= MaxDIDBytes && lowerChars.spells(method, MaxDIDBytes) &&
+		didChars.spells(id, MaxDIDBytes) && s[len(s)-1] != ':' && s[len(s)-1] != '%'
+}
+
+// ValidNSID reports whether s has the syntax of a collection name.
+func ValidNSID(s string) bool {
+	dot := strings.LastIndexByte(s, '.')
+	if dot < 0 || len(s) > MaxNSIDBytes {
+		return false
+	}
+	name := s[dot+1:]
+	return letterChars[s[0]] && validDomain(s[:dot]) && alnumChars.spells(name, maxLabelBytes) && letterChars[name[0]]
+}
+
+// ValidHandle reports whether s has the syntax of a handle.
+func ValidHandle(s string) bool {
+	return len(s) <= maxHandleBytes && validDomain(s) && letterChars[s[strings.LastIndexByte(s, '.')+1]]
+}
+
+// validDomain reports whether s is two or more dot-separated DNS labels.
+func validDomain(s string) bool {
+	labels := 0
+	for label := range strings.SplitSeq(s, ".") {
+		if !labelChars.spells(label, maxLabelBytes) || label[0] == '-' || label[len(label)-1] == '-' {
+			return false
+		}
+		labels++
+	}
+	return labels >= 2
+}
+
+// ValidRecordKey reports whether s has the syntax of a record key.
+func ValidRecordKey(s string) bool {
+	return recordKeyChars.spells(s, MaxRecordKeyBytes) && s != "." && s != ".."
+}
+
+// ValidPath reports whether s is "collection/key" with both parts valid.
+func ValidPath(s string) bool {
+	collection, rkey := SplitPath(s)
+	return ValidNSID(collection) && ValidRecordKey(rkey)
+}
+
+// SplitPath returns the collection and the record key of a path.
+func SplitPath(path string) (collection, rkey string) {
+	collection, rkey, _ = strings.Cut(path, "/")
+	return collection, rkey
+}
