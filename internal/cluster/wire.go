@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"errors"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Peers are authenticated and messages are bounded in bytes by the transport,
+// so the decoder's element limits are lifted. Strings may hold raw keys.
+var (
+	encoder = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoder = must(cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32,
+		MaxMapPairs:      math.MaxInt32,
+		UTF8:             cbor.UTF8DecodeInvalid,
+	}.DecMode())
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// failure is a handler's error on its way to another node.
+type failure struct {
+	Text     string `cbor:"1,keyasint"`
+	Retry    bool   `cbor:"2,keyasint,omitempty"`
+	Leader   NodeID `cbor:"3,keyasint,omitempty"` // with Retry: whom to ask instead, if known
+	Sentinel string `cbor:"4,keyasint,omitempty"` // the text of the kept sentinel that it wraps
+
+	wraps error
+}
+
+func (f *failure) Error() string { return f.Text }
+func (f *failure) Unwrap() error { return f.wraps }
+
+// KeepErrors names sentinel errors that errors.Is still matches after they
+// have crossed to another node. Call it before Start.
+func (c *Cluster) KeepErrors(sentinels ...error) {
+	for _, err := range sentinels {
+		c.sentinels[err.Error()] = err
+	}
+}
+
+func (c *Cluster) pack(err error) *failure {
+	if err == nil {
+		return nil
+	}
+	if f, ok := errors.AsType[*failure](err); ok && f.Retry {
+		return f
+	}
+	f := &failure{Text: err.Error()}
+	for text, sentinel := range c.sentinels {
+		if errors.Is(err, sentinel) {
+			f.Sentinel = text
+		}
+	}
+	return f
+}
+
+func (c *Cluster) unpack(f *failure) error {
+	if f == nil {
+		return nil
+	}
+	f.wraps = c.sentinels[f.Sentinel]
+	return f
+}
