@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// Duration is a time.Duration that reads and prints as text, such as "1m30s".
+type Duration time.Duration
+
+// D returns d as a time.Duration.
+func (d Duration) D() time.Duration { return time.Duration(d) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.D().String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	v, err := time.ParseDuration(string(text))
+	*d = Duration(v)
+	return err
+}
+
+// Config describes a network. Every zero field takes the default that its comment names.
+type Config struct {
+	// Seed decides the repos, the traffic and every random choice of a fault.
+	Seed uint64 `toml:"seed"`
+	// Address is the IP address to bind and advertise. By default each host has its own loopback address.
+	Address string `toml:"address"`
+	// BasePort, if set, gives the relay this port, the spare relay the next, the directory the third and
+	// the hosts those after it. By default the system picks ports.
+	BasePort int `toml:"base_port"`
+
+	Repos     ReposConfig     `toml:"repos"`
+	Hosts     []HostGroup     `toml:"hosts"` // default: one group of 4
+	Relay     RelayConfig     `toml:"relay"`
+	Directory DirectoryConfig `toml:"directory"`
+	Traffic   []Phase         `toml:"traffic"` // played in order; default: none
+	Faults    []Fault         `toml:"faults"`
+}
+
+// ReposConfig describes the accounts that exist at the start. A record adds about 330 bytes to an export.
+type ReposConfig struct {
+	Count         int `toml:"count"`          // default 1,000
+	MedianRecords int `toml:"median_records"` // of a log-normal size; default 45, the real 15 KB
+	MaxRecords    int `toml:"max_records"`    // caps that size; default 80,000, which gives the real mean
+
+	// Active is how many repos the traffic goes to, Zipf-skewed. Default: 3% of Count, at least 100.
+	Active int `toml:"active"`
+	// ActiveRecords is their median size, which decides the frame size. Default: RealActiveRecords, or
+	// MaxRecords if that is less.
+	ActiveRecords int `toml:"active_records"`
+
+	// BigRecords, if set, is the size of repo 0, which faults name "big". It is on host 0 and gets no
+	// traffic of its own. 6,000,000 records export as 2 GB.
+	BigRecords int `toml:"big_records"`
+}
+
+// RealActiveRecords is the size of active repos at which frames have the real network's mean size, 5.5 KB.
+const RealActiveRecords = 8000
+
+// HostGroup describes like hosts. Hosts are numbered from 0 in the order of their groups.
+type HostGroup struct {
+	Count int `toml:"count"` // default 1
+	// Share is the group's part of the repos. Groups without one split the rest by their Count.
+	Share float64 `toml:"share"`
+	// Skewed gives the group's hosts Zipf-distributed sizes, in place of equal ones.
+	Skewed bool `toml:"skewed"`
+
+	Limits
+	Latency   Duration `toml:"latency"`      // before every reply
+	PageDelay Duration `toml:"page_latency"` // further delay of a listRepos page
+	Bandwidth int64    `toml:"bandwidth"`    // bytes a second, shared by a host's exports; default unlimited
+
+	// Tear makes exports lose the blocks that a write supersedes before they are sent, as the reference PDS does.
+	Tear bool `toml:"tear"`
+	// Lax is "no-prev-data", "no-proofs" or "too-big": how all commits of these hosts fall short.
+	Lax string `toml:"lax"`
+	// Unlisted keeps the hosts out of the relay's listHosts.
+	Unlisted bool `toml:"unlisted"`
+}
+
+// Limits are a server's fixed-window rate limits, shared by all its clients. A zero limit is no limit.
+// The reference PDS has a Limit of 3,000 and a RepoLimit of 6,000.
+type Limits struct {
+	Limit     int      `toml:"limit"`      // requests a window; covers getRepo too unless RepoLimit is set
+	RepoLimit int      `toml:"repo_limit"` // getRepo requests a window, in a bucket of their own
+	Window    Duration `toml:"window"`     // default 5m
+	// Advertise multiplies the limit that headers claim. Above 1, the early 429 carries no headers.
+	Advertise float64 `toml:"advertise"`
+	NoHeaders bool    `toml:"no_headers"` // send neither RateLimit-* nor Retry-After
+}
+
+// RelayConfig describes both relays, which carry the same events under different numbers.
+type RelayConfig struct {
+	ReplayBytes int64 `toml:"replay_bytes"` // the replay window; default 2 GiB, 26 s at 15,000 real frames a second
+	QueueFrames int   `toml:"queue_frames"` // a live consumer further behind is dropped; default 16,384
+	// Notices makes the relay announce outdated and future cursors as the spec asks. The reference relay does not.
+	Notices bool `toml:"notices"`
+	// ListedShare is the part of the repos in the relay's listRepos; default 1. The real one lists under half.
+	ListedShare float64 `toml:"listed_share"`
+}
+
+// DirectoryConfig describes the PLC directory. RepoLimit is the bucket of its export.
+type DirectoryConfig struct {
+	Limits
+	Latency Duration `toml:"latency"`
+	// Handles puts a handle in each document. It is off by default because some clients look handles up in DNS.
+	Handles bool `toml:"handles"`
+}
+
+// Phase is a stretch of evenly spaced commits.
+type Phase struct {
+	Rate float64  `toml:"rate"` // commits a second; 0 is a pause
+	For  Duration `toml:"for"`
+}
+
+const (
+	maxHosts = 30000
+	maxRepos = 1 << 28
+)
+
+func (c Config) withDefaults() Config {
+	r := &c.Repos
+	r.Count = cmp.Or(r.Count, 1000)
+	r.MedianRecords = cmp.Or(r.MedianRecords, 45)
+	r.MaxRecords = cmp.Or(r.MaxRecords, 80000)
+	r.Active = min(cmp.Or(r.Active, max(100, r.Count*3/100)), r.Count)
+	r.ActiveRecords = cmp.Or(r.ActiveRecords, min(RealActiveRecords, r.MaxRecords))
+	c.Hosts = slices.Clone(c.Hosts)
+	if len(c.Hosts) == 0 {
+		c.Hosts = []HostGroup{{Count: 4}}
+	}
+	for i := range c.Hosts {
+		c.Hosts[i].Count = cmp.Or(c.Hosts[i].Count, 1)
+	}
+	c.Relay.ReplayBytes = cmp.Or(c.Relay.ReplayBytes, 2<<30)
+	c.Relay.QueueFrames = cmp.Or(c.Relay.QueueFrames, 16384)
+	c.Relay.ListedShare = cmp.Or(c.Relay.ListedShare, 1)
+	return c
+}
+
+// Validate reports the first setting that cannot work. Start calls it too.
+func (c Config) Validate() error {
+	c = c.withDefaults()
+	if c.Address != "" {
+		if addr, err := netip.ParseAddr(c.Address); err != nil || addr.IsUnspecified() {
+			return fmt.Errorf("address %q must be one IP address of this machine, such as 10.0.0.5", c.Address)
+		}
+	}
+	r := c.Repos
+	if min(r.Count, r.MedianRecords, r.MaxRecords, r.Active, r.ActiveRecords, r.BigRecords) < 0 ||
+		max(r.Count, r.MaxRecords, r.ActiveRecords, r.BigRecords) > maxRepos {
+		return fmt.Errorf("repos: counts and sizes must be between 0 and %d", maxRepos)
+	}
+	hosts, share := 0, 0.0
+	for i, g := range c.Hosts {
+		if g.Count < 0 || g.Share < 0 || g.Latency < 0 || g.PageDelay < 0 || g.Bandwidth < 0 || g.negative() {
+			return fmt.Errorf("hosts[%d]: no setting may be negative", i)
+		}
+		if !slices.Contains([]string{"", "no-prev-data", "no-proofs", "too-big"}, g.Lax) {
+			return fmt.Errorf("hosts[%d]: lax is %q, want no-prev-data, no-proofs or too-big", i, g.Lax)
+		}
+		hosts, share = hosts+g.Count, share+g.Share
+	}
+	switch {
+	case hosts > maxHosts:
+		return fmt.Errorf("hosts: %d is more than the limit of %d", hosts, maxHosts)
+	case share > 1.000001:
+		return fmt.Errorf("hosts: shares add up to %g, more than 1", share)
+	case c.BasePort < 0 || c.BasePort+hosts+3 > 1<<16:
+		return fmt.Errorf("base_port %d leaves no room for %d ports", c.BasePort, hosts+3)
+	case c.Relay.ReplayBytes < 0 || c.Relay.QueueFrames < 0 || c.Relay.ListedShare < 0 || c.Directory.negative():
+		return errors.New("relay and directory: no setting may be negative")
+	}
+	for i, p := range c.Traffic {
+		if !(p.Rate >= 0 && p.Rate <= 1e7) || p.For <= 0 {
+			return fmt.Errorf(`traffic[%d]: want a rate from 0 to 10,000,000 and a length, such as for = "30s"`, i)
+		}
+	}
+	for i, f := range c.Faults {
+		if err := f.validate(c, hosts); err != nil {
+			return fmt.Errorf("faults[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func (l Limits) negative() bool {
+	return l.Limit < 0 || l.RepoLimit < 0 || l.Window < 0 || l.Advertise < 0
+}
