@@ -1,0 +1,207 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+const (
+	// feedSilence is how long a node may say nothing before the consumer moves
+	// to another. The feed promises a message every second.
+	feedSilence = 1500 * time.Millisecond
+	// feedDecoders is how many messages are decoded at once. One core decodes
+	// about 400,000 ops a second, too close to a backfill's rate.
+	feedDecoders = 16
+)
+
+// Kinds of change on the feed.
+const (
+	KindCommit   = "commit"
+	KindSnapshot = "snapshot"
+	KindStatus   = "status"
+	KindIdentity = "identity"
+	KindPurge    = "purge"
+)
+
+// Detail is how much of each change a consumer asks for.
+type Detail string
+
+// The feed's levels of detail.
+const (
+	Heads Detail = "heads" // no ops
+	Ops   Detail = "ops"   // paths and CIDs
+	Full  Detail = "full"  // records too
+)
+
+// Change is one whole change, its parts joined.
+type Change struct {
+	Kind   string   `json:"kind"`
+	DID    string   `json:"did"`
+	Since  string   `json:"since"`
+	Rev    string   `json:"rev"`
+	Status string   `json:"status"`
+	Ops    []FeedOp `json:"ops"`
+	More   bool     `json:"more"`
+
+	At time.Time `json:"-"` // when its last part came off the socket
+}
+
+func (c *Change) String() string { return fmt.Sprintf("%s %q..%q", c.Kind, c.Since, c.Rev) }
+
+// FeedOp is one record's part in a change.
+type FeedOp struct {
+	Action string          `json:"action"`
+	Path   string          `json:"path"`
+	CID    string          `json:"cid"`
+	Prev   string          `json:"prev"`
+	Record json.RawMessage `json:"record"`
+	Old    json.RawMessage `json:"old"`
+}
+
+type message struct {
+	Changes []Change `json:"changes"`
+	Cursor  string   `json:"cursor"`
+
+	at      time.Time
+	err     error
+	decoded chan struct{}
+}
+
+// Consumer follows one named feed as a careful user would. It takes changes
+// only together with a cursor, acks it, and resumes from it on the next node
+// when its own dies or goes silent. So it must see every change exactly once.
+type Consumer struct {
+	Name    string
+	Detail  Detail
+	Client  *Client
+	Node    int            // where to connect first
+	Deliver func([]Change) // called in feed order
+	Fail    func(error)    // told when the feed breaks its format
+
+	cursor      string
+	connections atomic.Int64
+	lastErr     atomic.Value
+}
+
+// Connections counts the connections on which the feed has sent something.
+func (c *Consumer) Connections() int { return int(c.connections.Load()) }
+
+// LastError says why the latest connection ended, if one has.
+func (c *Consumer) LastError() string {
+	s, _ := c.lastErr.Load().(string)
+	return s
+}
+
+// Run follows the feed until ctx ends.
+func (c *Consumer) Run(ctx context.Context) {
+	for failures := 0; ctx.Err() == nil; c.Node++ {
+		urls := c.Client.URLs()
+		node := urls[c.Node%len(urls)]
+		before := c.Connections()
+		// Patience grows by rounds, so that a starved machine still gets a first message.
+		err := c.follow(ctx, node, feedSilence*time.Duration(1+min(failures/len(urls), 3)))
+		c.lastErr.Store(fmt.Sprintf("%s: %v", node, err))
+		if c.Connections() > before {
+			failures = 0
+		} else if failures++; failures%len(urls) == 0 {
+			Sleep(ctx, 50*time.Millisecond)
+		}
+	}
+}
+
+func (c *Consumer) follow(ctx context.Context, node string, patience time.Duration) error {
+	query := url.Values{"detail": {string(c.Detail)}}
+	if c.cursor != "" {
+		query.Set("cursor", c.cursor)
+	}
+	dialer := websocket.Dialer{HandshakeTimeout: patience, ReadBufferSize: 256 << 10}
+	conn, resp, err := dialer.DialContext(ctx, "ws"+strings.TrimPrefix(node, "http")+"/v1/feed/"+c.Name+"?"+query.Encode(), c.Client.header())
+	if resp != nil {
+		defer resp.Body.Close()
+		if err != nil {
+			body, _ := io.ReadAll(resp.Body)
+			return fmt.Errorf("%s: %s", resp.Status, body)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+
+	messages := make(chan *message, feedDecoders)
+	go func() {
+		defer close(messages)
+		err = receive(conn, patience, messages)
+	}()
+	var held []Change // awaiting a cursor; the next connection sends them again
+	first, broken := true, false
+	for m := range messages {
+		if <-m.decoded; broken {
+			continue
+		}
+		if first {
+			first = false
+			c.connections.Add(1)
+		}
+		if held, m.err = join(held, m); m.err != nil {
+			c.Fail(fmt.Errorf("feed %s from %s: %w", c.Name, node, m.err))
+			broken = true
+			_ = conn.Close()
+		} else if m.Cursor != "" {
+			c.Deliver(held)
+			held, c.cursor = nil, m.Cursor
+			_ = conn.SetWriteDeadline(time.Now().Add(feedSilence))
+			_ = conn.WriteJSON(map[string]string{"ack": m.Cursor}) // The reader notices a dead connection.
+		}
+	}
+	return err
+}
+
+// receive stamps each message as it arrives and has it decoded on the side.
+func receive(conn *websocket.Conn, patience time.Duration, out chan<- *message) error {
+	for ; ; patience = feedSilence {
+		_ = conn.SetReadDeadline(time.Now().Add(patience))
+		_, data, err := conn.ReadMessage()
+		if err != nil {
+			return err
+		}
+		m := &message{at: time.Now(), decoded: make(chan struct{})}
+		out <- m
+		go func() {
+			defer close(m.decoded)
+			m.err = json.Unmarshal(data, m)
+		}()
+	}
+}
+
+// join appends a message's changes to held, merging the parts of large ones.
+func join(held []Change, m *message) ([]Change, error) {
+	if m.err != nil {
+		return nil, m.err
+	}
+	for _, part := range m.Changes {
+		part.At = m.at
+		if len(held) == 0 || !held[len(held)-1].More {
+			held = append(held, part)
+			continue
+		}
+		open := &held[len(held)-1]
+		if part.DID != open.DID || part.Kind != open.Kind || part.Since != open.Since || part.Rev != open.Rev {
+			return nil, fmt.Errorf("%s of %s was broken off by %s of %s", open, open.DID, &part, part.DID)
+		}
+		open.Ops, open.More, open.At = append(open.Ops, part.Ops...), part.More, part.At
+	}
+	if n := len(held); m.Cursor != "" && n > 0 && held[n-1].More {
+		return nil, fmt.Errorf("a cursor came in the middle of %s of %s", &held[n-1], held[n-1].DID)
+	}
+	return held, nil
+}

@@ -1,0 +1,76 @@
+package nodes
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+func (n *Node) savedDir() string { return n.Dir + ".saved" }
+
+// SaveDisk keeps a copy of the data directory for RestoreDisk. A running node
+// is frozen meanwhile, so the copy is what a crash would have left.
+func (n *Node) SaveDisk() (err error) {
+	if n.Running() {
+		if err := n.Pause(); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, n.Resume()) }()
+	}
+	if err := os.RemoveAll(n.savedDir()); err != nil {
+		return err
+	}
+	return os.CopyFS(n.savedDir(), os.DirFS(n.Dir))
+}
+
+// RestoreDisk replaces a stopped node's data with the copy made by SaveDisk.
+func (n *Node) RestoreDisk() error {
+	if _, err := os.Stat(n.savedDir()); err != nil {
+		return fmt.Errorf("%s has no saved disk: %w", n, err)
+	}
+	if err := n.WipeDisk(); err != nil {
+		return err
+	}
+	return os.Rename(n.savedDir(), n.Dir)
+}
+
+// WipeDisk removes a stopped node's data.
+func (n *Node) WipeDisk() error {
+	if n.Running() {
+		return fmt.Errorf("%s is still using its disk", n)
+	}
+	return os.RemoveAll(n.Dir)
+}
+
+// DropCache evicts the node's files, and no others, from the page cache.
+func (n *Node) DropCache() error {
+	return n.walk(func(path string, _ fs.FileInfo) error { return evict(path) })
+}
+
+// DiskBytes is the size of the node's files, logs of Raft included.
+func (n *Node) DiskBytes() (int64, error) {
+	var total int64
+	err := n.walk(func(_ string, info fs.FileInfo) error {
+		total += info.Size()
+		return nil
+	})
+	return total, err
+}
+
+// walk visits the node's files, skipping those that vanish under it.
+func (n *Node) walk(fn func(string, fs.FileInfo) error) error {
+	if n.external {
+		return nil
+	}
+	return filepath.Walk(n.Dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			err = fn(path, info)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}

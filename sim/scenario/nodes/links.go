@@ -1,0 +1,125 @@
+package nodes
+
+import (
+	"net"
+	"sync"
+)
+
+// links is the network between nodes: a TCP proxy before each peer port. A cut
+// link holds its bytes back without closing, as a network that loses packets
+// does, and delivers them late when healed, as TCP's retransmission does.
+type links struct {
+	pids func() map[int]int
+
+	mu        sync.Mutex
+	healed    *sync.Cond
+	cuts      map[[2]int]bool // from, to
+	held      int             // transfers held up since the last heal
+	listeners []net.Listener
+}
+
+func newLinks(pids func() map[int]int) *links {
+	l := &links{pids: pids, cuts: map[[2]int]bool{}}
+	l.healed = sync.NewCond(&l.mu)
+	return l
+}
+
+// front starts the proxy for a node's peer port and returns its address.
+func (l *links) front(node int, target string) (string, error) {
+	// Not on the nodes' own address, where it could take a port they have reserved.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	l.mu.Lock()
+	l.listeners = append(l.listeners, listener)
+	l.mu.Unlock()
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go l.serve(conn, node, target)
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+func (l *links) serve(client net.Conn, to int, target string) {
+	defer client.Close()
+	server, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	// Finding the dialler reads every socket of the machine, so wait until a cut makes it matter.
+	from := sync.OnceValue(func() int {
+		for range 3 { // The socket table is not a snapshot, and can skip a row.
+			if node, ok := dialler(client, l.pids()); ok {
+				return node
+			}
+		}
+		return -1
+	})
+	go l.pipe(client, server, func() [2]int { return [2]int{to, from()} })
+	l.pipe(server, client, func() [2]int { return [2]int{from(), to} })
+}
+
+func (l *links) pipe(dst, src net.Conn, link func() [2]int) {
+	defer dst.Close()
+	buf := make([]byte, 128<<10)
+	for {
+		n, err := src.Read(buf)
+		l.pass(link) // A close is held back too.
+		if err != nil {
+			return
+		}
+		if _, err := dst.Write(buf[:n]); err != nil {
+			return
+		}
+	}
+}
+
+// pass blocks while the link is cut.
+func (l *links) pass(link func() [2]int) {
+	l.mu.Lock()
+	whole := len(l.cuts) == 0
+	l.mu.Unlock()
+	if whole {
+		return
+	}
+	key := link()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cuts[key] {
+		l.held++
+	}
+	for l.cuts[key] {
+		l.healed.Wait()
+	}
+}
+
+func (l *links) cut(from, to int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cuts[[2]int{from, to}] = true
+}
+
+func (l *links) heal() (held int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held, l.held = l.held, 0
+	clear(l.cuts)
+	l.healed.Broadcast()
+	return held
+}
+
+func (l *links) close() {
+	l.heal()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, listener := range l.listeners {
+		_ = listener.Close()
+	}
+}
