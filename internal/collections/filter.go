@@ -1,0 +1,49 @@
+// Package collections chooses records by the name of their collection, for a
+// partial mirror and for a feed's consumer alike.
+package collections
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// Filter is a sorted set of exact names and of prefixes that end in "*". The
+// empty filter matches everything.
+type Filter []string
+
+// Parse checks patterns such as "app.bsky.feed.post" and "app.bsky.graph.*".
+// Their order, repeats, surrounding space and empty entries do not matter.
+func Parse(patterns []string) (Filter, error) {
+	var f Filter
+	for _, p := range patterns {
+		if p = strings.TrimSpace(p); p == "" {
+			continue
+		}
+		example := p
+		if prefix, ok := strings.CutSuffix(p, "*"); ok {
+			example = prefix + "a.b.c"
+		}
+		if !atp.ValidNSID(example) {
+			return nil, fmt.Errorf("%q is neither a collection, like app.bsky.feed.post, nor a prefix, like app.bsky.graph.*", p)
+		}
+		f = append(f, p)
+	}
+	if slices.Contains(f, "*") {
+		return nil, nil
+	}
+	slices.Sort(f)
+	return slices.Compact(f), nil
+}
+
+// Match reports whether the filter lets a collection through.
+func (f Filter) Match(collection string) bool {
+	for _, p := range f {
+		if prefix, ok := strings.CutSuffix(p, "*"); p == collection || ok && strings.HasPrefix(collection, prefix) {
+			return true
+		}
+	}
+	return len(f) == 0
+}
