@@ -1,0 +1,146 @@
+package hosts
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+// Class says how urgent a request to a host is. A lower class is more urgent.
+type Class = priority.Class
+
+// The classes, most urgent first.
+const (
+	Repair     = priority.Repair
+	Hot        = priority.Hot
+	Busy       = priority.Busy
+	Backfill   = priority.Backfill
+	NumClasses = priority.NumClasses
+)
+
+// Config describes the outside world. Every node should have the same one.
+type Config struct {
+	// Relays are the URLs of the stream's sources. Each is asked for its hosts,
+	// and one that has no such list is taken to be a host itself.
+	Relays []string
+	// Trusted are further URLs that the operator named, such as the directory's.
+	// They and the relays are budgeted like any host, but exempt from the guard.
+	Trusted []string
+	// AllowNet holds the addresses that may be reached even though they are
+	// private, over plain HTTP and on any port.
+	AllowNet []netip.Prefix
+	// Discover turns on the search for hosts and the listing of their repos.
+	Discover bool
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+}
+
+// Shard is a shard that this node leads.
+type Shard interface {
+	// Confirm returns nil if this node still led the shard at some moment
+	// during the call.
+	Confirm(ctx context.Context) error
+	// Rows visits the rows that Save has stored in this shard, under any leader.
+	Rows(fn func(key string, value []byte)) error
+	// Save returns once the rows are committed. A nil value deletes its row.
+	Save(ctx context.Context, rows map[string][]byte) error
+
+	// WantedHosts visits each host and class that has a wanted repo.
+	WantedHosts(fn func(host string, c Class)) error
+	// Wanted returns up to n wanted DIDs that follow after in a fixed order;
+	// "" is the start. Fewer than n means the end. A DID stays wanted until
+	// Work has moved it.
+	Wanted(host string, c Class, after string, n int) ([]string, error)
+	// Work does what the repo needs and returns once the outcome is applied.
+	// It blocks after the download while backfill must yield. It can be called
+	// for a repo that is no longer wanted, but never twice at once for one host
+	// and DID. A repo that it leaves wanted needs a new Notify.
+	Work(ctx context.Context, host, did string, t *Turn)
+}
+
+// Mirror takes what listings find to the repos' shards. Its calls return once
+// their effect is durable. Listed is called concurrently for one host.
+type Mirror interface {
+	// BeginPass announces a listing of the whole host. A host's pass numbers
+	// rise. A pass may be abandoned, in which case it gets no EndPass.
+	BeginPass(ctx context.Context, host string, pass uint64) error
+	// Listed delivers one page. It also comes outside any pass, when a new
+	// owner finishes its predecessor's listing.
+	Listed(ctx context.Context, host string, repos []Listed) error
+	// EndPass follows only a complete listing since BeginPass, so that repos
+	// that were not in it can be asked after.
+	EndPass(ctx context.Context, host string, pass uint64) error
+	// LastEvent is when this node last saw a commit of the host on the stream,
+	// or zero. It is called for each owned host a few times a second.
+	LastEvent(host string) time.Time
+}
+
+// Listed is one row of a host's listing. Its DID is well formed; the rest are
+// unsigned hints.
+type Listed struct {
+	DID    string
+	Rev    atp.Rev // zero if absent or malformed
+	Active bool
+	Status string
+}
+
+// RepoStatus is a host's answer about one account.
+type RepoStatus struct {
+	Active  bool
+	Status  string
+	Rev     atp.Rev // zero if absent or malformed
+	Missing bool    // the host does not know the account
+}
+
+// HostStatus is one host on the status page.
+type HostStatus struct {
+	Host string `json:"host"`
+	// State is "listing", "loading", "sweeping", "idle", "paused" or "unreachable".
+	State string `json:"state"`
+	// Error is why the last listing failed.
+	Error string `json:"error,omitempty"`
+
+	// Repos is the length of the listing, as far as it has been read.
+	Repos int64 `json:"repos"`
+	// Fetches counts requests for exports. A failover can lose the last few.
+	Fetches int64 `json:"fetches"`
+	// Refused counts 429 replies since the present owner took over.
+	Refused int64 `json:"refused"`
+	// FetchRate and ListRate are the allowances in requests a second; zero
+	// while no limit is known. With SharedLimit they are one and the same.
+	FetchRate   float64 `json:"fetch_rate"`
+	ListRate    float64 `json:"list_rate"`
+	SharedLimit bool    `json:"shared_limit"`
+	// PausedSeconds is how much longer the host will be left alone.
+	PausedSeconds float64 `json:"paused_s,omitempty"`
+	// FinishSeconds is the least time that the rest of the first load needs.
+	FinishSeconds float64 `json:"finish_s,omitempty"`
+
+	// LastSweep is when the latest complete listing began.
+	LastSweep time.Time `json:"last_sweep,omitzero"`
+	// SweepSeconds is how long a listing takes at full speed.
+	SweepSeconds float64 `json:"sweep_s"`
+	// Warning says so if that rules out convergence within ten minutes.
+	Warning string `json:"warning,omitempty"`
+}
+
+// Query selects hosts for the status page.
+type Query struct {
+	Host  string // only this one, if set
+	Limit int    // at most this many, the largest first; zero means all
+}
+
+// Summary answers a Query. Its totals cover every host, listed or not.
+type Summary struct {
+	Total       int `json:"total"`
+	Listing     int `json:"listing"` // first listing not finished, and not failing
+	Unreachable int `json:"unreachable"`
+	TooSlow     int `json:"too_slow"` // hosts with a Warning
+
+	Repos int64        `json:"repos"`
+	Hosts []HostStatus `json:"hosts"`
+}

@@ -1,0 +1,25 @@
+package hosts
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// ErrRefused means that the guard would not let a request leave: the host is
+// at a private address, or uses plain HTTP or an unusual port.
+var ErrRefused = errors.New("host refused by the address guard")
+
+// RepoError is a host's verdict on one repo, such as RepoNotFound or
+// RepoDeactivated. Asking again will not change it.
+type RepoError struct{ Name string }
+
+func (e *RepoError) Error() string { return "host answered " + e.Name }
+
+// HTTPError is any other reply that is not a success. It says nothing about
+// whether the repo exists.
+type HTTPError struct{ Code int }
+
+func (e *HTTPError) Error() string {
+	return fmt.Sprintf("host answered %d %s", e.Code, http.StatusText(e.Code))
+}

@@ -1,0 +1,47 @@
+// Package priority ranks the requests that compete for one host.
+package priority
+
+// Class says how urgent a request to a host is. A lower class is more urgent.
+type Class uint8
+
+// The classes, most urgent first.
+const (
+	Repair   Class = iota // a loaded repo has fallen out of step
+	Hot                   // a repo that is not loaded yet commits often
+	Busy                  // a repo that is not loaded yet has committed
+	Backfill              // every other repo that is not loaded yet
+
+	NumClasses = 4
+)
+
+func (c Class) String() string {
+	if c >= NumClasses {
+		return "unknown"
+	}
+	return [NumClasses]string{"repair", "hot", "busy", "backfill"}[c]
+}
+
+// patience is how many turns in a row a waiting class lets others take. With
+// every class waiting, repairs get about three turns in four.
+var patience = [NumClasses]uint8{Repair: 255, Hot: 7, Busy: 11, Backfill: 15}
+
+// Picker gives turns to the most urgent class, except that no class starves.
+// The zero value is ready to use.
+type Picker struct{ passedOver [NumClasses]uint8 }
+
+// Pick gives one turn to a class that is waiting. It reports false if none is.
+func (p *Picker) Pick(waiting [NumClasses]bool) (picked Class, ok bool) {
+	for c := range Class(NumClasses) {
+		if waiting[c] && (!ok || p.passedOver[c] >= patience[c]) {
+			picked, ok = c, true
+		}
+	}
+	for c := range Class(NumClasses) {
+		if waiting[c] && c != picked {
+			p.passedOver[c]++
+		} else if waiting[c] {
+			p.passedOver[c] = 0
+		}
+	}
+	return picked, ok
+}
