@@ -1,0 +1,290 @@
+package firehose
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// maxQueueBytes is how far a replay may run ahead of one subscription.
+const maxQueueBytes = 2 << 20
+
+// catchUp replays the stream for the subscriptions that are behind the ring.
+//
+// A connection starts at one subscription's position. The others board as it
+// passes theirs, and each rider gets off once the ring covers its position.
+// Those that it cannot pick up soon wait for their turn: while any does, a
+// connection lasts one time slice, and the next starts at whoever has waited
+// longest. The replay waits for a rider whose queue is full, but one that keeps
+// others idle for a slice is left behind. So a slow shard costs the rest at most
+// about half of the connection's time.
+//
+// Its fields are guarded by src.mu.
+type catchUp struct {
+	src *Source
+	tracker
+	pacer
+	turn      int // numbers the connections
+	numbering int // src.numbering when this one began
+	start     atp.Seq
+	riders    []*Subscription
+	// blamed is how long the replay has waited for each shard while others were idle.
+	blamed            map[int]time.Duration
+	dialedAt, heardAt time.Time
+	slice             time.Duration // 0 until the first frame
+	fruitlessSince    time.Time
+}
+
+func (c *catchUp) run(ctx context.Context) {
+	s := c.src
+	c.pacer = newPacer(&s.time)
+	for {
+		var delay time.Duration
+		if cursor, ok := c.begin(); ok {
+			err := s.stream(ctx, cursor, c)
+			delay = c.end(err)
+			if ctx.Err() == nil && !errors.Is(err, errAgain) {
+				s.cfg.Logger.Debug("stream replay failed; retrying", "err", err)
+			}
+		} else {
+			select {
+			case <-s.wanted:
+			case <-ctx.Done():
+			}
+		}
+		if !sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (sub *Subscription) hasRoomLocked() bool { return sub.queueBytes < maxQueueBytes }
+
+// begin picks where the next connection starts, if one is needed.
+func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
+	s := c.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var first *Subscription
+	for sub := range s.each(replaying) {
+		if !sub.rejoinLocked() && sub.hasRoomLocked() &&
+			(first == nil || sub.turn < first.turn || sub.turn == first.turn && sub.pos < first.pos) {
+			first = sub
+		}
+	}
+	if first == nil {
+		c.fruitlessSince = time.Time{}
+		return 0, false
+	}
+	if first.pos != c.head || c.numbering != s.numbering {
+		c.tracker, c.stuck = tracker{head: first.pos}, 0
+	}
+	c.turn++
+	c.numbering, c.start, c.slice = s.numbering, first.pos, 0
+	c.dialedAt, c.riders, c.blamed = time.Now(), nil, map[int]time.Duration{}
+	if c.fruitlessSince.IsZero() {
+		c.fruitlessSince = c.dialedAt
+	}
+	c.boardLocked(c.start, c.start)
+	return c.resume(), true
+}
+
+// rejoinLocked moves a replaying subscription to the ring if that covers its position.
+func (sub *Subscription) rejoinLocked() bool {
+	r := &sub.src.ring
+	if !r.placed || sub.pos < sub.lane().floor || sub.pos > r.head {
+		return false
+	}
+	sub.joinLocked()
+	return true
+}
+
+// boardLocked makes riders of the subscriptions between two positions, and of no others.
+func (c *catchUp) boardLocked(from, to atp.Seq) {
+	c.riders = c.riders[:0]
+	for sub := range c.src.each(replaying) {
+		if sub.pos >= from && sub.pos <= to && !sub.rejoinLocked() && c.blamed[sub.shard] < c.src.time.slice {
+			sub.turn = c.turn
+			c.riders = append(c.riders, sub)
+		}
+	}
+}
+
+func (c *catchUp) end(err error) time.Duration {
+	s := c.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delay := c.ended(err, &c.tracker, c.head-c.start)
+	if c.numbering != s.numbering {
+		return delay
+	}
+	c.boardLocked(c.head, c.head)
+	switch {
+	case errors.Is(err, errRenumbered):
+		s.noteLossLocked("a shard's cursor is not in the relay's numbering")
+		for sub := range s.each(replaying) {
+			if sub.pos >= c.head {
+				sub.restartLocked()
+			}
+		}
+	case c.stuck >= maxStuck:
+		c.giveUpLocked("the replay breaks at the same frame every time")
+	case !s.status.Connected || !s.ring.placed:
+		c.fruitlessSince = time.Time{}
+	case !c.fruitlessSince.IsZero() && time.Since(c.fruitlessSince) >= s.time.giveUp:
+		c.giveUpLocked("the relay does not replay from a shard's cursor")
+	}
+	return delay
+}
+
+func (c *catchUp) giveUpLocked(reason string) {
+	if len(c.riders) > 0 {
+		c.src.noteLossLocked(reason)
+	}
+	for _, sub := range c.riders {
+		sub.mode = adrift
+	}
+	c.tracker, c.stuck = tracker{head: c.head}, 0
+}
+
+func (c *catchUp) opened(now time.Time) {
+	c.src.mu.Lock()
+	defer c.src.mu.Unlock()
+	c.src.status.Replays++
+	c.heardAt = now
+}
+
+func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at time.Time) error {
+	s := c.src
+	shard := s.shardOf(h)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := c.waitForRoomLocked(ctx, shard); err != nil {
+		return err
+	}
+	if c.numbering != s.numbering {
+		return errAgain
+	}
+	if c.heardAt = time.Now(); c.slice == 0 {
+		c.slice = max(s.time.slice, 10*at.Sub(c.dialedAt)) // Connecting takes at most a tenth of the time.
+	}
+	from := c.head
+	v := verdict{loss: "a replayed frame was unreadable or too large"}
+	if h.Seq > 0 {
+		v = c.see(h, at)
+	}
+	if v.renumbered {
+		return errRenumbered
+	}
+	// A subscription at the new head has had this frame, and boards with the next.
+	c.boardLocked(from, max(from, c.head-1))
+	if v.tooDeep {
+		c.giveUpLocked("the relay's window is too long to replay")
+		return errAgain
+	}
+	if v.loss != "" && len(c.riders) > 0 {
+		s.noteLossLocked(v.loss)
+	}
+	for _, sub := range c.riders {
+		if v.loss != "" {
+			sub.loseLocked()
+		}
+		if v.use && sub.shard == shard {
+			e := entry{Frame{h.Seq, bytes.Clone(data), at}, c.head}
+			sub.queue, sub.queueBytes = append(sub.queue, e), sub.queueBytes+e.size()
+			s.markUnreadLocked(sub)
+		}
+		if c.head > from {
+			sub.pos, sub.movedAt, c.fruitlessSince = c.head, at, time.Time{}
+		}
+	}
+	if len(c.riders) == 0 {
+		return errAgain
+	}
+	return nil
+}
+
+// waitForRoomLocked lets go of the lock while the shard rides with a full queue.
+func (c *catchUp) waitForRoomLocked(ctx context.Context, shard int) error {
+	s := c.src
+	for shard >= 0 {
+		sub := s.subs[shard]
+		if sub == nil || sub.mode != replaying || sub.pos != c.head || sub.hasRoomLocked() || c.blamed[shard] >= s.time.slice {
+			break
+		}
+		othersIdle := false
+		for other := range s.each(replaying) {
+			othersIdle = othersIdle || len(other.queue) == 0
+		}
+		began := time.Now()
+		c.heardAt = began
+		s.wakeReadersLocked()
+		s.mu.Unlock()
+		select {
+		case <-s.wanted:
+		case <-time.After(s.time.tick):
+		case <-ctx.Done():
+		}
+		s.mu.Lock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if othersIdle {
+			c.blamed[shard] += time.Since(began)
+		}
+	}
+	return nil
+}
+
+func (c *catchUp) tick(now time.Time) error {
+	s := c.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.boardLocked(c.head, c.head)
+	if len(c.riders) == 0 || c.numbering != s.numbering {
+		return errAgain
+	}
+	silence := now.Sub(c.heardAt)
+	if c.resuming && silence < s.time.settle {
+		return nil
+	}
+	if c.resuming && c.head > 0 {
+		c.doubtLocked()
+	} else if silence >= s.time.progress {
+		s.drained, c.fruitlessSince = c.head, time.Time{}
+	}
+	for sub := range s.each(replaying) {
+		if sub.turn != c.turn && sub.hasRoomLocked() && now.Sub(c.dialedAt) >= c.slice {
+			return errAgain
+		}
+	}
+	if c.tooQuiet(silence) {
+		return errAgain
+	}
+	return nil
+}
+
+// doubtLocked handles an echo that has not come: the relay is stuck, or has an
+// empty window, or has never reached the cursor.
+func (c *catchUp) doubtLocked() {
+	const reason = "the relay did not replay the frame at a shard's cursor"
+	s := c.src
+	if s.ring.placed && c.head > s.ring.head {
+		c.giveUpLocked(reason)
+		return
+	}
+	noted := false
+	for _, sub := range c.riders {
+		if sub.doubted != sub.pos {
+			sub.doubted, noted = sub.pos, true
+			sub.loseLocked()
+		}
+	}
+	if noted {
+		s.noteLossLocked(reason)
+	}
+}

@@ -1,0 +1,208 @@
+package firehose
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// live fills the ring and never waits for a subscription. Its fields are guarded by src.mu.
+type live struct {
+	src *Source
+	tracker
+	pacer
+	heardAt time.Time // of the last frame, or of connecting
+	// doubted is a head whose missing echo has been reported, and checked one
+	// whose falling successors have been checked. Each happens once, not in a loop.
+	doubted, checked atp.Seq
+	// junkAt is when an unreadable frame came that is not accounted for yet.
+	junkAt, junkReportedAt time.Time
+}
+
+func (l *live) run(ctx context.Context) {
+	s := l.src
+	l.pacer = newPacer(&s.time)
+	for {
+		cursor, from := l.begin()
+		err := s.stream(ctx, cursor, l)
+		delay := l.end(err, from)
+		s.dialOnce.Do(func() { close(s.dialed) })
+		if ctx.Err() == nil && !errors.Is(err, errAgain) {
+			s.cfg.Logger.Warn("stream connection failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
+		}
+		if !sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (l *live) begin() (cursor, head atp.Seq) {
+	s := l.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.ring.placed && s.drained > 0 {
+		s.ring.place(s.drained)
+		l.head = s.drained
+	}
+	if !s.ring.placed {
+		return noCursor, 0
+	}
+	return l.resume(), l.head
+}
+
+func (l *live) end(err error, from atp.Seq) time.Duration {
+	s := l.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.status.Connected = false
+	if !errors.Is(err, errAgain) {
+		s.status.Error = err.Error()
+	}
+	delay := l.ended(err, &l.tracker, l.head-from)
+	switch {
+	case errors.Is(err, errRenumbered):
+		l.startOverLocked(err.Error(), (*Subscription).restartLocked)
+		for i := range s.ring.lanes {
+			s.ring.lanes[i].outdated = s.subs[i] == nil
+		}
+	case l.stuck >= maxStuck:
+		l.skipAheadLocked("the connection breaks at the same frame every time")
+	case !s.ring.placed:
+		// With no cursor to resume from, only a replay can cover the time between connections.
+		for sub := range s.each(onRing) {
+			sub.replayLocked()
+		}
+	}
+	return delay
+}
+
+// startOverLocked makes the next connection start at the present.
+func (l *live) startOverLocked(reason string, move func(*Subscription)) {
+	s := l.src
+	s.noteLossLocked(reason)
+	s.ring.reset()
+	s.numbering++
+	s.drained, l.tracker, l.stuck = 0, tracker{}, 0
+	for _, sub := range s.subs {
+		if sub != nil {
+			move(sub)
+		}
+	}
+}
+
+func (l *live) skipAheadLocked(reason string) {
+	l.src.status.Connected = false
+	l.startOverLocked(reason, func(sub *Subscription) { sub.mode = adrift })
+}
+
+func (l *live) opened(now time.Time) {
+	s := l.src
+	s.mu.Lock()
+	s.status.Connected, s.status.Error = true, ""
+	s.status.Connects++
+	l.heardAt = now
+	s.mu.Unlock()
+	s.dialOnce.Do(func() { close(s.dialed) })
+}
+
+func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.Time) error {
+	s := l.src
+	shard := s.shardOf(h)
+	var kept []byte
+	if shard >= 0 && s.keep[shard].Load() {
+		kept = bytes.Clone(data)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.heardAt, s.status.LastFrame = at, at
+	s.status.Frames++
+	s.status.Bytes += int64(len(data))
+	if h.Seq == 0 {
+		s.status.Unreadable++
+		if l.junkAt.IsZero() {
+			l.junkAt = at
+		}
+		return nil
+	}
+	if !s.ring.placed {
+		s.ring.place(h.Seq - 1)
+		for sub := range s.each(onRing) {
+			sub.pos = h.Seq - 1 // They have been here since the connection opened.
+		}
+	}
+	v := l.see(h, at)
+	switch {
+	case v.renumbered:
+		return errRenumbered
+	case v.tooDeep:
+		l.skipAheadLocked("the relay's window is too long to replay")
+		return errAgain
+	}
+	s.ring.head = l.head
+	if v.loss != "" {
+		l.loseLocked(v.loss, l.head)
+	}
+	switch {
+	case !v.use || shard < 0:
+	case kept == nil:
+		s.ring.skip(shard)
+	default:
+		s.ring.add(shard, entry{Frame{h.Seq, kept, at}, l.head})
+		if sub := s.subs[shard]; sub != nil && sub.mode == onRing {
+			s.markUnreadLocked(sub)
+		}
+	}
+	return nil
+}
+
+// shardOf returns -1 for a frame that no shard wants.
+func (s *Source) shardOf(h *verify.Header) int {
+	if h.Kind == verify.KindUnknown {
+		return -1
+	}
+	return s.cfg.ShardOf(h.DID)
+}
+
+// loseLocked tells the ring's readers, and any that later join it below the given position.
+func (l *live) loseLocked(reason string, below atp.Seq) {
+	s := l.src
+	s.noteLossLocked(reason)
+	s.ring.lostBelow = max(s.ring.lostBelow, below)
+	for sub := range s.each(onRing) {
+		sub.loseLocked()
+	}
+}
+
+func (l *live) tick(now time.Time) error {
+	s := l.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !l.junkAt.IsZero() && now.Sub(l.junkReportedAt) >= s.time.junk {
+		l.junkAt, l.junkReportedAt = time.Time{}, now
+		l.loseLocked("a frame was unreadable or too large", l.head)
+	}
+	silence := now.Sub(l.heardAt)
+	switch {
+	case !s.ring.placed:
+		// A reconnect costs the ring's readers a replay here, so it is rare.
+		if s.drained > 0 || silence >= s.time.maxQuiet {
+			return errAgain
+		}
+		return nil
+	case l.resuming && silence >= s.time.settle && l.doubted != l.head:
+		l.doubted = l.head
+		l.loseLocked("the relay did not replay the frame at the cursor", l.head)
+	case !l.fellAt.IsZero() && now.Sub(l.fellAt) >= s.time.settle && l.checked != l.head:
+		l.checked = l.head
+		return errAgain
+	}
+	if l.tooQuiet(silence) {
+		return errAgain
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package firehose
+
+import (
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// entryOverhead is charged for each kept frame on top of its bytes.
+const entryOverhead = 96
+
+// entry is a frame and its place in the stream. The two seqs differ only for a
+// late frame, which takes the place of the newest one before it.
+type entry struct {
+	Frame
+	place atp.Seq
+}
+
+// after reports whether a reader at pos may not have had this entry.
+func (e *entry) after(pos atp.Seq) bool {
+	return e.place > pos || e.place == pos && e.Seq != pos
+}
+
+func (e *entry) size() int { return len(e.Data) + entryOverhead }
+
+// lane is one shard's part of the ring.
+type lane struct {
+	entries []entry
+	first   int     // how many entries have left; an entry's index is first + its offset
+	floor   atp.Seq // entries holds every frame of the shard above this
+	// released is the shard's replicated cursor. It is outdated from a
+	// renumbering until it is seen to fall.
+	released atp.Seq
+	outdated bool
+}
+
+func (l *lane) end() int { return l.first + len(l.entries) }
+
+// ring holds the recent frames of the live connection.
+type ring struct {
+	lanes           []lane
+	bytes, maxBytes int
+	// placed is false until the ring knows where in the stream it starts. Until
+	// then head and the floors are zero and mean nothing.
+	placed bool
+	head   atp.Seq
+	// lostBelow is the position that a reader must have reached to be past the
+	// newest suspected loss.
+	lostBelow atp.Seq
+}
+
+// place starts an empty ring just after seq.
+func (r *ring) place(seq atp.Seq) {
+	r.placed, r.head = true, seq
+	for i := range r.lanes {
+		r.lanes[i].floor = seq
+	}
+}
+
+// reset empties the ring and forgets its place.
+func (r *ring) reset() {
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		r.evict(l, r.head, l.end())
+		l.floor = 0
+	}
+	r.placed, r.head, r.lostBelow = false, 0, 0
+}
+
+func (r *ring) add(shard int, e entry) {
+	l := &r.lanes[shard]
+	l.entries = append(l.entries, e)
+	r.bytes += e.size()
+	for r.bytes > r.maxBytes {
+		r.evictOldest()
+	}
+}
+
+// skip records that a frame of the shard was not kept.
+func (r *ring) skip(shard int) {
+	l := &r.lanes[shard]
+	r.evict(l, r.head, l.end())
+	l.floor = r.head
+}
+
+// evict drops the lane's entries up to seq, but none from index limit on.
+func (r *ring) evict(l *lane, seq atp.Seq, limit int) {
+	n := 0
+	for ; n < len(l.entries) && l.first+n < limit && l.entries[n].place <= seq; n++ {
+		r.bytes -= l.entries[n].size()
+		l.floor = l.entries[n].place
+	}
+	clear(l.entries[:n])
+	l.entries, l.first = l.entries[n:], l.first+n
+}
+
+// evictOldest drops about a sixteenth of the frames, which spreads the cost of
+// looking at every lane over many frames.
+func (r *ring) evictOldest() {
+	longest := slices.MaxFunc(r.lanes, func(a, b lane) int { return len(a.entries) - len(b.entries) }).entries
+	cut := longest[len(longest)/16].place
+	for i := range r.lanes {
+		r.evict(&r.lanes[i], cut, r.lanes[i].end())
+	}
+}

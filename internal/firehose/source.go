@@ -1,0 +1,262 @@
+// Package firehose reads one subscribeRepos stream and deals its frames out to
+// the shards that this node leads.
+//
+// A relay drops a reader that falls a second behind, yet a shard's leader may
+// be slow, or start from a cursor that is hours old. So there are two
+// connections:
+//
+//   - The live one never waits. It keeps the frames of held shards in a ring
+//     (ring.go) until Release or the byte cap passes them.
+//   - The catch-up one (catchup.go) exists only while some subscription is
+//     behind the ring. They all share it, and it waits for them.
+//
+// A subscription has one position: every frame of its shard up to there has
+// been handed out or queued for it. It moves between ring and catch-up only at
+// that position, under the Source's lock, so the seam has no gap and no repeat.
+//
+// The hard part is knowing when frames were lost, as relays report neither an
+// expired nor a future cursor, and gaps in seq are routine. Notices are
+// therefore not relied on. Every connection asks for one frame that it has seen
+// already, and only getting that frame back proves continuity (tracker.go).
+package firehose
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// DefaultRingBytes holds 10 s of a 15,000 frames/s stream for a node with a
+// third of the shards, and 3 s for one with all of them.
+const DefaultRingBytes = 256 << 20
+
+// Config describes a stream and this node's share of it.
+type Config struct {
+	// URL is the relay's or host's origin, with scheme http, https, ws or wss.
+	URL     string
+	Shards  int
+	ShardOf func(did []byte) int
+	// Holds reports whether this node may come to lead the shard. It is polled
+	// ten times a second. Nil holds all. A subscribed shard is always held.
+	Holds func(shard int) bool
+	// RingBytes caps the frames kept for all shards together.
+	RingBytes int
+	Logger    *slog.Logger
+}
+
+// timing holds every delay, so that tests can shorten them.
+type timing struct {
+	tick     time.Duration // housekeeping
+	gather   time.Duration // pause after a short read, so that frames come in batches
+	progress time.Duration // between empty batches; also how long a cursor may be ahead of the ring
+	settle   time.Duration // for the echo to come, or for a falling seq to recover
+	quiet    time.Duration // without frames before the first checking reconnect
+	maxQuiet time.Duration // the same, once it has doubled on a quiet stream
+	ping     time.Duration
+	dead     time.Duration // without any byte, pongs included
+	retry    time.Duration // the first reconnect delay
+	maxRetry time.Duration
+	slice    time.Duration // the least turn on the catch-up connection
+	giveUp   time.Duration // of fruitless catch-up, beside a working live connection
+	junk     time.Duration // between losses reported for unreadable frames
+}
+
+var defaultTiming = timing{
+	tick: 100 * time.Millisecond, gather: 2 * time.Millisecond, progress: time.Second,
+	settle: 3 * time.Second, quiet: 3 * time.Second, maxQuiet: time.Minute,
+	ping: 5 * time.Second, dead: 15 * time.Second,
+	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,
+	slice: 500 * time.Millisecond, giveUp: 30 * time.Second, junk: time.Minute,
+}
+
+// Status is a source's state, for operators.
+type Status struct {
+	URL       string    `json:"url"`
+	Connected bool      `json:"connected"`
+	Seq       atp.Seq   `json:"seq"`                 // the newest seen
+	LastFrame time.Time `json:"last_frame,omitzero"` // when it arrived
+	// Frames, Bytes and Unreadable count what the live connection has read.
+	Frames     int64 `json:"frames"`
+	Bytes      int64 `json:"bytes"`
+	Unreadable int64 `json:"unreadable"`
+	Connects   int64 `json:"connects"`
+	// Replays counts catch-up connections; Behind, the shards that need one now.
+	Replays   int64  `json:"replays"`
+	Behind    int    `json:"behind"`
+	RingBytes int    `json:"ring_bytes"`
+	Losses    int64  `json:"losses"`
+	LastLoss  string `json:"last_loss,omitempty"`
+	Error     string `json:"error,omitempty"` // why it is not connected
+}
+
+// Source is one stream.
+type Source struct {
+	cfg  Config
+	time timing
+	// dialed is closed once the first connection has succeeded or failed.
+	dialed   chan struct{}
+	dialOnce sync.Once
+	// keep says, for each shard, whether the live reader should copy its frames.
+	keep []atomic.Bool
+	// wanted wakes the catch-up connection.
+	wanted signal
+
+	mu     sync.Mutex
+	ring   ring
+	subs   []*Subscription // by shard; nil where there is none
+	unread []*Subscription // have new frames and have not been woken yet
+	// numbering counts the times that the live connection saw seq start over.
+	numbering int
+	// drained is where a catch-up connection ran out of frames. It places the
+	// ring on a stream too quiet to do so itself.
+	drained atp.Seq
+	status  Status
+}
+
+// New returns a source. Nothing is read until Run.
+func New(cfg Config) *Source {
+	if cfg.RingBytes <= 0 {
+		cfg.RingBytes = DefaultRingBytes
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Source{
+		cfg:    cfg,
+		time:   defaultTiming,
+		dialed: make(chan struct{}),
+		keep:   make([]atomic.Bool, cfg.Shards),
+		wanted: newSignal(),
+		ring:   ring{lanes: make([]lane, cfg.Shards), maxBytes: cfg.RingBytes},
+		subs:   make([]*Subscription, cfg.Shards),
+		status: Status{URL: redacted(cfg.URL)},
+	}
+	s.cfg.Logger = cfg.Logger.With("stream", s.status.URL)
+	return s
+}
+
+// Run reads the stream, reconnecting as needed, until ctx ends.
+func (s *Source) Run(ctx context.Context) {
+	s.tend(time.Now())
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { (&live{src: s}).run(ctx) })
+	wg.Go(func() { (&catchUp{src: s}).run(ctx) })
+	for sleep(ctx, s.time.tick) {
+		s.tend(time.Now())
+	}
+}
+
+// tend does what depends on time passing rather than on frames.
+func (s *Source) tend(now time.Time) {
+	held := make([]bool, s.cfg.Shards)
+	for shard := range held {
+		held[shard] = s.cfg.Holds == nil || s.cfg.Holds(shard)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shard, sub := range s.subs {
+		s.keep[shard].Store(held[shard] || sub != nil)
+		if sub != nil {
+			sub.tendLocked(now)
+		}
+	}
+}
+
+// Release says that the shard's replicated cursor has reached seq, so that no
+// leader will ask for the frames up to it. Call it on every replica.
+func (s *Source) Release(shard int, seq atp.Seq) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := &s.ring.lanes[shard]
+	if seq < l.released {
+		l.outdated = false // Some leader has moved the cursor to the new numbering.
+	}
+	l.released = seq
+	if sub := s.subs[shard]; sub != nil && sub.mode == onRing {
+		s.ring.evict(l, seq, sub.next)
+	} else {
+		s.ring.evict(l, seq, l.end())
+	}
+}
+
+// Status returns the current state.
+func (s *Source) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	st := s.status
+	st.Seq, st.RingBytes = s.ring.head, s.ring.bytes
+	for sub := range s.each(replaying) {
+		if sub.behindLocked(time.Now()) {
+			st.Behind++
+		}
+	}
+	return st
+}
+
+// each yields the subscriptions in the given mode. The lock must be held.
+func (s *Source) each(m mode) func(func(*Subscription) bool) {
+	return func(yield func(*Subscription) bool) {
+		for _, sub := range s.subs {
+			if sub != nil && sub.mode == m && !yield(sub) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Source) noteLossLocked(reason string) {
+	s.status.Losses++
+	s.status.LastLoss = reason
+	go s.cfg.Logger.Warn("stream events may have been lost", "reason", reason) // A slow log must not block the reader.
+}
+
+// markUnreadLocked queues a wake-up for the next wakeReaders.
+func (s *Source) markUnreadLocked(sub *Subscription) {
+	if !sub.unread {
+		sub.unread = true
+		s.unread = append(s.unread, sub)
+	}
+}
+
+// wakeReaders runs before each read from a socket, so a subscription wakes at
+// most once for all the frames that one read brought.
+func (s *Source) wakeReaders() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeReadersLocked()
+}
+
+func (s *Source) wakeReadersLocked() {
+	for _, sub := range s.unread {
+		sub.unread = false
+		sub.wake.raise()
+	}
+	s.unread = s.unread[:0]
+}
+
+// signal wakes one waiter, now or when it next waits.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (c signal) raise() {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,110 @@
+package firehose
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+const (
+	// maxGap is the largest step in seq, on an unbroken connection, that counts as routine.
+	maxGap = 10_000
+
+	// Replaying a whole window pays only if it is short, and a real relay's is 72 h. Such a
+	// replay is abandoned if, after deepFrames frames, it is still more than deepAge behind.
+	deepFrames = 50_000
+	deepAge    = 2 * time.Minute
+)
+
+// verdict is what a tracker makes of one frame.
+type verdict struct {
+	use  bool   // hand the frame out
+	loss string // if set, why frames may be missing before it
+	// renumbered: the stream is not the one that head belongs to.
+	renumbered bool
+	// tooDeep: stop replaying and go live.
+	tooDeep bool
+}
+
+// tracker follows the seqs of successive connections. It does no I/O.
+//
+// A connection resumes one below head, so that whether the relay's cursor is
+// inclusive or exclusive, the frame at head comes again. The first frames then
+// tell the cases apart:
+//
+//	head, the same frame    nothing was lost
+//	head+1                  the window starts just there; nothing was lost
+//	higher                  the cursor expired, or head's event was erased: assume loss
+//	lower, or another frame the numbering has changed
+type tracker struct {
+	head atp.Seq // the highest seq accepted
+	mark uint64  // identifies the frame at head; 0 if unknown
+	// resuming holds from a request with a cursor until the echo, or what came in its place.
+	resuming bool
+	echoed   bool // on this connection
+	// leapt: the last frame was more than maxGap ahead. Head follows only if
+	// the next one is too, so that one corrupt seq cannot become the cursor.
+	leapt bool
+	// fellAt is when seq stopped rising; zero while it rises.
+	fellAt time.Time
+	// window counts the frames of a replay that began at the start of the relay's window.
+	window int
+}
+
+// resume prepares for a new connection, and returns the cursor to ask for.
+func (t *tracker) resume() atp.Seq {
+	t.resuming, t.echoed, t.leapt, t.fellAt = true, false, false, time.Time{}
+	return max(t.head-1, 0)
+}
+
+// markOf survives a relay's re-encoding a frame for replay.
+func markOf(h *verify.Header) uint64 { return xxhash.Sum64(h.DID)<<8 | uint64(h.Kind)<<1 | 1 }
+
+func (t *tracker) see(h *verify.Header, now time.Time) verdict {
+	v := verdict{use: true}
+	switch {
+	case t.resuming && h.Seq <= t.head:
+		return t.seeOld(h)
+	case t.resuming:
+		t.resuming = false
+		if h.Seq > t.head+1 {
+			v.loss = fmt.Sprintf("the relay resumed at seq %d, not %d", h.Seq, t.head+1)
+		}
+		if t.head == 0 || h.Seq > t.head+maxGap {
+			t.window = 1
+		}
+	case h.Seq <= t.head:
+		if t.fellAt.IsZero() {
+			t.fellAt = now
+		}
+		t.leapt = false
+		return verdict{use: h.Seq < t.head}
+	case h.Seq > t.head+maxGap && t.head > 0 && !t.leapt:
+		t.leapt = true
+		v.loss = fmt.Sprintf("seq jumped from %d to %d", t.head, h.Seq)
+		return v
+	}
+	t.head, t.mark, t.leapt, t.fellAt = h.Seq, markOf(h), false, time.Time{}
+	if t.window > 0 {
+		if t.window++; t.window > deepFrames {
+			t.window, v.tooDeep = 0, now.Sub(h.Time()) > deepAge
+		}
+	}
+	return v
+}
+
+// seeOld judges a frame at or below head at the start of a connection.
+func (t *tracker) seeOld(h *verify.Header) verdict {
+	switch {
+	case h.Seq == t.head-1:
+		return verdict{}
+	case h.Seq == t.head && (t.mark == 0 || t.mark == markOf(h)):
+		t.resuming, t.echoed = false, true
+		return verdict{}
+	}
+	return verdict{renumbered: true}
+}
