@@ -1,0 +1,202 @@
+package atp
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/larkfeed/atmirror/internal/atp/dagcbor"
+)
+
+// Limits on what AppendJSON converts.
+const (
+	MaxRecordDepth    = 32     // maps and arrays inside one another, the record included
+	MaxContainerItems = 131072 // in one map or array
+	MaxMapKeyBytes    = 8192
+	maxSafeInteger    = 1<<53 - 1 // JavaScript rounds anything larger
+)
+
+// ErrNoJSON is wrapped by every error of AppendJSON.
+var ErrNoJSON = errors.New("record has no JSON form")
+
+var (
+	errNotMap      = errors.New("it is not a map")
+	errTooDeep     = fmt.Errorf("it nests deeper than %d", MaxRecordDepth)
+	errTooMany     = fmt.Errorf("a map or array has more than %d items", MaxContainerItems)
+	errLongKey     = fmt.Errorf("a key is longer than %d bytes", MaxMapKeyBytes)
+	errKeyOrder    = errors.New("keys are repeated or out of order")
+	errReservedKey = errors.New("a map has the key $link, $bytes or __proto__")
+	errInteger     = errors.New("an integer is beyond 53 bits")
+	errSimple      = errors.New("it holds a float or an undefined value")
+	errUTF8        = errors.New("text is not UTF-8")
+	errLink        = errors.New("a tag is not a link to a CBOR or raw block by SHA-256")
+	errTypeField   = errors.New("$type is empty or not text")
+	errBlob        = errors.New("a blob is not exactly $type, a raw ref, a mimeType and a size")
+)
+
+// AppendJSON appends the record's JSON form. It refuses, returning dst at its old length, any
+// record outside the data model and any that the @atproto/tap client cannot parse: that client
+// never acknowledges such an event, which blocks its repo for good.
+func (r Record) AppendJSON(dst []byte) ([]byte, error) {
+	in := dagcbor.NewReader(r)
+	if len(r) == 0 || dagcbor.Major(r[0]>>5) != dagcbor.Map {
+		in.Fail(errNotMap)
+	}
+	out := appendValue(dst, &in, 1)
+	if err := in.End(); err != nil {
+		return dst, fmt.Errorf("%w: %w", ErrNoJSON, err)
+	}
+	return out, nil
+}
+
+func appendValue(dst []byte, in *dagcbor.Reader, depth int) []byte {
+	item := in.Rest()
+	if len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Tag {
+		cid := (*CID)(in.Link())
+		if cid == nil || !cid.Valid() || cid.Codec() != CodecCBOR && cid.Codec() != CodecRaw {
+			in.Fail(errLink)
+			return dst
+		}
+		return append(cid.appendText(append(dst, `{"$link":"`...)), `"}`...)
+	}
+	major, n := in.Head()
+	if in.Err() != nil {
+		return dst
+	}
+	switch major {
+	case dagcbor.Text:
+		return appendString(dst, in, in.Take(int(n)))
+	case dagcbor.Bytes:
+		return append(base64.RawStdEncoding.AppendEncode(append(dst, `{"$bytes":"`...), in.Take(int(n))), `"}`...)
+	case dagcbor.Uint, dagcbor.NegInt:
+		switch {
+		case n > maxSafeInteger-uint64(major):
+			in.Fail(errInteger)
+		case major == dagcbor.NegInt:
+			return strconv.AppendInt(dst, -1-int64(n), 10)
+		default:
+			return strconv.AppendUint(dst, n, 10)
+		}
+	case dagcbor.Array, dagcbor.Map:
+		switch {
+		case depth > MaxRecordDepth:
+			in.Fail(errTooDeep)
+		case n > MaxContainerItems:
+			in.Fail(errTooMany)
+		case major == dagcbor.Map:
+			return appendMap(dst, in, item, int(n), depth)
+		default:
+			return appendArray(dst, in, int(n), depth)
+		}
+	default:
+		switch item[0] {
+		case dagcbor.False:
+			return append(dst, "false"...)
+		case dagcbor.True:
+			return append(dst, "true"...)
+		case dagcbor.Null:
+			return append(dst, "null"...)
+		}
+		in.Fail(errSimple)
+	}
+	return dst
+}
+
+func appendArray(dst []byte, in *dagcbor.Reader, items, depth int) []byte {
+	dst = append(dst, '[')
+	for i := 0; i < items && in.Err() == nil; i++ {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendValue(dst, in, depth+1)
+	}
+	return append(dst, ']')
+}
+
+// appendMap converts the entries of self, whose head has been read.
+func appendMap(dst []byte, in *dagcbor.Reader, self Record, entries, depth int) []byte {
+	dst = append(dst, '{')
+	var last []byte
+	for i := 0; i < entries && in.Err() == nil; i++ {
+		key := in.Text()
+		if i > 0 {
+			if len(key) < len(last) || len(key) == len(last) && bytes.Compare(key, last) <= 0 {
+				in.Fail(errKeyOrder)
+			}
+			dst = append(dst, ',')
+		}
+		if last = key; len(key) > MaxMapKeyBytes {
+			in.Fail(errLongKey)
+		}
+		switch string(key) {
+		case "$link", "$bytes", "__proto__":
+			in.Fail(errReservedKey)
+		case "$type":
+			ahead := *in
+			if name := ahead.Text(); len(name) == 0 {
+				in.Fail(errTypeField)
+			} else if string(name) == "blob" && (entries != 4 || !self.validBlob()) {
+				in.Fail(errBlob)
+			}
+		}
+		dst = appendValue(append(appendString(dst, in, key), ':'), in, depth+1)
+	}
+	return append(dst, '}')
+}
+
+func (r Record) validBlob() bool {
+	ref, _ := r.Link("ref")
+	size, sized := r.Int("size")
+	mime, _ := r.TextBytes("mimeType")
+	return ref.Codec() == CodecRaw && sized && size >= 0 && bytes.IndexByte(mime, '/') >= 0
+}
+
+// appendString quotes text. Most text is plain ASCII, which it passes eight bytes at a time.
+func appendString(dst []byte, in *dagcbor.Reader, text []byte) []byte {
+	const hex = "0123456789abcdef"
+	dst = append(dst, '"')
+	copied := 0
+	var seen uint64 // every byte so far, ORed together
+	for i := 0; i < len(text); {
+		if len(text)-i >= 8 {
+			if word := binary.LittleEndian.Uint64(text[i:]); !needsEscape(word) {
+				seen |= word
+				i += 8
+				continue
+			}
+		}
+		c := text[i]
+		seen |= uint64(c)
+		if i++; c >= ' ' && c != '"' && c != '\\' {
+			continue
+		}
+		dst = append(dst, text[copied:i-1]...)
+		switch copied = i; {
+		case c == '\n':
+			dst = append(dst, '\\', 'n')
+		case c < ' ':
+			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		default:
+			dst = append(dst, '\\', c)
+		}
+	}
+	if seen&highBits != 0 && !utf8.Valid(text) {
+		in.Fail(errUTF8)
+	}
+	return append(append(dst, text[copied:]...), '"')
+}
+
+const (
+	eachByte = 0x0101010101010101
+	highBits = 0x80 * eachByte
+)
+
+// needsEscape reports whether any byte of word is a control character, a quote or a backslash.
+func needsEscape(word uint64) bool {
+	below := func(w, limit uint64) uint64 { return (w - limit*eachByte) &^ w }
+	return (below(word, ' ')|below(word^'"'*eachByte, 1)|below(word^'\\'*eachByte, 1))&highBits != 0
+}

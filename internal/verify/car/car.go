@@ -1,0 +1,156 @@
+// Package car reads and writes CAR v1: a header naming a root, then blocks, each after its length
+// and CID. There is no count and no trailer, so only a walk of the tree shows that nothing is missing.
+package car
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/atp/dagcbor"
+	"github.com/larkfeed/atmirror/internal/verify/flaw"
+)
+
+// MaxBlockBytes bounds a record, a tree node, a commit and the header.
+const MaxBlockBytes = 1 << 20
+
+const cidBytes = len(atp.CID{})
+
+// Block is a block and the CID that the file claims for it.
+type Block struct {
+	CID  *atp.CID
+	Data []byte
+}
+
+// Check returns an error unless the block hashes to its CID.
+func (b Block) Check() error {
+	if atp.SumCID(b.CID.Codec(), b.Data) != *b.CID {
+		return flaw.Malformed("block %s does not match its hash", *b.CID)
+	}
+	return nil
+}
+
+// Reader reads a CAR from memory or from a stream. Call Root first.
+type Reader struct {
+	rest   []byte    // the unread input, or as much of it as is in buf
+	stream io.Reader // nil when reading from memory
+	buf    []byte
+	offset int64
+}
+
+// FromBytes returns a reader whose blocks alias data.
+func FromBytes(data []byte) Reader { return Reader{rest: data} }
+
+// FromStream returns a reader whose blocks are valid until its next call.
+// It reads ahead into buf, and allocates only for a block that is larger.
+func FromStream(stream io.Reader, buf []byte) Reader { return Reader{stream: stream, buf: buf} }
+
+// Offset returns the number of bytes read.
+func (r *Reader) Offset() int64 { return r.offset }
+
+// Root reads the header and returns its first root.
+func (r *Reader) Root() (atp.CID, error) {
+	header, err := r.section()
+	if errors.Is(err, io.EOF) {
+		return atp.CID{}, flaw.Incomplete("CAR is empty")
+	} else if err != nil {
+		return atp.CID{}, err
+	}
+	var root *atp.CID
+	var version int64
+	in := dagcbor.NewReader(header)
+	for n := in.Len(dagcbor.Map); n > 0 && in.Err() == nil; n-- {
+		switch key, value := in.Text(), dagcbor.NewReader(in.Skip()); string(key) {
+		case "roots":
+			value.Len(dagcbor.Array)
+			root = (*atp.CID)(value.Link())
+		case "version":
+			version = value.Int()
+		}
+	}
+	if in.End() != nil || version != 1 || root == nil || !root.Valid() {
+		return atp.CID{}, flaw.Malformed("not a version 1 CAR with a root")
+	}
+	return *root, nil
+}
+
+// Next returns the next block, unchecked, or io.EOF at a clean end. It reads no further than maxOffset.
+// It passes over blocks with other kinds of CID, which nothing that we accept can link to.
+func (r *Reader) Next(maxOffset int64) (Block, error) {
+	for {
+		section, err := r.section()
+		switch {
+		case err != nil:
+			return Block{}, err
+		case r.offset > maxOffset:
+			return Block{}, flaw.Limit("CAR is longer than %d bytes", maxOffset)
+		case len(section) >= cidBytes && (*atp.CID)(section).Valid():
+			return Block{(*atp.CID)(section), section[cidBytes:]}, nil
+		case len(section) < 4 || section[0] != 1 && section[0] != 0x12:
+			return Block{}, flaw.Malformed("CAR section ending at byte %d has no CID", r.offset)
+		}
+	}
+}
+
+func (r *Reader) section() ([]byte, error) {
+	size, head := binary.Uvarint(r.rest)
+	for head == 0 && len(r.rest) < binary.MaxVarintLen64 {
+		if err := r.fill(len(r.rest) + 1); errors.Is(err, io.EOF) && len(r.rest) == 0 {
+			return nil, io.EOF
+		} else if err != nil {
+			return nil, r.cut(err)
+		}
+		size, head = binary.Uvarint(r.rest)
+	}
+	if head <= 0 || head > 1 && r.rest[head-1] == 0 {
+		return nil, flaw.Malformed("bad CAR length at byte %d", r.offset)
+	}
+	if size > uint64(MaxBlockBytes+cidBytes) {
+		return nil, flaw.Limit("block at byte %d is larger than %d bytes", r.offset, MaxBlockBytes)
+	}
+	end := head + int(size)
+	if len(r.rest) < end {
+		if err := r.fill(end); err != nil {
+			return nil, r.cut(err)
+		}
+	}
+	section := r.rest[head:end:end]
+	r.rest = r.rest[end:]
+	r.offset += int64(end)
+	return section, nil
+}
+
+// fill makes rest at least n bytes long.
+func (r *Reader) fill(n int) error {
+	if r.stream == nil {
+		return io.EOF
+	}
+	if n > len(r.buf) {
+		r.buf = make([]byte, max(n, 2*len(r.buf)))
+	}
+	held := copy(r.buf, r.rest)
+	read, err := io.ReadAtLeast(r.stream, r.buf[held:], n-held)
+	r.rest = r.buf[:held+read]
+	return err
+}
+
+// cut describes input that stopped inside a section. The result never matches io.EOF.
+func (r *Reader) cut(cause error) error {
+	if errors.Is(cause, io.EOF) {
+		cause = io.ErrUnexpectedEOF
+	}
+	return flaw.Incomplete("reading CAR at byte %d: %w", r.offset, cause)
+}
+
+// AppendHeader appends the start of a CAR.
+func AppendHeader(dst []byte, root atp.CID) []byte {
+	dst = dagcbor.AppendLink(append(dst, "\x3a\xa2\x65roots\x81"...), (*[36]byte)(&root))
+	return append(dst, "\x67version\x01"...)
+}
+
+// AppendBlock appends one block.
+func AppendBlock(dst []byte, cid atp.CID, block []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(cidBytes+len(block)))
+	return append(append(dst, cid[:]...), block...)
+}

@@ -1,0 +1,82 @@
+package verify
+
+import (
+	"crypto/sha256"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/atp/dagcbor"
+	"github.com/larkfeed/atmirror/internal/verify/flaw"
+)
+
+// Commit is a repo's head. It proves nothing until Verify has passed.
+type Commit struct {
+	DID   string
+	Rev   atp.Rev
+	Data  atp.CID // the tree's root
+	CID   atp.CID // of Block
+	Block []byte  // the signed encoding
+}
+
+// commitFields are slices of a commit block.
+type commitFields struct {
+	did, rev, sig       []byte
+	data                *atp.CID
+	beforeSig, afterSig []byte // the other entries, which are what is signed
+}
+
+func splitCommit(block []byte) (f commitFields, err error) {
+	in := dagcbor.NewReader(block)
+	in.Expect("\xa6\x63did")
+	f.did = in.Text()
+	in.Expect("\x63rev")
+	f.rev = in.Text()
+	sigStart := in.Pos()
+	in.Expect("\x63sig")
+	f.sig = in.Bytes()
+	f.afterSig = in.Rest()
+	in.Expect("\x64data")
+	f.data = (*atp.CID)(in.Link())
+	in.Expect("\x64prev")
+	in.LinkOrNull()
+	in.Expect("\x67version\x03")
+	if err := in.End(); err != nil {
+		return f, flaw.Malformed("not a version 3 commit: %w", err)
+	}
+	f.beforeSig = block[1:sigStart]
+	return f, nil
+}
+
+// ParseCommit parses a commit block, which the result aliases.
+func ParseCommit(block []byte) (Commit, error) { return parseCommit(block, "") }
+
+// parseCommit saves copying and checking the DID if it is knownDID, which must be valid or empty.
+func parseCommit(block []byte, knownDID string) (Commit, error) {
+	f, err := splitCommit(block)
+	if err != nil {
+		return Commit{}, err
+	}
+	c := Commit{DID: knownDID, Data: *f.data, CID: atp.SumCID(atp.CodecCBOR, block), Block: block}
+	if knownDID == "" || knownDID != string(f.did) {
+		if c.DID = string(f.did); !atp.ValidDID(c.DID) {
+			return Commit{}, flaw.Malformed("commit's DID %.80q is not valid", c.DID)
+		}
+	}
+	if c.Rev, _ = atp.RevFromText(f.rev); c.Rev == 0 {
+		return Commit{}, flaw.Malformed("commit's rev %.40q is not a TID", f.rev)
+	}
+	if !c.Data.Valid() || c.Data.Codec() != atp.CodecCBOR {
+		return Commit{}, flaw.Malformed("commit's data does not link to a tree node")
+	}
+	return c, nil
+}
+
+// Verify returns nil if k signed the commit's Block, and otherwise ErrSignature.
+func (c Commit) Verify(k Key) error {
+	f, err := splitCommit(c.Block)
+	if err != nil {
+		return err
+	}
+	unsigned := append(make([]byte, 0, 256), 0xa5)
+	unsigned = append(append(unsigned, f.beforeSig...), f.afterSig...)
+	return k.verify(sha256.Sum256(unsigned), f.sig)
+}

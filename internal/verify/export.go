@@ -1,0 +1,126 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify/car"
+	"github.com/larkfeed/atmirror/internal/verify/flaw"
+	"github.com/larkfeed/atmirror/internal/verify/spool"
+)
+
+// Defaults of Spool.
+const (
+	DefaultMemoryBytes = 32 << 20       // about 90,000 records
+	MaxExportBytes     = spool.MaxBytes // about 23 million
+)
+
+// Spool says where an export's blocks go.
+type Spool struct {
+	Dir         string // for the temporary file; the system's if empty
+	MemoryBytes int64  // blocks beyond this go to the file; DefaultMemoryBytes if 0
+	MaxBytes    int64  // bounds each CAR, all blocks together, and a walk's entries; MaxExportBytes if 0 or more
+}
+
+// Export is a set of blocks from one or more CARs, in which to look for a repo.
+// It is not safe for concurrent use, and a walk's callbacks must not use it.
+type Export struct {
+	// Fallback, if set, is asked for a record whose block is absent, and returns it or nil.
+	// The result is checked against cid and copied. Once it has given a record it must go on doing so.
+	Fallback func(path string, cid atp.CID) []byte
+
+	limits Spool
+	blocks spool.Set
+	walk   *walk // nil until needed
+}
+
+// NewExport returns an empty set. The caller must Close it.
+func NewExport(s Spool) *Export {
+	s.MemoryBytes = cmp.Or(s.MemoryBytes, DefaultMemoryBytes)
+	s.MaxBytes = min(cmp.Or(s.MaxBytes, MaxExportBytes), MaxExportBytes)
+	return &Export{limits: s, blocks: spool.New(s.Dir, s.MemoryBytes, s.MaxBytes)}
+}
+
+type readBuffer [32 << 10]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+
+// Add reads a CAR, in any block order, and returns the CID of the commit that it names. It hashes
+// each block, so that a false one can never shadow a true one, and does no other checking.
+// After an error the whole blocks before it stay, and root is set if the header was read.
+// An error from r is wrapped together with ErrIncomplete.
+func (x *Export) Add(r io.Reader) (root atp.CID, err error) {
+	buf := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buf)
+	blocks := car.FromStream(r, buf[:])
+	root, err = blocks.Root()
+	for err == nil {
+		var b car.Block
+		if b, err = blocks.Next(x.limits.MaxBytes); err == nil {
+			err = x.blocks.Put(b)
+		} else if errors.Is(err, io.EOF) {
+			return root, nil
+		}
+	}
+	return root, err
+}
+
+// Commit returns the commit with this CID. It outlives the export. The caller checks its DID,
+// revision and signature.
+func (x *Export) Commit(cid atp.CID) (Commit, error) {
+	if cid.Codec() != atp.CodecCBOR {
+		return Commit{}, flaw.Malformed("%q cannot name a commit", cid)
+	}
+	ref, err := x.blocks.Find(&cid)
+	if err != nil {
+		return Commit{}, err
+	}
+	if !ref.Found() {
+		return Commit{}, flaw.Incomplete("commit block %s is missing", cid)
+	}
+	block, err := x.blocks.Block(ref, new([]byte))
+	if err != nil {
+		return Commit{}, err
+	}
+	return ParseCommit(bytes.Clone(block))
+}
+
+// Walk checks the tree under root, a Commit's Data, and calls fn for each record in path order.
+// The entries are the repo only if Walk returns nil: a hole gives ErrIncomplete when it is reached.
+// An error from fn ends the walk and is returned as it is.
+//
+// Paths may be kept. Records are valid until Close if InMemory, and otherwise until fn returns.
+// Walking the same root again costs almost nothing if InMemory.
+func (x *Export) Walk(root atp.CID, fn func(atp.Entry) error) error {
+	return x.walker().entries(root, fn)
+}
+
+// Complete reports whether every block under root is at hand. It remembers complete subtrees, so
+// trying each successive root of a torn export costs about one walk in all. Walk may still find
+// the tree malformed.
+func (x *Export) Complete(root atp.CID) (bool, error) {
+	err := x.walker().run(root, nil)
+	if errors.Is(err, ErrIncomplete) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// InMemory reports whether all blocks are in memory.
+func (x *Export) InMemory() bool { return x.blocks.InMemory() }
+
+// Size returns the bytes of blocks and CIDs held.
+func (x *Export) Size() int64 { return x.blocks.Size() }
+
+// Close empties the export. Other exports then reuse the memory that its records were in.
+func (x *Export) Close() error {
+	if x.walk != nil {
+		x.walk.release()
+		x.walk = nil
+	}
+	return x.blocks.Close()
+}

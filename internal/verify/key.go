@@ -1,0 +1,136 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"math/big"
+	"strings"
+
+	"github.com/mr-tron/base58"
+	"gitlab.com/yawning/secp256k1-voi/secec"
+
+	"github.com/larkfeed/atmirror/internal/verify/flaw"
+)
+
+// Key is a public key as opaque bytes, not UTF-8. It is comparable, and its form is fixed so that
+// it can be stored: a curve byte, then X and Y. Keeping Y saves a square root for each signature.
+// "" means none, and verifies nothing.
+type Key string
+
+const (
+	curveK256 = 1
+	curveP256 = 2
+
+	keyBytes        = 65
+	compressedBytes = 33
+	signatureBytes  = 64
+	maxKeyTextBytes = 128 // decoding base58 takes quadratic time
+
+	uncompressedTag = 4 // starts the standard encoding of X and Y
+)
+
+// multicodecs start a multikey.
+var multicodecs = [...]string{curveK256: "\xe7\x01", curveP256: "\x80\x24"}
+
+// ParseKey reads a multikey ("zQ3s...", "zDna...") or a did:key.
+func ParseKey(s string) (Key, error) {
+	raw := decodeMultibase(strings.TrimPrefix(s, "did:key:"))
+	for curve := byte(curveK256); curve <= curveP256; curve++ {
+		if point, ok := bytes.CutPrefix(raw, []byte(multicodecs[curve])); ok && len(point) == compressedBytes {
+			return newKey(curve, point)
+		}
+	}
+	return "", flaw.Malformed("%.80q is not a K-256 or P-256 multikey", s)
+}
+
+// ParseKeyEntry reads a DID document's verification method from its type and publicKeyMultibase.
+// The legacy types name the curve, and hold a bare point, compressed or not.
+func ParseKeyEntry(methodType, multibase string) (Key, error) {
+	switch methodType {
+	case "Multikey":
+		return ParseKey(multibase)
+	case "EcdsaSecp256k1VerificationKey2019":
+		return newKey(curveK256, decodeMultibase(multibase))
+	case "EcdsaSecp256r1VerificationKey2019":
+		return newKey(curveP256, decodeMultibase(multibase))
+	}
+	return "", flaw.Malformed("key type %.80q is not supported", methodType)
+}
+
+// decodeMultibase returns nil unless s is "z" and base58.
+func decodeMultibase(s string) []byte {
+	digits, ok := strings.CutPrefix(s, "z")
+	if !ok || len(digits) > maxKeyTextBytes {
+		return nil
+	}
+	raw, err := base58.Decode(digits)
+	if err != nil {
+		return nil
+	}
+	return raw
+}
+
+func newKey(curve byte, point []byte) (Key, error) {
+	var err error
+	if curve == curveK256 {
+		point, err = expandK256(point)
+	} else {
+		point, err = expandP256(point)
+	}
+	if err != nil {
+		return "", flaw.Malformed("public key: %w", err)
+	}
+	return Key(append([]byte{curve}, point[1:]...)), nil
+}
+
+func expandK256(point []byte) ([]byte, error) {
+	public, err := secec.NewPublicKey(point)
+	if err != nil {
+		return nil, err
+	}
+	return public.Bytes(), nil
+}
+
+func expandP256(point []byte) ([]byte, error) {
+	if x, y := elliptic.UnmarshalCompressed(elliptic.P256(), point); x != nil {
+		point = make([]byte, keyBytes)
+		point[0] = uncompressedTag
+		x.FillBytes(point[1:33])
+		y.FillBytes(point[33:])
+	}
+	_, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point)
+	return point, err
+}
+
+func (k Key) wellFormed() bool { return len(k) == keyBytes && (k[0] == curveK256 || k[0] == curveP256) }
+
+// String returns the multikey, or "" for none.
+func (k Key) String() string {
+	if !k.wellFormed() {
+		return ""
+	}
+	raw := append([]byte(multicodecs[k[0]]), 2|k[keyBytes-1]&1)
+	return "z" + base58.Encode(append(raw, k[1:compressedBytes]...))
+}
+
+// verify accepts only the 64-byte form with the low S, on both curves.
+func (k Key) verify(digest [32]byte, sig []byte) error {
+	if !k.wellFormed() || len(sig) != signatureBytes {
+		return ErrSignature
+	}
+	point := [keyBytes]byte{uncompressedTag}
+	copy(point[1:], k[1:])
+	if k[0] == curveK256 && verifyK256(point, digest, sig) || k[0] == curveP256 && verifyP256(point, digest, sig) {
+		return nil
+	}
+	return ErrSignature
+}
+
+var p256HalfOrder = new(big.Int).Rsh(elliptic.P256().Params().N, 1)
+
+func verifyP256(point [keyBytes]byte, digest [32]byte, sig []byte) bool {
+	public, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point[:])
+	r, s := new(big.Int).SetBytes(sig[:32]), new(big.Int).SetBytes(sig[32:])
+	return err == nil && s.Cmp(p256HalfOrder) <= 0 && ecdsa.Verify(public, digest[:], r, s)
+}

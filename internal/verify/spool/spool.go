@@ -1,0 +1,206 @@
+// Package spool holds a set of blocks that may be far larger than memory, and finds them by CID.
+//
+// A host may send a tree's blocks in any order, so none can be used until all have arrived.
+// The first few megabytes go into pooled chunks and the rest into a temporary file, one after
+// another, each behind its length and CID. Beyond those chunks only the index takes memory:
+// 10 to 20 bytes a block.
+package spool
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify/car"
+	"github.com/larkfeed/atmirror/internal/verify/flaw"
+)
+
+// Ceilings that the index's layout sets.
+const (
+	MaxBlocks      = 24_000_000 // an index of 268 MB
+	MaxBytes       = 8 << 30
+	MaxMemoryBytes = 1 << 30
+)
+
+const (
+	chunkBytes  = 64 << 10
+	headerBytes = 4 + len(atp.CID{})
+)
+
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+// A host can choose its digests' leading bits, so slots are placed by a keyed hash.
+var seed = maphash.MakeSeed()
+
+// Set is a set of blocks. It is not safe for concurrent use.
+type Set struct {
+	dir                   string
+	memoryBytes, maxBytes int64
+
+	// An address below len(chunks)*chunkBytes is in a chunk, and the file starts there.
+	// A block larger than chunkBytes has a chunk to itself.
+	chunks     [][]byte
+	chunkTotal int64 // their capacity
+	file       *file // once set, no chunk is added
+	index      index
+	size       int64
+}
+
+// New returns an empty set that keeps up to memoryBytes in memory, and up to maxBytes in all.
+func New(dir string, memoryBytes, maxBytes int64) Set {
+	return Set{dir: dir, memoryBytes: min(memoryBytes, MaxMemoryBytes), maxBytes: min(maxBytes, MaxBytes)}
+}
+
+// Size returns the bytes of blocks and CIDs held.
+func (s *Set) Size() int64 { return s.size }
+
+// InMemory reports whether every block is in memory.
+func (s *Set) InMemory() bool { return s.file == nil }
+
+// Put copies a block into the set, unless it is there. It refuses one that does not match its CID.
+func (s *Set) Put(b car.Block) error {
+	if err := b.Check(); err != nil {
+		return err
+	}
+	s.index.reserve()
+	free, hash, err := s.probe(b.CID)
+	if err != nil || *free != 0 {
+		return err
+	}
+	size := int64(len(b.CID) + len(b.Data))
+	if s.size+size > s.maxBytes {
+		return flaw.Limit("export is larger than %d bytes", s.maxBytes)
+	}
+	if s.index.count == MaxBlocks {
+		return flaw.Limit("export has more than %d blocks", MaxBlocks)
+	}
+	dst, address, err := s.room(headerBytes + len(b.Data))
+	if err != nil {
+		return err
+	}
+	*dst = append(append(binary.LittleEndian.AppendUint32(*dst, uint32(len(b.Data))), b.CID[:]...), b.Data...)
+	*free = hash | slot(address+1)
+	s.index.count++
+	s.size += size
+	return nil
+}
+
+// room returns the slice to append the next n bytes to, and the address that they will have.
+func (s *Set) room(n int) (*[]byte, int64, error) {
+	var err error
+	if s.file == nil {
+		last := len(s.chunks) - 1
+		if last >= 0 && len(s.chunks[last])+n <= chunkBytes {
+			return &s.chunks[last], int64(last*chunkBytes + len(s.chunks[last])), nil
+		}
+		if size := max(n, chunkBytes); s.chunkTotal+int64(size) <= s.memoryBytes {
+			if size == chunkBytes {
+				s.chunks = append(s.chunks, chunks.Get().(*[chunkBytes]byte)[:0])
+			} else {
+				s.chunks = append(s.chunks, make([]byte, 0, size))
+			}
+			s.chunkTotal += int64(size)
+			return &s.chunks[last+1], int64(last+1) * chunkBytes, nil
+		}
+		if s.file, err = createFile(s.dir); err != nil {
+			return nil, 0, err
+		}
+	}
+	return &s.file.tail, s.fileStart() + s.file.size(), s.file.flush()
+}
+
+func (s *Set) fileStart() int64 { return int64(len(s.chunks)) * chunkBytes }
+
+// probe returns the slot that holds cid, or else the free one where it belongs.
+func (s *Set) probe(cid *atp.CID) (at *slot, hash slot, err error) {
+	hash = slot(maphash.Bytes(seed, cid[:])) & hashMask
+	for i := s.index.home(hash); ; i++ {
+		if at = s.index.at(i); *at == 0 {
+			return at, hash, nil
+		}
+		if *at&hashMask == hash {
+			var buf [headerBytes]byte
+			header, err := s.read(at.address(), headerBytes, buf[:])
+			if err != nil || *(*atp.CID)(header[4:]) == *cid {
+				return at, hash, err
+			}
+		}
+	}
+}
+
+// read returns n bytes: in place if they are in a chunk, and otherwise in buf, which must have room.
+func (s *Set) read(address int64, n int, buf []byte) ([]byte, error) {
+	if start := s.fileStart(); address >= start {
+		return buf[:n], s.file.read(buf[:n], address-start)
+	}
+	return s.chunks[address/chunkBytes][address%chunkBytes:][:n:n], nil
+}
+
+// Ref is a block's place in a set, valid until the next Put.
+type Ref struct{ slot *slot }
+
+// Found reports whether the block is in the set.
+func (r Ref) Found() bool { return r.slot != nil }
+
+// Mark sets a flag on the block that lasts as long as the set.
+func (r Ref) Mark() { *r.slot |= markBit }
+
+// Marked reports whether Mark was called.
+func (r Ref) Marked() bool { return *r.slot&markBit != 0 }
+
+// Find looks for a block.
+func (s *Set) Find(cid *atp.CID) (Ref, error) {
+	if s.index.count == 0 {
+		return Ref{}, nil
+	}
+	at, _, err := s.probe(cid)
+	if err != nil || *at == 0 {
+		return Ref{}, err
+	}
+	return Ref{at}, nil
+}
+
+// Block returns a block that was found. One in memory is valid until Close. One in the file is
+// read into buf, which grows to fit, and is hashed again in case the disk has damaged it.
+func (s *Set) Block(r Ref, buf *[]byte) ([]byte, error) {
+	var headerBuf [headerBytes]byte
+	address := r.slot.address()
+	header, err := s.read(address, headerBytes, headerBuf[:])
+	if err != nil {
+		return nil, err
+	}
+	n := int(binary.LittleEndian.Uint32(header))
+	if address < s.fileStart() {
+		whole, err := s.read(address, headerBytes+n, nil)
+		return whole[headerBytes:], err
+	}
+	if n > car.MaxBlockBytes {
+		return nil, diskError(errDamaged)
+	}
+	*buf = slices.Grow((*buf)[:0], n+1) // one more, so that an empty block is not nil
+	block, err := s.read(address+int64(headerBytes), n, *buf)
+	if err == nil && (car.Block{CID: (*atp.CID)(header[4:]), Data: block}).Check() != nil {
+		err = diskError(errDamaged)
+	}
+	return block[:n:n], err
+}
+
+// Close empties the set and hands its memory to other sets.
+func (s *Set) Close() (err error) {
+	for _, chunk := range s.chunks {
+		if cap(chunk) == chunkBytes {
+			if scrubOnClose {
+				clear(chunk)
+			}
+			chunks.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		}
+	}
+	s.index.release()
+	if s.file != nil {
+		err = s.file.f.Close()
+	}
+	*s = New(s.dir, s.memoryBytes, s.maxBytes)
+	return err
+}

@@ -1,0 +1,173 @@
+package verify
+
+import (
+	"bytes"
+	"strings"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify/car"
+	"github.com/larkfeed/atmirror/internal/verify/flaw"
+	"github.com/larkfeed/atmirror/internal/verify/mst"
+	"github.com/larkfeed/atmirror/internal/verify/spool"
+)
+
+// Many paths may share one record, so a small export can stand for a huge repo. A walk yields at
+// most maxExpansion times the export's size, plus freeExpansionBytes.
+const (
+	maxExpansion       = 16
+	freeExpansionBytes = 32 << 20
+)
+
+const (
+	entryBytes    = 80 // of an atp.Entry
+	pathSlabBytes = 4 << 10
+)
+
+// walk visits an export's trees. A block's mark says that everything under it is at hand.
+type walk struct {
+	x    *Export
+	tree mst.Walker
+	fn   func(atp.Entry) error // nil when only looking for holes
+
+	nodes [mst.MaxLayers]struct {
+		ref spool.Ref
+		buf []byte
+	}
+	record     []byte
+	paths      strings.Builder // paths are cut from slabs, to save an allocation each
+	collection string          // the last one that was valid
+	yielded    int64           // bytes of paths and records
+	borrowed   int64           // the part of that which came from Fallback
+
+	// The entries of the last walk, while they fit in as much memory again as the blocks may take.
+	kept      []atp.Entry
+	keptBytes int64
+	keptRoot  atp.CID // none unless kept is whole
+}
+
+var walks = sync.Pool{New: func() any { return new(walk) }}
+
+func (x *Export) walker() *walk {
+	if x.walk == nil {
+		x.walk = walks.Get().(*walk)
+		x.walk.x = x
+	}
+	return x.walk
+}
+
+func (w *walk) release() {
+	w.forget()
+	w.x, w.fn = nil, nil
+	walks.Put(w)
+}
+
+func (w *walk) forget() {
+	clear(w.kept)
+	w.kept, w.keptBytes, w.keptRoot = w.kept[:0], 0, atp.CID{}
+}
+
+func (w *walk) entries(root atp.CID, fn func(atp.Entry) error) error {
+	if root == w.keptRoot && !root.IsZero() {
+		for i := range w.kept {
+			if err := fn(w.kept[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	w.forget()
+	err := w.run(root, fn)
+	if err == nil && w.keeping() {
+		w.keptRoot = root
+	} else {
+		w.forget()
+	}
+	return err
+}
+
+func (w *walk) keeping() bool { return w.x.InMemory() && w.keptBytes <= w.x.limits.MemoryBytes }
+
+func (w *walk) run(root atp.CID, fn func(atp.Entry) error) error {
+	w.fn, w.yielded, w.borrowed = fn, 0, 0
+	return w.tree.Walk(root, w)
+}
+
+// Enter implements mst.Visitor.
+func (w *walk) Enter(cid *atp.CID, depth int) ([]byte, error) {
+	ref, err := w.x.blocks.Find(cid)
+	switch {
+	case err != nil:
+		return nil, err
+	case !ref.Found():
+		return nil, flaw.Incomplete("tree node %s is missing", *cid)
+	case w.fn == nil && ref.Marked():
+		return nil, nil
+	}
+	w.nodes[depth].ref = ref
+	return w.x.blocks.Block(ref, &w.nodes[depth].buf)
+}
+
+// Leave implements mst.Visitor.
+func (w *walk) Leave(depth int) { w.nodes[depth].ref.Mark() }
+
+// Entry implements mst.Visitor.
+func (w *walk) Entry(key []byte, value *atp.CID) error {
+	ref, err := w.x.blocks.Find(value)
+	if err != nil || ref.Found() && w.fn == nil {
+		return err
+	}
+	e := atp.Entry{CID: *value}
+	if e.Path, err = w.path(key); err != nil {
+		return err
+	}
+	if ref.Found() {
+		e.Record, err = w.x.blocks.Block(ref, &w.record)
+	} else {
+		e.Record, err = w.borrow(e.Path, value)
+	}
+	if err != nil {
+		return err
+	}
+	w.yielded += int64(len(e.Path) + len(e.Record))
+	if limit := min(w.x.limits.MaxBytes, freeExpansionBytes+maxExpansion*w.x.Size()+w.borrowed); w.yielded > limit {
+		return flaw.Limit("export of %d bytes holds more than %d bytes of records", w.x.Size(), limit)
+	}
+	if w.fn == nil {
+		return nil
+	}
+	if w.keptBytes += int64(entryBytes + len(e.Path)); !ref.Found() {
+		w.keptBytes += int64(len(e.Record))
+	}
+	if w.keeping() {
+		w.kept = append(w.kept, e)
+	}
+	return w.fn(e)
+}
+
+// path returns key as a string, if it is a valid path.
+func (w *walk) path(key []byte) (string, error) {
+	if w.paths.Cap()-w.paths.Len() < len(key) {
+		w.paths.Reset()
+		w.paths.Grow(pathSlabBytes)
+	}
+	w.paths.Write(key)
+	path := w.paths.String()[w.paths.Len()-len(key):]
+	collection, rkey := atp.SplitPath(path)
+	if (collection != w.collection || collection == "") && !atp.ValidNSID(collection) || !atp.ValidRecordKey(rkey) {
+		return "", flaw.Malformed("repo has the invalid path %.80q", path)
+	}
+	w.collection = collection
+	return path, nil
+}
+
+// borrow asks Fallback for a record. A wrong answer leaves the hole as it was.
+func (w *walk) borrow(path string, cid *atp.CID) ([]byte, error) {
+	if w.x.Fallback != nil {
+		if b := (car.Block{CID: cid, Data: w.x.Fallback(path, *cid)}); b.Data != nil && b.Check() == nil {
+			w.borrowed += int64(len(b.Data))
+			return bytes.Clone(b.Data), nil
+		}
+	}
+	return nil, flaw.Incomplete("record %s of %s is missing", *cid, path)
+}
