@@ -1,0 +1,213 @@
+package actor
+
+import (
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// Claim is someone's unsigned word on a repo.
+type Claim struct {
+	Active bool
+	Status string
+	Rev    atp.Rev // 0 if not given
+}
+
+// status names the reason for hiding. Outside text is bounded, and cannot pose
+// as the operator's decision.
+func (c Claim) status() string {
+	switch {
+	case c.Active:
+		return ""
+	case c.Status == "" || c.Status == Untracked || len(c.Status) > 32:
+		return Deactivated
+	}
+	return strings.ToValidUTF8(c.Status, "?")
+}
+
+// Account takes an #account event.
+func (r *Repo) Account(w World, c Claim) {
+	switch {
+	case r.ignores(w):
+	case c.Active && r.Active():
+		if r.Rev == 0 {
+			r.discover(w)
+		}
+	case r.ID != 0:
+		r.suspect(c)
+	}
+}
+
+// suspect hides the account at once if the claim says so, and has the host
+// confirm. Showing it again, and deleting it, both wait for that answer.
+func (r *Repo) suspect(c Claim) {
+	if !c.Active && r.Active() {
+		if r.setStatus(c.status()); r.Status == Deleted {
+			r.Status = Deactivated
+		}
+	}
+	r.Check, r.CheckAt = true, 0
+	r.Epoch++
+}
+
+// Listed takes a row of a host's listing. A row that matches changes nothing.
+func (r *Repo) Listed(w World, host string, c Claim) {
+	if r.ignores(w) {
+		return
+	}
+	if r.Host == "" && r.Origin == Unresolved {
+		r.Host, r.LookupAt = host, 0
+	}
+	if host != r.Host {
+		r.listedElsewhere(w, c)
+		return
+	}
+	if r.Rev == 0 {
+		r.Known = true
+		if !r.Fetching && !r.Check && r.Inbox == 0 {
+			r.Status = c.status()
+		}
+		if r.Strikes > 0 && c.Rev != r.Tried {
+			r.Tried = c.Rev
+			r.retrySooner(w)
+		}
+		if r.Seeded {
+			r.Hint = c.Rev // The other mirror's copy may be older.
+		}
+		return
+	}
+	if c.status() != r.Status && !r.Check {
+		r.suspect(c)
+	}
+	r.hint(w, c.Rev)
+	if strings.HasPrefix(r.DID, "did:web:") && r.Asked == r.Answered && r.ResolvedAt.Add(webExpiry) <= w.Now {
+		r.doubt(w, 0)
+	}
+}
+
+// listedElsewhere takes a row from a host that the DID does not name: the old
+// or new home of a migrating account, or a liar. It has no say.
+func (r *Repo) listedElsewhere(w World, c Claim) {
+	switch {
+	case !c.Active:
+	case r.Rev == 0:
+		r.Known = true
+		if !r.Active() && r.Origin == Unresolved {
+			r.Check = true // The host that listed it first may be the old one.
+		}
+	case c.Rev > r.Rev && r.Asked == r.Answered && r.ResolvedAt.Add(strayEvery) <= w.Now:
+		r.doubt(w, 0)
+	}
+}
+
+// hint notes the host's claim to a newer revision.
+func (r *Repo) hint(w World, rev atp.Rev) {
+	if rev <= max(r.Rev, r.Hint) || rev == r.Tried {
+		return
+	}
+	if r.Hint == 0 || r.HintAt == 0 {
+		r.Hint, r.HintAt = rev, w.Now.Add(HintGrace)
+	}
+}
+
+// Offered takes a row of another mirror's listing.
+func (r *Repo) Offered(w World, c Claim) {
+	if c.Active && r.Rev == 0 && r.Strikes == 0 && !r.Fetching && !r.ignores(w) {
+		r.Known, r.Seeded = true, true
+	}
+}
+
+// Vanished notes that a whole listing of the repo's host left it out.
+func (r *Repo) Vanished() {
+	if r.Loaded() && r.Status != Untracked {
+		r.Check = true
+	}
+}
+
+// Checked takes the current host's own answer about the account.
+func (r *Repo) Checked(w World, c Claim) {
+	r.Check, r.CheckAt = false, 0
+	r.setStatus(c.status())
+	r.poll(w)
+	if strings.HasPrefix(r.Problem, aboutStatus) {
+		r.Problem = ""
+	}
+	if c.Active {
+		r.Known = true
+		if r.Loaded() {
+			r.hint(w, c.Rev)
+		}
+	}
+}
+
+// CheckFailed leaves the status as it is: an unreachable host changes nothing.
+func (r *Repo) CheckFailed(w World, err error) {
+	r.CheckAt = w.Now.Add(backoff(r.Strikes, RetryCap))
+	r.Strikes = more(r.Strikes)
+	r.explain(aboutStatus + err.Error())
+}
+
+const aboutStatus = "the account's status could not be confirmed: "
+
+// poll schedules the next comparison with the host, where no sweep makes one.
+func (r *Repo) poll(w World) {
+	if w.Chosen {
+		r.PollAt = w.Now.Add(PollEvery)
+	}
+}
+
+func (r *Repo) setStatus(status string) {
+	if status == r.Status || r.Status == Untracked {
+		return
+	}
+	r.Status, r.TellStatus = status, r.Rev != 0
+	r.Review = r.Inbox > 0
+	r.Epoch++
+}
+
+// Track adds a repo on the operator's word.
+func (r *Repo) Track(w World) {
+	if r.Status == Untracked {
+		r.Status, r.Check, r.Behind = "", r.Loaded(), r.Loaded()
+		r.Announced(w) // Nothing was followed in the meantime.
+	}
+	if !r.Known {
+		r.Known, r.Class = true, Hot
+		if r.Host == "" {
+			r.NeedKey(w)
+		}
+	}
+}
+
+// Untrack removes a repo on the operator's word, until Track.
+func (r *Repo) Untrack() {
+	r.setStatus(Untracked)
+	r.Known, r.Check, r.CheckAt, r.PollAt, r.FetchAt = false, false, 0, 0, 0
+}
+
+// Resync asks for a fetch and a status check whatever we believe.
+func (r *Repo) Resync(w World) {
+	if r.Status == Untracked {
+		return
+	}
+	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair
+	r.Check, r.CheckAt, r.FetchAt, r.Strikes, r.Tried = true, 0, 0, 0, 0
+	if r.Parked() {
+		r.RetryAt, r.Review = 0, r.Inbox > 0
+	}
+	if r.Host == "" {
+		r.NeedKey(w)
+	}
+}
+
+func (s *State) needsPurge() bool {
+	return s.Loaded() && !s.Damaged && (s.Status == Deleted || s.Status == Untracked)
+}
+
+// Purged leaves a tombstone with the last revision.
+func (r *Repo) Purged() {
+	r.Root, r.Commit, r.Skipped = atp.CID{}, "", ""
+	r.Seen, r.Hint, r.HintAt, r.FetchAt = 0, 0, 0, 0
+	r.Behind, r.Forced, r.TellIdentity, r.ParkFailures, r.Problem = false, false, false, 0, ""
+	r.TellStatus = false // The purge carried it.
+}

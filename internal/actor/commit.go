@@ -1,0 +1,214 @@
+package actor
+
+import (
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Limits on what one repo's stream events may cost.
+const (
+	// MaxFuture is how far ahead of the clock a revision may be dated.
+	MaxFuture = 5 * time.Minute
+	// MaxInboxBytes caps the frames kept for one repo. Past it they are dropped
+	// and the repo is fetched.
+	MaxInboxBytes = 64 << 20
+	// maxDoubted caps the inbox for frames whose signature failed, so that
+	// forgeries cannot overflow it and force a fetch.
+	maxDoubted, maxDoubtedBytes = 64, MaxInboxBytes / 4
+)
+
+// Outcome is what becomes of a #commit or #sync.
+type Outcome uint8
+
+const (
+	// Ignore is for a repeat, or an event that a coming fetch will cover.
+	Ignore Outcome = iota
+	// Reject is for a forged or malformed event.
+	Reject
+	// Wait keeps the event in the inbox.
+	Wait
+	// Gap keeps it too; it is sound, but does not follow the held revision.
+	Gap
+	// Apply means that every check holds.
+	Apply
+)
+
+// Verdict is an outcome with, for Apply, the proven change.
+type Verdict struct {
+	Outcome Outcome
+	Commit  verify.Commit
+	Ops     []atp.Op
+}
+
+// Stored describes a frame that comes from the inbox.
+type Stored struct {
+	Asked uint32 // State.Asked when it was stored
+}
+
+// Judge runs the checks on a #commit or #sync. from is nil for a live event.
+func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
+	if r.ignores(w) || ev.Kind == verify.KindCommit && ev.Rev <= r.Rev {
+		return Verdict{Outcome: Ignore}
+	}
+	first := ev.Kind == verify.KindCommit && ev.Since == 0
+	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
+		r.hintBusy(w)
+		return Verdict{Outcome: Ignore}
+	}
+	c, err := ev.Commit()
+	switch {
+	case err != nil || future(w, c.Rev):
+		return Verdict{Outcome: Reject}
+	case c.Rev <= r.Rev:
+		return Verdict{Outcome: Ignore}
+	case !r.HasKey(w):
+		r.NeedKey(w)
+		return Verdict{Outcome: Wait}
+	case r.Key == "" || c.Verify(r.Key) != nil:
+		return Verdict{Outcome: r.badSignature(w, from)}
+	}
+
+	r.Seen, r.Known = max(r.Seen, c.Rev), true
+	if r.blocked() {
+		r.Review = true
+		if !r.Active() {
+			r.Check = true // A fresh commit suggests that the account is back.
+		}
+		return Verdict{Outcome: Wait}
+	}
+	if ev.Kind == verify.KindSync {
+		if c.Data == r.Root {
+			return Verdict{Outcome: Apply, Commit: c}
+		}
+		r.fallBehind(w, "the host announced a state that we do not hold")
+		return Verdict{Outcome: Gap}
+	}
+	ops, prev, err := ev.Prove()
+	if err != nil {
+		r.fallBehind(w, "a signed commit could not be proven: "+err.Error())
+		return Verdict{Outcome: Reject}
+	}
+	if r.Loaded() && (prev != r.Root || ev.Since != r.Rev) || !r.Loaded() && (prev != verify.EmptyRoot || !first) {
+		r.fallBehind(w, "a commit is missing from the stream")
+		return Verdict{Outcome: Gap}
+	}
+	return Verdict{Outcome: Apply, Commit: c, Ops: ops}
+}
+
+// Applied moves the repo to a commit that Judge accepted.
+func (r *Repo) Applied(w World, c verify.Commit) {
+	if !r.Loaded() {
+		r.VerifiedAt = w.Now
+	}
+	r.Strikes = max(r.Strikes, 1) - 1
+	r.advance(w, c)
+}
+
+// advance is the only place where the held revision moves.
+func (r *Repo) advance(w World, c verify.Commit) {
+	if c.Rev < r.Rev {
+		panic("actor: a verified commit moved the revision backwards")
+	}
+	if !r.Loaded() {
+		r.Apps, r.Skipped = w.LastApp, ""
+		r.TellStatus, r.TellIdentity = false, false // The first change carries both.
+		r.FetchAt, r.Seeded = 0, false
+		r.poll(w)
+	}
+	r.Rev, r.Root, r.Commit = c.Rev, c.Data, string(c.Block)
+	r.ParkFailures, r.Review = 0, r.Inbox > 0
+	r.catchUp()
+}
+
+// catchUp calls the repo synchronized once nothing newer is known of.
+func (r *Repo) catchUp() {
+	if r.Hint <= r.Rev {
+		r.Hint, r.HintAt = 0, 0
+	}
+	// A hint that is still within its grace says nothing yet.
+	if r.Seen <= r.Rev && (r.Hint == 0 || r.HintAt != 0) && !r.Damaged {
+		r.Behind, r.Problem = false, ""
+		if !r.Forced {
+			r.FetchAt = 0
+		}
+	}
+}
+
+// Buffer accounts for a frame that must wait. It reports false if the inbox is
+// full, in which case the frame is dropped and a fetch makes up for it.
+func (r *Repo) Buffer(w World, ev *verify.Event, size int) bool {
+	if r.InboxBytes+int64(size) > MaxInboxBytes {
+		r.Hint, r.HintAt = max(r.Hint, ev.Rev), 0
+		r.fallBehind(w, "too many commits were waiting")
+		return false
+	}
+	r.Inbox++
+	r.InboxBytes += int64(size)
+	return true
+}
+
+// Unbuffer accounts for a frame that has left the inbox.
+func (r *Repo) Unbuffer(size int) {
+	r.Inbox--
+	r.InboxBytes -= int64(size)
+}
+
+// Reviewed ends a pass over the inbox.
+func (r *Repo) Reviewed(w World) {
+	r.Review = r.Inbox > 0 && r.blocked()
+	short := r.Seen > r.Rev || r.Hint > r.Rev && r.HintAt == 0
+	if short && !r.Behind && !r.blocked() && (r.HasKey(w) || r.Inbox == 0) {
+		r.fallBehind(w, "a newer revision is known of")
+	}
+}
+
+// blocked reports whether even a perfect commit must wait.
+func (r *Repo) blocked() bool {
+	return !r.Active() || r.Frozen || r.Parked() || r.Damaged || r.TellStatus || r.Forced && r.Fetching
+}
+
+// ignores reports whether the operator has ruled the repo out.
+func (r *Repo) ignores(w World) bool {
+	return r.Status == Untracked || w.Chosen && r.ID == 0
+}
+
+// hintBusy notes an event for a repo that awaits its first fetch. The event is
+// not verified, and only moves the repo up the queue.
+func (r *Repo) hintBusy(w World) {
+	r.discover(w)
+	if r.Class > Hot {
+		r.Class--
+	}
+	r.retrySooner(w)
+}
+
+// fallBehind schedules a fetch on fresh evidence that we lack a revision.
+func (r *Repo) fallBehind(w World, why string) {
+	if !r.NeedsFetch() {
+		r.FetchAt = r.nextFetch(w)
+	}
+	r.retrySooner(w)
+	if !r.Behind {
+		r.explain(why)
+	}
+	r.Behind = true
+}
+
+// retrySooner cuts a long backoff short, since the host has something new.
+func (r *Repo) retrySooner(w World) {
+	if r.Strikes > 0 {
+		r.FetchAt = min(r.FetchAt, r.nextFetch(w))
+	}
+}
+
+func (r *Repo) nextFetch(w World) Time {
+	at := w.Now.Add(ReorderGrace)
+	if r.Strikes > 0 {
+		at = max(at, r.FetchedAt.Add(backoff(r.Strikes-1, RetryCap)))
+	}
+	return at
+}
+
+func future(w World, rev atp.Rev) bool { return At(rev.Time()) > w.Now.Add(MaxFuture) }

@@ -1,0 +1,105 @@
+package actor
+
+import (
+	"strings"
+	"time"
+)
+
+// Task is work that the shard's leader does without the repo's host.
+type Task uint8
+
+// The tasks, in the order in which they are asked for.
+const (
+	Idle         Task = iota
+	Lookup            // resolve the DID: BeginLookup, then Resolved or LookupFailed
+	TellStatus        // give the apps the status, then clear State.TellStatus
+	TellIdentity      // likewise
+	Purge             // freeze, give the apps a delete for each record, then Purged
+	ReviewInbox       // offer each stored frame to Judge in order, then Reviewed
+	Replay            // freeze, give the whole repo to the apps that lack it, then Replayed
+)
+
+// Next says what to do now.
+func (r *Repo) Next(w World) Task {
+	switch {
+	case r.needsLookup() && r.LookupAt == 0 && !r.LookingUp:
+		return Lookup
+	case r.Frozen || r.Parked():
+		return Idle
+	case r.needsPurge():
+		return Purge
+	case r.TellStatus:
+		return TellStatus
+	case r.TellIdentity:
+		return TellIdentity
+	case r.Review && !r.blocked():
+		return ReviewInbox
+	case r.Served() && r.Skipped != "" && !r.Damaged:
+		return Replay
+	}
+	return Idle
+}
+
+// NeedsReplay reports whether an app was added since the repo was loaded.
+func (s *State) NeedsReplay(w World) bool { return s.Loaded() && s.Apps < w.LastApp }
+
+// Replayed records that all apps up to last have the repo, but for skipped.
+func (r *Repo) Replayed(last uint32, skipped AppSet) {
+	r.Apps, r.Skipped, r.ParkFailures = last, skipped, 0
+}
+
+// Wake ends every wait that has run out.
+func (r *Repo) Wake(w World) {
+	due := func(t Time) bool { return t != 0 && t <= w.Now }
+	if due(r.HintAt) && r.Hint > r.Rev {
+		if w.StreamBehind {
+			r.HintAt = w.Now.Add(HintGrace)
+		} else {
+			r.fallBehind(w, "the host lists a newer revision than the stream has brought")
+		}
+	}
+	if due(r.PollAt) {
+		r.Check = true
+	}
+	if due(r.RetryAt) {
+		r.Review = r.Inbox > 0
+	}
+	for _, t := range r.timers() {
+		if due(*t) {
+			*t = 0
+		}
+	}
+}
+
+// Park holds the repo back after an app's failure. Nothing is skipped: the
+// change is made again when the wait ends.
+func (r *Repo) Park(w World, err error) {
+	r.RetryAt = w.Now.Add(backoff(r.ParkFailures, RetryCap))
+	r.ParkFailures = more(r.ParkFailures)
+	r.explain(err.Error())
+}
+
+// Waits that keep a host from being asked in a loop.
+const (
+	// ReorderGrace lets a commit that is merely late close a gap.
+	ReorderGrace = 500 * time.Millisecond
+	// HintGrace lets the stream deliver a revision that a listing already shows.
+	HintGrace = 3 * time.Second
+	// RetryCap bounds a wait when there is reason to expect success, and keeps
+	// convergence within ten minutes.
+	RetryCap = 4 * time.Minute
+	// GiveUpCap bounds a wait when the same request will probably fail again.
+	GiveUpCap = 6 * time.Hour
+	// PollEvery is how often a chosen repo is compared with its host.
+	PollEvery = 5 * time.Minute
+)
+
+// backoff doubles from one second.
+func backoff(n uint8, limit time.Duration) time.Duration { return min(time.Second<<n, limit) }
+
+func more(n uint8) uint8 { return min(n+1, 16) }
+
+// explain keeps a bounded, valid copy of text that may come from outside.
+func (s *State) explain(problem string) {
+	s.Problem = strings.ToValidUTF8(problem[:min(len(problem), 300)], "?")
+}

@@ -1,0 +1,223 @@
+// Package actor decides what each event means for one repo. It does no I/O and
+// reads no clock, so any race can be replayed as a sequence of calls.
+//
+// Events only record facts in the [State]: a gap was seen, the key is in doubt,
+// the account is hidden. What to do about them is derived from the state each
+// time, by [Repo.Next] (work for the shard's leader), [State.Wanted] (work that
+// needs the repo's host) and [State.WakeAt] (when to look again). A new leader
+// therefore needs nothing but the stored state to carry on.
+//
+// The caller's duties, for one repo at a time:
+//
+//  1. Pass an event to its method.
+//  2. On [Apply], run the apps. Call [Repo.Applied] and commit the new state
+//     with their writes, or call [Repo.Park] if one failed.
+//  3. On [Wait], store the frame in the inbox if [Repo.Buffer] allows it.
+//  4. Do what [Repo.Next] says until it says [Idle], then store the state.
+package actor
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Time is Unix time in milliseconds. Zero means none.
+type Time int64
+
+// At converts t.
+func At(t time.Time) Time { return Time(t.UnixMilli()) }
+
+// Add returns t moved by d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d.Milliseconds()) }
+
+// Std converts t back; none gives the zero time.
+func (t Time) Std() time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(t)).UTC()
+}
+
+// Class is the urgency of a request to a repo's host, most urgent first.
+type Class uint8
+
+// A repo that is not loaded yet moves up from Backfill with each stream event.
+const (
+	Repair Class = iota
+	Hot
+	Busy
+	Backfill
+)
+
+// Origin says where a repo's key and host came from.
+type Origin uint8
+
+const (
+	// Unresolved means that there is no key, and Host is only who listed the repo.
+	Unresolved Origin = iota
+	// Exported entries count once the directory's export has been read to its end.
+	Exported
+	// Resolved identities come from a lookup of this DID.
+	Resolved
+)
+
+// Statuses with a meaning of their own. Any status but "" hides the account.
+const (
+	Deactivated = "deactivated"
+	Deleted     = "deleted"   // confirmed by the current host or the directory
+	Untracked   = "untracked" // removed by the operator
+)
+
+// State is all that is stored about a repo, its records and inbox aside.
+// It is comparable, so that an event which changes nothing costs no write.
+type State struct {
+	ID uint32 // in order of arrival within the shard; 0 until first stored
+
+	Rev        atp.Rev // of the last verified commit. It never falls, and survives a purge
+	Root       atp.CID // none while no records are held
+	Commit     string  // the signed block
+	Copy       uint64  // names the records in the store
+	Records    int64
+	Rows       int64  // live ops not yet folded into the copy's packs
+	Stage      uint64 // published app rows that are still draining into place
+	VerifiedAt Time   // when the stored records were last shown to give Root
+	Damaged    bool   // they did not; nothing is served or applied until a repair
+
+	Apps    uint32 // every app with an ID up to this one has seen the repo...
+	Skipped AppSet // ...but for these, which wait until the account is active
+
+	Key          verify.Key
+	Host, Handle string
+	Origin       Origin
+	DirectorySeq int64 // of the newest export entry taken
+	ResolvedAt   Time
+
+	// Lookups are numbered. One that began when Asked was n answers every ask
+	// up to n. The key may not be used while Distrusted is above Answered.
+	Asked, Answered, Distrusted uint32
+	LookupAt                    Time // no lookup before
+	LookupFailures              uint8
+
+	Status       string // "" while active
+	Check        bool   // the status must be confirmed with the host
+	CheckAt      Time   // no check before
+	PollAt       Time   // when to check although nothing was heard
+	TellStatus   bool   // the apps have yet to hear of the status
+	TellIdentity bool
+
+	Known     bool    // a host or the stream says that the repo exists
+	Seeded    bool    // the first fetch goes to another mirror
+	Class     Class   // of the first fetch
+	Behind    bool    // the chain is broken; cleared once Rev reaches Seen and Hint
+	Forced    bool    // the operator asked for a fetch
+	Seen      atp.Rev // the highest correctly signed revision met
+	Hint      atp.Rev // an unsigned claim of a higher revision
+	HintAt    Time    // when the stream has had its chance to deliver Hint
+	Tried     atp.Rev // a hint that a fetch has disproved
+	FetchAt   Time    // no fetch before
+	FetchedAt Time
+	Strikes   uint8 // recent fetches and failures; sets the backoff
+
+	Inbox, InboxBytes int64
+	Review            bool // the inbox may hold something that applies now
+
+	RetryAt      Time // the repo is parked until then, after an app failed
+	ParkFailures uint8
+
+	Problem string // why the repo is behind, for people
+}
+
+// Repo is a repo's state, with what its present leader is doing about it.
+type Repo struct {
+	State
+	DID string
+
+	Fetching  bool // a download has begun, so events must be kept
+	Frozen    bool // a large change is being prepared on top of this state
+	LookingUp bool
+	// Epoch rises whenever an answer from the host that is already on its way
+	// could no longer be trusted.
+	Epoch uint64
+}
+
+// World is what the shard knows beyond the repo.
+type World struct {
+	Now           Time
+	DirectoryRead bool // the export has been read to its end once
+	Chosen        bool // only repos that the operator added are mirrored
+	StreamBehind  bool // the stream is replaying, so listings run ahead of it
+	LastApp       uint32
+}
+
+// Loaded reports whether a verified copy is held.
+func (s *State) Loaded() bool { return !s.Root.IsZero() }
+
+// Active reports whether the account may be shown.
+func (s *State) Active() bool { return s.Status == "" }
+
+// Served reports whether readers may see the repo's data.
+func (s *State) Served() bool { return s.Loaded() && s.Active() }
+
+// Parked reports whether an app's failure is holding the repo back.
+func (s *State) Parked() bool { return s.RetryAt != 0 }
+
+// NeedsFetch reports whether only an export can bring the repo up to date.
+func (s *State) NeedsFetch() bool {
+	return s.Active() && (s.Loaded() && (s.Behind || s.Forced || s.Damaged) || !s.Loaded() && s.Known)
+}
+
+// Wanted says whether there is a request to make now, and how urgent it is.
+func (s *State) Wanted() (Class, bool) {
+	due := s.Check && s.CheckAt == 0 || s.NeedsFetch() && s.FetchAt == 0
+	if s.Rev != 0 {
+		return Repair, due && s.Host != ""
+	}
+	return s.Class, due && (s.Host != "" || s.Seeded)
+}
+
+// Immediately is the WakeAt of a repo whose leader has work in hand. Only a
+// successor acts on it.
+const Immediately Time = 1
+
+// WakeAt is when the repo next needs attention without any event, or 0.
+func (s *State) WakeAt() Time {
+	if s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
+		!s.Parked() && (s.needsPurge() || s.TellStatus || s.TellIdentity || s.Active() && (s.Review && !s.Damaged || s.Skipped != "")) {
+		return Immediately
+	}
+	var first Time
+	for _, t := range s.timers() {
+		if *t != 0 && (first == 0 || *t < first) {
+			first = *t
+		}
+	}
+	return first
+}
+
+func (s *State) timers() [6]*Time {
+	return [...]*Time{&s.FetchAt, &s.CheckAt, &s.LookupAt, &s.RetryAt, &s.HintAt, &s.PollAt}
+}
+
+// HasSeen reports whether an app has been given this repo's records.
+func (s *State) HasSeen(app uint32) bool { return app <= s.Apps && !s.Skipped.Has(app) }
+
+// AppSet is a small, comparable set of app IDs.
+type AppSet string
+
+// With returns the set with id added.
+func (a AppSet) With(id uint32) AppSet {
+	return AppSet(binary.BigEndian.AppendUint32([]byte(a), id))
+}
+
+// Has reports whether id is in the set.
+func (a AppSet) Has(id uint32) bool {
+	for ; len(a) >= 4; a = a[4:] {
+		if binary.BigEndian.Uint32([]byte(a[:4])) == id {
+			return true
+		}
+	}
+	return false
+}

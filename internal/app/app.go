@@ -1,0 +1,87 @@
+// Package app is what an app sees of the engine: a Change to read, and a Batch
+// to write.
+package app
+
+import (
+	"context"
+	"iter"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// App turns changes into its own state.
+//
+// Apply is called for one change of a repo at a time, in revision order, and
+// for different repos at once. It may run again for the same change after a
+// failure; only one run's writes commit, together with the repo's sync state.
+// An error or a panic parks that repo, and the change is tried again later.
+type App interface {
+	Apply(context.Context, *Change, *Batch) error
+}
+
+// Func makes an App of a function.
+type Func func(context.Context, *Change, *Batch) error
+
+// Apply calls f.
+func (f Func) Apply(ctx context.Context, c *Change, b *Batch) error { return f(ctx, c, b) }
+
+// Config names an app. Each name and version has keys of its own, and is given
+// all that the mirror already holds before readers turn to it.
+type Config struct {
+	Name    string
+	Version int
+	App     App
+}
+
+// Kind says what a Change is.
+type Kind uint8
+
+const (
+	// Commit is one commit from the stream.
+	Commit Kind = iota + 1
+	// Snapshot is the net difference between two revisions: a first load, or
+	// the way across a gap.
+	Snapshot
+	// Status means that the account was hidden, or shown again. It has no ops.
+	Status
+	// Identity means that the handle, host or key changed. It has no ops.
+	Identity
+	// Purge deletes every record of an account that is gone. Should it return,
+	// the next change starts from nothing.
+	Purge
+)
+
+func (k Kind) String() string {
+	switch k {
+	case Commit:
+		return "commit"
+	case Snapshot:
+		return "snapshot"
+	case Status:
+		return "status"
+	case Identity:
+		return "identity"
+	case Purge:
+		return "purge"
+	}
+	return "unknown"
+}
+
+// Change is one step in a repo's history.
+type Change struct {
+	Kind Kind
+	DID  string
+	// Since is the revision that the app last saw, or none in the repo's first
+	// change. Rev is the revision after this one, and Root its tree.
+	Since, Rev atp.Rev
+	Root       atp.CID
+	// Active says whether the account may be shown; Status, why not.
+	Active bool
+	Status string
+	// Handle is what the DID document claims. It is not verified.
+	Handle, Host string
+	// Ops yields the changed records in path order, with the old record for an
+	// update or a delete. An op is valid until the next, and must not be
+	// modified. Ops is never nil, and may be ranged over more than once.
+	Ops iter.Seq[atp.Op]
+}

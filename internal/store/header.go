@@ -1,0 +1,136 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// Format is the version of the layout that this package writes.
+const Format = 1
+
+// Header is a shard's own state. It is written with every log entry.
+type Header struct {
+	Format   int    `cbor:"1,keyasint"`
+	LastRepo uint32 `cbor:"2,keyasint,omitempty"`
+	LastID   uint64 `cbor:"3,keyasint,omitempty"` // of a copy, stage or run
+	LastApp  uint32 `cbor:"4,keyasint,omitempty"`
+	Records  int64  `cbor:"5,keyasint,omitempty"`
+	// Cursors has, for each source, the point up to which every event of this
+	// shard is applied, rejected or in an inbox.
+	Cursors map[string]atp.Seq `cbor:"6,keyasint,omitempty"`
+	// LogFloor is above every position of a log that was dropped.
+	LogFloor      uint64   `cbor:"7,keyasint,omitempty"`
+	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`
+	Directory     string   `cbor:"9,keyasint,omitempty"` // the export's cursor, in shard 0
+	Collections   []string `cbor:"10,keyasint,omitempty"`
+	// The scrub has reached ScrubAfter in a pass that began at ScrubBegan. The
+	// last whole pass began at Scrubbed.
+	ScrubAfter string     `cbor:"11,keyasint,omitempty"`
+	ScrubBegan actor.Time `cbor:"12,keyasint,omitempty"`
+	Scrubbed   actor.Time `cbor:"13,keyasint,omitempty"`
+}
+
+// Header returns the shard's header, whose Format is 0 in a new shard.
+func (v View) Header() (h Header, err error) {
+	_, err = v.get(v.Shard.key(tagHeader), func(value []byte) error { return cbor.Unmarshal(value, &h) })
+	if err == nil && h.Format > Format {
+		err = fmt.Errorf("the data has format %d, and this version reads formats up to %d: run a newer version", h.Format, Format)
+	}
+	return h, err
+}
+
+// PutHeader writes the header.
+func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.key(tagHeader), h) }
+
+func (w *Writes) setCBOR(k key, value any) {
+	b, err := cbor.Marshal(value)
+	must(err)
+	w.set(k, b)
+}
+
+// App is a Go app at one version, or a feed's consumer, as one shard knows it.
+type App struct {
+	ID       uint32 `cbor:"1,keyasint"`
+	Name     string `cbor:"2,keyasint"`
+	Version  int    `cbor:"3,keyasint,omitempty"`
+	Consumer bool   `cbor:"4,keyasint,omitempty"`
+	Spec     []byte `cbor:"5,keyasint,omitempty"`
+	// Complete is set once it has been given every repo that preceded it.
+	Complete bool `cbor:"6,keyasint,omitempty"`
+	// Its log is readable from Start, and was acknowledged up to Acked.
+	Start uint64 `cbor:"7,keyasint"`
+	Acked uint64 `cbor:"8,keyasint"`
+	// Lapsed is set once unacknowledged items had to be dropped.
+	Lapsed bool `cbor:"9,keyasint,omitempty"`
+}
+
+// Apps returns the shard's apps in order of ID.
+func (v View) Apps() (apps []App, err error) {
+	err = v.scanValues(v.Shard.key(tagAppInfo), nil, func(_, value []byte) error {
+		apps = append(apps, App{})
+		return cbor.Unmarshal(value, &apps[len(apps)-1])
+	})
+	return apps, err
+}
+
+// PutApp adds or updates an app.
+func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.key(tagAppInfo).u32(a.ID), a) }
+
+// DeleteApp removes an app with its rows. Trim its log first.
+func (w *Writes) DeleteApp(id uint32) {
+	w.delete(w.Shard.key(tagAppInfo).u32(id))
+	for _, tag := range []byte{tagApp, tagLog} {
+		prefix := w.Shard.key(tag).app(id)
+		w.deleteRange(prefix, prefix.end())
+	}
+}
+
+// HostRows visits the rows that the shard keeps for the hosts it owns.
+func (v View) HostRows(fn func(name string, value []byte)) error {
+	return v.scanValues(v.Shard.key(tagHosts), nil, func(name, value []byte) error {
+		fn(string(name), append([]byte{}, value...))
+		return nil
+	})
+}
+
+// PutHostRow writes one of those rows; nil deletes it.
+func (w *Writes) PutHostRow(name string, value []byte) {
+	if k := w.Shard.key(tagHosts).str(name); value == nil {
+		w.delete(k)
+	} else {
+		w.set(k, value)
+	}
+}
+
+// Intend marks id as written but not published.
+func (w *Writes) Intend(id uint64) { w.set(w.Shard.key(tagIntent).u64(id), nil) }
+
+// Fulfil removes that mark.
+func (w *Writes) Fulfil(id uint64) { w.delete(w.Shard.key(tagIntent).u64(id)) }
+
+// Intents returns the marked IDs.
+func (v View) Intents() ([]uint64, error) { return v.ids(tagIntent) }
+
+// Abandon removes all that v shows under a marked ID.
+func (w *Writes) Abandon(v View, id uint64) error {
+	for _, tag := range []byte{tagPack, tagStage, tagRun} {
+		if err := w.deletePrefix(v, w.Shard.key(tag).u64(id)); err != nil {
+			return err
+		}
+	}
+	w.Fulfil(id)
+	return nil
+}
+
+func (v View) ids(tag byte) (ids []uint64, err error) {
+	err = v.scanValues(v.Shard.key(tag), nil, func(rest, _ []byte) error {
+		ids = append(ids, binary.BigEndian.Uint64(rest))
+		return nil
+	})
+	return ids, err
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Waiting frames sort by revision, a commit before a sync. The frame's hash
+// keeps a forgery from replacing the real one.
+
+// InboxKey names a frame within its repo's inbox.
+type InboxKey string
+
+// InboxKeyOf returns the key of the frame that ev was parsed from.
+func InboxKeyOf(ev *verify.Event, frame []byte) InboxKey {
+	return InboxKey(key(nil).u64(uint64(ev.Rev)).tag(byte(ev.Kind)).u64(xxhash.Sum64(frame)))
+}
+
+// InboxRow is a waiting frame.
+type InboxRow struct {
+	Key    InboxKey
+	Stored actor.Stored
+	Frame  []byte
+}
+
+func (s Shard) inbox(repo uint32, k InboxKey) key { return s.key(tagInbox).u32(repo).str(string(k)) }
+
+// PutInbox stores a frame.
+func (w *Writes) PutInbox(repo uint32, r InboxRow) {
+	w.set(w.Shard.inbox(repo, r.Key), append(key(nil).u32(r.Stored.Asked), r.Frame...))
+}
+
+// DeleteInbox removes a frame.
+func (w *Writes) DeleteInbox(repo uint32, k InboxKey) { w.delete(w.Shard.inbox(repo, k)) }
+
+// ClearInbox removes every frame that v shows.
+func (w *Writes) ClearInbox(v View, repo uint32) error {
+	return w.deletePrefix(v, w.Shard.inbox(repo, ""))
+}
+
+// InInbox reports whether a frame is stored already.
+func (v View) InInbox(repo uint32, k InboxKey, pending Pending) (bool, error) {
+	full := v.Shard.inbox(repo, k)
+	if r, found, err := pending.find(full); found || err != nil {
+		return !r.deleted, err
+	}
+	return v.get(full, func([]byte) error { return nil })
+}
+
+// Inbox returns up to n frames after a key, and no more than about 4 MB.
+func (v View) Inbox(repo uint32, afterKey InboxKey, n int) (rows []InboxRow, err error) {
+	size := 0
+	err = v.scanValues(v.Shard.inbox(repo, ""), after(string(afterKey)), func(rest, value []byte) error {
+		rows = append(rows, InboxRow{InboxKey(rest), actor.Stored{Asked: binary.BigEndian.Uint32(value)}, bytes.Clone(value[4:])})
+		size += len(value)
+		return stopUnless(len(rows) < n && size < 4<<20)
+	})
+	return rows, err
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// An app's log is a string of bytes, and a position is an offset in it. Each
+// item is a flag (1 if its change goes on), its length and its data. The string
+// is stored in segments, each under the position of its end. The items of a
+// large change are written ahead as a run; its segment then holds only the
+// run's ID and length.
+
+const (
+	segmentInline = 0
+	segmentRun    = 1
+)
+
+// ErrLogPosition reports a position that is not the end of a stored item.
+var ErrLogPosition = errors.New("not a position in the log")
+
+// Items is a string of whole log items.
+type Items struct {
+	Bytes []byte
+	last  int // where the last item starts
+}
+
+// Continue marks the last item as one whose change goes on.
+func (s *Items) Continue() {
+	if len(s.Bytes) > 0 {
+		s.Bytes[s.last] = 1
+	}
+}
+
+// Append adds an item that ends its change.
+func (s *Items) Append(item []byte) {
+	s.last = len(s.Bytes)
+	s.Bytes = append(binary.AppendUvarint(append(s.Bytes, 0), uint64(len(item))), item...)
+}
+
+// PutSegment writes items that end at a position.
+func (w *Writes) PutSegment(app uint32, end uint64, items []byte) {
+	k := w.Shard.key(tagLog).app(app).u64(end)
+	op := w.batch.SetDeferred(len(k), 1+len(items))
+	copy(op.Key, k)
+	op.Value[0] = segmentInline
+	copy(op.Value[1:], items)
+	must(op.Finish())
+}
+
+// PutRunPart writes items that end at an offset in a run.
+func (w *Writes) PutRunPart(run, end uint64, items []byte) {
+	w.set(w.Shard.key(tagRun).u64(run).u64(end), items)
+}
+
+// PutRun gives a run of the given length its place in the log.
+func (w *Writes) PutRun(app uint32, end, run, length uint64) {
+	w.set(w.Shard.key(tagLog).app(app).u64(end), key{segmentRun}.u64(run).u64(length))
+}
+
+// LogHead returns the position at which an app's log ends.
+func (v View) LogHead(a App) (uint64, error) {
+	prefix := v.Shard.key(tagLog).app(a.ID)
+	head := a.Start
+	rd := reading{view: v}
+	if it := rd.open(prefix.clip().u64(a.Start), prefix.end()); it != nil && it.Last() {
+		head = binary.BigEndian.Uint64(it.Key()[len(prefix):])
+	}
+	return head, rd.close()
+}
+
+// LogItem is one item of a log.
+type LogItem struct {
+	Data []byte
+	End  uint64 // the position after it
+	More bool   // the next item belongs to the same change
+}
+
+// ReadLog returns the items after a position, until they fill maxBytes. If
+// exact is false, the position may lie inside an item, which is then skipped.
+func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items []LogItem, err error) {
+	take := func(end uint64, segment []byte) error {
+		pos := end - uint64(len(segment))
+		for c := (codec{in: bytes.Clone(segment)}); len(c.in) > 0; {
+			more, data := c.readUint() == 1, c.readBytes()
+			if c.failed {
+				return fmt.Errorf("%w: log segment", ErrCorrupt)
+			}
+			start := pos
+			if pos = end - uint64(len(c.in)); start >= from {
+				items, maxBytes = append(items, LogItem{data, pos, more}), maxBytes-int(pos-start)
+			} else if exact && pos > from {
+				return ErrLogPosition
+			}
+		}
+		return stopUnless(maxBytes > 0)
+	}
+	err = v.scanValues(v.Shard.key(tagLog).app(app), key(nil).u64(from+1), func(rest, value []byte) error {
+		end := binary.BigEndian.Uint64(rest)
+		if value[0] == segmentInline {
+			return take(end, value[1:])
+		}
+		start := end - binary.BigEndian.Uint64(value[9:])
+		run := append(v.Shard.key(tagRun), value[1:9]...)
+		err := v.scanValues(run, key(nil).u64(max(from, start)-start+1), func(rest, part []byte) error {
+			return take(start+binary.BigEndian.Uint64(rest), part)
+		})
+		if err != nil {
+			return err
+		}
+		return stopUnless(maxBytes > 0)
+	})
+	return items, err
+}
+
+// TrimLog removes the segments that end at or before upTo, and returns where
+// the log then starts.
+func (w *Writes) TrimLog(v View, a App, upTo uint64) (start uint64, err error) {
+	prefix := w.Shard.key(tagLog).app(a.ID).clip()
+	start = a.Start
+	err = v.scan(prefix, key(nil).u64(a.Start+1), func(rest []byte, it *pebble.Iterator) error {
+		end := binary.BigEndian.Uint64(rest)
+		if end > upTo {
+			return errStop
+		}
+		start = end
+		// Only a value of a pointer's size is worth fetching.
+		if lazy := it.LazyValue(); lazy.Len() == 17 && it.Value()[0] == segmentRun {
+			return w.deletePrefix(v, append(w.Shard.key(tagRun), it.Value()[1:9]...))
+		}
+		return nil
+	})
+	if err == nil && start > a.Start {
+		w.deleteRange(prefix.u64(a.Start), prefix.u64(start+1))
+	}
+	return start, err
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// State returns a repo's state. For an unknown repo it is a fresh one, with no ID.
+func (v View) State(did string) (s actor.State, err error) {
+	s.Class = actor.Backfill
+	_, err = v.get(v.Shard.key(tagState).str(did), func(value []byte) error { return decodeState(value, &s) })
+	return s, err
+}
+
+// States visits the repos after a DID, in order, while fn returns true.
+func (v View) States(afterDID string, fn func(did string, s *actor.State) bool) error {
+	return v.scanValues(v.Shard.key(tagState), after(afterDID), func(did, value []byte) error {
+		var s actor.State
+		if err := decodeState(value, &s); err != nil {
+			return err
+		}
+		return stopUnless(fn(string(did), &s))
+	})
+}
+
+// Warm reads every state row once, which is ten times faster than letting
+// single lookups bring them in from a cold disk.
+func (v View) Warm(stopped func() bool) error {
+	return v.scan(v.Shard.key(tagState), nil, func([]byte, *pebble.Iterator) error { return stopUnless(!stopped()) })
+}
+
+func stopUnless(more bool) error {
+	if more {
+		return nil
+	}
+	return errStop
+}
+
+func decodeState(value []byte, s *actor.State) error {
+	c := codec{in: value}
+	if c.state(s); c.failed {
+		return fmt.Errorf("%w: repo state", ErrCorrupt)
+	}
+	return nil
+}
+
+// Queue names the queue of one host's wanted repos of one class.
+type Queue struct {
+	Host  string
+	Class actor.Class
+}
+
+// SeedHost stands for the mirror that first fetches are taken from.
+const SeedHost = "seed"
+
+// QueueOf returns the queue that a repo belongs in, if any.
+func QueueOf(s *actor.State) (Queue, bool) {
+	class, ok := s.Wanted()
+	switch {
+	case !ok:
+		return Queue{}, false
+	case s.Seeded && !s.Check:
+		return Queue{SeedHost, class}, true
+	}
+	return Queue{s.Host, class}, s.Host != ""
+}
+
+func (s Shard) queue(q Queue) key { return s.key(tagWanted).host(q.Host).tag(byte(q.Class)) }
+
+// PutState writes a repo's state. The rows that index repos are all derived
+// from it here, so they cannot disagree with it. old is what was stored before.
+func (w *Writes) PutState(did string, old, now *actor.State) {
+	s := w.Shard
+	c := codec{writing: true, out: make([]byte, 0, 512)}
+	c.state(now)
+	w.set(s.key(tagState).str(did), c.out)
+
+	was, wasWanted := QueueOf(old)
+	if is, wanted := QueueOf(now); was != is || wasWanted != wanted {
+		w.move(wasWanted, s.queue(was).str(did), wanted, s.queue(is).str(did))
+	}
+	if was, is := old.WakeAt(), now.WakeAt(); was != is {
+		w.move(was != 0, s.key(tagTimer).u64(uint64(was)).str(did), is != 0, s.key(tagTimer).u64(uint64(is)).str(did))
+	}
+	if old.Loaded() != now.Loaded() || now.Loaded() && old.Host != now.Host {
+		w.move(old.Loaded(), s.key(tagHostRepo).host(old.Host).u32(now.ID), now.Loaded(), s.key(tagHostRepo).host(now.Host).u32(now.ID))
+	}
+	if old.Loaded() != now.Loaded() || old.Served() != now.Served() {
+		served := byte(0)
+		if now.Served() {
+			served = 1
+		}
+		w.set(s.key(tagOwner).u32(now.ID), append([]byte{served}, did...))
+	}
+	if was, is := tallyOf(old), tallyOf(now); was != is || old.Host != now.Host {
+		w.tally(old.Host, was, -1)
+		w.tally(now.Host, is, 1)
+	}
+}
+
+func (w *Writes) move(had bool, from key, has bool, to key) {
+	if had {
+		w.delete(from)
+	}
+	if has {
+		w.set(to, nil)
+	}
+}
+
+// Owner returns the DID of a repo that has been loaded, and whether it is served.
+func (v View) Owner(repo uint32) (did string, served bool, err error) {
+	_, err = v.get(v.Shard.key(tagOwner).u32(repo), func(value []byte) error {
+		did, served = string(value[1:]), value[0] == 1
+		return nil
+	})
+	return did, served, err
+}
+
+// HostRepos visits the IDs of a host's loaded repos.
+func (v View) HostRepos(host string, fn func(repo uint32) error) error {
+	return v.scan(v.Shard.key(tagHostRepo).host(host), nil, func(rest []byte, _ *pebble.Iterator) error {
+		return fn(binary.BigEndian.Uint32(rest))
+	})
+}
+
+// Wanted returns up to n DIDs of a queue, after a DID.
+func (v View) Wanted(q Queue, afterDID string, n int) (dids []string, err error) {
+	err = v.scan(v.Shard.queue(q), after(afterDID), func(did []byte, _ *pebble.Iterator) error {
+		dids = append(dids, string(did))
+		return stopUnless(len(dids) < n)
+	})
+	return dids, err
+}
+
+// Queues visits each queue that is not empty, at the cost of one seek.
+func (v View) Queues(fn func(Queue)) error {
+	prefix := v.Shard.key(tagWanted)
+	rd := reading{view: v}
+	it := rd.open(prefix, prefix.end())
+	for ok := it != nil && it.First(); ok; {
+		host, rest, _ := bytes.Cut(it.Key()[len(prefix):], []byte{0})
+		q := Queue{string(host), actor.Class(rest[0])}
+		fn(q)
+		ok = it.SeekGE(v.Shard.queue(q).end())
+	}
+	return rd.close()
+}
+
+// Timer is a repo's next wake-up.
+type Timer struct {
+	At  actor.Time
+	DID string
+}
+
+// Timers returns up to n timers after one, as far as until.
+func (v View) Timers(from Timer, until actor.Time, n int) (timers []Timer, err error) {
+	err = v.scan(v.Shard.key(tagTimer), after([]byte(key(nil).u64(uint64(from.At)).str(from.DID))), func(rest []byte, _ *pebble.Iterator) error {
+		at := actor.Time(binary.BigEndian.Uint64(rest))
+		if at > until {
+			return errStop
+		}
+		timers = append(timers, Timer{at, string(rest[8:])})
+		return stopUnless(len(timers) < n)
+	})
+	return timers, err
+}

@@ -1,0 +1,131 @@
+// Package store lays a shard's data out in Pebble.
+//
+// Nothing here writes to the database. A [View] reads, and a [Writes] collects
+// a batch that the shard's leader sends through its Raft log.
+//
+// Three things are too large for one batch, and each becomes visible through
+// one small write instead:
+//
+//   - A repo's records go into the packs of a new copy, which nobody reads
+//     until the repo's state names it.
+//   - An app's rows go into the sorted chunks of a stage. Readers merge the
+//     published stages over the rows in place, while the leader drains them
+//     there a chunk at a time.
+//   - An app's log items go into a run, which one row of the log points to.
+//
+// All three are named by a number that is never reused. Until publication an
+// intent row marks it, so that a new leader can delete what its predecessor
+// left half written.
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DefaultCacheBytes is the block cache of a node.
+const DefaultCacheBytes = 1 << 30
+
+const memTableBytes = 64 << 20
+
+// ErrCorrupt reports stored bytes that do not decode.
+var ErrCorrupt = errors.New("stored data is damaged")
+
+// Options describes a node's data store.
+type Options struct {
+	Dir        string
+	FS         vfs.FS // the real one if nil
+	CacheBytes int64
+	Logger     *slog.Logger
+	// OnCorruption is told of a file that fails its checksum. The read fails too.
+	OnCorruption func(pebble.DataCorruptionInfo)
+}
+
+// Open opens the data store. It has no write-ahead log: the Raft log is one.
+func Open(o Options) (*pebble.DB, error) {
+	if o.CacheBytes == 0 {
+		o.CacheBytes = DefaultCacheBytes
+	}
+	opts := &pebble.Options{
+		FS:                 o.FS,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Merger:             sumMerger,
+		Logger:             pebbleLogger{o.Logger},
+		// Pebble counts memtables against the cache.
+		CacheSize:                   o.CacheBytes + 2*memTableBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 6,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
+		LBaseMaxBytes:               512 << 20,
+		MaxOpenFiles:                8192,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)/2) },
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
+			if o.OnCorruption != nil {
+				o.OnCorruption(info)
+			}
+		}},
+	}
+	opts.TargetFileSizes[0] = 8 << 20
+	for i := range opts.Levels {
+		opts.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		opts.Levels[i].BlockSize = 8 << 10
+	}
+	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
+		}
+	}
+	db, err := pebble.Open(o.Dir, opts)
+	if err != nil {
+		return nil, fmt.Errorf("open the data store in %s (is another node using it?): %w", o.Dir, err)
+	}
+	return db, nil
+}
+
+// sumMerger adds up signed varints, so that a counter changes without a read.
+var sumMerger = &pebble.Merger{
+	Name: "atmirror.sum",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		s := sum(varint(value))
+		return &s, nil
+	},
+}
+
+type sum int64
+
+func (s *sum) MergeNewer(value []byte) error { *s += sum(varint(value)); return nil }
+func (s *sum) MergeOlder(value []byte) error { return s.MergeNewer(value) }
+func (s *sum) Finish(bool) ([]byte, io.Closer, error) {
+	return binary.AppendVarint(nil, int64(*s)), nil, nil
+}
+
+func varint(b []byte) int64 {
+	n, _ := binary.Varint(b)
+	return n
+}
+
+type pebbleLogger struct{ log *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("data store: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}

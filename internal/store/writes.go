@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+)
+
+// Writes is a set of writes to one shard that will commit together. It is not
+// safe for concurrent use.
+type Writes struct {
+	Shard Shard
+	batch pebble.Batch
+}
+
+// NewWrites returns an empty set.
+func (s Shard) NewWrites() *Writes { return &Writes{Shard: s} }
+
+// A Pebble batch without a database fails only on misuse, hence must.
+
+func (w *Writes) set(k, value []byte)   { must(w.batch.Set(k, value, nil)) }
+func (w *Writes) merge(k, value []byte) { must(w.batch.Merge(k, value, nil)) }
+func (w *Writes) delete(k []byte)       { must(w.batch.Delete(k, nil)) }
+func (w *Writes) deleteRange(from, to []byte) {
+	must(w.batch.DeleteRange(from, to, nil))
+}
+
+func must(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("store: %v", err))
+	}
+}
+
+// Add appends other's writes.
+func (w *Writes) Add(other *Writes) { must(w.batch.Apply(&other.batch, nil)) }
+
+// Len is the size in bytes.
+func (w *Writes) Len() int { return w.batch.Len() }
+
+// Rows is the number of writes.
+func (w *Writes) Rows() int { return int(w.batch.Count()) }
+
+// Repr returns the Pebble batch. w must not change afterwards.
+func (w *Writes) Repr() []byte { return w.batch.Repr() }
+
+// rangeDeleteRows is the size from which a prefix is removed by one range
+// tombstone. Each of those slows every read until the memtable is flushed, so
+// small prefixes go row by row.
+const rangeDeleteRows = 512
+
+// deletePrefix removes the keys that v shows under prefix.
+func (w *Writes) deletePrefix(v View, prefix key) error {
+	var keys [][]byte
+	err := v.scan(prefix, nil, func(_ []byte, it *pebble.Iterator) error {
+		if keys = append(keys, bytes.Clone(it.Key())); len(keys) == rangeDeleteRows {
+			return errStop
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(keys) == rangeDeleteRows {
+		w.deleteRange(prefix, prefix.end())
+		return nil
+	}
+	for _, k := range keys {
+		w.delete(k)
+	}
+	return nil
+}
+
+// row is a key with its value, or its deletion.
+type row struct {
+	key, value []byte
+	deleted    bool
+}
+
+// eachRow visits the point writes in a batch, in order.
+func eachRow(repr []byte, fn func(row)) error {
+	for r := batchrepr.Read(repr); ; {
+		kind, k, value, ok, err := r.Next()
+		if !ok {
+			return err
+		}
+		if kind != pebble.InternalKeyKindRangeDelete {
+			fn(row{k, value, kind == pebble.InternalKeyKindDelete})
+		}
+	}
+}
+
+// findRow returns a batch's last write to k.
+func findRow(repr, k []byte) (last row, found bool, err error) {
+	err = eachRow(repr, func(r row) {
+		if bytes.Equal(r.key, k) {
+			last, found = r, true
+		}
+	})
+	return last, found, err
+}
+
+// Pending is one repo's writes that may not have reached the store, oldest
+// first. They are searched only when a change needs an earlier value, which is
+// rare enough to need no index.
+type Pending []*Writes
+
+func (p Pending) find(k []byte) (row, bool, error) {
+	for i := len(p) - 1; i >= 0; i-- {
+		if r, ok, err := findRow(p[i].Repr(), k); ok || err != nil {
+			return r, ok, err
+		}
+	}
+	return row{}, false, nil
+}
