@@ -1,0 +1,114 @@
+package testenv
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// nodeMajor is the version that the reference PDS and its SQLite binding are built for.
+const nodeMajor = "22"
+
+// Node is Node.js with the packages of the reference network, among them
+// @atproto/tap, @atproto/repo and pg.
+type Node struct {
+	Bin     string
+	Modules string // the node_modules directory
+}
+
+// refnetDir returns the folder with the reference network's launcher and lock
+// file. It is not part of the repository, so its absence always skips.
+func refnetDir(t testing.TB) string {
+	t.Helper()
+	dir := filepath.Join(Root(t), "..", "shared", "refnet")
+	if _, err := os.Stat(dir); err != nil {
+		t.Skip("this test needs the reference network in ../shared/refnet")
+	}
+	return dir
+}
+
+// InstallNode installs the packages into the user's cache directory, once for
+// each lock file. The first time takes about two minutes, to compile SQLite.
+func InstallNode(t testing.TB) Node {
+	t.Helper()
+	source := refnetDir(t)
+	cache, err := os.UserCacheDir()
+	require.NoError(t, err)
+	cache = filepath.Join(cache, "atmirror")
+	n := Node{Bin: findNode(t, filepath.Join(cache, "node", "bin", "node"), "node")}
+
+	lock, err := os.ReadFile(filepath.Join(source, "package-lock.json"))
+	require.NoError(t, err)
+	dir := filepath.Join(cache, fmt.Sprintf("npm-%.8x", sha256.Sum256(lock)))
+	n.Modules = filepath.Join(dir, "node_modules")
+	require.NoError(t, os.MkdirAll(dir, 0o755))
+
+	// Test binaries run side by side. The stamp is their lock, and is empty until the install is complete.
+	stamp, err := os.OpenFile(filepath.Join(dir, "installed"), os.O_CREATE|os.O_RDWR, 0o644)
+	require.NoError(t, err)
+	defer stamp.Close()
+	require.NoError(t, syscall.Flock(int(stamp.Fd()), syscall.LOCK_EX))
+	info, err := stamp.Stat()
+	require.NoError(t, err)
+	if info.Size() == 0 {
+		copyInto(t, dir, filepath.Join(source, "package.json"))
+		copyInto(t, dir, filepath.Join(source, "package-lock.json"))
+		n.npm(t, dir, "ci", "--ignore-scripts", "--no-audit", "--no-fund")
+		n.npm(t, dir, "rebuild", "better-sqlite3")
+		_, err = stamp.WriteString("yes\n")
+		require.NoError(t, err)
+	}
+	return n
+}
+
+func findNode(t testing.TB, candidates ...string) string {
+	t.Helper()
+	for _, name := range candidates {
+		out, err := exec.Command(name, "-p", "process.versions.node + ' ' + process.execPath").Output()
+		if version, path, _ := strings.Cut(string(out), " "); err == nil && strings.HasPrefix(version, nodeMajor+".") {
+			return strings.TrimSpace(path)
+		}
+	}
+	missing(t, "Node "+nodeMajor+" on PATH")
+	return ""
+}
+
+func (n Node) npm(t testing.TB, dir string, args ...string) {
+	t.Helper()
+	bin := filepath.Dir(n.Bin)
+	cmd := exec.Command(filepath.Join(bin, "npm"), args...)
+	cmd.Dir = dir
+	// Without the npm_config settings the build would download a binary, or Node's headers.
+	cmd.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"), "JOBS=max",
+		"npm_config_build_from_source=true", "npm_config_nodedir="+filepath.Dir(bin))
+	output(t, cmd)
+}
+
+// Command runs a copy of a script from a directory where it can import the
+// packages. TypeScript works too, with its types stripped.
+func (n Node) Command(t testing.TB, script string, args ...string) *exec.Cmd {
+	t.Helper()
+	dir := t.TempDir()
+	require.NoError(t, os.Symlink(n.Modules, filepath.Join(dir, "node_modules")))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type":"module"}`), 0o644))
+	flags := []string{"--experimental-strip-types", "--no-warnings", copyInto(t, dir, script)}
+	cmd := exec.Command(n.Bin, append(flags, args...)...)
+	cmd.Dir = dir
+	return cmd
+}
+
+func copyInto(t testing.TB, dir, file string) string {
+	t.Helper()
+	data, err := os.ReadFile(file)
+	require.NoError(t, err)
+	target := filepath.Join(dir, filepath.Base(file))
+	require.NoError(t, os.WriteFile(target, data, 0o644))
+	return target
+}
