@@ -1,7 +1,7 @@
 // Package peer carries bytes between nodes: named calls and streams over gRPC
 // with mutual TLS. It knows nothing of shards or membership.
 //
-// Each peer is reached over up to three connections, one for each [Lane], so
+// Each peer is reached over up to four connections, one for each [Lane], so
 // that Raft never queues behind a snapshot or a large answer.
 //
 // The hard part is a peer that is paused or cut off: TCP reports nothing for
@@ -17,10 +17,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
+	"io"
+	"strconv"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -49,20 +52,28 @@ var (
 // Header says who is calling whom. An address outlives the node behind it, so
 // the receiver checks it on every call.
 type Header struct {
-	Cluster  string // without spaces; empty for a node that is in none
+	Cluster  string // the caller's; empty if it is in none
+	Addr     string // the caller's
 	From, To uint64
 }
 
 func (h Header) attach(ctx context.Context) context.Context {
-	return metadata.NewOutgoingContext(ctx, metadata.MD{headerKey: {fmt.Sprintf("%x %x %s", h.From, h.To, h.Cluster)}})
+	fields := []string{h.Cluster, h.Addr, strconv.FormatUint(h.From, 16), strconv.FormatUint(h.To, 16)}
+	return metadata.NewOutgoingContext(ctx, metadata.MD{headerKey: fields})
 }
 
 func headerOf(ctx context.Context) (h Header) {
-	if v := metadata.ValueFromIncomingContext(ctx, headerKey); len(v) == 1 {
-		_, _ = fmt.Sscanf(v[0], "%x %x %s", &h.From, &h.To, &h.Cluster) // a missing part stays zero
+	if fields := metadata.ValueFromIncomingContext(ctx, headerKey); len(fields) == 4 {
+		h.Cluster, h.Addr = fields[0], fields[1]
+		h.From, _ = strconv.ParseUint(fields[2], 16, 64) // 0 is nobody's id
+		h.To, _ = strconv.ParseUint(fields[3], 16, 64)
 	}
 	return h
 }
+
+// Refuse makes an error that the caller sees as ErrUnreachable: the node that
+// it wants is not serving at this address.
+func Refuse(why error) error { return status.Error(codes.Unavailable, why.Error()) }
 
 // rawCodec sends *[]byte as it is.
 type rawCodec struct{}
@@ -88,6 +99,7 @@ type Stream struct {
 	explain func(error) error
 	close   func()
 	unread  []byte
+	readErr error
 }
 
 // Send queues one message and takes ownership of it.
@@ -110,15 +122,21 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 	return n, nil
 }
 
-func (s *Stream) Read(p []byte) (n int, err error) {
-	for len(s.unread) == 0 {
-		if s.unread, err = s.Recv(); err != nil {
-			return 0, err
+// EndWrite ends the bytes with an empty message. Other messages may follow.
+func (s *Stream) EndWrite() error { return s.Send(nil) }
+
+// Read returns io.EOF only after the other end's EndWrite.
+func (s *Stream) Read(p []byte) (int, error) {
+	if len(s.unread) == 0 && s.readErr == nil {
+		if s.unread, s.readErr = s.Recv(); errors.Is(s.readErr, io.EOF) {
+			s.readErr = io.ErrUnexpectedEOF
+		} else if s.readErr == nil && len(s.unread) == 0 {
+			s.readErr = io.EOF
 		}
 	}
-	n = copy(p, s.unread)
+	n := copy(p, s.unread)
 	s.unread = s.unread[n:]
-	return n, nil
+	return n, s.readErr
 }
 
 // Close abandons a stream that this node opened, with whatever is still queued.

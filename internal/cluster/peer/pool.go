@@ -20,14 +20,15 @@ type Lane uint8
 
 // The lanes.
 const (
-	Calls Lane = iota // requests and answers
-	Raft              // votes, heartbeats and log entries
-	Bulk              // snapshots, exports and other streams
+	Calls   Lane = iota // requests and answers
+	Votes               // Raft's votes, heartbeats and acknowledgements
+	Entries             // Raft's log entries
+	Bulk                // snapshots, exports and other streams
 )
 
 // patience is how long a ping may go unanswered in total silence. A call is
 // simply made again elsewhere; breaking the others costs more.
-var patience = [...]time.Duration{Calls: time.Second, Raft: 2 * time.Second, Bulk: 2 * time.Second}
+var patience = [...]time.Duration{Calls: time.Second, Votes: 2 * time.Second, Entries: 2 * time.Second, Bulk: 2 * time.Second}
 
 // Dialer opens a TCP connection.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)

@@ -1,0 +1,162 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// ErrRefused matches a request that names no node, or that would harm the cluster.
+var ErrRefused = errors.New("refused")
+
+type changeKind uint8
+
+const (
+	changeJoin changeKind = iota
+	changeDrain
+	changeResume
+	changeRemove
+	changeRestored
+)
+
+// change is a request to the controller.
+type change struct {
+	Kind changeKind
+	Node NodeID
+	Addr string // for changeJoin
+}
+
+func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
+	l, err := c.own.change.Call(ctx, c.view.Load().metaSlot(), ch)
+	c.adopt(l)
+	return l, err
+}
+
+func (c *Cluster) serveChange(ctx context.Context, _ int, ch change) (*layout, error) {
+	ctl := c.controller.Load()
+	if ctl == nil {
+		return nil, ErrRetry
+	}
+	if ch.Kind == changeJoin {
+		// Finding the node at the address proves that its predecessor there is gone.
+		if g := c.greet(ctx, []string{ch.Addr})[0]; g.err != nil {
+			return nil, fmt.Errorf("%s cannot call it back (check --advertise): %s", c.addr, g.err.Error())
+		} else if g.ID != ch.Node {
+			return nil, fmt.Errorf("another node answers at %s (check --advertise)", ch.Addr)
+		}
+	}
+	if err := ctl.lead.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	l, err := ctl.update(ch.apply)
+	select {
+	case ctl.wake <- struct{}{}:
+	default:
+	}
+	return l, err
+}
+
+func (ch change) apply(l *layout) error {
+	m, removed := l.member(ch.Node), slices.Contains(l.Removed, ch.Node)
+	switch {
+	case ch.Kind == changeRestored:
+		l.Restoring = false
+	case removed && ch.Kind == changeRemove:
+	case removed:
+		return ErrRemoved
+	case ch.Kind == changeJoin:
+		for i := range l.Nodes {
+			if old := &l.Nodes[i]; old.Addr == ch.Addr && old.ID != ch.Node {
+				old.Addr, old.Dead = "", true
+			}
+		}
+		if m == nil {
+			l.Nodes = append(l.Nodes, member{ID: ch.Node, Addr: ch.Addr})
+		} else {
+			m.Addr, m.Dead = ch.Addr, false
+		}
+	case m == nil:
+		return fmt.Errorf("%w: node %v is not a member", ErrRefused, ch.Node)
+	case ch.Kind == changeResume:
+		m.Draining, m.Leaving = false, false
+	case !slices.ContainsFunc(l.Nodes, func(other member) bool { return other.ID != m.ID && !other.Draining && !other.Dead }):
+		return fmt.Errorf("%w: no other node could take over from %s", ErrRefused, m.name())
+	default:
+		m.Draining, m.Leaving = true, m.Leaving || ch.Kind == changeRemove
+	}
+	return nil
+}
+
+// Drain moves every lead off a node, and every replica that another node can
+// take; it never lowers the number of copies. The node stays drained, across
+// restarts, until Resume. A node is named by its peer address or its id.
+//
+// Drain returns when that is done. If ctx ends first, the work goes on.
+func (c *Cluster) Drain(ctx context.Context, node string) error {
+	return c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
+		for slot, g := range p.groups {
+			if g == nil || g.Leader == id || g.has(id) && !p.settled(slot) {
+				return false
+			}
+			if slices.Contains(p.Place[slot], id) && slices.ContainsFunc(p.Nodes, func(m member) bool {
+				return !m.Draining && !m.Dead && !slices.Contains(p.Place[slot], m.ID)
+			}) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// Remove drains a node, alive or not, and takes it out of the cluster for good.
+// Where too few nodes remain, shards are left with fewer copies. The node stops
+// by itself. Remove returns when that is done; if ctx ends first, the work goes on.
+func (c *Cluster) Remove(ctx context.Context, node string) error {
+	return c.administer(ctx, changeRemove, node, func(p *picture, id NodeID) bool { return p.member(id) == nil })
+}
+
+// Resume undoes Drain, or a Remove that has not finished.
+func (c *Cluster) Resume(ctx context.Context, node string) error {
+	return c.administer(ctx, changeResume, node, func(*picture, NodeID) bool { return true })
+}
+
+func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, done func(*picture, NodeID) bool) error {
+	if err := c.await(ctx); err != nil {
+		return err
+	}
+	id, err := c.view.Load().find(node)
+	if err != nil {
+		return err
+	}
+	if _, err := c.request(ctx, change{Kind: kind, Node: id}); err != nil {
+		return err
+	}
+	for {
+		l := c.view.Load().layout
+		if done(c.survey(ctx, l, noBriefing), id) {
+			return nil
+		}
+		if m := l.member(id); m == nil || !m.Draining {
+			return fmt.Errorf("%s was resumed or removed in the meantime", node)
+		}
+		if !sleep(ctx, surveyEvery/2) {
+			return fmt.Errorf("%s is still being drained, and that goes on: %w", node, ctx.Err())
+		}
+		if err := c.usable(); err != nil && !errors.Is(err, ErrRemoved) {
+			return err
+		}
+	}
+}
+
+func (l *layout) find(node string) (NodeID, error) {
+	var names []string
+	for _, m := range l.Nodes {
+		if node == m.name() || node == m.ID.String() {
+			return m.ID, nil
+		}
+		names = append(names, m.name())
+	}
+	return 0, fmt.Errorf("%w: there is no node %q; the members are %s", ErrRefused, node, strings.Join(names, ", "))
+}

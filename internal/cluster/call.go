@@ -1,0 +1,230 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Method is a call that runs on one of a shard's nodes. A local call passes its
+// values as they are, so neither side may change them afterwards; a remote one
+// sends their exported fields as CBOR.
+//
+// A call is repeated, through failovers and away from silent peers, until it is
+// answered or its context ends. So handlers must be idempotent.
+type Method[Req, Resp any] struct {
+	c       *Cluster
+	name    string
+	target  Target
+	handler func(context.Context, int, Req) (Resp, error)
+}
+
+// batch is one node's share of a call.
+type batch[Req any] struct {
+	_     struct{} `cbor:",toarray"`
+	Slots []int
+	Reqs  []Req // one for each slot, or one for all
+}
+
+func (b batch[Req]) req(i int) Req { return b.Reqs[min(i, len(b.Reqs)-1)] }
+
+type batchAnswer[Resp any] struct {
+	_        struct{} `cbor:",toarray"`
+	Resps    []Resp
+	Failures map[int]*failure // by position
+}
+
+// Register adds a method. Every node registers the same ones, before Start.
+// A handler returns ErrRetry, or replica's ErrNotLeader or ErrNotReady, to have
+// the call routed again. Other errors end it, and keep their text.
+func Register[Req, Resp any](c *Cluster, name string, target Target, handler func(ctx context.Context, shard int, req Req) (Resp, error)) *Method[Req, Resp] {
+	m := &Method[Req, Resp]{c, name, target, handler}
+	handle(c, name, func(ctx context.Context, b batch[Req]) (answer batchAnswer[Resp], _ error) {
+		if len(b.Slots) == 0 || len(b.Reqs) != 1 && len(b.Reqs) != len(b.Slots) {
+			return answer, fmt.Errorf("%s: %d requests for %d shards", name, len(b.Reqs), len(b.Slots))
+		}
+		var errs []error
+		answer.Resps, errs = m.runBatch(ctx, b)
+		answer.Failures = map[int]*failure{}
+		for i, err := range errs {
+			if err != nil {
+				answer.Failures[i] = c.pack(err)
+			}
+		}
+		return answer, nil
+	})
+	return m
+}
+
+// Call runs the method on one shard.
+func (m *Method[Req, Resp]) Call(ctx context.Context, shard int, req Req) (resp Resp, err error) {
+	resps, err := m.call(ctx, batch[Req]{Slots: []int{shard}, Reqs: []Req{req}})
+	if err != nil {
+		return resp, err
+	}
+	return resps[0], nil
+}
+
+// CallEach runs the method on some shards at once, each with its own request.
+// The first error ends the others.
+func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[int]Req) (map[int]Resp, error) {
+	b := batch[Req]{Slots: make([]int, 0, len(reqs)), Reqs: make([]Req, 0, len(reqs))}
+	for shard, req := range reqs {
+		b.Slots, b.Reqs = append(b.Slots, shard), append(b.Reqs, req)
+	}
+	resps, err := m.call(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	out := make(map[int]Resp, len(resps))
+	for i, resp := range resps {
+		out[b.Slots[i]] = resp
+	}
+	return out, nil
+}
+
+// CallAll runs the method on every shard at once, sending req once to each
+// node. The result is indexed by shard.
+func (m *Method[Req, Resp]) CallAll(ctx context.Context, req Req) ([]Resp, error) {
+	if err := m.c.await(ctx); err != nil {
+		return nil, err
+	}
+	b := batch[Req]{Slots: make([]int, m.c.Shards()), Reqs: []Req{req}}
+	for shard := range b.Slots {
+		b.Slots[shard] = shard
+	}
+	return m.call(ctx, b)
+}
+
+// fanOut is one call in progress. Each position belongs to one goroutine at a time.
+type fanOut[Req, Resp any] struct {
+	*Method[Req, Resp]
+	all    batch[Req]
+	routes []route
+	resps  []Resp
+}
+
+func (m *Method[Req, Resp]) call(ctx context.Context, b batch[Req]) ([]Resp, error) {
+	if err := m.c.await(ctx); err != nil {
+		return nil, err
+	}
+	f := fanOut[Req, Resp]{m, b, make([]route, len(b.Slots)), make([]Resp, len(b.Slots))}
+	positions, v := make([]int, len(b.Slots)), m.c.view.Load()
+	for i, slot := range b.Slots {
+		if err := v.checkSlot(slot, m.target); err != nil {
+			return nil, err
+		}
+		positions[i], f.routes[i].slot = i, slot
+	}
+	if err := f.spread(ctx, positions); err != nil {
+		return nil, err
+	}
+	return f.resps, nil
+}
+
+// spread sends each node its share. A share that must be repeated is spread
+// again without waiting for the others.
+func (f *fanOut[Req, Resp]) spread(ctx context.Context, positions []int) error {
+	for len(positions) > 0 {
+		shares, v := map[NodeID][]int{}, f.c.view.Load()
+		for _, i := range positions {
+			node := f.routes[i].next(f.c, v, f.target)
+			shares[node] = append(shares[node], i)
+		}
+		if len(shares) > 1 {
+			g, ctx := errgroup.WithContext(ctx)
+			for _, share := range shares {
+				g.Go(func() error {
+					again, err := f.send(ctx, share)
+					if err != nil {
+						return err
+					}
+					return f.spread(ctx, again)
+				})
+			}
+			return g.Wait()
+		}
+		var err error
+		if positions, err = f.send(ctx, positions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send tries one node, and returns the positions to try again after its backoff.
+func (f *fanOut[Req, Resp]) send(ctx context.Context, share []int) (again []int, err error) {
+	b := f.all
+	if len(share) < len(b.Slots) {
+		b = batch[Req]{Slots: make([]int, len(share)), Reqs: make([]Req, min(len(share), len(f.all.Reqs)))}
+		for j, i := range share {
+			b.Slots[j] = f.all.Slots[i]
+		}
+		for j := range b.Reqs {
+			b.Reqs[j] = f.all.req(share[j])
+		}
+	}
+	resps, errs := f.ask(ctx, f.routes[share[0]].node, b)
+	for j, i := range share {
+		switch {
+		case f.routes[i].retry(f.c, f.target, errs[j]):
+			again = append(again, i)
+		case errs[j] != nil:
+			return nil, errs[j]
+		default:
+			f.resps[i] = resps[j]
+		}
+	}
+	if len(again) > 0 {
+		err = f.routes[again[0]].wait(ctx, f.c, f.name)
+	}
+	return again, err
+}
+
+// ask gets one node's answers: an error or a response for each slot.
+func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) ([]Resp, []error) {
+	c := m.c
+	var answer batchAnswer[Resp]
+	var err error
+	switch {
+	case node != c.id:
+		err = c.invoke(ctx, node, m.name, b, &answer)
+		if err == nil && len(answer.Resps) != len(b.Slots) {
+			err = fmt.Errorf("%s: %d answers for %d shards", m.name, len(answer.Resps), len(b.Slots))
+		}
+	case c.busy.enter():
+		defer c.busy.leave()
+		ctx, cancel := c.bind(ctx)
+		defer cancel()
+		return m.runBatch(ctx, b)
+	default:
+		err = c.Err()
+	}
+	errs := make([]error, len(b.Slots))
+	for i := range errs {
+		if errs[i] = err; err == nil {
+			errs[i] = c.unpack(answer.Failures[i])
+		}
+	}
+	return answer.Resps, errs
+}
+
+// runBatch runs the handlers together, so that their Confirm calls share one round.
+func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp, []error) {
+	resps, errs := make([]Resp, len(b.Slots)), make([]error, len(b.Slots))
+	run := func(i int) {
+		errs[i] = m.c.runHere(ctx, b.Slots[i], m.target, func() (err error) {
+			resps[i], err = m.handler(ctx, b.Slots[i], b.req(i))
+			return err
+		})
+	}
+	var wg sync.WaitGroup
+	for i := 1; i < len(b.Slots); i++ {
+		wg.Go(func() { run(i) })
+	}
+	run(0)
+	wg.Wait()
+	return resps, errs
+}

@@ -1,0 +1,413 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+var (
+	// ErrRetry, returned or wrapped by a handler, has the call routed again.
+	ErrRetry = errors.New("the shard is not ready on this node")
+	// ErrClosed is what calls return once the node has stopped.
+	ErrClosed = errors.New("this node has stopped")
+	// ErrRemoved is what Start and Err return for a node that an operator has removed.
+	ErrRemoved = errors.New("this node was removed from its cluster: to bring the machine back, empty its data directory")
+
+	errStarting  = errors.New("this node has not joined a cluster yet")
+	errRestoring = errors.New("a backup is being restored; if that was interrupted, empty every node's data directory and restore again")
+)
+
+// Cluster is one node's part in the cluster. Its methods are safe for
+// concurrent use once Start has returned.
+type Cluster struct {
+	cfg Config
+	log *slog.Logger
+
+	// Set before Start, or early in it.
+	service   peer.Service
+	sentinels map[string]error
+	own       ownMethods
+	host      *replica.Host
+	id        NodeID
+	addr      string     // empty without a peer port
+	boot      string     // tells this process from one that runs on a copy of its disk
+	pool      *peer.Pool // nil without a peer port
+	stopServe func()
+
+	ctx      context.Context // ends when the node stops; its cause says why
+	cancel   context.CancelCauseFunc
+	started  chan struct{} // closed once the groups run
+	stopping atomic.Bool   // handing its leads over
+	busy     gate          // background loops and local handlers
+	halt     func() error
+
+	view       atomic.Pointer[view]     // nil until a member
+	leaders    []atomic.Uint64          // by slot: hints, for groups with no replica here
+	briefing   atomic.Pointer[briefing] // the controller's last
+	controller atomic.Pointer[controller]
+	claim      atomic.Pointer[peer.Header] // a cluster that expects one of its members at this address
+
+	fileMu sync.Mutex // orders changes of view and file
+	file   nodeFile
+
+	moved sync.Map // NodeID to the address that it gave itself, where the layout has another
+}
+
+// view is a layout and what follows from it for this node.
+type view struct {
+	*layout
+	held     []bool        // by slot
+	replaced chan struct{} // closed when a newer view is published
+}
+
+// New returns a node that has not started.
+func New(cfg Config) *Cluster {
+	cfg.fillDefaults()
+	c := &Cluster{cfg: cfg, log: cfg.Logger, sentinels: map[string]error{}, boot: rand.Text(), started: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.halt = sync.OnceValue(c.release)
+	c.registerOwn()
+	return c
+}
+
+// Start returns once this node is a member and its groups run. An empty node
+// waits for the nodes in Join for as long as ctx lasts, logging what it lacks.
+// After an error the node is closed.
+func (c *Cluster) Start(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			c.cancel(err)
+			_ = c.halt()
+		}
+	}()
+	if err := c.cfg.check(); err != nil {
+		return err
+	}
+	var backup *backupReader
+	if c.cfg.Restore != nil {
+		if backup, err = c.openBackup(); err != nil {
+			return err
+		}
+	}
+	fresh, err := c.openDisk()
+	if err != nil {
+		return err
+	}
+	if err := c.openNetwork(); err != nil {
+		return err
+	}
+	var witnesses []uint64
+	if c.view.Load() == nil {
+		err = c.enter(ctx, fresh)
+	} else {
+		witnesses, err = c.rejoin(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.startGroups(witnesses); err != nil {
+		return err
+	}
+	c.spawn(c.stayInTouch)
+	if backup != nil {
+		return c.restore(ctx, backup)
+	}
+	return nil
+}
+
+// openDisk reads the node's identity. fresh means that it was made just now.
+func (c *Cluster) openDisk() (fresh bool, err error) {
+	cfg := &c.cfg
+	if c.file, err = readNodeFile(cfg.FS, cfg.Dir); err != nil {
+		return false, err
+	}
+	l := c.file.Layout
+	if l != nil {
+		if cfg.Restore != nil {
+			return false, fmt.Errorf("%s already holds a cluster's data: restore into an empty directory", cfg.Dir)
+		}
+		if err := cfg.fits(l.Shards, l.Replicas, "the cluster in "+cfg.Dir); err != nil {
+			return false, err
+		}
+		if !cfg.listens() && len(l.Nodes) > 1 {
+			return false, fmt.Errorf("%s belongs to a cluster of %d nodes: start this node with --peer-listen and the cluster's secret", cfg.Dir, len(l.Nodes))
+		}
+	} else if cfg.listens() && len(cfg.Join) == 0 {
+		return false, errors.New("an empty node with --peer-listen needs --join: list the cluster's nodes, or only this one to create a cluster of one")
+	}
+	c.host, err = replica.Open(replica.Config{
+		Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), FS: cfg.FS, DB: cfg.DB,
+		Transport: &transport{c: c}, OnLead: c.onLead, Logger: c.log,
+		Tick: cfg.Tick, LogBytes: cfg.LogBytes, SnapshotBytes: cfg.SnapshotBytes,
+	})
+	if err != nil {
+		return false, err
+	}
+	c.id = NodeID(c.host.ID())
+	fresh = c.file.Node == 0
+	if !fresh && c.file.Node != c.id || l == nil && c.host.ClusterID() != "" {
+		return false, fmt.Errorf("%s and the raft directory in %s are not from the same node: put back the whole data directory, or empty all of it",
+			nodeFileName, cfg.Dir)
+	}
+	if l != nil {
+		c.publish(l)
+	} else if fresh {
+		c.file.Node = c.id
+		err = c.file.write(cfg.FS, cfg.Dir)
+	}
+	return fresh, err
+}
+
+func (c *Cluster) openNetwork() error {
+	if !c.cfg.listens() {
+		return nil
+	}
+	conf, err := peer.TLS(c.cfg.Secret)
+	if err != nil {
+		return err
+	}
+	l, addr, err := c.cfg.listen()
+	if err != nil {
+		return err
+	}
+	c.addr, c.pool = addr, peer.NewPool(conf, c.cfg.Dial)
+	c.stopServe = c.service.Serve(l, conf)
+	return nil
+}
+
+func (c *Cluster) startGroups(witnesses []uint64) error {
+	if err := c.Err(); err != nil {
+		return err
+	}
+	l := c.view.Load()
+	if err := c.host.BindCluster(l.Cluster); err != nil {
+		return err
+	}
+	c.host.Start(witnesses...)
+	if err := c.createGroups(l.layout); err != nil {
+		return err
+	}
+	close(c.started)
+	c.log.Info("member of the cluster", "cluster", l.Cluster, "node", c.id, "nodes", len(l.Nodes), "shards", l.Shards)
+	return nil
+}
+
+// adopt takes a layout that is committed or founding, unless it is old or foreign.
+func (c *Cluster) adopt(l *layout) {
+	c.fileMu.Lock()
+	defer c.fileMu.Unlock()
+	old := c.view.Load()
+	if l == nil || old == nil || l.Cluster != old.Cluster || l.Version <= old.Version {
+		return
+	}
+	c.file.Layout = l
+	if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
+		// Only a cache: a restart gets the layout from a peer or the meta group.
+		c.log.Warn("cannot save the cluster's layout", "error", err)
+	}
+	for _, was := range old.Nodes {
+		if now := l.member(was.ID); now == nil || now.Addr != was.Addr {
+			c.moved.Delete(was.ID)
+			if c.pool != nil && !slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == was.Addr }) {
+				c.pool.Forget(was.Addr)
+			}
+		}
+	}
+	c.publish(l)
+}
+
+func (c *Cluster) publish(l *layout) {
+	v := &view{layout: l, replaced: make(chan struct{})}
+	for _, place := range l.Place {
+		v.held = append(v.held, slices.Contains(place, c.id))
+	}
+	if c.view.Load() == nil {
+		c.leaders = make([]atomic.Uint64, len(l.Place))
+	}
+	if old := c.view.Swap(v); old != nil {
+		close(old.replaced)
+	}
+	if slices.Contains(l.Removed, c.id) {
+		c.fail(ErrRemoved)
+	}
+}
+
+// fail stops a node that must not go on.
+func (c *Cluster) fail(why error) {
+	c.cancel(why)
+	if c.running() {
+		go c.halt()
+	}
+}
+
+// Close hands this node's leads to other replicas, and then stops it.
+func (c *Cluster) Close() error {
+	if c.running() && c.Err() == nil && !c.stopping.Swap(true) {
+		c.handOver()
+	}
+	return c.Abort()
+}
+
+// Abort stops the node without handing anything over.
+func (c *Cluster) Abort() error {
+	c.cancel(ErrClosed)
+	return c.halt()
+}
+
+func (c *Cluster) release() error {
+	if c.stopServe != nil {
+		c.stopServe()
+		c.pool.Close()
+	} else if c.cfg.Listener != nil {
+		_ = c.cfg.Listener.Close()
+	}
+	var err error
+	if c.host != nil {
+		err = c.host.Close()
+	}
+	c.busy.close()
+	return err
+}
+
+// Done is closed when the node stops: after Close, or by itself once it learns
+// that it has been removed or that it stands in another cluster's place.
+func (c *Cluster) Done() <-chan struct{} { return c.ctx.Done() }
+
+// Err says why Done was closed, and is nil before.
+func (c *Cluster) Err() error { return context.Cause(c.ctx) }
+
+func (c *Cluster) running() bool {
+	select {
+	case <-c.started:
+		return true
+	default:
+		return false
+	}
+}
+
+// Ready returns nil if this node knows a leader for every shard, and otherwise
+// says what is missing.
+func (c *Cluster) Ready() error {
+	if err := c.usable(); err != nil {
+		return err
+	}
+	l := c.view.Load()
+	if l.Restoring {
+		return errRestoring
+	} else if c.stopping.Load() {
+		return errors.New("this node is stopping")
+	}
+	briefed, missing := c.briefing.Load().recent(briefingLife), 0
+	for shard := range l.Shards {
+		if c.host.Leader(uint16(shard)) == 0 && (!briefed || c.leaders[shard].Load() == 0) {
+			missing++
+		}
+	}
+	if missing > 0 {
+		return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
+	}
+	return nil
+}
+
+func (c *Cluster) usable() error {
+	select {
+	case <-c.ctx.Done():
+		return c.Err()
+	default:
+	}
+	if !c.running() {
+		return errStarting
+	}
+	return nil
+}
+
+// ID names the cluster. A restored cluster has a new one.
+func (c *Cluster) ID() string { return c.view.Load().Cluster }
+
+// Node is this node's id.
+func (c *Cluster) Node() NodeID { return c.id }
+
+// Name is this node's peer address, or "local" if it has none.
+func (c *Cluster) Name() string { return member{Addr: c.addr}.name() }
+
+// Replicas returns this node's replicas.
+func (c *Cluster) Replicas() *replica.Host { return c.host }
+
+// Shards is the shard count. It is known before any OnLead call, and 0 until then.
+func (c *Cluster) Shards() int {
+	if v := c.view.Load(); v != nil {
+		return v.Shards
+	}
+	return 0
+}
+
+// ShardOf is the shard that key belongs to.
+func (c *Cluster) ShardOf(key string) int { return int(xxhash.Sum64String(key) % uint64(c.Shards())) }
+
+// ShardOfBytes is ShardOf for a key in bytes.
+func (c *Cluster) ShardOfBytes(key []byte) int { return int(xxhash.Sum64(key) % uint64(c.Shards())) }
+
+// Holds reports whether this node leads shard or is meant to have a replica of it. It is cheap.
+func (c *Cluster) Holds(shard int) bool {
+	v := c.view.Load()
+	return v != nil && (v.held[shard] || NodeID(c.host.Leader(v.group(shard))) == c.id)
+}
+
+// spawn runs fn in the background, unless the node has stopped. fn returns when c.ctx ends.
+func (c *Cluster) spawn(fn func()) bool {
+	if !c.busy.enter() {
+		return false
+	}
+	go func() {
+		defer c.busy.leave()
+		fn()
+	}()
+	return true
+}
+
+// gate is a WaitGroup that admits nobody once it is being waited for.
+type gate struct {
+	mu     sync.RWMutex
+	closed bool
+	inside sync.WaitGroup
+}
+
+func (g *gate) enter() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if !g.closed {
+		g.inside.Add(1)
+	}
+	return !g.closed
+}
+
+func (g *gate) leave() { g.inside.Done() }
+
+func (g *gate) close() {
+	g.mu.Lock()
+	g.closed = true
+	g.mu.Unlock()
+	g.inside.Wait()
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

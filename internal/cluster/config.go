@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// Defaults and limits.
+const (
+	DefaultShards    = 64
+	DefaultReplicas  = 3
+	DefaultDeadAfter = 5 * time.Minute // longer than a reboot
+
+	MaxShards   = 4096
+	MaxReplicas = 7
+)
+
+// Config describes this node. Dir and DB alone make a cluster of one.
+type Config struct {
+	// Dir is the node's data directory. This package keeps cluster.json and raft/ in it.
+	Dir string
+	// FS is the file system under Dir. The default is the real one.
+	FS vfs.FS
+	// DB is the data store. The caller closes it after Close.
+	DB *pebble.DB
+
+	// PeerListen is where other nodes connect. Without it no port is opened.
+	PeerListen string
+	// Advertise is the address at which they do so, if it is not PeerListen.
+	Advertise string
+	// Join lists peer addresses. An empty node needs it; see the package comment.
+	Join []string
+	// Secret is shared by all nodes, and needed with PeerListen.
+	Secret string
+
+	// Shards and Replicas are fixed when a cluster is created. Zero means the
+	// cluster's own, or the default for a new one; any other value must match.
+	Shards, Replicas int
+	// Apps lists this node's apps as name@version. A node passes a shard's lead
+	// on while another live replica has all of these and more, or newer ones.
+	Apps []string
+	// OnLead is as in package replica, for shards only.
+	OnLead func(shard int, lead *replica.Lead)
+	// DeadAfter is how long a node may be silent before it is replaced.
+	DeadAfter time.Duration
+
+	// Restore, if set, is a stream that Backup wrote. The node must be empty:
+	// Start creates a new cluster, and returns once that holds the backup.
+	Restore io.Reader
+	// DataFormat is the version of the keys in DB. Backups carry it, and one
+	// with a higher version is refused.
+	DataFormat int
+
+	// Tick, LogBytes and SnapshotBytes are as in package replica.
+	Tick          time.Duration
+	LogBytes      int64
+	SnapshotBytes int
+
+	// Listener and Dial stand in for PeerListen and plain TCP.
+	Listener net.Listener
+	Dial     peer.Dialer
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+func (cfg *Config) fillDefaults() {
+	if cfg.FS == nil {
+		cfg.FS = vfs.Default
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.DeadAfter = cmp.Or(cfg.DeadAfter, DefaultDeadAfter)
+	var join []string
+	for _, addr := range cfg.Join {
+		if addr = strings.TrimSpace(addr); addr != "" {
+			join = append(join, addr)
+		}
+	}
+	slices.Sort(join)
+	cfg.Join = slices.Compact(join)
+}
+
+func (cfg *Config) listens() bool { return cfg.PeerListen != "" || cfg.Listener != nil }
+
+func (cfg *Config) check() error {
+	switch {
+	case cfg.Shards < 0 || cfg.Shards > MaxShards:
+		return fmt.Errorf("the shard count is %d, and must be from 1 to %d", cfg.Shards, MaxShards)
+	case cfg.Replicas < 0 || cfg.Replicas > MaxReplicas:
+		return fmt.Errorf("the replica count is %d, and must be from 1 to %d", cfg.Replicas, MaxReplicas)
+	case cfg.DeadAfter < 0:
+		return fmt.Errorf("the time after which a node counts as dead is negative (%v)", cfg.DeadAfter)
+	case !cfg.listens() && (len(cfg.Join) > 0 || cfg.Advertise != ""):
+		return errors.New("--join and --advertise need --peer-listen, the address where this node listens to the others")
+	}
+	for _, addr := range cfg.Join {
+		if err := checkAddr(addr); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	return nil
+}
+
+// checkAddr accepts a host and port that another node could dial.
+func checkAddr(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	n, _ := strconv.ParseUint(port, 10, 64)
+	odd := strings.ContainsFunc(addr, func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune("/,@?#", r) })
+	if err != nil || n == 0 || n > 65535 || odd {
+		return fmt.Errorf("%q is not a host and port, such as 10.0.0.1:2481", addr)
+	}
+	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
+		return fmt.Errorf("%q names no one machine", addr)
+	}
+	return nil
+}
+
+// listen opens the peer port, and returns the address to give to others.
+func (cfg *Config) listen() (l net.Listener, addr string, err error) {
+	if l = cfg.Listener; l == nil {
+		if l, err = net.Listen("tcp", cfg.PeerListen); err != nil {
+			return nil, "", fmt.Errorf("--peer-listen: %w", err)
+		}
+	}
+	addr = cmp.Or(cfg.Advertise, cfg.PeerListen)
+	if addr == "" || cfg.Advertise == "" && strings.HasSuffix(addr, ":0") {
+		addr = l.Addr().String()
+	}
+	if err := checkAddr(addr); err != nil {
+		_ = l.Close()
+		return nil, "", fmt.Errorf("%w: set --advertise to the address at which the other nodes reach this one", err)
+	}
+	return l, addr, nil
+}
+
+// fits checks the settings that must agree with the cluster's.
+func (cfg *Config) fits(shards, replicas int, whose string) error {
+	if cfg.Shards != 0 && shards != 0 && cfg.Shards != shards {
+		return fmt.Errorf("this node is set to %d shards, but %s has %d, and the count is fixed for a cluster's life: drop --shards or make it %[3]d",
+			cfg.Shards, whose, shards)
+	}
+	if cfg.Replicas != 0 && replicas != 0 && cfg.Replicas != replicas {
+		return fmt.Errorf("this node is set to %d replicas, but %s has %d: drop the setting or make it %[3]d", cfg.Replicas, whose, replicas)
+	}
+	return nil
+}

@@ -1,0 +1,247 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+const (
+	surveyEvery = 250 * time.Millisecond
+	busySurvey  = 50 * time.Millisecond // just after a change of the layout, which the survey hands out
+	// steadyAfter is how long a returned node must stay up and ready before it gets leads back.
+	steadyAfter = time.Second
+)
+
+// layoutKey is the meta group's one row.
+var layoutKey = []byte{byte(replica.MetaGroup >> 8), byte(replica.MetaGroup & 0xFF), 'l'}
+
+// controller is the work of the meta group's leader.
+type controller struct {
+	c    *Cluster
+	lead *replica.Lead
+	wake chan struct{}
+
+	mu      sync.Mutex // held from reading the layout until its change has committed
+	current *layout
+
+	// These belong to round.
+	last  *picture
+	nodes map[NodeID]*history
+}
+
+// history is what the controller has seen of a node during its own term.
+type history struct {
+	heard   time.Time // its last answer, or when the controller first asked
+	steady  time.Time // since when it has answered, ready, from one process
+	boot    string
+	version uint64
+}
+
+func (c *Cluster) control(lead *replica.Lead) {
+	ctl := &controller{c: c, lead: lead, wake: make(chan struct{}, 1), nodes: map[NodeID]*history{}}
+	if err := ctl.load(); err != nil {
+		if lead.Context().Err() == nil {
+			c.log.Error("cannot read the cluster's layout", "error", err)
+		}
+		return
+	}
+	c.controller.Store(ctl)
+	defer c.controller.CompareAndSwap(ctl, nil)
+	for ctx := lead.Context(); ctx.Err() == nil; {
+		wait := surveyEvery
+		if ctl.round(ctx) {
+			wait = busySurvey
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctl.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// load reads the layout, or commits the founders' if this is the first controller.
+func (ctl *controller) load() error {
+	data, closer, err := ctl.c.cfg.DB.Get(layoutKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return ctl.commitLocked(ctl.c.view.Load().clone())
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if err := decoder.Unmarshal(data, &ctl.current); err != nil {
+		return err
+	}
+	ctl.c.adopt(ctl.current)
+	return nil
+}
+
+// update commits what edit does to the layout, if anything.
+func (ctl *controller) update(edit func(*layout) error) (*layout, error) {
+	ctl.mu.Lock()
+	defer ctl.mu.Unlock()
+	next := ctl.current.clone()
+	if err := edit(next); err != nil {
+		return nil, err
+	}
+	if reflect.DeepEqual(next, ctl.current) {
+		return ctl.current, nil
+	}
+	return next, ctl.commitLocked(next)
+}
+
+// commitLocked waits for the outcome however long that takes, so that no two
+// layouts ever share a version.
+func (ctl *controller) commitLocked(next *layout) error {
+	next.Version++
+	var batch pebble.Batch
+	if err := batch.Set(layoutKey, must(encoder.Marshal(next)), nil); err != nil {
+		return err
+	}
+	applied := make(chan struct{})
+	ctl.lead.Propose(batch.Repr(), func() { close(applied) })
+	select {
+	case <-applied:
+	case <-ctl.lead.Context().Done():
+		return replica.ErrNotLeader
+	}
+	ctl.current = next
+	ctl.c.adopt(next)
+	return nil
+}
+
+// round surveys, plans and orders once. It reports whether the layout changed.
+func (ctl *controller) round(ctx context.Context) (changed bool) {
+	ctl.mu.Lock()
+	l := ctl.current
+	ctl.mu.Unlock()
+	p := ctl.c.survey(ctx, l, ctl.briefer(l))
+	now := time.Now()
+	ctl.record(p, now)
+
+	next, err := ctl.update(func(next *layout) error {
+		if next.Version == p.Version { // else the picture is of an older layout
+			ctl.revise(next, p, now)
+		}
+		return nil
+	})
+	if err != nil {
+		return false
+	}
+	moves := p.planLeads(func(id NodeID) bool { return now.Sub(ctl.nodes[id].steady) >= steadyAfter })
+	orders := map[NodeID]order{}
+	for id := range p.reports {
+		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.leftovers(id)}); len(o.Moves)+len(o.Drop) > 0 {
+			orders[id] = o
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	// An order that fails is given again after the next survey.
+	ctl.c.own.order.callEach(ctx, slices.Collect(maps.Keys(orders)), func(id NodeID) order { return orders[id] })
+	return next.Version != p.Version
+}
+
+// briefer returns each node's briefing, from the last survey.
+func (ctl *controller) briefer(l *layout) func(NodeID) *briefing {
+	last := ctl.last
+	var leaders []NodeID
+	if last != nil {
+		leaders = make([]NodeID, len(last.groups))
+		for slot, g := range last.groups {
+			if g != nil {
+				leaders[slot] = g.Leader
+			}
+		}
+	}
+	return func(id NodeID) *briefing {
+		b := &briefing{Leaders: leaders}
+		if h := ctl.nodes[id]; h == nil || h.version < l.Version {
+			b.Layout = l
+		}
+		if last != nil && last.reports[id] != nil {
+			mine := last.reports[id].Apps
+			for other, r := range last.reports {
+				if !r.Stopping && !slices.Equal(r.Apps, mine) && ahead(r.Apps, mine) {
+					b.Ahead = append(b.Ahead, other)
+				}
+			}
+		}
+		return b
+	}
+}
+
+func (ctl *controller) record(p *picture, now time.Time) {
+	ctl.last = p
+	maps.DeleteFunc(ctl.nodes, func(id NodeID, _ *history) bool { return p.member(id) == nil })
+	for _, m := range p.Nodes {
+		h := ctl.nodes[m.ID]
+		if h == nil {
+			h = &history{heard: now}
+			ctl.nodes[m.ID] = h
+		}
+		r := p.reports[m.ID]
+		if r == nil || r.Boot != h.boot || r.Unready > 0 {
+			h.steady = now
+		}
+		if r != nil {
+			h.heard, h.boot, h.version = now, r.Boot, r.Version
+		}
+	}
+}
+
+// revise makes one round's changes: to who is dead or gone if there are any, else to placement.
+func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
+	log := ctl.c.log
+	next.Nodes = next.Nodes[:0]
+	for _, m := range p.Nodes {
+		answered := p.reports[m.ID] != nil
+		switch {
+		case m.Leaving && p.unneeded(m.ID):
+			log.Info("node removed", "node", m.ID, "addr", m.Addr)
+			next.Removed = append(next.Removed, m.ID)
+			continue
+		case m.Dead && m.Addr == "" && p.unneeded(m.ID):
+			continue // replaced at its address; should its disk come back, it joins again
+		case m.Dead && answered && m.Addr != "":
+			log.Info("node is back", "node", m.ID, "addr", m.Addr)
+			m.Dead = false
+		case !m.Dead && !answered && now.Sub(ctl.nodes[m.ID].heard) > ctl.c.cfg.DeadAfter:
+			log.Warn("node is declared dead, and its replicas will be rebuilt elsewhere if there is room", "node", m.ID, "addr", m.Addr)
+			m.Dead = true
+		}
+		next.Nodes = append(next.Nodes, m)
+	}
+	if slices.Equal(next.Nodes, p.Nodes) {
+		next.Place = p.plan()
+	}
+}
+
+// order is what the controller asks of one node.
+type order struct {
+	Version uint64 // of the layout that it follows from
+	Moves   []leadMove
+	Drop    []int
+}
+
+func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
+	c.moveLeads(ctx, o.Moves)
+	for _, slot := range o.Drop {
+		// An order may arrive late, after another layout has put the group here again.
+		if v := c.view.Load(); v.Version <= o.Version+1 && !v.held[slot] {
+			if err := c.host.Drop(v.group(slot)); err != nil {
+				c.log.Warn("cannot delete a replica that has moved away", "group", v.group(slot), "error", err)
+			}
+		}
+	}
+	return struct{}{}, nil
+}

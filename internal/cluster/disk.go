@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	nodeFileName = "cluster.json"
+	// format is the version of the node file, the layout and the calls between nodes.
+	format = 1
+)
+
+// nodeFile is what a node remembers about its cluster.
+type nodeFile struct {
+	Format int    `json:"format"`
+	Node   NodeID `json:"node"`
+	// Founding is set until a founder has created all its groups.
+	Founding bool    `json:"founding,omitempty"`
+	Layout   *layout `json:"layout,omitempty"` // nil until it is a member
+}
+
+// readNodeFile returns the zero value if there is no file.
+func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
+	path := fsys.PathJoin(dir, nodeFileName)
+	f, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	} else if err != nil {
+		return file, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		return file, err
+	}
+	err = json.Unmarshal(data, &file)
+	if file.Format > format {
+		return file, fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer version", path, file.Format, format)
+	}
+	if l := file.Layout; err == nil && (file.Node == 0 || l != nil && (l.Shards < 1 || len(l.Place) != l.Shards+1 || len(l.Founders) == 0)) {
+		err = errors.New("parts are missing")
+	}
+	if err != nil {
+		return file, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return file, nil
+}
+
+// write replaces the file atomically and durably.
+func (file nodeFile) write(fsys vfs.FS, dir string) error {
+	file.Format = format
+	data, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	path := fsys.PathJoin(dir, nodeFileName)
+	f, err := fsys.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := fsys.Rename(path+".new", path); err != nil {
+		return err
+	}
+	d, err := fsys.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

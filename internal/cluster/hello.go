@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+)
+
+const (
+	helloMethod  = "cluster.hello"
+	helloTimeout = time.Second
+)
+
+// hello is how a node describes itself to any holder of the secret. It is both
+// the request and the answer.
+type hello struct {
+	Format  int
+	ID      NodeID
+	Addr    string
+	Boot    string
+	Cluster string // empty for an empty node
+	Version uint64
+	Running bool // past the checks of Start
+	// Layout comes in an answer to a node that lacks it.
+	Layout *layout `cbor:",omitempty"`
+
+	// What an empty node would found.
+	Join             []string `cbor:",omitempty"`
+	Shards, Replicas int      `cbor:",omitempty"`
+	Restore          bool     `cbor:",omitempty"`
+}
+
+func (c *Cluster) hello() hello {
+	h := hello{Format: format, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running()}
+	if v := c.view.Load(); v != nil {
+		h.Cluster, h.Version = v.Cluster, v.Version
+	} else {
+		h.Join, h.Shards, h.Replicas, h.Restore = c.cfg.Join, c.cfg.Shards, c.cfg.Replicas, c.cfg.Restore != nil
+	}
+	return h
+}
+
+func (c *Cluster) serveHello(_ context.Context, from peer.Header, caller hello) (hello, error) {
+	c.noteClaim(from)
+	c.noteAddr(caller)
+	h := c.hello()
+	if h.Cluster != "" && (caller.Cluster == "" || caller.Cluster == h.Cluster && caller.Version < h.Version) {
+		h.Layout = c.view.Load().layout
+	}
+	return h, nil
+}
+
+// noteClaim records that another cluster expects a member at this address. That
+// leads an empty node home, and exposes a wiped one that has founded a cluster
+// of its own because its peers were out of reach.
+func (c *Cluster) noteClaim(h peer.Header) {
+	v := c.view.Load()
+	if h.To == 0 || h.Cluster == "" || v != nil && v.Cluster == h.Cluster {
+		return
+	}
+	claim := h
+	c.claim.Store(&claim)
+	if v != nil && len(v.Nodes) == 1 {
+		c.fail(fmt.Errorf("cluster %s has a member at this address, as %s says, but %s holds a separate cluster of one (%s): "+
+			"if this node was wiped, empty that directory and start it with --join %[2]s", h.Cluster, h.Addr, c.cfg.Dir, v.Cluster))
+	}
+}
+
+// noteAddr follows a member to a new address before the layout does, since
+// changing the layout may need that member's vote.
+func (c *Cluster) noteAddr(h hello) {
+	v := c.view.Load()
+	if v == nil || h.Cluster != v.Cluster || !h.Running || h.ID == c.id {
+		return
+	}
+	if m := v.member(h.ID); m != nil && m.Addr == h.Addr {
+		c.moved.Delete(h.ID)
+	} else {
+		c.moved.Store(h.ID, h.Addr)
+	}
+}
+
+// greeting is the outcome of saying hello at one address.
+type greeting struct {
+	hello
+	at  string
+	err error
+}
+
+// greet says hello at every address at once.
+func (c *Cluster) greet(ctx context.Context, addrs []string) []greeting {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout+time.Duration(len(addrs))*20*time.Millisecond)
+	defer cancel()
+	me := c.hello()
+	expected := map[string]NodeID{}
+	if me.Running {
+		for _, m := range c.view.Load().Nodes {
+			expected[m.Addr] = m.ID
+		}
+	}
+	return together(addrs, func(addr string) greeting {
+		g := greeting{at: addr}
+		g.err = c.invokeAt(ctx, addr, c.header(expected[addr]), helloMethod, me, &g.hello)
+		if errors.Is(g.err, context.DeadlineExceeded) {
+			g.err = fmt.Errorf("%s does not answer", addr)
+		}
+		return g
+	})
+}
+
+// contacts are the addresses worth greeting.
+func (c *Cluster) contacts() []string {
+	addrs := slices.Clone(c.cfg.Join)
+	if v := c.view.Load(); v != nil {
+		for _, m := range v.Nodes {
+			if m.Addr != "" {
+				addrs = append(addrs, m.Addr)
+			}
+		}
+	} else if claim := c.claim.Load(); claim != nil {
+		addrs = append(addrs, claim.Addr)
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// vet finds the mistakes that waiting cannot mend.
+func (c *Cluster) vet(greetings []greeting) error {
+	var wrongSecret error
+	others, wrong := 0, 0
+	for _, g := range greetings {
+		switch {
+		case g.Boot == c.boot || g.at == c.addr:
+			continue
+		case errors.Is(g.err, peer.ErrWrongSecret):
+			wrong, wrongSecret = wrong+1, g.err
+		case g.ID == c.id:
+			return fmt.Errorf("%s is a copy of the data directory of the node that runs at %s: start a new node on an empty one", c.cfg.Dir, g.at)
+		case g.Format > format:
+			return fmt.Errorf("%s speaks format %d, and this program up to %d: run a newer version", g.at, g.Format, format)
+		}
+		others++
+	}
+	if wrong > 0 && wrong == others { // otherwise the fault may be theirs
+		return wrongSecret
+	}
+	return nil
+}

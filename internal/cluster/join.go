@@ -1,0 +1,231 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+const (
+	joinMethod  = "cluster.join"
+	joinTimeout = 3 * time.Second
+
+	// claimWait is how long a node listens before it founds a cluster or serves
+	// alone. A cluster that has a member at its address calls sooner than that.
+	claimWait = 750 * time.Millisecond
+)
+
+// notYet is a reason to keep waiting.
+type notYet struct{ error }
+
+// enter makes an empty node a member.
+func (c *Cluster) enter(ctx context.Context, fresh bool) error {
+	if c.pool == nil {
+		return c.become(c.newCluster([]greeting{{hello: c.hello()}}), fresh)
+	}
+	began, logged := time.Now(), time.Now().Add(-8*time.Second)
+	for {
+		l, err := c.seek(ctx, time.Since(began) >= claimWait)
+		if l != nil {
+			return c.become(l, fresh)
+		}
+		if _, ok := errors.AsType[notYet](err); !ok {
+			return err
+		}
+		if time.Since(logged) > 10*time.Second {
+			logged = time.Now()
+			c.log.Warn("waiting to join or create a cluster", "because", err)
+		}
+		if !sleep(ctx, time.Duration(20+5*len(c.cfg.Join))*time.Millisecond) {
+			return fmt.Errorf("not yet a member of a cluster (%w): %w", err, ctx.Err())
+		}
+	}
+}
+
+// seek makes one attempt to join or found.
+func (c *Cluster) seek(ctx context.Context, mayFound bool) (*layout, error) {
+	greetings := c.greet(ctx, c.contacts())
+	if err := c.vet(greetings); err != nil {
+		return nil, err
+	}
+	members := slices.DeleteFunc(slices.Clone(greetings), func(g greeting) bool { return g.Layout == nil })
+	if len(members) > 0 {
+		return c.joinThrough(ctx, members)
+	}
+	if claim := c.claim.Load(); claim != nil {
+		return nil, notYet{fmt.Errorf("cluster %s has a member at this address, but %s does not answer now", claim.Cluster, claim.Addr)}
+	}
+	if err := c.allEmpty(greetings); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(greetings, func(a, b greeting) int { return cmp.Compare(a.ID, b.ID) })
+	greetings = slices.CompactFunc(greetings, func(a, b greeting) bool { return a.ID == b.ID })
+	if !mayFound || greetings[0].ID != c.id {
+		return nil, notYet{fmt.Errorf("%s is about to create it", greetings[0].at)}
+	}
+	// A node never goes back to being empty under one id, so if all say so again,
+	// all were empty at one moment. This also tries the addresses that they advertise.
+	var addrs []string
+	for _, g := range greetings {
+		addrs = append(addrs, g.Addr)
+	}
+	for i, g := range c.greet(ctx, addrs) {
+		if g.err != nil || g.Boot != greetings[i].Boot || g.Cluster != "" || c.claim.Load() != nil {
+			return nil, notYet{fmt.Errorf("the node listed as %s is not an empty node at %s, the address that it advertises", greetings[i].at, g.at)}
+		}
+	}
+	return c.newCluster(greetings), nil
+}
+
+// allEmpty checks that the listed nodes, this one among them, can found a cluster together.
+func (c *Cluster) allEmpty(greetings []greeting) error {
+	listed, restores := false, map[NodeID]bool{}
+	var shards, replicas int
+	for _, g := range greetings {
+		if g.err != nil {
+			return notYet{fmt.Errorf("no listed node is a member, and a cluster is created only when all of them answer: %w", g.err)}
+		}
+		if !slices.Equal(g.Join, c.cfg.Join) {
+			// Two overlapping lists could found two clusters.
+			return notYet{fmt.Errorf("%s has --join %s, and this node has %s", g.at, strings.Join(g.Join, ","), strings.Join(c.cfg.Join, ","))}
+		}
+		if err := c.cfg.fits(g.Shards, g.Replicas, g.at); err != nil {
+			return err
+		}
+		if g.Restore {
+			restores[g.ID] = true
+		}
+		shards, replicas = cmp.Or(shards, g.Shards), cmp.Or(replicas, g.Replicas)
+		if cmp.Or(g.Shards, shards) != shards || cmp.Or(g.Replicas, replicas) != replicas {
+			return notYet{errors.New("the listed nodes differ in their shard or replica counts")}
+		}
+		listed = listed || g.ID == c.id
+	}
+	if len(restores) > 1 {
+		return errors.New("more than one node was given a backup to restore: give it to one")
+	}
+	if !listed {
+		return notYet{errors.New("no listed node is a member, and this node is not listed, so it does not create one")}
+	}
+	return nil
+}
+
+func (c *Cluster) newCluster(founders []greeting) *layout {
+	var nodes []member
+	var shards, replicas int
+	restoring := false
+	for _, g := range founders {
+		nodes = append(nodes, member{ID: g.ID, Addr: g.Addr})
+		shards, replicas, restoring = cmp.Or(shards, g.Shards), cmp.Or(replicas, g.Replicas), restoring || g.Restore
+	}
+	l := newLayout(strings.ToLower(rand.Text()[:16]), cmp.Or(shards, DefaultShards), cmp.Or(replicas, DefaultReplicas), nodes)
+	l.Restoring = restoring
+	c.log.Info("creating a cluster", "cluster", l.Cluster, "nodes", len(nodes), "shards", l.Shards)
+	return l
+}
+
+// joinThrough enters the cluster that the greeted nodes are members of.
+func (c *Cluster) joinThrough(ctx context.Context, members []greeting) (*layout, error) {
+	newest := slices.MaxFunc(members, func(a, b greeting) int { return cmp.Compare(a.Layout.Version, b.Layout.Version) })
+	l := newest.Layout
+	for _, g := range members {
+		if g.Cluster != l.Cluster {
+			return nil, fmt.Errorf("%s is in cluster %s, but %s is in cluster %s: list the nodes of one cluster", g.at, g.Cluster, newest.at, l.Cluster)
+		}
+	}
+	if err := c.cfg.fits(l.Shards, l.Replicas, "the cluster at "+newest.at); err != nil {
+		return nil, err
+	}
+	if c.cfg.Restore != nil && !(l.Restoring && slices.Contains(l.Founders, c.id)) {
+		return nil, fmt.Errorf("%s is a member of cluster %s, and a backup is restored only into empty nodes", newest.at, l.Cluster)
+	}
+	if l.member(c.id) != nil {
+		return l, nil
+	}
+	var err error
+	for _, g := range members {
+		if l, err = c.askToJoin(ctx, g.at); err == nil {
+			return l, nil
+		}
+	}
+	return nil, notYet{fmt.Errorf("cluster %s has not admitted this node: %w", newest.Cluster, err)}
+}
+
+func (c *Cluster) askToJoin(ctx context.Context, addr string) (*layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*joinTimeout)
+	defer cancel()
+	var l layout
+	if err := c.invokeAt(ctx, addr, c.header(0), joinMethod, member{ID: c.id, Addr: c.addr}, &l); err != nil {
+		return nil, err
+	}
+	return &l, nil
+}
+
+// serveJoin passes a stranger's request on to the controller.
+func (c *Cluster) serveJoin(ctx context.Context, h peer.Header, m member) (*layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if err := c.await(ctx); err != nil {
+		return nil, err
+	}
+	if h.Cluster != "" && h.Cluster != c.ID() {
+		return nil, fmt.Errorf("%s is in cluster %s, not in %s", c.addr, c.ID(), h.Cluster)
+	}
+	return c.request(ctx, change{Kind: changeJoin, Node: m.ID, Addr: m.Addr})
+}
+
+// become durably makes this node a member.
+func (c *Cluster) become(l *layout, fresh bool) error {
+	c.fileMu.Lock()
+	defer c.fileMu.Unlock()
+	// A founder that started before, and finds its cluster under way, may be an
+	// old copy of a disk that has since voted. It leaves its replicas to their leaders.
+	c.file.Founding = slices.Contains(l.Founders, c.id) && (fresh || l.Version == 1)
+	c.file.Layout = l
+	if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
+		return err
+	}
+	c.publish(l)
+	return nil
+}
+
+// createGroups starts a founder's replicas.
+func (c *Cluster) createGroups(l *layout) error {
+	c.fileMu.Lock()
+	founding := c.file.Founding
+	c.fileMu.Unlock()
+	if !founding {
+		return nil
+	}
+	var slots []int
+	for slot := range l.Place {
+		// A restore brings its own shards.
+		if slices.Contains(l.founding(slot), c.id) && (!l.Restoring || slot == l.metaSlot()) {
+			slots = append(slots, slot)
+		}
+	}
+	if err := errors.Join(together(slots, func(slot int) error {
+		var voters []uint64
+		for _, id := range l.founding(slot) {
+			voters = append(voters, uint64(id))
+		}
+		if err := c.host.Create(l.group(slot), voters); !errors.Is(err, replica.ErrExists) {
+			return err
+		}
+		return nil
+	})...); err != nil {
+		return err
+	}
+	c.fileMu.Lock()
+	defer c.fileMu.Unlock()
+	c.file.Founding = false
+	return c.file.write(c.cfg.FS, c.cfg.Dir)
+}

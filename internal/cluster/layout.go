@@ -1,0 +1,135 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// NodeID names one data directory for life: a wiped disk is a new node.
+type NodeID uint64
+
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText gives the hexadecimal form, since JSON numbers lose 64-bit values.
+func (id NodeID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *NodeID) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 16, 64)
+	*id = NodeID(n)
+	return err
+}
+
+// member is one node's row in the layout.
+type member struct {
+	ID NodeID `json:"id"`
+	// Addr is empty for a lone node, and for one whose address a new disk has taken.
+	Addr string `json:"addr,omitempty"`
+	// Draining is the operator's wish that it lead nothing, and hold only the
+	// replicas that no other node can take. Leaving adds that it give up even
+	// those, and then be removed.
+	Draining bool `json:"draining,omitempty"`
+	Leaving  bool `json:"leaving,omitempty"`
+	// Dead is the controller's verdict. It is lifted when the node answers.
+	Dead bool `json:"dead,omitempty"`
+}
+
+func (m member) name() string {
+	if m.Addr == "" && m.Dead {
+		return m.ID.String()
+	}
+	return cmp.Or(m.Addr, "local")
+}
+
+// layout is the state of the meta group. A published one is never modified.
+type layout struct {
+	Cluster string `json:"cluster"`
+	// Version is 1 as the founders agreed it, and rises with each committed change.
+	Version  uint64 `json:"version"`
+	Shards   int    `json:"shards"`
+	Replicas int    `json:"replicas"`
+	// Restoring keeps the cluster from serving until a backup is wholly loaded.
+	Restoring bool     `json:"restoring,omitempty"`
+	Founders  []NodeID `json:"founders"`
+	Nodes     []member `json:"nodes"`
+	Removed   []NodeID `json:"removed,omitempty"` // never admitted again
+	// Place is where each group should be. It is indexed by slot: the shards, then the meta group.
+	Place [][]NodeID `json:"place"`
+}
+
+func (l *layout) metaSlot() int { return l.Shards }
+
+func (l *layout) group(slot int) uint16 {
+	if slot == l.metaSlot() {
+		return replica.MetaGroup
+	}
+	return uint16(slot)
+}
+
+func (l *layout) slot(group uint16) int { return min(int(group), l.metaSlot()) }
+
+// member returns nil for a stranger.
+func (l *layout) member(id NodeID) *member {
+	for i := range l.Nodes {
+		if l.Nodes[i].ID == id {
+			return &l.Nodes[i]
+		}
+	}
+	return nil
+}
+
+func (l *layout) dead(id NodeID) bool {
+	m := l.member(id)
+	return m == nil || m.Dead
+}
+
+// copies is how many replicas slot should have, given so many nodes. The meta
+// group takes five where it can, so that two lost nodes do not stop repairs.
+func (l *layout) copies(slot, nodes int) int {
+	switch {
+	case slot != l.metaSlot():
+		return min(l.Replicas, nodes)
+	case nodes >= 5:
+		return 5
+	}
+	return min(3, nodes)
+}
+
+func (l *layout) clone() *layout {
+	next := *l
+	next.Nodes, next.Removed, next.Place = slices.Clone(l.Nodes), slices.Clone(l.Removed), slices.Clone(l.Place)
+	for slot := range next.Place {
+		next.Place[slot] = slices.Clone(next.Place[slot])
+	}
+	return &next
+}
+
+// founding is where a slot starts, with its first leader first. Neighbours on
+// a ring share groups, so a node talks Raft to few others however many there are.
+func (l *layout) founding(slot int) []NodeID {
+	n := len(l.Founders)
+	first := slot * n / l.Shards
+	if l.Shards >= n {
+		first = slot % n
+	}
+	place := make([]NodeID, l.copies(slot, n))
+	for i := range place {
+		place[i] = l.Founders[(first+i)%n]
+	}
+	return place
+}
+
+func newLayout(cluster string, shards, replicas int, nodes []member) *layout {
+	l := &layout{Cluster: cluster, Version: 1, Shards: shards, Replicas: replicas, Nodes: nodes}
+	for _, m := range nodes {
+		l.Founders = append(l.Founders, m.ID)
+	}
+	for slot := range shards + 1 {
+		l.Place = append(l.Place, l.founding(slot))
+	}
+	return l
+}

@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+const (
+	// leadsPerRound bounds the leads that one node gets for balance's sake in a
+	// round, since each new leader has a backlog to work off.
+	leadsPerRound = 4
+	// handOverTime bounds a graceful stop's wait for successors.
+	handOverTime = 3 * time.Second
+)
+
+// leadMove asks a group's leader to step aside for To.
+type leadMove struct {
+	Slot int
+	To   NodeID
+}
+
+// planLeads returns the moves for each leader to make. Leads leave a node that
+// is unfit for them at once, and otherwise go to ready nodes that have at least two fewer.
+func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
+	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
+	for _, g := range p.groups[:p.Shards] {
+		if g != nil {
+			leads[g.Leader]++
+		}
+	}
+	for slot, g := range p.groups {
+		if g == nil {
+			continue
+		}
+		forced := !p.fit(g.Leader, g)
+		if !forced && (slot == p.metaSlot() || !p.settled(slot)) {
+			continue
+		}
+		var to NodeID
+		for _, id := range g.Voters {
+			if id == g.Leader || !slices.Contains(g.CaughtUp, id) || !slices.Contains(p.Place[slot], id) || !p.fit(id, g) {
+				continue
+			}
+			if (forced || ready(id)) && (to == 0 || leads[id] < leads[to]) {
+				to = id
+			}
+		}
+		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 || given[to] >= leadsPerRound) {
+			continue
+		}
+		moves[g.Leader] = append(moves[g.Leader], leadMove{slot, to})
+		if slot != p.metaSlot() {
+			leads[g.Leader]--
+			leads[to]++
+			given[to]++
+		}
+	}
+	return moves
+}
+
+// fit reports whether a node should lead g, given the other voters.
+func (p *picture) fit(id NodeID, g *ledGroup) bool {
+	m := p.member(id)
+	if m == nil || !p.up(id) || p.reports[id].Health.DiskFull {
+		return false
+	}
+	apps, overtaken, outranks := p.reports[id].Apps, false, true
+	for _, other := range g.Voters {
+		if other != id && p.up(other) && g.Slot != p.metaSlot() {
+			overtaken = overtaken || ahead(p.reports[other].Apps, apps)
+			outranks = outranks && ahead(apps, p.reports[other].Apps)
+		}
+	}
+	// The only node with an app's newest version leads even while it drains.
+	return !overtaken && (!m.Draining || outranks && g.Slot != p.metaSlot())
+}
+
+// ahead reports whether a has every app of b, none older, and something more.
+func ahead(a, b []string) bool { return covers(a, b) && !covers(b, a) }
+
+func covers(a, b []string) bool {
+	for _, app := range b {
+		name, need, _ := strings.Cut(app, "@")
+		if !slices.ContainsFunc(a, func(app string) bool {
+			other, have, _ := strings.Cut(app, "@")
+			// Versions are decimal numbers, so the longer is the higher.
+			return other == name && cmp.Or(cmp.Compare(len(have), len(need)), cmp.Compare(have, need)) >= 0
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// yield passes on a lead that this node has just won but should not use, because
+// another voter's apps are ahead. If none can take it the shard is better led here than not at all.
+func (c *Cluster) yield(ctx context.Context, group uint16) bool {
+	b := c.briefing.Load()
+	if b == nil || len(b.Ahead) == 0 {
+		return false
+	}
+	status, _ := c.host.Status(group)
+	for _, p := range status.Peers {
+		if !p.Learner && p.Live && slices.Contains(b.Ahead, NodeID(p.Node)) && c.host.Transfer(ctx, group, p.Node) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// handOver gives away every lead that has a live successor, spreading them.
+func (c *Cluster) handOver() {
+	ctx, cancel := context.WithTimeout(c.ctx, handOverTime)
+	defer cancel()
+	for {
+		// A fresh survey, so that nodes which stop together do not pass leads to and fro.
+		surveyCtx, cancel := context.WithTimeout(ctx, handOverTime/10)
+		p := c.survey(surveyCtx, c.view.Load().layout, noBriefing)
+		cancel()
+		moves := p.planLeads(func(NodeID) bool { return false })[c.id]
+		for _, s := range c.host.Statuses() {
+			slot := p.slot(s.Group)
+			if NodeID(s.Leader) == c.id && !slices.ContainsFunc(moves, func(m leadMove) bool { return m.Slot == slot }) {
+				// Better a lagging or draining successor than an election.
+				if i := slices.IndexFunc(s.Peers, func(r replica.Progress) bool { return !r.Learner && r.Live && p.up(NodeID(r.Node)) }); i >= 0 {
+					moves = append(moves, leadMove{slot, NodeID(s.Peers[i].Node)})
+				}
+			}
+		}
+		c.moveLeads(ctx, moves)
+		if len(moves) == 0 || !sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func noBriefing(NodeID) *briefing { return nil }
+
+func (c *Cluster) moveLeads(ctx context.Context, moves []leadMove) {
+	l := c.view.Load()
+	for i, err := range together(moves, func(m leadMove) error { return c.host.Transfer(ctx, l.group(m.Slot), uint64(m.To)) }) {
+		if err != nil {
+			c.log.Debug("a lead was not handed over", "group", l.group(moves[i].Slot), "to", moves[i].To, "error", err)
+		}
+	}
+}

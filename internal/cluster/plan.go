@@ -1,0 +1,167 @@
+package cluster
+
+import "slices"
+
+// maxIncoming bounds the replicas that one node is being given at a time. Each
+// holds a snapshot open and a log back on its leader.
+const maxIncoming = 8
+
+// planner decides where replicas should move next. It does no I/O.
+type planner struct {
+	*picture
+	place    [][]NodeID     // the plan so far
+	load     map[NodeID]int // shards in it, by node
+	incoming map[NodeID]int // replicas in it that do not vote yet
+	staying  int            // nodes that can hold a replica, now or when they return
+}
+
+// plan returns the next placement. Repairs come before drains, and those before
+// balance, since all three share each node's allowance of incoming replicas.
+// Only a group with a leader is touched: nobody could act for the others, and
+// their old replicas may be the only ones.
+func (p *picture) plan() [][]NodeID {
+	pl := planner{picture: p, place: p.clone().Place, load: map[NodeID]int{}, incoming: map[NodeID]int{}}
+	for _, m := range p.Nodes {
+		if !m.Leaving && !m.Dead {
+			pl.staying++
+		}
+	}
+	for slot, place := range p.Place {
+		for _, id := range place {
+			pl.count(slot, id, 1)
+			if g := p.groups[slot]; g != nil && !slices.Contains(g.Voters, id) {
+				pl.incoming[id]++
+			}
+		}
+	}
+	for _, pass := range []func(slot int){pl.repair, pl.drain, pl.balance} {
+		for slot := p.metaSlot(); slot >= 0; slot-- {
+			if p.groups[slot] != nil {
+				pass(slot)
+			}
+		}
+	}
+	return pl.place
+}
+
+func (pl *planner) count(slot int, id NodeID, n int) {
+	if slot != pl.metaSlot() {
+		pl.load[id] += n
+	}
+}
+
+// repair replaces dead replicas and adds missing ones.
+func (pl *planner) repair(slot int) {
+	for _, id := range slices.Clone(pl.place[slot]) {
+		if pl.dead(id) {
+			pl.move(slot, id, pl.candidate(slot))
+		}
+	}
+	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot)) {
+	}
+}
+
+// drain moves a replica off a draining node, or sheds one that is too many.
+func (pl *planner) drain(slot int) {
+	for _, id := range pl.place[slot] {
+		m := pl.member(id)
+		if m == nil || !m.Draining || !pl.calm(slot, id) {
+			continue
+		}
+		if len(pl.place[slot]) > max(pl.copies(slot, pl.staying), 1) && m.Leaving {
+			pl.place[slot] = slices.DeleteFunc(pl.place[slot], func(other NodeID) bool { return other == id })
+			pl.count(slot, id, -1)
+			return
+		}
+		if pl.move(slot, id, pl.candidate(slot)) {
+			return
+		}
+	}
+}
+
+// balance moves a shard from its fullest node to one that holds at least two fewer.
+func (pl *planner) balance(slot int) {
+	if slot == pl.metaSlot() || !pl.calm(slot, 0) {
+		return
+	}
+	leader := pl.groups[slot].Leader
+	from := leader
+	for _, id := range pl.place[slot] {
+		if pl.load[id] > pl.load[from] || pl.load[id] == pl.load[from] && from == leader {
+			from = id // of equals, a follower is the cheaper to move
+		}
+	}
+	if to := pl.candidate(slot); to != 0 && pl.load[from]-pl.load[to] >= 2 {
+		pl.move(slot, from, to)
+	}
+}
+
+// calm reports whether a group can afford a move: none is under way or planned,
+// and its replicas, but for the one that is to go, are up or given up on.
+func (pl *planner) calm(slot int, going NodeID) bool {
+	return pl.settled(slot) && slices.Equal(pl.place[slot], pl.Place[slot]) &&
+		!slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id)) })
+}
+
+// candidate is the emptiest node that can take slot, or 0. If that node is busy
+// receiving, the slot waits for it rather than move twice.
+func (pl *planner) candidate(slot int) (best NodeID) {
+	for _, m := range pl.Nodes {
+		if !pl.up(m.ID) || m.Dead || m.Draining || slices.Contains(pl.place[slot], m.ID) {
+			continue
+		}
+		// A leftover replica may be being dropped just now, so it must be gone first.
+		if r := pl.reports[m.ID]; r.Health.DiskFull || slices.Contains(r.Held, slot) {
+			continue
+		}
+		if best == 0 || pl.load[m.ID] < pl.load[best] {
+			best = m.ID
+		}
+	}
+	if pl.incoming[best] >= maxIncoming {
+		return 0
+	}
+	return best
+}
+
+// move plans a replica on to, in place of the one on from if that is not 0.
+func (pl *planner) move(slot int, from, to NodeID) bool {
+	if to == 0 {
+		return false
+	}
+	if i := slices.Index(pl.place[slot], from); i >= 0 {
+		pl.place[slot][i] = to
+		pl.count(slot, from, -1)
+	} else {
+		pl.place[slot] = append(pl.place[slot], to)
+	}
+	pl.count(slot, to, 1)
+	pl.incoming[to]++
+	return true
+}
+
+// leftovers lists a node's replicas that their groups have finished removing.
+func (p *picture) leftovers(id NodeID) (slots []int) {
+	for _, slot := range p.reports[id].Held {
+		g := p.groups[slot]
+		if g != nil && !g.Changing && p.reports[g.Leader].Version >= p.Version &&
+			!slices.Contains(p.Place[slot], id) && !g.has(id) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+func (g *ledGroup) has(id NodeID) bool {
+	return slices.Contains(g.Voters, id) || slices.Contains(g.Learners, id)
+}
+
+// unneeded reports whether every group is known to do without a node.
+func (p *picture) unneeded(id NodeID) bool {
+	for slot, g := range p.groups {
+		if g == nil || g.has(id) || slices.Contains(p.Place[slot], id) {
+			return false
+		}
+	}
+	return true
+}

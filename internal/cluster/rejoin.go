@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+const (
+	// lonelyAfter is how long a member goes unsurveyed before it greets the others itself.
+	lonelyAfter = time.Second
+	knockEvery  = 250 * time.Millisecond
+)
+
+// rejoin checks a member's disk against the nodes that are up, without needing
+// any. It returns those that answered.
+func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
+	if c.pool == nil {
+		return nil, nil
+	}
+	if len(c.view.Load().Nodes) == 1 {
+		sleep(ctx, claimWait)
+	}
+	greetings := c.greet(ctx, c.contacts())
+	if err := c.vet(greetings); err != nil {
+		return nil, err
+	}
+	var foreign *greeting
+	for _, g := range greetings {
+		switch {
+		case g.Cluster == "" || g.ID == c.id:
+		case g.Cluster != c.ID():
+			foreign = &g
+		default:
+			c.adopt(g.Layout)
+			c.noteAddr(g.hello)
+			witnesses = append(witnesses, uint64(g.ID))
+		}
+	}
+	if foreign != nil && len(witnesses) == 0 {
+		return nil, fmt.Errorf("%s holds data of cluster %s, but %s is in cluster %s: correct --data or --join, or empty the directory to join that cluster",
+			c.cfg.Dir, c.ID(), foreign.at, foreign.Cluster)
+	}
+	return witnesses, ctx.Err()
+}
+
+// stayInTouch acts when the controller does not call: it may be gone, or know
+// this node by another address, or not at all. The greetings fetch a newer
+// layout, and tell a wiped member that its cluster exists.
+func (c *Cluster) stayInTouch() {
+	var logged time.Time
+	for c.pool != nil {
+		v := c.view.Load()
+		me := v.member(c.id)
+		misplaced := me == nil || me.Addr != c.addr
+		if misplaced || !c.briefing.Load().recent(lonelyAfter) {
+			if err := c.knock(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
+				logged = time.Now()
+				c.log.Warn("out of touch with the cluster", "error", err)
+			}
+		}
+		if !sleep(c.ctx, knockEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (c *Cluster) knock(misplaced bool) (err error) {
+	var ours []string
+	for _, g := range c.greet(c.ctx, c.contacts()) {
+		if g.Cluster == c.ID() {
+			c.adopt(g.Layout)
+			c.noteAddr(g.hello)
+			ours = append(ours, g.at)
+		} else if g.Cluster != "" {
+			err = fmt.Errorf("%s is in cluster %s, and this node in %s", g.at, g.Cluster, c.ID())
+		}
+	}
+	if !misplaced {
+		return err
+	}
+	for _, addr := range append(ours, c.addr) {
+		var l *layout
+		if l, err = c.askToJoin(c.ctx, addr); err == nil {
+			c.adopt(l)
+			break
+		}
+	}
+	return err
+}

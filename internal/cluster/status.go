@@ -1,0 +1,186 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// Status is the cluster as one node finds it by asking all the others.
+type Status struct {
+	Cluster  string `json:"cluster"`
+	Node     string `json:"node"` // the one that asked
+	Replicas int    `json:"replicas"`
+	// Balanced is set when every shard has all its replicas, live, and nothing is left to move.
+	Balanced bool `json:"balanced"`
+	// Controller leads the membership group. Without one, shards serve but nothing moves.
+	Controller string `json:"controller,omitempty"`
+	// Problems are sentences for an operator.
+	Problems []string      `json:"problems,omitempty"`
+	Nodes    []NodeStatus  `json:"nodes"`
+	Shards   []ShardStatus `json:"shards"`
+}
+
+// NodeStatus is one member.
+type NodeStatus struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	// State is up, stopping, draining, leaving, down or dead.
+	State    string          `json:"state"`
+	Error    string          `json:"error,omitempty"` // why it did not answer
+	Apps     []string        `json:"apps,omitempty"`
+	Replicas int             `json:"replicas"`
+	Leads    int             `json:"leads"`
+	Health   *replica.Health `json:"health,omitempty"`
+}
+
+// ShardStatus is one shard, with nodes by name. Without a leader only Wanted is known.
+type ShardStatus struct {
+	Shard    int      `json:"shard"`
+	Leader   string   `json:"leader,omitempty"`
+	Term     uint64   `json:"term,omitempty"`
+	Wanted   []string `json:"wanted"`
+	Voters   []string `json:"voters,omitempty"`
+	Learners []string `json:"learners,omitempty"`
+	Behind   []string `json:"behind,omitempty"` // those of them that are down or catching up
+}
+
+// Status surveys the cluster. It needs no leader, and waits at most 1.5 s for a silent node.
+func (c *Cluster) Status(ctx context.Context) (Status, error) {
+	if err := c.usable(); err != nil {
+		return Status{}, err
+	}
+	s := c.survey(ctx, c.view.Load().layout, noBriefing).status()
+	s.Node = c.Name()
+	return s, nil
+}
+
+func (p *picture) status() Status {
+	s := Status{Cluster: p.Cluster, Replicas: p.Replicas}
+	problem := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
+	if p.Restoring {
+		problem("%v", errRestoring)
+	}
+	if g := p.groups[p.metaSlot()]; g != nil {
+		s.Controller = p.names(g.Leader)[0]
+	} else {
+		problem("the membership group has no leader, so no node can join and nothing is rebalanced")
+	}
+
+	staying := 0
+	for _, m := range p.Nodes {
+		if !m.Leaving && (m.Addr != "" || !m.Dead) {
+			staying++
+		}
+	}
+	leads, held := map[NodeID]int{}, map[NodeID]int{}
+	var leaderless, short, moving int
+	for slot, g := range p.groups {
+		if !p.settled(slot) {
+			moving++
+		}
+		if slot == p.metaSlot() {
+			break
+		}
+		shard := ShardStatus{Shard: slot, Wanted: p.names(p.Place[slot]...)}
+		if g == nil {
+			leaderless++
+		} else {
+			leads[g.Leader]++
+			shard.Leader, shard.Term = p.names(g.Leader)[0], g.Term
+			shard.Voters, shard.Learners = p.names(g.Voters...), p.names(g.Learners...)
+			good := 0
+			for _, id := range slices.Concat(g.Voters, g.Learners) {
+				held[id]++
+				if !slices.Contains(g.CaughtUp, id) || p.reports[id] == nil {
+					shard.Behind = append(shard.Behind, p.names(id)...)
+				}
+				if slices.Contains(g.Voters, id) && slices.Contains(g.Live, id) && p.reports[id] != nil {
+					good++
+				}
+			}
+			if good < p.copies(slot, staying) {
+				short++
+			}
+		}
+		s.Shards = append(s.Shards, shard)
+	}
+	if leaderless > 0 {
+		problem("%d of %d shards have no leader", leaderless, p.Shards)
+	}
+	if short > 0 {
+		problem("%d of %d shards have fewer than %d live copies", short, p.Shards, min(p.Replicas, staying))
+	}
+
+	unready := 0
+	for _, m := range p.Nodes {
+		n := NodeStatus{ID: m.ID, Name: m.name(), State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID]}
+		if r := p.reports[m.ID]; r != nil {
+			n.Apps, n.Health = r.Apps, &r.Health
+			unready += r.Unready
+			if r.Health.DiskFull {
+				problem("%s has a full disk", n.Name)
+			}
+			if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 && leaderless > 0 {
+				problem("%s has restarted, and does not vote until it hears from %s", n.Name, strings.Join(p.names(awaited...), ", "))
+			}
+		} else if err := p.errs[m.ID]; err != nil {
+			n.Error = err.Error()
+			if !m.Dead {
+				problem("%s is down", n.Name)
+			}
+		}
+		s.Nodes = append(s.Nodes, n)
+	}
+	slices.SortFunc(s.Nodes, func(a, b NodeStatus) int { return strings.Compare(a.Name, b.Name) })
+
+	s.Balanced = len(s.Problems) == 0 && moving == 0 && unready == 0 && p.atRest()
+	return s
+}
+
+// atRest reports whether the controller would have nothing to do once every replica had caught up.
+func (p *picture) atRest() bool {
+	hopeful := *p
+	hopeful.groups = nil
+	for _, g := range p.groups {
+		caughtUp := *g
+		caughtUp.CaughtUp = g.Live
+		hopeful.groups = append(hopeful.groups, &caughtUp)
+	}
+	for id := range p.reports {
+		if len(p.leftovers(id)) > 0 {
+			return false
+		}
+	}
+	return len(hopeful.planLeads(p.up)) == 0 && slices.EqualFunc(p.plan(), p.Place, slices.Equal)
+}
+
+func (p *picture) state(m member) string {
+	switch r := p.reports[m.ID]; {
+	case r == nil && m.Dead:
+		return "dead"
+	case r == nil:
+		return "down"
+	case r.Stopping:
+		return "stopping"
+	case m.Leaving:
+		return "leaving"
+	case m.Draining:
+		return "draining"
+	}
+	return "up"
+}
+
+func (l *layout) names(ids ...NodeID) (names []string) {
+	for _, id := range ids {
+		if m := l.member(id); m != nil {
+			names = append(names, m.name())
+		} else {
+			names = append(names, id.String())
+		}
+	}
+	return names
+}

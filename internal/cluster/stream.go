@@ -1,0 +1,197 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+)
+
+// Stream is a call whose answer is a stream of bytes, of any length. It is
+// routed like a [Method] until the handler's first Write; after that a failure
+// goes to the reader, who never mistakes a broken stream for a finished one.
+//
+// Between nodes a stream is the request, then a verdict (a failure or null),
+// then the bytes, and then an empty message and the final verdict.
+type Stream[Req any] struct {
+	c       *Cluster
+	name    string
+	target  Target
+	handler func(context.Context, int, Req, io.Writer) error
+}
+
+type streamRequest[Req any] struct {
+	_    struct{} `cbor:",toarray"`
+	Slot int
+	Req  Req
+}
+
+// RegisterStream adds a stream. Call it before Start. Each Write is sent at
+// once, so a handler that makes many small ones buffers them. The handler's
+// context ends when the reader closes.
+func RegisterStream[Req any](c *Cluster, name string, target Target, handler func(ctx context.Context, shard int, req Req, w io.Writer) error) *Stream[Req] {
+	s := &Stream[Req]{c, name, target, handler}
+	c.handleStream(name, s.serve)
+	return s
+}
+
+// Open returns at the handler's first Write (an empty one counts) or at its
+// end. The stream lasts until ctx ends or it is closed, as it must be.
+func (s *Stream[Req]) Open(ctx context.Context, shard int, req Req) (io.ReadCloser, error) {
+	c := s.c
+	if err := c.await(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.view.Load().checkSlot(shard, s.target); err != nil {
+		return nil, err
+	}
+	for r := (route{slot: shard}); ; {
+		var body io.ReadCloser
+		var err error
+		if node := r.next(c, c.view.Load(), s.target); node == c.id {
+			body, err = s.openHere(ctx, shard, req)
+		} else {
+			body, err = s.openAt(ctx, node, shard, req)
+		}
+		if !r.retry(c, s.target, err) {
+			return body, err
+		}
+		if err := r.wait(ctx, c, s.name); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// run calls verdict exactly once: with nil before the first byte, or else with
+// the handler's outcome. It returns the handler's outcome.
+func (s *Stream[Req]) run(ctx context.Context, shard int, req Req, w io.Writer, verdict func(error)) error {
+	out := &firstWrite{w: w, verdict: verdict}
+	err := s.c.runHere(ctx, shard, s.target, func() error { return s.handler(ctx, shard, req, out) })
+	if out.verdict != nil {
+		verdict(err)
+	}
+	return err
+}
+
+type firstWrite struct {
+	w       io.Writer
+	verdict func(error)
+}
+
+func (f *firstWrite) Write(p []byte) (int, error) {
+	if f.verdict != nil {
+		f.verdict(nil)
+		f.verdict = nil
+	}
+	if len(p) == 0 {
+		return 0, nil
+	}
+	return f.w.Write(p)
+}
+
+func (s *Stream[Req]) openHere(ctx context.Context, shard int, req Req) (io.ReadCloser, error) {
+	ctx, cancel := s.c.bind(ctx)
+	r, w := io.Pipe()
+	verdict := make(chan error, 1)
+	if !s.c.spawn(func() {
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })()
+		w.CloseWithError(s.run(ctx, shard, req, w, func(err error) { verdict <- err }))
+	}) {
+		cancel()
+		return nil, s.c.Err()
+	}
+	if err := <-verdict; err != nil {
+		return nil, err
+	}
+	return localBody{r, cancel}, nil
+}
+
+type localBody struct {
+	*io.PipeReader
+	cancel func()
+}
+
+func (b localBody) Close() error {
+	b.cancel()
+	return b.PipeReader.Close()
+}
+
+func (s *Stream[Req]) serve(ctx context.Context, _ NodeID, conn *peer.Stream) error {
+	var request streamRequest[Req]
+	if err := receive(conn, &request); err != nil {
+		return err
+	}
+	err := s.run(ctx, request.Slot, request.Req, conn, func(err error) { s.c.sendVerdict(conn, err) })
+	_ = conn.EndWrite()
+	s.c.sendVerdict(conn, err)
+	return nil
+}
+
+func (s *Stream[Req]) openAt(ctx context.Context, node NodeID, shard int, req Req) (io.ReadCloser, error) {
+	conn, err := s.c.offer(ctx, node, s.name, streamRequest[Req]{Slot: shard, Req: req})
+	if err != nil {
+		return nil, err
+	}
+	return &remoteBody{c: s.c, conn: conn}, nil
+}
+
+// offer opens a bulk stream with a request, and waits for the first verdict.
+func (c *Cluster) offer(ctx context.Context, node NodeID, name string, request any) (*peer.Stream, error) {
+	data, err := encoder.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := c.open(ctx, node, peer.Bulk, name, data)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.awaitVerdict(conn); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+type remoteBody struct {
+	c    *Cluster
+	conn *peer.Stream
+	end  error
+}
+
+func (b *remoteBody) Read(p []byte) (n int, err error) {
+	if b.end != nil {
+		return 0, b.end
+	}
+	if n, b.end = b.conn.Read(p); errors.Is(b.end, io.EOF) {
+		b.end = cmp.Or(b.c.awaitVerdict(b.conn), io.EOF)
+	}
+	return n, b.end
+}
+
+func (b *remoteBody) Close() error { return b.conn.Close() }
+
+// sendVerdict fails only when the other end has gone, which also ends the handler's context.
+func (c *Cluster) sendVerdict(conn *peer.Stream, err error) {
+	_ = conn.Send(must(encoder.Marshal(c.pack(err))))
+}
+
+func (c *Cluster) awaitVerdict(conn *peer.Stream) error {
+	var f *failure
+	if err := receive(conn, &f); err != nil {
+		return err
+	}
+	return c.unpack(f)
+}
+
+func receive(conn *peer.Stream, v any) error {
+	data, err := conn.Recv()
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	} else if err != nil {
+		return err
+	}
+	return decoder.Unmarshal(data, v)
+}

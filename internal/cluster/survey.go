@@ -1,0 +1,178 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+const (
+	surveyTimeout = 1500 * time.Millisecond
+	// briefingLife is how long the controller's word on leaders counts towards readiness.
+	briefingLife = 5 * time.Second
+)
+
+// ownMethods are the calls that this package makes to itself on other nodes.
+type ownMethods struct {
+	survey *NodeMethod[*briefing, *report]
+	order  *NodeMethod[order, struct{}]
+	change *Method[change, *layout]
+	export *Stream[struct{}]
+}
+
+func (c *Cluster) registerOwn() {
+	handleAny(c, helloMethod, c.serveHello)
+	handleAny(c, joinMethod, c.serveJoin)
+	c.handleStream(raftMethod, c.serveRaft)
+	c.handleStream(snapshotMethod, c.serveSnapshot)
+	c.handleStream(importMethod, c.serveImport)
+	c.own = ownMethods{
+		survey: RegisterNode(c, "cluster.survey", c.serveSurvey),
+		order:  RegisterNode(c, "cluster.order", c.serveOrder),
+		change: Register(c, "cluster.change", metaLeader, c.serveChange),
+		export: RegisterStream(c, "cluster.export", Leader, c.serveExport),
+	}
+	c.KeepErrors(ErrRefused)
+}
+
+// briefing is what the controller tells a node as it surveys it.
+type briefing struct {
+	Layout  *layout  `cbor:",omitempty"` // if the node lacks it
+	Leaders []NodeID // by slot, as of the last survey
+	// Ahead lists the live nodes whose apps are ahead of the receiver's.
+	Ahead []NodeID `cbor:",omitempty"`
+
+	at time.Time
+}
+
+func (b *briefing) recent(d time.Duration) bool { return b != nil && time.Since(b.at) < d }
+
+// report is a node's answer to a survey.
+type report struct {
+	Version  uint64 // of its layout
+	Boot     string
+	Apps     []string
+	Stopping bool
+	Health   replica.Health
+	Held     []int      // slots with a replica there
+	Unready  int        // replicas that are not caught up
+	Led      []ledGroup // groups that it leads
+	Awaited  []NodeID   // nodes that its restarted replicas must hear from before they vote
+}
+
+// ledGroup is a group as its leader sees it.
+type ledGroup struct {
+	_        struct{} `cbor:",toarray"`
+	Slot     int
+	Leader   NodeID
+	Term     uint64
+	Voters   []NodeID
+	Learners []NodeID
+	Changing bool
+	Live     []NodeID // the leader among them
+	CaughtUp []NodeID // likewise
+}
+
+func (c *Cluster) describe(slot int, s replica.Status) ledGroup {
+	g := ledGroup{Slot: slot, Leader: c.id, Term: s.Term, Voters: nodeIDs(s.Voters), Learners: nodeIDs(s.Learners),
+		Changing: s.Changing, Live: []NodeID{c.id}, CaughtUp: []NodeID{c.id}}
+	for _, p := range s.Peers {
+		if p.Live {
+			g.Live = append(g.Live, NodeID(p.Node))
+		}
+		if p.CaughtUp {
+			g.CaughtUp = append(g.CaughtUp, NodeID(p.Node))
+		}
+	}
+	return g
+}
+
+func nodeIDs(ids []uint64) (out []NodeID) {
+	for _, id := range ids {
+		out = append(out, NodeID(id))
+	}
+	return out
+}
+
+// serveSurvey reports on this node. Only the controller sends a briefing.
+func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
+	if b != nil {
+		c.adopt(b.Layout)
+		if len(b.Leaders) == len(c.leaders) {
+			for slot, id := range b.Leaders {
+				c.leaders[slot].Store(uint64(id))
+			}
+		}
+		c.briefing.Store(&briefing{Ahead: b.Ahead, at: time.Now()})
+	}
+	v := c.view.Load()
+	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health()}
+	for _, s := range c.host.Statuses() {
+		slot := v.slot(s.Group)
+		r.Held = append(r.Held, slot)
+		if !s.Ready && v.held[slot] {
+			r.Unready++
+		}
+		if s.Leading {
+			r.Led = append(r.Led, c.describe(slot, s))
+		}
+		r.Awaited = append(r.Awaited, nodeIDs(s.WaitingFor)...)
+	}
+	slices.Sort(r.Awaited)
+	r.Awaited = slices.Compact(r.Awaited)
+	return r, nil
+}
+
+// picture is the cluster as one survey found it.
+type picture struct {
+	*layout
+	reports map[NodeID]*report // of the nodes that answered
+	errs    map[NodeID]error   // of the others
+	groups  []*ledGroup        // by slot; nil without a leader
+}
+
+// survey asks every member for its report, with a briefing if brief gives one.
+func (c *Cluster) survey(ctx context.Context, l *layout, brief func(NodeID) *briefing) *picture {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var ids []NodeID
+	for _, m := range l.Nodes {
+		ids = append(ids, m.ID)
+	}
+	p := newPicture(l)
+	for i, result := range c.own.survey.callEach(ctx, ids, brief) {
+		if result.Err != nil {
+			p.errs[ids[i]] = result.Err
+		} else {
+			p.add(ids[i], result.Resp)
+		}
+	}
+	return p
+}
+
+func newPicture(l *layout) *picture {
+	return &picture{layout: l, reports: map[NodeID]*report{}, errs: map[NodeID]error{}, groups: make([]*ledGroup, len(l.Place))}
+}
+
+func (p *picture) add(id NodeID, r *report) {
+	p.reports[id] = r
+	for _, g := range r.Led {
+		if old := p.groups[g.Slot]; old == nil || old.Term < g.Term {
+			p.groups[g.Slot] = &g
+		}
+	}
+}
+
+// settled reports whether a group's members are as the layout wants them.
+func (p *picture) settled(slot int) bool {
+	g := p.groups[slot]
+	return g != nil && p.reports[g.Leader].Version >= p.Version && nextStep(p.layout, g).kind == stepDone
+}
+
+// up reports whether a node answered and means to stay up.
+func (p *picture) up(id NodeID) bool {
+	r := p.reports[id]
+	return r != nil && !r.Stopping
+}

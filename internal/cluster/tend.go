@@ -1,0 +1,161 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+const (
+	tendEvery   = 50 * time.Millisecond // while a group is on its way to the layout
+	stepTimeout = 5 * time.Second
+)
+
+// onLead runs all that goes with leading a group.
+func (c *Cluster) onLead(group uint16, lead *replica.Lead) {
+	ctx := lead.Context()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	if c.await(ctx) != nil {
+		return
+	}
+	wg.Go(func() { c.tend(ctx, group) })
+	if group == replica.MetaGroup {
+		c.control(lead)
+		return
+	}
+	for v := c.view.Load(); v.Restoring; v = c.view.Load() {
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+	if !c.yield(ctx, group) && ctx.Err() == nil && c.cfg.OnLead != nil {
+		c.cfg.OnLead(int(group), lead)
+	}
+}
+
+// tend steps a group that this node leads towards the layout. Once it is there,
+// it costs nothing until the layout changes.
+func (c *Cluster) tend(ctx context.Context, group uint16) {
+	for {
+		v := c.view.Load()
+		status, _ := c.host.Status(group)
+		g := c.describe(v.slot(group), status)
+		var again <-chan time.Time
+		if s := nextStep(v.layout, &g); s.kind == stepWait {
+			again = time.After(tendEvery)
+		} else if s.kind != stepDone {
+			if err := c.take(ctx, group, s); err != nil {
+				c.log.Debug("a change of replicas failed, and will be tried again", "group", group, "error", err)
+				again = time.After(5 * tendEvery)
+			} else {
+				again = time.After(time.Millisecond)
+			}
+		}
+		select {
+		case <-again:
+		case <-v.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Cluster) take(ctx context.Context, group uint16, s step) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	switch node := uint64(s.node); s.kind {
+	case stepAdd:
+		return c.host.AddLearner(ctx, group, node)
+	case stepPromote:
+		return c.host.Promote(ctx, group, node, uint64(s.replace))
+	case stepDemote:
+		return c.host.Demote(ctx, group, node)
+	case stepRemove:
+		return c.host.Remove(ctx, group, node)
+	default:
+		return c.host.Transfer(ctx, group, node)
+	}
+}
+
+type stepKind uint8
+
+const (
+	stepDone     stepKind = iota
+	stepWait              // for a replica to catch up or answer
+	stepAdd               // node becomes a learner
+	stepPromote           // node becomes a voter, in place of replace if that is set
+	stepDemote            // node is dead but has no successor: as a learner, no restart waits for it
+	stepRemove            // node leaves
+	stepTransfer          // the leader is to leave, so node leads
+)
+
+type step struct {
+	kind          stepKind
+	node, replace NodeID
+}
+
+// nextStep decides one change of a group's members. A live voter leaves only
+// when the wanted voters are there and caught up, so a move never lowers the
+// number of good copies.
+func nextStep(l *layout, g *ledGroup) step {
+	if g.Changing || len(g.Voters) == 0 {
+		return step{kind: stepWait}
+	}
+	want := l.Place[g.Slot]
+	wanted := func(id NodeID) bool { return slices.Contains(want, id) }
+	for _, id := range g.Learners {
+		if !wanted(id) {
+			return step{kind: stepRemove, node: id}
+		}
+	}
+	var surplus NodeID // a voter, other than the leader, that is to leave
+	waiting := false
+	for _, id := range g.Voters {
+		live := slices.Contains(g.Live, id)
+		switch {
+		case l.dead(id) && !live && wanted(id):
+			return step{kind: stepDemote, node: id}
+		case l.dead(id) && !live:
+			return step{kind: stepRemove, node: id}
+		case l.dead(id) && wanted(id):
+			waiting = true // for the controller to agree that it lives, or this leader that it does not
+		case !wanted(id) && id != g.Leader && (surplus == 0 || !live):
+			surplus = id
+		}
+	}
+	var heir NodeID
+	sound := true // every wanted replica that can be a caught-up voter is one
+	for _, id := range want {
+		voter, caughtUp := slices.Contains(g.Voters, id), slices.Contains(g.CaughtUp, id)
+		switch {
+		case l.dead(id):
+		case voter && caughtUp:
+			heir = id
+		case voter:
+			sound = false
+		case !slices.Contains(g.Learners, id):
+			return step{kind: stepAdd, node: id}
+		case caughtUp:
+			return step{kind: stepPromote, node: id, replace: surplus}
+		default:
+			waiting = true
+		}
+	}
+	switch {
+	case waiting:
+		return step{kind: stepWait}
+	case surplus == 0 && wanted(g.Leader):
+		return step{kind: stepDone}
+	case heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
+		return step{kind: stepWait}
+	case surplus != 0:
+		return step{kind: stepRemove, node: surplus}
+	}
+	return step{kind: stepTransfer, node: heir}
+}
