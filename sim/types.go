@@ -31,6 +31,8 @@ const (
 	// EventRollback is the host returning from Since to the earlier Rev, which a mirror must not follow.
 	// Ops undo the abandoned commits, and the next commit builds on Rev.
 	EventRollback
+	// EventRumor is an #account event that is not true. Status is what it claimed.
+	EventRumor
 )
 
 // Event is one entry of an account's true history.
@@ -91,7 +93,7 @@ type Request struct {
 	Records  int  // records in an export, or entries in a page
 	Rev      Rev  // of the commit in an export
 	Since    bool // the export was asked for with since=
-	Whole    bool // the export was sent to its end with nothing missing
+	Whole    bool // the export was sent to its end, current and with nothing missing
 }
 
 // Stats are running totals.
@@ -109,40 +111,4 @@ type Stats struct {
 	ExportBytes   int64         `json:"export_bytes"`
 	Lookups       int64         `json:"lookups"`      // single DID lookups
 	LoadedRepos   int64         `json:"loaded_repos"` // repos exported to the end at least once
-}
-
-// Fault is a fault or an account action. docs/simulator.md lists the kinds and what each reads.
-type Fault struct {
-	Kind string   `toml:"kind" json:"kind"`
-	At   Duration `toml:"at" json:"at"` // after Play
-	// Early applies the fault in Start, before any mirror has seen the network.
-	Early bool `toml:"early" json:"early,omitempty"`
-	// For is how long the fault lasts, or when it is undone. Zero is for good.
-	For Duration `toml:"for" json:"for,omitempty"`
-	// Every repeats the fault until Until, or by default until the traffic ends.
-	Every Duration `toml:"every" json:"every,omitempty"`
-	Until Duration `toml:"until" json:"until,omitempty"`
-
-	// Count is how many repos or hosts are hit (default 1), or how many times a chosen repo is.
-	Count int `toml:"count" json:"count,omitempty"`
-	// Share, in place of Count, hits that part of all scheduled commits, or of all exports.
-	Share float64 `toml:"share" json:"share,omitempty"`
-	// Repo is "active" (default: a random one with traffic), "idle" (one without), "big", or a number.
-	Repo string `toml:"repo" json:"repo,omitempty"`
-	// Host is a number, "all", or by default a random host. It also narrows a random Repo.
-	Host string `toml:"host" json:"host,omitempty"`
-	// Silent keeps an account action off the stream.
-	Silent bool `toml:"silent" json:"silent,omitempty"`
-
-	Limits    `json:"-"` // for kind "limits"
-	Bandwidth int64      `toml:"bandwidth" json:"bandwidth,omitempty"` // bytes a second, for the kinds that trickle
-}
-
-// FaultReport is the proof that a fault fired: that a damaged frame was published, or a request met it.
-type FaultReport struct {
-	Fault Fault     `json:"fault"`
-	Fired int64     `json:"fired"`
-	First time.Time `json:"first,omitzero"`
-	Last  time.Time `json:"last,omitzero"`
-	Repos []int     `json:"-"` // the first 1,000 repos hit
 }

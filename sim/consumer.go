@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"bufio"
+	"context"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+// consumer is one subscription to a relay.
+type consumer struct {
+	relay   *relay
+	socket  *websocket.Conn
+	conn    *batchConn
+	cancel  context.CancelFunc
+	stalled atomic.Pointer[fault] // if set, it gets nothing more, not even pongs, and the connection stays open
+
+	offset int64
+	pos    int64 // in the log
+	live   bool  // it has caught up at some time
+}
+
+const (
+	batchFrames  = 256
+	batchBytes   = 256 << 10
+	writeTimeout = time.Minute
+)
+
+var upgrader = websocket.Upgrader{WriteBufferSize: 64 << 10}
+
+func (r *relay) subscribe(x *exchange) {
+	cursor, ok := x.intParam("cursor", -1, 0, 1<<53)
+	if !ok {
+		return
+	}
+	ctx, cancel := context.WithCancel(r.net.ctx)
+	defer cancel()
+	c := &consumer{relay: r, conn: &batchConn{ResponseWriter: x.ResponseWriter}, cancel: cancel}
+	// The position is fixed before the handshake ends, so a client gets every frame made after it has connected.
+	outdated, future := r.attach(c, cursor)
+	defer r.detach(c)
+	var err error
+	if c.socket, err = upgrader.Upgrade(c.conn, x.request, nil); err != nil {
+		return // Upgrade has answered
+	}
+	defer c.socket.Close()
+	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
+	x.line.status = http.StatusSwitchingProtocols
+	x.update()
+	go c.answerPings()
+
+	if r.net.cfg.Relay.Notices && future {
+		c.fail("FutureCursor")
+		return
+	}
+	if r.net.cfg.Relay.Notices && outdated && c.socket.WriteMessage(websocket.BinaryMessage, infoMessage("OutdatedCursor")) != nil {
+		return
+	}
+	c.stream(ctx)
+}
+
+// attach places a consumer at a cursor, or at the end of the log if the cursor is negative.
+func (r *relay) attach(c *consumer, cursor int64) (outdated, future bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	after := cursor - r.offset
+	if cursor < 0 {
+		after = math.MaxInt64
+	}
+	pos, dropped, w := r.net.log.seek(max(after, r.floor))
+	c.offset, c.pos = r.offset, pos
+	if r.consumers == nil {
+		r.consumers = map[*consumer]struct{}{}
+	}
+	r.consumers[c] = struct{}{}
+	r.net.stats.consumers.Add(1)
+	if cursor <= 0 {
+		return false, false
+	}
+	if after < r.floor && r.forgetter != nil {
+		r.forgetter.fire(-1)
+	}
+	return dropped || after < r.floor, after > w.number
+}
+
+func (r *relay) detach(c *consumer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.consumers, c)
+	r.net.outages.remove(c.stalled.Load())
+	r.net.stats.consumers.Add(-1)
+}
+
+func (c *consumer) answerPings() {
+	defer c.cancel()
+	pong := c.socket.PingHandler()
+	c.socket.SetPingHandler(func(data string) error {
+		if c.stalled.Load() != nil {
+			return nil
+		}
+		return pong(data)
+	})
+	for {
+		if _, _, err := c.socket.NextReader(); err != nil {
+			return
+		}
+	}
+}
+
+func (c *consumer) stream(ctx context.Context) {
+	n, buf := c.relay.net, make([]frame, batchFrames)
+	var message []byte
+	for c.stalled.Load() == nil && ctx.Err() == nil {
+		frames, w, grown := n.log.read(c.pos, buf)
+		if c.pos < w.first || c.live && w.end-c.pos > int64(n.cfg.Relay.QueueFrames) {
+			n.stats.slowDrops.Add(1)
+			c.fail("ConsumerTooSlow")
+			return
+		}
+		c.pos += int64(len(frames))
+		c.live = c.live || c.pos == w.end
+		if len(frames) == 0 {
+			select {
+			case <-grown:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		c.conn.hold()
+		for _, f := range frames {
+			if f.spareOnly && !c.relay.spare {
+				continue
+			}
+			message = f.appendTo(message[:0], f.number+c.offset)
+			if c.socket.WriteMessage(websocket.BinaryMessage, message) != nil {
+				return
+			}
+		}
+		if c.conn.release() != nil {
+			return
+		}
+	}
+	<-ctx.Done()
+}
+
+func (c *consumer) fail(name string) {
+	_ = c.socket.WriteMessage(websocket.BinaryMessage, errorMessage(name))
+	_ = c.socket.WriteMessage(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.ClosePolicyViolation, name))
+}
+
+// batchConn lets many WebSocket messages share one system call. It stands in for the ResponseWriter
+// during the upgrade, and then for the connection.
+type batchConn struct {
+	http.ResponseWriter
+	hijacked hijackedConn
+}
+
+type hijackedConn struct {
+	net.Conn
+
+	mu     sync.Mutex
+	held   bool
+	buffer *bufio.Writer
+}
+
+// Hijack implements http.Hijacker.
+func (b *batchConn) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, rw, err := http.NewResponseController(b.ResponseWriter).Hijack()
+	b.hijacked.Conn, b.hijacked.buffer = conn, bufio.NewWriterSize(conn, batchBytes)
+	return &b.hijacked, rw, err
+}
+
+func (b *batchConn) hold() {
+	b.hijacked.mu.Lock()
+	defer b.hijacked.mu.Unlock()
+	b.hijacked.held = true
+	_ = b.hijacked.Conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+func (b *batchConn) release() error {
+	b.hijacked.mu.Lock()
+	defer b.hijacked.mu.Unlock()
+	b.hijacked.held = false
+	return b.hijacked.buffer.Flush()
+}
+
+func (c *hijackedConn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.held {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
+	n, err := c.buffer.Write(p)
+	if err == nil && !c.held {
+		err = c.buffer.Flush()
+	}
+	return n, err
+}
+
+// SetWriteDeadline does nothing. The library would set a deadline for each message, and a short one for a
+// pong, which would then fall on the whole batch.
+func (c *hijackedConn) SetWriteDeadline(time.Time) error { return nil }

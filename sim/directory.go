@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/sim/repo"
+	"github.com/larkfeed/atmirror/sim/wire"
+)
+
+// directory is the PLC directory. The operations that made the first repos are worked out on demand,
+// and have the first seqs.
+type directory struct {
+	net  *Network
+	url  string
+	gate gate
+
+	mu     sync.Mutex
+	log    []*operation       // those made since the start
+	latest map[int]*operation // by repo
+}
+
+// operation is one state of a DID.
+type operation struct {
+	identity
+	repo int
+	prev *operation
+	at   time.Time // when it shows; the log is in this order
+}
+
+func (n *Network) handle(index int, id identity) string {
+	switch {
+	case !n.cfg.Directory.Handles:
+		return ""
+	case id.handleNumber > 0:
+		return fmt.Sprintf("user%d-%d.test", index, id.handleNumber)
+	}
+	return fmt.Sprintf("user%d.test", index)
+}
+
+func (n *Network) aliases(index int, id identity) []string {
+	if handle := n.handle(index, id); handle != "" {
+		return []string{"at://" + handle}
+	}
+	return []string{}
+}
+
+const pdsType = "AtprotoPersonalDataServer"
+
+func (n *Network) document(index int, id identity) object {
+	did, key := n.Repo(index).DID(), n.key(index, id.keyNumber)
+	return object{
+		"@context":    []string{"https://www.w3.org/ns/did/v1", "https://w3id.org/security/multikey/v1"},
+		"id":          did,
+		"alsoKnownAs": n.aliases(index, id),
+		"verificationMethod": []object{
+			{"id": did + "#atproto", "type": "Multikey", "controller": did, "publicKeyMultibase": key.Multikey()},
+		},
+		"service": []object{{"id": "#atproto_pds", "type": pdsType, "serviceEndpoint": n.hosts[id.host].URL}},
+	}
+}
+
+// genesis returns the first operation of a repo that existed at the start, or nil.
+func (d *directory) genesis(index int) *operation {
+	if index >= len(d.net.slots) {
+		return nil
+	}
+	return &operation{identity: identity{host: d.net.firstHostOf(index)}, repo: index, at: time.UnixMicro(repo.Epoch)}
+}
+
+// directoryLag is how far behind a lagging directory is.
+const directoryLag = 3 * time.Second
+
+// update logs an account's identity. It is called with the account locked.
+func (d *directory) update(a *account) {
+	if !strings.HasPrefix(a.did, "did:plc:") {
+		return
+	}
+	op := &operation{identity: a.identity, repo: a.index, at: time.Now()}
+	if f := d.net.outages.of("directory-lag"); f != nil {
+		op.at = op.at.Add(directoryLag)
+		f.fire(a.index)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if op.prev = d.latest[a.index]; op.prev == nil {
+		op.prev = d.genesis(a.index)
+	}
+	if len(d.log) > 0 && op.at.Before(d.log[len(d.log)-1].at) {
+		op.at = d.log[len(d.log)-1].at
+	}
+	d.log, d.latest[a.index] = append(d.log, op), op
+}
+
+// current returns the newest operation of a repo that shows, or nil.
+func (d *directory) current(index int) *operation {
+	d.mu.Lock()
+	op := d.latest[index]
+	d.mu.Unlock()
+	if op == nil {
+		return d.genesis(index)
+	}
+	for op != nil && time.Now().Before(op.at) {
+		op = op.prev
+	}
+	return op
+}
+
+func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n, did := d.net, strings.TrimPrefix(r.URL.Path, "/")
+	endpoint, index := "lookup", -1
+	if did == "export" {
+		endpoint = did
+	} else if found, ok := n.Lookup(did); ok && strings.HasPrefix(did, "did:plc:") {
+		index = found.Index
+	}
+	x := d.gate.begin(w, r, endpoint, index, endpoint == "export")
+	defer x.end()
+	if endpoint == "lookup" {
+		n.stats.lookups.Add(1)
+	}
+	if f := n.outages.of("directory-down"); f != nil {
+		f.fire(index)
+		clear(x.Header())
+		x.failAsProxy()
+		return
+	}
+	switch {
+	case !x.admit(n, n.cfg.Directory.Latency):
+	case endpoint == "export":
+		d.export(x)
+	default:
+		d.lookup(x, did, index)
+	}
+}
+
+func (d *directory) lookup(x *exchange, did string, index int) {
+	var op *operation
+	if index >= 0 {
+		op = d.current(index)
+	}
+	switch f := d.net.outages.of("directory-lookup-500"); {
+	case f != nil:
+		f.fire(index)
+		writeJSON(x, http.StatusInternalServerError, object{"message": "Internal Server Error"})
+	case op == nil:
+		writeJSON(x, http.StatusNotFound, object{"message": "DID not registered: " + did})
+	case op.tombstoned:
+		writeJSON(x, http.StatusNotFound, object{"message": "DID not available: " + did})
+	default:
+		x.Header().Set("Content-Type", "application/did+ld+json; charset=utf-8")
+		writeJSON(x, http.StatusOK, d.net.document(index, op.identity))
+	}
+}
+
+const exportPage = 1000
+
+// export serves the sequenced form of the log. Seq 1 is the first operation.
+func (d *directory) export(x *exchange) {
+	after, ok := x.intParam("after", 0, 0, math.MaxInt64)
+	if !ok {
+		return
+	}
+	count, ok := x.intParam("count", exportPage, 1, math.MaxInt64)
+	if !ok {
+		return
+	}
+	d.mu.Lock()
+	log, now := d.log, time.Now()
+	d.mu.Unlock()
+	first := int64(len(d.net.slots))
+	end := first + int64(sort.Search(len(log), func(i int) bool { return log[i].at.After(now) }))
+
+	var lines [][]byte
+	for i := after; i < end && i-after < min(count, exportPage); i++ {
+		var op *operation
+		if i < first {
+			op = d.genesis(d.net.scatter(int(i)))
+		} else {
+			op = log[i-first]
+		}
+		signed, cid := d.sign(op)
+		line, _ := json.Marshal(sequencedOp{
+			Type: "sequenced_op", Seq: i + 1, DID: d.net.plcDID(op.repo), CID: cid.String(),
+			CreatedAt: op.at.UTC().Format("2006-01-02T15:04:05.000Z"), Operation: signed,
+		})
+		lines = append(lines, line)
+	}
+	x.line.records = int32(len(lines))
+	x.Header().Set("Content-Type", "application/jsonlines")
+	_, _ = x.Write(bytes.Join(lines, []byte("\n")))
+}
+
+type sequencedOp struct {
+	Type      string   `json:"type"`
+	Seq       int64    `json:"seq"`
+	DID       string   `json:"did"`
+	CID       string   `json:"cid"`
+	CreatedAt string   `json:"createdAt"`
+	Operation signedOp `json:"operation"`
+}
+
+// signedOp is a PLC operation. A tombstone has no state.
+type signedOp struct {
+	Type string  `json:"type"`
+	Prev *string `json:"prev"`
+	Sig  string  `json:"sig,omitempty"`
+	*operationState
+}
+
+// operationState is the part of a PLC operation that makes the document.
+type operationState struct {
+	RotationKeys        []string `json:"rotationKeys"`
+	AlsoKnownAs         []string `json:"alsoKnownAs"`
+	VerificationMethods struct {
+		Atproto string `json:"atproto"`
+	} `json:"verificationMethods"`
+	Services struct {
+		PDS struct {
+			Type     string `json:"type"`
+			Endpoint string `json:"endpoint"`
+		} `json:"atproto_pds"`
+	} `json:"services"`
+}
+
+// One rotation key signs every operation, as one does for all the accounts of a real host.
+var (
+	rotationKey    = wire.NewKey(false, saltKey)
+	rotationDIDKey = sync.OnceValue(func() string { return "did:key:" + rotationKey.Multikey() })
+	dagCBOR, _     = cbor.EncOptions{Sort: cbor.SortLengthFirst}.EncMode()
+)
+
+func (d *directory) sign(op *operation) (signedOp, CID) {
+	signed := signedOp{Type: "plc_tombstone"}
+	// An operation after a tombstone forks from the one before it, which is how a DID is recovered.
+	prev := op.prev
+	for prev != nil && prev.tombstoned {
+		prev = prev.prev
+	}
+	if prev != nil {
+		_, cid := d.sign(prev)
+		signed.Prev = new(cid.String())
+	}
+	if !op.tombstoned {
+		key := d.net.key(op.repo, op.keyNumber)
+		state := &operationState{RotationKeys: []string{rotationDIDKey()}, AlsoKnownAs: d.net.aliases(op.repo, op.identity)}
+		state.VerificationMethods.Atproto = "did:key:" + key.Multikey()
+		state.Services.PDS.Type, state.Services.PDS.Endpoint = pdsType, d.net.hosts[op.host].URL
+		signed.Type, signed.operationState = "plc_operation", state
+	}
+	unsigned, _ := dagCBOR.Marshal(signed) // strings always encode
+	sig := rotationKey.Sign(unsigned)
+	signed.Sig = base64.RawURLEncoding.EncodeToString(sig[:])
+	block, _ := dagCBOR.Marshal(signed)
+	return signed, wire.Sum(block)
+}

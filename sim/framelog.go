@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"sort"
+	"sync"
+)
+
+// frameLog is the replay window that both relays read. Adding to it never waits for a reader.
+// A position counts frames from the first ever added.
+type frameLog struct {
+	limit int64 // bytes
+
+	mu     sync.Mutex
+	frames []frame
+	first  int64 // the position of frames[0]
+	bytes  int64
+	number int64         // the last one used
+	grown  chan struct{} // if not nil, closed by the next add
+}
+
+func (n *Network) publish(f frame) {
+	n.stats.frames.Add(1)
+	n.stats.frameBytes.Add(int64(len(f.data)))
+	n.log.add(f)
+}
+
+func (l *frameLog) add(f frame) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.number++
+	f.number = l.number
+	l.frames = append(l.frames, f)
+	for l.bytes += int64(len(f.data)); l.bytes > l.limit && len(l.frames) > 1; l.first++ {
+		l.bytes -= int64(len(l.frames[0].data))
+		l.frames[0], l.frames = frame{}, l.frames[1:]
+	}
+	if l.grown != nil {
+		close(l.grown)
+		l.grown = nil
+	}
+}
+
+// skip leaves some numbers unused.
+func (l *frameLog) skip(count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.number += int64(count)
+}
+
+// tail returns the last frames.
+func (l *frameLog) tail(count int) []frame {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.frames[max(0, len(l.frames)-count):])
+}
+
+// window is the state of the log at one moment.
+type window struct {
+	first, end int64 // positions
+	number     int64 // the last one used
+}
+
+func (l *frameLog) windowLocked() window {
+	return window{first: l.first, end: l.first + int64(len(l.frames)), number: l.number}
+}
+
+// seek returns the position of the first frame kept whose number is above after, and whether older ones
+// above it may have been dropped.
+func (l *frameLog) seek(after int64) (pos int64, dropped bool, w window) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := sort.Search(len(l.frames), func(i int) bool { return l.frames[i].number > after })
+	return l.first + int64(i), i == 0 && l.first > 0 && l.frames[0].number > after+1, l.windowLocked()
+}
+
+// read fills buf with the frames from a position. If there are none yet, it returns a channel to wait on.
+func (l *frameLog) read(pos int64, buf []frame) (frames []frame, w window, grown <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w = l.windowLocked(); pos >= w.first {
+		frames = buf[:copy(buf, l.frames[pos-w.first:])]
+	}
+	if pos == w.end && l.grown == nil {
+		l.grown = make(chan struct{})
+	}
+	return frames, w, l.grown
+}

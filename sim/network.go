@@ -1,0 +1,309 @@
+// Package sim is a simulated AT Protocol network: hosts, two relays and a directory, on real sockets and
+// with real signed bytes. It is also the truth that a mirror is judged by, so it imports none of the mirror.
+//
+// Everything happens on the wall clock. A commit is made when the schedule says, goes into its account's
+// history, and only then onto the stream, all under the account's lock. So a host always serves the present,
+// a checker never hears of a commit that the history lacks, and no frame has to be prepared ahead.
+// An account that nothing has happened to has no state at all: it is worked out from the seed on each request.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/sim/repo"
+)
+
+// Salts keep apart the generators that start from the seed.
+const (
+	saltSize = iota + 100
+	saltKey
+	saltWrite
+	saltTraffic
+	saltFault
+	saltExport
+	saltListed
+)
+
+// Network is a running simulated network. Its methods are safe for concurrent use.
+type Network struct {
+	cfg    Config
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	world        repo.World
+	exactHeads   bool  // listings may work out the heads of idle repos
+	active       []int // the repos with traffic, busiest first
+	activeSorted []int
+	slots        []slot // one for each repo that existed at the start
+
+	hosts     []*Host
+	log       frameLog
+	relays    [2]*relay
+	directory *directory
+
+	ambient faultSet // those with a Share
+	outages faultSet // those of the relay and the directory
+	played  atomic.Bool
+	stats   counters
+
+	mu      sync.RWMutex
+	servers []*http.Server
+	created []*account
+	webDIDs map[string]int
+	faults  []*fault
+}
+
+type slot struct {
+	account atomic.Pointer[account] // nil until the repo needs state
+	head    atomic.Pointer[CID]     // of an idle repo, once worked out
+	downloads
+}
+
+// downloads is what has been asked of a repo.
+type downloads struct {
+	loadedAt  atomic.Int64
+	exporting atomic.Int32
+}
+
+type counters struct {
+	commits, frames, frameBytes, maxLate, consumers, slowDrops                   atomic.Int64
+	requests, refused, exports, exportRecords, exportBytes, lookups, loadedRepos atomic.Int64
+}
+
+// Start builds the network and begins serving. No traffic flows before Play. The context bounds only Start.
+func Start(ctx context.Context, cfg Config) (_ *Network, err error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	n := &Network{cfg: cfg.withDefaults(), webDIDs: map[string]int{}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	n.log.limit = n.cfg.Relay.ReplayBytes
+	n.drawSizes()
+	if err := n.buildTrees(ctx); err != nil {
+		return nil, err
+	}
+	if err := n.startServers(); err != nil {
+		return nil, err
+	}
+	for _, spec := range n.cfg.Faults {
+		n.register(spec)
+	}
+	for _, f := range n.faults {
+		if f.cause = n.named(f.After); f.Early {
+			if err := n.apply(f); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return n, nil
+}
+
+// Close stops every server.
+func (n *Network) Close() {
+	n.cancel()
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for _, server := range n.servers {
+		server.Close()
+	}
+}
+
+// scatter is a permutation of the first repos. Its factor is a prime above maxRepos.
+func (n *Network) scatter(i int) int {
+	return int(uint64(i+1) * 2654435761 % uint64(n.cfg.Repos.Count))
+}
+
+func (n *Network) isBig(i int) bool { return i == 0 && n.cfg.Repos.BigRecords > 0 }
+
+// The spread of sizes: realSigma takes a median of 15 KB to a 99th percentile of 13 MB.
+const (
+	realSigma   = 2.9
+	activeSigma = 0.5
+)
+
+// exactHeadRecords is the most records for which listings give the true head of idle repos, at 1 µs each.
+const exactHeadRecords = 2_000_000
+
+func (n *Network) drawSizes() {
+	c := n.cfg.Repos
+	r := repo.NewRand(n.cfg.Seed, saltSize)
+	logNormal := func(median int, sigma float64, limit int) uint32 {
+		size := float64(median) * math.Exp(sigma*math.Sqrt2*math.Erfinv(2*r.Float()-1))
+		return uint32(min(math.Round(size), float64(limit)))
+	}
+	sizes := make([]uint32, c.Count)
+	for i := range sizes {
+		sizes[i] = logNormal(c.MedianRecords, realSigma, c.MaxRecords)
+	}
+	for rank := 0; rank < c.Count && len(n.active) < c.Active; rank++ {
+		if i := n.scatter(rank); !n.isBig(i) || c.Count == 1 {
+			n.active = append(n.active, i)
+			sizes[i] = logNormal(c.ActiveRecords, activeSigma, min(maxRepos, max(c.MaxRecords, 2*c.ActiveRecords)))
+		}
+	}
+	if n.isBig(0) {
+		sizes[0] = uint32(c.BigRecords)
+	}
+	n.activeSorted = slices.Sorted(slices.Values(n.active))
+	n.world = repo.World{Seed: n.cfg.Seed, Sizes: sizes}
+	n.slots = make([]slot, c.Count)
+	n.exactHeads = n.Records() <= exactHeadRecords
+	n.layOutHosts()
+}
+
+// buildTrees gives the big and active repos their state now, so that no commit waits for a tree.
+func (n *Network) buildTrees(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	indexes := n.active
+	if len(n.cfg.Traffic) == 0 {
+		indexes = nil
+	}
+	if n.isBig(0) {
+		indexes = append([]int{0}, indexes...)
+	}
+	for _, i := range indexes {
+		group.Go(func() error {
+			if ctx.Err() == nil {
+				n.account(i)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+func (n *Network) startServers() (err error) {
+	n.relays[0] = &relay{net: n, offset: 20_000_000_000}
+	n.relays[1] = &relay{net: n, offset: 500_000_000, spare: true}
+	n.directory = &directory{net: n, latest: map[int]*operation{}}
+	n.directory.gate.setLimits(n.cfg.Directory.Limits)
+
+	// Every address is known before the first request is served, because documents and redirects name them.
+	urls := []*string{&n.relays[0].url, &n.relays[1].url, &n.directory.url}
+	handlers := []http.Handler{n.relays[0], n.relays[1], n.directory}
+	for _, h := range n.hosts {
+		urls, handlers = append(urls, &h.URL), append(handlers, http.HandlerFunc(h.serve))
+	}
+	var listeners []net.Listener
+	for i, url := range urls {
+		listener, err := n.listen(i, len(urls)-len(n.hosts))
+		if err != nil {
+			for _, l := range listeners {
+				l.Close()
+			}
+			return err
+		}
+		*url, listeners = "http://"+listener.Addr().String(), append(listeners, listener)
+	}
+	for i, listener := range listeners {
+		n.serve(listener, handlers[i])
+	}
+	return nil
+}
+
+// listen opens the listener of server i. Hosts get 127.1.0.1 and so on, where the system has those addresses.
+func (n *Network) listen(i, firstHost int) (net.Listener, error) {
+	port := "0"
+	if n.cfg.BasePort > 0 {
+		port = strconv.Itoa(n.cfg.BasePort + i)
+	}
+	address := n.cfg.Address
+	if address == "" {
+		address = "127.0.0.1"
+		if h := i - firstHost; h >= 0 {
+			if listener, err := net.Listen("tcp", fmt.Sprintf("127.1.%d.%d:%s", h/250, 1+h%250, port)); err == nil {
+				return listener, nil
+			}
+		}
+	}
+	return net.Listen("tcp", net.JoinHostPort(address, port))
+}
+
+func (n *Network) serve(listener net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: time.Minute,
+		IdleTimeout:       90 * time.Second,
+		BaseContext:       func(net.Listener) context.Context { return n.ctx },
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.servers = append(n.servers, server)
+	go server.Serve(listener) //nolint:errcheck // It returns only when Close has closed the listener.
+}
+
+// RelayURL returns the relay's http:// origin.
+func (n *Network) RelayURL() string { return n.relays[0].url }
+
+// SpareRelayURL returns a second relay, with the same events under other numbers. Relay faults spare it.
+func (n *Network) SpareRelayURL() string { return n.relays[1].url }
+
+// DirectoryURL returns the PLC directory's origin.
+func (n *Network) DirectoryURL() string { return n.directory.url }
+
+// DirectoryRequests returns the directory's log.
+func (n *Network) DirectoryRequests() []Request { return n.directory.gate.requests() }
+
+// RelayRequests returns the log of the first relay.
+func (n *Network) RelayRequests() []Request { return n.relays[0].gate.requests() }
+
+// AllowNet returns the CIDR that covers every host.
+func (n *Network) AllowNet() string {
+	if addr, err := netip.ParseAddr(n.cfg.Address); err == nil {
+		return netip.PrefixFrom(addr, addr.BitLen()).String()
+	}
+	return "127.0.0.0/8"
+}
+
+// Hosts returns every host.
+func (n *Network) Hosts() []*Host { return n.hosts }
+
+// Records counts the records that existed at the start.
+func (n *Network) Records() (total int64) {
+	for _, size := range n.world.Sizes {
+		total += int64(size)
+	}
+	return total
+}
+
+// Stats returns running totals.
+func (n *Network) Stats() Stats {
+	c := &n.stats
+	return Stats{
+		Commits: c.commits.Load(), Frames: c.frames.Load(), FrameBytes: c.frameBytes.Load(),
+		MaxLate: time.Duration(c.maxLate.Load()), Consumers: c.consumers.Load(), SlowDrops: c.slowDrops.Load(),
+		Requests: c.requests.Load(), Refused: c.refused.Load(), Exports: c.exports.Load(),
+		ExportRecords: c.exportRecords.Load(), ExportBytes: c.exportBytes.Load(),
+		Lookups: c.lookups.Load(), LoadedRepos: c.loadedRepos.Load(),
+	}
+}
+
+// sleep waits, and reports whether the context is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

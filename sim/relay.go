@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/larkfeed/atmirror/sim/repo"
+)
+
+// relay is one numbering of the network's frames, and the lists that a relay keeps.
+type relay struct {
+	net   *Network
+	url   string
+	spare bool
+	gate  gate
+
+	mu        sync.Mutex
+	offset    int64  // added to a frame's number, gives its seq
+	floor     int64  // frames with numbers up to this are forgotten
+	forgetter *fault // the fault that set floor
+	consumers map[*consumer]struct{}
+}
+
+func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	n := r.net
+	endpoint, index := n.target(req)
+	x := r.gate.begin(w, req, endpoint, index, false)
+	defer x.end()
+	if f := n.outages.of("relay-down", "relay-expire"); f != nil && !r.spare {
+		if f.Kind == "relay-down" {
+			f.fire(-1)
+		}
+		x.failAsProxy()
+		return
+	}
+	switch endpoint {
+	case "subscribeRepos":
+		r.subscribe(x)
+	case "listHosts":
+		r.listHosts(x)
+	case "getHostStatus":
+		r.hostStatus(x)
+	case "listRepos":
+		r.listRepos(x)
+	case "getRepo", "getRepoStatus", "getLatestCommit":
+		r.serveRepo(x, endpoint, index)
+	default:
+		x.fail(http.StatusNotFound, "NotFound", "Not Found")
+	}
+}
+
+func (r *relay) serveRepo(x *exchange, endpoint string, index int) {
+	if index < 0 {
+		x.fail(http.StatusNotFound, "RepoNotFound", "account not found")
+		return
+	}
+	switch s := r.net.standing(index); {
+	case endpoint == "getRepo":
+		http.Redirect(x, x.request, r.net.hosts[s.host].URL+x.request.URL.RequestURI(), http.StatusFound)
+	case endpoint == "getRepoStatus":
+		writeJSON(x, http.StatusOK, statusReply(x.param("did"), s))
+	case x.active(s):
+		writeJSON(x, http.StatusOK, object{"cid": r.net.headOf(index, s, true).String(), "rev": s.rev.String()})
+	}
+}
+
+func (h *Host) entry() object {
+	return object{"hostname": strings.TrimPrefix(h.URL, "http://"), "accountCount": h.Repos, "status": "active", "seq": 0}
+}
+
+func (r *relay) hostStatus(x *exchange) {
+	for _, h := range r.net.hosts {
+		if h.URL == "http://"+x.param("hostname") && !h.Group.Unlisted {
+			writeJSON(x, http.StatusOK, h.entry())
+			return
+		}
+	}
+	x.fail(http.StatusNotFound, "HostNotFound", "host not found")
+}
+
+// pageRows offers rows to add, from the request's cursor, until it has taken the request's limit.
+// It returns the next cursor: a row number, as the reference relay's is, or "" after a short page.
+func pageRows(x *exchange, defaultLimit int64, rows int, add func(row int) bool) (cursor string, ok bool) {
+	limit, ok := x.intParam("limit", defaultLimit, 1, 1000)
+	if !ok {
+		return "", false
+	}
+	row, ok := x.intParam("cursor", 0, 0, math.MaxInt32)
+	for ; ok && row < int64(rows) && int64(x.line.records) < limit; row++ {
+		if add(int(row)) {
+			x.line.records++
+		}
+	}
+	if int64(x.line.records) == limit {
+		cursor = strconv.FormatInt(row, 10)
+	}
+	return cursor, ok
+}
+
+func (r *relay) listHosts(x *exchange) {
+	page := struct {
+		Cursor string   `json:"cursor,omitempty"`
+		Hosts  []object `json:"hosts"`
+	}{Hosts: []object{}}
+	cursor, ok := pageRows(x, 200, len(r.net.hosts), func(row int) bool {
+		h := r.net.hosts[row]
+		if !h.Group.Unlisted {
+			page.Hosts = append(page.Hosts, h.entry())
+		}
+		return !h.Group.Unlisted
+	})
+	if page.Cursor = cursor; ok {
+		writeJSON(x, http.StatusOK, page)
+	}
+}
+
+func (r *relay) listRepos(x *exchange) {
+	n, page := r.net, repoPage{Repos: []listedRepo{}}
+	cursor, ok := pageRows(x, 500, n.NumRepos(), func(row int) bool {
+		if row < len(n.slots) {
+			row = n.scatter(row)
+		}
+		s, luck := n.standing(row), repo.NewRand(n.cfg.Seed, saltListed, uint64(row))
+		listed := s.status == StatusActive && luck.Float() < n.cfg.Relay.ListedShare
+		if listed {
+			page.add(n, row, s)
+		}
+		return listed
+	})
+	if page.Cursor = cursor; ok {
+		writeJSON(x, http.StatusOK, page)
+	}
+}
+
+// interrupt drops every consumer, or stalls it if that is the fault. A fault fires once for each.
+func (r *relay) interrupt(f *fault) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for c := range r.consumers {
+		if f.name() != "relay-stall" {
+			c.cancel()
+		} else if c.stalled.CompareAndSwap(nil, f) {
+			r.net.outages.add(f) // until the consumer gives up
+		}
+		if f != nil {
+			f.fire(-1)
+		}
+	}
+}
+
+// forget empties the replay window, and may start the numbering again from 1.
+func (r *relay) forget(f *fault, renumber bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, _, w := r.net.log.seek(math.MaxInt64)
+	if r.floor, r.forgetter = w.number, f; renumber {
+		r.offset = -w.number
+	}
+}

@@ -1,0 +1,186 @@
+package repo
+
+import (
+	"slices"
+
+	"github.com/larkfeed/atmirror/sim/wire"
+)
+
+// Op changes one record. Rev and Prev are the revisions that wrote its new and old contents:
+// Rev is zero for a delete, and Prev for a create.
+type Op struct {
+	Key       Key
+	Rev, Prev wire.TID
+}
+
+// Delta is what a commit carries and leaves behind. Its memory is reused by the next Apply that gets it.
+type Delta struct {
+	Records []byte // the new records, as CAR blocks
+	Nodes   []byte // the new nodes, and those that lead to each key and its neighbours, as CAR blocks
+
+	replaced, written []wire.CID
+	buf               []byte
+}
+
+// AppendSuperseded appends the blocks that the old tree had and the new one lacks.
+func (d *Delta) AppendSuperseded(cids []wire.CID) []wire.CID {
+	kept := make(map[wire.CID]bool, len(d.written))
+	for _, cid := range d.written {
+		kept[cid] = true
+	}
+	for _, cid := range d.replaced {
+		if !kept[cid] {
+			cids = append(cids, cid)
+		}
+	}
+	return cids
+}
+
+// Apply returns the tree after ops, which are sorted by key and delete only records that exist.
+// It fills in each op's Prev, and the delta.
+func (t Tree) Apply(rev wire.TID, ops []Op, d *Delta) Tree {
+	d.Records, d.Nodes, d.replaced, d.written = d.Records[:0], d.Nodes[:0], d.replaced[:0], d.written[:0]
+	e := editor{base: t.base, rev: rev, delta: d}
+	for i := range ops {
+		op := &ops[i]
+		if op.Rev == 0 {
+			t.root = e.remove(t.root, op)
+			t.len--
+			for t.root != nil && len(t.root.entries) == 0 {
+				if t.root = t.root.left; t.root != nil {
+					t.root = e.own(t.root, 0)
+				}
+			}
+			if t.root == nil {
+				t.root = e.own(nil, 0)
+			}
+			continue
+		}
+		d.buf = t.base.Record(d.buf, op.Key, op.Rev).Bytes
+		added := entry{key: op.Key, rev: op.Rev, cid: wire.Sum(d.buf)}
+		d.Records = wire.AppendCARBlock(d.Records, &added.cid, d.buf)
+		layer := op.Key.layer()
+		if t.len == 0 {
+			t.root = e.own(t.root, 0)
+			t.root.layer = layer
+		}
+		for t.root.layer < layer {
+			t.root = &node{left: t.root, layer: t.root.layer + 1, rev: rev}
+		}
+		if t.root = e.put(t.root, t.root.layer, added, layer, op); op.Prev == 0 {
+			t.len++
+		}
+	}
+	e.prove(t.root, ops)
+	return t
+}
+
+type editor struct {
+	base  Base
+	rev   wire.TID
+	delta *Delta
+}
+
+// own returns a version of n that this edit may change. For a nil n that is an empty node of the layer.
+func (e *editor) own(n *node, layer int32) *node {
+	switch {
+	case n == nil:
+		return &node{layer: layer, rev: e.rev}
+	case n.cid.IsZero():
+		return n
+	}
+	e.delta.replaced = append(e.delta.replaced, n.cid)
+	n = e.base.open(n)
+	return &node{left: n.left, entries: slices.Clone(n.entries), layer: n.layer, rev: e.rev}
+}
+
+func (e *editor) put(n *node, layer int32, added entry, addedLayer int32, op *Op) *node {
+	n = e.own(n, layer)
+	switch i, found := n.search(added.key); {
+	case found:
+		e.retire(&n.entries[i], op)
+		added.right = n.entries[i].right
+		n.entries[i] = added
+	case layer == addedLayer:
+		*n.child(i), added.right = e.split(*n.child(i), added.key)
+		n.entries = slices.Concat(n.entries[:i], []entry{added}, n.entries[i:])
+	default:
+		*n.child(i) = e.put(*n.child(i), layer-1, added, addedLayer, op)
+	}
+	return n
+}
+
+func (e *editor) retire(old *entry, op *Op) {
+	op.Prev = old.rev
+	e.delta.replaced = append(e.delta.replaced, old.cid)
+}
+
+func (e *editor) split(n *node, key Key) (below, above *node) {
+	if n == nil {
+		return nil, nil
+	}
+	below = e.own(n, 0)
+	i, _ := below.search(key)
+	above = &node{entries: slices.Clone(below.entries[i:]), layer: n.layer, rev: e.rev}
+	below.entries = slices.Delete(below.entries, i, len(below.entries))
+	*below.child(i), above.left = e.split(*below.child(i), key)
+	return below.orNil(), above.orNil()
+}
+
+func (n *node) orNil() *node {
+	if len(n.entries) == 0 && n.left == nil {
+		return nil
+	}
+	return n
+}
+
+func (e *editor) remove(n *node, op *Op) *node {
+	n = e.own(n, 0)
+	if i, found := n.search(op.Key); found {
+		e.retire(&n.entries[i], op)
+		*n.child(i) = e.join(*n.child(i), n.entries[i].right)
+		n.entries = slices.Delete(n.entries, i, i+1)
+	} else {
+		*n.child(i) = e.remove(*n.child(i), op)
+	}
+	return n.orNil()
+}
+
+func (e *editor) join(below, above *node) *node {
+	switch {
+	case below == nil:
+		return above
+	case above == nil:
+		return below
+	}
+	below, above = e.own(below, 0), e.own(above, 0)
+	seam := below.child(len(below.entries))
+	*seam = e.join(*seam, above.left)
+	below.entries = slices.Concat(below.entries, above.entries)
+	return below
+}
+
+// prove hashes the changed nodes, and writes them and those that touch an op's key to the delta.
+// A key that is in a node counts as touching the subtrees on both sides of it.
+func (e *editor) prove(n *node, ops []Op) {
+	n = e.base.open(n)
+	for i := range len(n.entries) + 1 {
+		for i > 0 && len(ops) > 0 && ops[0].Key < n.entries[i-1].key {
+			ops = ops[1:]
+		}
+		near := 0
+		for near < len(ops) && (i == len(n.entries) || ops[near].Key <= n.entries[i].key) {
+			near++
+		}
+		if child := *n.child(i); child != nil && (near > 0 || child.cid.IsZero()) {
+			e.prove(child, ops[:near])
+		}
+	}
+	d := e.delta
+	d.buf = n.encode(d.buf[:0])
+	if n.cid.IsZero() {
+		n.cid = wire.Sum(d.buf)
+	}
+	d.written = append(d.written, n.cid)
+	d.Nodes = wire.AppendCARBlock(d.Nodes, &n.cid, d.buf)
+}
