@@ -1,136 +1,299 @@
-// Package replica runs Raft groups over one shared log and one shared data store.
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
-var errPending = errors.New("replica: not implemented yet")
+const maxSegmentBytes = 32 << 20
 
 // Host runs all of a node's replicas. Its methods are safe for concurrent use.
-type Host struct{}
+type Host struct {
+	cfg  Config
+	id   uint64
+	boot uint64
+	lock io.Closer
+	log  *raftlog.Log
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	started atomic.Bool
+	ticks   atomic.Int64
+	alarm   atomic.Bool // a node's state changed: tick the idle groups too
+	flags   atomic.Uint64
+	trusted atomic.Bool // TrustDisk was called
+
+	groups  sync.Map // uint16 to *group
+	peers   sync.Map // uint64 to *peer
+	changes sync.Map // uint16 to *broadcast
+
+	gauges    gauges
+	snapshots snapshots
+
+	// adminMu is held while a group comes or goes.
+	adminMu sync.Mutex
+	cluster string
+
+	spawnMu sync.Mutex // orders spawn and cancel
+	running sync.WaitGroup
+	closed  sync.Once
+}
 
 // Open reads the node's identity and log. An empty directory gets a new random node id. Nothing is
 // sent and no group runs until Start.
-func Open(cfg Config) (*Host, error) { return nil, errPending }
+func Open(cfg Config) (_ *Host, err error) {
+	if cfg.DB == nil || cfg.Dir == "" {
+		return nil, errors.New("replica: Config needs DB and Dir")
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.FS = WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger)
+	cfg.Tick = cmp.Or(cfg.Tick, DefaultTick)
+	cfg.LogBytes = cmp.Or(cfg.LogBytes, DefaultLogBytes)
+	cfg.SnapshotBytes = cmp.Or(cfg.SnapshotBytes, DefaultSnapshotBytes)
+	h := &Host{cfg: cfg, boot: rand.Uint64() | 1}
+	h.snapshots.init(cfg)
+	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	if h.lock, err = cfg.FS.Lock(cfg.FS.PathJoin(cfg.Dir, "LOCK")); err != nil {
+		return nil, fmt.Errorf("%s is in use by another process: %w", cfg.Dir, err)
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	if err := h.load(); err != nil {
+		h.cancel()
+		if h.log != nil {
+			h.log.Close()
+		}
+		h.lock.Close()
+		return nil, err
+	}
+	return h, nil
+}
 
-// ID returns this node's id, which is never 0.
-func (h *Host) ID() uint64 { return 0 }
-
-// ClusterID returns the cluster that this disk belongs to, or "" before BindCluster.
-func (h *Host) ClusterID() string { return "" }
-
-// BindCluster durably ties the disk to a cluster. It fails if the disk belongs to another.
-func (h *Host) BindCluster(id string) error { return errPending }
+func (h *Host) load() error {
+	id, err := loadIdentity(h.cfg)
+	if err != nil {
+		return err
+	}
+	h.id, h.cluster = id.Node, id.Cluster
+	h.log, err = raftlog.Open(raftlog.Options{
+		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), Pause: h.pause(),
+	})
+	if err != nil {
+		return err
+	}
+	for _, id := range h.log.Groups() {
+		if err := h.restore(id); err != nil {
+			return fmt.Errorf("group %d: %w", id, err)
+		}
+	}
+	return nil
+}
 
 // Start runs the stored groups. Witnesses are other nodes known to be up now, such as those that
 // answered at the join addresses: each replica hears them too before it votes, which exposes a disk
 // so old that it believes it is alone.
-func (h *Host) Start(witnesses ...uint64) {}
+func (h *Host) Start(witnesses ...uint64) {
+	h.adminMu.Lock()
+	defer h.adminMu.Unlock()
+	if h.started.Swap(true) {
+		return
+	}
+	h.checkHealth()
+	for _, g := range h.allGroups() {
+		g.doubt.witnesses = slices.Clone(witnesses)
+		g.start()
+	}
+	h.spawn(func() { h.every(1, h.tick) })
+	h.spawn(func() { h.every(1, h.checkHealth) })
+	h.spawn(func() { h.every(5, h.tidy) })
+}
 
 // Close stops every group, waits for OnLead calls to return, and flushes the data store.
-func (h *Host) Close() error { return errPending }
-
-// Receive takes a batch that a peer sent, and keeps it. It never blocks.
-func (h *Host) Receive(from uint64, batch []byte) error { return errPending }
-
-// ServeStream answers a peer's Transport.Stream. It does not keep what it passes to w.
-func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w io.Writer) error {
-	return errPending
+func (h *Host) Close() (err error) {
+	h.closed.Do(func() {
+		h.spawnMu.Lock()
+		h.cancel()
+		h.spawnMu.Unlock()
+		h.running.Wait()
+		h.adminMu.Lock()
+		defer h.adminMu.Unlock()
+		h.snapshots.expire(math.MaxInt64)
+		h.log.Close()
+		// The flush only shortens the next start, so it is not worth hanging for on a full disk.
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		err = errors.Join(h.flush(ctx), h.lock.Close())
+	})
+	return err
 }
 
-// Create starts a new, empty group. Either name this node alone and add replicas later, or call it
-// with the same voters on each of them. It returns ErrExists if the group is known here. There is no
-// call to join: a node starts its replica when the group's leader first writes to it.
-func (h *Host) Create(group uint16, voters []uint64) error { return errPending }
-
-// Drop deletes the local replica, once the group has removed it.
-func (h *Host) Drop(group uint16) error { return errPending }
-
-// Discard deletes a damaged local replica's data, which is then rebuilt from the leader. It refuses
-// when no other replica is in reach.
-func (h *Host) Discard(ctx context.Context, group uint16) error { return errPending }
-
-// TrustDisk is the operator's override: replicas that wait for dead peers after a restart stop
-// waiting. If this disk is an old copy, acknowledged writes may be lost.
-func (h *Host) TrustDisk() {}
-
-// AddLearner adds a replica that does not vote. Like every change of members, it runs on the leader
-// (else ErrNotLeader), returns once the change is applied there, and does nothing if it already holds.
-func (h *Host) AddLearner(ctx context.Context, group uint16, node uint64) error { return errPending }
-
-// Promote waits until a learner has caught up and makes it a voter. If replace is not 0, that node
-// is removed in the same step.
-func (h *Host) Promote(ctx context.Context, group uint16, node, replace uint64) error {
-	return errPending
+// spawn runs fn in a goroutine that Close waits for, unless the Host is closing.
+func (h *Host) spawn(fn func()) bool {
+	if !h.enter() {
+		return false
+	}
+	go func() {
+		defer h.running.Done()
+		fn()
+	}()
+	return true
 }
 
-// Demote makes a voter a learner. The leader cannot demote or remove itself: Transfer first.
-func (h *Host) Demote(ctx context.Context, group uint16, node uint64) error { return errPending }
+// enter makes Close wait for h.running.Done, unless the Host is closing.
+func (h *Host) enter() bool {
+	h.spawnMu.Lock()
+	defer h.spawnMu.Unlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	h.running.Add(1)
+	return true
+}
 
-// Remove takes a voter or a learner out of the group.
-func (h *Host) Remove(ctx context.Context, group uint16, node uint64) error { return errPending }
+// flush returns once all that the data store holds is on disk.
+func (h *Host) flush(ctx context.Context) error {
+	done, err := h.cfg.DB.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("flushing the data store: %w", ctx.Err())
+	}
+}
 
-// Transfer hands the lead to another voter, or to the best one if to is 0, and returns once another
-// node leads. It fails after about a second if the voter does not take over.
-func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error { return errPending }
+func (h *Host) now() int64 { return h.ticks.Load() }
 
-// Status describes the local replica of a group, and reports whether there is one.
-func (h *Host) Status(group uint16) (Status, bool) { return Status{}, false }
+// pause is how long small writes and messages gather under load: 1 ms by default.
+func (h *Host) pause() time.Duration { return h.cfg.Tick / 100 }
 
-// Statuses describes every local replica, in group order.
-func (h *Host) Statuses() []Status { return nil }
+// sleep reports whether d passed before ctx ended.
+func (h *Host) sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
-// Leader returns the group's leader as the local replica knows it, or 0. It is cheap.
-func (h *Host) Leader(group uint16) uint64 { return 0 }
+func (h *Host) every(ticks int, fn func()) {
+	for h.sleep(h.ctx, time.Duration(ticks)*h.cfg.Tick) {
+		fn()
+	}
+}
 
-// Lead returns the group's current Lead if this node holds it, else nil. It is cheap.
-func (h *Host) Lead(group uint16) *Lead { return nil }
+// tick pings the peers and wakes the groups that have something to time.
+func (h *Host) tick() {
+	now := h.ticks.Add(1)
+	all := h.alarm.Swap(false) || now%idleTicks == 0
+	for _, v := range h.peers.Range {
+		p := v.(*peer)
+		if now-p.usedAt.Load() < pingTicks {
+			p.lanes[LaneControl].wake.raise()
+			silence := p.silence()
+			all = all || silentTicks <= silence && silence < 2*silentTicks
+		}
+	}
+	for _, v := range h.groups.Range {
+		if g := v.(*group); all || !g.idle.Load() {
+			g.wake.raise()
+		}
+	}
+}
 
-// Health describes this node's disk and stores.
-func (h *Host) Health() Health { return Health{} }
+func (h *Host) group(id uint16) *group {
+	g, _ := h.groups.Load(id)
+	found, _ := g.(*group)
+	return found
+}
 
-// Confirm is a linearizable barrier on any replica: when it returns, the local replica has applied
-// all that was committed before the call.
-func (h *Host) Confirm(ctx context.Context, group uint16) error { return errPending }
+func (h *Host) allGroups() (groups []*group) {
+	for _, g := range h.groups.Range {
+		groups = append(groups, g.(*group))
+	}
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	return groups
+}
+
+// find returns a running group, or says why there is none.
+func (h *Host) find(id uint16) (*group, error) {
+	g := h.group(id)
+	switch {
+	case h.ctx.Err() != nil:
+		return nil, ErrClosed
+	case g == nil:
+		return nil, ErrNoReplica
+	case !h.started.Load():
+		return nil, ErrNotReady
+	}
+	return g, nil
+}
 
 // View returns the committed state of a local replica. The caller closes it.
-func (h *Host) View(group uint16) (*pebble.Snapshot, error) { return nil, errPending }
+func (h *Host) View(group uint16) (*pebble.Snapshot, error) {
+	g, err := h.find(group)
+	if err != nil {
+		return nil, err
+	}
+	g.viewMu.RLock()
+	defer g.viewMu.RUnlock()
+	if !g.ready {
+		return nil, ErrNotReady
+	}
+	return h.cfg.DB.NewSnapshot(), nil
+}
 
 // Changed returns a channel that is closed at the group's next local apply, or when its replica
 // comes, goes or becomes ready. Take it before View.
-func (h *Host) Changed(group uint16) <-chan struct{} { return nil }
+func (h *Host) Changed(group uint16) <-chan struct{} { return h.broadcast(group).wait() }
 
-// Export writes one consistent, checksummed copy of a ready local replica to w.
-func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error { return errPending }
+func (h *Host) broadcast(group uint16) *broadcast {
+	b, ok := h.changes.Load(group)
+	if !ok {
+		b, _ = h.changes.LoadOrStore(group, new(broadcast))
+	}
+	return b.(*broadcast)
+}
 
-// Import creates a group from what Export wrote, with this node as its only voter. It reads no
-// further than the export's end. After a failure the group does not exist.
-func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error { return errPending }
+// broadcast wakes all who wait, and allocates only when someone does.
+type broadcast struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
 
-// Lead is the right to write to one group, for one term.
-type Lead struct{}
+func (b *broadcast) wait() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next == nil {
+		b.next = make(chan struct{})
+	}
+	return b.next
+}
 
-// Context ends when the lead is lost. Another Lead may follow, but only after this one's OnLead call
-// has returned and none of its proposals can still apply.
-func (l *Lead) Context() context.Context { return context.Background() }
-
-// Propose replicates the repr of a Pebble batch, and owns it from then on. Its keys start with the
-// group's two big-endian bytes and a third that is not 0. Propose never blocks. What commits is
-// always a prefix of the proposals. applied, if not nil, runs in order after the local apply, must
-// not block, and never runs for an entry that did not commit.
-func (l *Lead) Propose(repr []byte, applied func()) {}
-
-// Confirm is a linearizable barrier: when it returns nil, this Lead was current at some moment
-// during the call, and all that was committed before it is applied here.
-func (l *Lead) Confirm(ctx context.Context) error { return errPending }
-
-// Strained reports whether backfill must yield, because a live replica's store is unhealthy.
-func (l *Lead) Strained() bool { return false }
-
-// Resign ends the Lead. The group elects again at once, most likely this node.
-func (l *Lead) Resign() {}
+func (b *broadcast) fire() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
+	}
+}

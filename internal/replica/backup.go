@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+)
+
+// Part of an export is in the data store: the group must not exist, and can be imported again.
+var midImport = crashpoint.New("import-midway")
+
+// Export writes one consistent, checksummed copy of a ready local replica to w. It shares the pace
+// of the snapshots that the node sends.
+func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error {
+	return h.during(ctx, func(ctx context.Context) error {
+		view, state, err := h.viewWithState(group)
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		return writeDump(w, view, dumpHeader{Group: group, State: state}, nil, func(n int) error {
+			return h.pace(ctx, h.snapshots.sending, n)
+		})
+	})
+}
+
+// Import creates a group from what Export wrote, with this node as its only voter. It reads no
+// further than the export's end. After a failure the group does not exist.
+func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
+	h.adminMu.Lock()
+	defer h.adminMu.Unlock()
+	if err := h.checkUnknown(group); err != nil {
+		return err
+	}
+	dump, err := readDump(r, group)
+	if err != nil {
+		return fmt.Errorf("importing group %d: %w", group, err)
+	}
+	db, log := h.cfg.DB, h.log.Group(group)
+	hard, _, _ := log.State()
+	log.Write(hard) // Start-up looks only at the groups that the log names.
+	store(wiping(db, group), group, applied{Condition: importing})
+	err = dump.each(func(repr []byte) error {
+		b := db.NewBatch()
+		addRepr(b, repr)
+		must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
+		midImport.Hit()
+		return errors.Join(ctx.Err(), h.ctx.Err())
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("importing group %d: %w", group, err), h.erase(group, applied{}))
+	}
+	state := dump.State
+	state.Members = members{Since: state.Index, Voters: []uint64{h.id}}
+	store(db.NewBatch(), group, state)
+	if err := h.flush(h.ctx); err != nil {
+		return err
+	}
+	return h.addAndStart(group, 0)
+}

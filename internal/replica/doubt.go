@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// witnessTicks is how long a witness that has gone silent is waited for.
+const witnessTicks = 50
+
+// doubt keeps a replica whose disk may be an old copy from going back on what it has forgotten.
+//
+// It may have voted, and acknowledged entries, that it no longer knows of. Each such vote was asked
+// for, and each such entry sent, by another voter. So it starts by hearing: it steps no message at
+// all, since even an answer to a heartbeat could prop up a deposed leader, until
+//
+//   - every other voter has told it its term and the end of its log, or
+//   - a leader has told it so, after confirming its lead with a quorum that left this replica out.
+//
+// From then on it does not vote in any term that it was told of, and neither votes for nor becomes a
+// candidate whose log ends before the furthest that it was told of.
+//
+// The voters are those of the latest configuration that anyone reports: an old disk has old members.
+// Every change of voters is joint, so some old voter always knows of the new ones.
+type doubt struct {
+	hearing   bool
+	nonce     uint64 // answers to questions asked before the restart are worthless
+	replay    uint64 // the stored commit index; the members are not known until it is reached
+	witnesses []uint64
+	contacts  []uint64 // nodes that have written to the replica
+	standings map[uint64]standing
+
+	term  uint64           // no vote up to this term
+	floor raftlog.Position // no vote for a log that ends before this
+
+	acked raftlog.Position // the highest index acknowledged since the start, in the latest term
+}
+
+// standing is one replica's answer to msgAsk.
+type standing struct {
+	_       struct{} `cbor:",toarray"`
+	Term    uint64
+	Last    raftlog.Position
+	Members members
+	Vouched bool // it leads, as a quorum confirmed after the question arrived
+}
+
+func (d *doubt) begin(commit uint64) {
+	*d = doubt{hearing: true, nonce: rand.Uint64(), replay: commit, standings: map[uint64]standing{}}
+}
+
+func (d *doubt) mayVoteFor(m *pb.Message) bool {
+	return m.GetTerm() > d.term && !raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Before(d.floor)
+}
+
+func (d *doubt) noteAck(m *pb.Message) {
+	if ack := (raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}); d.acked.Before(ack) {
+		d.acked = ack
+	}
+}
+
+// TrustDisk is the operator's override: until the node next starts, its replicas do not wait for dead
+// peers before they vote. If this disk is an old copy, acknowledged writes may be lost.
+func (h *Host) TrustDisk() {
+	h.cfg.Logger.Warn("trusting this disk without hearing every voter; if it is an old copy, acknowledged writes may be lost")
+	h.trusted.Store(true)
+}
+
+func (g *group) replayed() bool { return g.applying >= g.doubt.replay }
+
+// excused reports whether the operator has given up on a node.
+func (g *group) excused(node uint64) bool {
+	return g.host.trusted.Load() && g.host.peer(node).silence() >= silentTicks
+}
+
+// toHear lists the nodes whose standing matters, and reports whether any voters are known at all.
+func (g *group) toHear() (nodes []uint64, known bool) {
+	latest := g.members
+	for _, s := range g.doubt.standings {
+		if s.Members.Since > latest.Since {
+			latest = s.Members
+		}
+	}
+	nodes = latest.allVoters()
+	for _, node := range g.doubt.witnesses {
+		if node != g.host.id && g.host.peer(node).silence() < witnessTicks {
+			nodes = append(nodes, node)
+		}
+	}
+	return slices.DeleteFunc(union(nodes), func(node uint64) bool { return node == g.host.id || g.excused(node) }), len(latest.Voters) > 0
+}
+
+// unheard lists the nodes that the replica still waits for.
+func (g *group) unheard() (nodes []uint64, known bool) {
+	nodes, known = g.toHear()
+	return slices.DeleteFunc(nodes, func(node uint64) bool {
+		_, heard := g.doubt.standings[node]
+		return heard
+	}), known
+}
+
+// meet asks a node that wrote to the replica: it may be a leader that the disk has never heard of.
+func (g *group) meet(node uint64) {
+	if !slices.Contains(g.doubt.contacts, node) {
+		g.doubt.contacts = append(g.doubt.contacts, node)
+		g.askNode(node)
+	}
+}
+
+// ask asks all who matter, again. A later answer replaces an earlier one: a log's uncommitted end may
+// since have been lost, and then no candidate could ever reach it.
+func (g *group) ask() {
+	nodes, _ := g.toHear()
+	for _, node := range union(nodes, g.doubt.contacts) {
+		g.askNode(node)
+	}
+}
+
+func (g *group) askNode(node uint64) {
+	g.send(&pb.Message{Type: msgAsk.Enum(), To: &node, Index: new(g.doubt.nonce)})
+}
+
+func (g *group) standing() standing {
+	return standing{Term: g.hard.Term, Last: g.last, Members: g.members}
+}
+
+func tell(question *pb.Message, s standing) *pb.Message {
+	return &pb.Message{Type: msgTell.Enum(), To: question.From, Index: question.Index, Context: encode(s)}
+}
+
+// answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
+// that restart together would wait for each other.
+func (g *group) answer(question *pb.Message) {
+	if !g.replayed() {
+		return
+	}
+	g.send(tell(question, g.standing()))
+	if lead := g.lead; lead != nil {
+		g.afterBarrier(question.GetFrom(), func() {
+			if g.lead == lead {
+				s := g.standing()
+				s.Vouched = true
+				g.send(tell(question, s))
+			}
+		})
+	}
+}
+
+func (g *group) told(m *pb.Message) {
+	var s standing
+	if m.GetIndex() != g.doubt.nonce || cbor.Unmarshal(m.Context, &s) != nil {
+		return
+	}
+	before, _ := g.toHear()
+	g.doubt.standings[m.GetFrom()] = s
+	g.stale = true
+	if !g.doubt.hearing {
+		g.setFloor()
+	} else if s.Vouched {
+		g.endHearing()
+	} else if after, _ := g.toHear(); !slices.Equal(before, after) {
+		g.ask()
+	}
+}
+
+func (g *group) resolveDoubt() {
+	if !g.doubt.hearing || !g.replayed() {
+		return
+	}
+	if nodes, known := g.unheard(); known && len(nodes) == 0 {
+		g.endHearing()
+	}
+}
+
+func (g *group) endHearing() {
+	d := &g.doubt
+	d.hearing, d.term, g.stale = false, g.hard.Term, true
+	for _, s := range d.standings {
+		d.term = max(d.term, s.Term)
+	}
+	g.setFloor()
+	if d.term > g.hard.Term {
+		g.step(local(pb.MsgHeartbeatResp, d.term)) // From now on Raft turns away the leaders of earlier terms.
+		g.advance()
+	}
+	g.scheduleCampaign(0)
+	g.maybeCampaign()
+}
+
+func (g *group) setFloor() {
+	g.doubt.floor = raftlog.Position{}
+	for node, s := range g.doubt.standings {
+		if g.doubt.floor.Before(s.Last) && !g.excused(node) {
+			g.doubt.floor = s.Last
+		}
+	}
+}
+
+// checkHeartbeat keeps Raft from believing a commit index that rests on entries this replica has
+// forgotten: it would panic if its log is shorter, and apply the wrong entries if it is not.
+func (g *group) checkHeartbeat(m *pb.Message) {
+	if m.GetTerm() < g.hard.Term {
+		return
+	}
+	g.replicated.Store(m.GetIndex())
+	claim := raftlog.Position{Term: m.GetTerm(), Index: m.GetCommit()}
+	covers := func(p raftlog.Position) bool { return p.Term == claim.Term && p.Index >= claim.Index }
+	switch {
+	case g.hollow:
+		m.Commit = nil
+	case claim.Index <= g.hard.Commit, covers(g.last), covers(g.doubt.acked):
+	default:
+		m.Commit = nil
+		// A leader never lowers what it believes a follower has. Only a new term does.
+		g.send(&pb.Message{Type: msgForgot.Enum(), To: m.From, Term: m.Term})
+	}
+}

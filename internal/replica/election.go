@@ -1,0 +1,269 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Timeouts, in ticks.
+const (
+	silentTicks  = 8  // a node not heard for this long is taken for dead
+	staggerTicks = 2  // then its followers campaign in turn, this far apart
+	quorumTicks  = 15 // Raft's own check of the quorum, and its limit for a transfer
+	idleTicks    = 10 // between an idle group's heartbeats
+	orphanTicks  = 40 // a leader whose node lives, but which says nothing for this long, is gone
+	offerTicks   = 5  // between offers of a snapshot
+)
+
+// timers is the part of a group that decides when it campaigns.
+type timers struct {
+	tickedAt   int64
+	activeAt   int64  // when entries last moved
+	leaderAt   int64  // when the leader last spoke
+	leaderBoot uint64 // its node's boot at that time
+	campaignAt int64
+	campaigns  int    // since there last was a leader
+	favourite  uint64 // campaigns first, until the group has had a leader
+}
+
+func (g *group) leading() bool { return g.role == raft.StateLeader }
+
+// established reports whether the replica leads and has applied all entries of earlier terms.
+func (g *group) established() bool { return g.leading() && g.applied.Term == g.hard.Term }
+
+// touch notes that the group is not idle.
+func (g *group) touch() {
+	g.activeAt = g.host.now()
+	g.idle.Store(false)
+}
+
+func (g *group) tick(now int64) {
+	beat := now/idleTicks != g.tickedAt/idleTicks
+	g.tickedAt, g.stale = now, true
+	quiet := g.ready && now-g.activeAt > 1 && !g.rounds.pending() && len(g.waits)+len(g.held) == 0
+	switch {
+	case g.doubt.hearing:
+		// A leftover of a group that has moved on would ask for ever, so it asks less often.
+		if now-g.activeAt < orphanTicks || beat {
+			g.ask()
+		}
+	case g.leading():
+		quiet = g.tickLeader(now, quiet, beat)
+	default:
+		g.tickFollower(now)
+	}
+	g.idle.Store(quiet && g.leader != 0)
+}
+
+func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
+	h := g.host
+	if !g.members.quorum(func(node uint64) bool { return node == h.id || h.peer(node).silence() < silentTicks+2*staggerTicks }) {
+		// The first check clears Raft's record of who is active, and the second steps down.
+		g.step(local(pb.MsgCheckQuorum, 0))
+		g.step(local(pb.MsgCheckQuorum, 0))
+		return false
+	}
+	replicated, strained := g.hard.Commit, false
+	for node, pr := range g.followers() {
+		replicated = min(replicated, pr.Match)
+		p := h.peer(node)
+		if !p.live() {
+			g.node.ReportUnreachable(node)
+			continue
+		}
+		quiet = quiet && pr.Match == g.last.Index
+		lagging := pr.State == tracker.StateReplicate && !pr.IsLearner && pr.Match+strainedEntries < g.last.Index
+		strained = strained || lagging || p.flags.Load()&flagStrained != 0
+		if pr.State == tracker.StateSnapshot && now%offerTicks == 0 {
+			g.node.ReportSnapshot(node, raft.SnapshotFailure) // So that it is offered again.
+		}
+	}
+	g.replicated.Store(replicated)
+	g.strained.Store(strained)
+	if !g.fit(h.flags.Load()) && !g.transferring() {
+		if to := g.successor(); to != 0 {
+			g.node.TransferLeader(to)
+		}
+	}
+	if quiet = quiet && !g.transferring(); !quiet || beat {
+		g.node.Tick()
+	}
+	return quiet
+}
+
+func (g *group) tickFollower(now int64) {
+	if g.leader != 0 {
+		p := g.host.peer(g.leader)
+		p.use()
+		restarted := g.leaderBoot != 0 && p.boot.Load() != g.leaderBoot
+		if p.silence() < silentTicks && now-g.leaderAt < orphanTicks && !restarted {
+			return
+		}
+		g.forgetLeader()
+	}
+	if g.last.Before(g.doubt.floor) && now%offerTicks == 0 {
+		g.setFloor()
+		g.ask()
+	}
+	g.maybeCampaign()
+}
+
+// followers returns the leader's view of the other replicas.
+func (g *group) followers() map[uint64]tracker.Progress {
+	all := map[uint64]tracker.Progress{}
+	g.node.WithProgress(func(node uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if node != g.host.id {
+			all[node] = pr
+		}
+	})
+	return all
+}
+
+func (g *group) heardLeader(m *pb.Message) {
+	if m.GetTerm() >= g.hard.Term {
+		g.leaderAt, g.leaderBoot = g.host.now(), g.host.peer(m.GetFrom()).boot.Load()
+	}
+}
+
+// forgetLeader lets the replica vote for another, and starts the wait for its own turn.
+func (g *group) forgetLeader() {
+	must(g.node.ForgetLeader())
+	g.advance()
+	g.scheduleCampaign(staggerTicks)
+}
+
+func (g *group) leaderChanged() {
+	g.touch()
+	g.stale = true
+	if g.lead != nil && (!g.leading() || g.lead.term != g.hard.Term) {
+		g.endLead()
+	}
+	if g.leader != 0 {
+		g.campaigns, g.favourite = 0, 0
+		g.rounds.sentAt = -retryTicks
+	} else {
+		g.backOff() // An election is under way.
+	}
+}
+
+// scheduleCampaign gives each live voter a turn of its own, so that votes do not split. The order
+// differs between groups, so that a dead node's leads spread.
+func (g *group) scheduleCampaign(wait int64) {
+	voters := slices.DeleteFunc(g.members.allVoters(), func(node uint64) bool { return !g.host.live(node) })
+	if turn := slices.Index(voters, g.host.id); turn >= 0 {
+		first := slices.Index(voters, g.favourite)
+		if first < 0 {
+			first = int(g.id) % len(voters)
+		}
+		wait += staggerTicks * int64((turn+len(voters)-first)%len(voters))
+	}
+	g.campaignAt = g.host.now() + wait
+}
+
+// backOff waits longer after each failed campaign, as a slow disk needs time to record its vote.
+func (g *group) backOff() {
+	span := int64(2*staggerTicks) << min(g.campaigns/2, 2)
+	g.campaignAt = g.host.now() + span + rand.Int64N(span)
+}
+
+func (g *group) maybeCampaign() {
+	if g.leader != 0 || g.host.now() < g.campaignAt || !g.mayLead() || g.applied.Index < g.members.Since {
+		return
+	}
+	g.campaigns++
+	g.backOff()
+	must(g.node.Campaign())
+}
+
+func (g *group) mayLead() bool {
+	barred := g.id != MetaGroup && g.host.flags.Load()&flagBarred != 0
+	return !g.hollow && !barred && !g.last.Before(g.doubt.floor)
+}
+
+// fit reports whether a node with these flags should hold the group's lead, if another could.
+func (g *group) fit(flags uint64) bool {
+	return flags&flagsUnfit == 0 && (g.id == MetaGroup || flags&flagBarred == 0)
+}
+
+// SetCanLead says whether this node may lead shards. While it may not, it does not campaign, refuses
+// transfers, and hands over the leads that it has. MetaGroup is not affected.
+func (h *Host) SetCanLead(can bool) { h.setFlags(flagBarred, !can) }
+
+func (h *Host) setFlags(flags uint64, on bool) {
+	var before uint64
+	if on {
+		before = ^h.flags.Or(flags)
+	} else {
+		before = h.flags.And(^flags)
+	}
+	if before&flags != 0 {
+		h.alarm.Store(true)
+	}
+}
+
+// reelect starts a new term at once, with this node as the candidate.
+func (g *group) reelect() {
+	g.step(local(pb.MsgHeartbeatResp, g.hard.Term+1))
+	if g.mayLead() {
+		g.step(local(pb.MsgTimeoutNow, 0))
+	}
+	g.advance()
+}
+
+func (g *group) transferring() bool { return g.node.BasicStatus().LeadTransferee != 0 }
+
+// successor picks a voter that could lead at once, or returns 0.
+func (g *group) successor() uint64 {
+	var able []uint64
+	followers := g.followers()
+	for _, node := range g.members.Voters {
+		if pr, ok := followers[node]; ok && g.caughtUp(node, pr) && g.fit(g.host.peer(node).flags.Load()) {
+			able = append(able, node)
+		}
+	}
+	if len(able) == 0 {
+		return 0
+	}
+	return able[int(g.id)%len(able)]
+}
+
+// Transfer hands the lead to another voter, or to the best one if to is 0, and returns once another
+// node leads. Proposals wait meanwhile. It fails within two seconds if the voter does not take over.
+func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
+	g, err := h.find(group)
+	if err != nil {
+		return err
+	}
+	var term uint64
+	var deadline int64
+	return g.await(ctx, func() (bool, error) {
+		switch {
+		case term == 0 && !g.leading():
+			return false, ErrNotLeader
+		case term == 0 && to == h.id:
+			return true, nil
+		case term == 0:
+			if to == 0 {
+				to = g.successor()
+			}
+			if !slices.Contains(g.members.Voters, to) || !h.live(to) || !g.fit(h.peer(to).flags.Load()) {
+				return false, errors.New("replica: no such voter is up and able to lead")
+			}
+			term, deadline = g.hard.Term, h.now()+quorumTicks+staggerTicks
+			g.node.TransferLeader(to)
+			g.touch()
+		case g.leader != 0 && g.leader != h.id:
+			return true, nil
+		case h.now() > deadline:
+			return false, fmt.Errorf("replica: node %d did not take over the lead of group %d", to, group)
+		}
+		return false, nil
+	})
+}

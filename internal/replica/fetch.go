@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+)
+
+var (
+	// Part of a snapshot is in the data store: it must never be served, and is resumed or replaced.
+	midInstall = crashpoint.New("snapshot-mid-install")
+	// The whole snapshot is on disk and the log still ends before it: the log must restart there.
+	afterInstall = crashpoint.New("snapshot-after-install")
+)
+
+// starvedTicks is how long a snapshot's stream may deliver nothing before it is opened again.
+const starvedTicks = 300
+
+// fetch is a hollow replica's attempt to pull a snapshot. It alone writes the group's keys meanwhile.
+//
+// The snapshot is written in place, as ordinary batches. With no WAL, a crash leaves some prefix of
+// them, and each carries the progress so far; only the last says that the data is whole.
+type fetch struct {
+	done chan struct{}
+}
+
+func (f *fetch) wait() {
+	if f != nil {
+		<-f.done
+	}
+}
+
+// fetchProgress is how much of which snapshot the data store holds.
+type fetchProgress struct {
+	Source uint64
+	fetchRequest
+}
+
+// hollowOut gives up the replica's data, to be replaced by a snapshot.
+func (g *group) hollowOut() {
+	g.reload(func() {
+		store(wiping(g.host.cfg.DB, g.id), g.id, applied{Condition: hollow, Members: g.members})
+	})
+}
+
+func (g *group) beginFetch() {
+	h := g.host
+	if !g.hollow || g.fetch != nil || g.leader == 0 || g.diskFull() {
+		return
+	}
+	f := &fetch{done: make(chan struct{})}
+	g.fetch = f
+	leader, atLeast, members := g.leader, g.hard.Commit, g.members
+	go func() {
+		defer close(f.done)
+		err := g.pull(leader, atLeast, members)
+		if err != nil && h.sleep(g.ctx, 2*h.cfg.Tick) && h.live(leader) {
+			g.logger.Debug("fetching a snapshot failed; trying again", "err", err)
+		}
+		g.call(func() {
+			g.fetch = nil
+			if err == nil {
+				g.reload(func() {})
+			}
+		})
+	}()
+}
+
+// pull installs a snapshot taken at entry atLeast or later, and returns once it is on disk.
+func (g *group) pull(leader, atLeast uint64, members members) error {
+	h, db := g.host, g.host.cfg.DB
+	if err := h.snapshots.fetches.Acquire(g.ctx, 1); err != nil {
+		return err
+	}
+	release := sync.OnceFunc(func() { h.snapshots.fetches.Release(1) })
+	defer release()
+	var progress fetchProgress
+	if err := readKey(db, ownKey(g.id, keyProgress), &progress); err != nil {
+		return err
+	}
+	// The source of an unfinished snapshot can go on with it, even if it no longer leads.
+	if progress.Source == 0 || !h.live(progress.Source) || g.restartFetch {
+		progress = fetchProgress{Source: leader, fetchRequest: fetchRequest{Group: g.id}}
+	}
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	fed := g.watch(ctx, cancel, progress.Source)
+	stream, err := h.cfg.Transport.Stream(ctx, progress.Source, encode(progress.fetchRequest))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	dump, err := readDump(stream, g.id)
+	if err == nil && dump.State.Index < atLeast {
+		err = fmt.Errorf("the snapshot at entry %d is older than the log, which is at %d", dump.State.Index, atLeast)
+		g.restartFetch = true
+	} else {
+		g.restartFetch = err != nil && progress.Source != leader
+	}
+	if err != nil {
+		return err
+	}
+	if dump.Session != progress.Session {
+		store(wiping(db, g.id), g.id, applied{Condition: hollow, Members: members})
+	}
+	progress.Session = dump.Session
+	err = dump.each(func(repr []byte) error {
+		if g.diskFull() {
+			return errors.New("the disk is full")
+		}
+		progress.After = lastKey(repr)
+		b := db.NewBatch()
+		addRepr(b, repr)
+		must(b.Set(ownKey(g.id, keyProgress), encode(progress), nil))
+		must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
+		midInstall.Hit()
+		h.snapshots.bytesIn.Add(int64(len(repr)))
+		defer fed()
+		return h.pace(ctx, h.snapshots.receiving, len(repr))
+	})
+	if err != nil {
+		return err
+	}
+	release()
+	b := db.NewBatch()
+	must(b.Delete(ownKey(g.id, keyProgress), nil))
+	store(b, g.id, dump.State)
+	// Once the log restarts at the snapshot, the leader counts on this replica having all before it.
+	if err := h.flush(g.ctx); err != nil {
+		return err
+	}
+	afterInstall.Hit()
+	h.snapshots.installed.Add(1)
+	return nil
+}
+
+// watch calls cancel if the source goes silent, or if fed is not called for a long time.
+func (g *group) watch(ctx context.Context, cancel func(), source uint64) (fed func()) {
+	h := g.host
+	var fedAt atomic.Int64
+	fed = func() { fedAt.Store(h.now()) }
+	fed()
+	h.spawn(func() {
+		defer cancel()
+		for p := h.peer(source); h.sleep(ctx, h.cfg.Tick) && p.silence() < 2*silentTicks && h.now()-fedAt.Load() < starvedTicks; {
+			p.use()
+		}
+	})
+	return fed
+}
+
+// Discard deletes a damaged local replica's data, which is then rebuilt from the leader. It refuses
+// when no other replica is in reach.
+func (h *Host) Discard(ctx context.Context, group uint16) error {
+	g, err := h.find(group)
+	if err != nil {
+		return err
+	}
+	if err := h.Transfer(ctx, group, 0); err != nil && !errors.Is(err, ErrNotLeader) {
+		return fmt.Errorf("replica: group %d has no other replica to rebuild from: %w", group, err)
+	}
+	return g.await(ctx, func() (bool, error) {
+		if g.hollow {
+			return true, nil
+		}
+		// A leader cannot be hollow, so there is always a whole copy.
+		if g.leader == 0 || g.leader == h.id || !h.live(g.leader) {
+			return false, fmt.Errorf("replica: group %d has no other leader to rebuild from", group)
+		}
+		g.logger.Warn("discarding the local replica, to rebuild it from the leader")
+		g.hollowOut()
+		return true, nil
+	})
+}

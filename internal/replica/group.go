@@ -1,0 +1,407 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"log"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// Flow control, for each group.
+const (
+	appendBytes   = 1 << 20 // in one message
+	inflightBytes = 4 << 20 // sent to a follower and unacknowledged
+	inflightCount = 512
+	applyingBytes = 8 << 20 // handed to the applier and unapplied
+)
+
+// Raft's own log lines are many and name no group. Its panics still carry their text.
+var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// group is one local replica.
+type group struct {
+	host    *Host
+	id      uint16
+	log     *raftlog.Group
+	logger  *slog.Logger
+	changed *broadcast
+	applier applier
+
+	ctx     context.Context // ends when the replica is dropped or the Host closes
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	wake    signal
+
+	// For other goroutines to read.
+	idle       atomic.Bool // nothing needs timing, so most ticks can pass it by
+	status     atomic.Pointer[Status]
+	handedOut  atomic.Pointer[Lead]
+	appliedTo  atomic.Uint64 // as far as Raft has been told
+	replicated atomic.Uint64 // the last entry that every replica has
+	alone      atomic.Bool   // it has no other replica
+	strained   atomic.Bool   // another replica asks backfill to yield
+
+	flushed uint64 // the last entry that is on disk in the data store; it belongs to tidy
+
+	viewMu sync.RWMutex
+	ready  bool // written by the group's goroutine only
+
+	mu      sync.Mutex
+	mailbox mailbox
+
+	// The rest belongs to the group's goroutine.
+	node         *raft.RawNode
+	hard         raftlog.HardState
+	written      raftlog.HardState // the last hard state given to the log
+	writing      int               // writes that the log has not finished
+	last         raftlog.Position  // the end of the log, written or not
+	role         raft.StateType
+	leader       uint64
+	members      members
+	applying     uint64           // the last entry handed to the applier
+	applied      raftlog.Position // the last entry that it finished
+	changingAt   uint64           // the last change of members that this replica proposed
+	hollow       bool
+	fetch        *fetch
+	restartFetch bool // the unfinished snapshot is of no use; it belongs to fetch
+	lead         *Lead
+	leadDone     <-chan struct{} // closed when the last OnLead call has returned
+	held         []proposal      // of lead, not yet given to Raft
+	waits        []func() bool   // each is called after every step, until it returns true
+	stale        bool            // the published status is out of date
+	doubt        doubt
+	rounds       rounds
+	timers
+}
+
+// mailbox is what other goroutines have left for the group's.
+type mailbox struct {
+	messages  []*pb.Message // from peers
+	results   []*pb.Message // finished storage work
+	proposals []proposal
+	calls     []func()
+	round     *round // the barrier that callers are joining
+}
+
+func newGroup(h *Host, id uint16) (*group, error) {
+	g := &group{
+		host: h, id: id, log: h.log.Group(id), logger: h.cfg.Logger.With("group", id), changed: h.broadcast(id),
+		stopped: make(chan struct{}), wake: newSignal(),
+	}
+	g.applier.group = g
+	if err := g.load(); err != nil {
+		return nil, err
+	}
+	g.ctx, g.cancel = context.WithCancel(h.ctx)
+	g.doubt.begin(g.hard.Commit)
+	g.publish()
+	return g, nil
+}
+
+// storage presents a group's log to Raft.
+type storage struct {
+	*raftlog.Group
+	g *group
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hard := s.g.hard
+	return &pb.HardState{Term: &hard.Term, Vote: &hard.Vote, Commit: &hard.Commit}, s.g.members.confState(), nil
+}
+
+// Snapshot only names the entry before the log's first. The follower pulls the data itself.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	_, base, _ := s.State()
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, nil
+}
+
+// load builds the Raft state machine from the log and the data store, which either may be ahead of
+// the other. No storage work is in progress.
+func (g *group) load() error {
+	state, err := readApplied(g.host.cfg.DB, g.id)
+	if err != nil {
+		return err
+	}
+	if state.Condition == dropped {
+		state = applied{}
+	}
+	hard, base, _ := g.log.State()
+	g.hollow = state.Condition == hollow || state.Index < base.Index
+	if !g.hollow && !g.log.Has(state.position()) {
+		// A snapshot was installed, or the log is an older copy than the data.
+		if state.Term > hard.Term {
+			hard.Term, hard.Vote = state.Term, 0
+		}
+		hard.Commit = state.Index
+		g.log.Reset(hard, state.position())
+	}
+	g.hard, base, g.last = g.log.State()
+	g.written, g.members, g.applied = g.hard, state.Members, state.position()
+	// The commit index is written only along with entries, so the data store often knows a later one.
+	g.hard.Commit = min(max(g.hard.Commit, base.Index), g.last.Index)
+	if g.hollow {
+		g.applied = raftlog.Position{Index: g.hard.Commit} // Raft must not hand out any entry.
+	}
+	g.hard.Commit = max(g.hard.Commit, g.applied.Index)
+	g.applying, g.applier.state = g.applied.Index, state
+	g.appliedTo.Store(g.applied.Index)
+	g.role, g.leader, g.stale = raft.StateFollower, 0, true
+	g.node, err = raft.NewRawNode(&raft.Config{
+		ID: g.host.id, Storage: storage{g.log, g}, Applied: g.applied.Index, Logger: raftLogger,
+		ElectionTick: quorumTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: appendBytes, MaxInflightBytes: inflightBytes, MaxInflightMsgs: inflightCount,
+		MaxCommittedSizePerReady: applyingBytes,
+	})
+	return err
+}
+
+// reload waits for storage work to end, lets change alter what is stored, and starts afresh from that.
+func (g *group) reload(change func()) {
+	g.advance()
+	g.setReady(false)
+	g.endLead()
+	g.applier.wait()
+	g.log.Write(g.hard)
+	g.mu.Lock()
+	g.mailbox.results = nil
+	g.mu.Unlock()
+	g.writing = 0
+	change()
+	must(g.load())
+}
+
+func (g *group) start() {
+	if !g.host.spawn(g.run) {
+		close(g.stopped)
+	}
+}
+
+func (g *group) run() {
+	defer close(g.stopped)
+	g.tickedAt = g.host.now()
+	g.advance()
+	g.ask()
+	for {
+		g.settle()
+		select {
+		case <-g.wake:
+			g.readMail()
+		case <-g.ctx.Done():
+			g.endLead()
+			g.setReady(false)
+			g.applier.wait()
+			g.fetch.wait()
+			return
+		}
+	}
+}
+
+// leave changes the mailbox and wakes the group.
+func (g *group) leave(put func(*mailbox)) {
+	g.mu.Lock()
+	put(&g.mailbox)
+	g.mu.Unlock()
+	g.wake.raise()
+}
+
+func (g *group) post(m *pb.Message) {
+	g.leave(func(box *mailbox) { box.messages = append(box.messages, m) })
+}
+
+// finished reports that the log or the applier has done what a storage message asked.
+func (g *group) finished(m *pb.Message) {
+	g.leave(func(box *mailbox) { box.results = append(box.results, m) })
+}
+
+// call runs fn on the group's goroutine, soon.
+func (g *group) call(fn func()) {
+	g.leave(func(box *mailbox) { box.calls = append(box.calls, fn) })
+}
+
+// await calls try on the group's goroutine after every step, until it is done or fails.
+func (g *group) await(ctx context.Context, try func() (done bool, err error)) error {
+	result := make(chan error, 1)
+	g.call(func() {
+		g.waits = append(g.waits, func() bool {
+			if ctx.Err() != nil {
+				return true
+			}
+			done, err := try()
+			if done = done || err != nil; done {
+				g.publish()
+				result <- err
+			}
+			return done
+		})
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-g.ctx.Done():
+		return g.gone()
+	}
+}
+
+func (g *group) gone() error {
+	if g.host.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return ErrNoReplica
+}
+
+func (g *group) readMail() {
+	g.mu.Lock()
+	box := g.mailbox
+	g.mailbox = mailbox{round: box.round}
+	g.mu.Unlock()
+	for _, m := range box.results {
+		if m.GetType() == pb.MsgStorageAppend {
+			g.writing--
+		} else {
+			g.noteApplied(m.Entries[len(m.Entries)-1])
+		}
+		g.deliver(m.Responses)
+	}
+	for _, m := range box.messages {
+		g.receive(m)
+	}
+	for _, p := range box.proposals {
+		if p.lead == g.lead {
+			g.held = append(g.held, p)
+		}
+	}
+	for _, fn := range box.calls {
+		fn()
+	}
+}
+
+// settle does all that the group's state calls for.
+func (g *group) settle() {
+	g.advance()
+	g.resolveDoubt()
+	if now := g.host.now(); now != g.tickedAt {
+		g.tick(now)
+		g.advance()
+	}
+	g.beginFetch()
+	g.beginLead()
+	g.propose()
+	g.beginRound()
+	g.advance()
+	g.finishRounds()
+	waiting := g.waits[:0]
+	for _, done := range g.waits {
+		if !done() {
+			waiting = append(waiting, done)
+		}
+	}
+	g.waits = waiting
+	g.advance()
+	if g.stale {
+		g.publish()
+	}
+}
+
+// advance passes on all that Raft wants written, applied and sent.
+func (g *group) advance() {
+	for g.node.HasReady() {
+		rd := g.node.Ready()
+		term := g.hard.Term
+		if !raft.IsEmptyHardState(rd.HardState) {
+			g.hard = raftlog.HardState{Term: rd.GetTerm(), Vote: rd.GetVote(), Commit: rd.GetCommit()}
+		}
+		if n := len(rd.Entries); n > 0 {
+			g.last = positionOf(rd.Entries[n-1])
+		}
+		if rd.SoftState != nil {
+			g.role, g.leader = rd.RaftState, rd.Lead
+		}
+		if rd.SoftState != nil || g.hard.Term != term {
+			g.leaderChanged()
+		}
+		for _, rs := range rd.ReadStates {
+			g.rounds.confirmed(rs)
+		}
+		for _, m := range rd.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				g.write(m)
+			case raft.LocalApplyThread:
+				g.apply(m)
+			default:
+				g.send(m)
+			}
+		}
+	}
+}
+
+func positionOf(e *pb.Entry) raftlog.Position {
+	return raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
+// write has the log store what m asks for. The responses in m wait for it, and for all earlier writes.
+func (g *group) write(m *pb.Message) {
+	g.touch()
+	if len(m.Entries) == 0 && g.hard.Term == g.written.Term && g.hard.Vote == g.written.Vote {
+		// A new commit index alone is not worth a sync.
+		if g.writing == 0 {
+			g.deliver(m.Responses)
+			return
+		} else if len(m.Responses) == 0 {
+			return
+		}
+	}
+	g.writing++
+	g.written = g.hard
+	g.log.Append(g.hard, m.Entries, func() { g.finished(m) })
+}
+
+func (g *group) deliver(responses []*pb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == g.host.id {
+			g.step(m)
+		} else {
+			g.send(m)
+		}
+	}
+}
+
+// step ignores Raft's only refusal that can happen here: a response from a node that is no longer a member.
+func (g *group) step(m *pb.Message) { _ = g.node.Step(m) }
+
+// local makes a message that Raft takes as coming from this node's own machinery.
+func local(kind pb.MessageType, term uint64) *pb.Message {
+	return &pb.Message{Type: &kind, From: new(raft.LocalAppendThread), Term: &term}
+}
+
+func (g *group) send(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		m.Index = new(g.replicated.Load())
+	case pb.MsgSnap:
+		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
+	case pb.MsgAppResp:
+		if !m.GetReject() {
+			g.doubt.noteAck(m)
+		}
+	}
+	g.host.send(g.id, m)
+}
+
+func (g *group) setReady(ready bool) {
+	g.viewMu.Lock()
+	g.ready = ready
+	g.viewMu.Unlock()
+	g.publish()
+	g.changed.fire()
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// When a node asks backfill to yield.
+const (
+	strainedSublevels = 12
+	strainedMemtables = 3 // one taking writes, one being flushed, one waiting
+	strainedBacklog   = 32 << 20
+	// Free space, or a tenth of the disk if that is less. At a quarter of it the node takes no more
+	// entries, which leaves room to flush and compact.
+	strainedFreeBytes = 4 << 30
+)
+
+const (
+	stalledTicks = 20  // a log write that takes this long makes the node hand over its leads
+	flushTicks   = 150 // the longest that applied entries stay unflushed, and so the most to replay
+)
+
+// gauges is what a Host measures of itself.
+type gauges struct {
+	applyBacklog atomic.Int64 // bytes
+	leads        atomic.Int64
+	health       atomic.Pointer[Health]
+	logLimit     atomic.Int64
+	flushedAt    int64 // the tick at which tidy last saw, or asked for, a flush
+}
+
+// Health describes this node's disk and stores.
+func (h *Host) Health() (health Health) {
+	if last := h.gauges.health.Load(); last != nil {
+		health = *last
+	}
+	health.LogBytes, health.Leads = h.log.Bytes(), h.gauges.leads.Load()
+	health.SnapshotBytesIn, health.SnapshotBytesOut = h.snapshots.bytesIn.Load(), h.snapshots.bytesOut.Load()
+	health.Snapshots = h.snapshots.installed.Load()
+	return health
+}
+
+// strained adds the backlogs, which can grow a lot within a tick, to what checkHealth last found.
+func (h *Host) strained() bool {
+	return h.flags.Load()&flagStrained != 0 || h.log.Backlog() > strainedBacklog || h.gauges.applyBacklog.Load() > strainedBacklog
+}
+
+func (h *Host) checkHealth() {
+	var health Health
+	limit, low := h.cfg.LogBytes, false
+	if usage, err := h.cfg.FS.GetDiskUsage(h.cfg.Dir); err == nil {
+		reserve := min(usage.TotalBytes/10, strainedFreeBytes)
+		health.FreeBytes, health.DiskFull, low = usage.AvailBytes, usage.AvailBytes < reserve/4, usage.AvailBytes < reserve
+		// Log kept for others gives way before anything else has to.
+		limit = min(limit, h.log.Bytes()+int64(usage.AvailBytes)-2*int64(reserve))
+	}
+	h.gauges.logLimit.Store(limit)
+	stalled := h.log.Stalled() > stalledTicks*h.cfg.Tick
+	metrics := h.cfg.DB.Metrics()
+	switch {
+	case health.DiskFull:
+		health.Strain = "the disk is full"
+	case low:
+		health.Strain = "the disk is nearly full"
+	case stalled:
+		health.Strain = "a write to the log has stalled"
+	case h.log.Backlog() > strainedBacklog:
+		health.Strain = "writing the log is behind"
+	case h.gauges.applyBacklog.Load() > strainedBacklog:
+		health.Strain = "applying entries is behind"
+	case metrics.MemTable.Count >= strainedMemtables:
+		health.Strain = "flushing is behind"
+	case metrics.Levels[0].Sublevels >= strainedSublevels:
+		health.Strain = "compaction is behind"
+	case h.log.Bytes() > h.cfg.LogBytes && len(h.snapshots.pins()) > 0:
+		health.Strain = "the log is over its limit while a snapshot is sent"
+	}
+	if before := h.gauges.health.Swap(&health); before == nil && health.DiskFull || before != nil && before.DiskFull != health.DiskFull {
+		if health.DiskFull {
+			h.cfg.Logger.Error("the disk is full: this node takes no more writes until space is freed", "dir", h.cfg.Dir, "freeBytes", health.FreeBytes)
+		} else {
+			h.cfg.Logger.Info("the disk has space again", "freeBytes", health.FreeBytes)
+		}
+	}
+	h.setFlags(flagStrained, health.Strain != "")
+	h.setFlags(flagFull, health.DiskFull)
+	h.setFlags(flagStalled, stalled)
+}
+
+// tidy tells the log what it may forget, and keeps the data store's disk from falling far behind.
+func (h *Host) tidy() {
+	h.snapshots.expire(h.now())
+	appliedTo := map[*group]uint64{} // read first, so that the iterator below is not older
+	for _, g := range h.allGroups() {
+		appliedTo[g] = g.appliedTo.Load()
+	}
+	// This iterator skips the memtables, so it sees what a crash would leave.
+	durable, err := h.cfg.DB.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	must(err)
+	defer durable.Close()
+	pins := h.snapshots.pins()
+	behind, advanced := false, false
+	for g, appliedTo := range appliedTo {
+		if g.flushed < appliedTo {
+			index := min(appliedTo, flushedIndex(durable, g.id))
+			advanced, g.flushed = advanced || index > g.flushed, max(index, g.flushed)
+		}
+		behind = behind || g.flushed < appliedTo
+		g.log.Retain(raftlog.Retention{Flushed: min(g.flushed, appliedTo), Replicated: g.replicated.Load(), Pinned: pins[g.id]})
+	}
+	limit := h.gauges.logLimit.Load()
+	h.log.Trim(limit)
+	if advanced || !behind {
+		h.gauges.flushedAt = h.now()
+	} else if waited := h.now() - h.gauges.flushedAt; waited >= flushTicks || h.log.Bytes() > limit && waited >= idleTicks {
+		h.gauges.flushedAt = h.now()
+		_, err := h.cfg.DB.AsyncFlush()
+		must(err)
+	}
+}
+
+// flushedIndex returns the entry up to which a crash could not make a group need its log.
+func flushedIndex(durable *pebble.Iterator, group uint16) uint64 {
+	var state applied
+	key := ownKey(group, keyState)
+	if !durable.SeekGE(key) || !bytes.Equal(durable.Key(), key) || cbor.Unmarshal(durable.Value(), &state) != nil {
+		return 0
+	}
+	if state.Condition == hollow {
+		return math.MaxUint64
+	}
+	return state.Index
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// formatVersion covers the log, this package's keys in the data store, and exports.
+const formatVersion = 1
+
+const identityFile = "identity.json"
+
+// identity ties a disk to one node of one cluster. It lives beside the log, so that losing the log,
+// and with it the node's votes, always makes a new node.
+type identity struct {
+	Format  int    `json:"format"`
+	Node    uint64 `json:"node"`
+	Cluster string `json:"cluster,omitempty"`
+}
+
+// loadIdentity reads or creates the identity, and checks that the data store is the same node's.
+func loadIdentity(cfg Config) (identity, error) {
+	var owner uint64
+	if err := readKey(cfg.DB, ownKey(MetaGroup, keyNode), &owner); err != nil {
+		return identity{}, err
+	}
+	id, err := readIdentity(cfg)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && owner != 0:
+		return id, fmt.Errorf("the data store belongs to node %d, but its Raft log in %s is missing; put the log back, or empty the whole data directory to rejoin as a new node", owner, cfg.Dir)
+	case errors.Is(err, fs.ErrNotExist):
+		// Ids stay below 2^53, so that any JSON reader keeps them exact.
+		id = identity{Format: formatVersion, Node: 1 + rand.Uint64N(1<<53-1)}
+		err = writeIdentity(cfg, id)
+	}
+	switch {
+	case err != nil:
+		return id, err
+	case id.Format != formatVersion:
+		return id, fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
+	case owner == 0:
+		if err := cfg.DB.Set(ownKey(MetaGroup, keyNode), encode(id.Node), pebble.NoSync); err != nil {
+			return id, err
+		}
+		return id, cfg.DB.Flush()
+	case owner != id.Node:
+		return id, fmt.Errorf("the data store belongs to node %d, but the Raft log in %s to node %d; they must come from the same data directory", owner, cfg.Dir, id.Node)
+	}
+	return id, nil
+}
+
+func readIdentity(cfg Config) (id identity, err error) {
+	name := cfg.FS.PathJoin(cfg.Dir, identityFile)
+	f, err := cfg.FS.Open(name)
+	if err != nil {
+		return id, err
+	}
+	defer f.Close()
+	b, err := io.ReadAll(f)
+	if err != nil {
+		return id, err
+	}
+	if json.Unmarshal(b, &id) != nil || id.Node == 0 {
+		return id, fmt.Errorf("%s is damaged; empty the data directory to rejoin as a new node", name)
+	}
+	return id, nil
+}
+
+func writeIdentity(cfg Config, id identity) error {
+	name := cfg.FS.PathJoin(cfg.Dir, identityFile)
+	f, err := cfg.FS.Create(name+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(f).Encode(id), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := cfg.FS.Rename(name+".new", name); err != nil {
+		return err
+	}
+	return syncDir(cfg.FS, cfg.Dir)
+}
+
+// makeDir creates a directory so that it survives a power cut.
+func makeDir(fsys vfs.FS, dir string) error {
+	parent := fsys.PathDir(dir)
+	if _, err := fsys.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := makeDir(fsys, parent); err != nil {
+		return err
+	}
+	if err := fsys.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(fsys, parent)
+}
+
+func syncDir(fsys vfs.FS, dir string) error {
+	f, err := fsys.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// ID returns this node's id, which is never 0.
+func (h *Host) ID() uint64 { return h.id }
+
+// ClusterID returns the cluster that this disk belongs to, or "" before BindCluster.
+func (h *Host) ClusterID() string {
+	h.adminMu.Lock()
+	defer h.adminMu.Unlock()
+	return h.cluster
+}
+
+// BindCluster durably ties the disk to a cluster. It fails if the disk belongs to another.
+func (h *Host) BindCluster(id string) error {
+	h.adminMu.Lock()
+	defer h.adminMu.Unlock()
+	if h.cluster == id {
+		return nil
+	}
+	if h.cluster != "" {
+		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, or empty the data directory to join as a new node", h.cfg.Dir, h.cluster, id)
+	}
+	if err := writeIdentity(h.cfg, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
+		return err
+	}
+	h.cluster = id
+	return nil
+}

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// The replica's log is gone and its data may not be: it must come back whole, or not at all.
+var midDrop = crashpoint.New("drop-after-log")
+
+// foundingIndex is the entry that names a new group's voters.
+const foundingIndex = 1
+
+// restore sets up a group found in the log at start-up.
+func (h *Host) restore(id uint16) error {
+	state, err := readApplied(h.cfg.DB, id)
+	if err != nil {
+		return err
+	}
+	_, _, last := h.log.Group(id).State()
+	if state.Condition == importing {
+		return h.erase(id, applied{})
+	}
+	if last.Index == 0 && state.Index == 0 && state.Condition != hollow {
+		return nil // Dropped, or never given anything.
+	}
+	_, err = h.add(id)
+	return err
+}
+
+// add runs a group from what the disk holds of it. adminMu is held.
+func (h *Host) add(id uint16) (*group, error) {
+	g, err := newGroup(h, id)
+	if err != nil {
+		return nil, err
+	}
+	h.groups.Store(id, g)
+	h.broadcast(id).fire()
+	return g, nil
+}
+
+// addAndStart is add for a Host that may already run. first, if not 0, is to be the first leader.
+func (h *Host) addAndStart(id uint16, first uint64) error {
+	g, err := h.add(id)
+	if err != nil {
+		return err
+	}
+	g.favourite = first
+	if h.started.Load() {
+		g.start()
+	}
+	return nil
+}
+
+// checkUnknown fails if the node has, or had, anything to do with a group. adminMu is held.
+func (h *Host) checkUnknown(id uint16) error {
+	if h.ctx.Err() != nil {
+		return ErrClosed
+	}
+	state, err := readApplied(h.cfg.DB, id)
+	if err == nil && (h.group(id) != nil || state.Condition != whole) {
+		return ErrExists
+	}
+	return err
+}
+
+// Create starts a new, empty group. Either name this node alone and add replicas later, or call it
+// with the same voters on each of them; the first voter is the first leader. It returns ErrExists if
+// the group is known here, which includes its leader having got here first. There is no call to join:
+// a node starts its replica when the group's leader first writes to it.
+func (h *Host) Create(group uint16, voters []uint64) error {
+	if !slices.Contains(voters, h.id) || slices.Contains(voters, 0) {
+		return errors.New("replica: a new group's voters must include this node, and not 0")
+	}
+	h.adminMu.Lock()
+	defer h.adminMu.Unlock()
+	if err := h.checkUnknown(group); err != nil {
+		return err
+	}
+	var changes []*pb.ConfChangeSingle
+	for _, node := range union(voters) {
+		changes = append(changes, change(pb.ConfChangeAddNode, node))
+	}
+	kind, data, err := pb.MarshalConfChange(&pb.ConfChangeV2{Changes: changes})
+	if err != nil {
+		return err
+	}
+	log := h.log.Group(group)
+	hard, _, _ := log.State()
+	hard.Term, hard.Commit = max(hard.Term, 1), foundingIndex
+	log.Write(hard, &pb.Entry{Term: new(uint64(1)), Index: new(uint64(foundingIndex)), Type: &kind, Data: data})
+	return h.addAndStart(group, voters[0])
+}
+
+// receiveForAbsent handles a message for a group that has no replica here.
+func (h *Host) receiveForAbsent(m message) error {
+	switch m.GetType() {
+	case msgAsk, pb.MsgHeartbeat, pb.MsgApp, pb.MsgPreVote:
+	default:
+		return nil
+	}
+	// The holder may be waiting for the disk. The sender will try again.
+	if !h.adminMu.TryLock() {
+		return nil
+	}
+	defer h.adminMu.Unlock()
+	if h.ctx.Err() != nil || h.group(m.group) != nil {
+		return nil
+	}
+	state, err := readApplied(h.cfg.DB, m.group)
+	switch {
+	case err != nil:
+		return err
+	case m.GetType() == msgAsk:
+		hard, _, _ := h.log.Group(m.group).State()
+		h.send(m.group, tell(m.Message, standing{Term: hard.Term, Members: state.Members}))
+		return nil
+	case m.GetType() == pb.MsgPreVote && (state.Condition == dropped || m.GetIndex() <= foundingIndex):
+		// The sender is a leftover of a group that moved on, or Create is about to be called here.
+		return nil
+	}
+	if err := h.addAndStart(m.group, 0); err != nil {
+		return err
+	}
+	h.group(m.group).post(m.Message)
+	return nil
+}
+
+// Drop deletes the local replica, once the group has removed it.
+func (h *Host) Drop(group uint16) error {
+	h.adminMu.Lock()
+	defer h.adminMu.Unlock()
+	g, err := h.find(group)
+	if errors.Is(err, ErrNoReplica) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	g.cancel()
+	<-g.stopped
+	h.groups.Delete(group)
+	h.broadcast(group).fire()
+	// The members stay, to point a replica with a very old disk to those who know more.
+	return h.erase(group, applied{Condition: dropped, Members: g.members})
+}
+
+// erase deletes a stopped group's log and data. Its term and vote stay, in case it comes back.
+func (h *Host) erase(id uint16, remains applied) error {
+	log := h.log.Group(id)
+	hard, _, _ := log.State()
+	hard.Commit = 0
+	log.Reset(hard, raftlog.Position{})
+	midDrop.Hit()
+	store(wiping(h.cfg.DB, id), id, remains)
+	return h.flush(h.ctx)
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// queueBytes bounds what waits for one peer on one lane. Raft sends again what is dropped.
+	queueBytes = 512 << 20
+	// batchBytes is where a batch is cut, if it has a message at all.
+	batchBytes = 1 << 20
+	// pingTicks is how long a peer is pinged after a group last wrote to it.
+	pingTicks = 100
+)
+
+// peer is another node: how it is doing, and the messages that wait for it.
+type peer struct {
+	host *Host
+	id   uint64
+
+	heardAt atomic.Int64  // the tick of its last batch, or of our first interest in it
+	usedAt  atomic.Int64  // the tick at which a group last had business with it
+	boot    atomic.Uint64 // 0 until it is heard
+	deaf    atomic.Int64  // how many ticks it had not heard us for, when it last spoke
+	flags   atomic.Uint64
+
+	lanes [NumLanes]outbox
+}
+
+type outbox struct {
+	wake signal
+
+	mu       sync.Mutex
+	messages []message
+	bytes    int
+}
+
+// signal wakes one goroutine. Wake-ups that it has not seen yet merge.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// peer returns a node's entry, and starts watching the node if it is new.
+func (h *Host) peer(id uint64) *peer {
+	if p, ok := h.peers.Load(id); ok {
+		return p.(*peer)
+	}
+	p := &peer{host: h, id: id}
+	p.heardAt.Store(h.now())
+	p.usedAt.Store(h.now())
+	for lane := range p.lanes {
+		p.lanes[lane].wake = newSignal()
+	}
+	if known, loaded := h.peers.LoadOrStore(id, p); loaded {
+		return known.(*peer)
+	}
+	if h.cfg.Transport != nil {
+		for lane := range NumLanes {
+			h.spawn(func() { p.run(lane) })
+		}
+	}
+	return p
+}
+
+// silence is how many ticks ago the two nodes last both heard each other.
+func (p *peer) silence() int64 { return max(p.host.now()-p.heardAt.Load(), p.deaf.Load()) }
+
+func (p *peer) live() bool { return p.boot.Load() != 0 && p.silence() < silentTicks }
+
+// live reports whether a node, which may be this one, is in reach.
+func (h *Host) live(node uint64) bool { return node == h.id || h.peer(node).live() }
+
+// send queues a message of a group for the node in its To field.
+func (h *Host) send(group uint16, m *pb.Message) {
+	p := h.peer(m.GetTo())
+	p.use()
+	box := &p.lanes[LaneControl]
+	if m.GetType() == pb.MsgApp {
+		box = &p.lanes[LaneEntries]
+	}
+	queued := message{group, m}
+	box.mu.Lock()
+	if box.bytes < queueBytes {
+		box.messages = append(box.messages, queued)
+		box.bytes += queued.size()
+	}
+	box.mu.Unlock()
+	box.wake.raise()
+}
+
+func (p *peer) use() {
+	if now := p.host.now(); p.usedAt.Load() != now {
+		p.usedAt.Store(now)
+	}
+}
+
+// take removes the next batch's messages, and reports whether others remain.
+func (box *outbox) take() (messages []message, more bool) {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	n, size := 0, 0
+	for ; n < len(box.messages) && size < batchBytes; n++ {
+		size += box.messages[n].size()
+	}
+	messages, box.messages = box.messages[:n:n], box.messages[n:]
+	box.bytes -= size
+	return messages, len(box.messages) > 0
+}
+
+func (box *outbox) discard() {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	box.messages, box.bytes = nil, 0
+}
+
+// run sends one lane's batches. On the control lane, a wake-up with nothing queued is a ping.
+func (p *peer) run(lane Lane) {
+	h, box := p.host, &p.lanes[lane]
+	for {
+		select {
+		case <-box.wake:
+		case <-h.ctx.Done():
+			return
+		}
+		messages, more := box.take()
+		if len(messages) == 0 && lane != LaneControl {
+			continue
+		}
+		e := envelope{to: p.id, lane: lane, boot: h.boot, silence: uint64(max(0, h.now()-p.heardAt.Load())), flags: h.flags.Load()}
+		batch := encodeBatch(e, messages)
+		clear(messages)
+		switch err := h.cfg.Transport.Send(h.ctx, p.id, lane, batch); {
+		case err != nil:
+			h.sleep(h.ctx, h.cfg.Tick/2)
+			box.discard()
+		case more:
+			box.wake.raise()
+		case len(messages) > 0:
+			// The first message after a lull goes at once; under load, many groups share a batch.
+			time.Sleep(h.pause())
+		}
+	}
+}
+
+// Receive takes a batch that a peer sent, and keeps it. It never blocks.
+func (h *Host) Receive(from uint64, batch []byte) error {
+	e, messages, err := decodeBatch(from, batch)
+	if err != nil {
+		return err
+	}
+	// A batch for another id is for the node that had this address before.
+	if e.to != h.id || from == h.id || !h.started.Load() || h.ctx.Err() != nil {
+		return nil
+	}
+	p := h.peer(from)
+	p.heardAt.Store(h.now())
+	if e.lane == LaneControl {
+		p.deaf.Store(int64(e.silence))
+		changed := p.flags.Swap(e.flags) != e.flags
+		if p.boot.Swap(e.boot) != e.boot {
+			changed = true
+			p.use()
+			p.lanes[LaneControl].wake.raise()
+		}
+		if changed {
+			h.alarm.Store(true)
+		}
+	}
+	for _, m := range messages {
+		if g := h.group(m.group); g != nil {
+			g.post(m.Message)
+		} else if err := h.receiveForAbsent(m); err != nil {
+			return fmt.Errorf("replica: group %d: %w", m.group, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,300 @@
+// Package raftlog keeps the Raft logs of all of a node's groups in one series of append-only files.
+//
+// One goroutine writes whatever all groups have queued and syncs once. An entry is written once and
+// never compacted; memory holds its term and place. Space comes back a whole segment at a time.
+//
+// There are two kinds of record. An entry record replaces the group's entries from its index on,
+// unless the same entry is there already. A state record gives the group's term, vote and commit
+// index and the bounds of its log, and overrules all that came before it. So a segment can be deleted
+// once every group has a later state record whose bounds exclude that segment's entries.
+//
+// A crash can tear only the last write, of which nothing was acknowledged. Reading a segment stops at
+// the first record with a bad checksum, and writing resumes in a new segment.
+package raftlog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+)
+
+var (
+	// The records are written but not synced: they may or may not survive, and were not acknowledged.
+	beforeSync = crashpoint.New("log-before-sync")
+	// The records are on disk but unacknowledged: they may commit, once.
+	afterSync = crashpoint.New("log-after-sync")
+)
+
+// bufferBytes is how much is gathered for one write call; it stays in the processor's cache.
+const bufferBytes = 1 << 20
+
+// Options configures a Log.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// SegmentBytes is the size at which a file is sealed and the next begun.
+	SegmentBytes int64
+	// Pause is the least time from the start of one sync to the next, which lets small writes gather.
+	Pause time.Duration
+}
+
+// HardState is what Raft needs to remember besides entries.
+type HardState struct{ Term, Vote, Commit uint64 }
+
+// Position names an entry.
+type Position struct{ Term, Index uint64 }
+
+// Before reports whether a log that ends at p is less up to date than one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// write is one queued change to a group.
+type write struct {
+	group   *Group
+	hard    HardState
+	entries []*pb.Entry
+	reset   *Position // drop all entries, and go on after this one
+	done    func()
+}
+
+// Log is the shared log. A failed write or sync panics: what is on disk is then unknown.
+type Log struct {
+	opts   Options
+	dir    vfs.File
+	wake   chan struct{}
+	closed chan struct{}
+
+	bytes   atomic.Int64 // in all segments
+	backlog atomic.Int64 // entry bytes queued and not yet synced
+	busy    atomic.Int64 // when the current round of writing began, in Unix nanoseconds; 0 between rounds
+
+	mu      sync.Mutex
+	groups  map[uint16]*Group
+	queue   []write
+	trimTo  int64 // the limit of a requested trim, or -1
+	closing bool
+
+	// filesMu is held to read from a segment, so that its file is not reused meanwhile.
+	filesMu sync.RWMutex
+	files   map[uint32]vfs.File
+
+	// The rest belongs to the writer.
+	sealed []*segment // oldest first
+	active *segment
+	out    vfs.File
+	buf    []byte
+	spares []string
+}
+
+// Open reads the log in a directory that exists.
+func Open(opts Options) (*Log, error) {
+	l := &Log{
+		opts:   opts,
+		wake:   make(chan struct{}, 1),
+		closed: make(chan struct{}),
+		groups: map[uint16]*Group{},
+		files:  map[uint32]vfs.File{},
+		trimTo: -1,
+	}
+	var err error
+	if l.dir, err = opts.FS.OpenDir(opts.Dir); err != nil {
+		return nil, err
+	}
+	if err := l.load(); err != nil {
+		l.closeFiles()
+		return nil, fmt.Errorf("reading the Raft log in %s: %w", opts.Dir, err)
+	}
+	go l.run()
+	return l, nil
+}
+
+// Close finishes the queued writes.
+func (l *Log) Close() {
+	l.mu.Lock()
+	l.closing = true
+	l.mu.Unlock()
+	l.signal()
+	<-l.closed
+	l.closeFiles()
+}
+
+func (l *Log) closeFiles() {
+	for _, f := range l.files {
+		f.Close()
+	}
+	if l.out != nil {
+		l.out.Close()
+	}
+	l.dir.Close()
+}
+
+// Group returns a group's log, which is empty if it was never written.
+func (l *Log) Group(id uint16) *Group {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	g := l.groups[id]
+	if g == nil {
+		g = &Group{log: l, id: id}
+		l.groups[id] = g
+	}
+	return g
+}
+
+// Groups lists the groups in the log, in order.
+func (l *Log) Groups() []uint16 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Sorted(maps.Keys(l.groups))
+}
+
+// Bytes is the size of the log, not counting a few spare files.
+func (l *Log) Bytes() int64 { return l.bytes.Load() }
+
+// Backlog is the size of the entries that wait to be synced.
+func (l *Log) Backlog() int64 { return l.backlog.Load() }
+
+// Stalled is how long the current write has taken so far.
+func (l *Log) Stalled() time.Duration {
+	if since := l.busy.Load(); since != 0 {
+		return time.Since(time.Unix(0, since))
+	}
+	return 0
+}
+
+func (l *Log) enqueue(w write) {
+	l.backlog.Add(dataBytes(w.entries))
+	l.mu.Lock()
+	l.queue = append(l.queue, w)
+	l.mu.Unlock()
+	l.signal()
+}
+
+func (l *Log) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Log) run() {
+	defer close(l.closed)
+	var writes []write
+	for range l.wake {
+		l.mu.Lock()
+		writes, l.queue = l.queue, writes[:0]
+		trimTo, closing := l.trimTo, l.closing
+		l.trimTo = -1
+		l.mu.Unlock()
+
+		began := time.Now()
+		l.busy.Store(began.UnixNano())
+		l.commit(writes)
+		clear(writes)
+		if closing {
+			return
+		}
+		if trimTo >= 0 {
+			l.trim(trimTo)
+		}
+		l.busy.Store(0)
+		time.Sleep(l.opts.Pause - time.Since(began))
+	}
+}
+
+// commit makes writes durable, then reports them done.
+func (l *Log) commit(writes []write) {
+	if len(writes) == 0 {
+		return
+	}
+	for _, w := range writes {
+		if l.active.size >= l.opts.SegmentBytes {
+			l.sync()
+			must(l.rotate())
+		}
+		l.put(w)
+	}
+	l.sync()
+	afterSync.Hit()
+	for _, w := range writes {
+		l.backlog.Add(-dataBytes(w.entries))
+		if w.done != nil {
+			w.done()
+		}
+	}
+}
+
+// put buffers one write. The group's index may run ahead of the disk: Raft serves entries from its
+// own memory until it is told that they are stable.
+func (l *Log) put(w write) {
+	g := w.group
+	slots := make([]slot, len(w.entries))
+	for i, e := range w.entries {
+		slots[i] = l.putEntry(g.id, e)
+	}
+	g.mu.Lock()
+	if w.reset != nil {
+		g.restartLocked(*w.reset)
+	}
+	g.extendLocked(w.entries, slots)
+	g.hard = w.hard
+	state := g.stateLocked()
+	g.mu.Unlock()
+	// The state goes last, so that a torn write never leaves a commit index over the wrong entries.
+	l.putState(g.id, state)
+}
+
+func (l *Log) putEntry(group uint16, e *pb.Entry) slot {
+	h := header{size: uint32(len(e.Data)), group: group, kind: byte(e.GetType()), Position: Position{e.GetTerm(), e.GetIndex()}}
+	s := slot{term: h.Term, segment: l.active.number, offset: uint32(l.active.size), size: h.size}
+	l.active.noteEntry(h, s.offset)
+	l.putRecord(h, e.Data)
+	return s
+}
+
+func (l *Log) putState(group uint16, s state) {
+	l.active.states[group] = s
+	l.putRecord(s.record(group))
+}
+
+func (l *Log) putRecord(h header, payload []byte) {
+	l.buf = appendRecord(l.buf, l.active.number, h, payload)
+	l.active.size += headerBytes + int64(len(payload))
+	l.bytes.Add(headerBytes + int64(len(payload)))
+	if len(l.buf) >= bufferBytes {
+		l.flush()
+	}
+}
+
+func (l *Log) flush() {
+	_, err := l.out.Write(l.buf)
+	must(err)
+	l.buf = l.buf[:0]
+}
+
+func (l *Log) sync() {
+	l.flush()
+	beforeSync.Hit()
+	must(l.out.SyncData())
+}
+
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("the Raft log cannot be written: %w", err))
+	}
+}
+
+func dataBytes(entries []*pb.Entry) (n int64) {
+	for _, e := range entries {
+		n += int64(len(e.Data))
+	}
+	return n
+}

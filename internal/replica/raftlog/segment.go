@@ -1,0 +1,225 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+)
+
+// A new segment exists and holds nothing of this life: it must read as empty.
+var afterRotate = crashpoint.New("log-after-rotate")
+
+// ErrDamaged means that the log has lost entries that it acknowledged.
+var ErrDamaged = errors.New("the Raft log is damaged; empty the data directory to rejoin as a new node, or restore a backup")
+
+const (
+	segmentSuffix = ".log"
+	// A summary lists a sealed segment's entries and final states, so that start-up need not read the
+	// segment. It is only a cache: it is not synced, and is rebuilt when missing or torn.
+	summarySuffix = ".sum"
+	// A spare is a trimmed segment kept for reuse. Syncing a file that does not grow spares the file
+	// system a journal commit.
+	spareSuffix = ".spare"
+	maxSpares   = 8
+)
+
+type segment struct {
+	number uint32
+	size   int64
+	tops   map[uint16]uint64 // each group's highest entry here
+
+	// Until the segment is sealed, the parts of its summary.
+	entries []byte // headers, with the record's offset in place of the checksum
+	states  map[uint16]state
+}
+
+func newSegment(number uint32) *segment {
+	return &segment{number: number, tops: map[uint16]uint64{}, states: map[uint16]state{}}
+}
+
+func (s *segment) noteEntry(h header, offset uint32) {
+	s.entries = h.append(s.entries, offset)
+	s.tops[h.group] = max(s.tops[h.group], h.Index)
+}
+
+func (l *Log) path(number uint32, suffix string) string {
+	return l.opts.FS.PathJoin(l.opts.Dir, fmt.Sprintf("%010d%s", number, suffix))
+}
+
+// rotate seals the active segment, which is synced, and begins the next.
+func (l *Log) rotate() error {
+	if err := l.out.Close(); err != nil {
+		return err
+	}
+	if err := l.seal(l.active); err != nil {
+		return err
+	}
+	return l.begin(l.active.number + 1)
+}
+
+func (l *Log) begin(number uint32) (err error) {
+	name := l.path(number, segmentSuffix)
+	if n := len(l.spares); n > 0 {
+		l.out, err = l.opts.FS.ReuseForWrite(l.spares[n-1], name, vfs.WriteCategoryUnspecified)
+		l.spares = l.spares[:n-1]
+	} else {
+		l.out, err = l.opts.FS.Create(name, vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		l.out = nil
+		return err
+	}
+	if err := l.dir.Sync(); err != nil {
+		return err
+	}
+	afterRotate.Hit()
+	l.active = newSegment(number)
+	_, err = l.openForReading(number)
+	return err
+}
+
+func (l *Log) openForReading(number uint32) (vfs.File, error) {
+	f, err := l.opts.FS.Open(l.path(number, segmentSuffix))
+	if err != nil {
+		return nil, err
+	}
+	l.filesMu.Lock()
+	defer l.filesMu.Unlock()
+	l.files[number] = f
+	return f, nil
+}
+
+// seal writes a segment's summary: its entries' headers, its states, its size and a checksum.
+func (l *Log) seal(s *segment) error {
+	b := s.entries
+	for group, st := range s.states {
+		h, payload := st.record(group)
+		b = append(h.append(b, 0), payload...)
+	}
+	b = le.AppendUint64(b, uint64(s.size))
+	b = le.AppendUint32(b, checksum(s.number, b))
+	s.entries, s.states = nil, nil
+	l.sealed = append(l.sealed, s)
+	f, err := l.opts.FS.Create(l.path(s.number, summarySuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(b)
+	return errors.Join(err, f.Close())
+}
+
+// load replays every segment and begins a new one.
+func (l *Log) load() error {
+	names, err := l.opts.FS.List(l.opts.Dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var last uint32
+	for _, name := range names {
+		stem, _, _ := strings.Cut(name, ".")
+		number, err := strconv.ParseUint(stem, 10, 32)
+		if err != nil {
+			continue
+		}
+		last = max(last, uint32(number))
+		_, paired := slices.BinarySearch(names, stem+segmentSuffix)
+		switch suffix := name[len(stem):]; {
+		case suffix == segmentSuffix:
+			err = l.loadSegment(uint32(number))
+		case suffix == spareSuffix, suffix == summarySuffix && !paired:
+			err = l.opts.FS.Remove(l.opts.FS.PathJoin(l.opts.Dir, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, g := range l.groups {
+		if err := g.finishReplay(); err != nil {
+			return err
+		}
+	}
+	return l.begin(last + 1)
+}
+
+func (l *Log) loadSegment(number uint32) error {
+	f, err := l.openForReading(number)
+	if err != nil {
+		return err
+	}
+	s := newSegment(number)
+	defer func() { l.bytes.Add(s.size) }()
+	if l.replaySummary(s) {
+		l.sealed = append(l.sealed, s)
+		return nil
+	}
+	b, err := readAll(f)
+	if err != nil {
+		return err
+	}
+	for {
+		h, payload, ok := parseRecord(b[s.size:], number)
+		if !ok {
+			break
+		}
+		if h.kind == kindState {
+			s.states[h.group] = parseState(h, payload)
+		} else {
+			s.noteEntry(h, uint32(s.size))
+		}
+		l.Group(h.group).replay(h, payload, number, uint32(s.size))
+		s.size += headerBytes + int64(h.size)
+	}
+	// After a kill, the end of the file may be in the page cache alone, and is about to be relied on.
+	w, err := l.opts.FS.OpenReadWrite(l.path(number, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.Sync(), w.Close()); err != nil {
+		return err
+	}
+	return l.seal(s)
+}
+
+// replaySummary reports whether the segment has a sound summary.
+func (l *Log) replaySummary(s *segment) bool {
+	f, err := l.opts.FS.Open(l.path(s.number, summarySuffix))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	b, err := readAll(f)
+	n := len(b) - 4
+	if err != nil || n < 8 || le.Uint32(b[n:]) != checksum(s.number, b[:n]) {
+		return false
+	}
+	s.size = int64(le.Uint64(b[n-8:]))
+	for b = b[:n-8]; len(b) > 0; {
+		h := parseHeader(b)
+		l.Group(h.group).replay(h, b[headerBytes:], s.number, le.Uint32(b))
+		b = b[headerBytes:]
+		if h.kind == kindState {
+			b = b[stateBytes:]
+		} else {
+			s.tops[h.group] = max(s.tops[h.group], h.Index)
+		}
+	}
+	return true
+}
+
+func readAll(f vfs.File) ([]byte, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, info.Size())
+	_, err = io.ReadFull(f, b)
+	return b, err
+}

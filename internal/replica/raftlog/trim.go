@@ -1,0 +1,142 @@
+package raftlog
+
+import (
+	"math"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+)
+
+// The groups' new bounds are on disk and the segments before them still exist: those must be ignored.
+var beforeDelete = crashpoint.New("log-before-delete")
+
+// Retention says which of a group's entries may go. The zero value keeps them all.
+type Retention struct {
+	// Flushed is the last entry whose writes are on disk in the data store. Later ones always stay.
+	Flushed uint64
+	// Replicated is the last entry that every replica has. Later ones stay while the log is in its limit.
+	Replicated uint64
+	// Pinned is the entry at which a snapshot now being sent was taken, or 0. Later ones stay while
+	// the log is within twice its limit.
+	Pinned uint64
+}
+
+// Retain tells Trim what the group still needs.
+func (g *Group) Retain(r Retention) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.retention = r
+}
+
+// Trim deletes, in the background, the oldest segments that the groups' Retention allows under limit.
+func (l *Log) Trim(limit int64) {
+	l.mu.Lock()
+	l.trimTo = max(limit, 0)
+	l.mu.Unlock()
+	l.signal()
+}
+
+func (l *Log) trim(limit int64) {
+	size, n := l.bytes.Load(), 0
+	for n < len(l.sealed) && l.release(l.sealed[n], size > limit, size/2 > limit) {
+		size -= l.sealed[n].size
+		n++
+	}
+	if n == 0 {
+		return
+	}
+	for _, id := range l.Groups() {
+		g := l.Group(id)
+		g.mu.Lock()
+		state := g.stateLocked()
+		g.mu.Unlock()
+		l.putState(id, state)
+	}
+	l.sync()
+	beforeDelete.Hit()
+	for _, s := range l.sealed[:n] {
+		must(l.retire(s))
+	}
+	l.sealed = l.sealed[n:]
+}
+
+// release makes the groups forget their entries in a segment, and reports whether all of them could.
+func (l *Log) release(s *segment, overLimit, farOver bool) bool {
+	cuts := map[*Group]uint64{}
+	for id, top := range s.tops {
+		g := l.Group(id)
+		g.mu.Lock()
+		r, base, last := g.retention, g.base.Index, g.lastLocked()
+		g.mu.Unlock()
+		cut := min(top, last)
+		if cut <= base {
+			continue
+		}
+		if cut > r.Flushed {
+			// A group with no leader, or no data, would otherwise hold the whole log for ever.
+			if cut = max(r.Flushed, base); !overLimit || !l.moveForward(g, cut) {
+				return false
+			}
+		}
+		if cut > base && (cut > r.Replicated && !overLimit || r.Pinned != 0 && cut > r.Pinned && !farOver) {
+			return false
+		}
+		cuts[g] = cut
+	}
+	for g, cut := range cuts {
+		g.mu.Lock()
+		g.advanceLocked(cut)
+		g.mu.Unlock()
+	}
+	return true
+}
+
+// moveForward copies a stalled group's entries after index to the active segment, and reports
+// whether it did. A group that still takes entries will have them flushed soon enough.
+func (l *Log) moveForward(g *Group, index uint64) bool {
+	g.mu.Lock()
+	tail := g.slots[max(index, g.base.Index)-g.base.Index:]
+	last, size := g.lastLocked(), int64(0)
+	for _, s := range tail {
+		size += int64(s.size)
+	}
+	stalled := len(tail) > 0 && tail[len(tail)-1].segment+2 < l.active.number
+	g.mu.Unlock()
+	if !stalled || size > 8*l.opts.SegmentBytes {
+		return false
+	}
+	entries, err := g.Entries(index+1, last+1, math.MaxUint64)
+	if err != nil {
+		return false
+	}
+	moved := make([]slot, len(entries))
+	for i, e := range entries {
+		moved[i] = l.putEntry(g.id, e)
+	}
+	l.sync()
+	g.mu.Lock()
+	copy(g.slots[len(g.slots)-len(moved):], moved)
+	g.mu.Unlock()
+	for _, s := range l.sealed {
+		if s.tops[g.id] > index {
+			s.tops[g.id] = index
+		}
+	}
+	return true
+}
+
+// retire deletes a segment that no group refers to, or keeps its file for reuse.
+func (l *Log) retire(s *segment) error {
+	l.filesMu.Lock()
+	l.files[s.number].Close()
+	delete(l.files, s.number)
+	l.filesMu.Unlock()
+	l.bytes.Add(-s.size)
+	if err := l.opts.FS.Remove(l.path(s.number, summarySuffix)); err != nil {
+		return err
+	}
+	if len(l.spares) == maxSpares {
+		return l.opts.FS.Remove(l.path(s.number, segmentSuffix))
+	}
+	l.spares = append(l.spares, l.path(s.number, spareSuffix))
+	return l.opts.FS.Rename(l.path(s.number, segmentSuffix), l.path(s.number, spareSuffix))
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// logBacklogBytes is how much may wait for the log before entries from leaders are dropped.
+const logBacklogBytes = 512 << 20
+
+// receive checks a peer's message against all that Raft does not know, and then steps it.
+func (g *group) receive(m *pb.Message) {
+	kind := m.GetType()
+	if kind != pb.MsgApp && kind != pb.MsgAppResp {
+		g.advance() // The checks below read the term and the log's end as they are now.
+	}
+	switch {
+	case kind == msgAsk:
+		g.answer(m)
+		return
+	case kind == msgTell:
+		g.told(m)
+		return
+	case g.doubt.hearing:
+		g.meet(m.GetFrom())
+		return
+	}
+	switch kind {
+	case pb.MsgApp:
+		g.heardLeader(m)
+		if !g.takes(m) {
+			return
+		}
+	case pb.MsgHeartbeat:
+		g.heardLeader(m)
+		g.checkHeartbeat(m)
+	case pb.MsgSnap:
+		g.heardLeader(m)
+		g.offered(m)
+		return
+	case pb.MsgVote, pb.MsgPreVote:
+		if !g.doubt.mayVoteFor(m) {
+			return
+		}
+		if m.GetFrom() == g.leader {
+			g.forgetLeader() // It has stepped down.
+		}
+	case pb.MsgTimeoutNow:
+		if !g.mayLead() {
+			return
+		}
+	case pb.MsgReadIndex:
+		// A sole voter answers at once, even with the commit index that it restarted with.
+		if !g.established() {
+			return
+		}
+	case msgForgot:
+		if g.leading() && m.GetTerm() == g.hard.Term {
+			g.logger.Warn("a replica has lost entries that it acknowledged; its disk may be an old copy", "node", m.GetFrom())
+			g.reelect()
+		}
+		return
+	case pb.MsgAppResp:
+		g.touch()
+	case pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	default:
+		return
+	}
+	g.step(m)
+}
+
+// takes reports whether the replica can store an append now. The leader sends again what is dropped.
+func (g *group) takes(m *pb.Message) bool {
+	if g.hollow || g.host.log.Backlog() > logBacklogBytes {
+		return false
+	}
+	if g.diskFull() {
+		// Elections and changes of members go on, so that reads work and a full node can be relieved.
+		for _, e := range m.Entries {
+			if isProposal(e) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (g *group) diskFull() bool { return g.id != MetaGroup && g.host.flags.Load()&flagFull != 0 }
+
+// offered handles a leader's notice that its log starts after the entry that m names.
+func (g *group) offered(m *pb.Message) {
+	if g.hollow || m.GetTerm() < g.hard.Term {
+		return
+	}
+	if m.GetIndex() > g.hard.Commit && !g.holds(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		g.logger.Debug("too far behind the leader's log: fetching a snapshot", "last", g.last.Index, "needed", m.GetIndex())
+		g.hollowOut()
+		m.Type = pb.MsgHeartbeat.Enum()
+	} else {
+		m.Type = pb.MsgApp.Enum() // With no entries: acknowledging it tells the leader where to go on.
+	}
+	g.step(m)
+}
+
+// holds reports whether the log has an entry, once all that Raft has accepted is written.
+func (g *group) holds(p raftlog.Position) bool {
+	if g.writing > 0 {
+		g.log.Write(g.hard)
+	}
+	return g.log.Has(p)
+}

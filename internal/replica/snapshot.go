@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// sessionTicks is how long a snapshot whose stream broke can still be resumed.
+	sessionTicks = 600
+	// handoverTicks is how long its log is kept after it was sent whole, for the receiver to go on from.
+	handoverTicks = 100
+	// maxFetches is how many snapshots a node receives at a time.
+	maxFetches = 8
+)
+
+// snapshots is a Host's account of the snapshots that it sends and receives.
+type snapshots struct {
+	sending, receiving *rate.Limiter
+	fetches            *semaphore.Weighted
+
+	bytesIn, bytesOut, installed atomic.Int64
+
+	mu       sync.Mutex
+	sessions map[uint64]*session
+}
+
+// session is a snapshot being sent to one node. It outlives a broken stream.
+type session struct {
+	id    uint64
+	group uint16
+	node  uint64
+	view  *pebble.Snapshot
+	state applied
+
+	// Guarded by snapshots.mu.
+	streams   int
+	expiresAt int64
+}
+
+// fetchRequest asks for the rest of a session, or for a new one if that has expired.
+type fetchRequest struct {
+	Group   uint16
+	Session uint64
+	After   []byte
+}
+
+func (s *snapshots) init(cfg Config) {
+	s.sending = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), chunkBytes)
+	s.receiving = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), chunkBytes)
+	s.fetches = semaphore.NewWeighted(maxFetches)
+	s.sessions = map[uint64]*session{}
+}
+
+// pace waits until n more bytes may pass. They cost four times as much while the node is strained:
+// stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
+func (h *Host) pace(ctx context.Context, limiter *rate.Limiter, n int) error {
+	if h.strained() {
+		n *= 4
+	}
+	for ; n > 0; n -= chunkBytes {
+		if err := limiter.WaitN(ctx, min(n, chunkBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ServeStream answers a peer's Transport.Stream. It does not keep what it passes to w.
+func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w io.Writer) error {
+	var req fetchRequest
+	if err := cbor.Unmarshal(request, &req); err != nil {
+		return fmt.Errorf("replica: malformed request for a snapshot: %w", err)
+	}
+	return h.during(ctx, func(ctx context.Context) error {
+		s, err := h.openSession(from, req)
+		if err != nil {
+			return err
+		}
+		if s.id != req.Session {
+			req.After = nil
+		}
+		err = writeDump(w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, req.After, func(n int) error {
+			h.snapshots.bytesOut.Add(int64(n))
+			return h.pace(ctx, h.snapshots.sending, n)
+		})
+		h.snapshots.mu.Lock()
+		defer h.snapshots.mu.Unlock()
+		s.streams--
+		if s.expiresAt = h.now() + sessionTicks; err == nil {
+			s.expiresAt = h.now() + handoverTicks
+		}
+		return err
+	})
+}
+
+// during runs fn, which uses the data store, so that Close ends its context and waits for it.
+func (h *Host) during(ctx context.Context, fn func(context.Context) error) error {
+	if !h.enter() {
+		return ErrClosed
+	}
+	defer h.running.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+	return fn(ctx)
+}
+
+func (h *Host) openSession(node uint64, req fetchRequest) (*session, error) {
+	h.snapshots.mu.Lock()
+	defer h.snapshots.mu.Unlock()
+	s := h.snapshots.sessions[req.Session]
+	if s == nil || s.group != req.Group || s.node != node {
+		view, state, err := h.viewWithState(req.Group)
+		if err != nil {
+			return nil, err
+		}
+		for _, old := range h.snapshots.sessions {
+			if old.group == req.Group && old.node == node {
+				old.expiresAt = 0
+			}
+		}
+		s = &session{id: rand.Uint64() | 1, group: req.Group, node: node, view: view, state: state}
+		h.snapshots.sessions[s.id] = s
+	}
+	s.streams++
+	return s, nil
+}
+
+func (h *Host) viewWithState(group uint16) (*pebble.Snapshot, applied, error) {
+	view, err := h.View(group)
+	if err != nil {
+		return nil, applied{}, err
+	}
+	state, err := readApplied(view, group)
+	if err != nil {
+		view.Close()
+		return nil, applied{}, err
+	}
+	return view, state, nil
+}
+
+// pins returns, for each group, the earliest entry at which a snapshot still in use was taken.
+func (s *snapshots) pins() map[uint16]uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pins := map[uint16]uint64{}
+	for _, session := range s.sessions {
+		if pin, ok := pins[session.group]; !ok || session.state.Index < pin {
+			pins[session.group] = session.state.Index
+		}
+	}
+	return pins
+}
+
+// expire ends the sessions that are unused and were due before now.
+func (s *snapshots) expire(now int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, session := range s.sessions {
+		if session.streams == 0 && session.expiresAt < now {
+			session.view.Close()
+			delete(s.sessions, id)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	spaceRetry   = 100 * time.Millisecond
+	spaceWarning = 10 * time.Second
+)
+
+// WaitForSpace returns a file system on which a write that finds the disk full waits, and says so,
+// until there is room. Open the data store on it: Pebble ends the process if it cannot write its
+// manifest, and would do so again at every start.
+//
+// A failed sync is not tried again, because the kernel may have dropped what it could not write.
+func WaitForSpace(fs vfs.FS, logger *slog.Logger) vfs.FS {
+	return &patientFS{FS: fs, logger: logger}
+}
+
+type patientFS struct {
+	vfs.FS
+	logger   *slog.Logger
+	warnedAt atomic.Int64
+}
+
+func (p *patientFS) retry(name string, op func() error) error {
+	for {
+		err := op()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		if now, last := time.Now().UnixNano(), p.warnedAt.Load(); now-last > int64(spaceWarning) && p.warnedAt.CompareAndSwap(last, now) {
+			p.logger.Error("the disk is full: waiting for space; nothing is lost", "file", name)
+		}
+		time.Sleep(spaceRetry)
+	}
+}
+
+func (p *patientFS) file(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	f := &patientFile{fs: p, name: name}
+	if err := p.retry(name, func() (err error) { f.File, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (p *patientFS) Unwrap() vfs.FS { return p.FS }
+
+func (p *patientFS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return p.file(name, func() (vfs.File, error) { return p.FS.Create(name, c) })
+}
+
+func (p *patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return p.file(name, func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, c) })
+}
+
+func (p *patientFS) Rename(old, name string) error {
+	return p.retry(name, func() error { return p.FS.Rename(old, name) })
+}
+
+func (p *patientFS) Link(old, name string) error {
+	return p.retry(name, func() error { return p.FS.Link(old, name) })
+}
+
+func (p *patientFS) MkdirAll(dir string, perm os.FileMode) error {
+	return p.retry(dir, func() error { return p.FS.MkdirAll(dir, perm) })
+}
+
+type patientFile struct {
+	vfs.File
+	fs   *patientFS
+	name string
+}
+
+func (f *patientFile) Write(b []byte) (written int, err error) {
+	err = f.fs.retry(f.name, func() error {
+		n, err := f.File.Write(b[written:])
+		written += max(n, 0)
+		return err
+	})
+	return written, err
+}

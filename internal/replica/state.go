@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/fxamacker/cbor/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// This package's own keys in the data store are a group's prefix, 0, and one of these.
+const (
+	keyState    = 's' // applied
+	keyProgress = 'p' // fetchProgress
+	keyNode     = 'n' // the node's id; in MetaGroup only
+)
+
+func ownKey(group uint16, name byte) []byte { return []byte{byte(group >> 8), byte(group), 0, name} }
+
+// dataSpan bounds the keys that a group's entries may write.
+func dataSpan(group uint16) (lower, upper []byte) {
+	lower = []byte{byte(group >> 8), byte(group), 1}
+	if group == MetaGroup {
+		return lower, bytes.Repeat([]byte{0xFF}, 32)
+	}
+	return lower, binary.BigEndian.AppendUint16(nil, group+1)
+}
+
+// checkBatch refuses a batch that is malformed or that reaches outside its group.
+func checkBatch(group uint16, repr []byte) error {
+	header, ok := batchrepr.ReadHeader(repr)
+	if !ok {
+		return pebble.ErrInvalidBatch
+	}
+	lower, upper := dataSpan(group)
+	var count uint32
+	for r := batchrepr.Read(repr); len(r) > 0; count++ {
+		kind, key, value, _, err := r.Next()
+		switch {
+		case err != nil:
+			return err
+		case bytes.Compare(key, lower) < 0, bytes.Compare(key, upper) >= 0,
+			kind == pebble.InternalKeyKindRangeDelete && bytes.Compare(value, upper) > 0:
+			return fmt.Errorf("key %x is outside group %d", key, group)
+		}
+	}
+	if count != header.Count {
+		return pebble.ErrInvalidBatch
+	}
+	return nil
+}
+
+// members is a group's configuration. Its slices are never changed in place.
+type members struct {
+	_        struct{} `cbor:",toarray"`
+	Since    uint64   // the index of the entry that set it
+	Voters   []uint64
+	Learners []uint64
+	// During a joint change: the old voters, and those of them that will be learners.
+	Outgoing, NextLearners []uint64
+}
+
+func membersOf(cs *pb.ConfState, since uint64) members {
+	return members{Since: since, Voters: cs.Voters, Learners: cs.Learners, Outgoing: cs.VotersOutgoing, NextLearners: cs.LearnersNext}
+}
+
+func (m members) confState() *pb.ConfState {
+	return &pb.ConfState{Voters: m.Voters, Learners: m.Learners, VotersOutgoing: m.Outgoing, LearnersNext: m.NextLearners, AutoLeave: new(m.joint())}
+}
+
+func (m members) joint() bool { return len(m.Outgoing) > 0 }
+
+// allVoters lists the old and the new voters.
+func (m members) allVoters() []uint64 { return union(m.Voters, m.Outgoing) }
+
+// quorum reports whether the nodes for which in holds can commit.
+func (m members) quorum(in func(node uint64) bool) bool {
+	for _, voters := range [...][]uint64{m.Voters, m.Outgoing} {
+		n := 0
+		for _, node := range voters {
+			if in(node) {
+				n++
+			}
+		}
+		if len(voters) > 0 && n <= len(voters)/2 {
+			return false
+		}
+	}
+	return true
+}
+
+func union(sets ...[]uint64) []uint64 {
+	all := slices.Concat(sets...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// condition says what a group's keys in the data store are worth.
+type condition uint8
+
+const (
+	whole     condition = iota // they are the state at the applied index
+	hollow                     // they are being replaced by a snapshot
+	importing                  // they are part of an Import
+	dropped                    // there are none, and the replica is gone
+)
+
+// applied describes a group's data, and is written in the same batch as every change to it.
+type applied struct {
+	_           struct{} `cbor:",toarray"`
+	Condition   condition
+	Term, Index uint64
+	Stamp       stamp // of the last proposal that was applied
+	Members     members
+}
+
+func (a applied) position() raftlog.Position { return raftlog.Position{Term: a.Term, Index: a.Index} }
+
+// encode is for this package's own types, which always have an encoding.
+func encode(v any) []byte {
+	b, err := cbor.Marshal(v)
+	must(err)
+	return b
+}
+
+// readKey decodes one of this package's keys into v, and leaves v alone if there is none.
+func readKey(r pebble.Reader, key []byte, v any) error {
+	b, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if err := cbor.Unmarshal(b, v); err != nil {
+		return fmt.Errorf("key %x of the data store: %w", key, err)
+	}
+	return nil
+}
+
+func readApplied(r pebble.Reader, group uint16) (a applied, err error) {
+	err = readKey(r, ownKey(group, keyState), &a)
+	return a, err
+}
+
+// store commits b, with the state that it leads to, and closes it.
+func store(b *pebble.Batch, group uint16, a applied) {
+	must(b.Set(ownKey(group, keyState), encode(a), nil))
+	must(b.Commit(pebble.NoSync))
+	must(b.Close())
+}
+
+// wiping returns a batch that deletes a group's data.
+func wiping(db *pebble.DB, group uint16) *pebble.Batch {
+	b := db.NewBatch()
+	lower, upper := dataSpan(group)
+	must(b.DeleteRange(lower, upper, nil))
+	must(b.Delete(ownKey(group, keyProgress), nil))
+	return b
+}
+
+// addRepr copies a batch's writes into b. Pebble would keep and alter the original, which the log shares.
+func addRepr(b *pebble.Batch, repr []byte) {
+	var source pebble.Batch
+	must(source.SetRepr(repr))
+	must(b.Apply(&source, nil))
+}
+
+// must stops the process on an error after which the replica could only diverge.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("replica: %w", err))
+	}
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// How far behind a follower may be, in entries. A busy group makes about 200 a second.
+const (
+	caughtUpEntries = 200
+	strainedEntries = 1000
+)
+
+// Status describes the local replica of a group, and reports whether there is one.
+func (h *Host) Status(group uint16) (Status, bool) {
+	g := h.group(group)
+	if g == nil {
+		return Status{}, false
+	}
+	s := *g.status.Load()
+	s.Leading = h.Lead(group) != nil
+	s.Voters, s.Learners, s.WaitingFor, s.Peers = slices.Clone(s.Voters), slices.Clone(s.Learners), slices.Clone(s.WaitingFor), slices.Clone(s.Peers)
+	return s, true
+}
+
+// Statuses describes every local replica, in group order.
+func (h *Host) Statuses() (all []Status) {
+	for _, g := range h.allGroups() {
+		if s, ok := h.Status(g.id); ok {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// Leader returns the group's leader as the local replica knows it, or 0. It is cheap.
+func (h *Host) Leader(group uint16) uint64 {
+	if g := h.group(group); g != nil {
+		return g.status.Load().Leader
+	}
+	return 0
+}
+
+// publish lets other goroutines see the group's state. Indexes are up to a tick old.
+func (g *group) publish() {
+	s := &Status{
+		Group: g.id, Leader: g.leader, Term: g.hard.Term, Commit: g.hard.Commit, Applied: g.applied.Index,
+		Voters: g.members.allVoters(), Learners: g.members.Learners, Changing: g.members.joint(),
+		Ready: g.ready, Installing: g.hollow,
+	}
+	if g.doubt.hearing && g.host.started.Load() {
+		s.WaitingFor, _ = g.unheard()
+	}
+	if g.leading() {
+		for node, pr := range g.followers() {
+			s.Peers = append(s.Peers, Progress{Node: node, Match: pr.Match, Learner: pr.IsLearner, Live: g.host.live(node), CaughtUp: g.caughtUp(node, pr)})
+		}
+		slices.SortFunc(s.Peers, func(a, b Progress) int { return cmp.Compare(a.Node, b.Node) })
+	}
+	g.alone.Store(len(s.Voters)+len(s.Learners) == 1)
+	g.status.Store(s)
+	g.stale = false
+}
+
+func (g *group) caughtUp(node uint64, pr tracker.Progress) bool {
+	return g.host.live(node) && pr.State == tracker.StateReplicate && pr.Match+caughtUpEntries >= g.hard.Commit
+}
