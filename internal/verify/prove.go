@@ -53,7 +53,7 @@ func (e *Event) Prove() (ops []atp.Op, prev atp.CID, err error) {
 // op's prev and the last one's CID matter, and the inversion tests both.
 func readOps(encoded []byte) ([]atp.Op, error) {
 	if encoded == nil {
-		return nil, nil
+		return []atp.Op{}, nil
 	}
 	in := dagcbor.NewReader(encoded)
 	count := in.Len(dagcbor.Array)

@@ -46,9 +46,6 @@ func FromBytes(data []byte) Reader { return Reader{rest: data} }
 // It reads ahead into buf, and allocates only for a block that is larger.
 func FromStream(stream io.Reader, buf []byte) Reader { return Reader{stream: stream, buf: buf} }
 
-// Offset returns the number of bytes read.
-func (r *Reader) Offset() int64 { return r.offset }
-
 // Root reads the header and returns its first root.
 func (r *Reader) Root() (atp.CID, error) {
 	header, err := r.section()
@@ -76,21 +73,17 @@ func (r *Reader) Root() (atp.CID, error) {
 }
 
 // Next returns the next block, unchecked, or io.EOF at a clean end. It reads no further than maxOffset.
-// It passes over blocks with other kinds of CID, which nothing that we accept can link to.
 func (r *Reader) Next(maxOffset int64) (Block, error) {
-	for {
-		section, err := r.section()
-		switch {
-		case err != nil:
-			return Block{}, err
-		case r.offset > maxOffset:
-			return Block{}, flaw.Limit("CAR is longer than %d bytes", maxOffset)
-		case len(section) >= cidBytes && (*atp.CID)(section).Valid():
-			return Block{(*atp.CID)(section), section[cidBytes:]}, nil
-		case len(section) < 4 || section[0] != 1 && section[0] != 0x12:
-			return Block{}, flaw.Malformed("CAR section ending at byte %d has no CID", r.offset)
-		}
+	section, err := r.section()
+	switch {
+	case err != nil:
+		return Block{}, err
+	case r.offset > maxOffset:
+		return Block{}, flaw.Limit("CAR is longer than %d bytes", maxOffset)
+	case len(section) < cidBytes || !(*atp.CID)(section).Valid():
+		return Block{}, flaw.Malformed("CAR section ending at byte %d lacks a version 1 SHA-256 CID", r.offset)
 	}
+	return Block{(*atp.CID)(section), section[cidBytes:]}, nil
 }
 
 func (r *Reader) section() ([]byte, error) {

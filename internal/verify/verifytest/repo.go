@@ -104,7 +104,7 @@ func (r *Repo) Commit(writes ...Write) *Commit {
 	for _, op := range c.Ops {
 		r.addProofLocked(op.Path, c.Blocks)
 	}
-	c.Commit, c.Blocks[r.head.CID] = r.head, r.head.Block
+	c.Commit, c.Blocks[r.head.CID], c.Blocks[r.head.Data] = r.head, r.head.Block, r.nodes[r.head.Data]
 	return c
 }
 
