@@ -97,12 +97,7 @@ func (ch change) apply(l *layout) error {
 func (c *Cluster) Drain(ctx context.Context, node string) error {
 	return c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
 		for slot, g := range p.groups {
-			if g == nil || g.Leader == id || g.has(id) && !p.settled(slot) {
-				return false
-			}
-			if slices.Contains(p.Place[slot], id) && slices.ContainsFunc(p.Nodes, func(m member) bool {
-				return !m.Draining && !m.Dead && !slices.Contains(p.Place[slot], m.ID)
-			}) {
+			if g == nil || g.Leader == id || g.has(id) && !p.settled(slot) || slices.Contains(p.Place[slot], id) && p.hasRoom(p.Place[slot]) {
 				return false
 			}
 		}

@@ -113,9 +113,6 @@ func (l *layout) clone() *layout {
 func (l *layout) founding(slot int) []NodeID {
 	n := len(l.Founders)
 	first := slot * n / l.Shards
-	if l.Shards >= n {
-		first = slot % n
-	}
 	place := make([]NodeID, l.copies(slot, n))
 	for i := range place {
 		place[i] = l.Founders[(first+i)%n]

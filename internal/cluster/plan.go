@@ -53,30 +53,33 @@ func (pl *planner) count(slot int, id NodeID, n int) {
 // repair replaces dead replicas and adds missing ones.
 func (pl *planner) repair(slot int) {
 	for _, id := range slices.Clone(pl.place[slot]) {
-		if pl.dead(id) {
-			pl.move(slot, id, pl.candidate(slot))
+		if m := pl.member(id); m.Dead && (m.Addr != "" || !pl.shed(slot, id)) {
+			pl.move(slot, id, pl.candidate(slot, true))
 		}
 	}
-	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot)) {
+	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot, true)) {
 	}
 }
 
-// drain moves a replica off a draining node, or sheds one that is too many.
+// drain moves one replica off a draining node.
 func (pl *planner) drain(slot int) {
 	for _, id := range pl.place[slot] {
-		m := pl.member(id)
-		if m == nil || !m.Draining || !pl.calm(slot, id) {
-			continue
-		}
-		if len(pl.place[slot]) > max(pl.copies(slot, pl.staying), 1) && m.Leaving {
-			pl.place[slot] = slices.DeleteFunc(pl.place[slot], func(other NodeID) bool { return other == id })
-			pl.count(slot, id, -1)
-			return
-		}
-		if pl.move(slot, id, pl.candidate(slot)) {
+		if m := pl.member(id); m.Draining && pl.calm(slot, id) &&
+			(m.Leaving && pl.shed(slot, id) || pl.move(slot, id, pl.candidate(slot, m.Leaving))) {
 			return
 		}
 	}
+}
+
+// shed gives up a replica if the cluster has become too small to replace it.
+func (pl *planner) shed(slot int, id NodeID) bool {
+	rest := slices.DeleteFunc(slices.Clone(pl.place[slot]), func(other NodeID) bool { return other == id })
+	if len(slices.DeleteFunc(slices.Clone(rest), pl.dead)) < max(pl.copies(slot, pl.staying), 1) {
+		return false
+	}
+	pl.place[slot] = rest
+	pl.count(slot, id, -1)
+	return true
 }
 
 // balance moves a shard from its fullest node to one that holds at least two fewer.
@@ -91,7 +94,7 @@ func (pl *planner) balance(slot int) {
 			from = id // of equals, a follower is the cheaper to move
 		}
 	}
-	if to := pl.candidate(slot); to != 0 && pl.load[from]-pl.load[to] >= 2 {
+	if to := pl.candidate(slot, false); to != 0 && pl.load[from]-pl.load[to] >= 2 {
 		pl.move(slot, from, to)
 	}
 }
@@ -104,10 +107,12 @@ func (pl *planner) calm(slot int, going NodeID) bool {
 }
 
 // candidate is the emptiest node that can take slot, or 0. If that node is busy
-// receiving, the slot waits for it rather than move twice.
-func (pl *planner) candidate(slot int) (best NodeID) {
+// receiving, the slot waits for it rather than move twice. Where a copy is at
+// stake, a draining node will do if there is no other.
+func (pl *planner) candidate(slot int, needed bool) (best NodeID) {
+	lastResort := needed && !pl.hasRoom(pl.place[slot])
 	for _, m := range pl.Nodes {
-		if !pl.up(m.ID) || m.Dead || m.Draining || slices.Contains(pl.place[slot], m.ID) {
+		if !pl.up(m.ID) || m.Dead || m.Leaving || m.Draining && !lastResort || slices.Contains(pl.place[slot], m.ID) {
 			continue
 		}
 		// A leftover replica may be being dropped just now, so it must be gone first.
@@ -122,6 +127,11 @@ func (pl *planner) candidate(slot int) (best NodeID) {
 		return 0
 	}
 	return best
+}
+
+// hasRoom reports whether a node outside place could take a replica, now or when it returns.
+func (l *layout) hasRoom(place []NodeID) bool {
+	return slices.ContainsFunc(l.Nodes, func(m member) bool { return !m.Draining && !m.Dead && !slices.Contains(place, m.ID) })
 }
 
 // move plans a replica on to, in place of the one on from if that is not 0.

@@ -155,7 +155,8 @@ func (p *picture) atRest() bool {
 			return false
 		}
 	}
-	return len(hopeful.planLeads(p.up)) == 0 && slices.EqualFunc(p.plan(), p.Place, slices.Equal)
+	going := slices.ContainsFunc(p.Nodes, func(m member) bool { return m.Leaving || m.Dead && m.Addr == "" })
+	return !going && len(hopeful.planLeads(p.up)) == 0 && slices.EqualFunc(p.plan(), p.Place, slices.Equal)
 }
 
 func (p *picture) state(m member) string {

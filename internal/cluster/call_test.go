@@ -1,0 +1,167 @@
+package cluster_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+)
+
+func TestCallsReachTheRightNode(t *testing.T) {
+	t.Parallel()
+	const nodes, shards = 5, 10 // so every node lacks some shards
+	type answer struct {
+		Node, Shard int
+		Echo        string
+	}
+	var leader, replica [nodes]*cluster.Method[string, answer]
+	var each [nodes]*cluster.NodeMethod[int, int]
+	var refusals atomic.Int32
+	errKept := errors.New("kept")
+	net := clustertest.Start(t, clustertest.Options{Nodes: nodes, Shards: shards, Register: func(n *clustertest.Node) {
+		handler := func(_ context.Context, shard int, req string) (answer, error) {
+			switch {
+			case req == "fail":
+				return answer{}, fmt.Errorf("shard %d: %w", shard, errKept)
+			case req == "later" && refusals.Add(1) < 25:
+				return answer{}, fmt.Errorf("wrapped: %w", cluster.ErrRetry)
+			}
+			return answer{n.Index, shard, req}, nil
+		}
+		n.KeepErrors(errKept)
+		leader[n.Index] = cluster.Register(n.Cluster, "leader", cluster.Leader, handler)
+		replica[n.Index] = cluster.Register(n.Cluster, "any", cluster.AnyReplica, handler)
+		each[n.Index] = cluster.RegisterNode(n.Cluster, "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
+	}})
+	ctx := net.Context()
+	for i, n := range net.Nodes {
+		led, err := leader[i].CallAll(ctx, "raw \xff key")
+		require.NoError(t, err)
+		held, err := replica[i].CallAll(ctx, "")
+		require.NoError(t, err)
+		for shard := range shards {
+			require.Equal(t, answer{net.Leader(shard).Index, shard, "raw \xff key"}, led[shard])
+			require.True(t, net.Nodes[held[shard].Node].Holds(shard))
+			require.Equal(t, n.Holds(shard), held[shard].Node == i)
+
+			_, err = leader[i].Call(ctx, shard, "fail")
+			require.EqualError(t, err, fmt.Sprintf("shard %d: kept", shard))
+			require.ErrorIs(t, err, errKept)
+		}
+		some, err := leader[i].CallEach(ctx, map[int]string{1: "a", 4: "later", 9: "c"})
+		require.NoError(t, err)
+		require.Equal(t, []string{"a", "later", "c"}, []string{some[1].Echo, some[4].Echo, some[9].Echo})
+		require.Len(t, some, 3)
+
+		results := each[i].CallNodes(ctx, 100)
+		require.Len(t, results, nodes)
+		for _, other := range net.Nodes {
+			require.Equal(t, cluster.Result[int]{Resp: 100 + other.Index}, results[other.Addr])
+		}
+	}
+	none, err := leader[0].CallEach(ctx, nil)
+	require.NoError(t, err)
+	require.Empty(t, none)
+	for _, shard := range []int{-1, shards} {
+		_, err = leader[0].Call(ctx, shard, "")
+		require.ErrorContains(t, err, "there is no shard")
+	}
+}
+
+func TestCallsOutliveASilentLeader(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 4, Shards: 8})
+	s.write(0, 20)
+	// The controller goes too, and the caller must find leaders of shards that it does not hold.
+	status := s.AwaitBalance()
+	victim := s.Nodes[slices.IndexFunc(s.Nodes, func(n *clustertest.Node) bool { return n.Addr == status.Controller })]
+	caller := (victim.Index + 1) % 4
+	s.Isolate(victim)
+	s.write(caller, 40)
+	s.requireAll(caller)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := s.at(victim.Index).count.CallAll(ctx, struct{}{})
+	require.ErrorIs(t, err, context.DeadlineExceeded, "a cut-off node must not answer")
+
+	s.Heal()
+	s.requireAll(victim.Index)
+	require.Equal(t, 2, nodeStatus(s.AwaitBalance(), victim).Leads)
+}
+
+func TestStreams(t *testing.T) {
+	t.Parallel()
+	data := bytes.Repeat([]byte("0123456789"), 1<<20)
+	var streams [2]*cluster.Stream[string]
+	var refusals atomic.Int32
+	var handlers sync.WaitGroup
+	net := clustertest.Start(t, clustertest.Options{Nodes: 2, Shards: 2, Register: func(n *clustertest.Node) {
+		streams[n.Index] = cluster.RegisterStream(n.Cluster, "s", cluster.Leader, func(ctx context.Context, _ int, req string, w io.Writer) error {
+			switch req {
+			case "empty":
+				return nil
+			case "refuse":
+				return errors.New("refused")
+			case "wait":
+				defer handlers.Done()
+				_, _ = w.Write(nil)
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			if refusals.Add(1)%3 != 0 {
+				return cluster.ErrRetry
+			}
+			if _, err := w.Write(data); err != nil || req == "whole" {
+				return err
+			}
+			return errors.New("broke")
+		})
+	}})
+	ctx := net.Context()
+	for _, stream := range streams { // one is local, and one remote
+		read := func(req string) ([]byte, error) {
+			r, err := stream.Open(ctx, 0, req)
+			require.NoError(t, err)
+			defer r.Close()
+			return io.ReadAll(r)
+		}
+		got, err := read("whole")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, got))
+		got, err = read("break")
+		require.EqualError(t, err, "broke")
+		require.Len(t, got, len(data))
+		got, err = read("empty")
+		require.NoError(t, err)
+		require.Empty(t, got)
+		_, err = stream.Open(ctx, 0, "refuse")
+		require.EqualError(t, err, "refused")
+
+		handlers.Add(1)
+		r, err := stream.Open(ctx, 0, "wait")
+		require.NoError(t, err)
+		require.NoError(t, r.Close())
+		handlers.Wait()
+	}
+
+	leader := net.Leader(0)
+	handlers.Add(1)
+	r, err := streams[1-leader.Index].Open(ctx, 0, "wait")
+	require.NoError(t, err)
+	defer r.Close()
+	leader.Kill()
+	_, err = io.ReadAll(r)
+	require.Error(t, err, "a broken stream must not look finished")
+}
