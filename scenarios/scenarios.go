@@ -4,7 +4,7 @@ package scenarios
 
 import "embed"
 
-// Files holds every NAME.toml of this directory.
+// Files holds every NAME.toml of this directory and of those below it.
 //
-//go:embed *.toml
+//go:embed *.toml */*.toml
 var Files embed.FS

@@ -82,11 +82,11 @@ type Consumer struct {
 	Name    string
 	Detail  Detail
 	Client  *Client
-	Node    int            // where to connect first
 	Deliver func([]Change) // called in feed order
 	Fail    func(error)    // told when the feed breaks its format
 
 	cursor      string
+	node        atomic.Int64
 	connections atomic.Int64
 	lastErr     atomic.Value
 }
@@ -100,11 +100,16 @@ func (c *Consumer) LastError() string {
 	return s
 }
 
-// Run follows the feed until ctx ends.
-func (c *Consumer) Run(ctx context.Context) {
-	for failures := 0; ctx.Err() == nil; c.Node++ {
+// Node returns the number of the node that the consumer is using.
+func (c *Consumer) Node() int { return int(c.node.Load()) }
+
+// Run follows the feed until ctx ends, on the given node at first.
+func (c *Consumer) Run(ctx context.Context, next int) {
+	for failures := 0; ctx.Err() == nil; next++ {
 		urls := c.Client.URLs()
-		node := urls[c.Node%len(urls)]
+		next %= len(urls)
+		c.node.Store(int64(next))
+		node := urls[next]
 		before := c.Connections()
 		// Patience grows by rounds, so that a starved machine still gets a first message.
 		err := c.follow(ctx, node, feedSilence*time.Duration(1+min(failures/len(urls), 3)))

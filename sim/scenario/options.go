@@ -19,10 +19,14 @@ type Options struct {
 	Env []string
 
 	// Attach lists the HTTP addresses of nodes that someone else starts. The run
-	// then starts and harms no process, and steps that would are errors.
+	// then starts and harms no process. It announces each step that would, and
+	// counts that step's time as a fault's.
 	Attach []string
 	// Password is the admin password of attached nodes.
 	Password string
+
+	// Untimed skips the scenario's [speed] limits, for a machine that is busy with other work.
+	Untimed bool
 
 	// Progress is called four times a second, from one goroutine.
 	Progress func(Progress)
@@ -41,7 +45,7 @@ type Progress struct {
 	Nodes   []NodeProgress
 
 	Repos, ReposLoaded int           // in the network, and seen on the feed
-	Records            int64         // delivered in first snapshots
+	Records            int64         // sent by the hosts in exports
 	Commits            int64         // delivered one by one
 	Repairs            int64         // gaps closed by a snapshot
 	Lag                time.Duration // largest since the last call

@@ -1,43 +1,290 @@
-// Package scenario runs a mirror against the simulated network, injects the
-// faults that a scenario file lists, and has package check judge the result.
+// Package scenario runs a mirror against the simulated network, does to both
+// what a scenario file lists, and has package check judge the result.
+//
+// A run has four phases. Starting brings up the network, the nodes and two feed
+// consumers: a light one that times arrivals and a heavy one that judges
+// content, so that the checker's own work is not counted as lag. Running plays
+// the traffic and the steps. Converging waits until both consumers hold every
+// repo's latest revision. Judging reads the quiet mirror back and works out the
+// figures. The nodes are separate processes, known only from outside.
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
-	"github.com/larkfeed/atmirror/scenarios"
+	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/check"
+	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
 
-// Scenario is a parsed scenario file.
-type Scenario struct {
-	Name string `toml:"name"`
-	Seed uint64 `toml:"seed"`
-}
+// run is one playing of a scenario.
+type run struct {
+	*Scenario
+	opts    Options
+	began   time.Time
+	rng     *rand.Rand // the steps'
+	verdict check.Verdict
+	abort   context.CancelCauseFunc
 
-// Builtin returns one of the scenarios in the scenarios directory, by name.
-func Builtin(name string) (*Scenario, error) {
-	data, err := scenarios.Files.ReadFile(name + ".toml")
-	if err != nil {
-		return nil, err
-	}
-	s := new(Scenario)
-	return s, toml.Unmarshal(data, s)
-}
+	net         *sim.Network
+	nodes       *nodes.Cluster
+	client      *check.Client
+	lag, detail *check.Ledger
+	lagFeed     *check.Consumer
+	readers     *check.Readers
+	meter       meter
 
-// Report is a run's verdict and figures. Its JSON is the run's last line.
-type Report struct {
-	OK         bool     `json:"ok"`
-	Violations []string `json:"violations,omitempty"`
-}
+	// The steps' goroutine owns these.
+	figures     check.Figures
+	started     time.Time // of the first nodes
+	restarted   time.Time // of the latest node
+	traffic     check.Span
+	played      chan struct{}
+	stopPlaying context.CancelFunc
+	upsets      check.Upsets
+	fired       map[string]int64
 
-// Summary is the report in a few lines for people.
-func (r *Report) Summary() string { return "" }
+	reporting sync.Mutex // held across the caller's Progress and Event
+	phase     string
+}
 
 // Run plays a scenario. A broken promise is in the report; an error means that
 // the run could not be carried out.
-func Run(context.Context, *Scenario, Options) (*Report, error) {
-	return nil, errors.New("the scenario runner is not wired to the simulator yet")
+func Run(ctx context.Context, s *Scenario, opts Options) (report *Report, err error) {
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	r := &run{
+		Scenario: s, opts: opts, began: time.Now(), rng: rand.New(rand.NewPCG(s.Seed, 0)),
+		figures: check.Figures{}, fired: map[string]int64{},
+	}
+	r.verdict.OnViolation = func(text string) { r.eventf("BROKEN: %s", text) }
+	if opts.Dir == "" {
+		if r.opts.Dir, err = os.MkdirTemp("", "atsim-"+s.Name+"-"); err != nil {
+			return nil, err
+		}
+		defer func() { tidy(r.opts.Dir, report != nil && !report.OK) }()
+	} else if entries, _ := os.ReadDir(opts.Dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty, and a run starts from empty disks", opts.Dir)
+	} else if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	if opts.Bin == "" && len(opts.Attach) == 0 {
+		r.eventf("building cmd/%s", s.Cluster.App)
+		if r.opts.Bin, err = Build(ctx, s.Cluster.App, filepath.Join(r.opts.Dir, "bin")); err != nil {
+			return nil, err
+		}
+	}
+
+	cfg := s.Network
+	cfg.Seed = s.Seed
+	if r.net, err = sim.Start(ctx, cfg); err != nil {
+		return nil, err
+	}
+	defer r.net.Close()
+	if err := r.prepareNodes(); err != nil {
+		return nil, err
+	}
+	defer r.nodes.Close()
+	r.client = check.NewClient(r.nodes.URLs, opts.Password)
+	defer r.client.Close()
+	return r.conduct(ctx)
+}
+
+// Build compiles cmd/app of the checkout around the working directory into dir.
+func Build(ctx context.Context, app, dir string) (string, error) {
+	bin := filepath.Join(dir, app)
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", bin, "github.com/larkfeed/atmirror/cmd/"+app).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build cmd/%s (outside a checkout, name a binary with --bin): %w\n%s", app, err, out)
+	}
+	return bin, nil
+}
+
+// tidy removes a temporary directory, or all but its logs.
+func tidy(dir string, keepLogs bool) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.IsDir() || !keepLogs {
+			_ = os.RemoveAll(filepath.Join(dir, e.Name()))
+		}
+	}
+	_ = os.Remove(dir) // Fails if logs are left.
+}
+
+func (r *run) prepareNodes() (err error) {
+	c := r.Cluster
+	args := []string{"--plc", r.net.DirectoryURL(), "--allow-net", r.net.AllowNet()}
+	if c.Shards > 0 {
+		args = append(args, "--shards", strconv.Itoa(c.Shards))
+	}
+	args = append(args, c.Args...)
+	if len(r.opts.Attach) > 0 {
+		r.nodes = nodes.Attach(r.opts.Attach)
+		r.eventf("start the nodes with: --relay %s %s", r.net.RelayURL(), strings.Join(args, " "))
+		return nil
+	}
+	r.nodes, err = nodes.New(nodes.Config{
+		Bin: r.opts.Bin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: slices.Concat(c.Env, r.opts.Env),
+		Listen: r.opts.Listen, Proxies: c.Proxies, Cores: c.Cores, FirstCore: c.FirstCore, GoMaxProcs: c.GoMaxProcs,
+		OnCrash: func(_ *nodes.Node, err error) { r.abort(err) },
+	}, c.Nodes)
+	return err
+}
+
+// conduct takes a prepared run through its phases.
+func (r *run) conduct(outer context.Context) (*Report, error) {
+	ctx, abort := context.WithCancelCause(outer)
+	r.abort = abort
+	r.lag = check.NewLedger(r.net, "lag", check.Heads, &r.verdict)
+	r.detail = check.NewLedger(r.net, "content", r.Check.Detail, &r.verdict)
+	r.readers = &check.Readers{Net: r.net, Client: r.client, Feed: r.lag, Verdict: &r.verdict, Counts: r.Cluster.App == "larkfeed"}
+	if r.Network.Repos.BigRecords > 0 {
+		r.readers.Watch = []int{bigRepo}
+	}
+	var background, reading sync.WaitGroup
+	defer func() {
+		abort(nil)
+		background.Wait()
+		r.lag.Close()
+		r.detail.Close()
+		if r.played != nil {
+			<-r.played
+		}
+	}()
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	r.enter("starting")
+	background.Go(func() { r.watch(watchCtx) })
+
+	readCtx, stopReading := context.WithCancel(ctx)
+	err := r.start(ctx, &background)
+	if err == nil {
+		for i := range r.Check.Readers {
+			reading.Go(func() { r.readers.Run(readCtx, rand.New(rand.NewPCG(r.Seed, uint64(i)+1))) })
+		}
+		r.enter("running")
+		err = r.steps(ctx)
+	}
+	if err == nil {
+		r.enter("converging")
+		err = r.converge(ctx, Step{})
+	}
+	stopReading()
+	reading.Wait()
+	ended := time.Now()
+	if err == nil {
+		r.enter("judging")
+		err = r.readBack(ctx)
+	}
+	if outer.Err() != nil {
+		return nil, context.Cause(outer)
+	}
+	if err != nil {
+		r.verdict.Fail(cmp.Or(context.Cause(ctx), err)) // A crash is the cause of what failed next.
+		abort(err)
+	}
+	report := r.report(outer, ended, err == nil)
+	if report.OK && r.opts.Serve != nil {
+		stopWatching()
+		background.Go(func() { r.keepTraffic(ctx) })
+		r.opts.Serve(ctx, report, r.nodes.URLs())
+		if outer.Err() == nil && ctx.Err() != nil {
+			return report, context.Cause(ctx)
+		}
+	}
+	return report, nil
+}
+
+// start brings up the nodes and the consumers.
+func (r *run) start(ctx context.Context, background *sync.WaitGroup) error {
+	r.started = time.Now()
+	r.restarted = r.started
+	if len(r.opts.Attach) == 0 {
+		if err := r.nodes.Each(ctx, func(_ context.Context, n *nodes.Node) error { return n.Start() }); err != nil {
+			return err
+		}
+	}
+	if err := r.allReady(ctx); err != nil {
+		return err
+	}
+	r.figures["start_s"] = time.Since(r.started).Seconds()
+	if len(r.opts.Attach) > 0 {
+		r.started = time.Now()
+	}
+	r.lagFeed = &check.Consumer{Name: "atsim-lag", Detail: check.Heads, Deliver: r.lag.Deliver}
+	detailFeed := &check.Consumer{Name: "atsim-content", Detail: r.Check.Detail, Deliver: r.detail.Deliver}
+	for i, c := range []*check.Consumer{r.lagFeed, detailFeed} {
+		c.Client, c.Fail = r.client, r.verdict.Fail
+		background.Go(func() { c.Run(ctx, i) })
+	}
+	return r.await(ctx, startPatience, func() error {
+		for _, c := range []*check.Consumer{r.lagFeed, detailFeed} {
+			if c.Connections() == 0 {
+				return fmt.Errorf("feed %s has sent nothing: %s", c.Name, c.LastError())
+			}
+		}
+		if r.net.Stats().Consumers == 0 {
+			return errors.New("no node has connected to the relay")
+		}
+		return nil
+	})
+}
+
+// keepTraffic goes on at the rate of the scenario's last phase, until ctx ends.
+func (r *run) keepTraffic(ctx context.Context) {
+	phases := r.Network.Traffic
+	if len(phases) == 0 || phases[len(phases)-1].Rate < 1 {
+		return
+	}
+	const pace = 100 * time.Millisecond // One repo commits for each.
+	some := sim.Fault{Kind: "commits", Count: int(phases[len(phases)-1].Rate * pace.Seconds()), For: sim.Duration(pace)}
+	for r.net.Inject(some) == nil && check.Sleep(ctx, pace) {
+	}
+}
+
+func (r *run) enter(phase string) {
+	r.reporting.Lock()
+	defer r.reporting.Unlock()
+	r.phase = phase
+}
+
+func (r *run) eventf(format string, args ...any) {
+	r.reporting.Lock()
+	defer r.reporting.Unlock()
+	if r.opts.Event != nil {
+		r.opts.Event(time.Since(r.began), fmt.Sprintf(format, args...))
+	}
+}
+
+// watch samples the nodes' costs and reports progress, until ctx ends.
+func (r *run) watch(ctx context.Context) {
+	for check.Sleep(ctx, 250*time.Millisecond) {
+		stats, totals := r.net.Stats(), r.lag.Totals()
+		r.meter.sample(r.nodes, stats.Commits)
+		p := Progress{
+			Elapsed: time.Since(r.began), Repos: r.net.NumRepos(), ReposLoaded: totals.Loaded,
+			Records: stats.ExportRecords, Commits: totals.Commits, Repairs: totals.Repairs, Lag: r.lag.RecentLag(),
+		}
+		_, p.Violations = r.verdict.Violations()
+		for _, n := range r.nodes.Nodes() {
+			p.Nodes = append(p.Nodes, NodeProgress{URL: n.URL, Running: n.Running()})
+		}
+		r.reporting.Lock()
+		if p.Phase = r.phase; r.opts.Progress != nil && ctx.Err() == nil {
+			r.opts.Progress(p)
+		}
+		r.reporting.Unlock()
+	}
 }

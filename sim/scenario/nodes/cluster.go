@@ -27,7 +27,8 @@ import (
 type Config struct {
 	Bin     string   // the program; it is given "run" and the flags of a node
 	Dir     string   // receives nodeN/ and nodeN.log
-	Args    []string // flags for every node, such as --relay and --plc
+	Relay   string   // until SetRelay
+	Args    []string // other flags for every node, such as --plc
 	Env     []string // NAME=value for every node
 	Listen  string   // HTTP address of node 0; empty picks a free port
 	Proxies bool     // route peer traffic through proxies, so that Cut works
@@ -50,6 +51,7 @@ type Cluster struct {
 
 	mu    sync.Mutex
 	nodes []*Node
+	relay string
 }
 
 // New prepares count founding nodes and starts none of them.
@@ -64,7 +66,7 @@ func New(cfg Config, count int) (*Cluster, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg, secret: rand.Text(), ip: ownLoopback()}
+	c := &Cluster{cfg: cfg, secret: rand.Text(), ip: ownLoopback(), relay: cfg.Relay}
 	c.links = newLinks(c.pids)
 	for range count {
 		n, err := c.Add()
@@ -118,6 +120,13 @@ func (c *Cluster) Add() (*Node, error) {
 	return n, nil
 }
 
+// SetRelay changes the relay of nodes started from now on.
+func (c *Cluster) SetRelay(url string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.relay = url
+}
+
 // Nodes returns every node, running or not.
 func (c *Cluster) Nodes() []*Node {
 	c.mu.Lock()
@@ -152,9 +161,9 @@ func (c *Cluster) Cut(from, to int) error {
 	return nil
 }
 
-// Heal ends every Cut and returns how many transfers they had held up. Zero
-// means that the partition touched nothing.
-func (c *Cluster) Heal() int { return c.links.heal() }
+// Heal ends every Cut and returns how many of a node's transfers were held up
+// since its last Heal. Zero means that the partition did not touch it.
+func (c *Cluster) Heal(node int) int { return c.links.heal(node) }
 
 // Usage sums the nodes' CPU time and takes the largest of their memory figures.
 func (c *Cluster) Usage() Usage {

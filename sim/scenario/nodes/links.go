@@ -14,12 +14,12 @@ type links struct {
 	mu        sync.Mutex
 	healed    *sync.Cond
 	cuts      map[[2]int]bool // from, to
-	held      int             // transfers held up since the last heal
+	held      map[int]int     // transfers held up, by the node at either end
 	listeners []net.Listener
 }
 
 func newLinks(pids func() map[int]int) *links {
-	l := &links{pids: pids, cuts: map[[2]int]bool{}}
+	l := &links{pids: pids, cuts: map[[2]int]bool{}, held: map[int]int{}}
 	l.healed = sync.NewCond(&l.mu)
 	return l
 }
@@ -93,7 +93,8 @@ func (l *links) pass(link func() [2]int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cuts[key] {
-		l.held++
+		l.held[key[0]]++
+		l.held[key[1]]++
 	}
 	for l.cuts[key] {
 		l.healed.Wait()
@@ -106,17 +107,17 @@ func (l *links) cut(from, to int) {
 	l.cuts[[2]int{from, to}] = true
 }
 
-func (l *links) heal() (held int) {
+func (l *links) heal(node int) (held int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	held, l.held = l.held, 0
+	held, l.held[node] = l.held[node], 0
 	clear(l.cuts)
 	l.healed.Broadcast()
 	return held
 }
 
 func (l *links) close() {
-	l.heal()
+	l.heal(0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, listener := range l.listeners {

@@ -97,7 +97,9 @@ func (n *Node) start(doomed bool, env []string) error {
 
 func (n *Node) command(env []string) *exec.Cmd {
 	c, cfg := n.cluster, n.cluster.cfg
-	args := slices.Concat([]string{cfg.Bin, "run", "--data", n.Dir, "--listen", n.listen}, cfg.Args)
+	c.mu.Lock()
+	args := slices.Concat([]string{cfg.Bin, "run", "--data", n.Dir, "--listen", n.listen, "--relay", c.relay}, cfg.Args)
+	c.mu.Unlock()
 	if len(c.join) > 1 || cfg.Proxies {
 		args = append(args, "--peer-listen", n.peer, "--advertise", n.advertise, "--join", strings.Join(c.join, ","))
 	}

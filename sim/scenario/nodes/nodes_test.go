@@ -35,6 +35,7 @@ func fakeNode() {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	data, listen, peer := flags.String("data", "", ""), flags.String("listen", "", ""), flags.String("peer-listen", "", "")
 	join, _ := flags.String("join", "", ""), flags.String("advertise", "", "")
+	flags.String("relay", "", "")
 	_ = flags.Parse(os.Args[2:])
 	if text := os.Getenv("FAKE_PANIC"); text != "" {
 		panic(text)
@@ -112,7 +113,7 @@ func TestCutStopsOneDirectionOfOnePair(t *testing.T) {
 	awaitMore(t, n[2], 0)
 	require.Equal(t, before, heard(n[1], 0))
 
-	require.Positive(t, c.Heal())
+	require.Positive(t, c.Heal(1))
 	awaitMore(t, n[1], 0)
 }
 

@@ -1,0 +1,64 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim"
+)
+
+var repoMention = regexp.MustCompile(`repo (\d+) did:`)
+
+// Mentioned returns the repos that these lines of a report name, each once.
+func Mentioned(net *sim.Network, lines []string) []sim.Repo {
+	var repos []sim.Repo
+	seen := map[int]bool{}
+	for _, line := range lines {
+		for _, m := range repoMention.FindAllStringSubmatch(line, -1) {
+			if i, _ := strconv.Atoi(m[1]); !seen[i] {
+				seen[i] = true
+				repos = append(repos, net.Repo(i))
+			}
+		}
+	}
+	return repos
+}
+
+var eventNames = map[sim.EventKind]string{
+	sim.EventCommit: "commit", sim.EventSync: "sync", sim.EventStatus: "status", sim.EventIdentity: "identity",
+	sim.EventRollback: "rollback", sim.EventRumor: "rumor",
+}
+
+// Story writes all that is known of one repo in order of time: what the account
+// did, what its host and the directory were asked, and what came on the feed.
+func (l *Ledger) Story(w io.Writer, repo sim.Repo, log *RequestLog) {
+	type line struct {
+		at   time.Time
+		text string
+	}
+	var lines []line
+	for _, e := range repo.History(0) {
+		lines = append(lines, line{e.At, fmt.Sprintf("truth  %s %q..%q, %d ops, %s %s", eventNames[e.Kind], e.Since, e.Rev, len(e.Ops), e.Status, e.Damage)})
+	}
+	for _, requests := range append(slices.Clip(log.hosts), l.net.DirectoryRequests()) {
+		for _, r := range requests {
+			if r.Repo == repo.Index {
+				lines = append(lines, line{r.At, fmt.Sprintf("asked  %s: %d in %s, rev %q, %d records, since=%t whole=%t",
+					r.Endpoint, r.Status, r.Took.Round(time.Millisecond), r.Rev, r.Records, r.Since, r.Whole)})
+			}
+		}
+	}
+	for _, a := range l.view(repo.Index).arrivals {
+		lines = append(lines, line{a.at, fmt.Sprintf("feed   %s %q..%q", a.kind, a.since, a.rev)})
+	}
+	slices.SortStableFunc(lines, func(a, b line) int { return a.at.Compare(b.at) })
+	base, size := repo.Base()
+	fmt.Fprintf(w, "%s began at %q with %d records, and is now %+v\n", describe(repo), base, size, repo.State())
+	for _, line := range lines {
+		fmt.Fprintln(w, line.at.UTC().Format(clock), line.text)
+	}
+}

@@ -1,0 +1,151 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// listPage is the most repos that one listRepos reply holds.
+const listPage = 1000
+
+// RequestLog is what the hosts and the directory were asked during a run.
+type RequestLog struct {
+	net     *sim.Network
+	hosts   [][]sim.Request
+	exports map[int][]sim.Request // getRepo requests that were not refused, by repo, in order
+}
+
+// ReadRequests collects the simulator's logs as they stand.
+func ReadRequests(net *sim.Network) *RequestLog {
+	log := &RequestLog{net: net, exports: map[int][]sim.Request{}}
+	for _, host := range net.Hosts() {
+		requests := host.Requests()
+		log.hosts = append(log.hosts, requests)
+		for _, r := range requests {
+			if r.Endpoint == "getRepo" && r.Repo >= 0 && r.Status != http.StatusTooManyRequests {
+				log.exports[r.Repo] = append(log.exports[r.Repo], r)
+			}
+		}
+	}
+	for _, exports := range log.exports { // A repo that migrated has them from two hosts.
+		slices.SortStableFunc(exports, func(a, b sim.Request) int { return a.At.Compare(b.At) })
+	}
+	return log
+}
+
+// Waste counts requests that were refused, or that asked for what the feed had
+// already shown the mirror to have.
+func (log *RequestLog) Waste(l *Ledger, fig Figures) {
+	var requests, refused, needless, broken float64
+	for _, host := range log.hosts {
+		for _, r := range host {
+			requests++
+			if r.Status == http.StatusTooManyRequests {
+				refused++
+			}
+		}
+	}
+	for repo, exports := range log.exports {
+		fig.Raise("fetches_per_repo_max", float64(len(exports)))
+		h := l.view(repo)
+		for _, r := range exports {
+			if a := h.latestAt(r.At); r.Rev != 0 && a.kind != KindPurge && a.rev == r.Rev {
+				needless++
+			}
+			if r.Records > 0 && !r.Whole {
+				broken++
+			}
+		}
+	}
+	fig["host_requests"], fig["refused"], fig["needless_fetches"] = requests, refused, needless
+	fig["broken_exports"] = broken
+	fig.Ratio("refused_share", refused, requests)
+
+	fig["lookups"], fig["needless_lookups"], fig["directory_refused"] = 0, 0, 0
+	for _, r := range log.net.DirectoryRequests() {
+		if r.Status == http.StatusTooManyRequests {
+			fig["directory_refused"]++
+		}
+		if r.Endpoint != "lookup" || r.Repo < 0 {
+			continue
+		}
+		fig["lookups"]++
+		if l.loadedAt(r.Repo, r.At).Before(r.At) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
+			fig["needless_lookups"]++
+		}
+	}
+}
+
+func isAccountEvent(e sim.Event) bool {
+	return e.Kind != sim.EventCommit && e.Kind != sim.EventSync
+}
+
+// perSecond returns the allowance of the bucket that getRepo is charged to.
+func perSecond(l sim.Limits) float64 {
+	return float64(cmp.Or(l.RepoLimit, l.Limit)) / l.Window.D().Seconds()
+}
+
+// allowance returns how many requests a host would have taken during span.
+func allowance(changes []sim.LimitChange, span Span) (requests float64) {
+	var limits sim.Limits
+	for _, c := range changes {
+		if c.At.After(span.To) {
+			break
+		}
+		if c.At.After(span.From) {
+			requests += perSecond(limits) * c.At.Sub(span.From).Seconds()
+			span.From = c.At
+		}
+		limits = c.Limits
+	}
+	return requests + perSecond(limits)*span.To.Sub(span.From).Seconds()
+}
+
+// Pace compares each limited host's backfill with the floor that its limit sets.
+// Hosts whose floor is at least half the longest are big, and are judged on how
+// much of their allowance was used. The others are judged on how late they
+// finished. Hosts in skip had a fault, and are not judged.
+func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig Figures) {
+	hosts := log.net.Hosts()
+	floors, finished := make([]float64, len(hosts)), make([]time.Time, len(hosts))
+	for i, host := range hosts {
+		requests := float64(host.Repos)
+		if host.Group.RepoLimit == 0 {
+			requests += math.Ceil(requests/listPage) + 1 // The end of a listing is an empty page.
+		}
+		if rate := perSecond(host.LimitHistory()[0].Limits); rate > 0 && !skip[i] {
+			floors[i] = requests / rate
+		}
+	}
+	for i := range log.net.NumRepos() {
+		repo := log.net.Repo(i)
+		if base, _ := repo.Base(); base != 0 {
+			host := repo.State().Host
+			if at := l.loadedAt(i, time.Time{}); at.After(finished[host]) {
+				finished[host] = at
+			}
+		}
+	}
+	longest := slices.Max(floors)
+	for i, host := range hosts {
+		switch {
+		case floors[i] == 0 || finished[i].IsZero():
+		case floors[i] >= longest/2:
+			span, served := Span{log.hosts[i][0].At, finished[i]}, 0.0
+			for _, r := range log.hosts[i] {
+				if r.At.Before(span.To) && r.Status != http.StatusTooManyRequests && (host.Group.RepoLimit == 0 || r.Endpoint == "getRepo") {
+					served++
+				}
+			}
+			fig.Lower("big_host_allowance_share", served/allowance(host.LimitHistory(), span))
+			fig.Raise("big_host_floor_ratio", finished[i].Sub(started).Seconds()/floors[i])
+		case len(host.LimitHistory()) == 1:
+			fig.Raise("small_host_overrun_s", finished[i].Sub(started).Seconds()-1.1*floors[i])
+		}
+	}
+}

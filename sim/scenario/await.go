@@ -1,0 +1,136 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim/check"
+	"github.com/larkfeed/atmirror/sim/scenario/nodes"
+)
+
+const (
+	// startPatience is how long nodes may take to be ready or balanced. It ends a
+	// hopeless run; a scenario that cares how long it took limits the figure.
+	startPatience = 3 * time.Minute
+	// brokenPatience cuts a wait short once the run has failed anyway.
+	brokenPatience = 20 * time.Second
+	// probePatience bounds one request for a node's readiness or status.
+	probePatience = 3 * time.Second
+
+	bigRepo = 0 // the simulator's number for the repo of repos.big_records
+)
+
+// await polls until pending returns nil, and otherwise gives its last complaint.
+func (r *run) await(ctx context.Context, patience time.Duration, pending func() error) error {
+	for began := time.Now(); ; {
+		polled := time.Now()
+		err := pending()
+		if err == nil {
+			return nil
+		}
+		if _, broken := r.verdict.Violations(); broken > 0 {
+			patience = min(patience, brokenPatience)
+		}
+		if time.Since(began) > patience {
+			return fmt.Errorf("after %s, %w", time.Since(began).Round(time.Second), err)
+		}
+		if !check.Sleep(ctx, min(time.Second, 20*time.Millisecond+2*time.Since(polled))) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// probe asks every running node for path, and hands each answer to judge.
+func probe[T any](ctx context.Context, r *run, path string, judge func(T) error) error {
+	return r.await(ctx, startPatience, func() error {
+		ctx, cancel := context.WithTimeout(ctx, probePatience)
+		defer cancel()
+		return r.nodes.Each(ctx, func(ctx context.Context, n *nodes.Node) (err error) {
+			var reply T
+			switch {
+			case !n.Running():
+			case judge == nil:
+				err = r.client.Call(ctx, n.URL+path, nil, nil)
+			default:
+				if err = r.client.Call(ctx, n.URL+path, nil, &reply); err == nil {
+					err = judge(reply)
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("%s %s: %w", n, path, err)
+			}
+			return nil
+		})
+	})
+}
+
+func (r *run) allReady(ctx context.Context) error { return probe[any](ctx, r, "/readyz", nil) }
+
+func (r *run) awaitReady(ctx context.Context, _ Step) error {
+	err := r.allReady(ctx)
+	r.figures.Raise("ready_s", time.Since(r.restarted).Seconds())
+	return err
+}
+
+func (r *run) awaitBalanced(ctx context.Context, _ Step) error {
+	began := time.Now()
+	err := probe(ctx, r, "/v1/status", func(status struct{ Balanced bool }) error {
+		if !status.Balanced {
+			return errors.New("not balanced")
+		}
+		return nil
+	})
+	r.figures.Raise("balance_s", time.Since(began).Seconds())
+	return err
+}
+
+// awaitFault returns once the network's fault of that name has fired.
+func (r *run) awaitFault(ctx context.Context, s Step) error {
+	fired := r.net.Fired(s.Name)
+	if fired == nil {
+		return fmt.Errorf("no fault is named %q", s.Name)
+	}
+	select {
+	case <-fired:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(r.Check.Converge.D()):
+		return fmt.Errorf("the planned fault %s never fired", s.Name)
+	}
+}
+
+// converge waits until both consumers hold every repo as the network has it. With
+// the big repo named, it waits for that one alone, and so can be used under traffic.
+func (r *run) converge(ctx context.Context, s Step) error {
+	behind := func(repo int) string {
+		return cmp.Or(r.lag.Behind(r.net.Repo(repo)), r.detail.Behind(r.net.Repo(repo)))
+	}
+	began := time.Now()
+	var pending []int
+	inStep := func(repo int) bool { return behind(repo) == "" }
+	err := r.await(ctx, r.Check.Converge.D(), func() error {
+		if pending = slices.DeleteFunc(pending, inStep); len(pending) == 0 { // Look at all again: one may have moved.
+			for repo := range r.net.NumRepos() {
+				if s.Repo == "big" && repo != bigRepo {
+					break
+				}
+				if !inStep(repo) {
+					pending = append(pending, repo)
+				}
+			}
+		}
+		if len(pending) > 0 {
+			return fmt.Errorf("%d repos differ from their hosts. First: %s", len(pending), behind(pending[0]))
+		}
+		return nil
+	})
+	if r.played != nil { // Before the traffic it is a wait for the backfill.
+		r.figures.Raise("converge_s", time.Since(began).Seconds())
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/sim/check"
+	"github.com/larkfeed/atmirror/sim/scenario/nodes"
+)
+
+// nodeFault is something done to nodes, and how it is undone.
+type nodeFault struct {
+	do, undo func(*run, context.Context, Step, *nodes.Node) error
+	lasting  bool // without a length it is left in place
+}
+
+var nodeFaults = map[string]nodeFault{
+	"kill":      {do: plainly((*nodes.Node).Kill), undo: (*run).revive, lasting: true},
+	"stop":      {do: plainly((*nodes.Node).Stop), undo: (*run).revive, lasting: true},
+	"start":     {do: (*run).revive},
+	"join":      {do: (*run).revive},
+	"pause":     {do: plainly((*nodes.Node).Pause), undo: plainly((*nodes.Node).Resume)},
+	"partition": {do: (*run).cutOff, undo: (*run).heal},
+	"wipe":      {do: plainly((*nodes.Node).Kill, (*nodes.Node).WipeDisk), undo: (*run).revive},
+	"old-disk":  {do: plainly((*nodes.Node).SaveDisk), undo: (*run).revertDisk},
+	"crash":     {do: (*run).crash, undo: func(r *run, ctx context.Context, _ Step, n *nodes.Node) error { return r.revive(ctx, Step{}, n) }},
+}
+
+// plainly adapts methods that need nothing but the node.
+func plainly(methods ...func(*nodes.Node) error) func(*run, context.Context, Step, *nodes.Node) error {
+	return func(_ *run, _ context.Context, _ Step, n *nodes.Node) error {
+		for _, method := range methods {
+			if err := method(n); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// harm applies a node fault, waits out its length and undoes it. Each part fails
+// unless it took effect, so a fault that is counted has fired.
+func (r *run) harm(ctx context.Context, s Step) error {
+	fault := nodeFaults[s.Do]
+	defer func(began time.Time) {
+		span := check.Span{From: began, To: time.Now().Add(r.Check.Settle.D())}
+		if r.upsets.Nodes = append(r.upsets.Nodes, span); s.Relay != "" {
+			r.upsets.Stream = append(r.upsets.Stream, span) // A cursor means nothing to another relay.
+		}
+	}(time.Now())
+	if len(r.opts.Attach) > 0 {
+		r.eventf("left to whoever runs the nodes: %s for %s", s.Do, s.For.D())
+		check.Sleep(ctx, s.For.D())
+		return context.Cause(ctx)
+	}
+	targets, err := r.targets(s)
+	if err != nil {
+		return err
+	}
+	onTargets := func(fn func(*run, context.Context, Step, *nodes.Node) error) error {
+		var g errgroup.Group
+		for _, n := range targets {
+			g.Go(func() error { return fn(r, ctx, s, n) })
+		}
+		r.restarted = time.Now()
+		return g.Wait()
+	}
+	if s.Relay == "spare" {
+		r.nodes.SetRelay(r.net.SpareRelayURL())
+	}
+	name := strings.TrimSuffix(s.Do+"-"+s.Direction, "-")
+	r.eventf("%s %v", name, targets)
+	if err := onTargets(fault.do); err != nil {
+		return err
+	}
+	if fault.undo != nil && (s.For > 0 || !fault.lasting) {
+		if !check.Sleep(ctx, s.For.D()) {
+			return context.Cause(ctx)
+		}
+		r.eventf("%v back after %s", targets, name)
+		if err := onTargets(fault.undo); err != nil {
+			return err
+		}
+	}
+	r.fired[name]++
+	return nil
+}
+
+func (r *run) targets(s Step) ([]*nodes.Node, error) {
+	all := r.nodes.Nodes()
+	if s.Do == "join" {
+		n, err := r.nodes.Add()
+		return []*nodes.Node{n}, err
+	}
+	eligible := slices.DeleteFunc(slices.Clone(all), func(n *nodes.Node) bool { return n.Running() == (s.Do == "start") })
+	number, err := strconv.Atoi(s.Node)
+	switch {
+	case len(eligible) == 0:
+		return nil, errors.New("no node is in a state for that")
+	case err == nil && number >= len(all):
+		return nil, fmt.Errorf("there is no node %d", number)
+	case err == nil:
+		return all[number : number+1], nil
+	case s.Node == "any":
+		return []*nodes.Node{eligible[r.rng.IntN(len(eligible))]}, nil
+	case s.Node == "all" || s.Do == "start":
+		return eligible, nil
+	}
+	return []*nodes.Node{all[r.lagFeed.Node()]}, nil
+}
+
+func (r *run) revive(_ context.Context, s Step, n *nodes.Node) error {
+	if s.Cold {
+		if err := n.DropCache(); err != nil {
+			return err
+		}
+	}
+	return n.Start(s.Env...)
+}
+
+func (r *run) revertDisk(ctx context.Context, s Step, n *nodes.Node) error {
+	if err := plainly((*nodes.Node).Kill, (*nodes.Node).RestoreDisk)(r, ctx, s, n); err != nil {
+		return err
+	}
+	return r.revive(ctx, s, n)
+}
+
+// crash restarts a node with an environment that makes it end, and waits until it has.
+func (r *run) crash(ctx context.Context, s Step, n *nodes.Node) error {
+	if err := n.Stop(); err != nil {
+		return err
+	}
+	ended, err := n.StartDoomed(s.Env...)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ended:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(startPatience):
+		return fmt.Errorf("never fired: %s is still running with %v", n, s.Env)
+	}
+}
+
+func (r *run) cutOff(_ context.Context, s Step, n *nodes.Node) (err error) {
+	for _, other := range r.nodes.Nodes() {
+		if other != n && s.Direction != "in" {
+			err = errors.Join(err, r.nodes.Cut(n.Index, other.Index))
+		}
+		if other != n && s.Direction != "out" {
+			err = errors.Join(err, r.nodes.Cut(other.Index, n.Index))
+		}
+	}
+	return err
+}
+
+func (r *run) heal(_ context.Context, _ Step, n *nodes.Node) error {
+	if r.nodes.Heal(n.Index) == 0 {
+		return fmt.Errorf("never fired: no traffic of %s met the partition", n)
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim/check"
+)
+
+const (
+	// replicas is how many copies a cluster of that many nodes or more keeps.
+	replicas = 3
+	// aloneEnough is how long traffic must flow after the backfill for its CPU
+	// time to be measured apart.
+	aloneEnough = 5 * time.Second
+)
+
+// readBack compares the quiet mirror's answers with the truth.
+func (r *run) readBack(ctx context.Context) error {
+	final := &check.Final{Net: r.net, Client: r.client, Feed: r.detail, Rand: rand.New(rand.NewPCG(r.Seed, 1<<32))}
+	for _, n := range r.nodes.Nodes() {
+		if n.Running() {
+			final.URLs = append(final.URLs, n.URL)
+		}
+	}
+	r.verdict.Fail(final.Listing(ctx))
+	r.verdict.Fail(final.Records(ctx, r.figures))
+	if r.Cluster.App == "larkfeed" {
+		r.verdict.Fail(final.Larkfeed(ctx, r.figures))
+		r.verdict.Fail(r.readers.JudgeCounts(ctx, r.figures))
+	}
+	return context.Cause(ctx)
+}
+
+// report works out the figures and the verdict. A run that was cut short is not
+// also blamed for the faults and limits that it never reached.
+func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Report {
+	report := &Report{Scenario: r.Name, Seed: r.Seed, Figures: r.figures, Fired: r.fired}
+	log := check.ReadRequests(r.net)
+	if r.played != nil {
+		report.Timing = r.lag.Timing(check.Span{From: r.traffic.From, To: ended}, r.allUpsets(), log, r.figures)
+	}
+	r.lag.Backfill(r.started, r.traffic, r.figures)
+	log.Waste(r.lag, r.figures)
+	r.readers.Figures(r.figures)
+	r.networkFigures(log)
+	r.costFigures()
+	for _, f := range r.net.Faults() {
+		if r.fired[f.Fault.Kind] += f.Fired; f.Fired == 0 && complete {
+			r.verdict.Failf("the planned fault %s at %s never fired", f.Fault.Kind, f.Fault.At.D())
+		}
+	}
+	if complete {
+		r.enforce(r.figures, &r.verdict)
+		if !r.opts.Untimed {
+			r.Speed.enforce(r.figures, &r.verdict)
+		}
+	}
+	r.figures["run_s"] = time.Since(r.began).Seconds()
+	report.Violations, report.ViolationCount = r.verdict.Violations()
+	if report.OK = report.ViolationCount == 0; !report.OK {
+		report.Logs = r.opts.Dir
+		if err := r.saveEvidence(ctx, report, log); err != nil {
+			r.eventf("could not save the evidence: %v", err)
+		}
+	}
+	return report
+}
+
+func (l Limits) enforce(figures check.Figures, verdict *check.Verdict) {
+	judge := func(limits map[string]float64, words string, holds func(got, limit float64) bool) {
+		for _, name := range slices.Sorted(maps.Keys(limits)) {
+			if got, ok := figures[name]; !ok {
+				verdict.Failf("%s must be %s %v, and was not measured", name, words, limits[name])
+			} else if !holds(got, limits[name]) {
+				verdict.Failf("%s must be %s %v, and is %v", name, words, limits[name], check.Round(got))
+			}
+		}
+	}
+	judge(l.AtMost, "at most", func(got, limit float64) bool { return got <= limit })
+	judge(l.AtLeast, "at least", func(got, limit float64) bool { return got >= limit })
+}
+
+func (r *run) networkFigures(log *check.RequestLog) {
+	stats := r.net.Stats()
+	r.figures.Ratio("mean_frame_bytes", float64(stats.FrameBytes), float64(stats.Frames))
+	r.figures["simulator_late_max_s"] = stats.MaxLate.Seconds()
+	r.figures["relay_slow_drops"] = float64(stats.SlowDrops)
+	r.figures["repairs"] = float64(r.lag.Totals().Repairs)
+	if r.lagFeed != nil {
+		r.figures["feed_connections"] = float64(r.lagFeed.Connections())
+	}
+
+	skip := map[int]bool{}
+	for _, f := range r.net.Faults() {
+		if host, err := strconv.Atoi(f.Fault.Host); err == nil && strings.HasPrefix(f.Fault.Kind, "host-") {
+			skip[host] = true
+		}
+	}
+	log.Pace(r.lag, r.started, skip, r.figures)
+}
+
+// streamFaults lose or hold back frames that were already on their way, which
+// the simulator cannot mark one by one.
+var streamFaults = []string{"relay-down", "relay-expire", "relay-renumber", "relay-stall"}
+
+func (r *run) allUpsets() check.Upsets {
+	upsets := r.upsets
+	for i, f := range r.net.Faults() {
+		if !slices.Contains(streamFaults, f.Fault.Kind) {
+			continue
+		}
+		began := f.First
+		if i < len(r.Network.Faults) && f.Fault.After == "" { // Some fire only at their end.
+			began = r.traffic.From.Add(f.Fault.At.D())
+		}
+		upsets.Stream = append(upsets.Stream, check.Span{From: began, To: began.Add(f.Fault.For.D() + r.Check.Settle.D())})
+	}
+	return upsets
+}
+
+// costFigures gives CPU, memory and disk. Where backfill and traffic overlap, each
+// is charged with the CPU time of both.
+func (r *run) costFigures() {
+	usage := r.nodes.Usage()
+	if usage.PeakRSS == 0 {
+		return // Someone else runs the nodes, or there is no /proc.
+	}
+	const mb = 1e6
+	r.figures["peak_rss_mb"] = float64(usage.PeakRSS) / mb
+	if growth, marked := r.meter.memoryGrowth(); marked {
+		r.figures["rss_growth_mb"] = float64(growth) / mb
+	}
+
+	loaded := r.started.Add(time.Duration(r.figures["backfill_s"] * float64(time.Second)))
+	cpu, _ := r.meter.during(check.Span{From: r.started, To: loaded})
+	r.figures.Ratio("cpu_per_record_us", float64(cpu.Microseconds()), r.figures["backfill_records"])
+	live := r.traffic
+	if loaded.After(live.From) && live.To.Sub(loaded) >= aloneEnough {
+		live.From = loaded
+	}
+	cpu, commits := r.meter.during(live)
+	r.figures.Ratio("cpu_per_commit_us", float64(cpu.Microseconds()), float64(commits))
+
+	var disk int64
+	for _, n := range r.nodes.Nodes() {
+		size, err := n.DiskBytes()
+		if err != nil {
+			return
+		}
+		disk += size
+	}
+	records := r.figures["backfill_records"]
+	for _, repo := range r.net.Changed() {
+		for _, e := range repo.History(0) {
+			for _, op := range e.Ops {
+				records += map[string]float64{"create": 1, "delete": -1}[op.Action]
+			}
+		}
+	}
+	r.figures.Ratio("disk_bytes_per_record", float64(disk)/float64(min(replicas, len(r.nodes.Nodes()))), records)
+}
+
+// saveEvidence writes, beside the nodes' logs, the report, what each node says of
+// itself, and the story of every repo that a violation or a worst window names.
+func (r *run) saveEvidence(ctx context.Context, report *Report, log *check.RequestLog) error {
+	var out bytes.Buffer
+	quote := func(url string) bool {
+		ctx, cancel := context.WithTimeout(ctx, probePatience)
+		defer cancel()
+		var reply json.RawMessage
+		err := r.client.Call(ctx, url, nil, &reply)
+		fmt.Fprintf(&out, "GET %s: %s\n", url, cmp.Or(string(reply), fmt.Sprint(err)))
+		return err == nil
+	}
+	fmt.Fprintln(&out, report.Summary())
+	var answering []string
+	for _, url := range r.nodes.URLs() {
+		if quote(url + "/v1/status") {
+			answering = append(answering, url)
+		}
+	}
+	lines := slices.Clone(report.Violations)
+	for _, w := range report.Windows {
+		lines = append(lines, w.Slowest)
+	}
+	for _, repo := range check.Mentioned(r.net, lines) {
+		out.WriteString("\n")
+		r.lag.Story(&out, repo, log)
+		if len(answering) > 0 && !quote(answering[0]+"/v1/repos/"+repo.DID()) {
+			answering = answering[1:]
+		}
+	}
+	return os.WriteFile(filepath.Join(r.opts.Dir, "evidence.txt"), out.Bytes(), 0o644)
+}

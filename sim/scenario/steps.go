@@ -1,0 +1,190 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/check"
+)
+
+// Step is one thing that the runner does or waits for. Steps run one after
+// another, beside the network's own traffic and faults.
+type Step struct {
+	Do    string       `toml:"do"`
+	At    sim.Duration `toml:"at"`    // not before this long after the traffic began
+	After sim.Duration `toml:"after"` // not before this long after the previous step ended
+	For   sim.Duration `toml:"for"`   // until a fault is undone; zero leaves a node down
+
+	Node      string   `toml:"node"`      // a number, "all", "any", or by default the one that feeds the timing consumer
+	Env       []string `toml:"env"`       // for the node's next life
+	Cold      bool     `toml:"cold"`      // drop the node's files from the page cache before it starts
+	Relay     string   `toml:"relay"`     // "spare" starts nodes on the other relay from now on
+	Direction string   `toml:"direction"` // of a partition: "in", "out", or by default both
+
+	Repo    string       `toml:"repo"`    // for converge: "big"
+	Name    string       `toml:"name"`    // for await-fault
+	Fault   *sim.Fault   `toml:"fault"`   // for inject
+	Choices []Step       `toml:"choices"` // for chaos
+	Gap     sim.Duration `toml:"gap"`     // for chaos: the mean time between faults
+}
+
+// action carries out one kind of step.
+type action func(*run, context.Context, Step) error
+
+// actions are the steps that harm no node. nodeFaults has the others, and chaos draws from both.
+var actions = map[string]action{
+	"play":           (*run).play,
+	"await-traffic":  (*run).awaitTraffic,
+	"await-ready":    (*run).awaitReady,
+	"await-balanced": (*run).awaitBalanced,
+	"await-fault":    (*run).awaitFault,
+	"stop-traffic":   (*run).stopTraffic,
+	"converge":       (*run).converge,
+	"lookups":        (*run).lookups,
+	"inject":         func(r *run, _ context.Context, s Step) error { return r.net.Inject(*s.Fault) },
+}
+
+func (s Step) validate(c Cluster) error {
+	_, harmless := actions[s.Do]
+	_, harmful := nodeFaults[s.Do]
+	node, err := strconv.Atoi(s.Node)
+	switch {
+	case !harmless && !harmful && s.Do != "chaos":
+		known := slices.Concat(slices.Collect(maps.Keys(actions)), slices.Collect(maps.Keys(nodeFaults)), []string{"chaos"})
+		slices.Sort(known)
+		return fmt.Errorf("do is %q, want one of %s", s.Do, strings.Join(known, ", "))
+	case min(s.At, s.After, s.For, s.Gap) < 0:
+		return errors.New("no time may be negative")
+	case (err != nil || node < 0) && !slices.Contains([]string{"", "all", "any"}, s.Node):
+		return fmt.Errorf(`node is %q, want a number, "all" or "any"`, s.Node)
+	case !slices.Contains([]string{"", "in", "out"}, s.Direction):
+		return fmt.Errorf("direction is %q, want in or out, or none for both", s.Direction)
+	case s.Relay != "" && s.Relay != "spare", s.Repo != "" && s.Repo != "big":
+		return errors.New(`relay can only be "spare", and repo only "big"`)
+	case s.Do == "inject" && s.Fault == nil:
+		return errors.New(`inject needs a fault, such as fault = { kind = "drop" }`)
+	case s.Do == "partition" && !c.Proxies:
+		return errors.New("a partition needs proxies = true under [cluster]")
+	case s.Do == "crash" && len(s.Env) == 0:
+		return errors.New("crash needs the env that makes the node end")
+	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "chaos"}, s.Do):
+		return fmt.Errorf(`%s needs a length, such as for = "5s"`, s.Do)
+	case s.Do == "chaos" && len(s.Choices) == 0:
+		return errors.New("chaos needs choices")
+	}
+	for i, choice := range s.Choices {
+		if err := choice.validate(c); err != nil {
+			return fmt.Errorf("choices[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// steps runs the scenario's steps, and returns when they and the traffic have ended.
+func (r *run) steps(ctx context.Context) error {
+	steps := r.Steps
+	if !slices.ContainsFunc(steps, func(s Step) bool { return s.Do == "play" }) {
+		steps = slices.Concat([]Step{{Do: "play"}}, steps)
+	}
+	for _, s := range slices.Concat(steps, []Step{{Do: "await-traffic"}}) {
+		if !check.Sleep(ctx, max(s.After.D(), time.Until(r.traffic.From.Add(s.At.D())))) {
+			return context.Cause(ctx)
+		}
+		if err := r.do(ctx, s); err != nil {
+			return fmt.Errorf("step %s: %w", s.Do, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) do(ctx context.Context, s Step) error {
+	switch act := actions[s.Do]; {
+	case s.Do == "chaos":
+		return r.chaos(ctx, s)
+	case act == nil:
+		return r.harm(ctx, s)
+	case s.Do == "inject":
+		r.eventf("inject %s", s.Fault.Kind)
+		return act(r, ctx, s)
+	default:
+		r.eventf("%s", s.Do)
+		return act(r, ctx, s)
+	}
+}
+
+func (r *run) play(ctx context.Context, _ Step) error {
+	if r.played != nil {
+		return errors.New("the traffic has been played already")
+	}
+	r.played = make(chan struct{})
+	r.traffic.From = time.Now()
+	r.traffic.To = r.traffic.From
+	for _, phase := range r.Network.Traffic {
+		r.traffic.To = r.traffic.To.Add(phase.For.D())
+	}
+	r.meter.markMemory(r.nodes)
+	ctx, r.stopPlaying = context.WithCancel(ctx)
+	go func() {
+		defer close(r.played)
+		if err := r.net.Play(ctx); err != nil && ctx.Err() == nil {
+			r.abort(fmt.Errorf("the simulator failed: %w", err))
+		}
+	}()
+	return nil
+}
+
+func (r *run) awaitTraffic(ctx context.Context, _ Step) error {
+	if r.played == nil {
+		return errors.New("no play step came before")
+	}
+	<-r.played
+	return context.Cause(ctx)
+}
+
+// stopTraffic ends the traffic early, and with it the network's faults that are still to come.
+func (r *run) stopTraffic(ctx context.Context, s Step) error {
+	if r.played != nil && time.Now().Before(r.traffic.To) {
+		r.traffic.To = time.Now()
+		r.stopPlaying()
+	}
+	return r.awaitTraffic(ctx, s)
+}
+
+// chaos deals out its choices in a seeded order, one at a time, each with a
+// length between half and one and a half times its own. Every choice comes once
+// before any comes again.
+func (r *run) chaos(ctx context.Context, s Step) error {
+	around := func(d sim.Duration) sim.Duration { return sim.Duration(float64(d) * (0.5 + r.rng.Float64())) }
+	var deck []int
+	for end := time.Now().Add(s.For.D()); time.Now().Before(end); deck = deck[1:] {
+		if len(deck) == 0 {
+			deck = r.rng.Perm(len(s.Choices))
+		}
+		choice := s.Choices[deck[0]]
+		choice.For, choice.Node = around(choice.For), cmp.Or(choice.Node, "any")
+		if !check.Sleep(ctx, around(s.Gap).D()) {
+			return context.Cause(ctx)
+		}
+		err := r.do(ctx, choice)
+		if err == nil {
+			err = r.allReady(ctx)
+		}
+		// Three replicas survive one lost disk at a time, and nothing promises more.
+		if err == nil && slices.Contains([]string{"wipe", "old-disk", "join"}, choice.Do) {
+			err = r.awaitBalanced(ctx, choice)
+			r.upsets.Nodes[len(r.upsets.Nodes)-1].To = time.Now().Add(r.Check.Settle.D())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", choice.Do, err)
+		}
+	}
+	return nil
+}
