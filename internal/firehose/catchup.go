@@ -262,7 +262,7 @@ func (c *catchUp) tick(now time.Time) error {
 			return errAgain
 		}
 	}
-	if c.tooQuiet(silence) {
+	if c.tooQuiet(silence, &c.tracker) {
 		return errAgain
 	}
 	return nil

@@ -253,8 +253,12 @@ func (p *pacer) ended(err error, t *tracker, advance atp.Seq) time.Duration {
 }
 
 // tooQuiet reports whether it is time for a checking reconnect.
-func (p *pacer) tooQuiet(silence time.Duration) bool {
-	if silence < p.quiet {
+func (p *pacer) tooQuiet(silence time.Duration, t *tracker) bool {
+	limit := p.quiet
+	if t.resuming {
+		limit = min(limit, p.time.dead) // Nothing shows that this connection ever worked.
+	}
+	if silence < limit {
 		return false
 	}
 	p.quiet = min(2*p.quiet, p.time.maxQuiet)

@@ -19,8 +19,26 @@ type live struct {
 	// doubted is a head whose missing echo has been reported, and checked one
 	// whose falling successors have been checked. Each happens once, not in a loop.
 	doubted, checked atp.Seq
-	// junkAt is when an unreadable frame came that is not accounted for yet.
-	junkAt, junkReportedAt time.Time
+	junk             junk
+}
+
+// junk accounts for unreadable frames. Any of them may have been a repo's last
+// commit, but a reconnect that replays one must not count it again, and a
+// stream of them must not keep every host in a sweep.
+type junk struct {
+	head       atp.Seq
+	run, known int // how many have followed head: on this connection, and on any
+	unreported bool
+	reportedAt time.Time
+}
+
+func (j *junk) add(head atp.Seq) {
+	if head != j.head {
+		j.head, j.run, j.known = head, 0, 0
+	}
+	if j.run++; j.run > j.known || head == 0 {
+		j.known, j.unreported = j.run, true
+	}
 }
 
 func (l *live) run(ctx context.Context) {
@@ -104,7 +122,7 @@ func (l *live) opened(now time.Time) {
 	s.mu.Lock()
 	s.status.Connected, s.status.Error = true, ""
 	s.status.Connects++
-	l.heardAt = now
+	l.heardAt, l.junk.run = now, 0
 	s.mu.Unlock()
 	s.dialOnce.Do(func() { close(s.dialed) })
 }
@@ -124,9 +142,7 @@ func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.T
 	s.status.Bytes += int64(len(data))
 	if h.Seq == 0 {
 		s.status.Unreadable++
-		if l.junkAt.IsZero() {
-			l.junkAt = at
-		}
+		l.junk.add(l.head)
 		return nil
 	}
 	if !s.ring.placed {
@@ -182,8 +198,8 @@ func (l *live) tick(now time.Time) error {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !l.junkAt.IsZero() && now.Sub(l.junkReportedAt) >= s.time.junk {
-		l.junkAt, l.junkReportedAt = time.Time{}, now
+	if l.junk.unreported && now.Sub(l.junk.reportedAt) >= s.time.junk {
+		l.junk.unreported, l.junk.reportedAt = false, now
 		l.loseLocked("a frame was unreadable or too large", l.head)
 	}
 	silence := now.Sub(l.heardAt)
@@ -201,7 +217,7 @@ func (l *live) tick(now time.Time) error {
 		l.checked = l.head
 		return errAgain
 	}
-	if l.tooQuiet(silence) {
+	if l.tooQuiet(silence, &l.tracker) {
 		return errAgain
 	}
 	return nil

@@ -83,10 +83,12 @@ func (t *tracker) see(h *verify.Header, now time.Time) verdict {
 		}
 		t.leapt = false
 		return verdict{use: h.Seq < t.head}
-	case h.Seq > t.head+maxGap && t.head > 0 && !t.leapt:
-		t.leapt = true
+	case h.Seq > t.head+maxGap && t.head > 0:
 		v.loss = fmt.Sprintf("seq jumped from %d to %d", t.head, h.Seq)
-		return v
+		if !t.leapt {
+			t.leapt = true
+			return v
+		}
 	}
 	t.head, t.mark, t.leapt, t.fellAt = h.Seq, markOf(h), false, time.Time{}
 	if t.window > 0 {
