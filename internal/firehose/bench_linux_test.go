@@ -95,6 +95,7 @@ func benchmarkLive(b *testing.B, rate, led int) {
 			}
 		})
 	}
+	defer runtime.KeepAlive(make([]byte, DefaultRingBytes)) // A node's heap is large, so its collections are rare.
 	b.ReportAllocs()
 	b.ResetTimer()
 	cpu := cpuTime(syscall.RUSAGE_SELF)

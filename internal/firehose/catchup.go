@@ -51,10 +51,7 @@ func (c *catchUp) run(ctx context.Context) {
 				s.cfg.Logger.Debug("stream replay failed; retrying", "err", err)
 			}
 		} else {
-			select {
-			case <-s.wanted:
-			case <-ctx.Done():
-			}
+			s.wanted.wait(ctx)
 		}
 		if !sleep(ctx, delay) {
 			return

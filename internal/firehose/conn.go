@@ -70,7 +70,6 @@ func (s *Source) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 		ws.Close()
 	})
 	cancel(readFrames(ctx, ws, sock, r))
-	s.wakeReaders()
 	return context.Cause(ctx)
 }
 
@@ -126,7 +125,7 @@ func readFrames(ctx context.Context, ws *websocket.Conn, sock *socket, r reader)
 // socket hooks the reads under a WebSocket, to work once a read and not once a frame.
 type socket struct {
 	net.Conn
-	src     *Source
+	time    *timing
 	readAt  time.Time
 	drained bool
 	// open is false during the handshake, whose deadline is the dialer's.
@@ -135,11 +134,10 @@ type socket struct {
 
 func (c *socket) Read(p []byte) (int, error) {
 	if c.open {
-		c.src.wakeReaders()
 		if c.drained {
-			time.Sleep(c.src.time.gather - time.Since(c.readAt))
+			time.Sleep(c.time.gather - time.Since(c.readAt))
 		}
-		if err := c.SetReadDeadline(time.Now().Add(c.src.time.dead)); err != nil {
+		if err := c.SetReadDeadline(time.Now().Add(c.time.dead)); err != nil {
 			return 0, err
 		}
 	}
@@ -163,7 +161,7 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 	if err != nil {
 		return nil, nil, err
 	}
-	sock := &socket{src: s}
+	sock := &socket{time: &s.time}
 	unwatch := func() bool { return false }
 	dialer := websocket.Dialer{
 		ReadBufferSize:   readBufferBytes,

@@ -51,7 +51,8 @@ type Config struct {
 // timing holds every delay, so that tests can shorten them.
 type timing struct {
 	tick     time.Duration // housekeeping
-	gather   time.Duration // pause after a short read, so that frames come in batches
+	gather   time.Duration // pause after a short read, so that one read brings many frames
+	round    time.Duration // the least time between wake-ups of a subscription
 	progress time.Duration // between empty batches; also how long a cursor may be ahead of the ring
 	settle   time.Duration // for the echo to come, or for a falling seq to recover
 	quiet    time.Duration // without frames before the first checking reconnect
@@ -66,7 +67,7 @@ type timing struct {
 }
 
 var defaultTiming = timing{
-	tick: 100 * time.Millisecond, gather: 2 * time.Millisecond, progress: time.Second,
+	tick: 100 * time.Millisecond, gather: 2 * time.Millisecond, round: 10 * time.Millisecond, progress: time.Second,
 	settle: 3 * time.Second, quiet: 3 * time.Second, maxQuiet: time.Minute,
 	ping: 5 * time.Second, dead: 15 * time.Second,
 	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,
@@ -102,8 +103,8 @@ type Source struct {
 	dialOnce sync.Once
 	// keep says, for each shard, whether the live reader should copy its frames.
 	keep []atomic.Bool
-	// wanted wakes the catch-up connection.
-	wanted signal
+	// wanted wakes the catch-up connection, and arrived wakes wakeReaders.
+	wanted, arrived signal
 
 	mu     sync.Mutex
 	ring   ring
@@ -126,14 +127,15 @@ func New(cfg Config) *Source {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Source{
-		cfg:    cfg,
-		time:   defaultTiming,
-		dialed: make(chan struct{}),
-		keep:   make([]atomic.Bool, cfg.Shards),
-		wanted: newSignal(),
-		ring:   ring{lanes: make([]lane, cfg.Shards), maxBytes: cfg.RingBytes},
-		subs:   make([]*Subscription, cfg.Shards),
-		status: Status{URL: redacted(cfg.URL)},
+		cfg:     cfg,
+		time:    defaultTiming,
+		dialed:  make(chan struct{}),
+		keep:    make([]atomic.Bool, cfg.Shards),
+		wanted:  newSignal(),
+		arrived: newSignal(),
+		ring:    ring{lanes: make([]lane, cfg.Shards), maxBytes: cfg.RingBytes},
+		subs:    make([]*Subscription, cfg.Shards),
+		status:  Status{URL: redacted(cfg.URL)},
 	}
 	s.cfg.Logger = cfg.Logger.With("stream", s.status.URL)
 	return s
@@ -146,6 +148,7 @@ func (s *Source) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { (&live{src: s}).run(ctx) })
 	wg.Go(func() { (&catchUp{src: s}).run(ctx) })
+	wg.Go(func() { s.wakeReaders(ctx) })
 	for sleep(ctx, s.time.tick) {
 		s.tend(time.Now())
 	}
@@ -215,20 +218,26 @@ func (s *Source) noteLossLocked(reason string) {
 	go s.cfg.Logger.Warn("stream events may have been lost", "reason", reason) // A slow log must not block the reader.
 }
 
-// markUnreadLocked queues a wake-up for the next wakeReaders.
+// markUnreadLocked queues a wake-up for wakeReaders.
 func (s *Source) markUnreadLocked(sub *Subscription) {
 	if !sub.unread {
 		sub.unread = true
 		s.unread = append(s.unread, sub)
+		if len(s.unread) == 1 {
+			s.arrived.raise()
+		}
 	}
 }
 
-// wakeReaders runs before each read from a socket, so a subscription wakes at
-// most once for all the frames that one read brought.
-func (s *Source) wakeReaders() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wakeReadersLocked()
+// wakeReaders wakes subscriptions in rounds: at once on a slow stream, and for
+// many frames at a time on a busy one. A wake-up costs more than reading a frame.
+func (s *Source) wakeReaders(ctx context.Context) {
+	for s.arrived.wait(ctx) {
+		s.mu.Lock()
+		s.wakeReadersLocked()
+		s.mu.Unlock()
+		time.Sleep(s.time.round)
+	}
 }
 
 func (s *Source) wakeReadersLocked() {
@@ -248,6 +257,16 @@ func (c signal) raise() {
 	select {
 	case c <- struct{}{}:
 	default:
+	}
+}
+
+// wait reports false if ctx ended first.
+func (c signal) wait(ctx context.Context) bool {
+	select {
+	case <-c:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

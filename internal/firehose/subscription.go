@@ -135,10 +135,7 @@ func (sub *Subscription) Next(ctx context.Context) (Batch, error) {
 		case ok:
 			return b, nil
 		}
-		select {
-		case <-sub.wake:
-		case <-ctx.Done():
-		}
+		sub.wake.wait(ctx)
 	}
 	return Batch{}, ctx.Err()
 }
