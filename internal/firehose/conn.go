@@ -25,8 +25,6 @@ const (
 	streamPath = "/xrpc/com.atproto.sync.subscribeRepos"
 
 	readBufferBytes = 256 << 10
-	// A read shorter than this means that the socket is drained.
-	shortReadBytes = 32 << 10
 
 	maxRetryAfter = time.Minute
 
@@ -122,30 +120,6 @@ func readFrames(ctx context.Context, ws *websocket.Conn, sock *socket, r reader)
 	}
 }
 
-// socket hooks the reads under a WebSocket, to work once a read and not once a frame.
-type socket struct {
-	net.Conn
-	time    *timing
-	readAt  time.Time
-	drained bool
-	// open is false during the handshake, whose deadline is the dialer's.
-	open bool
-}
-
-func (c *socket) Read(p []byte) (int, error) {
-	if c.open {
-		if c.drained {
-			time.Sleep(c.time.gather - time.Since(c.readAt))
-		}
-		if err := c.SetReadDeadline(time.Now().Add(c.time.dead)); err != nil {
-			return 0, err
-		}
-	}
-	n, err := c.Conn.Read(p)
-	c.readAt, c.drained = time.Now(), n < min(len(p), shortReadBytes)
-	return n, err
-}
-
 // refusal is a failed upgrade.
 type refusal struct {
 	status     int
@@ -171,7 +145,7 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 			if err != nil {
 				return nil, err
 			}
-			sock.Conn = conn
+			sock.TCPConn = conn.(*net.TCPConn)
 			unwatch = context.AfterFunc(ctx, func() { conn.Close() }) // The handshake heeds only deadlines.
 			return sock, nil
 		},

@@ -1,0 +1,58 @@
+package firehose
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+// gatherBytes is how much may arrive during one pause. Linux grows the receive
+// buffer to match, so a pause does not hold the sender up.
+const gatherBytes = 1 << 20
+
+// socket hooks the reads under a WebSocket, to work once a read and not once a frame.
+type socket struct {
+	*net.TCPConn
+	time *timing
+	// open is false during the handshake, whose deadline is the dialer's.
+	open bool
+
+	readAt   time.Time
+	drained  bool // the last read left nothing behind
+	pausedAt time.Time
+	bytes    int // read since then
+}
+
+func (c *socket) Read(p []byte) (int, error) {
+	if c.open {
+		if c.drained {
+			c.gather()
+		}
+		if err := c.SetReadDeadline(time.Now().Add(c.time.dead)); err != nil {
+			return 0, err
+		}
+	}
+	n, err := c.TCPConn.Read(p)
+	c.readAt, c.drained, c.bytes = time.Now(), n < len(p), c.bytes+n
+	return n, err
+}
+
+// gather lets frames pile up in the kernel, unless they come fast enough to fill reads anyway.
+//
+// Sleeping alone saves little, because each packet still wakes the runtime's
+// poller. Raising the low-water mark for the length of the pause stops that.
+func (c *socket) gather() {
+	if c.bytes < gatherBytes/2 {
+		c.setLowWater(gatherBytes)
+		time.Sleep(c.time.gather - time.Since(c.pausedAt))
+		c.setLowWater(1)
+	}
+	c.pausedAt, c.bytes = time.Now(), 0
+}
+
+// setLowWater ignores errors: they mean that the option is unsupported, or that the next read fails too.
+func (c *socket) setLowWater(bytes int) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+	}
+}
