@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
 
 // Class says how urgent a request to a host is. A lower class is more urgent.
@@ -62,31 +63,11 @@ type Shard interface {
 	Work(ctx context.Context, host, did string, t *Turn)
 }
 
-// Mirror takes what listings find to the repos' shards. Its calls return once
-// their effect is durable. Listed is called concurrently for one host.
-type Mirror interface {
-	// BeginPass announces a listing of the whole host. A host's pass numbers
-	// rise. A pass may be abandoned, in which case it gets no EndPass.
-	BeginPass(ctx context.Context, host string, pass uint64) error
-	// Listed delivers one page. It also comes outside any pass, when a new
-	// owner finishes its predecessor's listing.
-	Listed(ctx context.Context, host string, repos []Listed) error
-	// EndPass follows only a complete listing since BeginPass, so that repos
-	// that were not in it can be asked after.
-	EndPass(ctx context.Context, host string, pass uint64) error
-	// LastEvent is when this node last saw a commit of the host on the stream,
-	// or zero. It is called for each owned host a few times a second.
-	LastEvent(host string) time.Time
-}
+// Mirror takes what listings find to the repos' shards.
+type Mirror = sweep.Mirror
 
-// Listed is one row of a host's listing. Its DID is well formed; the rest are
-// unsigned hints.
-type Listed struct {
-	DID    string
-	Rev    atp.Rev // zero if absent or malformed
-	Active bool
-	Status string
-}
+// Listed is one row of a host's listing.
+type Listed = sweep.Listed
 
 // RepoStatus is a host's answer about one account.
 type RepoStatus struct {

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+
+	"github.com/larkfeed/atmirror/internal/hosts/guard"
 )
 
 // ErrRefused means that the guard would not let a request leave: the host is
 // at a private address, or uses plain HTTP or an unusual port.
-var ErrRefused = errors.New("host refused by the address guard")
+var ErrRefused = guard.ErrRefused
 
 // RepoError is a host's verdict on one repo, such as RepoNotFound or
 // RepoDeactivated. Asking again will not change it.
@@ -23,3 +25,6 @@ type HTTPError struct{ Code int }
 func (e *HTTPError) Error() string {
 	return fmt.Sprintf("host answered %d %s", e.Code, http.StatusText(e.Code))
 }
+
+// ErrUnknownHost means that the mirror does not list the host.
+var ErrUnknownHost = errors.New("not a host that this mirror lists")

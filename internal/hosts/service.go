@@ -1,68 +1,146 @@
 // Package hosts is everything that the mirror asks of other people's servers.
+//
+// Each host has one owner, the leader of the shard that its name hashes to. The
+// owner keeps the host's budget and lists its repos. Any node may make requests,
+// but each needs a permit from the owner. The subpackages do the parts:
+//
+//	guard     which addresses may be dialled, and how slow or large a reply may be
+//	budget    when a host can take another request
+//	permit    sharing that among nodes, in order of urgency
+//	dispatch  which wanted repo a node works on next
+//	sweep     when and how a host is listed
+//
+// This package joins them to the cluster and speaks the protocol.
 package hosts
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io"
-	"net/http"
+	"log/slog"
+	"net/url"
+	"strings"
+	"sync"
 
-	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
+	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
 
 // Service is one node's part in talking to hosts.
-type Service struct{}
+type Service struct {
+	cfg     Config
+	log     *slog.Logger
+	cluster placement
+	relays  []string // as Names
+	trusted map[string]bool
+
+	client     *guard.Client
+	broker     *permit.Broker
+	dispatcher *dispatch.Dispatcher
+	sweeps     *sweep.Node
+	found      finds
+
+	add    method[[]string, struct{}]
+	force  method[string, bool]
+	report method[Query, Summary]
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+
+	mu     sync.RWMutex
+	owners map[int]*owner
+}
+
+// placement and method are the parts of package cluster that the service uses.
+type placement interface {
+	Shards() int
+	ShardOf(key string) int
+}
+
+type method[Req, Resp any] interface {
+	Call(ctx context.Context, shard int, req Req) (Resp, error)
+	CallEach(ctx context.Context, reqs map[int]Req) (map[int]Resp, error)
+	CallAll(ctx context.Context, req Req) ([]Resp, error)
+}
 
 // New registers the service's methods, so call it before c.Start.
-func New(Config, *cluster.Cluster, Mirror) *Service { return &Service{} }
+func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
+	s := newService(cfg, c, mirror)
+	s.add = cluster.Register(c, "hosts.add", cluster.Leader, atOwner(s, (*owner).add))
+	s.force = cluster.Register(c, "hosts.force", cluster.Leader, atOwner(s, (*owner).force))
+	s.report = cluster.Register(c, "hosts.report", cluster.Leader, atOwner(s, (*owner).report))
+	s.start(cluster.Register(c, "hosts.permits", cluster.Leader, atOwner(s, (*owner).exchange)).CallEach)
+	return s
+}
+
+func newService(cfg Config, c placement, mirror Mirror) *Service {
+	s := &Service{
+		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
+		client: guard.NewClient(cfg.AllowNet), owners: map[int]*owner{},
+	}
+	s.dispatcher = dispatch.New(s.log)
+	s.sweeps = sweep.NewNode(s.listRepos, mirror, s.log)
+	for _, relay := range cfg.Relays {
+		if name, ok := s.trust(relay); ok {
+			s.relays = append(s.relays, name)
+		}
+	}
+	for _, other := range cfg.Trusted {
+		s.trust(other)
+	}
+	return s
+}
+
+// trust exempts the host of a URL, which may be a WebSocket's, from the guard.
+func (s *Service) trust(rawURL string) (name string, ok bool) {
+	u, err := url.Parse(rawURL)
+	if err == nil {
+		u.User, u.Scheme = nil, strings.Replace(u.Scheme, "ws", "http", 1)
+		name, err = origin(u)
+	}
+	if err != nil {
+		s.log.Warn("ignoring a relay or directory whose URL names no HTTP host")
+		return "", false
+	}
+	s.trusted[name] = true
+	return name, true
+}
+
+func (s *Service) start(send permit.Send) {
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, send)
+	s.background.Go(func() { s.broker.Run(ctx) })
+	if s.cfg.Discover {
+		s.background.Go(func() { every(ctx, announceInterval, func() { s.announce(ctx) }) })
+	}
+}
 
 // Close stops the service's background work.
-func (s *Service) Close() {}
+func (s *Service) Close() {
+	s.stop()
+	s.background.Wait()
+	s.client.Close()
+}
 
-// Lead blocks until ctx ends, owning the hosts that hash to shard and
-// dispatching the shard's wanted repos. It returns once every Work has.
-func (s *Service) Lead(context.Context, int, Shard) error { return errors.ErrUnsupported }
+// atOwner makes a cluster handler of one of owner's methods.
+func atOwner[Req, Resp any](s *Service, fn func(*owner, context.Context, Req) (Resp, error)) func(context.Context, int, Req) (Resp, error) {
+	return func(ctx context.Context, shard int, req Req) (resp Resp, err error) {
+		s.mu.RLock()
+		o := s.owners[shard]
+		s.mu.RUnlock()
+		if o == nil || o.ctx.Err() != nil {
+			return resp, cluster.ErrRetry
+		}
+		if resp, err = fn(o, ctx, req); err != nil && o.ctx.Err() != nil {
+			err = cluster.ErrRetry
+		}
+		return resp, err
+	}
+}
 
 // Notify says that a wanted row was just applied. It does not block.
-func (s *Service) Notify(int, string, Class) {}
-
-// Add makes a host known. It does not block, and repeats are free.
-func (s *Service) Add(string) {}
-
-// Suspect gives every host a listing at full speed.
-func (s *Service) Suspect(context.Context) error { return errors.ErrUnsupported }
-
-// Sweep gives one host a listing at full speed.
-func (s *Service) Sweep(context.Context, string) error { return errors.ErrUnsupported }
-
-// Get makes a guarded, budgeted request. Any status but 429 is a response.
-func (s *Service) Get(context.Context, string, Class) (*http.Response, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// Status asks a host about one account, as urgently as a repair.
-func (s *Service) Status(context.Context, string, string) (RepoStatus, error) {
-	return RepoStatus{}, errors.ErrUnsupported
-}
-
-// Hosts reports on the whole cluster's hosts.
-func (s *Service) Hosts(context.Context, Query) (Summary, error) {
-	return Summary{}, errors.ErrUnsupported
-}
-
-// Turn is one repo's go at its host.
-type Turn struct{ class Class }
-
-// Class is the class under which the repo was wanted.
-func (t *Turn) Class() Class { return t.class }
-
-// GetRepo downloads an export, or with since only what is newer.
-func (t *Turn) GetRepo(context.Context, string, atp.Rev) (io.ReadCloser, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// Status asks the host about one account.
-func (t *Turn) Status(context.Context, string) (RepoStatus, error) {
-	return RepoStatus{}, errors.ErrUnsupported
+func (s *Service) Notify(shard int, host string, class Class) {
+	s.dispatcher.Notify(shard, host, class)
 }

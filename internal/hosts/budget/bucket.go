@@ -1,0 +1,150 @@
+package budget
+
+import "time"
+
+const (
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = 30 * time.Second
+
+	// A slow reply may mean that its request arrived late, so the next window
+	// is put off by up to this much. An unexpected 429 doubles it.
+	firstJitter = 30 * time.Millisecond
+	maxJitter   = time.Second
+	// It is also put off by a 150th of its length, up to this much, for clock
+	// drift and for delays that no reply shows.
+	maxMargin = 250 * time.Millisecond
+)
+
+// bucket is one of a host's rate limits. A request needs the consent of both
+// the ledger and the pace.
+type bucket struct {
+	ledger ledger
+	pace   pace
+
+	heard  bool // a reply has come since this owner took over
+	paused Time // until
+	jitter time.Duration
+	shut   *shutdown
+}
+
+// shutdown lasts from a refusal that headers did not explain to the next success.
+type shutdown struct {
+	since   Time
+	closed  Time // when the host was last known to be shut
+	probe   Time // when the latest pause ended
+	backoff time.Duration
+	pace    pace  // as it was, before any probe
+	reset   int64 // of the window in which it began
+	used    int   // of that window, by the headers
+}
+
+func newBucket() bucket {
+	return bucket{pace: pace{rate: firstRate, tokens: 1}, jitter: firstJitter}
+}
+
+// probing says that only one request at a time may go.
+func (b *bucket) probing() bool { return !b.heard || b.shut != nil }
+
+func (b *bucket) ready(now Time, outstanding int, urgent bool) Time {
+	if at := max(b.paused, b.ledger.ready(now, outstanding, urgent)); at > now {
+		// A host may overstate its window, so it is asked now and then.
+		if outstanding > 0 || now-b.pace.lastTake < MaxPause || b.paused > now {
+			return at
+		}
+	}
+	return b.pace.ready(now)
+}
+
+func (b *bucket) take(now Time) {
+	b.ledger.take(now)
+	b.pace.take(now)
+}
+
+// rate is the allowance in requests a second, or zero if no limit is known.
+func (b *bucket) rate() (r float64) {
+	if b.ledger.limit > 0 {
+		r = b.ledger.rate()
+	}
+	if b.pace.known() && (r == 0 || b.pace.rate < r) {
+		r = b.pace.rate
+	}
+	return r
+}
+
+// answered takes in a reply. Its request was slower than the fastest by late.
+func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) {
+	b.heard = true
+	replied := now - r.Age
+	counted := replied - r.Took + min(late, b.jitter) + min(r.Window/150, maxMargin)
+	explained := r.Limit > 0 && r.Remaining == 0
+	switch {
+	case r.Limit > 0:
+		b.ledger.observe(now, r.Headers, granted, counted, replied)
+		if b.pace.ceiling == 0 && b.ledger.limit > 0 {
+			b.pace.rate = min(max(b.pace.rate, b.ledger.rate()), maxRate)
+		}
+	case r.Outcome == Succeeded:
+		b.ledger.bareSuccess(granted)
+	case r.Outcome != Refused:
+		b.ledger.uncounted(1, granted)
+	}
+	if r.RetryAfter > 0 && (r.Outcome == Refused || r.Outcome == Unavailable) {
+		b.paused = max(b.paused, replied+r.RetryAfter)
+	}
+	switch {
+	case r.Outcome == Refused && explained:
+		b.jitter = min(2*b.jitter, maxJitter)
+		b.paused = max(b.paused, replied+firstBackoff)
+	case r.Outcome == Refused:
+		b.refused(now, granted)
+		b.shut.closed = max(b.shut.closed, replied+r.RetryAfter)
+	case r.Outcome != Unavailable:
+		b.succeeded(now, r, granted)
+	}
+}
+
+func (b *bucket) refused(now, granted Time) {
+	s := b.shut
+	switch {
+	case s == nil:
+		s = &shutdown{since: now, backoff: max(firstBackoff, b.pace.round/8), pace: b.pace, reset: b.ledger.reset}
+		if b.ledger.seen {
+			s.used = b.ledger.limit - b.ledger.remaining
+		}
+		b.shut = s
+	case granted < s.probe:
+		return // It left before we knew.
+	default:
+		s.backoff *= 2
+	}
+	s.closed, s.backoff = now, min(s.backoff, maxBackoff)
+	s.probe = now + s.backoff
+	if l := &b.ledger; l.seen && l.end > now {
+		// The window's end is the likeliest time to reopen, and a certain one
+		// if the limit is known to be overstated.
+		if l.end < s.probe || l.hidden > 0 || l.step > 0 {
+			s.probe = min(l.end, now+MaxPause)
+		}
+	}
+	b.paused = max(b.paused, s.probe)
+}
+
+func (b *bucket) succeeded(now Time, r Report, granted Time) {
+	s := b.shut
+	switch {
+	case s == nil:
+	case granted < s.since:
+		if r.Limit > 0 && r.Reset == s.reset {
+			s.used = max(s.used, r.Limit-r.Remaining)
+		}
+	default:
+		b.shut = nil
+		// Shut until the window ended: the limit is overstated. Open sooner:
+		// another limiter stands in front, and only pacing can suit it.
+		newWindow := r.Limit > 0 && !b.ledger.names(s.reset)
+		if !newWindow || !b.ledger.overstated(s.used) {
+			b.pace.reopened(s.pace, (s.closed+granted)/2-s.since)
+		}
+	}
+	b.pace.succeeded(now)
+}

@@ -1,0 +1,91 @@
+package budget
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// MaxPause caps every wait that a host can ask for: the reference PDS's
+	// five-minute window and a little more.
+	MaxPause  = 330 * time.Second
+	maxWindow = 24 * time.Hour
+	// A reset value below this is a delay in seconds, not a Unix time.
+	firstUnixTime = 1_000_000_000
+)
+
+// Headers is what one reply said about its rate limit.
+type Headers struct {
+	_ struct{} `cbor:",toarray"`
+
+	Limit     int // zero if the reply named no usable limit
+	Remaining int
+	Window    time.Duration // zero if not stated
+	// Reset is the host's own time, in seconds, for the end of the window. We
+	// use it only to tell windows apart, so the host's clock may be wrong.
+	Reset      int64
+	ResetIn    time.Duration // the window ends no later than this; zero if unknown
+	RetryAfter time.Duration
+}
+
+// ParseHeaders reads RateLimit-* and Retry-After, ignoring what it cannot use.
+// Times are taken relative to the reply's Date; now stands in if there is none.
+func ParseHeaders(h http.Header, now time.Time) (out Headers) {
+	field := func(name string) (int64, bool) {
+		text := h.Get("Ratelimit-" + name)
+		if text == "" {
+			text = h.Get("X-Ratelimit-" + name)
+		}
+		return leadingNumber(text)
+	}
+	limit, hasLimit := field("Limit")
+	retry := h.Get("Retry-After")
+	if !hasLimit && retry == "" {
+		return out
+	}
+	if date, err := http.ParseTime(h.Get("Date")); err == nil {
+		now = date
+	}
+	if seconds, ok := leadingNumber(retry); ok {
+		out.RetryAfter = secondsUpTo(seconds, MaxPause)
+	} else if at, err := http.ParseTime(retry); err == nil {
+		out.RetryAfter = min(max(at.Sub(now), 0), MaxPause)
+	}
+
+	remaining, hasRemaining := field("Remaining")
+	if limit <= 0 || limit > 1<<30 || !hasRemaining {
+		return out
+	}
+	if _, w, ok := strings.Cut(h.Get("Ratelimit-Policy"), "w="); ok {
+		seconds, _ := leadingNumber(w)
+		out.Window = secondsUpTo(seconds, maxWindow)
+	}
+	if reset, ok := field("Reset"); ok {
+		if reset < firstUnixTime {
+			reset += now.Unix()
+		}
+		// Both times were rounded down.
+		out.Reset, out.ResetIn = reset, secondsUpTo(reset+1-now.Unix(), maxWindow)
+	}
+	if out.Window > 0 || out.ResetIn > 0 {
+		out.Limit, out.Remaining = int(limit), int(min(max(remaining, 0), limit))
+	}
+	return out
+}
+
+func leadingNumber(text string) (int64, bool) {
+	if end := strings.IndexAny(text, ",;. "); end >= 0 {
+		text = text[:end]
+	}
+	if text == "" {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(text, 10, 48)
+	return n, err == nil
+}
+
+func secondsUpTo(seconds int64, limit time.Duration) time.Duration {
+	return time.Duration(min(max(seconds, 0), int64(limit/time.Second))) * time.Second
+}

@@ -1,0 +1,293 @@
+// Package budget decides when a request may go to a host. It does no I/O and
+// reads no clock: the host's owner passes the time in, and reports each reply.
+//
+// The obvious design, a token bucket at the advertised rate, has to choose
+// between refusals and waste: requests bunch on the way, the window's end is
+// stated only to the second, and a pause is never made up. So two separate
+// checks must agree instead.
+//
+// The ledger follows the host's own count. Its credit is the least Remaining
+// seen in this window, less the permits not yet reported, which is safe in
+// whatever order requests arrive. The window is over one window's length after
+// its first request was sent. Half of the allowance for the time left is held
+// back for repairs, and released as the time runs out.
+//
+// The pace covers limits that nobody states. It doubles until a refusal, falls
+// to the rate that the host bore, climbs to just under the rate refused, and
+// stays there for a minute before it tries for more.
+//
+// A host's routes are taken to share one limit until replies prove otherwise.
+package budget
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Time is a reading of the owner's monotonic clock. It is above zero.
+type Time = time.Duration
+
+// Route is a kind of request that a host may limit apart from the others.
+type Route uint8
+
+// The routes. Export never shares a limit.
+const (
+	General Route = iota
+	Repo          // getRepo
+	Export        // the directory's export
+
+	NumRoutes = 3
+)
+
+// Outcome is what became of a permit.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Unused      Outcome = iota // no request was sent
+	Abandoned                  // we gave up before the reply
+	Failed                     // the host did not answer
+	Unavailable                // 502, 503 or 504
+	Refused                    // 429
+	Succeeded                  // 2xx
+	Answered                   // any other reply
+)
+
+// Ticket names the permits that were granted on one route at one time.
+type Ticket uint64
+
+// Report says what became of one permit.
+type Report struct {
+	_ struct{} `cbor:",toarray"`
+
+	Ticket  Ticket
+	Route   Route
+	Outcome Outcome
+	Took    time.Duration // from sending the request to the reply's headers
+	Age     time.Duration // from then until this report
+	Headers
+}
+
+const (
+	// An unreported permit is charged as spent after this long.
+	permitLife = 3 * time.Second
+	// How soon to ask again when only a report can change the answer.
+	awaitReport = 20 * time.Millisecond
+
+	// A host is down after so many failures running, and is then probed ever
+	// more rarely, but often enough to leave most of the ten minutes for repair.
+	downAfter      = 4
+	firstDownPause = 250 * time.Millisecond
+	maxDownPause   = time.Minute
+)
+
+// proof is why Repo is thought to have a limit of its own.
+type proof uint8
+
+const (
+	none       proof = iota
+	otherLimit       // void once the limits are alike: one limit may have changed
+	otherCount       // void at a 429 that the separate counts did not foresee
+)
+
+// Host is the budget of one host.
+type Host struct {
+	buckets [NumRoutes]bucket
+	routes  [NumRoutes]route
+	apart   proof
+	ticket  Ticket
+
+	failures     int
+	downSince    Time // when the latest pause began
+	downUntil    Time
+	maxDownPause time.Duration
+
+	Refusals int64 // 429 replies
+}
+
+type route struct {
+	batches     []batch // oldest first
+	outstanding int
+	fastest     time.Duration
+
+	last   Headers // of the latest success
+	lastAt Time
+}
+
+type batch struct {
+	ticket  Ticket
+	granted Time
+	n       int
+}
+
+// New returns the budget of a host of which nothing is known. Its tickets
+// count up from first. An essential host, one that everything waits for, is
+// probed every two seconds while it is down.
+func New(first Ticket, essential bool) *Host {
+	h := &Host{ticket: first, maxDownPause: maxDownPause}
+	if essential {
+		h.maxDownPause = 2 * time.Second
+	}
+	for r := range h.buckets {
+		h.buckets[r] = newBucket()
+	}
+	return h
+}
+
+// Bucket names the route whose limit r counts against.
+func (h *Host) Bucket(r Route) Route {
+	if r == Repo && h.apart == none {
+		return General
+	}
+	return r
+}
+
+// Ready is the earliest time at which a request may go; now, if one may go at
+// once. A report can bring it forward. Urgent requests may use the reserve.
+func (h *Host) Ready(now Time, r Route, urgent bool) Time {
+	h.expire(now)
+	b, outstanding, all := &h.buckets[h.Bucket(r)], 0, 0
+	for other := range Route(NumRoutes) {
+		all += h.routes[other].outstanding
+		if h.Bucket(other) == h.Bucket(r) {
+			outstanding += h.routes[other].outstanding
+		}
+	}
+	switch {
+	case h.downUntil > now:
+		return h.downUntil
+	case h.Down() && all > 0, b.probing() && outstanding > 0:
+		return max(now+awaitReport, b.paused)
+	}
+	return b.ready(now, outstanding, urgent)
+}
+
+// Take grants a permit. Ready must just have allowed it.
+func (h *Host) Take(now Time, r Route) Ticket {
+	h.buckets[h.Bucket(r)].take(now)
+	rt := &h.routes[r]
+	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
+		h.ticket++
+		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now})
+	}
+	last := &rt.batches[len(rt.batches)-1]
+	last.n++
+	rt.outstanding++
+	return last.ticket
+}
+
+func (h *Host) expire(now Time) {
+	for r := range Route(NumRoutes) {
+		rt := &h.routes[r]
+		for len(rt.batches) > 0 && (rt.batches[0].n == 0 || now-rt.batches[0].granted > permitLife) {
+			h.buckets[h.Bucket(r)].ledger.uncounted(rt.batches[0].n, rt.batches[0].granted)
+			rt.outstanding -= rt.batches[0].n
+			rt.batches = rt.batches[1:]
+		}
+	}
+}
+
+// Observe takes in a report, also on a permit that expired or that an earlier
+// owner granted.
+func (h *Host) Observe(now Time, r Report) {
+	rt := &h.routes[r.Route]
+	granted := now - r.Age - r.Took
+	i, open := slices.BinarySearchFunc(rt.batches, r.Ticket, func(b batch, t Ticket) int { return cmp.Compare(b.ticket, t) })
+	if open = open && rt.batches[i].n > 0; open {
+		granted = rt.batches[i].granted
+		rt.batches[i].n--
+		rt.outstanding--
+	}
+	if r.Outcome == Succeeded {
+		h.compareRoutes(now, r, granted)
+	} else if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {
+		h.apart = none
+	}
+	b := &h.buckets[h.Bucket(r.Route)]
+	switch r.Outcome {
+	case Unused:
+		if open {
+			b.pace.tokens++
+		}
+		return
+	case Abandoned, Failed:
+		if open {
+			b.ledger.uncounted(1, granted)
+		}
+	default:
+		// The floor creeps up so that it follows a path that has got longer.
+		rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
+		b.answered(now, r, granted, r.Took-rt.fastest)
+	}
+	switch r.Outcome {
+	case Abandoned:
+	case Failed, Unavailable:
+		h.failed(now, granted)
+	case Refused:
+		h.Refusals++
+		fallthrough
+	default:
+		h.failures, h.downUntil = 0, 0
+	}
+}
+
+func (h *Host) failed(now, granted Time) {
+	if h.Down() && granted < h.downSince {
+		return
+	}
+	if h.failures++; h.Down() {
+		h.downSince = now
+		h.downUntil = now + min(firstDownPause<<min(h.failures-downAfter, 16), h.maxDownPause)
+	}
+}
+
+// compareRoutes looks for proof that Repo and General are counted apart, in a
+// request that left after the other route's latest reply had come.
+func (h *Host) compareRoutes(now Time, r Report, granted Time) {
+	if r.Route == Export {
+		return
+	}
+	this, other := &h.routes[r.Route], &h.routes[Repo-r.Route]
+	previous, previousAt := other.last, other.lastAt
+	this.last, this.lastAt = r.Headers, now
+	if previousAt == 0 {
+		return
+	}
+	ordered := granted >= previousAt
+	stillOpen := now-previousAt < previous.ResetIn-2*time.Second
+	sameWindow := r.Limit > 0 && r.Reset == previous.Reset
+	alike := r.Limit == previous.Limit && r.Window == previous.Window
+	switch {
+	case !alike && (now-previousAt < permitLife || stillOpen):
+		h.setApart(otherLimit)
+	case !alike:
+	case sameWindow && (r.Remaining == previous.Remaining || ordered && r.Remaining > previous.Remaining),
+		stillOpen && (r.Reset > previous.Reset+1 || ordered && r.Reset < previous.Reset-1):
+		h.setApart(otherCount)
+	case h.apart == otherLimit:
+		h.apart = none
+	}
+}
+
+func (h *Host) setApart(why proof) {
+	if h.apart == none {
+		// The one ledger has followed both counts, so both start afresh.
+		general := &h.buckets[General]
+		general.ledger, general.heard = ledger{}, false
+		h.buckets[Repo] = *general
+		h.buckets[Repo].shut = nil
+	}
+	h.apart = why
+}
+
+// Down says whether the host has stopped answering.
+func (h *Host) Down() bool { return h.failures >= downAfter }
+
+// Paused is how much longer r's bucket is shut by a refusal or by failures.
+func (h *Host) Paused(now Time, r Route) time.Duration {
+	return max(h.buckets[h.Bucket(r)].paused, h.downUntil, now) - now
+}
+
+// Rate is r's allowance in requests a second, or zero if no limit is known.
+func (h *Host) Rate(r Route) float64 { return h.buckets[h.Bucket(r)].rate() }

@@ -1,0 +1,310 @@
+package budget
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// limiter is a server's rate limit: a fixed window, or a token bucket.
+type limiter struct {
+	limit     int
+	window    time.Duration
+	aligned   bool    // windows start on the clock, not at a first request
+	bucket    bool    // a token bucket that holds limit
+	advertise float64 // the limit claimed, as a multiple
+	bare      bool    // no RateLimit headers
+	retry     bool    // Retry-After even when bare
+
+	end    Time
+	used   int
+	tokens float64
+	filled Time
+}
+
+var hostEpoch = time.Unix(1_800_000_000, 370_000_000)
+
+func (l *limiter) serve(now Time) (Outcome, Headers) {
+	if l.limit == 0 {
+		return Succeeded, Headers{}
+	}
+	if l.bucket {
+		rate := float64(l.limit) / l.window.Seconds()
+		l.tokens = max(0, l.tokens-rate*(now-l.filled).Seconds())
+		l.filled, l.used, l.end = now, int(l.tokens+0.999), now+seconds(l.tokens/rate)
+	} else if now >= l.end {
+		l.end, l.used = now+l.window, 0
+		if l.aligned {
+			l.end = l.end.Truncate(l.window)
+		}
+	}
+	outcome := Refused
+	if l.used < l.limit {
+		outcome = Succeeded
+		l.used++
+		l.tokens++
+	}
+	h := http.Header{"Date": {hostEpoch.Add(now).UTC().Format(http.TimeFormat)}}
+	claimed := int(float64(l.limit) * max(l.advertise, 1))
+	if !l.bare && (outcome == Succeeded || claimed == l.limit) {
+		h.Set("RateLimit-Limit", strconv.Itoa(claimed))
+		h.Set("RateLimit-Remaining", strconv.Itoa(claimed-l.used))
+		h.Set("RateLimit-Reset", strconv.FormatInt(hostEpoch.Add(l.end).Unix(), 10))
+		h.Set("RateLimit-Policy", strconv.Itoa(claimed)+";w="+strconv.Itoa(int(l.window.Seconds())))
+	}
+	if outcome == Refused && (len(h) > 1 || l.retry) {
+		h.Set("Retry-After", strconv.Itoa(int((l.end-now).Seconds())+1))
+	}
+	return outcome, ParseHeaders(h, time.Unix(0, 0))
+}
+
+type event struct {
+	at Time
+	do func()
+}
+
+type events []event
+
+func (e events) Len() int           { return len(e) }
+func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
+func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)        { *e = append(*e, x.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+// world drives a budget with endless demand, on a made-up clock, through a
+// network that delays, reorders and batches as the real one does.
+type world struct {
+	rng      *rand.Rand
+	now      Time
+	queue    events
+	host     *Host
+	limiters map[Route]*limiter // the routes in demand
+	latency  time.Duration
+	urgent   bool
+	dead     bool
+
+	sent, ok, refused int
+}
+
+func newWorld(seed uint64, latency time.Duration, limiters map[Route]*limiter) *world {
+	return &world{rng: rand.New(rand.NewPCG(seed, 1)), now: time.Second, host: New(0, false), limiters: limiters, latency: latency}
+}
+
+func (w *world) after(d time.Duration, do func()) { heap.Push(&w.queue, event{w.now + d, do}) }
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(d))) }
+
+func (w *world) run(d time.Duration) {
+	w.sent, w.ok, w.refused = 0, 0, 0
+	for end := w.now + d; w.now < end; {
+		tick := w.now + 5*time.Millisecond + w.upTo(15*time.Millisecond)
+		for len(w.queue) > 0 && w.queue[0].at <= tick {
+			e := heap.Pop(&w.queue).(event)
+			w.now = e.at
+			e.do()
+		}
+		w.now = tick
+		for granted := true; granted; {
+			granted = false
+			first := w.rng.IntN(NumRoutes)
+			for i := range NumRoutes {
+				if r := Route((first + i) % NumRoutes); w.limiters[r] != nil && w.host.Ready(w.now, r, w.urgent) <= w.now {
+					w.send(r, w.host.Take(w.now, r))
+					granted = true
+				}
+			}
+		}
+	}
+}
+
+func (w *world) send(route Route, ticket Ticket) {
+	w.sent++
+	sent := w.now
+	w.after(time.Millisecond+w.upTo(8*time.Millisecond), func() {
+		r := Report{Ticket: ticket, Route: route, Outcome: Failed}
+		if !w.dead {
+			r.Outcome, r.Headers = w.limiters[route].serve(w.now)
+		}
+		switch r.Outcome {
+		case Succeeded:
+			w.ok++
+		case Refused:
+			w.refused++
+		}
+		back := w.latency + w.upTo(w.latency/4+1)
+		r.Took, r.Age = w.now+back-sent, w.upTo(20*time.Millisecond)
+		w.after(back+r.Age, func() { w.host.Observe(w.now, r) })
+	})
+}
+
+// check runs for d, and wants 95% of rate used and under 0.5% refused.
+func (w *world) check(t *testing.T, d time.Duration, rate float64) {
+	t.Helper()
+	w.run(d)
+	used, refused := float64(w.ok)/d.Seconds()/rate, float64(w.refused)/float64(w.sent)
+	t.Logf("used %.1f%%, refused %.2f%% (%d)", 100*used, 100*refused, w.refused)
+	assert.GreaterOrEqual(t, used, 0.95)
+	assert.Less(t, refused, 0.005)
+}
+
+const ms = time.Millisecond
+
+func TestUsesTheAllowanceWithFewRefusals(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		limiter limiter
+		latency time.Duration
+		run     time.Duration
+		exact   bool // no refusal at all is allowed
+	}{
+		{"50 a second", limiter{limit: 50, window: time.Second}, 40 * ms, time.Minute, true},
+		{"50 a second, aligned", limiter{limit: 50, window: time.Second, aligned: true}, 40 * ms, time.Minute, true},
+		{"50 a second, slow pages", limiter{limit: 50, window: time.Second}, 550 * ms, 2 * time.Minute, true},
+		{"2 a second", limiter{limit: 2, window: time.Second}, 40 * ms, time.Minute, true},
+		{"ten seconds", limiter{limit: 500, window: 10 * time.Second, aligned: true}, 40 * ms, time.Minute, true},
+		{"reference PDS", limiter{limit: 6000, window: 5 * time.Minute}, 100 * ms, 15 * time.Minute, true},
+		{"token bucket", limiter{limit: 500, window: 10 * time.Second, bucket: true}, 40 * ms, 3 * time.Minute, false},
+		{"overstated, short", limiter{limit: 50, window: time.Second, advertise: 2}, 40 * ms, 2 * time.Minute, false},
+		{"overstated, long", limiter{limit: 3000, window: 5 * time.Minute, advertise: 2}, 40 * ms, 20 * time.Minute, false},
+		{"bare, short", limiter{limit: 50, window: time.Second, bare: true}, 40 * ms, 5 * time.Minute, false},
+		{"bare, short, Retry-After", limiter{limit: 50, window: time.Second, bare: true, retry: true}, 40 * ms, 20 * time.Minute, false},
+		{"bare, ten seconds", limiter{limit: 500, window: 10 * time.Second, bare: true}, 40 * ms, 10 * time.Minute, false},
+		{"bare, long", limiter{limit: 3000, window: 5 * time.Minute, bare: true}, 40 * ms, 2 * time.Hour, false},
+		{"bare token bucket", limiter{limit: 100, window: 2 * time.Second, bare: true, bucket: true}, 40 * ms, 5 * time.Minute, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				l := c.limiter
+				w := newWorld(seed, c.latency, map[Route]*limiter{Repo: &l})
+				w.check(t, c.run, float64(l.limit)/l.window.Seconds())
+				if c.exact {
+					assert.Zero(t, w.refused)
+				}
+			}
+		})
+	}
+}
+
+func TestFollowsALimitThatChanges(t *testing.T) {
+	for name, base := range map[string]limiter{"stated": {}, "overstated": {advertise: 2}, "bare": {bare: true}} {
+		t.Run(name, func(t *testing.T) {
+			l := base
+			l.window = time.Second
+			w := newWorld(1, 40*ms, map[Route]*limiter{Repo: &l})
+			for _, l.limit = range []int{50, 20, 100} {
+				if l.bare {
+					w.run(150 * time.Second) // Only trial can find a bare limit that has risen.
+				}
+				w.check(t, 3*time.Minute, float64(l.limit))
+			}
+		})
+	}
+}
+
+func TestTellsSharedLimitsFromSeparateOnes(t *testing.T) {
+	one := func() *limiter { return &limiter{limit: 50, window: time.Second, aligned: true} }
+	shared := one()
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: shared, General: shared})
+	w.check(t, time.Minute, 50)
+	assert.Zero(t, w.refused)
+	assert.Equal(t, General, w.host.Bucket(Repo))
+
+	w.limiters[Repo] = &limiter{limit: 100, window: time.Second}
+	w.check(t, time.Minute, 150)
+	w.limiters[Repo] = shared
+	w.check(t, 2*time.Minute, 50)
+
+	w = newWorld(1, 40*ms, map[Route]*limiter{Repo: one(), General: one()})
+	w.check(t, time.Minute, 100)
+	w = newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 6000, window: 5 * time.Minute}, General: {limit: 3000, window: 5 * time.Minute}})
+	w.check(t, 10*time.Minute, 30)
+	assert.Zero(t, w.refused)
+}
+
+func TestNoLimitReachesThousandsWithinSeconds(t *testing.T) {
+	w := newWorld(1, 20*ms, map[Route]*limiter{Repo: {}})
+	w.run(4 * time.Second)
+	w.run(time.Second)
+	assert.Greater(t, w.ok, 3000)
+}
+
+func TestRepairsFindRoomInAWindowThatBackfillWants(t *testing.T) {
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 6000, window: 5 * time.Minute}})
+	w.run(100 * time.Second)
+	w.urgent = true
+	w.run(5 * time.Second)
+	assert.Greater(t, w.ok, 1000)
+	assert.Zero(t, w.refused)
+}
+
+func TestNewOwnersStayUnderTheLimit(t *testing.T) {
+	for _, window := range []time.Duration{time.Second, 10 * time.Second, 5 * time.Minute} {
+		w := newWorld(2, 40*ms, map[Route]*limiter{Repo: {limit: 10 * int(window.Seconds()), window: window}})
+		served := 0
+		for i := range 100 {
+			w.urgent = i%2 == 0
+			w.run(2*time.Second + w.upTo(20*time.Second))
+			require.Zero(t, w.refused, "window %v, owner %d", window, i)
+			served += w.ok
+			next := New(Ticket(i+1)<<32, false)
+			next.Restore(w.now, w.host.Save(w.now))
+			w.host = next
+		}
+		assert.Greater(t, float64(served), 0.8*10*w.now.Seconds())
+	}
+}
+
+func TestAPauseOutlivesItsOwner(t *testing.T) {
+	h := New(0, false)
+	h.Observe(time.Second, Report{Route: Repo, Outcome: Refused, Headers: Headers{RetryAfter: 100 * time.Second}})
+	next := New(0, false)
+	next.Restore(time.Hour, h.Save(11*time.Second))
+	assert.InDelta(t, 93, (next.Ready(time.Hour, Repo, true) - time.Hour).Seconds(), 3)
+}
+
+func TestADeadHostIsProbedRarelyButFoundAgain(t *testing.T) {
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 50, window: time.Second}})
+	w.run(10 * time.Second)
+	w.dead = true
+	w.run(time.Minute)
+	w.run(10 * time.Minute)
+	assert.True(t, w.host.Down())
+	assert.InDelta(t, 10, w.sent, 1)
+	w.dead = false
+	w.run(maxDownPause)
+	w.check(t, time.Minute, 50)
+}
+
+func TestParseHeaders(t *testing.T) {
+	const date = "Tue, 05 Jan 2027 10:53:21 GMT"
+	for _, c := range []struct {
+		header map[string]string
+		want   Headers
+	}{
+		{map[string]string{"RateLimit-Limit": "6000", "RateLimit-Remaining": "0", "RateLimit-Reset": "1799146677", "RateLimit-Policy": "6000;w=300", "Retry-After": "277"},
+			Headers{Limit: 6000, Window: 300 * time.Second, Reset: 1799146677, ResetIn: 277 * time.Second, RetryAfter: 277 * time.Second}},
+		{map[string]string{"X-RateLimit-Limit": "10, 10;w=60", "X-RateLimit-Remaining": "99", "X-RateLimit-Reset": "30"},
+			Headers{Limit: 10, Remaining: 10, Reset: 1799146431, ResetIn: 31 * time.Second}},
+		{map[string]string{"Retry-After": "Tue, 05 Jan 2027 10:53:31 GMT"}, Headers{RetryAfter: 10 * time.Second}},
+		{map[string]string{"Retry-After": "99999999999"}, Headers{RetryAfter: MaxPause}},
+		{map[string]string{"Retry-After": "-5", "RateLimit-Limit": "0", "RateLimit-Remaining": "0"}, Headers{}},
+		{map[string]string{"RateLimit-Limit": "10", "RateLimit-Remaining": "5"}, Headers{}},
+		{map[string]string{"RateLimit-Limit": "many", "Retry-After": "soon"}, Headers{}},
+	} {
+		h := http.Header{"Date": {date}}
+		for k, v := range c.header {
+			h.Set(k, v)
+		}
+		assert.Equal(t, c.want, ParseHeaders(h, time.Unix(5, 0)), "%v", c.header)
+	}
+}

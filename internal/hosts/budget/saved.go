@@ -1,0 +1,72 @@
+package budget
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// Saved is what a new owner must know. It is comparable, and coarse enough to
+// change seldom. It holds durations, never times, as clocks may be skewed.
+type Saved struct {
+	Apart   bool                   `cbor:"1,keyasint,omitempty"`
+	Buckets [NumRoutes]SavedBucket `cbor:"2,keyasint"`
+}
+
+// SavedBucket is one bucket of Saved.
+type SavedBucket struct {
+	Limit   int           `cbor:"1,keyasint,omitempty"`
+	Hidden  int           `cbor:"2,keyasint,omitempty"`
+	Window  time.Duration `cbor:"3,keyasint,omitempty"`
+	Rate    float64       `cbor:"4,keyasint,omitempty"`
+	Ceiling float64       `cbor:"5,keyasint,omitempty"`
+	Round   time.Duration `cbor:"6,keyasint,omitempty"`
+	Pause   time.Duration `cbor:"7,keyasint,omitempty"`
+}
+
+// Save returns the state to replicate.
+func (h *Host) Save(now Time) Saved {
+	s := Saved{Apart: h.apart != none}
+	for r := range h.buckets {
+		b, out := &h.buckets[r], &s.Buckets[r]
+		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round}
+		switch {
+		case b.pace.ceiling > 0:
+			out.Rate = roundDown(b.pace.rate, 1.05)
+		case b.ledger.limit == 0 && b.pace.rate >= 256:
+			out.Rate = roundDown(b.pace.rate, 4)
+		}
+		if left := b.paused - now; left > 0 {
+			step := time.Second
+			if left > 5*time.Second {
+				step *= 5
+			}
+			out.Pause = left.Truncate(step) + step
+		}
+	}
+	return s
+}
+
+func roundDown(x, base float64) float64 {
+	return math.Pow(base, math.Floor(math.Log(x)/math.Log(base)))
+}
+
+// Restore carries on from an earlier owner, whose permits are all void by start.
+func (h *Host) Restore(start Time, s Saved) {
+	if s.Apart {
+		h.apart = otherCount
+	}
+	for r, saved := range s.Buckets {
+		b := &h.buckets[r]
+		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
+		b.pace.rate, b.pace.ceiling, b.pace.round = cmp.Or(saved.Rate, firstRate), saved.Ceiling, saved.Round
+		b.pace.lastTake = start
+		b.paused = start + max(saved.Pause, b.ledger.handover())
+	}
+}
+
+// Paused says whether s holds a pause, and so will change with time alone.
+func (s Saved) Paused() bool {
+	return slices.ContainsFunc(s.Buckets[:], func(b SavedBucket) bool { return b.Pause > 0 })
+}

@@ -1,0 +1,155 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/guard"
+)
+
+const (
+	announceInterval = 100 * time.Millisecond
+	announceTimeout  = 2 * time.Second
+
+	// A relay is asked for its hosts again after a wait that doubles between these.
+	firstDiscovery = 2 * time.Second
+	maxDiscovery   = time.Minute
+	maxHostPages   = 2 * MaxHosts / 200
+)
+
+// finds are the hosts that this node has come across.
+type finds struct {
+	mu      sync.RWMutex
+	seen    map[string]struct{}
+	pending []string // their owners have not confirmed
+}
+
+// Add makes a host known, so that it is listed. It does not block, and repeats
+// are free.
+func (s *Service) Add(host string) {
+	if !s.cfg.Discover {
+		return
+	}
+	f := &s.found
+	f.mu.RLock()
+	_, seen := f.seen[host]
+	f.mu.RUnlock()
+	if seen {
+		return
+	}
+	name, err := Name(host)
+	if err != nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.seen == nil || len(f.seen) >= 2*MaxHosts {
+		f.seen = map[string]struct{}{}
+	}
+	if len(f.pending) < MaxHosts {
+		f.seen[strings.Clone(host)] = struct{}{}
+		f.pending = append(f.pending, name)
+	}
+}
+
+// announce tells owners of new hosts.
+func (s *Service) announce(ctx context.Context) {
+	if s.cluster.Shards() == 0 {
+		return
+	}
+	f := &s.found
+	f.mu.Lock()
+	pending := f.pending
+	f.pending = nil
+	f.mu.Unlock()
+	if len(pending) == 0 {
+		return
+	}
+	byShard := map[int][]string{}
+	for _, name := range pending {
+		shard := s.cluster.ShardOf(name)
+		byShard[shard] = append(byShard[shard], name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	confirmed, _ := s.add.CallEach(ctx, byShard) // The rest are sent again.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for shard, names := range byShard {
+		if _, ok := confirmed[shard]; !ok {
+			f.pending = append(f.pending, names...)
+		}
+	}
+}
+
+// discover keeps asking a source of the stream for its hosts.
+func (s *Service) discover(ctx context.Context, relay string) {
+	failing := false
+	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, maxDiscovery) {
+		err := s.readHosts(ctx, relay)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", relay, "error", err)
+		}
+		failing = err != nil
+		sleep(ctx, wait)
+	}
+}
+
+func (s *Service) readHosts(ctx context.Context, relay string) error {
+	var cursors []string
+	for cursor := ""; len(cursors) < maxHostPages; {
+		names, next, err := s.listHosts(ctx, relay, cursor)
+		if e, ok := errors.AsType[*HTTPError](err); ok && cursor == "" && lacksMethod(e.Code) {
+			s.Add(relay) // It is a host itself.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, name := range names {
+			s.Add(endpointOf(name, relay, s.cfg.AllowNet))
+		}
+		if next == "" || slices.Contains(cursors, next) {
+			return nil
+		}
+		cursor, cursors = next, append(cursors, next)
+	}
+	return errors.New("the list of hosts does not end")
+}
+
+// lacksMethod says whether a status means that a server has no such method. The
+// reference PDS answers 401, as it would pass the call on for a user.
+func lacksMethod(code int) bool {
+	return code == http.StatusNotImplemented || code/100 == 4 && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout
+}
+
+// endpointOf adds a scheme to a bare host name. That is HTTPS, unless a relay
+// on plain HTTP names an address inside allow, as in a test network.
+func endpointOf(name, relay string, allow guard.AllowNet) string {
+	if strings.Contains(name, "://") {
+		return name
+	}
+	hostname := (&url.URL{Host: name}).Hostname()
+	if hostname == "localhost" {
+		hostname = "127.0.0.1"
+	}
+	if addr, err := netip.ParseAddr(hostname); err == nil && allow.Contains(addr) && strings.HasPrefix(relay, "http://") {
+		return "http://" + name
+	}
+	return "https://" + name
+}
+
+// fullName is Name for what an operator typed, which may lack its scheme.
+func (s *Service) fullName(host string) (string, error) {
+	relay := ""
+	if len(s.relays) > 0 {
+		relay = s.relays[0]
+	}
+	return Name(endpointOf(host, relay, s.cfg.AllowNet))
+}

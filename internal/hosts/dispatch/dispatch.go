@@ -1,0 +1,289 @@
+// Package dispatch decides which wanted repo a node works on next.
+//
+// The queue itself is on disk, as rows in the repos' shards. Memory holds only
+// a queue for each host and class that has rows: a place in each shard's rows,
+// and the next few DIDs. Every step takes constant time.
+//
+// Three bounds apply. A queue has a window of jobs at its host, which opens as
+// downloads succeed. The node has slots, and starts nothing while they are
+// taken, so jobs that block after their download hold back the rest. A job that
+// has waited a moment for its permit or its host gives up its slot, so a slow
+// host costs only its own window. Last, windows shrink as the node fills with
+// such jobs. Repairs have slots of their own.
+package dispatch
+
+import (
+	"context"
+	"log/slog"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+const (
+	// Each pool has this many slots. A job keeps one for slotGrace while it
+	// waits, so a pool can start 5,000 slow jobs a second.
+	slots     = 256
+	slotGrace = 50 * time.Millisecond
+	// A queue gets a 16th of the room left under crowdedJobs, and at least one
+	// job until the pool has maxJobs.
+	crowdedJobs = 2048
+	maxJobs     = 8192
+
+	firstWindow = 4
+	maxWindow   = 64
+
+	retryRead = time.Second
+)
+
+// Source is a shard's wanted rows, and the work on them.
+type Source interface {
+	// Wanted returns up to n DIDs that follow after; fewer means the end.
+	Wanted(host string, c priority.Class, after string, n int) ([]string, error)
+	// Run waits for a permit, calls Admit, and if that succeeds does the work.
+	Run(ctx context.Context, j *Job)
+}
+
+// Dispatcher runs one node's jobs.
+type Dispatcher struct {
+	log *slog.Logger
+
+	mu     sync.Mutex
+	shards map[int]*shard
+	queues map[queueKey]*queue
+	claims map[claim]*Job
+	ready  [priority.NumClasses]readyList
+	picker priority.Picker
+	pools  [2]pool // repairs; the rest
+}
+
+type shard struct {
+	ctx    context.Context
+	source Source
+	busy   sync.WaitGroup
+	ended  bool
+}
+
+type pool struct {
+	held int // slots
+	jobs int // admitted and not finished
+}
+
+type claim struct{ host, did string }
+
+type queueKey struct {
+	host  string
+	class priority.Class
+}
+
+type queue struct {
+	queueKey
+	lanes []lane // read in turn, from the front
+	next  []item
+
+	listed  bool // in a readyList
+	reading bool
+	level   uint8
+
+	jobs              int
+	out, window       int // jobs asking or at the host, and their bound
+	asking, maxAsking int // those that wait for a permit; the bound rises while permits come promptly
+}
+
+// lane is a place in one shard's rows. It only moves forward, since the rows
+// behind it are tombstones that a read would have to step over.
+type lane struct {
+	shard *shard
+	after string
+	again bool // a row may have appeared behind it
+}
+
+type item struct {
+	shard *shard
+	did   string
+}
+
+// New returns a dispatcher with no shards.
+func New(log *slog.Logger) *Dispatcher {
+	return &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[claim]*Job{}}
+}
+
+// Attach lets Notify start jobs for a shard, under ctx. Call detach once ctx
+// has ended; it waits for those jobs.
+func (d *Dispatcher) Attach(ctx context.Context, id int, source Source) (detach func()) {
+	s := &shard{ctx: ctx, source: source}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shards[id] = s
+	return func() {
+		d.mu.Lock()
+		s.ended = true
+		if d.shards[id] == s {
+			delete(d.shards, id)
+		}
+		d.mu.Unlock()
+		s.busy.Wait()
+	}
+}
+
+// Notify says that a shard has a new wanted row.
+func (d *Dispatcher) Notify(id int, host string, class priority.Class) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s := d.shards[id]; s != nil {
+		d.notifyLocked(s, queueKey{host, class})
+		d.startLocked()
+	}
+}
+
+func (s *shard) live() bool { return !s.ended && s.ctx.Err() == nil }
+
+func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
+	q := d.queues[key]
+	if q == nil {
+		q = &queue{queueKey: key, level: levels - 1, window: firstWindow, maxAsking: 1}
+		d.queues[key] = q
+	}
+	if i := slices.IndexFunc(q.lanes, func(l lane) bool { return l.shard == s }); i < 0 {
+		q.lanes = append(q.lanes, lane{shard: s})
+	} else if q.lanes[i].after != "" || i == 0 && q.reading {
+		q.lanes[i].again = true
+	}
+	d.reviewLocked(q)
+}
+
+func (d *Dispatcher) pool(c priority.Class) *pool { return &d.pools[min(c, 1)] }
+
+func (d *Dispatcher) canStartLocked(q *queue) bool {
+	window := min(q.window, max(1, (crowdedJobs-d.pool(q.class).jobs)/16))
+	return q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.lanes) > 0 && !q.reading)
+}
+
+// reviewLocked must follow every change to a queue.
+func (d *Dispatcher) reviewLocked(q *queue) {
+	switch {
+	case q.listed:
+	case d.canStartLocked(q):
+		q.listed = true
+		d.ready[q.class].push(q)
+	case q.jobs+len(q.next)+len(q.lanes) == 0:
+		delete(d.queues, q.queueKey)
+	}
+}
+
+// startLocked fills the free slots.
+func (d *Dispatcher) startLocked() {
+	for {
+		var waiting [priority.NumClasses]bool
+		for c := range priority.Class(priority.NumClasses) {
+			p := d.pool(c)
+			waiting[c] = !d.ready[c].empty() && p.held < slots && p.jobs < maxJobs
+		}
+		class, ok := d.picker.Pick(waiting)
+		if !ok {
+			return
+		}
+		q := d.ready[class].pop()
+		q.listed = false
+		switch {
+		case !d.canStartLocked(q):
+		case len(q.next) > 0:
+			it := q.next[0]
+			q.next = q.next[1:]
+			d.spawnLocked(q, it)
+		case q.lanes[0].shard.live():
+			q.reading = true
+			d.pool(class).held++
+			l, n := q.lanes[0], 2*q.window
+			l.shard.busy.Go(func() { d.read(q, l, n) })
+		default:
+			q.lanes = q.lanes[1:]
+		}
+		d.reviewLocked(q)
+	}
+}
+
+// read moves the queue's first lane on by n rows, and to the back.
+func (d *Dispatcher) read(q *queue, from lane, n int) {
+	dids, err := from.shard.source.Wanted(q.host, q.class, from.after, n)
+	if err != nil && from.shard.ctx.Err() == nil {
+		d.log.Warn("cannot read wanted repos", "host", q.host, "error", err)
+		time.Sleep(retryRead)
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := q.lanes[0]
+	q.lanes = slices.Delete(q.lanes, 0, 1)
+	switch {
+	case err != nil:
+		dids, q.lanes = nil, append(q.lanes, l)
+	case len(dids) >= n:
+		l.after = dids[len(dids)-1]
+		q.lanes = append(q.lanes, l)
+	case l.again:
+		q.lanes = append(q.lanes, lane{shard: l.shard})
+	}
+	for _, did := range dids {
+		if !d.claimedLocked(q, item{l.shard, did}) {
+			q.next = append(q.next, item{l.shard, did})
+		}
+	}
+	q.reading = false
+	d.pool(q.class).held--
+	d.reviewLocked(q)
+	d.startLocked()
+}
+
+// claimedLocked says whether the repo has a job. The row may outlive that job,
+// so it is looked for again afterwards.
+func (d *Dispatcher) claimedLocked(q *queue, it item) bool {
+	j := d.claims[claim{q.host, it.did}]
+	if j != nil {
+		j.again[q.class] = it.shard
+	}
+	return j != nil
+}
+
+// Each level holds hosts whose first load needs about twice as long as the last.
+const levels = 24
+
+func levelOf(backlog time.Duration) uint8 {
+	return uint8(min(bits.Len64(uint64(backlog/time.Second)), levels-1))
+}
+
+// readyList holds the queues of one class that could start a job. It serves the
+// host with the longest way to go, since that host decides when the load ends,
+// but gives every fourth turn to the other levels in rotation.
+type readyList struct {
+	levels   [levels][]*queue
+	occupied uint32
+	turns    uint8
+	rotation int
+}
+
+func (r *readyList) empty() bool { return r.occupied == 0 }
+
+func (r *readyList) push(q *queue) {
+	r.levels[q.level] = append(r.levels[q.level], q)
+	r.occupied |= 1 << q.level
+}
+
+func (r *readyList) pop() *queue {
+	level := bits.Len32(r.occupied) - 1
+	if r.turns++; r.turns%4 == 0 {
+		if below := r.occupied & (1<<r.rotation - 1); below != 0 {
+			level = bits.Len32(below) - 1
+		}
+		r.rotation = level
+	}
+	q := r.levels[level][0]
+	r.levels[level][0] = nil
+	if r.levels[level] = r.levels[level][1:]; len(r.levels[level]) == 0 {
+		r.occupied &^= 1 << level
+	}
+	return q
+}

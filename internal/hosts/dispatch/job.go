@@ -1,0 +1,159 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+type phase uint8
+
+const (
+	asking  phase = iota // for a permit; left by Admit
+	atHost               // left by Returned
+	working              // on what the host sent; left by Fetching
+	done
+)
+
+// Job is the work on one wanted repo.
+type Job struct {
+	Host, DID string
+	Class     priority.Class
+
+	d     *Dispatcher
+	q     *queue
+	shard *shard
+	timer *time.Timer
+
+	// Guarded by d.mu.
+	phase phase
+	holds bool // a slot
+	again [priority.NumClasses]*shard
+}
+
+func (d *Dispatcher) spawnLocked(q *queue, it item) {
+	if !it.shard.live() || d.claimedLocked(q, it) {
+		return
+	}
+	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, q: q, shard: it.shard}
+	d.claims[claim{j.Host, j.DID}] = j
+	q.jobs++
+	q.out++
+	q.asking++
+	j.holdLocked(true)
+	j.timer = time.AfterFunc(slotGrace, j.park)
+	it.shard.busy.Go(func() {
+		defer j.finish()
+		it.shard.source.Run(it.shard.ctx, j)
+	})
+}
+
+// change runs fn under the lock, and then starts whatever it has made possible.
+func (j *Job) change(fn func(q *queue)) {
+	j.d.mu.Lock()
+	defer j.d.mu.Unlock()
+	if j.phase != done {
+		fn(j.q)
+		j.d.reviewLocked(j.q)
+		j.d.startLocked()
+	}
+}
+
+func (j *Job) holdLocked(hold bool) {
+	if p := j.d.pool(j.Class); hold && !j.holds {
+		p.held++
+	} else if !hold && j.holds {
+		p.held--
+	}
+	j.holds = hold
+}
+
+func (j *Job) park() {
+	j.change(func(q *queue) {
+		if j.phase == asking {
+			q.maxAsking = max(1, q.maxAsking-1)
+		}
+		if j.phase != working {
+			j.holdLocked(false)
+		}
+	})
+}
+
+// Admit says that the job has its permit, and how long its host's first load
+// still needs. If the node has filled up meanwhile it returns false, and Run
+// must return; the repo keeps its place.
+func (j *Job) Admit(backlog time.Duration) (admitted bool) {
+	j.change(func(q *queue) {
+		p := j.d.pool(j.Class)
+		q.level = levelOf(backlog)
+		if j.holds {
+			q.maxAsking = min(q.maxAsking+1, maxWindow)
+		} else if p.held >= 2*slots || p.jobs >= maxJobs {
+			return
+		}
+		j.phase, admitted = atHost, true
+		q.asking--
+		p.jobs++
+		if !j.holds {
+			j.holdLocked(true)
+			j.timer.Reset(slotGrace)
+		}
+	})
+	return admitted
+}
+
+// Fetching says that the job waits for its host again.
+func (j *Job) Fetching() {
+	j.change(func(q *queue) {
+		if j.phase == working {
+			j.phase = atHost
+			q.out++
+			j.timer.Reset(slotGrace)
+		}
+	})
+}
+
+// Returned says that the host has answered in full or, if not ok, has failed.
+// The job takes a slot again, even if none is free.
+func (j *Job) Returned(ok bool) {
+	j.change(func(q *queue) {
+		if j.phase != atHost {
+			return
+		}
+		j.phase = working
+		j.timer.Stop()
+		j.holdLocked(true)
+		if !ok {
+			q.window = max(firstWindow, q.window/2)
+		} else if 2*q.out >= q.window {
+			q.window = min(q.window+1, maxWindow)
+		}
+		q.out--
+	})
+}
+
+func (j *Job) finish() {
+	j.change(func(q *queue) {
+		d := j.d
+		j.timer.Stop()
+		j.holdLocked(false)
+		delete(d.claims, claim{j.Host, j.DID})
+		if j.phase != working {
+			q.out--
+		}
+		if j.phase == asking {
+			q.asking--
+			q.next = slices.Insert(q.next, 0, item{j.shard, j.DID})
+		} else {
+			d.pool(j.Class).jobs--
+		}
+		for c, s := range j.again {
+			if s != nil {
+				d.notifyLocked(s, queueKey{j.Host, priority.Class(c)})
+			}
+		}
+		j.phase = done
+		q.jobs--
+	})
+}

@@ -1,0 +1,268 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+)
+
+// The replicated rows. Their values are CBOR.
+const (
+	epochRow  = "epoch" // counts the shard's owners
+	budgetRow = "b/"    // + host: permit.Saved
+	sweepRow  = "s/"    // + host: sweep.Saved; its presence makes the host known
+)
+
+const (
+	// MaxHosts is how many hosts a cluster lists. Each shard takes twice its share.
+	MaxHosts = 300_000
+
+	tickInterval = 200 * time.Millisecond
+	// Wanted rows are looked for this often, in case a Notify was missed.
+	rescanInterval = 2 * time.Minute
+	maxSaveBytes   = 512 << 10
+)
+
+// owner is the owner of the hosts that hash to one shard.
+type owner struct {
+	s     *Service
+	ctx   context.Context
+	shard Shard
+	epoch uint32
+	desk  *permit.Desk
+
+	saveMu  sync.Mutex
+	unsaved map[string][]byte
+
+	mu    sync.Mutex
+	known map[string]*sweep.Host
+	full  bool // has said that it takes no more hosts
+}
+
+// Lead blocks until ctx ends, owning the hosts that hash to shard and
+// dispatching the shard's wanted repos. It returns once every Work has. It
+// returns early, with an error, only if the shard's rows cannot be read or saved.
+func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	o := &owner{
+		s: s, ctx: ctx, shard: shard, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{},
+		desk: permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] }),
+	}
+	if err := o.restore(); err != nil {
+		return fmt.Errorf("taking over the hosts of shard %d: %w", id, err)
+	}
+	s.mu.Lock()
+	s.owners[id] = o
+	s.mu.Unlock()
+
+	detach := s.dispatcher.Attach(ctx, id, source{shard, s})
+	var wg sync.WaitGroup
+	loop := func(interval time.Duration, fn func() error) {
+		wg.Go(func() {
+			every(ctx, interval, func() {
+				if err := fn(); err != nil && ctx.Err() == nil {
+					s.log.Warn("cannot keep the hosts' state", "shard", id, "error", err)
+				}
+			})
+		})
+	}
+	wg.Go(func() { o.desk.KeepLease(ctx, shard.Confirm) })
+	loop(tickInterval, func() error { return o.save(ctx) })
+	loop(rescanInterval, func() error {
+		return shard.WantedHosts(func(host string, c Class) { s.Notify(id, host, c) })
+	})
+	if s.cfg.Discover {
+		wg.Go(func() { every(ctx, tickInterval, func() { o.tick(&wg) }) })
+		for _, relay := range s.relays {
+			if s.cluster.ShardOf(relay) == id {
+				wg.Go(func() { s.discover(ctx, relay) })
+			}
+		}
+	}
+
+	<-ctx.Done()
+	s.mu.Lock()
+	if s.owners[id] == o {
+		delete(s.owners, id)
+	}
+	s.mu.Unlock()
+	detach()
+	wg.Wait()
+	return nil
+}
+
+// every calls fn now and then at each interval, until ctx ends.
+func every(ctx context.Context, interval time.Duration, fn func()) {
+	for ctx.Err() == nil {
+		fn()
+		sleep(ctx, interval)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+var rowEncoding, _ = cbor.EncOptions{Time: cbor.TimeUnixMicro}.EncMode()
+
+func encodeRow(v any) []byte {
+	data, err := rowEncoding.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("hosts: cannot encode %T: %v", v, err))
+	}
+	return data
+}
+
+func (o *owner) restore() error {
+	listings := map[string]sweep.Saved{}
+	err := o.shard.Rows(func(key string, value []byte) {
+		var err error
+		if host, ok := strings.CutPrefix(key, budgetRow); ok {
+			var saved permit.Saved
+			if err = cbor.Unmarshal(value, &saved); err == nil {
+				o.desk.Restore(host, saved)
+			}
+		} else if host, ok := strings.CutPrefix(key, sweepRow); ok {
+			var saved sweep.Saved
+			if err = cbor.Unmarshal(value, &saved); err != nil {
+				saved = sweep.Saved{}
+			}
+			listings[host] = saved
+		} else if key == epochRow {
+			err = cbor.Unmarshal(value, &o.epoch)
+		}
+		if err != nil {
+			o.s.log.Warn("a host's saved state is unreadable and will be learnt again", "row", key, "error", err)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	o.epoch++
+	for host, saved := range listings {
+		o.known[host] = o.s.sweeps.Host(host, o.epoch, saved)
+	}
+	return o.shard.Save(o.ctx, map[string][]byte{epochRow: encodeRow(o.epoch)})
+}
+
+func (o *owner) hosts() map[string]*sweep.Host {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.known
+}
+
+func (o *owner) tick(wg *sync.WaitGroup) {
+	hosts, now := o.hosts(), time.Now()
+	all := len(hosts) * o.s.cluster.Shards()
+	for name, h := range hosts {
+		standing := o.desk.Listed(name, h.Status().Active)
+		h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Hosts: all})
+	}
+}
+
+// save replicates whatever has changed.
+func (o *owner) save(ctx context.Context) error {
+	o.saveMu.Lock()
+	defer o.saveMu.Unlock()
+	for host, saved := range o.desk.Unsaved() {
+		if o.unsaved[budgetRow+host] = nil; saved != nil {
+			o.unsaved[budgetRow+host] = encodeRow(saved)
+		}
+	}
+	now := time.Now()
+	for name, h := range o.hosts() {
+		if saved, ok := h.Unsaved(now); ok {
+			o.unsaved[sweepRow+name] = encodeRow(saved)
+		}
+	}
+	for len(o.unsaved) > 0 {
+		rows, size := map[string][]byte{}, 0
+		for key, value := range o.unsaved {
+			rows[key] = value
+			if size += len(key) + len(value); size > maxSaveBytes {
+				break
+			}
+		}
+		keys := slices.Collect(maps.Keys(rows))
+		if err := o.shard.Save(ctx, rows); err != nil {
+			return err
+		}
+		for _, key := range keys {
+			delete(o.unsaved, key)
+		}
+	}
+	return nil
+}
+
+func (o *owner) exchange(_ context.Context, req permit.Request) (permit.Reply, error) {
+	return o.desk.Exchange(req), nil
+}
+
+// add makes hosts known, durably.
+func (o *owner) add(_ context.Context, names []string) (struct{}, error) {
+	o.saveMu.Lock()
+	o.mu.Lock()
+	// Readers keep the old map, so that none holds the lock while it works.
+	o.known = maps.Clone(o.known)
+	for _, name := range names {
+		switch {
+		case o.known[name] != nil:
+		case len(o.known) < 2*MaxHosts/o.s.cluster.Shards():
+			o.known[name] = o.s.sweeps.Host(name, o.epoch, sweep.Saved{})
+			o.unsaved[sweepRow+name] = encodeRow(sweep.Saved{})
+		case !o.full:
+			o.full = true
+			o.s.log.Warn("too many hosts: further ones are not listed", "limit", MaxHosts, "host", name)
+		}
+	}
+	o.mu.Unlock()
+	o.saveMu.Unlock()
+	return struct{}{}, o.save(o.ctx)
+}
+
+// force asks for a listing at full speed of one host or, with "", of all. It
+// says whether it knew any.
+func (o *owner) force(_ context.Context, only string) (found bool, err error) {
+	for name, h := range o.hosts() {
+		if only == "" || name == only {
+			h.Force()
+			found = true
+		}
+	}
+	return found, o.save(o.ctx)
+}
+
+// Suspect gives every host a listing at full speed.
+func (s *Service) Suspect(ctx context.Context) error {
+	_, err := s.force.CallAll(ctx, "")
+	return err
+}
+
+// Sweep gives one host a listing at full speed. It returns once that is noted.
+func (s *Service) Sweep(ctx context.Context, host string) error {
+	name, err := s.fullName(host)
+	if err != nil {
+		return err
+	} else if s.cluster.Shards() == 0 {
+		return errors.New("this node has not joined its cluster yet")
+	}
+	found, err := s.force.Call(ctx, s.cluster.ShardOf(name), name)
+	if err == nil && (!found || !s.cfg.Discover) {
+		err = fmt.Errorf("%w: %s", ErrUnknownHost, name)
+	}
+	return err
+}

@@ -1,0 +1,224 @@
+package permit
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+const (
+	// A new desk waits out its predecessor's lease, and 5% for clock drift.
+	handover = leaseTime + leaseTime/20
+	// While permits are wanted the lease is renewed with this much of it left,
+	// and nothing is granted on less than minLease.
+	renewLease = 700 * time.Millisecond
+	minLease   = 200 * time.Millisecond
+
+	// A node that has been silent this long gets no more permits put by, and
+	// after sessionTime its demand is forgotten.
+	silentTime  = 3 * maxPoll
+	sessionTime = time.Second
+)
+
+// Desk grants the permits of the hosts that one shard owns.
+type Desk struct {
+	node      uint64
+	essential func(host string) bool
+	origin    time.Time
+	renew     chan struct{}
+
+	mu       sync.Mutex
+	opens    budget.Time
+	leaseEnd budget.Time
+	peers    map[uint64]*peer
+	accounts map[string]*account
+	wanted   map[*account]struct{}
+	unsaved  map[*account]struct{}
+	swept    budget.Time
+}
+
+type peer struct {
+	session, seq uint64
+	seen         budget.Time
+	held         []held // granted since its last request
+}
+
+type held struct {
+	Grant
+	demand *demand
+}
+
+// demand is what one node waits for on one route of a host.
+type demand struct {
+	peer    *peer
+	route   budget.Route
+	waiting [priority.NumClasses]int
+	seq     uint64 // of the request that stated it
+	told    bool   // that the host is down
+}
+
+// NewDesk returns the desk of a shard that node has just come to lead. It
+// grants nothing unless KeepLease runs. essential is as for budget.New.
+func NewDesk(node uint64, essential func(host string) bool) *Desk {
+	d := &Desk{
+		node: node, essential: essential, origin: time.Now().Add(-time.Hour), renew: make(chan struct{}, 1),
+		peers: map[uint64]*peer{}, accounts: map[string]*account{}, wanted: map[*account]struct{}{}, unsaved: map[*account]struct{}{},
+	}
+	d.opens = d.now() + handover
+	return d
+}
+
+func (d *Desk) now() budget.Time { return time.Since(d.origin) }
+
+// KeepLease renews the lease whenever permits are wanted, until ctx ends.
+// confirm must fail unless this node led at some moment during the call.
+func (d *Desk) KeepLease(ctx context.Context, confirm func(context.Context) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.renew:
+		}
+		start := d.now()
+		if confirm(ctx) == nil {
+			d.mu.Lock()
+			d.leaseEnd = start + leaseTime
+			select {
+			case <-d.renew:
+			default:
+			}
+			d.mu.Unlock()
+		}
+	}
+}
+
+// Exchange takes in a node's news and hands it the permits that are its due.
+func (d *Desk) Exchange(req Request) Reply {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.now()
+	p := d.peers[req.Node]
+	if p != nil && req.Seq <= p.seq {
+		p.session = rand.Uint64() | 1 // Our first reply was lost, with its permits.
+		return Reply{Node: d.node, Session: p.session}
+	}
+	if p == nil || now-p.seen > sessionTime {
+		p = &peer{session: rand.Uint64() | 1}
+		d.peers[req.Node] = p
+	}
+	p.seq, p.seen = req.Seq, now
+	for _, w := range req.Wants {
+		d.hearLocked(now, p, w)
+	}
+	for _, h := range p.held {
+		// The node counted its waiters without knowing of these.
+		if h.demand.seq == req.Seq {
+			h.demand.waiting[h.Class] = max(0, h.demand.waiting[h.Class]-h.N)
+		}
+	}
+
+	reply := Reply{Node: d.node, Session: p.session, Valid: d.leaseEnd - now, Wait: minPoll}
+	if len(d.wanted) > 0 && reply.Valid < renewLease {
+		select {
+		case d.renew <- struct{}{}:
+		default:
+		}
+	}
+	if now >= d.opens && reply.Valid >= minLease {
+		reply.Wait = maxPoll
+		for a := range d.wanted {
+			if a.next <= now && !a.allot(now) {
+				delete(d.wanted, a)
+				continue
+			}
+			reply.Wait = min(reply.Wait, a.next-now)
+		}
+	}
+	for _, h := range p.held {
+		reply.Grants = append(reply.Grants, h.Grant)
+	}
+	p.held = nil
+	return reply
+}
+
+func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
+	a := d.accountLocked(w.Host)
+	a.next, a.used = 0, now
+	for _, r := range w.Reports {
+		a.budget.Observe(now, r)
+		if r.Route == budget.Repo && (r.Outcome == budget.Succeeded || r.Outcome == budget.Answered) {
+			a.fetches++
+		}
+		d.unsaved[a] = struct{}{}
+	}
+	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.peer == p && m.route == w.Route })
+	if i < 0 {
+		if w.Waiting == [priority.NumClasses]int{} {
+			return
+		}
+		i = len(a.demands)
+		a.demands = append(a.demands, &demand{peer: p, route: w.Route})
+	}
+	m := a.demands[i]
+	m.waiting, m.seq, m.told = w.Waiting, p.seq, false
+	d.wanted[a] = struct{}{}
+}
+
+// allot grants what the host's budget allows, and says whether demand remains.
+func (a *account) allot(now budget.Time) bool {
+	a.demands = slices.DeleteFunc(a.demands, func(m *demand) bool {
+		return now-m.peer.seen > sessionTime || m.waiting == [priority.NumClasses]int{} && len(m.peer.held) == 0
+	})
+	a.next = now + maxPoll
+	for bucket := range budget.Route(budget.NumRoutes) {
+		for a.grantOne(now, bucket) {
+		}
+	}
+	for _, m := range a.demands {
+		if !m.told && a.budget.Down() && a.budget.Paused(now, m.route) > 0 {
+			m.told = true
+			m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route}, m})
+		}
+	}
+	return len(a.demands) > 0
+}
+
+// grantOne gives one permit to the most urgent class that waits for bucket,
+// and within the class to each node and route in turn.
+func (a *account) grantOne(now budget.Time, bucket budget.Route) bool {
+	live := func(m *demand) bool { return now-m.peer.seen <= silentTime && a.budget.Bucket(m.route) == bucket }
+	var waiting [priority.NumClasses]bool
+	for _, m := range a.demands {
+		for c, n := range m.waiting {
+			waiting[c] = waiting[c] || n > 0 && live(m)
+		}
+	}
+	if waiting == [priority.NumClasses]bool{} {
+		return false
+	}
+	if at := a.budget.Ready(now, bucket, waiting[priority.Repair]); at > now {
+		a.next = min(a.next, at)
+		return false
+	}
+	class, _ := a.pickers[bucket].Pick(waiting)
+	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.waiting[class] > 0 && live(m) })
+	m := a.demands[i]
+	a.demands = append(slices.Delete(a.demands, i, i+1), m)
+	m.waiting[class]--
+	if class == priority.Backfill && m.route == budget.Repo {
+		a.noteLoad(now)
+	}
+
+	ticket, p := a.budget.Take(now, m.route), m.peer
+	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
+		p.held[n-1].N++
+	} else {
+		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog()}, m})
+	}
+	return true
+}

@@ -1,0 +1,70 @@
+// Package permit shares each host's budget among the nodes of a cluster.
+//
+// A Desk, at the leader of the shard that a host hashes to, keeps the budget
+// and everyone's demand for it. A Broker on each node tells the desks how many
+// requests are waiting and how earlier ones fared, and is given permits back.
+// It sends one message to each node about every 10 ms at most, however many
+// hosts and requests that covers. Demand is sent as totals and only when it
+// changes; after any doubt the desk names a new session, and all is sent again.
+//
+// Two owners must never spend one allowance. A permit is void leaseTime after
+// the start of the last check that its desk still led, and a new desk waits
+// that long before it grants. Only durations travel, each counted from a moment
+// that errs on the safe side, so clocks need agree only in speed.
+package permit
+
+import (
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+const (
+	leaseTime = time.Second
+	// A broker sends no more often than minPoll, and while anything waits no
+	// less often than maxPoll.
+	minPoll = 10 * time.Millisecond
+	maxPoll = 100 * time.Millisecond
+)
+
+// Request goes from a broker to one desk.
+type Request struct {
+	_ struct{} `cbor:",toarray"`
+
+	Node, Seq uint64
+	Wants     []Want
+}
+
+// Want is the news about one route of one host.
+type Want struct {
+	_ struct{} `cbor:",toarray"`
+
+	Host    string
+	Route   budget.Route
+	Waiting [priority.NumClasses]int
+	Reports []budget.Report
+}
+
+// Reply answers a Request.
+type Reply struct {
+	_ struct{} `cbor:",toarray"`
+
+	Node    uint64 // where the desk is
+	Session uint64
+	Valid   time.Duration // the permits' life, from when the Request was sent
+	Wait    time.Duration // nothing more is likely to be granted before this
+	Grants  []Grant
+}
+
+// Grant is a batch of permits or, if N is zero, word that the host is down.
+type Grant struct {
+	_ struct{} `cbor:",toarray"`
+
+	Host    string
+	Route   budget.Route
+	Class   priority.Class
+	Ticket  budget.Ticket
+	N       int
+	Backlog time.Duration // the least time that the host's first load still needs
+}

@@ -1,0 +1,172 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+)
+
+const (
+	maxRedirects = 5
+	// A request gives up after this many 429s, each of them waited out.
+	maxRefusals = 12
+
+	// Caps on replies, after decompression.
+	maxExportBytes = 64 << 30
+	maxReplyBytes  = 16 << 20
+	maxErrorBytes  = 8 << 10
+
+	userAgent = "atmirror (+https://github.com/larkfeed/atmirror)"
+)
+
+// call is one GET, with its redirects and its retries after a 429.
+type call struct {
+	url      string
+	class    Class
+	maxBytes int64
+	patient  bool           // waits for a host that is down
+	permit   *permit.Permit // in hand, or nil; the call uses or returns it
+
+	sent time.Time // set by do: when the last request left
+}
+
+// Get makes a guarded, budgeted request, following redirects and waiting out
+// 429s. Any other status is a response. It fails at once for a host that is down.
+func (s *Service) Get(ctx context.Context, url string, class Class) (*http.Response, error) {
+	return s.do(ctx, &call{url: url, class: class, maxBytes: maxReplyBytes})
+}
+
+func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
+	defer c.returnPermit()
+	u, err := url.Parse(c.url)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %.80q is not a URL", ErrRefused, c.url)
+	}
+	// Trust is lost for good at the first host that the operator did not name,
+	// or a stranger could redirect to any path of a private directory.
+	trusted := true
+	for redirects, refusals := 0, 0; ; {
+		host, err := origin(u)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %.80q %w", ErrRefused, u.Redacted(), err)
+		}
+		if trusted = trusted && s.trusted[host]; !trusted {
+			if err := s.client.Precheck(u); err != nil {
+				return nil, err
+			}
+		}
+		resp, err := s.send(ctx, c, u, host, trusted)
+		if err != nil {
+			return nil, err
+		}
+		switch resp.StatusCode {
+		case http.StatusTooManyRequests:
+			discard(resp)
+			if refusals++; refusals >= maxRefusals {
+				return nil, &HTTPError{resp.StatusCode}
+			}
+		case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+			discard(resp)
+			if u, err = resp.Location(); err != nil {
+				return nil, &HTTPError{resp.StatusCode}
+			}
+			if redirects++; redirects > maxRedirects {
+				return nil, fmt.Errorf("host redirected more than %d times", maxRedirects)
+			}
+		default:
+			return resp, nil
+		}
+	}
+}
+
+func (c *call) returnPermit() {
+	if c.permit != nil {
+		c.permit.Return()
+		c.permit = nil
+	}
+}
+
+// discard reads a short body to its end, so that the connection can be reused.
+func discard(resp *http.Response) {
+	_, _ = io.CopyN(io.Discard, resp.Body, maxErrorBytes)
+	resp.Body.Close()
+}
+
+func routeOf(u *url.URL) budget.Route {
+	switch {
+	case strings.HasSuffix(u.Path, getRepoPath):
+		return budget.Repo
+	case strings.HasSuffix(u.Path, "/export"):
+		return budget.Export
+	}
+	return budget.General
+}
+
+// send makes one request under a permit, and reports how it fared.
+func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, trusted bool) (resp *http.Response, err error) {
+	// The host counts from the request's arrival, so the time to connect is left out.
+	var connected atomic.Int64
+	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { connected.Store(int64(time.Since(clockOrigin))) },
+	}), http.MethodGet, u.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("User-Agent", userAgent)
+
+	for s.cluster.Shards() == 0 && ctx.Err() == nil {
+		sleep(ctx, announceInterval) // No host has an owner until this node has joined.
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	for route := routeOf(u); c.permit == nil || !c.permit.Covers(host, route); {
+		c.returnPermit()
+		if c.permit, err = s.broker.Acquire(ctx, host, route, c.class, c.patient); err != nil {
+			return nil, err
+		}
+	}
+	p := c.permit
+	c.permit, c.sent = nil, time.Now()
+	resp, err = s.client.Do(req, trusted, c.maxBytes)
+	now := time.Now()
+	took := min(now.Sub(c.sent), now.Sub(clockOrigin)-time.Duration(connected.Load()))
+	switch {
+	case errors.Is(err, ErrRefused):
+		p.Return()
+	case err != nil && ctx.Err() != nil && took < slowReply:
+		p.Report(budget.Abandoned, budget.Headers{}, took)
+	case err != nil:
+		p.Report(budget.Failed, budget.Headers{}, took)
+	default:
+		p.Report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, now), took)
+	}
+	return resp, err
+}
+
+// A caller that gives up after this long counts as the host's failure.
+const slowReply = 5 * time.Second
+
+var clockOrigin = time.Now()
+
+func outcomeOf(status int) budget.Outcome {
+	switch {
+	case status == http.StatusTooManyRequests:
+		return budget.Refused
+	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
+		return budget.Unavailable
+	case status/100 == 2:
+		return budget.Succeeded
+	}
+	return budget.Answered
+}

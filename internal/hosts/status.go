@@ -1,0 +1,111 @@
+package hosts
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+)
+
+// Hosts reports on the whole cluster's hosts.
+func (s *Service) Hosts(ctx context.Context, q Query) (sum Summary, err error) {
+	if q.Host != "" {
+		if q.Host, err = s.fullName(q.Host); err != nil {
+			return sum, err
+		}
+	}
+	parts, err := s.report.CallAll(ctx, q)
+	if err != nil {
+		return sum, err
+	}
+	sum.Hosts = []HostStatus{}
+	for _, part := range parts {
+		sum.Total += part.Total
+		sum.Listing += part.Listing
+		sum.Unreachable += part.Unreachable
+		sum.TooSlow += part.TooSlow
+		sum.Repos += part.Repos
+		sum.Hosts = append(sum.Hosts, part.Hosts...)
+	}
+	sum.Hosts = largest(sum.Hosts, q.Limit)
+	return sum, nil
+}
+
+func largest(hosts []HostStatus, limit int) []HostStatus {
+	slices.SortFunc(hosts, func(a, b HostStatus) int {
+		return cmp.Or(cmp.Compare(b.Repos, a.Repos), cmp.Compare(a.Host, b.Host))
+	})
+	if limit > 0 && len(hosts) > limit {
+		return hosts[:limit]
+	}
+	return hosts
+}
+
+func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
+	standings, listings := o.desk.Standings(), map[string]*sweep.Status{}
+	for name, standing := range standings {
+		if standing.Fetches > 0 {
+			listings[name] = nil
+		}
+	}
+	for name, h := range o.hosts() {
+		if o.s.cfg.Discover {
+			listings[name] = new(h.Status())
+		}
+	}
+	for name, listing := range listings {
+		h := describe(name, standings[name], listing)
+		sum.Total++
+		sum.Repos += h.Repos
+		if h.State == "unreachable" {
+			sum.Unreachable++
+		} else if listing != nil && listing.LastBegan.IsZero() && listing.Err == nil {
+			sum.Listing++
+		}
+		if h.Warning != "" {
+			sum.TooSlow++
+		}
+		if q.Host == "" || q.Host == name {
+			sum.Hosts = append(sum.Hosts, h)
+		}
+	}
+	sum.Hosts = largest(sum.Hosts, q.Limit)
+	return sum, nil
+}
+
+// describe reports on one host. l is nil if the host is fetched from but not listed.
+func describe(name string, b permit.Standing, l *sweep.Status) HostStatus {
+	h := HostStatus{
+		Host: name, State: "idle", Fetches: b.Fetches, Refused: b.Refusals, FetchRate: b.FetchRate, ListRate: b.ListRate,
+		SharedLimit: b.Shared && b.FetchRate > 0, PausedSeconds: b.Paused.Seconds(),
+	}
+	if b.Loading && b.FetchRate > 0 {
+		h.FinishSeconds = b.Backlog.Seconds()
+	}
+	if l != nil {
+		h.Repos, h.LastSweep, h.SweepSeconds = l.Repos, l.LastBegan, l.Cost.Seconds()
+		if l.Err != nil {
+			h.Error = l.Err.Error()
+		}
+		if l.Cost > sweep.MaxCost {
+			h.Warning = fmt.Sprintf("one listing takes %v at the speed that this host allows, so a change that the stream lost can go unnoticed for that long, not ten minutes", l.Cost.Round(time.Second))
+		}
+	}
+	switch {
+	case b.Down || h.Error != "":
+		h.State = "unreachable"
+	case b.Paused > time.Second:
+		h.State = "paused"
+	case l != nil && l.LastBegan.IsZero():
+		h.State = "listing"
+	case b.Loading:
+		h.State = "loading"
+	case l != nil && l.Running:
+		h.State = "sweeping"
+	}
+	return h
+}

@@ -1,0 +1,77 @@
+package sweep
+
+import "time"
+
+const (
+	// MaxCost is the longest listing that leaves time to repair what it finds
+	// within ten minutes.
+	MaxCost = 580 * time.Second
+	// Even if nothing is announced, a listing ends this soon after the start of
+	// the one before. The rest of the ten minutes is for repairs and failovers.
+	cycle = 480 * time.Second
+	// A gentle listing of a quiet host speeds up if it might end later than this.
+	gentleCycle = 360 * time.Second
+
+	calmAfter  = 1500 * time.Millisecond // without an event from any host
+	busyPeriod = time.Minute
+
+	// A listing that takes longer than this starts afresh when its host goes
+	// quiet, but only so often before one is allowed to end.
+	restartCost = 5 * time.Second
+	maxRestarts = 3
+)
+
+// facts is all that the schedule depends on.
+type facts struct {
+	now     time.Time
+	covered time.Time // when the latest complete listing began
+	event   time.Time // the host's latest commit, or else when this owner began
+	stream  time.Time // any host's latest commit
+	changed time.Time // when a listing last differed from the one before
+	forced  time.Time // when loss was last suspected
+
+	cost    time.Duration // of a listing at full speed
+	hosts   int           // in the whole cluster
+	loading bool
+}
+
+// busy says that the host's allowance has better uses, or that a listing would
+// be out of date at once. The longer a listing, the surer we want to be that
+// the host is quiet, so long as there is time to wait.
+func (f facts) busy() bool {
+	quietAfter := calmAfter + max(0, min(f.cost, MaxCost-f.cost)/10)
+	return f.loading || f.now.Sub(f.event) < quietAfter
+}
+
+func (f facts) calm() bool { return f.now.Sub(f.stream) >= calmAfter }
+
+// due says whether a listing should begin.
+func (f facts) due() bool {
+	var period time.Duration
+	switch {
+	case f.forced.After(f.covered):
+		return true
+	case f.busy():
+		period = busyPeriod
+	// A lost commit leaves no trace of its host, so when the whole stream stops
+	// every host is in doubt.
+	case f.event.After(f.covered), f.calm() && f.stream.After(f.covered):
+		period = max(2*time.Second, time.Duration(f.hosts)*2*time.Millisecond)
+	default:
+		idle := min(f.now.Sub(f.event), f.now.Sub(f.changed))
+		period = max(idle/2, 3*time.Second, 4*f.cost, time.Duration(f.hosts)*10*time.Millisecond)
+	}
+	return f.now.Sub(f.covered) >= min(period, cycle-f.cost)
+}
+
+// full says whether a listing may use all the allowance that others leave.
+func (f facts) full() bool {
+	pressed := f.now.Sub(f.covered) > gentleCycle-2*f.cost
+	return f.forced.After(f.covered) || !f.busy() && (f.calm() || pressed)
+}
+
+// stale says whether a listing that began at start is better begun again, as
+// only a whole one can show that an account has vanished.
+func (f facts) stale(start time.Time) bool {
+	return f.cost > restartCost && (f.forced.After(start) || !f.busy() && f.event.After(start)) && f.full()
+}

@@ -1,0 +1,315 @@
+// Package sweep lists hosts' repos again and again, because a lost last commit
+// shows nowhere else.
+//
+// A listing is read in parallel ranges that start at cursors saved from an
+// earlier one. Cursors are opaque and pages shift as accounts go, so a range
+// ends when it meets a DID that a later range has read in this same listing.
+// That is sound for any host that lists in a stable order.
+//
+// The ranges stay put from one listing to the next unless they have grown
+// uneven. Then every page is read at even intervals, and a host whose listing
+// takes nearly ten minutes is still covered by listing it without a break.
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+const (
+	// A gentle listing takes this share of its host's allowance, and all of a
+	// node's gentle listings together read this many rows a second, a page
+	// counting as at least pageRows.
+	gentleShare = 0.03
+	gentleRows  = 5000
+	pageRows    = 100
+
+	startsPerSecond = 1000
+	deliveries      = 16 // pages that a node has the mirror work on at once
+
+	// Stands in for the allowance of a host with no known limit, in requests a second.
+	unlimitedRate = 100
+
+	firstRetry   = time.Second
+	maxRetry     = time.Minute
+	saveInterval = 2 * time.Second
+)
+
+// Errors that Node.List may wrap.
+var (
+	// ErrBadCursor means that the host no longer accepts a cursor.
+	ErrBadCursor = errors.New("host refused its own cursor")
+	// ErrHopeless means that trying again soon is of no use.
+	ErrHopeless = errors.New("host cannot be listed")
+)
+
+// Listed is one row of a host's listing. Its DID is well formed; the rest are
+// unsigned hints.
+type Listed struct {
+	DID    string
+	Rev    atp.Rev // zero if absent or malformed
+	Active bool
+	Status string
+}
+
+// Page is one reply to listRepos.
+type Page struct {
+	Repos  []Listed
+	Cursor string        // empty at the end
+	Took   time.Duration // not counting the wait for a permit
+}
+
+// Mirror takes what listings find to the repos' shards. Its calls return once
+// their effect is durable.
+type Mirror interface {
+	// BeginPass announces a listing of the whole host. A host's pass numbers
+	// rise. A pass may be abandoned, in which case it gets no EndPass.
+	BeginPass(ctx context.Context, host string, pass uint64) error
+	// Listed delivers one page. It is called concurrently for one host, and also
+	// outside any pass, when a new owner finishes its predecessor's listing.
+	Listed(ctx context.Context, host string, repos []Listed) error
+	// EndPass follows only a complete listing since BeginPass, so that repos
+	// that were not in it can be asked after.
+	EndPass(ctx context.Context, host string, pass uint64) error
+	// LastEvent is when this node last saw a commit of the host on the stream,
+	// or zero. It is called for each owned host a few times a second.
+	LastEvent(host string) time.Time
+}
+
+// Lister reads one page of a host's listing.
+type Lister func(ctx context.Context, host, cursor string, class priority.Class) (Page, error)
+
+// Node is what the hosts owned by one node share.
+type Node struct {
+	list   Lister
+	mirror Mirror
+	log    *slog.Logger
+
+	origin     time.Time
+	stream     atomic.Int64 // from origin to the latest event of any owned host
+	gentle     *rate.Limiter
+	starts     *rate.Limiter
+	delivering *semaphore.Weighted
+}
+
+// NewNode returns a node with no hosts.
+func NewNode(list Lister, mirror Mirror, log *slog.Logger) *Node {
+	return &Node{
+		list: list, mirror: mirror, log: log, origin: time.Now(), gentle: rate.NewLimiter(gentleRows, gentleRows),
+		starts: rate.NewLimiter(startsPerSecond, startsPerSecond), delivering: semaphore.NewWeighted(deliveries),
+	}
+}
+
+// Saved is the replicated state of one host.
+type Saved struct {
+	// Of the latest complete listing; Began is zero before the first.
+	Began   time.Time `cbor:"1,keyasint,omitzero"`
+	Pages   int       `cbor:"2,keyasint,omitempty"`
+	Repos   int64     `cbor:"3,keyasint,omitempty"`
+	Active  int64     `cbor:"4,keyasint,omitempty"`
+	Longest int       `cbor:"5,keyasint,omitempty"` // pages in the next listing's longest range
+
+	PageTime time.Duration `cbor:"6,keyasint,omitempty"`
+	Cuts     []string      `cbor:"7,keyasint,omitempty"` // where ranges after the first start
+	Forced   bool          `cbor:"8,keyasint,omitempty"`
+
+	Ranges []Range `cbor:"9,keyasint,omitempty"`  // of the listing under way
+	Opened bool    `cbor:"10,keyasint,omitempty"` // all of them have their Marks
+}
+
+// Host keeps one host listed. Its owner calls Tick a few times a second.
+type Host struct {
+	node  *Node
+	name  string
+	since time.Time
+
+	mu      sync.Mutex
+	saved   Saved
+	dirty   bool
+	savedAt time.Time
+	facts   facts
+	rate    float64
+	digest  uint64
+
+	pass       uint64
+	start      time.Time // of the listing under way; zero if an earlier owner began it
+	cancel     func()    // set while a goroutine works on it
+	restarts   int
+	abandon    bool
+	nextGentle time.Time
+
+	err     error
+	backoff time.Duration
+	retryAt time.Time
+}
+
+// Host takes over a host. epoch must be higher than any earlier owner's.
+func (n *Node) Host(name string, epoch uint32, saved Saved) *Host {
+	h := &Host{node: n, name: name, since: time.Now(), saved: saved, pass: uint64(epoch) << 32}
+	// Nothing is known of the time before, so the host gets a listing soon; yet
+	// not so soon that a failover makes all its hosts list at once.
+	h.facts = facts{covered: h.since.Add(-busyPeriod / 2), changed: h.since}
+	if saved.Forced {
+		h.facts.forced = h.since
+	}
+	return h
+}
+
+// Outlook is what the host's owner knows.
+type Outlook struct {
+	Rate    float64 // the listing's allowance in requests a second; zero if unknown
+	Loading bool    // backfill needs the allowance
+	Hosts   int     // about how many the cluster has
+}
+
+// Tick starts a listing in wg if one is due, and sets the speed of one under way.
+func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Outlook) {
+	n, event := h.node, h.node.mirror.LastEvent(h.name)
+	if at := int64(event.Sub(n.origin)); at > n.stream.Load() {
+		n.stream.Store(at) // A lost race is made good at the next tick.
+	}
+	if event.Before(h.since) {
+		event = h.since
+	}
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f := &h.facts
+	h.rate = o.Rate
+	f.now, f.event, f.stream = now, event, n.origin.Add(time.Duration(n.stream.Load()))
+	f.cost, f.hosts, f.loading = h.costLocked(), o.Hosts, o.Loading
+	first := h.saved.Began.IsZero()
+	switch {
+	case h.cancel != nil:
+		if !first && !h.abandon && !h.start.IsZero() && h.restarts < maxRestarts && f.stale(h.start) {
+			if now.Sub(h.start) > restartCost {
+				h.restarts++
+			}
+			h.abandon = true
+			h.cancel()
+		}
+	case now.Before(h.retryAt):
+	case !first && len(h.saved.Ranges) == 0 && (!f.due() || !f.full() && !n.gentle.AllowN(now, pageRows)):
+	case n.starts.AllowN(now, 1):
+		ctx, h.cancel = context.WithCancel(ctx)
+		wg.Go(func() { h.ended(ctx, h.list(ctx)) })
+	}
+}
+
+// costLocked is how long a listing takes at full speed.
+func (h *Host) costLocked() time.Duration {
+	cost := time.Duration(h.saved.Longest) * h.saved.PageTime
+	if h.rate > 0 {
+		cost = max(cost, time.Duration(min(float64(h.saved.Pages)/h.rate, 1e9)*float64(time.Second)))
+	}
+	return cost
+}
+
+func (h *Host) ended(ctx context.Context, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.abandon || errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) {
+		h.saved.Ranges, h.saved.Opened = nil, false
+	}
+	if errors.Is(err, ErrBadCursor) {
+		h.saved.Cuts, h.saved.Longest = nil, h.saved.Pages
+	}
+	if err == nil {
+		h.err, h.backoff = nil, 0
+	} else if ctx.Err() == nil {
+		if h.err == nil {
+			h.node.log.Debug("listing failed", "host", h.name, "error", err)
+		}
+		limit := maxRetry
+		if errors.Is(err, ErrHopeless) {
+			limit = cycle
+		}
+		h.err, h.backoff = err, min(max(firstRetry, 2*h.backoff), limit)
+		h.retryAt = time.Now().Add(h.backoff)
+	}
+	h.cancel()
+	h.cancel, h.abandon = nil, false
+}
+
+// admit waits until the listing's speed allows another page.
+func (h *Host) admit(ctx context.Context) (class priority.Class, gentle bool, err error) {
+	for {
+		h.mu.Lock()
+		now, first, full := time.Now(), h.saved.Began.IsZero(), h.facts.full()
+		gentle = !first && !full && !now.Before(h.nextGentle) && h.node.gentle.AllowN(now, pageRows)
+		if gentle {
+			h.nextGentle = now.Add(time.Duration(float64(time.Second) / (gentleShare * cmp.Or(h.rate, unlimitedRate))))
+		}
+		h.mu.Unlock()
+		if first {
+			return priority.Hot, false, nil // Nothing can be fetched until it is listed.
+		} else if full || gentle {
+			return priority.Backfill, gentle, nil
+		}
+		if err := sleep(ctx, 200*time.Millisecond); err != nil {
+			return 0, false, err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Force asks for a listing at full speed that begins after now.
+func (h *Host) Force() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.facts.forced, h.retryAt = time.Now(), time.Time{}
+	h.dirty, h.saved.Forced = h.dirty || !h.saved.Forced, true
+}
+
+// Unsaved returns the host's state if it should be replicated again.
+func (h *Host) Unsaved(now time.Time) (s Saved, ok bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.dirty || now.Sub(h.savedAt) < saveInterval && h.cancel != nil {
+		return s, false
+	}
+	h.dirty, h.savedAt = false, now
+	s = h.saved
+	s.Ranges = slices.Clone(s.Ranges)
+	return s, true
+}
+
+// Status is how a host's listings stand.
+type Status struct {
+	Repos, Active int64
+	Running       bool
+	LastBegan     time.Time // the latest complete listing; zero before the first
+	Cost          time.Duration
+	Err           error
+}
+
+// Status reports on the host. During the first listing the counts are so far.
+func (h *Host) Status() Status {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := Status{Repos: h.saved.Repos, Active: h.saved.Active, Running: h.cancel != nil, LastBegan: h.saved.Began, Cost: h.costLocked(), Err: h.err}
+	if s.LastBegan.IsZero() && len(h.saved.Ranges) > 0 {
+		s.Repos, s.Active = h.saved.Ranges[0].Repos, h.saved.Ranges[0].Active
+	}
+	return s
+}

@@ -1,0 +1,111 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/url"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+)
+
+// source runs a shard's jobs for the dispatcher.
+type source struct {
+	Shard
+	s *Service
+}
+
+// Run starts the work only once a permit is in hand, so that no repo is taken
+// to be mid-fetch while its host is paused.
+func (src source) Run(ctx context.Context, j *dispatch.Job) {
+	p, err := src.s.broker.Acquire(ctx, j.Host, budget.Repo, j.Class, true)
+	if err != nil {
+		return
+	}
+	t := &Turn{s: src.s, job: j, permit: p}
+	if j.Admit(p.Backlog) {
+		src.Work(ctx, j.Host, j.DID, t)
+	}
+	if t.permit != nil {
+		t.permit.Return()
+	}
+}
+
+// Turn is one repo's go at its host. It is good until Work returns, and not for
+// concurrent use. Each request takes a permit and waits out 429s. Errors are
+// *RepoError, *HTTPError, ErrRefused, or else the transport's.
+type Turn struct {
+	s      *Service
+	job    *dispatch.Job
+	permit *permit.Permit
+}
+
+// Class is the class under which the repo was wanted.
+func (t *Turn) Class() Class { return t.job.Class }
+
+func (t *Turn) begin() *call {
+	t.job.Fetching()
+	c := &call{class: t.job.Class, permit: t.permit}
+	t.permit = nil
+	return c
+}
+
+// end tells the dispatcher whether the host gave a whole answer, of any kind.
+func (t *Turn) end(err error) {
+	_, verdict := errors.AsType[*RepoError](err)
+	t.job.Returned(err == nil || verdict)
+}
+
+// GetRepo downloads an export or, with since, only what is newer. Reading fails
+// if the host stalls or trickles.
+func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error) {
+	c := t.begin()
+	c.url, c.maxBytes = t.job.Host+getRepoPath+"?did="+url.QueryEscape(did), maxExportBytes
+	if since != 0 {
+		c.url += "&since=" + since.String()
+	}
+	body, err := t.s.query(ctx, c)
+	if err != nil {
+		t.end(err)
+		return nil, err
+	}
+	return &download{ReadCloser: body, turn: t}, nil
+}
+
+// Status asks the host about one account.
+func (t *Turn) Status(ctx context.Context, did string) (RepoStatus, error) {
+	status, err := t.s.status(ctx, t.begin(), t.job.Host, did)
+	t.end(err)
+	return status, err
+}
+
+// download ends its turn's wait for the host when it has been read or closed.
+type download struct {
+	io.ReadCloser
+	turn *Turn // nil once ended
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	if err == io.EOF {
+		d.end(nil)
+	} else if err != nil {
+		d.end(err)
+	}
+	return n, err
+}
+
+func (d *download) Close() error {
+	d.end(nil)
+	return d.ReadCloser.Close()
+}
+
+func (d *download) end(err error) {
+	if d.turn != nil {
+		d.turn.end(err)
+		d.turn = nil
+	}
+}
