@@ -108,9 +108,6 @@ func (w *walk) Enter(cid *atp.CID, depth int) ([]byte, error) {
 	return w.x.blocks.Block(ref, &w.nodes[depth].buf)
 }
 
-// Expect implements mst.Visitor.
-func (w *walk) Expect(cid *atp.CID) { w.x.blocks.Prefetch(cid) }
-
 // Leave implements mst.Visitor.
 func (w *walk) Leave(depth int) { w.nodes[depth].ref.Mark() }
 

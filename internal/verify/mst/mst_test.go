@@ -32,7 +32,6 @@ type store struct {
 func newStore() *store { return &store{map[atp.CID][]byte{}, contents{}} }
 
 func (s *store) find(cid *atp.CID) []byte { return s.blocks[*cid] }
-func (s *store) Expect(*atp.CID)          {}
 func (s *store) Leave(int)                {}
 
 func (s *store) Enter(cid *atp.CID, _ int) ([]byte, error) {

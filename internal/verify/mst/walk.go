@@ -7,8 +7,6 @@ type Visitor interface {
 	// Enter returns a node's block, already checked against cid, to stay valid until Leave at
 	// the same depth. A nil block skips the subtree.
 	Enter(cid *atp.CID, depth int) ([]byte, error)
-	// Expect announces a block that the walk will soon reach, so that it can be fetched early.
-	Expect(cid *atp.CID)
 	// Entry takes the next entry in key order. The arguments are valid during the call.
 	Entry(key []byte, value *atp.CID) error
 	// Leave says that everything under the node last entered at depth has been visited.
@@ -43,12 +41,6 @@ func (w *Walker) walk(cid *atp.CID, v Visitor, depth, layer int, s span) error {
 	n := &w.levels[depth]
 	if n.keys, err = n.decode(block, layer, s, n.keys[:0]); err != nil {
 		return err
-	}
-	for i := range n.entries {
-		v.Expect(n.entries[i].value)
-		if right := n.entries[i].right.cid; right != nil {
-			v.Expect(right)
-		}
 	}
 	for i := 0; ; i++ {
 		if below := n.child(i).cid; below != nil {

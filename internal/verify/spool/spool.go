@@ -46,7 +46,6 @@ type Set struct {
 	file       *file // once set, no chunk is added
 	index      index
 	size       int64
-	sink       byte // keeps Prefetch's loads from being optimized away
 }
 
 // New returns an empty set that keeps up to memoryBytes in memory, and up to maxBytes in all.
@@ -161,28 +160,6 @@ func (s *Set) Find(cid *atp.CID) (Ref, error) {
 		return Ref{}, err
 	}
 	return Ref{at}, nil
-}
-
-// Prefetch starts to bring a block's slot and header into the processor's cache. Nothing waits
-// for the loads, so those of several calls overlap.
-func (s *Set) Prefetch(cid *atp.CID) {
-	if s.size < 1<<20 {
-		return
-	}
-	hash := slot(maphash.Bytes(seed, cid[:])) & hashMask
-	for i := s.index.home(hash); ; i++ {
-		at := *s.index.at(i)
-		if at == 0 {
-			return
-		}
-		if at&hashMask == hash {
-			if address := at.address(); address < s.fileStart() {
-				header := s.chunks[address/chunkBytes][address%chunkBytes:]
-				s.sink += header[0] + header[headerBytes-1]
-			}
-			return
-		}
-	}
 }
 
 // Block returns a block that was found. One in memory is valid until Close. One in the file is
