@@ -102,6 +102,20 @@ func (c *Client) Call(ctx context.Context, url string, in, out any) error {
 	return json.Unmarshal(data, out)
 }
 
+// Clock returns a node's idea of the time, to the second.
+func (c *Client) Clock(ctx context.Context, node string) (time.Time, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, node+"/healthz", nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer resp.Body.Close()
+	return http.ParseTime(resp.Header.Get("Date"))
+}
+
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {

@@ -45,11 +45,11 @@ const (
 type Change struct {
 	Kind   string   `json:"kind"`
 	DID    string   `json:"did"`
-	Since  string   `json:"since"`
+	Since  string   `json:"since,omitempty"`
 	Rev    string   `json:"rev"`
 	Status string   `json:"status"`
-	Ops    []FeedOp `json:"ops"`
-	More   bool     `json:"more"`
+	Ops    []FeedOp `json:"ops,omitempty"`
+	More   bool     `json:"more,omitempty"`
 
 	At time.Time `json:"-"` // when its last part came off the socket
 }
@@ -60,10 +60,10 @@ func (c *Change) String() string { return fmt.Sprintf("%s %q..%q", c.Kind, c.Sin
 type FeedOp struct {
 	Action string          `json:"action"`
 	Path   string          `json:"path"`
-	CID    string          `json:"cid"`
-	Prev   string          `json:"prev"`
-	Record json.RawMessage `json:"record"`
-	Old    json.RawMessage `json:"old"`
+	CID    string          `json:"cid,omitempty"`
+	Prev   string          `json:"prev,omitempty"`
+	Record json.RawMessage `json:"record,omitempty"`
+	Old    json.RawMessage `json:"old,omitempty"`
 }
 
 type message struct {

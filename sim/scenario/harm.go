@@ -30,6 +30,7 @@ var nodeFaults = map[string]nodeFault{
 	"partition": {do: (*run).cutOff, undo: (*run).heal},
 	"wipe":      {do: plainly((*nodes.Node).Kill, (*nodes.Node).WipeDisk), undo: (*run).revive},
 	"old-disk":  {do: plainly((*nodes.Node).SaveDisk), undo: (*run).revertDisk},
+	"skew":      {do: (*run).skew},
 	"crash":     {do: (*run).crash, undo: func(r *run, ctx context.Context, _ Step, n *nodes.Node) error { return r.revive(ctx, Step{}, n) }},
 }
 
@@ -137,6 +138,11 @@ func (r *run) crash(ctx context.Context, s Step, n *nodes.Node) error {
 	if err := n.Stop(); err != nil {
 		return err
 	}
+	if s.Empty {
+		if err := n.WipeDisk(); err != nil {
+			return err
+		}
+	}
 	ended, err := n.StartDoomed(s.Env...)
 	if err != nil {
 		return err
@@ -149,6 +155,26 @@ func (r *run) crash(ctx context.Context, s Step, n *nodes.Node) error {
 	case <-time.After(startPatience):
 		return fmt.Errorf("never fired: %s is still running with %v", n, s.Env)
 	}
+}
+
+// minSkew is the least skew that a Date header, with its whole seconds, can prove.
+const minSkew = 10 * time.Second
+
+// skew restarts a node with its wall clock wrong, until its next restart.
+func (r *run) skew(ctx context.Context, s Step, n *nodes.Node) error {
+	if err := n.Stop(); err != nil {
+		return err
+	}
+	if err := n.Start(fmt.Sprintf("%s=%.0f", skewEnv, s.By.D().Seconds())); err != nil {
+		return err
+	}
+	return r.await(ctx, startPatience, func() error {
+		clock, err := r.client.Clock(ctx, n.URL)
+		if off := time.Until(clock); err == nil && (off-s.By.D()).Abs() > minSkew/2 {
+			return fmt.Errorf("never fired: the clock of %s is off by %s", n, off)
+		}
+		return err
+	})
 }
 
 func (r *run) cutOff(_ context.Context, s Step, n *nodes.Node) (err error) {

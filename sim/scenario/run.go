@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -81,11 +80,8 @@ func Run(ctx context.Context, s *Scenario, opts Options) (report *Report, err er
 	} else if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	if opts.Bin == "" && len(opts.Attach) == 0 {
-		r.eventf("building cmd/%s", s.Cluster.App)
-		if r.opts.Bin, err = Build(ctx, s.Cluster.App, filepath.Join(r.opts.Dir, "bin")); err != nil {
-			return nil, err
-		}
+	if err := r.build(ctx); err != nil {
+		return nil, err
 	}
 
 	cfg := s.Network
@@ -101,15 +97,6 @@ func Run(ctx context.Context, s *Scenario, opts Options) (report *Report, err er
 	r.client = check.NewClient(r.nodes.URLs, opts.Password)
 	defer r.client.Close()
 	return r.conduct(ctx)
-}
-
-// Build compiles cmd/app of the checkout around the working directory into dir.
-func Build(ctx context.Context, app, dir string) (string, error) {
-	bin := filepath.Join(dir, app)
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", bin, "github.com/larkfeed/atmirror/cmd/"+app).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build cmd/%s (outside a checkout, name a binary with --bin): %w\n%s", app, err, out)
-	}
-	return bin, nil
 }
 
 // tidy removes a temporary directory, or all but its logs.

@@ -23,11 +23,13 @@ type Step struct {
 	After sim.Duration `toml:"after"` // not before this long after the previous step ended
 	For   sim.Duration `toml:"for"`   // until a fault is undone; zero leaves a node down
 
-	Node      string   `toml:"node"`      // a number, "all", "any", or by default the one that feeds the timing consumer
-	Env       []string `toml:"env"`       // for the node's next life
-	Cold      bool     `toml:"cold"`      // drop the node's files from the page cache before it starts
-	Relay     string   `toml:"relay"`     // "spare" starts nodes on the other relay from now on
-	Direction string   `toml:"direction"` // of a partition: "in", "out", or by default both
+	Node      string       `toml:"node"`      // a number, "all", "any", or by default the one that feeds the timing consumer
+	Env       []string     `toml:"env"`       // for the node's next life
+	Cold      bool         `toml:"cold"`      // drop the node's files from the page cache before it starts
+	Empty     bool         `toml:"empty"`     // for crash: wipe the disk first
+	By        sim.Duration `toml:"by"`        // for skew
+	Relay     string       `toml:"relay"`     // "spare" starts nodes on the other relay from now on
+	Direction string       `toml:"direction"` // of a partition: "in", "out", or by default both
 
 	Repo    string       `toml:"repo"`    // for converge: "big"
 	Name    string       `toml:"name"`    // for await-fault
@@ -77,6 +79,8 @@ func (s Step) validate(c Cluster) error {
 		return errors.New("crash needs the env that makes the node end")
 	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "chaos"}, s.Do):
 		return fmt.Errorf(`%s needs a length, such as for = "5s"`, s.Do)
+	case s.Do == "skew" && s.By.D().Abs() < minSkew:
+		return fmt.Errorf(`skew needs an amount of %s or more either way, such as by = "-2m"`, minSkew)
 	case s.Do == "chaos" && len(s.Choices) == 0:
 		return errors.New("chaos needs choices")
 	}
@@ -88,10 +92,14 @@ func (s Step) validate(c Cluster) error {
 	return nil
 }
 
+func anyStep(steps []Step, do string) bool {
+	return slices.ContainsFunc(steps, func(s Step) bool { return s.Do == do || anyStep(s.Choices, do) })
+}
+
 // steps runs the scenario's steps, and returns when they and the traffic have ended.
 func (r *run) steps(ctx context.Context) error {
 	steps := r.Steps
-	if !slices.ContainsFunc(steps, func(s Step) bool { return s.Do == "play" }) {
+	if !anyStep(steps, "play") {
 		steps = slices.Concat([]Step{{Do: "play"}}, steps)
 	}
 	for _, s := range slices.Concat(steps, []Step{{Do: "await-traffic"}}) {
@@ -178,7 +186,7 @@ func (r *run) chaos(ctx context.Context, s Step) error {
 			err = r.allReady(ctx)
 		}
 		// Three replicas survive one lost disk at a time, and nothing promises more.
-		if err == nil && slices.Contains([]string{"wipe", "old-disk", "join"}, choice.Do) {
+		if err == nil && (choice.Empty || slices.Contains([]string{"wipe", "old-disk", "join"}, choice.Do)) {
 			err = r.awaitBalanced(ctx, choice)
 			r.upsets.Nodes[len(r.upsets.Nodes)-1].To = time.Now().Add(r.Check.Settle.D())
 		}

@@ -39,7 +39,7 @@ type Node struct {
 
 type process struct {
 	cmd      *exec.Cmd
-	expected atomic.Bool // its end is ours or planned, and no crash
+	expected atomic.Bool // we ended it, so it did not crash
 	done     chan struct{}
 	err      error // set before done closes
 }
@@ -55,8 +55,8 @@ func (n *Node) String() string { return "node " + strconv.Itoa(n.Index) }
 // Start starts the node's process, with env added for this life alone.
 func (n *Node) Start(env ...string) error { return n.start(false, env) }
 
-// StartDoomed is Start with an env that will make the node end by itself, such
-// as a crash point. The channel closes when it has.
+// StartDoomed is Start with an env that will make the node kill itself, such as
+// a crash point. The channel closes when it has ended. Any other end is a crash.
 func (n *Node) StartDoomed(env ...string) (<-chan struct{}, error) {
 	if err := n.start(true, env); err != nil {
 		return nil, err
@@ -90,8 +90,7 @@ func (n *Node) start(doomed bool, env []string) error {
 		return fmt.Errorf("start %s: %w", n, err)
 	}
 	n.proc = &process{cmd: cmd, done: make(chan struct{})}
-	n.proc.expected.Store(doomed)
-	go n.reap(n.proc)
+	go n.reap(n.proc, doomed)
 	return nil
 }
 
@@ -121,13 +120,14 @@ func (n *Node) command(env []string) *exec.Cmd {
 	return cmd
 }
 
-func (n *Node) reap(p *process) {
+func (n *Node) reap(p *process, doomed bool) {
 	p.err = p.cmd.Wait()
 	n.mu.Lock()
 	n.past.CPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
 	n.proc = nil
 	n.mu.Unlock()
-	if onCrash := n.cluster.cfg.OnCrash; onCrash != nil && !p.expected.Load() {
+	planned := doomed && p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
+	if onCrash := n.cluster.cfg.OnCrash; onCrash != nil && !planned && !p.expected.Load() {
 		onCrash(n, fmt.Errorf("%s ended by itself (%s): %s", n, p.cmd.ProcessState, n.lastWords()))
 	}
 	close(p.done)

@@ -40,6 +40,9 @@ func fakeNode() {
 	if text := os.Getenv("FAKE_PANIC"); text != "" {
 		panic(text)
 	}
+	if os.Getenv("FAKE_KILL") != "" {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	_ = os.MkdirAll(*data, 0o755)
@@ -137,7 +140,7 @@ func TestDisksAndLives(t *testing.T) {
 
 	require.NoError(t, n.Start())
 	require.NoError(t, n.Kill())
-	ended, err := n.StartDoomed("FAKE_PANIC=planned")
+	ended, err := n.StartDoomed("FAKE_KILL=1")
 	require.NoError(t, err)
 	<-ended
 	require.Empty(t, crashes)
