@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"testing"
+	"time"
 
 	"github.com/bluesky-social/indigo/atproto/repo"
 	"github.com/stretchr/testify/require"
@@ -161,14 +162,14 @@ func TestExportMemoryIsBounded(t *testing.T) {
 		metrics.Read(sample)
 		return int(sample[0].Value.Uint64())
 	}
-	before, peak := live(), 0
+	before, peak, start := live(), 0, time.Now()
 	spool := verify.Spool{Dir: t.TempDir(), MemoryBytes: memoryBytes}
 	seen := walkAll(t, spool, io.NewSectionReader(file, 0, size), root, 1, func(seen int) {
 		if seen == 1 || seen == *hugeRecords {
 			peak = max(peak, live()-before)
 		}
 	})
-	t.Logf("%d MB of export took %d MB of heap", size/1e6, peak/1e6)
+	t.Logf("%d MB of export took %d MB of heap and %v", size/1e6, peak/1e6, time.Since(start))
 	require.Equal(t, *hugeRecords, seen)
 	require.Less(t, peak, memoryBytes+6<<20+int(size)/12)
 }

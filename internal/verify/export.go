@@ -16,7 +16,7 @@ import (
 // Defaults of Spool.
 const (
 	DefaultMemoryBytes = 32 << 20       // about 90,000 records
-	MaxExportBytes     = spool.MaxBytes // about 23 million
+	MaxExportBytes     = spool.MaxBytes // the limit of 24 million blocks comes first for small records
 )
 
 // Spool says where an export's blocks go.

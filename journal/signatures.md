@@ -1,0 +1,32 @@
+# Signatures: secp256k1-voi by default, libsecp256k1 behind a tag
+
+Checking a 5.4 KB commit costs 114-130 µs, of which 17-21 µs is everything but the signature. Nearly all real keys are
+K-256, which the standard library lacks, and we write no cryptography. So the choice of library is the cost of a commit.
+
+## Libraries
+
+One core of a shared AMD EPYC machine, Go 1.26, three runs, a different key for each signature, parsing the key included.
+
+| Library | µs a signature | Allocations |
+|---|---|---|
+| secp256k1-voi (2023-09-25), from X and Y | 107-122 | 13 |
+| secp256k1-voi, from the compressed key | 121-128 | 12 |
+| gnark-crypto v0.19.2 | 129-144 | 36 |
+| decred v4.4.1 | 136-158 | 13 |
+| libsecp256k1 from Debian 12, one cgo call | 43-45 | |
+
+The first four rows come from a throwaway program. The last is `BenchmarkSignature`, in which voi took 105-110 µs.
+gnark-crypto v0.23.0 needs a newer Go. erigontech/secp256k1 was not available, and was not measured.
+
+voi is the default because it is the fastest that needs only Go. Its last commit is old, but indigo uses it too, and the two builds pass
+the same vectors. `-tags libsecp256k1` takes a whole commit from 114-130 to 65-72 µs.
+
+## The form of a key
+
+`Key` is a curve byte, X and Y: 32 bytes more in each repo's state than the compressed form, and no square root for each
+signature. That saves about 6 µs, which is within the spread of the table's first two rows; it is half of the 13 µs that parsing a
+compressed key takes.
+
+Wrong guess: that parsing X and Y would be free. voi takes 6-7 µs over it, because building a public key inverts a Z that is 1.
+A cache of parsed keys would save at most that, 5% of a signature, and only for repos that commit often. It was not built.
+Calling voi's point arithmetic directly would avoid it too, but that is writing ECDSA ourselves.
