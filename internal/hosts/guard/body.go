@@ -55,7 +55,7 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.room -= int64(n); b.room < 0 {
 		return n + int(b.room), ErrTooLarge
 	}
-	if err != nil && err != io.EOF && b.ctx.Err() != nil {
+	if err != nil && !errors.Is(err, io.EOF) && b.ctx.Err() != nil {
 		err = context.Cause(b.ctx)
 	}
 	return n, err

@@ -23,7 +23,7 @@ type account struct {
 	host    string
 	budget  *budget.Host
 	demands []*demand // in the order of their turns
-	pickers [budget.NumRoutes]priority.Picker
+	turns   [budget.NumRoutes]turns
 	next    budget.Time // nothing can be granted before this, unless news comes
 	used    budget.Time
 
@@ -48,6 +48,40 @@ func (d *Desk) accountLocked(host string) *account {
 		d.accounts[host] = a
 	}
 	return a
+}
+
+// turns shares one bucket among the classes.
+//
+// A node asks for only a few permits at a time, so when a window opens with
+// many to give, an urgent class runs out of waiters long before it runs out of
+// work. For shadowTime after its last permit, the classes below it may therefore
+// not go faster than the host's mean rate.
+type turns struct {
+	picker priority.Picker
+	served [priority.NumClasses]budget.Time
+	next   budget.Time // of a permit in the shadow
+}
+
+const shadowTime = 100 * time.Millisecond
+
+func (t *turns) pick(now budget.Time, waiting [priority.NumClasses]bool, rate float64) (priority.Class, bool) {
+	shadow := priority.Class(priority.NumClasses) // where it starts
+	for c := range priority.Class(priority.NumClasses) {
+		if c >= shadow {
+			waiting[c] = waiting[c] && t.next <= now
+		} else if rate > 0 && !waiting[c] && now-t.served[c] < shadowTime {
+			shadow = c + 1
+		}
+	}
+	class, ok := t.picker.Pick(waiting)
+	if !ok {
+		return 0, false
+	}
+	t.served[class] = now
+	if class >= shadow {
+		t.next = max(t.next, now-2*minPoll) + time.Duration(float64(time.Second)/rate)
+	}
+	return class, true
 }
 
 // noteLoad keeps a host counted as loading for as long as backfill takes a

@@ -205,7 +205,11 @@ func (a *account) grantOne(now budget.Time, bucket budget.Route) bool {
 		a.next = min(a.next, at)
 		return false
 	}
-	class, _ := a.pickers[bucket].Pick(waiting)
+	class, ok := a.turns[bucket].pick(now, waiting, a.budget.Rate(bucket))
+	if !ok {
+		a.next = now
+		return false
+	}
 	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.waiting[class] > 0 && live(m) })
 	m := a.demands[i]
 	a.demands = append(slices.Delete(a.demands, i, i+1), m)

@@ -1,0 +1,307 @@
+package sweep
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+)
+
+// rig is one host, its owner and a mirror, on synctest's clock.
+type rig struct {
+	limiter  *rate.Limiter
+	latency  time.Duration
+	pageSize int
+	host     *Host
+	stop     func()
+
+	mu       sync.Mutex
+	dids     []string // sorted
+	offsets  bool     // cursors are positions, which shift
+	twist    func(cursor string) (string, error)
+	busy     bool
+	event    time.Time
+	requests int
+	read     map[string]time.Time
+	longest  time.Duration // between two readings of one DID
+	inPass   map[string]bool
+	passes   int
+	missed   int // accounts that an ended pass had not listed
+	began    time.Time
+	covered  time.Time
+}
+
+func withRig(t *testing.T, pages, pageSize int, perSecond float64, fn func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{limiter: rate.NewLimiter(rate.Limit(perSecond), 2), latency: 550 * time.Millisecond, pageSize: pageSize, read: map[string]time.Time{}}
+		for i := range pages * pageSize {
+			r.dids = append(r.dids, fmt.Sprintf("%08d", i))
+		}
+		r.own(1, Saved{})
+		defer func() { r.stop() }()
+		fn(t, r)
+	})
+}
+
+func (r *rig) own(epoch uint32, saved Saved) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	h := NewNode(r.list, r, slog.New(slog.DiscardHandler)).Host("h", epoch, saved)
+	r.host, r.stop = h, func() { cancel(); wg.Wait() }
+	wg.Go(func() {
+		for sleep(ctx, 200*time.Millisecond) == nil {
+			h.Tick(ctx, &wg, time.Now(), Outlook{Rate: float64(r.limiter.Limit()), Hosts: 1})
+		}
+	})
+}
+
+func (r *rig) failOver(t *testing.T) {
+	r.stop()
+	data, err := cbor.Marshal(r.host.saved)
+	require.NoError(t, err)
+	var saved Saved
+	require.NoError(t, cbor.Unmarshal(data, &saved))
+	r.own(uint32(r.host.pass>>32)+1, saved)
+}
+
+func (r *rig) with(fn func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fn()
+}
+
+func (r *rig) until(t *testing.T, limit time.Duration, cond func() bool) (took time.Duration) {
+	t.Helper()
+	for start, ok := time.Now(), false; ; time.Sleep(100 * time.Millisecond) {
+		if r.with(func() { ok = cond() }); ok {
+			return time.Since(start)
+		}
+		require.Less(t, time.Since(start), limit)
+	}
+}
+
+func (r *rig) list(ctx context.Context, _, cursor string, _ priority.Class) (page Page, err error) {
+	if err := r.limiter.Wait(ctx); err != nil {
+		return page, err
+	}
+	defer time.Sleep(r.latency)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.requests++
+	if r.twist != nil {
+		if cursor, err = r.twist(cursor); err != nil {
+			return page, err
+		}
+	}
+	from, _ := slices.BinarySearch(r.dids, cursor+"\x00")
+	if r.offsets {
+		from, _ = strconv.Atoi(cursor)
+		from = min(from, len(r.dids))
+	}
+	for i, did := range r.dids[from:min(from+r.pageSize, len(r.dids))] {
+		page.Repos, page.Cursor = append(page.Repos, Listed{DID: did, Active: true}), did
+		if r.offsets {
+			page.Cursor = strconv.Itoa(from + i + 1)
+		}
+		if last, ok := r.read[did]; ok {
+			r.longest = max(r.longest, time.Since(last))
+		}
+		r.read[did] = time.Now()
+	}
+	page.Took = r.latency
+	return page, nil
+}
+
+func (r *rig) BeginPass(context.Context, string, uint64) error {
+	r.with(func() { r.inPass, r.began = map[string]bool{}, time.Now() })
+	return nil
+}
+
+func (r *rig) Listed(_ context.Context, _ string, repos []Listed) error {
+	r.with(func() {
+		for _, repo := range repos {
+			r.inPass[repo.DID] = true
+		}
+	})
+	return nil
+}
+
+func (r *rig) EndPass(context.Context, string, uint64) error {
+	r.with(func() {
+		r.passes++
+		r.covered = r.began
+		for _, did := range r.dids {
+			if !r.inPass[did] {
+				r.missed++
+			}
+		}
+	})
+	return nil
+}
+
+func (r *rig) LastEvent(string) (at time.Time) {
+	r.with(func() {
+		if r.busy {
+			r.event = time.Now()
+		}
+		at = r.event
+	})
+	return at
+}
+
+// goQuiet stops the stream, and returns how long it takes until a whole listing
+// that began afterwards has ended.
+func (r *rig) goQuiet(t *testing.T) time.Duration {
+	quiet := time.Now()
+	r.with(func() { r.busy = false })
+	return r.until(t, time.Hour, func() bool { return r.covered.After(quiet) })
+}
+
+func TestP3AListingThatTakes560SecondsOfTheAllowance(t *testing.T) {
+	withRig(t, 28_000, 1, 50, func(t *testing.T, r *rig) {
+		r.with(func() { r.busy = true })
+		r.until(t, 5*time.Hour, func() bool { return r.passes == 1 })
+		r.with(func() { r.requests = 0 })
+		time.Sleep(5 * time.Minute)
+		r.with(func() { assert.InDelta(t, gentleShare*50*300, r.requests, 100, "requests while busy") })
+
+		took := r.goQuiet(t)
+		t.Log("after the stream went quiet:", took)
+		assert.Less(t, took, 570*time.Second)
+
+		r.with(func() { r.longest = 0 })
+		time.Sleep(20 * time.Minute)
+		r.with(func() {
+			t.Log("longest unread with nothing announced:", r.longest)
+			assert.Less(t, r.longest, 570*time.Second)
+			assert.Zero(t, r.missed)
+		})
+		assert.Less(t, r.host.Status().Cost, MaxCost)
+	})
+}
+
+func TestASmallHostIsQuickOnceQuietAndCheapOnceIdle(t *testing.T) {
+	withRig(t, 1, 10, 10, func(t *testing.T, r *rig) {
+		for i := range 10 {
+			r.with(func() { r.busy = true })
+			time.Sleep(time.Duration(5+13*i) * time.Second)
+			assert.Less(t, r.goQuiet(t), 5*time.Second)
+		}
+		time.Sleep(time.Hour)
+		r.with(func() { r.requests = 0 })
+		time.Sleep(time.Hour)
+		r.with(func() {
+			assert.LessOrEqual(t, r.requests, 16)
+			assert.Less(t, r.longest, cycle+time.Second)
+			r.busy = true
+		})
+		time.Sleep(10 * time.Second)
+		forced := time.Now()
+		r.host.Force()
+		r.until(t, 3*time.Second, func() bool { return r.covered.After(forced) })
+	})
+}
+
+func TestRangesMissNothingWhateverCursorsDo(t *testing.T) {
+	calls := 0
+	for name, set := range map[string]func(*rig){
+		"keys":    func(*rig) {},
+		"offsets": func(r *rig) { r.offsets = true },
+		"flaky": func(r *rig) {
+			r.twist = func(cursor string) (string, error) {
+				if calls++; calls%97 < 10 {
+					return "", fmt.Errorf("call %d failed", calls)
+				}
+				return cursor, nil
+			}
+		},
+		"cursors die with their account": func(r *rig) {
+			r.twist = func(cursor string) (string, error) {
+				if _, ok := slices.BinarySearch(r.dids, cursor); !ok && cursor != "" {
+					return "", ErrBadCursor
+				}
+				return cursor, nil
+			}
+		},
+		"dead cursors mean the start": func(r *rig) {
+			r.twist = func(cursor string) (string, error) {
+				if _, ok := slices.BinarySearch(r.dids, cursor); !ok {
+					return "", nil
+				}
+				return cursor, nil
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 100, 5, 20, func(t *testing.T, r *rig) {
+				r.with(func() { set(r) })
+				rng, next, parallel := rand.New(rand.NewPCG(1, 1)), 1000, false
+				for pass := 1; pass < 30; pass++ {
+					r.until(t, time.Hour, func() bool { return r.passes >= pass })
+					parallel = parallel || r.host.Status().Cost < 10*time.Second
+					r.with(func() {
+						for range 3 {
+							at := rng.IntN(len(r.dids) - 20)
+							r.dids = slices.Delete(r.dids, at, at+rng.IntN(20))
+						}
+						for range rng.IntN(60) {
+							r.dids, next = append(r.dids, fmt.Sprintf("%08d", next)), next+1
+						}
+					})
+				}
+				r.with(func() { assert.Zero(t, r.missed) })
+				assert.True(t, parallel)
+			})
+		})
+	}
+}
+
+func TestANewOwnerCarriesOn(t *testing.T) {
+	withRig(t, 200, 5, 10, func(t *testing.T, r *rig) {
+		r.until(t, time.Hour, func() bool { return r.requests >= 120 })
+		r.failOver(t)
+		r.until(t, time.Hour, func() bool { return len(r.read) == 1000 })
+		r.with(func() { assert.LessOrEqual(t, r.requests, 202) })
+		r.until(t, time.Hour, func() bool { return r.passes == 2 })
+
+		began := time.Now()
+		r.with(func() { r.requests = 0 })
+		r.host.Force()
+		r.until(t, time.Minute, func() bool { return r.requests >= 100 })
+		r.failOver(t)
+		r.until(t, 13*time.Second, func() bool {
+			return !slices.ContainsFunc(r.dids, func(did string) bool { return r.read[did].Before(began) })
+		})
+		r.until(t, time.Minute, func() bool { return r.passes == 3 })
+		r.with(func() { assert.Zero(t, r.missed) })
+		assert.EqualValues(t, 1000, r.host.Status().Repos)
+	})
+}
+
+func TestAListingOfEmptyPagesIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pages := 0
+		h := NewNode(func(context.Context, string, string, priority.Class) (Page, error) {
+			pages++
+			return Page{Cursor: strconv.Itoa(pages)}, nil
+		}, &rig{}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{})
+		var wg sync.WaitGroup
+		h.Tick(t.Context(), &wg, time.Now(), Outlook{})
+		wg.Wait()
+		require.ErrorIs(t, h.Status().Err, ErrHopeless)
+		assert.Equal(t, maxEmptyPages+1, pages)
+	})
+}
