@@ -88,6 +88,9 @@ func (r *rows) doneAfter(d time.Duration, host string) int {
 }
 
 func wait(ctx context.Context, d time.Duration) {
+	if d == 0 {
+		return // Timers that are due at once crash the race detector under synctest.
+	}
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():

@@ -32,12 +32,14 @@ type rig struct {
 	dids     []string // sorted
 	offsets  bool     // cursors are positions, which shift
 	twist    func(cursor string) (string, error)
+	onBegin  func() // runs once, as the next pass begins
 	busy     bool
 	event    time.Time
 	requests int
 	read     map[string]time.Time
 	longest  time.Duration // between two readings of one DID
 	inPass   map[string]bool
+	newest   string // when the pass began
 	passes   int
 	missed   int // accounts that an ended pass had not listed
 	began    time.Time
@@ -126,7 +128,14 @@ func (r *rig) list(ctx context.Context, _, cursor string, _ priority.Class) (pag
 }
 
 func (r *rig) BeginPass(context.Context, string, uint64) error {
-	r.with(func() { r.inPass, r.began = map[string]bool{}, time.Now() })
+	r.with(func() {
+		r.inPass, r.began = map[string]bool{}, time.Now()
+		if r.onBegin != nil {
+			r.onBegin()
+			r.onBegin = nil
+		}
+		r.newest = r.dids[len(r.dids)-1]
+	})
 	return nil
 }
 
@@ -144,7 +153,7 @@ func (r *rig) EndPass(context.Context, string, uint64) error {
 		r.passes++
 		r.covered = r.began
 		for _, did := range r.dids {
-			if !r.inPass[did] {
+			if !r.inPass[did] && did <= r.newest {
 				r.missed++
 			}
 		}
@@ -252,13 +261,22 @@ func TestRangesMissNothingWhateverCursorsDo(t *testing.T) {
 				for pass := 1; pass < 30; pass++ {
 					r.until(t, time.Hour, func() bool { return r.passes >= pass })
 					parallel = parallel || r.host.Status().Cost < 10*time.Second
-					r.with(func() {
+					churn := func() {
 						for range 3 {
 							at := rng.IntN(len(r.dids) - 20)
 							r.dids = slices.Delete(r.dids, at, at+rng.IntN(20))
 						}
 						for range rng.IntN(60) {
 							r.dids, next = append(r.dids, fmt.Sprintf("%08d", next)), next+1
+						}
+					}
+					time.Sleep(time.Duration(rng.IntN(30_000)) * time.Millisecond)
+					r.with(func() {
+						// No reader of offsets can survive a deletion in mid-listing.
+						if r.offsets {
+							r.onBegin = churn
+						} else {
+							churn()
 						}
 					})
 				}
