@@ -31,10 +31,12 @@ import (
 const (
 	// A gentle listing takes this share of its host's allowance, and all of a
 	// node's gentle listings together read this many rows a second, a page
-	// counting as at least pageRows.
+	// counting as at least pageRows. Beginning and ending one reaches every
+	// shard, and counts as passRows.
 	gentleShare = 0.03
 	gentleRows  = 5000
 	pageRows    = 100
+	passRows    = 400
 
 	startsPerSecond = 1000
 	deliveries      = 16 // pages that a node has the mirror work on at once
@@ -135,13 +137,14 @@ type Host struct {
 	name  string
 	since time.Time
 
-	mu      sync.Mutex
-	saved   Saved
-	dirty   bool
-	savedAt time.Time
-	facts   facts
-	rate    float64
-	digest  uint64
+	mu        sync.Mutex
+	saved     Saved
+	dirty     bool
+	savedAt   time.Time
+	facts     facts
+	rate      float64
+	digest    uint64
+	lastEvent time.Time // as the mirror gave it
 
 	pass       uint64
 	start      time.Time // of the listing under way; zero if an earlier owner began it
@@ -158,9 +161,9 @@ type Host struct {
 // Host takes over a host. epoch must be higher than any earlier owner's.
 func (n *Node) Host(name string, epoch uint32, saved Saved) *Host {
 	h := &Host{node: n, name: name, since: time.Now(), saved: saved, pass: uint64(epoch) << 32}
-	// Nothing is known of the time before, so the host gets a listing soon; yet
-	// not so soon that a failover makes all its hosts list at once.
-	h.facts = facts{covered: h.since.Add(-busyPeriod / 2), changed: h.since}
+	// Nothing is known of the time before, so the host is due a listing; but not
+	// one so pressing that a failover makes all its hosts list at full speed.
+	h.facts = facts{covered: h.since.Add(-busyPeriod / 2), event: h.since, changed: h.since}
 	if saved.Forced {
 		h.facts.forced = h.since
 	}
@@ -177,18 +180,16 @@ type Outlook struct {
 // Tick starts a listing in wg if one is due, and sets the speed of one under way.
 func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Outlook) {
 	n, event := h.node, h.node.mirror.LastEvent(h.name)
-	if at := int64(event.Sub(n.origin)); at > n.stream.Load() {
-		n.stream.Store(at) // A lost race is made good at the next tick.
-	}
-	if event.Before(h.since) {
-		event = h.since
-	}
-
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f := &h.facts
+	// Only a change counts, not the time itself, which may be a wall clock's.
+	if !event.Equal(h.lastEvent) {
+		h.lastEvent, f.event = event, now
+		n.stream.Store(int64(now.Sub(n.origin)))
+	}
 	h.rate = o.Rate
-	f.now, f.event, f.stream = now, event, n.origin.Add(time.Duration(n.stream.Load()))
+	f.now, f.stream = now, n.origin.Add(time.Duration(n.stream.Load()))
 	f.cost, f.hosts, f.loading = h.costLocked(), o.Hosts, o.Loading
 	first := h.saved.Began.IsZero()
 	switch {
@@ -201,7 +202,7 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 			h.cancel()
 		}
 	case now.Before(h.retryAt):
-	case !first && len(h.saved.Ranges) == 0 && (!f.due() || !f.full() && !n.gentle.AllowN(now, pageRows)):
+	case !first && len(h.saved.Ranges) == 0 && (!f.due() || !f.full() && !n.gentle.AllowN(now, passRows)):
 	case n.starts.AllowN(now, 1):
 		ctx, h.cancel = context.WithCancel(ctx)
 		wg.Go(func() { h.ended(ctx, h.list(ctx)) })

@@ -315,7 +315,7 @@ func TestAListingOfEmptyPagesIsGivenUp(t *testing.T) {
 		h := NewNode(func(context.Context, string, string, priority.Class) (Page, error) {
 			pages++
 			return Page{Cursor: strconv.Itoa(pages)}, nil
-		}, &rig{}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{})
+		}, &rig{dids: []string{"a"}}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{})
 		var wg sync.WaitGroup
 		h.Tick(t.Context(), &wg, time.Now(), Outlook{})
 		wg.Wait()
