@@ -30,9 +30,9 @@ type bucket struct {
 // shutdown lasts from a refusal that headers did not explain to the next success.
 type shutdown struct {
 	since   Time
-	closed  Time // when the host was last known to be shut
-	probe   Time // when the latest pause ended
-	backoff time.Duration
+	closed  Time  // when the host was last known to be shut
+	probe   Time  // when the latest pause ended
+	guessed bool  // the probe is at the end of a usual window, not at a blind backoff
 	pace    pace  // as it was, before any probe
 	reset   int64 // of the window in which it began
 	used    int   // of that window, by the headers
@@ -81,7 +81,7 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 	case r.Limit > 0:
 		b.ledger.observe(now, r.Headers, granted, counted, replied)
 		if b.pace.ceiling == 0 && b.ledger.limit > 0 {
-			b.pace.rate = min(max(b.pace.rate, b.ledger.rate()), maxRate)
+			b.pace.rate = min(max(b.pace.rate, b.ledger.rate()), b.ledger.topRate())
 		}
 	case r.Outcome == Succeeded:
 		b.ledger.bareSuccess(granted)
@@ -105,28 +105,46 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 
 func (b *bucket) refused(now, granted Time) {
 	s := b.shut
-	switch {
-	case s == nil:
-		s = &shutdown{since: now, backoff: max(firstBackoff, b.pace.round/8), pace: b.pace, reset: b.ledger.reset}
+	if s == nil {
+		s = &shutdown{since: now, pace: b.pace, reset: b.ledger.reset}
 		if b.ledger.seen {
 			s.used = b.ledger.limit - b.ledger.remaining
 		}
 		b.shut = s
-	case granted < s.probe:
+	} else if granted < s.probe {
 		return // It left before we knew.
-	default:
-		s.backoff *= 2
 	}
-	s.closed, s.backoff = now, min(s.backoff, maxBackoff)
-	s.probe = now + s.backoff
-	if l := &b.ledger; l.seen && l.end > now {
-		// The window's end is the likeliest time to reopen, and a certain one
-		// if the limit is known to be overstated.
-		if l.end < s.probe || l.hidden > 0 || l.step > 0 {
-			s.probe = min(l.end, now+MaxPause)
+	s.closed, s.probe = now, b.nextProbe(now)
+	b.paused = max(b.paused, s.probe)
+}
+
+// usualWindows are the lengths that people choose.
+var usualWindows = []time.Duration{1, 2, 5, 10, 15, 30, 60, 120, 180, 300}
+
+// nextProbe guesses when a host that is shut will open. Each wrong guess is
+// another refusal, and each late one is allowance lost.
+func (b *bucket) nextProbe(now Time) Time {
+	s, l := b.shut, &b.ledger
+	shut := now - s.since
+	if l.seen && l.end > now {
+		// At the end of its window, unless another limiter stands in front.
+		if l.hidden > 0 || l.step > 0 {
+			return min(l.end, now+MaxPause)
+		}
+		return min(l.end, now+min(time.Second+3*shut, MaxPause))
+	}
+	if s.pace.ceiling == 0 {
+		// A window after our first request, if we have not been asking for long.
+		for _, w := range usualWindows {
+			w *= time.Second
+			if at := s.pace.firstTake + w + min(w/100, maxMargin) + firstJitter; at > now && at-now < 3*shut+5*time.Second {
+				s.guessed = true
+				return at
+			}
 		}
 	}
-	b.paused = max(b.paused, s.probe)
+	s.guessed = false
+	return now + min(max(shut, firstBackoff, s.pace.round/32, seconds(1/s.pace.rate)), maxBackoff)
 }
 
 func (b *bucket) succeeded(now Time, r Report, granted Time) {
@@ -143,8 +161,16 @@ func (b *bucket) succeeded(now Time, r Report, granted Time) {
 		// another limiter stands in front, and only pacing can suit it.
 		newWindow := r.Limit > 0 && !b.ledger.names(s.reset)
 		if !newWindow || !b.ledger.overstated(s.used) {
-			b.pace.reopened(s.pace, (s.closed+granted)/2-s.since)
+			opened := granted
+			if !s.guessed {
+				opened = (s.closed + granted) / 2
+			}
+			b.pace.reopened(s.pace, opened-s.since)
 		}
 	}
-	b.pace.succeeded(now)
+	trip := r.Took
+	if r.Limit > 0 {
+		trip = 0 // The ledger will stop us in time.
+	}
+	b.pace.succeeded(now, trip)
 }

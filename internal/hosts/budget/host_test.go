@@ -178,7 +178,8 @@ func TestUsesTheAllowanceWithFewRefusals(t *testing.T) {
 		{"overstated, long", limiter{limit: 3000, window: 5 * time.Minute, advertise: 2}, 40 * ms, 20 * time.Minute, false},
 		{"bare, short", limiter{limit: 50, window: time.Second, bare: true}, 40 * ms, 5 * time.Minute, false},
 		{"bare, short, Retry-After", limiter{limit: 50, window: time.Second, bare: true, retry: true}, 40 * ms, 20 * time.Minute, false},
-		{"bare, ten seconds", limiter{limit: 500, window: 10 * time.Second, bare: true}, 40 * ms, 10 * time.Minute, false},
+		{"bare, ten seconds", limiter{limit: 500, window: 10 * time.Second, bare: true}, 40 * ms, 3 * time.Minute, false},
+		{"bare, seven seconds", limiter{limit: 350, window: 7 * time.Second, bare: true}, 40 * ms, 15 * time.Minute, false},
 		{"bare, long", limiter{limit: 3000, window: 5 * time.Minute, bare: true}, 40 * ms, 2 * time.Hour, false},
 		{"bare token bucket", limiter{limit: 100, window: 2 * time.Second, bare: true, bucket: true}, 40 * ms, 5 * time.Minute, false},
 	} {
@@ -242,7 +243,7 @@ func TestRepairsFindRoomInAWindowThatBackfillWants(t *testing.T) {
 	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 6000, window: 5 * time.Minute}})
 	w.run(100 * time.Second)
 	w.urgent = true
-	w.run(5 * time.Second)
+	w.run(20 * time.Second)
 	assert.Greater(t, w.ok, 1000)
 	assert.Zero(t, w.refused)
 }

@@ -33,13 +33,23 @@ type ledger struct {
 	end       Time  // zero until the window's first request
 	bare      int   // successes running that had no headers
 
-	hidden   int // how much of limit the host was found not to honour
-	step     int // how much of that the next test reclaims
-	untested int // requests, or their worth in windows, since the last test
+	honoured bool // a window has been seen nearly spent
+	hidden   int  // how much of limit the host was found not to honour
+	step     int  // how much of that the next test reclaims
+	untested int  // requests, or their worth in windows, since the last test
 }
 
 func (l *ledger) rate() float64 {
 	return float64(l.limit-l.hidden) / l.window.Seconds()
+}
+
+// topRate is how fast to spend a window. Until the host has honoured most of
+// one it may be overstating, and all that is in flight at the true limit is refused.
+func (l *ledger) topRate() float64 {
+	if l.honoured {
+		return maxRate
+	}
+	return min(max(3*l.rate(), 2*firstRate), maxRate)
 }
 
 func (l *ledger) roll(now Time) {
@@ -137,6 +147,7 @@ func (l *ledger) observe(now Time, h Headers, granted, counted, replied Time) {
 		}
 		l.seen, l.reset, l.remaining, l.end = true, h.Reset, h.Remaining, math.MaxInt64
 	}
+	l.honoured = l.honoured || h.Remaining <= h.Limit/8
 	if h.Window > 0 {
 		l.end = min(l.end, counted+h.Window)
 	} else {

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -10,9 +11,11 @@ const (
 	firstRate = 20
 	minRate   = 0.1
 	maxRate   = 100_000
-	// Until the first refusal each success adds this much, which doubles the
-	// rate about twice a second.
-	startGain = 1.5
+	// Until the first refusal each success adds a gain, which doubles the rate
+	// once or twice a second. Whatever is in flight at the limit is refused, so
+	// a distant host gets the smaller gain.
+	minGain, maxGain = 0.75, 1.5
+	gainPerTrip      = 0.04
 	// Tokens for this long may be spent at once, as permits travel in batches.
 	burstTime = 40 * time.Millisecond
 
@@ -24,7 +27,8 @@ const (
 	plateauRequests = 600
 	plateauRounds   = 8
 
-	maxGrowth     = 1.15 // in one round
+	firstGrowth   = 0.025 // in the first round, and four times that in the second
+	maxGrowth     = 0.25
 	minRound      = time.Second
 	roundRequests = 5
 )
@@ -38,6 +42,7 @@ type pace struct {
 	limited Time // until when the rate counts as what holds requests back
 
 	ceiling float64       // the rate that was last refused; zero if none was
+	proven  float64       // the last rate to stand for a whole round since then
 	round   time.Duration // how long a rate must stand before it is raised
 	rounds  int           // since the last refusal
 	stood   time.Duration // of the present round
@@ -46,7 +51,8 @@ type pace struct {
 	// the same state at both, so the cycle's mean rate is one that it can bear.
 	cycleTime time.Duration // idle time left out
 	cycleOK   int
-	lastTake  Time
+
+	firstTake, lastTake Time
 }
 
 func (p *pace) ready(now Time) Time {
@@ -66,7 +72,7 @@ func (p *pace) take(now Time) {
 	if p.lastTake > 0 {
 		p.cycleTime += gap
 	}
-	p.lastTake = now
+	p.firstTake, p.lastTake = cmp.Or(p.firstTake, now), now
 	if p.ceiling == 0 || now > p.limited {
 		return
 	}
@@ -75,23 +81,27 @@ func (p *pace) take(now Time) {
 		p.rounds++
 		age := min(float64(p.cycleTime)/float64(plateauTime), float64(p.cycleOK)/plateauRequests, float64(p.rounds)/plateauRounds)
 		target := p.ceiling * (1 - plateauMargin + plateauMargin*math.Pow(age, 6))
-		p.rate = min(max(p.rate+(target-p.rate)/3, minRate), p.rate*maxGrowth, maxRate)
+		growth := min(math.Ldexp(firstGrowth, 2*min(p.rounds-1, 2)), maxGrowth)
+		p.proven, p.rate = p.rate, min(max(p.rate+(target-p.rate)/2, minRate), p.rate*(1+growth), maxRate)
 	}
 }
 
-func (p *pace) succeeded(now Time) {
+func (p *pace) succeeded(now Time, trip time.Duration) {
 	p.cycleOK++
 	if p.ceiling == 0 && now <= p.limited {
-		p.rate = min(p.rate+startGain, maxRate)
+		p.rate = min(p.rate+min(max(gainPerTrip/trip.Seconds(), minGain), maxGain), maxRate)
 	}
 }
 
 // reopened slows down after the host was shut for so long.
 func (p *pace) reopened(before pace, shut time.Duration) {
-	p.ceiling = before.rate
+	p.round = max(p.round*7/8, shut)
+	if p.ceiling == 0 {
+		p.round = shut + min(before.cycleTime, shut)
+	}
+	p.ceiling, p.proven = before.rate, 0
 	borne := float64(p.cycleOK) / (before.cycleTime + shut).Seconds()
-	p.rate = max(min(borne, p.ceiling*(1-plateauMargin)), minRate)
-	p.round = max(p.round*3/4, shut)
+	p.rate = max(min(max(borne, before.proven), p.ceiling*(1-plateauMargin)), minRate)
 	p.rounds, p.stood, p.cycleTime, p.cycleOK = 0, 0, 0, 0
 }
 
