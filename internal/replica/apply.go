@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,9 @@ const applyBatchBytes = 256 << 10
 // applier writes one group's committed entries to the data store, on a goroutine of its own.
 type applier struct {
 	group *group
-	state applied // the goroutine's while it runs
-	wake  signal  // nil while there is no goroutine
+	state applied       // the goroutine's while it runs
+	index atomic.Uint64 // the last entry that it applied
+	wake  signal        // nil while there is no goroutine
 	done  chan struct{}
 
 	mu    sync.Mutex
@@ -138,6 +140,7 @@ func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 	beforeApply.Hit()
 	store(b, g.id, a.state)
 	afterApply.Hit()
+	a.index.Store(a.state.Index)
 	g.changed.fire()
 	if own > 0 {
 		task.lead.noteApplied(own)

@@ -14,8 +14,9 @@ import (
 // Part of an export is in the data store: the group must not exist, and can be imported again.
 var midImport = crashpoint.New("import-midway")
 
-// Export writes one consistent, checksummed copy of a ready local replica to w. It shares the pace
-// of the snapshots that the node sends.
+// Export writes one consistent, checksummed copy of a local replica to w, at the pace of the snapshots
+// that the node sends. The replica need not be caught up, so that a group which has lost its quorum
+// can be salvaged: call Confirm first for a current copy.
 func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error {
 	return h.during(ctx, func(ctx context.Context) error {
 		view, state, err := h.viewWithState(group)

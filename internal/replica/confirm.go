@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
@@ -41,6 +42,11 @@ func (h *Host) Confirm(ctx context.Context, group uint16) error {
 	g, err := h.find(group)
 	if err != nil {
 		return err
+	}
+	if l := h.Lead(group); l != nil {
+		if err := l.Confirm(ctx); !errors.Is(err, ErrNotLeader) {
+			return err
+		}
 	}
 	select {
 	case <-g.joinRound().done:

@@ -188,6 +188,7 @@ func (g *group) endHearing() {
 		g.step(local(pb.MsgHeartbeatResp, d.term)) // From now on Raft turns away the leaders of earlier terms.
 		g.advance()
 	}
+	g.publishHardState()
 	g.scheduleCampaign(0)
 	g.maybeCampaign()
 }

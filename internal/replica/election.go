@@ -65,6 +65,7 @@ func (g *group) tick(now int64) {
 func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 	h := g.host
 	if !g.members.quorum(func(node uint64) bool { return node == h.id || h.peer(node).silence() < silentTicks+2*staggerTicks }) {
+		g.logger.Debug("stepping down: most voters are silent")
 		// The first check clears Raft's record of who is active, and the second steps down.
 		g.step(local(pb.MsgCheckQuorum, 0))
 		g.step(local(pb.MsgCheckQuorum, 0))
@@ -106,6 +107,7 @@ func (g *group) tickFollower(now int64) {
 		if p.silence() < silentTicks && now-g.leaderAt < orphanTicks && !restarted {
 			return
 		}
+		g.logger.Debug("the leader is gone", "leader", g.leader, "silentTicks", p.silence(), "restarted", restarted)
 		g.forgetLeader()
 	}
 	if g.last.Before(g.doubt.floor) && now%offerTicks == 0 {

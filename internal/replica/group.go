@@ -41,12 +41,13 @@ type group struct {
 
 	// For other goroutines to read.
 	idle       atomic.Bool // nothing needs timing, so most ticks can pass it by
-	status     atomic.Pointer[Status]
+	status     atomic.Pointer[published]
 	handedOut  atomic.Pointer[Lead]
 	appliedTo  atomic.Uint64 // as far as Raft has been told
 	replicated atomic.Uint64 // the last entry that every replica has
-	alone      atomic.Bool   // it has no other replica
-	strained   atomic.Bool   // another replica asks backfill to yield
+	term       atomic.Uint64 // 0 while hearing. It and committed are stored before any message reveals them
+	committed  atomic.Uint64
+	strained   atomic.Bool // another replica asks backfill to yield
 
 	flushed uint64 // the last entry that is on disk in the data store; it belongs to tidy
 
@@ -319,6 +320,7 @@ func (g *group) advance() {
 		term := g.hard.Term
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = raftlog.HardState{Term: rd.GetTerm(), Vote: rd.GetVote(), Commit: rd.GetCommit()}
+			g.publishHardState()
 		}
 		if n := len(rd.Entries); n > 0 {
 			g.last = positionOf(rd.Entries[n-1])
@@ -342,6 +344,13 @@ func (g *group) advance() {
 				g.send(m)
 			}
 		}
+	}
+}
+
+func (g *group) publishHardState() {
+	g.committed.Store(g.hard.Commit)
+	if !g.doubt.hearing {
+		g.term.Store(g.hard.Term)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
-const maxSegmentBytes = 32 << 20
+const (
+	maxSegmentBytes = 32 << 20
+	// starvedYields is how many times a tick waits its turn on a node that is short of CPU.
+	starvedYields = 2
+)
 
 // Host runs all of a node's replicas. Its methods are safe for concurrent use.
 type Host struct {
@@ -42,6 +47,7 @@ type Host struct {
 	peers   sync.Map // uint64 to *peer
 	changes sync.Map // uint16 to *broadcast
 
+	probed    broadcast // fires when a probe is answered, and at every tick
 	gauges    gauges
 	snapshots snapshots
 
@@ -86,7 +92,7 @@ func Open(cfg Config) (_ *Host, err error) {
 }
 
 func (h *Host) load() error {
-	id, err := loadIdentity(h.cfg)
+	id, unclaimed, err := loadIdentity(h.cfg)
 	if err != nil {
 		return err
 	}
@@ -96,6 +102,9 @@ func (h *Host) load() error {
 	})
 	if err != nil {
 		return err
+	}
+	if unclaimed {
+		return h.claimStore()
 	}
 	for _, id := range h.log.Groups() {
 		if err := h.restore(id); err != nil {
@@ -120,6 +129,7 @@ func (h *Host) Start(witnesses ...uint64) {
 		g.start()
 	}
 	h.spawn(func() { h.every(1, h.tick) })
+	h.spawn(func() { h.every(1, h.ping) })
 	h.spawn(func() { h.every(1, h.checkHealth) })
 	h.spawn(func() { h.every(5, h.tidy) })
 }
@@ -201,18 +211,34 @@ func (h *Host) every(ticks int, fn func()) {
 	}
 }
 
-// tick pings the peers and wakes the groups that have something to time.
-func (h *Host) tick() {
-	now := h.ticks.Add(1)
-	all := h.alarm.Swap(false) || now%idleTicks == 0
+func (h *Host) eachPeer(fn func(*peer)) {
 	for _, v := range h.peers.Range {
-		p := v.(*peer)
-		if now-p.usedAt.Load() < pingTicks {
-			p.lanes[LaneControl].wake.raise()
-			silence := p.silence()
-			all = all || silentTicks <= silence && silence < 2*silentTicks
+		if p := v.(*peer); h.now()-p.usedAt.Load() < pingTicks {
+			fn(p)
 		}
 	}
+}
+
+func (h *Host) ping() { h.eachPeer(func(p *peer) { p.lanes[LaneControl].wake.raise() }) }
+
+// tick advances the clock of all timeouts, and wakes the groups that have something to time.
+func (h *Host) tick() {
+	// A timer jumps the scheduler's queue, and a message on its way in does not. When the queue is
+	// long, the clock waits in it too, or the node would take its own delays for its peers' silence.
+	for range starvedYields {
+		began := time.Now()
+		runtime.Gosched()
+		if time.Since(began) < h.cfg.Tick/2 {
+			break
+		}
+	}
+	now := h.ticks.Add(1)
+	h.probed.fire()
+	all := h.alarm.Swap(false) || now%idleTicks == 0
+	h.eachPeer(func(p *peer) {
+		silence := p.silence()
+		all = all || silentTicks <= silence && silence < 2*silentTicks
+	})
 	for _, v := range h.groups.Range {
 		if g := v.(*group); all || !g.idle.Load() {
 			g.wake.raise()

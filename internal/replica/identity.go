@@ -15,7 +15,10 @@ import (
 // formatVersion covers the log, this package's keys in the data store, and exports.
 const formatVersion = 1
 
-const identityFile = "identity.json"
+const (
+	identityFile = "identity.json"
+	startAfresh  = "empty the whole data directory to rejoin as a new node"
+)
 
 // identity ties a disk to one node of one cluster. It lives beside the log, so that losing the log,
 // and with it the node's votes, always makes a new node.
@@ -25,35 +28,39 @@ type identity struct {
 	Cluster string `json:"cluster,omitempty"`
 }
 
-// loadIdentity reads or creates the identity, and checks that the data store is the same node's.
-func loadIdentity(cfg Config) (identity, error) {
+// loadIdentity reads or creates the identity, and checks that the data store is no other node's.
+// It reports whether the data store has yet to be claimed.
+func loadIdentity(cfg Config) (id identity, unclaimed bool, err error) {
 	var owner uint64
 	if err := readKey(cfg.DB, ownKey(MetaGroup, keyNode), &owner); err != nil {
-		return identity{}, err
+		return id, false, err
 	}
-	id, err := readIdentity(cfg)
+	id, err = readIdentity(cfg)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && owner != 0:
-		return id, fmt.Errorf("the data store belongs to node %d, but its Raft log in %s is missing; put the log back, or empty the whole data directory to rejoin as a new node", owner, cfg.Dir)
+		err = fmt.Errorf("the data store belongs to node %d, but its Raft log in %s is missing; put the log back, or %s", owner, cfg.Dir, startAfresh)
 	case errors.Is(err, fs.ErrNotExist):
 		// Ids stay below 2^53, so that any JSON reader keeps them exact.
 		id = identity{Format: formatVersion, Node: 1 + rand.Uint64N(1<<53-1)}
 		err = writeIdentity(cfg, id)
-	}
-	switch {
 	case err != nil:
-		return id, err
 	case id.Format != formatVersion:
-		return id, fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
-	case owner == 0:
-		if err := cfg.DB.Set(ownKey(MetaGroup, keyNode), encode(id.Node), pebble.NoSync); err != nil {
-			return id, err
-		}
-		return id, cfg.DB.Flush()
-	case owner != id.Node:
-		return id, fmt.Errorf("the data store belongs to node %d, but the Raft log in %s to node %d; they must come from the same data directory", owner, cfg.Dir, id.Node)
+		err = fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
+	case owner != 0 && owner != id.Node:
+		err = fmt.Errorf("the data store belongs to node %d, but the Raft log in %s to node %d; they must come from the same data directory", owner, cfg.Dir, id.Node)
 	}
-	return id, nil
+	return id, owner == 0, err
+}
+
+// claimStore marks a new data store as this node's, which happens before any group is written.
+func (h *Host) claimStore() error {
+	if len(h.log.Groups()) > 0 {
+		return fmt.Errorf("the data store is empty, but the Raft log in %s is not; put the data store back, or %s", h.cfg.Dir, startAfresh)
+	}
+	if err := h.cfg.DB.Set(ownKey(MetaGroup, keyNode), encode(h.id), pebble.NoSync); err != nil {
+		return err
+	}
+	return h.flush(h.ctx)
 }
 
 func readIdentity(cfg Config) (id identity, err error) {
@@ -68,7 +75,7 @@ func readIdentity(cfg Config) (id identity, err error) {
 		return id, err
 	}
 	if json.Unmarshal(b, &id) != nil || id.Node == 0 {
-		return id, fmt.Errorf("%s is damaged; empty the data directory to rejoin as a new node", name)
+		return id, fmt.Errorf("%s is damaged; %s", name, startAfresh)
 	}
 	return id, nil
 }
@@ -129,7 +136,7 @@ func (h *Host) BindCluster(id string) error {
 		return nil
 	}
 	if h.cluster != "" {
-		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, or empty the data directory to join as a new node", h.cfg.Dir, h.cluster, id)
+		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, or %s", h.cfg.Dir, h.cluster, id, startAfresh)
 	}
 	if err := writeIdentity(h.cfg, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
 		return err

@@ -95,23 +95,6 @@ func (l *Lead) noteApplied(n int) {
 	clear(due)
 }
 
-// Confirm is a linearizable barrier: when it returns nil, this Lead was current at some moment
-// during the call, and all that was committed before it is applied here.
-func (l *Lead) Confirm(ctx context.Context) error {
-	if !l.group.alone.Load() {
-		select {
-		case <-l.group.joinRound().done:
-		case <-l.ctx.Done():
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	if l.ctx.Err() != nil {
-		return ErrNotLeader
-	}
-	return nil
-}
-
 // Strained reports whether backfill must yield, because a live replica's store is unhealthy.
 func (l *Lead) Strained() bool {
 	return l.group.strained.Load() || l.group.host.strained()
@@ -154,6 +137,7 @@ func (g *group) beginLead() {
 
 func (g *group) endLead() {
 	if g.lead != nil {
+		g.logger.Debug("no longer leading", "term", g.lead.term)
 		g.lead.cancel()
 		g.lead, g.held = nil, nil
 	}

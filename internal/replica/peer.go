@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,8 @@ type peer struct {
 	deaf    atomic.Int64  // how many ticks it had not heard us for, when it last spoke
 	flags   atomic.Uint64
 
-	lanes [NumLanes]outbox
+	lanes  [NumLanes]outbox
+	probes probes
 }
 
 type outbox struct {
@@ -135,7 +137,11 @@ func (p *peer) run(lane Lane) {
 			return
 		}
 		messages, more := box.take()
-		if len(messages) == 0 && lane != LaneControl {
+		// Someone waits for each probe, and they merge by themselves.
+		gather := slices.ContainsFunc(messages, func(m message) bool { return m.GetType() != msgTerms })
+		if lane == LaneControl {
+			messages = p.withProbe(messages)
+		} else if len(messages) == 0 {
 			continue
 		}
 		e := envelope{to: p.id, lane: lane, boot: h.boot, silence: uint64(max(0, h.now()-p.heardAt.Load())), flags: h.flags.Load()}
@@ -147,7 +153,7 @@ func (p *peer) run(lane Lane) {
 			box.discard()
 		case more:
 			box.wake.raise()
-		case len(messages) > 0:
+		case gather:
 			// The first message after a lull goes at once; under load, many groups share a batch.
 			time.Sleep(h.pause())
 		}
@@ -179,7 +185,11 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 		}
 	}
 	for _, m := range messages {
-		if g := h.group(m.group); g != nil {
+		if m.GetType() == msgProbe {
+			h.answerProbe(m.Message)
+		} else if m.GetType() == msgTerms {
+			p.noteTerms(m.Message)
+		} else if g := h.group(m.group); g != nil {
 			g.post(m.Message)
 		} else if err := h.receiveForAbsent(m); err != nil {
 			return fmt.Errorf("replica: group %d: %w", m.group, err)

@@ -136,12 +136,16 @@ func (h *Host) openSession(node uint64, req fetchRequest) (*session, error) {
 	return s, nil
 }
 
+// viewWithState returns a replica's data if it is whole, however far behind.
 func (h *Host) viewWithState(group uint16) (*pebble.Snapshot, applied, error) {
-	view, err := h.View(group)
-	if err != nil {
-		return nil, applied{}, err
+	if h.group(group) == nil {
+		return nil, applied{}, ErrNoReplica
 	}
+	view := h.cfg.DB.NewSnapshot()
 	state, err := readApplied(view, group)
+	if err == nil && (state.Condition != whole || state.Index == 0) {
+		err = ErrNotReady
+	}
 	if err != nil {
 		view.Close()
 		return nil, applied{}, err

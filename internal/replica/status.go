@@ -19,7 +19,7 @@ func (h *Host) Status(group uint16) (Status, bool) {
 	if g == nil {
 		return Status{}, false
 	}
-	s := *g.status.Load()
+	s := g.status.Load().Status
 	s.Leading = h.Lead(group) != nil
 	s.Voters, s.Learners, s.WaitingFor, s.Peers = slices.Clone(s.Voters), slices.Clone(s.Learners), slices.Clone(s.WaitingFor), slices.Clone(s.Peers)
 	return s, true
@@ -43,6 +43,11 @@ func (h *Host) Leader(group uint16) uint64 {
 	return 0
 }
 
+type published struct {
+	Status
+	members members
+}
+
 // publish lets other goroutines see the group's state. Indexes are up to a tick old.
 func (g *group) publish() {
 	s := &Status{
@@ -59,8 +64,7 @@ func (g *group) publish() {
 		}
 		slices.SortFunc(s.Peers, func(a, b Progress) int { return cmp.Compare(a.Node, b.Node) })
 	}
-	g.alone.Store(len(s.Voters)+len(s.Learners) == 1)
-	g.status.Store(s)
+	g.status.Store(&published{*s, g.members})
 	g.stale = false
 }
 

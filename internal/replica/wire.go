@@ -36,6 +36,8 @@ const (
 	msgAsk    pb.MessageType = 100 + iota // where does your log stand? Index is a nonce
 	msgTell                               // the answer: Index is the nonce, and Context a standing
 	msgForgot                             // to the leader of Term: I lack entries that I acknowledged
+	msgProbe                              // to a node: in which terms are your replicas? Term and Index name the probe
+	msgTerms                              // the answer: Context has pairs of group and term
 )
 
 // message is a Raft message of one group. In a heartbeat, Index is the last entry that all replicas

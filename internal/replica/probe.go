@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// probes confirms leads without waking any group. A read that sums over all shards would otherwise
+// start a ReadIndex in each, on every replica.
+//
+// A probe asks a node for the term of each of its replicas. If a quorum, asked after the call began,
+// is still in the Lead's term, no later leader had been elected by then. That is ReadIndex's argument,
+// with one message for all groups. A replica in doubt reports no term.
+type probes struct {
+	wanted   atomic.Bool
+	sent     atomic.Uint64 // the number of the last probe
+	answered atomic.Pointer[probeAnswer]
+}
+
+type probeAnswer struct {
+	number uint64
+	terms  map[uint16]uint64
+}
+
+// probe has the peer probed soon, and returns the lowest number that such a probe can have.
+func (p *peer) probe() uint64 {
+	number := p.probes.sent.Load() + 1
+	p.probes.wanted.Store(true)
+	p.lanes[LaneControl].wake.raise()
+	return number
+}
+
+// withProbe adds a probe to a batch that is about to go, if one is wanted.
+func (p *peer) withProbe(messages []message) []message {
+	if !p.probes.wanted.Swap(false) {
+		return messages
+	}
+	return append(messages, message{Message: &pb.Message{Type: msgProbe.Enum(), Term: &p.host.boot, Index: new(p.probes.sent.Add(1))}})
+}
+
+func (h *Host) answerProbe(m *pb.Message) {
+	var terms []byte
+	for _, v := range h.groups.Range {
+		g := v.(*group)
+		terms = appendVarints(terms, uint64(g.id), g.term.Load())
+	}
+	h.send(0, &pb.Message{Type: msgTerms.Enum(), To: m.From, Term: m.Term, Index: m.Index, Context: terms})
+}
+
+func (p *peer) noteTerms(m *pb.Message) {
+	if m.GetTerm() != p.host.boot {
+		return
+	}
+	answer := &probeAnswer{number: m.GetIndex(), terms: make(map[uint16]uint64, len(m.Context)/2)}
+	for r := (wireReader{rest: m.Context}); len(r.rest) > 0; {
+		group := uint16(r.varint())
+		answer.terms[group] = r.varint()
+	}
+	p.probes.answered.Store(answer)
+	p.host.probed.fire()
+}
+
+// Confirm is a linearizable barrier: when it returns nil, this Lead was current at some moment
+// during the call, and all that was committed before it is applied here.
+func (l *Lead) Confirm(ctx context.Context) error {
+	g, h := l.group, l.group.host
+	commit, members := g.committed.Load(), g.status.Load().members
+	asked := make(map[uint64]uint64, 8)
+	probedAt := int64(-1)
+	err := l.until(ctx, &h.probed, func() bool {
+		again := probedAt != h.now() // The last probe may be lost, or its answer from before the Lead's term.
+		probedAt = h.now()
+		return members.quorum(func(node uint64) bool {
+			if node == h.id {
+				return true
+			}
+			p := h.peer(node)
+			if asked[node] == 0 {
+				asked[node] = p.probe()
+			} else if a := p.probes.answered.Load(); a != nil && a.number >= asked[node] && a.terms[g.id] == l.term {
+				return true
+			} else if again {
+				p.probe()
+			}
+			return false
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return l.until(ctx, g.changed, func() bool { return g.applier.index.Load() >= commit })
+}
+
+// until waits for something that changes only before b fires, and fails if the Lead has ended.
+func (l *Lead) until(ctx context.Context, b *broadcast, holds func() bool) error {
+	for !holds() && l.ctx.Err() == nil {
+		if fired := b.wait(); !holds() {
+			select {
+			case <-fired:
+			case <-l.ctx.Done():
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	if l.ctx.Err() != nil {
+		return ErrNotLeader
+	}
+	return nil
+}
