@@ -97,6 +97,27 @@ func TestALongDeadNodeIsReplacedOrDemoted(t *testing.T) {
 	s.requireAll(0, 3)
 }
 
+func TestTrustingTheDisksEndsAWaitForALostNode(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3})
+	s.write(0, 10)
+	s.Nodes[2].Wipe()
+	for _, n := range s.Nodes[:2] {
+		n.Kill()
+	}
+	s.Nodes[0].Start()
+	s.Nodes[1].Start()
+	s.Await("the cause to be named", func(status cluster.Status) bool {
+		return slices.Contains(status.Problems, s.Nodes[1].Addr+" has restarted, and does not vote until it hears from "+s.Nodes[2].Addr+", or is told to trust its disk")
+	})
+	require.Error(t, s.Nodes[0].Ready())
+	s.Nodes[0].Replicas().TrustDisk()
+	s.Nodes[1].Replicas().TrustDisk()
+	s.Nodes[2].Start()
+	s.AwaitBalance()
+	s.requireAll(2)
+}
+
 func TestANodeWithAnOldAppDoesNotLead(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {

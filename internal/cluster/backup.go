@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -22,6 +24,39 @@ const (
 // stream that ends early lacks its final checksum, and is refused by
 // VerifyBackup and by a restore.
 func (c *Cluster) Backup(ctx context.Context, w io.Writer) error {
+	return c.backUp(ctx, w, func(ctx context.Context, shard int) (io.ReadCloser, error) {
+		return c.own.export.Open(ctx, shard, struct{}{})
+	})
+}
+
+// Salvage is Backup for a cluster that has lost most of some shard's disks for
+// good. It needs no leader, and takes each shard from the surviving replica that
+// has applied the most. The last acknowledged writes may be missing.
+func (c *Cluster) Salvage(ctx context.Context, w io.Writer) error {
+	if err := c.await(ctx); err != nil {
+		return err
+	}
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	best, applied := make([]NodeID, p.Shards), make([]uint64, p.Shards)
+	ids := slices.Collect(maps.Keys(p.reports))
+	for i, result := range c.own.replicas.callEach(ctx, ids, func(NodeID) struct{} { return struct{}{} }) {
+		for _, s := range result.Resp {
+			if int(s.Group) < p.Shards && !s.Installing && s.Applied > applied[s.Group] {
+				best[s.Group], applied[s.Group] = ids[i], s.Applied
+			}
+		}
+	}
+	if shard := slices.Index(best, 0); shard >= 0 {
+		return fmt.Errorf("no node that is up has a copy of shard %d", shard)
+	}
+	return c.backUp(ctx, w, func(ctx context.Context, shard int) (io.ReadCloser, error) {
+		return c.own.salvage.openOn(ctx, best[shard], shard, struct{}{})
+	})
+}
+
+type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
+
+func (c *Cluster) backUp(ctx context.Context, w io.Writer, export exporter) error {
 	if err := c.await(ctx); err != nil {
 		return err
 	}
@@ -34,7 +69,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) error {
 	}
 	for shard := range l.Shards {
 		for try := 1; ; try++ {
-			began, err := c.backUpShard(ctx, shard, out)
+			began, err := backUpShard(ctx, shard, out, export)
 			if err == nil {
 				break
 			}
@@ -49,11 +84,11 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) error {
 	return out.finish()
 }
 
-func (c *Cluster) backUpShard(ctx context.Context, shard int, w io.Writer) (began bool, err error) {
+func backUpShard(ctx context.Context, shard int, w io.Writer, export exporter) (began bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	impatience := time.AfterFunc(backupPatience, cancel)
-	r, err := c.own.export.Open(ctx, shard, struct{}{})
+	r, err := export(ctx, shard)
 	impatience.Stop()
 	if err != nil {
 		return false, err
@@ -71,5 +106,9 @@ func (c *Cluster) serveExport(ctx context.Context, shard int, _ struct{}, w io.W
 	if err := lead.Confirm(ctx); err != nil {
 		return err
 	}
+	return c.serveSalvage(ctx, shard, struct{}{}, w)
+}
+
+func (c *Cluster) serveSalvage(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
 	return c.host.Export(ctx, uint16(shard), w)
 }

@@ -116,3 +116,21 @@ func TestABackupOutlivesALeader(t *testing.T) {
 	r.StartAll()
 	require.Equal(t, 12, r.total(1))
 }
+
+func TestSalvageFromTheLastDisk(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3})
+	s.write(0, 30)
+	for shard := range uint16(4) {
+		require.NoError(t, s.Nodes[0].Replicas().Confirm(s.Context(), shard))
+	}
+	s.Nodes[1].Wipe()
+	s.Nodes[2].Wipe()
+	s.Nodes[0].Kill()
+	s.Nodes[0].Start()
+	var backup bytes.Buffer
+	require.NoError(t, s.Nodes[0].Salvage(s.Context(), &backup))
+	r := restoring(t, 1, backup.Bytes())
+	r.StartAll()
+	require.Equal(t, 30, r.total(0))
+}

@@ -53,15 +53,17 @@ type Cluster struct {
 	busy     gate          // background loops and local handlers
 	halt     func() error
 
-	view       atomic.Pointer[view]     // nil until a member
-	leaders    []atomic.Uint64          // by slot: hints, for groups with no replica here
-	briefing   atomic.Pointer[briefing] // the controller's last
+	view       atomic.Pointer[view]      // nil until a member
+	leaders    []atomic.Uint64           // by slot: hints, for groups with no replica here
+	briefed    atomic.Pointer[time.Time] // when the controller last called
 	controller atomic.Pointer[controller]
-	claim      atomic.Pointer[peer.Header] // a cluster that expects one of its members at this address
+	claim      atomic.Pointer[claim] // a cluster that expects one of its members at this address
 
-	fileMu sync.Mutex // orders changes of view and file
-	file   nodeFile
+	viewMu   sync.Mutex // orders changes of view
+	dropping sync.Mutex // held while leftover replicas are deleted
+	file     nodeFile   // belongs to Start, and then to saveLayouts
 
+	ahead sync.Map // NodeID to whether its apps are ahead of this node's
 	moved sync.Map // NodeID to the address that it gave itself, where the layout has another
 }
 
@@ -121,6 +123,7 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 		return err
 	}
 	c.spawn(c.stayInTouch)
+	c.spawn(c.saveLayouts)
 	if backup != nil {
 		return c.restore(ctx, backup)
 	}
@@ -206,16 +209,11 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 
 // adopt takes a layout that is committed or founding, unless it is old or foreign.
 func (c *Cluster) adopt(l *layout) {
-	c.fileMu.Lock()
-	defer c.fileMu.Unlock()
+	c.viewMu.Lock()
+	defer c.viewMu.Unlock()
 	old := c.view.Load()
 	if l == nil || old == nil || l.Cluster != old.Cluster || l.Version <= old.Version {
 		return
-	}
-	c.file.Layout = l
-	if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
-		// Only a cache: a restart gets the layout from a peer or the meta group.
-		c.log.Warn("cannot save the cluster's layout", "error", err)
 	}
 	for _, was := range old.Nodes {
 		if now := l.member(was.ID); now == nil || now.Addr != was.Addr {
@@ -248,13 +246,14 @@ func (c *Cluster) publish(l *layout) {
 func (c *Cluster) fail(why error) {
 	c.cancel(why)
 	if c.running() {
-		go c.halt()
+		go func() { _ = c.halt() }() // Close reports its error
 	}
 }
 
 // Close hands this node's leads to other replicas, and then stops it.
 func (c *Cluster) Close() error {
 	if c.running() && c.Err() == nil && !c.stopping.Swap(true) {
+		c.host.SetCanLead(false)
 		c.handOver()
 	}
 	return c.Abort()
@@ -309,7 +308,7 @@ func (c *Cluster) Ready() error {
 	} else if c.stopping.Load() {
 		return errors.New("this node is stopping")
 	}
-	briefed, missing := c.briefing.Load().recent(briefingLife), 0
+	briefed, missing := c.briefedWithin(briefingLife), 0
 	for shard := range l.Shards {
 		if c.host.Leader(uint16(shard)) == 0 && (!briefed || c.leaders[shard].Load() == 0) {
 			missing++

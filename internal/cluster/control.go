@@ -234,14 +234,25 @@ type order struct {
 }
 
 func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
+	// Deleting waits for the disk, and the controller does not.
+	if len(o.Drop) > 0 && c.dropping.TryLock() {
+		c.spawn(func() {
+			defer c.dropping.Unlock()
+			c.drop(o)
+		})
+	}
 	c.moveLeads(ctx, o.Moves)
+	return struct{}{}, nil
+}
+
+func (c *Cluster) drop(o order) {
 	for _, slot := range o.Drop {
-		// An order may arrive late, after another layout has put the group here again.
+		// The layout that follows the order's cannot put the group here again, as
+		// its survey found the replica. A later one may have.
 		if v := c.view.Load(); v.Version <= o.Version+1 && !v.held[slot] {
-			if err := c.host.Drop(v.group(slot)); err != nil {
+			if err := c.host.Drop(v.group(slot)); err != nil && c.Err() == nil {
 				c.log.Warn("cannot delete a replica that has moved away", "group", v.group(slot), "error", err)
 			}
 		}
 	}
-	return struct{}{}, nil
 }

@@ -77,3 +77,25 @@ func (file nodeFile) write(fsys vfs.FS, dir string) error {
 	}
 	return errors.Join(d.Sync(), d.Close())
 }
+
+// saveLayouts keeps the node file current. It is only a cache, since a restart
+// also gets the layout from peers and the meta group, so nothing waits for a slow disk.
+func (c *Cluster) saveLayouts() {
+	for stopped := false; ; {
+		v := c.view.Load()
+		if c.file.Layout != v.layout {
+			c.file.Layout = v.layout
+			if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
+				c.log.Warn("cannot save the cluster's layout", "error", err)
+			}
+		}
+		if stopped {
+			return
+		}
+		select {
+		case <-v.replaced:
+		case <-c.ctx.Done():
+			stopped = true
+		}
+	}
+}

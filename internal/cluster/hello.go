@@ -24,6 +24,7 @@ type hello struct {
 	Boot    string
 	Cluster string // empty for an empty node
 	Version uint64
+	Apps    []string
 	Running bool // past the checks of Start
 	// Layout comes in an answer to a node that lacks it.
 	Layout *layout `cbor:",omitempty"`
@@ -35,7 +36,7 @@ type hello struct {
 }
 
 func (c *Cluster) hello() hello {
-	h := hello{Format: format, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running()}
+	h := hello{Format: format, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.cfg.Apps}
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
@@ -46,12 +47,18 @@ func (c *Cluster) hello() hello {
 
 func (c *Cluster) serveHello(_ context.Context, from peer.Header, caller hello) (hello, error) {
 	c.noteClaim(from)
-	c.noteAddr(caller)
+	c.notePeer(caller)
 	h := c.hello()
 	if h.Cluster != "" && (caller.Cluster == "" || caller.Cluster == h.Cluster && caller.Version < h.Version) {
 		h.Layout = c.view.Load().layout
 	}
 	return h, nil
+}
+
+// claim is the latest call from a cluster that this node was not in.
+type claim struct {
+	peer.Header
+	at time.Time
 }
 
 // noteClaim records that another cluster expects a member at this address. That
@@ -62,17 +69,18 @@ func (c *Cluster) noteClaim(h peer.Header) {
 	if h.To == 0 || h.Cluster == "" || v != nil && v.Cluster == h.Cluster {
 		return
 	}
-	claim := h
-	c.claim.Store(&claim)
+	c.claim.Store(&claim{h, time.Now()})
 	if v != nil && len(v.Nodes) == 1 {
 		c.fail(fmt.Errorf("cluster %s has a member at this address, as %s says, but %s holds a separate cluster of one (%s): "+
 			"if this node was wiped, empty that directory and start it with --join %[2]s", h.Cluster, h.Addr, c.cfg.Dir, v.Cluster))
 	}
 }
 
-// noteAddr follows a member to a new address before the layout does, since
-// changing the layout may need that member's vote.
-func (c *Cluster) noteAddr(h hello) {
+// notePeer learns what cannot wait for the controller: a node's apps, which
+// matter at the first election, and its new address, since changing the layout
+// may need its vote.
+func (c *Cluster) notePeer(h hello) {
+	c.ahead.Store(h.ID, ahead(h.Apps, c.cfg.Apps))
 	v := c.view.Load()
 	if v == nil || h.Cluster != v.Cluster || !h.Running || h.ID == c.id {
 		return
@@ -105,7 +113,9 @@ func (c *Cluster) greet(ctx context.Context, addrs []string) []greeting {
 	return together(addrs, func(addr string) greeting {
 		g := greeting{at: addr}
 		g.err = c.invokeAt(ctx, addr, c.header(expected[addr]), helloMethod, me, &g.hello)
-		if errors.Is(g.err, context.DeadlineExceeded) {
+		if g.err == nil {
+			c.notePeer(g.hello)
+		} else if errors.Is(g.err, context.DeadlineExceeded) {
 			g.err = fmt.Errorf("%s does not answer", addr)
 		}
 		return g

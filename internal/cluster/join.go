@@ -144,7 +144,7 @@ func (c *Cluster) joinThrough(ctx context.Context, members []greeting) (*layout,
 	if err := c.cfg.fits(l.Shards, l.Replicas, "the cluster at "+newest.at); err != nil {
 		return nil, err
 	}
-	if c.cfg.Restore != nil && !(l.Restoring && slices.Contains(l.Founders, c.id)) {
+	if c.cfg.Restore != nil && (!l.Restoring || !slices.Contains(l.Founders, c.id)) {
 		return nil, fmt.Errorf("%s is a member of cluster %s, and a backup is restored only into empty nodes", newest.at, l.Cluster)
 	}
 	if l.member(c.id) != nil {
@@ -184,8 +184,6 @@ func (c *Cluster) serveJoin(ctx context.Context, h peer.Header, m member) (*layo
 
 // become durably makes this node a member.
 func (c *Cluster) become(l *layout, fresh bool) error {
-	c.fileMu.Lock()
-	defer c.fileMu.Unlock()
 	// A founder that started before, and finds its cluster under way, may be an
 	// old copy of a disk that has since voted. It leaves its replicas to their leaders.
 	c.file.Founding = slices.Contains(l.Founders, c.id) && (fresh || l.Version == 1)
@@ -199,10 +197,7 @@ func (c *Cluster) become(l *layout, fresh bool) error {
 
 // createGroups starts a founder's replicas.
 func (c *Cluster) createGroups(l *layout) error {
-	c.fileMu.Lock()
-	founding := c.file.Founding
-	c.fileMu.Unlock()
-	if !founding {
+	if !c.file.Founding {
 		return nil
 	}
 	var slots []int
@@ -224,8 +219,6 @@ func (c *Cluster) createGroups(l *layout) error {
 	})...); err != nil {
 		return err
 	}
-	c.fileMu.Lock()
-	defer c.fileMu.Unlock()
 	c.file.Founding = false
 	return c.file.write(c.cfg.FS, c.cfg.Dir)
 }

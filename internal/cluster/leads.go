@@ -100,13 +100,9 @@ func covers(a, b []string) bool {
 // yield passes on a lead that this node has just won but should not use, because
 // another voter's apps are ahead. If none can take it the shard is better led here than not at all.
 func (c *Cluster) yield(ctx context.Context, group uint16) bool {
-	b := c.briefing.Load()
-	if b == nil || len(b.Ahead) == 0 {
-		return false
-	}
 	status, _ := c.host.Status(group)
 	for _, p := range status.Peers {
-		if !p.Learner && p.Live && slices.Contains(b.Ahead, NodeID(p.Node)) && c.host.Transfer(ctx, group, p.Node) == nil {
+		if ahead, _ := c.ahead.Load(NodeID(p.Node)); ahead == true && !p.Learner && p.Live && c.host.Transfer(ctx, group, p.Node) == nil {
 			return true
 		}
 	}

@@ -33,7 +33,6 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 			foreign = &g
 		default:
 			c.adopt(g.Layout)
-			c.noteAddr(g.hello)
 			witnesses = append(witnesses, uint64(g.ID))
 		}
 	}
@@ -53,7 +52,7 @@ func (c *Cluster) stayInTouch() {
 		v := c.view.Load()
 		me := v.member(c.id)
 		misplaced := me == nil || me.Addr != c.addr
-		if misplaced || !c.briefing.Load().recent(lonelyAfter) {
+		if misplaced || !c.briefedWithin(lonelyAfter) {
 			if err := c.knock(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
 				logged = time.Now()
 				c.log.Warn("out of touch with the cluster", "error", err)
@@ -70,7 +69,6 @@ func (c *Cluster) knock(misplaced bool) (err error) {
 	for _, g := range c.greet(c.ctx, c.contacts()) {
 		if g.Cluster == c.ID() {
 			c.adopt(g.Layout)
-			c.noteAddr(g.hello)
 			ours = append(ours, g.at)
 		} else if g.Cluster != "" {
 			err = fmt.Errorf("%s is in cluster %s, and this node in %s", g.at, g.Cluster, c.ID())

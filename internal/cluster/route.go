@@ -22,6 +22,7 @@ const (
 	AnyReplica
 
 	metaLeader // the controller
+	namedNode  // whichever the caller picks, ready or not
 )
 
 const (
@@ -42,6 +43,7 @@ type route struct {
 // here, else each replica in turn. So it needs no controller.
 func (r *route) next(c *Cluster, v *view, target Target) NodeID {
 	known := NodeID(c.host.Leader(v.group(r.slot)))
+	leading := known == c.id
 	if known == 0 {
 		known = NodeID(c.leaders[r.slot].Load())
 	}
@@ -52,7 +54,7 @@ func (r *route) next(c *Cluster, v *view, target Target) NodeID {
 		r.node = place[rand.N(len(place))]
 	case r.hint != 0:
 		r.node = r.hint
-	case known != 0 && (known != r.node || known == c.id && target != AnyReplica):
+	case known != 0 && (known != r.node || leading):
 		r.node = known
 	default:
 		r.node = place[rand.N(len(place))]
@@ -79,7 +81,11 @@ func (r *route) retry(c *Cluster, target Target, err error) bool {
 
 // wait pauses before the next try, and fails if there must be none.
 func (r *route) wait(ctx context.Context, c *Cluster, name string) error {
-	if !sleep(ctx, min(firstBackoff<<min(r.tries-1, 10), maxBackoff)) {
+	pause := min(firstBackoff<<min(r.tries-1, 10), maxBackoff)
+	if r.tries == 1 && r.hint != 0 && r.hint != r.node {
+		pause = 0
+	}
+	if !sleep(ctx, pause) {
 		return fmt.Errorf("%s: %s did not answer (%s): %w", name, c.view.Load().slotName(r.slot), r.err.Error(), ctx.Err())
 	}
 	return c.usable()
@@ -111,9 +117,9 @@ func (c *Cluster) runHere(ctx context.Context, slot int, target Target, handler 
 	switch {
 	case v.Restoring && target != metaLeader:
 		return &failure{Text: errRestoring.Error(), Retry: true}
-	case target == AnyReplica && !c.Holds(slot):
-		err = replica.ErrNoReplica
-	case target != AnyReplica && c.host.Lead(group) == nil:
+	case target == AnyReplica && !c.hasReady(slot):
+		err = replica.ErrNotReady
+	case (target == Leader || target == metaLeader) && c.host.Lead(group) == nil:
 		err = replica.ErrNotLeader
 	default:
 		if err = handler(); err == nil {
@@ -126,6 +132,12 @@ func (c *Cluster) runHere(ctx context.Context, slot int, target Target, handler 
 		return &failure{Text: err.Error(), Retry: true, Leader: NodeID(c.host.Leader(group))}
 	}
 	return err
+}
+
+// hasReady keeps calls from waiting on a replica that is still being built or catching up.
+func (c *Cluster) hasReady(shard int) bool {
+	s, _ := c.host.Status(uint16(shard))
+	return s.Ready && c.Holds(shard)
 }
 
 // bind returns a context that also ends when the node stops.

@@ -121,11 +121,14 @@ func (p *picture) status() Status {
 		if r := p.reports[m.ID]; r != nil {
 			n.Apps, n.Health = r.Apps, &r.Health
 			unready += r.Unready
+			if r.Rival != "" {
+				problem("%s is also called by %s, which is in another cluster and expects a member there", n.Name, r.Rival)
+			}
 			if r.Health.DiskFull {
 				problem("%s has a full disk", n.Name)
 			}
 			if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 && leaderless > 0 {
-				problem("%s has restarted, and does not vote until it hears from %s", n.Name, strings.Join(p.names(awaited...), ", "))
+				problem("%s has restarted, and does not vote until it hears from %s, or is told to trust its disk", n.Name, strings.Join(p.names(awaited...), ", "))
 			}
 		} else if err := p.errs[m.ID]; err != nil {
 			n.Error = err.Error()

@@ -48,13 +48,7 @@ func (s *Stream[Req]) Open(ctx context.Context, shard int, req Req) (io.ReadClos
 		return nil, err
 	}
 	for r := (route{slot: shard}); ; {
-		var body io.ReadCloser
-		var err error
-		if node := r.next(c, c.view.Load(), s.target); node == c.id {
-			body, err = s.openHere(ctx, shard, req)
-		} else {
-			body, err = s.openAt(ctx, node, shard, req)
-		}
+		body, err := s.openOn(ctx, r.next(c, c.view.Load(), s.target), shard, req)
 		if !r.retry(c, s.target, err) {
 			return body, err
 		}
@@ -130,7 +124,10 @@ func (s *Stream[Req]) serve(ctx context.Context, _ NodeID, conn *peer.Stream) er
 	return nil
 }
 
-func (s *Stream[Req]) openAt(ctx context.Context, node NodeID, shard int, req Req) (io.ReadCloser, error) {
+func (s *Stream[Req]) openOn(ctx context.Context, node NodeID, shard int, req Req) (io.ReadCloser, error) {
+	if node == s.c.id {
+		return s.openHere(ctx, shard, req)
+	}
 	conn, err := s.c.offer(ctx, node, s.name, streamRequest[Req]{Slot: shard, Req: req})
 	if err != nil {
 		return nil, err

@@ -16,10 +16,11 @@ const (
 
 // ownMethods are the calls that this package makes to itself on other nodes.
 type ownMethods struct {
-	survey *NodeMethod[*briefing, *report]
-	order  *NodeMethod[order, struct{}]
-	change *Method[change, *layout]
-	export *Stream[struct{}]
+	survey          *NodeMethod[*briefing, *report]
+	order           *NodeMethod[order, struct{}]
+	change          *Method[change, *layout]
+	export, salvage *Stream[struct{}]
+	replicas        *NodeMethod[struct{}, []replica.Status]
 }
 
 func (c *Cluster) registerOwn() {
@@ -29,10 +30,12 @@ func (c *Cluster) registerOwn() {
 	c.handleStream(snapshotMethod, c.serveSnapshot)
 	c.handleStream(importMethod, c.serveImport)
 	c.own = ownMethods{
-		survey: RegisterNode(c, "cluster.survey", c.serveSurvey),
-		order:  RegisterNode(c, "cluster.order", c.serveOrder),
-		change: Register(c, "cluster.change", metaLeader, c.serveChange),
-		export: RegisterStream(c, "cluster.export", Leader, c.serveExport),
+		survey:   RegisterNode(c, "cluster.survey", c.serveSurvey),
+		order:    RegisterNode(c, "cluster.order", c.serveOrder),
+		change:   Register(c, "cluster.change", metaLeader, c.serveChange),
+		export:   RegisterStream(c, "cluster.export", Leader, c.serveExport),
+		salvage:  RegisterStream(c, "cluster.salvage", namedNode, c.serveSalvage),
+		replicas: RegisterNode(c, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
 	c.KeepErrors(ErrRefused)
 }
@@ -43,11 +46,12 @@ type briefing struct {
 	Leaders []NodeID // by slot, as of the last survey
 	// Ahead lists the live nodes whose apps are ahead of the receiver's.
 	Ahead []NodeID `cbor:",omitempty"`
-
-	at time.Time
 }
 
-func (b *briefing) recent(d time.Duration) bool { return b != nil && time.Since(b.at) < d }
+func (c *Cluster) briefedWithin(d time.Duration) bool {
+	at := c.briefed.Load()
+	return at != nil && time.Since(*at) < d
+}
 
 // report is a node's answer to a survey.
 type report struct {
@@ -55,6 +59,7 @@ type report struct {
 	Boot     string
 	Apps     []string
 	Stopping bool
+	Rival    string // a node of another cluster that takes this address for one of its own
 	Health   replica.Health
 	Held     []int      // slots with a replica there
 	Unready  int        // replicas that are not caught up
@@ -104,11 +109,17 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 			for slot, id := range b.Leaders {
 				c.leaders[slot].Store(uint64(id))
 			}
+			for _, m := range c.view.Load().Nodes {
+				c.ahead.Store(m.ID, slices.Contains(b.Ahead, m.ID))
+			}
 		}
-		c.briefing.Store(&briefing{Ahead: b.Ahead, at: time.Now()})
+		c.briefed.Store(new(time.Now()))
 	}
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health()}
+	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < briefingLife {
+		r.Rival = claim.Addr
+	}
 	for _, s := range c.host.Statuses() {
 		slot := v.slot(s.Group)
 		r.Held = append(r.Held, slot)

@@ -21,8 +21,9 @@ var errSilent = errors.New("it has stopped answering (paused, overloaded or cut 
 // link is one watched connection. gRPC redials it after an outright failure.
 type link struct {
 	linkKey
-	pool *Pool
-	conn *grpc.ClientConn
+	pool  *Pool
+	conn  *grpc.ClientConn
+	asked bool // someone has wanted it; under pool.mu
 
 	reads    atomic.Uint64 // rises whenever bytes arrive
 	users    atomic.Int32  // calls and streams in flight

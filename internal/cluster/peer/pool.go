@@ -123,22 +123,33 @@ func (p *Pool) acquire(key linkKey) (*link, error) {
 		}
 		p.links[key] = l
 	}
+	l.asked = true
 	return l, l.acquire()
 }
 
-// replace gives up on a silent link. Its successor refuses calls until it has
-// been answered.
+// replace gives up on a silent link. While the peer is still in demand, a
+// successor probes it, and refuses calls until it has been answered.
 func (p *Pool) replace(old *link) {
 	p.mu.Lock()
 	if p.links[old.linkKey] == old {
 		delete(p.links, old.linkKey)
-		if next, err := p.newLink(old.linkKey); err == nil {
-			next.suspect.Store(true)
-			p.links[old.linkKey] = next
+		if old.asked {
+			p.probeLocked(old.linkKey)
 		}
 	}
 	p.mu.Unlock()
 	_ = old.conn.Close()
+}
+
+func (p *Pool) probeLocked(key linkKey) {
+	l, err := p.newLink(key)
+	if err != nil {
+		return // the next call meets the same error, and reports it
+	}
+	l.suspect.Store(true)
+	l.watching.Store(true)
+	p.links[key] = l
+	go l.watch()
 }
 
 // explain turns gRPC's errors into this package's.
