@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // ErrRefused matches a request that names no node, or that would harm the cluster.
 var ErrRefused = errors.New("refused")
+
+// requestTimeout bounds the wait for a controller.
+const requestTimeout = 30 * time.Second
 
 type changeKind uint8
 
@@ -29,6 +33,8 @@ type change struct {
 }
 
 func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	l, err := c.own.change.Call(ctx, c.view.Load().metaSlot(), ch)
 	c.adopt(l)
 	return l, err

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -117,20 +118,25 @@ func TestABackupOutlivesALeader(t *testing.T) {
 	require.Equal(t, 12, r.total(1))
 }
 
-func TestSalvageFromTheLastDisk(t *testing.T) {
+func TestASurvivorOfTheOldClusterDoesNotStopARestoredNode(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 3})
-	s.write(0, 30)
-	for shard := range uint16(4) {
-		require.NoError(t, s.Nodes[0].Replicas().Confirm(s.Context(), shard))
-	}
-	s.Nodes[1].Wipe()
-	s.Nodes[2].Wipe()
-	s.Nodes[0].Kill()
-	s.Nodes[0].Start()
+	var tw tweaks
+	s := startStore(t, clustertest.Options{Nodes: 2, Configure: tw.apply})
+	s.write(0, 10)
 	var backup bytes.Buffer
-	require.NoError(t, s.Nodes[0].Salvage(s.Context(), &backup))
-	r := restoring(t, 1, backup.Bytes())
-	r.StartAll()
-	require.Equal(t, 30, r.total(0))
+	require.NoError(t, s.Nodes[0].Backup(s.Context(), &backup))
+	s.Nodes[1].Kill()
+	s.Nodes[0].Wipe()
+	tw.set(0, func(cfg *cluster.Config) { cfg.Restore, cfg.Join = &backup, []string{s.Nodes[0].Addr} })
+	s.Nodes[0].Start()
+
+	tw.set(1, func(cfg *cluster.Config) { cfg.Join = nil })
+	require.ErrorContains(t, s.Nodes[1].TryStart(s.Context()), "holds data of cluster")
+	s.Isolate(s.Nodes[1]) // so that it starts before it finds out
+	s.Nodes[1].Start()
+	s.Heal()
+	s.Await("the warning", func(status cluster.Status) bool {
+		return len(status.Problems) == 1 && strings.Contains(status.Problems[0], "which is in another cluster")
+	})
+	s.requireAll(0)
 }

@@ -101,7 +101,7 @@ func newBackupReader(r io.Reader) (*backupReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if kind != frameInfo || json.Unmarshal(body, &b.BackupInfo) != nil || b.Shards < 1 || b.Shards > MaxShards {
+	if kind != frameInfo || json.Unmarshal(body, &b.BackupInfo) != nil || b.Cluster == "" || b.Shards < 1 || b.Shards > MaxShards {
 		return nil, damaged("its description is unreadable")
 	}
 	return b, nil

@@ -97,3 +97,47 @@ func BenchmarkIdle(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFaults reports the slowest write while one node of three goes away,
+// and how long the cluster takes to balance once it is back. Run it with -benchtime 3x.
+func BenchmarkFaults(b *testing.B) {
+	for _, fault := range []struct {
+		name string
+		do   func(*store, *clustertest.Node)
+	}{
+		{"stop", func(_ *store, n *clustertest.Node) { n.Stop() }},
+		{"kill", func(_ *store, n *clustertest.Node) { n.Kill() }},
+		{"isolate", func(s *store, n *clustertest.Node) { s.Isolate(n) }},
+		{"wipe", func(_ *store, n *clustertest.Node) { n.Wipe() }},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			s := startStore(b, clustertest.Options{Nodes: 3, Shards: 64})
+			var slowest, recovery time.Duration
+			everyShard := func(until time.Time) {
+				for ctx := s.Context(); time.Now().Before(until); {
+					began := time.Now()
+					if _, err := s.at(0).put.CallAll(ctx, "key"); err != nil {
+						b.Error(err)
+					}
+					slowest = max(slowest, time.Since(began))
+				}
+			}
+			for b.Loop() {
+				var wg sync.WaitGroup
+				wg.Go(func() { everyShard(time.Now().Add(2 * time.Second)) })
+				fault.do(s, s.Nodes[2])
+				wg.Wait()
+				began := time.Now()
+				s.Heal()
+				s.StartAll()
+				s.Await("balance", func(status cluster.Status) bool {
+					everyShard(time.Now().Add(20 * time.Millisecond))
+					return status.Balanced
+				})
+				recovery = max(recovery, time.Since(began))
+			}
+			b.ReportMetric(float64(slowest.Milliseconds()), "ms-slowest-write")
+			b.ReportMetric(recovery.Seconds(), "s-to-balance")
+		})
+	}
+}

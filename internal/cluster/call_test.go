@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 func TestCallsReachTheRightNode(t *testing.T) {
@@ -25,7 +26,7 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		Node, Shard int
 		Echo        string
 	}
-	var leader, replica [nodes]*cluster.Method[string, answer]
+	var leader, anyone [nodes]*cluster.Method[string, answer]
 	var each [nodes]*cluster.NodeMethod[int, int]
 	var refusals atomic.Int32
 	errKept := errors.New("kept")
@@ -41,14 +42,14 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		}
 		n.KeepErrors(errKept)
 		leader[n.Index] = cluster.Register(n.Cluster, "leader", cluster.Leader, handler)
-		replica[n.Index] = cluster.Register(n.Cluster, "any", cluster.AnyReplica, handler)
+		anyone[n.Index] = cluster.Register(n.Cluster, "any", cluster.AnyReplica, handler)
 		each[n.Index] = cluster.RegisterNode(n.Cluster, "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
 	}})
 	ctx := net.Context()
 	for i, n := range net.Nodes {
 		led, err := leader[i].CallAll(ctx, "raw \xff key")
 		require.NoError(t, err)
-		held, err := replica[i].CallAll(ctx, "")
+		held, err := anyone[i].CallAll(ctx, "")
 		require.NoError(t, err)
 		for shard := range shards {
 			require.Equal(t, answer{net.Leader(shard).Index, shard, "raw \xff key"}, led[shard])
@@ -164,4 +165,19 @@ func TestStreams(t *testing.T) {
 	leader.Kill()
 	_, err = io.ReadAll(r)
 	require.Error(t, err, "a broken stream must not look finished")
+}
+
+func TestShardsServeWithoutAController(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 4, Shards: 4})
+	s.write(0, 10)
+	for _, n := range s.Nodes {
+		require.NoError(t, n.Replicas().Drop(replica.MetaGroup))
+	}
+	s.Nodes[3].Kill()
+	s.write(0, 20)
+	s.Nodes[3].Start() // it knows no leader, and lacks one of the shards
+	status := s.Await("node 3 to be ready", func(cluster.Status) bool { return s.Nodes[3].Ready() == nil })
+	require.Empty(t, status.Controller)
+	s.requireAll(0, 1, 2, 3)
 }

@@ -45,6 +45,7 @@ type Cluster struct {
 	boot      string     // tells this process from one that runs on a copy of its disk
 	pool      *peer.Pool // nil without a peer port
 	stopServe func()
+	restores  string // the cluster that Config.Restore is a backup of
 
 	ctx      context.Context // ends when the node stops; its cause says why
 	cancel   context.CancelCauseFunc
@@ -54,7 +55,7 @@ type Cluster struct {
 	halt     func() error
 
 	view       atomic.Pointer[view]      // nil until a member
-	leaders    []atomic.Uint64           // by slot: hints, for groups with no replica here
+	leaders    []leaderHint              // by slot: hints, for groups with no replica here
 	briefed    atomic.Pointer[time.Time] // when the controller last called
 	controller atomic.Pointer[controller]
 	claim      atomic.Pointer[claim] // a cluster that expects one of its members at this address
@@ -232,7 +233,7 @@ func (c *Cluster) publish(l *layout) {
 		v.held = append(v.held, slices.Contains(place, c.id))
 	}
 	if c.view.Load() == nil {
-		c.leaders = make([]atomic.Uint64, len(l.Place))
+		c.leaders = make([]leaderHint, len(l.Place))
 	}
 	if old := c.view.Swap(v); old != nil {
 		close(old.replaced)
@@ -297,7 +298,7 @@ func (c *Cluster) running() bool {
 }
 
 // Ready returns nil if this node knows a leader for every shard, and otherwise
-// says what is missing.
+// says what is missing. It overlooks a failover of the usual length, as calls do.
 func (c *Cluster) Ready() error {
 	if err := c.usable(); err != nil {
 		return err
@@ -308,9 +309,9 @@ func (c *Cluster) Ready() error {
 	} else if c.stopping.Load() {
 		return errors.New("this node is stopping")
 	}
-	briefed, missing := c.briefedWithin(briefingLife), 0
+	missing := 0
 	for shard := range l.Shards {
-		if c.host.Leader(uint16(shard)) == 0 && (!briefed || c.leaders[shard].Load() == 0) {
+		if c.host.Leader(uint16(shard)) == 0 && !within(&c.leaders[shard].seen, hintLife) {
 			missing++
 		}
 	}

@@ -156,12 +156,7 @@ func (ctl *controller) briefer(l *layout) func(NodeID) *briefing {
 	last := ctl.last
 	var leaders []NodeID
 	if last != nil {
-		leaders = make([]NodeID, len(last.groups))
-		for slot, g := range last.groups {
-			if g != nil {
-				leaders[slot] = g.Leader
-			}
-		}
+		leaders = last.leaders()
 	}
 	return func(id NodeID) *briefing {
 		b := &briefing{Leaders: leaders}

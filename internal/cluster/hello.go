@@ -32,7 +32,7 @@ type hello struct {
 	// What an empty node would found.
 	Join             []string `cbor:",omitempty"`
 	Shards, Replicas int      `cbor:",omitempty"`
-	Restore          bool     `cbor:",omitempty"`
+	Restore          string   `cbor:",omitempty"` // the cluster whose backup it has
 }
 
 func (c *Cluster) hello() hello {
@@ -40,7 +40,7 @@ func (c *Cluster) hello() hello {
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
-		h.Join, h.Shards, h.Replicas, h.Restore = c.cfg.Join, c.cfg.Shards, c.cfg.Replicas, c.cfg.Restore != nil
+		h.Join, h.Shards, h.Replicas, h.Restore = c.cfg.Join, c.cfg.Shards, c.cfg.Replicas, c.restores
 	}
 	return h
 }
@@ -70,7 +70,7 @@ func (c *Cluster) noteClaim(h peer.Header) {
 		return
 	}
 	c.claim.Store(&claim{h, time.Now()})
-	if v != nil && len(v.Nodes) == 1 {
+	if v != nil && len(v.Nodes) == 1 && v.RestoredFrom != h.Cluster {
 		c.fail(fmt.Errorf("cluster %s has a member at this address, as %s says, but %s holds a separate cluster of one (%s): "+
 			"if this node was wiped, empty that directory and start it with --join %[2]s", h.Cluster, h.Addr, c.cfg.Dir, v.Cluster))
 	}

@@ -100,7 +100,7 @@ func (c *Cluster) allEmpty(greetings []greeting) error {
 		if err := c.cfg.fits(g.Shards, g.Replicas, g.at); err != nil {
 			return err
 		}
-		if g.Restore {
+		if g.Restore != "" {
 			restores[g.ID] = true
 		}
 		shards, replicas = cmp.Or(shards, g.Shards), cmp.Or(replicas, g.Replicas)
@@ -121,13 +121,13 @@ func (c *Cluster) allEmpty(greetings []greeting) error {
 func (c *Cluster) newCluster(founders []greeting) *layout {
 	var nodes []member
 	var shards, replicas int
-	restoring := false
+	var restore string
 	for _, g := range founders {
 		nodes = append(nodes, member{ID: g.ID, Addr: g.Addr})
-		shards, replicas, restoring = cmp.Or(shards, g.Shards), cmp.Or(replicas, g.Replicas), restoring || g.Restore
+		shards, replicas, restore = cmp.Or(shards, g.Shards), cmp.Or(replicas, g.Replicas), cmp.Or(restore, g.Restore)
 	}
 	l := newLayout(strings.ToLower(rand.Text()[:16]), cmp.Or(shards, DefaultShards), cmp.Or(replicas, DefaultReplicas), nodes)
-	l.Restoring = restoring
+	l.Restoring, l.RestoredFrom = restore != "", restore
 	c.log.Info("creating a cluster", "cluster", l.Cluster, "nodes", len(nodes), "shards", l.Shards)
 	return l
 }

@@ -53,10 +53,13 @@ type layout struct {
 	Shards   int    `json:"shards"`
 	Replicas int    `json:"replicas"`
 	// Restoring keeps the cluster from serving until a backup is wholly loaded.
-	Restoring bool     `json:"restoring,omitempty"`
-	Founders  []NodeID `json:"founders"`
-	Nodes     []member `json:"nodes"`
-	Removed   []NodeID `json:"removed,omitempty"` // never admitted again
+	Restoring bool `json:"restoring,omitempty"`
+	// RestoredFrom is the cluster that the backup was of. Its survivors have no claim on these addresses.
+	RestoredFrom string `json:"restoredFrom,omitempty"`
+
+	Founders []NodeID `json:"founders"`
+	Nodes    []member `json:"nodes"`
+	Removed  []NodeID `json:"removed,omitempty"` // never admitted again
 	// Place is where each group should be. It is indexed by slot: the shards, then the meta group.
 	Place [][]NodeID `json:"place"`
 }

@@ -45,18 +45,20 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 
 // stayInTouch acts when the controller does not call: it may be gone, or know
 // this node by another address, or not at all. The greetings fetch a newer
-// layout, and tell a wiped member that its cluster exists.
+// layout and tell a wiped member that its cluster exists, and a survey of its
+// own keeps this node ready.
 func (c *Cluster) stayInTouch() {
 	var logged time.Time
 	for c.pool != nil {
 		v := c.view.Load()
 		me := v.member(c.id)
 		misplaced := me == nil || me.Addr != c.addr
-		if misplaced || !c.briefedWithin(lonelyAfter) {
+		if misplaced || !within(&c.briefed, lonelyAfter) {
 			if err := c.knock(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
 				logged = time.Now()
 				c.log.Warn("out of touch with the cluster", "error", err)
 			}
+			c.learnLeaders(c.survey(c.ctx, v.layout, noBriefing).leaders())
 		}
 		if !sleep(c.ctx, knockEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
 			return

@@ -23,7 +23,7 @@ func (c *Cluster) openBackup() (*backupReader, error) {
 	if err := c.cfg.fits(b.Shards, 0, "the backup"); err != nil {
 		return nil, err
 	}
-	c.cfg.Shards = b.Shards
+	c.cfg.Shards, c.restores = b.Shards, b.Cluster
 	return b, nil
 }
 

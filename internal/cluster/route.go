@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -30,6 +31,30 @@ const (
 	maxBackoff   = 50 * time.Millisecond
 )
 
+// hintLife is how long a survey's word counts towards readiness.
+const hintLife = 5 * time.Second
+
+// leaderHint is who leads a group, for when no replica here can say.
+type leaderHint struct {
+	id   atomic.Uint64
+	seen atomic.Pointer[time.Time] // when a survey last found a leader
+}
+
+func (c *Cluster) learnLeaders(leaders []NodeID) {
+	now := time.Now()
+	for slot, id := range leaders {
+		if id != 0 {
+			c.leaders[slot].id.Store(uint64(id))
+			c.leaders[slot].seen.Store(&now)
+		}
+	}
+}
+
+func within(t *atomic.Pointer[time.Time], d time.Duration) bool {
+	at := t.Load()
+	return at != nil && time.Since(*at) < d
+}
+
 // route is the search for a node that will run one slot's handler.
 type route struct {
 	slot  int
@@ -45,7 +70,7 @@ func (r *route) next(c *Cluster, v *view, target Target) NodeID {
 	known := NodeID(c.host.Leader(v.group(r.slot)))
 	leading := known == c.id
 	if known == 0 {
-		known = NodeID(c.leaders[r.slot].Load())
+		known = NodeID(c.leaders[r.slot].id.Load())
 	}
 	switch place := v.Place[r.slot]; {
 	case target == AnyReplica && r.tries == 0 && v.held[r.slot]:
@@ -73,8 +98,8 @@ func (r *route) retry(c *Cluster, target Target, err error) bool {
 	if errors.Is(err, peer.ErrUnreachable) {
 		return true
 	}
-	if err == nil && target != AnyReplica && NodeID(c.leaders[r.slot].Load()) != r.node {
-		c.leaders[r.slot].Store(uint64(r.node))
+	if err == nil && target != AnyReplica && NodeID(c.leaders[r.slot].id.Load()) != r.node {
+		c.leaders[r.slot].id.Store(uint64(r.node))
 	}
 	return false
 }

@@ -8,11 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
-const (
-	surveyTimeout = 1500 * time.Millisecond
-	// briefingLife is how long the controller's word on leaders counts towards readiness.
-	briefingLife = 5 * time.Second
-)
+const surveyTimeout = 1500 * time.Millisecond
 
 // ownMethods are the calls that this package makes to itself on other nodes.
 type ownMethods struct {
@@ -46,11 +42,6 @@ type briefing struct {
 	Leaders []NodeID // by slot, as of the last survey
 	// Ahead lists the live nodes whose apps are ahead of the receiver's.
 	Ahead []NodeID `cbor:",omitempty"`
-}
-
-func (c *Cluster) briefedWithin(d time.Duration) bool {
-	at := c.briefed.Load()
-	return at != nil && time.Since(*at) < d
 }
 
 // report is a node's answer to a survey.
@@ -106,9 +97,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	if b != nil {
 		c.adopt(b.Layout)
 		if len(b.Leaders) == len(c.leaders) {
-			for slot, id := range b.Leaders {
-				c.leaders[slot].Store(uint64(id))
-			}
+			c.learnLeaders(b.Leaders)
 			for _, m := range c.view.Load().Nodes {
 				c.ahead.Store(m.ID, slices.Contains(b.Ahead, m.ID))
 			}
@@ -117,7 +106,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	}
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health()}
-	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < briefingLife {
+	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}
 	for _, s := range c.host.Statuses() {
@@ -174,6 +163,17 @@ func (p *picture) add(id NodeID, r *report) {
 			p.groups[g.Slot] = &g
 		}
 	}
+}
+
+// leaders is indexed by slot, with 0 for none.
+func (p *picture) leaders() []NodeID {
+	leaders := make([]NodeID, len(p.groups))
+	for slot, g := range p.groups {
+		if g != nil {
+			leaders[slot] = g.Leader
+		}
+	}
+	return leaders
 }
 
 // settled reports whether a group's members are as the layout wants them.

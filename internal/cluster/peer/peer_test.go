@@ -10,29 +10,31 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 const secret = "sixteen or more characters"
 
-func mustTLS(t *testing.T, secret string) *tls.Config {
+func mustTLS(t testing.TB, secret string) *tls.Config {
 	conf, err := TLS(secret)
 	require.NoError(t, err)
 	return conf
 }
 
-func serve(t *testing.T, s *Service) string {
+func serve(t testing.TB, s *Service) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(s.Serve(l, mustTLS(t, secret)))
 	return l.Addr().String()
 }
 
-func newPool(t *testing.T, conf *tls.Config, dial Dialer) *Pool {
+func newPool(t testing.TB, conf *tls.Config, dial Dialer) *Pool {
 	p := NewPool(conf, dial)
 	t.Cleanup(p.Close)
 	return p
@@ -165,4 +167,64 @@ func TestASlowHandlerIsNotASilentPeer(t *testing.T) {
 	})
 	_, err := newPool(t, mustTLS(t, secret), nil).Call(t.Context(), serve(t, &s), Header{}, "slow", nil)
 	require.NoError(t, err)
+}
+
+// slowConn receives at about 1 Gbit/s.
+type slowConn struct {
+	net.Conn
+	limit *rate.Limiter
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	_ = c.limit.WaitN(context.Background(), n)
+	return n, err
+}
+
+// BenchmarkBesideBulk times a small round trip while four streams fill a link, on
+// their connection and on one of its own.
+func BenchmarkBesideBulk(b *testing.B) {
+	var s Service
+	s.HandleStream("flood", func(_ context.Context, _ Header, stream *Stream) (err error) {
+		for chunk := make([]byte, writeChunk); err == nil; {
+			_, err = stream.Write(chunk)
+		}
+		return err
+	})
+	s.HandleStream("echo", func(_ context.Context, _ Header, stream *Stream) error {
+		for {
+			msg, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			_ = stream.Send(msg)
+		}
+	})
+	addr := serve(b, &s)
+	for name, lane := range map[string]Lane{"shared": Bulk, "own": Votes} {
+		b.Run(name, func(b *testing.B) {
+			limit := rate.NewLimiter(125e6, 1<<20)
+			p := newPool(b, mustTLS(b, secret), func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				return slowConn{conn, limit}, err
+			})
+			for range 4 {
+				flood, err := p.Open(b.Context(), addr, Bulk, Header{}, "flood")
+				require.NoError(b, err)
+				go func() { _, _ = io.Copy(io.Discard, flood) }()
+			}
+			stream, err := p.Open(b.Context(), addr, lane, Header{}, "echo")
+			require.NoError(b, err)
+			var times []time.Duration
+			for b.Loop() {
+				began := time.Now()
+				require.NoError(b, stream.Send([]byte("vote")))
+				_, err := stream.Recv()
+				require.NoError(b, err)
+				times = append(times, time.Since(began))
+			}
+			slices.Sort(times)
+			b.ReportMetric(float64(times[len(times)*99/100].Microseconds())/1e3, "ms-p99")
+		})
+	}
 }
