@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net/url"
+	"sync/atomic"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
@@ -25,12 +27,20 @@ func (src source) Run(ctx context.Context, j *dispatch.Job) {
 	if err != nil {
 		return
 	}
-	t := &Turn{s: src.s, job: j, permit: p}
+	t := &Turn{s: src.s, job: j}
+	t.permit.Store(p)
+	defer t.returnPermit()
+	// Work may wait for the directory first. A permit that lapsed unreported
+	// would be charged as spent.
+	defer time.AfterFunc(p.Life(), t.returnPermit).Stop()
 	if j.Admit(p.Backlog) {
 		src.Work(ctx, j.Host, j.DID, t)
 	}
-	if t.permit != nil {
-		t.permit.Return()
+}
+
+func (t *Turn) returnPermit() {
+	if p := t.permit.Swap(nil); p != nil {
+		p.Return()
 	}
 }
 
@@ -40,7 +50,7 @@ func (src source) Run(ctx context.Context, j *dispatch.Job) {
 type Turn struct {
 	s      *Service
 	job    *dispatch.Job
-	permit *permit.Permit
+	permit atomic.Pointer[permit.Permit]
 }
 
 // Class is the class under which the repo was wanted.
@@ -48,9 +58,7 @@ func (t *Turn) Class() Class { return t.job.Class }
 
 func (t *Turn) begin() *call {
 	t.job.Fetching()
-	c := &call{class: t.job.Class, permit: t.permit}
-	t.permit = nil
-	return c
+	return &call{class: t.job.Class, permit: t.permit.Swap(nil)}
 }
 
 // end tells the dispatcher whether the host gave a whole answer, of any kind.

@@ -81,8 +81,11 @@ type Permit struct {
 
 // Covers says whether the permit allows this request, now.
 func (p *Permit) Covers(host string, route budget.Route) bool {
-	return p.key == lineKey{host, route} && time.Now().Before(p.expires)
+	return p.key == lineKey{host, route} && p.Life() > 0
 }
+
+// Life is how much longer the permit is good for.
+func (p *Permit) Life() time.Duration { return time.Until(p.expires) }
 
 // Report says what became of the permit. took is how long the reply's headers took.
 func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took time.Duration) {
