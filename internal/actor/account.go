@@ -34,6 +34,7 @@ func (r *Repo) Account(w World, c Claim) {
 			r.discover(w)
 		}
 	case r.ID != 0:
+		r.Upstream = !c.Active && (r.Upstream || r.Active())
 		r.suspect(c)
 	}
 }
@@ -124,9 +125,10 @@ func (r *Repo) Vanished() {
 	}
 }
 
-// Checked takes the current host's own answer about the account.
-func (r *Repo) Checked(w World, c Claim) {
-	r.Check, r.CheckAt = false, 0
+// Checked takes the current host's own answer about the account or, if
+// upstream is set, the word of a relay that has taken it down.
+func (r *Repo) Checked(w World, c Claim, upstream bool) {
+	r.Check, r.CheckAt, r.Upstream = false, 0, upstream
 	r.setStatus(c.status())
 	r.poll(w)
 	if strings.HasPrefix(r.Problem, aboutStatus) {
@@ -200,7 +202,8 @@ func (r *Repo) Resync(w World) {
 	}
 }
 
-func (s *State) needsPurge() bool {
+// NeedsPurge reports whether records are held that must go.
+func (s *State) NeedsPurge() bool {
 	return s.Loaded() && !s.Damaged && (s.Status == Deleted || s.Status == Untracked)
 }
 

@@ -98,14 +98,19 @@ func (r *Repo) FetchFailed(w World, err error, transient bool) {
 	}
 	r.FetchAt = w.Now.Add(backoff(r.Strikes, limit))
 	if r.Seeded {
-		r.Seeded, r.FetchAt, r.Hint = false, 0, 0 // The real host is next.
-		if r.Host == "" {
-			r.NeedKey(w)
-		}
+		r.Unseed(w)
 	}
 	r.Forced = false
 	r.strike(w)
 	r.explain(err.Error())
+}
+
+// Unseed sends the first fetch to the repo's own host after all.
+func (r *Repo) Unseed(w World) {
+	r.Seeded, r.FetchAt, r.Hint = false, 0, 0
+	if r.Host == "" {
+		r.NeedKey(w)
+	}
 }
 
 // EndFetch ends an attempt, however it went.

@@ -156,7 +156,7 @@ const aboutDID = "the DID "
 
 func (r *Repo) adopt(id Identity) {
 	if id.Gone {
-		r.Key = ""
+		r.Key, r.Host = "", ""
 		r.setStatus(Deleted)
 		r.Check = false
 		return

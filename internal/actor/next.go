@@ -26,7 +26,7 @@ func (r *Repo) Next(w World) Task {
 		return Lookup
 	case r.Frozen || r.Parked():
 		return Idle
-	case r.needsPurge():
+	case r.NeedsPurge():
 		return Purge
 	case r.TellStatus:
 		return TellStatus

@@ -102,6 +102,7 @@ type State struct {
 	LookupFailures              uint8
 
 	Status       string // "" while active
+	Upstream     bool   // only the stream has said so; a relay may hide an account by itself
 	Check        bool   // the status must be confirmed with the host
 	CheckAt      Time   // no check before
 	PollAt       Time   // when to check although nothing was heard
@@ -185,7 +186,7 @@ const Immediately Time = 1
 // WakeAt is when the repo next needs attention without any event, or 0.
 func (s *State) WakeAt() Time {
 	if s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
-		!s.Parked() && (s.needsPurge() || s.TellStatus || s.TellIdentity || s.Active() && (s.Review && !s.Damaged || s.Skipped != "")) {
+		!s.Parked() && (s.NeedsPurge() || s.TellStatus || s.TellIdentity || s.Active() && (s.Review && !s.Damaged || s.Skipped != "")) {
 		return Immediately
 	}
 	var first Time

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -62,8 +63,17 @@ type Packer struct {
 	compressed []byte
 }
 
-// NewPacker returns a packer for a copy.
-func NewPacker(copyID uint64) *Packer { return &Packer{copy: copyID} }
+var packers = sync.Pool{New: func() any { return new(Packer) }}
+
+// NewPacker returns a packer for a copy. Close it.
+func NewPacker(copyID uint64) *Packer {
+	p := packers.Get().(*Packer)
+	p.copy, p.raw, p.last = copyID, p.raw[:0], p.last[:0]
+	return p
+}
+
+// Close recycles the packer's buffers.
+func (p *Packer) Close() { packers.Put(p) }
 
 // Add takes the next record, and adds a pack to w when one is full.
 func (p *Packer) Add(w *Writes, e atp.Entry) {

@@ -122,6 +122,7 @@ func (w *Writes) Fold(v View, copyID uint64, from string, minRows int) (folded i
 		w.delete(append(packs, packEnd...))
 	}
 	packer := NewPacker(copyID)
+	defer packer.Close()
 	merged := overlay(sliceCursor(base), sliceCursor(top), false)
 	for r, ok := merged(); ok; r, ok = merged() {
 		if len(r.value) > 0 {

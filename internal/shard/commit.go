@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// commit applies a commit that the actor has accepted.
+func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
+	if err := r.l.log.wait(r.l.ctx, r.barrier); err != nil {
+		return err
+	}
+	for i := range v.Ops {
+		if err := r.findOld(&v.Ops[i]); err != nil {
+			return err
+		}
+	}
+	r.needID()
+	change := describe(app.Commit, r.DID, &r.State)
+	change.Rev, change.Root = v.Commit.Rev, v.Commit.Data
+	return r.change(change, v.Ops, followers(&r.State), func(p *prepared, w actor.World) {
+		if !r.Loaded() {
+			r.Copy = r.l.log.newID()
+		}
+		p.arrived = arrived
+		r.Records += p.putOps(r.Copy, v.Ops)
+		r.Rows += int64(len(v.Ops))
+		r.Applied(w, v.Commit)
+	})
+}
+
+// findOld gives an update or a delete the record that it replaces.
+func (r *repo) findOld(op *atp.Op) error {
+	if op.Action == atp.Create {
+		return nil
+	}
+	old, err := r.l.view.Record(r.Copy, op.Path, r.pending)
+	if err == nil && old.CID != op.Prev {
+		err = fmt.Errorf("%w: the stored record %s is not the signed one", store.ErrCorrupt, op.Path)
+	}
+	op.Old = old.Record
+	return err
+}
+
+// tell gives the apps a new status or identity.
+func (r *repo) tell(task actor.Task) {
+	kind, flag := app.Status, &r.TellStatus
+	if task == actor.TellIdentity {
+		kind, flag = app.Identity, &r.TellIdentity
+	}
+	err := r.l.log.wait(r.l.ctx, r.barrier)
+	if err == nil {
+		err = r.change(describe(kind, r.DID, &r.State), nil, func(a *appEntry) bool { return r.HasSeen(a.id) },
+			func(*prepared, actor.World) { *flag = false })
+	}
+	if err != nil {
+		r.park(err)
+	}
+}
+
+// change runs the apps on the queue, and publishes their writes with what
+// update makes of the state.
+func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, update func(*prepared, actor.World)) error {
+	for {
+		p := r.l.prepare(r.l.ctx, actor.Repair, false)
+		err := p.runApps(&r.State, r.pending, c, opsOf(ops), wants)
+		if err == nil {
+			err = r.publish(p, update)
+		}
+		if err != nil {
+			p.abandon()
+		}
+		if !errors.Is(err, errAppsChanged) {
+			return err
+		}
+	}
+}
+
+// publish makes a prepared change visible, atomically with the new state. If it
+// fails, the state is as before.
+func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
+	if err := r.clearStage(p); err != nil {
+		r.l.fail(err)
+		return err
+	}
+	before := r.State
+	w := r.l.world()
+	w.LastApp = p.apps.last
+	update(p, w)
+	if p.stage != 0 {
+		r.Stage = p.stage
+	}
+	if err := r.save(p); err != nil {
+		r.State = before
+		return err
+	}
+	// Packs and chunks are found by seeking, which the pending writes cannot
+	// stand in for.
+	if len(p.ids) > 0 {
+		r.barrier = r.last()
+	}
+	return nil
+}
+
+// clearStage drains as much of an earlier stage as is in the way of p.
+func (r *repo) clearStage(p *prepared) error {
+	if r.Stage == 0 {
+		return nil
+	}
+	r.adoptStage()
+	if p.stage == 0 {
+		return r.drain.MakeWay(r.l.view, r.writes(), p.writes)
+	}
+	for r.Stage != 0 {
+		if err := errors.Join(r.drainSome(drainRows), r.settle()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

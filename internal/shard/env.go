@@ -1,0 +1,99 @@
+// Package shard runs the repos of a shard on its leader.
+//
+// A frame from the stream (stream.go), a row of a listing (listing.go), a timer
+// (timers.go) and each step of a fetch (work.go) all become messages to the
+// repo's queue (repo.go). There the actor judges them, the apps run on what it
+// accepts (change.go), and the new state and the apps' rows are appended
+// together to the shard's open log entry (proposer.go).
+//
+// Nothing waits for that entry to commit. What commits is always a prefix of
+// what was appended, so a repo's next event can be judged on top of its last,
+// and a cursor can be appended as soon as the events before it are. If the lead
+// is lost, all of this is thrown away, and the next leader starts from the store.
+//
+// A change too large for one entry (bulk.go) is prepared beside the queue while
+// the repo is frozen, written ahead where no reader looks, and published by the
+// queue in one small write. Such work is admitted by the pacer (pace.go), so
+// that it yields to the stream.
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/identity"
+)
+
+// Env is what all the shards of a node share.
+type Env struct {
+	DB      *pebble.DB
+	TempDir string
+	Shards  int
+	Logger  *slog.Logger
+
+	Sources  []Source
+	Hosts    *hosts.Service
+	Resolver *identity.Resolver
+	// Seed is the host name of the mirror that first fetches go to, or "".
+	Seed string
+
+	Apps        []app.Config
+	NewConsumer func(spec []byte) (app.App, error)
+	Limits      LogLimits
+
+	// Chosen limits the mirror to repos that the operator added.
+	Chosen      bool
+	Collections collections.Filter
+
+	Pacer *Pacer
+	Stats Stats
+
+	lastEvents sync.Map // host -> *atomic.Int64, Unix nanoseconds
+
+	suspectMu   sync.Mutex
+	suspectedAt time.Time // when the last sweep that was ordered began
+}
+
+// Source is one stream of events.
+type Source struct {
+	*firehose.Source
+	// Origin is its host name, under which cursors are stored.
+	Origin string
+}
+
+// suspectLoss has every host swept. All shards notice the same loss, so one
+// order that began after this call serves them all.
+func (e *Env) suspectLoss(ctx context.Context) error {
+	noticed := time.Now()
+	e.suspectMu.Lock()
+	defer e.suspectMu.Unlock()
+	if e.suspectedAt.After(noticed) {
+		return nil
+	}
+	began := time.Now()
+	if err := e.Hosts.Suspect(ctx); err != nil {
+		return err
+	}
+	e.suspectedAt = began
+	return nil
+}
+
+// sleep waits for d, and reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// sinceTries bounds the extra requests that one torn export may cost.
+const sinceTries = 3
+
+// fetch downloads the repo and lands it. It returns what the queue is to make
+// of a failure.
+func (j *job) fetch(state *actor.State) func(*repo) {
+	l := j.l
+	x := verify.NewExport(verify.Spool{Dir: l.env.TempDir})
+	defer x.Close()
+	head, err := j.download(x, 0)
+	if verdict, ok := errors.AsType[*hosts.RepoError](err); ok && j.host != l.env.Seed {
+		status := hosts.RepoStatus{Status: strings.ToLower(strings.TrimPrefix(verdict.Name, "Repo")), Missing: verdict.Name == "RepoNotFound"}
+		return j.verdict(state, j.attempt.Epoch, status, nil)
+	}
+	if err == nil {
+		err = j.land(x, head)
+		if torn := errors.Is(err, verify.ErrIncomplete); torn || errors.Is(err, verify.ErrSignature) {
+			err = j.mend(x, head, state, torn, err)
+		}
+	}
+	stats := &l.env.Stats
+	switch {
+	case err == nil && j.first:
+		stats.Loads.Add(1)
+	case err == nil:
+		stats.Repairs.Add(1)
+	case j.ctx.Err() == nil:
+		stats.Failures.Add(1)
+	}
+	stats.Records.Add(j.records)
+	stats.FetchedBytes.Add(x.Size())
+	return func(r *repo) {
+		switch w := l.world(); {
+		case err == nil || r.Void(j.attempt):
+		case errors.Is(err, actor.ErrNotNewer):
+			r.NotNewer(w, j.attempt, err)
+		default:
+			l.logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
+			r.FetchFailed(w, err, transient(err))
+			if _, ok := errors.AsType[*appError](err); ok {
+				r.park(err)
+			}
+		}
+	}
+}
+
+// transient reports whether the same request may well succeed soon.
+func transient(err error) bool {
+	if reply, ok := errors.AsType[*hosts.HTTPError](err); ok {
+		return reply.Code != http.StatusNotImplemented
+	}
+	return !errors.Is(err, verify.ErrLimit) && !errors.Is(err, hosts.ErrRefused)
+}
+
+// download adds the host's export to x, and returns its commit.
+func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
+	body, err := j.turn.GetRepo(j.ctx, j.did, since)
+	if err != nil {
+		return verify.Commit{}, err
+	}
+	root, err := x.Add(body)
+	if body.Close(); err != nil {
+		return verify.Commit{}, err
+	}
+	return x.Commit(root)
+}
+
+// land publishes a commit whose blocks are in x. A signature that fails earns
+// one fresh lookup.
+func (j *job) land(x *verify.Export, c verify.Commit) error {
+	err := j.l.runBulk(j.ctx, j.snapshot(x, c))
+	if errors.Is(err, verify.ErrSignature) || errors.Is(err, actor.ErrNoKey) {
+		if err = j.l.refresh(j.ctx, j.did, true); err == nil {
+			err = j.l.runBulk(j.ctx, j.snapshot(x, c))
+		}
+	}
+	return err
+}
+
+// mend lands an export that was overtaken while it was sent: writes took away
+// blocks that it had yet to send, or the key that signed it was retired. A busy
+// repo that takes long to send is overtaken every time, so asking again is no
+// cure. But each later revision is the surviving blocks plus those of the
+// commits since, and we have been keeping these. The earliest revision that is
+// complete and signed is landed; the inbox replays the rest.
+func (j *job) mend(x *verify.Export, head verify.Commit, state *actor.State, torn bool, failure error) error {
+	x.Fallback = func(path string, _ atp.CID) []byte {
+		own, _ := j.l.view.Record(state.Copy, path, nil) // Whatever comes back is hashed.
+		return own.Record
+	}
+	try := func(c verify.Commit) (settled bool) {
+		var refusal error
+		if _, err := j.l.call(j.did, func(r *repo) { refusal = r.Admit(j.l.world(), j.attempt, c) }); err != nil || refusal != nil {
+			return false
+		}
+		if whole, err := x.Complete(c.Data); err != nil || !whole {
+			return false
+		}
+		failure = j.land(x, c)
+		return true
+	}
+	var after store.InboxKey
+	for tries := 0; j.ctx.Err() == nil; tries++ {
+		commits, err := j.addInbox(x, state.ID, &after)
+		if err != nil {
+			return err
+		}
+		for _, c := range append([]verify.Commit{head}, commits...) {
+			if c.Rev >= head.Rev && try(c) {
+				return failure
+			}
+		}
+		if tries == sinceTries || !torn {
+			break
+		}
+		newer, err := j.download(x, head.Rev)
+		if err != nil || newer.Rev <= head.Rev {
+			break // Nothing was written, so the export was cut short.
+		}
+		head = newer
+	}
+	return failure
+}
+
+// addInbox adds the blocks of the frames after a key, and returns their commits.
+func (j *job) addInbox(x *verify.Export, repoID uint32, after *store.InboxKey) (commits []verify.Commit, err error) {
+	if err := j.l.log.settle(j.ctx); err != nil {
+		return nil, err
+	}
+	for {
+		rows, err := j.l.view.Inbox(repoID, *after, 256)
+		if len(rows) == 0 || err != nil {
+			return commits, err
+		}
+		for _, row := range rows {
+			*after = row.Key
+			// Blocks are named by their hash, so a bad frame can add nothing false.
+			if ev, err := verify.ParseEvent(row.Frame); err == nil {
+				if root, err := x.Add(bytes.NewReader(ev.Blocks)); err == nil {
+					if c, err := x.Commit(root); err == nil {
+						commits = append(commits, c)
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Leader runs one shard for as long as one Lead lasts.
+type Leader struct {
+	env    *Env
+	shard  store.Shard
+	lead   Lead
+	view   store.View // the store as it is now, not a snapshot
+	log    *proposer
+	logger *slog.Logger
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// running is closed once this node has every app of the shard. Until then
+	// the leader only manages apps.
+	running chan struct{}
+
+	apps          atomic.Pointer[appSet]
+	directoryRead atomic.Bool
+	streams       []*stream
+	timers        timers
+	passes        passes
+	lookups       [2]atomic.Int32 // in flight: routine, urgent
+
+	mu      sync.Mutex
+	repos   map[string]*repo // those with work in hand
+	stopped bool
+	wg      sync.WaitGroup
+}
+
+// New reads the shard's state. The store must show every earlier entry.
+func New(env *Env, id int, lead Lead) (*Leader, error) {
+	s := store.Shard(id)
+	l := &Leader{
+		env: env, shard: s, lead: lead, view: store.View{Shard: s, Reader: env.DB},
+		logger: env.Logger.With("shard", id), repos: map[string]*repo{}, running: make(chan struct{}),
+	}
+	header, err := l.view.Header()
+	if err != nil {
+		return nil, err
+	}
+	if header.Format == 0 {
+		header.Format, header.Collections = store.Format, env.Collections
+	}
+	if err := CheckCollections(header, env.Collections); err != nil {
+		return nil, err
+	}
+	if header.Cursors == nil {
+		header.Cursors = map[string]atp.Seq{}
+	}
+	apps, err := l.loadApps(header.LastApp)
+	if err != nil {
+		return nil, err
+	}
+	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
+	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps}
+	l.apps.Store(apps)
+	l.directoryRead.Store(header.DirectoryRead)
+	l.timers.wake = make(chan struct{}, 1)
+	for _, src := range env.Sources {
+		l.streams = append(l.streams, &stream{l: l, source: src})
+	}
+	return l, nil
+}
+
+// CheckCollections refuses a filter other than the one that a shard was loaded with.
+func CheckCollections(h store.Header, want []string) error {
+	if h.Format == 0 || slices.Equal(h.Collections, want) {
+		return nil
+	}
+	return fmt.Errorf("this mirror was created for the collections %q, not %q: keep that setting, or start a new mirror",
+		strings.Join(h.Collections, ","), strings.Join(want, ","))
+}
+
+// Run leads until the Lead ends, or until the store fails, which it reports.
+func (l *Leader) Run() error {
+	l.fail(l.start())
+	<-l.ctx.Done()
+	l.mu.Lock()
+	l.stopped = true
+	l.mu.Unlock()
+	l.wg.Wait()
+	l.log.stop()
+	if err := context.Cause(l.ctx); l.lead.Context().Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (l *Leader) start() error {
+	if err := l.abandonIntents(); err != nil {
+		return err
+	}
+	if err := l.adoptApps(); err != nil {
+		return err
+	}
+	close(l.running)
+	l.spawn(l.housekeep)
+	l.spawn(l.replayApps)
+	// A fetch may only begin once the shard has a place in each stream.
+	// Otherwise a successor could start later than the export ends.
+	var placed sync.WaitGroup
+	for _, s := range l.streams {
+		placed.Add(1)
+		done := sync.OnceFunc(placed.Done)
+		if !l.spawn(func() error { defer done(); return s.pump(done) }) {
+			done()
+		}
+	}
+	placed.Wait()
+	l.spawn(l.fireTimers)
+	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
+	return nil
+}
+
+// spawn runs fn until it returns. An error ends the leader.
+func (l *Leader) spawn(fn func() error) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.stopped {
+		l.wg.Go(func() { l.fail(fn()) })
+	}
+	return !l.stopped
+}
+
+// fail ends the leader, so that nothing decided after err can commit.
+func (l *Leader) fail(err error) {
+	if err != nil {
+		l.cancel(err)
+	}
+}
+
+// Context ends when the leader stops.
+func (l *Leader) Context() context.Context { return l.ctx }
+
+func (l *Leader) world() actor.World {
+	return actor.World{
+		Now: actor.At(time.Now()), DirectoryRead: l.directoryRead.Load(),
+		Chosen: l.env.Chosen, LastApp: l.apps.Load().last,
+	}
+}
+
+// abandonIntents deletes what earlier leaders wrote ahead and never published.
+func (l *Leader) abandonIntents() error {
+	ids, err := l.view.Intents()
+	if err != nil {
+		return err
+	}
+	return l.abandon(ids)
+}
+
+// abandon deletes the writes under ids, which must all have been applied.
+func (l *Leader) abandon(ids []uint64) error {
+	for _, id := range ids {
+		w := l.shard.NewWrites()
+		if err := w.Abandon(l.view, id); err != nil {
+			return err
+		}
+		if _, err := l.log.write(w, func() {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Leader) housekeep() error {
+	// Waking on the second lets all shards share one sync.
+	for sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
+		l.log.flushHeader()
+		if err := l.trimLogs(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Oldest returns when the oldest event arrived that is not durable yet, or zero.
+func (l *Leader) Oldest() time.Time {
+	oldest := l.log.oldest()
+	for _, s := range l.streams {
+		if at := s.oldest(); oldest.IsZero() || !at.IsZero() && at.Before(oldest) {
+			oldest = at
+		}
+	}
+	return oldest
+}
+
+// stopping reports whether err only says that the leader or the caller gave up.
+func stopping(err error) bool {
+	return errors.Is(err, ErrStopped) || errors.Is(err, context.Canceled)
+}

@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"context"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// passes finds the repos that a host's listing leaves out, at one bit a repo
+// and no write. The bits die with the leader, which then sits the pass out.
+type passes struct {
+	mu     sync.Mutex
+	open   map[string]pass // by host
+	listed []uint64        // by repo ID
+}
+
+type pass struct {
+	number   uint64
+	lastRepo uint32 // later ones may have appeared behind the listing's cursor
+}
+
+func (p *passes) mark(repo uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for int(repo/64) >= len(p.listed) {
+		p.listed = append(p.listed, 0)
+	}
+	p.listed[repo/64] |= 1 << (repo % 64)
+}
+
+// take reports whether a repo was marked, and clears the mark.
+func (p *passes) take(repo uint32) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	word, bit := int(repo/64), uint64(1)<<(repo%64)
+	if word >= len(p.listed) || p.listed[word]&bit == 0 {
+		return false
+	}
+	p.listed[word] &^= bit
+	return true
+}
+
+// BeginPass notes the start of a whole listing of a host.
+func (l *Leader) BeginPass(host string, number uint64) error {
+	next := pass{number: number}
+	l.log.locked(func(h *store.Header, _ *appSet) { next.lastRepo = h.LastRepo })
+	p := &l.passes
+	p.mu.Lock()
+	last, abandoned := p.open[host]
+	if p.open == nil {
+		p.open = map[string]pass{}
+	}
+	if last.number != number || !abandoned {
+		p.open[host] = next
+	}
+	p.mu.Unlock()
+	if !abandoned || last.number == number {
+		return nil
+	}
+	return l.view.HostRepos(host, func(repo uint32) error {
+		p.take(repo)
+		return nil
+	})
+}
+
+// EndPass has the host confirm each loaded repo that the listing left out.
+func (l *Leader) EndPass(ctx context.Context, host string, number uint64) error {
+	p := &l.passes
+	p.mu.Lock()
+	began, ok := p.open[host]
+	if ok = ok && began.number == number; ok {
+		delete(p.open, host)
+	}
+	p.mu.Unlock()
+	return l.eachOfHost(ctx, host, func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo },
+		func(r *repo) { r.Vanished() })
+}
+
+// eachOfHost runs step for those of a host's loaded repos that pick chooses.
+func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(repo uint32) bool, step func(*repo)) error {
+	var dids []string
+	flush := func() error {
+		defer func() { dids = dids[:0] }()
+		return l.each(ctx, dids, func(_ int, r *repo) { step(r) })
+	}
+	err := l.view.HostRepos(host, func(repo uint32) error {
+		if !pick(repo) {
+			return nil
+		}
+		did, _, err := l.view.Owner(repo)
+		if dids = append(dids, did); err != nil || len(dids) < 1000 {
+			return err
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// Listed takes this shard's rows from a page of a host's listing.
+func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) error {
+	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
+		claim := actor.Claim{Active: rows[i].Active, Status: rows[i].Status, Rev: rows[i].Rev}
+		if host == l.env.Seed {
+			r.Offered(l.world(), claim)
+		} else {
+			r.Listed(l.world(), host, claim)
+		}
+	}, func(s *actor.State) {
+		if s.ID != 0 && s.Host == host {
+			l.passes.mark(s.ID)
+		}
+	})
+}
+
+// bulkEvents gives n events to their repos. Each is first tried on a copy of
+// the stored state, since nearly all of a sweep changes nothing. peek, if not
+// nil, sees that state.
+func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, event func(int, *actor.Repo), peek func(*actor.State)) error {
+	var dids []string
+	var indexes []int
+	class := actor.Backfill
+	for i := range n {
+		stored, err := l.view.State(did(i))
+		if err != nil {
+			return err
+		}
+		if peek != nil {
+			peek(&stored)
+		}
+		trial := actor.Repo{State: stored, DID: did(i)}
+		if event(i, &trial); trial.State != stored || l.isBusy(trial.DID) {
+			dids, indexes = append(dids, trial.DID), append(indexes, i)
+			if stored.Rev != 0 {
+				class = actor.Repair
+			}
+		}
+	}
+	if len(dids) > 0 {
+		if err := l.env.Pacer.wait(ctx, class, l.strain); err != nil {
+			return err
+		}
+	}
+	return l.each(ctx, dids, func(i int, r *repo) { event(indexes[i], &r.Repo) })
+}
+
+// isBusy reports whether a repo's stored state may be out of date.
+func (l *Leader) isBusy(did string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.repos[did] != nil
+}

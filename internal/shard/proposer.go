@@ -1,0 +1,263 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const (
+	// entryEvery spaces a shard's log entries. All shards close theirs on the
+	// same multiples of it, so that they share one sync and one packet a peer.
+	entryEvery = 10 * time.Millisecond
+	// entryBytes closes an entry early.
+	entryBytes = 512 << 10
+)
+
+// ErrStopped means that this node no longer leads the shard.
+var ErrStopped = errors.New("the shard's leader has stopped")
+
+// Lead is the right to write to a shard. See replica.Lead.
+type Lead interface {
+	Context() context.Context
+	Propose(repr []byte, applied func())
+	Confirm(context.Context) error
+	Strained() bool
+	Resign()
+}
+
+// ticket stands for one log entry.
+type ticket struct {
+	applied  chan struct{}
+	arrivals []time.Time // of the commits in it
+	// Both lists must not block. after runs if the entry is applied; finally
+	// runs then too, or else when the leader stops.
+	after, finally []func()
+}
+
+func (t *ticket) done() bool {
+	select {
+	case <-t.applied:
+		return true
+	default:
+		return false
+	}
+}
+
+// entry is the open log entry, with the shard's state as of its end.
+type entry struct {
+	*store.Writes
+	*ticket
+	header *store.Header
+	apps   *appSet
+}
+
+// proposer gathers many repos' writes into each log entry.
+type proposer struct {
+	ctx   context.Context
+	lead  Lead
+	env   *Env
+	shard store.Shard
+
+	mu       sync.Mutex
+	header   store.Header
+	apps     *appSet
+	open     *entry
+	inFlight []*ticket // closed but not applied, oldest first
+	dirty    bool      // the header has changed since the last entry
+	timer    *time.Timer
+}
+
+// submit lets fn add to the open entry. If fn fails, it must have added nothing.
+func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() != nil {
+		return nil, ErrStopped
+	}
+	if p.open == nil {
+		p.open = &entry{Writes: p.shard.NewWrites(), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
+		wait := entryEvery - time.Duration(time.Now().UnixNano())%entryEvery
+		if p.timer == nil {
+			p.timer = time.AfterFunc(wait, p.tick)
+		} else {
+			p.timer.Reset(wait)
+		}
+	}
+	e := p.open
+	e.apps = p.apps
+	if err := fn(e); err != nil {
+		return nil, err
+	}
+	if p.apps = e.apps; e.Len() >= entryBytes {
+		p.closeLocked()
+	}
+	return e.ticket, nil
+}
+
+// commit is submit, and then waits for the entry to be applied.
+func (p *proposer) commit(ctx context.Context, fn func(*entry) error) error {
+	t, err := p.submit(fn)
+	if err != nil {
+		return err
+	}
+	return p.wait(ctx, t)
+}
+
+// write submits w, and calls release when its entry is over.
+func (p *proposer) write(w *store.Writes, release func()) (*ticket, error) {
+	t, err := p.submit(func(e *entry) error {
+		e.Add(w)
+		e.finally = append(e.finally, release)
+		return nil
+	})
+	if err != nil {
+		release()
+	}
+	return t, err
+}
+
+// wait returns once t, which may be nil, is applied.
+func (p *proposer) wait(ctx context.Context, t *ticket) error {
+	if t == nil {
+		return nil
+	}
+	select {
+	case <-t.applied:
+		return nil
+	case <-p.ctx.Done():
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// settle waits for all that has been submitted so far.
+func (p *proposer) settle(ctx context.Context) error {
+	p.mu.Lock()
+	var last *ticket
+	if p.open != nil {
+		last = p.open.ticket
+	} else if n := len(p.inFlight); n > 0 {
+		last = p.inFlight[n-1]
+	}
+	p.mu.Unlock()
+	return p.wait(ctx, last)
+}
+
+// note changes the header, which goes out with the next entry.
+func (p *proposer) note(fn func(*store.Header)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fn(&p.header)
+	p.dirty = true
+}
+
+// locked runs fn with the header and the apps held still.
+func (p *proposer) locked(fn func(*store.Header, *appSet)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fn(&p.header, p.apps)
+}
+
+// flushHeader sends a changed header although nothing else has been written.
+func (p *proposer) flushHeader() {
+	var dirty bool
+	p.locked(func(*store.Header, *appSet) { dirty = p.dirty })
+	if dirty {
+		_, _ = p.submit(func(*entry) error { return nil }) // It fails only once the leader has stopped.
+	}
+}
+
+func (p *proposer) newID() (id uint64) {
+	p.note(func(h *store.Header) { h.LastID++; id = h.LastID })
+	return id
+}
+
+func (p *proposer) newRepo() (id uint32) {
+	p.note(func(h *store.Header) { h.LastRepo++; id = h.LastRepo })
+	return id
+}
+
+func (p *proposer) tick() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open != nil && p.ctx.Err() == nil {
+		p.closeLocked()
+	}
+}
+
+func (p *proposer) closeLocked() {
+	e := p.open
+	for _, a := range p.apps.list {
+		a.closeSegment(e.Writes)
+	}
+	e.PutHeader(&p.header)
+	t := e.ticket
+	p.open, p.dirty, p.inFlight = nil, false, append(p.inFlight, t)
+	p.lead.Propose(e.Repr(), func() { p.applied(t) })
+}
+
+func (p *proposer) applied(t *ticket) {
+	p.mu.Lock()
+	if len(p.inFlight) > 0 {
+		p.inFlight = p.inFlight[1:]
+	}
+	p.mu.Unlock()
+	close(t.applied)
+	now, worst := time.Now(), time.Duration(0)
+	for _, at := range t.arrivals {
+		worst = max(worst, now.Sub(at))
+		p.env.Stats.observe(now.Sub(at))
+	}
+	if worst > 0 {
+		p.env.Pacer.observe(worst, now)
+	}
+	run(t.after)
+	run(t.finally)
+}
+
+// oldest returns the arrival of the oldest commit that awaits its entry.
+func (p *proposer) oldest() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range p.inFlight {
+		if len(t.arrivals) > 0 {
+			return t.arrivals[0]
+		}
+	}
+	return time.Time{}
+}
+
+// backlog returns an old unapplied entry if there are too many, else nil.
+func (p *proposer) backlog() *ticket {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.inFlight) > 200 {
+		return p.inFlight[0]
+	}
+	return nil
+}
+
+// stop gives back what unapplied entries hold. The context has ended.
+func (p *proposer) stop() {
+	p.mu.Lock()
+	tickets := p.inFlight
+	if p.open != nil {
+		tickets = append(tickets, p.open.ticket)
+	}
+	p.open, p.inFlight = nil, nil
+	p.mu.Unlock()
+	for _, t := range tickets {
+		run(t.finally)
+	}
+}
+
+func run(fns []func()) {
+	for _, fn := range fns {
+		fn()
+	}
+}

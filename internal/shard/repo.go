@@ -1,0 +1,293 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// message is one step of a repo's actor. step may change the repo and add to
+// its writes; done is called once those are in the log, or never will be.
+type message struct {
+	step func(*repo)
+	done func(last *ticket)
+}
+
+// repo is a repo's queue, and its state while that differs from the store's.
+// It has a goroutine only while it has messages.
+type repo struct {
+	actor.Repo
+	l *Leader
+
+	// Guarded by l.mu.
+	queue   []message
+	running bool
+
+	// The rest belongs to the goroutine, or to l.mu while there is none.
+	read    bool
+	saved   actor.State   // as of the last write to the log
+	out     *store.Writes // not in the log yet
+	pending store.Pending // in the log, perhaps not in the store
+	tickets []*ticket     // of pending
+	barrier *ticket       // wait for it before reading the repo's records or stage
+	holds   int           // goroutines that will come back to this repo
+	job     *job
+	tasked  bool // a purge or replay has been started
+	drain   *store.Drain
+}
+
+// send queues a message.
+func (l *Leader) send(did string, m message) {
+	l.mu.Lock()
+	if l.stopped {
+		l.mu.Unlock()
+		m.done(nil)
+		return
+	}
+	r := l.repos[did]
+	if r == nil {
+		r = &repo{l: l}
+		r.DID = did
+		l.repos[did] = r
+	}
+	r.queue = append(r.queue, m)
+	if !r.running {
+		r.running = true
+		l.wg.Add(1)
+		go r.run()
+	}
+	l.mu.Unlock()
+}
+
+// call runs step on a repo's queue. It returns the entry after which the store
+// shows the outcome.
+func (l *Leader) call(did string, step func(*repo)) (*ticket, error) {
+	done := make(chan *ticket, 1)
+	l.send(did, message{step, func(t *ticket) { done <- t }})
+	t := <-done
+	if l.ctx.Err() != nil {
+		return nil, ErrStopped
+	}
+	return t, nil
+}
+
+// each runs step for many repos at once, and returns when all is applied.
+func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *repo)) error {
+	select {
+	case <-l.running:
+	default:
+		return ErrStopped
+	}
+	if len(dids) == 0 {
+		return nil
+	}
+	var wg sync.WaitGroup
+	wg.Add(len(dids))
+	done := func(*ticket) { wg.Done() }
+	for i, did := range dids {
+		l.send(did, message{func(r *repo) { step(i, r) }, done})
+	}
+	wg.Wait()
+	if l.ctx.Err() != nil {
+		return ErrStopped
+	}
+	return l.log.settle(ctx)
+}
+
+func (r *repo) run() {
+	l := r.l
+	defer l.wg.Done()
+	for {
+		l.mu.Lock()
+		queue := r.queue
+		if r.queue = nil; len(queue) == 0 {
+			r.running = false
+			r.retireLocked()
+			l.mu.Unlock()
+			return
+		}
+		l.mu.Unlock()
+		for _, m := range queue {
+			r.handle(m.step)
+			m.done(r.last())
+		}
+	}
+}
+
+func (r *repo) handle(step func(*repo)) {
+	l := r.l
+	if !r.read && l.ctx.Err() == nil {
+		var err error
+		r.State, err = l.view.State(r.DID)
+		r.saved, r.read = r.State, true
+		l.fail(err)
+	}
+	if l.ctx.Err() != nil {
+		return
+	}
+	step(r)
+	r.advance()
+	if r.job != nil && r.Fetching && r.Void(r.job.attempt) {
+		r.job.cancel()
+	}
+	l.fail(r.save(nil))
+}
+
+// advance does what the state calls for.
+func (r *repo) advance() {
+	r.adoptStage()
+	for r.l.ctx.Err() == nil {
+		switch task := r.Next(r.l.world()); task {
+		case actor.Idle:
+			return
+		case actor.Lookup:
+			r.lookUp()
+		case actor.TellStatus, actor.TellIdentity:
+			r.tell(task)
+		case actor.ReviewInbox:
+			r.l.fail(r.review())
+		case actor.Purge, actor.Replay:
+			r.startBulk(task)
+			return
+		}
+	}
+}
+
+// background runs fn beside the queue, and keeps the repo in memory meanwhile.
+func (r *repo) background(fn func() error) {
+	r.holds++
+	r.l.spawn(func() error {
+		err := fn()
+		r.l.send(r.DID, message{func(r *repo) { r.holds-- }, func(*ticket) {}})
+		return err
+	})
+}
+
+// retireLocked forgets the repo once the store knows all that it does.
+func (r *repo) retireLocked() {
+	if r.running || r.holds > 0 || r.l.repos[r.DID] != r {
+		return
+	}
+	if t := r.last(); t == nil || t.done() {
+		delete(r.l.repos, r.DID)
+	}
+}
+
+func (r *repo) last() *ticket {
+	if len(r.tickets) == 0 {
+		return nil
+	}
+	return r.tickets[len(r.tickets)-1]
+}
+
+// writes returns the writes that will go out with the state.
+func (r *repo) writes() *store.Writes {
+	if r.out == nil {
+		r.out = r.l.shard.NewWrites()
+	}
+	return r.out
+}
+
+func (r *repo) needID() {
+	if r.ID == 0 {
+		r.ID = r.l.log.newRepo()
+	}
+}
+
+// settle waits until the store shows everything about the repo.
+func (r *repo) settle() error {
+	if err := r.save(nil); err != nil {
+		return err
+	}
+	return r.l.log.wait(r.l.ctx, r.last())
+}
+
+// save appends the state, the repo's writes and p, which may be nil, to the log
+// as one. If it fails, it has appended nothing.
+func (r *repo) save(p *prepared) error {
+	changed := r.State != r.saved
+	if !changed && r.out == nil && p == nil {
+		return nil
+	}
+	l := r.l
+	r.needID()
+	own := l.shard.NewWrites()
+	if r.out != nil {
+		own.Add(r.out)
+	}
+	if changed {
+		own.PutState(r.DID, &r.saved, &r.State)
+	}
+	after := r.afterSave()
+	t, err := l.log.submit(func(e *entry) error {
+		if p != nil && p.apps != e.apps {
+			return errAppsChanged
+		}
+		e.Add(own)
+		if p != nil {
+			p.appendTo(e)
+		}
+		e.header.Records += r.Records - r.saved.Records
+		e.after = append(e.after, after)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for len(r.tickets) > 0 && r.tickets[0].done() {
+		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
+	}
+	r.tickets, r.pending = append(r.tickets, t), append(r.pending, own)
+	if p != nil {
+		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.writes)
+	}
+	r.saved, r.out = r.State, nil
+	return nil
+}
+
+// afterSave returns what to do once the present state is in the store.
+func (r *repo) afterSave() func() {
+	l := r.l
+	was, wasWanted := store.QueueOf(&r.saved)
+	queue, wanted := store.QueueOf(&r.State)
+	wanted = wanted && (!wasWanted || was != queue)
+	wake := r.WakeAt()
+	if wake == r.saved.WakeAt() {
+		wake = 0
+	}
+	if r.Origin != actor.Unresolved && r.Host != "" && (r.Host != r.saved.Host || r.Origin != r.saved.Origin) {
+		l.env.Hosts.Add(r.Host)
+	}
+	return func() {
+		if wanted {
+			l.notify(queue)
+		}
+		if wake > actor.Immediately {
+			l.timers.note(wake)
+		}
+		l.mu.Lock()
+		r.retireLocked()
+		l.mu.Unlock()
+	}
+}
+
+func (l *Leader) notify(q store.Queue) {
+	if host := l.hostOf(q); host != "" {
+		l.env.Hosts.Notify(int(l.shard), host, hosts.Class(q.Class))
+	}
+}
+
+// park holds the repo back after its change failed.
+func (r *repo) park(err error) {
+	if r.l.ctx.Err() != nil {
+		return
+	}
+	r.Park(r.l.world(), err)
+	r.l.env.Stats.Parks.Add(1)
+	r.l.logger.Warn("a repo is parked and will be tried again", "did", r.DID,
+		"in", time.Until(r.RetryAt.Std()).Round(time.Second), "err", err)
+}

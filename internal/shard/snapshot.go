@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// A difference within these limits is written as rows on top of the held copy,
+// like a commit. A larger one gets a new copy.
+const smallOps, smallBytes = 2000, 512 << 10
+
+var errLarge = errors.New("the difference is large")
+
+// snapshot brings a repo to a commit in an export, as one change. The tree is
+// verified in full before any app sees a record of it.
+func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
+	l := j.l
+	return bulk{
+		did: j.did, class: j.class,
+		check: func(r *repo, publishing bool) error {
+			if !publishing {
+				return r.Admit(l.world(), j.attempt, c)
+			} else if r.Void(j.attempt) {
+				return actor.ErrVoid
+			}
+			return nil
+		},
+		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
+			ops := l.difference(p.ctx, base.Copy, x, c.Data)
+			copyID, records, rows := base.Copy, base.Records, base.Rows
+			var small []atp.Op
+			err := errLarge
+			if base.Loaded() {
+				small, err = collect(ops)
+			}
+			if err == nil {
+				ops = opsOf(small)
+			} else if errors.Is(err, errLarge) {
+				copyID, rows = p.newID(), 0
+				records, err = p.pack(copyID, x, c.Data)
+			}
+			if err != nil {
+				return nil, err
+			}
+			change := describe(app.Snapshot, j.did, base)
+			change.Rev, change.Root = c.Rev, c.Data
+			if err := p.runApps(base, nil, change, ops, followers(base)); err != nil {
+				return nil, err
+			}
+			records, rows = records+p.putOps(copyID, small), rows+int64(len(small))
+			if base.Loaded() && copyID != base.Copy {
+				err = p.writes.DeleteCopy(l.view, base.Copy)
+			}
+			return func(r *repo, w actor.World) {
+				j.first, j.records = r.Rev == 0, records
+				r.Copy, r.Records, r.Rows = copyID, records, rows
+				r.Fetched(w, j.attempt, c)
+				r.EndFetch()
+			}, err
+		},
+	}
+}
+
+// pack writes a tree's records into a new copy, and counts them.
+func (p *prepared) pack(copyID uint64, x *verify.Export, root atp.CID) (records int64, err error) {
+	packer := store.NewPacker(copyID)
+	defer packer.Close()
+	err = x.Walk(root, func(e atp.Entry) error {
+		records++
+		e.Record = p.l.kept(e.Path, e.Record)
+		packer.Add(p.writes, e)
+		return p.spill()
+	})
+	packer.Flush(p.writes)
+	return records, err
+}
+
+// collect returns a source's ops if they are few, and errLarge if not.
+func collect(source opSource) (ops []atp.Op, err error) {
+	size := 0
+	err = source(func(op atp.Op) error {
+		if size += len(op.Record) + len(op.Old); len(ops) == smallOps || size > smallBytes {
+			return errLarge
+		}
+		op.Record, op.Old = bytes.Clone(op.Record), bytes.Clone(op.Old)
+		ops = append(ops, op)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ops, nil
+}
+
+// difference compares a stored copy (0 for none) with a tree in an export.
+func (l *Leader) difference(ctx context.Context, copyID uint64, x *verify.Export, root atp.CID) opSource {
+	if copyID == 0 {
+		return func(fn func(atp.Op) error) error {
+			return x.Walk(root, func(e atp.Entry) error { return fn(created(e)) })
+		}
+	}
+	return func(fn func(atp.Op) error) error {
+		return diff(ctx, l.view.Records(copyID, "", "", false), func(fn func(atp.Entry) error) error { return x.Walk(root, fn) }, fn)
+	}
+}
+
+// diff passes to fn the ops that turn one sorted run of records into another.
+func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(atp.Entry) error) error, fn func(atp.Op) error) error {
+	next, stop := iter.Pull2(from)
+	defer stop()
+	old, err, more := next()
+	deleteWhile := func(while func() bool) error {
+		for ; more && err == nil && while(); old, err, more = next() {
+			if err := fn(deleted(old)); err != nil {
+				return err
+			}
+		}
+		return err
+	}
+	seen := 0
+	walked := to(func(e atp.Entry) error {
+		if seen++; seen%1024 == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := deleteWhile(func() bool { return old.Path < e.Path }); err != nil {
+			return err
+		}
+		if !more || old.Path != e.Path {
+			return fn(created(e))
+		}
+		was := old
+		if old, err, more = next(); was.CID == e.CID {
+			return nil
+		}
+		return fn(atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record, Prev: was.CID, Old: was.Record})
+	})
+	if walked != nil {
+		return walked
+	}
+	return deleteWhile(func() bool { return true })
+}
+
+func created(e atp.Entry) atp.Op {
+	return atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}
+}
+
+func deleted(e atp.Entry) atp.Op {
+	return atp.Op{Action: atp.Delete, Path: e.Path, Prev: e.CID, Old: e.Record}
+}

@@ -1,0 +1,235 @@
+package shard
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// framesInFlight bounds the frames that a shard has queued from one source.
+// The rest wait in the ring.
+const framesInFlight = 256
+
+// stream feeds one source's frames to the shard's repos and moves its cursor.
+type stream struct {
+	l      *Leader
+	source Source
+	sub    atomic.Pointer[firehose.Subscription]
+
+	mu      sync.Mutex
+	batches []*frameBatch // not finished, or behind one that is not
+}
+
+// frameBatch is frames that the cursor passes together.
+type frameBatch struct {
+	through atp.Seq
+	arrived time.Time
+	left    int
+}
+
+// pump calls placed once the header has a cursor for the source.
+func (s *stream) pump(placed func()) error {
+	l := s.l
+	var cursor atp.Seq
+	var others int
+	l.log.locked(func(h *store.Header, _ *appSet) { cursor, others = h.Cursors[s.source.Origin], len(h.Cursors) })
+	sub := s.source.Subscribe(int(l.shard), cursor)
+	defer sub.Close()
+	s.sub.Store(sub)
+	// A source that is new to a shard with a past cannot vouch for the time before.
+	lost := cursor == 0 && others >= len(l.streams)
+	if cursor != 0 {
+		placed()
+	}
+	room := semaphore.NewWeighted(framesInFlight)
+	for {
+		batch, err := sub.Next(l.ctx)
+		if err != nil {
+			return err
+		}
+		if lost || batch.Lost {
+			if err := l.env.suspectLoss(l.ctx); err != nil {
+				return err
+			}
+			lost = false
+		}
+		b := s.begin(batch)
+		done := func(*ticket) {
+			room.Release(1)
+			s.finish(b)
+		}
+		for _, f := range batch.Frames {
+			if err := room.Acquire(l.ctx, 1); err != nil {
+				return err
+			}
+			if ev, err := verify.ParseEvent(f.Data); err == nil {
+				l.send(ev.DID, message{func(r *repo) { r.take(ev, f) }, done})
+			} else {
+				l.env.Stats.Rejected.Add(1)
+				done(nil)
+			}
+		}
+		s.finish(b)
+		if cursor == 0 {
+			// Taking all the room waits for the frames, and so for the cursor.
+			if err := room.Acquire(l.ctx, framesInFlight); err != nil {
+				return err
+			}
+			room.Release(framesInFlight)
+			cursor = batch.Through
+			placed()
+		}
+		if err := l.log.wait(l.ctx, l.log.backlog()); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *stream) begin(batch firehose.Batch) *frameBatch {
+	b := &frameBatch{through: batch.Through, left: len(batch.Frames) + 1}
+	if len(batch.Frames) > 0 {
+		b.arrived = batch.Frames[0].At
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batches = append(s.batches, b)
+	return b
+}
+
+// finish counts off a frame whose writes are in the log. The cursor follows
+// them in the same log, so it cannot commit without them.
+func (s *stream) finish(b *frameBatch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b.left--
+	var through atp.Seq
+	for len(s.batches) > 0 && s.batches[0].left == 0 {
+		through, s.batches = s.batches[0].through, s.batches[1:]
+	}
+	if through != 0 {
+		s.l.log.moveCursor(s.source.Origin, through)
+	}
+}
+
+func (p *proposer) moveCursor(source string, to atp.Seq) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.header.Cursors[source] != to {
+		p.header.Cursors[source], p.dirty = to, true
+	}
+}
+
+func (s *stream) oldest() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.batches) == 0 {
+		return time.Time{}
+	}
+	return s.batches[0].arrived
+}
+
+// streamBehind reports whether a commit that a listing shows may simply not
+// have had its turn yet.
+func (l *Leader) streamBehind() bool {
+	for _, s := range l.streams {
+		sub, oldest := s.sub.Load(), s.oldest()
+		if sub == nil || sub.Behind() || !oldest.IsZero() && time.Since(oldest) > time.Second {
+			return true
+		}
+	}
+	return false
+}
+
+// take handles a live frame.
+func (r *repo) take(ev *verify.Event, f firehose.Frame) {
+	l := r.l
+	switch w := l.world(); ev.Kind {
+	case verify.KindIdentity:
+		r.Announced(w)
+	case verify.KindAccount:
+		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status})
+	case verify.KindCommit, verify.KindSync:
+		if r.Host != "" {
+			l.env.sawEvent(r.Host, f.At)
+		}
+		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {
+			l.fail(r.buffer(ev, f.Data))
+		}
+	}
+}
+
+// offer judges a commit, and applies it if it may be.
+func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) actor.Outcome {
+	v := r.Judge(r.l.world(), ev, from)
+	switch v.Outcome {
+	case actor.Reject:
+		r.l.env.Stats.Rejected.Add(1)
+	case actor.Apply:
+		if err := r.commit(v, arrived); err != nil {
+			r.park(err)
+			return actor.Wait
+		}
+		r.l.env.Stats.Commits.Add(1)
+	}
+	return v.Outcome
+}
+
+func (r *repo) buffer(ev *verify.Event, frame []byte) error {
+	r.needID()
+	key := store.InboxKeyOf(ev, frame)
+	if r.Inbox > 0 {
+		if have, err := r.l.view.InInbox(r.ID, key, r.pending); have || err != nil {
+			return err
+		}
+	}
+	if r.Buffer(r.l.world(), ev, len(frame)) {
+		r.writes().PutInbox(r.ID, store.InboxRow{Key: key, Stored: actor.Stored{Asked: r.Asked}, Frame: frame})
+		r.l.env.Stats.Buffered.Add(1)
+	}
+	return nil
+}
+
+// review offers the inbox's frames in revision order. It stops after the first
+// revision that has a gap before it, since nothing later can follow.
+func (r *repo) review() error {
+	var after store.InboxKey
+	var gap atp.Rev
+scan:
+	for r.Inbox > 0 {
+		if err := r.settle(); err != nil {
+			return err
+		}
+		rows, err := r.l.view.Inbox(r.ID, after, 256)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			outcome := actor.Reject
+			if ev, err := verify.ParseEvent(row.Frame); err == nil {
+				if gap > r.Rev && ev.Rev > gap || r.Parked() {
+					break scan
+				}
+				if outcome = r.offer(ev, &row.Stored, time.Time{}); outcome == actor.Gap {
+					gap = ev.Rev
+				}
+			}
+			if after = row.Key; outcome != actor.Wait && outcome != actor.Gap {
+				r.Unbuffer(len(row.Frame))
+				r.writes().DeleteInbox(r.ID, row.Key)
+			}
+		}
+		if len(rows) == 0 || !r.HasKey(r.l.world()) {
+			break
+		}
+	}
+	r.Reviewed(r.l.world())
+	return nil
+}

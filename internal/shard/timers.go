@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const never = actor.Time(math.MaxInt64)
+
+// timers knows when to look at the timer rows next. The rows themselves stay on
+// disk, so a million repos in backoff cost no memory.
+type timers struct {
+	wake chan struct{}
+
+	mu    sync.Mutex
+	first actor.Time // no unhandled row is earlier
+}
+
+// note says that a row for at is in the store.
+func (t *timers) note(at actor.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if at < t.first {
+		t.first = at
+		select {
+		case t.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// take returns the time to scan from, once that has come.
+func (t *timers) take(now actor.Time) (first actor.Time, due bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if first = t.first; first <= now {
+		t.first = never
+	}
+	return first, first <= now
+}
+
+func (l *Leader) fireTimers() error {
+	const page, coarse = 256, 20 * time.Millisecond
+	for sleep(l.ctx, coarse) {
+		now := actor.At(time.Now())
+		first, due := l.timers.take(now)
+		if !due {
+			// The wall clock may be set, so look at it again before long.
+			select {
+			case <-l.timers.wake:
+			case <-time.After(time.Duration(min(first-now, 5000)) * time.Millisecond):
+			case <-l.ctx.Done():
+			}
+			continue
+		}
+		for from, more := (store.Timer{At: first}), true; more; {
+			rows, err := l.view.Timers(from, never, page)
+			if err != nil {
+				return err
+			}
+			var dids []string
+			more = len(rows) == page
+			for _, row := range rows {
+				if row.At > now {
+					l.timers.note(row.At)
+					more = false
+					break
+				}
+				dids, from = append(dids, row.DID), row
+			}
+			behind := l.streamBehind()
+			err = l.each(l.ctx, dids, func(_ int, r *repo) {
+				w := l.world()
+				w.Now, w.StreamBehind = max(w.Now, now), behind
+				r.Wake(w)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
