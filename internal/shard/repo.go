@@ -232,6 +232,7 @@ func (r *repo) save(p *prepared) error {
 			p.appendTo(e)
 		}
 		e.header.Records += r.Records - r.saved.Records
+		e.header.Repos.Move(&r.saved, &r.State)
 		e.after = append(e.after, after)
 		return nil
 	})

@@ -33,6 +33,7 @@ type Header struct {
 	ScrubAfter string     `cbor:"11,keyasint,omitempty"`
 	ScrubBegan actor.Time `cbor:"12,keyasint,omitempty"`
 	Scrubbed   actor.Time `cbor:"13,keyasint,omitempty"`
+	Repos      Tallies    `cbor:"14,keyasint"`
 }
 
 // Header returns the shard's header, whose Format is 0 in a new shard.

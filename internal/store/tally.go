@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -49,22 +48,18 @@ func (w *Writes) tally(host string, t Tally, delta int64) {
 	}
 }
 
-// Tallies counts the repos of one host, or of each if host is "".
-func (v View) Tallies(host string) (map[string]Tallies, error) {
-	all := map[string]Tallies{}
-	var from []byte
-	if host != "" {
-		from = key(nil).host(host)
-	}
-	err := v.scanValues(v.Shard.key(tagTally), from, func(rest, value []byte) error {
-		if !bytes.HasPrefix(rest, from) {
-			return errStop
-		}
-		name := string(rest[:len(rest)-2])
-		t := all[name]
-		t[rest[len(rest)-1]] = varint(value)
-		all[name] = t
+// Move counts a repo's change of state.
+func (t *Tallies) Move(old, now *actor.State) {
+	t[tallyOf(old)]--
+	t[tallyOf(now)]++
+	t[uncounted] = 0
+}
+
+// Tallies counts the repos of one host.
+func (v View) Tallies(host string) (t Tallies, err error) {
+	err = v.scanValues(v.Shard.key(tagTally).host(host), nil, func(rest, value []byte) error {
+		t[rest[0]] = varint(value)
 		return nil
 	})
-	return all, err
+	return t, err
 }

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// ErrInvalid reports an argument that could never be right.
+var ErrInvalid = errors.New("invalid")
+
+func checkName(what, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%w %s name %q: use up to 64 letters, digits, dots, hyphens and underscores", ErrInvalid, what, name)
+	}
+	return nil
+}
+
+// env checks the configuration, and returns what shards need of it.
+func (c *Config) env() (*shard.Env, error) {
+	switch {
+	case c.Dir == "":
+		return nil, errors.New("no data directory is set")
+	case len(c.Relays) == 0:
+		return nil, errors.New("no relay is set")
+	case c.PLC == "":
+		return nil, errors.New("no PLC directory is set")
+	case c.SeedFrom != "" && c.Chosen:
+		return nil, errors.New("a seed is for mirroring the whole network, not chosen repos")
+	}
+	filter, err := collections.Parse(c.Collections)
+	if err = errors.Join(err, checkDIDs(c.DIDs), checkApps(c.Apps)); err != nil {
+		return nil, err
+	}
+	env := &shard.Env{
+		TempDir: filepath.Join(c.Dir, "tmp"), Logger: c.Logger, Apps: c.Apps, NewConsumer: c.NewConsumer,
+		Limits: c.LogLimits, Chosen: c.Chosen, Collections: filter, Pacer: shard.NewPacer(),
+	}
+	if env.Limits == (shard.LogLimits{}) {
+		env.Limits = shard.DefaultLogLimits
+	}
+	if c.SeedFrom != "" {
+		if env.Seed, err = hosts.Name(c.SeedFrom); err != nil {
+			return nil, fmt.Errorf("the seed's URL: %w", err)
+		}
+	}
+	for _, relay := range c.Relays {
+		if rest, ok := strings.CutPrefix(relay, "ws"); ok && (strings.HasPrefix(rest, "://") || strings.HasPrefix(rest, "s://")) {
+			relay = "http" + rest
+		}
+		origin, err := hosts.Name(relay)
+		if err != nil {
+			return nil, fmt.Errorf("the relay's URL: %w", err)
+		}
+		if !slices.ContainsFunc(env.Sources, func(s shard.Source) bool { return s.Origin == origin }) {
+			env.Sources = append(env.Sources, shard.Source{Origin: origin})
+		}
+	}
+	return env, nil
+}
+
+func checkApps(apps []app.Config) error {
+	for i, a := range apps {
+		twin := func(b app.Config) bool { return a.Name == b.Name && a.Version == b.Version }
+		switch err := checkName("app", a.Name); {
+		case err != nil:
+			return err
+		case a.App == nil || a.Version < 0:
+			return fmt.Errorf("app %s needs a handler, and a version of 0 or more", a.Name)
+		case slices.ContainsFunc(apps[:i], twin):
+			return fmt.Errorf("app %s version %d is listed twice", a.Name, a.Version)
+		}
+	}
+	return nil
+}

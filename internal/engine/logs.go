@@ -1,0 +1,230 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Errors about consumers and their logs.
+var (
+	ErrLogGone         = errors.New("the log does not hold this position")
+	ErrUnknownConsumer = shard.ErrUnknownConsumer
+	ErrConsumerDiffers = shard.ErrConsumerDiffers
+)
+
+// LogItem is one item of a log.
+type LogItem = store.LogItem
+
+// LogPage is a run of one shard's log.
+type LogPage struct {
+	Items []LogItem
+	// After is the position before the first item, and Head the end of the log.
+	After, Head uint64
+}
+
+type logCalls struct {
+	addConsumer *cluster.Method[consumerRequest, none]
+	drop        *cluster.Method[appRef, none]
+	ack         *cluster.Method[ackRequest, none]
+	readLog     *cluster.Method[logRequest, LogPage]
+}
+
+type consumerRequest struct {
+	Name string
+	Spec []byte
+}
+
+type ackRequest struct {
+	Name     string
+	Position uint64
+}
+
+type logRequest struct {
+	App      appRef
+	After    uint64
+	MaxBytes int
+	Wait     time.Duration
+}
+
+func (n *Node) registerLogCalls() logCalls {
+	return logCalls{
+		addConsumer: onLeader(n, "consumer.add", func(ctx context.Context, l *shard.Leader, r consumerRequest) error {
+			return l.AddConsumer(ctx, r.Name, r.Spec)
+		}),
+		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r appRef) error {
+			return l.Drop(ctx, r.Name, r.Consumer)
+		}),
+		ack: onLeader(n, "consumer.ack", func(_ context.Context, l *shard.Leader, r ackRequest) error {
+			return l.Ack(r.Name, r.Position)
+		}),
+		readLog: cluster.Register(n.cluster, "log.read", cluster.AnyReplica, n.tailLog),
+	}
+}
+
+// tailLog waits for items. What a replica has applied is committed, so items
+// need no barrier. Saying that there are none, or that the position is wrong,
+// does: a node that is cut off must fall silent.
+func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
+	read := func(v store.View) (err error) {
+		page, err = readLog(v, r)
+		return err
+	}
+	timeout := time.NewTimer(r.Wait)
+	defer timeout.Stop()
+	for waiting := r.After != 0; waiting; {
+		changed := n.cluster.Replicas().Changed(uint16(s))
+		if err = n.committed(s, read); err != nil {
+			break
+		} else if len(page.Items) > 0 {
+			return page, nil
+		}
+		select {
+		case <-changed:
+		case <-timeout.C:
+			waiting = false
+		case <-ctx.Done():
+			return LogPage{}, ctx.Err()
+		}
+	}
+	err = n.confirmed(ctx, s, read)
+	return page, err
+}
+
+func readLog(v store.View, r logRequest) (LogPage, error) {
+	a, err := findApp(v, r.App)
+	if err != nil {
+		return LogPage{}, err
+	}
+	page := LogPage{After: cmp.Or(r.After, max(a.Acked, a.Start))}
+	if page.Head, err = v.LogHead(a); err != nil {
+		return LogPage{}, err
+	}
+	switch {
+	case a.Lapsed:
+		return LogPage{}, fmt.Errorf("%w: the consumer fell too far behind; drop it and start again", ErrLogGone)
+	case page.After < a.Start:
+		return LogPage{}, fmt.Errorf("%w: it is older than what is kept", ErrLogGone)
+	case page.After > page.Head:
+		return LogPage{}, fmt.Errorf("%w: it is past the end", ErrLogGone)
+	case page.After == page.Head:
+		return page, nil
+	}
+	page.Items, err = v.ReadLog(a.ID, page.After, min(r.MaxBytes, maxPageBytes), true)
+	if errors.Is(err, store.ErrLogPosition) {
+		err = fmt.Errorf("%w: it is inside an item", ErrLogGone)
+	}
+	return page, err
+}
+
+// ReadLog returns a consumer's items after a position in one shard, waiting a
+// while if there are none. Position 0 stands for the last acknowledgement.
+func (n *Node) ReadLog(ctx context.Context, name string, shard int, after uint64, maxBytes int, wait time.Duration) (LogPage, error) {
+	return n.calls.readLog.Call(ctx, shard, logRequest{appRef{Name: name, Consumer: true}, after, maxBytes, wait})
+}
+
+// Log returns the app's items after a position in one shard, waiting a while if
+// there are none. Position 0 stands for the oldest item that is kept.
+func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int, wait time.Duration) (LogPage, error) {
+	ref, err := r.app(ctx)
+	if err != nil {
+		return LogPage{}, err
+	} else if shard < 0 || shard >= r.n.Shards() {
+		return LogPage{}, fmt.Errorf("%w shard %d", ErrInvalid, shard)
+	}
+	return r.n.calls.readLog.Call(ctx, shard, logRequest{ref, after, maxBytes, wait})
+}
+
+// AckLog records a consumer's position in each shard. Zeros are left out.
+func (n *Node) AckLog(ctx context.Context, name string, positions []uint64) error {
+	reqs := map[int]ackRequest{}
+	for s, position := range positions {
+		if position != 0 {
+			reqs[s] = ackRequest{name, position}
+		}
+	}
+	_, err := n.calls.ack.CallEach(ctx, reqs)
+	return err
+}
+
+// AddConsumer has every shard feed a consumer, unless it does already.
+func (n *Node) AddConsumer(ctx context.Context, name string, spec []byte) error {
+	if err := checkName("consumer", name); err != nil {
+		return err
+	} else if n.cfg.NewConsumer == nil {
+		return fmt.Errorf("%w: this node has no feeds", ErrInvalid)
+	} else if _, err := n.cfg.NewConsumer(spec); err != nil {
+		return fmt.Errorf("%w consumer: %w", ErrInvalid, err)
+	}
+	// Shard 0 settles a race between two specs for one name.
+	req := consumerRequest{name, spec}
+	if _, err := n.calls.addConsumer.Call(ctx, 0, req); err != nil {
+		return err
+	}
+	_, err := n.calls.addConsumer.CallAll(ctx, req)
+	return err
+}
+
+// DropConsumer removes a consumer and its log.
+func (n *Node) DropConsumer(ctx context.Context, name string) error {
+	_, err := n.calls.drop.CallAll(ctx, appRef{Name: name, Consumer: true})
+	return err
+}
+
+// DropApp removes every version of a Go app with its state. This node must no
+// longer have the app, or it would be added again.
+func (n *Node) DropApp(ctx context.Context, name string) error {
+	for _, a := range n.cfg.Apps {
+		if a.Name == name {
+			return fmt.Errorf("%w: app %s is part of this program; remove it there first", ErrInvalid, name)
+		}
+	}
+	_, err := n.calls.drop.CallAll(ctx, appRef{Name: name})
+	return err
+}
+
+// Consumer describes a consumer, or a version of a Go app, over all shards.
+type Consumer struct {
+	Name    string `json:"name"`
+	Version int    `json:"version,omitempty"`
+	Spec    []byte `json:"-"`
+	// Backlog is the bytes not acknowledged.
+	Backlog uint64 `json:"backlog_bytes"`
+	Lapsed  bool   `json:"lapsed"`
+	// Loading is set until it has been given all that preceded it.
+	Loading bool `json:"loading"`
+}
+
+// Consumers lists the feed's consumers by name.
+func (n *Node) Consumers(ctx context.Context) ([]Consumer, error) { return n.listApps(ctx, true) }
+
+// Apps lists the Go apps that the cluster feeds.
+func (n *Node) Apps(ctx context.Context) ([]Consumer, error) { return n.listApps(ctx, false) }
+
+func (n *Node) listApps(ctx context.Context, consumers bool) ([]Consumer, error) {
+	shards, err := n.calls.apps.CallAll(ctx, none{})
+	all := map[appRef]Consumer{}
+	for _, s := range slices.Concat(shards...) {
+		if a := s.App; a.Consumer == consumers {
+			ref := appRef{Name: a.Name, Version: a.Version}
+			c := all[ref]
+			c.Name, c.Version, c.Spec = a.Name, a.Version, a.Spec
+			c.Lapsed, c.Loading = c.Lapsed || a.Lapsed, c.Loading || !a.Complete
+			if consumers {
+				c.Backlog += s.Head - a.Acked
+			}
+			all[ref] = c
+		}
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b Consumer) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Version-b.Version)
+	}), err
+}

@@ -1,0 +1,287 @@
+// Package engine is one node of the mirror. It opens the store, joins the
+// cluster, starts a shard.Leader for each shard that the node comes to lead,
+// and routes each read and order to a node that can answer it.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Config describes a node. The public package documents the fields.
+type Config struct {
+	Dir        string
+	FS         vfs.FS // under the stores; the real one if nil
+	CacheBytes int64
+	Logger     *slog.Logger
+
+	Relays   []string
+	PLC      string
+	AllowNet []netip.Prefix
+	SeedFrom string
+
+	Chosen      bool
+	DIDs        []string
+	Collections []string
+
+	PeerListen, Advertise string
+	Join                  []string
+	Secret                string
+	Shards, Replicas      int
+	DeadAfter             time.Duration
+	Restore               io.Reader
+
+	Apps        []app.Config
+	NewConsumer func(spec []byte) (app.App, error)
+	LogLimits   shard.LogLimits // shard.DefaultLogLimits if zero
+
+	// Register, if set, may add cluster methods before the node starts.
+	Register func(*Node)
+}
+
+// Node is a running node.
+type Node struct {
+	cfg     Config
+	db      *pebble.DB
+	cluster *cluster.Cluster
+	env     *shard.Env
+	calls   calls
+	started time.Time
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+	wired  chan struct{} // closed once env is complete
+	close  func() error
+
+	leaders  sync.Map // shard -> *shard.Leader
+	versions sync.Map // app name -> its newest version, once that is complete
+}
+
+// Start returns once the node is a member of its cluster. ctx bounds only the start.
+func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	env, err := cfg.env()
+	if err = errors.Join(err, crashpoint.Check()); err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now()}
+	n.db, err = store.Open(store.Options{
+		Dir: filepath.Join(cfg.Dir, "data"), FS: replica.WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger),
+		CacheBytes: cfg.CacheBytes, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	env.DB = n.db
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.wire()
+	n.close = sync.OnceValue(n.stop)
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	// The store's lock shows that no other node is using these files.
+	if err := errors.Join(os.RemoveAll(env.TempDir), os.MkdirAll(env.TempDir, 0o700)); err != nil {
+		return nil, err
+	}
+	if err := n.cluster.Start(ctx); err != nil {
+		return nil, err
+	}
+	env.Shards = n.cluster.Shards()
+	if err := n.checkShards(); err != nil {
+		return nil, err
+	}
+	n.openStreams()
+	close(n.wired)
+	n.wg.Go(n.warm)
+	n.wg.Go(n.releaseFrames)
+	n.wg.Go(n.introduce)
+	return n, nil
+}
+
+// wire makes the parts that must exist before the cluster starts.
+func (n *Node) wire() {
+	cfg, env := n.cfg, n.env
+	var apps []string
+	for _, a := range cfg.Apps {
+		apps = append(apps, fmt.Sprintf("%s@%d", a.Name, a.Version))
+	}
+	n.cluster = cluster.New(cluster.Config{
+		Dir: cfg.Dir, FS: cfg.FS, DB: n.db, DataFormat: store.Format, Logger: cfg.Logger,
+		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
+		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Restore: cfg.Restore,
+		Apps: apps, OnLead: n.lead,
+	})
+	trusted := []string{cfg.PLC}
+	if env.Seed != "" {
+		trusted = append(trusted, env.Seed)
+	}
+	var relays []string
+	for _, src := range env.Sources {
+		relays = append(relays, src.Origin)
+	}
+	env.Hosts = hosts.New(hosts.Config{
+		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
+	}, n.cluster, listings{n})
+	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
+		if urgent {
+			return env.Hosts.Get(ctx, url, hosts.Repair)
+		}
+		return env.Hosts.Get(ctx, url, hosts.Backfill)
+	})
+	env.Resolver.Logger = cfg.Logger
+	n.register()
+	if cfg.Register != nil {
+		cfg.Register(n)
+	}
+}
+
+// checkShards refuses local data that this configuration would misread.
+func (n *Node) checkShards() error {
+	for s := range n.Shards() {
+		header, err := n.local(s).Header()
+		if err = errors.Join(err, shard.CheckCollections(header, n.env.Collections)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) openStreams() {
+	for i, src := range n.env.Sources {
+		stream := firehose.New(firehose.Config{
+			URL: src.Origin, Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds, Logger: n.cfg.Logger,
+		})
+		n.env.Sources[i].Source = stream
+		n.wg.Go(func() { stream.Run(n.ctx) })
+	}
+}
+
+// local reads a shard as this node's disk has it, however far behind that is.
+func (n *Node) local(s int) store.View { return store.View{Shard: store.Shard(s), Reader: n.db} }
+
+// warm brings the repos' state rows in from a cold disk.
+func (n *Node) warm() {
+	for s := range n.Shards() {
+		if err := n.local(s).Warm(func() bool { return n.ctx.Err() != nil }); err != nil {
+			n.cfg.Logger.Warn("could not read the repos' states", "shard", s, "err", err)
+		}
+	}
+}
+
+// releaseFrames frees the frames that no leader of a shard will need again.
+func (n *Node) releaseFrames() {
+	tick := time.NewTicker(250 * time.Millisecond)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-n.ctx.Done():
+			return
+		}
+		for s := range n.Shards() {
+			if !n.cluster.Holds(s) {
+				continue
+			}
+			header, _ := n.local(s).Header() // The shard's leader reports a failure.
+			for _, src := range n.env.Sources {
+				if seq := header.Cursors[src.Origin]; seq != 0 {
+					src.Release(s, seq)
+				}
+			}
+		}
+	}
+}
+
+// introduce tells the cluster of the seed and of the repos in the configuration.
+func (n *Node) introduce() {
+	if n.env.Seed != "" {
+		n.env.Hosts.Add(n.env.Seed)
+	}
+	if err := n.Track(n.ctx, n.cfg.DIDs); err != nil && n.ctx.Err() == nil {
+		n.cfg.Logger.Error("could not add the configured repos", "err", err)
+	}
+}
+
+// lead runs a shard for as long as this node leads it.
+func (n *Node) lead(s int, lead *replica.Lead) {
+	ctx := lead.Context()
+	select {
+	case <-n.wired:
+	case <-ctx.Done():
+		return
+	}
+	l, err := shard.New(n.env, s, lead)
+	if err == nil {
+		n.leaders.Store(s, l)
+		var wg sync.WaitGroup
+		if s == 0 && !n.cfg.Chosen {
+			wg.Go(func() { n.followDirectory(l) })
+		}
+		err = l.Run()
+		n.leaders.Delete(s)
+		wg.Wait()
+	}
+	if err == nil {
+		return
+	}
+	n.cfg.Logger.Error("this node cannot lead a shard, and steps down", "shard", s, "err", err)
+	if n.cluster.Replicas().Transfer(ctx, uint16(s), 0) != nil {
+		select {
+		case <-time.After(5 * time.Second):
+		case <-ctx.Done():
+		}
+	}
+	lead.Resign()
+}
+
+// Close hands the node's leads over and stops it.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) stop() error {
+	err := n.cluster.Close()
+	n.cancel()
+	n.env.Hosts.Close()
+	n.wg.Wait()
+	return errors.Join(err, n.db.Close())
+}
+
+// Ready says why the node cannot answer, or returns nil.
+func (n *Node) Ready() error { return n.cluster.Ready() }
+
+// Shards is the cluster's shard count.
+func (n *Node) Shards() int { return n.cluster.Shards() }
+
+// Cluster gives access to membership and backups.
+func (n *Node) Cluster() *cluster.Cluster { return n.cluster }
+
+// Hosts gives access to the hosts' budgets and sweeps.
+func (n *Node) Hosts() *hosts.Service { return n.env.Hosts }
+
+// Resolver looks DIDs up, within the directory's budget.
+func (n *Node) Resolver() *identity.Resolver { return n.env.Resolver }

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard"
+)
+
+// ordering carries the operator's instructions.
+type ordering struct {
+	order      *cluster.Method[orderRequest, none]
+	resyncHost *cluster.Method[string, none]
+}
+
+type orderRequest struct {
+	Order shard.Order
+	DIDs  []string
+}
+
+func (n *Node) registerOrdering() ordering {
+	return ordering{
+		order: onLeader(n, "repo.order", func(ctx context.Context, l *shard.Leader, r orderRequest) error {
+			return l.Order(ctx, r.Order, r.DIDs)
+		}),
+		resyncHost: onLeader(n, "host.resync", func(ctx context.Context, l *shard.Leader, host string) error {
+			return l.ResyncHost(ctx, host)
+		}),
+	}
+}
+
+// Track adds repos to the mirror. Repeats are harmless.
+func (n *Node) Track(ctx context.Context, dids []string) error {
+	return n.order(ctx, shard.Track, dids)
+}
+
+// Untrack deletes repos from the mirror and ignores them until Track. Apps get
+// a purge with the status "untracked".
+func (n *Node) Untrack(ctx context.Context, dids []string) error {
+	return n.order(ctx, shard.Untrack, dids)
+}
+
+// Resync fetches a repo again, without waiting for any backoff.
+func (n *Node) Resync(ctx context.Context, did string) error {
+	return n.order(ctx, shard.Resync, []string{did})
+}
+
+// ResyncHost fetches each loaded repo of a host again.
+func (n *Node) ResyncHost(ctx context.Context, host string) error {
+	name, err := hosts.Name(host)
+	if err != nil {
+		return fmt.Errorf("%w host: %w", ErrInvalid, err)
+	}
+	_, err = n.calls.resyncHost.CallAll(ctx, name)
+	return err
+}
+
+func (n *Node) order(ctx context.Context, order shard.Order, dids []string) error {
+	if err := checkDIDs(dids); err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(dids, 10_000) {
+		reqs := map[int]orderRequest{}
+		for s, part := range byShard(n, chunk, same) {
+			reqs[s] = orderRequest{order, part}
+		}
+		if _, err := n.calls.order.CallEach(ctx, reqs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkDIDs(dids []string) error {
+	for _, did := range dids {
+		if !atp.ValidDID(did) {
+			return fmt.Errorf("%w DID %.100q", ErrInvalid, did)
+		}
+	}
+	return nil
+}

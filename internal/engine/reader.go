@@ -1,0 +1,275 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// ErrLoading means that an app has not yet been given all that the mirror held
+// when it was added, so its answers would be short.
+var ErrLoading = errors.New("the app is still being given the mirror's existing data")
+
+// Range selects index entries, and IndexEntry is one.
+type (
+	Range      = store.Range
+	IndexEntry = store.IndexEntry
+)
+
+// Key names a repo's private key.
+type Key struct {
+	DID string
+	Key []byte
+}
+
+// appRef names an app at one version, or a consumer.
+type appRef struct {
+	Name     string
+	Version  int
+	Consumer bool
+}
+
+// appRequest is a read of one app's state.
+type appRequest[T any] struct {
+	App appRef
+	Arg T
+}
+
+type appReads struct {
+	apps   *cluster.Method[none, []appStatus]
+	sum    *cluster.Method[appRequest[[][]byte], []int64]
+	get    *cluster.Method[appRequest[[]Key], [][]byte]
+	scan   *cluster.Method[appRequest[Range], []IndexEntry]
+	recent *cluster.Method[appRequest[int], [][]byte]
+}
+
+// appStatus is an app in one shard.
+type appStatus struct {
+	App  store.App
+	Head uint64
+}
+
+func findApp(v store.View, ref appRef) (store.App, error) {
+	apps, err := v.Apps()
+	for _, a := range apps {
+		if (appRef{a.Name, a.Version, a.Consumer}) == ref {
+			return a, err
+		}
+	}
+	switch {
+	case err != nil:
+		return store.App{}, err
+	case ref.Consumer:
+		return store.App{}, ErrUnknownConsumer
+	}
+	return store.App{}, ErrLoading
+}
+
+func onApp[T, Resp any](n *Node, name string, fn func(store.View, store.App, T) (Resp, error)) *cluster.Method[appRequest[T], Resp] {
+	return onReplica(n, name, func(v store.View, r appRequest[T]) (resp Resp, err error) {
+		a, err := findApp(v, r.App)
+		if err != nil {
+			return resp, err
+		} else if !a.Complete {
+			return resp, ErrLoading
+		}
+		return fn(v, a, r.Arg)
+	})
+}
+
+func (n *Node) registerAppReads() appReads {
+	return appReads{
+		apps: onReplica(n, "app.list", func(v store.View, _ none) ([]appStatus, error) {
+			apps, err := v.Apps()
+			if err != nil {
+				return nil, err
+			}
+			return mapErr(apps, func(a store.App) (appStatus, error) {
+				head, err := v.LogHead(a)
+				return appStatus{a, head}, err
+			})
+		}),
+		sum: onApp(n, "app.sum", func(v store.View, a store.App, keys [][]byte) ([]int64, error) { return v.Sums(a.ID, keys) }),
+		get: onApp(n, "app.get", func(v store.View, a store.App, keys []Key) ([][]byte, error) {
+			return mapErr(keys, func(k Key) ([]byte, error) {
+				s, err := v.State(k.DID)
+				if err != nil || !s.Served() {
+					return nil, err
+				}
+				return v.Private(store.Space{Shard: v.Shard, App: a.ID, Repo: s.ID}, k.Key, s.Stage)
+			})
+		}),
+		scan: onApp(n, "app.scan", func(v store.View, a store.App, r Range) ([]IndexEntry, error) { return v.Scan(a.ID, r) }),
+		recent: onApp(n, "app.recent", func(v store.View, a store.App, size int) (items [][]byte, err error) {
+			head, err := v.LogHead(a)
+			if err != nil {
+				return nil, err
+			}
+			page, err := v.ReadLog(a.ID, head-min(head-a.Start, uint64(size)), size, false)
+			for _, item := range page {
+				items = append(items, item.Data)
+			}
+			return items, err
+		}),
+	}
+}
+
+// Reader reads an app's state, and the mirror, from any node. Each shard's part
+// of an answer includes every change that was visible anywhere before the call,
+// and shows each repo at one revision. Different shards are read at slightly
+// different moments. The data of hidden accounts is left out, except from sums.
+type Reader struct {
+	n    *Node
+	name string
+}
+
+// Reader returns the reader for one of this node's apps.
+func (n *Node) Reader(app string) *Reader { return &Reader{n, app} }
+
+// app picks the newest version that this node has and every shard has completed.
+func (r *Reader) app(ctx context.Context) (appRef, error) {
+	if ref, ok := r.n.versions.Load(r.name); ok {
+		return ref.(appRef), nil
+	}
+	var versions []int
+	for _, c := range r.n.cfg.Apps {
+		if c.Name == r.name {
+			versions = append(versions, c.Version)
+		}
+	}
+	if len(versions) == 0 {
+		return appRef{}, fmt.Errorf("%w app %q: this program does not have it", ErrInvalid, r.name)
+	}
+	slices.Sort(versions)
+	if len(versions) == 1 {
+		return appRef{Name: r.name, Version: versions[0]}, nil // Each shard says if it is loading.
+	}
+	shards, err := r.n.calls.apps.CallAll(ctx, none{})
+	if err != nil {
+		return appRef{}, err
+	}
+	for i, version := range slices.Backward(versions) {
+		ref := appRef{Name: r.name, Version: version}
+		complete := func(s appStatus) bool {
+			return s.App.Complete && appRef{s.App.Name, s.App.Version, s.App.Consumer} == ref
+		}
+		if !slices.ContainsFunc(shards, func(apps []appStatus) bool { return !slices.ContainsFunc(apps, complete) }) {
+			if i == len(versions)-1 {
+				r.n.versions.Store(r.name, ref)
+			}
+			return ref, nil
+		}
+	}
+	return appRef{}, ErrLoading
+}
+
+func callApp[T, Resp any](ctx context.Context, r *Reader, m *cluster.Method[appRequest[T], Resp], arg T) ([]Resp, error) {
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return m.CallAll(ctx, appRequest[T]{ref, arg})
+}
+
+// Sum returns the value of each counter.
+func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
+	shares, err := callApp(ctx, r, r.n.calls.sum, keys)
+	if err != nil {
+		return nil, err
+	}
+	sums := make([]int64, len(keys))
+	for _, share := range shares {
+		for i, n := range share {
+			sums[i] += n
+		}
+	}
+	return sums, nil
+}
+
+// Get returns the value of each private key, or nil.
+func (r *Reader) Get(ctx context.Context, keys []Key) ([][]byte, error) {
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return gather(ctx, r.n, r.n.calls.get, keys, func(k Key) string { return k.DID },
+		func(part []Key) appRequest[[]Key] { return appRequest[[]Key]{ref, part} })
+}
+
+// Scan returns a page of index entries: 100 by default and 1,000 at most. A
+// shorter page is the last.
+func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, err
+	}
+	limit := pageSize(rg.Limit)
+	order := func(a, b IndexEntry) int {
+		if rg.Reverse {
+			a, b = b, a
+		}
+		return bytes.Compare(a.Cursor, b.Cursor)
+	}
+	// Entries are spread evenly as a rule, so first ask each shard for a little
+	// more than its share. Those that may have more for this page are asked again.
+	share, again := min(limit, 2*limit/r.n.Shards()+3), map[int]bool{}
+	rg.Limit = share
+	reqs := map[int]appRequest[Range]{}
+	for s := range r.n.Shards() {
+		reqs[s] = appRequest[Range]{ref, rg}
+	}
+	pages := map[int][]IndexEntry{}
+	for {
+		answers, err := r.n.calls.scan.CallEach(ctx, reqs)
+		if err != nil {
+			return nil, err
+		}
+		var all []IndexEntry
+		for s := range r.n.Shards() {
+			if page, ok := answers[s]; ok {
+				pages[s] = page // It replaces the first, so that one repo is read at one moment.
+			}
+			all = append(all, pages[s]...)
+		}
+		slices.SortFunc(all, order)
+		all = all[:min(len(all), limit)]
+		clear(reqs)
+		for s, page := range pages {
+			if !again[s] && share < limit && len(page) == share && (len(all) < limit || order(page[share-1], all[limit-1]) < 0) {
+				rg.Limit, again[s] = limit, true
+				reqs[s] = appRequest[Range]{ref, rg}
+			}
+		}
+		if len(reqs) == 0 {
+			return all, nil
+		}
+	}
+}
+
+// Recent returns the newest items of the app's log, up to about bytesPerShard
+// from each shard. The items of one shard are in order.
+func (r *Reader) Recent(ctx context.Context, bytesPerShard int) ([][]byte, error) {
+	shards, err := callApp(ctx, r, r.n.calls.recent, min(max(bytesPerShard, 1), maxPageBytes))
+	return slices.Concat(shards...), err
+}
+
+// Records returns an entry for each reference: the zero one where the record
+// does not exist or is hidden.
+func (r *Reader) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, error) {
+	return r.n.Records(ctx, refs)
+}
+
+// ListRecords returns a collection's records after a record key, in ascending
+// order of keys unless reverse is set. Only an empty page is the end.
+func (r *Reader) ListRecords(ctx context.Context, did, collection, afterRKey string, limit int, reverse bool) ([]atp.Entry, error) {
+	return r.n.ListRecords(ctx, did, collection, afterRKey, limit, reverse)
+}
+
+// Repo describes a repo.
+func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) { return r.n.Repo(ctx, did) }

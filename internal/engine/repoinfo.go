@@ -1,0 +1,147 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// The values of RepoInfo.State.
+const (
+	StatePending        = "pending" // no verified copy yet
+	StateSynchronized   = "synchronized"
+	StateDesynchronized = "desynchronized" // a newer revision is known of
+	StateParked         = "parked"         // an app failed on its next change
+	StateDamaged        = "damaged"        // the stored copy is being repaired
+	StateInactive       = "inactive"
+)
+
+// RepoInfo describes a repo, and says why it is behind if it is.
+type RepoInfo struct {
+	DID string `json:"did"`
+	// Rev is the held revision, Head its commit and Root its tree. A purged
+	// repo keeps only Rev.
+	Rev     atp.Rev `json:"rev,omitzero"`
+	Head    atp.CID `json:"head,omitzero"`
+	Root    atp.CID `json:"root,omitzero"`
+	Loaded  bool    `json:"loaded"`
+	Records int64   `json:"records"`
+
+	Active bool   `json:"active"`
+	Status string `json:"status,omitempty"`
+	// Handle is what the DID document claims. It is not verified.
+	Handle string `json:"handle,omitempty"`
+	Host   string `json:"host,omitempty"`
+
+	State string `json:"state"`
+	// Why explains any state but synchronized, and Next what will be done.
+	Why  string `json:"why,omitempty"`
+	Next string `json:"next,omitempty"`
+	// NextAt is when, unless it only waits for its turn.
+	NextAt time.Time `json:"next_at,omitzero"`
+	// Newest is the highest revision known of, if above Rev.
+	Newest   atp.Rev `json:"newest,omitzero"`
+	Buffered int64   `json:"buffered"` // commits that wait
+	Retries  int     `json:"retries"`
+	// VerifiedAt is when the stored records were last shown to give Root.
+	VerifiedAt time.Time `json:"verified_at,omitzero"`
+}
+
+// Repo describes a repo.
+func (n *Node) Repo(ctx context.Context, did string) (RepoInfo, error) {
+	return n.calls.repo.Call(ctx, n.cluster.ShardOf(did), did)
+}
+
+func readRepo(v store.View, did string) (RepoInfo, error) {
+	s, err := v.State(did)
+	if err != nil {
+		return RepoInfo{}, err
+	} else if !known(&s) {
+		return RepoInfo{}, ErrUnknownRepo
+	}
+	return describeRepo(did, &s), nil
+}
+
+func describeRepo(did string, s *actor.State) RepoInfo {
+	info := RepoInfo{
+		DID: did, Rev: s.Rev, Root: s.Root, Loaded: s.Loaded(), Records: s.Records, Active: s.Active(), Status: s.Status,
+		Handle: s.Handle, Host: s.Host, Why: s.Problem, Buffered: s.Inbox, VerifiedAt: s.VerifiedAt.Std(),
+	}
+	if s.Loaded() {
+		info.Head = atp.SumCID(atp.CodecCBOR, []byte(s.Commit))
+	}
+	if newest := max(s.Seen, s.Hint); newest > s.Rev {
+		info.Newest = newest
+	}
+	waitsForKey := s.Distrusted > s.Answered
+	switch {
+	case s.Damaged:
+		info.State = StateDamaged
+	case s.Parked():
+		info.State = StateParked
+	case !s.Active():
+		info.State, info.Why = StateInactive, cmp.Or(s.Problem, "the account is "+s.Status)
+	case !s.Loaded():
+		info.State, info.Why = StatePending, cmp.Or(s.Problem, "it has not been fetched yet")
+	case waitsForKey && s.Inbox > 0:
+		info.State, info.Why = StateDesynchronized, cmp.Or(s.Problem, "its identity has changed, and commits wait for the new key")
+	case s.Behind || s.Seen > s.Rev:
+		info.State, info.Why = StateDesynchronized, cmp.Or(s.Problem, "newer commits wait for a large change to finish")
+	default:
+		info.State = StateSynchronized
+	}
+	if info.State != StateSynchronized {
+		info.Retries = int(max(s.Strikes, s.ParkFailures, s.LookupFailures))
+	}
+	next, at := nextStep(s)
+	info.Next, info.NextAt = next, at.Std()
+	return info
+}
+
+func nextStep(s *actor.State) (string, actor.Time) {
+	class, _ := s.Wanted()
+	queue := [...]string{actor.Repair: "repairs", actor.Hot: "very busy repos", actor.Busy: "busy repos", actor.Backfill: "the backfill"}[class]
+	switch {
+	case s.Parked():
+		return "give the change to the apps again", s.RetryAt
+	case s.Asked > s.Answered && (s.Rev != 0 || s.Host == ""):
+		return "look the DID up", s.LookupAt
+	case s.Check:
+		return "ask the host for the account's status", s.CheckAt
+	case s.NeedsFetch() && s.Seeded:
+		return "fetch it from the seed mirror", s.FetchAt
+	case s.NeedsFetch():
+		return fmt.Sprintf("fetch it from its host, in the queue for %s", queue), s.FetchAt
+	case s.HintAt != 0:
+		return "fetch it unless the stream brings the listed revision", s.HintAt
+	}
+	return "", 0
+}
+
+// Identity is the key and host that the mirror holds for a DID.
+type Identity struct {
+	DID  string `json:"did"`
+	Key  string `json:"key"` // a multikey
+	Host string `json:"host"`
+}
+
+func readIdentities(v store.View, dids []string) ([]Identity, error) {
+	return mapErr(dids, func(did string) (Identity, error) {
+		s, err := v.State(did)
+		if err != nil || s.Key == "" {
+			return Identity{}, err
+		}
+		return Identity{did, s.Key.String(), s.Host}, nil
+	})
+}
+
+// Identities returns what a replica's disk holds for each DID, or the zero
+// Identity. It asks nobody else, and may be a moment out of date.
+func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error) {
+	return gather(ctx, n, n.calls.identities, dids, same, same)
+}
