@@ -167,4 +167,10 @@ func (a *account) nextRev(at time.Time) Rev {
 	return a.nextTID(at)
 }
 
+// keepHead returns the head in a form that later commits leave alone.
+func (a *account) keepHead() head {
+	a.head.tree.Snapshot()
+	return a.head
+}
+
 func (h head) cid() CID { return wire.Sum(h.block) }

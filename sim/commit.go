@@ -12,7 +12,7 @@ import (
 
 // The functions of this file are called with the account locked.
 
-// draft is a commit that its account has not taken on. A forged one never is.
+// draft is a commit that its account has not taken on yet.
 type draft struct {
 	head    head
 	ops     []repo.Op
@@ -81,7 +81,7 @@ func planEach(a *account, d *draft, at time.Time) {
 	d.change(a, d.head.rev, at)
 }
 
-// draft makes the account's next commit. The caller returns it to drafts.
+// draft makes the account's next commit. The caller must accept it, and then returns it to drafts.
 func (n *Network) draft(a *account, at time.Time, choose plan) *draft {
 	d := drafts.Get().(*draft)
 	d.rand = repo.NewRand(n.cfg.Seed, saltWrite, uint64(a.index), uint64(len(a.events)))
@@ -89,16 +89,23 @@ func (n *Network) draft(a *account, at time.Time, choose plan) *draft {
 	clear(d.changed)
 	choose(a, d, at)
 	slices.SortFunc(d.ops, func(a, b repo.Op) int { return cmp.Compare(a.Key, b.Key) })
+	prevData := a.head.tree.Root()
 	d.head.tree = a.head.tree.Apply(d.head.rev, d.ops, &d.delta)
 	d.message = commitMessage{
 		did: a.did, rev: d.head.rev.String(), at: at, since: a.rev, ops: describe(a.base, d.ops),
 		records: d.delta.Records, nodes: d.delta.Nodes,
 	}
 	if a.rev != 0 {
-		d.message.prevData = new(a.head.tree.Root())
+		d.message.prevData = &prevData
 	}
 	d.sign(&a.key)
 	return d
+}
+
+// rivalDraft makes a commit that would follow the account's head, but is never to be accepted.
+func (n *Network) rivalDraft(a *account, at time.Time) *draft {
+	a.keepHead()
+	return n.draft(a, at, planPost)
 }
 
 func (d *draft) sign(key *wire.Key) {
@@ -243,7 +250,7 @@ func (n *Network) commit(a *account, at time.Time, f *fault) {
 func (n *Network) commitAs(a *account, at time.Time, flawName string, choose plan) {
 	how, lax, route := flaws[flawName], n.hosts[a.host].Group.Lax, n.route(a)
 	if how.forge != nil {
-		forged := n.draft(a, at, planPost)
+		forged := n.rivalDraft(a, at)
 		how.forge(n, a, forged)
 		route.send(forged.message.frame())
 		drafts.Put(forged)
@@ -253,7 +260,7 @@ func (n *Network) commitAs(a *account, at time.Time, flawName string, choose pla
 			choose = planUsual
 		}
 	}
-	if how.harmless {
+	if _, known := flaws[flawName]; !known || how.harmless {
 		flawName = ""
 	}
 	d := n.draft(a, at, choose)

@@ -47,7 +47,7 @@ type Config struct {
 type ReposConfig struct {
 	Count         int `toml:"count"`          // default 1,000
 	MedianRecords int `toml:"median_records"` // of a log-normal size; default 45, the real 15 KB
-	MaxRecords    int `toml:"max_records"`    // caps that size; default 80,000, which gives the real mean
+	MaxRecords    int `toml:"max_records"`    // caps that size; default 60,000, which gives the real mean
 
 	// Active is how many repos the traffic goes to, Zipf-skewed. Default: 3% of Count, at least 100.
 	Active int `toml:"active"`
@@ -61,7 +61,7 @@ type ReposConfig struct {
 }
 
 // RealActiveRecords is the size of active repos at which frames have the real network's mean size, 5.5 KB.
-const RealActiveRecords = 8000
+const RealActiveRecords = 20000
 
 // HostGroup describes like hosts. Hosts are numbered from 0 in the order of their groups.
 type HostGroup struct {
@@ -128,7 +128,7 @@ func (c Config) withDefaults() Config {
 	r := &c.Repos
 	r.Count = cmp.Or(r.Count, 1000)
 	r.MedianRecords = cmp.Or(r.MedianRecords, 45)
-	r.MaxRecords = cmp.Or(r.MaxRecords, 80000)
+	r.MaxRecords = cmp.Or(r.MaxRecords, 60000)
 	r.Active = min(cmp.Or(r.Active, max(100, r.Count*3/100)), r.Count)
 	r.ActiveRecords = cmp.Or(r.ActiveRecords, min(RealActiveRecords, r.MaxRecords))
 	c.Hosts = slices.Clone(c.Hosts)

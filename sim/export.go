@@ -142,7 +142,7 @@ func (d *download) snapshot(h *Host) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	head := a.head
+	head := a.keepHead()
 	switch forced := d.fault.name() == "export-tear"; {
 	case d.fault.name() == "export-stale":
 		head = a.stale

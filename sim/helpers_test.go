@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -89,7 +91,7 @@ func decode[T any](t *testing.T, r reply) (v T) {
 }
 
 func (r Repo) url(endpoint string) string {
-	return r.net.hosts[r.State().Host].URL + syncPrefix + endpoint + "?did=" + strings.ReplaceAll(r.DID(), "%", "%25")
+	return r.net.hosts[r.State().Host].URL + syncPrefix + endpoint + "?did=" + url.QueryEscape(r.DID())
 }
 
 // resolver is indigo's view of the network's directory. It has no cache.
@@ -148,11 +150,11 @@ func requireExportIsTruth(t *testing.T, r Repo) {
 }
 
 type subscription struct {
-	t      *testing.T
+	t      testing.TB
 	socket *websocket.Conn
 }
 
-func subscribe(t *testing.T, relay, query string) subscription {
+func subscribe(t testing.TB, relay, query string) subscription {
 	t.Helper()
 	socket, resp, err := websocket.DefaultDialer.Dial("ws"+strings.TrimPrefix(relay, "http")+syncPrefix+"subscribeRepos"+query, nil)
 	require.NoError(t, err)
@@ -218,4 +220,27 @@ func verifyCommit(ctx context.Context, dir indigoid.Directory, m message) (*coma
 		return &commit, err
 	}
 	return &commit, indigo.VerifyCommitSignature(ctx, dir, &commit)
+}
+
+// listAll pages through a server's listRepos.
+func listAll(t *testing.T, origin string, limit int) map[string]listedRepo {
+	t.Helper()
+	all := map[string]listedRepo{}
+	for cursor := ""; ; {
+		page := decode[repoPage](t, get(t, origin+syncPrefix+"listRepos?limit="+strconv.Itoa(limit)+"&cursor="+url.QueryEscape(cursor)))
+		for _, entry := range page.Repos {
+			require.NotContains(t, all, entry.DID)
+			all[entry.DID] = entry
+		}
+		if cursor = page.Cursor; cursor == "" {
+			return all
+		}
+	}
+}
+
+func readFile(t *testing.T, name string) string {
+	t.Helper()
+	data, err := os.ReadFile(name)
+	require.NoError(t, err)
+	return string(data)
 }

@@ -154,7 +154,7 @@ func (n *Network) provokeFetch(a *account) {
 // armExport spoils the repo's next export, or all of them for For, and makes a mirror ask for one.
 func (n *Network) armExport(f *fault, a *account) {
 	if f.Kind == "export-stale" {
-		a.stale = a.head
+		a.stale = a.keepHead()
 	}
 	a.armed.hold(n, f)
 	if !f.Silent {

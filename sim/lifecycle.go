@@ -143,7 +143,7 @@ func (n *Network) rotateKey(f *fault, a *account) {
 	n.announceSync(a, route, planOps(0), "")
 	if f.Kind == "retired-key" {
 		// Even a silent rotation lets the forgery through.
-		d := n.draft(a, time.Now(), planPost)
+		d := n.rivalDraft(a, time.Now())
 		defer drafts.Put(d)
 		d.sign(&retired)
 		n.route(a).send(d.message.frame())
@@ -156,7 +156,7 @@ const defaultFirstWrite = Duration(time.Second)
 // migrate moves an account as the reference PDS does. The new host keeps the old commit, signed by the old
 // key, but files it under a fresh revision, until the first write.
 func (n *Network) migrate(f *fault, a *account) {
-	a.former = &formerHost{host: a.host, status: StatusDeactivated, head: a.head}
+	a.former = &formerHost{host: a.host, status: StatusDeactivated, head: a.keepHead()}
 	if f.Kind == "migrate-stay-active" {
 		a.former.status = StatusActive
 	}
@@ -211,14 +211,18 @@ func (n *Network) freeze(f *fault, a *account) {
 	f.fire(a.index)
 	n.undoLocked(f, a, func() {
 		if a.frozen--; a.writable() {
-			n.commitAs(a, time.Now(), f.Kind, nil)
+			// It is sound, but follows a revision that a mirror does not hold.
+			d := n.draft(a, time.Now(), planUsual)
+			defer drafts.Put(d)
+			n.accept(a, d, EventCommit, f.Kind)
+			n.route(a).send(d.message.frame())
 		}
 	})
 }
 
 // rollback announces two commits, and then returns to the state before them, as a host restored from a backup does.
 func (n *Network) rollback(f *fault, a *account) {
-	earlier, ops := a.head, len(a.ops)
+	earlier, ops := a.keepHead(), len(a.ops)
 	n.commitAs(a, time.Now(), "", planEach)
 	n.write(a)
 	since := a.rev

@@ -2,6 +2,7 @@ package repo
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/larkfeed/atmirror/sim/wire"
 )
@@ -40,7 +41,10 @@ func (d *Delta) AppendSuperseded(cids []wire.CID) []wire.CID {
 // It fills in each op's Prev, and the delta.
 func (t Tree) Apply(rev wire.TID, ops []Op, d *Delta) Tree {
 	d.Records, d.Nodes, d.replaced, d.written = d.Records[:0], d.Nodes[:0], d.replaced[:0], d.written[:0]
-	e := editor{base: t.base, rev: rev, delta: d}
+	if t.owner == 0 {
+		t.owner = owners.Add(1)
+	}
+	e := editor{base: t.base, rev: rev, owner: t.owner, delta: d, manyOps: len(ops) > 1}
 	for i := range ops {
 		op := &ops[i]
 		if op.Rev == 0 {
@@ -65,7 +69,7 @@ func (t Tree) Apply(rev wire.TID, ops []Op, d *Delta) Tree {
 			t.root.layer = layer
 		}
 		for t.root.layer < layer {
-			t.root = &node{left: t.root, layer: t.root.layer + 1, rev: rev}
+			t.root = &node{left: t.root, layer: t.root.layer + 1, rev: rev, owner: t.owner}
 		}
 		if t.root = e.put(t.root, t.root.layer, added, layer, op); op.Prev == 0 {
 			t.len++
@@ -75,23 +79,31 @@ func (t Tree) Apply(rev wire.TID, ops []Op, d *Delta) Tree {
 	return t
 }
 
+var owners atomic.Uint32
+
 type editor struct {
-	base  Base
-	rev   wire.TID
-	delta *Delta
+	owner   uint32
+	base    Base
+	rev     wire.TID
+	delta   *Delta
+	manyOps bool
 }
 
 // own returns a version of n that this edit may change. For a nil n that is an empty node of the layer.
 func (e *editor) own(n *node, layer int32) *node {
 	switch {
 	case n == nil:
-		return &node{layer: layer, rev: e.rev}
+		return &node{layer: layer, rev: e.rev, owner: e.owner}
 	case n.cid.IsZero():
 		return n
 	}
 	e.delta.replaced = append(e.delta.replaced, n.cid)
+	if n.owner == e.owner {
+		n.cid, n.rev = wire.CID{}, e.rev
+		return n
+	}
 	n = e.base.open(n)
-	return &node{left: n.left, entries: slices.Clone(n.entries), layer: n.layer, rev: e.rev}
+	return &node{left: n.left, entries: slices.Clone(n.entries), layer: n.layer, rev: e.rev, owner: e.owner}
 }
 
 func (e *editor) put(n *node, layer int32, added entry, addedLayer int32, op *Op) *node {
@@ -121,7 +133,7 @@ func (e *editor) split(n *node, key Key) (below, above *node) {
 	}
 	below = e.own(n, 0)
 	i, _ := below.search(key)
-	above = &node{entries: slices.Clone(below.entries[i:]), layer: n.layer, rev: e.rev}
+	above = &node{entries: slices.Clone(below.entries[i:]), layer: n.layer, rev: e.rev, owner: e.owner}
 	below.entries = slices.Delete(below.entries, i, len(below.entries))
 	*below.child(i), above.left = e.split(*below.child(i), key)
 	return below.orNil(), above.orNil()
@@ -172,7 +184,8 @@ func (e *editor) prove(n *node, ops []Op) {
 		for near < len(ops) && (i == len(n.entries) || ops[near].Key <= n.entries[i].key) {
 			near++
 		}
-		if child := *n.child(i); child != nil && (near > 0 || child.cid.IsZero()) {
+		// One op changes only nodes that touch its key. Not looking at the others saves a cache miss each.
+		if child := *n.child(i); child != nil && (near > 0 || e.manyOps && child.cid.IsZero()) {
 			e.prove(child, ops[:near])
 		}
 	}

@@ -45,8 +45,9 @@ type Export struct {
 	queue queue
 }
 
-// Export starts an export of the tree.
-func (t Tree) Export() *Export {
+// Export starts an export of a snapshot of the tree.
+func (t *Tree) Export() *Export {
+	t.Snapshot()
 	return &Export{base: t.base, root: t.Root(), queue: queue{{rev: t.root.rev, node: t.root}}}
 }
 

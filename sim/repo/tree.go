@@ -8,12 +8,19 @@ import (
 	"github.com/larkfeed/atmirror/sim/wire"
 )
 
-// Tree is one version of a repo's Merkle Search Tree. It never changes: Apply returns another that shares
-// most nodes with it, so an export needs no lock.
+// Tree is one version of a repo's Merkle Search Tree. Apply uses it up and returns the next, unless it is a
+// Snapshot. A snapshot never changes and shares most nodes with later versions, so an export needs no lock.
 type Tree struct {
-	base Base
-	root *node
-	len  int
+	base  Base
+	root  *node
+	len   int
+	owner uint32 // nodes with this owner are in no snapshot, and may be changed in place; 0 owns none
+}
+
+// Snapshot returns a version that stays as it is.
+func (t *Tree) Snapshot() Tree {
+	t.owner = 0
+	return *t
 }
 
 type node struct {
@@ -23,6 +30,7 @@ type node struct {
 	rev     wire.TID // the revision that stored it, never below a child's
 	lo, hi  int32    // if they differ, the node is a stub for these positions of the base, with no contents
 	layer   int32
+	owner   uint32
 }
 
 type entry struct {

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"io"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+)
+
+func heapMB() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / 1e6
+}
+
+// BenchmarkStream plays 200,000 frames of real size a second to one consumer, for 10 seconds.
+func BenchmarkStream(b *testing.B) {
+	const rate, seconds = 200_000, 10
+	for b.Loop() {
+		n := mustStart(b, Config{
+			Seed: uint64(time.Now().Unix()), Repos: ReposConfig{Count: 100_000},
+			Relay:   RelayConfig{QueueFrames: rate},
+			Traffic: []Phase{{Rate: rate, For: Duration(seconds * time.Second)}},
+		})
+		stream, start := subscribe(b, n.RelayURL(), ""), time.Now()
+		go n.Play(b.Context()) //nolint:errcheck // The consumer would starve.
+		for range rate * seconds {
+			_, message, err := stream.socket.NextReader()
+			require.NoError(b, err)
+			_, _ = io.Copy(io.Discard, message)
+		}
+		stats := n.Stats()
+		b.ReportMetric(float64(stats.Frames)/time.Since(start).Seconds(), "frames/s")
+		b.ReportMetric(float64(stats.FrameBytes)/float64(stats.Frames), "B/frame")
+		b.ReportMetric(float64(stats.MaxLate.Milliseconds()), "max-late-ms")
+		n.Close()
+	}
+}
+
+// BenchmarkCommit makes commits on repos of real size, and reports the memory that each leaves behind.
+func BenchmarkCommit(b *testing.B) {
+	n := mustStart(b, Config{
+		Repos: ReposConfig{Count: 30_000}, Relay: RelayConfig{ReplayBytes: 1}, Traffic: []Phase{{For: 1}},
+	})
+	for i := range 20 * len(n.active) { // the first commits open the trees
+		n.write(n.account(n.active[i%len(n.active)]))
+	}
+	before, i := heapMB(), 0
+	for b.Loop() {
+		i++
+		n.write(n.account(n.active[i%len(n.active)]))
+	}
+	b.ReportMetric((heapMB()-before)*1e6/float64(b.N), "kept-B/commit")
+	b.ReportMetric(float64(n.Stats().FrameBytes)/float64(n.Stats().Frames), "B/frame")
+}
+
+// BenchmarkExports downloads repos of real sizes, and reports records a second. The client shares the cores.
+func BenchmarkExports(b *testing.B) {
+	n := mustStart(b, Config{Repos: ReposConfig{Count: 1_000_000, Active: 1}})
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
+	var next atomic.Int64
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			resp, err := client.Get(n.Repo(int(next.Add(1)) % n.NumRepos()).url("getRepo"))
+			if err != nil {
+				b.Error(err)
+				return
+			}
+			_, _ = io.Copy(io.Discard, resp.Body)
+			resp.Body.Close()
+		}
+	})
+	b.ReportMetric(float64(n.Stats().ExportRecords)/b.Elapsed().Seconds(), "records/s")
+}
+
+// BenchmarkStart starts 4M repos on 1,000 hosts, with 5,000 of them active at real size.
+func BenchmarkStart(b *testing.B) {
+	for b.Loop() {
+		n := mustStart(b, Config{
+			Repos: ReposConfig{Count: 4_000_000, Active: 5000}, Hosts: []HostGroup{{Count: 1000}}, Traffic: []Phase{{For: 1}},
+		})
+		b.ReportMetric(heapMB(), "heap-MB")
+		n.Close()
+	}
+}
+
+// TestShapeIsRealistic keeps sizes near the real network's. A mirror's disk and speed figures depend on them.
+func TestShapeIsRealistic(t *testing.T) {
+	n := mustStart(t, Config{
+		Seed: 3, Repos: ReposConfig{Count: 200_000, Active: 30},
+		Traffic: []Phase{{Rate: 1e6, For: Duration(3 * time.Millisecond)}},
+	})
+	require.NoError(t, n.Play(t.Context()))
+	encoder, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	var pack []byte
+	var records, size, packed float64
+	for _, r := range n.Active()[:5] {
+		all, _ := r.Records(r.State().Rev)
+		for record := range all {
+			records, size = records+1, size+float64(len(record.Bytes))
+			if pack = append(append(pack, record.Path...), record.Bytes...); len(pack) >= 32<<10 {
+				packed, pack = packed+float64(len(encoder.EncodeAll(pack, nil))), pack[:0]
+			}
+		}
+	}
+	stats := n.Stats()
+	frame, meanRecords := float64(stats.FrameBytes)/float64(stats.Frames), float64(n.Records())/float64(n.NumRepos())
+	t.Logf("frame %.0f B, record %.1f B, in zstd packs of 32 KB %.1f B, %.0f records a repo", frame, size/records, packed/records, meanRecords)
+	require.InEpsilon(t, 5500, frame, 0.08)
+	require.InEpsilon(t, 213, size/records, 0.03)
+	require.InEpsilon(t, 80, packed/records, 0.04)
+	require.InEpsilon(t, 470_000/340, meanRecords, 0.1)
+}
