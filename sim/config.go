@@ -49,7 +49,8 @@ type ReposConfig struct {
 	MedianRecords int `toml:"median_records"` // of a log-normal size; default 45, the real 15 KB
 	MaxRecords    int `toml:"max_records"`    // caps that size; default 60,000, which gives the real mean
 
-	// Active is how many repos the traffic goes to, Zipf-skewed. Default: 3% of Count, at least 100.
+	// Active is how many repos the traffic goes to, Zipf-skewed. Default: 3% of Count, but at least 100,
+	// and no more than hold 100M records between them.
 	Active int `toml:"active"`
 	// ActiveRecords is their median size, which decides the frame size. Default: RealActiveRecords, or
 	// MaxRecords if that is less.
@@ -122,6 +123,8 @@ type Phase struct {
 const (
 	maxHosts = 30000
 	maxRepos = 1 << 28
+	// activeRecordsBudget is about 1 GB of trees, and two minutes of one core to build them.
+	activeRecordsBudget = 100_000_000
 )
 
 func (c Config) withDefaults() Config {
@@ -129,8 +132,8 @@ func (c Config) withDefaults() Config {
 	r.Count = cmp.Or(r.Count, 1000)
 	r.MedianRecords = cmp.Or(r.MedianRecords, 45)
 	r.MaxRecords = cmp.Or(r.MaxRecords, 60000)
-	r.Active = min(cmp.Or(r.Active, max(100, r.Count*3/100)), r.Count)
 	r.ActiveRecords = cmp.Or(r.ActiveRecords, min(RealActiveRecords, r.MaxRecords))
+	r.Active = min(cmp.Or(r.Active, max(100, min(r.Count*3/100, activeRecordsBudget/r.ActiveRecords))), r.Count)
 	c.Hosts = slices.Clone(c.Hosts)
 	if len(c.Hosts) == 0 {
 		c.Hosts = []HostGroup{{Count: 4}}

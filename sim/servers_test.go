@@ -106,13 +106,13 @@ func TestLatencyAndBandwidthSlowExports(t *testing.T) {
 	require.Greater(t, time.Since(start), 190*time.Millisecond)
 }
 
-// splitCAR returns a CAR's header and its blocks.
-func splitCAR(car []byte) (header []byte, blocks []repo.Block) {
+// splitCAR returns a CAR's blocks.
+func splitCAR(car []byte) (blocks []repo.Block) {
 	for len(car) > 0 {
 		size, n := binary.Uvarint(car)
 		blocks, car = append(blocks, repo.Block{CAR: car[:n+int(size)]}), car[n+int(size):]
 	}
-	return blocks[0].CAR, blocks[1:]
+	return blocks[1:] // the first is the header
 }
 
 func TestExportOrderAndSince(t *testing.T) {
@@ -120,12 +120,12 @@ func TestExportOrderAndSince(t *testing.T) {
 	cfg.Repos.BigRecords = 1000
 	n := mustStart(t, cfg)
 	r := mustInject(t, n, Fault{Kind: "big-commit", Repo: "big", Count: 4})
-	_, all := splitCAR(get(t, r.url("getRepo")).body)
+	all := splitCAR(get(t, r.url("getRepo")).body)
 
 	// Each revision's blocks follow those of the next, in descending order of CID text.
 	history, newer := r.History(0), 0
 	for i := len(history) - 1; i >= 0; i-- {
-		_, blocks := splitCAR(get(t, r.url("getRepo")+"&since="+history[i].Since.String()).body)
+		blocks := splitCAR(get(t, r.url("getRepo")+"&since="+history[i].Since.String()).body)
 		require.Equal(t, all[:len(blocks)], blocks)
 		require.Greater(t, len(blocks), newer+150)
 		for j := newer + 1; j < len(blocks); j++ {
@@ -133,7 +133,7 @@ func TestExportOrderAndSince(t *testing.T) {
 		}
 		newer = len(blocks)
 	}
-	_, none := splitCAR(get(t, r.url("getRepo")+"&since="+r.State().Rev.String()).body)
+	none := splitCAR(get(t, r.url("getRepo")+"&since="+r.State().Rev.String()).body)
 	require.Empty(t, none)
 }
 
@@ -145,7 +145,7 @@ func TestExportUnderWrites(t *testing.T) {
 		n := mustStart(t, cfg)
 		r := n.Repo(0)
 		rev := r.State().Rev
-		_, want := splitCAR(get(t, r.url("getRepo")).body)
+		want := splitCAR(get(t, r.url("getRepo")).body)
 
 		resp, err := http.Get(r.url("getRepo"))
 		require.NoError(t, err)
@@ -154,17 +154,17 @@ func TestExportUnderWrites(t *testing.T) {
 		body, err := io.ReadAll(resp.Body)
 		require.NoError(t, err)
 		resp.Body.Close()
-		_, got := splitCAR(body)
+		got := splitCAR(body)
 		require.Equal(t, tear, len(got) < len(want))
 		require.Equal(t, !tear, n.hosts[0].Requests()[1].Whole)
 
 		// What came, with the blocks stored since, holds the whole of the newer revision.
-		_, newer := splitCAR(get(t, r.url("getRepo")+"&since="+rev.String()).body)
+		newer := splitCAR(get(t, r.url("getRepo")+"&since="+rev.String()).body)
 		have := map[CID]bool{}
 		for _, block := range append(got, newer...) {
 			have[block.CID()] = true
 		}
-		_, needed := splitCAR(get(t, r.url("getRepo")).body)
+		needed := splitCAR(get(t, r.url("getRepo")).body)
 		for _, block := range needed {
 			if !have[block.CID()] {
 				t.Fatalf("block %s is in neither reply", block.CID())

@@ -12,7 +12,8 @@ import (
 )
 
 type cli struct {
-	Run runCmd `cmd:"" help:"Run a scenario against a mirror, and check every promise."`
+	Serve serveCmd `cmd:"" help:"Run the network alone, to rehearse a mirror or an app against it."`
+	Run   runCmd   `cmd:"" help:"Run a scenario against a mirror, and check every promise."`
 }
 
 func main() {
