@@ -30,7 +30,6 @@ type catchUp struct {
 	pacer
 	turn      int // numbers the connections
 	numbering int // src.numbering when this one began
-	start     atp.Seq
 	riders    []*Subscription
 	// blamed is how long the replay has waited for each shard while others were idle.
 	blamed            map[int]time.Duration
@@ -81,12 +80,12 @@ func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
 		c.tracker, c.stuck = tracker{head: first.pos}, 0
 	}
 	c.turn++
-	c.numbering, c.start, c.slice = s.numbering, first.pos, 0
+	c.numbering, c.slice = s.numbering, 0
 	c.dialedAt, c.riders, c.blamed = time.Now(), nil, map[int]time.Duration{}
 	if c.fruitlessSince.IsZero() {
 		c.fruitlessSince = c.dialedAt
 	}
-	c.boardLocked(c.start, c.start)
+	c.boardLocked(c.head, c.head)
 	return c.resume(), true
 }
 
@@ -115,7 +114,7 @@ func (c *catchUp) end(err error) time.Duration {
 	s := c.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delay := c.ended(err, &c.tracker, c.head-c.start)
+	delay := c.ended(err, &c.tracker)
 	if c.numbering != s.numbering {
 		return delay
 	}

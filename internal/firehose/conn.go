@@ -191,7 +191,7 @@ type pacer struct {
 	// quiet is how long a connection may go without frames before it is
 	// replaced, which is the only way to tell a quiet stream from a stuck one.
 	quiet time.Duration
-	stuck int
+	stuck int // connections in a row that echoed and then broke
 	time  *timing
 }
 
@@ -202,13 +202,9 @@ func newPacer(t *timing) pacer {
 }
 
 // ended takes note of how a connection went, and returns the delay before the next.
-func (p *pacer) ended(err error, t *tracker, advance atp.Seq) time.Duration {
-	const busy = 100 // frames on one connection
-	if advance >= busy {
-		p.quiet = p.time.quiet
-	}
+func (p *pacer) ended(err error, t *tracker) time.Duration {
 	again := errors.Is(err, errAgain)
-	if advance > 0 || again {
+	if t.accepted > 0 || again {
 		p.stuck = 0
 		p.backoff.Reset()
 	} else if t.echoed {
@@ -226,6 +222,10 @@ func (p *pacer) ended(err error, t *tracker, advance atp.Seq) time.Duration {
 
 // tooQuiet reports whether it is time for a checking reconnect.
 func (p *pacer) tooQuiet(silence time.Duration, t *tracker) bool {
+	const busy = 100 // frames on one connection
+	if t.accepted >= busy {
+		p.quiet = p.time.quiet
+	}
 	limit := p.quiet
 	if t.resuming {
 		limit = min(limit, p.time.dead) // Nothing shows that this connection ever worked.

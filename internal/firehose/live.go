@@ -45,9 +45,8 @@ func (l *live) run(ctx context.Context) {
 	s := l.src
 	l.pacer = newPacer(&s.time)
 	for {
-		cursor, from := l.begin()
-		err := s.stream(ctx, cursor, l)
-		delay := l.end(err, from)
+		err := s.stream(ctx, l.begin(), l)
+		delay := l.end(err)
 		s.dialOnce.Do(func() { close(s.dialed) })
 		if ctx.Err() == nil && !errors.Is(err, errAgain) {
 			s.cfg.Logger.Warn("stream connection failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
@@ -58,7 +57,8 @@ func (l *live) run(ctx context.Context) {
 	}
 }
 
-func (l *live) begin() (cursor, head atp.Seq) {
+// begin returns the cursor for the next connection.
+func (l *live) begin() atp.Seq {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -67,12 +67,12 @@ func (l *live) begin() (cursor, head atp.Seq) {
 		l.head = s.drained
 	}
 	if !s.ring.placed {
-		return noCursor, 0
+		return noCursor
 	}
-	return l.resume(), l.head
+	return l.resume()
 }
 
-func (l *live) end(err error, from atp.Seq) time.Duration {
+func (l *live) end(err error) time.Duration {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -80,7 +80,7 @@ func (l *live) end(err error, from atp.Seq) time.Duration {
 	if !errors.Is(err, errAgain) {
 		s.status.Error = err.Error()
 	}
-	delay := l.ended(err, &l.tracker, l.head-from)
+	delay := l.ended(err, &l.tracker)
 	switch {
 	case errors.Is(err, errRenumbered):
 		l.startOverLocked(err.Error(), (*Subscription).restartLocked)

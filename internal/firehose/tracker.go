@@ -46,6 +46,7 @@ type tracker struct {
 	// resuming holds from a request with a cursor until the echo, or what came in its place.
 	resuming bool
 	echoed   bool // on this connection
+	accepted int  // frames that have raised head on this connection
 	// leapt: the last frame was more than maxGap ahead. Head follows only if
 	// the next one is too, so that one corrupt seq cannot become the cursor.
 	leapt bool
@@ -57,7 +58,7 @@ type tracker struct {
 
 // resume prepares for a new connection, and returns the cursor to ask for.
 func (t *tracker) resume() atp.Seq {
-	t.resuming, t.echoed, t.leapt, t.fellAt = true, false, false, time.Time{}
+	*t = tracker{head: t.head, mark: t.mark, window: t.window, resuming: true}
 	return max(t.head-1, 0)
 }
 
@@ -91,6 +92,7 @@ func (t *tracker) see(h *verify.Header, now time.Time) verdict {
 		}
 	}
 	t.head, t.mark, t.leapt, t.fellAt = h.Seq, markOf(h), false, time.Time{}
+	t.accepted++
 	if t.window > 0 {
 		if t.window++; t.window > deepFrames {
 			t.window, v.tooDeep = 0, now.Sub(h.Time()) > deepAge

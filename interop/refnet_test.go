@@ -1,0 +1,234 @@
+//go:build interop
+
+package interop
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/sim/check"
+	"github.com/larkfeed/atmirror/sim/scenario/nodes"
+)
+
+// mirrored is a mirror of the reference network, reading each PDS as a relay.
+type mirrored struct {
+	t       *testing.T
+	ref     *testenv.Refnet
+	cluster *nodes.Cluster
+	client  *check.Client
+	feeds   []*ledger
+}
+
+func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored {
+	m := &mirrored{t: t, ref: testenv.StartRefnet(t, launcherFlags...)}
+	args := []string{"--plc", m.ref.PLC, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4"}
+	for _, pds := range m.ref.PDS {
+		args = append(args, "--relay", pds)
+	}
+	var err error
+	m.cluster, err = nodes.New(nodes.Config{
+		Bin: testenv.Build(t, "atmirror"), Dir: t.TempDir(), Args: args,
+		OnCrash: func(_ *nodes.Node, err error) { t.Error(err) },
+	}, nodeCount)
+	require.NoError(t, err)
+	m.client = check.NewClient(m.cluster.URLs, "")
+	t.Cleanup(func() {
+		m.client.Close()
+		m.cluster.Close()
+		for _, n := range m.cluster.Nodes() {
+			if log, _ := os.ReadFile(n.Log); t.Failed() {
+				t.Logf("%s printed:\n%s", n, log[max(0, len(log)-8<<10):])
+			}
+		}
+	})
+	return m
+}
+
+func (m *mirrored) eachNode(fn func(*nodes.Node) error) {
+	m.t.Helper()
+	for _, n := range m.cluster.Nodes() {
+		require.NoError(m.t, fn(n))
+	}
+}
+
+func (m *mirrored) start() { m.eachNode(func(n *nodes.Node) error { return n.Start() }) }
+
+// follow adds a consumer, which every later converge checks too.
+func (m *mirrored) follow(name string) *ledger {
+	l := &ledger{t: m.t, repos: map[string]*fedRepo{}, kinds: map[string]int{}}
+	m.feeds = append(m.feeds, l)
+	consumer := &check.Consumer{Name: name, Detail: check.Full, Client: m.client, Deliver: l.deliver, Fail: func(err error) { m.t.Error(err) }}
+	var wg sync.WaitGroup
+	wg.Go(func() { consumer.Run(m.t.Context(), 0) })
+	m.t.Cleanup(wg.Wait)
+	return l
+}
+
+// act runs the launcher's actions, separated by spaces, on one account.
+func (m *mirrored) act(account int, actions string) {
+	m.t.Helper()
+	for action := range strings.FieldsSeq(actions) {
+		name, query, _ := strings.Cut(action, "?")
+		m.ref.Do(fmt.Sprintf("%s?account=%d&%s", name, account, query))
+	}
+}
+
+// converge waits until every running node and every feed agrees with the hosts.
+func (m *mirrored) converge(after string) {
+	m.t.Helper()
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(m.t.Context(), testenv.Patience)
+	defer cancel()
+	accounts := m.ref.Accounts()
+	exports := make([]contents, len(accounts))
+	for i, a := range accounts {
+		if a.Status == "active" {
+			var err error
+			exports[i], err = xrpc{m.client, a.PDS}.export(ctx, a.DID)
+			require.NoError(m.t, err)
+			require.Len(m.t, exports[i].records, a.Records)
+		}
+	}
+	for err := m.compare(ctx, accounts, exports); err != nil; err = m.compare(ctx, accounts, exports) {
+		if time.Since(began) > testenv.Patience-5*time.Second || m.t.Failed() {
+			m.t.Fatalf("after %s: %v", after, err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	m.t.Logf("%s: agrees after %s", after, time.Since(began).Round(time.Millisecond))
+}
+
+func (m *mirrored) compare(ctx context.Context, accounts []testenv.Account, exports []contents) error {
+	for i, a := range accounts {
+		for _, feed := range m.feeds {
+			if err := feed.agrees(a, exports[i]); err != nil {
+				return fmt.Errorf("account %d %+v: %w%s", i, a, err, m.explain(ctx, a.DID))
+			}
+		}
+	}
+	for _, n := range m.cluster.Nodes() {
+		if !n.Running() {
+			continue
+		}
+		node := xrpc{m.client, n.URL}
+		listed, err := node.listRepos(ctx)
+		if err != nil {
+			return fmt.Errorf("%s: listRepos: %w", n, err)
+		}
+		for i, a := range accounts {
+			if a.Status == "active" {
+				err = node.servesActive(ctx, a.DID, exports[i], listed[a.DID])
+			} else {
+				err = node.hidesInactive(ctx, a, xrpc{m.client, a.PDS}, listed[a.DID])
+			}
+			if err != nil {
+				return fmt.Errorf("%s: account %d %+v: %w%s", n, i, a, err, m.explain(ctx, a.DID))
+			}
+		}
+	}
+	return nil
+}
+
+// explain returns the mirror's own account of a repo.
+func (m *mirrored) explain(ctx context.Context, did string) string {
+	var state map[string]any
+	urls := m.cluster.URLs()
+	err := m.client.Call(ctx, urls[len(urls)-1]+"/v1/repos/"+did, nil, &state)
+	return fmt.Sprintf("\nthe mirror says: %v (%v)", state, err)
+}
+
+// One node follows every action in turn. The directory exports in its old format.
+func TestRefnetEveryAction(t *testing.T) {
+	m := newMirrored(t, 1, "--accounts=8", "--records=20", "--rate-limits", "--plc-db="+testenv.StartPostgres(t).URL)
+	m.start()
+	feed := m.follow("early")
+	m.converge("backfill")
+
+	// While the chain holds, each commit must come as itself and nothing may be fetched.
+	for _, step := range []struct {
+		account int
+		action  string
+		commits int
+	}{
+		{0, "create?n=3", 3}, {0, "update?n=3", 3}, {0, "delete?n=3", 3}, {0, "twins", 3}, {0, "empty", 1},
+		{1, "batch", 1}, {1, "fill?n=500", 3}, {0, "churn?n=40", 40},
+		{2, "handle", 0}, {2, "create", 1}, {2, "rotate", 1}, {2, "create", 1},
+		{3, "deactivate", 0}, {3, "activate", 0}, {3, "create", 1},
+		{3, "takedown", 0}, {3, "restore", 0}, {3, "create", 1},
+		{0, "account?pds=1&n=5", 2},
+	} {
+		commits, snapshots := feed.count(check.KindCommit), feed.count(check.KindSnapshot)
+		m.act(step.account, step.action)
+		m.converge(step.action)
+		require.Equal(t, snapshots, feed.count(check.KindSnapshot), "snapshots after %s", step.action)
+		require.Equal(t, commits+step.commits, feed.count(check.KindCommit), "commits after %s", step.action)
+	}
+	// These may need a fetch, or never end active.
+	for account, actions := range []string{"samekey create", "delete?n=20", "rotate migrate create", "", "migrate create", "deactivate", "takedown", "remove"} {
+		for action := range strings.FieldsSeq(actions) {
+			m.act(account, action)
+			m.converge(action)
+		}
+	}
+	m.follow("late")
+	m.converge("adding a consumer")
+	m.eachNode((*nodes.Node).Stop)
+}
+
+// Three nodes follow the whole scenario at full speed while one of them is
+// dead. The directory's export is empty.
+func TestRefnetScenarioOnACluster(t *testing.T) {
+	m := newMirrored(t, 3, "--accounts=8", "--records=20")
+	m.start()
+	m.follow("app")
+	m.converge("backfill")
+	first := m.cluster.Nodes()[0]
+	require.Eventually(t, func() bool {
+		var status struct{ Balanced bool }
+		return m.client.Call(t.Context(), first.URL+"/v1/status", nil, &status) == nil && status.Balanced
+	}, testenv.Patience, 100*time.Millisecond)
+
+	require.NoError(t, first.Kill())
+	m.ref.Do("scenario")
+	m.converge("the scenario")
+	require.NoError(t, first.Start())
+	m.ref.Do("churn?n=30")
+	m.converge("the node's return")
+}
+
+// The whole scenario happens while the mirror is dead.
+func TestRefnetScenarioDuringAnOutage(t *testing.T) {
+	for name, replay := range map[string]string{"replayed": "--replay-ms=86400000", "cursor expired": "--replay-ms=1"} {
+		t.Run(name, func(t *testing.T) {
+			m := newMirrored(t, 1, "--accounts=8", "--records=20", replay)
+			m.start()
+			m.follow("app")
+			m.ref.Do("churn?n=8")
+			m.converge("backfill")
+			m.eachNode((*nodes.Node).Kill)
+			m.ref.Do("scenario")
+			m.start()
+			m.converge("the outage")
+		})
+	}
+}
+
+// The reference PDS tears an export that is written to while it is sent.
+func TestRefnetBackfillUnderWrites(t *testing.T) {
+	m := newMirrored(t, 1, "--accounts=1", "--records=4000")
+	m.start()
+	feed := m.follow("app")
+	for deadline := time.Now().Add(testenv.Patience); feed.count(check.KindCommit) < 20; {
+		require.True(t, time.Now().Before(deadline), "the repo was not loaded while the writes went on")
+		m.act(0, "update?n=50")
+	}
+	m.converge("the writes")
+}
