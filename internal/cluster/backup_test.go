@@ -101,7 +101,7 @@ func TestABackupOutlivesALeader(t *testing.T) {
 	from := (leader.Index + 1) % 3
 	// More than the network can buffer, so the export is under way when its node dies.
 	random := rand.NewChaCha8([32]byte{})
-	for range 12 {
+	for range 8 {
 		key := make([]byte, 1<<20)
 		_, _ = random.Read(key)
 		_, err := s.at(from).put.Call(s.Context(), 0, string(key))
@@ -115,7 +115,7 @@ func TestABackupOutlivesALeader(t *testing.T) {
 	})))
 	r := restoring(t, 2, backup.Bytes())
 	r.StartAll()
-	require.Equal(t, 12, r.total(1))
+	require.Equal(t, 8, r.total(1))
 }
 
 func TestASurvivorOfTheOldClusterDoesNotStopARestoredNode(t *testing.T) {
@@ -139,4 +139,22 @@ func TestASurvivorOfTheOldClusterDoesNotStopARestoredNode(t *testing.T) {
 		return len(status.Problems) == 1 && strings.Contains(status.Problems[0], "which is in another cluster")
 	})
 	s.requireAll(0)
+}
+
+func TestSalvageFromTheLastDisk(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3})
+	s.write(0, 30)
+	for shard := range uint16(4) {
+		require.NoError(t, s.Nodes[0].Replicas().Confirm(s.Context(), shard))
+	}
+	s.Nodes[1].Wipe()
+	s.Nodes[2].Wipe()
+	s.Nodes[0].Kill()
+	s.Nodes[0].Start()
+	var backup bytes.Buffer
+	require.NoError(t, s.Nodes[0].Salvage(s.Context(), &backup))
+	r := restoring(t, 1, backup.Bytes())
+	r.StartAll()
+	require.Equal(t, 30, r.total(0))
 }

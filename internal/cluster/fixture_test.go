@@ -72,7 +72,7 @@ func registerStore(c *cluster.Cluster) *storeMethods {
 			return none, replica.ErrNotLeader
 		}
 		var b pebble.Batch
-		_ = b.Set(shardKey(shard, "k"+key), []byte(key), nil)
+		_ = b.Set(shardKey(shard, "k"+key[:min(len(key), 16)]), []byte(key), nil)
 		applied := make(chan struct{})
 		lead.Propose(b.Repr(), func() { close(applied) })
 		select {
