@@ -1,0 +1,77 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	ackEvery   = time.Second
+	ackTimeout = 5 * time.Second
+)
+
+// Acker saves a consumer's acknowledgements. Each save is a replicated write to
+// every shard, so they are gathered and saved once a second. Losing one is
+// harmless to a consumer that keeps its own cursor, and a repeat to any other.
+type Acker struct {
+	log  Log
+	name string
+	stop chan struct{}
+	done sync.WaitGroup
+
+	saved Cursor // owned by the saving goroutine
+
+	mu    sync.Mutex
+	acked Cursor
+}
+
+// NewAcker starts saving for one consumer. Close it.
+func NewAcker(log Log, name string) *Acker {
+	a := &Acker{log: log, name: name, stop: make(chan struct{}), saved: make(Cursor, log.Shards()), acked: make(Cursor, log.Shards())}
+	a.done.Go(func() {
+		tick := time.NewTicker(ackEvery)
+		defer tick.Stop()
+		for {
+			select {
+			case <-tick.C:
+				a.save()
+			case <-a.stop:
+				a.save()
+				return
+			}
+		}
+	})
+	return a
+}
+
+// Ack notes that everything up to c is done with. No position moves back.
+func (a *Acker) Ack(c Cursor) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for shard, position := range c {
+		a.acked[shard] = max(a.acked[shard], position)
+	}
+}
+
+// save leaves a failure to the next tick.
+func (a *Acker) save() {
+	a.mu.Lock()
+	acked := slices.Clone(a.acked)
+	a.mu.Unlock()
+	if slices.Equal(acked, a.saved) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), ackTimeout)
+	defer cancel()
+	if a.log.AckLog(ctx, a.name, acked) == nil {
+		a.saved = acked
+	}
+}
+
+// Close saves what is left.
+func (a *Acker) Close() {
+	close(a.stop)
+	a.done.Wait()
+}
