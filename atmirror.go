@@ -1,0 +1,183 @@
+package atmirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/server"
+)
+
+// DefaultListen is where a node serves HTTP unless told otherwise.
+const DefaultListen = "127.0.0.1:2480"
+
+// Config describes one node. Dir, Relays and PLC are required. The nodes of a
+// cluster should agree on everything but their own directory, addresses and cache.
+type Config struct {
+	// Dir holds this node's data. It is created if need be.
+	Dir string
+	// Relays are the URLs of the stream's sources: relays, or hosts.
+	Relays []string
+	// PLC is the URL of the identity directory.
+	PLC string
+	// Apps are handed every change.
+	Apps []AppConfig
+
+	// Listen is the HTTP address. Empty means [DefaultListen], and port 0 any free port.
+	Listen string
+	// Password, if set, is asked of every HTTP request, for the user "admin". It is
+	// required to listen beyond loopback.
+	Password string
+	// Routes may add an app's own routes. They stand behind the same password and
+	// origin check, and their pages may load nothing inline or from elsewhere.
+	Routes func(*http.ServeMux, *Engine)
+
+	// Chosen mirrors only the repos in DIDs and those given to [Engine.Track].
+	// A list of DIDs implies it.
+	Chosen bool
+	DIDs   []string
+	// Collections keeps only these, given as names or as prefixes that end in "*".
+	// Empty keeps all.
+	Collections []string
+	// SeedFrom is the URL of another mirror to backfill from.
+	SeedFrom string
+	// AllowNet holds private networks in which hosts may be reached. Empty allows none.
+	AllowNet []netip.Prefix
+
+	// PeerListen is the address for other nodes. Empty runs the node alone.
+	PeerListen string
+	// Advertise is the address at which other nodes reach this one. Empty means PeerListen.
+	Advertise string
+	// Join holds peer addresses of the cluster to found or join.
+	Join []string
+	// Secret is shared by all nodes, and has 16 characters or more.
+	Secret string
+	// Shards is the shard count of a new cluster. Zero means 64.
+	Shards int
+	// Replicas is the number of copies of each shard, given enough nodes. Zero means 3.
+	Replicas int
+	// DeadAfter is how long a node may be silent before it is replaced. Zero means 5 minutes.
+	DeadAfter time.Duration
+
+	// Restore, if set, is a backup from which an empty node founds a new cluster.
+	Restore io.Reader
+
+	// CacheBytes is the size of the block cache. Zero picks the default.
+	CacheBytes int64
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+}
+
+// Validate reports the mistakes that can be seen without starting anything.
+func (c Config) Validate() error {
+	if c.Dir == "" || len(c.Relays) == 0 || c.PLC == "" {
+		return errors.New("a node needs a data directory, a relay and a PLC directory: set Dir, Relays and PLC")
+	}
+	var errs []error
+	for _, relay := range c.Relays {
+		errs = append(errs, checkURL("relay", relay, "https", "http", "wss", "ws"))
+	}
+	errs = append(errs, checkURL("PLC directory", c.PLC, "https", "http"))
+	if c.SeedFrom != "" {
+		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
+	}
+	if _, err := collections.Parse(c.Collections); err != nil {
+		errs = append(errs, fmt.Errorf("collections: %w", err))
+	}
+	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 {
+		errs = append(errs, errors.New("shards, replicas and the cache size cannot be negative"))
+	}
+	return errors.Join(errs...)
+}
+
+// checkURL leaves the URL out of its error, since it may hold a password.
+func checkURL(what, text string, schemes ...string) error {
+	if u, err := url.Parse(text); err == nil && u.Hostname() != "" && slices.Contains(schemes, u.Scheme) {
+		return nil
+	}
+	return fmt.Errorf("the %s needs a URL with its scheme, like https://example.com", what)
+}
+
+// Engine is a running node.
+type Engine struct {
+	node  *engine.Node
+	addr  string
+	close func() error
+}
+
+// Start runs a node until Close. It returns once the node is a member of its
+// cluster, which for a node on its own is at once; ctx bounds only that wait.
+func Start(ctx context.Context, cfg Config) (*Engine, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(cfg.Logger, slog.Default())
+	listener, err := server.Listen(cmp.Or(cfg.Listen, DefaultListen), cfg.Password, logger)
+	if err != nil {
+		return nil, err
+	}
+	node, err := engine.Start(ctx, engine.Config{
+		Dir: cfg.Dir, Relays: cfg.Relays, PLC: cfg.PLC, AllowNet: cfg.AllowNet, SeedFrom: cfg.SeedFrom,
+		Chosen: cfg.Chosen || len(cfg.DIDs) > 0, DIDs: cfg.DIDs, Collections: cfg.Collections,
+		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
+		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, CacheBytes: cfg.CacheBytes, Restore: cfg.Restore,
+		Apps: cfg.Apps, NewConsumer: feed.NewApp, Logger: logger,
+	})
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	srv := server.New(node, logger)
+	e := &Engine{node: node, addr: listener.Addr().String()}
+	e.close = sync.OnceValue(func() error {
+		listener.Close()
+		srv.Close()
+		return node.Close()
+	})
+	if cfg.Routes != nil {
+		cfg.Routes(srv.Mux, e)
+	}
+	listener.Serve(srv)
+	return e, nil
+}
+
+// Addr returns the HTTP address, as host:port.
+func (e *Engine) Addr() string { return e.addr }
+
+// Reader returns the reader of one of [Config.Apps]. It answers for the whole
+// cluster, from any node.
+func (e *Engine) Reader(app string) *Reader { return e.node.Reader(app) }
+
+// Ready returns why the node cannot answer reads, or nil.
+func (e *Engine) Ready() error { return e.node.Ready() }
+
+// Shards returns the cluster's shard count.
+func (e *Engine) Shards() int { return e.node.Shards() }
+
+// Track starts mirroring repos.
+func (e *Engine) Track(ctx context.Context, dids []string) error { return e.node.Track(ctx, dids) }
+
+// Untrack deletes repos from the mirror, and ignores them until Track. Apps get a [Purge].
+func (e *Engine) Untrack(ctx context.Context, dids []string) error { return e.node.Untrack(ctx, dids) }
+
+// Done is closed once the node has stopped: after Close, or by itself, as when it
+// is removed from its cluster. It must still be closed.
+func (e *Engine) Done() <-chan struct{} { return e.node.Cluster().Done() }
+
+// Err says why Done was closed.
+func (e *Engine) Err() error { return e.node.Cluster().Err() }
+
+// Close stops serving, hands the node's leads to its peers, and closes the store.
+func (e *Engine) Close() error { return e.close() }

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+)
+
+type backupCmd struct {
+	client
+	File  string `arg:"" help:"Where to write it; - is standard output."`
+	Force bool   `help:"Replace the file if it exists."`
+}
+
+// Run checks the backup as it arrives, and gives the file its name only once it
+// is whole and on disk.
+func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
+	if c.File == "-" {
+		return c.copyTo(ctx, out)
+	}
+	if _, err := os.Lstat(c.File); err == nil && !c.Force {
+		return usageError{fmt.Errorf("%s exists; add --force to replace it", c.File)}
+	}
+	dir, err := os.Open(filepath.Dir(c.File))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	f, err := os.CreateTemp(dir.Name(), filepath.Base(c.File)+".partial-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	for _, step := range []func() error{
+		func() error { return c.copyTo(ctx, f) },
+		f.Sync,
+		func() error { return os.Rename(f.Name(), c.File) },
+		dir.Sync,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	_, err = fmt.Fprintf(out, "Saved and checked %s.\n", c.File)
+	return err
+}
+
+func (c *backupCmd) copyTo(ctx context.Context, w io.Writer) error {
+	body, err := c.open(ctx, http.MethodGet, "/v1/backup", nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := cluster.VerifyBackup(io.TeeReader(body, w)); err != nil {
+		return fmt.Errorf("the backup failed: %w", err)
+	}
+	return nil
+}
+
+type restoreCmd struct {
+	runCmd
+	File string `arg:"" help:"The backup; - is standard input."`
+}
+
+func (c *restoreCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
+	if c.File == "-" {
+		return c.serve(ctx, p, logs, os.Stdin)
+	}
+	f, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return c.serve(ctx, p, logs, f)
+}

@@ -1,0 +1,131 @@
+// Package cli is the command line of every program that embeds the engine: run a
+// node, ask one how it is doing, and look after a cluster.
+//
+//	func main() {
+//		cli.Main(cli.Program{Name: "myapp", Apps: []atmirror.AppConfig{...}})
+//	}
+//
+// A setting comes from its flag, else its ATMIRROR_ variable, else the TOML file
+// named by --config, else its default.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/larkfeed/atmirror"
+)
+
+// Program describes a binary.
+type Program struct {
+	Name        string
+	Description string
+	// Apps and Routes are as in [atmirror.Config].
+	Apps   []atmirror.AppConfig
+	Routes func(*http.ServeMux, *atmirror.Engine)
+	// Commands are added to the shared ones.
+	Commands []Command
+}
+
+// Command is a program's own subcommand.
+type Command struct {
+	Name, Help string
+	// Flags points to a struct with kong's tags and a Run method that returns an
+	// error. Run may ask for a context.Context and for the io.Writer to print to.
+	Flags any
+}
+
+// commands is the grammar that every program shares.
+type commands struct {
+	Config string `help:"TOML file of settings, named like the flags." placeholder:"FILE" type:"path"`
+
+	Run       runCmd       `cmd:"" help:"Run a node."`
+	Status    statusCmd    `cmd:"" help:"Show lag, progress, nodes, hosts and alerts."`
+	Repo      repoCmd      `cmd:"" help:"Show one repo, and why it is behind."`
+	Resync    resyncCmd    `cmd:"" help:"Fetch a repo again, or all of a host's."`
+	Track     trackCmd     `cmd:"" help:"Start mirroring repos."`
+	Untrack   untrackCmd   `cmd:"" help:"Delete repos from the mirror, and stop following them."`
+	Consumers consumersCmd `cmd:"" help:"List or drop the feed's consumers."`
+	Apps      appsCmd      `cmd:"" help:"List or drop the state of Go apps."`
+	Cluster   clusterCmd   `cmd:"" help:"List, drain or remove nodes."`
+	Backup    backupCmd    `cmd:"" help:"Save a running cluster to a file."`
+	Restore   restoreCmd   `cmd:"" help:"Run an empty node that founds a cluster from a backup."`
+}
+
+// usageError is a mistake in the command line or the settings.
+type usageError struct{ error }
+
+// Main runs the program with the process's arguments, and exits: with 2 after a
+// mistake in them, and 1 after any other failure. The first SIGINT or SIGTERM
+// stops it gracefully, and a second at once.
+func Main(p Program) {
+	tuneGC()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	err := p.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	if err == nil {
+		os.Exit(0)
+	}
+	fmt.Fprintf(os.Stderr, "%s: %v\n", p.Name, err)
+	if _, ok := errors.AsType[usageError](err); ok {
+		os.Exit(2)
+	}
+	os.Exit(1)
+}
+
+// logOutput tells the log's writer from the results', which is a plain io.Writer.
+type logOutput struct{ io.Writer }
+
+// Run runs one command. Results go to stdout, and logs to stderr.
+func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Writer) error {
+	var helped bool
+	options := []kong.Option{
+		kong.Name(p.Name),
+		kong.Description(p.Description),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { helped = true }),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.PostBuild(nameVariables),
+		kong.Resolvers(&configFile{}),
+		kong.Vars{"listen": atmirror.DefaultListen},
+		kong.Bind(&p, logOutput{stderr}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.BindTo(stdout, (*io.Writer)(nil)),
+	}
+	for _, c := range p.Commands {
+		options = append(options, kong.DynamicCommand(c.Name, c.Help, "", c.Flags))
+	}
+	parser, err := kong.New(&commands{}, options...)
+	if err != nil {
+		return err
+	}
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	parsed, err := parser.Parse(args)
+	switch {
+	case helped:
+		return nil
+	case err != nil:
+		return usageError{explainParseError(p.Name, err)}
+	}
+	return parsed.Run()
+}
+
+func explainParseError(program string, err error) error {
+	if e, ok := errors.AsType[configError](err); ok {
+		return e // Kong would blame whichever flag it was resolving.
+	}
+	if e, ok := errors.AsType[*kong.ParseError](err); ok && e.Context != nil && e.Context.Selected() != nil {
+		program += " " + e.Context.Selected().Path()
+	}
+	return fmt.Errorf("%w\nSee `%s --help`", err, program)
+}

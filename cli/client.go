@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/server"
+)
+
+// client holds the flags of a command that talks to a running node.
+type client struct {
+	Node     string `group:"Connection" env:"ATMIRROR_NODE,ATMIRROR_LISTEN" default:"${listen}" placeholder:"ADDR" help:"HTTP address or URL of any node (default ${default})."`
+	Password string `group:"Connection" placeholder:"TEXT" help:"The node's password. Prefer the variable."`
+}
+
+// open returns the body of a successful reply. in, unless nil, is sent as JSON.
+func (c client) open(ctx context.Context, method, path string, in any) (io.ReadCloser, error) {
+	base := strings.TrimSuffix(c.Node, "/")
+	if !strings.Contains(base, "://") {
+		base = "http://" + base
+	}
+	var body bytes.Buffer
+	if in != nil {
+		if err := json.NewEncoder(&body).Encode(in); err != nil {
+			return nil, err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, base+path, &body)
+	if err != nil {
+		return nil, usageError{errors.New("--node must be like 127.0.0.1:2480 or https://mirror.example.com")}
+	}
+	if c.Password != "" {
+		req.SetBasicAuth(server.AdminUser, c.Password)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from %s; is a node running there? Name another with --node: %w", req.URL.Host, errors.Unwrap(err))
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	var refusal httpjson.Error
+	switch {
+	case resp.StatusCode == http.StatusUnauthorized:
+		return nil, fmt.Errorf("%s wants its password: set ATMIRROR_PASSWORD to the one it runs with", req.URL.Host)
+	case json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(&refusal) != nil || refusal.Message == "":
+		return nil, fmt.Errorf("%s answered %s; is that a node's HTTP address?", req.URL.Host, resp.Status)
+	}
+	return nil, errors.New(printable(refusal.Message))
+}
+
+// call is open for a quick request. The reply is decoded into out, unless that is nil.
+func (c client) call(ctx context.Context, method, path string, in, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, httpjson.Timeout+5*time.Second)
+	defer cancel()
+	body, err := c.open(ctx, method, path, in)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if out == nil {
+		return nil
+	}
+	return json.NewDecoder(body).Decode(out)
+}
+
+// order is call for a request that changes something. It says so when that worked.
+func (c client) order(ctx context.Context, out io.Writer, method, path string, in any, outcome string) error {
+	if err := c.call(ctx, method, path, in, nil); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(out, outcome)
+	return err
+}
+
+// query holds the flags of a command that shows one reply.
+type query struct {
+	client
+	JSON bool `name:"json" help:"Print the node's reply as it is."`
+}
+
+// show prints the reply to a GET: as JSON if so asked, and otherwise by print.
+func show[T any](ctx context.Context, q query, path string, out io.Writer, print func(*table, T)) error {
+	var raw json.RawMessage
+	if err := q.call(ctx, http.MethodGet, path, nil, &raw); err != nil {
+		return err
+	}
+	if q.JSON {
+		_, err := fmt.Fprintf(out, "%s\n", raw)
+		return err
+	}
+	var reply T
+	if err := json.Unmarshal(raw, &reply); err != nil {
+		return err
+	}
+	t := newTable(out)
+	print(t, reply)
+	return t.Flush()
+}

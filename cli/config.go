@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
+)
+
+const variablePrefix = "ATMIRROR_"
+
+// isSetting reports whether a flag can also come from a variable or the file.
+// Those that only shape one invocation, like --json, cannot.
+func isSetting(flag *kong.Flag) bool { return flag.Group != nil }
+
+func eachFlag(root kong.Visitable, fn func(*kong.Flag)) error {
+	return kong.Visit(root, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok {
+			fn(flag)
+		}
+		return next(nil)
+	})
+}
+
+// nameVariables gives each setting its variable: ATMIRROR_ALLOW_NET for --allow-net.
+func nameVariables(k *kong.Kong) error {
+	return eachFlag(k.Model, func(flag *kong.Flag) {
+		if (isSetting(flag) || flag.Name == "config") && len(flag.Envs) == 0 {
+			flag.Envs = []string{variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+			flag.Tag.Envs = flag.Envs
+		}
+	})
+}
+
+// configError is a fault in the config file as a whole.
+type configError struct{ error }
+
+// configFile is the kong.Resolver that reads --config.
+type configFile struct {
+	path   string
+	values map[string]any // nil until loaded
+}
+
+func (*configFile) Validate(*kong.Application) error { return nil }
+
+func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	if !isSetting(flag) || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		return nil, nil
+	}
+	if c.values == nil {
+		if err := c.load(ctx); err != nil {
+			return nil, configError{err}
+		}
+	}
+	value := c.values[flag.Name]
+	if value == nil && flag.Name == "node" {
+		value = c.values["listen"] // A node's own file also says where to find it.
+	}
+	switch v := value.(type) {
+	case nil:
+		return nil, nil
+	case []any:
+		if !flag.IsSlice() {
+			return nil, configError{fmt.Errorf("%s: %s takes one value, not a list", c.path, flag.Name)}
+		}
+		items := make([]string, len(v))
+		for i := range v {
+			items[i] = fmt.Sprint(v[i])
+		}
+		return kong.JoinEscaped(items, ','), nil
+	case string:
+		if flag.Tag.Type == "path" && v != "" && !filepath.IsAbs(v) && !strings.HasPrefix(v, "~/") {
+			return filepath.Join(filepath.Dir(c.path), v), nil
+		}
+	}
+	return fmt.Sprint(value), nil
+}
+
+func (c *configFile) load(ctx *kong.Context) error {
+	c.values = map[string]any{}
+	for _, flag := range ctx.Model.Flags {
+		if flag.Name == "config" {
+			c.path, _ = ctx.FlagValue(flag).(string)
+		}
+	}
+	if c.path == "" {
+		return nil
+	}
+	text, err := readText(c.path)
+	if err != nil {
+		return fmt.Errorf("config file: %w", err)
+	}
+	var table map[string]any
+	if err := toml.Unmarshal([]byte(text), &table); err != nil {
+		// The line itself is not quoted: it may hold a secret.
+		if e, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, column := e.Position()
+			return fmt.Errorf(`%s line %d, column %d: %w; a setting looks like data = "/var/lib/atmirror"`, c.path, line, column, err)
+		}
+		return fmt.Errorf("%s: %w", c.path, err)
+	}
+
+	known := map[string]bool{}
+	err = eachFlag(ctx.Model, func(flag *kong.Flag) {
+		if isSetting(flag) {
+			known[flag.Name] = true
+		}
+	})
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		name := strings.ReplaceAll(key, "_", "-")
+		if _, section := table[key].(map[string]any); section {
+			return fmt.Errorf("%s: [%s]: the file has no sections; put every setting at the top level", c.path, key)
+		}
+		if !known[name] {
+			return fmt.Errorf("%s: unknown setting %q; the settings are %s", c.path, key, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
+		}
+		if _, twice := c.values[name]; twice {
+			return fmt.Errorf("%s: %s is set twice", c.path, name)
+		}
+		c.values[name] = table[key]
+	}
+	return err
+}

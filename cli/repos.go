@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+// trackChunk keeps each request well inside the node's deadline.
+const trackChunk = 10_000
+
+type repoCmd struct {
+	query
+	DID string `arg:"" name:"did" help:"The repo."`
+}
+
+func (c *repoCmd) Run(ctx context.Context, out io.Writer) error {
+	return show(ctx, c.query, "/v1/repos/"+url.PathEscape(c.DID), out, func(t *table, r engine.RepoInfo) {
+		if !r.NextAt.IsZero() {
+			r.Next += ", " + ago(r.NextAt)
+		}
+		for _, line := range [][2]string{
+			{"Repo", r.DID}, {"State", r.State}, {"Why", r.Why}, {"Next", r.Next},
+			{"Account", cmp.Or(r.Status, "active")}, {"Claimed handle", r.Handle}, {"Host", r.Host},
+			{"Revision", r.Rev.String()}, {"Newest known", r.Newest.String()}, {"Commit", r.Head.String()},
+		} {
+			if line[1] != "" {
+				t.row(line[0], line[1])
+			}
+		}
+		t.row("Records", r.Records)
+		if r.State != engine.StateSynchronized {
+			t.row("Commits waiting", r.Buffered)
+			t.row("Retries", r.Retries)
+		}
+		t.row("Last verified", ago(r.VerifiedAt))
+	})
+}
+
+type resyncCmd struct {
+	client
+	Target string `arg:"" help:"A DID, or a host's URL."`
+}
+
+func (c *resyncCmd) Run(ctx context.Context, out io.Writer) error {
+	if strings.HasPrefix(c.Target, "did:") {
+		return c.order(ctx, out, http.MethodPost, "/v1/repos/"+url.PathEscape(c.Target)+"/resync", nil, "The repo will be fetched again.")
+	}
+	return c.order(ctx, out, http.MethodPost, "/v1/hosts/resync?host="+url.QueryEscape(c.Target), nil, "The host's repos will be fetched again, within its rate limit.")
+}
+
+// didList holds the arguments of a command about some repos.
+type didList struct {
+	client
+	DIDs []string `arg:"" name:"did" optional:"" help:"The repos."`
+	File string   `type:"path" placeholder:"FILE" help:"A file of DIDs, one a line."`
+}
+
+type (
+	trackCmd   struct{ didList }
+	untrackCmd struct{ didList }
+)
+
+func (c *trackCmd) Run(ctx context.Context, out io.Writer) error { return c.send(ctx, out, "track") }
+func (c *untrackCmd) Run(ctx context.Context, out io.Writer) error {
+	return c.send(ctx, out, "untrack")
+}
+
+func (c *didList) send(ctx context.Context, out io.Writer, verb string) error {
+	var dids []string
+	var err error
+	if c.File != "" {
+		dids, err = readDIDs(c.File)
+	}
+	for _, did := range c.DIDs {
+		dids, err = append(dids, did), errors.Join(err, checkDID(did))
+	}
+	if err == nil && len(dids) == 0 {
+		err = errors.New("name some DIDs, or a --file that holds some")
+	}
+	if err != nil {
+		return usageError{err}
+	}
+	for chunk := range slices.Chunk(dids, trackChunk) {
+		if err := c.call(ctx, http.MethodPost, "/v1/repos/"+verb, map[string][]string{"dids": chunk}, nil); err != nil {
+			return err
+		}
+	}
+	_, err = fmt.Fprintf(out, "Repos %sed: %d.\n", verb, len(dids))
+	return err
+}

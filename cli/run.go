@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/larkfeed/atmirror"
+)
+
+type runCmd struct {
+	Data     string   `group:"Node" type:"path" placeholder:"DIR" help:"Directory for this node's data. Required."`
+	Listen   string   `group:"Node" default:"${listen}" placeholder:"ADDR" help:"HTTP address (default ${default}). Beyond loopback it needs a password."`
+	Password string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
+	Cache    byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
+	LogLevel string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
+	LogJSON  bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
+
+	Relay       []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
+	PLC         string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
+	AllowNet    []string `group:"Network" placeholder:"CIDR" help:"Private network in which hosts may be reached, over plain HTTP too."`
+	SeedFrom    string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
+	DIDs        string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
+	Chosen      bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
+	Collections []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
+
+	PeerListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
+	Advertise  string        `group:"Cluster" placeholder:"ADDR" help:"Address at which other nodes reach this one, if not --peer-listen."`
+	Join       []string      `group:"Cluster" placeholder:"ADDR" help:"Peer addresses of the cluster to found or join."`
+	Secret     string        `group:"Cluster" placeholder:"TEXT" help:"Secret that all nodes share, of 16 characters or more. Prefer the variable."`
+	Shards     int           `group:"Cluster" placeholder:"N" help:"Shards of a new cluster (default 64). Fixed for its life."`
+	DeadAfter  time.Duration `group:"Cluster" placeholder:"TIME" help:"Silence after which a node is replaced (default 5m)."`
+	Replicas   int           `group:"Cluster" placeholder:"N" help:"Copies of each shard, once there are that many nodes (default 3)."`
+}
+
+func (c *runCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
+	return c.serve(ctx, p, logs, nil)
+}
+
+func (c *runCmd) serve(ctx context.Context, p *Program, logs logOutput, backup io.Reader) error {
+	cfg, err := c.config(p)
+	if err != nil {
+		return usageError{err}
+	}
+	cfg.Logger, cfg.Restore = c.logger(logs), backup
+	engine, err := atmirror.Start(ctx, cfg)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // It was told to stop before it had started.
+		}
+		return err
+	}
+	cfg.Logger.Info("running", "status_page", "http://"+engine.Addr()+"/status/", "data", cfg.Dir)
+	select {
+	case <-ctx.Done():
+		cfg.Logger.Info("stopping")
+	case <-engine.Done():
+		err = engine.Err()
+	}
+	return errors.Join(err, engine.Close())
+}
+
+func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
+	cfg = atmirror.Config{
+		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache),
+		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom),
+		Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
+		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,
+		Apps: p.Apps, Routes: p.Routes,
+	}
+	var missing []string
+	for _, need := range []struct {
+		flag  string
+		given bool
+	}{{"--data", cfg.Dir != ""}, {"--relay", len(cfg.Relays) > 0}, {"--plc", cfg.PLC != ""}} {
+		if !need.given {
+			missing = append(missing, need.flag)
+		}
+	}
+	if missing != nil {
+		return cfg, fmt.Errorf("missing %s. No outside address is a default; to mirror the public network:\n"+
+			"  %s run --data ./data --relay https://relay1.us-east.bsky.network --plc https://plc.directory", strings.Join(missing, ", "), p.Name)
+	}
+	for _, text := range trimmed(c.AllowNet) {
+		prefix, err := netip.ParsePrefix(text)
+		if err != nil {
+			return cfg, fmt.Errorf("--allow-net: %q is not a network, like 10.0.0.0/8 or 127.0.0.1/32", text)
+		}
+		cfg.AllowNet = append(cfg.AllowNet, prefix)
+	}
+	if c.DIDs != "" {
+		if cfg.DIDs, err = readDIDs(c.DIDs); err != nil {
+			return cfg, err
+		}
+		if len(cfg.DIDs) == 0 && !c.Chosen {
+			return cfg, fmt.Errorf("%s holds no DIDs; to start with none, add --chosen", c.DIDs)
+		}
+	}
+	return cfg, cfg.Validate()
+}
+
+func (c *runCmd) logger(logs logOutput) *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(c.LogLevel)) // Kong has checked it.
+	options := &slog.HandlerOptions{Level: level}
+	if c.LogJSON {
+		return slog.New(slog.NewJSONHandler(logs, options))
+	}
+	return slog.New(slog.NewTextHandler(logs, options))
+}
+
+// trimmed tidies a list that was typed as "a, b,".
+func trimmed(list []string) (out []string) {
+	for _, s := range list {
+		if s = strings.TrimSpace(s); s != "" {
+			out = append(out, s)
+		}
+	}
+	return out
+}
+
+// byteSize is an amount of memory, written with its unit.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(string(text))
+	if err != nil || n < 1e6 || n > 1<<50 || strings.Contains(string(text), ",") {
+		return errors.New("give a size of at least 1MB with its unit, like 512MiB or 1.5GB")
+	}
+	*b = byteSize(n)
+	return nil
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/larkfeed/atmirror/internal/server"
+)
+
+type statusCmd struct {
+	query
+	Host string `placeholder:"URL" help:"Show only this host."`
+}
+
+func (c *statusCmd) Run(ctx context.Context, out io.Writer) error {
+	if c.Host != "" {
+		return show(ctx, c.query, "/v1/hosts?host="+url.QueryEscape(c.Host), out, printHosts)
+	}
+	return show(ctx, c.query, "/v1/status", out, printStatus)
+}
+
+func printStatus(t *table, s server.Status) {
+	for _, a := range s.Alerts {
+		t.row(fmt.Sprintf("%s (%s): %s", a.Name, a.Severity, a.Message))
+	}
+	if len(s.Alerts) == 0 {
+		t.row("No alerts.")
+	}
+	t.row()
+	t.row("Stream", fmt.Sprintf("%s commits/s, lag p50 %s, p99 %s", humanize.Comma(int64(s.Now.CommitsPerS)), seconds(s.Now.LagP50), seconds(s.Now.LagP99)))
+	t.row("Backfill", humanize.Comma(int64(s.Now.RecordsPerS))+" records/s")
+	for _, name := range slices.Sorted(maps.Keys(s.Nodes)) {
+		n := s.Nodes[name]
+		if n.Paused != "" {
+			t.row("", fmt.Sprintf("waiting on node %s: %s", name, n.Paused))
+		}
+		for _, stream := range n.Streams {
+			if !stream.Connected {
+				t.row("Relay", fmt.Sprintf("node %s is not connected to %s: %s", name, stream.URL, stream.Error))
+			}
+		}
+	}
+	if r := s.Repos; r != nil {
+		t.row()
+		t.row("REPOS", "IN STEP", "PENDING", "FAILING", "BEHIND", "PARKED", "INACTIVE", "RECORDS")
+		t.row(r.Known, r.Synchronized, r.Pending, r.Failing, r.Behind, r.Parked, r.Inactive, r.Records)
+	}
+	t.row()
+	printNodes(t, s.Cluster)
+	if s.Hosts != nil {
+		t.row()
+		printHosts(t, *s.Hosts)
+	}
+	if len(s.Consumers) > 0 {
+		t.row()
+		printConsumers(t, s.Consumers)
+	}
+}
+
+func printHosts(t *table, all server.Hosts) {
+	t.row(fmt.Sprintf("Hosts: %d shown of %d; %d being listed, %d unreachable", len(all.Hosts), all.Total, all.Listing, all.Unreachable))
+	t.row("HOST", "STATE", "REPOS", "TO LOAD", "ALLOWANCE", "FINISH", "LAST SWEEP")
+	for _, h := range all.Hosts {
+		allowance, finish := "none known", "-"
+		if h.FetchRate > 0 {
+			allowance = humanize.FtoaWithDigits(h.FetchRate, 1) + "/s"
+		}
+		if h.FinishSeconds > 0 {
+			finish = "in " + seconds(h.FinishSeconds)
+		}
+		t.row(h.Host, h.State, h.Mirrored.Known, h.Mirrored.Pending+h.Mirrored.Failing, allowance, finish, ago(h.LastSweep), h.Error, h.Warning)
+	}
+}

@@ -1,0 +1,104 @@
+// Package httpjson is how the engine's HTTP routes answer, for apps whose routes
+// should answer the same way: JSON replies, errors in XRPC's shape, a deadline
+// that outlasts a failover, and a limit on request bodies.
+package httpjson
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Limits on a request served by [Handler].
+const (
+	Timeout      = 15 * time.Second
+	MaxBodyBytes = 8 << 20
+)
+
+// Error is a refusal: an answer about the thing asked for.
+type Error struct {
+	Code    int    `json:"-"`
+	Name    string `json:"error"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an [Error].
+func Errorf(code int, name, format string, args ...any) error {
+	return &Error{code, name, fmt.Sprintf(format, args...)}
+}
+
+// BadRequest returns the error for a mistake in a request.
+func BadRequest(format string, args ...any) error {
+	return Errorf(http.StatusBadRequest, "InvalidRequest", format, args...)
+}
+
+// Handler serves what a function returns, within [Timeout].
+type Handler func(*http.Request) (any, error)
+
+func (fn Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { fn.Within(Timeout)(w, r) }
+
+// Within serves the function with another deadline.
+func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		r = r.WithContext(ctx)
+		r.Body = http.MaxBytesReader(w, r.Body, MaxBodyBytes)
+		if reply, err := fn(r); err != nil {
+			WriteError(w, err)
+		} else {
+			Write(w, http.StatusOK, reply)
+		}
+	}
+}
+
+// Read decodes a request's body, and refuses fields that v lacks.
+func Read(r *http.Request, v any) error {
+	dec := json.NewDecoder(r.Body)
+	dec.DisallowUnknownFields()
+	if err := dec.Decode(v); err != nil {
+		return BadRequest("the request's JSON body: %v", err)
+	}
+	return nil
+}
+
+// Limit returns the request's "limit" parameter, or usual if it has none.
+func Limit(r *http.Request, usual, most int) (int, error) {
+	text := r.URL.Query().Get("limit")
+	if text == "" {
+		return usual, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 || n > most {
+		return 0, BadRequest("limit must be a number from 1 to %d", most)
+	}
+	return n, nil
+}
+
+// WriteError sends err. Anything but an [Error] says nothing about the thing asked
+// for, so it becomes a 503, to be tried again here or on another node.
+func WriteError(w http.ResponseWriter, err error) {
+	e, ok := errors.AsType[*Error](err)
+	if !ok {
+		e = &Error{http.StatusServiceUnavailable, "Unavailable", err.Error()}
+	}
+	Write(w, e.Code, e)
+}
+
+// Write sends v.
+func Write(w http.ResponseWriter, code int, v any) {
+	body, err := json.Marshal(v)
+	if err != nil {
+		WriteError(w, Errorf(http.StatusInternalServerError, "InternalServerError", "%v", err))
+		return
+	}
+	w.Header().Set("Content-Type", "application/json; charset=utf-8")
+	w.WriteHeader(code)
+	_, _ = w.Write(append(body, '\n')) // The client has gone; there is nobody to tell.
+}

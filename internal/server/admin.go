@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+// moveTimeout bounds the wait for a drain, which copies a node's whole disk.
+const moveTimeout = 7 * 24 * time.Hour
+
+// adminRoutes explain one repo, and change what the cluster does.
+func (s *Server) adminRoutes() {
+	s.json("GET /v1/repos/{did}", withDID(func(ctx context.Context, did string) (any, error) { return s.node.Repo(ctx, did) }))
+	s.json("POST /v1/repos/{did}/resync", withDID(func(ctx context.Context, did string) (any, error) { return okReply, s.node.Resync(ctx, did) }))
+	s.json("POST /v1/repos/track", withDIDs(s.node.Track))
+	s.json("POST /v1/repos/untrack", withDIDs(s.node.Untrack))
+	s.json("POST /v1/hosts/resync", func(r *http.Request) (any, error) {
+		return okReply, s.node.ResyncHost(r.Context(), r.URL.Query().Get("host"))
+	})
+
+	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
+	s.json("DELETE /v1/apps/{name}", dropping(s.node.Apps, s.node.DropApp))
+	s.json("DELETE /v1/consumers/{name}", dropping(s.node.Consumers, s.node.DropConsumer))
+
+	c := s.node.Cluster()
+	s.json("GET /v1/cluster", func(r *http.Request) (any, error) { return c.Status(r.Context()) })
+	for verb, move := range map[string]func(context.Context, string) error{"drain": c.Drain, "resume": c.Resume, "remove": c.Remove} {
+		s.Mux.Handle("POST /v1/cluster/"+verb, explained(func(r *http.Request) (any, error) {
+			return okReply, move(r.Context(), r.URL.Query().Get("node"))
+		}).Within(moveTimeout))
+	}
+	s.json("POST /v1/cluster/trust-disk", func(*http.Request) (any, error) {
+		c.Replicas().TrustDisk()
+		return okReply, nil
+	})
+	s.Mux.HandleFunc("GET /v1/backup", func(w http.ResponseWriter, r *http.Request) {
+		s.download(w, r, "application/octet-stream", func(out io.Writer) error { return c.Backup(r.Context(), out) })
+	})
+}
+
+// dropping removes the consumer or app that the path names. The engine takes an
+// unknown name for a repeat, but from a person it is a slip.
+func dropping(list func(context.Context) ([]engine.Consumer, error), drop func(context.Context, string) error) httpjson.Handler {
+	return func(r *http.Request) (any, error) {
+		name := r.PathValue("name")
+		all, err := list(r.Context())
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(all, func(c engine.Consumer) bool { return c.Name == name }) {
+			return nil, httpjson.Errorf(http.StatusNotFound, "NotFound", "there is none named %.80q", name)
+		}
+		return okReply, drop(r.Context(), name)
+	}
+}
+
+func withDID(fn func(ctx context.Context, did string) (any, error)) httpjson.Handler {
+	return func(r *http.Request) (any, error) {
+		if err := checkDID(r.PathValue("did")); err != nil {
+			return nil, err
+		}
+		return fn(r.Context(), r.PathValue("did"))
+	}
+}
+
+// withDIDs reads {"dids":[...]}. One bad DID refuses them all.
+func withDIDs(fn func(context.Context, []string) error) httpjson.Handler {
+	return func(r *http.Request) (any, error) {
+		var body struct {
+			DIDs []string `json:"dids"`
+		}
+		if err := httpjson.Read(r, &body); err != nil {
+			return nil, err
+		}
+		return okReply, fn(r.Context(), body.DIDs)
+	}
+}

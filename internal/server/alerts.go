@@ -1,0 +1,109 @@
+package server
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Thresholds, in seconds.
+const (
+	promisedLag     = 5
+	stallAfter      = 10
+	streamDownAfter = 15
+)
+
+// Alert is something that an operator should look at.
+type Alert struct {
+	Name     string   `json:"name"`
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"`
+}
+
+// Severity says whether an alert can wait.
+type Severity string
+
+// The severities.
+const (
+	Critical Severity = "critical" // the mirror is, or is about to be, out of date
+	Warning  Severity = "warning"
+)
+
+// rules are the alerts. Each check raises its own once for each thing that is wrong.
+//
+// None looks at throughput. No commits can mean a stall or a quiet night; the
+// difference is whether anything is waiting.
+var rules = []struct {
+	name     string
+	severity Severity
+	check    func(*Status, raiser)
+}{
+	{"Stalled", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.OldestSeconds > stallAfter, "node %s has held an event for %.0f s without applying it", name, n.OldestSeconds)
+	})},
+	{"Lagging", Critical, func(s *Status, raise raiser) {
+		raise(s.Now.LagP99 > promisedLag, "the slowest 1%% of commits take about %.0f s", s.Now.LagP99)
+	}},
+	{"StreamDown", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
+		var why []string
+		for _, stream := range n.Streams {
+			why = append(why, stream.URL+": "+stream.Error)
+		}
+		raise(n.DisconnectedSeconds > streamDownAfter, "node %s has had no relay for %.0f s: %s", name, n.DisconnectedSeconds, strings.Join(why, "; "))
+	})},
+	{"Unavailable", Critical, func(s *Status, raise raiser) {
+		raise(len(s.unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(s.unread, ", "))
+	}},
+	{"DiskFull", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.Disk.DiskFull, "node %s is out of disk space, and takes no writes", name)
+	})},
+	{"ConsumerLapsed", Critical, func(s *Status, raise raiser) {
+		for _, c := range s.Consumers {
+			raise(c.Lapsed, "consumer %s fell too far behind, and must start again", c.Name)
+		}
+	}},
+	{"ClusterDegraded", Warning, func(s *Status, raise raiser) {
+		for _, problem := range s.Cluster.Problems {
+			raise(true, "%s", problem)
+		}
+	}},
+	{"CatchingUp", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		for _, stream := range n.Streams {
+			raise(stream.Behind > 0, "node %s is replaying the past of %s for %d shards", name, stream.URL, stream.Behind)
+		}
+	})},
+	{"ReposParked", Warning, func(s *Status, raise raiser) {
+		if s.Repos != nil {
+			raise(s.Repos.Parked > 0, "%d repos wait because an app failed on them or their copy is damaged", s.Repos.Parked)
+		}
+	}},
+	{"HostTooSlow", Warning, func(s *Status, raise raiser) {
+		if s.Hosts != nil {
+			raise(s.Hosts.TooSlow > 0, "%d hosts cannot be listed in time to find a lost commit within 10 minutes", s.Hosts.TooSlow)
+		}
+	}},
+}
+
+// raiser raises an alert if a condition holds.
+type raiser func(condition bool, format string, args ...any)
+
+func eachNode(check func(name string, n NodeStats, raise raiser)) func(*Status, raiser) {
+	return func(s *Status, raise raiser) {
+		for _, name := range slices.Sorted(maps.Keys(s.Nodes)) {
+			check(name, s.Nodes[name], raise)
+		}
+	}
+}
+
+func alerts(s *Status) []Alert {
+	raised := []Alert{}
+	for _, rule := range rules {
+		rule.check(s, func(condition bool, format string, args ...any) {
+			if condition {
+				raised = append(raised, Alert{rule.name, rule.severity, fmt.Sprintf(format, args...)})
+			}
+		})
+	}
+	return raised
+}

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+// verdicts are the engine's errors that are answers. Any other stays a 503.
+var verdicts = []struct {
+	err  error
+	code int
+	name string
+}{
+	{engine.ErrInvalid, http.StatusBadRequest, "InvalidRequest"},
+	{engine.ErrUnknownRepo, http.StatusNotFound, "RepoNotFound"},
+	{engine.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
+	{engine.ErrInactive, http.StatusBadRequest, "RepoDeactivated"},
+	{engine.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
+	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
+}
+
+func explain(err error) error {
+	for _, v := range verdicts {
+		if errors.Is(err, v.err) {
+			return httpjson.Errorf(v.code, v.name, "%v", err)
+		}
+	}
+	return err
+}
+
+func explained(fn httpjson.Handler) httpjson.Handler {
+	return func(r *http.Request) (any, error) {
+		reply, err := fn(r)
+		return reply, explain(err)
+	}
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGuard(t *testing.T) {
+	type header = map[string]string
+	const local, auth = "http://127.0.0.1:2480", "Basic YWRtaW46cHc=" // admin:pw
+	for _, c := range []struct {
+		name, password, method, url string
+		header                      header
+		want                        int
+	}{
+		{"a program", "", "GET", local + "/v1/status", nil, 200},
+		{"by name", "", "GET", "http://localhost:2480/v1/status", nil, 200},
+		{"by IPv6", "", "GET", "http://[::1]:2480/v1/status", nil, 200},
+		{"our own page", "", "POST", local + "/v1/x", header{"Origin": local, "Sec-Fetch-Site": "same-origin"}, 200},
+		{"a link to our page", "", "GET", local + "/status/", header{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "document"}, 200},
+		{"a link to the API", "", "GET", local + "/v1/backup", header{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "document"}, 403},
+		{"a frame", "", "GET", local + "/status/", header{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "iframe"}, 403},
+		{"a form", "", "POST", local + "/status/", header{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "document"}, 403},
+		{"a WebSocket", "", "GET", local + "/v1/feed/a", header{"Origin": "https://other.test"}, 403},
+		{"another port", "", "GET", local + "/v1/feed/a", header{"Origin": "http://127.0.0.1:3000"}, 403},
+		{"the same site", "", "GET", local + "/v1/status", header{"Sec-Fetch-Site": "same-site"}, 403},
+		{"a sandbox", "", "POST", local + "/v1/x", header{"Origin": "null"}, 403},
+		{"a rebound name", "", "GET", "http://other.test:2480/v1/status", header{"Sec-Fetch-Site": "same-origin"}, 403},
+		{"a lookalike", "", "GET", "http://localhost.other.test/v1/status", nil, 403},
+
+		{"no password", "pw", "GET", local + "/debug/pprof/", nil, 401},
+		{"a wrong password", "pw2", "GET", local + "/v1/status", header{"Authorization": auth}, 401},
+		{"the password", "pw", "GET", "http://mirror.test/v1/status", header{"Authorization": auth}, 200},
+		{"a remembered password", "pw", "GET", local + "/v1/feed/a", header{"Authorization": auth, "Origin": "https://other.test"}, 403},
+		{"a probe", "pw", "GET", "http://mirror.test/readyz", nil, 200},
+	} {
+		r, w := httptest.NewRequest(c.method, c.url, nil), httptest.NewRecorder()
+		for name, value := range c.header {
+			r.Header.Set(name, value)
+		}
+		reached := false
+		guard(c.password, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true })).ServeHTTP(w, r)
+		require.Equal(t, c.want, w.Code, c.name)
+		require.Equal(t, c.want == 200, reached, c.name)
+	}
+}
+
+func TestListen(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	for _, addr := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+		_, err := Listen(addr, "", logger)
+		require.ErrorContains(t, err, "ATMIRROR_PASSWORD", addr)
+	}
+	_, err := Listen("2480", "", logger)
+	require.ErrorContains(t, err, "HOST:PORT")
+
+	l, err := Listen("127.0.0.1:0", "", logger)
+	require.NoError(t, err)
+	defer l.Close()
+	_, err = Listen(l.Addr().String(), "", logger)
+	require.ErrorContains(t, err, "--listen")
+
+	for path, want := range map[string]int{"/healthz": 200, "/readyz": 503} {
+		resp, err := http.Get("http://" + l.Addr().String() + path)
+		require.NoError(t, err)
+		resp.Body.Close()
+		require.Equal(t, want, resp.StatusCode, "%s while starting", path)
+	}
+}

@@ -1,0 +1,159 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/firehose"
+)
+
+const (
+	historyPoints = 600
+	// recentWindow is what "now" means for a rate or a percentile.
+	recentWindow = 10 * time.Second
+)
+
+// Point is the whole cluster's activity over a stretch of time.
+type Point struct {
+	Time        float64 `json:"t"` // its end, in Unix seconds
+	CommitsPerS float64 `json:"commits_per_s"`
+	RecordsPerS float64 `json:"records_per_s"` // fetched
+	// Lag runs from a commit's arrival at its leader until it is durable. The
+	// percentiles are estimated from a histogram.
+	LagP50 float64 `json:"lag_p50_s"`
+	LagP99 float64 `json:"lag_p99_s"`
+}
+
+// span is what happened between two samples.
+type span struct {
+	end              time.Time
+	length           time.Duration
+	commits, records int64
+	lag              []int64
+}
+
+func (s *span) add(commits, records int64, lag []int64, sign int64) {
+	s.commits, s.records = s.commits+sign*commits, s.records+sign*records
+	if s.lag == nil {
+		s.lag = make([]int64, len(engine.LagBounds)+1)
+	}
+	for i := range min(len(lag), len(s.lag)) {
+		s.lag[i] += sign * lag[i]
+	}
+}
+
+func (s *span) point() Point {
+	if s.length <= 0 {
+		return Point{}
+	}
+	seconds := s.length.Seconds()
+	return Point{float64(s.end.UnixMilli()) / 1000, float64(s.commits) / seconds, float64(s.records) / seconds, s.lagAt(0.5), s.lagAt(0.99)}
+}
+
+// lagAt interpolates within a bucket. Past the last bound it returns that bound.
+func (s *span) lagAt(quantile float64) float64 {
+	var total int64
+	for _, n := range s.lag {
+		total += n
+	}
+	if total == 0 {
+		return 0
+	}
+	rank, low := quantile*float64(total), 0.0
+	for i, bound := range engine.LagBounds {
+		n := float64(s.lag[i])
+		if rank <= n {
+			return low + (bound.Seconds()-low)*rank/n
+		}
+		rank, low = rank-n, bound.Seconds()
+	}
+	return low
+}
+
+// history remembers the cluster's recent past. Every node keeps its own, by
+// sampling all the others, so a node's death leaves no hole in the charts.
+type history struct {
+	mu      sync.Mutex
+	sampled time.Time
+	nodes   map[string]nodeSample
+	spans   []span
+}
+
+type nodeSample struct {
+	engine.Stats
+	// streaming is when it last had a relay connection, or was first seen.
+	streaming time.Time
+	answered  bool // in the latest sample
+}
+
+// run samples every second, or less often in a large cluster, where the calls
+// would grow with the square of its size.
+func (h *history) run(ctx context.Context, node *engine.Node) {
+	for {
+		sampleCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		all := node.AllStats(sampleCtx)
+		cancel()
+		h.record(time.Now(), all)
+		select {
+		case <-time.After(time.Duration(max(1, len(all)/4)) * time.Second):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *history) record(now time.Time, all map[string]cluster.Result[engine.Stats]) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s, nodes := span{end: now, length: now.Sub(h.sampled)}, map[string]nodeSample{}
+	for name, result := range all {
+		before, stats := h.nodes[name], result.Resp
+		sample := nodeSample{stats, before.streaming, result.Err == nil}
+		if !before.answered || slices.ContainsFunc(stats.Streams, func(s firehose.Status) bool { return s.Connected }) {
+			sample.streaming = now
+		}
+		// Counters start again with the process, and a gap would show as a spike.
+		if sample.answered && before.answered && stats.Started.Equal(before.Started) {
+			s.add(stats.Commits, stats.Records, stats.Lag, +1)
+			s.add(before.Commits, before.Records, before.Lag, -1)
+		}
+		nodes[name] = sample
+	}
+	if !h.sampled.IsZero() {
+		h.spans = append(h.spans[max(0, len(h.spans)+1-historyPoints):], s)
+	}
+	h.sampled, h.nodes = now, nodes
+}
+
+func (h *history) points() []Point {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	points := make([]Point, len(h.spans))
+	for i := range h.spans {
+		points[i] = h.spans[i].point()
+	}
+	return points
+}
+
+// recent returns the activity of the last few seconds, and the nodes that answered.
+func (h *history) recent() (Point, map[string]NodeStats) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	sum := span{end: h.sampled}
+	for i := len(h.spans) - 1; i >= 0 && sum.length < recentWindow; i-- {
+		s := h.spans[i]
+		sum.add(s.commits, s.records, s.lag, +1)
+		sum.length += s.length
+	}
+	nodes := map[string]NodeStats{}
+	for name, sample := range h.nodes {
+		if sample.answered {
+			nodes[name] = NodeStats{sample.Stats, h.sampled.Sub(sample.streaming).Seconds()}
+		}
+	}
+	return sum.point(), nodes
+}

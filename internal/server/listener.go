@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+)
+
+// stopPatience is how long running requests get to finish.
+const stopPatience = 2 * time.Second
+
+// Listener is a node's HTTP port. It opens before the engine starts, so that a
+// busy port is reported at once and probes are answered during a long start.
+type Listener struct {
+	addr    net.Addr
+	http    *http.Server
+	handler atomic.Pointer[http.Handler]
+	cancel  context.CancelFunc
+	// running is read-held by every request. The http package stops tracking a
+	// WebSocket at its upgrade, but the engine must outlive those too.
+	running sync.RWMutex
+}
+
+// Listen binds addr. An address beyond loopback needs a password.
+func Listen(addr, password string, logger *slog.Logger) (*Listener, error) {
+	tcp, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("the listen address must be HOST:PORT, like 127.0.0.1:2480: %w", err)
+	}
+	if password == "" && !tcp.IP.IsLoopback() {
+		return nil, fmt.Errorf("listening on %s would open this node to other machines: set ATMIRROR_PASSWORD, or listen on 127.0.0.1:%d", addr, tcp.Port)
+	}
+	socket, err := net.ListenTCP("tcp", tcp)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Listener{addr: socket.Addr(), cancel: cancel}
+	l.http = &http.Server{
+		Handler:           guard(password, http.HandlerFunc(l.serve)),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := l.http.Serve(socket); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("the HTTP listener failed", "err", err)
+		}
+	}()
+	return l, nil
+}
+
+// Addr returns the address that was bound.
+func (l *Listener) Addr() net.Addr { return l.addr }
+
+// Serve hands requests to h from now on.
+func (l *Listener) Serve(h http.Handler) { l.handler.Store(&h) }
+
+func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
+	l.running.RLock()
+	defer l.running.RUnlock()
+	switch h := l.handler.Load(); {
+	case r.URL.Path == "/healthz":
+		httpjson.Write(w, http.StatusOK, okReply)
+	case h == nil:
+		httpjson.WriteError(w, errors.New("this node is starting or stopping"))
+	default:
+		(*h).ServeHTTP(w, r)
+	}
+}
+
+// Close lets short requests finish, ends the rest, and waits for their handlers.
+func (l *Listener) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
+	defer cancel()
+	_ = l.http.Shutdown(ctx) // What outlasts it is cut off next.
+	l.cancel()
+	l.http.Close()
+	l.running.Lock()
+	defer l.running.Unlock()
+	l.handler.Store(nil)
+}

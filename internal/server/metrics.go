@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+// metrics serves the default registry too, so that an app's own metrics appear.
+func (s *Server) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{s}, collectors.NewBuildInfoCollector())
+	return promhttp.HandlerFor(prometheus.Gatherers{registry, prometheus.DefaultGatherer}, promhttp.HandlerOpts{})
+}
+
+// collector reads the engine's own counters at each scrape, so that the hot path
+// counts everything once.
+type collector struct{ server *Server }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(ch chan<- prometheus.Metric) {
+	out := metricSink(ch)
+	out.gauge("ready", "Whether this node can answer.", one(c.server.node.Ready() == nil))
+	out.node(c.server.node.Stats())
+	out.cluster(c.server.status(context.Background()))
+}
+
+type metricSink chan<- prometheus.Metric
+
+// node is what this node has done. Sum it over the nodes.
+func (out metricSink) node(s engine.Stats) {
+	out.counter("commits_total", "Commits applied from the stream.", s.Commits)
+	out.counter("rejected_events_total", "Events that failed verification.", s.Rejected)
+	out.counter("buffered_events_total", "Events that had to wait for a fetch or a key.", s.Buffered)
+	for outcome, n := range map[string]int64{"load": s.Loads, "repair": s.Repairs, "failure": s.Failures} {
+		out.counter("fetches_total", "Fetches of a repo, by outcome.", n, "outcome", outcome)
+	}
+	out.counter("fetched_records_total", "Records in the fetches that landed.", s.Records)
+	out.counter("fetched_bytes_total", "Bytes in the fetches that landed.", s.FetchedBytes)
+	out.counter("lookups_total", "Lookups of a DID.", s.Lookups)
+	out.counter("parks_total", "Times that an app failed on a change.", s.Parks)
+
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i, n := range s.Lag {
+		if count += uint64(n); i < len(engine.LagBounds) {
+			buckets[engine.LagBounds[i].Seconds()] = count
+		}
+	}
+	out <- prometheus.MustNewConstHistogram(describe("lag_seconds", "Time from a commit's arrival until it is durable."), count, s.LagSeconds, buckets)
+	out.gauge("oldest_event_seconds", "Age of the oldest event that is not durable yet.", s.OldestSeconds)
+	out.gauge("leads", "Shards that this node leads.", float64(s.Leads))
+	out.gauge("backfill_paused", "Whether backfill is yielding.", one(s.Paused != ""))
+	out.gauge("data_bytes", "Size of the data store.", float64(s.DataBytes))
+	out.gauge("disk_free_bytes", "Room left on the data directory's disk.", float64(s.Disk.FreeBytes))
+	for _, stream := range s.Streams {
+		out.gauge("stream_connected", "Whether the relay is connected.", one(stream.Connected), "relay", stream.URL)
+		out.counter("stream_frames_total", "Frames read from the relay.", stream.Frames, "relay", stream.URL)
+		out.counter("stream_losses_total", "Times that frames may have been missed.", stream.Losses, "relay", stream.URL)
+	}
+}
+
+// cluster is the same on every node. Take its maximum.
+func (out metricSink) cluster(s *Status) {
+	for _, rule := range rules {
+		raised := slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.Name == rule.name })
+		out.gauge("alert", "Whether an alert is raised.", one(raised), "name", rule.name, "severity", string(rule.severity))
+	}
+	out.gauge("cluster_balanced", "Whether every shard has all its replicas and leads are spread.", one(s.Balanced))
+	if r := s.Repos; r != nil {
+		out.gauge("cluster_records", "Records held.", float64(r.Records))
+		for state, n := range map[string]int64{
+			"pending": r.Pending, "failing": r.Failing, "synchronized": r.Synchronized, "behind": r.Behind, "parked": r.Parked, "inactive": r.Inactive,
+		} {
+			out.gauge("cluster_repos", "Repos, by state.", float64(n), "state", state)
+		}
+	}
+	if h := s.Hosts; h != nil {
+		out.gauge("cluster_hosts", "Hosts known.", float64(h.Total))
+		out.gauge("cluster_hosts_unreachable", "Hosts whose listing fails.", float64(h.Unreachable))
+	}
+	for _, c := range s.Consumers {
+		out.gauge("cluster_consumer_backlog_bytes", "Log that a consumer has not acknowledged.", float64(c.Backlog), "consumer", c.Name)
+	}
+}
+
+// The labels of counter, gauge and describe are names and values in turn.
+
+func (out metricSink) counter(name, help string, value int64, labels ...string) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, labels...), prometheus.CounterValue, float64(value))
+}
+
+func (out metricSink) gauge(name, help string, value float64, labels ...string) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, labels...), prometheus.GaugeValue, value)
+}
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	fixed := prometheus.Labels{}
+	for pair := range slices.Chunk(labels, 2) {
+		fixed[pair[0]] = pair[1]
+	}
+	return prometheus.NewDesc("atmirror_"+name, help, nil, fixed)
+}
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,80 @@
+// Package server is a node's HTTP face: the protocol's reads, the feed, the
+// operator's routes, metrics and the status page. Every node answers for the
+// whole cluster, so it does not matter which one a request reaches.
+//
+// [Listener] owns the port and the checks that stand before every route, an
+// app's own included. [Server] holds the routes.
+package server
+
+import (
+	"context"
+	"embed"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+)
+
+//go:embed web
+var web embed.FS
+
+var okReply = map[string]string{"status": "ok"}
+
+// Server routes requests to one node.
+type Server struct {
+	// Mux takes further routes until the server is in use.
+	Mux *http.ServeMux
+
+	node    *engine.Node
+	log     *slog.Logger
+	history history
+	stop    context.CancelFunc
+	done    sync.WaitGroup
+}
+
+// New returns a node's routes. Close it before the node.
+func New(node *engine.Node, logger *slog.Logger) *Server {
+	s := &Server{Mux: http.NewServeMux(), node: node, log: logger}
+	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
+	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Log: node, Cluster: node.Cluster().ID(), Logger: logger})
+	s.xrpcRoutes()
+	s.adminRoutes()
+	s.statusRoutes()
+
+	pages, _ := fs.Sub(web, "web") // The name is valid.
+	s.Mux.Handle("GET /status/", http.FileServerFS(pages))
+	s.Mux.Handle("GET /ui/", http.FileServerFS(pages))
+
+	s.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	s.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	s.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.done.Go(func() { s.history.run(ctx, node) })
+	return s
+}
+
+func (s *Server) json(pattern string, fn httpjson.Handler) { s.Mux.Handle(pattern, explained(fn)) }
+
+// ServeHTTP sends the root to the status page, unless an app has claimed it.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/" {
+		if _, pattern := s.Mux.Handler(r); pattern == "" {
+			http.Redirect(w, r, "/status/", http.StatusFound)
+			return
+		}
+	}
+	s.Mux.ServeHTTP(w, r)
+}
+
+// Close stops the server's background work.
+func (s *Server) Close() {
+	s.stop()
+	s.done.Wait()
+}

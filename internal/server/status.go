@@ -1,0 +1,162 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/hosts"
+)
+
+const (
+	// surveyTimeout is short, because status matters most when calls hang.
+	surveyTimeout = 2 * time.Second
+	statusHosts   = 20
+)
+
+// Status is the reply of /v1/status. A part that could not be read is absent,
+// and is named by an alert.
+type Status struct {
+	// Balanced means that every shard has all its replicas, and leads are spread.
+	Balanced bool    `json:"balanced"`
+	Alerts   []Alert `json:"alerts"`
+	Now      Point   `json:"now"`
+
+	Repos     *engine.Progress     `json:"repos,omitempty"`
+	Hosts     *Hosts               `json:"hosts,omitempty"`
+	Consumers []Consumer           `json:"consumers,omitzero"`
+	Cluster   cluster.Status       `json:"cluster"`
+	Nodes     map[string]NodeStats `json:"nodes"`
+
+	unread []string
+}
+
+// NodeStats is one node's counters.
+type NodeStats struct {
+	engine.Stats
+	// DisconnectedSeconds is how long it has been without any relay.
+	DisconnectedSeconds float64 `json:"disconnected_s"`
+}
+
+// Hosts is totals over all hosts, and some of them in full.
+type Hosts struct {
+	hosts.Summary
+	Hosts []Host `json:"hosts"`
+}
+
+// Host is a host's allowance and listing, and the mirror's progress with its repos.
+type Host struct {
+	hosts.HostStatus
+	Mirrored engine.Counts `json:"mirrored"`
+}
+
+// Consumer is a consumer of the feed.
+type Consumer struct {
+	engine.Consumer
+	feed.Spec
+}
+
+func (s *Server) statusRoutes() {
+	s.json("GET /v1/status", func(r *http.Request) (any, error) { return s.status(r.Context()), nil })
+	s.json("GET /v1/history", func(*http.Request) (any, error) { return s.history.points(), nil })
+	s.json("GET /v1/consumers", func(r *http.Request) (any, error) { return s.consumers(r.Context()) })
+	s.json("GET /v1/hosts", func(r *http.Request) (_ any, err error) {
+		var q hosts.Query
+		if q.Limit, err = httpjson.Limit(r, statusHosts, 1000); err != nil {
+			return nil, err
+		}
+		if host := r.URL.Query().Get("host"); host != "" {
+			if q.Host, err = hosts.Name(host); err != nil {
+				return nil, httpjson.BadRequest("a host is an origin, like https://pds.example.com: %v", err)
+			}
+		}
+		return s.hosts(r.Context(), q)
+	})
+	s.Mux.Handle("GET /metrics", s.metrics())
+}
+
+func (s *Server) status(ctx context.Context) *Status {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	st := &Status{}
+	parts := []struct {
+		name string
+		read func() error
+		err  error
+	}{
+		{name: "cluster", read: func() (err error) {
+			st.Cluster, err = s.node.Cluster().Status(ctx)
+			return err
+		}},
+		{name: "repos", read: func() error {
+			progress, err := s.node.Progress(ctx)
+			if err == nil {
+				st.Repos = &progress
+			}
+			return err
+		}},
+		{name: "hosts", read: func() (err error) {
+			st.Hosts, err = s.hosts(ctx, hosts.Query{Limit: statusHosts})
+			return err
+		}},
+		{name: "consumers", read: func() (err error) {
+			st.Consumers, err = s.consumers(ctx)
+			return err
+		}},
+	}
+	var wg sync.WaitGroup
+	for i := range parts {
+		wg.Go(func() { parts[i].err = parts[i].read() })
+	}
+	wg.Wait()
+	for _, part := range parts {
+		if part.err != nil {
+			st.unread = append(st.unread, fmt.Sprintf("%s (%v)", part.name, part.err))
+		}
+	}
+	st.Now, st.Nodes = s.history.recent()
+	st.Balanced, st.Alerts = st.Cluster.Balanced, alerts(st)
+	return st
+}
+
+func (s *Server) hosts(ctx context.Context, q hosts.Query) (*Hosts, error) {
+	summary, err := s.node.Hosts().Hosts(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, h := range summary.Hosts {
+		names = append(names, h.Host)
+	}
+	progress, err := s.node.Progress(ctx, names...)
+	if err != nil {
+		return nil, err
+	}
+	reply := &Hosts{summary, []Host{}}
+	for _, h := range summary.Hosts {
+		reply.Hosts = append(reply.Hosts, Host{h, progress.Hosts[h.Host]})
+	}
+	return reply, nil
+}
+
+func (s *Server) consumers(ctx context.Context) ([]Consumer, error) {
+	all, err := s.node.Consumers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply := make([]Consumer, len(all))
+	for i, c := range all {
+		spec, err := feed.DecodeSpec(c.Spec)
+		if err != nil {
+			return nil, err
+		}
+		reply[i] = Consumer{c, spec}
+	}
+	return reply, nil
+}

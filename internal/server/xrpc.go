@@ -1,0 +1,230 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+// downloadStall ends a download whose reader has stopped, since it holds a
+// snapshot of the store open.
+const downloadStall = time.Minute
+
+// xrpcRoutes are the protocol's own reads. Like a PDS, they refuse with status
+// 400 and an error name.
+func (s *Server) xrpcRoutes() {
+	s.Mux.HandleFunc("GET /xrpc/com.atproto.sync.getRepo", s.getRepo)
+	s.json("GET /xrpc/com.atproto.sync.listRepos", s.listRepos)
+	s.json("GET /xrpc/com.atproto.sync.getLatestCommit", s.getLatestCommit)
+	s.json("GET /xrpc/com.atproto.sync.getRepoStatus", s.getRepoStatus)
+	s.json("GET /xrpc/com.atproto.repo.getRecord", s.getRecord)
+	s.json("GET /xrpc/com.atproto.repo.listRecords", s.listRecords)
+	s.json("/xrpc/{method}", func(r *http.Request) (any, error) {
+		return nil, httpjson.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "a mirror does not serve %s %s", r.Method, r.PathValue("method"))
+	})
+}
+
+func refuse(name, message string) error {
+	return httpjson.Errorf(http.StatusBadRequest, name, "%s", message)
+}
+
+func checkDID(did string) error {
+	if !atp.ValidDID(did) {
+		return httpjson.BadRequest("%.80q is not a DID, like did:plc:ewvi7nxzyoun6zhxrhs64oiz; handles are not resolved", did)
+	}
+	return nil
+}
+
+// knownRepo looks up the repo that a parameter names.
+func (s *Server) knownRepo(r *http.Request, parameter string) (engine.RepoInfo, error) {
+	did := r.URL.Query().Get(parameter)
+	if did == "" {
+		return engine.RepoInfo{}, httpjson.BadRequest("the parameter %s is required", parameter)
+	}
+	if err := checkDID(did); err != nil {
+		return engine.RepoInfo{}, err
+	}
+	repo, err := s.node.Repo(r.Context(), did)
+	if errors.Is(err, engine.ErrUnknownRepo) {
+		err = refuse("RepoNotFound", "the mirror does not know "+did)
+	}
+	return repo, err
+}
+
+// servedRepo is knownRepo for reads of content, which must be active and loaded.
+func (s *Server) servedRepo(r *http.Request, parameter string) (engine.RepoInfo, error) {
+	repo, err := s.knownRepo(r, parameter)
+	switch {
+	case err != nil:
+	case !repo.Active:
+		name, ok := map[string]string{
+			"takendown": "RepoTakendown", "suspended": "RepoSuspended", "deleted": "RepoNotFound", "untracked": "RepoNotFound",
+		}[repo.Status]
+		if !ok {
+			name = "RepoDeactivated"
+		}
+		err = refuse(name, "the account is "+repo.Status)
+	case !repo.Loaded:
+		err = refuse("RepoNotFound", "the mirror has not loaded this repo yet")
+	}
+	return repo, err
+}
+
+// getRepo ignores "since": the whole repo is a valid answer to any.
+func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
+	var car io.ReadCloser
+	repo, err := s.servedRepo(r, "did")
+	if err == nil {
+		car, err = s.node.Export(r.Context(), repo.DID)
+	}
+	if err != nil {
+		httpjson.WriteError(w, explain(err))
+		return
+	}
+	defer car.Close()
+	s.download(w, r, "application/vnd.ipld.car", func(out io.Writer) error {
+		_, err := io.Copy(out, car)
+		return err
+	})
+}
+
+// download streams what write produces. After a failure midway it breaks the
+// connection, so that a part cannot pass for the whole.
+func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, write func(io.Writer) error) {
+	w.Header().Set("Content-Type", contentType)
+	out := &stallWriter{w: w}
+	switch err := write(out); {
+	case err == nil:
+	case !out.began:
+		httpjson.WriteError(w, explain(err))
+	default:
+		s.log.Info("download cut short", "path", r.URL.Path, "err", err)
+		panic(http.ErrAbortHandler)
+	}
+}
+
+type stallWriter struct {
+	w     http.ResponseWriter
+	began bool
+}
+
+func (s *stallWriter) Write(p []byte) (int, error) {
+	s.began = true
+	if err := http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(downloadStall)); err != nil {
+		return 0, err
+	}
+	return s.w.Write(p)
+}
+
+type repoStatus struct {
+	DID    string  `json:"did"`
+	Head   atp.CID `json:"head,omitzero"`
+	Rev    atp.Rev `json:"rev,omitzero"`
+	Active bool    `json:"active"`
+	Status string  `json:"status,omitempty"`
+}
+
+func (s *Server) listRepos(r *http.Request) (any, error) {
+	limit, err := httpjson.Limit(r, 500, 1000)
+	if err != nil {
+		return nil, err
+	}
+	repos, cursor, err := s.node.ListRepos(r.Context(), r.URL.Query().Get("cursor"), limit)
+	reply := struct {
+		Cursor string       `json:"cursor,omitempty"`
+		Repos  []repoStatus `json:"repos"`
+	}{cursor, make([]repoStatus, len(repos))}
+	for i, repo := range repos {
+		reply.Repos[i] = repoStatus{repo.DID, repo.Head, repo.Rev, repo.Active, repo.Status}
+	}
+	return reply, err
+}
+
+func (s *Server) getLatestCommit(r *http.Request) (any, error) {
+	repo, err := s.servedRepo(r, "did")
+	return map[string]any{"cid": repo.Head, "rev": repo.Rev}, err
+}
+
+func (s *Server) getRepoStatus(r *http.Request) (any, error) {
+	repo, err := s.knownRepo(r, "did")
+	reply := repoStatus{DID: repo.DID, Active: repo.Active, Status: repo.Status}
+	if repo.Active {
+		reply.Rev = repo.Rev
+	}
+	return reply, err
+}
+
+type record struct {
+	URI   string          `json:"uri"`
+	CID   atp.CID         `json:"cid"`
+	Value json.RawMessage `json:"value"`
+	// CBOR holds a record that has no JSON form. Its value is then empty, so that
+	// one such record does not make a client refuse the page.
+	CBOR []byte `json:"value_cbor,omitempty"`
+}
+
+func newRecord(did string, e atp.Entry) record {
+	rec := record{URI: "at://" + did + "/" + e.Path, CID: e.CID}
+	var err error
+	if rec.Value, err = e.Record.AppendJSON(nil); err != nil {
+		rec.Value, rec.CBOR = json.RawMessage("{}"), e.Record
+	}
+	return rec
+}
+
+func (s *Server) getRecord(r *http.Request) (any, error) {
+	q := r.URL.Query()
+	path := q.Get("collection") + "/" + q.Get("rkey")
+	if !atp.ValidPath(path) {
+		return nil, httpjson.BadRequest("collection and rkey must be like app.bsky.feed.post and 3jzfcijpj2z2a")
+	}
+	repo, err := s.servedRepo(r, "repo")
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.node.Records(r.Context(), []engine.RecordRef{{DID: repo.DID, Path: path}})
+	if err != nil {
+		return nil, err
+	}
+	if cid := entries[0].CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
+		return nil, refuse("RecordNotFound", "there is no such record")
+	}
+	return newRecord(repo.DID, entries[0]), nil
+}
+
+// listRecords goes from the highest record key down, unless reversed.
+func (s *Server) listRecords(r *http.Request) (any, error) {
+	q := r.URL.Query()
+	if !atp.ValidNSID(q.Get("collection")) {
+		return nil, httpjson.BadRequest("collection must be like app.bsky.feed.post")
+	}
+	ascending, err := strconv.ParseBool(q.Get("reverse"))
+	if err != nil && q.Get("reverse") != "" {
+		return nil, httpjson.BadRequest("reverse must be true or false")
+	}
+	limit, err := httpjson.Limit(r, 50, 100)
+	if err != nil {
+		return nil, err
+	}
+	repo, err := s.servedRepo(r, "repo")
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.node.ListRecords(r.Context(), repo.DID, q.Get("collection"), q.Get("cursor"), limit, !ascending)
+	reply := struct {
+		Cursor  string   `json:"cursor,omitempty"`
+		Records []record `json:"records"`
+	}{Records: make([]record, len(entries))}
+	for i, e := range entries {
+		reply.Records[i] = newRecord(repo.DID, e)
+		_, reply.Cursor = atp.SplitPath(e.Path)
+	}
+	return reply, err
+}
