@@ -1,0 +1,57 @@
+package larkfeed
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/httpjson"
+)
+
+const accountPosts = 25
+
+type account struct {
+	DID string `json:"did"`
+	// Handle is what the DID document claims. Nobody has checked it.
+	Handle      string  `json:"handle,omitempty"`
+	DisplayName string  `json:"displayName,omitempty"`
+	Description string  `json:"description,omitempty"`
+	Records     int64   `json:"records"`
+	Followers   int64   `json:"followers"`
+	Posts       []*post `json:"posts"`
+}
+
+func (s service) account(r *http.Request) (any, error) {
+	ctx, did := r.Context(), r.PathValue("did")
+	repo, err := s.reader.Repo(ctx, did)
+	switch {
+	case errors.Is(err, atmirror.ErrUnknownRepo):
+		return nil, httpjson.Errorf(http.StatusNotFound, "AccountNotFound", "the mirror does not know this account")
+	case err != nil:
+		return nil, err
+	case repo.Active && !repo.Loaded:
+		return nil, httpjson.Errorf(http.StatusNotFound, "AccountNotFound", "the mirror has not loaded this account yet")
+	case !repo.Active:
+		return nil, httpjson.Errorf(http.StatusNotFound, "AccountInactive", "this account is not active")
+	}
+	a := account{DID: did, Handle: repo.Handle, Records: repo.Records, Posts: []*post{}}
+
+	c, err := s.count(ctx, subjects{Accounts: []string{did}})
+	if err != nil {
+		return nil, err
+	}
+	a.Followers = c.Accounts[did].Followers
+
+	profile, err := s.reader.Records(ctx, []atmirror.RecordRef{{DID: did, Path: "app.bsky.actor.profile/self"}})
+	if err != nil {
+		return nil, err
+	}
+	a.DisplayName, _ = profile[0].Record.Text("displayName")
+	a.Description, _ = profile[0].Record.Text("description")
+
+	entries, err := s.reader.ListRecords(ctx, did, posts, "", accountPosts, true)
+	for _, entry := range entries {
+		a.Posts = append(a.Posts, newPost(did, entry))
+	}
+	return a, err
+}

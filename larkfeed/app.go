@@ -1,0 +1,103 @@
+// Package larkfeed is a small social app on the engine's public API: exact counts
+// of likes, reposts, followers and records, and word search over posts.
+//
+// Its rows are most of what a backfill writes, so it keeps few, and short ones.
+// A like, repost or follow is one addition to a counter whose key is 24 bytes or
+// less. A post is one empty index entry of 12 bytes for each distinct word. No
+// text is stored: search reads it from the mirror, which also makes its results
+// exact although words are only hashed.
+//
+// Updates and deletes carry the old record, so every row is undone by the code
+// that made it, and backfill, live commits and repairs need no code of their own.
+package larkfeed
+
+import (
+	"context"
+
+	"github.com/larkfeed/atmirror"
+)
+
+// The collections that Larkfeed understands. It counts all others too.
+const (
+	posts   = "app.bsky.feed.post"
+	likes   = "app.bsky.feed.like"
+	reposts = "app.bsky.feed.repost"
+	follows = "app.bsky.graph.follow"
+)
+
+// Config registers the app. Raise the version when keys.go or words.go change.
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{}}
+
+type app struct{}
+
+func (app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
+	w := writer{batch: batch, change: change, key: make([]byte, 0, 64)}
+	for op := range change.Ops {
+		collection, rkey := op.Collection(), op.RKey()
+		if op.Action != atmirror.Create {
+			w.record(collection, rkey, op.Old, -1)
+		}
+		if op.Action != atmirror.Delete {
+			w.record(collection, rkey, op.Record, +1)
+		}
+	}
+	return nil
+}
+
+// writer holds the scratch space of one change.
+type writer struct {
+	batch  *atmirror.Batch
+	change *atmirror.Change
+	key    []byte
+	hashes []uint32
+}
+
+// record adds a record's rows (+1) or takes them away (-1).
+func (w *writer) record(collection, rkey string, record atmirror.Record, delta int64) {
+	w.key = collectionKey(w.key[:0], collection)
+	w.batch.Add(w.key, delta)
+	switch collection {
+	case likes:
+		w.reaction(likeTag, record, delta)
+	case reposts:
+		w.reaction(repostTag, record, delta)
+	case follows:
+		if did, ok := record.Text("subject"); ok {
+			w.key = accountKey(w.key[:0], did)
+			w.batch.Add(w.key, delta)
+		}
+	case posts:
+		w.post(rkey, record, delta)
+	}
+}
+
+func (w *writer) reaction(tag byte, record atmirror.Record, delta int64) {
+	if uri, ok := record.Text("subject", "uri"); ok {
+		w.key = postKey(w.key[:0], tag, uri)
+		w.batch.Add(w.key, delta)
+		if w.isNews(delta) {
+			w.batch.Append(w.key)
+		}
+	}
+}
+
+func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
+	text, _ := record.Text("text")
+	w.hashes = wordHashes(w.hashes[:0], text)
+	for _, hash := range w.hashes {
+		w.key = indexKey(w.key[:0], hash, rkey)
+		if delta > 0 {
+			w.batch.Index(w.key, nil)
+		} else {
+			w.batch.Unindex(w.key)
+		}
+	}
+	if w.isNews(delta) {
+		w.key = postKey(w.key[:0], postTag, postURI(w.change.DID, rkey))
+		w.batch.Append(w.key)
+	}
+}
+
+// isNews reports whether a record belongs in the log of recent activity, from
+// which the front page is made. What a backfill brings is history.
+func (w *writer) isNews(delta int64) bool { return delta > 0 && w.change.Kind == atmirror.Commit }

@@ -1,0 +1,118 @@
+package larkfeed
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"strings"
+
+	"github.com/larkfeed/atmirror"
+)
+
+// A counter's key, and an item of the log, starts with a tag. The usual subjects
+// follow packed: a did:plc in 15 bytes and a TID in 8. Any other is whatever a
+// stranger wrote, so it is hashed, under the upper-case tag. Packing accepts only
+// the one spelling that unpacking gives back, so no two subjects share a key.
+const (
+	likeTag       = 'l'
+	repostTag     = 'r'
+	postTag       = 'p'
+	followerTag   = 'f'
+	collectionTag = 'c'
+)
+
+const (
+	plcPrefix = "did:plc:"
+	plcChars  = 24
+	plcBytes  = 15
+	tidBytes  = 8
+	hashBytes = 4
+)
+
+var plcEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+func collectionKey(dst []byte, collection string) []byte {
+	return append(append(dst, collectionTag), collection...)
+}
+
+func accountKey(dst []byte, did string) []byte {
+	if key, ok := appendPLC(append(dst, followerTag), did); ok {
+		return key
+	}
+	return hashedKey(dst, followerTag, did)
+}
+
+func postKey(dst []byte, tag byte, uri string) []byte {
+	if did, rkey, ok := splitPostURI(uri); ok {
+		if tid := parseTID(rkey); tid != 0 {
+			if key, ok := appendPLC(append(dst, tag), did); ok {
+				return binary.BigEndian.AppendUint64(key, tid)
+			}
+		}
+	}
+	return hashedKey(dst, tag, uri)
+}
+
+// unpackPost returns the URI in a post's key, unless it was hashed.
+func unpackPost(key []byte) (uri string, ok bool) {
+	if len(key) != 1+plcBytes+tidBytes {
+		return "", false
+	}
+	tid := atmirror.Rev(binary.BigEndian.Uint64(key[1+plcBytes:]))
+	return postURI(plcPrefix+plcEncoding.EncodeToString(key[1:1+plcBytes]), tid.String()), true
+}
+
+func hashedKey(dst []byte, tag byte, subject string) []byte {
+	sum := sha256.Sum256([]byte(subject))
+	return append(append(dst, tag-'a'+'A'), sum[:]...)
+}
+
+func appendPLC(dst []byte, did string) ([]byte, bool) {
+	id, ok := strings.CutPrefix(did, plcPrefix)
+	if !ok || len(id) != plcChars {
+		return nil, false
+	}
+	// The decoder skips line ends, but then comes up short.
+	out, err := plcEncoding.AppendDecode(dst, []byte(id))
+	return out, err == nil && len(out)-len(dst) == plcBytes
+}
+
+// parseTID returns 0 for a record key that is not one.
+func parseTID(rkey string) uint64 {
+	tid, err := atmirror.ParseRev(rkey)
+	if err != nil {
+		return 0
+	}
+	return uint64(tid)
+}
+
+// indexKey orders a word's posts by time. A record key that is no TID sorts as
+// the oldest, and follows in full. The engine adds whose entry it is.
+func indexKey(dst []byte, wordHash uint32, rkey string) []byte {
+	tid := parseTID(rkey)
+	dst = binary.BigEndian.AppendUint64(wordPrefix(dst, wordHash), tid)
+	if tid == 0 {
+		dst = append(dst, rkey...)
+	}
+	return dst
+}
+
+func wordPrefix(dst []byte, wordHash uint32) []byte {
+	return binary.BigEndian.AppendUint32(dst, wordHash)
+}
+
+func indexedRKey(key []byte) string {
+	if tid := binary.BigEndian.Uint64(key[hashBytes:]); tid != 0 {
+		return atmirror.Rev(tid).String()
+	}
+	return string(key[hashBytes+tidBytes:])
+}
+
+func postURI(did, rkey string) string { return "at://" + did + "/" + posts + "/" + rkey }
+
+func splitPostURI(uri string) (did, rkey string, ok bool) {
+	rest, isAT := strings.CutPrefix(uri, "at://")
+	did, path, _ := strings.Cut(rest, "/")
+	rkey, isPost := strings.CutPrefix(path, posts+"/")
+	return did, rkey, isAT && isPost
+}

@@ -1,0 +1,32 @@
+package larkfeed
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/httpjson"
+)
+
+//go:embed web
+var web embed.FS
+
+// Routes adds Larkfeed's API and its page under /larkfeed/.
+func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
+	s := service{reader: engine.Reader(Config.Name), shards: engine.Shards()}
+	mux.Handle("GET /larkfeed/counts", httpjson.Handler(s.counts))
+	mux.Handle("POST /larkfeed/counts", httpjson.Handler(s.counts))
+	mux.Handle("GET /larkfeed/search", httpjson.Handler(s.search))
+	mux.Handle("GET /larkfeed/top", httpjson.Handler(s.top))
+	mux.Handle("GET /larkfeed/accounts/{did}", httpjson.Handler(s.account))
+
+	page, _ := fs.Sub(web, "web") // The name is valid.
+	mux.Handle("GET /larkfeed/", http.StripPrefix("/larkfeed", http.FileServerFS(page)))
+	mux.Handle("GET /{$}", http.RedirectHandler("/larkfeed/", http.StatusFound))
+}
+
+type service struct {
+	reader *atmirror.Reader
+	shards int
+}

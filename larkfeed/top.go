@@ -1,0 +1,93 @@
+package larkfeed
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+)
+
+const (
+	// recentBytes is how much of the log counts as "lately": about 10,000 likes,
+	// reposts and posts.
+	recentBytes = 256 << 10
+	// tagSample is how many of the newest posts are read for their hashtags.
+	tagSample = 500
+	topCount  = 10
+)
+
+type hashtag struct {
+	Tag   string `json:"tag"`
+	Posts int    `json:"posts"`
+}
+
+type frontPage struct {
+	Top      []*post   `json:"top"`
+	Latest   []*post   `json:"latest"`
+	Hashtags []hashtag `json:"hashtags"`
+	// Sampled is how many posts the hashtags were counted in.
+	Sampled int `json:"sampled"`
+}
+
+// top makes the front page from the log of recent activity. The log holds only
+// keys, and every post is read afresh, so nothing deleted or hidden is shown.
+func (s service) top(r *http.Request) (any, error) {
+	items, err := s.reader.Recent(r.Context(), recentBytes/s.shards)
+	if err != nil {
+		return nil, err
+	}
+	reactions := map[string]int{}
+	var fresh [][]byte
+	for _, item := range items {
+		if item[0] == postTag {
+			fresh = append(fresh, item)
+		} else if uri, ok := unpackPost(item); ok {
+			reactions[uri]++
+		}
+	}
+	var page frontPage
+	// Some of the leaders will be gone, or not loaded yet.
+	if page.Top, err = s.loadPresent(r.Context(), leaders(reactions, 5*topCount)); err != nil {
+		return nil, err
+	}
+	page.Top = first(page.Top, topCount)
+
+	slices.SortFunc(fresh, func(a, b []byte) int {
+		return cmp.Or(bytes.Compare(b[1+plcBytes:], a[1+plcBytes:]), bytes.Compare(a, b))
+	})
+	var uris []string
+	for _, item := range first(slices.CompactFunc(fresh, bytes.Equal), tagSample) {
+		uri, _ := unpackPost(item)
+		uris = append(uris, uri)
+	}
+	latest, err := s.loadPresent(r.Context(), uris)
+	if err != nil {
+		return nil, err
+	}
+	page.Latest, page.Sampled, page.Hashtags = first(latest, topCount), len(latest), topHashtags(latest)
+	return page, nil
+}
+
+func topHashtags(sample []*post) []hashtag {
+	uses := map[string]int{}
+	for _, p := range sample {
+		for _, tag := range hashtags(p.Text) {
+			uses[tag]++
+		}
+	}
+	top := []hashtag{}
+	for _, tag := range leaders(uses, topCount) {
+		top = append(top, hashtag{tag, uses[tag]})
+	}
+	return top
+}
+
+// leaders returns the n keys with the highest tallies, highest first.
+func leaders(tally map[string]int, n int) []string {
+	return first(slices.SortedFunc(maps.Keys(tally), func(a, b string) int {
+		return cmp.Or(cmp.Compare(tally[b], tally[a]), cmp.Compare(a, b))
+	}), n)
+}
+
+func first[T any](list []T, n int) []T { return list[:min(n, len(list))] }

@@ -1,0 +1,150 @@
+// @ts-check
+import { api, button, byID, duration, el, fill, keepFresh, link, meter, number, onSearch } from "../ui/dom.js";
+
+/**
+ * @typedef {import("../ui/dom.js").Child} Child
+ * @typedef {{uri: string, text: string, createdAt?: string}} Post
+ * @typedef {{likes: number, reposts: number}} Reactions
+ * @typedef {{top: Post[], latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
+ * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts: Post[]}} Account
+ */
+
+const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
+const pageSize = 25;
+const maxResults = 1000;
+let shown = pageSize;
+
+/** @type {(key: string, value: string) => string} */
+const place = (key, value) => `#${new URLSearchParams({ [key]: value })}`;
+
+/** @type {(text: string) => HTMLElement} */
+const note = (text) => el("p.muted", text);
+
+/**
+ * @param {string} did
+ * @returns {HTMLElement}
+ */
+function avatar(did) {
+  const hue = [...did].reduce((h, c) => (h * 31 + c.charCodeAt(0)) % 360, 0);
+  const node = el("div.avatar", did.slice(8, 10));
+  node.style.background = `linear-gradient(135deg, oklch(0.68 0.13 ${hue}), oklch(0.52 0.13 ${hue + 40}))`;
+  return node;
+}
+
+/**
+ * Links a post's hashtags, and marks the words that were searched for.
+ * @param {string} text
+ * @param {string[]} marked
+ * @returns {Child[]}
+ */
+function richText(text, marked) {
+  return text.slice(0, 3000).split(/((?<!\S)#[\p{L}\p{Nd}_]+|[\p{L}\p{Nd}]+)/u).map((piece, i) => {
+    const shownAs = marked.includes(piece.replace("#", "").toLowerCase()) ? el("mark", piece) : piece;
+    return i % 2 && piece.startsWith("#") ? link(place("q", piece), shownAs) : shownAs;
+  });
+}
+
+/**
+ * @param {Post[]} posts
+ * @param {string} empty what to say if there are none
+ * @param {string[]} [marked]
+ * @returns {Promise<Child[]>}
+ */
+async function postList(posts, empty, marked = []) {
+  if (!posts.length) return [note(empty)];
+  /** @type {{posts: Record<string, Reactions>}} */
+  const counts = await api("/larkfeed/counts", { posts: posts.map((p) => p.uri) });
+  return posts.map((post) => {
+    const did = post.uri.split("/")[2];
+    const { likes, reposts } = counts.posts[post.uri];
+    const age = (Date.now() - Date.parse(post.createdAt ?? "")) / 1000;
+    const when = age > 60 ? `${duration(age).replace(/\.\d/, "")} ago` : age > -60 && "just now";
+    return el("article.post",
+      link(place("account", did), avatar(did)),
+      el("div",
+        el("div.byline", link(place("account", did), el("span.mono", did)), el("span.muted", when)),
+        el("p.text", ...richText(post.text, marked)),
+        el("div.reactions.muted", tally("likes", likes), tally("reposts", reposts))));
+  });
+}
+
+/** @type {(plural: string, n: number) => HTMLElement} */
+const tally = (plural, n) => el(`span.${plural}`, el("b", number(n)), ` ${n === 1 ? plural.slice(0, -1) : plural}`);
+
+/**
+ * @param {FrontPage} front
+ * @param {boolean} latest
+ * @returns {Promise<Child[]>}
+ */
+async function frontView(front, latest) {
+  const tabs = [link("#", "Top right now"), link("#latest", "Latest")];
+  tabs[Number(latest)].ariaCurrent = "page";
+  return [el("nav", ...tabs), ...(await postList(latest ? front.latest : front.top, "Nothing yet. Posts appear here as the live stream brings them."))];
+}
+
+/**
+ * @param {string} q
+ * @returns {Promise<Child[]>}
+ */
+async function searchView(q) {
+  /** @type {{posts: Post[], cursor?: string}} */
+  const found = await api(`/larkfeed/search?${new URLSearchParams({ q, limit: String(shown) })}`);
+  const empty = found.cursor ? "No recent post has all these words." : "No post has all these words.";
+  const more = Boolean(found.cursor) && found.posts.length === shown && shown < maxResults;
+  return [
+    el("h2", `Posts with “${q}”`),
+    ...(await postList(found.posts, empty, q.toLowerCase().match(/[\p{L}\p{Nd}]+/gu) ?? [])),
+    more && el("div", button("Show more", () => { shown += pageSize; refresh(); })),
+  ];
+}
+
+/**
+ * @param {string} did
+ * @returns {Promise<Child[]>}
+ */
+async function accountView(did) {
+  /** @type {Account} */
+  const a = await api(`/larkfeed/accounts/${encodeURIComponent(did)}`);
+  const profile = el("div.profile", avatar(did), el("div",
+    el("h2", a.displayName || "Account"),
+    el("p.muted", el("span.mono", did), a.handle && ` · claims @${a.handle}`),
+    el("p.text", a.description),
+    el("div.reactions.muted", tally("followers", a.followers), tally("records", a.records), link(`/status/${place("repo", did)}`, "Sync state"))));
+  return [profile, ...(await postList(a.posts, "No posts."))];
+}
+
+/**
+ * @param {FrontPage} front
+ * @returns {Promise<void>}
+ */
+async function showSidebar(front) {
+  /** @type {{collections: Record<string, number>}} */
+  const { collections } = await api("/larkfeed/counts", { collections: Object.values(totals) });
+  fill("totals", ...Object.entries(totals).map(([name, nsid]) => el("div", el("div.figure", number(collections[nsid])), el("div.muted", name))));
+  fill("hashtags",
+    ...front.hashtags.map(({ tag, posts }) => el("div",
+      el("div.tag", link(place("q", `#${tag}`), `#${tag}`), el("span.muted", number(posts))),
+      meter(posts / front.hashtags[0].posts))),
+    note(front.hashtags.length ? `In the latest ${number(front.sampled)} posts.` : "None in the latest posts."));
+}
+
+/** @returns {Promise<void>} */
+async function refresh() {
+  const hash = location.hash;
+  const at = new URLSearchParams(hash.slice(1));
+  const [q, account] = [at.get("q"), at.get("account")];
+  /** @type {FrontPage} */
+  const front = await api("/larkfeed/top");
+  const view = q ? searchView(q) : account ? accountView(account) : frontView(front, at.has("latest"));
+  const [children] = await Promise.all([view.catch((error) => [note(error.message)]), showSidebar(front)]);
+  if (hash === location.hash) fill("view", ...children);
+}
+
+onSearch((text) => (text ? place(text.startsWith("did:") ? "account" : "q", text) : ""));
+onhashchange = () => {
+  shown = pageSize;
+  /** @type {HTMLInputElement} */ (byID("query")).value = new URLSearchParams(location.hash.slice(1)).get("q") ?? "";
+  scrollTo(0, 0);
+  refresh();
+};
+keepFresh(1500, refresh);
