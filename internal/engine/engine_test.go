@@ -43,7 +43,7 @@ func TestMirrorsAndFollowsAcrossARestart(t *testing.T) {
 func TestAccountLife(t *testing.T) {
 	w := newWorld(t, small(2, 20))
 	w.converge()
-	for i, kind := range []string{"deactivate", "takedown", "delete", "rotate", "migrate"} {
+	for i, kind := range []string{"deactivate", "takedown", "delete", "rotate-key", "migrate"} {
 		require.NoError(t, w.net.Inject(sim.Fault{Kind: kind, Repo: fmt.Sprint(i + 1)}))
 	}
 	w.converge(w.repos()[:5]...)
