@@ -243,8 +243,8 @@ func (l *Ledger) Backfill(started time.Time, traffic Span, fig Figures) {
 	fig["backfill_records"] = records
 	if records > 0 {
 		fig["backfill_first_s"], fig["backfill_s"] = first.Sub(started).Seconds(), last.Sub(started).Seconds()
+		fig["backfill_records_per_s"] = records / fig["backfill_s"]
 	}
-	fig.Ratio("backfill_records_per_s", records, last.Sub(started).Seconds())
 	length := traffic.To.Sub(traffic.From).Seconds()
 	fig.Ratio("backfill_under_traffic_records_per_s", during, length)
 	fig.Ratio("backfill_under_traffic_share", min(max(0, last.Sub(traffic.From).Seconds()), length), length)
