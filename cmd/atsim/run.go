@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
 
@@ -20,14 +21,15 @@ type runCmd struct {
 	Bin  string  `help:"The nodes' program. By default the scenario's app is built from this checkout." type:"existingfile"`
 	Dir  string  `help:"Keep the nodes' data and logs in this empty directory." type:"path"`
 
-	App        *string  `help:"Run larkfeed or atmirror in place of the file's app."`
-	Nodes      *int     `help:"Run this many nodes."`
-	Shards     *int     `help:"Create this many shards."`
-	Cores      *int     `help:"Pin each node to this many cores of its own; 0 does not pin."`
-	FirstCore  *int     `help:"The first core that --cores hands out."`
-	GoMaxProcs *int     `name:"gomaxprocs" help:"Each node's GOMAXPROCS."`
-	Env        []string `help:"Set NAME=value for every node." sep:"none"`
-	Untimed    bool     `help:"Skip the [speed] limits."`
+	App        *string       `help:"Run larkfeed or atmirror in place of the file's app."`
+	Nodes      *int          `help:"Run this many nodes."`
+	Shards     *int          `help:"Create this many shards."`
+	Cores      *int          `help:"Pin each node to this many cores of its own; 0 does not pin."`
+	FirstCore  *int          `help:"The first core that --cores hands out."`
+	GoMaxProcs *int          `name:"gomaxprocs" help:"Each node's GOMAXPROCS."`
+	Env        []string      `help:"Set NAME=value for every node." sep:"none"`
+	Converge   *sim.Duration `help:"Give up after waiting this long for repos to match their hosts."`
+	Untimed    bool          `help:"Skip the [speed] limits."`
 
 	Attach   []string `help:"Judge nodes that you start yourself, at these HTTP addresses." placeholder:"HOST:PORT"`
 	Password string   `help:"The attached nodes' password." env:"ATMIRROR_PASSWORD"`
@@ -54,6 +56,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	override(&s.Cluster.Cores, c.Cores)
 	override(&s.Cluster.FirstCore, c.FirstCore)
 	override(&s.Cluster.GoMaxProcs, c.GoMaxProcs)
+	override(&s.Check.Converge, c.Converge)
 	override(&s.Network.Address, c.Address)
 	override(&s.Network.BasePort, c.BasePort)
 
