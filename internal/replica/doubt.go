@@ -190,7 +190,6 @@ func (g *group) endHearing() {
 	}
 	g.publishHardState()
 	g.scheduleCampaign(0)
-	g.maybeCampaign()
 }
 
 func (g *group) setFloor() {

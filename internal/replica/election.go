@@ -114,7 +114,6 @@ func (g *group) tickFollower(now int64) {
 		g.setFloor()
 		g.ask()
 	}
-	g.maybeCampaign()
 }
 
 // followers returns the leader's view of the other replicas.
@@ -176,12 +175,13 @@ func (g *group) backOff() {
 }
 
 func (g *group) maybeCampaign() {
-	if g.leader != 0 || g.host.now() < g.campaignAt || !g.mayLead() || g.applied.Index < g.members.Since {
+	if g.leader != 0 || g.doubt.hearing || g.host.now() < g.campaignAt || !g.mayLead() || g.applied.Index < g.members.Since {
 		return
 	}
 	g.campaigns++
 	g.backOff()
 	must(g.node.Campaign())
+	g.advance()
 }
 
 func (g *group) mayLead() bool {

@@ -293,7 +293,7 @@ var faults = []struct {
 		m := tr.pick()
 		old := m.up().ID()
 		crash(killed, m)
-		m.fs = vfs.NewCrashableMem()
+		m.fs = newDisk()
 		tr.boot(m)
 		tr.copies[m] = m.disk(killed)
 		for group := range uint16(faultGroups) {
@@ -336,7 +336,7 @@ func runTrial(t *testing.T, seed uint64) {
 		tr.histories[g] = &history{t: t, links: map[int]string{}}
 	}
 	for range tr.replicas + 1 {
-		tr.boot(tr.addOn(vfs.NewCrashableMem(), "/node"))
+		tr.boot(tr.addOn(newDisk(), "/node"))
 	}
 	found(t, faultGroups, tr.machines[:tr.replicas]...)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -294,6 +294,7 @@ func (g *group) settle() {
 		g.tick(now)
 		g.advance()
 	}
+	g.maybeCampaign()
 	g.beginFetch()
 	g.beginLead()
 	g.propose()

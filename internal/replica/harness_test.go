@@ -96,7 +96,7 @@ func (net *network) addOn(fs vfs.FS, dir string) *machine {
 // add starts n machines with empty disks.
 func (net *network) add(n int) (added []*machine) {
 	for range n {
-		m := net.addOn(vfs.NewCrashableMem(), "/node")
+		m := net.addOn(newDisk(), "/node")
 		m.start()
 		added = append(added, m)
 	}
@@ -365,6 +365,12 @@ func (net *network) onLeader(group uint16, fn func(context.Context, *node) error
 		return fn(ctx, m.up()) == nil
 	})
 }
+
+func transferTo(m *machine) func(context.Context, *node) error {
+	return func(ctx context.Context, n *node) error { return n.Transfer(ctx, 0, m.up().ID()) }
+}
+
+func newDisk() *vfs.MemFS { return vfs.NewCrashableMem() }
 
 func key(group uint16, name string) []byte {
 	return append([]byte{byte(group >> 8), byte(group), 1}, name...)

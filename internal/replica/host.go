@@ -56,7 +56,7 @@ type Host struct {
 	cluster string
 
 	spawnMu sync.Mutex // orders spawn and cancel
-	running sync.WaitGroup
+	workers sync.WaitGroup
 	closed  sync.Once
 }
 
@@ -118,20 +118,27 @@ func (h *Host) load() error {
 // answered at the join addresses: each replica hears them too before it votes, which exposes a disk
 // so old that it believes it is alone.
 func (h *Host) Start(witnesses ...uint64) {
+	if h.startGroups(witnesses) {
+		h.spawn(func() { h.every(1, h.tick) })
+		h.spawn(func() { h.every(1, h.ping) })
+		h.spawn(func() { h.every(1, h.checkHealth) })
+		h.spawn(func() { h.every(5, h.tidy) })
+	}
+}
+
+// startGroups reports whether this is the first start.
+func (h *Host) startGroups(witnesses []uint64) bool {
 	h.adminMu.Lock()
 	defer h.adminMu.Unlock()
 	if h.started.Swap(true) {
-		return
+		return false
 	}
 	h.checkHealth()
 	for _, g := range h.allGroups() {
 		g.doubt.witnesses = slices.Clone(witnesses)
 		g.start()
 	}
-	h.spawn(func() { h.every(1, h.tick) })
-	h.spawn(func() { h.every(1, h.ping) })
-	h.spawn(func() { h.every(1, h.checkHealth) })
-	h.spawn(func() { h.every(5, h.tidy) })
+	return true
 }
 
 // Close stops every group, waits for OnLead calls to return, and flushes the data store.
@@ -140,7 +147,7 @@ func (h *Host) Close() (err error) {
 		h.spawnMu.Lock()
 		h.cancel()
 		h.spawnMu.Unlock()
-		h.running.Wait()
+		h.workers.Wait()
 		h.adminMu.Lock()
 		defer h.adminMu.Unlock()
 		h.snapshots.expire(math.MaxInt64)
@@ -159,20 +166,20 @@ func (h *Host) spawn(fn func()) bool {
 		return false
 	}
 	go func() {
-		defer h.running.Done()
+		defer h.workers.Done()
 		fn()
 	}()
 	return true
 }
 
-// enter makes Close wait for h.running.Done, unless the Host is closing.
+// enter makes Close wait for h.workers.Done, unless the Host is closing.
 func (h *Host) enter() bool {
 	h.spawnMu.Lock()
 	defer h.spawnMu.Unlock()
 	if h.ctx.Err() != nil {
 		return false
 	}
-	h.running.Add(1)
+	h.workers.Add(1)
 	return true
 }
 
@@ -189,6 +196,8 @@ func (h *Host) flush(ctx context.Context) error {
 		return fmt.Errorf("flushing the data store: %w", ctx.Err())
 	}
 }
+
+func (h *Host) running() bool { return h.started.Load() && h.ctx.Err() == nil }
 
 func (h *Host) now() int64 { return h.ticks.Load() }
 

@@ -167,7 +167,7 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 		return err
 	}
 	// A batch for another id is for the node that had this address before.
-	if e.to != h.id || from == h.id || !h.started.Load() || h.ctx.Err() != nil {
+	if e.to != h.id || from == h.id || !h.running() {
 		return nil
 	}
 	p := h.peer(from)

@@ -16,6 +16,7 @@ import (
 type probes struct {
 	wanted   atomic.Bool
 	sent     atomic.Uint64 // the number of the last probe
+	sentAt   int64         // it belongs to the control lane's goroutine
 	answered atomic.Pointer[probeAnswer]
 }
 
@@ -27,16 +28,21 @@ type probeAnswer struct {
 // probe has the peer probed soon, and returns the lowest number that such a probe can have.
 func (p *peer) probe() uint64 {
 	number := p.probes.sent.Load() + 1
-	p.probes.wanted.Store(true)
-	p.lanes[LaneControl].wake.raise()
+	if !p.probes.wanted.Swap(true) {
+		p.lanes[LaneControl].wake.raise()
+	}
 	return number
 }
 
-// withProbe adds a probe to a batch that is about to go, if one is wanted.
+// withProbe adds a probe to a batch that is about to go, if one is wanted. While one is unanswered,
+// callers gather for the next.
 func (p *peer) withProbe(messages []message) []message {
-	if !p.probes.wanted.Swap(false) {
+	a, now := p.probes.answered.Load(), p.host.now()
+	inFlight := p.probes.sent.Load() > 0 && (a == nil || a.number != p.probes.sent.Load()) && now == p.probes.sentAt
+	if inFlight || !p.probes.wanted.Swap(false) {
 		return messages
 	}
+	p.probes.sentAt = now
 	return append(messages, message{Message: &pb.Message{Type: msgProbe.Enum(), Term: &p.host.boot, Index: new(p.probes.sent.Add(1))}})
 }
 
@@ -59,6 +65,9 @@ func (p *peer) noteTerms(m *pb.Message) {
 		answer.terms[group] = r.varint()
 	}
 	p.probes.answered.Store(answer)
+	if p.probes.wanted.Load() {
+		p.lanes[LaneControl].wake.raise()
+	}
 	p.host.probed.fire()
 }
 

@@ -108,7 +108,7 @@ func (h *Host) during(ctx context.Context, fn func(context.Context) error) error
 	if !h.enter() {
 		return ErrClosed
 	}
-	defer h.running.Done()
+	defer h.workers.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()

@@ -34,7 +34,12 @@ func dataSpan(group uint16) (lower, upper []byte) {
 }
 
 // checkBatch refuses a batch that is malformed or that reaches outside its group.
-func checkBatch(group uint16, repr []byte) error {
+func checkBatch(group uint16, repr []byte) (err error) {
+	defer func() {
+		if recover() != nil { // Pebble's reader panics on a batch that ends right after a key.
+			err = pebble.ErrInvalidBatch
+		}
+	}()
 	header, ok := batchrepr.ReadHeader(repr)
 	if !ok {
 		return pebble.ErrInvalidBatch
