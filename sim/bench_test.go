@@ -19,14 +19,18 @@ func heapMB() float64 {
 	return float64(stats.HeapAlloc) / 1e6
 }
 
-// BenchmarkStream plays 200,000 frames of real size a second to one consumer, for 10 seconds.
+// BenchmarkStream plays frames of real size to one consumer.
 func BenchmarkStream(b *testing.B) {
-	const rate, seconds = 200_000, 10
+	b.Run("15k", func(b *testing.B) { benchmarkStream(b, 15_000, 60) })
+	b.Run("200k", func(b *testing.B) { benchmarkStream(b, 200_000, 10) })
+}
+
+func benchmarkStream(b *testing.B, rate, seconds int) {
 	for b.Loop() {
 		n := mustStart(b, Config{
-			Seed: uint64(time.Now().Unix()), Repos: ReposConfig{Count: 100_000},
+			Seed: uint64(time.Now().Unix()), Repos: ReposConfig{Count: 100_000, Active: 1000},
 			Relay:   RelayConfig{QueueFrames: rate},
-			Traffic: []Phase{{Rate: rate, For: Duration(seconds * time.Second)}},
+			Traffic: []Phase{{Rate: float64(rate), For: Duration(seconds) * Duration(time.Second)}},
 		})
 		stream, start := subscribe(b, n.RelayURL(), ""), time.Now()
 		go n.Play(b.Context()) //nolint:errcheck // The consumer would starve.
@@ -80,6 +84,20 @@ func BenchmarkExports(b *testing.B) {
 	b.ReportMetric(float64(n.Stats().ExportRecords)/b.Elapsed().Seconds(), "records/s")
 }
 
+// BenchmarkBigExport downloads one repo of 2 GB.
+func BenchmarkBigExport(b *testing.B) {
+	n := mustStart(b, Config{Repos: ReposConfig{BigRecords: 6_000_000}})
+	for b.Loop() {
+		resp, err := http.Get(n.Repo(0).url("getRepo"))
+		require.NoError(b, err)
+		size, err := io.Copy(io.Discard, resp.Body)
+		require.NoError(b, err)
+		resp.Body.Close()
+		b.SetBytes(size)
+	}
+	b.ReportMetric(heapMB(), "heap-MB")
+}
+
 // BenchmarkStart starts 4M repos on 1,000 hosts, with 5,000 of them active at real size.
 func BenchmarkStart(b *testing.B) {
 	for b.Loop() {
@@ -118,4 +136,14 @@ func TestShapeIsRealistic(t *testing.T) {
 	require.InEpsilon(t, 213, size/records, 0.03)
 	require.InEpsilon(t, 80, packed/records, 0.04)
 	require.InEpsilon(t, 470_000/340, meanRecords, 0.1)
+}
+
+// BenchmarkDirectoryExport reads pages of 1,000 operations one after another, as a follower does.
+func BenchmarkDirectoryExport(b *testing.B) {
+	n := mustStart(b, Config{Repos: ReposConfig{Count: exportPage}})
+	for b.Loop() {
+		_, err := fetch(b.Context(), n.DirectoryURL()+"/export?after=0")
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.N*exportPage)/b.Elapsed().Seconds(), "operations/s")
 }

@@ -163,7 +163,10 @@ func (d *directory) lookup(x *exchange, did string, index int) {
 	}
 }
 
-const exportPage = 1000
+const (
+	exportPage   = 1000
+	linesPerTask = 125
+)
 
 // export serves the sequenced form of the log. Seq 1 is the first operation.
 func (d *directory) export(x *exchange) {
@@ -181,24 +184,33 @@ func (d *directory) export(x *exchange) {
 	first := int64(len(d.net.slots))
 	end := first + int64(sort.Search(len(log), func(i int) bool { return log[i].at.After(now) }))
 
-	var lines [][]byte
-	for i := after; i < end && i-after < min(count, exportPage); i++ {
-		var op *operation
-		if i < first {
-			op = d.genesis(d.net.scatter(int(i)))
-		} else {
-			op = log[i-first]
-		}
-		signed, cid := d.sign(op)
-		line, _ := json.Marshal(sequencedOp{
-			Type: "sequenced_op", Seq: i + 1, DID: d.net.plcDID(op.repo), CID: cid.String(),
-			CreatedAt: op.at.UTC().Format("2006-01-02T15:04:05.000Z"), Operation: signed,
+	// A follower reads one page at a time, and each line needs a public key, so the cores share a page.
+	lines := make([][]byte, max(0, min(end-after, count, exportPage)))
+	var group sync.WaitGroup
+	for from := 0; from < len(lines); from += linesPerTask {
+		group.Go(func() {
+			for i := from; i < min(from+linesPerTask, len(lines)); i++ {
+				if pos := after + int64(i); pos < first {
+					lines[i] = d.line(pos+1, d.genesis(d.net.scatter(int(pos))))
+				} else {
+					lines[i] = d.line(pos+1, log[pos-first])
+				}
+			}
 		})
-		lines = append(lines, line)
 	}
+	group.Wait()
 	x.line.records = int32(len(lines))
 	x.Header().Set("Content-Type", "application/jsonlines")
 	_, _ = x.Write(bytes.Join(lines, []byte("\n")))
+}
+
+func (d *directory) line(seq int64, op *operation) []byte {
+	signed, cid := d.sign(op)
+	line, _ := json.Marshal(sequencedOp{ // strings always encode
+		Type: "sequenced_op", Seq: seq, DID: d.net.plcDID(op.repo), CID: cid.String(),
+		CreatedAt: op.at.UTC().Format("2006-01-02T15:04:05.000Z"), Operation: signed,
+	})
+	return line
 }
 
 type sequencedOp struct {

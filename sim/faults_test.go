@@ -127,7 +127,7 @@ func TestWhatRepoFaultsSend(t *testing.T) {
 
 func TestOddRecordsBreakTheDataModel(t *testing.T) {
 	n := mustStart(t, small())
-	r := mustInject(t, n, Fault{Kind: "odd-record", Repo: "1", Count: 4})
+	r := mustInject(t, n, Fault{Kind: "odd-record", Repo: "1", Count: 5})
 	records, _ := r.Records(r.State().Rev)
 	var odd [][]byte
 	for record := range records {
@@ -138,8 +138,8 @@ func TestOddRecordsBreakTheDataModel(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	require.Len(t, odd, 4)
-	for i, mark := range []string{"odd\xfb", " \xff\xfe", " \x00", strings.Repeat("\x81", 1000)} {
+	require.Len(t, odd, 5)
+	for i, mark := range []string{"odd\xfb", " \xff\xfe", " \x00", strings.Repeat("\x81", 1000), "\x1819"} {
 		require.Contains(t, string(odd[i]), mark)
 	}
 }

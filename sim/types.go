@@ -61,7 +61,7 @@ type Record struct {
 	Bytes      []byte // DAG-CBOR
 	Subject    []byte // the URI that a like or repost names, or the DID that a follow names
 	Text       []byte // a post's text
-	Odd        bool   // the record holds a float, bad UTF-8, NUL or deep nesting
+	Odd        bool   // the record holds a float, bad UTF-8, NUL, deep nesting or a false date
 }
 
 // Account statuses.

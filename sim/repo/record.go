@@ -23,7 +23,8 @@ const (
 	BadUTF8
 	NUL
 	DeepNesting
-	NumOddities = DeepNesting
+	FalseDate
+	NumOddities = FalseDate
 )
 
 const oddClock = 512
@@ -163,6 +164,9 @@ func (g *generator) post(odd Oddity, key Key) {
 		g.reference()
 		g.b = append(g.b, "\x66parent"...)
 		g.reference()
+	}
+	if odd == FalseDate {
+		key = NewKey(Post, 0) // dates it to the start of Unix time
 	}
 	g.createdAt(key)
 	g.from, g.to = from, to
