@@ -141,3 +141,17 @@ func TestAppliedEntriesAreFlushedUnasked(t *testing.T) {
 		return it.First()
 	})
 }
+
+func TestSmallFirstMemtablesAreNoStrain(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t)
+	net.options = func() *pebble.Options { return &pebble.Options{MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4} }
+	n, err := net.addOn(newDisk(), "/node").open()
+	require.NoError(t, err)
+	defer n.close()
+	for n.db.Metrics().MemTable.Count < strainedMemtables {
+		require.NoError(t, n.db.Set(key(0, "a"), make([]byte, bulkBytes), pebble.NoSync))
+	}
+	n.checkHealth()
+	require.Empty(t, n.Health().Strain)
+}

@@ -165,12 +165,18 @@ func (g *group) scheduleCampaign(wait int64) {
 		}
 		wait += staggerTicks * int64((turn+len(voters)-first)%len(voters))
 	}
+	if g.favourite != 0 && g.favourite != g.host.id {
+		wait += silentTicks // The favourite's first try may reach voters that are still hearing.
+	}
 	g.campaignAt = g.host.now() + wait
 }
 
 // backOff waits longer after each failed campaign, as a slow disk needs time to record its vote.
 func (g *group) backOff() {
 	span := int64(2*staggerTicks) << min(g.campaigns/2, 2)
+	if g.favourite == g.host.id && g.campaigns < 3 && g.role != raft.StateCandidate {
+		span = 1
+	}
 	g.campaignAt = g.host.now() + span + rand.Int64N(span)
 }
 
