@@ -71,9 +71,6 @@ type Config struct {
 	// DeadAfter is how long a node may be silent before it is replaced. Zero means 5 minutes.
 	DeadAfter time.Duration
 
-	// Restore, if set, is a backup from which an empty node founds a new cluster.
-	Restore io.Reader
-
 	// CacheBytes is the size of the block cache. Zero picks the default.
 	CacheBytes int64
 	// Logger defaults to [slog.Default].
@@ -102,6 +99,16 @@ func (c Config) Validate() error {
 	return errors.Join(errs...)
 }
 
+func (c Config) engine() engine.Config {
+	return engine.Config{
+		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom,
+		Chosen: c.Chosen || len(c.DIDs) > 0, DIDs: c.DIDs, Collections: c.Collections,
+		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes,
+		Apps: c.Apps, NewConsumer: feed.NewApp, Logger: c.Logger,
+	}
+}
+
 // checkURL leaves the URL out of its error, since it may hold a password.
 func checkURL(what, text string, schemes ...string) error {
 	if u, err := url.Parse(text); err == nil && u.Hostname() != "" && slices.Contains(schemes, u.Scheme) {
@@ -128,13 +135,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	node, err := engine.Start(ctx, engine.Config{
-		Dir: cfg.Dir, Relays: cfg.Relays, PLC: cfg.PLC, AllowNet: cfg.AllowNet, SeedFrom: cfg.SeedFrom,
-		Chosen: cfg.Chosen || len(cfg.DIDs) > 0, DIDs: cfg.DIDs, Collections: cfg.Collections,
-		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
-		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, CacheBytes: cfg.CacheBytes, Restore: cfg.Restore,
-		Apps: cfg.Apps, NewConsumer: feed.NewApp, Logger: logger,
-	})
+	node, err := engine.Start(ctx, cfg.engine())
 	if err != nil {
 		listener.Close()
 		return nil, err
@@ -151,6 +152,18 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	}
 	listener.Serve(srv)
 	return e, nil
+}
+
+// Restore founds a new cluster from a backup, in an empty cfg.Dir, and returns once
+// every shard is in place. It uses only the directory and the cluster settings;
+// Start then runs the node.
+func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
+	if cfg.Dir == "" {
+		return errors.New("a restore needs a data directory")
+	}
+	c := cfg.engine()
+	c.Restore = backup
+	return engine.Restore(ctx, c)
 }
 
 // Addr returns the HTTP address, as host:port.

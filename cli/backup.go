@@ -2,19 +2,22 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 
+	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/cluster"
 )
 
 type backupCmd struct {
 	client
-	File  string `arg:"" help:"Where to write it; - is standard output."`
-	Force bool   `help:"Replace the file if it exists."`
+	File    string `arg:"" help:"Where to write it; - is standard output."`
+	Salvage bool   `help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
+	Force   bool   `help:"Replace the file if it exists."`
 }
 
 // Run checks the backup as it arrives, and gives the file its name only once it
@@ -52,7 +55,11 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 }
 
 func (c *backupCmd) copyTo(ctx context.Context, w io.Writer) error {
-	body, err := c.open(ctx, http.MethodGet, "/v1/backup", nil)
+	path := "/v1/backup"
+	if c.Salvage {
+		path += "?salvage=1"
+	}
+	body, err := c.open(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
@@ -68,14 +75,31 @@ type restoreCmd struct {
 	File string `arg:"" help:"The backup; - is standard input."`
 }
 
-func (c *restoreCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
-	if c.File == "-" {
-		return c.serve(ctx, p, logs, os.Stdin)
+func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs logOutput) (err error) {
+	if c.Data == "" {
+		return usageError{errors.New("missing --data, the empty directory to restore into")}
 	}
-	f, err := os.Open(c.File)
-	if err != nil {
+	backup := os.Stdin
+	if c.File != "-" {
+		if backup, err = os.Open(c.File); err != nil {
+			return err
+		}
+		defer backup.Close()
+	}
+	// A pipe can be checked only as it is restored.
+	if start, err := backup.Seek(0, io.SeekCurrent); err == nil {
+		if _, err := cluster.VerifyBackup(backup); err != nil {
+			return fmt.Errorf("%s: %w", c.File, err)
+		}
+		if _, err := backup.Seek(start, io.SeekStart); err != nil {
+			return err
+		}
+	}
+	cfg := c.plain(p)
+	cfg.Logger = c.logger(logs)
+	if err := atmirror.Restore(ctx, cfg, backup); err != nil {
 		return err
 	}
-	defer f.Close()
-	return c.serve(ctx, p, logs, f)
+	_, err = fmt.Fprintf(out, "Restored. Start the node with `%s run`.\n", p.Name)
+	return err
 }

@@ -57,7 +57,7 @@ type commands struct {
 	Apps      appsCmd      `cmd:"" help:"List or drop the state of Go apps."`
 	Cluster   clusterCmd   `cmd:"" help:"List, drain or remove nodes."`
 	Backup    backupCmd    `cmd:"" help:"Save a running cluster to a file."`
-	Restore   restoreCmd   `cmd:"" help:"Run an empty node that founds a cluster from a backup."`
+	Restore   restoreCmd   `cmd:"" help:"Found a new cluster from a backup."`
 }
 
 // usageError is a mistake in the command line or the settings.

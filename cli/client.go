@@ -74,8 +74,8 @@ func (c client) call(ctx context.Context, method, path string, in, out any) erro
 }
 
 // order is call for a request that changes something. It says so when that worked.
-func (c client) order(ctx context.Context, out io.Writer, method, path string, in any, outcome string) error {
-	if err := c.call(ctx, method, path, in, nil); err != nil {
+func (c client) order(ctx context.Context, out io.Writer, method, path, outcome string) error {
+	if err := c.call(ctx, method, path, nil, nil); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintln(out, outcome)

@@ -48,7 +48,7 @@ type dropConsumerCmd struct {
 }
 
 func (c *dropConsumerCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodDelete, "/v1/consumers/"+url.PathEscape(c.Name), nil, "The consumer is gone.")
+	return c.order(ctx, out, http.MethodDelete, "/v1/consumers/"+url.PathEscape(c.Name), "The consumer is gone.")
 }
 
 type appsCmd struct {
@@ -73,5 +73,5 @@ type dropAppCmd struct {
 }
 
 func (c *dropAppCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodDelete, "/v1/apps/"+url.PathEscape(c.Name), nil, "The app's state is gone.")
+	return c.order(ctx, out, http.MethodDelete, "/v1/apps/"+url.PathEscape(c.Name), "The app's state is gone.")
 }

@@ -52,9 +52,9 @@ type resyncCmd struct {
 
 func (c *resyncCmd) Run(ctx context.Context, out io.Writer) error {
 	if strings.HasPrefix(c.Target, "did:") {
-		return c.order(ctx, out, http.MethodPost, "/v1/repos/"+url.PathEscape(c.Target)+"/resync", nil, "The repo will be fetched again.")
+		return c.order(ctx, out, http.MethodPost, "/v1/repos/"+url.PathEscape(c.Target)+"/resync", "The repo will be fetched again.")
 	}
-	return c.order(ctx, out, http.MethodPost, "/v1/hosts/resync?host="+url.QueryEscape(c.Target), nil, "The host's repos will be fetched again, within its rate limit.")
+	return c.order(ctx, out, http.MethodPost, "/v1/hosts/resync?host="+url.QueryEscape(c.Target), "The host's repos will be fetched again, within its rate limit.")
 }
 
 // didList holds the arguments of a command about some repos.

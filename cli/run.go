@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/netip"
 	"strings"
@@ -41,15 +40,11 @@ type runCmd struct {
 }
 
 func (c *runCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
-	return c.serve(ctx, p, logs, nil)
-}
-
-func (c *runCmd) serve(ctx context.Context, p *Program, logs logOutput, backup io.Reader) error {
 	cfg, err := c.config(p)
 	if err != nil {
 		return usageError{err}
 	}
-	cfg.Logger, cfg.Restore = c.logger(logs), backup
+	cfg.Logger = c.logger(logs)
 	engine, err := atmirror.Start(ctx, cfg)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -67,8 +62,9 @@ func (c *runCmd) serve(ctx context.Context, p *Program, logs logOutput, backup i
 	return errors.Join(err, engine.Close())
 }
 
-func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
-	cfg = atmirror.Config{
+// plain returns the settings that need no checking here.
+func (c *runCmd) plain(p *Program) atmirror.Config {
+	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache),
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom),
 		Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
@@ -76,6 +72,10 @@ func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,
 		Apps: p.Apps, Routes: p.Routes,
 	}
+}
+
+func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
+	cfg = c.plain(p)
 	var missing []string
 	for _, need := range []struct {
 		flag  string

@@ -124,19 +124,25 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-// wire makes the parts that must exist before the cluster starts.
-func (n *Node) wire() {
-	cfg, env := n.cfg, n.env
+// member describes the node to its cluster.
+func (cfg *Config) member(db *pebble.DB) cluster.Config {
 	var apps []string
 	for _, a := range cfg.Apps {
 		apps = append(apps, fmt.Sprintf("%s@%d", a.Name, a.Version))
 	}
-	n.cluster = cluster.New(cluster.Config{
-		Dir: cfg.Dir, FS: cfg.FS, DB: n.db, DataFormat: store.Format, Logger: cfg.Logger,
+	return cluster.Config{
+		Dir: cfg.Dir, FS: cfg.FS, DB: db, DataFormat: store.Format, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
-		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Restore: cfg.Restore,
-		Apps: apps, OnLead: n.lead,
-	})
+		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Restore: cfg.Restore, Apps: apps,
+	}
+}
+
+// wire makes the parts that must exist before the cluster starts.
+func (n *Node) wire() {
+	cfg, env := n.cfg, n.env
+	member := cfg.member(n.db)
+	member.OnLead = n.lead
+	n.cluster = cluster.New(member)
 	trusted := []string{cfg.PLC}
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)

@@ -40,7 +40,11 @@ func (s *Server) adminRoutes() {
 		return okReply, nil
 	})
 	s.Mux.HandleFunc("GET /v1/backup", func(w http.ResponseWriter, r *http.Request) {
-		s.download(w, r, "application/octet-stream", func(out io.Writer) error { return c.Backup(r.Context(), out) })
+		backup := c.Backup
+		if r.URL.Query().Get("salvage") == "1" {
+			backup = c.Salvage
+		}
+		s.download(w, r, "application/octet-stream", func(out io.Writer) error { return backup(r.Context(), out) })
 	})
 }
 

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/firehose"
+)
+
+type results = map[string]cluster.Result[engine.Stats]
+
+func reading(started, commits int64, connected bool) cluster.Result[engine.Stats] {
+	return cluster.Result[engine.Stats]{Resp: engine.Stats{
+		Started: time.Unix(started, 0), Commits: commits, Lag: []int64{0, commits}, Streams: []firehose.Status{{Connected: connected}},
+	}}
+}
+
+func TestHistoryRidesOutRestartsAndSilence(t *testing.T) {
+	var h history
+	for i, b := range []cluster.Result[engine.Stats]{
+		reading(0, 1000, true), reading(0, 1010, true), {Err: errors.New("silent")}, reading(0, 5000, true), reading(9, 3, true), reading(9, 13, true),
+	} {
+		h.record(time.Unix(int64(i+1), 0), results{"a": reading(0, int64(100*i), true), "b": b})
+	}
+	var rates []float64
+	for _, p := range h.points() {
+		rates = append(rates, p.CommitsPerS)
+	}
+	require.Equal(t, []float64{110, 100, 100, 100, 110}, rates)
+	now, _ := h.recent()
+	require.InDelta(t, 104, now.CommitsPerS, 1e-9)
+	require.InDelta(t, (engine.LagBounds[0]+engine.LagBounds[1]).Seconds()/2, now.LagP50, 1e-9)
+
+	for i := range 2 * historyPoints {
+		h.record(time.Unix(int64(i+10), 0), nil)
+	}
+	require.Len(t, h.points(), historyPoints)
+}
+
+func TestStreamDownWaitsOutAReconnection(t *testing.T) {
+	var h history
+	raised := func(at int64, connected bool) []Alert {
+		h.record(time.Unix(at, 0), results{"a": reading(0, 0, connected)})
+		s := &Status{}
+		s.Now, s.Nodes = h.recent()
+		return alerts(s)
+	}
+	require.Empty(t, raised(1, false))
+	require.Empty(t, raised(streamDownAfter, false))
+	require.Equal(t, "StreamDown", raised(streamDownAfter+2, false)[0].Name)
+	require.Empty(t, raised(streamDownAfter+3, true))
+}
+
+func TestEveryAlertIsInTheManual(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/alerts.md")
+	require.NoError(t, err)
+	for _, rule := range rules {
+		require.Contains(t, string(manual), "| `"+rule.name+"` | "+string(rule.severity)+" |")
+	}
+}

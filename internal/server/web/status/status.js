@@ -1,0 +1,227 @@
+// @ts-check
+import { api, button, duration, el, fill, keepFresh, link, meter, number, onSearch } from "../ui/dom.js";
+import { chart } from "./chart.js";
+
+/**
+ * The replies of /v1/status and its kin, as far as this page reads them.
+ * @typedef {import("../ui/dom.js").Child} Child
+ * @typedef {{t: number, commits_per_s: number, records_per_s: number, lag_p99_s: number}} Point
+ * @typedef {{known: number, pending: number, failing: number, synchronized: number, behind: number, parked: number, inactive: number}} Counts
+ * @typedef {{host: string, state: string, error?: string, warning?: string, fetch_rate: number, finish_s?: number, last_sweep?: string, mirrored: Counts}} Host
+ * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[]}} Hosts
+ * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
+ * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
+ * @typedef {{backfill_paused?: string, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
+ * @typedef {{name: string, backlog_bytes: number, lapsed: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
+ * @typedef {{name: string, severity: string, message: string}} Alert
+ * @typedef {{alerts: Alert[], now: Point, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
+ *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
+ * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
+ *   rev?: string, newest?: string, records: number, buffered: number, verified_at?: string}} Repo
+ */
+
+const unknown = () => el("p.muted", "Not known just now.");
+
+/** @type {(key: string, value: string) => string} */
+const place = (key, value) => `#${new URLSearchParams({ [key]: value })}`;
+
+/** @type {(text: string, good: boolean, otherwise?: string) => HTMLElement} */
+const pill = (text, good, otherwise = "warn") => el(good ? "span.pill" : `span.pill.${otherwise}`, text);
+
+/**
+ * @param {number} n
+ * @returns {string}
+ */
+function bytes(n) {
+  const power = Math.min(4, Math.floor(Math.log10(n || 1) / 3));
+  return `${Number((n / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/**
+ * @param {string | undefined} time
+ * @returns {string}
+ */
+function when(time) {
+  if (!time) return "never";
+  const s = (Date.now() - Date.parse(time)) / 1000;
+  return s < 0 ? `in ${duration(-s)}` : `${duration(s)} ago`;
+}
+
+/**
+ * @param {string[]} heads
+ * @param {Child[][]} rows
+ * @returns {HTMLElement}
+ */
+function table(heads, rows) {
+  return el("table", el("tr", ...heads.map((h) => el("th", h))), ...rows.map((row) => el("tr", ...row.map((cell) => el("td", cell)))));
+}
+
+/** @type {(c: Counts) => number} */
+const loaded = (c) => (c.known ? 1 - (c.pending + c.failing) / c.known : 0);
+
+/** @type {(share: number) => string} */
+const percent = (share) => `${Math.floor(1000 * share) / 10}%`;
+
+/**
+ * @param {Status} s
+ * @param {Point[]} history
+ * @returns {void}
+ */
+function showActivity(s, history) {
+  const critical = s.alerts.some((a) => a.severity === "critical");
+  fill("health", pill(critical ? "needs attention" : s.alerts.length ? "has warnings" : "healthy", !s.alerts.length, critical ? "bad" : "warn"));
+  fill("alerts", ...s.alerts.map((a) => el(a.severity === "critical" ? "div.alert.bad" : "div.alert.warn", el("b", a.name), a.message)));
+  /** @type {(title: string, key: keyof Point, format: (n: number) => string) => HTMLElement} */
+  const plot = (title, key, format) => chart(title, s.now[key], history.map((p) => [p.t, p[key]]), format);
+  fill("charts",
+    plot("Lag, slowest 1% of commits", "lag_p99_s", duration),
+    plot("Commits a second", "commits_per_s", number),
+    plot("Records fetched a second", "records_per_s", number));
+}
+
+/**
+ * @param {Status["repos"]} r
+ * @returns {Child[]}
+ */
+function reposView(r) {
+  if (!r) return [unknown()];
+  const figures = { "in step": r.synchronized, "to load": r.pending, "failing to load": r.failing, behind: r.behind, parked: r.parked, inactive: r.inactive, records: r.records };
+  return [
+    el("div.muted", `${percent(loaded(r))} of ${number(r.known)} known repos loaded`),
+    meter(loaded(r)),
+    el("div.figures", ...Object.entries(figures).map(([name, n]) => el("div", el("div.figure", number(n)), el("div.muted", name)))),
+  ];
+}
+
+/**
+ * Each node has a colour, and each shard that of its leader.
+ * @param {Status} s
+ * @returns {void}
+ */
+function showCluster(s) {
+  const members = s.cluster.nodes ?? [];
+  /** @type {(name: string | undefined) => HTMLElement} */
+  const square = (name) => {
+    const node = el("span.shard");
+    if (name) node.style.background = `oklch(0.68 0.11 ${180 + ((47 * members.findIndex((m) => m.name === name)) % 160)})`;
+    return node;
+  };
+  fill("nodes", table(["Node", "State", "Leads", "Replicas", "Relays", "Data", "Free disk", "Note"], members.map((m) => {
+    const n = s.nodes[m.name];
+    return [
+      el("span.mono", square(m.name), m.name), pill(m.state, m.state === "up", m.error ? "bad" : "warn"), number(m.leads), number(m.replicas),
+      n && `${n.streams.filter((r) => r.connected).length} of ${n.streams.length}`, n && bytes(n.data_bytes), n && bytes(n.disk.freeBytes),
+      el("span.muted", m.error ?? (n?.backfill_paused && `Backfill waits: ${n.backfill_paused}`)),
+    ];
+  })));
+  fill("shards", ...(s.cluster.shards ?? []).map((shard) => {
+    const node = square(shard.leader);
+    const current = (shard.voters ?? []).filter((v) => !shard.behind?.includes(v)).length;
+    node.classList.toggle("short", Boolean(shard.leader) && current < shard.wanted.length);
+    node.title = `Shard ${shard.shard}: ${shard.leader ? `led by ${shard.leader}, ${current} of ${shard.wanted.length} copies current` : "no leader"}`;
+    return node;
+  }));
+}
+
+/** @type {(hosts: Host[]) => HTMLElement} */
+const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Allowance", "Finish", "Last sweep", "Note"], hosts.map((h) => [
+  link(place("host", h.host), h.host), pill(h.state, !["paused", "unreachable"].includes(h.state)), number(h.mirrored.known),
+  el("span", meter(loaded(h.mirrored)), percent(loaded(h.mirrored))), h.fetch_rate ? `${Number(h.fetch_rate.toFixed(1))}/s` : "none known",
+  h.finish_s ? `in ${duration(h.finish_s)}` : "", when(h.last_sweep), el("span.muted", h.error ?? h.warning),
+]));
+
+/**
+ * @param {Hosts | undefined} all
+ * @returns {Child[]}
+ */
+function hostsView(all) {
+  if (!all) return [unknown()];
+  const summary = `The largest ${all.hosts.length} of ${number(all.total)}. Being listed: ${number(all.listing)}. Unreachable: ${number(all.unreachable)}.`;
+  return all.total ? [el("p.muted", summary), hostTable(all.hosts)] : [el("p.muted", "None found yet.")];
+}
+
+/**
+ * @param {Consumer[] | undefined} all
+ * @returns {Child}
+ */
+function consumersView(all) {
+  if (!all?.length) return all ? el("p.muted", "None. Connecting to /v1/feed/NAME creates one.") : unknown();
+  return table(["Name", "State", "Backlog", "Detail", "Collections"], all.map((c) => [
+    c.name, pill(c.lapsed ? "lapsed" : c.loading ? "loading" : "following", !c.lapsed, "bad"), bytes(c.backlog_bytes), c.detail, c.collections?.join(", ") ?? "all",
+  ]));
+}
+
+/** The outcome of the last resync asked for here. */
+let ordered = "";
+
+/**
+ * @param {string} title
+ * @param {string} path
+ * @param {string} question asked before it is done; "" for none
+ * @returns {HTMLElement}
+ */
+function resyncBar(title, path, question) {
+  const resync = button("Resync", async () => {
+    if (question && !confirm(question)) return;
+    ordered = await api(path, {}).then(() => "Resync ordered. ", (error) => `${error.message} `);
+    refresh();
+  });
+  return el("div.spread", el("h2", title), el("span", el("span.muted", ordered), resync));
+}
+
+/**
+ * @param {string} did
+ * @returns {Promise<Child[]>}
+ */
+async function repoView(did) {
+  const path = `/v1/repos/${encodeURIComponent(did)}`;
+  /** @type {Repo} */
+  const r = await api(path);
+  /** @type {Record<string, Child>} */
+  const facts = {
+    State: pill(r.state, r.state === "synchronized"), Why: r.why, Next: r.next && (r.next_at ? `${r.next}, ${when(r.next_at)}` : r.next),
+    Account: r.status ?? "active", Host: r.host && link(place("host", r.host), r.host), Revision: r.rev, "Newest known": r.newest,
+    Records: number(r.records), "Commits waiting": r.buffered > 0 && number(r.buffered), "Last verified": when(r.verified_at),
+  };
+  return [resyncBar(r.did, `${path}/resync`, ""), el("dl", ...Object.entries(facts).flatMap(([name, value]) => (value ? [el("dt", name), el("dd", value)] : [])))];
+}
+
+/**
+ * @param {string} host
+ * @returns {Promise<Child[]>}
+ */
+async function hostView(host) {
+  const query = new URLSearchParams({ host });
+  /** @type {Hosts} */
+  const { hosts } = await api(`/v1/hosts?${query}`);
+  if (!hosts.length) return [el("p", `The mirror does not know the host ${host}.`)];
+  return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), el("div.scroll", hostTable(hosts))];
+}
+
+/** @returns {Promise<void>} */
+async function showDetail() {
+  const hash = location.hash;
+  const at = new URLSearchParams(hash.slice(1));
+  const [repo, host] = [at.get("repo"), at.get("host")];
+  const children = await (repo ? repoView(repo) : host ? hostView(host) : Promise.resolve([])).catch((error) => [el("p", error.message)]);
+  if (hash === location.hash) fill("detail", ...children);
+}
+
+/** @returns {Promise<void>} */
+async function refresh() {
+  /** @type {[Status, Point[], void]} */
+  const [s, history] = await Promise.all([api("/v1/status"), api("/v1/history"), showDetail()]);
+  showActivity(s, history);
+  fill("repos", ...reposView(s.repos));
+  showCluster(s);
+  fill("hosts", ...hostsView(s.hosts));
+  fill("consumers", consumersView(s.consumers));
+}
+
+onSearch((text) => (text ? place(text.includes("://") ? "host" : "repo", text) : ""));
+onhashchange = () => {
+  ordered = "";
+  scrollTo(0, 0);
+  showDetail();
+};
+keepFresh(1000, refresh);
