@@ -240,9 +240,12 @@ func validCommit(repo sim.Repo, rev sim.Rev) (sim.Event, bool) {
 }
 
 // everClaimed reports whether a status was ever the account's, or said to be: a
-// mirror hides an account on a rumor.
+// mirror hides an account on a rumor. Until the host confirms a deletion, it may
+// call the account deactivated, so that no consumer erases it.
 func everClaimed(repo sim.Repo, status string) bool {
-	return slices.ContainsFunc(repo.History(0), func(e sim.Event) bool { return e.Status == status })
+	return slices.ContainsFunc(repo.History(0), func(e sim.Event) bool {
+		return e.Status == status || e.Status == sim.StatusDeleted && status == sim.StatusDeactivated
+	})
 }
 
 // deletedSince reports whether the account was truly deleted at revision rev or later.

@@ -61,13 +61,13 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 			r.verdict.Failf("the planned fault %s at %s never fired", f.Fault.Kind, f.Fault.At.D())
 		}
 	}
+	r.figures["run_s"] = time.Since(r.began).Seconds()
 	if complete {
 		r.enforce(r.figures, &r.verdict)
 		if !r.opts.Untimed {
 			r.Speed.enforce(r.figures, &r.verdict)
 		}
 	}
-	r.figures["run_s"] = time.Since(r.began).Seconds()
 	report.Violations, report.ViolationCount = r.verdict.Violations()
 	if report.OK = report.ViolationCount == 0; !report.OK {
 		report.Logs = r.opts.Dir

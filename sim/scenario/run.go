@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -71,7 +72,7 @@ func Run(ctx context.Context, s *Scenario, opts Options) (report *Report, err er
 	}
 	r.verdict.OnViolation = func(text string) { r.eventf("BROKEN: %s", text) }
 	if opts.Dir == "" {
-		if r.opts.Dir, err = os.MkdirTemp("", "atsim-"+s.Name+"-"); err != nil {
+		if r.opts.Dir, err = os.MkdirTemp("", "atsim-"+path.Base(s.Name)+"-"); err != nil {
 			return nil, err
 		}
 		defer func() { tidy(r.opts.Dir, report != nil && !report.OK) }()

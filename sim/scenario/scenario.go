@@ -84,7 +84,7 @@ func Builtin(name string) (*Scenario, error) {
 
 func load(file string, read func(string) ([]byte, error)) (*Scenario, error) {
 	s := &Scenario{
-		Name:    strings.TrimSuffix(path.Base(file), ".toml"),
+		Name:    nameOf(file),
 		Seed:    1,
 		Cluster: Cluster{App: "larkfeed", Nodes: 3},
 		Check:   Check{Detail: check.Full, Readers: 2, Converge: sim.Duration(defaultConverge), Settle: sim.Duration(defaultSettle)},
@@ -104,6 +104,15 @@ func load(file string, read func(string) ([]byte, error)) (*Scenario, error) {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
 	return s, nil
+}
+
+// nameOf returns "smoke" for scenarios/smoke.toml, and "small/chaos" for scenarios/small/chaos.toml.
+func nameOf(file string) string {
+	name, dir := strings.TrimSuffix(path.Base(file), ".toml"), path.Base(path.Dir(file))
+	if dir == "scenarios" {
+		return name
+	}
+	return path.Join(dir, name)
 }
 
 // readSettings returns a file's settings, laid over those of the file that it extends.
