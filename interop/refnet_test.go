@@ -29,13 +29,10 @@ type mirrored struct {
 
 func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored {
 	m := &mirrored{t: t, ref: testenv.StartRefnet(t, launcherFlags...)}
-	args := []string{"--plc", m.ref.PLC, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4"}
-	for _, pds := range m.ref.PDS {
-		args = append(args, "--relay", pds)
-	}
+	args := []string{"--relay", m.ref.PDS[1], "--plc", m.ref.PLC, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4"}
 	var err error
 	m.cluster, err = nodes.New(nodes.Config{
-		Bin: testenv.Build(t, "atmirror"), Dir: t.TempDir(), Args: args,
+		Bin: testenv.Build(t, "atmirror"), Dir: t.TempDir(), Relay: m.ref.PDS[0], Args: args,
 		OnCrash: func(_ *nodes.Node, err error) { t.Error(err) },
 	}, nodeCount)
 	require.NoError(t, err)
