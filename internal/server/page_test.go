@@ -1,0 +1,77 @@
+//go:build interop
+
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/server"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+)
+
+func shows(id, text string) string {
+	return fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text)
+}
+
+func TestStatusPage(t *testing.T) {
+	t.Parallel()
+	b := testenv.StartBrowser(t)
+	m := mirrortest.Start(t, mirrortest.Small(4, 2*time.Second), atmirror.Config{Password: "sesame"})
+	b.Open("http://admin:sesame@" + m.Addr() + "/status/")
+	require.NoError(t, m.Net.Play(t.Context()))
+	b.Await(shows("repos", "100% of 40 known repos"))
+	b.Await(shows("hosts", m.Net.Hosts()[0].URL))
+	b.Await(shows("health", "healthy"))
+	b.Await("document.querySelectorAll('#shards .shard').length === 4 && document.querySelectorAll('.chart .line').length === 3")
+
+	b.Enter("#query", m.Net.Repo(0).DID())
+	b.Await(shows("detail", "synchronized"))
+	exports := m.Net.Stats().Exports
+	b.Click("#detail button")
+	b.Await(shows("detail", "Resync ordered"))
+	mirrortest.Eventually(t, func(c *assert.CollectT) { assert.Greater(c, m.Net.Stats().Exports, exports) })
+	b.Screenshot("status")
+
+	b.Click("#detail dd a")
+	b.Await(shows("detail", "Allowance"))
+	require.Empty(t, b.Console())
+
+	b.Enter("#query", "<b>alice</b>")
+	b.Await(shows("detail", `"<b>alice</b>" is not a DID`))
+	require.NoError(t, m.Close())
+	b.Await(shows("live", "no answer"))
+}
+
+func TestAnotherOriginGetsNothing(t *testing.T) {
+	t.Parallel()
+	b := testenv.StartBrowser(t)
+	m := mirrortest.Start(t, mirrortest.Small(5, 0), atmirror.Config{})
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html><p>Elsewhere") }))
+	defer other.Close()
+	did := m.Net.Repo(0).DID()
+	connect := fmt.Sprintf(`new Promise(done => Object.assign(new WebSocket("ws://%s/v1/feed/page"), {onerror: () => done("refused"), onmessage: () => done("read")}))`, m.Addr())
+	untrack := fmt.Sprintf(`fetch("%s/v1/repos/untrack", {method: "POST", mode: "no-cors", body: '{"dids":[%q]}'}).then(() => "sent", () => "failed")`, m.URL, did)
+	status := func() string { return mirrortest.JSON[engine.RepoInfo](m, "/v1/repos/"+did).Status }
+
+	b.Open(other.URL)
+	require.Equal(t, "refused", b.Eval(connect))
+	b.Eval(untrack)
+	require.Empty(t, mirrortest.JSON[[]server.Consumer](m, "/v1/consumers"))
+	require.Empty(t, status())
+
+	// The same scripts work from the node's own page.
+	b.Open(m.URL + "/status/")
+	require.Equal(t, "read", b.Eval(connect))
+	b.Eval(untrack)
+	require.Equal(t, "untracked", status())
+}
