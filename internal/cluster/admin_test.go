@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 func TestAGracefulStopLeavesNoShardLeaderless(t *testing.T) {
@@ -123,6 +124,7 @@ func TestANodeWithAnOldAppDoesNotLead(t *testing.T) {
 	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		if cfg.Apps = []string{"feed@2"}; n.Index == 0 {
 			cfg.Apps = []string{"feed@1"}
+			cfg.OnLead = func(shard int, _ *replica.Lead) { t.Errorf("the old node was given shard %d", shard) }
 		}
 	}})
 	require.Zero(t, nodeStatus(s.AwaitBalance(), s.Nodes[0]).Leads)

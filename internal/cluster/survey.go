@@ -33,7 +33,7 @@ func (c *Cluster) registerOwn() {
 		salvage:  RegisterStream(c, "cluster.salvage", namedNode, c.serveSalvage),
 		replicas: RegisterNode(c, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
-	c.KeepErrors(ErrRefused)
+	c.KeepErrors(ErrRefused, context.DeadlineExceeded)
 }
 
 // briefing is what the controller tells a node as it surveys it.

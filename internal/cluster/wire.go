@@ -27,16 +27,16 @@ func must[T any](v T, err error) T {
 
 // failure is a handler's error on its way to another node.
 type failure struct {
-	Text     string `cbor:"1,keyasint"`
-	Retry    bool   `cbor:"2,keyasint,omitempty"`
-	Leader   NodeID `cbor:"3,keyasint,omitempty"` // with Retry: whom to ask instead, if known
-	Sentinel string `cbor:"4,keyasint,omitempty"` // the text of the kept sentinel that it wraps
+	Text      string   `cbor:"1,keyasint"`
+	Retry     bool     `cbor:"2,keyasint,omitempty"`
+	Leader    NodeID   `cbor:"3,keyasint,omitempty"` // with Retry: whom to ask instead, if known
+	Sentinels []string `cbor:"4,keyasint,omitempty"` // the texts of the kept errors that it wraps
 
-	wraps error
+	wraps []error
 }
 
-func (f *failure) Error() string { return f.Text }
-func (f *failure) Unwrap() error { return f.wraps }
+func (f *failure) Error() string   { return f.Text }
+func (f *failure) Unwrap() []error { return f.wraps }
 
 // KeepErrors names sentinel errors that errors.Is still matches after they
 // have crossed to another node. Call it before Start.
@@ -56,7 +56,7 @@ func (c *Cluster) pack(err error) *failure {
 	f := &failure{Text: err.Error()}
 	for text, sentinel := range c.sentinels {
 		if errors.Is(err, sentinel) {
-			f.Sentinel = text
+			f.Sentinels = append(f.Sentinels, text)
 		}
 	}
 	return f
@@ -66,6 +66,10 @@ func (c *Cluster) unpack(f *failure) error {
 	if f == nil {
 		return nil
 	}
-	f.wraps = c.sentinels[f.Sentinel]
+	for _, text := range f.Sentinels {
+		if sentinel := c.sentinels[text]; sentinel != nil {
+			f.wraps = append(f.wraps, sentinel)
+		}
+	}
 	return f
 }

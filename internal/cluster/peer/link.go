@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 )
@@ -66,7 +67,7 @@ func (l *link) release() { l.users.Add(-1) }
 
 // watch runs while the link is in use or suspect.
 func (l *link) watch() {
-	for {
+	for l.conn.GetState() != connectivity.Shutdown {
 		before := l.reads.Load()
 		if !l.suspect.Load() {
 			time.Sleep(patience[l.lane] / 4)
