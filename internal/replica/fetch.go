@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,8 +20,11 @@ var (
 	afterInstall = crashpoint.New("snapshot-after-install")
 )
 
-// starvedTicks is how long a snapshot's stream may deliver nothing before it is opened again.
-const starvedTicks = 300
+const (
+	// starvedTicks is how long a snapshot's stream may deliver nothing before it is opened again.
+	starvedTicks = 300
+	warnFailures = 20
+)
 
 // fetch is a hollow replica's attempt to pull a snapshot. It alone writes the group's keys meanwhile.
 //
@@ -54,18 +58,31 @@ func (g *group) beginFetch() {
 	if !g.hollow || g.fetch != nil || g.leader == 0 || g.diskFull() {
 		return
 	}
+	leader, atLeast, members := g.leader, g.hard.Commit, g.members
+	g.runFetch(func() (installed bool) {
+		err := g.pull(leader, atLeast, members)
+		if err == nil {
+			g.fetchFailures = 0
+			return true
+		}
+		// A failure or two is normal when a leader changes. One that goes on needs an operator.
+		if g.fetchFailures++; g.fetchFailures%warnFailures == 0 {
+			g.logger.Warn("fetching a snapshot keeps failing", "from", leader, "err", err)
+		}
+		h.sleep(g.ctx, time.Duration(min(g.fetchFailures, idleTicks))*h.cfg.Tick)
+		return false
+	})
+}
+
+// runFetch lets work write the hollow replica's keys, on a goroutine of its own.
+func (g *group) runFetch(work func() (installed bool)) {
 	f := &fetch{done: make(chan struct{})}
 	g.fetch = f
-	leader, atLeast, members := g.leader, g.hard.Commit, g.members
 	go func() {
 		defer close(f.done)
-		err := g.pull(leader, atLeast, members)
-		if err != nil && h.sleep(g.ctx, 2*h.cfg.Tick) && h.live(leader) {
-			g.logger.Debug("fetching a snapshot failed; trying again", "err", err)
-		}
+		installed := work()
 		g.call(func() {
-			g.fetch = nil
-			if err == nil {
+			if g.fetch = nil; installed {
 				g.reload(func() {})
 			}
 		})
@@ -153,28 +170,4 @@ func (g *group) watch(ctx context.Context, cancel func(), source uint64) (fed fu
 		}
 	})
 	return fed
-}
-
-// Discard deletes a damaged local replica's data, which is then rebuilt from the leader. It refuses
-// when no other replica is in reach.
-func (h *Host) Discard(ctx context.Context, group uint16) error {
-	g, err := h.find(group)
-	if err != nil {
-		return err
-	}
-	if err := h.Transfer(ctx, group, 0); err != nil && !errors.Is(err, ErrNotLeader) {
-		return fmt.Errorf("replica: group %d has no other replica to rebuild from: %w", group, err)
-	}
-	return g.await(ctx, func() (bool, error) {
-		if g.hollow {
-			return true, nil
-		}
-		// A leader cannot be hollow, so there is always a whole copy.
-		if g.leader == 0 || g.leader == h.id || !h.live(g.leader) {
-			return false, fmt.Errorf("replica: group %d has no other leader to rebuild from", group)
-		}
-		g.logger.Warn("discarding the local replica, to rebuild it from the leader")
-		g.hollowOut()
-		return true, nil
-	})
 }

@@ -58,27 +58,28 @@ type group struct {
 	mailbox mailbox
 
 	// The rest belongs to the group's goroutine.
-	node         *raft.RawNode
-	hard         raftlog.HardState
-	written      raftlog.HardState // the last hard state given to the log
-	writing      int               // writes that the log has not finished
-	last         raftlog.Position  // the end of the log, written or not
-	role         raft.StateType
-	leader       uint64
-	members      members
-	applying     uint64           // the last entry handed to the applier
-	applied      raftlog.Position // the last entry that it finished
-	changingAt   uint64           // the last change of members that this replica proposed
-	hollow       bool
-	fetch        *fetch
-	restartFetch bool // the unfinished snapshot is of no use; it belongs to fetch
-	lead         *Lead
-	leadDone     <-chan struct{} // closed when the last OnLead call has returned
-	held         []proposal      // of lead, not yet given to Raft
-	waits        []func() bool   // each is called after every step, until it returns true
-	stale        bool            // the published status is out of date
-	doubt        doubt
-	rounds       rounds
+	node          *raft.RawNode
+	hard          raftlog.HardState
+	written       raftlog.HardState // the last hard state given to the log
+	writing       int               // writes that the log has not finished
+	last          raftlog.Position  // the end of the log, written or not
+	role          raft.StateType
+	leader        uint64
+	members       members
+	applying      uint64           // the last entry handed to the applier
+	applied       raftlog.Position // the last entry that it finished
+	changingAt    uint64           // the last change of members that this replica proposed
+	hollow        bool
+	fetch         *fetch
+	fetchFailures int  // in a row; it belongs to fetch
+	restartFetch  bool // the unfinished snapshot is of no use; it belongs to fetch
+	lead          *Lead
+	leadDone      <-chan struct{} // closed when the last OnLead call has returned
+	held          []proposal      // of lead, not yet given to Raft
+	waits         []func() bool   // each is called after every step, until it returns true
+	stale         bool            // the published status is out of date
+	doubt         doubt
+	rounds        rounds
 	timers
 }
 

@@ -69,7 +69,9 @@ func (quietPebble) Infof(string, ...any) {}
 
 func newNetwork(t testing.TB) *network {
 	net := &network{t: t, cut: map[[2]*machine]bool{}, configure: func(*Config) {}}
-	net.options = func() *pebble.Options { return &pebble.Options{MemTableSize: 256 << 10, CacheSize: 1 << 20} }
+	net.options = func() *pebble.Options {
+		return &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 256 << 10, CacheSize: 1 << 20}
+	}
 	t.Cleanup(func() {
 		for _, m := range net.all() {
 			m.stop()
