@@ -231,3 +231,22 @@ func BenchmarkSnapshot(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRestart times three nodes that lose power together under load, until all groups have a
+// Lead. Their disks are in memory, so that they can lose what was not synced.
+func BenchmarkRestart(b *testing.B) {
+	net := realNetwork(b)
+	machines := net.add(3)
+	found(b, 64, machines...)
+	load(net, 8*time.Second, 0)
+	crash(powerLoss, machines...)
+	net.closing.Wait()
+	began := time.Now()
+	for _, m := range machines {
+		m.start()
+	}
+	for g := range uint16(64) {
+		net.leader(g)
+	}
+	b.ReportMetric(ms(time.Since(began)), "ms-to-lead")
+}

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -223,55 +220,4 @@ func (g *group) reelect() {
 		g.step(local(pb.MsgTimeoutNow, 0))
 	}
 	g.advance()
-}
-
-func (g *group) transferring() bool { return g.node.BasicStatus().LeadTransferee != 0 }
-
-// successor picks a voter that could lead at once, or returns 0.
-func (g *group) successor() uint64 {
-	var able []uint64
-	followers := g.followers()
-	for _, node := range g.members.Voters {
-		if pr, ok := followers[node]; ok && g.caughtUp(node, pr) && g.fit(g.host.peer(node).flags.Load()) {
-			able = append(able, node)
-		}
-	}
-	if len(able) == 0 {
-		return 0
-	}
-	return able[int(g.id)%len(able)]
-}
-
-// Transfer hands the lead to another voter, or to the best one if to is 0, and returns once another
-// node leads. Proposals wait meanwhile. It fails within two seconds if the voter does not take over.
-func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
-	g, err := h.find(group)
-	if err != nil {
-		return err
-	}
-	var term uint64
-	var deadline int64
-	return g.await(ctx, func() (bool, error) {
-		switch {
-		case term == 0 && !g.leading():
-			return false, ErrNotLeader
-		case term == 0 && to == h.id:
-			return true, nil
-		case term == 0:
-			if to == 0 {
-				to = g.successor()
-			}
-			if !slices.Contains(g.members.Voters, to) || !h.live(to) || !g.fit(h.peer(to).flags.Load()) {
-				return false, errors.New("replica: no such voter is up and able to lead")
-			}
-			term, deadline = g.hard.Term, h.now()+quorumTicks+staggerTicks
-			g.node.TransferLeader(to)
-			g.touch()
-		case g.leader != 0 && g.leader != h.id:
-			return true, nil
-		case h.now() > deadline:
-			return false, fmt.Errorf("replica: node %d did not take over the lead of group %d", to, group)
-		}
-		return false, nil
-	})
 }

@@ -23,6 +23,7 @@ import (
 
 const (
 	maxSegmentBytes = 32 << 20
+	maxLogEntries   = 4 << 20 // 100 MB of memory; five minutes of 64 busy groups
 	// starvedYields is how many times a tick waits its turn on a node that is short of CPU.
 	starvedYields = 2
 )
@@ -98,7 +99,7 @@ func (h *Host) load() error {
 	}
 	h.id, h.cluster = id.Node, id.Cluster
 	h.log, err = raftlog.Open(raftlog.Options{
-		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), Pause: h.pause(),
+		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), MaxEntries: maxLogEntries, Pause: h.pause(),
 	})
 	if err != nil {
 		return err

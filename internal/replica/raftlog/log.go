@@ -42,6 +42,8 @@ type Options struct {
 	Dir string
 	// SegmentBytes is the size at which a file is sealed and the next begun.
 	SegmentBytes int64
+	// MaxEntries, if not 0, is a second limit for Trim. It bounds memory and start-up when entries are small.
+	MaxEntries int
 	// Pause is the least time from the start of one sync to the next, which lets small writes gather.
 	Pause time.Duration
 }

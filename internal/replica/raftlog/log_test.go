@@ -181,3 +181,14 @@ func TestDamage(t *testing.T) {
 	_, err = g.Entries(1, 2, 0)
 	require.ErrorIs(t, err, raft.ErrCompacted, "a flushed entry is replaced by a snapshot")
 }
+
+func TestManySmallEntriesAreOverTheLimit(t *testing.T) {
+	l, err := Open(Options{FS: vfs.NewMem(), Dir: "/", SegmentBytes: testSegmentBytes, MaxEntries: 100})
+	require.NoError(t, err)
+	defer l.Close()
+	appendN(l.Group(0), 400)
+	l.Group(0).Retain(Retention{Flushed: 400})
+	trimNow(l, math.MaxInt64)
+	first, _ := l.Group(0).FirstIndex()
+	require.InDelta(t, 315, first, 15)
+}

@@ -33,6 +33,7 @@ const (
 type segment struct {
 	number uint32
 	size   int64
+	count  int               // entries
 	tops   map[uint16]uint64 // each group's highest entry here
 
 	// Until the segment is sealed, the parts of its summary.
@@ -46,6 +47,11 @@ func newSegment(number uint32) *segment {
 
 func (s *segment) noteEntry(h header, offset uint32) {
 	s.entries = h.append(s.entries, offset)
+	s.countEntry(h)
+}
+
+func (s *segment) countEntry(h header) {
+	s.count++
 	s.tops[h.group] = max(s.tops[h.group], h.Index)
 }
 
@@ -208,7 +214,7 @@ func (l *Log) replaySummary(s *segment) bool {
 		if h.kind == kindState {
 			b = b[stateBytes:]
 		} else {
-			s.tops[h.group] = max(s.tops[h.group], h.Index)
+			s.countEntry(h)
 		}
 	}
 	return true

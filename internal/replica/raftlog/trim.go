@@ -36,10 +36,18 @@ func (l *Log) Trim(limit int64) {
 }
 
 func (l *Log) trim(limit int64) {
-	size, n := l.bytes.Load(), 0
-	for n < len(l.sealed) && l.release(l.sealed[n], size > limit, size/2 > limit) {
-		size -= l.sealed[n].size
-		n++
+	if limit == 0 { // The disk is short of space.
+		defer l.dropSpares()
+	}
+	size, count, n := l.bytes.Load(), l.active.count, 0
+	for _, s := range l.sealed {
+		count += s.count
+	}
+	over := func(factor int) bool {
+		return size/int64(factor) > limit || l.opts.MaxEntries > 0 && count/factor > l.opts.MaxEntries
+	}
+	for ; n < len(l.sealed) && l.release(l.sealed[n], over(1), over(2)); n++ {
+		size, count = size-l.sealed[n].size, count-l.sealed[n].count
 	}
 	if n == 0 {
 		return
@@ -139,4 +147,11 @@ func (l *Log) retire(s *segment) error {
 	}
 	l.spares = append(l.spares, l.path(s.number, spareSuffix))
 	return l.opts.FS.Rename(l.path(s.number, segmentSuffix), l.path(s.number, spareSuffix))
+}
+
+func (l *Log) dropSpares() {
+	for _, name := range l.spares {
+		must(l.opts.FS.Remove(name))
+	}
+	l.spares = nil
 }

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+func (g *group) transferring() bool { return g.node.BasicStatus().LeadTransferee != 0 }
+
+func (g *group) ableToLead(node uint64) bool {
+	pr, ok := g.followers()[node]
+	return ok && !pr.IsLearner && g.caughtUp(node, pr) && g.fit(g.host.peer(node).flags.Load())
+}
+
+// successor picks a voter that could lead at once, or returns 0.
+func (g *group) successor() uint64 {
+	able := slices.DeleteFunc(slices.Clone(g.members.Voters), func(node uint64) bool { return !g.ableToLead(node) })
+	if len(able) == 0 {
+		return 0
+	}
+	return able[int(g.id)%len(able)]
+}
+
+// Transfer hands the lead to another voter, or to the best one if to is 0, and returns once another
+// node leads. Proposals wait meanwhile. It fails within two seconds if the voter does not take over.
+func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
+	g, err := h.find(group)
+	if err != nil {
+		return err
+	}
+	asked, deadline := false, h.now()+silentTicks
+	return g.await(ctx, func() (bool, error) {
+		switch {
+		case asked && g.leader != 0 && g.leader != h.id:
+			return true, nil
+		case asked && h.now() > deadline:
+			return false, fmt.Errorf("replica: node %d did not take over the lead of group %d", to, group)
+		case asked:
+			return false, nil
+		case !g.leading():
+			return false, ErrNotLeader
+		case to == h.id:
+			return true, nil
+		}
+		// Handing the lead to a voter that is behind would hold up proposals while it catches up.
+		if next := cmp.Or(to, g.successor()); g.ableToLead(next) {
+			asked, to, deadline = true, next, h.now()+quorumTicks+staggerTicks
+			g.node.TransferLeader(to)
+		} else if h.now() > deadline || !slices.ContainsFunc(g.members.Voters, func(node uint64) bool {
+			return node != h.id && (to == 0 || node == to) && h.live(node) && g.fit(h.peer(node).flags.Load())
+		}) {
+			return false, errors.New("replica: no such voter is up, caught up and able to lead")
+		}
+		g.touch()
+		return false, nil
+	})
+}
