@@ -11,13 +11,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 )
 
-// moveTimeout bounds the wait for a drain, which copies a node's whole disk.
-const moveTimeout = 7 * 24 * time.Hour
+const (
+	// moveTimeout bounds the wait for a drain, which copies a node's whole disk.
+	moveTimeout   = 7 * 24 * time.Hour
+	maxIdentities = 10_000
+)
 
 // adminRoutes explain one repo, and change what the cluster does.
 func (s *Server) adminRoutes() {
 	s.json("GET /v1/repos/{did}", withDID(func(ctx context.Context, did string) (any, error) { return s.node.Repo(ctx, did) }))
 	s.json("POST /v1/repos/{did}/resync", withDID(func(ctx context.Context, did string) (any, error) { return okReply, s.node.Resync(ctx, did) }))
+	s.json("POST /v1/identities", s.identities)
 	s.json("POST /v1/repos/track", withDIDs(s.node.Track))
 	s.json("POST /v1/repos/untrack", withDIDs(s.node.Untrack))
 	s.json("POST /v1/hosts/resync", func(r *http.Request) (any, error) {
@@ -73,12 +77,26 @@ func withDID(fn func(ctx context.Context, did string) (any, error)) httpjson.Han
 	}
 }
 
-// withDIDs reads {"dids":[...]}. One bad DID refuses them all.
+type didList struct {
+	DIDs []string `json:"dids"`
+}
+
+func (s *Server) identities(r *http.Request) (any, error) {
+	var body didList
+	if err := httpjson.Read(r, &body); err != nil {
+		return nil, err
+	}
+	if len(body.DIDs) > maxIdentities {
+		return nil, httpjson.BadRequest("ask for at most %d identities at once", maxIdentities)
+	}
+	all, err := s.node.Identities(r.Context(), body.DIDs)
+	known := slices.DeleteFunc(append([]engine.Identity{}, all...), func(id engine.Identity) bool { return id.DID == "" })
+	return map[string]any{"identities": known}, err
+}
+
 func withDIDs(fn func(context.Context, []string) error) httpjson.Handler {
 	return func(r *http.Request) (any, error) {
-		var body struct {
-			DIDs []string `json:"dids"`
-		}
+		var body didList
 		if err := httpjson.Read(r, &body); err != nil {
 			return nil, err
 		}

@@ -1,5 +1,5 @@
 // @ts-check
-import { api, button, byID, duration, el, fill, keepFresh, link, meter, number, onSearch } from "../ui/dom.js";
+import { api, button, byID, el, fill, keepFresh, link, meter, number, onSearch } from "../ui/dom.js";
 
 /**
  * @typedef {import("../ui/dom.js").Child} Child
@@ -45,6 +45,18 @@ function richText(text, marked) {
 }
 
 /**
+ * @param {string | undefined} createdAt whatever the author wrote
+ * @returns {string}
+ */
+function when(createdAt) {
+  const date = new Date(createdAt ?? "");
+  const minutes = Math.floor((Date.now() - date.getTime()) / 60_000);
+  if (Number.isNaN(minutes)) return "";
+  if (minutes < -1 || minutes >= 24 * 60) return date.toLocaleDateString(undefined, { dateStyle: "medium" });
+  return minutes < 1 ? "just now" : minutes < 60 ? `${minutes} min ago` : `${Math.floor(minutes / 60)} h ago`;
+}
+
+/**
  * @param {Post[]} posts
  * @param {string} empty what to say if there are none
  * @param {string[]} [marked]
@@ -57,12 +69,10 @@ async function postList(posts, empty, marked = []) {
   return posts.map((post) => {
     const did = post.uri.split("/")[2];
     const { likes, reposts } = counts.posts[post.uri];
-    const age = (Date.now() - Date.parse(post.createdAt ?? "")) / 1000;
-    const when = age > 60 ? `${duration(age).replace(/\.\d/, "")} ago` : age > -60 && "just now";
     return el("article.post",
       link(place("account", did), avatar(did)),
       el("div",
-        el("div.byline", link(place("account", did), el("span.mono", did)), el("span.muted", when)),
+        el("div.byline", link(place("account", did), el("span.mono", did)), el("span.muted", when(post.createdAt))),
         el("p.text", ...richText(post.text, marked)),
         el("div.reactions.muted", tally("likes", likes), tally("reposts", reposts))));
   });

@@ -30,7 +30,7 @@ export function chart(title, now, points, format) {
   }
   return el("section.card",
     el("div.muted", title),
-    el("div.figure", format(now)),
+    el("div.spread", el("div.figure", format(now)), el("span.muted", "over the last 10 s")),
     plot,
-    el("div.spread.muted", el("span", span > 0 && `last ${duration(span)}`), el("span", `peak ${format(peak)}`)));
+    el("div.spread.muted", el("span", span > 0 && `since ${duration(span)} ago`), el("span", `peak ${format(peak)}`)));
 }
