@@ -94,6 +94,7 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 		kong.Exit(func(int) { helped = true }),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.PostBuild(nameVariables),
+		kong.ValueFormatter(helpWithVariable),
 		kong.Resolvers(&configFile{}),
 		kong.Vars{"listen": atmirror.DefaultListen},
 		kong.Bind(&p, logOutput{stderr}),

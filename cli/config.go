@@ -33,9 +33,17 @@ func nameVariables(k *kong.Kong) error {
 	return eachFlag(k.Model, func(flag *kong.Flag) {
 		if (isSetting(flag) || flag.Name == "config") && len(flag.Envs) == 0 {
 			flag.Envs = []string{variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
-			flag.Tag.Envs = flag.Envs
 		}
+		// Kong reads the tag's variables, and would take an empty one for a value.
+		flag.Tag.Envs = slices.DeleteFunc(slices.Clone(flag.Envs), func(name string) bool { return os.Getenv(name) == "" })
 	})
+}
+
+func helpWithVariable(v *kong.Value) string {
+	if v.Flag == nil || len(v.Flag.Envs) == 0 {
+		return v.Help
+	}
+	return v.Help + " $" + v.Flag.Envs[0]
 }
 
 // configError is a fault in the config file as a whole.
@@ -50,7 +58,7 @@ type configFile struct {
 func (*configFile) Validate(*kong.Application) error { return nil }
 
 func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if !isSetting(flag) || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !isSetting(flag) || len(flag.Tag.Envs) > 0 {
 		return nil, nil
 	}
 	if c.values == nil {
@@ -75,7 +83,10 @@ func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		}
 		return kong.JoinEscaped(items, ','), nil
 	case string:
-		if flag.Tag.Type == "path" && v != "" && !filepath.IsAbs(v) && !strings.HasPrefix(v, "~/") {
+		if v == "" {
+			return nil, nil
+		}
+		if flag.Tag.Type == "path" && !filepath.IsAbs(v) && !strings.HasPrefix(v, "~/") {
 			return filepath.Join(filepath.Dir(c.path), v), nil
 		}
 	}
@@ -101,7 +112,11 @@ func (c *configFile) load(ctx *kong.Context) error {
 		// The line itself is not quoted: it may hold a secret.
 		if e, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, column := e.Position()
-			return fmt.Errorf(`%s line %d, column %d: %w; a setting looks like data = "/var/lib/atmirror"`, c.path, line, column, err)
+			hint := `a setting looks like data = "/var/lib/atmirror"`
+			if lines := strings.Split(text, "\n"); line <= len(lines) && strings.ContainsAny(lines[line-1], "\u00a0“”‘’") {
+				hint = "the line has a non-breaking space or a curly quote, as pasted text often does"
+			}
+			return fmt.Errorf("%s line %d, column %d: %w; %s", c.path, line, column, err, hint)
 		}
 		return fmt.Errorf("%s: %w", c.path, err)
 	}

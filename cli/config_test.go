@@ -48,6 +48,9 @@ func TestFlagBeatsVariableBeatsFile(t *testing.T) {
 	path := write(t, "\ufeff"+required+"shards = 1\r\nreplicas = 1\r\ncache = '2GiB'\r\nchosen = true\r\nallow_net = ['10.0.0.0/8', '127.0.0.0/8']\r\n")
 	t.Setenv("ATMIRROR_CONFIG", path)
 	t.Setenv("ATMIRROR_SHARDS", "2")
+	for _, name := range []string{"CACHE", "CHOSEN", "LISTEN", "DEAD_AFTER", "LOG_LEVEL"} {
+		t.Setenv("ATMIRROR_"+name, "") // As good as unset.
+	}
 	t.Setenv("ATMIRROR_REPLICAS", "2")
 	t.Setenv("ATMIRROR_JOIN", "a:1, b:2")
 	cfg, err := settings("--replicas", "3")
@@ -64,6 +67,8 @@ func TestFlagBeatsVariableBeatsFile(t *testing.T) {
 
 func TestMistakesAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
+		"data = “d”":                            "curly quote",
+		"data =\u00a0'd'":                       "non-breaking space",
 		"data = 'd'":                            "missing --relay, --plc",
 		required + "shard = 4":                  `unknown setting "shard"`,
 		required + "[cluster]\nshards = 4":      "no sections",

@@ -84,8 +84,13 @@ func (d *display) say(text string) {
 	fmt.Fprintln(d.out, text)
 }
 
+// plainWords retells the scenario's steps for someone who has not read it.
+var plainWords = strings.NewReplacer("kill [", "SIGKILL for [", " back after kill", " starts again, and catches up from its peers")
+
 func (d *display) event(at time.Duration, text string) {
-	d.say(fmt.Sprintf("%3.0fs  %s", at.Seconds(), text))
+	if text != "play" && !strings.HasPrefix(text, "await-") {
+		d.say(fmt.Sprintf("%3.0fs  %s", at.Seconds(), plainWords.Replace(text)))
+	}
 }
 
 func (d *display) links(node string) {
