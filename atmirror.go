@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/server"
+	"github.com/larkfeed/atmirror/internal/tap"
 )
 
 // DefaultListen is where a node serves HTTP unless told otherwise.
@@ -43,6 +44,11 @@ type Config struct {
 	// Routes may add an app's own routes. They stand behind the same password and
 	// origin check, and their pages may load nothing inline or from elsewhere.
 	Routes func(*http.ServeMux, *Engine)
+
+	// TapCollections narrows /channel alone, as Collections narrows the mirror.
+	TapCollections []string
+	// TapAckTimeout is how long /channel waits for an ack before it sends an event again. Zero means a minute.
+	TapAckTimeout time.Duration
 
 	// Chosen mirrors only the repos in DIDs and those given to [Engine.Track].
 	// A list of DIDs implies it.
@@ -90,11 +96,11 @@ func (c Config) Validate() error {
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
 	}
-	if _, err := collections.Parse(c.Collections); err != nil {
+	if _, err := collections.Parse(slices.Concat(c.Collections, c.TapCollections)); err != nil {
 		errs = append(errs, fmt.Errorf("collections: %w", err))
 	}
-	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 {
-		errs = append(errs, errors.New("shards, replicas and the cache size cannot be negative"))
+	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 || c.TapAckTimeout < 0 {
+		errs = append(errs, errors.New("shards, replicas, the cache size and the ack timeout cannot be negative"))
 	}
 	return errors.Join(errs...)
 }
@@ -135,16 +141,22 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	node, err := engine.Start(ctx, cfg.engine())
+	tapFilter, _ := collections.Parse(cfg.TapCollections) // Validate has checked it.
+	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Logger: cfg.Logger})
+	inner := cfg.engine()
+	inner.Register = channel.Register
+	node, err := engine.Start(ctx, inner)
 	if err != nil {
 		listener.Close()
 		return nil, err
 	}
 	srv := server.New(node, logger)
+	channel.Routes(srv.Mux)
 	e := &Engine{node: node, addr: listener.Addr().String()}
 	e.close = sync.OnceValue(func() error {
 		listener.Close()
 		srv.Close()
+		channel.Close()
 		return node.Close()
 	})
 	if cfg.Routes != nil {

@@ -30,6 +30,9 @@ type runCmd struct {
 	Chosen      bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
 	Collections []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
+	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
+	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
+
 	PeerListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
 	Advertise  string        `group:"Cluster" placeholder:"ADDR" help:"Address at which other nodes reach this one, if not --peer-listen."`
 	Join       []string      `group:"Cluster" placeholder:"ADDR" help:"Peer addresses of the cluster to found or join."`
@@ -70,6 +73,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,
+		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout,
 		Apps: p.Apps, Routes: p.Routes,
 	}
 }

@@ -42,7 +42,7 @@ type Part struct {
 	Since, Rev atp.Rev
 	Active     bool
 	Status     string
-	// Handle and Host are empty on commits. Handle is a claim, not verified.
+	// Handle and Host are empty on commits, except a repo's first. Handle is a claim, not verified.
 	Handle, Host string
 	// HasOps is false when the consumer asked for heads only.
 	HasOps bool
@@ -62,7 +62,7 @@ func appendHead(dst []byte, c *app.Change, detail Detail) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(c.Since))
 	dst = binary.BigEndian.AppendUint64(dst, uint64(c.Rev))
 	dst = appendSized(appendSized(dst, c.DID), c.Status)
-	if c.Kind == app.Commit {
+	if c.Kind == app.Commit && c.Since != 0 {
 		return append(dst, 0, 0)
 	}
 	return appendSized(appendSized(dst, c.Handle), c.Host)

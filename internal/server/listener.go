@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/tap"
 )
 
 // stopPatience is how long running requests get to finish.
@@ -72,6 +73,8 @@ func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
 	switch h := l.handler.Load(); {
 	case r.URL.Path == "/healthz":
 		httpjson.Write(w, http.StatusOK, okReply)
+	case h == nil && r.URL.Path == tap.ChannelPath:
+		panic(http.ErrAbortHandler) // Tap's client would take an error status as final.
 	case h == nil:
 		httpjson.WriteError(w, errors.New("this node is starting or stopping"))
 	default:

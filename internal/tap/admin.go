@@ -1,0 +1,117 @@
+package tap
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/identity"
+)
+
+func (s *Service) adminRoutes(mux *http.ServeMux) {
+	mux.Handle("POST /repos/add", order(s.node.Track))
+	mux.Handle("POST /repos/remove", order(s.node.Untrack))
+	mux.Handle("GET /resolve/{did}", withDID(s.resolve))
+	mux.Handle("GET /info/{did}", withDID(s.info))
+	mux.Handle("GET /stats/{name}", httpjson.Handler(s.stats))
+	mux.Handle("GET /health", httpjson.Handler(func(*http.Request) (any, error) {
+		return map[string]string{"status": "ok"}, s.node.Ready()
+	}))
+}
+
+// order answers success with an empty body.
+func order(fn func(context.Context, []string) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), httpjson.Timeout)
+		defer cancel()
+		r.Body = http.MaxBytesReader(w, r.Body, httpjson.MaxBodyBytes)
+		var body struct{ DIDs []string }
+		err := httpjson.Read(r, &body)
+		if err == nil {
+			err = fn(ctx, body.DIDs)
+		}
+		if errors.Is(err, engine.ErrInvalid) {
+			err = httpjson.BadRequest("%v", err)
+		}
+		if err != nil {
+			httpjson.WriteError(w, err)
+		}
+	}
+}
+
+func withDID(fn func(context.Context, string) (any, error)) httpjson.Handler {
+	return func(r *http.Request) (any, error) {
+		did := r.PathValue("did")
+		if !atp.ValidDID(did) {
+			return nil, httpjson.BadRequest("%.100q is not a DID", did)
+		}
+		return fn(r.Context(), did)
+	}
+}
+
+func (s *Service) resolve(ctx context.Context, did string) (any, error) {
+	doc, err := s.node.Resolver().Document(ctx, did, true)
+	if errors.Is(err, identity.ErrNotFound) {
+		return nil, httpjson.Errorf(http.StatusNotFound, "DIDNotFound", "%v", err)
+	} else if err != nil {
+		return nil, httpjson.Errorf(http.StatusInternalServerError, "InternalServerError", "%v", err)
+	}
+	return json.RawMessage(doc), nil
+}
+
+// tapStates names the engine's states as Tap would. There "active" means in step.
+var tapStates = map[string]string{
+	engine.StatePending:        "pending",
+	engine.StateSynchronized:   "active",
+	engine.StateInactive:       "active",
+	engine.StateDesynchronized: "desynchronized",
+	engine.StateDamaged:        "resyncing",
+	engine.StateParked:         "error",
+}
+
+func (s *Service) info(ctx context.Context, did string) (any, error) {
+	repo, err := s.node.Repo(ctx, did)
+	if errors.Is(err, engine.ErrUnknownRepo) || repo.Status == untracked {
+		return nil, httpjson.Errorf(http.StatusNotFound, "RepoNotFound", "this repo is not tracked")
+	} else if err != nil {
+		return nil, err
+	}
+	handle, known := s.handles.known(did, repo.Handle, false)
+	if !known && !s.handles.check(ctx, did, handle) {
+		handle = invalidHandle
+	}
+	state, problem := tapStates[repo.State], ""
+	if state != "active" && (repo.Retries > 0 || state == "error") {
+		state, problem = "error", repo.Why
+	}
+	return map[string]any{
+		"did": did, "handle": handle, "state": state, "rev": repo.Rev.String(),
+		"records": repo.Records, "error": problem, "retries": repo.Retries,
+	}, nil
+}
+
+func (s *Service) stats(r *http.Request) (any, error) {
+	switch name := r.PathValue("name"); name {
+	case "repo-count", "record-count", "resync-buffer":
+		p, err := s.node.Progress(r.Context())
+		return map[string]map[string]int64{
+			"repo-count":    {"repo_count": p.Known},
+			"record-count":  {"record_count": p.Records},
+			"resync-buffer": {"resync_buffer": p.Behind},
+		}[name], err
+	case "outbox-buffer":
+		unacked, err := s.ack.Call(r.Context(), hubShard, nil)
+		return map[string]int{"outbox_buffer": unacked}, err
+	case "cursors":
+		cursors := map[string]atp.Seq{}
+		if streams := s.node.Stats().Streams; len(streams) > 0 && streams[0].Seq > 0 {
+			cursors["firehose"] = streams[0].Seq
+		}
+		return cursors, nil
+	}
+	return nil, httpjson.Errorf(http.StatusNotFound, "NotFound", "the stats are repo-count, record-count, outbox-buffer, resync-buffer and cursors")
+}

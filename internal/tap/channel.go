@@ -1,0 +1,193 @@
+package tap
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+)
+
+const (
+	maxAckBytes = 4 << 10
+	ackBatch    = 16 << 10
+	// A stopping node waits for a client's acks until they pause, or time is up.
+	drainPause    = 250 * time.Millisecond
+	drainPatience = 5 * time.Second
+	// reattachWait keeps a hub that fails at once from being asked in a tight loop.
+	reattachWait = 100 * time.Millisecond
+)
+
+var upgrader = websocket.Upgrader{
+	ReadBufferSize: 64 << 10,
+	CheckOrigin:    func(*http.Request) bool { return true }, // The listener has.
+}
+
+// serveChannel ends a connection by dropping it. The npm client comes back after
+// that, but takes a close frame or an HTTP error as final.
+func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
+	if !websocket.IsWebSocketUpgrade(r) {
+		httpjson.WriteError(w, httpjson.BadRequest("/channel is a WebSocket"))
+		return
+	}
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	go func() { cancel(feed.WatchReady(ctx, s.node)) }()
+	// The attachment outlasts ctx by the drain, or its events would go to others meanwhile.
+	attached, detach := context.WithCancel(context.WithoutCancel(ctx))
+	defer detach()
+	abort := context.AfterFunc(ctx, detach)
+	events, err := s.events.Open(attached, hubShard, struct{}{})
+	abort()
+	if errors.Is(err, engine.ErrLogGone) || errors.Is(err, engine.ErrConsumerDiffers) {
+		s.cfg.Logger.Error("/channel cannot go on", "err", err)
+		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer))
+		return
+	} else if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	conn, err := upgrader.Upgrade(w, r, nil)
+	if err != nil {
+		events.Close()
+		return // Upgrade has replied.
+	}
+
+	c := &connection{Service: s, conn: conn, acks: make(chan uint64, ackBatch)}
+	var acking, sending sync.WaitGroup
+	acking.Go(func() { cancel(c.readAcks()) })
+	acking.Go(func() { c.forwardAcks(attached) })
+	sending.Go(func() { cancel(c.sendEvents(ctx, attached, events)) })
+	<-ctx.Done()
+	s.cfg.Logger.Info("/channel connection ended", "reason", context.Cause(ctx))
+	defer time.AfterFunc(drainPatience, detach).Stop()
+	for seen := int64(-1); seen != c.acked.Load() && !c.hungUp.Load() && attached.Err() == nil; time.Sleep(drainPause) {
+		seen = c.acked.Load()
+	}
+	conn.Close()
+	acking.Wait()
+	detach()
+	sending.Wait()
+}
+
+type connection struct {
+	*Service
+	conn   *websocket.Conn
+	acks   chan uint64
+	acked  atomic.Int64
+	hungUp atomic.Bool
+}
+
+// sendEvents follows the hub from node to node until ctx ends.
+func (c *connection) sendEvents(ctx, attached context.Context, events io.ReadCloser) error {
+	for {
+		hubErr, err := copyBatches(ctx, c.conn.NetConn(), events)
+		if err != nil {
+			context.AfterFunc(attached, func() { events.Close() })
+			return err
+		}
+		events.Close()
+		c.cfg.Logger.Debug("/channel lost its queue, and attaches again", "reason", hubErr)
+		time.Sleep(reattachWait)
+		if events, err = c.events.Open(attached, hubShard, struct{}{}); err != nil {
+			return err
+		}
+	}
+}
+
+// copyBatches writes only whole frames, each batch in one call. So neither a
+// broken stream nor a pong from the library can land inside a frame.
+func copyBatches(ctx context.Context, client net.Conn, hub io.Reader) (hubErr, clientErr error) {
+	var header [batchHeaderBytes]byte
+	var batch []byte
+	for {
+		if _, hubErr = io.ReadFull(hub, header[:]); hubErr == nil {
+			n := int(binary.BigEndian.Uint32(header[:]))
+			batch = slices.Grow(batch[:0], n)[:n]
+			_, hubErr = io.ReadFull(hub, batch)
+		}
+		if hubErr != nil || ctx.Err() != nil {
+			return hubErr, ctx.Err()
+		}
+		if _, err := client.Write(batch); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readAcks returns why it stopped. It never waits for a write, since a client
+// may not read until its acks have been taken.
+func (c *connection) readAcks() error {
+	defer close(c.acks)
+	defer c.hungUp.Store(true)
+	pings := make(chan string, 1)
+	defer close(pings)
+	go func() {
+		for ping := range pings {
+			_ = c.conn.WriteControl(websocket.PongMessage, []byte(ping), time.Time{}) // The next read fails too.
+		}
+	}()
+	c.conn.SetPingHandler(func(ping string) error {
+		select {
+		case pings <- ping:
+		default:
+		}
+		return nil
+	})
+	c.conn.SetReadLimit(maxAckBytes)
+	var msg bytes.Buffer
+	for {
+		msg.Reset()
+		_, r, err := c.conn.NextReader()
+		if err == nil {
+			_, err = msg.ReadFrom(r)
+		}
+		if err != nil {
+			return err
+		}
+		if id, ok := parseAck(msg.Bytes()); ok {
+			c.acks <- id
+		}
+	}
+}
+
+// parseAck is quick for the spelling that clients use. Like Tap, it passes over
+// other messages.
+func parseAck(msg []byte) (uint64, bool) {
+	if rest, ok := bytes.CutPrefix(msg, []byte(`{"type":"ack","id":`)); ok {
+		if id, err := strconv.ParseUint(string(bytes.TrimRight(rest, "}\n")), 10, 64); err == nil {
+			return id, true
+		}
+	}
+	var ack struct {
+		Type string
+		ID   uint64
+	}
+	err := json.Unmarshal(msg, &ack)
+	return ack.ID, err == nil && ack.Type == "ack"
+}
+
+// forwardAcks sends whatever gathered during the last call.
+func (c *connection) forwardAcks(ctx context.Context) {
+	var ids []uint64
+	for id := range c.acks {
+		for ids = append(ids[:0], id); len(c.acks) > 0 && len(ids) < ackBatch; {
+			ids = append(ids, <-c.acks)
+		}
+		_, _ = c.ack.Call(ctx, hubShard, ids) // A lost ack is a repeated event.
+		c.acked.Add(1)
+	}
+}

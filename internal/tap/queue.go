@@ -1,0 +1,303 @@
+package tap
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/feed"
+)
+
+const (
+	// readyBytes is how far a shard is read ahead of the clients.
+	readyBytes = 128 << 10
+	// heldBytes bounds all events without an ack, over all shards. Most of it is
+	// room for those that wait behind an event which a client fails on.
+	heldBytes = 256 << 20
+	// batchBytes is the size at which a write to a client takes no further run.
+	batchBytes = 128 << 10
+)
+
+type state uint8
+
+const (
+	waiting   state = iota // for the acks of earlier events of its repo
+	undecided              // an identity event, until its handle has been checked
+	ready                  // for a client to take
+	sent                   // to a client, which has until the timeout to ack it
+	done
+)
+
+// run is events of one repo with consecutive slots, which are sent together.
+type run struct {
+	did      string
+	shard    int
+	resume   uint64 // the log position from which it would be read again
+	first    uint64 // the slot of events[0]
+	group    uint64 // runs with the same group may be in flight together
+	urgent   bool   // it goes before backfill
+	identity bool
+
+	events [][]byte // frames; nil once acked, or if filtered out
+	left   int      // how many are not nil
+	size   int
+
+	state  state
+	client *client // that it was last sent to; nil if it never was
+	sentAt time.Time
+}
+
+// client is one attachment to the queue.
+type client struct{ gone bool }
+
+// lane keeps one repo's events in order. It exists while any is in flight.
+type lane struct {
+	group   uint64
+	open    int // runs of group that are ready or sent
+	waiting []*run
+}
+
+// window is the part of one shard's log that is in memory.
+type window struct {
+	runs        []*run // by slot; those that are done stay until the next sweep
+	end         uint64 // the position after them
+	ready, held int    // bytes
+	room        sync.Cond
+}
+
+// queue decides which event goes out when. It does no I/O.
+type queue struct {
+	mu           sync.Mutex
+	windows      []window
+	lanes        map[string]*lane
+	checking     map[string]claim // by DID
+	urgent, bulk []*run           // ready ones, and some that were acked meanwhile
+	unacked      int
+	work         sync.Cond
+}
+
+func newQueue(from feed.Cursor) *queue {
+	q := &queue{windows: make([]window, len(from)), lanes: map[string]*lane{}, checking: map[string]claim{}}
+	q.work.L = &q.mu
+	for shard, position := range from {
+		q.windows[shard].end, q.windows[shard].room.L = position, &q.mu
+	}
+	return q
+}
+
+// awaitRoom returns once more of a shard's log is wanted, or ctx has ended.
+func (q *queue) awaitRoom(ctx context.Context, shard int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w := &q.windows[shard]
+	if q.hasRoomLocked(w) {
+		return
+	}
+	defer context.AfterFunc(ctx, func() { q.locked(w.room.Broadcast) })()
+	for !q.hasRoomLocked(w) && ctx.Err() == nil {
+		w.room.Wait()
+	}
+}
+
+func (q *queue) hasRoomLocked(w *window) bool {
+	return w.ready < readyBytes && w.held < heldBytes/len(q.windows)
+}
+
+func (q *queue) locked(fn func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	fn()
+}
+
+// add takes the next page of a shard.
+func (q *queue) add(shard int, p page) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w := &q.windows[shard]
+	w.runs, w.end = append(w.runs, p.runs...), p.end
+	claims := p.claims
+	for _, r := range p.runs {
+		w.held += r.size
+		q.unacked += r.left
+		if r.identity {
+			// Each tells the whole state, so an older one must not come after it.
+			q.decideLocked(r.did, nil)
+		}
+		if r.state == waiting {
+			q.enterLocked(r)
+		} else if len(claims) > 0 && claims[0].verified == r {
+			q.checking[r.did], claims = claims[0], claims[1:]
+		}
+	}
+}
+
+// decide sends the identity event that a claim has turned out to call for.
+func (q *queue) decide(c claim, verified bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.checking[c.did] != c: // overtaken
+	case verified:
+		q.decideLocked(c.did, c.verified)
+	default:
+		q.decideLocked(c.did, c.unverified)
+	}
+}
+
+func (q *queue) decideLocked(did string, chosen *run) {
+	c := q.checking[did]
+	delete(q.checking, did)
+	for _, r := range []*run{c.verified, c.unverified} {
+		switch r {
+		case nil:
+		case chosen:
+			q.enterLocked(r)
+		default:
+			q.unacked -= r.left
+			q.setLocked(r, done)
+		}
+	}
+}
+
+// enterLocked puts a run at the end of its repo's lane.
+func (q *queue) enterLocked(r *run) {
+	l := q.lanes[r.did]
+	if l == nil {
+		l = &lane{group: r.group}
+		q.lanes[r.did] = l
+	}
+	if l.group == r.group && len(l.waiting) == 0 {
+		l.open++
+		q.setLocked(r, ready)
+	} else {
+		r.state, l.waiting = waiting, append(l.waiting, r)
+	}
+}
+
+// leaveLocked finishes a run, and releases what waited for its group.
+func (q *queue) leaveLocked(r *run) {
+	q.setLocked(r, done)
+	l := q.lanes[r.did]
+	if l.open--; l.open > 0 {
+		return
+	}
+	if len(l.waiting) == 0 {
+		delete(q.lanes, r.did)
+		return
+	}
+	for l.group = l.waiting[0].group; len(l.waiting) > 0 && l.waiting[0].group == l.group; l.open++ {
+		q.setLocked(pop(&l.waiting), ready)
+	}
+}
+
+func (q *queue) setLocked(r *run, to state) {
+	w := &q.windows[r.shard]
+	if r.state == ready {
+		w.ready -= r.size
+	}
+	switch r.state = to; to {
+	case ready:
+		w.ready += r.size
+		if r.urgent {
+			q.urgent = append(q.urgent, r)
+		} else {
+			q.bulk = append(q.bulk, r)
+		}
+		q.work.Signal()
+	case done:
+		w.held -= r.size
+		r.events = nil
+	}
+	if q.hasRoomLocked(w) {
+		w.room.Signal()
+	}
+}
+
+func pop(runs *[]*run) *run {
+	r := (*runs)[0]
+	(*runs)[0], *runs = nil, (*runs)[1:]
+	return r
+}
+
+// await returns once there may be something to take, or false once c has left.
+func (q *queue) await(c *client) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for !c.gone && len(q.urgent)+len(q.bulk) == 0 {
+		q.work.Wait()
+	}
+	return !c.gone
+}
+
+// take appends a batch of frames for c, which may be empty.
+func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, from := range []*[]*run{&q.urgent, &q.bulk} {
+		for !c.gone && len(*from) > 0 && len(dst) < batchBytes {
+			if r := pop(from); r.state == ready {
+				r.client, r.sentAt = c, now
+				q.setLocked(r, sent)
+				for _, frame := range r.events {
+					dst = append(dst, frame...)
+				}
+			}
+		}
+	}
+	return dst
+}
+
+// ack takes acks from any client. One for an event that this queue has not sent
+// is ignored: the events before it are being repeated, so it must be too.
+func (q *queue) ack(ids []uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	shards := uint64(len(q.windows))
+	for _, id := range ids {
+		runs, slot := q.windows[id%shards].runs, id/shards
+		next, _ := slices.BinarySearchFunc(runs, slot+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
+		if next == 0 {
+			continue
+		}
+		r := runs[next-1]
+		if i := slot - r.first; r.client != nil && i < uint64(len(r.events)) && r.events[i] != nil {
+			r.events[i] = nil
+			q.unacked--
+			if r.left--; r.left == 0 {
+				q.leaveLocked(r)
+			}
+		}
+	}
+}
+
+// leave ends c's turn. The next sweep offers its events to others.
+func (q *queue) leave(c *client) {
+	q.locked(func() { c.gone = true })
+	q.work.Broadcast()
+}
+
+// sweep takes back events that were sent before a deadline or to a client that
+// has left. It returns the positions up to which all is acked, and the repo of
+// an event that timed out, if any did.
+func (q *queue) sweep(deadline time.Time) (acked feed.Cursor, late string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for shard := range q.windows {
+		w := &q.windows[shard]
+		w.runs = slices.DeleteFunc(w.runs, func(r *run) bool { return r.state == done })
+		for _, r := range w.runs {
+			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
+				if !r.client.gone {
+					late = r.did
+				}
+				q.setLocked(r, ready)
+			}
+		}
+		if acked = append(acked, w.end); len(w.runs) > 0 {
+			acked[shard] = w.runs[0].resume
+		}
+	}
+	return acked, late
+}

@@ -1,0 +1,198 @@
+package tap
+
+import (
+	"encoding/binary"
+	"math"
+	"strconv"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+)
+
+// Each event has a slot: a position inside the log item that it comes from. An
+// item's head and each of its ops are longer than the slots that they need.
+const (
+	slotUnverified = iota // the identity event with invalidHandle
+	slotVerified          // the one with the account's handle
+	slotOps
+)
+
+// untracked is the status of a repo that the operator removed. Tap says nothing of that.
+const untracked = "untracked"
+
+// renderer turns one shard's log into runs of events.
+type renderer struct {
+	shard, shards int
+	filter        collections.Filter
+	handles       *handles
+
+	position uint64 // after the last item
+	change   uint64 // where the change under way began, or 0 between changes
+	json     []byte // the event being written
+	frames   []byte // the run being written
+	ends     []int
+}
+
+// claim is a handle that has yet to be checked, and what to say after that.
+type claim struct {
+	did, handle string
+	verified    *run
+	unverified  *run // nil if it has been sent already
+}
+
+// page is what a run of items comes to.
+type page struct {
+	runs   []*run
+	claims []claim
+	end    uint64
+}
+
+func (r *renderer) render(items []engine.LogItem) (out page, err error) {
+	for _, item := range items {
+		part, err := feed.DecodePart(item.Data)
+		if err != nil {
+			return page{}, err
+		}
+		base, opens := item.End-uint64(len(item.Data)), r.change == 0
+		if opens {
+			r.change = base
+		}
+		hasRecords := part.Kind == app.Commit || part.Kind == app.Snapshot
+		if opens && part.Status != untracked && (!hasRecords || part.Since == 0) {
+			r.identity(&out, &part, base)
+		}
+		if hasRecords {
+			if err := r.records(&out, &part, base+slotOps); err != nil {
+				return page{}, err
+			}
+		}
+		if r.position = item.End; !item.More {
+			r.change = 0
+		}
+	}
+	out.end = r.position
+	return out, nil
+}
+
+// identity never waits for a handle to be checked. The status goes out at once,
+// and the handle follows.
+func (r *renderer) identity(out *page, part *feed.Part, base uint64) {
+	event := func(slot uint64, handle string) *run {
+		b := append(r.open(base+slot), `,"type":"identity","identity":{"did":`...)
+		b = append(feed.AppendString(b, part.DID), `,"handle":`...)
+		b = append(feed.AppendString(b, handle), `,"is_active":`...)
+		b = append(strconv.AppendBool(b, part.Active), `,"status":"`...)
+		r.close(append(append(b, status(part)...), `"}}`...))
+		run := r.take(part, base+slot, r.change, part.Kind != app.Snapshot)
+		run.identity = true
+		out.runs = append(out.runs, run)
+		return run
+	}
+	// An identity change is how an account says that its handle works now.
+	handle, known := r.handles.known(part.DID, part.Handle, part.Kind == app.Identity)
+	switch {
+	case known && handle != invalidHandle:
+		event(slotVerified, handle)
+	case known || !part.Active:
+		event(slotUnverified, invalidHandle)
+	default:
+		unverified := event(slotUnverified, invalidHandle)
+		c := claim{did: part.DID, handle: handle, verified: event(slotVerified, handle)}
+		c.verified.state, c.verified.group = undecided, base+slotVerified
+		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
+			unverified.state, c.unverified = undecided, unverified
+		}
+		out.claims = append(out.claims, c)
+	}
+}
+
+// status keeps to the five values that the client accepts.
+func status(part *feed.Part) string {
+	switch {
+	case part.Active:
+		return "active"
+	case part.Status == "takendown" || part.Status == "suspended" || part.Status == "deleted":
+		return part.Status
+	}
+	return "deactivated"
+}
+
+// records makes one run of a snapshot's item, and one of each op of a commit.
+func (r *renderer) records(out *page, part *feed.Part, first uint64) error {
+	live, slot := part.Kind == app.Commit, first
+	head := strconv.AppendBool(append(make([]byte, 0, 128), `,"type":"record","record":{"live":`...), live)
+	head = feed.AppendString(append(head, `,"did":`...), part.DID)
+	head, _ = part.Rev.AppendText(append(head, `,"rev":"`...))
+	err := part.EachOp(func(op *atp.Op) {
+		switch {
+		case r.filter.Match(op.Collection()):
+			r.close(appendOp(append(r.open(slot), head...), op))
+			if live {
+				out.runs = append(out.runs, r.take(part, slot, slot, true))
+			}
+		case !live:
+			r.ends = append(r.ends, len(r.frames)) // An op keeps its id whatever the filter.
+		}
+		slot++
+	})
+	if len(r.frames) > 0 {
+		out.runs = append(out.runs, r.take(part, first, r.change, false))
+	}
+	r.ends = r.ends[:0]
+	return err
+}
+
+func appendOp(b []byte, op *atp.Op) []byte {
+	collection, rkey := atp.SplitPath(op.Path)
+	b = feed.AppendString(append(b, `","collection":`...), collection)
+	b = feed.AppendString(append(b, `,"rkey":`...), rkey)
+	b = append(append(b, `,"action":"`...), op.Action.String()...)
+	if op.Action == atp.Delete {
+		return append(b, `"}}`...)
+	}
+	b, _ = op.CID.AppendText(append(b, `","cid":"`...))
+	b = append(b, '"')
+	if with, err := op.Record.AppendJSON(append(b, `,"record":`...)); err == nil {
+		b = with
+	}
+	return append(b, "}}"...)
+}
+
+func (r *renderer) open(slot uint64) []byte {
+	return strconv.AppendUint(append(r.json[:0], `{"id":`...), slot*uint64(r.shards)+uint64(r.shard), 10)
+}
+
+// close adds an event to the run as a WebSocket text frame. The library would
+// spend a system call on each.
+func (r *renderer) close(event []byte) {
+	const finalText = 0x81
+	switch n := len(event); {
+	case n < 126:
+		r.frames = append(r.frames, finalText, byte(n))
+	case n <= math.MaxUint16:
+		r.frames = binary.BigEndian.AppendUint16(append(r.frames, finalText, 126), uint16(n))
+	default:
+		r.frames = binary.BigEndian.AppendUint64(append(r.frames, finalText, 127), uint64(n))
+	}
+	r.frames = append(r.frames, event...)
+	r.json, r.ends = event, append(r.ends, len(r.frames))
+}
+
+// take makes a run of the events written since the last.
+func (r *renderer) take(part *feed.Part, first, group uint64, urgent bool) *run {
+	out := &run{did: part.DID, shard: r.shard, resume: r.position, first: first, group: group, urgent: urgent, size: len(r.frames)}
+	frames, start := append([]byte(nil), r.frames...), 0
+	out.events = make([][]byte, len(r.ends))
+	for i, end := range r.ends {
+		if end > start {
+			out.events[i] = frames[start:end]
+			out.left++
+		}
+		start = end
+	}
+	r.frames, r.ends = r.frames[:0], r.ends[:0]
+	return out
+}

@@ -1,0 +1,79 @@
+package tap
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+const (
+	// Consumer is the name of the feed's consumer that the channel reads. The
+	// first connection creates it.
+	Consumer = "tap"
+	// ChannelPath is where the WebSocket is.
+	ChannelPath = "/channel"
+
+	defaultAckTimeout = time.Minute
+)
+
+// Config is the channel's settings. All nodes should have the same.
+type Config struct {
+	// Collections drops the records of other collections. Identity events always pass.
+	Collections collections.Filter
+	// AckTimeout is how long an event may go without an ack before it is sent again. Zero means a minute.
+	AckTimeout time.Duration
+	// Handles defaults to DNS, and HTTPS to public addresses.
+	Handles HandleResolver
+	Logger  *slog.Logger
+}
+
+// Service is one node's part of the channel.
+type Service struct {
+	cfg     Config
+	handles *handles
+	node    *engine.Node
+	events  *cluster.Stream[struct{}]
+	ack     *cluster.Method[[]uint64, int]
+
+	starting sync.Mutex
+	closed   bool
+	hub      atomic.Pointer[hub] // the last one started here
+}
+
+// New returns a service. Pass its Register to the engine's configuration.
+func New(cfg Config) *Service {
+	cfg.AckTimeout, cfg.Logger = cmp.Or(cfg.AckTimeout, defaultAckTimeout), cmp.Or(cfg.Logger, slog.Default())
+	return &Service{cfg: cfg, handles: newHandles(cfg.Handles)}
+}
+
+// Register ties the service to a node that has not started yet.
+func (s *Service) Register(node *engine.Node) {
+	s.node = node
+	s.events = cluster.RegisterStream(node.Cluster(), "tap.events", cluster.Leader, s.serveEvents)
+	s.ack = cluster.Register(node.Cluster(), "tap.ack", cluster.Leader, s.serveAcks)
+}
+
+// Routes adds Tap's routes. Their caller checks the origin and the password.
+func (s *Service) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+ChannelPath, s.serveChannel)
+	s.adminRoutes(mux)
+}
+
+// Close saves the last acks. Call it before the node's Close.
+func (s *Service) Close() {
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	s.closed = true
+	if h := s.hub.Load(); h != nil {
+		h.stop(errors.New("the node is stopping"))
+		h.done.Wait()
+	}
+}
