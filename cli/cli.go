@@ -55,6 +55,7 @@ type commands struct {
 	Untrack   untrackCmd   `cmd:"" help:"Delete repos from the mirror, and stop following them."`
 	Consumers consumersCmd `cmd:"" help:"List or drop the feed's consumers."`
 	Apps      appsCmd      `cmd:"" help:"List or drop the state of Go apps."`
+	Sink      sinkCmd      `cmd:"" help:"Copy the mirror into a database, and keep it current."`
 	Cluster   clusterCmd   `cmd:"" help:"List, drain or remove nodes."`
 	Backup    backupCmd    `cmd:"" help:"Save a running cluster to a file."`
 	Restore   restoreCmd   `cmd:"" help:"Found a new cluster from a backup."`

@@ -1,0 +1,205 @@
+// Package client reads a mirror's change feed from another process. It links
+// nothing of the engine. For an app whose state is in PostgreSQL, the postgres
+// package below this one adds reconnection and exactly-once delivery.
+//
+//	conn, err := client.Feed{Name: "myapp"}.Dial(ctx, "127.0.0.1:2480", savedCursor)
+//	...
+//	for {
+//		msg, err := conn.Next()
+//		// Handle msg.Changes. If msg.Cursor is set, save it with them, and then:
+//		err = conn.Ack(msg.Cursor)
+//	}
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+// patience is the longest wait for a node. A healthy one sends something every second.
+const patience = 10 * time.Second
+
+// Feed names a consumer. Its Detail and Collections are fixed by its first connection.
+type Feed struct {
+	Name string
+	// Detail is "full" (the default), "ops" for no records, or "heads" for no ops.
+	Detail string
+	// Collections are names, or prefixes that end in "*". Empty means all.
+	Collections []string
+	// Password is the nodes' own, if they have one.
+	Password string
+}
+
+// Message is a run of changes. It may be empty.
+type Message struct {
+	Changes []Change `json:"changes"`
+	// Cursor is the place after them. It is empty if they end inside a change.
+	Cursor string `json:"cursor"`
+}
+
+// Change is one step of one repo, or a part of a large one.
+type Change struct {
+	// Kind is "commit", "snapshot", "status", "identity" or "purge".
+	Kind string `json:"kind"`
+	DID  string `json:"did"`
+	// Since is the revision before, or empty if the change starts from nothing.
+	Since string `json:"since"`
+	Rev   string `json:"rev"`
+	// Status is "active", or why the account's records must not be shown.
+	Status string `json:"status"`
+	// Handle and Host come with a repo's first change, and with every kind but
+	// "commit". The handle is the account's own claim, and is not verified.
+	Handle string `json:"handle"`
+	Host   string `json:"host"`
+	Ops    []Op   `json:"ops"`
+	// More says that the next Change carries this one on.
+	More bool `json:"more"`
+}
+
+// Op is a change to one record.
+type Op struct {
+	// Action is "create", "update" or "delete".
+	Action string `json:"action"`
+	Path   string `json:"path"`
+	// CID and Record are absent from a delete, and Prev and Old from a create.
+	CID    string          `json:"cid"`
+	Record json.RawMessage `json:"record"`
+	Prev   string          `json:"prev"`
+	Old    json.RawMessage `json:"old"`
+	// A record that has no JSON form comes as its bytes.
+	RecordCBOR []byte `json:"record_cbor"`
+	OldCBOR    []byte `json:"old_cbor"`
+}
+
+// Split returns the two halves of the path.
+func (op *Op) Split() (collection, rkey string) {
+	collection, rkey, _ = strings.Cut(op.Path, "/")
+	return collection, rkey
+}
+
+// Refusal is an error that another try will not cure, such as a wrong password
+// or a lapsed cursor. After any other error, connect again, to any node.
+type Refusal struct {
+	Name    string `json:"error"`
+	Message string `json:"message"`
+}
+
+func (r *Refusal) Error() string { return r.Name + ": " + r.Message }
+
+// Conn is one connection. One goroutine may call Next while another calls Ack.
+type Conn struct {
+	socket *websocket.Conn
+	stop   func() bool
+}
+
+// Dial connects to a node, given as HOST:PORT or as a URL. An empty cursor means
+// the consumer's last ack. The connection ends with ctx.
+func (f Feed) Dial(ctx context.Context, node, cursor string) (*Conn, error) {
+	req, err := f.request(ctx, node, "/v1/feed/"+url.PathEscape(f.Name))
+	if err != nil {
+		return nil, err
+	}
+	req.URL.Scheme = strings.Replace(req.URL.Scheme, "http", "ws", 1)
+	req.URL.RawQuery = url.Values{"cursor": {cursor}, "detail": {f.Detail}, "collections": {strings.Join(f.Collections, ",")}}.Encode()
+	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment, HandshakeTimeout: patience, ReadBufferSize: 64 << 10}
+	socket, resp, err := dialer.DialContext(ctx, req.URL.String(), req.Header)
+	if errors.Is(err, websocket.ErrBadHandshake) {
+		defer resp.Body.Close()
+		return nil, explain(req, resp)
+	} else if err != nil {
+		return nil, err
+	}
+	return &Conn{socket, context.AfterFunc(ctx, func() { socket.Close() })}, nil
+}
+
+// Exists asks a node whether the consumer has been created.
+func (f Feed) Exists(ctx context.Context, node string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	req, err := f.request(ctx, node, "/v1/consumers")
+	if err != nil {
+		return false, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return false, err
+	}
+	defer resp.Body.Close()
+	type consumer struct{ Name string }
+	var all []consumer
+	if resp.StatusCode != http.StatusOK {
+		return false, explain(req, resp)
+	}
+	err = json.NewDecoder(resp.Body).Decode(&all)
+	return slices.Contains(all, consumer{f.Name}), err
+}
+
+func (f Feed) request(ctx context.Context, node, path string) (*http.Request, error) {
+	if !strings.Contains(node, "://") {
+		node = "http://" + node
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(node, "/")+path, nil)
+	if err != nil || req.URL.Host == "" || req.URL.User != nil || req.URL.Scheme != "http" && req.URL.Scheme != "https" {
+		return nil, &Refusal{"InvalidRequest", "a node is named like 127.0.0.1:2480 or https://mirror.example.com"}
+	}
+	if f.Password != "" {
+		req.SetBasicAuth("admin", f.Password)
+	}
+	return req, nil
+}
+
+func explain(req *http.Request, resp *http.Response) error {
+	r := new(Refusal)
+	if json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(r) != nil || r.Name == "" {
+		r = &Refusal{resp.Status, fmt.Sprintf("is %s a node's HTTP address?", req.URL.Host)}
+	}
+	if code := resp.StatusCode; code >= 500 || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
+		return errors.New(r.Error())
+	}
+	return r
+}
+
+// Next waits for a message. After an error the connection is of no further use.
+func (c *Conn) Next() (Message, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(patience)); err != nil {
+		return Message{}, err
+	}
+	var msg struct {
+		Message
+		Error  string `json:"error"`
+		Reason string `json:"message"`
+	}
+	switch err := c.socket.ReadJSON(&msg); {
+	case err != nil:
+		return Message{}, err
+	case msg.Error == "Unavailable":
+		return Message{}, errors.New(msg.Reason)
+	case msg.Error != "":
+		return Message{}, &Refusal{msg.Error, msg.Reason}
+	}
+	return msg.Message, nil
+}
+
+// Ack lets the mirror discard everything up to a cursor.
+func (c *Conn) Ack(cursor string) error {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+		return err
+	}
+	return c.socket.WriteJSON(map[string]string{"ack": cursor})
+}
+
+// Close ends the connection.
+func (c *Conn) Close() error {
+	c.stop()
+	return c.socket.Close()
+}

@@ -1,0 +1,188 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/larkfeed/atmirror/client"
+)
+
+// Keys sort bytewise, which is the protocol's order and the quickest to index.
+const createRecords = `
+	CREATE TABLE IF NOT EXISTS repos (
+		did    text COLLATE "C" PRIMARY KEY,
+		rev    text COLLATE "C" NOT NULL,
+		status text NOT NULL,
+		handle text,
+		host   text);
+	CREATE TABLE IF NOT EXISTS records (
+		did        text COLLATE "C",
+		collection text COLLATE "C",
+		rkey       text COLLATE "C",
+		cid        text NOT NULL,
+		record     jsonb,
+		exact_json text,
+		cbor       bytea,
+		PRIMARY KEY (did, collection, rkey))`
+
+const (
+	createVisible = `CREATE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
+
+	deleteRecords = `
+		DELETE FROM records r USING unnest($1::text[], $2::text[], $3::text[]) AS gone (did, collection, rkey)
+		WHERE (r.did, r.collection, r.rkey) = (gone.did, gone.collection, gone.rkey)`
+	updateRecords = `
+		INSERT INTO records (did, collection, rkey, cid, record, exact_json, cbor)
+		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::jsonb[], $6::text[], $7::bytea[])
+		ON CONFLICT (did, collection, rkey) DO UPDATE
+		SET cid = excluded.cid, record = excluded.record, exact_json = excluded.exact_json, cbor = excluded.cbor`
+	updateRepos = `
+		INSERT INTO repos AS r (did, rev, status, handle, host)
+		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::text[])
+		ON CONFLICT (did) DO UPDATE
+		SET rev = excluded.rev, status = excluded.status, handle = coalesce(excluded.handle, r.handle), host = coalesce(excluded.host, r.host)`
+)
+
+var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor"}
+
+// CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords].
+func CreateRecords(ctx context.Context, tx pgx.Tx) error {
+	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
+		return fmt.Errorf("records need a database whose encoding is UTF8, not %s", encoding)
+	}
+	if _, err := tx.Exec(ctx, createRecords); err != nil {
+		return err
+	}
+	// Replacing the view would wait for its readers at every reconnection.
+	var missing bool
+	err := tx.QueryRow(ctx, `SELECT to_regclass('visible_records') IS NULL`).Scan(&missing)
+	if missing {
+		_, err = tx.Exec(ctx, createVisible)
+	}
+	return err
+}
+
+// WriteRecords is the [Sink.Apply] that keeps the tables repos and records.
+//
+// Each change comes once, so a created record is known to be absent, and COPY
+// can load it. Only updates and deletes need to find a row.
+func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error {
+	var created, updated, deleted [][]any
+	for _, w := range netWrites(changes) {
+		collection, rkey := w.last.Split()
+		switch present := w.last.Action != "delete"; {
+		case present && w.existed:
+			updated = append(updated, recordRow(w.did, collection, rkey, w.last))
+		case present:
+			created = append(created, recordRow(w.did, collection, rkey, w.last))
+		case w.existed:
+			deleted = append(deleted, []any{w.did, collection, rkey})
+		}
+	}
+	for _, step := range []struct {
+		sql  string
+		rows [][]any
+	}{{updateRepos, repoRows(changes)}, {deleteRecords, deleted}, {updateRecords, updated}} {
+		if err := execRows(ctx, tx, step.sql, step.rows); err != nil {
+			return err
+		}
+	}
+	if len(created) == 0 {
+		return nil
+	}
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromRows(created))
+	return err
+}
+
+// write is what a run of changes does to one record.
+type write struct {
+	did     string
+	existed bool
+	last    *client.Op
+}
+
+func netWrites(changes []client.Change) (writes []write) {
+	index := map[[2]string]int{}
+	for _, c := range changes {
+		for i := range c.Ops {
+			op := &c.Ops[i]
+			if at, ok := index[[2]string{c.DID, op.Path}]; ok {
+				writes[at].last = op
+			} else {
+				index[[2]string{c.DID, op.Path}] = len(writes)
+				writes = append(writes, write{c.DID, op.Action != "create", op})
+			}
+		}
+	}
+	return writes
+}
+
+func recordRow(did, collection, rkey string, op *client.Op) []any {
+	record, changed := JSONB(op.Record)
+	var exact any
+	if changed {
+		exact = string(op.Record)
+	}
+	return []any{did, collection, rkey, op.CID, record, exact, op.RecordCBOR}
+}
+
+func repoRows(changes []client.Change) (rows [][]any) {
+	index := map[string]int{}
+	for _, c := range changes {
+		at, ok := index[c.DID]
+		if !ok {
+			at, index[c.DID] = len(rows), len(rows)
+			rows = append(rows, []any{c.DID, nil, nil, nil, nil})
+		}
+		row := rows[at]
+		row[1], row[2] = c.Rev, Text(c.Status)
+		if c.Kind != "commit" || c.Since == "" {
+			row[3], row[4] = Text(c.Handle), Text(c.Host)
+		}
+	}
+	return rows
+}
+
+// execRows gives a statement one array for each column. It is planned afresh,
+// since a plan made for an empty table would scan the full one.
+func execRows(ctx context.Context, tx pgx.Tx, sql string, rows [][]any) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	args := []any{pgx.QueryExecModeCacheDescribe}
+	for i := range rows[0] {
+		column := make([]any, len(rows))
+		for j, row := range rows {
+			column[j] = row[i]
+		}
+		args = append(args, column)
+	}
+	_, err := tx.Exec(ctx, sql, args...)
+	return err
+}
+
+// Text replaces each NUL, which PostgreSQL cannot store, with U+FFFD.
+func Text(s string) string { return strings.ReplaceAll(s, "\x00", "\uFFFD") }
+
+// JSONB is [Text] for a record's JSON, and says whether it changed anything.
+func JSONB(record []byte) (_ []byte, changed bool) {
+	const nul = `\u0000`
+	if !bytes.Contains(record, []byte(nul)) {
+		return record, false
+	}
+	out := bytes.Clone(record)
+	for i := 0; i < len(out); i++ {
+		if out[i] == '\\' {
+			if bytes.HasPrefix(out[i:], []byte(nul)) {
+				copy(out[i:], `\ufffd`)
+				changed = true
+			}
+			i++ // What follows a backslash begins no escape.
+		}
+	}
+	return out, changed
+}

@@ -1,0 +1,119 @@
+// Package postgres delivers a mirror's changes into PostgreSQL exactly once.
+//
+// The app's writes and the feed's cursor commit in one transaction, so after any
+// failure the database itself says where to go on. That also settles a commit
+// whose reply was lost: the sink reconnects and reads the cursor.
+//
+// Two things keep a second sink out. A session lock makes it stand by until the
+// first has gone. And a transaction commits only if the stored cursor is still
+// the one that it began from, which holds even where the lock does not, as
+// behind a pooler.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/larkfeed/atmirror/client"
+)
+
+const (
+	firstRetry     = 100 * time.Millisecond
+	slowestRetry   = 5 * time.Second
+	connectTimeout = 10 * time.Second
+)
+
+// Sink follows a feed into one database.
+type Sink struct {
+	// Database is a connection string. What it leaves out comes from the PG variables.
+	Database string
+	// Nodes are tried in turn, each as HOST:PORT or as a URL.
+	Nodes []string
+	// Feed is the consumer, which must be this database's alone.
+	Feed client.Feed
+
+	// Setup, if set, runs each time the sink has connected and taken the lock.
+	Setup func(context.Context, pgx.Tx) error
+	// Apply writes changes, which are in order and a few megabytes at most. It is
+	// called as often in one transaction as a large change needs, and only whole
+	// changes commit. It may see changes again after a rollback, so it should have
+	// no effect outside tx. Its error stops the sink, unless it wraps a passing
+	// fault of the database, such as a lost connection or a deadlock.
+	Apply func(ctx context.Context, tx pgx.Tx, changes []client.Change) error
+
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+}
+
+// passing marks a fault that another try may cure.
+type passing struct{ error }
+
+func (p passing) Unwrap() error { return p.error }
+
+// Run rides out failures of nodes and of the database. It returns nil once ctx
+// ends, or else an error that needs a person.
+func (s Sink) Run(ctx context.Context) error {
+	if len(s.Nodes) == 0 || s.Feed.Name == "" || s.Apply == nil {
+		return errors.New("a sink needs Nodes, a Feed with a Name, and Apply")
+	}
+	cfg, err := pgx.ParseConfig(s.Database)
+	if err != nil {
+		// The library's message quotes the string, which may hold a password.
+		return errors.New("the database must be named like postgres://user:password@host:5432/name")
+	}
+	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
+	s.Logger = cmp.Or(s.Logger, slog.Default())
+	for try, wait := 0, firstRetry; ; try++ {
+		session := &session{Sink: &s, node: s.Nodes[try%len(s.Nodes)]}
+		err := session.run(ctx, cfg)
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The error is only that of being stopped.
+		}
+		if _, ok := errors.AsType[passing](err); !ok {
+			return err
+		}
+		if wait = min(2*wait, slowestRetry); session.committed {
+			wait = firstRetry
+		}
+		s.Logger.Warn("the sink will try again", "in", wait, "err", err)
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// feedError classifies an error of the client.
+func feedError(node string, err error) error {
+	if _, refused := errors.AsType[*client.Refusal](err); refused || err == nil {
+		return err
+	}
+	return passing{fmt.Errorf("node %s: %w", node, err)}
+}
+
+// passingCodes begin the SQLSTATEs of a lost connection, a conflict, a lack of
+// resources, a shutdown, a lock timeout, and a server that has become a standby.
+var passingCodes = []string{"08", "40", "53", "57", "55P03", "25006", "25P03"}
+
+// databaseError classifies an error that is not yet classified. db is nil if
+// there is no connection.
+func databaseError(db *pgx.Conn, err error) error {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		if slices.ContainsFunc(passingCodes, func(code string) bool { return strings.HasPrefix(e.Code, code) }) {
+			return passing{err}
+		}
+	} else if _, refused := errors.AsType[*client.Refusal](err); !refused && (db == nil || db.IsClosed()) {
+		return passing{err}
+	}
+	return err
+}
