@@ -12,8 +12,9 @@ import (
 )
 
 type cli struct {
-	Serve serveCmd `cmd:"" help:"Run the network alone, to rehearse a mirror or an app against it."`
-	Run   runCmd   `cmd:"" help:"Run a scenario against a mirror, and check every promise."`
+	Channel channelCmd `cmd:"" help:"Measure a program that speaks Tap's protocol, and check its answers."`
+	Serve   serveCmd   `cmd:"" help:"Run the network alone, to rehearse a mirror or an app against it."`
+	Run     runCmd     `cmd:"" help:"Run a scenario against a mirror, and check every promise."`
 }
 
 func main() {
