@@ -27,5 +27,5 @@ Rounds of 10 ms also took batches from 1.4 frames to about 50 at full rate, and 
 **The export.** An entry costs 18 µs, and 72% of that is decompressing its key, so a page's lines
 are parsed on half the cores. JSON was chosen for behaviour, not speed: `encoding/json` matches
 names in any case, so an operation with an `ATPROTO` key could have shown us another signing key
-than the one the directory publishes. Reading 4M entries from the simulator took 167 s, with most
-of the profile in the simulator, which derived each key as it served it.
+than the one the directory publishes. A first read of 4M entries from the simulator took 167 s,
+with most of the profile in the simulator, which then derived each key on one goroutine.

@@ -34,6 +34,8 @@ window". Reporting a loss instead would have started a second listing during eve
   stream, each checking reconnect replays it, and the hosts are swept for ever.
 - The quiet interval was reset only when a busy connection ended. A stream that began quiet, got
   busy and then stalled would have waited up to a minute.
+- An unreadable frame was reported on the next tick, by when the cursor could have passed it. It
+  showed only with six copies of the tests on two cores.
 
 **Measured** once, against the simulator at 15,000 frames/s with 64 shards, on a shared machine:
 

@@ -143,6 +143,7 @@ func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.T
 	if h.Seq == 0 {
 		s.status.Unreadable++
 		l.junk.add(l.head)
+		l.reportJunkLocked(at)
 		return nil
 	}
 	if !s.ring.placed {
@@ -194,14 +195,18 @@ func (l *live) loseLocked(reason string, below atp.Seq) {
 	}
 }
 
+func (l *live) reportJunkLocked(now time.Time) {
+	if l.junk.unreported && now.Sub(l.junk.reportedAt) >= l.src.time.junk {
+		l.junk.unreported, l.junk.reportedAt = false, now
+		l.loseLocked("a frame was unreadable or too large", l.head+1)
+	}
+}
+
 func (l *live) tick(now time.Time) error {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l.junk.unreported && now.Sub(l.junk.reportedAt) >= s.time.junk {
-		l.junk.unreported, l.junk.reportedAt = false, now
-		l.loseLocked("a frame was unreadable or too large", l.head)
-	}
+	l.reportJunkLocked(now)
 	silence := now.Sub(l.heardAt)
 	switch {
 	case !s.ring.placed:

@@ -208,9 +208,17 @@ func TestBadFramesNeitherStopNorLoop(t *testing.T) {
 
 			restarted := lead(t, startSource(t, r), 0, 50).reach(r.head())
 			require.Equal(t, r.seqs(0, 50), restarted.seqs)
-			require.Equal(t, 1, restarted.losses)
+			require.Contains(t, []int{1, 2}, restarted.losses, "each of the two connections may meet the frame")
 		})
 	}
+}
+
+func TestUnreadableFrameIsReportedBeforeTheCursorPassesIt(t *testing.T) {
+	r := newRelay(t)
+	s, l := following(t, r)
+	r.do(func() { r.seq++; r.log = append(r.log, event{r.seq, -1, []byte("junk")}); r.add(20) })
+	require.Equal(t, 1, l.reach(r.head()).losses)
+	require.Equal(t, 1, lead(t, s, 1, 100).reach(r.head()).losses, "a later leader hears of it too")
 }
 
 func TestUnknownMessagesAreSkipped(t *testing.T) {
@@ -283,4 +291,13 @@ func FuzzTracker(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestQuietIntervalDoublesOnlyWhileTheStreamIsQuiet(t *testing.T) {
+	p := newPacer(&defaultTiming)
+	first := defaultTiming.quiet
+	require.True(t, p.tooQuiet(first, &tracker{}))
+	require.False(t, p.tooQuiet(first, &tracker{}))
+	require.True(t, p.tooQuiet(2*first, &tracker{}))
+	require.True(t, p.tooQuiet(first, &tracker{accepted: 1000}), "a busy connection has stalled")
 }

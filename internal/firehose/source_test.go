@@ -221,3 +221,24 @@ func TestStreamURL(t *testing.T) {
 		require.Equal(t, want+streamPath+"?cursor=7", got)
 	}
 }
+
+// A cursor past frames that are still to be handed out would lose them in a failover.
+func TestThroughStopsWhereAFullBatchDoes(t *testing.T) {
+	r := newRelay(t)
+	onRing := startSource(t, r)
+	r.emit(3 * maxBatchFrames * testShards)
+	awaitHead(t, onRing, r)
+	replayed := startSource(t, r, func(s *Source) { s.time.progress = patience })
+	for _, s := range []*Source{onRing, replayed} {
+		l, head := lead(t, s, 0, 2), r.head()
+		await(t, s, "every frame is at hand", func(Status) bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s == onRing || l.sub.pos == head
+		})
+		l.next()
+		require.Len(t, l.seqs, maxBatchFrames)
+		require.Equal(t, l.seqs[maxBatchFrames-1], l.through)
+		l.requireExact(r, 2)
+	}
+}
