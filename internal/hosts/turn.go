@@ -62,9 +62,9 @@ func (t *Turn) begin() *call {
 }
 
 // end tells the dispatcher whether the host gave a whole answer, of any kind.
-func (t *Turn) end(err error) {
+func (t *Turn) end(err error, bytes int64) {
 	_, verdict := errors.AsType[*RepoError](err)
-	t.job.Returned(err == nil || verdict)
+	t.job.Returned(err == nil || verdict, bytes)
 }
 
 // GetRepo downloads an export or, with since, only what is newer. Reading fails
@@ -77,7 +77,7 @@ func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadC
 	}
 	body, err := t.s.query(ctx, c)
 	if err != nil {
-		t.end(err)
+		t.end(err, 0)
 		return nil, err
 	}
 	return &download{ReadCloser: body, turn: t}, nil
@@ -86,18 +86,20 @@ func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadC
 // Status asks the host about one account.
 func (t *Turn) Status(ctx context.Context, did string) (RepoStatus, error) {
 	status, err := t.s.status(ctx, t.begin(), t.job.Host, did)
-	t.end(err)
+	t.end(err, 0)
 	return status, err
 }
 
 // download ends its turn's wait for the host when it has been read or closed.
 type download struct {
 	io.ReadCloser
-	turn *Turn // nil once ended
+	turn  *Turn // nil once ended
+	bytes int64
 }
 
 func (d *download) Read(p []byte) (int, error) {
 	n, err := d.ReadCloser.Read(p)
+	d.bytes += int64(n)
 	if err == io.EOF {
 		d.end(nil)
 	} else if err != nil {
@@ -113,7 +115,7 @@ func (d *download) Close() error {
 
 func (d *download) end(err error) {
 	if d.turn != nil {
-		d.turn.end(err)
+		d.turn.end(err, d.bytes)
 		d.turn = nil
 	}
 }

@@ -28,6 +28,11 @@ const (
 	// waits, so a pool can start 5,000 slow jobs a second.
 	slots     = 256
 	slotGrace = 50 * time.Millisecond
+	// A job takes a slot for each slotBytes that it has downloaded, and before
+	// that as many as its class has lately. So about 64 MB wait to be stored:
+	// more would only keep their repos' commits waiting, and cost memory.
+	slotBytes = 256 << 10
+	maxWeight = 24
 	// A queue gets a 16th of the room left under crowdedJobs, and at least one
 	// job until the pool has maxJobs.
 	crowdedJobs = 2048
@@ -58,6 +63,8 @@ type Dispatcher struct {
 	ready  [priority.NumClasses]readyList
 	picker priority.Picker
 	pools  [2]pool // repairs; the rest
+	// weights has the mean slots of each class's recent jobs.
+	weights [priority.NumClasses]float64
 }
 
 type shard struct {
@@ -108,7 +115,9 @@ type item struct {
 
 // New returns a dispatcher with no shards.
 func New(log *slog.Logger) *Dispatcher {
-	return &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[claim]*Job{}}
+	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[claim]*Job{}}
+	d.weights = [...]float64{priority.Repair: 1, priority.Hot: 8, priority.Busy: 8, priority.Backfill: 1}
+	return d
 }
 
 // Attach lets Notify start jobs for a shard, under ctx. Call detach once ctx

@@ -103,7 +103,7 @@ func fetch(ctx context.Context, j *Job, backlog, permit, host, work time.Duratio
 		return false
 	}
 	wait(ctx, host)
-	j.Returned(true)
+	j.Returned(true, 0)
 	wait(ctx, work)
 	return true
 }
@@ -222,7 +222,7 @@ func (e endless) Wanted(host string, _ priority.Class, after string, n int) (did
 
 func (e endless) Run(ctx context.Context, j *Job) {
 	if j.Admit(time.Duration(e.rows(j.Host)) * time.Second) {
-		j.Returned(true)
+		j.Returned(true, 0)
 		if e.left.Add(-1) == 0 {
 			e.done()
 		}

@@ -28,7 +28,8 @@ type Job struct {
 
 	// Guarded by d.mu.
 	phase phase
-	holds bool // a slot
+	holds int   // slots
+	bytes int64 // that the host has sent
 	again [priority.NumClasses]*shard
 }
 
@@ -61,12 +62,14 @@ func (j *Job) change(fn func(q *queue)) {
 }
 
 func (j *Job) holdLocked(hold bool) {
-	if p := j.d.pool(j.Class); hold && !j.holds {
-		p.held++
-	} else if !hold && j.holds {
-		p.held--
+	weight := 0
+	if hold && j.phase == working {
+		weight = int(min(1+j.bytes/slotBytes, maxWeight))
+	} else if hold {
+		weight = int(j.d.weights[j.Class])
 	}
-	j.holds = hold
+	j.d.pool(j.Class).held += weight - j.holds
+	j.holds = weight
 }
 
 func (j *Job) park() {
@@ -87,7 +90,7 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 	j.change(func(q *queue) {
 		p := j.d.pool(j.Class)
 		q.level = levelOf(backlog)
-		if j.holds {
+		if j.holds > 0 {
 			q.maxAsking = min(q.maxAsking+1, maxWindow)
 		} else if p.held >= 2*slots || p.jobs >= maxJobs {
 			return
@@ -95,7 +98,7 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 		j.phase, admitted = atHost, true
 		q.asking--
 		p.jobs++
-		if !j.holds {
+		if j.holds == 0 {
 			j.holdLocked(true)
 			j.timer.Reset(slotGrace)
 		}
@@ -114,16 +117,17 @@ func (j *Job) Fetching() {
 	})
 }
 
-// Returned says that the host has answered in full or, if not ok, has failed.
-// The job takes a slot again, even if none is free.
-func (j *Job) Returned(ok bool) {
+// Returned says that the host has answered in full or, if not ok, has failed,
+// after sending so many bytes. The job takes slots for them, even if none is free.
+func (j *Job) Returned(ok bool, bytes int64) {
 	j.change(func(q *queue) {
 		if j.phase != atHost {
 			return
 		}
-		j.phase = working
+		j.phase, j.bytes = working, j.bytes+bytes
 		j.timer.Stop()
 		j.holdLocked(true)
+		j.d.weights[j.Class] += (float64(j.holds) - j.d.weights[j.Class]) / 8
 		if !ok {
 			q.window = max(firstWindow, q.window/2)
 		} else if 2*q.out >= q.window {
