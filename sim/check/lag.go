@@ -139,6 +139,9 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 			case f.excuse == timed && f.during(upsets.Nodes):
 				timedCommits++
 				faulty.add(index, repo, f)
+				if began := upsets.Nodes[slices.IndexFunc(upsets.Nodes, f.meets)].From; began.After(f.sent) {
+					fig.Raise("lag_max_s", began.Sub(f.sent).Seconds()) // This much was no fault's doing.
+				}
 			case f.excuse == timed:
 				timedCommits++
 				healthy.add(index, repo, f)

@@ -42,8 +42,10 @@ type fate struct {
 
 // during reports whether the commit was under way at any time in spans.
 func (f fate) during(spans []Span) bool {
-	return slices.ContainsFunc(spans, func(s Span) bool { return f.sent.Before(s.To) && f.seen.After(s.From) })
+	return slices.ContainsFunc(spans, f.meets)
 }
+
+func (f fate) meets(s Span) bool { return f.sent.Before(s.To) && f.seen.After(s.From) }
 
 // fates walks one repo's true history beside the consumer's arrivals. exports
 // are the getRepo requests for the repo, in order of arrival.
