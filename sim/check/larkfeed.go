@@ -53,7 +53,7 @@ type counter struct{ collection, subject string }
 // expectation is what Larkfeed must answer, worked out from the true records.
 type expectation struct {
 	counts map[counter]int64
-	hits   [searches]map[string]bool // URIs by query
+	hits   [searches]map[string]bool // URIs by query; false for a malformed post, which may be left out
 }
 
 func newExpectation() *expectation {
@@ -99,7 +99,7 @@ func (f *Final) Larkfeed(ctx context.Context, fig Figures) error {
 			has := words(r.Text)
 			for q, query := range queries {
 				if !slices.ContainsFunc(query, func(w string) bool { return !slices.Contains(has, w) }) {
-					e.hits[q]["at://"+repo.DID()+"/"+string(r.Path)] = true
+					e.hits[q]["at://"+repo.DID()+"/"+string(r.Path)] = !r.Odd
 				}
 			}
 		}
@@ -199,7 +199,7 @@ func (f *Final) compareSearch(ctx context.Context, query []string, want map[stri
 			return err
 		}
 		for _, post := range page.Posts {
-			if !want[post.URI] || got[post.URI] {
+			if _, matches := want[post.URI]; !matches || got[post.URI] {
 				return fmt.Errorf("final search for %q: %s is repeated, deleted, hidden or no match", text, post.URI)
 			}
 			got[post.URI] = true
@@ -210,7 +210,7 @@ func (f *Final) compareSearch(ctx context.Context, query []string, want map[stri
 		cursor = page.Cursor
 	}
 	for _, uri := range slices.Sorted(maps.Keys(want)) {
-		if !got[uri] {
+		if want[uri] && !got[uri] {
 			return fmt.Errorf("final search for %q: %s is missing; got %d of %d", text, uri, len(got), len(want))
 		}
 	}

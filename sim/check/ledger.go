@@ -236,7 +236,11 @@ func isRevision(repo sim.Repo, rev sim.Rev) bool {
 // serves but nobody may accept.
 func validCommit(repo sim.Repo, rev sim.Rev) (sim.Event, bool) {
 	e, ok := repo.Commit(rev)
-	return e, ok && e.Damage != "bad-key" && e.Damage != "short-rev"
+	if e.Damage == "bad-key" || e.Damage == "short-rev" {
+		before, _ := repo.Commit(e.Since)
+		ok = before.Damage == e.Damage // The sound commit that ends the fault bears its name too.
+	}
+	return e, ok
 }
 
 // everClaimed reports whether a status was ever the account's, or said to be: a
