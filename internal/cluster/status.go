@@ -120,6 +120,8 @@ func (p *picture) status() Status {
 		n := NodeStatus{ID: m.ID, Name: m.name(), State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID]}
 		if r := p.reports[m.ID]; r != nil {
 			n.Apps, n.Health = r.Apps, &r.Health
+			// Its own word, which also covers shards that have no leader.
+			n.Replicas = len(slices.DeleteFunc(slices.Clone(r.Held), func(slot int) bool { return slot == p.metaSlot() }))
 			unready += r.Unready
 			if r.Rival != "" {
 				problem("%s is also called by %s, which is in another cluster and expects a member there", n.Name, r.Rival)
