@@ -39,7 +39,7 @@ type shutdown struct {
 }
 
 func newBucket() bucket {
-	return bucket{pace: pace{rate: firstRate, tokens: 1}, jitter: firstJitter}
+	return bucket{pace: pace{rate: firstRate, tokens: 1, plateau: plateauTime, measuring: true}, jitter: firstJitter}
 }
 
 // probing says that only one request at a time may go.
@@ -133,17 +133,18 @@ func (b *bucket) nextProbe(now Time) Time {
 		}
 		return min(l.end, now+min(time.Second+3*shut, MaxPause))
 	}
-	if s.pace.ceiling == 0 {
-		// A window after our first request, if we have not been asking for long.
+	s.guessed = false
+	if s.pace.measuring {
+		// A usual window after the cycle's first request, unless that is far off.
+		latest := now + min(max(3*shut, 3*firstBackoff), 2*maxBackoff)
 		for _, w := range usualWindows {
 			w *= time.Second
-			if at := s.pace.firstTake + w + min(w/100, maxMargin) + firstJitter; at > now && at-now < 3*shut+5*time.Second {
-				s.guessed = true
-				return at
+			if at := s.pace.cycleStart + w + min(w/100, maxMargin) + firstJitter; at > now {
+				s.guessed = at <= latest
+				return min(at, latest)
 			}
 		}
 	}
-	s.guessed = false
 	return now + min(max(shut, firstBackoff, s.pace.round/32, seconds(1/s.pace.rate)), maxBackoff)
 }
 

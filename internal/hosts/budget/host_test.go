@@ -92,6 +92,7 @@ type world struct {
 	latency  time.Duration
 	urgent   bool
 	dead     bool
+	stalled  bool // the mirror is too busy to ask
 
 	sent, ok, refused int
 }
@@ -114,7 +115,7 @@ func (w *world) run(d time.Duration) {
 			e.do()
 		}
 		w.now = tick
-		for granted := true; granted; {
+		for granted := !w.stalled; granted; {
 			granted = false
 			first := w.rng.IntN(NumRoutes)
 			for i := range NumRoutes {
@@ -230,6 +231,19 @@ func TestTellsSharedLimitsFromSeparateOnes(t *testing.T) {
 	w = newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 6000, window: 5 * time.Minute}, General: {limit: 3000, window: 5 * time.Minute}})
 	w.check(t, 10*time.Minute, 30)
 	assert.Zero(t, w.refused)
+}
+
+func TestARaggedStartDoesNotSpoilTheEstimate(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newWorld(seed, 50*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second, bare: true}})
+		for w.now < 15*time.Second {
+			w.run(w.upTo(time.Second))
+			w.stalled = true
+			w.run(w.upTo(4 * time.Second))
+			w.stalled = false
+		}
+		w.check(t, 5*time.Minute, 50)
+	}
 }
 
 func TestNoLimitReachesThousandsWithinSeconds(t *testing.T) {

@@ -16,6 +16,9 @@ const (
 	// a distant host gets the smaller gain.
 	minGain, maxGain = 0.75, 1.5
 	gainPerTrip      = 0.04
+	// For this long a pause in demand takes some of the gain back, since the
+	// host's window may have renewed meanwhile and hidden its limit.
+	youngTime = 30 * time.Second
 	// Tokens for this long may be spent at once, as permits travel in batches.
 	burstTime = 40 * time.Millisecond
 
@@ -44,15 +47,18 @@ type pace struct {
 	ceiling float64       // the rate that was last refused; zero if none was
 	proven  float64       // the last rate to stand for a whole round since then
 	round   time.Duration // how long a rate must stand before it is raised
+	plateau time.Duration
 	rounds  int           // since the last refusal
 	stood   time.Duration // of the present round
 
 	// The cycle runs from one reopening to the next. The host's bucket is in
 	// the same state at both, so the cycle's mean rate is one that it can bear.
-	cycleTime time.Duration // idle time left out
-	cycleOK   int
-
-	firstTake, lastTake Time
+	cycleStart Time
+	cycleTime  time.Duration // long gaps left out
+	cycleOK    int
+	slack      time.Duration // of cycleTime, in which the rate would have allowed more
+	measuring  bool          // no cycle has shown the limit yet
+	lastTake   Time
 }
 
 func (p *pace) ready(now Time) Time {
@@ -71,15 +77,19 @@ func (p *pace) take(now Time) {
 	gap := min(now-p.lastTake, time.Second+seconds(1/p.rate))
 	if p.lastTake > 0 {
 		p.cycleTime += gap
+		p.slack += max(0, gap-seconds(1/p.rate)-burstTime)
 	}
-	p.firstTake, p.lastTake = cmp.Or(p.firstTake, now), now
+	p.cycleStart, p.lastTake = cmp.Or(p.cycleStart, now), now
+	if p.ceiling == 0 && gap >= time.Second && p.cycleOK > 0 && now-p.cycleStart < youngTime {
+		p.rate = max(firstRate, p.rate*3/4)
+	}
 	if p.ceiling == 0 || now > p.limited {
 		return
 	}
 	if p.stood += gap; p.stood >= max(p.round, minRound, seconds(roundRequests/p.rate)) {
 		p.stood = 0
 		p.rounds++
-		age := min(float64(p.cycleTime)/float64(plateauTime), float64(p.cycleOK)/plateauRequests, float64(p.rounds)/plateauRounds)
+		age := min(float64(p.cycleTime)/float64(p.plateau), float64(p.cycleOK)/plateauRequests, float64(p.rounds)/plateauRounds)
 		target := p.ceiling * (1 - plateauMargin + plateauMargin*math.Pow(age, 6))
 		growth := min(math.Ldexp(firstGrowth, 2*min(p.rounds-1, 2)), maxGrowth)
 		p.proven, p.rate = p.rate, min(max(p.rate+(target-p.rate)/2, minRate), p.rate*(1+growth), maxRate)
@@ -95,14 +105,25 @@ func (p *pace) succeeded(now Time, trip time.Duration) {
 
 // reopened slows down after the host was shut for so long.
 func (p *pace) reopened(before pace, shut time.Duration) {
-	p.round = max(p.round*7/8, shut)
-	if p.ceiling == 0 {
-		p.round = shut + min(before.cycleTime, shut)
-	}
-	p.ceiling, p.proven = before.rate, 0
+	first := p.ceiling == 0
+	p.ceiling, p.round = before.rate, max(p.round*7/8, shut)
 	borne := float64(p.cycleOK) / (before.cycleTime + shut).Seconds()
-	p.rate = max(min(max(borne, before.proven), p.ceiling*(1-plateauMargin)), minRate)
-	p.rounds, p.stood, p.cycleTime, p.cycleOK = 0, 0, 0, 0
+	switch {
+	case first && before.slack > before.cycleTime/4:
+		// We asked too little for the mean to say much. The next cycle will, as
+		// it starts with a window and is run too fast on purpose.
+		borne *= 2
+		p.measuring, p.round = true, 0
+	case p.measuring:
+		p.measuring, p.round = false, min(shut+before.cycleTime, max(4*shut, 10*time.Second))
+	default:
+		borne = max(borne, before.proven)
+	}
+	p.rate = max(min(borne, p.ceiling*(1-plateauMargin)), minRate)
+	// The next refusal should cost no more than 1% of the time until then.
+	p.plateau = min(max(100*shut, plateauTime), 3*plateauTime)
+	p.proven, p.rounds, p.stood = 0, 0, 0
+	p.cycleStart, p.cycleTime, p.cycleOK, p.slack = p.lastTake, 0, 0, 0
 }
 
 // known says whether the rate still stands for a limit that was met.

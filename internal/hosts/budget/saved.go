@@ -61,7 +61,7 @@ func (h *Host) Restore(start Time, s Saved) {
 		b := &h.buckets[r]
 		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
 		b.pace.rate, b.pace.ceiling, b.pace.round = cmp.Or(saved.Rate, firstRate), saved.Ceiling, saved.Round
-		b.pace.lastTake = start
+		b.pace.lastTake, b.pace.measuring = start, saved.Ceiling == 0
 		b.paused = start + max(saved.Pause, b.ledger.handover())
 	}
 }
