@@ -9,7 +9,10 @@
 // taken, so jobs that block after their download hold back the rest. A job that
 // has waited a moment for its permit or its host gives up its slot, so a slow
 // host costs only its own window. Last, windows shrink as the node fills with
-// such jobs. Repairs have slots of their own.
+// such jobs.
+//
+// Repairs have a pool of slots of their own. So have the hosts with a long way
+// to go, whose allowance is lost for good if a crowd of small ones holds them up.
 package dispatch
 
 import (
@@ -29,7 +32,7 @@ const (
 	slots     = 256
 	slotGrace = 50 * time.Millisecond
 	// A job takes a slot for each slotBytes that it has downloaded, and before
-	// that as many as its class has lately. So about 64 MB wait to be stored:
+	// that as many as its class has lately. So about 64 MB a pool wait to be stored:
 	// more would only keep their repos' commits waiting, and cost memory.
 	slotBytes = 256 << 10
 	maxWeight = 24
@@ -60,9 +63,8 @@ type Dispatcher struct {
 	shards map[int]*shard
 	queues map[queueKey]*queue
 	claims map[claim]*Job
-	ready  [priority.NumClasses]readyList
-	picker priority.Picker
-	pools  [2]pool // repairs; the rest
+
+	repairs, long, short pool
 	// weights has the mean slots of each class's recent jobs.
 	weights [priority.NumClasses]float64
 }
@@ -77,6 +79,9 @@ type shard struct {
 type pool struct {
 	held int // slots
 	jobs int // admitted and not finished
+
+	ready  [priority.NumClasses]readyList
+	picker priority.Picker
 }
 
 type claim struct{ host, did string }
@@ -91,7 +96,7 @@ type queue struct {
 	lanes []lane // read in turn, from the front
 	next  []item
 
-	listed  bool // in a readyList
+	listed  *pool // in whose readyList it is; an entry in another pool's is stale
 	reading bool
 	level   uint8
 
@@ -153,7 +158,7 @@ func (s *shard) live() bool { return !s.ended && s.ctx.Err() == nil }
 func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
 	q := d.queues[key]
 	if q == nil {
-		q = &queue{queueKey: key, level: levels - 1, window: firstWindow, maxAsking: 1}
+		q = &queue{queueKey: key, level: longLevel - 1, window: firstWindow, maxAsking: 1}
 		d.queues[key] = q
 	}
 	if i := slices.IndexFunc(q.lanes, func(l lane) bool { return l.shard == s }); i < 0 {
@@ -164,50 +169,66 @@ func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
 	d.reviewLocked(q)
 }
 
-func (d *Dispatcher) pool(c priority.Class) *pool { return &d.pools[min(c, 1)] }
+func (d *Dispatcher) pool(q *queue) *pool {
+	switch {
+	case q.class == priority.Repair:
+		return &d.repairs
+	case q.level >= longLevel:
+		return &d.long
+	}
+	return &d.short
+}
 
 func (d *Dispatcher) canStartLocked(q *queue) bool {
-	window := min(q.window, max(1, (crowdedJobs-d.pool(q.class).jobs)/16))
+	window := min(q.window, max(1, (crowdedJobs-d.pool(q).jobs)/16))
 	return q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.lanes) > 0 && !q.reading)
 }
 
 // reviewLocked must follow every change to a queue.
 func (d *Dispatcher) reviewLocked(q *queue) {
 	switch {
-	case q.listed:
+	case q.listed == d.pool(q):
 	case d.canStartLocked(q):
-		q.listed = true
-		d.ready[q.class].push(q)
-	case q.jobs+len(q.next)+len(q.lanes) == 0:
+		q.listed = d.pool(q)
+		q.listed.ready[q.class].push(q)
+	case q.listed == nil && q.jobs+len(q.next)+len(q.lanes) == 0:
 		delete(d.queues, q.queueKey)
 	}
 }
 
 // startLocked fills the free slots.
 func (d *Dispatcher) startLocked() {
-	for {
+	d.fillLocked(&d.repairs)
+	d.fillLocked(&d.short)
+	d.fillLocked(&d.long)
+}
+
+func (d *Dispatcher) fillLocked(p *pool) {
+	for p.held < slots && p.jobs < maxJobs {
 		var waiting [priority.NumClasses]bool
-		for c := range priority.Class(priority.NumClasses) {
-			p := d.pool(c)
-			waiting[c] = !d.ready[c].empty() && p.held < slots && p.jobs < maxJobs
+		for c := range waiting {
+			waiting[c] = !p.ready[c].empty()
 		}
-		class, ok := d.picker.Pick(waiting)
+		class, ok := p.picker.Pick(waiting)
 		if !ok {
 			return
 		}
-		q := d.ready[class].pop()
-		q.listed = false
+		q := p.ready[class].pop()
+		if q.listed != p {
+			continue
+		}
+		q.listed = nil
 		switch {
 		case !d.canStartLocked(q):
 		case len(q.next) > 0:
 			it := q.next[0]
 			q.next = q.next[1:]
-			d.spawnLocked(q, it)
+			d.spawnLocked(p, q, it)
 		case q.lanes[0].shard.live():
 			q.reading = true
-			d.pool(class).held++
+			p.held++
 			l, n := q.lanes[0], 2*q.window
-			l.shard.busy.Go(func() { d.read(q, l, n) })
+			l.shard.busy.Go(func() { d.read(p, q, l, n) })
 		default:
 			q.lanes = q.lanes[1:]
 		}
@@ -216,7 +237,7 @@ func (d *Dispatcher) startLocked() {
 }
 
 // read moves the queue's first lane on by n rows, and to the back.
-func (d *Dispatcher) read(q *queue, from lane, n int) {
+func (d *Dispatcher) read(p *pool, q *queue, from lane, n int) {
 	dids, err := from.shard.source.Wanted(q.host, q.class, from.after, n)
 	if err != nil && from.shard.ctx.Err() == nil {
 		d.log.Warn("cannot read wanted repos", "host", q.host, "error", err)
@@ -242,7 +263,7 @@ func (d *Dispatcher) read(q *queue, from lane, n int) {
 		}
 	}
 	q.reading = false
-	d.pool(q.class).held--
+	p.held--
 	d.reviewLocked(q)
 	d.startLocked()
 }
@@ -258,7 +279,10 @@ func (d *Dispatcher) claimedLocked(q *queue, it item) bool {
 }
 
 // Each level holds hosts whose first load needs about twice as long as the last.
-const levels = 24
+const (
+	levels    = 24
+	longLevel = 6 // 32 s
+)
 
 func levelOf(backlog time.Duration) uint8 {
 	return uint8(min(bits.Len64(uint64(backlog/time.Second)), levels-1))

@@ -116,7 +116,7 @@ func TestEveryRowIsWorkedOnWheneverItAppears(t *testing.T) {
 		_, twice := running.LoadOrStore(claim{j.Host, j.DID}, true)
 		assert.False(t, twice)
 		defer running.Delete(claim{j.Host, j.DID})
-		return fetch(ctx, j, 0, rand.N(80*ms), rand.N(80*ms), rand.N(20*ms))
+		return fetch(ctx, j, rand.N(time.Minute), rand.N(80*ms), rand.N(80*ms), rand.N(20*ms))
 	}, func(t *testing.T, r *rows) {
 		rng := rand.New(rand.NewPCG(1, 1))
 		for range 3000 {
@@ -129,7 +129,10 @@ func TestEveryRowIsWorkedOnWheneverItAppears(t *testing.T) {
 		}
 		assert.Empty(t, r.d.queues)
 		assert.Empty(t, r.d.claims)
-		assert.Zero(t, r.d.pools)
+		for _, p := range []*pool{&r.d.repairs, &r.d.long, &r.d.short} {
+			assert.Zero(t, p.held)
+			assert.Zero(t, p.jobs)
+		}
 	})
 }
 
@@ -188,7 +191,7 @@ func TestABusyNodePrefersTheLongestWayToGo(t *testing.T) {
 		if j.Host == "long" {
 			return fetch(ctx, j, time.Hour, ms, ms, time.Second)
 		}
-		return fetch(ctx, j, time.Second, ms, ms, time.Second+rand.N(time.Second))
+		return fetch(ctx, j, time.Minute, ms, ms, time.Second+rand.N(time.Second))
 	}, func(t *testing.T, r *rows) {
 		r.want("long", priority.Backfill, 0, 10_000)
 		for i := range 100 {
@@ -198,6 +201,21 @@ func TestABusyNodePrefersTheLongestWayToGo(t *testing.T) {
 		for i := range 100 {
 			require.Greater(t, r.doneAfter(0, fmt.Sprint(i)), 3)
 		}
+	})
+}
+
+func TestACrowdOfSmallHostsDoesNotHoldUpALongOne(t *testing.T) {
+	withRows(t, func(ctx context.Context, j *Job) bool {
+		if j.Host == "long" {
+			return fetch(ctx, j, time.Hour, 10*ms, 30*ms, 10*ms)
+		}
+		return fetch(ctx, j, time.Second, 10*ms, 200*ms, time.Minute)
+	}, func(t *testing.T, r *rows) {
+		r.want("long", priority.Backfill, 0, 10_000)
+		for i := range 1000 {
+			r.want(fmt.Sprint(i), priority.Backfill, 0, 10)
+		}
+		assert.Greater(t, r.doneAfter(2*time.Second, "long"), 2000)
 	})
 }
 

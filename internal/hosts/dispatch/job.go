@@ -22,6 +22,7 @@ type Job struct {
 	Class     priority.Class
 
 	d     *Dispatcher
+	pool  *pool
 	q     *queue
 	shard *shard
 	timer *time.Timer
@@ -33,11 +34,11 @@ type Job struct {
 	again [priority.NumClasses]*shard
 }
 
-func (d *Dispatcher) spawnLocked(q *queue, it item) {
+func (d *Dispatcher) spawnLocked(p *pool, q *queue, it item) {
 	if !it.shard.live() || d.claimedLocked(q, it) {
 		return
 	}
-	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, q: q, shard: it.shard}
+	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, pool: p, q: q, shard: it.shard}
 	d.claims[claim{j.Host, j.DID}] = j
 	q.jobs++
 	q.out++
@@ -68,7 +69,7 @@ func (j *Job) holdLocked(hold bool) {
 	} else if hold {
 		weight = int(j.d.weights[j.Class])
 	}
-	j.d.pool(j.Class).held += weight - j.holds
+	j.pool.held += weight - j.holds
 	j.holds = weight
 }
 
@@ -88,7 +89,7 @@ func (j *Job) park() {
 // must return; the repo keeps its place.
 func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 	j.change(func(q *queue) {
-		p := j.d.pool(j.Class)
+		p := j.pool
 		q.level = levelOf(backlog)
 		if j.holds > 0 {
 			q.maxAsking = min(q.maxAsking+1, maxWindow)
@@ -150,7 +151,7 @@ func (j *Job) finish() {
 			q.asking--
 			q.next = slices.Insert(q.next, 0, item{j.shard, j.DID})
 		} else {
-			d.pool(j.Class).jobs--
+			j.pool.jobs--
 		}
 		for c, s := range j.again {
 			if s != nil {
