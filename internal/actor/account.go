@@ -96,8 +96,8 @@ func (r *Repo) listedElsewhere(w World, c Claim) {
 		if !r.Active() && r.Origin == Unresolved {
 			r.Check = true // The host that listed it first may be the old one.
 		}
-	case c.Rev > r.Rev && r.Asked == r.Answered && r.ResolvedAt.Add(strayEvery) <= w.Now:
-		r.doubt(w, 0)
+	case c.Rev > r.Rev && r.Asked == r.Answered:
+		r.doubt(w, strayEvery)
 	}
 }
 
@@ -139,6 +139,8 @@ func (r *Repo) Checked(w World, c Claim, upstream bool) {
 		if r.Loaded() {
 			r.hint(w, c.Rev)
 		}
+	} else if r.Loaded() && !upstream {
+		r.doubt(w, doubtEvery) // A host says the same of an account that has moved away.
 	}
 }
 

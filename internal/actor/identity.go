@@ -13,7 +13,7 @@ const (
 	// webExpiry is how long a did:web document is believed. It has no change feed.
 	webExpiry = 5 * time.Minute
 	// strayEvery spaces the lookups caused by a host that the DID does not name.
-	strayEvery = time.Hour
+	strayEvery = RetryCap
 	// discoverGrace gives a listing, the export or a first commit the chance to
 	// make a request for a newly heard-of repo unnecessary.
 	discoverGrace = 2 * time.Second
@@ -63,6 +63,8 @@ func (r *Repo) Announced(w World) {
 func (r *Repo) doubt(w World, gap time.Duration) {
 	if at := r.ResolvedAt.Add(gap); r.Asked == r.Answered && at > w.Now {
 		r.LookupAt = at
+	} else if r.LookupFailures == 0 && at < r.LookupAt {
+		r.LookupAt = at // The lookup that is planned would come later.
 	}
 	r.Asked++
 }
@@ -102,6 +104,9 @@ func (r *Repo) Exported(w World, seq int64, id Identity) {
 		r.DirectorySeq, r.Origin = seq, Exported
 		r.adopt(id)
 		r.Review = r.Inbox > 0
+		if r.Host != "" && r.Inbox == 0 && r.Distrusted <= r.Answered && !r.LookingUp {
+			r.Answered, r.LookupAt = r.Asked, 0 // Only the host was being asked for.
+		}
 	case id.Key != r.Key || id.Host != r.Host || id.Handle != r.Handle || id.Gone && r.Status != Deleted:
 		// The entry may be older than our lookup, so it only prompts another.
 		r.DirectorySeq = seq
