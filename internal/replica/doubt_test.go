@@ -54,7 +54,7 @@ func TestOldDiskWaitsForThePeerThatKnowsMore(t *testing.T) {
 
 func TestOldDiskRefusesACandidateBehindWhatItHeard(t *testing.T) {
 	t.Parallel()
-	net, keeper, forgetter, stale := forgetful(t)
+	_, keeper, forgetter, stale := forgetful(t)
 	// The keeper answers questions, but never leads and so never hands the write on.
 	n, err := keeper.open()
 	require.NoError(t, err)
@@ -65,9 +65,15 @@ func TestOldDiskRefusesACandidateBehindWhatItHeard(t *testing.T) {
 		m.start()
 	}
 	neverAnswers(t, forgetter, stale)
-	net.eventually("all have heard each other", func() bool {
-		return len(forgetter.status(0).WaitingFor)+len(stale.status(0).WaitingFor) == 0
-	})
+	// Had the stale replica never restarted, nothing but the forgetter's refusal would stop it.
+	g := stale.up().group(0)
+	require.NoError(t, g.await(t.Context(), func() (bool, error) {
+		if g.doubt.hearing {
+			return false, nil
+		}
+		g.doubt = doubt{}
+		return true, nil
+	}))
 	neverAnswers(t, forgetter, stale)
 	n.SetCanLead(true)
 	forgetter.shows(0, "a", "new")
