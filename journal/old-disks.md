@@ -26,7 +26,7 @@ The rule is in `internal/replica/doubt.go`. Working it out turned up five things
 **The price** is that one dead node of three and a restart of a second stop the shard until the first
 returns or an operator overrides. I found no way round it without trusting either the disk or a clock.
 
-**Evidence.** 640 seeds of the fault test passed, in two runs on a heavily shared machine. The seven planted
+**Evidence.** 880 seeds of the fault test passed, in three runs on a heavily shared machine. The seven planted
 bugs were all caught within 16 seeds. The weakest catch is a `Confirm` that asks nobody (3 of 16), because a
 cut-off leader steps down soon after its successor is elected; a named test covers it directly. The fault
 test never failed on the real code, so the planted bugs are the only measure of its strength.
