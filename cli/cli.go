@@ -94,7 +94,7 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 		kong.Writers(stdout, stderr),
 		kong.Exit(func(int) { helped = true }),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.PostBuild(nameVariables),
+		kong.PostBuild(bindVariables),
 		kong.ValueFormatter(helpWithVariable),
 		kong.Resolvers(&configFile{}),
 		kong.Vars{"listen": atmirror.DefaultListen},

@@ -17,7 +17,7 @@ import (
 
 // client holds the flags of a command that talks to a running node.
 type client struct {
-	Node     string `group:"Connection" env:"ATMIRROR_NODE,ATMIRROR_LISTEN" default:"${listen}" placeholder:"ADDR" help:"HTTP address or URL of any node (default ${default})."`
+	Node     string `group:"Connection" default:"${listen}" placeholder:"ADDR" help:"HTTP address or URL of any node (default ${default})."`
 	Password string `group:"Connection" placeholder:"TEXT" help:"The node's password. Prefer the variable."`
 }
 

@@ -28,22 +28,30 @@ func eachFlag(root kong.Visitable, fn func(*kong.Flag)) error {
 	})
 }
 
-// nameVariables gives each setting its variable: ATMIRROR_ALLOW_NET for --allow-net.
-func nameVariables(k *kong.Kong) error {
+// variables returns a flag's variables: ATMIRROR_ALLOW_NET for --allow-net.
+func variables(flag *kong.Flag) []string {
+	switch {
+	case flag == nil || !isSetting(flag) && flag.Name != "config":
+		return nil
+	case flag.Name == "node":
+		return []string{variablePrefix + "NODE", variablePrefix + "LISTEN"}
+	}
+	return []string{variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+}
+
+// bindVariables tells kong only of the variables that are set, since it would
+// take an empty one for a value.
+func bindVariables(k *kong.Kong) error {
 	return eachFlag(k.Model, func(flag *kong.Flag) {
-		if (isSetting(flag) || flag.Name == "config") && len(flag.Envs) == 0 {
-			flag.Envs = []string{variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
-		}
-		// Kong reads the tag's variables, and would take an empty one for a value.
-		flag.Tag.Envs = slices.DeleteFunc(slices.Clone(flag.Envs), func(name string) bool { return os.Getenv(name) == "" })
+		flag.Tag.Envs = slices.DeleteFunc(append(flag.Tag.Envs, variables(flag)...), func(name string) bool { return os.Getenv(name) == "" })
 	})
 }
 
 func helpWithVariable(v *kong.Value) string {
-	if v.Flag == nil || len(v.Flag.Envs) == 0 {
-		return v.Help
+	if names := variables(v.Flag); names != nil {
+		return v.Help + " ($" + names[0] + ")"
 	}
-	return v.Help + " $" + v.Flag.Envs[0]
+	return v.Help
 }
 
 // configError is a fault in the config file as a whole.

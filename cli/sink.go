@@ -18,7 +18,7 @@ type sinkPostgresCmd struct {
 	Consumer string   `group:"Sink" default:"postgres" placeholder:"NAME" help:"The feed's consumer (default ${default}). Each database needs its own."`
 	Only     []string `group:"Sink" placeholder:"NSID" help:"Write only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
-	Node     []string `group:"Connection" env:"ATMIRROR_NODE,ATMIRROR_LISTEN" default:"${listen}" placeholder:"ADDR" help:"HTTP addresses or URLs of nodes, to try in turn (default ${default})."`
+	Node     []string `group:"Connection" default:"${listen}" placeholder:"ADDR" help:"HTTP addresses or URLs of nodes, to try in turn (default ${default})."`
 	Password string   `group:"Connection" placeholder:"TEXT" help:"The nodes' password. Prefer the variable."`
 }
 

@@ -8,12 +8,16 @@ import (
 )
 
 const (
-	ackEvery   = time.Second
+	ackEvery = time.Second
+	// After ackBytes of log, a save is due at the next ackTick. Backfill waits on
+	// the saved backlog, so a fast consumer must not seem a whole second behind.
+	ackBytes   = 4 << 20
+	ackTick    = 100 * time.Millisecond
 	ackTimeout = 5 * time.Second
 )
 
 // Acker saves a consumer's acknowledgements. Each save is a replicated write to
-// every shard, so they are gathered and saved once a second. Losing one is
+// every shard, so they are gathered and saved once a second, or sooner in a backfill. Losing one is
 // harmless to a consumer that keeps its own cursor, and a repeat to any other.
 type Acker struct {
 	log  Log
@@ -21,7 +25,9 @@ type Acker struct {
 	stop chan struct{}
 	done sync.WaitGroup
 
-	saved Cursor // owned by the saving goroutine
+	// These are owned by the saving goroutine.
+	saved   Cursor
+	savedAt time.Time
 
 	mu    sync.Mutex
 	acked Cursor
@@ -31,14 +37,14 @@ type Acker struct {
 func NewAcker(log Log, name string) *Acker {
 	a := &Acker{log: log, name: name, stop: make(chan struct{}), saved: make(Cursor, log.Shards()), acked: make(Cursor, log.Shards())}
 	a.done.Go(func() {
-		tick := time.NewTicker(ackEvery)
+		tick := time.NewTicker(ackTick)
 		defer tick.Stop()
 		for {
 			select {
 			case <-tick.C:
-				a.save()
+				a.save(time.Since(a.savedAt) >= ackEvery)
 			case <-a.stop:
-				a.save()
+				a.save(true)
 				return
 			}
 		}
@@ -56,17 +62,21 @@ func (a *Acker) Ack(c Cursor) {
 }
 
 // save leaves a failure to the next tick.
-func (a *Acker) save() {
+func (a *Acker) save(due bool) {
 	a.mu.Lock()
 	acked := slices.Clone(a.acked)
 	a.mu.Unlock()
-	if slices.Equal(acked, a.saved) {
+	var unsaved uint64
+	for shard, position := range acked {
+		unsaved += position - a.saved[shard]
+	}
+	if unsaved == 0 || !due && unsaved < ackBytes {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), ackTimeout)
 	defer cancel()
 	if a.log.AckLog(ctx, a.name, acked) == nil {
-		a.saved = acked
+		a.saved, a.savedAt = acked, time.Now()
 	}
 }
 
