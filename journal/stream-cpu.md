@@ -27,5 +27,11 @@ Rounds of 10 ms also took batches from 1.4 frames to about 50 at full rate, and 
 **The export.** An entry costs 18 µs, and 72% of that is decompressing its key, so a page's lines
 are parsed on half the cores. JSON was chosen for behaviour, not speed: `encoding/json` matches
 names in any case, so an operation with an `ATPROTO` key could have shown us another signing key
-than the one the directory publishes. A first read of 4M entries from the simulator took 167 s,
-with most of the profile in the simulator, which then derived each key on one goroutine.
+than the one the directory publishes.
+
+A first read of 4M entries from the simulator took 167 s, mostly in the simulator, which then
+derived each key on one goroutine. Once that was parallel, our parsing between two requests showed:
+28 s of 82. Now only the ends of a page are found before the next request, and its keys are
+decompressed during it: 9 s of 89. The totals say nothing, as the machine's load was near 100 on 32
+cores in both runs; three alternating runs of 1M entries gave 5.2-6.4 s outside requests before and
+1.8-2.3 s after.

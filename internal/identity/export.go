@@ -13,42 +13,58 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
-// linesPerTask lines take about a millisecond, most of it decompressing keys.
+// linesPerTask lines take under 2 ms, most of it decompressing keys.
 const linesPerTask = 100
 
 // exportLine is one line of the export.
 type exportLine struct {
-	Entry               // Seq is the directory's own, and 0 in the old format
+	DID       string
+	Seq       int64 // 0 in the old format
+	operation gjson.Result
 	createdAt time.Time // only in the old format
 	nullified bool      // likewise
+}
+
+// rawPage is a Page whose entries have no Doc yet. Finding where a page ends
+// is cheap, so the next can be fetched while this one's keys are decompressed.
+type rawPage struct {
+	Page
+	operations []gjson.Result // one for each entry
+}
+
+func (p rawPage) decode() Page {
+	var g errgroup.Group
+	g.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // The rest are the stream's.
+	for start := 0; start < len(p.Entries); start += linesPerTask {
+		g.Go(func() error {
+			for i := start; i < min(start+linesPerTask, len(p.Entries)); i++ {
+				p.Entries[i].Doc = parseOperation(p.operations[i])
+			}
+			return nil
+		})
+	}
+	_ = g.Wait() // No task fails.
+	return p.Page
 }
 
 // parseExport reads a page. One bad line fails it: skipping the line could
 // leave a retired key in force.
 func parseExport(body string) ([]exportLine, error) {
-	var texts []string
+	var lines []exportLine
 	for text := range strings.Lines(body) {
 		if text = strings.TrimSpace(text); text == "" {
 			continue
 		}
-		if texts = append(texts, text); len(texts) > maxPageLines {
+		if len(lines) == maxPageLines {
 			return nil, fmt.Errorf("the page has over %d lines", maxPageLines)
 		}
+		l, err := parseLine(text)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", len(lines)+1, err)
+		}
+		lines = append(lines, l)
 	}
-	lines := make([]exportLine, len(texts))
-	var g errgroup.Group
-	g.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // The rest are the stream's.
-	for start := 0; start < len(texts); start += linesPerTask {
-		g.Go(func() (err error) {
-			for i := start; i < min(start+linesPerTask, len(texts)); i++ {
-				if lines[i], err = parseLine(texts[i]); err != nil {
-					return fmt.Errorf("line %d: %w", i+1, err)
-				}
-			}
-			return nil
-		})
-	}
-	return lines, g.Wait()
+	return lines, nil
 }
 
 func parseLine(text string) (l exportLine, err error) {
@@ -63,7 +79,7 @@ func parseLine(text string) (l exportLine, err error) {
 		case "seq":
 			l.Seq = value.Int()
 		case "operation":
-			l.Doc = parseOperation(value)
+			l.operation = value
 		case "createdAt":
 			createdAt = value.Str
 		case "nullified":

@@ -75,7 +75,7 @@ func (f *follower) query() string {
 }
 
 // advance takes a reply, and reports whether to ask for more at once.
-func (f *follower) advance(lines []exportLine) (page Page, more bool, err error) {
+func (f *follower) advance(lines []exportLine) (page rawPage, more bool, err error) {
 	at := f.position
 	echoed := false
 	for _, l := range lines {
@@ -91,13 +91,14 @@ func (f *follower) advance(lines []exportLine) (page Page, more bool, err error)
 			echoed = echoed || l.Seq == f.Seq
 			continue
 		case l.Seq <= at.Seq:
-			return Page{}, false, errors.New("the page is out of order")
+			return rawPage{}, false, errors.New("the page is out of order")
 		default:
 			at.Seq, at.DID, at.Time = l.Seq, l.DID, time.Time{}
 		}
 		if !l.nullified {
 			at.Count++
-			page.Entries = append(page.Entries, Entry{l.DID, at.Count, l.Doc})
+			page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count})
+			page.operations = append(page.operations, l.operation)
 		}
 	}
 	moved := at != f.position
@@ -113,9 +114,9 @@ func (f *follower) advance(lines []exportLine) (page Page, more bool, err error)
 	return page, moved && !short, nil
 }
 
-func (f *follower) startOver() Page {
+func (f *follower) startOver() rawPage {
 	*f = follower{position: position{Count: f.Count}}
-	return Page{Cursor: f.cursor()}
+	return rawPage{Page: Page{Cursor: f.cursor()}}
 }
 
 func (f *follower) cursor() string {
@@ -134,7 +135,7 @@ func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.
 			return fmt.Errorf("the saved export cursor %.100q is damaged: %w", cursor, err)
 		}
 	}
-	pages := make(chan Page, 1)
+	pages := make(chan rawPage, 1)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
 		defer close(pages)
@@ -145,7 +146,7 @@ func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := sink(ctx, page); err != nil {
+			if err := sink(ctx, page.decode()); err != nil {
 				return err
 			}
 		}
@@ -154,7 +155,7 @@ func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.
 	return g.Wait()
 }
 
-func (r *Resolver) fetchPages(ctx context.Context, f *follower, pages chan<- Page) error {
+func (r *Resolver) fetchPages(ctx context.Context, f *follower, pages chan<- rawPage) error {
 	retry := backoff.NewExponentialBackOff()
 	retry.InitialInterval, retry.MaxInterval = r.poll, 15*r.poll
 	for {
@@ -182,17 +183,17 @@ func (r *Resolver) fetchPages(ctx context.Context, f *follower, pages chan<- Pag
 	}
 }
 
-func (r *Resolver) fetchPage(ctx context.Context, f *follower) (page Page, more bool, err error) {
+func (r *Resolver) fetchPage(ctx context.Context, f *follower) (page rawPage, more bool, err error) {
 	status, body, err := r.fetch(ctx, r.directory+"/export?"+f.query(), false, maxPageBytes)
 	if err != nil {
-		return Page{}, false, err
+		return rawPage{}, false, err
 	}
 	if status != http.StatusOK {
-		return Page{}, false, fmt.Errorf("HTTP %d", status)
+		return rawPage{}, false, fmt.Errorf("HTTP %d", status)
 	}
 	lines, err := parseExport(body)
 	if err != nil {
-		return Page{}, false, err
+		return rawPage{}, false, err
 	}
 	return f.advance(lines)
 }

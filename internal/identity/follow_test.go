@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -247,21 +248,32 @@ func FuzzExport(f *testing.F) {
 		}
 		require.True(t, gjson.Valid(page.Cursor))
 		require.False(t, page.CaughtUp, "one page cannot show that it is the last")
-		for _, e := range page.Entries {
+		for _, e := range page.decode().Entries {
 			requireCanonical(t, e.Doc)
 		}
 	})
 }
 
-func BenchmarkExportPage(b *testing.B) {
-	var page strings.Builder
-	for i := range pageLines {
-		page.WriteString(sequenced(i+1, alice, aliceOperation) + "\n")
-	}
-	for b.Loop() {
-		lines, err := parseExport(page.String())
-		require.NoError(b, err)
-		require.Equal(b, aliceDoc, lines[pageLines-1].Doc)
-	}
+// BenchmarkFollow reads an export from a directory that answers at once. Each iteration is a page.
+func BenchmarkFollow(b *testing.B) {
+	rest := strings.TrimPrefix(sequenced(0, alice, aliceOperation), `{"type":"sequenced_op","seq":0`)
+	seq, pages := 0, 0
+	r := NewResolver(directory, func(context.Context, string, bool) (*http.Response, error) {
+		var page strings.Builder
+		page.Grow(pageLines * 2 * len(rest))
+		for range pageLines {
+			seq++
+			fmt.Fprintf(&page, "{\"seq\":%d%s\n", seq, rest)
+		}
+		return reply(http.StatusOK, page.String())
+	})
+	require.Equal(b, io.EOF, r.Follow(b.Context(), "", func(_ context.Context, p Page) error {
+		if pages++; p.Entries[pageLines-1].Doc != aliceDoc {
+			return errors.New("wrong entry")
+		} else if pages == b.N {
+			return io.EOF
+		}
+		return nil
+	}))
 	b.ReportMetric(float64(b.N*pageLines)/b.Elapsed().Seconds(), "entries/s")
 }
