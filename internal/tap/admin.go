@@ -104,8 +104,8 @@ func (s *Service) stats(r *http.Request) (any, error) {
 			"resync-buffer": {"resync_buffer": p.Behind},
 		}[name], err
 	case "outbox-buffer":
-		unacked, err := s.ack.Call(r.Context(), hubShard, nil)
-		return map[string]int{"outbox_buffer": unacked}, err
+		reply, err := s.ack.Call(r.Context(), hubShard, ackRequest{})
+		return map[string]int{"outbox_buffer": reply.Unacked}, err
 	case "cursors":
 		cursors := map[string]atp.Seq{}
 		if streams := s.node.Stats().Streams; len(streams) > 0 && streams[0].Seq > 0 {

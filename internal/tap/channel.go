@@ -3,13 +3,9 @@ package tap
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
-	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -51,7 +47,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	attached, detach := context.WithCancel(context.WithoutCancel(ctx))
 	defer detach()
 	abort := context.AfterFunc(ctx, detach)
-	events, err := s.events.Open(attached, hubShard, struct{}{})
+	events, err := s.attach(attached)
 	abort()
 	if errors.Is(err, engine.ErrLogGone) || errors.Is(err, engine.ErrConsumerDiffers) {
 		s.cfg.Logger.Error("/channel cannot go on", "err", err)
@@ -67,10 +63,11 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	}
 
 	c := &connection{Service: s, conn: conn, acks: make(chan uint64, ackBatch)}
+	c.current.Store(events)
 	var acking, sending sync.WaitGroup
 	acking.Go(func() { cancel(c.readAcks()) })
 	acking.Go(func() { c.forwardAcks(attached) })
-	sending.Go(func() { cancel(c.sendEvents(ctx, attached, events)) })
+	sending.Go(func() { cancel(c.sendEvents(ctx, attached)) })
 	<-ctx.Done()
 	s.cfg.Logger.Info("/channel connection ended", "reason", context.Cause(ctx))
 	defer time.AfterFunc(drainPatience, detach).Stop()
@@ -81,49 +78,40 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	acking.Wait()
 	detach()
 	sending.Wait()
+	c.current.Load().Close()
 }
 
 type connection struct {
 	*Service
-	conn   *websocket.Conn
-	acks   chan uint64
-	acked  atomic.Int64
-	hungUp atomic.Bool
+	conn    *websocket.Conn
+	acks    chan uint64
+	acked   atomic.Int64
+	hungUp  atomic.Bool
+	current atomic.Pointer[attachment]
 }
 
-// sendEvents follows the hub from node to node until ctx ends.
-func (c *connection) sendEvents(ctx, attached context.Context, events io.ReadCloser) error {
+// sendEvents follows the hub from node to node until ctx ends. It writes only
+// whole frames, each batch in one call, so neither a broken stream nor a pong
+// from the library can land inside a frame.
+func (c *connection) sendEvents(ctx, attached context.Context) error {
 	for {
-		hubErr, err := copyBatches(ctx, c.conn.NetConn(), events)
+		events := c.current.Load()
+		batch, err := events.next()
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err == nil:
+			_, err = c.conn.NetConn().Write(batch)
+		default:
+			c.cfg.Logger.Debug("/channel lost its queue, and attaches again", "reason", err)
+			events.Close()
+			time.Sleep(reattachWait)
+			if events, err = c.attach(attached); err == nil {
+				c.current.Store(events)
+			}
+		}
 		if err != nil {
-			context.AfterFunc(attached, func() { events.Close() })
 			return err
-		}
-		events.Close()
-		c.cfg.Logger.Debug("/channel lost its queue, and attaches again", "reason", hubErr)
-		time.Sleep(reattachWait)
-		if events, err = c.events.Open(attached, hubShard, struct{}{}); err != nil {
-			return err
-		}
-	}
-}
-
-// copyBatches writes only whole frames, each batch in one call. So neither a
-// broken stream nor a pong from the library can land inside a frame.
-func copyBatches(ctx context.Context, client net.Conn, hub io.Reader) (hubErr, clientErr error) {
-	var header [batchHeaderBytes]byte
-	var batch []byte
-	for {
-		if _, hubErr = io.ReadFull(hub, header[:]); hubErr == nil {
-			n := int(binary.BigEndian.Uint32(header[:]))
-			batch = slices.Grow(batch[:0], n)[:n]
-			_, hubErr = io.ReadFull(hub, batch)
-		}
-		if hubErr != nil || ctx.Err() != nil {
-			return hubErr, ctx.Err()
-		}
-		if _, err := client.Write(batch); err != nil {
-			return nil, err
 		}
 	}
 }
@@ -180,14 +168,28 @@ func parseAck(msg []byte) (uint64, bool) {
 	return ack.ID, err == nil && ack.Type == "ack"
 }
 
-// forwardAcks sends whatever gathered during the last call.
+// forwardAcks sends whatever gathered during the last call, and so renews the lease.
 func (c *connection) forwardAcks(ctx context.Context) {
-	var ids []uint64
-	for id := range c.acks {
-		for ids = append(ids[:0], id); len(c.acks) > 0 && len(ids) < ackBatch; {
-			ids = append(ids, <-c.acks)
+	tick := time.NewTicker(renewEvery)
+	defer tick.Stop()
+	for ids := []uint64{}; ; ids = ids[:0] {
+		select {
+		case <-tick.C:
+		case id, ok := <-c.acks:
+			if !ok {
+				return
+			}
+			for ids = append(ids, id); len(c.acks) > 0 && len(ids) < ackBatch; {
+				ids = append(ids, <-c.acks)
+			}
 		}
-		_, _ = c.ack.Call(ctx, hubShard, ids) // A lost ack is a repeated event.
-		c.acked.Add(1)
+		events, began := c.current.Load(), time.Now()
+		// A lost ack is only a repeated event.
+		if reply, _ := c.ack.Call(ctx, hubShard, ackRequest{events.id, ids}); reply.Renewed {
+			events.renewed.Store(&began)
+		} else {
+			events.Close()
+		}
+		c.acked.Add(int64(len(ids)))
 	}
 }

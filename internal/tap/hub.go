@@ -18,6 +18,8 @@ const (
 	pageBytes  = 64 << 10
 	pollWait   = 2 * time.Second
 	sweepEvery = 100 * time.Millisecond
+	// linger lets a busy shard gather a few commits, since a read costs more than an event.
+	linger = 10 * time.Millisecond
 	// A batch of frames is led by its length.
 	batchHeaderBytes = 4
 )
@@ -28,6 +30,8 @@ type hub struct {
 	ctx   context.Context
 	stop  context.CancelCauseFunc
 	done  sync.WaitGroup
+	// leases has a timer for each attachment, by its ID.
+	leases sync.Map
 }
 
 // ownHub returns this node's hub, and starts it if need be. It outlives its
@@ -82,6 +86,9 @@ func (s *Service) fill(h *hub, r *renderer) error {
 				}
 			})
 		}
+		if p.end == log.Head && len(log.Items) > 0 {
+			time.Sleep(linger)
+		}
 	}
 	return h.ctx.Err()
 }
@@ -107,7 +114,7 @@ func (s *Service) tend(h *hub) {
 }
 
 // serveEvents writes one client's share of the queue as batches of frames.
-func (s *Service) serveEvents(ctx context.Context, _ int, _ struct{}, w io.Writer) error {
+func (s *Service) serveEvents(ctx context.Context, _ int, id uint64, w io.Writer) error {
 	h, err := s.ownHub(ctx)
 	if err != nil {
 		return err
@@ -117,6 +124,9 @@ func (s *Service) serveEvents(ctx context.Context, _ int, _ struct{}, w io.Write
 	defer leave()
 	defer context.AfterFunc(ctx, leave)()
 	defer context.AfterFunc(h.ctx, leave)()
+	lease := time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() })
+	h.leases.Store(id, lease)
+	defer lease.Reset(0)
 	_, err = w.Write(nil)
 	for batch := make([]byte, batchHeaderBytes); err == nil && h.queue.await(c); {
 		batch = h.queue.take(c, batch[:batchHeaderBytes], time.Now())
@@ -126,11 +136,21 @@ func (s *Service) serveEvents(ctx context.Context, _ int, _ struct{}, w io.Write
 	return context.Cause(h.ctx)
 }
 
-// serveAcks also says how many events are left without one.
-func (s *Service) serveAcks(_ context.Context, _ int, ids []uint64) (unacked int, _ error) {
+type ackRequest struct {
+	Attachment uint64 // whose lease to renew
+	IDs        []uint64
+}
+
+type ackReply struct {
+	Renewed bool
+	Unacked int // events in the whole queue
+}
+
+func (s *Service) serveAcks(_ context.Context, _ int, req ackRequest) (reply ackReply, _ error) {
 	if h := s.hub.Load(); h != nil && h.ctx.Err() == nil {
-		h.queue.ack(ids)
-		h.queue.locked(func() { unacked = h.queue.unacked })
+		reply.Unacked = h.queue.ack(req.IDs)
+		lease, ok := h.leases.Load(req.Attachment)
+		reply.Renewed = ok && lease.(*time.Timer).Reset(leaseFor)
 	}
-	return unacked, nil
+	return reply, nil
 }

@@ -251,7 +251,7 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 
 // ack takes acks from any client. One for an event that this queue has not sent
 // is ignored: the events before it are being repeated, so it must be too.
-func (q *queue) ack(ids []uint64) {
+func (q *queue) ack(ids []uint64) (unacked int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	shards := uint64(len(q.windows))
@@ -270,6 +270,7 @@ func (q *queue) ack(ids []uint64) {
 			}
 		}
 	}
+	return q.unacked
 }
 
 // leave ends c's turn. The next sweep offers its events to others.

@@ -40,8 +40,8 @@ type Service struct {
 	cfg     Config
 	handles *handles
 	node    *engine.Node
-	events  *cluster.Stream[struct{}]
-	ack     *cluster.Method[[]uint64, int]
+	events  *cluster.Stream[uint64]
+	ack     *cluster.Method[ackRequest, ackReply]
 
 	starting sync.Mutex
 	closed   bool

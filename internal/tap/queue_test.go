@@ -1,0 +1,280 @@
+package tap
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
+
+type wireEvent struct {
+	ID     uint64
+	Record *struct {
+		Live                                    bool
+		DID, Rev, Collection, RKey, Action, CID string
+	}
+	Identity *struct{ DID, Handle, Status string }
+	text     string
+}
+
+// rig is a hub without the engine: logs in memory, and a clock that the test moves.
+type rig struct {
+	t         testing.TB
+	logs      [][]engine.LogItem
+	filter    collections.Filter
+	handles   *handles
+	queue     *queue
+	renderers []*renderer
+	claims    []claim
+	client    *client
+	now       time.Time
+}
+
+func newRig(t testing.TB, shards int, filter ...string) *rig {
+	r := &rig{t: t, logs: make([][]engine.LogItem, shards), filter: filter, handles: newHandles(&fakeResolver{})}
+	r.restart(slices.Repeat([]uint64{1}, shards))
+	return r
+}
+
+func (r *rig) restart(from feed.Cursor) {
+	r.queue, r.renderers, r.claims, r.client = newQueue(from), nil, nil, new(client)
+	for shard, position := range from {
+		r.renderers = append(r.renderers, &renderer{shard: shard, shards: len(from), filter: r.filter, handles: r.handles, position: position})
+	}
+}
+
+func (r *rig) append(shard int, c app.Change, ops ...atp.Op) {
+	consumer, err := feed.NewApp(feed.Spec{Detail: feed.Full}.Encode())
+	require.NoError(r.t, err)
+	c.Ops, c.Active = slices.Values(ops), c.Status == ""
+	log := r.logs[shard]
+	require.NoError(r.t, consumer.Apply(context.Background(), &c, app.NewBatch(nil, store.Space{}, func(item []byte) {
+		end := uint64(1)
+		if len(log) > 0 {
+			end = log[len(log)-1].End
+		}
+		log = append(log, engine.LogItem{Data: slices.Clone(item), End: end + 2 + uint64(len(item)), More: true})
+	})))
+	log[len(log)-1].More = false
+	r.logs[shard] = log
+}
+
+// read gives the queue up to n more items of a shard.
+func (r *rig) read(shard, n int) {
+	items := slices.DeleteFunc(slices.Clone(r.logs[shard]), func(i engine.LogItem) bool { return i.End <= r.renderers[shard].position })
+	p, err := r.renderers[shard].render(items[:min(n, len(items))])
+	require.NoError(r.t, err)
+	r.queue.add(shard, p)
+	r.claims = append(r.claims, p.claims...)
+}
+
+func (r *rig) take(c *client) (events []wireEvent) {
+	for b := r.queue.take(c, nil, r.now); len(b) > 0; {
+		require.Equal(r.t, byte(0x81), b[0])
+		n, rest := int(b[1]), b[2:]
+		switch n {
+		case 126:
+			n, rest = int(binary.BigEndian.Uint16(rest)), rest[2:]
+		case 127:
+			n, rest = int(binary.BigEndian.Uint64(rest)), rest[8:]
+		}
+		e := wireEvent{text: string(rest[:n])}
+		require.NoError(r.t, json.Unmarshal(rest[:n], &e))
+		events, b = append(events, e), rest[n:]
+	}
+	return events
+}
+
+// drain reads shard 0, and takes and acks until nothing more comes.
+func (r *rig) drain() (all []wireEvent) {
+	r.read(0, 1<<30)
+	for events := r.take(r.client); len(events) > 0; events = r.take(r.client) {
+		for _, e := range events {
+			r.queue.ack([]uint64{e.ID})
+		}
+		all = append(all, events...)
+	}
+	return all
+}
+
+func put(t testing.TB, action atp.Action, path string, value map[string]any) atp.Op {
+	record, err := cbor.Marshal(value)
+	require.NoError(t, err)
+	return atp.Op{Action: action, Path: path, Record: record, CID: atp.SumCID(atp.CodecCBOR, record)}
+}
+
+func TestEventsHaveTapsShape(t *testing.T) {
+	r := newRig(t, 1, "app.bsky.*")
+	post, float := put(t, atp.Create, "app.bsky.feed.post/a", map[string]any{"n": 1}), put(t, atp.Update, "app.bsky.feed.post/b", map[string]any{"n": 1.5})
+	r.append(0, app.Change{Kind: app.Snapshot, DID: alice, Rev: 1}, post, put(t, atp.Create, "com.example.note/a", map[string]any{}))
+	r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 1, Rev: 2}, float)
+	gone := atp.Op{Action: atp.Delete, Path: post.Path, Prev: post.CID, Old: post.Record}
+	r.append(0, app.Change{Kind: app.Snapshot, DID: alice, Since: 2, Rev: 3}, gone)
+	r.append(0, app.Change{Kind: app.Status, DID: alice, Since: 3, Rev: 3, Status: "throttled"})
+	r.append(0, app.Change{Kind: app.Purge, DID: alice, Since: 3, Rev: 3, Status: "untracked"}, gone)
+	r.append(0, app.Change{Kind: app.Purge, DID: alice, Since: 3, Rev: 3, Status: "deleted"}, gone)
+
+	identity := `"type":"identity","identity":{"did":"` + alice + `","handle":"handle.invalid","is_active":%v,"status":%q}}`
+	record := `"type":"record","record":{"live":%v,"did":"` + alice + `","rev":"222222222222%c","collection":"app.bsky.feed.post",%s}}`
+	var got []string
+	for _, e := range r.drain() {
+		_, rest, _ := strings.Cut(e.text, ",")
+		got = append(got, rest)
+	}
+	require.Equal(t, []string{
+		fmt.Sprintf(identity, true, "active"),
+		fmt.Sprintf(record, false, '3', `"rkey":"a","action":"create","cid":"`+post.CID.String()+`","record":{"n":1}`),
+		fmt.Sprintf(record, true, '4', `"rkey":"b","action":"update","cid":"`+float.CID.String()+`"`),
+		fmt.Sprintf(record, false, '5', `"rkey":"a","action":"delete"`),
+		fmt.Sprintf(identity, false, "deactivated"),
+		fmt.Sprintf(identity, false, "deleted"),
+	}, got)
+}
+
+func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
+	r := newRig(t, 1)
+	for rev, did := range []string{alice, alice, "did:web:example.com"} {
+		r.append(0, app.Change{Kind: app.Commit, DID: did, Since: 1, Rev: atp.Rev(rev + 2)}, put(t, atp.Create, "a.b.c/d", map[string]any{}))
+	}
+	r.read(0, 3)
+	first := r.take(r.client)
+	require.Len(t, first, 2)
+	held := r.queue.lanes[alice].waiting[0].first
+	r.queue.ack([]uint64{first[1].ID, first[1].ID, held, 0, 1 << 52}) // Repeated, unsent and unknown ids change nothing.
+
+	acked, late := r.queue.sweep(r.now)
+	require.Equal(t, feed.Cursor{1}, acked)
+	require.Empty(t, late)
+	require.Empty(t, r.take(r.client))
+	_, late = r.queue.sweep(r.now.Add(time.Second))
+	require.Equal(t, alice, late)
+	require.Equal(t, first[:1], r.take(new(client)))
+
+	r.queue.ack([]uint64{first[0].ID})
+	require.Equal(t, held, r.drain()[0].ID)
+	acked, _ = r.queue.sweep(r.now)
+	require.Equal(t, feed.Cursor{r.logs[0][2].End}, acked)
+}
+
+func TestReadingStopsAheadOfTheClients(t *testing.T) {
+	r := newRig(t, 1)
+	r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{"text": strings.Repeat("x", readyBytes)}))
+	r.read(0, 1)
+	require.False(t, r.queue.hasRoomLocked(&r.queue.windows[0]))
+	resumed := make(chan struct{})
+	go func() { r.queue.awaitRoom(t.Context(), 0); close(resumed) }()
+	require.Len(t, r.take(r.client), 1)
+	<-resumed
+}
+
+// history appends random changes, and returns the records that they leave.
+func (r *rig) history(rng *rand.Rand) map[string]string {
+	truth, revs := map[string]string{}, map[int]atp.Rev{}
+	for range 60 {
+		repo := rng.IntN(5)
+		c := app.Change{Kind: app.Commit, DID: fmt.Sprintf("did:web:%d.example.com", repo), Since: revs[repo], Rev: revs[repo] + 1}
+		size, text := 3, 10
+		if revs[repo]++; rng.IntN(4) == 0 {
+			c.Kind, size, text = app.Snapshot, 12, rng.IntN(2)*15_000 // Some take several items.
+		}
+		var ops []atp.Op
+		for _, key := range rng.Perm(12)[:rng.IntN(size)] {
+			op := put(r.t, atp.Create, fmt.Sprintf("a.b.c/%d", key), map[string]any{"text": fmt.Sprint(strings.Repeat("x", text), rng.Int())})
+			if truth[c.DID+op.Path] = op.CID.String(); rng.IntN(3) == 0 {
+				delete(truth, c.DID+op.Path)
+				op = atp.Op{Action: atp.Delete, Path: op.Path}
+			}
+			ops = append(ops, op)
+		}
+		r.append(repo%len(r.logs), c, ops...)
+	}
+	return truth
+}
+
+// Three clients handle events in any order, and fail, leave and lose the hub.
+func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
+	for seed := range uint64(30) {
+		rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, 3)
+		truth := r.history(rng)
+		var (
+			clients  = []*client{{}, {}, {}}
+			saved    = feed.Cursor{1, 1, 1}
+			inFlight = map[uint64]wireEvent{}
+			texts    = map[uint64]string{}
+			state    = map[string]string{}
+		)
+		finished := func(shard int) bool { return saved[shard] == r.logs[shard][len(r.logs[shard])-1].End }
+		for step := 0; !finished(0) || !finished(1) || !finished(2); step++ {
+			require.Less(t, step, 100_000, "seed %d is stuck", seed)
+			switch n, i := rng.IntN(200), rng.IntN(3); {
+			case n < 30:
+				r.read(i, rng.IntN(4))
+			case n < 80:
+				for _, e := range r.take(clients[i]) {
+					if text, seen := texts[e.ID]; seen && text != e.text {
+						t.Fatalf("seed %d: id %d names two events", seed, e.ID)
+					}
+					for _, other := range inFlight {
+						if a, b := e.Record, other.Record; a != nil && b != nil && a.DID == b.DID && e.ID != other.ID && (a.Live || b.Live || a.Rev != b.Rev) {
+							t.Fatalf("seed %d: %d and %d are in flight together", seed, e.ID, other.ID)
+						}
+					}
+					texts[e.ID], inFlight[e.ID] = e.text, e
+				}
+			case n < 185 && len(inFlight) > 0:
+				id := slices.Sorted(maps.Keys(inFlight))[rng.IntN(len(inFlight))]
+				if e := inFlight[id].Record; e != nil && e.Action == "delete" {
+					delete(state, e.DID+e.Collection+"/"+e.RKey)
+				} else if e != nil {
+					state[e.DID+e.Collection+"/"+e.RKey] = e.CID
+				}
+				delete(inFlight, id)
+				r.queue.ack([]uint64{id})
+			case n < 195:
+				r.now = r.now.Add(time.Second)
+				saved, _ = r.queue.sweep(r.now.Add(-5 * time.Second))
+			case n < 199:
+				r.queue.leave(clients[i])
+				clients[i] = new(client)
+			default:
+				r.restart(saved)
+				clear(inFlight)
+			}
+		}
+		require.Equal(t, truth, state, "seed %d", seed)
+		require.Empty(t, r.queue.lanes)
+		require.Zero(t, r.queue.unacked)
+		for shard := range r.queue.windows {
+			require.Zero(t, r.queue.windows[shard].held+r.queue.windows[shard].ready)
+		}
+	}
+}
+
+func TestParseAck(t *testing.T) {
+	for text, want := range map[string]uint64{
+		`{"type":"ack","id":7}`: 7, "{\"type\":\"ack\",\"id\":8}\n": 8, `{ "id": 9, "type": "ack", "x": 1 }`: 9,
+		`{"type":"ack","id":-1}`: 0, `{"type":"nack","id":7}`: 0, `7`: 0, ``: 0,
+	} {
+		id, ok := parseAck([]byte(text))
+		require.Equal(t, want != 0, ok, text)
+		require.True(t, !ok || id == want, text)
+	}
+}
