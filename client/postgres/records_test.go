@@ -1,0 +1,31 @@
+package postgres
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/client"
+)
+
+func TestJSONBReplacesOnlyRealNULs(t *testing.T) {
+	for in, want := range map[string]string{
+		`{"a\u0000":"\u0000\u0000"}`: `{"a\ufffd":"\ufffd\ufffd"}`,
+		`{"a":"\\u0000"}`:            `{"a":"\\u0000"}`,
+		`{"a":"\\\u0000"}`:           `{"a":"\\\ufffd"}`,
+		`{"a":"\u0001"}`:             `{"a":"\u0001"}`,
+	} {
+		got, changed := JSONB([]byte(in))
+		require.Equal(t, want, string(got))
+		require.Equal(t, in != want, changed)
+	}
+}
+
+func TestNetWritesKeepTheFirstStateAndTheLast(t *testing.T) {
+	changes := []client.Change{
+		{DID: "a", Ops: []client.Op{{Action: "create", Path: "c/1"}, {Action: "delete", Path: "c/2"}}},
+		{DID: "b", Ops: []client.Op{{Action: "update", Path: "c/1"}}},
+		{DID: "a", Ops: []client.Op{{Action: "delete", Path: "c/1"}, {Action: "create", Path: "c/2"}}},
+	}
+	require.Equal(t, []write{{"a", false, &changes[2].Ops[0]}, {"a", true, &changes[2].Ops[1]}, {"b", true, &changes[1].Ops[0]}}, netWrites(changes))
+}
