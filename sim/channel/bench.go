@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim"
@@ -139,10 +140,11 @@ func (b *bench) backfill(ctx context.Context) error {
 
 func (b *bench) climb(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	played := make(chan error, 1)
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	defer cancel()
 	began := time.Now()
-	go func() { played <- b.net.Play(ctx) }()
-	defer func() { cancel(); <-played }()
+	playing.Go(func() { _ = b.net.Play(ctx) }) // With no faults, it fails only when it is called off.
 	for _, rate := range b.Rates {
 		before, err := b.program.cpu()
 		if err != nil {

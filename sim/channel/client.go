@@ -80,7 +80,7 @@ func (j *Judge) Follow(ctx context.Context, addr string) error {
 		}
 		return &corked{Conn: conn, beforeRead: handOver}, nil
 	}}
-	conn, _, err := dialer.DialContext(ctx, "ws://"+addr+"/channel", nil) //nolint:bodyclose // The connection is the body.
+	conn, _, err := dialer.DialContext(ctx, "ws://"+addr+"/channel", nil)
 	if err != nil {
 		return err
 	}
