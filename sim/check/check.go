@@ -71,11 +71,13 @@ func (v *Verdict) Violations() (first []string, count int) {
 // Figures are measurements by name. A name ends in its unit.
 type Figures map[string]float64
 
-// Raise sets a figure to v unless it is already higher.
-func (f Figures) Raise(name string, v float64) {
-	if old, ok := f[name]; !ok || v > old {
-		f[name] = v
+// Raise sets a figure to v unless it is already as high, and reports whether it did.
+func (f Figures) Raise(name string, v float64) bool {
+	if old, ok := f[name]; ok && v <= old {
+		return false
 	}
+	f[name] = v
+	return true
 }
 
 // Lower sets a figure to v unless it is already lower.

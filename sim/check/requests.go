@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -15,6 +16,9 @@ const listPage = 1000
 
 // RequestLog is what the hosts and the directory were asked during a run.
 type RequestLog struct {
+	// Culprits names, by figure, the repo or host that set it.
+	Culprits map[string]string
+
 	net     *sim.Network
 	hosts   [][]sim.Request
 	exports map[int][]sim.Request // getRepo requests that were not refused, by repo, in order
@@ -22,7 +26,7 @@ type RequestLog struct {
 
 // ReadRequests collects the simulator's logs as they stand.
 func ReadRequests(net *sim.Network) *RequestLog {
-	log := &RequestLog{net: net, exports: map[int][]sim.Request{}}
+	log := &RequestLog{Culprits: map[string]string{}, net: net, exports: map[int][]sim.Request{}}
 	for _, host := range net.Hosts() {
 		requests := host.Requests()
 		log.hosts = append(log.hosts, requests)
@@ -42,20 +46,24 @@ func ReadRequests(net *sim.Network) *RequestLog {
 // already shown the mirror to have.
 func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	var requests, refused, needless, broken float64
-	for _, host := range log.hosts {
+	for i, host := range log.hosts {
 		for _, r := range host {
 			requests++
 			if r.Status == http.StatusTooManyRequests {
 				refused++
+				log.Culprits["refused"] = fmt.Sprintf("host %d, %s at %s", i, r.Endpoint, r.At.UTC().Format(clock))
 			}
 		}
 	}
 	for repo, exports := range log.exports {
-		fig.Raise("fetches_per_repo_max", float64(len(exports)))
+		if fig.Raise("fetches_per_repo_max", float64(len(exports))) {
+			log.Culprits["fetches_per_repo_max"] = describe(log.net.Repo(repo))
+		}
 		h := l.view(repo)
 		for _, r := range exports {
 			if a := h.latestAt(r.At); r.Rev != 0 && a.kind != KindPurge && a.rev == r.Rev {
 				needless++
+				log.Culprits["needless_fetches"] = describe(log.net.Repo(repo))
 			}
 			if r.Records > 0 && !r.Whole {
 				broken++
@@ -77,6 +85,7 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 		fig["lookups"]++
 		if l.loadedAt(r.Repo, r.At).Before(r.At) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
 			fig["needless_lookups"]++
+			log.Culprits["needless_lookups"] = describe(log.net.Repo(r.Repo))
 		}
 	}
 }
@@ -145,7 +154,9 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 			fig.Lower("big_host_allowance_share", served/allowance(host.LimitHistory(), span))
 			fig.Raise("big_host_floor_ratio", finished[i].Sub(started).Seconds()/floors[i])
 		case len(host.LimitHistory()) == 1:
-			fig.Raise("small_host_overrun_s", finished[i].Sub(started).Seconds()-1.1*floors[i])
+			if fig.Raise("small_host_overrun_s", finished[i].Sub(started).Seconds()-1.1*floors[i]) {
+				log.Culprits["small_host_overrun_s"] = fmt.Sprintf("host %d, %d repos, floor %.1f s, %d requests", i, host.Repos, floors[i], len(log.hosts[i]))
+			}
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (r *run) harm(ctx context.Context, s Step) error {
 		r.nodes.SetRelay(r.net.SpareRelayURL())
 	}
 	name := strings.TrimSuffix(s.Do+"-"+s.Direction, "-")
-	r.eventf("%s %v", name, targets)
+	r.eventf("%s", strings.TrimSpace(fmt.Sprintf("%s %v %s", name, targets, strings.Join(s.Env, " "))))
 	if err := onTargets(fault.do); err != nil {
 		return err
 	}

@@ -63,9 +63,9 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	}
 	r.figures["run_s"] = time.Since(r.began).Seconds()
 	if complete {
-		r.enforce(r.figures, &r.verdict)
+		r.enforce(r.figures, log.Culprits, &r.verdict)
 		if !r.opts.Untimed {
-			r.Speed.enforce(r.figures, &r.verdict)
+			r.Speed.enforce(r.figures, log.Culprits, &r.verdict)
 		}
 	}
 	report.Violations, report.ViolationCount = r.verdict.Violations()
@@ -78,13 +78,14 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	return report
 }
 
-func (l Limits) enforce(figures check.Figures, verdict *check.Verdict) {
+func (l Limits) enforce(figures check.Figures, culprits map[string]string, verdict *check.Verdict) {
 	judge := func(limits map[string]float64, words string, holds func(got, limit float64) bool) {
 		for _, name := range slices.Sorted(maps.Keys(limits)) {
 			if got, ok := figures[name]; !ok {
 				verdict.Failf("%s must be %s %v, and was not measured", name, words, limits[name])
 			} else if !holds(got, limits[name]) {
-				verdict.Failf("%s must be %s %v, and is %v", name, words, limits[name], check.Round(got))
+				text := fmt.Sprintf("%s must be %s %v, and is %v", name, words, limits[name], check.Round(got))
+				verdict.Failf("%s", strings.TrimSuffix(text+": "+culprits[name], ": "))
 			}
 		}
 	}

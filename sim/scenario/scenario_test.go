@@ -62,10 +62,10 @@ func TestMistakesAreNamed(t *testing.T) {
 func TestLimitsFailWhenMissedOrUnmeasured(t *testing.T) {
 	var verdict check.Verdict
 	limits := Limits{AtMost: map[string]float64{"high": 1, "fine": 2, "absent": 1}, AtLeast: map[string]float64{"fine": 2, "low": 1}}
-	limits.enforce(check.Figures{"high": 1.5, "fine": 2, "low": 0.5}, &verdict)
+	limits.enforce(check.Figures{"high": 1.5, "fine": 2, "low": 0.5}, map[string]string{"low": "host 3"}, &verdict)
 	found, _ := verdict.Violations()
 	require.Equal(t, []string{
-		"absent must be at most 1, and was not measured", "high must be at most 1, and is 1.5", "low must be at least 1, and is 0.5",
+		"absent must be at most 1, and was not measured", "high must be at most 1, and is 1.5", "low must be at least 1, and is 0.5: host 3",
 	}, found)
 }
 

@@ -9,7 +9,8 @@ import (
 // link holds its bytes back without closing, as a network that loses packets
 // does, and delivers them late when healed, as TCP's retransmission does.
 type links struct {
-	pids func() map[int]int
+	pids        func() map[int]int
+	identifying sync.RWMutex // read-locked for each connection whose dialler is not known yet
 
 	mu        sync.Mutex
 	healed    *sync.Cond
@@ -53,7 +54,8 @@ func (l *links) serve(client net.Conn, to int, target string) {
 		return
 	}
 	defer server.Close()
-	// Finding the dialler reads every socket of the machine, so wait until a cut makes it matter.
+	// Finding the dialler reads every socket of the machine, which can take seconds.
+	// Bytes flow meanwhile unless something is cut, and a new cut waits for it.
 	from := sync.OnceValue(func() int {
 		for range 3 { // The socket table is not a snapshot, and can skip a row.
 			if node, ok := dialler(client, l.pids()); ok {
@@ -62,6 +64,11 @@ func (l *links) serve(client net.Conn, to int, target string) {
 		}
 		return -1
 	})
+	l.identifying.RLock()
+	go func() {
+		defer l.identifying.RUnlock()
+		from()
+	}()
 	go l.pipe(client, server, func() [2]int { return [2]int{to, from()} })
 	l.pipe(server, client, func() [2]int { return [2]int{from(), to} })
 }
@@ -102,6 +109,8 @@ func (l *links) pass(link func() [2]int) {
 }
 
 func (l *links) cut(from, to int) {
+	l.identifying.Lock()
+	defer l.identifying.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.cuts[[2]int{from, to}] = true
