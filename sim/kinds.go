@@ -61,6 +61,7 @@ func init() {
 
 		"limits": {host: func(n *Network, f *fault, h *Host) {
 			h.gate.setLimits(f.Limits)
+			h.faults.remove(h.faults.of("limits")) // Requests now meet this one instead.
 			h.faults.hold(n, f)
 			n.undo(f, func() { h.gate.setLimits(h.Group.Limits) })
 		}},
