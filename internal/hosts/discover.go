@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -91,9 +90,14 @@ func (s *Service) announce(ctx context.Context) {
 
 // discover keeps asking a source of the stream for its hosts.
 func (s *Service) discover(ctx context.Context, relay string) {
-	failing := false
+	failing, hasList := false, false
 	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, maxDiscovery) {
-		err := s.readHosts(ctx, relay)
+		pages, err := s.readHosts(ctx, relay)
+		hasList = hasList || pages > 0
+		if e, ok := errors.AsType[*HTTPError](err); ok && !hasList && lacksMethod(e.Code) {
+			s.Add(relay) // It is a host itself.
+			err = nil
+		}
 		if err != nil && !failing && ctx.Err() == nil {
 			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", relay, "error", err)
 		}
@@ -102,25 +106,22 @@ func (s *Service) discover(ctx context.Context, relay string) {
 	}
 }
 
-func (s *Service) readHosts(ctx context.Context, relay string) error {
-	var cursors []string
-	for cursor := ""; len(cursors) < maxHostPages; {
+func (s *Service) readHosts(ctx context.Context, relay string) (pages int, err error) {
+	seen := map[string]bool{"": true}
+	for cursor := ""; pages < maxHostPages; pages++ {
 		names, next, err := s.listHosts(ctx, relay, cursor)
-		if e, ok := errors.AsType[*HTTPError](err); ok && cursor == "" && lacksMethod(e.Code) {
-			s.Add(relay) // It is a host itself.
-			return nil
-		} else if err != nil {
-			return err
+		if err != nil {
+			return pages, err
 		}
 		for _, name := range names {
 			s.Add(endpointOf(name, relay, s.cfg.AllowNet))
 		}
-		if next == "" || slices.Contains(cursors, next) {
-			return nil
+		if seen[next] {
+			return pages + 1, nil
 		}
-		cursor, cursors = next, append(cursors, next)
+		cursor, seen[next] = next, true
 	}
-	return errors.New("the list of hosts does not end")
+	return pages, errors.New("the list of hosts does not end")
 }
 
 // lacksMethod says whether a status means that a server has no such method. The

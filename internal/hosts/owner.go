@@ -128,8 +128,9 @@ func encodeRow(v any) []byte {
 }
 
 func (o *owner) restore() error {
-	listings := map[string]sweep.Saved{}
+	listings, rows := map[string]sweep.Saved{}, 0
 	err := o.shard.Rows(func(key string, value []byte) {
+		rows++
 		var err error
 		if host, ok := strings.CutPrefix(key, budgetRow); ok {
 			var saved permit.Saved
@@ -152,7 +153,10 @@ func (o *owner) restore() error {
 	if err != nil {
 		return err
 	}
-	o.epoch++
+	// No owner grants a permit before it has saved its epoch.
+	if o.epoch++; rows == 0 {
+		o.desk.First()
+	}
 	for host, saved := range listings {
 		o.known[host] = o.s.sweeps.Host(host, o.epoch, saved)
 	}

@@ -73,9 +73,12 @@ func (b *bucket) rate() (r float64) {
 
 // answered takes in a reply. Its request was slower than the fastest by late.
 func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) {
+	if late = min(late, b.jitter); !b.heard {
+		late = r.Took // There is nothing to compare it with.
+	}
 	b.heard = true
 	replied := now - r.Age
-	counted := replied - r.Took + min(late, b.jitter) + min(r.Window/150, maxMargin)
+	counted := replied - r.Took + late + min(r.Window/150, maxMargin)
 	explained := r.Limit > 0 && r.Remaining == 0
 	switch {
 	case r.Limit > 0:

@@ -73,6 +73,13 @@ func NewDesk(node uint64, essential func(host string) bool) *Desk {
 	return d
 }
 
+// First says that no desk came before this one, so it has no lease to wait out.
+func (d *Desk) First() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.opens = 0
+}
+
 func (d *Desk) now() budget.Time { return time.Since(d.origin) }
 
 // KeepLease renews the lease whenever permits are wanted, until ctx ends.
