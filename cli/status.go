@@ -65,7 +65,7 @@ func printStatus(t *table, s server.Status) {
 
 func printHosts(t *table, all server.Hosts) {
 	t.row(fmt.Sprintf("Hosts: %d shown of %d; %d being listed, %d unreachable", len(all.Hosts), all.Total, all.Listing, all.Unreachable))
-	t.row("HOST", "STATE", "REPOS", "TO LOAD", "ALLOWANCE", "FINISH", "LAST SWEEP")
+	t.row("HOST", "STATE", "REPOS", "TO LOAD", "ALLOWANCE", "FINISH", "LAST SWEEP", "VERIFIED")
 	for _, h := range all.Hosts {
 		allowance, finish := "none known", "-"
 		if h.FetchRate > 0 {
@@ -74,6 +74,6 @@ func printHosts(t *table, all server.Hosts) {
 		if h.FinishSeconds > 0 {
 			finish = "in " + seconds(h.FinishSeconds)
 		}
-		t.row(h.Host, h.State, h.Mirrored.Known, h.Mirrored.Pending+h.Mirrored.Failing, allowance, finish, ago(h.LastSweep), h.Error, h.Warning)
+		t.row(h.Host, h.State, h.Mirrored.Known, h.Mirrored.Pending+h.Mirrored.Failing, allowance, finish, ago(h.LastSweep), ago(h.Mirrored.VerifiedAt), h.Error, h.Warning)
 	}
 }

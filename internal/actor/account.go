@@ -206,7 +206,7 @@ func (r *Repo) Resync(w World) {
 
 // NeedsPurge reports whether records are held that must go.
 func (s *State) NeedsPurge() bool {
-	return s.Loaded() && !s.Damaged && (s.Status == Deleted || s.Status == Untracked)
+	return s.Loaded() && (s.Status == Deleted || s.Status == Untracked)
 }
 
 // Purged leaves a tombstone with the last revision.
@@ -215,4 +215,7 @@ func (r *Repo) Purged() {
 	r.Seen, r.Hint, r.HintAt, r.FetchAt = 0, 0, 0, 0
 	r.Behind, r.Forced, r.TellIdentity, r.ParkFailures, r.Problem = false, false, false, 0, ""
 	r.TellStatus = false // The purge carried it.
+	if r.Damaged {
+		r.Damaged, r.Problem = false, "the copy was damaged when it was purged, so an app's state may be wrong"
+	}
 }

@@ -190,7 +190,7 @@ func (r *Repo) fallBehind(w World, why string) {
 		r.FetchAt = r.nextFetch(w)
 	}
 	r.retrySooner(w)
-	if !r.Behind {
+	if !r.Behind && !r.Damaged {
 		r.explain(why)
 	}
 	r.Behind = true
@@ -198,7 +198,7 @@ func (r *Repo) fallBehind(w World, why string) {
 
 // retrySooner cuts a long backoff short, since the host has something new.
 func (r *Repo) retrySooner(w World) {
-	if r.Strikes > 0 {
+	if r.Strikes > 0 && !r.Damaged {
 		r.FetchAt = min(r.FetchAt, r.nextFetch(w))
 	}
 }

@@ -69,7 +69,7 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 	}
 	// The inbox goes first. If it leaves the repo short of Seen, Reviewed
 	// schedules the next fetch.
-	r.Behind, r.Forced, r.FetchAt, r.VerifiedAt = false, false, 0, w.Now
+	r.Behind, r.Forced, r.Damaged, r.FetchAt, r.VerifiedAt = false, false, false, 0, w.Now
 	r.advance(w, c)
 	r.Review = true
 }

@@ -97,7 +97,10 @@ const (
 // backoff doubles from one second.
 func backoff(n uint8, limit time.Duration) time.Duration { return min(time.Second<<n, limit) }
 
-func more(n uint8) uint8 { return min(n+1, 16) }
+// maxStrikes is enough doublings to reach any limit.
+const maxStrikes = 16
+
+func more(n uint8) uint8 { return min(n+1, maxStrikes) }
 
 // explain keeps a bounded, valid copy of text that may come from outside.
 func (s *State) explain(problem string) {

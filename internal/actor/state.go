@@ -81,7 +81,7 @@ type State struct {
 	Commit     string  // the signed block
 	Copy       uint64  // names the records in the store
 	Records    int64
-	Rows       int64  // live ops not yet folded into the copy's packs
+	Rows       int64  // ops written since the last fold; the copy has no more rows on its packs
 	Stage      uint64 // published app rows that are still draining into place
 	VerifiedAt Time   // when the stored records were last shown to give Root
 	Damaged    bool   // they did not; nothing is served or applied until a repair
@@ -186,7 +186,7 @@ const Immediately Time = 1
 // WakeAt is when the repo next needs attention without any event, or 0.
 func (s *State) WakeAt() Time {
 	if s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
-		!s.Parked() && (s.NeedsPurge() || s.TellStatus || s.TellIdentity || s.Active() && (s.Review && !s.Damaged || s.Skipped != "")) {
+		!s.Parked() && (s.NeedsPurge() || s.TellStatus || s.TellIdentity || s.Active() && !s.Damaged && (s.Review || s.Skipped != "")) {
 		return Immediately
 	}
 	var first Time

@@ -24,6 +24,7 @@ type none = struct{}
 func (n *Node) register() {
 	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading,
 		ErrLogGone, ErrUnknownConsumer, ErrConsumerDiffers, store.ErrCorrupt)
+	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),
 		n.registerAppReads(), n.registerLogCalls(), n.registerStatusReads(),
@@ -73,7 +74,7 @@ func (n *Node) committed(s int, fn func(store.View) error) error {
 		return err
 	}
 	defer snapshot.Close()
-	return fn(store.View{Shard: store.Shard(s), Reader: snapshot})
+	return n.readFailed(s, fn(store.View{Shard: store.Shard(s), Reader: snapshot}))
 }
 
 // byShard sorts items into their repos' shards.

@@ -74,8 +74,8 @@ func newWorld(t *testing.T, network sim.Config, configure ...func(*Config)) *wor
 	w := &world{t: t, net: net, cfg: Config{
 		Dir: t.TempDir(), Relays: []string{net.RelayURL()}, PLC: net.DirectoryURL(), Shards: 4, CacheBytes: 8 << 20,
 		AllowNet: []netip.Prefix{netip.MustParsePrefix(net.AllowNet())}, NewConsumer: journal,
-		Apps:     []app.Config{{Name: "ledger", Version: 1, App: app.Func(ledger)}},
-		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
+		Apps:   []app.Config{{Name: "ledger", Version: 1, App: app.Func(ledger)}},
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 	}}
 	w.start(configure...)
 	t.Cleanup(func() { require.NoError(t, w.node.Close()) })

@@ -56,9 +56,15 @@ type listReposRequest struct {
 func (n *Node) registerMirrorReads() mirrorReads {
 	return mirrorReads{
 		records: onReplica(n, "repo.records", func(v store.View, refs []RecordRef) ([]atp.Entry, error) {
-			return mapErr(refs, func(ref RecordRef) (atp.Entry, error) { return readRecord(v, ref) })
+			return mapErr(refs, func(ref RecordRef) (atp.Entry, error) { return n.readRecord(v, ref) })
 		}),
-		listRecords: onReplica(n, "repo.listRecords", listRecords),
+		listRecords: onReplica(n, "repo.listRecords", func(v store.View, r listRecordsRequest) (entries []atp.Entry, err error) {
+			err = n.readCopy(v, r.DID, func(s *actor.State) (err error) {
+				entries, err = listRecords(v, s, r)
+				return err
+			})
+			return entries, err
+		}),
 		listRepos: onReplica(n, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {
 			err = v.States(r.After, func(did string, s *actor.State) bool {
 				if s.Loaded() {
@@ -69,7 +75,9 @@ func (n *Node) registerMirrorReads() mirrorReads {
 			return repos, err
 		}),
 		export: cluster.RegisterStream(n.cluster, "repo.export", cluster.AnyReplica, func(ctx context.Context, s int, did string, w io.Writer) error {
-			return n.confirmed(ctx, s, func(v store.View) error { return n.writeExport(v, did, w) })
+			return n.confirmed(ctx, s, func(v store.View) error {
+				return n.readCopy(v, did, func(s *actor.State) error { return n.writeExport(v, did, s, w) })
+			})
 		}),
 	}
 }
@@ -87,7 +95,7 @@ func served(v store.View, did string) (actor.State, error) {
 	case !s.Loaded():
 		return s, ErrNotLoaded
 	case s.Damaged:
-		return s, fmt.Errorf("%w: the repo is being repaired", store.ErrCorrupt)
+		return s, errRepairing
 	}
 	return s, nil
 }
@@ -99,16 +107,16 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func readRecord(v store.View, ref RecordRef) (atp.Entry, error) {
-	s, err := served(v, ref.DID)
-	if absent(err) || ref.Path == "" {
-		return atp.Entry{}, nil
-	} else if err != nil {
-		return atp.Entry{}, err
+func (n *Node) readRecord(v store.View, ref RecordRef) (e atp.Entry, err error) {
+	if ref.Path == "" {
+		return e, nil
 	}
-	e, err := v.Record(s.Copy, ref.Path, nil)
-	if e.Record == nil {
-		return atp.Entry{}, err
+	err = n.readCopy(v, ref.DID, func(s *actor.State) (err error) {
+		e, err = v.Record(s.Copy, ref.Path, nil)
+		return err
+	})
+	if absent(err) || err == nil && e.Record == nil {
+		return atp.Entry{}, nil
 	}
 	return e, err
 }
@@ -119,11 +127,7 @@ func (n *Node) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, erro
 	return gather(ctx, n, n.calls.records, refs, func(r RecordRef) string { return r.DID }, same)
 }
 
-func listRecords(v store.View, r listRecordsRequest) (entries []atp.Entry, err error) {
-	s, err := served(v, r.DID)
-	if err != nil {
-		return nil, err
-	}
+func listRecords(v store.View, s *actor.State, r listRecordsRequest) (entries []atp.Entry, err error) {
 	lo, hi := r.Collection+"/", r.Collection+"0" // '0' follows '/'
 	if r.After != "" && r.Reverse {
 		hi = lo + r.After
@@ -178,15 +182,16 @@ func (n *Node) Export(ctx context.Context, did string) (io.ReadCloser, error) {
 	return n.calls.export.Open(ctx, n.cluster.ShardOf(did), did)
 }
 
-func (n *Node) writeExport(v store.View, did string, w io.Writer) error {
-	s, err := served(v, did)
-	if err != nil {
-		return err
-	} else if len(n.env.Collections) > 0 {
+func (n *Node) writeExport(v store.View, did string, s *actor.State, w io.Writer) error {
+	if len(n.env.Collections) > 0 {
 		return ErrPartial
+	} else if err := store.CheckCommit(did, s); err != nil {
+		return err
 	}
 	buffered := bufio.NewWriterSize(w, int(min(4096+400*s.Records, 256<<10)))
-	if err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false)); err != nil {
+	if err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false)); errors.Is(err, verify.ErrMalformed) {
+		return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+	} else if err != nil {
 		return err
 	}
 	return buffered.Flush()

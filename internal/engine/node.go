@@ -57,6 +57,7 @@ type Config struct {
 	Apps        []app.Config
 	NewConsumer func(spec []byte) (app.App, error)
 	LogLimits   shard.LogLimits // shard.DefaultLogLimits if zero
+	ScrubEvery  time.Duration   // DefaultScrubEvery if zero
 
 	// Register, if set, may add cluster methods before the node starts.
 	Register func(*Node)
@@ -70,6 +71,9 @@ type Node struct {
 	env     *shard.Env
 	calls   calls
 	started time.Time
+
+	doctor   *doctor
+	scrubber scrubber
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -88,10 +92,11 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if err = errors.Join(err, crashpoint.Check()); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now()}
+	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), doctor: newDoctor()}
+	env.OnDamage = n.doctor.report
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: replica.WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger),
-		CacheBytes: cfg.CacheBytes, Logger: cfg.Logger,
+		CacheBytes: cfg.CacheBytes, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
 	})
 	if err != nil {
 		return nil, err
@@ -121,6 +126,9 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	n.wg.Go(n.warm)
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.introduce)
+	n.wg.Go(n.scrub)
+	n.wg.Go(n.treatReports)
+	n.wg.Go(n.probeFiles)
 	return n, nil
 }
 
@@ -171,6 +179,9 @@ func (n *Node) wire() {
 func (n *Node) checkShards() error {
 	for s := range n.Shards() {
 		header, err := n.local(s).Header()
+		if store.IsBadFile(err) && n.hasPeers(s) {
+			continue // It will be rebuilt.
+		}
 		if err = errors.Join(err, shard.CheckCollections(header, n.env.Collections)); err != nil {
 			return err
 		}
@@ -257,6 +268,9 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		return
 	}
 	n.cfg.Logger.Error("this node cannot lead a shard, and steps down", "shard", s, "err", err)
+	if store.IsDamage(err) {
+		n.doctor.report(s, "", err)
+	}
 	if n.cluster.Replicas().Transfer(ctx, uint16(s), 0) != nil {
 		select {
 		case <-time.After(5 * time.Second):

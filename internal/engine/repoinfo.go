@@ -48,7 +48,8 @@ type RepoInfo struct {
 	Newest   atp.Rev `json:"newest,omitzero"`
 	Buffered int64   `json:"buffered"` // commits that wait
 	Retries  int     `json:"retries"`
-	// VerifiedAt is when the stored records were last shown to give Root.
+	// VerifiedAt is a time since which the answering replica's records have been
+	// shown to give the signed root.
 	VerifiedAt time.Time `json:"verified_at,omitzero"`
 }
 
@@ -64,7 +65,9 @@ func readRepo(v store.View, did string) (RepoInfo, error) {
 	} else if !known(&s) {
 		return RepoInfo{}, ErrUnknownRepo
 	}
-	return describeRepo(did, &s), nil
+	scrub, err := v.Scrub()
+	s.VerifiedAt = scrub.VerifiedAt(did, &s)
+	return describeRepo(did, &s), err
 }
 
 func describeRepo(did string, s *actor.State) RepoInfo {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -70,6 +71,7 @@ type Stats struct {
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 
+	Scrub     ScrubStats        `json:"scrub"`
 	Streams   []firehose.Status `json:"streams"`
 	Disk      replica.Health    `json:"disk"`
 	DataBytes uint64            `json:"data_bytes"`
@@ -83,7 +85,7 @@ func (n *Node) Stats() Stats {
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
-		Disk: n.cluster.Replicas().Health(), DataBytes: n.db.Metrics().DiskSpaceUsage(),
+		Disk: n.cluster.Replicas().Health(), DataBytes: n.db.Metrics().DiskSpaceUsage(), Scrub: n.scrubStats(),
 	}
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
@@ -115,9 +117,22 @@ type Counts struct {
 	Behind       int64 `json:"behind"`
 	Parked       int64 `json:"parked"` // or damaged
 	Inactive     int64 `json:"inactive"`
+	// VerifiedAt is a time since which every loaded repo among them has been
+	// shown to give its signed root, but for the damaged ones.
+	VerifiedAt time.Time `json:"verified_at,omitzero"`
+
+	unverified bool
 }
 
-func (c *Counts) add(t store.Tallies) {
+// add takes one shard's repos, whose last whole scrub began at scrubbed.
+func (c *Counts) add(t store.Tallies, scrubbed actor.Time) {
+	if t[store.InSync]+t[store.Behind]+t[store.Parked]+t[store.Inactive] > 0 {
+		if c.unverified = c.unverified || scrubbed == 0; c.unverified {
+			c.VerifiedAt = time.Time{}
+		} else if c.VerifiedAt.IsZero() || scrubbed.Std().Before(c.VerifiedAt) {
+			c.VerifiedAt = scrubbed.Std()
+		}
+	}
 	for _, n := range t {
 		c.Known += n
 	}
@@ -135,11 +150,15 @@ type Progress struct {
 
 type shardProgress struct {
 	Header store.Header
+	Scrub  store.Scrub
 	Hosts  []store.Tallies
 }
 
 func readProgress(v store.View, hosts []string) (p shardProgress, err error) {
 	if p.Header, err = v.Header(); err == nil {
+		p.Scrub, err = v.Scrub()
+	}
+	if err == nil {
 		p.Hosts, err = mapErr(hosts, v.Tallies)
 	}
 	return p, err
@@ -154,11 +173,11 @@ func (n *Node) Progress(ctx context.Context, hosts ...string) (Progress, error) 
 		return p, err
 	}
 	for _, s := range shards {
-		p.add(s.Header.Repos)
+		p.add(s.Header.Repos, s.Scrub.Whole)
 		p.Records += s.Header.Records
 		for i, host := range hosts {
 			c := p.Hosts[host]
-			c.add(s.Hosts[i])
+			c.add(s.Hosts[i], s.Scrub.Whole)
 			p.Hosts[host] = c
 		}
 	}

@@ -58,6 +58,9 @@ var rules = []struct {
 	{"DiskFull", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.DiskFull, "node %s is out of disk space, and takes no writes", name)
 	})},
+	{"DiskDamaged", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(len(n.Scrub.Damage) > 0, "node %s has damaged rows that it has not rebuilt: %s", name, strings.Join(n.Scrub.Damage, "; "))
+	})},
 	{"ConsumerLapsed", Critical, func(s *Status, raise raiser) {
 		for _, c := range s.Consumers {
 			raise(c.Lapsed, "consumer %s fell too far behind, and must start again", c.Name)

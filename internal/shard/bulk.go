@@ -116,7 +116,7 @@ func (l *Leader) freeze(b bulk) (base actor.State, err error) {
 		if r.Frozen {
 			refusal = errFrozen
 		} else if refusal = b.check(r, false); refusal == nil {
-			r.Frozen, base = true, r.State
+			r.Frozen, r.rewritten, base = true, nil, r.State
 		}
 	})
 	if err = errors.Join(err, refusal); err != nil || base.Rev == 0 {
@@ -217,9 +217,9 @@ func (l *Leader) purge(did string) bulk {
 		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
 			change := describe(app.Purge, did, base)
 			change.Root = atp.CID{}
-			err := p.runApps(base, nil, change, l.storedOps(base.Copy, atp.Delete), followers(base))
+			err := p.runApps(base, nil, change, l.storedOps(base, atp.Delete), followers(base))
 			if err == nil {
-				err = p.writes.DeleteCopy(l.view, base.Copy)
+				err = p.deleteCopy(base)
 			}
 			return func(r *repo, _ actor.World) {
 				l.fail(p.writes.ClearInbox(l.view, r.ID))
@@ -232,11 +232,12 @@ func (l *Leader) purge(did string) bulk {
 
 // replay gives a repo's records to the apps that lack them. A hidden account's
 // records do not leave the mirror, so consumers wait until it is shown again.
+// All apps wait for a damaged repo, which must not keep them from being complete.
 func (l *Leader) replay(did string, class actor.Class) bulk {
 	return bulk{
 		did: did, class: class, urgent: true,
 		check: func(r *repo, _ bool) error {
-			if !r.Loaded() || r.Damaged {
+			if !r.Loaded() {
 				return actor.ErrVoid
 			}
 			return nil
@@ -245,8 +246,8 @@ func (l *Leader) replay(did string, class actor.Class) bulk {
 			var skipped actor.AppSet
 			change := describe(app.Snapshot, did, base)
 			change.Since = 0
-			err := p.runApps(base, nil, change, l.storedOps(base.Copy, atp.Create), func(a *appEntry) bool {
-				if !base.HasSeen(a.id) && a.consumer && !base.Active() {
+			err := p.runApps(base, nil, change, l.storedOps(base, atp.Create), func(a *appEntry) bool {
+				if !base.HasSeen(a.id) && (a.consumer && !base.Active() || base.Damaged) {
 					skipped = skipped.With(a.id)
 					return false
 				}
@@ -258,9 +259,9 @@ func (l *Leader) replay(did string, class actor.Class) bulk {
 }
 
 // storedOps shows a whole copy as creates or as deletes.
-func (l *Leader) storedOps(copyID uint64, action atp.Action) opSource {
+func (l *Leader) storedOps(base *actor.State, action atp.Action) opSource {
 	return func(fn func(atp.Op) error) error {
-		for e, err := range l.view.Records(copyID, "", "", false) {
+		for e, err := range l.held(base) {
 			if err == nil && action == atp.Create {
 				err = fn(created(e))
 			} else if err == nil {

@@ -30,7 +30,7 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 		}
 		p.arrived = arrived
 		r.Records += p.putOps(r.Copy, v.Ops)
-		r.Rows += int64(len(v.Ops))
+		r.wrote(v.Ops)
 		r.Applied(w, v.Commit)
 	})
 }

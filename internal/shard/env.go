@@ -53,6 +53,9 @@ type Env struct {
 	Chosen      bool
 	Collections collections.Filter
 
+	// OnDamage is told of a repo whose copy seems to be wrong. It must not block.
+	OnDamage func(shard int, did string, err error)
+
 	Pacer *Pacer
 	Stats Stats
 

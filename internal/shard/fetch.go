@@ -27,7 +27,9 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 		status := hosts.RepoStatus{Status: strings.ToLower(strings.TrimPrefix(verdict.Name, "Repo")), Missing: verdict.Name == "RepoNotFound"}
 		return j.verdict(state, j.attempt.Epoch, status, nil)
 	}
-	if err == nil {
+	if err == nil && state.Damaged {
+		err = j.repair(x, head, state)
+	} else if err == nil {
 		err = j.land(x, head)
 		if torn := errors.Is(err, verify.ErrIncomplete); torn || errors.Is(err, verify.ErrSignature) {
 			err = j.mend(x, head, state, torn, err)
@@ -45,12 +47,17 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 	stats.Records.Add(j.records)
 	stats.FetchedBytes.Add(x.Size())
 	return func(r *repo) {
+		stuck, hopeless := irreparable(err)
 		switch w := l.world(); {
 		case err == nil || r.Void(j.attempt):
+		case r.Damaged && stuck:
+			l.logger.Error("a damaged repo could not be repaired", "did", j.did, "err", err)
+			r.Irreparable(w, err, hopeless)
 		case errors.Is(err, actor.ErrNotNewer):
 			r.NotNewer(w, j.attempt, err)
 		default:
 			l.logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
+			l.reportDamage(j.did, err)
 			r.FetchFailed(w, err, transient(err))
 			if _, ok := errors.AsType[*appError](err); ok {
 				r.park(err)
@@ -99,10 +106,7 @@ func (j *job) land(x *verify.Export, c verify.Commit) error {
 // commits since, and we have been keeping these. The earliest revision that is
 // complete and signed is landed; the inbox replays the rest.
 func (j *job) mend(x *verify.Export, head verify.Commit, state *actor.State, torn bool, failure error) error {
-	x.Fallback = func(path string, _ atp.CID) []byte {
-		own, _ := j.l.view.Record(state.Copy, path, nil) // Whatever comes back is hashed.
-		return own.Record
-	}
+	j.borrowFrom(x, state)
 	try := func(c verify.Commit) (settled bool) {
 		var refusal error
 		if _, err := j.l.call(j.did, func(r *repo) { refusal = r.Admit(j.l.world(), j.attempt, c) }); err != nil || refusal != nil {
@@ -116,11 +120,11 @@ func (j *job) mend(x *verify.Export, head verify.Commit, state *actor.State, tor
 	}
 	var after store.InboxKey
 	for tries := 0; j.ctx.Err() == nil; tries++ {
-		commits, err := j.addInbox(x, state.ID, &after)
-		if err != nil {
+		commits := []verify.Commit{head}
+		if err := j.eachWaiting(x, state.ID, &after, func(_ *verify.Event, c verify.Commit) { commits = append(commits, c) }); err != nil {
 			return err
 		}
-		for _, c := range append([]verify.Commit{head}, commits...) {
+		for _, c := range commits {
 			if c.Rev >= head.Rev && try(c) {
 				return failure
 			}
@@ -137,15 +141,24 @@ func (j *job) mend(x *verify.Export, head verify.Commit, state *actor.State, tor
 	return failure
 }
 
-// addInbox adds the blocks of the frames after a key, and returns their commits.
-func (j *job) addInbox(x *verify.Export, repoID uint32, after *store.InboxKey) (commits []verify.Commit, err error) {
+// borrowFrom lets x fill its holes from our own copy.
+func (j *job) borrowFrom(x *verify.Export, state *actor.State) {
+	x.Fallback = func(path string, _ atp.CID) []byte {
+		own, _ := j.l.view.Record(state.Copy, path, nil) // Whatever comes back is hashed.
+		return own.Record
+	}
+}
+
+// eachWaiting adds to x the blocks of the inbox's frames after a key, and passes
+// each frame to fn with its commit.
+func (j *job) eachWaiting(x *verify.Export, repoID uint32, after *store.InboxKey, fn func(*verify.Event, verify.Commit)) error {
 	if err := j.l.log.settle(j.ctx); err != nil {
-		return nil, err
+		return err
 	}
 	for {
 		rows, err := j.l.view.Inbox(repoID, *after, 256)
 		if len(rows) == 0 || err != nil {
-			return commits, err
+			return err
 		}
 		for _, row := range rows {
 			*after = row.Key
@@ -153,7 +166,7 @@ func (j *job) addInbox(x *verify.Export, repoID uint32, after *store.InboxKey) (
 			if ev, err := verify.ParseEvent(row.Frame); err == nil {
 				if root, err := x.Add(bytes.NewReader(ev.Blocks)); err == nil {
 					if c, err := x.Commit(root); err == nil {
-						commits = append(commits, c)
+						fn(ev, c)
 					}
 				}
 			}

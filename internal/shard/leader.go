@@ -36,6 +36,7 @@ type Leader struct {
 	streams       []*stream
 	timers        timers
 	passes        passes
+	folds         chan string     // DIDs
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 
 	mu      sync.Mutex
@@ -72,6 +73,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps}
 	l.apps.Store(apps)
 	l.directoryRead.Store(header.DirectoryRead)
+	l.folds = make(chan string, 1024)
 	l.timers.wake = make(chan struct{}, 1)
 	for _, src := range env.Sources {
 		l.streams = append(l.streams, &stream{l: l, source: src})
@@ -113,6 +115,7 @@ func (l *Leader) start() error {
 	close(l.running)
 	l.spawn(l.housekeep)
 	l.spawn(l.replayApps)
+	l.spawn(l.foldRepos)
 	// A fetch may only begin once the shard has a place in each stream.
 	// Otherwise a successor could start later than the export ends.
 	var placed sync.WaitGroup

@@ -38,6 +38,8 @@ type repo struct {
 	job     *job
 	tasked  bool // a purge or replay has been started
 	drain   *store.Drain
+
+	rewritten map[string]bool // paths written during a fold; nil without one
 }
 
 // send queues a message.
@@ -287,6 +289,7 @@ func (r *repo) park(err error) {
 	if r.l.ctx.Err() != nil {
 		return
 	}
+	r.l.reportDamage(r.DID, err)
 	r.Park(r.l.world(), err)
 	r.l.env.Stats.Parks.Add(1)
 	r.l.logger.Warn("a repo is parked and will be tried again", "did", r.DID,

@@ -34,18 +34,18 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 			return nil
 		},
 		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
-			ops := l.difference(p.ctx, base.Copy, x, c.Data)
+			ops := l.difference(p.ctx, base, x, c.Data)
 			copyID, records, rows := base.Copy, base.Records, base.Rows
 			var small []atp.Op
 			err := errLarge
-			if base.Loaded() {
+			if base.Loaded() && !base.Damaged {
 				small, err = collect(ops)
 			}
 			if err == nil {
 				ops = opsOf(small)
 			} else if errors.Is(err, errLarge) {
 				copyID, rows = p.newID(), 0
-				records, err = p.pack(copyID, x, c.Data)
+				records, err = p.pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(c.Data, fn) })
 			}
 			if err != nil {
 				return nil, err
@@ -55,13 +55,14 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 			if err := p.runApps(base, nil, change, ops, followers(base)); err != nil {
 				return nil, err
 			}
-			records, rows = records+p.putOps(copyID, small), rows+int64(len(small))
+			records += p.putOps(copyID, small)
 			if base.Loaded() && copyID != base.Copy {
-				err = p.writes.DeleteCopy(l.view, base.Copy)
+				err = p.deleteCopy(base)
 			}
 			return func(r *repo, w actor.World) {
 				j.first, j.records = r.Rev == 0, records
 				r.Copy, r.Records, r.Rows = copyID, records, rows
+				r.wrote(small)
 				r.Fetched(w, j.attempt, c)
 				r.EndFetch()
 			}, err
@@ -69,11 +70,11 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 	}
 }
 
-// pack writes a tree's records into a new copy, and counts them.
-func (p *prepared) pack(copyID uint64, x *verify.Export, root atp.CID) (records int64, err error) {
+// pack writes sorted records into a new copy, and counts them.
+func (p *prepared) pack(copyID uint64, walk func(func(atp.Entry) error) error) (records int64, err error) {
 	packer := store.NewPacker(copyID)
 	defer packer.Close()
-	err = x.Walk(root, func(e atp.Entry) error {
+	err = walk(func(e atp.Entry) error {
 		records++
 		e.Record = p.l.kept(e.Path, e.Record)
 		packer.Add(p.writes, e)
@@ -100,15 +101,15 @@ func collect(source opSource) (ops []atp.Op, err error) {
 	return ops, nil
 }
 
-// difference compares a stored copy (0 for none) with a tree in an export.
-func (l *Leader) difference(ctx context.Context, copyID uint64, x *verify.Export, root atp.CID) opSource {
-	if copyID == 0 {
+// difference compares the held copy, if any, with a tree in an export.
+func (l *Leader) difference(ctx context.Context, base *actor.State, x *verify.Export, root atp.CID) opSource {
+	if !base.Loaded() {
 		return func(fn func(atp.Op) error) error {
 			return x.Walk(root, func(e atp.Entry) error { return fn(created(e)) })
 		}
 	}
 	return func(fn func(atp.Op) error) error {
-		return diff(ctx, l.view.Records(copyID, "", "", false), func(fn func(atp.Entry) error) error { return x.Walk(root, fn) }, fn)
+		return diff(ctx, l.held(base), func(fn func(atp.Entry) error) error { return x.Walk(root, fn) }, fn)
 	}
 }
 

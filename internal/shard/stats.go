@@ -18,7 +18,7 @@ type Stats struct {
 	Commits, Rejected, Buffered atomic.Int64
 	Loads, Repairs, Failures    atomic.Int64 // fetches by outcome
 	Records, FetchedBytes       atomic.Int64 // in those that landed
-	Lookups, Parks              atomic.Int64
+	Lookups, Parks, Folds       atomic.Int64
 
 	// Lag runs from a commit's arrival to its apply here. The last bucket has no bound.
 	Lag      [len(LagBounds) + 1]atomic.Int64

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
@@ -28,12 +27,7 @@ type Header struct {
 	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`
 	Directory     string   `cbor:"9,keyasint,omitempty"` // the export's cursor, in shard 0
 	Collections   []string `cbor:"10,keyasint,omitempty"`
-	// The scrub has reached ScrubAfter in a pass that began at ScrubBegan. The
-	// last whole pass began at Scrubbed.
-	ScrubAfter string     `cbor:"11,keyasint,omitempty"`
-	ScrubBegan actor.Time `cbor:"12,keyasint,omitempty"`
-	Scrubbed   actor.Time `cbor:"13,keyasint,omitempty"`
-	Repos      Tallies    `cbor:"14,keyasint"`
+	Repos         Tallies  `cbor:"14,keyasint"`
 }
 
 // Header returns the shard's header, whose Format is 0 in a new shard.

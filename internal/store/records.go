@@ -1,10 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"iter"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -35,7 +32,8 @@ func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 func (v View) Record(copyID uint64, path string, pending Pending) (atp.Entry, error) {
 	k := v.Shard.key(tagRow).u64(copyID).str(path)
 	r, found, err := pending.find(k)
-	if !found && err == nil {
+	// Only a fold removes a row, and the store has its value before and after.
+	if (!found || r.deleted) && err == nil {
 		r.value, err = v.copyOf(k)
 		found = r.value != nil
 	}
@@ -78,74 +76,5 @@ func (v View) Records(copyID uint64, lo, hi string, reverse bool) iter.Seq2[atp.
 		if err := rd.close(); err != nil {
 			yield(atp.Entry{}, err)
 		}
-	}
-}
-
-// foldRows bounds one step of folding.
-const foldRows = 4096
-
-// Fold merges the first rows at or after from into the pack that covers them,
-// if that pack has at least minRows on top. It returns how many rows went, and
-// where to go on, which is "" at the end. v must show all the copy's writes.
-func (w *Writes) Fold(v View, copyID uint64, from string, minRows int) (folded int, next string, err error) {
-	packs, rows := w.Shard.key(tagPack).u64(copyID).clip(), w.Shard.key(tagRow).u64(copyID).clip()
-	firstRow, _, err := v.first(rows, []byte(from))
-	if firstRow == nil || err != nil {
-		return 0, "", err
-	}
-	packEnd, pack, err := v.first(packs, firstRow)
-	if err != nil {
-		return 0, "", err
-	}
-	var top []row
-	size := 0
-	err = v.scan(rows, firstRow, func(path []byte, it *pebble.Iterator) error {
-		if packEnd != nil && bytes.Compare(path, packEnd) > 0 || len(top) == foldRows || size > 16*packBytes {
-			return errStop
-		}
-		value, err := it.ValueAndErr()
-		top, size = append(top, row{key: bytes.Clone(path), value: bytes.Clone(value)}), size+len(value)
-		return err
-	})
-	if err != nil {
-		return 0, "", err
-	}
-	next = string(after(top[len(top)-1].key))
-	if len(top) < minRows {
-		return 0, next, nil
-	}
-	var base []row
-	if packEnd != nil {
-		if base, err = decodePack(pack); err != nil {
-			return 0, "", err
-		}
-		w.delete(append(packs, packEnd...))
-	}
-	packer := NewPacker(copyID)
-	defer packer.Close()
-	merged := overlay(sliceCursor(base), sliceCursor(top), false)
-	for r, ok := merged(); ok; r, ok = merged() {
-		if len(r.value) > 0 {
-			e, err := r.entry()
-			if err != nil {
-				return 0, "", err
-			}
-			packer.Add(w, e)
-		}
-	}
-	packer.Flush(w)
-	for _, r := range top {
-		w.delete(append(rows, r.key...))
-	}
-	return len(top), next, nil
-}
-
-func sliceCursor(rows []row) cursor {
-	return func() (next row, ok bool) {
-		if len(rows) == 0 {
-			return row{}, false
-		}
-		next, rows = rows[0], rows[1:]
-		return next, true
 	}
 }

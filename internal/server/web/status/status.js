@@ -6,7 +6,7 @@ import { chart } from "./chart.js";
  * The replies of /v1/status and its kin, as far as this page reads them.
  * @typedef {import("../ui/dom.js").Child} Child
  * @typedef {{t: number, commits_per_s: number, records_per_s: number, lag_p99_s: number}} Point
- * @typedef {{known: number, pending: number, failing: number, synchronized: number, behind: number, parked: number, inactive: number}} Counts
+ * @typedef {{known: number, pending: number, failing: number, synchronized: number, behind: number, parked: number, inactive: number, verified_at?: string}} Counts
  * @typedef {{host: string, state: string, error?: string, warning?: string, fetch_rate: number, finish_s?: number, last_sweep?: string, mirrored: Counts}} Host
  * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[]}} Hosts
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
@@ -124,10 +124,10 @@ function showCluster(s) {
 }
 
 /** @type {(hosts: Host[]) => HTMLElement} */
-const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Allowance", "Finish", "Last sweep", "Note"], hosts.map((h) => [
+const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Allowance", "Finish", "Last sweep", "Verified", "Note"], hosts.map((h) => [
   link(place("host", h.host), h.host), pill(h.state, !["paused", "unreachable"].includes(h.state)), number(h.mirrored.known),
   el("span", meter(loaded(h.mirrored)), percent(loaded(h.mirrored))), h.fetch_rate ? `${Number(h.fetch_rate.toFixed(1))}/s` : "none known",
-  h.finish_s ? `in ${duration(h.finish_s)}` : "", when(h.last_sweep), el("span.muted", h.error ?? h.warning),
+  h.finish_s ? `in ${duration(h.finish_s)}` : "", when(h.last_sweep), when(h.mirrored.verified_at), el("span.muted", h.error ?? h.warning),
 ]));
 
 /**

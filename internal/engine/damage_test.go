@@ -1,0 +1,466 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+func quiet(c *Config) { c.Logger = slog.New(slog.DiscardHandler) }
+
+func scrubbing(c *Config) { c.ScrubEvery = 100 * time.Millisecond }
+
+func sized(seed uint64, repos, records int) sim.Config {
+	return sim.Config{Seed: seed, Repos: sim.ReposConfig{Count: repos, MedianRecords: records, MaxRecords: records, Active: min(repos, 4), ActiveRecords: records}}
+}
+
+// trio grows the world to three nodes, each with every shard.
+func (w *world) trio() []*world {
+	var addrs []string
+	for range 3 {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(w.t, err)
+		addrs = append(addrs, l.Addr().String())
+		require.NoError(w.t, l.Close())
+	}
+	nodes := []*world{w, {t: w.t, net: w.net, cfg: w.cfg}, {t: w.t, net: w.net, cfg: w.cfg}}
+	for i, node := range nodes {
+		node.start(func(c *Config) {
+			if c.PeerListen, c.Join, c.Secret = addrs[i], addrs[:1], "a secret for three nodes"; i > 0 {
+				c.Dir = w.t.TempDir()
+			}
+		})
+	}
+	w.t.Cleanup(func() { require.NoError(w.t, errors.Join(nodes[1].node.Close(), nodes[2].node.Close())) })
+	w.awaitBalance()
+	return nodes
+}
+
+func (w *world) awaitBalance() {
+	w.eventually(func() error {
+		status, err := w.node.Cluster().Status(w.t.Context())
+		if err == nil && !status.Balanced {
+			err = fmt.Errorf("not balanced: %v", status.Problems)
+		}
+		return err
+	})
+}
+
+// onDisk shows fn this node's own replica of a repo's shard, once that is up to date.
+func (w *world) onDisk(did string, fn func(store.View) error) {
+	w.t.Helper()
+	w.eventually(func() error { return w.node.confirmed(w.t.Context(), w.node.cluster.ShardOf(did), fn) })
+}
+
+func (w *world) entries(did string) (entries []atp.Entry) {
+	w.onDisk(did, func(v store.View) error {
+		s, err := v.State(did)
+		entries = nil
+		for e, err := range v.Records(s.Copy, "", "", false) {
+			require.NoError(w.t, err)
+			entries = append(entries, e)
+		}
+		return err
+	})
+	return entries
+}
+
+// falsify writes a row behind the log's back. Without a record, it hides the path.
+func (w *world) falsify(did, path string, record atp.Record) {
+	op := atp.Op{Action: atp.Update, Path: path, CID: atp.SumCID(atp.CodecCBOR, record), Record: record}
+	if record == nil {
+		op.Action = atp.Delete
+	}
+	w.onDisk(did, func(v store.View) error {
+		s, err := v.State(did)
+		writes := v.Shard.NewWrites()
+		writes.PutOp(s.Copy, op)
+		batch := w.node.db.NewBatch()
+		return errors.Join(err, batch.SetRepr(writes.Repr()), batch.Commit(pebble.NoSync))
+	})
+}
+
+var falsehood = verifytest.Encode(map[string]any{"text": "never written"})
+
+// flip stops the node and changes a byte in the middle of its largest data file of a kind.
+func (w *world) flip(suffix string) {
+	w.t.Helper()
+	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
+	require.NoError(w.t, w.node.Close())
+	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
+	require.NoError(w.t, err)
+	var largest []byte
+	var name string
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		if require.NoError(w.t, err); len(data) > len(largest) {
+			largest, name = data, file
+		}
+	}
+	largest[len(largest)/2] ^= 0x10
+	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
+}
+
+// exported returns the records of the node's export of a repo, if that verifies.
+func (w *world) exported(did string) (map[string]string, error) {
+	body, err := w.node.Export(w.t.Context(), did)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	x := verify.NewExport(verify.Spool{Dir: w.cfg.Dir})
+	defer x.Close()
+	root, err := x.Add(body)
+	if err != nil {
+		return nil, err
+	}
+	c, err := x.Commit(root)
+	require.NoError(w.t, err)
+	have := map[string]string{}
+	require.NoError(w.t, x.Walk(c.Data, func(e atp.Entry) error {
+		have[e.Path] = e.CID.String()
+		return nil
+	}), "an export that ended well does not verify")
+	return have, nil
+}
+
+// sound waits until this node's own disk has every repo as its host does.
+func (w *world) sound() {
+	w.t.Helper()
+	w.converge()
+	for _, repo := range w.repos() {
+		w.onDisk(repo.DID(), func(v store.View) error {
+			s, err := v.State(repo.DID())
+			if err == nil && s.Loaded() {
+				err = v.Check(repo.DID(), &s, w.t.Context().Err)
+			}
+			if s.Damaged {
+				return errors.New("still damaged: " + s.Problem)
+			}
+			return err
+		})
+	}
+	w.converge()
+	w.audit()
+}
+
+func (w *world) awaitRepo(did string, check func(RepoInfo) bool) (info RepoInfo) {
+	w.t.Helper()
+	w.eventually(func() (err error) {
+		if info, err = w.node.Repo(w.t.Context(), did); err == nil && !check(info) {
+			err = fmt.Errorf("the repo is %+v", info)
+		}
+		return err
+	})
+	return info
+}
+
+// awaitPass waits until all repos have been verified since now.
+func (w *world) awaitPass() {
+	w.t.Helper()
+	now := time.Now()
+	w.eventually(func() error {
+		p, err := w.node.Progress(w.t.Context())
+		if err == nil && !p.VerifiedAt.After(now) {
+			err = fmt.Errorf("last verified at %v", p.VerifiedAt)
+		}
+		return err
+	})
+}
+
+// changesOf returns the kinds of the changes that the journal has for a repo.
+func (w *world) changesOf(name, did string) (kinds []string) {
+	page, err := w.node.ReadLog(w.t.Context(), name, w.node.cluster.ShardOf(did), 0, maxPageBytes, 0)
+	require.NoError(w.t, err)
+	for _, item := range page.Items {
+		if f := strings.Fields(string(item.Data)); f[0] == did && (f[1] == "commit" || f[1] == "snapshot") {
+			kinds = append(kinds, f[1])
+		}
+	}
+	return kinds
+}
+
+func TestScrubDatesEveryRepoAndHostAndResumes(t *testing.T) {
+	w := newWorld(t, small(20, 30))
+	w.converge()
+	loaded := time.Now()
+	w.start(scrubbing)
+	w.awaitPass()
+	w.start(func(c *Config) { c.ScrubEvery = 0 })
+	for _, repo := range w.repos() {
+		info, err := w.node.Repo(t.Context(), repo.DID())
+		require.NoError(t, err)
+		require.True(t, info.VerifiedAt.After(loaded))
+		p, err := w.node.Progress(t.Context(), info.Host)
+		require.NoError(t, err)
+		require.True(t, p.Hosts[info.Host].VerifiedAt.After(loaded))
+	}
+
+	// A pass that was cut short goes on from where it was, although none is due.
+	for s := range w.node.Shards() {
+		w.eventually(func() error {
+			p, err := w.node.local(s).Scrub()
+			if p.Running {
+				return errors.New("a pass is running")
+			}
+			return err
+		})
+	}
+	p, err := w.node.local(0).Scrub()
+	require.NoError(t, err)
+	require.NoError(t, w.node.Close())
+	db, err := store.Open(store.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger, CacheBytes: 1 << 20})
+	require.NoError(t, err)
+	p.Running, p.Began, p.After = true, p.Began+1, "did:plc:h"
+	require.NoError(t, errors.Join(store.Shard(0).SaveScrub(db, p), db.Flush(), db.Close()))
+	w.start()
+	w.eventually(func() error {
+		now, err := w.node.local(0).Scrub()
+		if now.Whole != p.Began {
+			return fmt.Errorf("the scrub is at %+v", now)
+		}
+		return err
+	})
+	var rest int64
+	for _, repo := range w.repos() {
+		if _, records := repo.Base(); w.node.cluster.ShardOf(repo.DID()) == 0 && repo.DID() > p.After {
+			rest += int64(records)
+		}
+	}
+	require.Positive(t, rest)
+	require.Equal(t, rest, w.node.Stats().Scrub.Records)
+}
+
+func TestRowsAreFoldedWhileCommitsGoOn(t *testing.T) {
+	network := sized(21, 2, 2000)
+	network.Traffic = traffic(600, 3*time.Second)
+	w := newWorld(t, network)
+	w.converge()
+	require.NoError(t, w.net.Play(t.Context()))
+	w.eventually(func() error {
+		if w.node.Stats().Scrub.Folds == 0 {
+			return errors.New("no busy repo was folded")
+		}
+		return nil
+	})
+	w.sound()
+	require.Zero(t, w.node.Stats().Parks)
+
+	w.start(scrubbing)
+	for _, repo := range w.repos() {
+		w.onDisk(repo.DID(), func(v store.View) error {
+			s, err := v.State(repo.DID())
+			if s.Rows >= 16 {
+				return fmt.Errorf("%d rows are left", s.Rows)
+			}
+			return err
+		})
+	}
+	w.sound()
+}
+
+// The commits that arrive during the repair are undone on the export, and then
+// reach the apps one by one.
+func TestALoneNodeRepairsWrongRowsFromTheHost(t *testing.T) {
+	network := sized(22, 4, 500)
+	network.Hosts = []sim.HostGroup{{Count: 1}}
+	w := newWorld(t, network, quiet, scrubbing)
+	require.NoError(t, w.node.AddConsumer(t.Context(), "all", nil))
+	w.converge()
+	w.awaitConsumers()
+	repo := w.net.Repo(0)
+	did := repo.DID()
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: sim.Duration(2 * time.Second)}))
+	w.falsify(did, "app.bsky.feed.post/never", falsehood)
+	w.falsify(did, w.entries(did)[0].Path, nil)
+	w.awaitRepo(did, func(info RepoInfo) bool { return info.State == StateDamaged || w.node.Stats().Scrub.Marked > 0 })
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: "0", Count: 150, For: sim.Duration(300 * time.Millisecond)}))
+	w.eventually(func() error {
+		got, err := w.node.Records(t.Context(), []RecordRef{{did, "app.bsky.feed.post/never"}})
+		if err != nil {
+			require.ErrorIs(t, err, store.ErrCorrupt)
+			return err
+		}
+		require.Nil(t, got[0].Record)
+		return nil
+	})
+	w.eventually(func() error {
+		if n := len(repo.History(0)); n < 150 {
+			return fmt.Errorf("%d commits so far", n)
+		}
+		return nil
+	})
+	w.sound()
+	require.Equal(t, "snapshot"+strings.Repeat(" commit", 150), strings.Join(w.changesOf("all", did), " "))
+	require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), w.consume("all")[did])
+	require.EqualValues(t, 1, w.node.Stats().Scrub.Marked)
+}
+
+func TestALoneNodeRepairsAFlippedByte(t *testing.T) {
+	w := newWorld(t, sized(23, 8, 1500), quiet)
+	w.converge()
+	w.flip(".blob")
+	w.start()
+	for _, repo := range w.repos() {
+		w.eventually(func() error {
+			have, err := w.exported(repo.DID())
+			if err == nil {
+				require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), have)
+			}
+			return err
+		})
+	}
+	w.sound()
+	require.Positive(t, w.node.Stats().Scrub.Marked)
+	require.Equal(t, w.node.Stats().Scrub.Marked, w.net.Stats().Exports-8, "only what was damaged is fetched")
+}
+
+// A difference from a wrong copy would be wrong too, so a gap that meets damage
+// stops the repo until the operator accepts the loss.
+func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {
+	w := newWorld(t, sized(24, 2, 100), quiet)
+	w.converge()
+	repo := w.net.Repo(0)
+	before := w.awaitRepo(repo.DID(), func(RepoInfo) bool { return true })
+	w.falsify(repo.DID(), w.entries(repo.DID())[0].Path, nil)
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "sync-reset", Repo: "0"}))
+	info := w.awaitRepo(repo.DID(), func(info RepoInfo) bool { return strings.Contains(info.Why, errNoWayBackText) })
+	require.Equal(t, StateDamaged, info.State)
+	require.Equal(t, before.Rev, info.Rev)
+	w.audit()
+
+	// It keeps no new app or consumer waiting.
+	require.NoError(t, w.node.AddConsumer(t.Context(), "late", nil))
+	w.awaitConsumers()
+	require.NotContains(t, w.consume("late"), repo.DID())
+
+	w.eventually(func() error {
+		if info, err := w.node.Repo(t.Context(), repo.DID()); err != nil || info.State != StateDamaged {
+			return err
+		} else if info.NextAt.IsZero() {
+			return errors.New("a repair is under way")
+		}
+		return errors.Join(w.node.Resync(t.Context(), repo.DID()), errors.New("a resync was ordered"))
+	})
+	w.converge()
+	have, err := w.exported(repo.DID())
+	require.NoError(t, err)
+	require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), have)
+	w.eventually(func() error {
+		if n := len(w.consume("late")[repo.DID()]); n != len(have) {
+			return fmt.Errorf("the late consumer has %d records", n)
+		}
+		return nil
+	})
+}
+
+const errNoWayBackText = "between our revision and the host's are missing"
+
+func TestADeletedAccountIsPurgedEvenIfDamaged(t *testing.T) {
+	w := newWorld(t, sized(25, 2, 100), quiet)
+	w.converge()
+	did := w.net.Repo(0).DID()
+	w.falsify(did, w.entries(did)[0].Path, nil)
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}))
+	info := w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded })
+	require.Contains(t, info.Why, "damaged when it was purged")
+}
+
+func rebuilds(nodes []*world) (n int64) {
+	for _, w := range nodes {
+		n += w.node.Stats().Scrub.Rebuilds
+	}
+	return n
+}
+
+func TestAReplicaWithWrongRowsIsRebuiltFromItsPeers(t *testing.T) {
+	network := sized(26, 12, 200)
+	network.Traffic = traffic(50, 2*time.Second)
+	nodes := newWorld(t, network, quiet, scrubbing).trio()
+	w := nodes[0]
+	w.converge()
+	exports := w.net.Stats().Exports
+	// One on a leader and one on a follower, in different shards.
+	victim, hit := nodes[1], map[bool]bool{}
+	for _, repo := range w.repos() {
+		if _, leads := victim.node.leaders.Load(w.node.cluster.ShardOf(repo.DID())); !hit[leads] {
+			hit[leads] = true
+			victim.falsify(repo.DID(), "app.bsky.feed.post/never", falsehood)
+		}
+	}
+	require.Len(t, hit, 2)
+	require.NoError(t, w.net.Play(t.Context()))
+	for _, node := range nodes {
+		node.sound()
+	}
+	require.Positive(t, victim.node.Stats().Scrub.Rebuilds)
+	require.Equal(t, victim.node.Stats().Scrub.Rebuilds, rebuilds(nodes))
+	require.Equal(t, exports, w.net.Stats().Exports, "the hosts are not asked")
+}
+
+func TestAFlippedByteIsNeverServedByOneOfThree(t *testing.T) {
+	for _, suffix := range []string{".blob", ".sst"} {
+		t.Run(suffix, func(t *testing.T) {
+			nodes := newWorld(t, sized(27, 8, 1000), quiet).trio()
+			victim := nodes[2]
+			victim.sound()
+			exports := victim.net.Stats().Exports
+			victim.flip(suffix)
+			victim.start(scrubbing)
+			victim.audit() // No read fails.
+			for _, repo := range victim.repos() {
+				have, err := victim.exported(repo.DID())
+				if err != nil && !errors.Is(err, io.EOF) { // A stream that has begun cannot be routed again.
+					have, err = victim.exported(repo.DID())
+				}
+				require.NoError(t, err)
+				require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), have)
+			}
+			victim.eventually(func() error {
+				if stats := victim.node.Stats().Scrub; stats.Rebuilds == 0 || len(stats.Damage) > 0 {
+					return fmt.Errorf("not rebuilt: %+v", stats)
+				}
+				return nil
+			})
+			victim.awaitPass()
+			victim.sound()
+			require.Equal(t, exports, victim.net.Stats().Exports, "the hosts are not asked")
+		})
+	}
+}
+
+// A bug of ours, or an illegal tree, makes the same wrong copy everywhere.
+func TestDamageThatAllReplicasShareRebuildsNone(t *testing.T) {
+	nodes := newWorld(t, sized(28, 4, 200), quiet).trio()
+	w := nodes[0]
+	w.converge()
+	repo := w.net.Repo(1)
+	for _, node := range nodes {
+		node.falsify(repo.DID(), "app.bsky.feed.post/never", falsehood)
+	}
+	_, err := w.exported(repo.DID())
+	if err != nil {
+		require.ErrorContains(t, err, "damaged")
+	}
+	for _, node := range nodes {
+		node.sound()
+	}
+	require.Zero(t, rebuilds(nodes))
+	require.EqualValues(t, 5, w.net.Stats().Exports)
+}

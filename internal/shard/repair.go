@@ -1,0 +1,211 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// A damaged copy cannot simply be replaced by the host's: the difference
+// between the two would be partly false, and the apps would count it. So a
+// repair goes back from the export to the revision that the apps have seen, by
+// undoing the commits that wait in the inbox. The held root proves the result,
+// and no signature matters. The apps hear nothing until the inbox replays.
+
+// inboxGrace is how long a repair waits for the stream to reach the export.
+const inboxGrace = 5 * time.Second
+
+var (
+	errNoWayBack  = errors.New("the commits between our revision and the host's are missing")
+	errRecordLost = errors.New("the host has since replaced a record that we cannot read")
+)
+
+// reportDamage has the node find out whose copy is wrong, if err speaks of damage.
+func (l *Leader) reportDamage(did string, err error) {
+	if store.IsDamage(err) && l.env.OnDamage != nil {
+		l.env.OnDamage(int(l.shard), did, err)
+	}
+}
+
+// MarkDamaged takes a repo's copy out of use until it is repaired from its host.
+func (l *Leader) MarkDamaged(ctx context.Context, did string, copyID uint64, why string) error {
+	return l.each(ctx, []string{did}, func(_ int, r *repo) {
+		if r.Copy == copyID {
+			r.FoundDamaged(why)
+		}
+	})
+}
+
+// held reads the whole copy that a change starts from. A damaged one gets here
+// only when nothing better is to be had: its account is gone, or the operator
+// has accepted the loss.
+func (l *Leader) held(base *actor.State) iter.Seq2[atp.Entry, error] {
+	if base.Damaged {
+		return l.view.Salvage(base.Copy)
+	}
+	return l.view.Checked(base)
+}
+
+// deleteCopy removes the copy that a change starts from.
+func (p *prepared) deleteCopy(base *actor.State) error {
+	if !base.Damaged {
+		return p.writes.DeleteCopy(p.l.view, base.Copy)
+	}
+	p.writes.DeleteDamagedCopy(base.Copy)
+	return nil
+}
+
+// link is one proven step between two trees. Its ops have no records.
+type link struct {
+	from, to atp.CID
+	ops      []atp.Op
+}
+
+// repair rewrites a damaged copy from an export.
+func (j *job) repair(x *verify.Export, head verify.Commit, state *actor.State) error {
+	j.borrowFrom(x, state)
+	var after store.InboxKey
+	onward := map[atp.CID][]link{}
+	for deadline := time.Now().Add(inboxGrace); ; {
+		err := j.eachWaiting(x, state.ID, &after, func(ev *verify.Event, c verify.Commit) {
+			if ops, prev, err := ev.Prove(); err == nil && ev.Kind == verify.KindCommit {
+				for i := range ops {
+					ops[i].Record = nil
+				}
+				onward[prev] = append(onward[prev], link{prev, c.Data, ops})
+			}
+		})
+		if err != nil {
+			return err
+		}
+		root, undo, err := wayBack(x, state.Root, onward)
+		if err == nil {
+			return j.l.runBulk(j.ctx, j.restore(x, head, root, undo, state))
+		}
+		if !errors.Is(err, errNoWayBack) || time.Now().After(deadline) || !sleep(j.ctx, 200*time.Millisecond) {
+			if errors.Is(err, errNoWayBack) && state.Forced {
+				return j.land(x, head)
+			}
+			return err
+		}
+	}
+}
+
+// wayBack finds the nearest tree after held that is complete in x. undo gives,
+// for each path that may differ, the CID that it has in held, or none.
+func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]link) (root atp.CID, undo map[string]atp.CID, err error) {
+	reached := map[atp.CID]link{held: {}}
+	for queue := []atp.CID{held}; len(queue) > 0; queue = queue[1:] {
+		root = queue[0]
+		if whole, err := x.Complete(root); errors.Is(err, verify.ErrDisk) {
+			return root, nil, err
+		} else if whole && err == nil {
+			undo = map[string]atp.CID{}
+			for at := root; at != held; at = reached[at].from {
+				for _, op := range reached[at].ops {
+					undo[op.Path] = op.Prev
+				}
+			}
+			return root, undo, nil
+		}
+		for _, next := range onward[root] {
+			if _, ok := reached[next.to]; !ok {
+				reached[next.to], queue = next, append(queue, next.to)
+			}
+		}
+	}
+	return root, nil, errNoWayBack
+}
+
+// restore writes the held revision as a new copy, with no change for the apps.
+func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo map[string]atp.CID, state *actor.State) bulk {
+	l := j.l
+	return bulk{
+		did: j.did, class: actor.Repair,
+		check: func(r *repo, _ bool) error {
+			if r.Void(j.attempt) || !r.Damaged || r.Root != state.Root {
+				return actor.ErrVoid
+			}
+			return nil
+		},
+		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
+			commit := base.Commit
+			// A waiting commit would replace a bad block too, but it might never apply.
+			if store.CheckCommit(j.did, base) != nil {
+				if head.DID != j.did || head.Rev != base.Rev || head.Data != base.Root || head.Verify(base.Key) != nil {
+					return nil, fmt.Errorf("%w: its commit", errRecordLost)
+				}
+				commit = string(head.Block)
+			}
+			var tree verify.RootBuilder
+			copyID := p.newID()
+			records, err := p.pack(copyID, func(fn func(atp.Entry) error) error {
+				return l.undone(x, root, undo, base, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
+			})
+			if err != nil {
+				return nil, err
+			} else if tree.Root() != base.Root {
+				return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
+			}
+			return func(r *repo, w actor.World) {
+				r.Copy, r.Records, r.Rows, r.Commit = copyID, records, 0, commit
+				r.Repaired(w)
+				r.EndFetch()
+			}, p.deleteCopy(base)
+		},
+	}
+}
+
+// undone passes fn the entries under root with undo applied. The records that
+// the host has replaced can only come from our own copy.
+func (l *Leader) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, fn func(atp.Entry) error) error {
+	paths := slices.Sorted(maps.Keys(undo))
+	restoreWhile := func(while func(path string) bool) error {
+		for ; len(paths) > 0 && while(paths[0]); paths = paths[1:] {
+			want := atp.Entry{Path: paths[0], CID: undo[paths[0]]}
+			if want.CID.IsZero() {
+				continue
+			}
+			if own, _ := l.view.Record(base.Copy, want.Path, nil); own.CID == want.CID {
+				want = own
+			} else if mirrored := l.kept(want.Path, atp.Record{}) != nil; mirrored && !base.Forced {
+				return fmt.Errorf("%w: %s", errRecordLost, want.Path)
+			}
+			if err := fn(want); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := x.Walk(root, func(e atp.Entry) error {
+		if err := restoreWhile(func(path string) bool { return path < e.Path }); err != nil {
+			return err
+		}
+		if cid, changed := undo[e.Path]; changed && cid != e.CID {
+			return nil
+		} else if changed {
+			paths = paths[1:] // It was changed back.
+		}
+		return fn(e)
+	})
+	if err != nil {
+		return err
+	}
+	return restoreWhile(func(string) bool { return true })
+}
+
+// irreparable reports whether a repair failed for more than a bad download, and
+// whether trying again is hopeless.
+func irreparable(err error) (is, hopeless bool) {
+	hopeless = errors.Is(err, errRecordLost) || store.IsDamage(err)
+	return hopeless || errors.Is(err, errNoWayBack) || errors.Is(err, verify.ErrMalformed) || errors.Is(err, actor.ErrNotNewer), hopeless
+}

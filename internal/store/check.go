@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// IsDamage reports whether err says that stored data is wrong, as against out of reach.
+func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || IsBadFile(err) }
+
+// IsBadFile reports whether err is a failed checksum. Only that is known to be
+// this node's own: what the log delivered is the same on every replica.
+func IsBadFile(err error) bool { return err != nil && pebble.IsCorruptionError(err) }
+
+// Checked reads a repo's whole copy, and ends with ErrCorrupt unless that gives
+// the state's root. So nothing made from the entries may be shown before the end.
+func (v View) Checked(s *actor.State) iter.Seq2[atp.Entry, error] {
+	return func(yield func(atp.Entry, error) bool) {
+		var tree verify.RootBuilder
+		for e, err := range v.Records(s.Copy, "", "", false) {
+			if err == nil {
+				if err = tree.Add(e.Path, e.CID); err != nil {
+					err = fmt.Errorf("%w: the records form no tree: %s", ErrCorrupt, err.Error())
+				}
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+		if tree.Root() != s.Root {
+			yield(atp.Entry{}, fmt.Errorf("%w: the records do not give the signed root", ErrCorrupt))
+		}
+	}
+}
+
+// CheckCommit reports whether the stored commit is the one that the state describes.
+func CheckCommit(did string, s *actor.State) error {
+	if c, err := verify.ParseCommit([]byte(s.Commit)); err != nil || c.DID != did || c.Rev != s.Rev || c.Data != s.Root {
+		return fmt.Errorf("%w: the stored commit does not match the repo's state", ErrCorrupt)
+	}
+	return nil
+}
+
+// pauseBytes is how much a check reads between two calls of its pause function.
+const pauseBytes = 256 << 10
+
+// Check compares a loaded repo's records and commit with its state. It calls
+// pause now and then, and stops if that fails. v must be a snapshot.
+func (v View) Check(did string, s *actor.State, pause func() error) error {
+	var records int64
+	size := 0
+	for e, err := range v.Checked(s) {
+		if size += len(e.Path) + len(e.Record); err == nil && size >= pauseBytes {
+			size, err = 0, pause()
+		}
+		if records++; err != nil {
+			return err
+		}
+	}
+	if records != s.Records {
+		return fmt.Errorf("%w: %d records are stored, but %d counted", ErrCorrupt, records, s.Records)
+	}
+	return CheckCommit(did, s)
+}
+
+// Salvage reads what can be read of a damaged copy, leaving out the packs and
+// rows that cannot. Only a failure to find the next key is an error.
+func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
+	return func(yield func(atp.Entry, error) bool) {
+		var failure error
+		stored := func(tag byte, decode func(rest, value []byte) []row) cursor {
+			prefix := v.Shard.key(tag).u64(copyID)
+			from, rows := prefix, []row(nil) // from is nil at the end
+			return func() (next row, ok bool) {
+				for len(rows) == 0 && from != nil && failure == nil {
+					found := false
+					err := v.scan(prefix, from[len(prefix):], func(rest []byte, it *pebble.Iterator) error {
+						found, from = true, append(prefix.clip(), after(rest)...)
+						if value, err := it.ValueAndErr(); err == nil {
+							rows = decode(bytes.Clone(rest), bytes.Clone(value))
+						}
+						return errStop
+					})
+					if !found {
+						from, failure = nil, err
+					}
+				}
+				if ok = len(rows) > 0; ok {
+					next, rows = rows[0], rows[1:]
+				}
+				return next, ok
+			}
+		}
+		next := overlay(
+			stored(tagPack, func(_, pack []byte) []row { rows, _ := decodePack(pack); return rows }),
+			stored(tagRow, func(path, value []byte) []row { return []row{{key: path, value: value}} }), false)
+		last := ""
+		for r, ok := next(); ok && failure == nil; r, ok = next() {
+			if e, err := r.entry(); err == nil && e.Path > last {
+				if last = e.Path; !yield(e, nil) {
+					return
+				}
+			}
+		}
+		if failure != nil {
+			yield(atp.Entry{}, failure)
+		}
+	}
+}
+
+// DeleteDamagedCopy removes a copy without reading it.
+func (w *Writes) DeleteDamagedCopy(copyID uint64) {
+	for _, tag := range []byte{tagPack, tagRow} {
+		prefix := w.Shard.key(tag).u64(copyID)
+		w.deleteRange(prefix, prefix.end())
+	}
+}
+
+// ReadThrough reads about a megabyte of the shard from a key on, for the sake
+// of the files' checksums, and returns the key to go on from, or nil at the end.
+// Unless records is set, it leaves out the repos' copies.
+func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
+	prefix := v.Shard.key(0)[:2]
+	size := 0
+	err = v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
+		if !records && (rest[0] == tagPack || rest[0] == tagRow) {
+			next = []byte{rest[0] + 1}
+			return errStop
+		} else if size >= 4*pauseBytes {
+			next = bytes.Clone(rest)
+			return errStop
+		}
+		value, err := it.ValueAndErr()
+		size += len(rest) + len(value)
+		return err
+	})
+	return next, err
+}
+
+// Overlaps reports whether a damaged file may hold keys of the shard.
+func (s Shard) Overlaps(info pebble.DataCorruptionInfo) bool {
+	prefix := s.key(0)[:2]
+	return info.Bounds.Start == nil ||
+		bytes.Compare(info.Bounds.Start, prefix.end()) < 0 && bytes.Compare(info.Bounds.End.Key, prefix) >= 0
+}
