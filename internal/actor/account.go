@@ -196,6 +196,9 @@ func (r *Repo) Resync(w World) {
 	}
 	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair
 	r.Check, r.CheckAt, r.FetchAt, r.Strikes, r.Tried = true, 0, 0, 0, 0
+	if r.Damaged {
+		r.Epoch++ // A repair that is under way does not know that it may accept a loss.
+	}
 	if r.Parked() {
 		r.RetryAt, r.Review = 0, r.Inbox > 0
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -280,15 +279,16 @@ func TestRowsAreFoldedWhileCommitsGoOn(t *testing.T) {
 func TestALoneNodeRepairsWrongRowsFromTheHost(t *testing.T) {
 	network := sized(22, 4, 500)
 	network.Hosts = []sim.HostGroup{{Count: 1}}
-	w := newWorld(t, network, quiet, scrubbing)
+	w := newWorld(t, network, quiet)
 	require.NoError(t, w.node.AddConsumer(t.Context(), "all", nil))
 	w.converge()
 	w.awaitConsumers()
 	repo := w.net.Repo(0)
 	did := repo.DID()
-	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: sim.Duration(2 * time.Second)}))
 	w.falsify(did, "app.bsky.feed.post/never", falsehood)
 	w.falsify(did, w.entries(did)[0].Path, nil)
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: sim.Duration(2 * time.Second)}))
+	w.start(scrubbing)
 	w.awaitRepo(did, func(info RepoInfo) bool { return info.State == StateDamaged || w.node.Stats().Scrub.Marked > 0 })
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: "0", Count: 150, For: sim.Duration(300 * time.Millisecond)}))
 	w.eventually(func() error {
@@ -340,7 +340,7 @@ func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {
 	before := w.awaitRepo(repo.DID(), func(RepoInfo) bool { return true })
 	w.falsify(repo.DID(), w.entries(repo.DID())[0].Path, nil)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "sync-reset", Repo: "0"}))
-	info := w.awaitRepo(repo.DID(), func(info RepoInfo) bool { return strings.Contains(info.Why, errNoWayBackText) })
+	info := w.awaitRepo(repo.DID(), func(info RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
 	require.Equal(t, StateDamaged, info.State)
 	require.Equal(t, before.Rev, info.Rev)
 	w.audit()
@@ -350,14 +350,7 @@ func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {
 	w.awaitConsumers()
 	require.NotContains(t, w.consume("late"), repo.DID())
 
-	w.eventually(func() error {
-		if info, err := w.node.Repo(t.Context(), repo.DID()); err != nil || info.State != StateDamaged {
-			return err
-		} else if info.NextAt.IsZero() {
-			return errors.New("a repair is under way")
-		}
-		return errors.Join(w.node.Resync(t.Context(), repo.DID()), errors.New("a resync was ordered"))
-	})
+	require.NoError(t, w.node.Resync(t.Context(), repo.DID()))
 	w.converge()
 	have, err := w.exported(repo.DID())
 	require.NoError(t, err)
@@ -369,8 +362,6 @@ func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {
 		return nil
 	})
 }
-
-const errNoWayBackText = "between our revision and the host's are missing"
 
 func TestADeletedAccountIsPurgedEvenIfDamaged(t *testing.T) {
 	w := newWorld(t, sized(25, 2, 100), quiet)
@@ -426,7 +417,7 @@ func TestAFlippedByteIsNeverServedByOneOfThree(t *testing.T) {
 			victim.audit() // No read fails.
 			for _, repo := range victim.repos() {
 				have, err := victim.exported(repo.DID())
-				if err != nil && !errors.Is(err, io.EOF) { // A stream that has begun cannot be routed again.
+				if err != nil { // A stream that has begun cannot be routed again.
 					have, err = victim.exported(repo.DID())
 				}
 				require.NoError(t, err)

@@ -22,7 +22,7 @@ import (
 // and no signature matters. The apps hear nothing until the inbox replays.
 
 // inboxGrace is how long a repair waits for the stream to reach the export.
-const inboxGrace = 5 * time.Second
+const inboxGrace = 2 * time.Second
 
 var (
 	errNoWayBack  = errors.New("the commits between our revision and the host's are missing")
@@ -70,8 +70,18 @@ type link struct {
 	ops      []atp.Op
 }
 
-// repair rewrites a damaged copy from an export.
+// repair replaces a damaged copy. On the operator's order, what cannot be
+// restored gives way to the export, as a difference from what can be read.
 func (j *job) repair(x *verify.Export, head verify.Commit, state *actor.State) error {
+	err := j.goBack(x, head, state)
+	if stuck, _ := irreparable(err); stuck && state.Forced && head.Rev > state.Rev {
+		return j.land(x, head)
+	}
+	return err
+}
+
+// goBack rewrites the held revision from an export.
+func (j *job) goBack(x *verify.Export, head verify.Commit, state *actor.State) error {
 	j.borrowFrom(x, state)
 	var after store.InboxKey
 	onward := map[atp.CID][]link{}
@@ -92,9 +102,6 @@ func (j *job) repair(x *verify.Export, head verify.Commit, state *actor.State) e
 			return j.l.runBulk(j.ctx, j.restore(x, head, root, undo, state))
 		}
 		if !errors.Is(err, errNoWayBack) || time.Now().After(deadline) || !sleep(j.ctx, 200*time.Millisecond) {
-			if errors.Is(err, errNoWayBack) && state.Forced {
-				return j.land(x, head)
-			}
 			return err
 		}
 	}

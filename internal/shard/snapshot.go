@@ -64,6 +64,7 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 				r.Copy, r.Records, r.Rows = copyID, records, rows
 				r.wrote(small)
 				r.Fetched(w, j.attempt, c)
+				r.TellIdentity = r.TellIdentity || r.Handle != base.Handle || r.Key != base.Key // It changed meanwhile.
 				r.EndFetch()
 			}, err
 		},
