@@ -102,7 +102,11 @@ func (r *Repo) Applied(w World, c verify.Commit) {
 	if !r.Loaded() {
 		r.VerifiedAt = w.Now
 	}
-	r.Strikes = max(r.Strikes, 1) - 1
+	// A lax host's creates can be proven and its deletes cannot. Were every sound
+	// commit to forgive a fetch, each delete would cost another at once.
+	if w.Now > r.FetchedAt.Add(backoff(r.Strikes, RetryCap)) {
+		r.Strikes = max(r.Strikes, 1) - 1
+	}
 	r.advance(w, c)
 }
 
