@@ -168,11 +168,12 @@ func (r *run) stopTraffic(ctx context.Context, s Step) error {
 
 // chaos deals out its choices in a seeded order, one at a time, each with a
 // length between half and one and a half times its own. Every choice comes once
-// before any comes again.
+// before any comes again, and at least once however long that takes.
 func (r *run) chaos(ctx context.Context, s Step) error {
 	around := func(d sim.Duration) sim.Duration { return sim.Duration(float64(d) * (0.5 + r.rng.Float64())) }
 	var deck []int
-	for end := time.Now().Add(s.For.D()); time.Now().Before(end); deck = deck[1:] {
+	end := time.Now().Add(s.For.D())
+	for dealt := 0; dealt < len(s.Choices) || time.Now().Before(end); dealt, deck = dealt+1, deck[1:] {
 		if len(deck) == 0 {
 			deck = r.rng.Perm(len(s.Choices))
 		}
