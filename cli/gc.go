@@ -4,7 +4,7 @@ import "os"
 
 // heapFloorBytes is garbage that may build up before a collection, on top of
 // Go's usual allowance.
-const heapFloorBytes = 256 << 20
+const heapFloorBytes = 128 << 20
 
 var heapFloor []byte
 

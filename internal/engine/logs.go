@@ -75,7 +75,7 @@ func (n *Node) registerLogCalls() logCalls {
 // does: a node that is cut off must fall silent.
 func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
 	read := func(v store.View) (err error) {
-		page, err = readLog(v, r)
+		page, err = n.readLog(v, r)
 		return err
 	}
 	timeout := time.NewTimer(r.Wait)
@@ -99,11 +99,26 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 	return page, err
 }
 
-func readLog(v store.View, r logRequest) (LogPage, error) {
+// logKey finds an app's ID in one shard. IDs are never reused, so one that is
+// out of date only finds no log.
+type logKey struct {
+	app   appRef
+	shard store.Shard
+}
+
+func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
+	key := logKey{r.App, v.Shard}
+	if id, known := n.logIDs.Load(key); known && r.After != 0 {
+		if items, head, ok := v.TailLog(id.(uint32), r.After, r.MaxBytes); ok {
+			return LogPage{items, r.After, head}, nil
+		}
+	}
 	a, err := findApp(v, r.App)
 	if err != nil {
+		n.logIDs.Delete(key)
 		return LogPage{}, err
 	}
+	n.logIDs.Store(key, a.ID)
 	page := LogPage{After: cmp.Or(r.After, max(a.Acked, a.Start))}
 	if page.Head, err = v.LogHead(a); err != nil {
 		return LogPage{}, err

@@ -82,6 +82,7 @@ type Node struct {
 	close  func() error
 
 	leaders  sync.Map // shard -> *shard.Leader
+	logIDs   sync.Map // logKey -> the app's ID
 	versions sync.Map // app name -> its newest version, once that is complete
 }
 

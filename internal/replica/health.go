@@ -13,7 +13,7 @@ import (
 
 // When a node asks backfill to yield.
 const (
-	strainedSublevels = 12
+	strainedSublevels = 24
 	strainedMemtables = 3 // one taking writes, one being flushed, one waiting
 	strainedBacklog   = 32 << 20
 	// Free space, or a tenth of the disk if that is less. At a quarter of it the node takes no more

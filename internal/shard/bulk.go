@@ -150,8 +150,8 @@ func (l *Leader) drainStage(ctx context.Context, did string, class actor.Class) 
 			l.fail(r.drainSome(drainRows))
 			more = r.Stage != 0
 		})
-		if _, stopped := l.log.write(l.shard.NewWrites(), release); err != nil || stopped != nil {
-			return ErrStopped
+		if l.log.when(last, release); err != nil {
+			return err
 		}
 		if more {
 			midDrain.Hit()

@@ -77,7 +77,7 @@ func (p *prepared) spill() (err error) {
 		p.writes.Intend(p.ids[p.marked])
 	}
 	p.ahead, err = p.l.log.write(p.writes, release)
-	p.writes = p.l.shard.NewWrites()
+	p.writes = p.l.shard.NewWrites().Reserve(aheadBytes + aheadBytes/4)
 	return err
 }
 
@@ -188,10 +188,8 @@ func (p *prepared) iterate(ops opSource, failure *error) iter.Seq[atp.Op] {
 		err := ops(func(op atp.Op) error {
 			if n++; *failure != nil || (len(filter) == 0 || filter.Match(op.Collection())) && !yield(op) {
 				return errEnough
-			} else if n%1024 == 0 {
-				return p.ctx.Err()
 			}
-			return nil
+			return breathe(p.ctx, n)
 		})
 		if err != nil && !errors.Is(err, errEnough) {
 			*failure = err

@@ -21,6 +21,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,7 +60,9 @@ type Env struct {
 	Pacer *Pacer
 	Stats Stats
 
-	lastEvents sync.Map // host -> *atomic.Int64, Unix nanoseconds
+	lastRev     atomic.Uint64 // of the latest commit from any stream
+	lastArrival atomic.Int64
+	lastEvents  sync.Map // host -> *atomic.Int64, Unix nanoseconds
 
 	suspectMu   sync.Mutex
 	suspectedAt time.Time // when the last sweep that was ordered began

@@ -62,6 +62,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	if err := CheckCollections(header, env.Collections); err != nil {
 		return nil, err
 	}
+	header.Heads = map[uint32]uint64{}
 	if header.Cursors == nil {
 		header.Cursors = map[string]atp.Seq{}
 	}

@@ -25,8 +25,8 @@ type LogLimits struct {
 	LapseAfter time.Duration
 }
 
-// DefaultLogLimits come to 1 GB, 512 MB and 64 GB over 64 shards.
-var DefaultLogLimits = LogLimits{Retain: 16 << 20, Pause: 8 << 20, Lapse: 1 << 30, LapseAfter: time.Hour}
+// DefaultLogLimits come to 1 GB, 128 MB and 64 GB over 64 shards.
+var DefaultLogLimits = LogLimits{Retain: 16 << 20, Pause: 2 << 20, Lapse: 1 << 30, LapseAfter: time.Hour}
 
 // append gives a change's items their place in the log.
 func (a *appEntry) append(w *store.Writes, out logOutput) {

@@ -44,9 +44,9 @@ func NewPacer() *Pacer {
 	cores := int64(runtime.GOMAXPROCS(0))
 	p := &Pacer{
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
-		backfillCores: semaphore.NewWeighted(max(2, cores-1)),
+		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
-		windowSize:    int64(max(4, cores) * int64(8*time.Millisecond)),
+		windowSize:    max(4, cores) * int64(8*time.Millisecond),
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)
 	return p
@@ -57,7 +57,7 @@ func (p *Pacer) cost(rows, bytes int) int64 {
 	return min(int64(rows)*1500+int64(bytes)*4, p.windowSize/2)
 }
 
-// observe takes the lag of the oldest commit in an entry.
+// observe takes the lag of the newest commit in an entry.
 func (p *Pacer) observe(lag time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -109,6 +109,16 @@ func (p *Pacer) core(ctx context.Context, class actor.Class) (release func(), er
 		return hold(ctx, p.repairCores, 1)
 	}
 	return hold(ctx, p.backfillCores, 1)
+}
+
+// breathe is for the nth turn of a loop over records. About once a millisecond
+// it lets live work have the core, which Go would take away only after ten.
+func breathe(ctx context.Context, n int) error {
+	if n%512 != 0 {
+		return nil
+	}
+	runtime.Gosched()
+	return ctx.Err()
 }
 
 func hold(ctx context.Context, s *semaphore.Weighted, n int64) (release func(), err error) {

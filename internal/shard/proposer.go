@@ -3,6 +3,8 @@ package shard
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 const (
 	// entryEvery spaces a shard's log entries. All shards close theirs on the
 	// same multiples of it, so that they share one sync and one packet a peer.
-	entryEvery = 10 * time.Millisecond
+	entryEvery = 20 * time.Millisecond
 	// entryBytes closes an entry early.
 	entryBytes = 512 << 10
 )
@@ -110,7 +112,7 @@ func (p *proposer) commit(ctx context.Context, fn func(*entry) error) error {
 // write submits w, and calls release when its entry is over.
 func (p *proposer) write(w *store.Writes, release func()) (*ticket, error) {
 	t, err := p.submit(func(e *entry) error {
-		e.Add(w)
+		e.Take(w)
 		e.finally = append(e.finally, release)
 		return nil
 	})
@@ -118,6 +120,17 @@ func (p *proposer) write(w *store.Writes, release func()) (*ticket, error) {
 		release()
 	}
 	return t, err
+}
+
+// when calls release once t, which may be nil, is over.
+func (p *proposer) when(t *ticket, release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open != nil && p.open.ticket == t || slices.Contains(p.inFlight, t) {
+		t.finally = append(t.finally, release)
+	} else {
+		release()
+	}
 }
 
 // wait returns once t, which may be nil, is applied.
@@ -192,8 +205,11 @@ func (p *proposer) tick() {
 
 func (p *proposer) closeLocked() {
 	e := p.open
+	clear(p.header.Heads)
 	for _, a := range p.apps.list {
-		a.closeSegment(e.Writes)
+		if a.closeSegment(e.Writes); !a.row.Lapsed {
+			p.header.Heads[a.id] = a.head
+		}
 	}
 	e.PutHeader(&p.header)
 	t := e.ticket
@@ -203,18 +219,22 @@ func (p *proposer) closeLocked() {
 
 func (p *proposer) applied(t *ticket) {
 	p.mu.Lock()
-	if len(p.inFlight) > 0 {
-		p.inFlight = p.inFlight[1:]
+	if len(p.inFlight) == 0 {
+		p.mu.Unlock()
+		return // The leader has stopped.
 	}
+	p.inFlight = p.inFlight[1:]
 	p.mu.Unlock()
 	close(t.applied)
-	now, worst := time.Now(), time.Duration(0)
+	// Pausing backfill helps only if even an entry's newest commit was slow.
+	// The others may have queued behind their own repo.
+	now, least := time.Now(), time.Duration(math.MaxInt64)
 	for _, at := range t.arrivals {
-		worst = max(worst, now.Sub(at))
+		least = min(least, now.Sub(at))
 		p.env.Stats.observe(now.Sub(at))
 	}
-	if worst > 0 {
-		p.env.Pacer.observe(worst, now)
+	if len(t.arrivals) > 0 {
+		p.env.Pacer.observe(least, now)
 	}
 	run(t.after)
 	run(t.finally)

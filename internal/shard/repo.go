@@ -65,6 +65,13 @@ func (l *Leader) send(did string, m message) {
 	l.mu.Unlock()
 }
 
+func (l *Leader) isRunning(did string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := l.repos[did]
+	return r != nil && r.running
+}
+
 // call runs step on a repo's queue. It returns the entry after which the store
 // shows the outcome.
 func (l *Leader) call(did string, step func(*repo)) (*ticket, error) {

@@ -79,6 +79,9 @@ func (p *prepared) pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 		records++
 		e.Record = p.l.kept(e.Path, e.Record)
 		packer.Add(p.writes, e)
+		if err := breathe(p.ctx, int(records)); err != nil {
+			return err
+		}
 		return p.spill()
 	})
 	packer.Flush(p.writes)
@@ -129,8 +132,9 @@ func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(at
 	}
 	seen := 0
 	walked := to(func(e atp.Entry) error {
-		if seen++; seen%1024 == 0 && ctx.Err() != nil {
-			return ctx.Err()
+		seen++
+		if err := breathe(ctx, seen); err != nil {
+			return err
 		}
 		if err := deleteWhile(func() bool { return old.Path < e.Path }); err != nil {
 			return err

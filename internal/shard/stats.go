@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 // LagBounds are the upper bounds of the lag histogram's buckets.
@@ -39,7 +41,22 @@ func (e *Env) LastEvent(host string) time.Time {
 	return time.Time{}
 }
 
-func (e *Env) sawEvent(host string, at time.Time) {
+// streamBefore reports whether commits are arriving that are no newer than rev.
+// Then the stream is held up somewhere out of our sight, in the relay or on the
+// way, and rev may be yet to come. Only hosts' clocks are compared, and a wrong
+// one costs a fetch or a few minutes.
+func (e *Env) streamBefore(rev atp.Rev) bool {
+	flowing := time.Since(time.Unix(0, e.lastArrival.Load())) < 2*time.Second
+	return flowing && time.Since(rev.Time()).Abs() < 3*time.Minute &&
+		atp.Rev(e.lastRev.Load()).Time().Before(rev.Time().Add(time.Second))
+}
+
+func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
+	e.lastRev.Store(uint64(rev))
+	e.lastArrival.Store(at.UnixNano())
+	if host == "" {
+		return
+	}
 	last, ok := e.lastEvents.Load(host)
 	if !ok {
 		last, _ = e.lastEvents.LoadOrStore(host, new(atomic.Int64))

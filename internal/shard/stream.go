@@ -14,9 +14,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// framesInFlight bounds the frames that a shard has queued from one source.
-// The rest wait in the ring.
-const framesInFlight = 256
+// A shard has this much in hand from one source; the rest waits in the ring. A
+// frame that only joins a busy repo's queue counts for little, so that one repo
+// working through its inbox does not hold up the others.
+const (
+	streamRoom = 64 << 20
+	repoWeight = streamRoom / 64
+)
 
 // stream feeds one source's frames to the shard's repos and moves its cursor.
 type stream struct {
@@ -49,7 +53,7 @@ func (s *stream) pump(placed func()) error {
 	if cursor != 0 {
 		placed()
 	}
-	room := semaphore.NewWeighted(framesInFlight)
+	room := semaphore.NewWeighted(streamRoom)
 	for {
 		batch, err := sub.Next(l.ctx)
 		if err != nil {
@@ -62,28 +66,32 @@ func (s *stream) pump(placed func()) error {
 			lost = false
 		}
 		b := s.begin(batch)
-		done := func(*ticket) {
-			room.Release(1)
-			s.finish(b)
-		}
 		for _, f := range batch.Frames {
-			if err := room.Acquire(l.ctx, 1); err != nil {
+			ev, err := verify.ParseEvent(f.Data)
+			if err != nil {
+				l.env.Stats.Rejected.Add(1)
+				s.finish(b)
+				continue
+			}
+			weight := int64(len(f.Data))
+			if !l.isRunning(ev.DID) {
+				weight = max(weight, repoWeight)
+			}
+			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
 			}
-			if ev, err := verify.ParseEvent(f.Data); err == nil {
-				l.send(ev.DID, message{func(r *repo) { r.take(ev, f) }, done})
-			} else {
-				l.env.Stats.Rejected.Add(1)
-				done(nil)
-			}
+			l.send(ev.DID, message{func(r *repo) { r.take(ev, f) }, func(*ticket) {
+				room.Release(weight)
+				s.finish(b)
+			}})
 		}
 		s.finish(b)
 		if cursor == 0 {
 			// Taking all the room waits for the frames, and so for the cursor.
-			if err := room.Acquire(l.ctx, framesInFlight); err != nil {
+			if err := room.Acquire(l.ctx, streamRoom); err != nil {
 				return err
 			}
-			room.Release(framesInFlight)
+			room.Release(streamRoom)
 			cursor = batch.Through
 			placed()
 		}
@@ -157,9 +165,7 @@ func (r *repo) take(ev *verify.Event, f firehose.Frame) {
 	case verify.KindAccount:
 		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status})
 	case verify.KindCommit, verify.KindSync:
-		if r.Host != "" {
-			l.env.sawEvent(r.Host, f.At)
-		}
+		l.env.sawEvent(r.Host, ev.Rev, f.At)
 		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {
 			l.fail(r.buffer(ev, f.Data))
 		}

@@ -25,8 +25,9 @@ func (c *codec) readUint() uint64 {
 	return n
 }
 
-func (c *codec) readBytes() (b []byte) {
-	n := c.readUint()
+func (c *codec) readBytes() []byte { return c.read(c.readUint()) }
+
+func (c *codec) read(n uint64) (b []byte) {
 	if n > uint64(len(c.in)) {
 		c.failed, c.in = true, nil
 		return nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -14,7 +15,7 @@ import (
 
 // draftBytes is how much of a draft stays in memory before it goes to a
 // scratch database, which sorts it.
-const draftBytes = 24 << 20
+const draftBytes = 8 << 20
 
 // Draft collects the rows that apps write during one change. It hands them
 // back sorted, with the last write to each key and the sum for each counter.
@@ -35,6 +36,7 @@ type Draft struct {
 
 // draftRow points into the arena, where a value follows its key.
 type draftRow struct {
+	lead                 [2]uint64 // the first bytes in which keys can differ, to sort by
 	at, keyLen, valueLen uint32
 	kind                 pebble.InternalKeyKind
 }
@@ -134,7 +136,9 @@ func (d *Draft) keyOf(r draftRow) []byte   { return d.arena[r.at:][:r.keyLen] }
 func (d *Draft) valueOf(r draftRow) []byte { return d.arena[r.at+r.keyLen:][:r.valueLen] }
 
 func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
-	d.rows = append(d.rows, draftRow{uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
+	var lead [16]byte
+	copy(lead[:], d.arena[at+3:])
+	d.rows = append(d.rows, draftRow{[2]uint64{binary.BigEndian.Uint64(lead[:]), binary.BigEndian.Uint64(lead[8:])}, uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
 	if d.arena = append(d.arena, value...); len(d.arena) >= draftBytes {
 		d.fail(d.spill())
 	}
@@ -144,7 +148,11 @@ func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
 func (d *Draft) takeMemory(fn func(row) error) error {
 	defer func() { d.arena, d.rows, d.private = d.arena[:0], d.rows[:0], nil }()
 	slices.SortFunc(d.rows, func(a, b draftRow) int {
-		if order := bytes.Compare(d.keyOf(a), d.keyOf(b)); order != 0 {
+		if a.lead[0] != b.lead[0] {
+			return cmp.Compare(a.lead[0], b.lead[0])
+		} else if a.lead[1] != b.lead[1] {
+			return cmp.Compare(a.lead[1], b.lead[1])
+		} else if order := bytes.Compare(d.keyOf(a), d.keyOf(b)); order != 0 {
 			return order
 		}
 		return int(a.at) - int(b.at)

@@ -28,6 +28,8 @@ type Header struct {
 	Directory     string   `cbor:"9,keyasint,omitempty"` // the export's cursor, in shard 0
 	Collections   []string `cbor:"10,keyasint,omitempty"`
 	Repos         Tallies  `cbor:"14,keyasint"`
+	// Heads has where each live app's log ends, so that its readers need no seek.
+	Heads map[uint32]uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Header returns the shard's header, whose Format is 0 in a new shard.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -83,20 +84,11 @@ type LogItem struct {
 // ReadLog returns the items after a position, until they fill maxBytes. If
 // exact is false, the position may lie inside an item, which is then skipped.
 func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items []LogItem, err error) {
-	take := func(end uint64, segment []byte) error {
-		pos := end - uint64(len(segment))
-		for c := (codec{in: bytes.Clone(segment)}); len(c.in) > 0; {
-			more, data := c.readUint() == 1, c.readBytes()
-			if c.failed {
-				return fmt.Errorf("%w: log segment", ErrCorrupt)
-			}
-			start := pos
-			if pos = end - uint64(len(c.in)); start >= from {
-				items, maxBytes = append(items, LogItem{data, pos, more}), maxBytes-int(pos-start)
-			} else if exact && pos > from {
-				return ErrLogPosition
-			}
+	take := func(end uint64, segment []byte) (err error) {
+		if items, err = appendItems(items, end, bytes.Clone(segment), from, exact); err != nil {
+			return err
 		}
+		maxBytes -= int(min(end-from, uint64(len(segment))))
 		return stopUnless(maxBytes > 0)
 	}
 	err = v.scanValues(v.Shard.key(tagLog).app(app), key(nil).u64(from+1), func(rest, value []byte) error {
@@ -115,6 +107,49 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 		return stopUnless(maxBytes > 0)
 	})
 	return items, err
+}
+
+// appendItems appends those items of a segment that start at or after from.
+func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact bool) ([]LogItem, error) {
+	pos := end - uint64(len(segment))
+	for c := (codec{in: segment}); len(c.in) > 0; {
+		more, data := c.readUint() == 1, c.readBytes()
+		if c.failed {
+			return nil, fmt.Errorf("%w: log segment", ErrCorrupt)
+		}
+		start := pos
+		if pos = end - uint64(len(c.in)); start >= from {
+			items = append(items, LogItem{data, pos, more})
+		} else if exact && pos > from {
+			return nil, ErrLogPosition
+		}
+	}
+	return items, nil
+}
+
+// TailLog is ReadLog for a reader that is at most a few segments from the end.
+// It walks back from there with point reads, which the memtable answers, where
+// a seek would visit every level. ok is false for any other reader.
+func (v View) TailLog(app uint32, from uint64, maxBytes int) (items []LogItem, head uint64, ok bool) {
+	h, err := v.Header()
+	if head = h.Heads[app]; err != nil || from > head || head-from > uint64(maxBytes) {
+		return nil, 0, false
+	}
+	var segments [][]byte
+	for end := head; end != from; {
+		value, err := v.copyOf(v.Shard.key(tagLog).app(app).u64(end))
+		if err != nil || len(value) < 2 || value[0] != segmentInline || uint64(len(value)-1) > end-from || len(segments) == 8 {
+			return nil, 0, false
+		}
+		segments, end = append(segments, value[1:]), end-uint64(len(value)-1)
+	}
+	for _, segment := range slices.Backward(segments) {
+		if items, err = appendItems(items, from+uint64(len(segment)), segment, from, true); err != nil {
+			return nil, 0, false
+		}
+		from += uint64(len(segment))
+	}
+	return items, head, true
 }
 
 // TrimLog removes the segments that end at or before upTo, and returns where

@@ -19,6 +19,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,8 +34,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// DefaultCacheBytes is the block cache of a node.
-const DefaultCacheBytes = 1 << 30
+// DefaultCacheBytes is the block cache of a node. The system's page cache,
+// which needs no setting, does the rest.
+const DefaultCacheBytes = 128 << 20
 
 const memTableBytes = 64 << 20
 
@@ -57,7 +59,7 @@ func Open(o Options) (*pebble.DB, error) {
 		o.CacheBytes = DefaultCacheBytes
 	}
 	opts := &pebble.Options{
-		FS:                 o.FS,
+		FS:                 bufferedFS{cmp.Or(o.FS, vfs.Default)},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             sumMerger,
@@ -66,11 +68,11 @@ func Open(o Options) (*pebble.DB, error) {
 		CacheSize:                   o.CacheBytes + 2*memTableBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 6,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
 		LBaseMaxBytes:               512 << 20,
 		MaxOpenFiles:                8192,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)/2) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
 			if o.OnCorruption != nil {
@@ -83,6 +85,8 @@ func Open(o Options) (*pebble.DB, error) {
 		opts.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		opts.Levels[i].BlockSize = 8 << 10
 	}
+	opts.Experimental.L0CompactionConcurrency = 5
+	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 100,

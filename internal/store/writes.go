@@ -36,6 +36,21 @@ func must(err error) {
 // Add appends other's writes.
 func (w *Writes) Add(other *Writes) { must(w.batch.Apply(&other.batch, nil)) }
 
+// Take is Add for writes that the caller is done with. It copies nothing if w is empty.
+func (w *Writes) Take(other *Writes) {
+	if w.Rows() > 0 || other.Rows() == 0 {
+		w.Add(other)
+		return
+	}
+	must(w.batch.SetRepr(other.Repr()))
+}
+
+// Reserve makes room for n bytes in an empty set.
+func (w *Writes) Reserve(n int) *Writes {
+	must(w.batch.SetRepr(make([]byte, batchrepr.HeaderLen, n)))
+	return w
+}
+
 // Len is the size in bytes.
 func (w *Writes) Len() int { return w.batch.Len() }
 

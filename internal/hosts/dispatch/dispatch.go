@@ -121,7 +121,7 @@ type item struct {
 // New returns a dispatcher with no shards.
 func New(log *slog.Logger) *Dispatcher {
 	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[claim]*Job{}}
-	d.weights = [...]float64{priority.Repair: 1, priority.Hot: 8, priority.Busy: 8, priority.Backfill: 1}
+	d.weights = [...]float64{priority.Repair: 1, priority.Hot: maxWeight, priority.Busy: maxWeight, priority.Backfill: 1}
 	return d
 }
 

@@ -101,8 +101,8 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 		p.jobs++
 		if j.holds == 0 {
 			j.holdLocked(true)
-			j.timer.Reset(slotGrace)
 		}
+		j.timer.Reset(slotGrace * time.Duration(j.holds)) // A large export is not slow for taking longer.
 	})
 	return admitted
 }

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// simulated returns the records of some repos of realistic shape.
+func simulated(b *testing.B) (repos [][]atp.Entry, records int) {
+	net, err := sim.Start(b.Context(), sim.Config{Seed: 1, Repos: sim.ReposConfig{Count: 200, Active: 1, ActiveRecords: 10}})
+	require.NoError(b, err)
+	defer net.Close()
+	for i := range net.NumRepos() {
+		all, _ := net.Repo(i).Records(net.Repo(i).State().Rev)
+		var entries []atp.Entry
+		for r := range all {
+			entries = append(entries, atp.Entry{Path: string(r.Path), Record: bytes.Clone(r.Bytes), CID: atp.SumCID(atp.CodecCBOR, r.Bytes)})
+		}
+		repos, records = append(repos, entries), records+len(entries)
+	}
+	return repos, records
+}
+
+func BenchmarkPacks(b *testing.B) {
+	repos, records := simulated(b)
+	pack := func() *Writes {
+		w := Shard(0).NewWrites()
+		for i, entries := range repos {
+			p := NewPacker(uint64(i))
+			for _, e := range entries {
+				p.Add(w, e)
+			}
+			p.Flush(w)
+			p.Close()
+		}
+		return w
+	}
+	perRecord := func(b *testing.B) {
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*records), "ns/record")
+	}
+	packed := pack()
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			pack()
+		}
+		perRecord(b)
+		b.ReportMetric(float64(packed.Len())/float64(records), "B/record")
+	})
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, eachRow(packed.Repr(), func(r row) {
+				_, err := decodePack(r.value)
+				require.NoError(b, err)
+			}))
+		}
+		perRecord(b)
+	})
+}
