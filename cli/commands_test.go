@@ -48,11 +48,18 @@ func TestCommands(t *testing.T) {
 	require.Contains(t, must(t, "repo", did), "State synchronized")
 	fails(t, "handles are not resolved", "repo", "alice.test")
 	fails(t, "does not know", "repo", alice)
+	fails(t, "does not know", "resync", alice)
+	fails(t, "no repo on https://pds.test", "resync", "pds.test")
 	fails(t, "there is no node", "cluster", "drain", "elsewhere:1")
 
 	exports := m.Net.Stats().Exports
 	must(t, "resync", did)
 	mirrortest.Eventually(t, func(c *assert.CollectT) { assert.Greater(c, m.Net.Stats().Exports, exports) })
+
+	must(t, "resync", host)
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		assert.GreaterOrEqual(c, m.Net.Stats().Exports, exports+int64(m.Net.Hosts()[0].Repos))
+	})
 
 	must(t, "untrack", did)
 	mirrortest.Eventually(t, func(c *assert.CollectT) { assert.Contains(c, must(c, "repo", did), "Account untracked") })

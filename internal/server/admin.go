@@ -5,10 +5,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/hosts"
 )
 
 const (
@@ -20,13 +22,11 @@ const (
 // adminRoutes explain one repo, and change what the cluster does.
 func (s *Server) adminRoutes() {
 	s.json("GET /v1/repos/{did}", withDID(func(ctx context.Context, did string) (any, error) { return s.node.Repo(ctx, did) }))
-	s.json("POST /v1/repos/{did}/resync", withDID(func(ctx context.Context, did string) (any, error) { return okReply, s.node.Resync(ctx, did) }))
+	s.json("POST /v1/repos/{did}/resync", withDID(s.resyncRepo))
 	s.json("POST /v1/identities", s.identities)
 	s.json("POST /v1/repos/track", withDIDs(s.node.Track))
 	s.json("POST /v1/repos/untrack", withDIDs(s.node.Untrack))
-	s.json("POST /v1/hosts/resync", func(r *http.Request) (any, error) {
-		return okReply, s.node.ResyncHost(r.Context(), r.URL.Query().Get("host"))
-	})
+	s.json("POST /v1/hosts/resync", s.resyncHost)
 
 	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
 	s.json("DELETE /v1/apps/{name}", dropping(s.node.Apps, s.node.DropApp))
@@ -50,6 +50,42 @@ func (s *Server) adminRoutes() {
 		}
 		s.download(w, r, "application/octet-stream", func(out io.Writer) error { return backup(r.Context(), out) })
 	})
+}
+
+// resyncRepo and resyncHost refuse what the mirror does not know, or a slip of
+// the keyboard would be answered with success.
+func (s *Server) resyncRepo(ctx context.Context, did string) (any, error) {
+	if _, err := s.node.Repo(ctx, did); err != nil {
+		return nil, err
+	}
+	return okReply, s.node.Resync(ctx, did)
+}
+
+func (s *Server) resyncHost(r *http.Request) (any, error) {
+	host, err := hostName(r.URL.Query().Get("host"))
+	if err != nil {
+		return nil, err
+	}
+	progress, err := s.node.Progress(r.Context(), host)
+	if err != nil {
+		return nil, err
+	}
+	if progress.Hosts[host].Known == 0 {
+		return nil, httpjson.Errorf(http.StatusNotFound, "HostNotFound", "the mirror knows no repo on %s", host)
+	}
+	return okReply, s.node.ResyncHost(r.Context(), host)
+}
+
+// hostName takes a host's URL, or a bare name for HTTPS.
+func hostName(text string) (string, error) {
+	if !strings.Contains(text, "://") {
+		text = "https://" + text
+	}
+	host, err := hosts.Name(text)
+	if err != nil {
+		return "", httpjson.BadRequest("a host is like https://pds.example.com: %v", err)
+	}
+	return host, nil
 }
 
 // dropping removes the consumer or app that the path names. The engine takes an

@@ -72,8 +72,8 @@ func (s *Server) statusRoutes() {
 			return nil, err
 		}
 		if host := r.URL.Query().Get("host"); host != "" {
-			if q.Host, err = hosts.Name(host); err != nil {
-				return nil, httpjson.BadRequest("a host is an origin, like https://pds.example.com: %v", err)
+			if q.Host, err = hostName(host); err != nil {
+				return nil, err
 			}
 		}
 		return s.hosts(r.Context(), q)

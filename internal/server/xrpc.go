@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -79,11 +80,16 @@ func (s *Server) servedRepo(r *http.Request, parameter string) (engine.RepoInfo,
 
 // getRepo ignores "since": the whole repo is a valid answer to any.
 func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
+	// The usual deadline holds until the export begins.
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	deadline := time.AfterFunc(httpjson.Timeout, cancel)
 	var car io.ReadCloser
-	repo, err := s.servedRepo(r, "did")
+	repo, err := s.servedRepo(r.WithContext(ctx), "did")
 	if err == nil {
-		car, err = s.node.Export(r.Context(), repo.DID)
+		car, err = s.node.Export(ctx, repo.DID)
 	}
+	deadline.Stop()
 	if err != nil {
 		httpjson.WriteError(w, explain(err))
 		return

@@ -150,11 +150,17 @@ async function refresh() {
   if (hash === location.hash) fill("view", ...children);
 }
 
-onSearch((text) => (text ? place(text.startsWith("did:") ? "account" : "q", text) : ""));
-onhashchange = () => {
+/** @returns {void} */
+function arrive() {
   shown = pageSize;
   /** @type {HTMLInputElement} */ (byID("query")).value = new URLSearchParams(location.hash.slice(1)).get("q") ?? "";
   scrollTo(0, 0);
+}
+
+onSearch((text) => (text ? place(text.startsWith("did:") ? "account" : "q", text) : ""));
+onhashchange = () => {
+  arrive();
   refresh();
 };
+arrive();
 keepFresh(1500, refresh);
