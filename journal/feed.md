@@ -31,7 +31,7 @@ Against a real node (`GOMAXPROCS=8`, 64 shards, 6.07M records, a client that cou
 | A new consumer, replayed from the local copy | 603,000 |
 | From logs in memory (`-bench Deliver`), on 2 and on 8 cores | 1.19M, 1.26M |
 
-The last row hardly moves with cores, so one connection's single writer and reader are the ceiling.
+The last row hardly moves with cores, so one connection's single writer and reader are probably the ceiling.
 The largest message in the first two was 838 KB.
 
 ## Merging
@@ -46,14 +46,14 @@ transaction cannot commit while any change is open, so it would gain nothing, an
 might never be a moment with none open. The cost is that one huge repo holds up its connection.
 
 Within a shard a live commit waits behind whatever backfill is already in the log. That is bounded by
-the backlog at which backfill pauses. Acks were first saved once a second, which made a consumer at
-400,000 records a second look 90 MB behind when it was not, and would have forced that bound to stay
+the backlog at which backfill pauses. Acks were first saved once a second, which would make a consumer at
+400,000 records a second look 90 MB behind when it was not, and force that bound to stay
 high. They are now also saved after each 4 MB.
 
 ## Cursors
 
 A cursor is every shard's position with a checksum over the cluster's id and the consumer's name. The
-first version left the cluster's id out, so that cursors would survive a restore. That was wrong: a
+first version left the cluster's id out, so that cursors would survive a restore. That was wrong, by reasoning rather than by a failure seen: a
 restored log is wound back and then written differently, so an old position can land on a valid item
 and skip changes in silence.
 

@@ -18,7 +18,7 @@ the figure to trust and the rates only show the order.
 "Keys as text" was a throwaway edit: the whole URI or DID for a counter, and word, NUL and record key
 for the index. Packing takes the app's share from about 7.3 µs to 5.2. The directory was measured
 before compaction had settled, and the ranges overlap, so no saving of disk is claimed. We had expected
-a clear one; Pebble's prefix compression already removes most of what packing does.
+a clear one; probably Pebble's prefix compression already removes most of what packing does.
 
 In a profile of the packed version, `Apply` itself was 10% of the CPU. Sorting and batching the rows
 was 10%, inserting them into memtables 10%, and flushes and compactions, the packs' included, 21%. So
