@@ -65,8 +65,12 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 	}
 	if r.Rev == 0 {
 		r.Known = true
-		if !r.Fetching && !r.Check && r.Inbox == 0 {
-			r.Status = c.status()
+		switch {
+		case r.Check || c.status() == r.Status:
+		case r.Fetching || r.Inbox > 0:
+			r.suspect(c)
+		default:
+			r.Status = c.status() // Nothing is shown or waiting, so the listing will do.
 		}
 		if r.Strikes > 0 && c.Rev != r.Tried {
 			r.Tried = c.Rev
@@ -93,17 +97,23 @@ func (r *Repo) listedElsewhere(w World, c Claim) {
 	case !c.Active:
 	case r.Rev == 0:
 		r.Known = true
+		stuck := !r.Active() || r.Host == "" || r.Strikes > 0
 		if !r.Active() && r.Origin == Unresolved {
 			r.Check = true // The host that listed it first may be the old one.
+		} else if stuck && r.Origin != Unresolved && !r.Check && !r.needsLookup() && r.ResolvedAt.Add(strayEvery) <= w.Now {
+			// Nothing else would look the DID up again before the first load.
+			r.Announced(w)
+			r.Check = r.Host != ""
 		}
-	case c.Rev > r.Rev && r.Asked == r.Answered:
+	case (c.Rev > r.Rev || !r.Active()) && r.Asked == r.Answered:
 		r.doubt(w, strayEvery)
 	}
 }
 
-// hint notes the host's claim to a newer revision.
+// hint notes the host's claim to a newer revision. One that a fetch has
+// disproved gets a second chance, since an export may lag for a moment.
 func (r *Repo) hint(w World, rev atp.Rev) {
-	if rev <= max(r.Rev, r.Hint) || rev == r.Tried {
+	if rev <= max(r.Rev, r.Hint) || rev == r.Tried && (r.TriedTwice || w.Now < r.FetchedAt.Add(secondChance)) {
 		return
 	}
 	if r.Hint == 0 || r.HintAt == 0 {

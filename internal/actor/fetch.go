@@ -119,10 +119,10 @@ func (r *Repo) EndFetch() {
 }
 
 // disprove drops the hint that an attempt set out to follow, so that a listing
-// which is simply wrong costs one fetch.
+// which is simply wrong costs two fetches.
 func (r *Repo) disprove(a Attempt, got atp.Rev) {
 	if a.Hint > got {
-		r.Tried = a.Hint
+		r.Tried, r.TriedTwice = a.Hint, r.Tried == a.Hint
 	}
 	if r.Hint == a.Hint {
 		r.Hint, r.HintAt = 0, 0

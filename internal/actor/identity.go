@@ -14,6 +14,8 @@ const (
 	webExpiry = 5 * time.Minute
 	// strayEvery spaces the lookups caused by a host that the DID does not name.
 	strayEvery = RetryCap
+	// lagGrace is how far a directory may be behind an #identity event.
+	lagGrace = 10 * time.Second
 	// discoverGrace gives a listing, the export or a first commit the chance to
 	// make a request for a newly heard-of repo unnecessary.
 	discoverGrace = 2 * time.Second
@@ -125,10 +127,16 @@ func (r *Repo) Resolved(w World, asked uint32, id Identity) {
 	if asked <= r.Answered {
 		return // A lookup that began later has answered first.
 	}
+	// The directory may not have the announced change yet, and only its export
+	// would tell us later.
+	early := r.Distrusted > r.Answered && r.Loaded() && id == Identity{Key: r.Key, Host: r.Host, Handle: r.Handle} &&
+		(!w.DirectoryRead || strings.HasPrefix(r.DID, "did:web:"))
 	r.Answered, r.Origin, r.ResolvedAt = asked, Resolved, w.Now
 	r.LookupAt, r.LookupFailures = 0, 0
 	if r.Asked > r.Answered && r.Distrusted <= r.Answered {
 		r.LookupAt = w.Now.Add(doubtEvery)
+	} else if early && r.Asked == r.Answered {
+		r.doubt(w, lagGrace)
 	}
 	if strings.HasPrefix(r.Problem, aboutDID) {
 		r.Problem = ""

@@ -90,6 +90,8 @@ const (
 	RetryCap = 4 * time.Minute
 	// GiveUpCap bounds a wait when the same request will probably fail again.
 	GiveUpCap = 6 * time.Hour
+	// secondChance is the wait before a disproved listing is believed once more.
+	secondChance = time.Minute
 	// PollEvery is how often a chosen repo is compared with its host.
 	PollEvery = 5 * time.Minute
 )

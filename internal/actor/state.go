@@ -109,18 +109,19 @@ type State struct {
 	TellStatus   bool   // the apps have yet to hear of the status
 	TellIdentity bool
 
-	Known     bool    // a host or the stream says that the repo exists
-	Seeded    bool    // the first fetch goes to another mirror
-	Class     Class   // of the first fetch
-	Behind    bool    // the chain is broken; cleared once Rev reaches Seen and Hint
-	Forced    bool    // the operator asked for a fetch
-	Seen      atp.Rev // the highest correctly signed revision met
-	Hint      atp.Rev // an unsigned claim of a higher revision
-	HintAt    Time    // when the stream has had its chance to deliver Hint
-	Tried     atp.Rev // a hint that a fetch has disproved
-	FetchAt   Time    // no fetch before
-	FetchedAt Time
-	Strikes   uint8 // recent fetches and failures; sets the backoff
+	Known      bool    // a host or the stream says that the repo exists
+	Seeded     bool    // the first fetch goes to another mirror
+	Class      Class   // of the first fetch
+	Behind     bool    // the chain is broken; cleared once Rev reaches Seen and Hint
+	Forced     bool    // the operator asked for a fetch
+	Seen       atp.Rev // the highest correctly signed revision met
+	Hint       atp.Rev // an unsigned claim of a higher revision
+	HintAt     Time    // when the stream has had its chance to deliver Hint
+	Tried      atp.Rev // a hint that a fetch has disproved
+	TriedTwice bool
+	FetchAt    Time // no fetch before
+	FetchedAt  Time
+	Strikes    uint8 // recent fetches and failures; sets the backoff
 
 	Inbox, InboxBytes int64
 	Review            bool // the inbox may hold something that applies now

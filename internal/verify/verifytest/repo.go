@@ -151,6 +151,15 @@ func (r *Repo) signLocked(root atp.CID) {
 	r.head = must(verify.ParseCommit(Encode(fields)))
 }
 
+// Sign makes the head a commit of any root at the next revision, as an owner who builds an
+// illegal tree would. The repo's records stay as they are.
+func (r *Repo) Sign(root atp.CID) verify.Commit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.signLocked(root)
+	return r.head
+}
+
 // SetRev makes later commits follow rev, which may be in the past or the future.
 func (r *Repo) SetRev(rev atp.Rev) {
 	r.mu.Lock()
