@@ -7,7 +7,8 @@ const (
 	maxBackoff   = 30 * time.Second
 
 	// A slow reply may mean that its request arrived late, so the next window
-	// is put off by up to this much. An unexpected 429 doubles it.
+	// is put off by up to this much. A 429 just as a window was thought to open
+	// doubles it, and it wears off again.
 	firstJitter = 30 * time.Millisecond
 	maxJitter   = time.Second
 	// It is also put off by a 150th of its length, up to this much, for clock
@@ -80,6 +81,7 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 	replied := now - r.Age
 	counted := replied - r.Took + late + min(r.Window/150, maxMargin)
 	explained := r.Limit > 0 && r.Remaining == 0
+	early := r.Limit == b.ledger.limit && granted >= b.paused && granted-b.ledger.start < maxJitter
 	switch {
 	case r.Limit > 0:
 		b.ledger.observe(now, r.Headers, granted, counted, replied)
@@ -96,12 +98,15 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 	}
 	switch {
 	case r.Outcome == Refused && explained:
-		b.jitter = min(2*b.jitter, maxJitter)
+		if early {
+			b.jitter = min(2*b.jitter, maxJitter)
+		}
 		b.paused = max(b.paused, replied+firstBackoff)
 	case r.Outcome == Refused:
 		b.refused(now, granted)
 		b.shut.closed = max(b.shut.closed, replied+r.RetryAfter)
 	case r.Outcome != Unavailable:
+		b.jitter = max(b.jitter-b.jitter/4096, firstJitter)
 		b.succeeded(now, r, granted)
 	}
 }

@@ -217,8 +217,10 @@ func (h *Host) Observe(now Time, r Report) {
 		}
 	default:
 		// The floor creeps up so that it follows a path that has got longer.
-		rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
-		b.answered(now, r, granted, r.Took-rt.fastest)
+		if r.Outcome == Succeeded {
+			rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
+		}
+		b.answered(now, r, granted, max(0, r.Took-rt.fastest))
 	}
 	switch r.Outcome {
 	case Abandoned:

@@ -143,6 +143,9 @@ func (w *world) send(route Route, ticket Ticket) {
 			w.refused++
 		}
 		back := w.latency + w.upTo(w.latency/4+1)
+		if r.Outcome == Refused {
+			back = min(back, 40*ms) // A refusal takes no work.
+		}
 		r.Took, r.Age = w.now+back-sent, w.upTo(20*time.Millisecond)
 		w.after(back+r.Age, func() { w.host.Observe(w.now, r) })
 	})
@@ -211,6 +214,18 @@ func TestFollowsALimitThatChanges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFallingLimitLeavesNoLastingCaution(t *testing.T) {
+	l := &limiter{limit: 5000, window: 10 * time.Second}
+	w := newWorld(1, 550*ms, map[Route]*limiter{General: l})
+	w.run(12 * time.Second)
+	l.limit = 20
+	w.run(20 * time.Second)
+	require.Greater(t, w.refused, 20)
+	w.run(560 * time.Second)
+	assert.Greater(t, w.ok, 1120*98/100)
+	assert.Zero(t, w.refused)
 }
 
 func TestTellsSharedLimitsFromSeparateOnes(t *testing.T) {

@@ -117,7 +117,10 @@ func (p *pace) reopened(before pace, shut time.Duration) {
 	case p.measuring:
 		p.measuring, p.round = false, min(shut+before.cycleTime, max(4*shut, 10*time.Second))
 	default:
-		borne = max(borne, before.proven)
+		// The mean understates a cycle spent climbing. But a round may be shorter
+		// than the host's window, so what it proved is held to the time open.
+		open := float64(before.cycleTime) / float64(before.cycleTime+shut+1)
+		borne = max(borne, min(before.proven, before.rate*open))
 	}
 	p.rate = max(min(borne, p.ceiling*(1-plateauMargin)), minRate)
 	// The next refusal should cost no more than 1% of the time until then.
