@@ -340,6 +340,7 @@ func TestTypeScriptExampleIsExactThroughKills(t *testing.T) {
 }
 
 // BenchmarkSink times a new sink from its start until it has all that a mirror holds.
+// Beside that it gives the rate of a bare COPY of the same rows into the same table.
 func BenchmarkSink(b *testing.B) {
 	for _, c := range []struct {
 		name  string
@@ -353,17 +354,25 @@ func BenchmarkSink(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			s := startSunk(b, sim.Config{Seed: uint64(time.Now().Unix()), Repos: c.repos}, 1)
 			s.awaitReply(s.nodes[0], "/stats/record-count", fmt.Sprintf(":%d}", s.net.Records()))
+			var bare time.Duration
 			for run := 0; b.Loop(); run++ {
 				sink := testenv.Start(b, s.sinkCommand("--consumer", fmt.Sprint("run", run)))
 				s.await("the load", s.is("SELECT count(*) FROM repos", s.net.NumRepos()))
 				b.StopTimer()
 				require.NoError(b, errors.Join(sink.Stop(syscall.SIGTERM), s.compare(), s.read(func(tx pgx.Tx) error {
-					_, err := tx.Exec(b.Context(), "TRUNCATE repos, records")
-					return err
+					var rows bytes.Buffer
+					db, ctx := tx.Conn().PgConn(), b.Context()
+					_, dumpErr := db.CopyTo(ctx, &rows, "COPY records TO STDOUT BINARY; TRUNCATE records")
+					began := time.Now()
+					_, loadErr := db.CopyFrom(ctx, &rows, "COPY records FROM STDIN BINARY")
+					bare += time.Since(began)
+					_, err := tx.Exec(ctx, "TRUNCATE repos, records")
+					return errors.Join(dumpErr, loadErr, err)
 				})))
 				b.StartTimer()
 			}
 			b.ReportMetric(float64(s.net.Records())*float64(b.N)/b.Elapsed().Seconds(), "records/s")
+			b.ReportMetric(float64(s.net.Records())*float64(b.N)/bare.Seconds(), "bare-copy-records/s")
 		})
 	}
 }
