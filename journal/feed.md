@@ -48,7 +48,11 @@ might never be a moment with none open. The cost is that one huge repo holds up 
 Within a shard a live commit waits behind whatever backfill is already in the log. That is bounded by
 the backlog at which backfill pauses. Acks were first saved once a second, which would make a consumer at
 400,000 records a second look 90 MB behind when it was not, and force that bound to stay
-high. They are now also saved after each 4 MB.
+high. They are now also saved after each 4 MB, and the bound went from 8 MB a shard to 2 MB.
+
+Throughput held. With 3.96M records and a load average up to 120, three runs gave 657,000, 478,000 and
+405,000 records a second during a backfill, and 614,000, 540,000 and 484,000 on replay. A fourth
+backfill, with `GOMAXPROCS` left at 32, gave 358,000.
 
 ## Cursors
 
