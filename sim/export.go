@@ -92,6 +92,9 @@ func (h *Host) getRepo(x *exchange, index int) {
 	case "export-cut", "export-cut-between", "export-hang", "export-stale":
 		since = 0 // some hosts ignore it; here that makes sure of something to spoil
 	}
+	if a := d.account; a != nil && a.armed.of("resync-race") != nil {
+		since = 0 // The race needs a download that lasts.
+	}
 	d.snapshot(h)
 	defer d.stopWatching()
 	exporting := &n.Repo(index).downloads().exporting

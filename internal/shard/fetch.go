@@ -1,10 +1,15 @@
 package shard
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -12,6 +17,10 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
+
+// sinceRecords is the size from which a repair first asks only for what is new.
+// Below it the whole export is no larger than a few packets' worth of waiting.
+const sinceRecords = 500
 
 // sinceTries bounds the extra requests that one torn export may cost.
 const sinceTries = 3
@@ -22,18 +31,16 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 	l := j.l
 	x := verify.NewExport(verify.Spool{Dir: l.env.TempDir})
 	defer x.Close()
-	head, err := j.download(x, 0)
+	err := verify.ErrIncomplete
+	if state.Records >= sinceRecords && !state.Forced && !state.Damaged && len(l.env.Collections) == 0 {
+		err = j.fetchFrom(x, state.Rev, state)
+	}
+	if errors.Is(err, verify.ErrIncomplete) && j.ctx.Err() == nil {
+		err = j.fetchFrom(x, 0, state)
+	}
 	if verdict, ok := errors.AsType[*hosts.RepoError](err); ok && j.host != l.env.Seed {
 		status := hosts.RepoStatus{Status: strings.ToLower(strings.TrimPrefix(verdict.Name, "Repo")), Missing: verdict.Name == "RepoNotFound"}
 		return j.verdict(state, j.attempt.Epoch, status, nil)
-	}
-	if err == nil && state.Damaged {
-		err = j.repair(x, head, state)
-	} else if err == nil {
-		err = j.land(x, head)
-		if torn := errors.Is(err, verify.ErrIncomplete); torn || errors.Is(err, verify.ErrSignature) {
-			err = j.mend(x, head, state, torn, err)
-		}
 	}
 	stats := &l.env.Stats
 	switch {
@@ -45,7 +52,6 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 		stats.Failures.Add(1)
 	}
 	stats.Records.Add(j.records)
-	stats.FetchedBytes.Add(x.Size())
 	return func(r *repo) {
 		stuck, hopeless := irreparable(err)
 		switch w := l.world(); {
@@ -66,6 +72,60 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 	}
 }
 
+// fetchFrom downloads the blocks written after since, or all of them, and lands them.
+func (j *job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) error {
+	head, err := j.download(x, since)
+	switch {
+	case since != 0 && head.CID == atp.SumCID(atp.CodecCBOR, []byte(state.Commit)):
+		return actor.ErrNotNewer // The host names our commit, and need not send it.
+	case err != nil:
+		return err
+	case state.Damaged:
+		return j.repair(x, head, state)
+	}
+	// A host may ignore since. Then its reply is whole, and needs nothing of ours.
+	if err = j.land(x, head); since != 0 && errors.Is(err, verify.ErrIncomplete) {
+		if err = j.addOwn(x); err == nil {
+			err = j.land(x, head)
+		}
+	}
+	if torn := errors.Is(err, verify.ErrIncomplete); torn || errors.Is(err, verify.ErrSignature) {
+		err = j.mend(x, head, state, torn, err)
+	}
+	return err
+}
+
+// addOwn adds the blocks of the copy that we hold, its tree rebuilt. Should
+// that fail, the result is ErrIncomplete, and the host has to send them.
+func (j *job) addOwn(x *verify.Export) error {
+	release, err := j.l.env.Pacer.core(j.ctx, j.class)
+	if err != nil {
+		return err
+	}
+	defer release()
+	snapshot := j.l.env.DB.NewSnapshot()
+	defer snapshot.Close()
+	v := store.View{Shard: j.l.shard, Reader: snapshot}
+	s, err := v.State(j.did)
+	if err != nil {
+		return err
+	}
+	r, w := io.Pipe()
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		buffered := bufio.NewWriterSize(w, 32<<10)
+		err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false))
+		w.CloseWithError(errors.Join(err, buffered.Flush()))
+	})
+	defer writing.Wait()
+	defer r.Close()
+	defer context.AfterFunc(j.ctx, func() { r.Close() })()
+	if _, err := x.Add(r); err != nil {
+		return fmt.Errorf("%w: our own copy could not stand in: %v", verify.ErrIncomplete, err) //nolint:errorlint // It is not the host's failure.
+	}
+	return nil
+}
+
 // transient reports whether the same request may well succeed soon.
 func transient(err error) bool {
 	if reply, ok := errors.AsType[*hosts.HTTPError](err); ok {
@@ -74,17 +134,22 @@ func transient(err error) bool {
 	return !errors.Is(err, verify.ErrLimit) && !errors.Is(err, hosts.ErrRefused)
 }
 
-// download adds the host's export to x, and returns its commit.
+// download adds the host's export to x, and returns its commit, or at
+// least the CID of one that the export names and lacks.
 func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	body, err := j.turn.GetRepo(j.ctx, j.did, since)
 	if err != nil {
 		return verify.Commit{}, err
 	}
+	before := x.Size()
 	root, err := x.Add(body)
+	j.l.env.Stats.FetchedBytes.Add(x.Size() - before)
 	if body.Close(); err != nil {
 		return verify.Commit{}, err
 	}
-	return x.Commit(root)
+	head, err := x.Commit(root)
+	head.CID = root
+	return head, err
 }
 
 // land publishes a commit whose blocks are in x. A signature that fails earns
