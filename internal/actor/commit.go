@@ -66,7 +66,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	case !r.HasKey(w):
 		r.NeedKey(w)
 		return Verdict{Outcome: Wait}
-	case r.Key == "" || c.Verify(r.Key) != nil:
+	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}
 	}
 

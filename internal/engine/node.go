@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -124,6 +125,9 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	}
 	n.openStreams()
 	close(n.wired)
+	for range runtime.GOMAXPROCS(0) / 2 {
+		n.wg.Go(func() { env.Pacer.Check(n.ctx.Done()) })
+	}
 	n.wg.Go(n.warm)
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.introduce)

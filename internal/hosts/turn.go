@@ -80,6 +80,7 @@ func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadC
 		t.end(err, 0)
 		return nil, err
 	}
+	t.job.Receiving()
 	return &download{ReadCloser: body, turn: t}, nil
 }
 

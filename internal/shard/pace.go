@@ -27,6 +27,7 @@ type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
 	stages                     *semaphore.Weighted // published stages slow readers down
 	window                     *semaphore.Weighted
+	checks                     chan func() // see checkAhead
 	windowSize                 int64
 
 	mu          sync.Mutex
@@ -46,6 +47,7 @@ func NewPacer() *Pacer {
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
+		checks:        make(chan func(), 4096),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)

@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // message is one step of a repo's actor. step may change the repo and add to
@@ -24,8 +25,9 @@ type repo struct {
 	l *Leader
 
 	// Guarded by l.mu.
-	queue   []message
-	running bool
+	queue     []message
+	running   bool
+	likelyKey verify.Key
 
 	// The rest belongs to the goroutine, or to l.mu while there is none.
 	read    bool
@@ -65,11 +67,15 @@ func (l *Leader) send(did string, m message) {
 	l.mu.Unlock()
 }
 
-func (l *Leader) isRunning(did string) bool {
+// isRunning reports whether a repo's queue is at work and, if its commits are
+// being checked, with which key.
+func (l *Leader) isRunning(did string) (bool, verify.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := l.repos[did]
-	return r != nil && r.running
+	if r := l.repos[did]; r != nil && r.running {
+		return true, r.likelyKey
+	}
+	return false, ""
 }
 
 // call runs step on a repo's queue. It returns the entry after which the store
@@ -112,6 +118,9 @@ func (r *repo) run() {
 	defer l.wg.Done()
 	for {
 		l.mu.Lock()
+		if r.Loaded() || r.Fetching {
+			r.likelyKey = r.Key
+		}
 		queue := r.queue
 		if r.queue = nil; len(queue) == 0 {
 			r.running = false

@@ -74,13 +74,15 @@ func (s *stream) pump(placed func()) error {
 				continue
 			}
 			weight := int64(len(f.Data))
-			if !l.isRunning(ev.DID) {
+			running, key := l.isRunning(ev.DID)
+			if !running {
 				weight = max(weight, repoWeight)
 			}
 			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
 			}
-			l.send(ev.DID, message{func(r *repo) { r.take(ev, f) }, func(*ticket) {
+			checked := l.checkAhead(ev, key)
+			l.send(ev.DID, message{func(r *repo) { checked(); r.take(ev, f) }, func(*ticket) {
 				room.Release(weight)
 				s.finish(b)
 			}})
@@ -207,22 +209,38 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 // revision that has a gap before it, since nothing later can follow.
 func (r *repo) review() error {
 	var after store.InboxKey
-	var gap atp.Rev
+	var gap, next atp.Rev
 scan:
 	for r.Inbox > 0 {
-		if err := r.settle(); err != nil {
+		// The first page must see every stored frame. Later ones start past what has changed.
+		flush := r.settle
+		if after != "" {
+			flush = func() error { return r.save(nil) }
+		}
+		if err := flush(); err != nil {
 			return err
 		}
 		rows, err := r.l.view.Inbox(r.ID, after, 256)
 		if err != nil {
 			return err
 		}
-		for _, row := range rows {
-			outcome := actor.Reject
+		events, checked := make([]*verify.Event, len(rows)), make([]func(), len(rows))
+		for i, row := range rows {
+			// Checking ahead pays only while the frames form a chain from what we hold.
 			if ev, err := verify.ParseEvent(row.Frame); err == nil {
+				events[i], checked[i] = ev, func() {}
+				if ev.Since == max(next, r.Rev) {
+					next, checked[i] = ev.Rev, r.l.checkAhead(ev, r.Key)
+				}
+			}
+		}
+		for i, row := range rows {
+			outcome := actor.Reject
+			if ev := events[i]; ev != nil {
 				if gap > r.Rev && ev.Rev > gap || r.Parked() {
 					break scan
 				}
+				checked[i]()
 				if outcome = r.offer(ev, &row.Stored, time.Time{}); outcome == actor.Gap {
 					gap = ev.Rev
 				}

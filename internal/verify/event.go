@@ -28,6 +28,7 @@ type Event struct {
 	commitCID *atp.CID // #commit
 	chainErr  error    // why since or prevData is unusable
 	commit    Commit   // once Commit has succeeded
+	ahead     *ahead   // once Prepare has run
 }
 
 // field is a bit for each field of a message that we read.

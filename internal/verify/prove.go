@@ -18,6 +18,9 @@ import (
 // that change nothing, and the root that undoing them leads to. That root is PrevData if the
 // message has one; the ops may be applied only to a repo that is at it. Records alias the frame.
 func (e *Event) Prove() (ops []atp.Op, prev atp.CID, err error) {
+	if a := e.ahead; a != nil {
+		return a.ops, a.prev, a.proof
+	}
 	if e.Kind != KindCommit {
 		return nil, prev, flaw.Malformed("a %s frame proves nothing", e.Kind)
 	}

@@ -29,8 +29,9 @@ import (
 const (
 	// Each pool has this many slots. A job keeps one for slotGrace while it
 	// waits, so a pool can start 5,000 slow jobs a second.
-	slots     = 256
-	slotGrace = 50 * time.Millisecond
+	slots        = 256
+	slotGrace    = 50 * time.Millisecond
+	receiveGrace = time.Second
 	// A job takes a slot for each slotBytes that it has downloaded, and before
 	// that as many as its class has lately. So about 64 MB a pool wait to be stored:
 	// more would only keep their repos' commits waiting, and cost memory.

@@ -118,6 +118,17 @@ func (j *Job) Fetching() {
 	})
 }
 
+// Receiving says that the host has begun to answer. The job takes its slots
+// back for a while: if many are slow at this stage, it is we who are congested.
+func (j *Job) Receiving() {
+	j.change(func(*queue) {
+		if j.phase == atHost {
+			j.holdLocked(true)
+			j.timer.Reset(receiveGrace)
+		}
+	})
+}
+
 // Returned says that the host has answered in full or, if not ok, has failed,
 // after sending so many bytes. The job takes slots for them, even if none is free.
 func (j *Job) Returned(ok bool, bytes int64) {

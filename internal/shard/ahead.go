@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Four fifths of a commit's cost is checks that need nothing of the repo but
+// its key. When commits queue for one repo, those checks run on other cores
+// while they wait. Otherwise one core would cap a repo at 5,000 commits a
+// second, and working off an inbox would take nearly as long as filling it.
+
+// checkAhead starts preparing ev. Call wait before using it.
+func (l *Leader) checkAhead(ev *verify.Event, key verify.Key) (wait func()) {
+	if key == "" || ev.Kind != verify.KindCommit {
+		return func() {}
+	}
+	// Whoever comes first does the work, so a queue never waits for a turn.
+	wait = sync.OnceFunc(func() { ev.Prepare(key) })
+	select {
+	case l.env.Pacer.checks <- wait:
+	default:
+	}
+	return wait
+}
+
+// Check lends this goroutine to checkAhead until done is closed.
+func (p *Pacer) Check(done <-chan struct{}) {
+	for {
+		select {
+		case check := <-p.checks:
+			check()
+		case <-done:
+			return
+		}
+	}
+}
