@@ -82,7 +82,15 @@ func (c *Cluster) noteClaim(h peer.Header) {
 func (c *Cluster) notePeer(h hello) {
 	c.ahead.Store(h.ID, ahead(h.Apps, c.cfg.Apps))
 	v := c.view.Load()
-	if v == nil || h.Cluster != v.Cluster || !h.Running || h.ID == c.id {
+	if v == nil || h.Cluster != v.Cluster || !h.Running {
+		return
+	}
+	if h.ID == c.id {
+		// Each may lack what the other has acknowledged, so both stop. A restart puts that right.
+		if h.Boot != c.boot && c.running() {
+			why := fmt.Errorf("the node at %s runs on a copy of %s, or this one on a copy of its directory: start only one of them again", h.Addr, c.cfg.Dir)
+			time.AfterFunc(helloTimeout, func() { c.fail(why) }) // not at once: the other learns of it from the answer
+		}
 		return
 	}
 	if m := v.member(h.ID); m != nil && m.Addr == h.Addr {
@@ -116,7 +124,7 @@ func (c *Cluster) greet(ctx context.Context, addrs []string) []greeting {
 		if g.err == nil {
 			c.notePeer(g.hello)
 		} else if errors.Is(g.err, context.DeadlineExceeded) {
-			g.err = fmt.Errorf("%s does not answer", addr)
+			g.err = fmt.Errorf("%s is %w: %w", addr, peer.ErrUnreachable, peer.ErrSilent)
 		}
 		return g
 	})

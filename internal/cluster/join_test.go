@@ -193,6 +193,27 @@ func TestANodeMovesToAnotherAddress(t *testing.T) {
 	s.requireAll(1, 3)
 }
 
+func TestANodeThatMeetsItsRunningCopyStops(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3})
+	s.write(0, 10)
+	original, copied := s.Nodes[2], s.Add()
+	copied.FS = original.CopyDisk()
+	s.Isolate(original)
+	copied.Start()
+	s.Await("the new address", func(s cluster.Status) bool { return s.Balanced && nodeStatus(s, copied).ID == copied.Node() })
+	s.write(0, 10)
+
+	s.Heal()
+	s.Await("both to stop", func(cluster.Status) bool { return original.Err() != nil && copied.Err() != nil })
+	require.ErrorContains(t, original.Err(), "runs on a copy of")
+	original.Kill()
+	copied.Kill()
+	original.Start()
+	s.AwaitBalance()
+	s.requireAll(0, 2)
+}
+
 func TestMistakesAreRefusedWithTheirCause(t *testing.T) {
 	t.Parallel()
 	var tw tweaks

@@ -6,16 +6,15 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 const (
 	// leadsPerRound bounds the leads that one node gets for balance's sake in a
 	// round, since each new leader has a backlog to work off.
 	leadsPerRound = 4
-	// handOverTime bounds a graceful stop's wait for successors.
-	handOverTime = 3 * time.Second
+	// handOverTime bounds a graceful stop's wait for successors. Docker waits 10 s before it kills.
+	handOverTime   = 8 * time.Second
+	handOverSurvey = 300 * time.Millisecond
 )
 
 // leadMove asks a group's leader to step aside for To.
@@ -109,27 +108,35 @@ func (c *Cluster) yield(ctx context.Context, group uint16) bool {
 	return false
 }
 
-// handOver gives away every lead that has a live successor, spreading them.
+// handOver gives away every lead that has a live successor, spreading them, and
+// waits until the successors are elected: they may need this node's vote.
 func (c *Cluster) handOver() {
 	ctx, cancel := context.WithTimeout(c.ctx, handOverTime)
 	defer cancel()
 	for {
 		// A fresh survey, so that nodes which stop together do not pass leads to and fro.
-		surveyCtx, cancel := context.WithTimeout(ctx, handOverTime/10)
+		surveyCtx, cancel := context.WithTimeout(ctx, handOverSurvey)
 		p := c.survey(surveyCtx, c.view.Load().layout, noBriefing)
 		cancel()
+		// A node that is too busy to answer in time can still lead.
+		stays := func(node uint64) bool {
+			r := p.reports[NodeID(node)]
+			return NodeID(node) != c.id && c.host.Live(node) && (r == nil || !r.Stopping)
+		}
 		moves := p.planLeads(func(NodeID) bool { return false })[c.id]
+		electing := false
 		for _, s := range c.host.Statuses() {
 			slot := p.slot(s.Group)
-			if NodeID(s.Leader) == c.id && !slices.ContainsFunc(moves, func(m leadMove) bool { return m.Slot == slot }) {
-				// Better a lagging or draining successor than an election.
-				if i := slices.IndexFunc(s.Peers, func(r replica.Progress) bool { return !r.Learner && r.Live && p.up(NodeID(r.Node)) }); i >= 0 {
-					moves = append(moves, leadMove{slot, NodeID(s.Peers[i].Node)})
-				}
+			heirs := slices.DeleteFunc(slices.Clone(s.Voters), func(node uint64) bool { return !stays(node) })
+			switch {
+			case s.Leader == 0:
+				electing = electing || s.Ready && len(heirs) > len(s.Voters)/2
+			case NodeID(s.Leader) == c.id && len(heirs) > 0 && !slices.ContainsFunc(moves, func(m leadMove) bool { return m.Slot == slot }):
+				moves = append(moves, leadMove{slot, NodeID(heirs[0])}) // Better a lagging or draining successor than an election.
 			}
 		}
 		c.moveLeads(ctx, moves)
-		if len(moves) == 0 || !sleep(ctx, 10*time.Millisecond) {
+		if len(moves) == 0 && !electing || !sleep(ctx, 10*time.Millisecond) {
 			return
 		}
 	}

@@ -2,14 +2,20 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
 )
 
 const (
 	// lonelyAfter is how long a member goes unsurveyed before it greets the others itself.
 	lonelyAfter = time.Second
 	knockEvery  = 250 * time.Millisecond
+	// formerSelfWait is how long a node that has moved gives its old address to answer.
+	formerSelfWait = 8 * time.Second
 )
 
 // rejoin checks a member's disk against the nodes that are up, without needing
@@ -22,6 +28,9 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		sleep(ctx, claimWait)
 	}
 	greetings := c.greet(ctx, c.contacts())
+	for began := time.Now(); c.formerSelfSilent(greetings) && time.Since(began) < formerSelfWait && sleep(ctx, knockEvery); {
+		greetings = c.greet(ctx, c.contacts())
+	}
 	if err := c.vet(greetings); err != nil {
 		return nil, err
 	}
@@ -41,6 +50,15 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 			c.cfg.Dir, c.ID(), foreign.at, foreign.Cluster)
 	}
 	return witnesses, ctx.Err()
+}
+
+// formerSelfSilent reports whether this node has moved from an address that neither answers
+// nor refuses. The node that this one is a copy of may still run there.
+func (c *Cluster) formerSelfSilent(greetings []greeting) bool {
+	me := c.view.Load().member(c.id)
+	return me != nil && me.Addr != c.addr && slices.ContainsFunc(greetings, func(g greeting) bool {
+		return g.at == me.Addr && errors.Is(g.err, peer.ErrSilent)
+	})
 }
 
 // stayInTouch acts when the controller does not call: it may be gone, or know

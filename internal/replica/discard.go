@@ -26,7 +26,7 @@ func (h *Host) Discard(ctx context.Context, group uint16) error {
 			return true, nil
 		}
 		// A leader cannot be hollow, so there is always a whole copy.
-		if g.leader == 0 || g.leader == h.id || !h.live(g.leader) {
+		if g.leader == 0 || g.leader == h.id || !h.Live(g.leader) {
 			return false, fmt.Errorf("replica: group %d has no other leader to rebuild from", group)
 		}
 		g.logger.Warn("discarding the local replica, to rebuild it from the leader")

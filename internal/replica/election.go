@@ -154,7 +154,7 @@ func (g *group) leaderChanged() {
 // scheduleCampaign gives each live voter a turn of its own, so that votes do not split. The order
 // differs between groups, so that a dead node's leads spread.
 func (g *group) scheduleCampaign(wait int64) {
-	voters := slices.DeleteFunc(g.members.allVoters(), func(node uint64) bool { return !g.host.live(node) })
+	voters := slices.DeleteFunc(g.members.allVoters(), func(node uint64) bool { return !g.host.Live(node) })
 	if turn := slices.Index(voters, g.host.id); turn >= 0 {
 		first := slices.Index(voters, g.favourite)
 		if first < 0 {

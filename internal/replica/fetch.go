@@ -102,7 +102,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		return err
 	}
 	// The source of an unfinished snapshot can go on with it, even if it no longer leads.
-	if progress.Source == 0 || !h.live(progress.Source) || g.restartFetch {
+	if progress.Source == 0 || !h.Live(progress.Source) || g.restartFetch {
 		progress = fetchProgress{Source: leader, fetchRequest: fetchRequest{Group: g.id}}
 	}
 	ctx, cancel := context.WithCancel(g.ctx)

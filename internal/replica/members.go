@@ -110,7 +110,7 @@ func (g *group) proposeChanges(changes []*pb.ConfChangeSingle) error {
 	}
 	cc := &pb.ConfChangeV2{Changes: changes}
 	if !slices.Equal(voters, g.members.Voters) {
-		if !(members{Voters: voters}).quorum(g.host.live) {
+		if !(members{Voters: voters}).quorum(g.host.Live) {
 			return fmt.Errorf("replica: most of group %d's voters would be out of reach after the change", g.id)
 		}
 		cc.Transition = pb.ConfChangeTransitionJointImplicit.Enum()

@@ -81,8 +81,8 @@ func (p *peer) silence() int64 { return max(p.host.now()-p.heardAt.Load(), p.dea
 
 func (p *peer) live() bool { return p.boot.Load() != 0 && p.silence() < silentTicks }
 
-// live reports whether a node, which may be this one, is in reach.
-func (h *Host) live(node uint64) bool { return node == h.id || h.peer(node).live() }
+// Live reports whether a node, which may be this one, is in reach.
+func (h *Host) Live(node uint64) bool { return node == h.id || h.peer(node).live() }
 
 // send queues a message of a group for the node in its To field.
 func (h *Host) send(group uint16, m *pb.Message) {

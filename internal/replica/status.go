@@ -60,7 +60,7 @@ func (g *group) publish() {
 	}
 	if g.leading() {
 		for node, pr := range g.followers() {
-			s.Peers = append(s.Peers, Progress{Node: node, Match: pr.Match, Learner: pr.IsLearner, Live: g.host.live(node), CaughtUp: g.caughtUp(node, pr)})
+			s.Peers = append(s.Peers, Progress{Node: node, Match: pr.Match, Learner: pr.IsLearner, Live: g.host.Live(node), CaughtUp: g.caughtUp(node, pr)})
 		}
 		slices.SortFunc(s.Peers, func(a, b Progress) int { return cmp.Compare(a.Node, b.Node) })
 	}
@@ -69,5 +69,5 @@ func (g *group) publish() {
 }
 
 func (g *group) caughtUp(node uint64, pr tracker.Progress) bool {
-	return g.host.live(node) && pr.State == tracker.StateReplicate && pr.Match+caughtUpEntries >= g.hard.Commit
+	return g.host.Live(node) && pr.State == tracker.StateReplicate && pr.Match+caughtUpEntries >= g.hard.Commit
 }

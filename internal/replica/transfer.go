@@ -50,7 +50,7 @@ func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
 			asked, to, deadline = true, next, h.now()+quorumTicks+staggerTicks
 			g.node.TransferLeader(to)
 		} else if h.now() > deadline || !slices.ContainsFunc(g.members.Voters, func(node uint64) bool {
-			return node != h.id && (to == 0 || node == to) && h.live(node) && g.fit(h.peer(node).flags.Load())
+			return node != h.id && (to == 0 || node == to) && h.Live(node) && g.fit(h.peer(node).flags.Load())
 		}) {
 			return false, errors.New("replica: no such voter is up, caught up and able to lead")
 		}

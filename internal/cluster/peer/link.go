@@ -6,18 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/status"
 )
-
-var errSilent = errors.New("it has stopped answering (paused, overloaded or cut off)")
 
 // link is one watched connection. gRPC redials it after an outright failure.
 type link struct {
@@ -53,7 +50,7 @@ func (p *Pool) newLink(key linkKey) (l *link, err error) {
 
 func (l *link) acquire() (err error) {
 	if l.suspect.Load() {
-		err = fmt.Errorf("%s is %w: %w", l.addr, ErrUnreachable, errSilent)
+		err = fmt.Errorf("%s is %w: %w", l.addr, ErrUnreachable, ErrSilent)
 	} else {
 		l.users.Add(1)
 	}
@@ -80,7 +77,7 @@ func (l *link) watch() {
 			}
 		}
 		if l.reads.Load() == before && l.pingTimesOut() && l.reads.Load() == before {
-			l.failure.Store(&errSilent)
+			l.failure.Store(&ErrSilent)
 			l.pool.replace(l)
 			return
 		}
@@ -88,11 +85,21 @@ func (l *link) watch() {
 	}
 }
 
+// pingTimesOut waits in steps, each of which also waits its turn to run. A node that is
+// short of CPU, or was paused, would otherwise take its own delay for the peer's silence.
 func (l *link) pingTimesOut() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), patience[l.lane])
+	const steps = 10
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	go func() {
+		defer cancel()
+		for step := 0; step < steps && ctx.Err() == nil; step++ {
+			time.Sleep(patience[l.lane] / steps)
+			runtime.Gosched()
+		}
+	}()
 	var req, resp []byte
-	return status.Code(l.conn.Invoke(ctx, "/"+service+"/"+pingMethod, &req, &resp)) == codes.DeadlineExceeded
+	return l.conn.Invoke(ctx, "/"+service+"/"+pingMethod, &req, &resp) != nil && ctx.Err() != nil
 }
 
 func (l *link) dial(ctx context.Context, _ string) (net.Conn, error) {

@@ -44,7 +44,8 @@ const (
 var (
 	// ErrUnreachable means that the call may or may not have run.
 	ErrUnreachable = errors.New("unreachable")
-	// ErrWrongSecret and ErrNotPeer also match ErrUnreachable.
+	// The rest also match ErrUnreachable.
+	ErrSilent      = errors.New("it has stopped answering (paused, overloaded or cut off)")
 	ErrWrongSecret = errors.New("it has a different secret: ATMIRROR_SECRET must be the same on every node")
 	ErrNotPeer     = errors.New("it is not a peer port: give the address of its --peer-listen, not of its --listen")
 )

@@ -152,8 +152,8 @@ func TestASilentPeerFailsCallsUntilItAnswersAgain(t *testing.T) {
 	}
 	require.NoError(t, call())
 	lost.Store(true)
-	require.ErrorIs(t, call(), errSilent)
-	require.ErrorIs(t, call(), errSilent)
+	require.ErrorIs(t, call(), ErrSilent)
+	require.ErrorIs(t, call(), ErrSilent)
 	lost.Store(false)
 	require.Eventually(t, func() bool { return call() == nil }, time.Minute, 10*time.Millisecond)
 }

@@ -270,7 +270,9 @@ func TestRangesMissNothingWhateverCursorsDo(t *testing.T) {
 							r.dids, next = append(r.dids, fmt.Sprintf("%08d", next)), next+1
 						}
 					}
-					time.Sleep(time.Duration(rng.IntN(30_000)) * time.Millisecond)
+					var pause time.Duration
+					r.with(func() { pause = time.Duration(rng.IntN(30_000)) * time.Millisecond }) // churn draws too
+					time.Sleep(pause)
 					r.with(func() {
 						// No reader of offsets can survive a deletion in mid-listing.
 						if r.offsets {
