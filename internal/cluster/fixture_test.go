@@ -7,6 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,9 +22,10 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
-// TestMain runs the tests together however few the cores, since they mostly wait for timers.
+// TestMain runs two tests a core, since they mostly wait for timers. With many more, their
+// nodes starve each other until none can tell a live peer from a dead one.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", "32"); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(2*runtime.GOMAXPROCS(0))); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -203,9 +202,4 @@ func (l *Leader) Oldest() time.Time {
 		}
 	}
 	return oldest
-}
-
-// stopping reports whether err only says that the leader or the caller gave up.
-func stopping(err error) bool {
-	return errors.Is(err, ErrStopped) || errors.Is(err, context.Canceled)
 }

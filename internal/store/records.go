@@ -60,7 +60,7 @@ func (v View) Records(copyID uint64, lo, hi string, reverse bool) iter.Seq2[atp.
 			return
 		}
 		rd := reading{view: v}
-		defer rd.close() //nolint:errcheck // Checked below, unless the caller has stopped.
+		defer rd.close() // Checked below, unless the caller has stopped.
 		next := overlay(
 			rd.chunks(v.Shard.key(tagPack).u64(copyID), s, decodePack),
 			rd.rows(v.Shard.key(tagRow).u64(copyID), s), reverse)
