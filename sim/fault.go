@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/repo"
 )
 
@@ -214,7 +215,7 @@ func (n *Network) schedule(ctx context.Context, f *fault, start, end time.Time) 
 	if f.Until > 0 {
 		end = start.Add(f.Until.D())
 	}
-	for at := start.Add(f.At.D()); sleep(ctx, time.Until(at)); {
+	for at := start.Add(f.At.D()); syncx.Sleep(ctx, time.Until(at)); {
 		if err := n.apply(f); err != nil {
 			return err
 		}
@@ -228,7 +229,7 @@ func (n *Network) schedule(ctx context.Context, f *fault, start, end time.Time) 
 // later runs a step of a fault after a delay, unless the network has closed by then.
 func (n *Network) later(f *fault, delay time.Duration, step func()) {
 	f.pending.Go(func() {
-		if sleep(n.ctx, delay) {
+		if syncx.Sleep(n.ctx, delay) {
 			step()
 		}
 	})

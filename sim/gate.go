@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 	"unique"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // LimitChange is the limits that a server had from some moment.
@@ -120,7 +122,7 @@ func (g *gate) chargeLocked(now time.Time, bulk bool, header http.Header) (allow
 
 // admit waits out the server's latency and answers a request that is over the limit. It reports whether to go on.
 func (x *exchange) admit(n *Network, latency Duration) bool {
-	alive := sleep(x.request.Context(), latency.D())
+	alive := syncx.Sleep(x.request.Context(), latency.D())
 	if x.refused {
 		n.stats.refused.Add(1)
 		x.fail(http.StatusTooManyRequests, "RateLimitExceeded", "Rate Limit Exceeded")

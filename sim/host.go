@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/repo"
 )
 
@@ -252,7 +253,7 @@ func (p *repoPage) add(n *Network, index int, s standing) {
 // listRepos lists by time of creation, with the reference PDS's cursor: "<Unix ms>::<DID>".
 func (h *Host) listRepos(x *exchange) {
 	limit, ok := x.intParam("limit", 500, 1, 1000)
-	if !ok || !sleep(x.request.Context(), h.Group.PageDelay.D()) {
+	if !ok || !syncx.Sleep(x.request.Context(), h.Group.PageDelay.D()) {
 		return
 	}
 	h.mu.Lock()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // shared says what a fault's Share is a share of.
@@ -114,7 +116,7 @@ func (n *Network) commitOver(f *fault, a *account) {
 	start := time.Now()
 	for i := range f.count() {
 		at := start.Add(f.For.D() / time.Duration(f.count()) * time.Duration(i))
-		if !sleep(n.ctx, time.Until(at)) {
+		if !syncx.Sleep(n.ctx, time.Until(at)) {
 			return
 		}
 		a.locked(func() {

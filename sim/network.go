@@ -296,14 +296,3 @@ func (n *Network) Stats() Stats {
 		Lookups: c.lookups.Load(), LoadedRepos: c.loadedRepos.Load(),
 	}
 }
-
-// sleep waits, and reports whether the context is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/repo"
 )
 
@@ -72,7 +73,7 @@ func (n *Network) playTraffic(ctx context.Context, start time.Time, player, play
 			}
 			at := start.Add(time.Duration(float64(i) / phase.Rate * float64(time.Second)))
 			if wait := time.Until(at); wait > 0 {
-				sleep(ctx, max(wait, tick))
+				syncx.Sleep(ctx, max(wait, tick))
 			}
 			if ctx.Err() != nil {
 				return ctx.Err()
@@ -87,7 +88,7 @@ func (n *Network) playTraffic(ctx context.Context, start time.Time, player, play
 		}
 		start = start.Add(phase.For.D())
 	}
-	sleep(ctx, time.Until(start))
+	syncx.Sleep(ctx, time.Until(start))
 	return ctx.Err()
 }
 

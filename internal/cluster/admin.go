@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // ErrRefused matches a request that names no node, or that would harm the cluster.
@@ -57,10 +59,7 @@ func (c *Cluster) serveChange(ctx context.Context, _ int, ch change) (*layout, e
 		return nil, err
 	}
 	l, err := ctl.update(ch.apply)
-	select {
-	case ctl.wake <- struct{}{}:
-	default:
-	}
+	ctl.wake.Raise()
 	return l, err
 }
 
@@ -142,7 +141,7 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 		if m := l.member(id); m == nil || !m.Draining {
 			return fmt.Errorf("%s was resumed or removed in the meantime", node)
 		}
-		if !sleep(ctx, surveyEvery/2) {
+		if !syncx.Sleep(ctx, surveyEvery/2) {
 			return fmt.Errorf("%s is still being drained, and that goes on: %w", node, ctx.Err())
 		}
 		if err := c.usable(); err != nil && !errors.Is(err, ErrRemoved) {

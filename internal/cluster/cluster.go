@@ -401,13 +401,3 @@ func (g *gate) close() {
 	g.mu.Unlock()
 	g.inside.Wait()
 }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

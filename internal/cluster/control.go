@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -28,7 +29,7 @@ var layoutKey = []byte{byte(replica.MetaGroup >> 8), byte(replica.MetaGroup & 0x
 type controller struct {
 	c    *Cluster
 	lead *replica.Lead
-	wake chan struct{}
+	wake syncx.Signal
 
 	mu      sync.Mutex // held from reading the layout until its change has committed
 	current *layout
@@ -47,7 +48,7 @@ type history struct {
 }
 
 func (c *Cluster) control(lead *replica.Lead) {
-	ctl := &controller{c: c, lead: lead, wake: make(chan struct{}, 1), nodes: map[NodeID]*history{}}
+	ctl := &controller{c: c, lead: lead, wake: syncx.NewSignal(), nodes: map[NodeID]*history{}}
 	if err := ctl.load(); err != nil {
 		if lead.Context().Err() == nil {
 			c.log.Error("cannot read the cluster's layout", "error", err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -44,7 +45,7 @@ func (c *Cluster) enter(ctx context.Context, fresh bool) error {
 			logged = time.Now()
 			c.log.Warn("waiting to join or create a cluster", "because", err)
 		}
-		if !sleep(ctx, time.Duration(20+5*len(c.cfg.Join))*time.Millisecond) {
+		if !syncx.Sleep(ctx, time.Duration(20+5*len(c.cfg.Join))*time.Millisecond) {
 			return fmt.Errorf("not yet a member of a cluster (%w): %w", err, ctx.Err())
 		}
 	}

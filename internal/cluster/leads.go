@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -136,7 +138,7 @@ func (c *Cluster) handOver() {
 			}
 		}
 		c.moveLeads(ctx, moves)
-		if len(moves) == 0 && !electing || !sleep(ctx, 10*time.Millisecond) {
+		if len(moves) == 0 && !electing || !syncx.Sleep(ctx, 10*time.Millisecond) {
 			return
 		}
 	}

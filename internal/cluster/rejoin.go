@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -25,10 +26,10 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		return nil, nil
 	}
 	if len(c.view.Load().Nodes) == 1 {
-		sleep(ctx, claimWait)
+		syncx.Sleep(ctx, claimWait)
 	}
 	greetings := c.greet(ctx, c.contacts())
-	for began := time.Now(); c.formerSelfSilent(greetings) && time.Since(began) < formerSelfWait && sleep(ctx, knockEvery); {
+	for began := time.Now(); c.formerSelfSilent(greetings) && time.Since(began) < formerSelfWait && syncx.Sleep(ctx, knockEvery); {
 		greetings = c.greet(ctx, c.contacts())
 	}
 	if err := c.vet(greetings); err != nil {
@@ -78,7 +79,7 @@ func (c *Cluster) stayInTouch() {
 			}
 			c.learnLeaders(c.survey(c.ctx, v.layout, noBriefing).leaders())
 		}
-		if !sleep(c.ctx, knockEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
+		if !syncx.Sleep(c.ctx, knockEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const importMethod = "cluster.import"
@@ -41,7 +42,7 @@ func (c *Cluster) restore(ctx context.Context, b *backupReader) error {
 		return c.host.Import(ctx, uint16(shard), r)
 	})
 	for err == nil && !c.survey(ctx, c.view.Load().layout, noBriefing).allSettled() {
-		sleep(ctx, busySurvey)
+		syncx.Sleep(ctx, busySurvey)
 		err = ctx.Err()
 	}
 	if err == nil {
@@ -82,7 +83,7 @@ func (c *Cluster) importAt(ctx context.Context, node NodeID, shard int, r io.Rea
 func (c *Cluster) openImport(ctx context.Context, node NodeID, shard int) (*peer.Stream, error) {
 	for {
 		conn, err := c.offer(ctx, node, importMethod, shard)
-		if !errors.Is(err, peer.ErrUnreachable) || !sleep(ctx, surveyEvery) {
+		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, surveyEvery) {
 			return conn, err
 		}
 		c.log.Warn("the restore waits for a node", "error", err)

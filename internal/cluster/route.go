@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Target says which of a shard's replicas may run a handler.
@@ -110,7 +111,7 @@ func (r *route) wait(ctx context.Context, c *Cluster, name string) error {
 	if r.tries == 1 && r.hint != 0 && r.hint != r.node {
 		pause = 0
 	}
-	if !sleep(ctx, pause) {
+	if !syncx.Sleep(ctx, pause) {
 		return fmt.Errorf("%s: %s did not answer (%s): %w", name, c.view.Load().slotName(r.slot), r.err.Error(), ctx.Err())
 	}
 	return c.usable()

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Whoever meets damage (a read, a commit, a compaction, the scrub) only reports
@@ -183,7 +184,7 @@ func (n *Node) treatReports() {
 			return
 		case who := <-d.reports:
 			err := errUnsettled
-			for try := 0; try < 4 && err != nil && n.sleep(time.Duration(try)*100*time.Millisecond); try++ {
+			for try := 0; try < 4 && err != nil && syncx.Sleep(n.ctx, time.Duration(try)*100*time.Millisecond); try++ {
 				err = n.treat(who, try == 3)
 			}
 			if err == nil || !n.cluster.Holds(who.Shard) {
@@ -192,7 +193,7 @@ func (n *Node) treatReports() {
 			}
 			n.cfg.Logger.Warn("damage could not be dealt with yet", "shard", who.Shard, "did", who.DID, "err", err)
 			n.wg.Go(func() {
-				if n.sleep(2 * time.Second) {
+				if syncx.Sleep(n.ctx, 2*time.Second) {
 					select {
 					case d.reports <- who:
 					default:
@@ -294,15 +295,5 @@ func (n *Node) probe(s int) {
 			continue
 		}
 		return
-	}
-}
-
-// sleep waits for d, and reports false if the node stopped first.
-func (n *Node) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return n.ctx.Err() == nil
-	case <-n.ctx.Done():
-		return false
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -57,7 +58,7 @@ func (n *Node) scrubStats() ScrubStats {
 // scrub takes the shards in turn, so that all advance together.
 func (n *Node) scrub() {
 	every := cmp.Or(n.cfg.ScrubEvery, DefaultScrubEvery)
-	for idle := false; !idle || n.sleep(min(every, time.Second)); {
+	for idle := false; !idle || syncx.Sleep(n.ctx, min(every, time.Second)); {
 		idle = true
 		for s := range n.Shards() {
 			if worked, err := n.scrubShard(s, every); n.ctx.Err() != nil {
@@ -141,7 +142,7 @@ func (n *Node) rest() error {
 	if worked < 5*time.Millisecond {
 		return n.ctx.Err()
 	}
-	n.sleep(min(scrubRest*worked, time.Second))
+	syncx.Sleep(n.ctx, min(scrubRest*worked, time.Second))
 	err := n.yield()
 	n.scrubber.rested = time.Now()
 	return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -50,9 +51,9 @@ func (c *catchUp) run(ctx context.Context) {
 				s.cfg.Logger.Debug("stream replay failed; retrying", "err", err)
 			}
 		} else {
-			s.wanted.wait(ctx)
+			s.wanted.Wait(ctx)
 		}
-		if !sleep(ctx, delay) {
+		if !syncx.Sleep(ctx, delay) {
 			return
 		}
 	}

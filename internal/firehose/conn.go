@@ -18,6 +18,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -73,7 +74,7 @@ func (s *Source) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 
 func (s *Source) watch(ctx context.Context, ws *websocket.Conn, r reader) error {
 	pinged := time.Now()
-	for sleep(ctx, s.time.tick) {
+	for syncx.Sleep(ctx, s.time.tick) {
 		now := time.Now()
 		if err := r.tick(now); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -51,7 +52,7 @@ func (l *live) run(ctx context.Context) {
 		if ctx.Err() == nil && !errors.Is(err, errAgain) {
 			s.cfg.Logger.Warn("stream connection failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
 		}
-		if !sleep(ctx, delay) {
+		if !syncx.Sleep(ctx, delay) {
 			return
 		}
 	}

@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // DefaultRingBytes holds 10 s of a 15,000 frames/s stream for a node with a
@@ -104,7 +105,7 @@ type Source struct {
 	// keep says, for each shard, whether the live reader should copy its frames.
 	keep []atomic.Bool
 	// wanted wakes the catch-up connection, and arrived wakes wakeReaders.
-	wanted, arrived signal
+	wanted, arrived syncx.Signal
 
 	mu     sync.Mutex
 	ring   ring
@@ -131,8 +132,8 @@ func New(cfg Config) *Source {
 		time:    defaultTiming,
 		dialed:  make(chan struct{}),
 		keep:    make([]atomic.Bool, cfg.Shards),
-		wanted:  newSignal(),
-		arrived: newSignal(),
+		wanted:  syncx.NewSignal(),
+		arrived: syncx.NewSignal(),
 		ring:    ring{lanes: make([]lane, cfg.Shards), maxBytes: cfg.RingBytes},
 		subs:    make([]*Subscription, cfg.Shards),
 		status:  Status{URL: redacted(cfg.URL)},
@@ -149,7 +150,7 @@ func (s *Source) Run(ctx context.Context) {
 	wg.Go(func() { (&live{src: s}).run(ctx) })
 	wg.Go(func() { (&catchUp{src: s}).run(ctx) })
 	wg.Go(func() { s.wakeReaders(ctx) })
-	for sleep(ctx, s.time.tick) {
+	for syncx.Sleep(ctx, s.time.tick) {
 		s.tend(time.Now())
 	}
 }
@@ -224,7 +225,7 @@ func (s *Source) markUnreadLocked(sub *Subscription) {
 		sub.unread = true
 		s.unread = append(s.unread, sub)
 		if len(s.unread) == 1 {
-			s.arrived.raise()
+			s.arrived.Raise()
 		}
 	}
 }
@@ -232,7 +233,7 @@ func (s *Source) markUnreadLocked(sub *Subscription) {
 // wakeReaders wakes subscriptions in rounds: at once on a slow stream, and for
 // many frames at a time on a busy one. A wake-up costs more than reading a frame.
 func (s *Source) wakeReaders(ctx context.Context) {
-	for s.arrived.wait(ctx) {
+	for s.arrived.Wait(ctx) {
 		s.mu.Lock()
 		s.wakeReadersLocked()
 		s.mu.Unlock()
@@ -243,39 +244,7 @@ func (s *Source) wakeReaders(ctx context.Context) {
 func (s *Source) wakeReadersLocked() {
 	for _, sub := range s.unread {
 		sub.unread = false
-		sub.wake.raise()
+		sub.wake.Raise()
 	}
 	s.unread = s.unread[:0]
-}
-
-// signal wakes one waiter, now or when it next waits.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (c signal) raise() {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports false if ctx ended first.
-func (c signal) wait(ctx context.Context) bool {
-	select {
-	case <-c:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -60,7 +61,7 @@ const (
 type Subscription struct {
 	src   *Source
 	shard int
-	wake  signal
+	wake  syncx.Signal
 
 	mode mode
 	// pos: every frame of the shard up to here has been handed out or is in queue.
@@ -96,7 +97,7 @@ func (s *Source) Subscribe(shard int, after atp.Seq) *Subscription {
 		}
 	}
 	now := time.Now()
-	sub := &Subscription{src: s, shard: shard, wake: newSignal(), through: after, reportedAt: now, movedAt: now}
+	sub := &Subscription{src: s, shard: shard, wake: syncx.NewSignal(), through: after, reportedAt: now, movedAt: now}
 	if after > origin {
 		sub.pos = after
 	}
@@ -135,7 +136,7 @@ func (sub *Subscription) Next(ctx context.Context) (Batch, error) {
 		case ok:
 			return b, nil
 		}
-		sub.wake.wait(ctx)
+		sub.wake.Wait(ctx)
 	}
 	return Batch{}, ctx.Err()
 }
@@ -159,8 +160,8 @@ func (sub *Subscription) closeLocked() {
 	if !sub.closed {
 		sub.closed, sub.src.subs[sub.shard] = true, nil
 		sub.queue, sub.queueBytes = nil, 0
-		sub.wake.raise()
-		sub.src.wanted.raise()
+		sub.wake.Raise()
+		sub.src.wanted.Raise()
 	}
 }
 
@@ -213,7 +214,7 @@ func (sub *Subscription) takeQueuedLocked() Batch {
 	if len(sub.queue) == 0 {
 		b.Through = sub.pos
 	}
-	sub.src.wanted.raise()
+	sub.src.wanted.Raise()
 	return b
 }
 
@@ -266,13 +267,13 @@ func (sub *Subscription) tendLocked(now time.Time) {
 		sub.replayLocked()
 	}
 	if now.Sub(sub.reportedAt) >= s.time.progress {
-		sub.wake.raise()
+		sub.wake.Raise()
 	}
 }
 
 func (sub *Subscription) loseLocked() {
 	sub.lost = true
-	sub.wake.raise()
+	sub.wake.Raise()
 }
 
 // joinLocked moves to the ring, which must cover pos.
@@ -281,7 +282,7 @@ func (sub *Subscription) joinLocked() {
 	if sub.pos < sub.src.ring.lostBelow {
 		sub.lost = true
 	}
-	sub.wake.raise()
+	sub.wake.Raise()
 }
 
 // joinAtFloorLocked moves to the oldest frame in the ring.
@@ -292,7 +293,7 @@ func (sub *Subscription) joinAtFloorLocked() {
 
 func (sub *Subscription) replayLocked() {
 	sub.mode, sub.movedAt = replaying, time.Now()
-	sub.src.wanted.raise()
+	sub.src.wanted.Raise()
 }
 
 // restartLocked gives up a position in a numbering that has ended, and replays the new one.

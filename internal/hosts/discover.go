@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -102,7 +103,7 @@ func (s *Service) discover(ctx context.Context, relay string) {
 			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", relay, "error", err)
 		}
 		failing = err != nil
-		sleep(ctx, wait)
+		syncx.Sleep(ctx, wait)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -199,7 +200,7 @@ func overTheWire[T any](v T) (out T) {
 }
 
 func (m testMethod[Req, Resp]) Call(ctx context.Context, shard int, req Req) (resp Resp, err error) {
-	for ; ctx.Err() == nil; sleep(ctx, 5*time.Millisecond) {
+	for ; ctx.Err() == nil; syncx.Sleep(ctx, 5*time.Millisecond) {
 		m.c.mu.Lock()
 		leader := m.c.shards[shard].leader
 		m.c.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // The replicated rows. Their values are CBOR.
@@ -106,14 +107,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 func every(ctx context.Context, interval time.Duration, fn func()) {
 	for ctx.Err() == nil {
 		fn()
-		sleep(ctx, interval)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+		syncx.Sleep(ctx, interval)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -125,7 +126,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	req.Header.Set("User-Agent", userAgent)
 
 	for s.cluster.Shards() == 0 && ctx.Err() == nil {
-		sleep(ctx, announceInterval) // No host has an owner until this node has joined.
+		syncx.Sleep(ctx, announceInterval) // No host has an owner until this node has joined.
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)

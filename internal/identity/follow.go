@@ -12,6 +12,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -173,12 +175,8 @@ func (r *Resolver) fetchPages(ctx context.Context, f *follower, pages chan<- raw
 		} else if delay = retry.NextBackOff(); r.Logger != nil && ctx.Err() == nil {
 			r.Logger.Warn("reading the directory's export failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-		if err := ctx.Err(); err != nil {
-			return err
+		if !syncx.Sleep(ctx, delay) {
+			return ctx.Err()
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
@@ -26,7 +27,7 @@ type applier struct {
 	group *group
 	state applied       // the goroutine's while it runs
 	index atomic.Uint64 // the last entry that it applied
-	wake  signal        // nil while there is no goroutine
+	wake  syncx.Signal  // nil while there is no goroutine
 	done  chan struct{}
 
 	mu    sync.Mutex
@@ -59,10 +60,10 @@ func (g *group) apply(m *pb.Message) {
 	a.tasks = append(a.tasks, task)
 	a.mu.Unlock()
 	if a.wake == nil {
-		a.wake, a.done = newSignal(), make(chan struct{})
+		a.wake, a.done = syncx.NewSignal(), make(chan struct{})
 		go a.run(a.wake, a.done)
 	}
-	a.wake.raise()
+	a.wake.Raise()
 }
 
 func (g *group) changeMembers(e *pb.Entry) {
@@ -98,7 +99,7 @@ func (a *applier) wait() {
 	}
 }
 
-func (a *applier) run(wake signal, done chan<- struct{}) {
+func (a *applier) run(wake syncx.Signal, done chan<- struct{}) {
 	defer close(done)
 	var tasks []applyTask
 	for range wake {

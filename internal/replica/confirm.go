@@ -109,6 +109,6 @@ func (g *group) finishRounds() {
 		}
 		close(r.applying[0].done)
 		r.applying = r.applying[1:]
-		g.wake.raise() // The next round may be waiting.
+		g.wake.Raise() // The next round may be waiting.
 	}
 }

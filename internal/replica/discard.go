@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // viewTicks is how long a discard waits for open views before it leaves damaged blocks in place.
@@ -59,7 +61,7 @@ func (g *group) excise() error {
 		if views := db.Metrics().Snapshots; views.Count == 0 || views.EarliestSeqNum >= marker.SeqNum() {
 			break
 		}
-		if h.now() > deadline || !h.sleep(g.ctx, h.cfg.Tick) {
+		if h.now() > deadline || !syncx.Sleep(g.ctx, h.cfg.Tick) {
 			return errors.New("older views of the data store are still open")
 		}
 	}

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
@@ -110,7 +112,7 @@ func (tr *trial) write(n *node, group uint16, l *Lead) {
 			}
 		})
 	}
-	for n.sleep(l.Context(), testTick/2) {
+	for syncx.Sleep(l.Context(), testTick/2) {
 		if !tr.resting.Load() && len(window) < cap(window) {
 			window <- struct{}{}
 			propose()
@@ -118,7 +120,7 @@ func (tr *trial) write(n *node, group uint16, l *Lead) {
 	}
 	// A writer that has not noticed its loss goes on proposing, well into the next Lead.
 	n.spawn(func() {
-		for i := 0; i < 20 && n.sleep(n.ctx, testTick); i++ {
+		for i := 0; i < 20 && syncx.Sleep(n.ctx, testTick); i++ {
 			propose()
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
@@ -69,7 +70,7 @@ func (g *group) beginFetch() {
 		if g.fetchFailures++; g.fetchFailures%warnFailures == 0 {
 			g.logger.Warn("fetching a snapshot keeps failing", "from", leader, "err", err)
 		}
-		h.sleep(g.ctx, time.Duration(min(g.fetchFailures, idleTicks))*h.cfg.Tick)
+		syncx.Sleep(g.ctx, time.Duration(min(g.fetchFailures, idleTicks))*h.cfg.Tick)
 		return false
 	})
 }
@@ -165,7 +166,7 @@ func (g *group) watch(ctx context.Context, cancel func(), source uint64) (fed fu
 	fed()
 	h.spawn(func() {
 		defer cancel()
-		for p := h.peer(source); h.sleep(ctx, h.cfg.Tick) && p.silence() < 2*silentTicks && h.now()-fedAt.Load() < starvedTicks; {
+		for p := h.peer(source); syncx.Sleep(ctx, h.cfg.Tick) && p.silence() < 2*silentTicks && h.now()-fedAt.Load() < starvedTicks; {
 			p.use()
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Flow control, for each group.
@@ -37,7 +38,7 @@ type group struct {
 	ctx     context.Context // ends when the replica is dropped or the Host closes
 	cancel  context.CancelFunc
 	stopped chan struct{}
-	wake    signal
+	wake    syncx.Signal
 
 	// For other goroutines to read.
 	idle       atomic.Bool // nothing needs timing, so most ticks can pass it by
@@ -95,7 +96,7 @@ type mailbox struct {
 func newGroup(h *Host, id uint16) (*group, error) {
 	g := &group{
 		host: h, id: id, log: h.log.Group(id), logger: h.cfg.Logger.With("group", id), changed: h.broadcast(id),
-		stopped: make(chan struct{}), wake: newSignal(),
+		stopped: make(chan struct{}), wake: syncx.NewSignal(),
 	}
 	g.applier.group = g
 	if err := g.load(); err != nil {
@@ -211,7 +212,7 @@ func (g *group) leave(put func(*mailbox)) {
 	g.mu.Lock()
 	put(&g.mailbox)
 	g.mu.Unlock()
-	g.wake.raise()
+	g.wake.Raise()
 }
 
 func (g *group) post(m *pb.Message) {

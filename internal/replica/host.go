@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -205,18 +206,8 @@ func (h *Host) now() int64 { return h.ticks.Load() }
 // pause is how long small writes and messages gather under load: 1 ms by default.
 func (h *Host) pause() time.Duration { return h.cfg.Tick / 100 }
 
-// sleep reports whether d passed before ctx ended.
-func (h *Host) sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (h *Host) every(ticks int, fn func()) {
-	for h.sleep(h.ctx, time.Duration(ticks)*h.cfg.Tick) {
+	for syncx.Sleep(h.ctx, time.Duration(ticks)*h.cfg.Tick) {
 		fn()
 	}
 }
@@ -229,7 +220,7 @@ func (h *Host) eachPeer(fn func(*peer)) {
 	}
 }
 
-func (h *Host) ping() { h.eachPeer(func(p *peer) { p.lanes[LaneControl].wake.raise() }) }
+func (h *Host) ping() { h.eachPeer(func(p *peer) { p.lanes[LaneControl].wake.Raise() }) }
 
 // tick advances the clock of all timeouts, and wakes the groups that have something to time.
 func (h *Host) tick() {
@@ -251,7 +242,7 @@ func (h *Host) tick() {
 	})
 	for _, v := range h.groups.Range {
 		if g := v.(*group); all || !g.idle.Load() {
-			g.wake.raise()
+			g.wake.Raise()
 		}
 	}
 }

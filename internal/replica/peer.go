@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -35,23 +37,11 @@ type peer struct {
 }
 
 type outbox struct {
-	wake signal
+	wake syncx.Signal
 
 	mu       sync.Mutex
 	messages []message
 	bytes    int
-}
-
-// signal wakes one goroutine. Wake-ups that it has not seen yet merge.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // peer returns a node's entry, and starts watching the node if it is new.
@@ -63,7 +53,7 @@ func (h *Host) peer(id uint64) *peer {
 	p.heardAt.Store(h.now())
 	p.usedAt.Store(h.now())
 	for lane := range p.lanes {
-		p.lanes[lane].wake = newSignal()
+		p.lanes[lane].wake = syncx.NewSignal()
 	}
 	if known, loaded := h.peers.LoadOrStore(id, p); loaded {
 		return known.(*peer)
@@ -99,7 +89,7 @@ func (h *Host) send(group uint16, m *pb.Message) {
 		box.bytes += queued.size()
 	}
 	box.mu.Unlock()
-	box.wake.raise()
+	box.wake.Raise()
 }
 
 func (p *peer) use() {
@@ -149,10 +139,10 @@ func (p *peer) run(lane Lane) {
 		clear(messages)
 		switch err := h.cfg.Transport.Send(h.ctx, p.id, lane, batch); {
 		case err != nil:
-			h.sleep(h.ctx, h.cfg.Tick/2)
+			syncx.Sleep(h.ctx, h.cfg.Tick/2)
 			box.discard()
 		case more:
-			box.wake.raise()
+			box.wake.Raise()
 		case gather:
 			// The first message after a lull goes at once; under load, many groups share a batch.
 			time.Sleep(h.pause())
@@ -178,7 +168,7 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 		if p.boot.Swap(e.boot) != e.boot {
 			changed = true
 			p.use()
-			p.lanes[LaneControl].wake.raise()
+			p.lanes[LaneControl].wake.Raise()
 		}
 		if changed {
 			h.alarm.Store(true)

@@ -29,7 +29,7 @@ type probeAnswer struct {
 func (p *peer) probe() uint64 {
 	number := p.probes.sent.Load() + 1
 	if !p.probes.wanted.Swap(true) {
-		p.lanes[LaneControl].wake.raise()
+		p.lanes[LaneControl].wake.Raise()
 	}
 	return number
 }
@@ -66,7 +66,7 @@ func (p *peer) noteTerms(m *pb.Message) {
 	}
 	p.probes.answered.Store(answer)
 	if p.probes.wanted.Load() {
-		p.lanes[LaneControl].wake.raise()
+		p.lanes[LaneControl].wake.Raise()
 	}
 	p.host.probed.fire()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // ErrConsumerDiffers reports a name that is taken by a consumer with other settings.
@@ -117,7 +118,7 @@ func (l *Leader) adoptApps() error {
 		if !warned {
 			l.logger.Error("this program lacks an app that the mirror feeds, so the shard stands still: run a program that has the app, or drop it", "apps", missing)
 		}
-		if !sleep(l.ctx, 200*time.Millisecond) {
+		if !syncx.Sleep(l.ctx, 200*time.Millisecond) {
 			return ErrStopped
 		}
 	}
@@ -185,7 +186,7 @@ func (a *appEntry) update(e *entry, fn func(*store.App)) {
 
 // replayApps gives the repos that are already held to each new app.
 func (l *Leader) replayApps() error {
-	for nap := time.Duration(0); sleep(l.ctx, nap); {
+	for nap := time.Duration(0); syncx.Sleep(l.ctx, nap); {
 		var loading []*appEntry
 		l.log.locked(func(_ *store.Header, apps *appSet) {
 			for _, a := range apps.list {

@@ -91,15 +91,3 @@ func (e *Env) suspectLoss(ctx context.Context) error {
 	e.suspectedAt = began
 	return nil
 }
-
-// sleep waits for d, and reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

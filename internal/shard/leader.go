@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Leader runs one shard for as long as one Lead lasts.
@@ -184,7 +185,7 @@ func (l *Leader) abandon(ids []uint64) error {
 
 func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
-	for sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
+	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.log.flushHeader()
 		if err := l.trimLogs(); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // lagTarget is the live lag above which backfill pauses.
@@ -97,7 +98,7 @@ func (p *Pacer) wait(ctx context.Context, class actor.Class, held func() string)
 			p.reason, p.reasonAt = reason, now
 		}
 		p.mu.Unlock()
-		if reason == "" || !sleep(ctx, nap) {
+		if reason == "" || !syncx.Sleep(ctx, nap) {
 			break
 		}
 	}

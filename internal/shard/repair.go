@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -101,7 +102,7 @@ func (j *job) goBack(x *verify.Export, head verify.Commit, state *actor.State) e
 		if err == nil {
 			return j.l.runBulk(j.ctx, j.restore(x, head, root, undo, state))
 		}
-		if !errors.Is(err, errNoWayBack) || time.Now().After(deadline) || !sleep(j.ctx, 200*time.Millisecond) {
+		if !errors.Is(err, errNoWayBack) || time.Now().After(deadline) || !syncx.Sleep(j.ctx, 200*time.Millisecond) {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const never = actor.Time(math.MaxInt64)
@@ -14,7 +15,7 @@ const never = actor.Time(math.MaxInt64)
 // timers knows when to look at the timer rows next. The rows themselves stay on
 // disk, so a million repos in backoff cost no memory.
 type timers struct {
-	wake chan struct{}
+	wake syncx.Signal
 
 	mu    sync.Mutex
 	first actor.Time // no unhandled row is earlier
@@ -26,10 +27,7 @@ func (t *timers) note(at actor.Time) {
 	defer t.mu.Unlock()
 	if at < t.first {
 		t.first = at
-		select {
-		case t.wake <- struct{}{}:
-		default:
-		}
+		t.wake.Raise()
 	}
 }
 
@@ -45,7 +43,7 @@ func (t *timers) take(now actor.Time) (first actor.Time, due bool) {
 
 func (l *Leader) fireTimers() error {
 	const page, coarse = 256, 20 * time.Millisecond
-	for sleep(l.ctx, coarse) {
+	for syncx.Sleep(l.ctx, coarse) {
 		now := actor.At(time.Now())
 		first, due := l.timers.take(now)
 		if !due {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/check"
 )
@@ -91,7 +92,7 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	reconnects := make(chan int, 1)
 	go func() {
 		n := 0
-		for ; following.Err() == nil; check.Sleep(following, 10*time.Millisecond) {
+		for ; following.Err() == nil; syncx.Sleep(following, 10*time.Millisecond) {
 			before := b.judge.Backfilled.Load()
 			if err := b.judge.Follow(following, b.program.addr); following.Err() == nil && before > 0 {
 				if n++; n < 4 {
@@ -121,7 +122,7 @@ func (b *bench) backfill(ctx context.Context) error {
 	before, err := b.program.cpu()
 	b.judge.LastBackfill.Store(began.UnixNano())
 	for err == nil && b.judge.Backfilled.Load() < b.report.Records {
-		if !check.Sleep(ctx, 10*time.Millisecond) || time.Since(time.Unix(0, b.judge.LastBackfill.Load())) > stall {
+		if !syncx.Sleep(ctx, 10*time.Millisecond) || time.Since(time.Unix(0, b.judge.LastBackfill.Load())) > stall {
 			err = errors.Join(ctx.Err(), fmt.Errorf("the backfill stopped at %d of %d records", b.judge.Backfilled.Load(), b.report.Records))
 		}
 	}
@@ -134,7 +135,7 @@ func (b *bench) backfill(ctx context.Context) error {
 	fmt.Fprintf(b.Log, "backfill: %d records at %.0f a second, %.1f µs each\n", b.report.Records, b.report.Backfill, b.report.CPUPerRecord)
 	// Repeats would have made the count too early.
 	b.judge.Fail(b.judge.Converged())
-	check.Sleep(ctx, rest)
+	syncx.Sleep(ctx, rest)
 	return err
 }
 
@@ -151,7 +152,7 @@ func (b *bench) climb(ctx context.Context) error {
 			return err
 		}
 		// This wakes a little before the next rate begins, so that it can be called off.
-		if !check.Sleep(ctx, time.Until(began.Add(b.Each+rest-200*time.Millisecond))) {
+		if !syncx.Sleep(ctx, time.Until(began.Add(b.Each+rest-200*time.Millisecond))) {
 			return ctx.Err()
 		}
 		after, _ := b.program.cpu() // It worked a moment ago.
@@ -192,7 +193,7 @@ func summarize(lags []Lag, since time.Time, commits int) (step Step) {
 func (b *bench) settle(ctx context.Context) (err error) {
 	for busy := time.Now(); time.Since(busy) < stall && ctx.Err() == nil; {
 		backfilled := b.judge.Backfilled.Load()
-		check.Sleep(ctx, time.Second)
+		syncx.Sleep(ctx, time.Second)
 		if len(b.judge.Lags()) > 0 || backfilled != b.judge.Backfilled.Load() {
 			busy = time.Now()
 		} else if err = b.judge.Converged(); err == nil {

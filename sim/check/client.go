@@ -115,13 +115,3 @@ func (c *Client) Clock(ctx context.Context, node string) (time.Time, error) {
 	defer resp.Body.Close()
 	return http.ParseTime(resp.Header.Get("Date"))
 }
-
-// Sleep waits for d, and reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

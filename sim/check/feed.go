@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -117,7 +119,7 @@ func (c *Consumer) Run(ctx context.Context, next int) {
 		if c.Connections() > before {
 			failures = 0
 		} else if failures++; failures%len(urls) == 0 {
-			Sleep(ctx, 50*time.Millisecond)
+			syncx.Sleep(ctx, 50*time.Millisecond)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -43,7 +44,7 @@ func insist(ctx context.Context, read func(context.Context) error) error {
 	defer cancel()
 	for {
 		err := read(ctx)
-		if _, wrong := errors.AsType[wrongAnswer](err); err == nil || wrong || refusal(err) != "" || !Sleep(ctx, 200*time.Millisecond) {
+		if _, wrong := errors.AsType[wrongAnswer](err); err == nil || wrong || refusal(err) != "" || !syncx.Sleep(ctx, 200*time.Millisecond) {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -52,7 +53,7 @@ func wrongf(format string, args ...any) error { return wrongAnswer{fmt.Errorf(fo
 // Run is one client. It reads until ctx ends.
 func (r *Readers) Run(ctx context.Context, rng *rand.Rand) {
 	var changed []sim.Repo
-	for turn := 0; Sleep(ctx, readPause); turn++ {
+	for turn := 0; syncx.Sleep(ctx, readPause); turn++ {
 		if turn%100 == 0 {
 			changed = r.Net.Changed()
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/atmirror/sim/check"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
 
@@ -38,7 +38,7 @@ func (r *run) await(ctx context.Context, patience time.Duration, pending func() 
 		if time.Since(began) > patience {
 			return fmt.Errorf("after %s, %w", time.Since(began).Round(time.Second), err)
 		}
-		if !check.Sleep(ctx, min(time.Second, 20*time.Millisecond+2*time.Since(polled))) {
+		if !syncx.Sleep(ctx, min(time.Second, 20*time.Millisecond+2*time.Since(polled))) {
 			return context.Cause(ctx)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/check"
 	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
@@ -58,7 +59,7 @@ func (r *run) harm(ctx context.Context, s Step) error {
 	}(time.Now())
 	if len(r.opts.Attach) > 0 {
 		r.eventf("left to whoever runs the nodes: %s for %s", s.Do, s.For.D())
-		check.Sleep(ctx, s.For.D())
+		syncx.Sleep(ctx, s.For.D())
 		return context.Cause(ctx)
 	}
 	targets, err := r.targets(s)
@@ -82,7 +83,7 @@ func (r *run) harm(ctx context.Context, s Step) error {
 		return err
 	}
 	if fault.undo != nil && (s.For > 0 || !fault.lasting) {
-		if !check.Sleep(ctx, s.For.D()) {
+		if !syncx.Sleep(ctx, s.For.D()) {
 			return context.Cause(ctx)
 		}
 		r.eventf("%v back after %s", targets, name)

@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/check"
 	"github.com/larkfeed/atmirror/sim/scenario/nodes"
@@ -238,7 +239,7 @@ func (r *run) keepTraffic(ctx context.Context) {
 	}
 	const pace = 100 * time.Millisecond // One repo commits for each.
 	some := sim.Fault{Kind: "commits", Count: int(phases[len(phases)-1].Rate * pace.Seconds()), For: sim.Duration(pace)}
-	for r.net.Inject(some) == nil && check.Sleep(ctx, pace) {
+	for r.net.Inject(some) == nil && syncx.Sleep(ctx, pace) {
 	}
 }
 
@@ -258,7 +259,7 @@ func (r *run) eventf(format string, args ...any) {
 
 // watch samples the nodes' costs and reports progress, until ctx ends.
 func (r *run) watch(ctx context.Context) {
-	for check.Sleep(ctx, 250*time.Millisecond) {
+	for syncx.Sleep(ctx, 250*time.Millisecond) {
 		stats, totals := r.net.Stats(), r.lag.Totals()
 		r.meter.sample(r.nodes, stats.Commits)
 		p := Progress{

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
-	"github.com/larkfeed/atmirror/sim/check"
 )
 
 // Step is one thing that the runner does or waits for. Steps run one after
@@ -103,7 +103,7 @@ func (r *run) steps(ctx context.Context) error {
 		steps = slices.Concat([]Step{{Do: "play"}}, steps)
 	}
 	for _, s := range slices.Concat(steps, []Step{{Do: "await-traffic"}}) {
-		if !check.Sleep(ctx, max(s.After.D(), time.Until(r.traffic.From.Add(s.At.D())))) {
+		if !syncx.Sleep(ctx, max(s.After.D(), time.Until(r.traffic.From.Add(s.At.D())))) {
 			return context.Cause(ctx)
 		}
 		if err := r.do(ctx, s); err != nil {
@@ -179,7 +179,7 @@ func (r *run) chaos(ctx context.Context, s Step) error {
 		}
 		choice := s.Choices[deck[0]]
 		choice.For, choice.Node = around(choice.For), cmp.Or(choice.Node, "any")
-		if !check.Sleep(ctx, around(s.Gap).D()) {
+		if !syncx.Sleep(ctx, around(s.Gap).D()) {
 			return context.Cause(ctx)
 		}
 		err := r.do(ctx, choice)

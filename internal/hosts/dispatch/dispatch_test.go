@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // rows is one shard's wanted rows. It runs on synctest's clock.
@@ -87,24 +88,14 @@ func (r *rows) doneAfter(d time.Duration, host string) int {
 	return r.done[host]
 }
 
-func wait(ctx context.Context, d time.Duration) {
-	if d == 0 {
-		return // Timers that are due at once crash the race detector under synctest.
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}
-
 // fetch is a job that spends these times on its permit, its host and its work.
 func fetch(ctx context.Context, j *Job, backlog, permit, host, work time.Duration) bool {
-	if wait(ctx, permit); ctx.Err() != nil || !j.Admit(backlog) {
+	if syncx.Sleep(ctx, permit); ctx.Err() != nil || !j.Admit(backlog) {
 		return false
 	}
-	wait(ctx, host)
+	syncx.Sleep(ctx, host)
 	j.Returned(true, 0)
-	wait(ctx, work)
+	syncx.Sleep(ctx, work)
 	return true
 }
 

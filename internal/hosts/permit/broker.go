@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // ErrDown means that the host has stopped answering and is being left alone.
@@ -27,7 +28,7 @@ type Broker struct {
 	node    uint64
 	shardOf func(host string) int
 	send    Send
-	kick    chan struct{}
+	kick    syncx.Signal
 
 	mu    sync.Mutex
 	links map[int]*link
@@ -62,7 +63,7 @@ type waiter struct {
 
 // NewBroker returns the broker of a node. It works while Run does.
 func NewBroker(shardOf func(host string) int, send Send) *Broker {
-	return &Broker{node: rand.Uint64() | 1, shardOf: shardOf, send: send, kick: make(chan struct{}, 1), links: map[int]*link{}}
+	return &Broker{node: rand.Uint64() | 1, shardOf: shardOf, send: send, kick: syncx.NewSignal(), links: map[int]*link{}}
 }
 
 // Node identifies this node to brokers and desks.
@@ -145,15 +146,8 @@ func (b *Broker) touchLocked(key lineKey) *line {
 		k.lines[key] = l
 	}
 	k.dirty[key] = l
-	b.wake()
+	b.kick.Raise()
 	return l
-}
-
-func (b *Broker) wake() {
-	select {
-	case b.kick <- struct{}{}:
-	default:
-	}
 }
 
 // Run exchanges messages with the desks until ctx ends.
@@ -240,7 +234,7 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	defer b.wake()
+	defer b.kick.Raise()
 	for shard := range reqs {
 		k, reply := b.links[shard], replies[shard]
 		if reply.Session != k.session || reply.Session == 0 {

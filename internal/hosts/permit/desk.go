@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -30,7 +31,7 @@ type Desk struct {
 	node      uint64
 	essential func(host string) bool
 	origin    time.Time
-	renew     chan struct{}
+	renew     syncx.Signal
 
 	mu       sync.Mutex
 	opens    budget.Time
@@ -66,7 +67,7 @@ type demand struct {
 // grants nothing unless KeepLease runs. essential is as for budget.New.
 func NewDesk(node uint64, essential func(host string) bool) *Desk {
 	d := &Desk{
-		node: node, essential: essential, origin: time.Now().Add(-time.Hour), renew: make(chan struct{}, 1),
+		node: node, essential: essential, origin: time.Now().Add(-time.Hour), renew: syncx.NewSignal(),
 		peers: map[uint64]*peer{}, accounts: map[string]*account{}, wanted: map[*account]struct{}{}, unsaved: map[*account]struct{}{},
 	}
 	d.opens = d.now() + handover
@@ -131,10 +132,7 @@ func (d *Desk) Exchange(req Request) Reply {
 
 	reply := Reply{Node: d.node, Session: p.session, Valid: d.leaseEnd - now, Wait: minPoll}
 	if len(d.wanted) > 0 && reply.Valid < renewLease {
-		select {
-		case d.renew <- struct{}{}:
-		default:
-		}
+		d.renew.Raise()
 	}
 	if now >= d.opens && reply.Valid >= minLease {
 		reply.Wait = maxPoll

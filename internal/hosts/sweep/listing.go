@@ -11,6 +11,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -186,7 +188,7 @@ func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
 			}
 			break
 		}
-		if try == pageTries || errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) || sleep(ctx, firstRetry/4<<try) != nil {
+		if try == pageTries || errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) || !syncx.Sleep(ctx, firstRetry/4<<try) {
 			return nil, err
 		}
 	}

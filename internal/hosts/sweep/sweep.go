@@ -26,6 +26,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -259,18 +260,9 @@ func (h *Host) admit(ctx context.Context) (class priority.Class, gentle bool, er
 		} else if full || gentle {
 			return priority.Backfill, gentle, nil
 		}
-		if err := sleep(ctx, 200*time.Millisecond); err != nil {
-			return 0, false, err
+		if !syncx.Sleep(ctx, 200*time.Millisecond) {
+			return 0, false, context.Cause(ctx)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }
 

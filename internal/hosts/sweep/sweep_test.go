@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // rig is one host, its owner and a mirror, on synctest's clock.
@@ -64,7 +65,7 @@ func (r *rig) own(epoch uint32, saved Saved) {
 	h := NewNode(r.list, r, slog.New(slog.DiscardHandler)).Host("h", epoch, saved)
 	r.host, r.stop = h, func() { cancel(); wg.Wait() }
 	wg.Go(func() {
-		for sleep(ctx, 200*time.Millisecond) == nil {
+		for syncx.Sleep(ctx, 200*time.Millisecond) {
 			h.Tick(ctx, &wg, time.Now(), Outlook{Rate: float64(r.limiter.Limit()), Hosts: 1})
 		}
 	})

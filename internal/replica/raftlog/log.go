@@ -24,6 +24,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
@@ -72,7 +73,7 @@ type write struct {
 type Log struct {
 	opts   Options
 	dir    vfs.File
-	wake   chan struct{}
+	wake   syncx.Signal
 	closed chan struct{}
 
 	bytes   atomic.Int64 // in all segments
@@ -101,7 +102,7 @@ type Log struct {
 func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts:   opts,
-		wake:   make(chan struct{}, 1),
+		wake:   syncx.NewSignal(),
 		closed: make(chan struct{}),
 		groups: map[uint16]*Group{},
 		files:  map[uint32]vfs.File{},
@@ -124,7 +125,7 @@ func (l *Log) Close() {
 	l.mu.Lock()
 	l.closing = true
 	l.mu.Unlock()
-	l.signal()
+	l.wake.Raise()
 	<-l.closed
 	l.closeFiles()
 }
@@ -177,14 +178,7 @@ func (l *Log) enqueue(w write) {
 	l.mu.Lock()
 	l.queue = append(l.queue, w)
 	l.mu.Unlock()
-	l.signal()
-}
-
-func (l *Log) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	l.wake.Raise()
 }
 
 func (l *Log) run() {

@@ -32,7 +32,7 @@ func (l *Log) Trim(limit int64) {
 	l.mu.Lock()
 	l.trimTo = max(limit, 0)
 	l.mu.Unlock()
-	l.signal()
+	l.wake.Raise()
 }
 
 func (l *Log) trim(limit int64) {
