@@ -103,8 +103,9 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 		}
 		b.paused = max(b.paused, replied+firstBackoff)
 	case r.Outcome == Refused:
-		b.refused(now, granted)
-		b.shut.closed = max(b.shut.closed, replied+r.RetryAfter)
+		if b.refused(now, granted); b.shut != nil {
+			b.shut.closed = max(b.shut.closed, replied+r.RetryAfter)
+		}
 	case r.Outcome != Unavailable:
 		b.jitter = max(b.jitter-b.jitter/4096, firstJitter)
 		b.succeeded(now, r, granted)
@@ -113,6 +114,11 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 
 func (b *bucket) refused(now, granted Time) {
 	s := b.shut
+	if l := &b.ledger; s == nil && l.hidden+l.step > 0 && granted < l.start+firstBackoff {
+		// It met the window before this one, and says nothing against this one.
+		l.retreat()
+		return
+	}
 	if s == nil {
 		s = &shutdown{since: now, pace: b.pace, reset: b.ledger.reset}
 		if b.ledger.seen {
@@ -136,7 +142,7 @@ func (b *bucket) nextProbe(now Time) Time {
 	shut := now - s.since
 	if l.seen && l.end > now {
 		// At the end of its window, unless another limiter stands in front.
-		if l.hidden > 0 || l.step > 0 {
+		if l.hidden+l.step > 0 && s.used >= (l.limit-l.hidden-l.step)*9/10 {
 			return min(l.end, now+MaxPause)
 		}
 		return min(l.end, now+min(time.Second+3*shut, MaxPause))

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"container/heap"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -92,7 +93,8 @@ type world struct {
 	latency  time.Duration
 	urgent   bool
 	dead     bool
-	stalled  bool // the mirror is too busy to ask
+	slowNo   time.Duration // extra time that a refusal takes
+	stalled  bool          // the mirror is too busy to ask
 
 	sent, ok, refused int
 }
@@ -144,7 +146,7 @@ func (w *world) send(route Route, ticket Ticket) {
 		}
 		back := w.latency + w.upTo(w.latency/4+1)
 		if r.Outcome == Refused {
-			back = min(back, 40*ms) // A refusal takes no work.
+			back = min(back, 40*ms) + w.slowNo // A refusal takes no work.
 		}
 		r.Took, r.Age = w.now+back-sent, w.upTo(20*time.Millisecond)
 		w.after(back+r.Age, func() { w.host.Observe(w.now, r) })
@@ -226,6 +228,14 @@ func TestAFallingLimitLeavesNoLastingCaution(t *testing.T) {
 	w.run(560 * time.Second)
 	assert.Greater(t, w.ok, 1120*98/100)
 	assert.Zero(t, w.refused)
+}
+
+func TestARefusalHeardLateDoesNotShutTheNextWindow(t *testing.T) {
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second, advertise: 2}})
+	w.run(15 * time.Second)
+	w.slowNo = 600 * ms
+	w.check(t, 5*time.Minute, 50)
+	assert.Zero(t, w.host.Save(w.now).Buckets[General].Ceiling, "the limit was taken for one that only pacing suits")
 }
 
 func TestTellsSharedLimitsFromSeparateOnes(t *testing.T) {
@@ -313,6 +323,37 @@ func TestADeadHostIsProbedRarelyButFoundAgain(t *testing.T) {
 	w.dead = false
 	w.run(maxDownPause)
 	w.check(t, time.Minute, 50)
+}
+
+func TestNoRepliesCanStallAHostForGood(t *testing.T) {
+	for seed := range uint64(300) {
+		w := newWorld(seed, 40*ms, map[Route]*limiter{})
+		pick := func(values ...string) []string { return []string{values[w.rng.IntN(len(values))]} }
+		for range 200 {
+			route := Route(w.rng.IntN(NumRoutes))
+			start := w.now
+			for w.host.Ready(w.now, route, false) > w.now {
+				w.now += 100*ms + (w.now-start)/16
+				require.Less(t, w.now-start, 3*MaxPause, "seed %d", seed)
+			}
+			r := Report{Ticket: w.host.Take(w.now, route), Route: route, Outcome: Outcome(w.rng.IntN(int(Answered) + 1)), Took: w.upTo(time.Second)}
+			if w.rng.IntN(3) > 0 {
+				r.Headers = ParseHeaders(http.Header{
+					"Ratelimit-Limit": pick("1", "100", "100", "1000000000"), "Ratelimit-Remaining": pick("0", "1", "50", "-1"),
+					"Ratelimit-Reset": pick("", "0", "5", "1000000000", "99999999999"), "Ratelimit-Policy": pick("", "1;w=1", "1;w=60", "1;w=99999999"),
+					"Retry-After": pick("", "", "1", "99999999"),
+				}, hostEpoch.Add(w.now))
+			}
+			w.now += r.Took
+			w.host.Observe(w.now, r)
+			require.False(t, math.IsNaN(w.host.Rate(route)) || math.IsInf(w.host.Rate(route), 0), "seed %d", seed)
+			if w.rng.IntN(50) == 0 {
+				next := New(0, false)
+				next.Restore(w.now, w.host.Save(w.now))
+				w.host = next
+			}
+		}
+	}
 }
 
 func TestParseHeaders(t *testing.T) {

@@ -73,6 +73,12 @@ func (l *ledger) retest() {
 	}
 }
 
+// retreat undoes the last two tests, as the later may have begun before the
+// earlier was known to have failed.
+func (l *ledger) retreat() {
+	l.hidden, l.step, l.untested = min(l.hidden+l.step+l.step/2, l.limit-1), 0, 0
+}
+
 // ready is when a request may go, if no reply arrives meanwhile.
 func (l *ledger) ready(now Time, outstanding int, urgent bool) Time {
 	if l.limit == 0 {
