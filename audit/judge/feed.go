@@ -1,0 +1,79 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/larkfeed/atmirror/audit/record"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// checkFeed replays what a consumer received. Within a connection each change must start where the repo's last one
+// ended. So must the first after a reconnection with a cursor; without one it may start earlier, but never later.
+func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
+	held := make([]sim.Rev, len(j.rec.Repos))
+	excuses := len(epochs) - 1 // each restore voids the cursor once
+	for n, conn := range feed.Conns {
+		j.Checked["feed connections"]++
+		if conn.Fresh {
+			clear(held)
+			excuses--
+		}
+		restored := conn.Error == "InvalidCursor" && !epochs[0].holds(conn.Ended) && excuses > 0
+		// Until the drop that the consumer asked for is done, it is documented to be told that its cursor lapsed.
+		dropping := conn.Error == "CursorLapsed" && conn.Fresh
+		if dropping {
+			excuses++
+		}
+		if conn.Error != "" && conn.Error != "Unavailable" && !restored && !dropping {
+			j.violate(FeedEnded, conn.Ended, "%s on %s: %s", feed.Name, j.rec.Nodes[conn.Node], conn.Error)
+		}
+		end := len(feed.Changes)
+		if n+1 < len(feed.Conns) {
+			end = feed.Conns[n+1].First
+		}
+		here := map[int32]sim.Rev{}
+		for _, change := range feed.Changes[conn.First:end] {
+			want, met := here[change.Repo]
+			if !met {
+				want = held[change.Repo]
+			}
+			if repeat := feed.ByAck && !met && change.Since < want; change.Since != want && !repeat {
+				j.violate(FeedChain, change.At, "%s on %s: %s goes from %q to %s, but the consumer holds %q",
+					feed.Name, j.rec.Nodes[conn.Node], j.rec.Repos[change.Repo].DID, change.Since, change.Rev, want)
+			}
+			j.checkChange(feed, change)
+			if here[change.Repo] = change.Rev; !change.Undone {
+				held[change.Repo] = change.Rev
+			}
+		}
+	}
+	for r, repo := range j.rec.Repos {
+		if last := repo.Revs[len(repo.Revs)-1].Rev; held[r] != last {
+			j.violate(Unsettled, j.rec.Quiet, "%s: %s ends at %q, not %s", feed.Name, repo.DID, held[r], last)
+		}
+	}
+}
+
+func (j *judge) checkChange(feed *record.Feed, change record.Change) {
+	j.Checked["feed changes"]++
+	repo := &j.rec.Repos[change.Repo]
+	from, fromOK := j.find(change.Repo, change.Since)
+	to, toOK := j.find(change.Repo, change.Rev)
+	var rule Rule
+	switch {
+	case !fromOK || !toOK:
+		rule = Invented
+	case to <= from || change.Commit && to != from+1:
+		rule = FeedChain
+	case feed.Detail != "heads" && change.Delta != repo.Revs[to].Digest-j.state(change.Repo, from).Digest:
+		rule = WrongState
+	default:
+		// Right, but not one by one: sound commits came as one difference.
+		if feed.Detail == "heads" && !change.Commit && from >= 0 &&
+			!slices.ContainsFunc(repo.Revs[from+1:to+1], func(r record.Revision) bool { return r.Damaged }) {
+			j.window(change.At).Folded += to - from
+		}
+		return
+	}
+	j.violate(rule, change.At, "%s: %s from %q to %q (a commit: %t)", feed.Name, repo.DID, change.Since, change.Rev, change.Commit)
+}

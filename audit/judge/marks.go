@@ -1,0 +1,46 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/audit/record"
+)
+
+// Mark opens a window of the run, which lasts until the next.
+type Mark struct {
+	At      record.Time
+	Name    string
+	MaxLag  time.Duration // zero where none is promised
+	Restore bool          // the cluster is down, and will return from a backup
+}
+
+// ParseMarks reads lines such as "1799153000.25 5s one node is killed": a Unix time, then the lag that is promised,
+// "-" for none, or "restore", then a name.
+func ParseMarks(text string) ([]Mark, error) {
+	var marks []Mark
+	for n, line := range strings.Split(text, "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		if len(fields) < 3 {
+			return nil, fmt.Errorf("line %d: want a time, a lag and a name", n+1)
+		}
+		seconds, err := strconv.ParseFloat(fields[0], 64)
+		mark := Mark{At: record.Time(seconds * 1e9), Name: strings.Join(fields[2:], " "), Restore: fields[1] == "restore"}
+		if err == nil && fields[1] != "-" && !mark.Restore {
+			mark.MaxLag, err = time.ParseDuration(fields[1])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", n+1, err)
+		}
+		marks = append(marks, mark)
+	}
+	slices.SortStableFunc(marks, func(a, b Mark) int { return cmp.Compare(a.At, b.At) })
+	return marks, nil
+}

@@ -1,0 +1,121 @@
+package record
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim"
+)
+
+const (
+	finalExports = 200 // a node
+	keysAtOnce   = 5000
+)
+
+// settle waits until every consumer holds every repo's last revision, or the time is up.
+func (r *recorder) settle(ctx context.Context, consumers []*consumer) {
+	behind := func(c *consumer) bool {
+		for i := range c.held {
+			if sim.Rev(c.held[i].Load()) != r.net.Repo(i).State().Rev {
+				return true
+			}
+		}
+		return false
+	}
+	for now().Sub(r.rec.Quiet) < r.cfg.Settle && sleep(ctx, 250*time.Millisecond) {
+		if !slices.ContainsFunc(consumers, behind) {
+			r.rec.Settled = now()
+			slog.Info("the mirror has caught up")
+			return
+		}
+	}
+}
+
+// readFinalState asks every node that is up for all repos, the counts in Totals, and some exports.
+func (r *recorder) readFinalState(ctx context.Context) {
+	r.rec.Finishers = r.readyNodes(ctx)
+	keys := slices.Sorted(maps.Keys(r.rec.Totals))
+	active := r.net.Active()
+	var wg sync.WaitGroup
+	for i, node := range r.rec.Finishers {
+		wg.Go(func() { r.list(ctx, node) })
+		wg.Go(func() {
+			for batch := range slices.Chunk(keys, keysAtOnce) {
+				r.tally(ctx, node, batch)
+			}
+		})
+		wg.Go(func() {
+			for n := range finalExports / 2 {
+				busy := active[(n*len(r.rec.Finishers)+i)%len(active)]
+				r.read(ctx, node, Read{Kind: Export, Repo: int32(busy.Index), Final: true})
+				r.read(ctx, node, Read{Kind: Export, Repo: int32(rand.IntN(r.net.NumRepos())), Final: true})
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func (r *recorder) list(ctx context.Context, node int) {
+	for cursor := ""; ; {
+		var page struct {
+			Cursor string
+			Repos  []struct {
+				DID, Rev string
+				Active   bool
+			}
+		}
+		var reads []Read
+		call, ok := r.call(ctx, node, func() error {
+			route := "/xrpc/com.atproto.sync.listRepos?limit=1000&cursor=" + url.QueryEscape(cursor)
+			if err := r.sendJSON(ctx, node, http.MethodGet, route, nil, &page); err != nil {
+				return err
+			}
+			for _, row := range page.Repos {
+				repo, known := r.net.Lookup(row.DID)
+				rev, ok := sim.ParseRev(row.Rev)
+				if !known || !ok || !row.Active {
+					return malformed("listRepos has %+v", row)
+				}
+				reads = append(reads, Read{Kind: Listing, Repo: int32(repo.Index), Rev: rev, Final: true})
+			}
+			return nil
+		})
+		for i := range reads {
+			reads[i].Call = call
+		}
+		r.note(func(rec *Record) { rec.Reads = append(rec.Reads, reads...) })
+		if cursor = page.Cursor; !ok || cursor == "" {
+			return
+		}
+	}
+}
+
+func (r *recorder) tally(ctx context.Context, node int, keys []string) {
+	var req countsRequest
+	for _, key := range keys {
+		switch what, name, _ := strings.Cut(key, " "); what {
+		case "followers":
+			req.Accounts = append(req.Accounts, name)
+		case "records":
+			req.Collections = append(req.Collections, name)
+		default:
+			req.Posts = append(req.Posts, name)
+		}
+	}
+	_, counts := r.counts(ctx, node, req)
+	r.note(func(rec *Record) {
+		for _, key := range keys {
+			if n, ok := counts[key]; ok {
+				rec.Tallies = append(rec.Tallies, Tally{node, key, n})
+			}
+		}
+	})
+}

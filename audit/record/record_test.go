@@ -1,0 +1,94 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/wire"
+)
+
+// hostAsNode returns a recorder whose one node is the network's own host, which is right by definition.
+func hostAsNode(t *testing.T) *recorder {
+	network, err := sim.Start(t.Context(), sim.Config{Seed: 1, Repos: sim.ReposConfig{Count: 5, MaxRecords: 200}, Hosts: []sim.HostGroup{{}}})
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	node := strings.TrimPrefix(network.Hosts()[0].URL, "http://")
+	return &recorder{cfg: Config{Nodes: []string{node}}, net: network, client: &http.Client{}}
+}
+
+func TestExportsAgreeWithTheTruth(t *testing.T) {
+	r := hostAsNode(t)
+	r.read(t.Context(), 0, Read{Kind: Export, Repo: 2})
+	for range 20 {
+		require.NoError(t, r.net.Inject(sim.Fault{Kind: "big-commit", Repo: "2"}))
+		r.read(t.Context(), 0, Read{Kind: Export, Repo: 2})
+	}
+	r.writeTruth()
+	require.Empty(t, r.rec.Failures)
+	require.Len(t, r.rec.Repos[2].Revs, 21)
+	for i, want := range r.rec.Repos[2].Revs {
+		require.Equal(t, want.Rev, r.rec.Reads[i].Rev)
+		require.Equal(t, want.Digest, r.rec.Reads[i].Digest)
+	}
+}
+
+func TestDamagedExportsAreRefused(t *testing.T) {
+	r := hostAsNode(t)
+	did := r.net.Repo(0).DID()
+	car, err := r.send(t.Context(), 0, http.MethodGet, "/xrpc/com.atproto.sync.getRepo?did="+did, nil)
+	require.NoError(t, err)
+	_, _, err = readExport(t.Context(), car, r.net.Repo(1).DID())
+	require.Error(t, err, "another repo's")
+	for n := range len(car) {
+		if n > 2000 && n < len(car)-2000 {
+			continue // the ends have every kind of block, and the cuts between them
+		}
+		_, _, err = readExport(t.Context(), car[:n], did)
+		require.Error(t, err, "cut at %d", n)
+	}
+	car[len(car)-1]++
+	_, _, err = readExport(t.Context(), car, did)
+	require.Error(t, err, "a changed byte")
+}
+
+func TestMessages(t *testing.T) {
+	r := hostAsNode(t)
+	id := wire.Sum([]byte("\xa1\x61a\x01")).String() // {"a": 1}
+	create := func(path string, n int) string {
+		return fmt.Sprintf(`{"action":"create","path":%q,"cid":%q,"record":{"a":%d}}`, path, id, n)
+	}
+	part := func(repo int, more bool, ops string) string {
+		return fmt.Sprintf(`{"kind":"snapshot","status":"active","rev":"3jzfcijpj2z2a","did":%q,"more":%t,"ops":[%s]}`, r.net.Repo(repo).DID(), more, ops)
+	}
+	take := func(parts ...string) (*consumer, error) {
+		var m message
+		require.NoError(t, json.Unmarshal([]byte(`{"cursor":"c","changes":[`+strings.Join(parts, ",")+`]}`), &m))
+		c := r.newConsumer(Feed{Detail: "full"}, 0, 0)
+		c.ops = hashOneIn - 1
+		return c, c.take(&m, 1)
+	}
+
+	c, err := take(part(0, true, create("x/1", 1)), part(0, false, create("x/2", 1)))
+	require.NoError(t, err)
+	require.Len(t, c.feed.Changes, 1)
+	require.Equal(t, DigestOf("x/1", id)+DigestOf("x/2", id), c.feed.Changes[0].Delta)
+
+	for want, parts := range map[string][]string{
+		"a cursor inside":   {part(0, true, "")},
+		"between the parts": {part(0, true, ""), part(1, false, "")},
+		"out of order":      {part(0, true, create("x/1", 1)), part(0, false, create("x/1", 1))},
+		"hashes to":         {part(0, false, create("x/1", 2))},
+		"record and old":    {part(0, false, `{"action":"delete","path":"x/1","prev":"b"}`)},
+		"cid and prev":      {part(0, false, `{"action":"delete","path":"x/1"}`)},
+		`kind "purge"`:      {strings.Replace(part(0, false, ""), "snapshot", "purge", 1)},
+	} {
+		_, err := take(parts...)
+		require.ErrorContains(t, err, want)
+	}
+}

@@ -1,0 +1,136 @@
+package record
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// Config describes a run.
+type Config struct {
+	Network  sim.Config
+	Nodes    []string // HTTP addresses, as host:port
+	Password string
+	Late     time.Duration   // how long into the traffic the third consumer starts
+	Settle   time.Duration   // how long the mirror may take to match a quiet network
+	Stop     <-chan struct{} // closing it ends the traffic early
+}
+
+type recorder struct {
+	cfg    Config
+	net    *sim.Network
+	client *http.Client
+
+	// What a feed delivered last. Readers ask for it at once, which is when a stale answer would show.
+	recent atomic.Pointer[Path]
+
+	mu  sync.Mutex
+	rec Record
+}
+
+// Run serves the network, waits for a node to be ready, plays the traffic, and returns once the mirror has caught up
+// or run out of time. Faults of nodes are somebody else's job.
+func Run(ctx context.Context, cfg Config) (*Record, error) {
+	network, err := sim.Start(ctx, cfg.Network)
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	r := &recorder{cfg: cfg, net: network, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
+	r.rec = Record{Nodes: cfg.Nodes, Seed: cfg.Network.Seed}
+	slog.Info("waiting for a node", "relay", network.RelayURL(), "plc", network.DirectoryURL(), "allow-net", network.AllowNet())
+	for len(r.readyNodes(ctx)) == 0 || network.Stats().Consumers == 0 {
+		if !sleep(ctx, 100*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
+
+	clients, stopClients := context.WithCancel(ctx)
+	defer stopClients()
+	var wg sync.WaitGroup
+	consumers := []*consumer{
+		r.newConsumer(Feed{Name: "audit-heads", Detail: "heads"}, 0, 0),
+		r.newConsumer(Feed{Name: "audit-moving", Detail: "full"}, 0, 4*time.Second),
+		r.newConsumer(Feed{Name: "audit-late", Detail: "ops", ByAck: true}, cfg.Late, 15*time.Second),
+	}
+	for i, c := range consumers {
+		wg.Go(func() { c.follow(clients, 2*i) })
+	}
+	for node := range cfg.Nodes {
+		r.startReaders(clients, &wg, node)
+	}
+	wg.Go(func() { r.logProgress(clients, consumers) })
+
+	err = r.play(ctx)
+	if err == nil {
+		r.settle(ctx, consumers)
+	}
+	stopClients()
+	wg.Wait()
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range consumers {
+		r.rec.Feeds = append(r.rec.Feeds, c.feed)
+	}
+	r.writeTruth()
+	r.readFinalState(ctx)
+	r.writeLogs()
+	return &r.rec, ctx.Err()
+}
+
+// play runs the traffic. Then it raises the hosts' limits, which were set to make the backfill last.
+func (r *recorder) play(ctx context.Context) error {
+	traffic, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-r.cfg.Stop:
+			stop()
+		case <-traffic.Done():
+		}
+	}()
+	r.rec.Began = now()
+	slog.Info("traffic begins")
+	if err := r.net.Play(traffic); err != nil && (traffic.Err() == nil || ctx.Err() != nil) {
+		return fmt.Errorf("playing the traffic: %w", err)
+	}
+	r.rec.Quiet = now()
+	slog.Info("traffic has ended")
+	return r.net.Inject(sim.Fault{Kind: "limits", Host: "all", Limits: sim.Limits{Limit: 100_000, Window: sim.Duration(5 * time.Second)}})
+}
+
+func (r *recorder) logProgress(ctx context.Context, consumers []*consumer) {
+	for sleep(ctx, 5*time.Second) {
+		stats := r.net.Stats()
+		args := []any{"commits", stats.Commits, "frame_bytes", stats.FrameBytes / max(stats.Frames, 1), "late", stats.MaxLate,
+			"dropped_nodes", stats.SlowDrops, "exported", stats.LoadedRepos, "refused", stats.Refused}
+		for _, c := range consumers {
+			args = append(args, c.feed.Name, c.received.Load())
+		}
+		slog.Info("progress", args...)
+	}
+}
+
+// note changes the record under its lock.
+func (r *recorder) note(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.rec)
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}

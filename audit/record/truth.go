@@ -1,0 +1,131 @@
+package record
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// One post or account in this many, by hash, has its final counts checked.
+const subjectOneIn = 32
+
+var subjectCounts = map[string]string{"app.bsky.feed.like": "likes ", "app.bsky.feed.repost": "reposts ", "app.bsky.graph.follow": "followers "}
+
+// writeTruth copies the network's history into the record. The traffic and the clients have ended.
+func (r *recorder) writeTruth() {
+	asked := map[Path]bool{}
+	for _, read := range r.rec.Reads {
+		if read.Kind == GetRecord {
+			asked[Path{read.Repo, read.Path}] = true
+		}
+	}
+	r.rec.Repos = make([]Repo, r.net.NumRepos())
+	r.rec.Paths, r.rec.Totals = map[Path][]Version{}, map[string]int64{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range r.rec.Repos {
+		group.Go(func() error {
+			repo := r.net.Repo(i)
+			paths, totals := map[Path][]Version{}, finalTotals(repo)
+			r.rec.Repos[i] = history(repo, asked, paths)
+			r.note(func(rec *Record) {
+				for path, versions := range paths {
+					rec.Paths[path] = versions
+				}
+				for key, n := range totals {
+					rec.Totals[key] += n
+				}
+			})
+			return nil
+		})
+	}
+	group.Wait() //nolint:errcheck // none fails
+}
+
+// history returns a repo's revisions, and adds to paths the versions of those that were asked for.
+func history(repo sim.Repo, asked map[Path]bool, paths map[Path][]Version) Repo {
+	var state Revision
+	move := func(path, cid string, by int32) Digest {
+		collection, _, _ := strings.Cut(path, "/")
+		if i := slices.Index(Collections[:], collection); i >= 0 && cid != "" {
+			state.Counts[i] += by
+		}
+		digest := DigestOf(path, cid)
+		state.Digest += Digest(by) * digest
+		return digest
+	}
+	put := func(path, cid string) {
+		digest := move(path, cid, 1)
+		if key := (Path{int32(repo.Index), path}); asked[key] {
+			paths[key] = append(paths[key], Version{state.Rev, digest})
+		}
+	}
+
+	state.Rev, _ = repo.Base()
+	records, _ := repo.Records(state.Rev)
+	for record := range records {
+		put(string(record.Path), record.CID.String())
+	}
+	truth := Repo{DID: repo.DID(), Revs: []Revision{state}}
+	if at := repo.LoadedAt(); !at.IsZero() {
+		truth.Exported = Time(at.UnixNano())
+	}
+	for _, event := range repo.History(0) {
+		if event.Kind != sim.EventCommit {
+			continue
+		}
+		state.Rev, state.At, state.Damaged = event.Rev, Time(event.At.UnixNano()), event.Damage != ""
+		for _, op := range event.Ops {
+			move(op.Path, cidText(op.Prev), -1)
+			put(op.Path, cidText(op.CID))
+		}
+		truth.Revs = append(truth.Revs, state)
+	}
+	return truth
+}
+
+func cidText(cid sim.CID) string {
+	if cid.IsZero() {
+		return ""
+	}
+	return cid.String()
+}
+
+// finalTotals returns what a repo adds to the counts at the end. A subject that it named only at the start is there with zero.
+func finalTotals(repo sim.Repo) map[string]int64 {
+	totals := map[string]int64{}
+	add := func(rev sim.Rev, n int64) {
+		records, _ := repo.Records(rev)
+		for record := range records {
+			totals["records "+record.Collection] += n
+			if what, ok := subjectCounts[record.Collection]; ok && xxhash.Sum64(record.Subject)%subjectOneIn == 0 {
+				totals[what+string(record.Subject)] += n
+			}
+		}
+	}
+	last := repo.State().Rev
+	if first, _ := repo.Base(); first != last {
+		add(first, 0)
+	}
+	add(last, 1)
+	return totals
+}
+
+func (r *recorder) writeLogs() {
+	add := func(name string, limits sim.Limits, requests []sim.Request) {
+		r.rec.Servers = append(r.rec.Servers, Server{name, limits.Limit, limits.Window.D(), requests})
+	}
+	for _, host := range r.net.Hosts() {
+		add(host.URL, host.LimitHistory()[0].Limits, host.Requests())
+	}
+	add("the directory", r.cfg.Network.Directory.Limits, r.net.DirectoryRequests())
+	r.rec.Stats, r.rec.Faults = r.net.Stats(), map[string]int64{}
+	for _, report := range r.net.Faults()[:len(r.cfg.Network.Faults)] {
+		r.rec.Faults[report.Fault.Kind] += report.Fired
+	}
+}
