@@ -30,7 +30,7 @@ func sized(seed uint64, repos, records int) sim.Config {
 }
 
 // trio grows the world to three nodes, each with every shard.
-func (w *world) trio() []*world {
+func (w *world) trio(configure ...func(*Config)) []*world {
 	var addrs []string
 	for range 3 {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -43,6 +43,9 @@ func (w *world) trio() []*world {
 		node.start(func(c *Config) {
 			if c.PeerListen, c.Join, c.Secret = addrs[i], addrs[:1], "a secret for three nodes"; i > 0 {
 				c.Dir = w.t.TempDir()
+			}
+			for _, fn := range configure {
+				fn(c)
 			}
 		})
 	}

@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// docs/field-faults.md lists these with the tests in other packages.
+
+func TestAHostThatTheRelayDoesNotHearIsPolled(t *testing.T) {
+	network := small(30, 30)
+	network.Relay.ListedShare = 0.3
+	network.Hosts = []sim.HostGroup{{Count: 2}}
+	network.Traffic = traffic(50, time.Second)
+	network.Faults = []sim.Fault{{Kind: "host-mute", Host: "0", Early: true}, {Kind: "host-no-latest-commit", Host: "all", Early: true}}
+	w := newWorld(t, network)
+	w.converge()
+	require.NoError(t, w.net.Play(t.Context()))
+	w.converge()
+	w.audit()
+	require.Positive(t, w.node.Stats().Repairs)
+}
+
+func TestADeletionPassesAnyCollectionFilter(t *testing.T) {
+	w := newWorld(t, small(31, 3), func(c *Config) {
+		c.Collections = []string{"app.test.none"}
+		c.Apps = []app.Config{{Name: "ledger", App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+			b.Add([]byte(c.Kind.String()+" "+c.Status), 1)
+			return nil
+		})}}
+	})
+	w.converge()
+	require.NoError(t, errors.Join(w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}), w.net.Inject(sim.Fault{Kind: "takedown", Repo: "1"})))
+	w.converge()
+	require.Equal(t, []int64{1, 1}, w.sums("purge deleted", "status takendown"))
+}

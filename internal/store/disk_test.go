@@ -1,0 +1,64 @@
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// disk is one shard of a store in memory. Its last byte makes key.end carry.
+type disk struct {
+	View
+	t   testing.TB
+	db  *pebble.DB
+	rng *rand.Rand
+}
+
+func newDisk(t testing.TB, seed uint64) *disk {
+	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), CacheBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	return &disk{View{0x01ff, db}, t, db, rand.New(rand.NewPCG(seed, 0))}
+}
+
+func eachSeed(t *testing.T, seeds uint64, fn func(*testing.T, *disk)) {
+	t.Parallel()
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { fn(t, newDisk(t, seed)) })
+	}
+}
+
+// apply does what a replica does with an entry.
+func (d *disk) apply(all ...*Writes) {
+	for _, w := range all {
+		b := d.db.NewBatch()
+		require.NoError(d.t, b.SetRepr(append([]byte{}, w.Repr()...)))
+		require.NoError(d.t, b.Commit(pebble.NoSync))
+	}
+}
+
+func (d *disk) write(fn func(*Writes)) {
+	w := d.Shard.NewWrites()
+	fn(w)
+	d.apply(w)
+}
+
+// count returns how many rows have a tag.
+func (d *disk) count(tag byte) (n int) {
+	require.NoError(d.t, d.scan(d.Shard.key(tag), nil, func([]byte, *pebble.Iterator) error { n++; return nil }))
+	return n
+}
+
+// text returns up to n pieces of an alphabet.
+func (d *disk) text(n int, alphabet ...string) []byte {
+	out := []byte{}
+	for range d.rng.IntN(n + 1) {
+		out = append(out, alphabet[d.rng.IntN(len(alphabet))]...)
+	}
+	return out
+}
