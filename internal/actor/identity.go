@@ -103,6 +103,9 @@ func (r *Repo) Exported(w World, seq int64, id Identity) {
 	switch {
 	case r.ignores(w) || seq <= r.DirectorySeq:
 	case r.Rev == 0 && r.Origin != Resolved:
+		if r.Origin == Exported && w.DirectoryRead && id.Key != r.Key {
+			r.Announced(w) // A directory that was replaced is read from its start, retired keys included.
+		}
 		r.DirectorySeq, r.Origin = seq, Exported
 		r.adopt(id)
 		r.Review = r.Inbox > 0

@@ -400,3 +400,18 @@ func TestAnUntrackedRepoIgnoresEverything(t *testing.T) {
 	g.run(time.Minute)
 	g.inStep()
 }
+
+func TestAnExportThatIsReadAgainRevivesNoRetiredKey(t *testing.T) {
+	g := newRig(t)
+	retired, stolen := g.truth.id, g.truth.head()
+	g.truth.rotate()
+	g.w.DirectoryRead = true
+	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
+	g.do(func() { g.Exported(g.w, 2, retired) })
+	g.export = &stolen
+	g.sweep(1)
+	g.told()
+	g.export = nil
+	g.sweep(5)
+	g.inStep()
+}

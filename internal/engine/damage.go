@@ -188,7 +188,9 @@ func (n *Node) treatReports() {
 				err = n.treat(who, try == 3)
 			}
 			if err == nil || !n.cluster.Holds(who.Shard) {
-				d.suspects.Delete(who)
+				if d.suspects.Delete(who); err != nil {
+					d.badRows.Delete(who.Shard)
+				}
 				continue
 			}
 			n.cfg.Logger.Warn("damage could not be dealt with yet", "shard", who.Shard, "did", who.DID, "err", err)
@@ -212,6 +214,10 @@ var errUnsettled = errors.New("the replicas checked different revisions")
 func (n *Node) treat(who suspect, last bool) error {
 	ctx, cancel := context.WithTimeout(n.ctx, 10*time.Minute)
 	defer cancel()
+	if status, _ := n.cluster.Replicas().Status(uint16(who.Shard)); status.Installing {
+		n.doctor.badRows.Delete(who.Shard)
+		return nil // The report is about data that has since been discarded.
+	}
 	findings := n.doctor.examine.CallNodes(ctx, who)
 	own := findings[n.cluster.Name()]
 	if errors.Is(own.Err, store.ErrCorrupt) {
@@ -258,6 +264,7 @@ func (n *Node) rebuild(ctx context.Context, s int, why string) error {
 	d.rebuilt[s] = rebuild{time.Now(), min(max(4*last.gap, 5*time.Second), 6*time.Hour)}
 	d.rebuilds.Add(1)
 	d.badRows.Delete(s)
+	n.scrubber.hurry.Store(s, none{})
 	return nil
 }
 

@@ -334,6 +334,38 @@ func TestALoneNodeRepairsAFlippedByte(t *testing.T) {
 	require.Equal(t, w.node.Stats().Scrub.Marked, w.net.Stats().Exports-8, "only what was damaged is fetched")
 }
 
+// An app's rows cannot be fetched again.
+func TestALoneNodeSaysWhatItCannotRepair(t *testing.T) {
+	w := newWorld(t, sized(29, 8, 1000), quiet)
+	w.converge()
+	w.flip(".sst")
+	w.start(scrubbing)
+	w.eventually(func() error {
+		if len(w.node.Stats().Scrub.Damage) == 0 {
+			return errors.New("no damage is reported")
+		}
+		return nil
+	})
+	answered := 0
+	for _, repo := range w.repos() {
+		want := truth(t, repo, atp.Rev(repo.State().Rev))
+		var keys []Key
+		for path := range want {
+			keys = append(keys, Key{repo.DID(), []byte(path)})
+		}
+		values, err := w.node.Reader("ledger").Get(t.Context(), keys)
+		if err != nil {
+			require.ErrorIs(t, err, store.ErrCorrupt)
+			continue
+		}
+		for i, k := range keys {
+			require.Equal(t, want[string(k.Key)], atp.CID(values[i]).String())
+		}
+		answered++
+	}
+	require.Positive(t, answered, "the rest of the mirror goes on")
+}
+
 // A difference from a wrong copy would be wrong too, so a gap that meets damage
 // stops the repo until the operator accepts the loss.
 func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {

@@ -137,15 +137,15 @@ func (n *Node) scrubRepos(v store.View, p *store.Scrub) (quiet []string, err err
 }
 
 // rest pays for the work done since the last rest, once there is enough of it.
+// It does not yield, since the snapshot in hand keeps deleted data on the disk.
 func (n *Node) rest() error {
 	worked := time.Since(n.scrubber.rested)
 	if worked < 5*time.Millisecond {
 		return n.ctx.Err()
 	}
 	syncx.Sleep(n.ctx, min(scrubRest*worked, time.Second))
-	err := n.yield()
 	n.scrubber.rested = time.Now()
-	return err
+	return n.ctx.Err()
 }
 
 // yield waits while live work or this node's disk is under strain.

@@ -1,8 +1,14 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,4 +46,19 @@ func TestADeletionPassesAnyCollectionFilter(t *testing.T) {
 	require.NoError(t, errors.Join(w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}), w.net.Inject(sim.Fault{Kind: "takedown", Repo: "1"})))
 	w.converge()
 	require.Equal(t, []int64{1, 1}, w.sums("purge deleted", "status takendown"))
+}
+
+func TestEveryTestNamedForAFieldFaultExists(t *testing.T) {
+	page, err := os.ReadFile("../../docs/field-faults.md")
+	require.NoError(t, err)
+	named := regexp.MustCompile("`([a-z/]+)\\.((?:Test|Benchmark)\\w+)`").FindAllSubmatch(page, -1)
+	require.NotEmpty(t, named)
+	for _, match := range named {
+		files, err := filepath.Glob(filepath.Join("..", string(match[1]), "*_test.go"))
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(files, func(file string) bool {
+			source, err := os.ReadFile(file)
+			return err == nil && bytes.Contains(source, fmt.Appendf(nil, "func %s(", match[2]))
+		}), "%s", match[0])
+	}
 }

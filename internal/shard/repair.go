@@ -173,35 +173,42 @@ func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 	}
 }
 
-// undone passes fn the entries under root with undo applied. The records that
-// the host has replaced can only come from our own copy.
+// undone passes fn the entries under root with undo applied. A record that the
+// host has replaced comes from our own copy, or with luck from among x's blocks.
 func (l *Leader) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, fn func(atp.Entry) error) error {
-	paths := slices.Sorted(maps.Keys(undo))
+	own := func(path string) atp.Entry {
+		e, _ := l.view.Record(base.Copy, path, nil) // Its CID is computed from its bytes.
+		return e
+	}
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(undo)), func(path string) bool { return undo[path].IsZero() })
+	notOurs := map[string]atp.Entry{}
+	for _, path := range paths {
+		if own(path).CID == undo[path] {
+			continue
+		}
+		record, err := x.Block(undo[path])
+		if mirrored := l.kept(path, atp.Record{}) != nil; err != nil && mirrored && !base.Forced {
+			return fmt.Errorf("%w: %s", errRecordLost, path)
+		}
+		notOurs[path] = atp.Entry{Path: path, CID: undo[path], Record: record}
+	}
 	restoreWhile := func(while func(path string) bool) error {
 		for ; len(paths) > 0 && while(paths[0]); paths = paths[1:] {
-			want := atp.Entry{Path: paths[0], CID: undo[paths[0]]}
-			if want.CID.IsZero() {
-				continue
+			e, ok := notOurs[paths[0]]
+			if !ok {
+				e = own(paths[0])
 			}
-			if own, _ := l.view.Record(base.Copy, want.Path, nil); own.CID == want.CID {
-				want = own
-			} else if mirrored := l.kept(want.Path, atp.Record{}) != nil; mirrored && !base.Forced {
-				return fmt.Errorf("%w: %s", errRecordLost, want.Path)
-			}
-			if err := fn(want); err != nil {
+			if err := fn(e); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	err := x.Walk(root, func(e atp.Entry) error {
-		if err := restoreWhile(func(path string) bool { return path < e.Path }); err != nil {
-			return err
-		}
-		if cid, changed := undo[e.Path]; changed && cid != e.CID {
+		if _, changed := undo[e.Path]; changed {
 			return nil
-		} else if changed {
-			paths = paths[1:] // It was changed back.
+		} else if err := restoreWhile(func(path string) bool { return path < e.Path }); err != nil {
+			return err
 		}
 		return fn(e)
 	})

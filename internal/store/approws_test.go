@@ -237,7 +237,7 @@ func TestAbandonLeavesOtherIDsAlone(t *testing.T) {
 	for id := range uint64(3) {
 		d.write(func(w *Writes) {
 			w.Intend(id)
-			for i := range uint64(1 + 600*id) {
+			for i := range 1 + 600*id {
 				w.PutRunPart(id, i, nil)
 			}
 			w.set(d.Shard.key(tagStage).u64(id).str("key"), nil)

@@ -52,9 +52,10 @@ func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 
 func (d *disk) state(id uint32) actor.State {
 	either := func() bool { return d.rng.IntN(2) == 0 }
+	rarely := func() bool { return d.rng.IntN(4) == 0 }
 	s := actor.State{
 		ID: id, Host: []string{"", "https://a", "https://a.b"}[d.rng.IntN(3)], Class: actor.Class(d.rng.IntN(4)),
-		Known: either(), Behind: either(), Check: either() && either(), Seeded: either() && either(), Review: either() && either(),
+		Known: either(), Behind: either(), Check: rarely(), Seeded: rarely(), Review: rarely(),
 		Status: []string{"", "", "takendown"}[d.rng.IntN(3)], FetchAt: actor.Time(d.rng.IntN(3) * 1000), Strikes: uint8(d.rng.IntN(2)),
 	}
 	if either() {

@@ -75,18 +75,24 @@ func (x *Export) Commit(cid atp.CID) (Commit, error) {
 	if cid.Codec() != atp.CodecCBOR {
 		return Commit{}, flaw.Malformed("%q cannot name a commit", cid)
 	}
+	block, err := x.Block(cid)
+	if err != nil {
+		return Commit{}, err
+	}
+	return ParseCommit(block)
+}
+
+// Block returns a copy of the block with this CID, or ErrIncomplete. No root need reach it.
+func (x *Export) Block(cid atp.CID) ([]byte, error) {
 	ref, err := x.blocks.Find(&cid)
 	if err != nil {
-		return Commit{}, err
+		return nil, err
 	}
 	if !ref.Found() {
-		return Commit{}, flaw.Incomplete("commit block %s is missing", cid)
+		return nil, flaw.Incomplete("block %s is missing", cid)
 	}
 	block, err := x.blocks.Block(ref, new([]byte))
-	if err != nil {
-		return Commit{}, err
-	}
-	return ParseCommit(bytes.Clone(block))
+	return bytes.Clone(block), err
 }
 
 // Walk checks the tree under root, a Commit's Data, and calls fn for each record in path order.

@@ -1,0 +1,46 @@
+# Scrubbing, and what to do about damage
+
+The aim: damage is never served, is repaired, and does not disturb an app's counts. The last part decided the design.
+
+## A resync is no repair
+
+The obvious cure, fetching the repo again, gives apps the difference between our copy and the export. If our copy is wrong, so is
+the difference: a record that we lost comes as a second create. So a repair goes *back* to the revision that the apps have seen. It undoes
+the inbox's commits on a fresh export and accepts the result only if it gives the held root. Signatures play no part: any proven
+op list is a true difference between two roots, so the search treats the inbox as a graph of roots and takes the nearest one that is complete.
+That also covers a torn export, and forged frames cannot mislead it.
+
+The same hazard was in three ordinary paths, which read a whole copy and trusted it: the resync's difference, the purge and the replay. They now
+rebuild the root as they read (about 0.3 µs a record), and publish nothing if it differs.
+
+The first version took replaced bodies only from our own copy. A test that changed a damaged record and changed it back stayed stuck, with the
+body lying in the export. It now looks there too.
+
+When the body is gone, or commits are missing, there are two bad choices: hold the repo, or let an app's count be wrong for good. We hold it and say why;
+a resync is the operator's consent. The exception is a deleted account, where waiting can gain nothing. The price is that damage to a lax host's repo on a
+single node nearly always needs the operator.
+
+Review found that one damaged repo would have kept every new app and consumer "loading" for ever, and any owner can make their repo damaged (below). Such a repo
+is now skipped, like a hidden one, and replayed after its repair.
+
+## Whose fault is it?
+
+Discarding a replica costs 90 GB of transfer, and a stranger must not be able to order one. An owner can: a root with one entry and the whole
+old tree as its opaque left child passes inversion, and creates a path that we hold. Our records then never give the root. So a mismatch discards a replica
+only if a peer is sound *at the same revision and copy*; comparing across revisions would let an owner flip between legal and illegal trees. A busy repo
+gets four tries, and then is repaired from its host, which heals every replica through the log. A failed checksum needs no such care.
+
+Checking each create against the packs would catch the trick at once, but costs a pack read (50 µs) on 96% of commits. The scrub finds it instead.
+
+## verified_at without writes
+
+Stamping each repo on each pass is 40M replicated writes a day, and would record only the leader's disk. Instead each node keeps one unreplicated row a
+shard: when the last whole pass began, when this one did, and the last DID. A repo's time is derived from its place against that cursor. It is a lower
+bound, and the same for all hosts.
+
+The scrub first yielded in the middle of a repo. That keeps a snapshot open for as long as the strain lasts, and one cause of strain is a full disk that
+the snapshot keeps full. It now yields only between steps of 200 ms.
+
+## Not done
+
+Cutting a damaged table block out on a lone node. Pebble's `Excise` could remove a dead copy's range, but a block holds other repos' keys too.
