@@ -102,9 +102,13 @@ func (c *Cluster) Add() (*Node, error) {
 	i := len(c.nodes)
 	name := filepath.Join(c.cfg.Dir, "node"+strconv.Itoa(i))
 	n := &Node{Index: i, Dir: name, Log: name + ".log", cluster: c}
-	addrs, err := freeAddrs(c.ip, 2)
+	// A node that is not running still owns its ports, though the system calls them free.
+	addrs, err := freeAddrs(c.ip, 2*(i+1))
 	if err != nil {
 		return nil, err
+	}
+	for _, other := range c.nodes {
+		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == other.listen || addr == other.peer })
 	}
 	n.listen, n.peer, n.advertise = addrs[0], addrs[1], addrs[1]
 	if i == 0 && c.cfg.Listen != "" {
