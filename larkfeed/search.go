@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,11 +61,7 @@ func (s service) walk(ctx context.Context, wanted []string, word int, after []by
 		if err != nil {
 			return results{}, err
 		}
-		uris := make([]string, len(entries))
-		for i, e := range entries {
-			uris[i] = postURI(e.DID, indexedRKey(e.Key))
-		}
-		candidates, err := s.load(ctx, uris)
+		candidates, err := s.candidates(ctx, entries, slices.Delete(slices.Clone(wanted), word, word+1))
 		if err != nil {
 			return results{}, err
 		}
@@ -81,6 +78,43 @@ func (s service) walk(ctx context.Context, wanted []string, word int, after []by
 	}
 	found.Cursor = base64.RawURLEncoding.EncodeToString(append([]byte{byte(word)}, after...))
 	return found, nil
+}
+
+// candidates loads the posts of those entries that are indexed under the other
+// words too, and leaves nil for the rest. Asking the index costs a tenth of
+// reading a post.
+func (s service) candidates(ctx context.Context, entries []atmirror.IndexEntry, others []string) ([]*post, error) {
+	left := make([]int, len(entries))
+	for i := range left {
+		left[i] = i
+	}
+	for _, word := range others {
+		keys := make([]atmirror.Key, len(left))
+		for n, i := range left {
+			keys[n] = atmirror.Key{DID: entries[i].DID, Key: indexKey(nil, wordHash(word), indexedRKey(entries[i].Key))}
+		}
+		found, err := s.reader.Lookup(ctx, keys)
+		if err != nil {
+			return nil, err
+		}
+		kept := left[:0]
+		for n, i := range left {
+			if found[n] != nil {
+				kept = append(kept, i)
+			}
+		}
+		left = kept
+	}
+	uris := make([]string, len(left))
+	for n, i := range left {
+		uris[n] = postURI(entries[i].DID, indexedRKey(entries[i].Key))
+	}
+	loaded, err := s.load(ctx, uris)
+	all := make([]*post, len(entries))
+	for n, p := range loaded {
+		all[left[n]] = p
+	}
+	return all, err
 }
 
 func (s service) newest(ctx context.Context, word string, after []byte, limit int) ([]atmirror.IndexEntry, error) {

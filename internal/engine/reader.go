@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -22,7 +23,7 @@ type (
 	IndexEntry = store.IndexEntry
 )
 
-// Key names a repo's private key.
+// Key names a repo's private key or index entry.
 type Key struct {
 	DID string
 	Key []byte
@@ -42,11 +43,11 @@ type appRequest[T any] struct {
 }
 
 type appReads struct {
-	apps   *cluster.Method[none, []appStatus]
-	sum    *cluster.Method[appRequest[[][]byte], []int64]
-	get    *cluster.Method[appRequest[[]Key], [][]byte]
-	scan   *cluster.Method[appRequest[Range], []IndexEntry]
-	recent *cluster.Method[appRequest[int], [][]byte]
+	apps        *cluster.Method[none, []appStatus]
+	sum         *cluster.Method[appRequest[[][]byte], []int64]
+	get, lookup *cluster.Method[appRequest[[]Key], [][]byte]
+	scan        *cluster.Method[appRequest[Range], []IndexEntry]
+	recent      *cluster.Method[appRequest[int], [][]byte]
 }
 
 // appStatus is an app in one shard.
@@ -83,6 +84,24 @@ func onApp[T, Resp any](n *Node, name string, fn func(store.View, store.App, T) 
 	})
 }
 
+// readKeys reads one kind of row that belongs to a repo.
+func readKeys(read func(store.View, store.Space, []byte, uint64) ([]byte, error)) func(store.View, store.App, []Key) ([][]byte, error) {
+	return func(v store.View, a store.App, keys []Key) ([][]byte, error) {
+		states := map[string]actor.State{}
+		return mapErr(keys, func(k Key) (_ []byte, err error) {
+			s, known := states[k.DID]
+			if !known {
+				s, err = v.State(k.DID)
+				states[k.DID] = s
+			}
+			if err != nil || !s.Served() {
+				return nil, err
+			}
+			return read(v, store.Space{Shard: v.Shard, App: a.ID, Repo: s.ID}, k.Key, s.Stage)
+		})
+	}
+}
+
 func (n *Node) registerAppReads() appReads {
 	return appReads{
 		apps: onReplica(n, "app.list", func(v store.View, _ none) ([]appStatus, error) {
@@ -95,17 +114,10 @@ func (n *Node) registerAppReads() appReads {
 				return appStatus{a, head}, err
 			})
 		}),
-		sum: onApp(n, "app.sum", func(v store.View, a store.App, keys [][]byte) ([]int64, error) { return v.Sums(a.ID, keys) }),
-		get: onApp(n, "app.get", func(v store.View, a store.App, keys []Key) ([][]byte, error) {
-			return mapErr(keys, func(k Key) ([]byte, error) {
-				s, err := v.State(k.DID)
-				if err != nil || !s.Served() {
-					return nil, err
-				}
-				return v.Private(store.Space{Shard: v.Shard, App: a.ID, Repo: s.ID}, k.Key, s.Stage)
-			})
-		}),
-		scan: onApp(n, "app.scan", func(v store.View, a store.App, r Range) ([]IndexEntry, error) { return v.Scan(a.ID, r) }),
+		sum:    onApp(n, "app.sum", func(v store.View, a store.App, keys [][]byte) ([]int64, error) { return v.Sums(a.ID, keys) }),
+		get:    onApp(n, "app.get", readKeys(store.View.Private)),
+		lookup: onApp(n, "app.lookup", readKeys(store.View.Indexed)),
+		scan:   onApp(n, "app.scan", func(v store.View, a store.App, r Range) ([]IndexEntry, error) { return v.Scan(a.ID, r) }),
 		recent: onApp(n, "app.recent", func(v store.View, a store.App, size int) (items [][]byte, err error) {
 			head, err := v.LogHead(a)
 			if err != nil {
@@ -194,11 +206,20 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 
 // Get returns the value of each private key, or nil.
 func (r *Reader) Get(ctx context.Context, keys []Key) ([][]byte, error) {
+	return r.values(ctx, r.n.calls.get, keys)
+}
+
+// Lookup returns the value of each repo's index entry under a key, or nil if it has none.
+func (r *Reader) Lookup(ctx context.Context, keys []Key) ([][]byte, error) {
+	return r.values(ctx, r.n.calls.lookup, keys)
+}
+
+func (r *Reader) values(ctx context.Context, m *cluster.Method[appRequest[[]Key], [][]byte], keys []Key) ([][]byte, error) {
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return gather(ctx, r.n, r.n.calls.get, keys, func(k Key) string { return k.DID },
+	return gather(ctx, r.n, m, keys, func(k Key) string { return k.DID },
 		func(part []Key) appRequest[[]Key] { return appRequest[[]Key]{ref, part} })
 }
 

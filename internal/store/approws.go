@@ -30,6 +30,11 @@ func (v View) Private(s Space, name []byte, stage uint64) ([]byte, error) {
 	return v.Earlier(s.private(nil, name), stage, nil)
 }
 
+// Indexed returns the value of a repo's index entry, or nil.
+func (v View) Indexed(s Space, name []byte, stage uint64) ([]byte, error) {
+	return v.Earlier(s.index(nil, name), stage, nil)
+}
+
 // Sums returns this shard's share of an app's counters. v must be a snapshot.
 func (v View) Sums(app uint32, names [][]byte) ([]int64, error) {
 	stages, err := v.ids(tagPublished)
