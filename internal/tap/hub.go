@@ -18,8 +18,6 @@ const (
 	pageBytes  = 64 << 10
 	pollWait   = 2 * time.Second
 	sweepEvery = 100 * time.Millisecond
-	// linger lets a busy shard gather a few commits, since a read costs more than an event.
-	linger = 10 * time.Millisecond
 	// A batch of frames is led by its length.
 	batchHeaderBytes = 4
 )
@@ -85,9 +83,6 @@ func (s *Service) fill(h *hub, r *renderer) error {
 					h.queue.decide(c, verified)
 				}
 			})
-		}
-		if p.end == log.Head && len(log.Items) > 0 {
-			time.Sleep(linger)
 		}
 	}
 	return h.ctx.Err()
