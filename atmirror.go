@@ -59,6 +59,8 @@ type Config struct {
 	Collections []string
 	// SeedFrom is the URL of another mirror to backfill from.
 	SeedFrom string
+	// SeedPassword is that mirror's Password, if it has one.
+	SeedPassword string
 	// AllowNet holds private networks in which hosts may be reached. Empty allows none.
 	AllowNet []netip.Prefix
 
@@ -106,8 +108,12 @@ func (c Config) Validate() error {
 }
 
 func (c Config) engine() engine.Config {
+	var seedLogin *url.Userinfo
+	if c.SeedPassword != "" {
+		seedLogin = url.UserPassword(server.AdminUser, c.SeedPassword)
+	}
 	return engine.Config{
-		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom,
+		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		Chosen: c.Chosen || len(c.DIDs) > 0, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes,

@@ -22,13 +22,14 @@ type runCmd struct {
 	LogLevel string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
 	LogJSON  bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
 
-	Relay       []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
-	PLC         string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
-	AllowNet    []string `group:"Network" placeholder:"CIDR" help:"Private network in which hosts may be reached, over plain HTTP too."`
-	SeedFrom    string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
-	DIDs        string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
-	Chosen      bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
-	Collections []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
+	Relay        []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
+	PLC          string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
+	AllowNet     []string `group:"Network" placeholder:"CIDR" help:"Private network in which hosts may be reached, over plain HTTP too."`
+	SeedFrom     string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
+	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
+	DIDs         string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
+	Chosen       bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
+	Collections  []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
 	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
@@ -69,7 +70,7 @@ func (c *runCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
 func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache),
-		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom),
+		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
 		Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,

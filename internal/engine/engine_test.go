@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -301,7 +302,9 @@ func TestSeedFromAnotherMirror(t *testing.T) {
 	}
 	exports[w.net.Repo(1).DID()] = exports[w.net.Repo(2).DID()]
 	seed := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "listRepos") {
+		if user, password, _ := r.BasicAuth(); user != "admin" || password != "sesame" {
+			rw.WriteHeader(http.StatusUnauthorized)
+		} else if strings.HasSuffix(r.URL.Path, "listRepos") {
 			fmt.Fprintf(rw, `{"repos":[%s]}`, strings.Join(listing, ","))
 		} else {
 			_, _ = rw.Write(exports[r.URL.Query().Get("did")])
@@ -312,7 +315,9 @@ func TestSeedFromAnotherMirror(t *testing.T) {
 	require.NoError(t, w.net.Play(t.Context()))
 
 	before := w.net.Stats().Exports
-	w.start(func(c *Config) { c.Dir, c.SeedFrom = t.TempDir(), seed.URL })
+	w.start(func(c *Config) {
+		c.Dir, c.SeedFrom, c.SeedLogin = t.TempDir(), seed.URL, url.UserPassword("admin", "sesame")
+	})
 	w.converge()
 	w.audit()
 	require.LessOrEqual(t, w.net.Stats().Exports-before, int64(len(w.net.Changed())+1))

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -43,6 +44,8 @@ type Config struct {
 	PLC      string
 	AllowNet []netip.Prefix
 	SeedFrom string
+	// SeedLogin is sent to the seed, and to no other host.
+	SeedLogin *url.Userinfo
 
 	Chosen      bool
 	DIDs        []string
@@ -166,6 +169,7 @@ func (n *Node) wire() {
 	}
 	env.Hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
+		Logins: map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 	}, n.cluster, listings{n})
 	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -31,6 +32,8 @@ type Config struct {
 	// Trusted are further URLs that the operator named, such as the directory's.
 	// They and the relays are budgeted like any host, but exempt from the guard.
 	Trusted []string
+	// Logins holds the Basic credentials of trusted hosts that need them, by Name.
+	Logins map[string]*url.Userinfo
 	// AllowNet holds the addresses that may be reached even though they are
 	// private, over plain HTTP and on any port.
 	AllowNet []netip.Prefix

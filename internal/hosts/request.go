@@ -124,6 +124,10 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 		return nil, err
 	}
 	req.Header.Set("User-Agent", userAgent)
+	if login := s.cfg.Logins[host]; login != nil && trusted {
+		password, _ := login.Password()
+		req.SetBasicAuth(login.Username(), password)
+	}
 
 	for s.cluster.Shards() == 0 && ctx.Err() == nil {
 		syncx.Sleep(ctx, announceInterval) // No host has an owner until this node has joined.
