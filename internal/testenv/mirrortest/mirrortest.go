@@ -3,6 +3,7 @@
 package mirrortest
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -38,14 +39,15 @@ func Small(seed uint64, traffic time.Duration) sim.Config {
 }
 
 // Start returns once the node has loaded the network. It fills in cfg's
-// directory and addresses. No traffic flows before Net.Play.
+// addresses, and its directory and shards if unset. No traffic flows before Net.Play.
 func Start(t testing.TB, network sim.Config, cfg atmirror.Config) *Mirror {
 	t.Helper()
 	net, err := sim.Start(t.Context(), network)
 	require.NoError(t, err)
 	t.Cleanup(net.Close)
 
-	cfg.Dir, cfg.Listen, cfg.Shards, cfg.Logger = t.TempDir(), "127.0.0.1:0", 4, slog.New(slog.DiscardHandler)
+	cfg.Dir, cfg.Shards = cmp.Or(cfg.Dir, t.TempDir()), cmp.Or(cfg.Shards, 4)
+	cfg.Listen, cfg.Logger = "127.0.0.1:0", slog.New(slog.DiscardHandler)
 	cfg.Relays, cfg.PLC = []string{net.RelayURL()}, net.DirectoryURL()
 	cfg.AllowNet = []netip.Prefix{netip.MustParsePrefix(net.AllowNet())}
 	engine, err := atmirror.Start(t.Context(), cfg)
