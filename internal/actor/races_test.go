@@ -415,3 +415,14 @@ func TestAnExportThatIsReadAgainRevivesNoRetiredKey(t *testing.T) {
 	g.sweep(5)
 	g.inStep()
 }
+
+func TestAnAnswerFromTheOldHostIsVoidOnceTheMoveIsKnown(t *testing.T) {
+	g := loadedRig(t)
+	g.deliver(g.frames(2)[1])
+	g.pass(ReorderGrace)
+	g.truth.id.Host = "https://two.test"
+	g.begin()
+	g.deliver(g.truth.repo.IdentityFrame(1, ""))
+	g.run(time.Minute)
+	g.told("identity", "snapshot 2")
+}

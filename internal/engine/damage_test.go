@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 	"github.com/larkfeed/atmirror/sim"
@@ -32,11 +32,8 @@ func sized(seed uint64, repos, records int) sim.Config {
 // trio grows the world to three nodes, each with every shard.
 func (w *world) trio(configure ...func(*Config)) []*world {
 	var addrs []string
-	for range 3 {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(w.t, err)
-		addrs = append(addrs, l.Addr().String())
-		require.NoError(w.t, l.Close())
+	for port := testenv.FreePorts(w.t, 3); len(addrs) < 3; port++ {
+		addrs = append(addrs, fmt.Sprint("127.0.0.1:", port))
 	}
 	nodes := []*world{w, {t: w.t, net: w.net, cfg: w.cfg}, {t: w.t, net: w.net, cfg: w.cfg}}
 	for i, node := range nodes {

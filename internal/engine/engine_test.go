@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -47,7 +48,13 @@ func TestAccountLife(t *testing.T) {
 	for i, kind := range []string{"deactivate", "takedown", "delete", "rotate-key", "migrate"} {
 		require.NoError(t, w.net.Inject(sim.Fault{Kind: kind, Repo: fmt.Sprint(i + 1)}))
 	}
-	w.converge(w.repos()[:5]...)
+	w.eventually(func() error {
+		if !slices.ContainsFunc(w.net.Repo(5).History(0), func(e sim.Event) bool { return len(e.Ops) > 0 }) {
+			return errors.New("the migrated account has not made its first write")
+		}
+		return nil
+	})
+	w.converge()
 	w.audit()
 	_, err := w.node.Export(t.Context(), w.net.Repo(1).DID())
 	require.ErrorIs(t, err, ErrInactive)

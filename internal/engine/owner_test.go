@@ -213,3 +213,20 @@ func TestARepairUndoesEveryKindOfOp(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, have, 5)
 }
+
+// Each commit rewrites rows that a fold has just read, and needs the last one's.
+func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
+	o, w := newOwner(t)
+	for n := 0; n < 100 || w.node.Stats().Scrub.Folds < 5 && n < 2000; n++ {
+		var writes []verifytest.Write
+		for i := range 40 {
+			writes = append(writes, verifytest.Put(fmt.Sprintf("%s/%d", notes, n%4*40+i), map[string]any{"n": n}))
+		}
+		o.write(writes...)
+		time.Sleep(5 * time.Millisecond)
+	}
+	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Rev == o.Head().Rev || w.node.Stats().Parks > 0 })
+	require.Zero(t, w.node.Stats().Parks)
+	require.Positive(t, w.node.Stats().Scrub.Folds)
+	require.Equal(t, o.Entries(), w.entries(o.DID))
+}

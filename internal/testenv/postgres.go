@@ -44,7 +44,7 @@ func StartPostgres(t testing.TB) *Postgres {
 	if os.Geteuid() == 0 {
 		require.NoError(t, os.Chown(dir, nobody, nobody))
 	}
-	p := &Postgres{t: t, bin: filepath.Dir(initdb), dir: dir, port: freePorts(t, 1)}
+	p := &Postgres{t: t, bin: filepath.Dir(initdb), dir: dir, port: FreePorts(t, 1)}
 	p.URL = fmt.Sprintf("postgres://test@127.0.0.1:%d/postgres?sslmode=disable", p.port)
 	output(t, p.command("initdb", "--auth=trust", "--username=test", "--encoding=UTF8", "--no-locale", "--no-sync"))
 	p.Start()

@@ -31,7 +31,7 @@ type Account struct {
 func StartRefnet(t testing.TB, flags ...string) *Refnet {
 	t.Helper()
 	node := InstallNode(t)
-	port := strconv.Itoa(freePorts(t, 4))
+	port := strconv.Itoa(FreePorts(t, 4))
 	r := &Refnet{t: t, control: "http://127.0.0.1:" + port}
 	launcher := node.Command(t, filepath.Join(refnetDir(t), "refnet.mjs"), append(flags, "--port="+port)...)
 	Start(t, launcher).Await(t, func() error { return r.call("state", r) })

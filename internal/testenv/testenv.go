@@ -55,8 +55,8 @@ func Build(t testing.TB, command string) string {
 	return bin
 }
 
-// freePorts returns the first of n consecutive free ports, for programs that cannot take port 0.
-func freePorts(t testing.TB, n int) int {
+// FreePorts returns the first of n consecutive free ports, for programs that cannot take port 0.
+func FreePorts(t testing.TB, n int) int {
 	t.Helper()
 	// Below the ephemeral range, where no outgoing connection can take one meanwhile.
 	const low, span = 20_000, 10_000
