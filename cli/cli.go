@@ -17,6 +17,9 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -45,7 +48,8 @@ type Command struct {
 
 // commands is the grammar that every program shares.
 type commands struct {
-	Config string `help:"TOML file of settings, named like the flags." placeholder:"FILE" type:"path"`
+	Config  string           `help:"TOML file of settings, named like the flags." placeholder:"FILE" type:"path"`
+	Version kong.VersionFlag `help:"Show the program's version."`
 
 	Run       runCmd       `cmd:"" help:"Run a node."`
 	Status    statusCmd    `cmd:"" help:"Show lag, progress, nodes, hosts and alerts."`
@@ -97,7 +101,7 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 		kong.PostBuild(bindVariables),
 		kong.ValueFormatter(helpWithVariable),
 		kong.Resolvers(&configFile{}),
-		kong.Vars{"listen": atmirror.DefaultListen},
+		kong.Vars{"listen": atmirror.DefaultListen, "version": p.Name + " " + version()},
 		kong.Bind(&p, logOutput{stderr}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
@@ -117,17 +121,29 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 	case helped:
 		return nil
 	case err != nil:
-		return usageError{explainParseError(p.Name, err)}
+		return usageError{explainParseError(p.Name, args, err)}
 	}
 	return parsed.Run()
 }
 
-func explainParseError(program string, err error) error {
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version + " " + info.GoVersion
+	}
+	return "(unknown)"
+}
+
+func explainParseError(program string, args []string, err error) error {
 	if e, ok := errors.AsType[configError](err); ok {
 		return e // Kong would blame whichever flag it was resolving.
 	}
 	if e, ok := errors.AsType[*kong.ParseError](err); ok && e.Context != nil && e.Context.Selected() != nil {
 		program += " " + e.Context.Selected().Path()
+		for _, flag := range e.Context.Flags() {
+			if slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg+"=", "-"+flag.Name+"=") }) {
+				err = fmt.Errorf("-%s needs two dashes: --%[1]s", flag.Name)
+			}
+		}
 	}
 	return fmt.Errorf("%w\nSee `%s --help`", err, program)
 }

@@ -52,7 +52,7 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 	switch {
 	case resp.StatusCode == http.StatusUnauthorized:
 		return nil, fmt.Errorf("%s wants its password: set ATMIRROR_PASSWORD to the one it runs with", req.URL.Host)
-	case json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(&refusal) != nil || refusal.Message == "":
+	case json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(&refusal) != nil || refusal.Message == "" || refusal.Message == http.StatusText(resp.StatusCode):
 		return nil, fmt.Errorf("%s answered %s; is that a node's HTTP address?", req.URL.Host, resp.Status)
 	}
 	return nil, errors.New(printable(refusal.Message))

@@ -80,7 +80,7 @@ func TestCommands(t *testing.T) {
 	for message.Error == "" {
 		require.NoError(t, feed.ReadJSON(&message))
 	}
-	require.Contains(t, []string{"CursorLapsed", "UnknownConsumer"}, message.Error, "its log goes first, and then its name")
+	require.Equal(t, "UnknownConsumer", message.Error)
 
 	require.NoError(t, m.Close())
 	fails(t, "is a node running there?", "status")

@@ -88,6 +88,8 @@ func TestMistakesAreNamed(t *testing.T) {
 	}
 	_, err := settings("--rellay", "x")
 	require.ErrorContains(t, err, `did you mean "--relay"`)
+	_, err = settings("-relay=x")
+	require.ErrorContains(t, err, "two dashes: --relay")
 	_, err = settings("--config", "absent.toml")
 	require.ErrorContains(t, err, "absent.toml")
 }

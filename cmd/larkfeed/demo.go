@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -16,8 +17,9 @@ import (
 )
 
 type demoCmd struct {
-	Exit   bool   `help:"Stop after the verdict, rather than keep serving."`
-	Listen string `placeholder:"ADDR" help:"HTTP address of the first node (default: a free port on 127.0.0.1)."`
+	Exit    bool   `help:"Stop after the verdict, rather than keep serving."`
+	Untimed bool   `help:"Judge the answers but not the lag, on a machine that is busy with other work."`
+	Listen  string `placeholder:"ADDR" help:"HTTP address of the first node (default: a free loopback port)."`
 }
 
 func (c *demoCmd) Run(ctx context.Context, out io.Writer) error {
@@ -29,12 +31,19 @@ func (c *demoCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if c.Listen != "" {
+		l, err := net.Listen("tcp", c.Listen)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		l.Close()
+	}
 	d := newDisplay(out)
 	d.say("Three Larkfeed nodes will mirror a simulated AT Protocol network, all on this machine.")
 	d.say("Commits get lost and a node gets killed. A checker watches from outside.\n")
 
 	var served bool
-	options := scenario.Options{Bin: self, Listen: c.Listen, Progress: d.progress, Event: d.event}
+	options := scenario.Options{Bin: self, Listen: c.Listen, Untimed: c.Untimed, Progress: d.progress, Event: d.event}
 	if !c.Exit {
 		options.Serve = func(ctx context.Context, report *scenario.Report, nodeURLs []string) {
 			served = true

@@ -76,7 +76,7 @@ func (c *Cluster) backUp(ctx context.Context, w io.Writer, export exporter) erro
 			if !began || try == backupTries || out.err != nil || ctx.Err() != nil {
 				return fmt.Errorf("backing up shard %d: %w", shard, err)
 			}
-			c.log.Warn("a shard's backup begins again", "shard", shard, "error", err)
+			c.log.Warn("a shard's backup begins again", "shard", shard, "err", err)
 			out.frame(frameAgain, nil)
 		}
 		out.frame(frameShardEnd, nil)

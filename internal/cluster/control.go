@@ -51,7 +51,7 @@ func (c *Cluster) control(lead *replica.Lead) {
 	ctl := &controller{c: c, lead: lead, wake: syncx.NewSignal(), nodes: map[NodeID]*history{}}
 	if err := ctl.load(); err != nil {
 		if lead.Context().Err() == nil {
-			c.log.Error("cannot read the cluster's layout", "error", err)
+			c.log.Error("cannot read the cluster's layout", "err", err)
 		}
 		return
 	}
@@ -247,7 +247,7 @@ func (c *Cluster) drop(o order) {
 		// its survey found the replica. A later one may have.
 		if v := c.view.Load(); v.Version <= o.Version+1 && !v.held[slot] {
 			if err := c.host.Drop(v.group(slot)); err != nil && c.Err() == nil {
-				c.log.Warn("cannot delete a replica that has moved away", "group", v.group(slot), "error", err)
+				c.log.Warn("cannot delete a replica that has moved away", "group", v.group(slot), "err", err)
 			}
 		}
 	}

@@ -86,7 +86,7 @@ func (c *Cluster) saveLayouts() {
 		if c.file.Layout != v.layout {
 			c.file.Layout = v.layout
 			if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
-				c.log.Warn("cannot save the cluster's layout", "error", err)
+				c.log.Warn("cannot save the cluster's layout", "err", err)
 			}
 		}
 		if stopped {

@@ -150,7 +150,7 @@ func (c *Cluster) moveLeads(ctx context.Context, moves []leadMove) {
 	l := c.view.Load()
 	for i, err := range together(moves, func(m leadMove) error { return c.host.Transfer(ctx, l.group(m.Slot), uint64(m.To)) }) {
 		if err != nil {
-			c.log.Debug("a lead was not handed over", "group", l.group(moves[i].Slot), "to", moves[i].To, "error", err)
+			c.log.Debug("a lead was not handed over", "group", l.group(moves[i].Slot), "to", moves[i].To, "err", err)
 		}
 	}
 }

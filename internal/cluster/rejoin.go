@@ -75,7 +75,7 @@ func (c *Cluster) stayInTouch() {
 		if misplaced || !within(&c.briefed, lonelyAfter) {
 			if err := c.knock(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
 				logged = time.Now()
-				c.log.Warn("out of touch with the cluster", "error", err)
+				c.log.Warn("out of touch with the cluster", "err", err)
 			}
 			c.learnLeaders(c.survey(c.ctx, v.layout, noBriefing).leaders())
 		}

@@ -86,7 +86,7 @@ func (c *Cluster) openImport(ctx context.Context, node NodeID, shard int) (*peer
 		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, surveyEvery) {
 			return conn, err
 		}
-		c.log.Warn("the restore waits for a node", "error", err)
+		c.log.Warn("the restore waits for a node", "err", err)
 	}
 }
 

@@ -51,7 +51,7 @@ func (c *Cluster) tend(ctx context.Context, group uint16) {
 			again = time.After(tendEvery)
 		} else if s.kind != stepDone {
 			if err := c.take(ctx, group, s); err != nil {
-				c.log.Debug("a change of replicas failed, and will be tried again", "group", group, "error", err)
+				c.log.Debug("a change of replicas failed, and will be tried again", "group", group, "err", err)
 				again = time.After(5 * tendEvery)
 			} else {
 				again = time.After(time.Millisecond)

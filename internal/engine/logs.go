@@ -124,6 +124,8 @@ func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
 		return LogPage{}, err
 	}
 	switch {
+	case a.Dropping:
+		return LogPage{}, ErrUnknownConsumer
 	case a.Lapsed:
 		return LogPage{}, fmt.Errorf("%w: the consumer fell too far behind; drop it and start again", ErrLogGone)
 	case page.After < a.Start:

@@ -100,7 +100,7 @@ func (s *Service) discover(ctx context.Context, relay string) {
 			err = nil
 		}
 		if err != nil && !failing && ctx.Err() == nil {
-			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", relay, "error", err)
+			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", relay, "err", err)
 		}
 		failing = err != nil
 		syncx.Sleep(ctx, wait)

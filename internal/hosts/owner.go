@@ -73,7 +73,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 		wg.Go(func() {
 			every(ctx, interval, func() {
 				if err := fn(); err != nil && ctx.Err() == nil {
-					s.log.Warn("cannot keep the hosts' state", "shard", id, "error", err)
+					s.log.Warn("cannot keep the hosts' state", "shard", id, "err", err)
 				}
 			})
 		})
@@ -141,7 +141,7 @@ func (o *owner) restore() error {
 			err = cbor.Unmarshal(value, &o.epoch)
 		}
 		if err != nil {
-			o.s.log.Warn("a host's saved state is unreadable and will be learnt again", "row", key, "error", err)
+			o.s.log.Warn("a host's saved state is unreadable and will be learnt again", "row", key, "err", err)
 		}
 	})
 	if err != nil {

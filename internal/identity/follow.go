@@ -187,7 +187,7 @@ func (r *Resolver) fetchPage(ctx context.Context, f *follower) (page rawPage, mo
 		return rawPage{}, false, err
 	}
 	if status != http.StatusOK {
-		return rawPage{}, false, fmt.Errorf("HTTP %d", status)
+		return rawPage{}, false, fmt.Errorf("/export answered HTTP %d; is --plc a PLC directory?", status)
 	}
 	lines, err := parseExport(body)
 	if err != nil {

@@ -165,7 +165,7 @@ func (l *Leader) Drop(ctx context.Context, name string, consumer bool) error {
 
 func (l *Leader) drop(ctx context.Context, a *appEntry) error {
 	// The log's runs are found through the store, so first it must stop growing.
-	if err := l.lapse(ctx, a); err != nil {
+	if err := l.lapse(ctx, a, true); err != nil {
 		return err
 	}
 	return l.changeApps(ctx, func(e *entry) error {

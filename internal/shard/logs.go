@@ -97,10 +97,10 @@ func (l *Leader) trimLogs() error {
 		var err error
 		switch {
 		case row.Lapsed && row.Start < head:
-			err = l.lapse(l.ctx, a)
+			err = l.lapse(l.ctx, a, false)
 		case !row.Lapsed && head-row.Acked > limits.Lapse && overFor >= limits.LapseAfter:
 			l.logger.Error("a consumer has fallen too far behind and has lost its place", "consumer", a.name)
-			err = l.lapse(l.ctx, a)
+			err = l.lapse(l.ctx, a, false)
 		case row.Acked > row.Start+2*limits.Retain:
 			// Trimming in large steps keeps range tombstones few.
 			err = l.trim(l.ctx, a, row.Acked-limits.Retain)
@@ -113,10 +113,10 @@ func (l *Leader) trimLogs() error {
 }
 
 // lapse stops an app's log and deletes it. Its readers are told so.
-func (l *Leader) lapse(ctx context.Context, a *appEntry) error {
+func (l *Leader) lapse(ctx context.Context, a *appEntry, dropping bool) error {
 	var head uint64
 	err := l.changeApps(ctx, func(e *entry) error {
-		a.update(e, func(row *store.App) { row.Lapsed = true })
+		a.update(e, func(row *store.App) { row.Lapsed, row.Dropping = true, row.Dropping || dropping })
 		a.lapsed.Store(true)
 		head = a.head
 		e.apps = &appSet{list: e.apps.list, last: e.apps.last} // Changes in hand start again without it.

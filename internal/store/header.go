@@ -29,7 +29,7 @@ type Header struct {
 	Collections   []string `cbor:"10,keyasint,omitempty"`
 	Repos         Tallies  `cbor:"14,keyasint"`
 	// Heads has where each live app's log ends, so that its readers need no seek.
-	Heads map[uint32]uint64 `cbor:"15,keyasint,omitempty"`
+	Heads map[uint32]uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Header returns the shard's header, whose Format is 0 in a new shard.
@@ -64,6 +64,8 @@ type App struct {
 	Acked uint64 `cbor:"8,keyasint"`
 	// Lapsed is set once unacknowledged items had to be dropped.
 	Lapsed bool `cbor:"9,keyasint,omitempty"`
+	// Dropping is set, with Lapsed, while its log is deleted on the way to deleting the app.
+	Dropping bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Apps returns the shard's apps in order of ID.

@@ -27,6 +27,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -94,8 +95,10 @@ func Open(o Options) (*pebble.DB, error) {
 		}
 	}
 	db, err := pebble.Open(o.Dir, opts)
-	if err != nil {
-		return nil, fmt.Errorf("open the data store in %s (is another node using it?): %w", o.Dir, err)
+	if errors.Is(err, syscall.EAGAIN) { // its lock is held
+		return nil, fmt.Errorf("another node is using the data store in %s", o.Dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("open the data store: %w", err)
 	}
 	return db, nil
 }

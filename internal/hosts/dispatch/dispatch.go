@@ -241,7 +241,7 @@ func (d *Dispatcher) fillLocked(p *pool) {
 func (d *Dispatcher) read(p *pool, q *queue, from lane, n int) {
 	dids, err := from.shard.source.Wanted(q.host, q.class, from.after, n)
 	if err != nil && from.shard.ctx.Err() == nil {
-		d.log.Warn("cannot read wanted repos", "host", q.host, "error", err)
+		d.log.Warn("cannot read wanted repos", "host", q.host, "err", err)
 		time.Sleep(retryRead)
 	}
 

@@ -105,6 +105,7 @@ type Node struct {
 	gentle     *rate.Limiter
 	starts     *rate.Limiter
 	delivering *semaphore.Weighted
+	warnings   rate.Sometimes // Thousands of real hosts are down, but a wrong setting must show.
 }
 
 // NewNode returns a node with no hosts.
@@ -112,6 +113,7 @@ func NewNode(list Lister, mirror Mirror, log *slog.Logger) *Node {
 	return &Node{
 		list: list, mirror: mirror, log: log, origin: time.Now(), gentle: rate.NewLimiter(gentleRows, gentleRows),
 		starts: rate.NewLimiter(startsPerSecond, startsPerSecond), delivering: semaphore.NewWeighted(deliveries),
+		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Minute},
 	}
 }
 
@@ -232,7 +234,9 @@ func (h *Host) ended(ctx context.Context, err error) {
 		h.err, h.backoff = nil, 0
 	} else if ctx.Err() == nil {
 		if h.err == nil {
-			h.node.log.Debug("listing failed", "host", h.name, "error", err)
+			level := slog.LevelDebug
+			h.node.warnings.Do(func() { level = slog.LevelWarn })
+			h.node.log.Log(ctx, level, "cannot list a host; will keep trying, and the status shows every such host", "host", h.name, "err", err)
 		}
 		limit := maxRetry
 		if errors.Is(err, ErrHopeless) {
