@@ -38,9 +38,12 @@ func newOutsider(t *testing.T) *outsider {
 		"GOPRIVATE="+module, "GOFLAGS=-mod=mod", "GOWORK=off", "GIT_ALLOW_PROTOCOL=file", "GIT_CONFIG_COUNT=1",
 		"GIT_CONFIG_KEY_0=url.file://"+root+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+module)}
 	o.run("go", "mod", "init", "example.com/outsider")
+	o.copy(filepath.Join(root, "go.sum"))
 	o.run("go", "get", module+"@"+strings.TrimSpace(o.run("git", "-C", root, "rev-parse", "HEAD")))
 	return o
 }
+
+func (o *outsider) copy(file string) { testenv.CopyInto(o.t, o.dir, file) }
 
 func (o *outsider) command(program string, args ...string) *exec.Cmd {
 	cmd := exec.Command(program, args...)
@@ -63,9 +66,7 @@ func TestTheDemoRunsOutsideTheCheckout(t *testing.T) {
 
 func TestAnotherModuleEmbedsTheEngine(t *testing.T) {
 	o := newOutsider(t)
-	source, err := os.ReadFile("../examples/languages/main.go")
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(o.dir, "main.go"), source, 0o644))
+	o.copy("../examples/languages/main.go")
 	o.run("go", "build", "-o", "languages", ".")
 
 	net, err := sim.Start(t.Context(), sim.Config{Repos: sim.ReposConfig{Count: 20, MaxRecords: 200}})

@@ -58,8 +58,8 @@ func InstallNode(t testing.TB) Node {
 	info, err := stamp.Stat()
 	require.NoError(t, err)
 	if info.Size() == 0 {
-		copyInto(t, dir, filepath.Join(source, "package.json"))
-		copyInto(t, dir, filepath.Join(source, "package-lock.json"))
+		CopyInto(t, dir, filepath.Join(source, "package.json"))
+		CopyInto(t, dir, filepath.Join(source, "package-lock.json"))
 		n.npm(t, dir, "ci", "--ignore-scripts", "--no-audit", "--no-fund")
 		n.npm(t, dir, "rebuild", "better-sqlite3")
 		_, err = stamp.WriteString("yes\n")
@@ -98,13 +98,14 @@ func (n Node) Command(t testing.TB, script string, args ...string) *exec.Cmd {
 	dir := t.TempDir()
 	require.NoError(t, os.Symlink(n.Modules, filepath.Join(dir, "node_modules")))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type":"module"}`), 0o644))
-	flags := []string{"--experimental-strip-types", "--no-warnings", copyInto(t, dir, script)}
+	flags := []string{"--experimental-strip-types", "--no-warnings", CopyInto(t, dir, script)}
 	cmd := exec.Command(n.Bin, append(flags, args...)...)
 	cmd.Dir = dir
 	return cmd
 }
 
-func copyInto(t testing.TB, dir, file string) string {
+// CopyInto copies a file into dir, and returns the copy's path.
+func CopyInto(t testing.TB, dir, file string) string {
 	t.Helper()
 	data, err := os.ReadFile(file)
 	require.NoError(t, err)
