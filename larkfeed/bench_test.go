@@ -34,9 +34,10 @@ func BenchmarkInterfaces(b *testing.B) {
 	uses := map[string]int{}
 	records, _ := big.Records(big.State().Rev)
 	for r := range records {
-		if r.Collection == likes {
+		switch r.Collection {
+		case likes:
 			subjects = append(subjects, "post="+url.QueryEscape(string(r.Subject)))
-		} else if r.Collection == posts {
+		case posts:
 			rkeys = append(rkeys, strings.TrimPrefix(string(r.Path), posts+"/"))
 			for _, word := range distinctWords(string(r.Text)) {
 				uses[word]++

@@ -29,7 +29,7 @@ type Header struct {
 	Collections   []string `cbor:"10,keyasint,omitempty"`
 	Repos         Tallies  `cbor:"14,keyasint"`
 	// Heads has where each live app's log ends, so that its readers need no seek.
-	Heads map[uint32]uint64 `cbor:"10,keyasint,omitempty"`
+	Heads map[uint32]uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Header returns the shard's header, whose Format is 0 in a new shard.
