@@ -1,0 +1,46 @@
+# Sweeps: ten minutes with a listing that takes 560 s
+
+28,000 pages at 50 requests/s leave 40 s of the ten minutes for noticing the quiet, for repairs and for
+all waste. Read one page at a time at 550 ms, they take over four hours.
+
+## Where a range ends
+
+Cursors are opaque, so a range cannot compare its cursor with the next range's start, and after a deletion
+the two are never equal. We considered saving the DIDs at each border. But if the host's cursors are
+positions, a deletion moves the next range's start past those DIDs, and the rows between are read by
+nobody. So every range first reads one page, and a range ends on meeting a DID that a later one read *in
+this listing*. Without deletions that wastes no request. The tests run it against cursors that are keys,
+are positions, fail, expire, and silently mean "start again".
+
+## Ranges must be even, and must stay put
+
+If one range is a tenth longer than the rest, its last 60 pages are read alone, which takes 33 s. So cuts
+come from every cursor of the previous listing, not from a sample. But a new cut moves some pages from the
+start of one listing to the end of the next, leaving them unread for twice the cost. So we cut again only
+when the longest range is 3% over the mean, or the allowance has changed much.
+
+With fixed ranges and listings back to back, every page is read every 560 s whenever the quiet began. That
+covers revisions. A vanished account shows only at the end of a whole listing, so a long listing also starts
+again when its host goes quiet, at most three times before one is allowed to finish.
+
+## When
+
+The first thought was that a costly listing needs a long silence first. It is the reverse: the customer's
+host has only 40 s to spare, and a false alarm is cheap, since the listing turns gentle when commits resume.
+The threshold is 1.5 s plus a tenth of the cost or of the time to spare, whichever is less.
+
+A lost commit leaves no trace of its host, and an owner sees only the commits of shards that it leads. So
+when the whole stream goes quiet every host is listed, and a listing that differs from the last one counts
+as activity. An idle host's interval grows to eight minutes: 30,000 of them cost about 125 requests/s.
+
+## Figures
+
+| Run | Result |
+|---|---|
+| Made-up clock: 28,000 pages, 50 requests/s, 550 ms a page | whole listing 565 s after the quiet; with nothing announced, no page unread for over 563 s |
+| `quiet`, seeds 1 and 4 (100,000 repos, 100 hosts, shared machine) | converged in 10.9 and 10.6 s, no needless fetch, no refusal |
+| `quiet/long-listing`, seed 1 | **608 s, a failure**: each window began 550 ms late; see [host-budgets](host-budgets.md) |
+| The same after the fix, seed 5, with pages of 300 ms to shorten the first listing | 581 s, of which 560 s are pages and 15 s are 30 repairs |
+
+Not done: a new owner does not know the cursors of a first listing's earlier pages, so after such a failover
+the second listing reads that part in one range. The status shows the resulting cost.
