@@ -41,6 +41,11 @@ bound, and the same for all hosts.
 The scrub first yielded in the middle of a repo. That keeps a snapshot open for as long as the strain lasts, and one cause of strain is a full disk that
 the snapshot keeps full. It now yields only between steps of 200 ms.
 
+## Flipping bytes
+
+One bit was flipped at each of 16 evenly spaced places in one node's only table, in a cluster of three. In 13 runs the node answered every read rightly and rebuilt
+one shard. In 3 it refused to start: twice the block held a group's own start-up rows, and once it was among the table's last blocks. Starting hollow in the first case would be possible.
+
 ## Not done
 
 Cutting a damaged table block out on a lone node. Pebble's `Excise` could remove a dead copy's range, but a block holds other repos' keys too.

@@ -92,6 +92,11 @@ type Node struct {
 
 // Start returns once the node is a member of its cluster. ctx bounds only the start.
 func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
+	defer func() {
+		if store.IsBadFile(err) {
+			err = fmt.Errorf("a file in %s is damaged: if other nodes have the data, empty the directory and start again, else restore a backup: %w", cfg.Dir, err)
+		}
+	}()
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	env, err := cfg.env()
 	if err = errors.Join(err, crashpoint.Check()); err != nil {
