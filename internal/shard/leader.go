@@ -75,7 +75,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	l.apps.Store(apps)
 	l.directoryRead.Store(header.DirectoryRead)
 	l.folds = make(chan string, 1024)
-	l.timers.wake = make(chan struct{}, 1)
+	l.timers.wake = syncx.NewSignal()
 	for _, src := range env.Sources {
 		l.streams = append(l.streams, &stream{l: l, source: src})
 	}

@@ -239,7 +239,7 @@ func (h *Host) complete() {
 	if s.Began = cmp.Or(h.start, h.since); !h.start.IsZero() {
 		h.facts.covered = h.start
 	}
-	s.Forced = h.facts.forced.After(h.facts.covered)
+	s.Forced = h.facts.forcedSince(h.facts.covered)
 	h.restarts = 0
 	h.dirty = h.dirty || old.Began.IsZero() || s.Pages > 4 || s.Repos != old.Repos || s.Forced != old.Forced
 }

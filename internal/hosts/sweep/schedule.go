@@ -43,13 +43,16 @@ func (f facts) busy() bool {
 	return f.loading || f.now.Sub(f.event) < quietAfter
 }
 
+// forcedSince counts a tie too: a coarse clock cannot tell which came first.
+func (f facts) forcedSince(t time.Time) bool { return !f.forced.IsZero() && !f.forced.Before(t) }
+
 func (f facts) calm() bool { return f.now.Sub(f.stream) >= calmAfter }
 
 // due says whether a listing should begin.
 func (f facts) due() bool {
 	var period time.Duration
 	switch {
-	case f.forced.After(f.covered):
+	case f.forcedSince(f.covered):
 		return true
 	case f.busy():
 		period = busyPeriod
@@ -67,11 +70,11 @@ func (f facts) due() bool {
 // full says whether a listing may use all the allowance that others leave.
 func (f facts) full() bool {
 	pressed := f.now.Sub(f.covered) > gentleCycle-2*f.cost
-	return f.forced.After(f.covered) || !f.busy() && (f.calm() || pressed)
+	return f.forcedSince(f.covered) || !f.busy() && (f.calm() || pressed)
 }
 
 // stale says whether a listing that began at start is better begun again, as
 // only a whole one can show that an account has vanished.
 func (f facts) stale(start time.Time) bool {
-	return f.cost > restartCost && (f.forced.After(start) || !f.busy() && f.event.After(start)) && f.full()
+	return f.cost > restartCost && (f.forcedSince(start) || !f.busy() && f.event.After(start)) && f.full()
 }
