@@ -90,6 +90,13 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 	}
 }
 
+// Settled reports whether Listed will change nothing, however late, for an active
+// row from the repo's own host that has the held revision, or any if none is held.
+func (r *Repo) Settled() bool {
+	return r.Active() && r.Host != "" && !strings.HasPrefix(r.DID, "did:web:") &&
+		(r.Rev != 0 || r.Known && r.Strikes == 0 && !r.Seeded)
+}
+
 // listedElsewhere takes a row from a host that the DID does not name: the old
 // or new home of a migrating account, or a liar. It has no say.
 func (r *Repo) listedElsewhere(w World, c Claim) {

@@ -149,6 +149,14 @@ func (g *rig) do(step func()) {
 	if g.Loaded() && !g.Parked() {
 		require.Equal(g.t, g.hidden, !g.Active(), "the apps have the wrong status")
 	}
+	if g.Settled() {
+		trial, later, row := g.Repo, g.w, Claim{Active: true, Rev: g.Rev}
+		if later.Now = later.Now.Add(time.Hour); row.Rev == 0 {
+			row.Rev = g.truth.claim(g.Host).Rev
+		}
+		trial.Listed(later, g.Host, row)
+		require.Equal(g.t, g.State, trial.State, "a sweep would have skipped a row that matters")
+	}
 }
 
 func (g *rig) perform(task Task) {

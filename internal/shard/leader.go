@@ -36,6 +36,7 @@ type Leader struct {
 	streams       []*stream
 	timers        timers
 	passes        passes
+	expected      expected
 	folds         chan string     // DIDs
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 

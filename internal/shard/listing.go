@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -104,12 +105,21 @@ func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(repo uin
 
 // Listed takes this shard's rows from a page of a host's listing.
 func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) error {
+	claim := func(row hosts.Listed) actor.Claim {
+		return actor.Claim{Active: row.Active, Status: row.Status, Rev: row.Rev}
+	}
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row hosts.Listed) bool {
+		repo, same := l.expected.match(row.DID, host, claim(row))
+		if same = same && host != l.env.Seed && !l.isBusy(row.DID); same {
+			l.passes.mark(repo)
+		}
+		return same
+	})
 	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
-		claim := actor.Claim{Active: rows[i].Active, Status: rows[i].Status, Rev: rows[i].Rev}
 		if host == l.env.Seed {
-			r.Offered(l.world(), claim)
+			r.Offered(l.world(), claim(rows[i]))
 		} else {
-			r.Listed(l.world(), host, claim)
+			r.Listed(l.world(), host, claim(rows[i]))
 		}
 	}, func(s *actor.State) {
 		if s.ID != 0 && s.Host == host {
@@ -126,6 +136,7 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 	var indexes []int
 	class := actor.Backfill
 	for i := range n {
+		mark, busy := l.expected.mark(), l.isBusy(did(i))
 		stored, err := l.view.State(did(i))
 		if err != nil {
 			return err
@@ -134,7 +145,10 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 			peek(&stored)
 		}
 		trial := actor.Repo{State: stored, DID: did(i)}
-		if event(i, &trial); trial.State != stored || l.isBusy(trial.DID) {
+		if !busy {
+			l.expected.learn(&trial, mark)
+		}
+		if event(i, &trial); trial.State != stored || busy || l.isBusy(trial.DID) {
 			dids, indexes = append(dids, trial.DID), append(indexes, i)
 			if stored.Rev != 0 {
 				class = actor.Repair

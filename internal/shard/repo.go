@@ -264,6 +264,7 @@ func (r *repo) save(p *prepared) error {
 	if p != nil {
 		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.writes)
 	}
+	l.expected.saved(&r.Repo)
 	r.saved, r.out = r.State, nil
 	return nil
 }
