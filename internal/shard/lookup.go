@@ -88,11 +88,23 @@ type Exported struct {
 // Export takes this shard's entries from a run of the directory's export. read
 // says that the export has no more after them.
 func (l *Leader) Export(ctx context.Context, entries []Exported, read bool) error {
-	err := l.bulkEvents(ctx, len(entries), func(i int) string { return entries[i].DID }, func(i int, r *actor.Repo) {
+	dids := make([]string, len(entries))
+	for i, e := range entries {
+		dids[i] = e.DID
+	}
+	take := func(i int, r *actor.Repo) {
 		e := entries[i]
 		r.Exported(l.world(), e.Seq, actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone})
-	}, nil)
-	if err != nil || !read || l.directoryRead.Load() {
+	}
+	if l.directoryRead.Load() {
+		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)
+	}
+	// On the first reading nearly every entry is news, and trying each in turn
+	// would leave the export slower than the lookups that it is to spare.
+	if err := l.env.Pacer.wait(ctx, actor.Backfill, l.strain); err != nil {
+		return err
+	}
+	if err := l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) }); err != nil || !read {
 		return err
 	}
 	return l.log.commit(ctx, func(e *entry) error {
