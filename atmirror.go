@@ -123,10 +123,13 @@ func (c Config) engine() engine.Config {
 
 // checkURL leaves the URL out of its error, since it may hold a password.
 func checkURL(what, text string, schemes ...string) error {
-	if u, err := url.Parse(text); err == nil && u.Hostname() != "" && slices.Contains(schemes, u.Scheme) {
-		return nil
+	switch u, err := url.Parse(text); {
+	case err != nil || u.Hostname() == "" || !slices.Contains(schemes, u.Scheme):
+		return fmt.Errorf("the %s needs a URL with its scheme, like https://example.com", what)
+	case u.User != nil:
+		return fmt.Errorf("the URL of the %s cannot carry a user or password", what)
 	}
-	return fmt.Errorf("the %s needs a URL with its scheme, like https://example.com", what)
+	return nil
 }
 
 // Engine is a running node.

@@ -67,20 +67,21 @@ func TestFlagBeatsVariableBeatsFile(t *testing.T) {
 
 func TestMistakesAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
-		"data = “d”":                            "curly quote",
-		"data =\u00a0'd'":                       "non-breaking space",
-		"data = 'd'":                            "missing --relay, --plc",
-		required + "shard = 4":                  `unknown setting "shard"`,
-		required + "[cluster]\nshards = 4":      "no sections",
-		required + "secret = hunter2hunter2":    "line 4",
-		required + "shards = 'many'":            "--shards",
-		required + "listen = ['a', 'b']":        "listen takes one value",
-		required + "cache = 512":                "with its unit",
-		required + "allow-net = '10.0.0.1'":     "like 10.0.0.0/8",
-		required + "collections = 'post'":       "app.bsky.feed.post",
-		required + "seed-from = 'a.test'":       "with its scheme",
-		required + "dids = 'absent.txt'":        "absent.txt",
-		required + "dead-after=5\ndead_after=5": "set twice",
+		"data = “d”":                                        "curly quote",
+		"data =\u00a0'd'":                                   "non-breaking space",
+		"data = 'd'":                                        "missing --relay, --plc",
+		required + "shard = 4":                              `unknown setting "shard"`,
+		required + "[cluster]\nshards = 4":                  "no sections",
+		required + "secret = hunter2hunter2":                "line 4",
+		required + "shards = 'many'":                        "--shards",
+		required + "listen = ['a', 'b']":                    "listen takes one value",
+		required + "cache = 512":                            "with its unit",
+		required + "allow-net = '10.0.0.1'":                 "like 10.0.0.0/8",
+		required + "collections = 'post'":                   "app.bsky.feed.post",
+		required + "seed-from = 'a.test'":                   "with its scheme",
+		required + "seed-from = 'https://a:hunter2@b.test'": "user or password",
+		required + "dids = 'absent.txt'":                    "absent.txt",
+		required + "dead-after=5\ndead_after=5":             "set twice",
 	} {
 		_, err := settings("--config", write(t, text))
 		require.ErrorContains(t, err, want, text)

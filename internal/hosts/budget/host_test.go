@@ -283,7 +283,14 @@ func TestRepairsFindRoomInAWindowThatBackfillWants(t *testing.T) {
 	w.run(100 * time.Second)
 	w.urgent = true
 	w.run(20 * time.Second)
-	assert.Greater(t, w.ok, 1000)
+	assert.Greater(t, w.ok, 1000, "while the host may be overstating its limit")
+	assert.Zero(t, w.refused)
+
+	w.urgent = false
+	w.run(280 * time.Second)
+	w.urgent = true
+	w.run(5 * time.Second)
+	assert.Greater(t, w.ok, 1000, "once it has honoured a window")
 	assert.Zero(t, w.refused)
 }
 
