@@ -290,6 +290,19 @@ func TestChosenReposAndCollections(t *testing.T) {
 	require.ErrorContains(t, err, "was created for the collections")
 }
 
+func TestASwappedRelayIsFollowedAndTheGapSwept(t *testing.T) {
+	network := small(10, 30)
+	network.Traffic = traffic(20, time.Second)
+	w := newWorld(t, network)
+	w.converge()
+	require.NoError(t, w.node.Close())
+	require.NoError(t, w.net.Play(t.Context()))
+
+	w.start(func(c *Config) { c.Relays = []string{w.net.SpareRelayURL()} })
+	w.converge()
+	w.audit()
+}
+
 // The seed is believed only as far as signatures go: a stale copy is brought up
 // to date, and another repo's export is refused.
 func TestSeedFromAnotherMirror(t *testing.T) {

@@ -30,6 +30,9 @@ type Leader struct {
 	// running is closed once this node has every app of the shard. Until then
 	// the leader only manages apps.
 	running chan struct{}
+	// placed is closed once the shard has a place in each stream. No fetch may
+	// begin before, or a successor could start later than the export ends.
+	placed chan struct{}
 
 	apps          atomic.Pointer[appSet]
 	directoryRead atomic.Bool
@@ -51,7 +54,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	s := store.Shard(id)
 	l := &Leader{
 		env: env, shard: s, lead: lead, view: store.View{Shard: s, Reader: env.DB},
-		logger: env.Logger.With("shard", id), repos: map[string]*repo{}, running: make(chan struct{}),
+		logger: env.Logger.With("shard", id), repos: map[string]*repo{}, running: make(chan struct{}), placed: make(chan struct{}),
 	}
 	header, err := l.view.Header()
 	if err != nil {
@@ -118,8 +121,8 @@ func (l *Leader) start() error {
 	l.spawn(l.housekeep)
 	l.spawn(l.replayApps)
 	l.spawn(l.foldRepos)
-	// A fetch may only begin once the shard has a place in each stream.
-	// Otherwise a successor could start later than the export ends.
+	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.
+	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
 	var placed sync.WaitGroup
 	for _, s := range l.streams {
 		placed.Add(1)
@@ -129,8 +132,8 @@ func (l *Leader) start() error {
 		}
 	}
 	placed.Wait()
+	close(l.placed)
 	l.spawn(l.fireTimers)
-	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
 	return nil
 }
 

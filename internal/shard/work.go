@@ -43,6 +43,11 @@ func (p hostPort) Wanted(host string, c hosts.Class, after string, n int) ([]str
 }
 
 func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) {
+	select {
+	case <-p.l.placed:
+	case <-ctx.Done():
+		return
+	}
 	j := &job{l: p.l, did: did, host: host, turn: turn, class: actor.Class(turn.Class()), done: make(chan struct{})}
 	j.ctx, j.cancel = context.WithCancel(ctx)
 	defer j.cancel()
