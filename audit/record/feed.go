@@ -77,7 +77,7 @@ func (c *consumer) follow(ctx context.Context, node int) {
 func (c *consumer) startAgain(ctx context.Context, node int) {
 	_, dropped := c.call(ctx, node, func() error {
 		_, err := c.send(ctx, node, http.MethodDelete, "/v1/consumers/"+c.feed.Name, nil)
-		if refusedAs(err, "UnknownConsumer") {
+		if refusedAs(err, "NotFound") {
 			return nil
 		}
 		return err
