@@ -353,6 +353,9 @@ func (c *Cluster) Shards() int {
 	return 0
 }
 
+// Size is the number of members, live or not. It is cheap.
+func (c *Cluster) Size() int { return len(c.view.Load().Nodes) }
+
 // ShardOf is the shard that key belongs to.
 func (c *Cluster) ShardOf(key string) int { return int(xxhash.Sum64String(key) % uint64(c.Shards())) }
 

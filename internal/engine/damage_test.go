@@ -30,15 +30,20 @@ func sized(seed uint64, repos, records int) sim.Config {
 }
 
 // trio grows the world to three nodes, each with every shard.
-func (w *world) trio(configure ...func(*Config)) []*world {
+func (w *world) trio(configure ...func(*Config)) []*world { return w.grow(3, configure...) }
+
+func (w *world) grow(size int, configure ...func(*Config)) []*world {
 	var addrs []string
-	for port := testenv.FreePorts(w.t, 3); len(addrs) < 3; port++ {
+	for port := testenv.FreePorts(w.t, size); len(addrs) < size; port++ {
 		addrs = append(addrs, fmt.Sprint("127.0.0.1:", port))
 	}
-	nodes := []*world{w, {t: w.t, net: w.net, cfg: w.cfg}, {t: w.t, net: w.net, cfg: w.cfg}}
+	nodes := []*world{w}
+	for len(nodes) < size {
+		nodes = append(nodes, &world{t: w.t, net: w.net, cfg: w.cfg})
+	}
 	for i, node := range nodes {
 		node.start(func(c *Config) {
-			if c.PeerListen, c.Join, c.Secret = addrs[i], addrs[:1], "a secret for three nodes"; i > 0 {
+			if c.PeerListen, c.Join, c.Secret = addrs[i], addrs[:1], "a secret for a few nodes"; i > 0 {
 				c.Dir = w.t.TempDir()
 			}
 			for _, fn := range configure {
@@ -46,7 +51,9 @@ func (w *world) trio(configure ...func(*Config)) []*world {
 			}
 		})
 	}
-	w.t.Cleanup(func() { require.NoError(w.t, errors.Join(nodes[1].node.Close(), nodes[2].node.Close())) })
+	for _, node := range nodes[1:] {
+		w.t.Cleanup(func() { require.NoError(w.t, node.node.Close()) })
+	}
 	w.awaitBalance()
 	return nodes
 }

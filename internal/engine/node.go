@@ -25,7 +25,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
-	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -74,6 +73,7 @@ type Node struct {
 	cluster *cluster.Cluster
 	env     *shard.Env
 	calls   calls
+	frames  *cluster.Stream[streamRequest]
 	started time.Time
 
 	doctor   *doctor
@@ -184,6 +184,7 @@ func (n *Node) wire() {
 	})
 	env.Resolver.Logger = cfg.Logger
 	n.register()
+	n.frames = cluster.RegisterStream(n.cluster, "frames", cluster.Leader, n.serveFrames)
 	if cfg.Register != nil {
 		cfg.Register(n)
 	}
@@ -203,16 +204,6 @@ func (n *Node) checkShards() error {
 	return nil
 }
 
-func (n *Node) openStreams() {
-	for i, src := range n.env.Sources {
-		stream := firehose.New(firehose.Config{
-			URL: src.Origin, Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds, Logger: n.cfg.Logger,
-		})
-		n.env.Sources[i].Source = stream
-		n.wg.Go(func() { stream.Run(n.ctx) })
-	}
-}
-
 // local reads a shard as this node's disk has it, however far behind that is.
 func (n *Node) local(s int) store.View { return store.View{Shard: store.Shard(s), Reader: n.db} }
 
@@ -221,30 +212,6 @@ func (n *Node) warm() {
 	for s := range n.Shards() {
 		if err := n.local(s).Warm(func() bool { return n.ctx.Err() != nil }); err != nil {
 			n.cfg.Logger.Warn("could not read the repos' states", "shard", s, "err", err)
-		}
-	}
-}
-
-// releaseFrames frees the frames that no leader of a shard will need again.
-func (n *Node) releaseFrames() {
-	tick := time.NewTicker(250 * time.Millisecond)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-		case <-n.ctx.Done():
-			return
-		}
-		for s := range n.Shards() {
-			if !n.cluster.Holds(s) {
-				continue
-			}
-			header, _ := n.local(s).Header() // The shard's leader reports a failure.
-			for _, src := range n.env.Sources {
-				if seq := header.Cursors[src.Origin]; seq != 0 {
-					src.Release(s, seq)
-				}
-			}
 		}
 	}
 }

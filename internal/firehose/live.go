@@ -45,6 +45,7 @@ func (j *junk) add(head atp.Seq) {
 func (l *live) run(ctx context.Context) {
 	s := l.src
 	l.pacer = newPacer(&s.time)
+	l.head = s.Status().Seq
 	for {
 		err := s.stream(ctx, l.begin(), l)
 		delay := l.end(err)

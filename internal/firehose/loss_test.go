@@ -58,7 +58,7 @@ func TestExpiredCursor(t *testing.T) {
 		r.do(func() { r.disconnect(); r.add(20); r.oldest = 101 }) // One frame is gone.
 		for _, l := range []*leader{l.reach(120), lead(t, s, 1, 100), lead(t, startSource(t, r), 2, 100)} {
 			require.Equal(t, 1, l.reach(120).losses)
-			require.Equal(t, r.seqs(l.sub.shard, 101), l.seqs)
+			require.Equal(t, r.seqs(l.shard, 101), l.seqs)
 		}
 		lead(t, s, 3, 110).requireExact(r, 110)
 	})
@@ -262,7 +262,7 @@ func TestLongWindowIsNotReplayedAfterALoss(t *testing.T) {
 	_, l := following(t, r)
 	r.do(func() { r.renumber("b", 5e9); r.age = 72 * time.Hour; r.add(deepFrames + 1000); r.age = 0 })
 	old := r.head()
-	await(t, l.sub.src, "it goes live", func(st Status) bool { return st.Connects == 3 })
+	await(t, l.local().src, "it goes live", func(st Status) bool { return st.Connects == 3 })
 	r.emit(20)
 	require.Positive(t, l.reach(r.head()).losses)
 	require.Subset(t, l.seqs, r.seqs(0, old))

@@ -197,15 +197,18 @@ func send(ws *websocket.Conn, events []event) (err error) {
 	return err
 }
 
-// startSource runs a source whose housekeeping is quick, but which never
-// suspects a relay for being slow unless the test shortens that delay.
+const ms, never = time.Millisecond, time.Hour
+
+// testTiming makes housekeeping quick, but never suspects a relay or a reader
+// for being slow unless the test shortens that delay.
+var testTiming = timing{
+	tick: 2 * ms, gather: ms / 10, progress: 10 * ms, retry: ms, maxRetry: 5 * ms, slice: 10 * ms, report: 5 * ms,
+	settle: never, quiet: never, maxQuiet: never, ping: never, dead: never, giveUp: never, junk: never, unserved: never,
+}
+
 func startSource(t testing.TB, r *relay, adjust ...func(*Source)) *Source {
 	s := New(Config{URL: r.URL, Shards: testShards, ShardOf: testShardOf})
-	const ms, never = time.Millisecond, time.Hour
-	s.time = timing{
-		tick: 2 * ms, gather: ms / 10, progress: 10 * ms, retry: ms, maxRetry: 5 * ms, slice: 10 * ms,
-		settle: never, quiet: never, maxQuiet: never, ping: never, dead: never, giveUp: never, junk: never,
-	}
+	s.time = testTiming
 	for _, fn := range adjust {
 		fn(s)
 	}
@@ -234,22 +237,26 @@ func awaitHead(t testing.TB, s *Source, r *relay) {
 // leader reads a subscription and checks the promises about Through.
 type leader struct {
 	t       testing.TB
-	sub     *Subscription
+	sub     batches
+	shard   int
+	status  func() Status
 	seqs    []atp.Seq
 	through atp.Seq
 	losses  int
 }
 
 func lead(t testing.TB, s *Source, shard int, after atp.Seq) *leader {
-	return &leader{t: t, sub: s.Subscribe(shard, after), through: after}
+	return &leader{t: t, sub: s.Subscribe(shard, after), shard: shard, status: s.Status, through: after}
 }
+
+func (l *leader) local() *Subscription { return l.sub.(*Subscription) }
 
 func (l *leader) next() {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	b, err := l.sub.Next(ctx)
-	require.NoError(l.t, err, "shard %d is at %d; %+v", l.sub.shard, l.through, l.sub.src.Status())
+	require.NoError(l.t, err, "shard %d is at %d; %+v", l.shard, l.through, l.status())
 	require.Positive(l.t, b.Through)
 	if b.Lost {
 		l.losses++
@@ -284,6 +291,6 @@ func (l *leader) awaitLoss() *leader {
 func (l *leader) requireExact(r *relay, after atp.Seq) {
 	l.t.Helper()
 	l.reach(r.head())
-	require.Equal(l.t, r.seqs(l.sub.shard, after), l.seqs)
-	require.Zero(l.t, l.losses, l.sub.src.Status().LastLoss)
+	require.Equal(l.t, r.seqs(l.shard, after), l.seqs)
+	require.Zero(l.t, l.losses, l.status().LastLoss)
 }

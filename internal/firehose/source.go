@@ -18,6 +18,8 @@
 // expired nor a future cursor, and gaps in seq are routine. Notices are
 // therefore not relied on. Every connection asks for one frame that it has seen
 // already, and only getting that frame back proves continuity (tracker.go).
+//
+// In a large cluster one node reads for all, and the others subscribe through it (router.go).
 package firehose
 
 import (
@@ -46,7 +48,9 @@ type Config struct {
 	Holds func(shard int) bool
 	// RingBytes caps the frames kept for all shards together.
 	RingBytes int
-	Logger    *slog.Logger
+	// After, if not 0, is a recent seq for the live connection to begin after.
+	After  atp.Seq
+	Logger *slog.Logger
 }
 
 // timing holds every delay, so that tests can shorten them.
@@ -65,6 +69,8 @@ type timing struct {
 	slice    time.Duration // the least turn on the catch-up connection
 	giveUp   time.Duration // of fruitless catch-up, beside a working live connection
 	junk     time.Duration // between losses reported for unreadable frames
+	report   time.Duration // between the reader's heartbeats
+	unserved time.Duration // without a working reader, before a follower reads the relay itself
 }
 
 var defaultTiming = timing{
@@ -73,6 +79,7 @@ var defaultTiming = timing{
 	ping: 5 * time.Second, dead: 15 * time.Second,
 	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,
 	slice: 500 * time.Millisecond, giveUp: 30 * time.Second, junk: time.Minute,
+	report: 250 * time.Millisecond, unserved: 3 * time.Second,
 }
 
 // Status is a source's state, for operators.
@@ -93,6 +100,10 @@ type Status struct {
 	Losses    int64  `json:"losses"`
 	LastLoss  string `json:"last_loss,omitempty"`
 	Error     string `json:"error,omitempty"` // why it is not connected
+	// Routed says that another node reads the relay for this one; the rest describes that node's connection.
+	Routed bool `json:"routed,omitempty"`
+	// Served counts the shards whose frames this node passes to others.
+	Served int `json:"served,omitempty"`
 }
 
 // Source is one stream.
@@ -106,6 +117,8 @@ type Source struct {
 	keep []atomic.Bool
 	// wanted wakes the catch-up connection, and arrived wakes wakeReaders.
 	wanted, arrived syncx.Signal
+	// served counts the subscriptions of other nodes.
+	served atomic.Int32
 
 	mu     sync.Mutex
 	ring   ring
@@ -117,6 +130,8 @@ type Source struct {
 	// ring on a stream too quiet to do so itself.
 	drained atp.Seq
 	status  Status
+	// all overrides Holds.
+	all bool
 }
 
 // New returns a source. Nothing is read until Run.
@@ -139,6 +154,9 @@ func New(cfg Config) *Source {
 		status:  Status{URL: redacted(cfg.URL)},
 	}
 	s.cfg.Logger = cfg.Logger.With("stream", s.status.URL)
+	if cfg.After > origin {
+		s.ring.place(cfg.After)
+	}
 	return s
 }
 
@@ -164,9 +182,21 @@ func (s *Source) tend(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, sub := range s.subs {
-		s.keep[shard].Store(held[shard] || sub != nil)
+		s.keep[shard].Store(s.all || held[shard] || sub != nil)
 		if sub != nil {
 			sub.tendLocked(now)
+		}
+	}
+}
+
+// keepAll widens the ring to every shard, or narrows it again.
+func (s *Source) keepAll(all bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.all, s.ring.maxBytes = all, s.cfg.RingBytes; all {
+		s.ring.maxBytes *= 2
+		for shard := range s.keep {
+			s.keep[shard].Store(true)
 		}
 	}
 }
@@ -193,7 +223,7 @@ func (s *Source) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st := s.status
-	st.Seq, st.RingBytes = s.ring.head, s.ring.bytes
+	st.Seq, st.RingBytes, st.Served = s.ring.head, s.ring.bytes, int(s.served.Load())
 	for sub := range s.each(replaying) {
 		if sub.behindLocked(time.Now()) {
 			st.Behind++

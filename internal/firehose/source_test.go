@@ -177,7 +177,7 @@ func TestEveryFrameComesOnceInOrder(t *testing.T) {
 				case 0: // A drop at the same frame again and again would rightly be called a loss.
 					r.emit(1)
 					l.reach(r.head())
-					awaitHead(t, l.sub.src, r)
+					awaitHead(t, l.local().src, r)
 					r.do(func() { r.disconnect(); r.add(1) })
 				case 1:
 					l.sub.Close()
@@ -234,7 +234,7 @@ func TestThroughStopsWhereAFullBatchDoes(t *testing.T) {
 		await(t, s, "every frame is at hand", func(Status) bool {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			return s == onRing || l.sub.pos == head
+			return s == onRing || l.local().pos == head
 		})
 		l.next()
 		require.Len(t, l.seqs, maxBatchFrames)

@@ -65,6 +65,7 @@ func (out metricSink) node(s engine.Stats) {
 	out.gauge("disk_free_bytes", "Room left on the data directory's disk.", float64(s.Disk.FreeBytes))
 	for _, stream := range s.Streams {
 		out.gauge("stream_connected", "Whether the relay is connected.", one(stream.Connected), "relay", stream.URL)
+		out.gauge("stream_served_shards", "Shards whose frames this node passes to other nodes.", float64(stream.Served), "relay", stream.URL)
 		out.counter("stream_frames_total", "Frames read from the relay.", stream.Frames, "relay", stream.URL)
 		out.counter("stream_losses_total", "Times that frames may have been missed.", stream.Losses, "relay", stream.URL)
 	}

@@ -70,7 +70,7 @@ type Env struct {
 
 // Source is one stream of events.
 type Source struct {
-	*firehose.Source
+	*firehose.Router
 	// Origin is its host name, under which cursors are stored.
 	Origin string
 }

@@ -26,7 +26,7 @@ const (
 type stream struct {
 	l      *Leader
 	source Source
-	sub    atomic.Pointer[firehose.Subscription]
+	sub    atomic.Pointer[firehose.Tail]
 
 	mu      sync.Mutex
 	batches []*frameBatch // not finished, or behind one that is not
