@@ -39,7 +39,7 @@ func newOutsider(t *testing.T) *outsider {
 		"GIT_CONFIG_KEY_0=url.file://"+root+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+module)}
 	o.run("go", "mod", "init", "example.com/outsider")
 	o.copy(filepath.Join(root, "go.sum"))
-	o.run("go", "get", module+"@"+strings.TrimSpace(o.run("git", "-C", root, "rev-parse", "HEAD")))
+	o.run("go", "mod", "edit", "-require", module+"@"+strings.TrimSpace(o.run("git", "-C", root, "rev-parse", "HEAD")))
 	return o
 }
 

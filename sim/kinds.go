@@ -51,6 +51,7 @@ func init() {
 		"sync-reset":          {repo: (*Network).syncFault},
 		"rollback":            {repo: (*Network).rollback},
 		"replay-delete":       {repo: (*Network).replayDelete},
+		"relay-takedown":      {repo: func(n *Network, f *fault, a *account) { n.spreadRumor(f, a, StatusTakendown) }},
 		"relay-inactive":      {repo: (*Network).relayInactive},
 		"short-rev":           {repo: (*Network).spoilHead},
 		"bad-key":             {repo: (*Network).spoilHead},

@@ -3,7 +3,6 @@ package hosts
 import (
 	"context"
 	"errors"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -95,7 +94,7 @@ func (s *Service) discover(ctx context.Context, relay string) {
 	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, maxDiscovery) {
 		pages, err := s.readHosts(ctx, relay)
 		hasList = hasList || pages > 0
-		if e, ok := errors.AsType[*HTTPError](err); ok && !hasList && lacksMethod(e.Code) {
+		if e, ok := errors.AsType[*HTTPError](err); ok && !hasList && e.LacksMethod() {
 			s.Add(relay) // It is a host itself.
 			err = nil
 		}
@@ -123,12 +122,6 @@ func (s *Service) readHosts(ctx context.Context, relay string) (pages int, err e
 		cursor, seen[next] = next, true
 	}
 	return pages, errors.New("the list of hosts does not end")
-}
-
-// lacksMethod says whether a status means that a server has no such method. The
-// reference PDS answers 401, as it would pass the call on for a user.
-func lacksMethod(code int) bool {
-	return code == http.StatusNotImplemented || code/100 == 4 && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout
 }
 
 // endpointOf adds a scheme to a bare host name. That is HTTPS, unless a relay

@@ -28,3 +28,9 @@ func (e *HTTPError) Error() string {
 
 // ErrUnknownHost means that the mirror does not list the host.
 var ErrUnknownHost = errors.New("not a host that this mirror lists")
+
+// LacksMethod says whether the status means that the server has no such method. The
+// reference PDS answers 401, as it would pass the call on for a user.
+func (e *HTTPError) LacksMethod() bool {
+	return e.Code == http.StatusNotImplemented || e.Code/100 == 4 && e.Code != http.StatusTooManyRequests && e.Code != http.StatusRequestTimeout
+}

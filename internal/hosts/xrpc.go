@@ -122,7 +122,7 @@ func (s *Service) listRepos(ctx context.Context, host, cursor string, class Clas
 	switch {
 	case isStatus && cursor != "" && e.Code == http.StatusBadRequest:
 		return sweep.Page{}, fmt.Errorf("%w: %w", sweep.ErrBadCursor, err)
-	case isStatus && cursor == "" && lacksMethod(e.Code), errors.Is(err, ErrRefused):
+	case isStatus && cursor == "" && e.LacksMethod(), errors.Is(err, ErrRefused):
 		return sweep.Page{}, fmt.Errorf("%w: %w", sweep.ErrHopeless, err)
 	case err != nil:
 		return sweep.Page{}, err

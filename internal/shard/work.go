@@ -225,8 +225,8 @@ func (j *job) relayHides() (bool, error) {
 			continue
 		}
 		status, err := j.l.env.Hosts.Status(j.ctx, src.Origin, j.did)
-		if _, answered := errors.AsType[*hosts.HTTPError](err); err != nil && !answered {
-			return false, err
+		if reply, ok := errors.AsType[*hosts.HTTPError](err); err != nil && (!ok || !reply.LacksMethod()) {
+			return false, err // A relay that is failing has lifted nothing.
 		}
 		if err == nil && !status.Active && takenDown(status.Status) {
 			return true, nil
