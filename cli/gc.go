@@ -6,8 +6,8 @@ import (
 )
 
 // Garbage may build up to gcPercent of the live heap and of heapFloorBytes:
-// 192 MB, and a quarter of what is in use.
-const gcPercent, heapFloorBytes = 25, 768 << 20
+// 160 MB, and a quarter of what is in use.
+const gcPercent, heapFloorBytes = 25, 640 << 20
 
 var heapFloor []byte
 

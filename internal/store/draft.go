@@ -186,7 +186,7 @@ func (d *Draft) spill() (err error) {
 	if d.scratch == nil {
 		if d.scratchDir, err = os.MkdirTemp(d.TempDir, "draft"); err == nil {
 			d.scratch, err = pebble.Open(d.scratchDir, &pebble.Options{
-				DisableWAL: true, Merger: sumMerger, MemTableSize: 32 << 20, Logger: pebbleLogger{slog.Default()},
+				DisableWAL: true, Merger: sumMerger, MemTableSize: 16 << 20, Logger: pebbleLogger{slog.Default()},
 				DisableAutomaticCompactions: true, L0StopWritesThreshold: 1 << 30,
 			})
 		}
