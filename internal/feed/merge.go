@@ -2,14 +2,17 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -18,7 +21,10 @@ const (
 	pageBytes = 128 << 10
 	// pollWait bounds one wait for an idle shard, so that a replica that has been
 	// cut off is not waited on for ever.
-	pollWait = 2 * time.Second
+	pollWait = time.Second
+	// deafAfter ends a merge that no shard answers. A node that hears its peers
+	// but cannot reach them still knows its leaders, and so calls itself ready.
+	deafAfter = pollWait + 2*time.Second
 )
 
 // Log is the part of the engine that holds consumers' logs.
@@ -64,6 +70,9 @@ type Merge[T any] struct {
 	inside int // the shard whose change is under way, or -1
 	cursor Cursor
 
+	asking atomic.Int32 // shards with a read under way
+	asked  atomic.Int64 // reads begun
+
 	ctx  context.Context
 	stop context.CancelCauseFunc
 	done sync.WaitGroup
@@ -80,14 +89,31 @@ func Follow[T any](ctx context.Context, log Log, name string, from Cursor, prepa
 			m.stop(fmt.Errorf("shard %d: %w", shard, m.read(log, name, shard, after, prepare)))
 		})
 	}
+	m.done.Go(m.watch)
 	return m
+}
+
+// watch stops the merge once every shard's read has hung. It counts ticks, not
+// time, so a process that was paused gets a fresh start.
+func (m *Merge[T]) watch() {
+	const tick = 100 * time.Millisecond
+	for last, hung := int64(0), time.Duration(0); syncx.Sleep(m.ctx, tick); hung += tick {
+		if asked := m.asked.Load(); asked != last || int(m.asking.Load()) < len(m.rest) {
+			last, hung = asked, 0
+		} else if hung >= deafAfter {
+			m.stop(errors.New("no shard answers this node, so try another"))
+		}
+	}
 }
 
 // read runs until it fails or the merge stops.
 func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare func(int, []engine.LogItem) (T, error)) error {
 	out := m.starts
 	for m.ctx.Err() == nil {
+		m.asked.Add(1)
+		m.asking.Add(1)
 		page, err := log.ReadLog(m.ctx, name, shard, after, pageBytes, pollWait)
+		m.asking.Add(-1)
 		if err != nil {
 			return err
 		}
