@@ -56,7 +56,7 @@ func (n *Network) Play(ctx context.Context) error {
 }
 
 const (
-	commitsPerPlayer = 12000 // a second; about a third of what one core can make
+	commitsPerPlayer = 2000 // a second; so few that a player keeps time even while exports fill every core
 	tick             = time.Millisecond
 	trafficFlatness  = 50 // of the Zipf law: among 5,000 repos the busiest makes 0.4% of the commits
 )
