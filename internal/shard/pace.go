@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -13,16 +14,25 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// lagTarget is the live lag above which backfill pauses.
-const lagTarget = 100 * time.Millisecond
+const (
+	// Live lag above brakeLag narrows the window by a fifth, at most once in
+	// brakeEvery. It widens again, to double in brakeEases.
+	brakeLag     = 45 * time.Millisecond
+	brakeEvery   = 100 * time.Millisecond
+	brakeEases   = 2 * time.Second
+	maxNarrowing = 8
+	// pauseLag is the live lag above which backfill stops.
+	pauseLag = 100 * time.Millisecond
+)
 
 // Pacer admits a node's bulk work so that the stream does not feel it.
 //
 // Go has no priorities, and Pebble makes batches visible in order, so live work
 // is protected by never letting much bulk work stand in front of it: a few
 // cores are kept free, and only a few tens of milliseconds of bulk writes may be
-// on their way through the log. On top of that, backfill stops while live lag is
-// high or any replica's store is strained. Repairs have cores of their own and
+// on their way through the log. That window narrows as live lag rises, and
+// backfill stops while lag is high or any replica's store is strained.
+// Repairs have cores of their own and
 // are never stopped.
 type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
@@ -32,12 +42,13 @@ type Pacer struct {
 	windowSize                 int64
 
 	mu          sync.Mutex
+	lowLag      recentLow
+	transit     transit
+	narrowing   float64 // as of brakedAt
+	brakedAt    time.Time
 	pausedUntil time.Time
-	// The lowest lag in this period and the last. A slow disk or a distant
-	// replica raises it, and pausing backfill would not bring it down.
-	floor       [2]time.Duration
-	periodStart time.Time
-	reason      string
+	pausedFor   string
+	reason      string // why backfill last had to wait
 	reasonAt    time.Time
 }
 
@@ -55,23 +66,43 @@ func NewPacer() *Pacer {
 	return p
 }
 
-// cost estimates how long a replica takes to log and apply some writes.
+// cost estimates how long a replica takes to log and apply some writes, and so
+// how much of the window they take.
 func (p *Pacer) cost(rows, bytes int) int64 {
-	return min(int64(rows)*1500+int64(bytes)*4, p.windowSize/2)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(int64(float64(rows*1500+bytes*4)*p.narrowingLocked(time.Now())), p.windowSize)
+}
+
+// narrowingLocked returns how many times narrower the window is than at rest.
+func (p *Pacer) narrowingLocked(now time.Time) float64 {
+	return max(1, p.narrowing*math.Exp2(-float64(now.Sub(p.brakedAt))/float64(brakeEases)))
+}
+
+func (p *Pacer) brakeLocked(now time.Time) {
+	if now.Sub(p.brakedAt) > brakeEvery {
+		p.narrowing, p.brakedAt = min(1.25*p.narrowingLocked(now), maxNarrowing), now
+	}
+}
+
+func (p *Pacer) pauseLocked(until time.Time, why string) {
+	if until.After(p.pausedUntil) {
+		p.pausedUntil, p.pausedFor = until, why
+	}
 }
 
 // observe takes the lag of the newest commit in an entry.
 func (p *Pacer) observe(lag time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now.Sub(p.periodStart) > 10*time.Second {
-		p.floor, p.periodStart = [2]time.Duration{lag, p.floor[0]}, now
+	// A slow disk or a distant replica raises even the lowest lag, and holding
+	// backfill back would not bring that down.
+	floor := 2 * p.lowLag.add(lag, now, 10*time.Second)
+	if lag > max(brakeLag, floor) {
+		p.brakeLocked(now)
 	}
-	p.floor[0] = min(p.floor[0], lag)
-	if over := lag - max(lagTarget, 2*min(p.floor[0], p.floor[1])); over > 0 {
-		if until := now.Add(min(over, lagTarget)); until.After(p.pausedUntil) {
-			p.pausedUntil = until
-		}
+	if over := lag - max(pauseLag, floor); over > 0 {
+		p.pauseLocked(now.Add(min(over, pauseLag)), "live lag is high")
 	}
 }
 
@@ -92,7 +123,7 @@ func (p *Pacer) wait(ctx context.Context, class actor.Class, held func() string)
 		p.mu.Lock()
 		now := time.Now()
 		if reason == "" && p.pausedUntil.After(now) {
-			reason, nap = "live lag is high", p.pausedUntil.Sub(now)
+			reason, nap = p.pausedFor, p.pausedUntil.Sub(now)
 		}
 		if reason != "" {
 			p.reason, p.reasonAt = reason, now

@@ -66,12 +66,15 @@ func (s *stream) pump(placed func()) error {
 			lost = false
 		}
 		b := s.begin(batch)
-		for _, f := range batch.Frames {
+		for i, f := range batch.Frames {
 			ev, err := verify.ParseEvent(f.Data)
 			if err != nil {
 				l.env.Stats.Rejected.Add(1)
 				s.finish(b)
 				continue
+			}
+			if i == 0 && ev.Kind == verify.KindCommit {
+				l.env.Pacer.arrived(f.At.Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
 			running, key := l.isRunning(ev.DID)
