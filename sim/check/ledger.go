@@ -194,7 +194,7 @@ func (l *Ledger) judgeCommit(repo sim.Repo, c *Change, since, rev sim.Rev) error
 	if !ok {
 		return errors.New("forged: the account made no such commit")
 	}
-	if truth.Since != since {
+	if truth.Since != since && !skipsUnseen(repo, truth, since) {
 		return fmt.Errorf("a commit was skipped: this one follows %q", truth.Since)
 	}
 	if lag := int64(c.At.Sub(truth.At)); lag > l.recentLag.Load() {
@@ -204,6 +204,21 @@ func (l *Ledger) judgeCommit(repo sim.Repo, c *Change, since, rev sim.Rev) error
 		return nil
 	}
 	return l.compare(c.Ops, truth.Ops, repo, since, rev)
+}
+
+// skipsUnseen reports whether e is a #sync that follows since but for revisions
+// that never reached the stream, all over the same tree. A #sync does not name its
+// predecessor, so no mirror could know of them.
+func skipsUnseen(repo sim.Repo, e sim.Event, since sim.Rev) bool {
+	if e.Kind != sim.EventSync || len(e.Ops) > 0 {
+		return false
+	}
+	for ok := false; e.Since != since; {
+		if e, ok = repo.Commit(e.Since); !ok || e.Damage == "" || len(e.Ops) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *Ledger) judgeDifference(repo sim.Repo, c *Change, from, to sim.Rev) error {

@@ -2,7 +2,9 @@ package check
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -65,6 +67,22 @@ func judged(net *sim.Network, repo sim.Repo, feed []Change) []string {
 		found = append(found, behind)
 	}
 	return found
+}
+
+func TestASyncMayHideOnlyALostRevisionOfTheSameTree(t *testing.T) {
+	for first, allowed := range map[sim.Fault]bool{
+		{Kind: "sync", Silent: true}:       true,
+		{Kind: "sync"}:                     false,
+		{Kind: "sync-reset", Silent: true}: false,
+	} {
+		net, repo := mustNetwork(t)
+		held := repo.State().Rev
+		first.Repo = strconv.Itoa(repo.Index)
+		require.NoError(t, errors.Join(net.Inject(first), net.Inject(sim.Fault{Kind: "sync", Repo: first.Repo})))
+		last, _ := repo.Commit(repo.State().Rev)
+		require.NotEqual(t, held, last.Since)
+		require.Equal(t, allowed, skipsUnseen(repo, last, held), "%+v", first)
+	}
 }
 
 func TestLedgerCatchesEachWrongFeed(t *testing.T) {

@@ -60,6 +60,7 @@ func (r *run) harm(ctx context.Context, s Step) error {
 	if len(r.opts.Attach) > 0 {
 		r.eventf("left to whoever runs the nodes: %s for %s", s.Do, s.For.D())
 		syncx.Sleep(ctx, s.For.D())
+		r.restarted = time.Now()
 		return context.Cause(ctx)
 	}
 	targets, err := r.targets(s)
