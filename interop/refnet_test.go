@@ -32,7 +32,7 @@ func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored
 	args := []string{"--relay", m.ref.PDS[1], "--plc", m.ref.PLC, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4"}
 	var err error
 	m.cluster, err = nodes.New(nodes.Config{
-		Bin: testenv.Build(t, "atmirror"), Dir: t.TempDir(), Relay: m.ref.PDS[0], Args: args,
+		Bin: atmirror, Dir: t.TempDir(), Relay: m.ref.PDS[0], Args: args,
 		OnCrash: func(_ *nodes.Node, err error) { t.Error(err) },
 	}, nodeCount)
 	require.NoError(t, err)

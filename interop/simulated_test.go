@@ -34,7 +34,7 @@ func startSimulated(t testing.TB, cfg sim.Config, count int, flags ...string) *s
 	net, err := sim.Start(t.Context(), cfg)
 	require.NoError(t, err)
 	t.Cleanup(net.Close)
-	s := &simulated{t: t, bin: testenv.Build(t, "atmirror"), net: net}
+	s := &simulated{t: t, bin: atmirror, net: net}
 	cluster, err := nodes.New(nodes.Config{
 		Bin: s.bin, Dir: t.TempDir(), Relay: net.RelayURL(), Env: []string{"ATMIRROR_PASSWORD=" + simPassword},
 		Args:    append([]string{"--plc", net.DirectoryURL(), "--allow-net", net.AllowNet(), "--shards", "8"}, flags...),

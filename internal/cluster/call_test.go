@@ -46,13 +46,31 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		each[n.Index] = cluster.RegisterNode(n.Cluster, "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
 	}})
 	ctx := net.Context()
-	for i, n := range net.Nodes {
-		led, err := leader[i].CallAll(ctx, "raw \xff key")
-		require.NoError(t, err)
-		held, err := anyone[i].CallAll(ctx, "")
-		require.NoError(t, err)
+	type reign struct {
+		node int
+		lead *replica.Lead
+	}
+	reigns := func() (all [shards]reign) {
 		for shard := range shards {
-			require.Equal(t, answer{net.Leader(shard).Index, shard, "raw \xff key"}, led[shard])
+			n := net.Leader(shard)
+			all[shard] = reign{n.Index, n.Replicas().Lead(uint16(shard))}
+		}
+		return all
+	}
+	for i, n := range net.Nodes {
+		var led, held []answer
+		var before [shards]reign
+		var err error
+		// On a starved machine a lead can move, and then either node's answer would be right.
+		for steady := false; !steady; steady = before == reigns() {
+			before = reigns()
+			led, err = leader[i].CallAll(ctx, "raw \xff key")
+			require.NoError(t, err)
+			held, err = anyone[i].CallAll(ctx, "")
+			require.NoError(t, err)
+		}
+		for shard := range shards {
+			require.Equal(t, answer{before[shard].node, shard, "raw \xff key"}, led[shard])
 			require.True(t, net.Nodes[held[shard].Node].Holds(shard))
 			require.Equal(t, n.Holds(shard), held[shard].Node == i)
 

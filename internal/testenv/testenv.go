@@ -1,6 +1,6 @@
 // Package testenv gives tests real software to run against: PostgreSQL, Node
-// with the AT Protocol packages, the reference PDSes and directory, and this
-// module's own binaries. All of it listens on loopback and ends with the test.
+// with the AT Protocol packages, and the reference PDSes and directory.
+// All of it listens on loopback and ends with the test.
 //
 // A test whose program is not installed is skipped. With ATMIRROR_TEST_STRICT
 // set, as it is in CI, it fails instead.
@@ -45,14 +45,6 @@ func output(t testing.TB, cmd *exec.Cmd) string {
 func Root(t testing.TB) string {
 	t.Helper()
 	return filepath.Dir(output(t, exec.Command("go", "env", "GOMOD")))
-}
-
-// Build compiles one of the module's commands, such as "atmirror", and returns its path.
-func Build(t testing.TB, command string) string {
-	t.Helper()
-	bin := filepath.Join(t.TempDir(), command)
-	output(t, exec.Command("go", "build", "-C", Root(t), "-o", bin, "./cmd/"+command))
-	return bin
 }
 
 // FreePorts returns the first of n consecutive free ports, for programs that cannot take port 0.
