@@ -43,6 +43,6 @@ func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
 		}
 	}
 	require.Zero(t, pausedShare(p, &now, 5*time.Second, age(0)))
-	require.InDelta(t, 0.9, pausedShare(p, &now, 20*time.Second, age(time.Second)), 0.05)
+	require.InDelta(t, 0.96, pausedShare(p, &now, 20*time.Second, age(time.Second)), 0.02)
 	require.Less(t, pausedShare(p, &now, 20*time.Second, age(0)), 0.03)
 }

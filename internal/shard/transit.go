@@ -38,6 +38,7 @@ type transit struct {
 	ages  []time.Duration
 	since time.Time
 	low   recentLow
+	late  int // samples that were
 }
 
 // add returns, every so often, how much later than usual commits are arriving.
@@ -56,12 +57,14 @@ func (t *transit) add(age time.Duration, now time.Time) (late time.Duration) {
 }
 
 // arrived takes the age of a commit that has just come in. The relay itself may
-// be what is late, so backfill keeps a tenth of the time whatever happens.
+// be what is late, so backfill gets a moment every five seconds whatever happens.
 func (p *Pacer) arrived(age time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.transit.add(age, now) > transitTarget {
 		p.brakeLocked(now)
-		p.pauseLocked(now.Add(transitEvery*9/10), "the stream is arriving late")
+		if p.transit.late++; p.transit.late%25 != 0 {
+			p.pauseLocked(now.Add(transitEvery*5/4), "the stream is arriving late")
+		}
 	}
 }
