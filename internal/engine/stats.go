@@ -85,7 +85,7 @@ func (n *Node) Stats() Stats {
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
-		Disk: n.cluster.Replicas().Health(), DataBytes: n.db.Metrics().DiskSpaceUsage(), Scrub: n.scrubStats(),
+		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrubStats(),
 	}
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())

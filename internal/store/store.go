@@ -103,6 +103,14 @@ func Open(o Options) (*pebble.DB, error) {
 	return db, nil
 }
 
+// DiskBytes is the size of the store's files.
+func DiskBytes(db *pebble.DB) uint64 {
+	m := db.Metrics()
+	// Pebble 2.1 starts its count of local blob files from zero at every Open.
+	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize
+	return m.DiskSpaceUsage()
+}
+
 // sumMerger adds up signed varints, so that a counter changes without a read.
 var sumMerger = &pebble.Merger{
 	Name: "atmirror.sum",
