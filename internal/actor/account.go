@@ -77,7 +77,7 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 			r.retrySooner(w)
 		}
 		if r.Seeded {
-			r.Hint = c.Rev // The other mirror's copy may be older.
+			r.Hint = max(r.Hint, c.Rev) // The other mirror's copy may be older.
 		}
 		return
 	}

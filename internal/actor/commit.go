@@ -54,7 +54,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	}
 	first := ev.Kind == verify.KindCommit && ev.Since == 0
 	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
-		r.hintBusy(w)
+		if r.hintBusy(w); w.Seeding {
+			r.Hint = max(r.Hint, ev.Rev) // The seed's copy must not be older.
+		}
 		return Verdict{Outcome: Ignore}
 	}
 	c, err := ev.Commit()

@@ -41,6 +41,9 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 		return fmt.Errorf("%w: the export is of another repo", verify.ErrMalformed)
 	case future(w, c.Rev):
 		return fmt.Errorf("the export's revision %s is in the future", c.Rev)
+	case r.Seeded && r.Class != Backfill && c.Rev < a.Hint:
+		// The commits between were let go, so the host must be asked in any case.
+		return fmt.Errorf("the seed's copy is at %s, and the stream has shown %s", c.Rev, a.Hint)
 	case c.Rev < r.Rev:
 		return fmt.Errorf("%w: it is at %s, before %s", ErrNotNewer, c.Rev, r.Rev)
 	case c.Rev == r.Rev && r.Loaded() && c.Data != r.Root:

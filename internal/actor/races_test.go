@@ -86,6 +86,23 @@ func TestEventsOfAnUnloadedRepoOnlyMoveItUpTheQueue(t *testing.T) {
 	require.Zero(t, g.lookups, "the export has answered")
 }
 
+func TestASeedsCopyThatTheStreamHasPassedIsNotLoaded(t *testing.T) {
+	g := newRig(t)
+	g.w.DirectoryRead, g.w.Seeding = true, true
+	old := g.truth.head()
+	g.deliver(g.frames(2)...)
+	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
+	g.do(func() { g.Offered(g.w, Claim{Active: true}) })
+	g.export = &old
+	g.pass(discoverGrace)
+	require.True(t, g.begin())
+	g.end(false)
+	require.False(t, g.Loaded() || g.Seeded)
+	g.export = nil
+	g.run(time.Minute)
+	g.told("snapshot 2")
+}
+
 func TestForgeriesForceNoFetchAndFewLookups(t *testing.T) {
 	g := loadedRig(t)
 	for range 200 {

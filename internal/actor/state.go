@@ -151,6 +151,7 @@ type World struct {
 	DirectoryRead bool // the export has been read to its end once
 	Chosen        bool // only repos that the operator added are mirrored
 	StreamBehind  bool // the stream is replaying, so listings run ahead of it
+	Seeding       bool // another mirror offers first fetches
 	LastApp       uint32
 }
 

@@ -160,7 +160,7 @@ func (l *Leader) Context() context.Context { return l.ctx }
 func (l *Leader) world() actor.World {
 	return actor.World{
 		Now: actor.At(time.Now()), DirectoryRead: l.directoryRead.Load(),
-		Chosen: l.env.Chosen, LastApp: l.apps.Load().last,
+		Chosen: l.env.Chosen, Seeding: l.env.Seed != "", LastApp: l.apps.Load().last,
 	}
 }
 
