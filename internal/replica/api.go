@@ -131,6 +131,8 @@ type Progress struct {
 type Health struct {
 	// Strain says why backfill must yield to this node, and is empty when it need not.
 	Strain string `json:"strain,omitempty"`
+	// DiskLow is set while backfill is stopped for lack of space.
+	DiskLow bool `json:"diskLow,omitempty"`
 	// DiskFull is set while the node takes no more entries, for lack of space.
 	DiskFull  bool   `json:"diskFull,omitempty"`
 	FreeBytes uint64 `json:"freeBytes"`

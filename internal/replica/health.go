@@ -53,10 +53,14 @@ func (h *Host) strained() bool {
 
 func (h *Host) checkHealth() {
 	var health Health
-	limit, low := h.cfg.LogBytes, false
+	limit := h.cfg.LogBytes
 	if usage, err := h.cfg.FS.GetDiskUsage(h.cfg.Dir); err == nil {
 		reserve := min(usage.TotalBytes/10, strainedFreeBytes)
-		health.FreeBytes, health.DiskFull, low = usage.AvailBytes, usage.AvailBytes < reserve/4, usage.AvailBytes < reserve
+		full := reserve / 4
+		if h.flags.Load()&flagFull != 0 {
+			full = reserve / 2 // What one flush frees is no recovery.
+		}
+		health.FreeBytes, health.DiskFull, health.DiskLow = usage.AvailBytes, usage.AvailBytes < full, usage.AvailBytes < reserve
 		// Log kept for others gives way before anything else has to.
 		limit = min(limit, h.log.Bytes()+int64(usage.AvailBytes)-2*int64(reserve))
 	}
@@ -66,7 +70,7 @@ func (h *Host) checkHealth() {
 	switch {
 	case health.DiskFull:
 		health.Strain = "the disk is full"
-	case low:
+	case health.DiskLow:
 		health.Strain = "the disk is nearly full"
 	case stalled:
 		health.Strain = "a write to the log has stalled"

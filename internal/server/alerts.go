@@ -58,6 +58,9 @@ var rules = []struct {
 	{"DiskFull", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.DiskFull, "node %s is out of disk space, and takes no writes", name)
 	})},
+	{"DiskLow", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.Disk.DiskLow && !n.Disk.DiskFull, "node %s is nearly out of disk space, so backfill has stopped", name)
+	})},
 	{"DiskDamaged", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(len(n.Scrub.Damage) > 0, "node %s has damaged rows that it has not rebuilt: %s", name, strings.Join(n.Scrub.Damage, "; "))
 	})},
