@@ -45,7 +45,6 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		anyone[n.Index] = cluster.Register(n.Cluster, "any", cluster.AnyReplica, handler)
 		each[n.Index] = cluster.RegisterNode(n.Cluster, "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
 	}})
-	ctx := net.Context()
 	type reign struct {
 		node int
 		lead *replica.Lead
@@ -58,6 +57,7 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		return all
 	}
 	for i, n := range net.Nodes {
+		ctx := net.Context()
 		var led, held []answer
 		var before [shards]reign
 		var err error
@@ -89,6 +89,7 @@ func TestCallsReachTheRightNode(t *testing.T) {
 			require.Equal(t, cluster.Result[int]{Resp: 100 + other.Index}, results[other.Addr])
 		}
 	}
+	ctx := net.Context()
 	none, err := leader[0].CallEach(ctx, nil)
 	require.NoError(t, err)
 	require.Empty(t, none)

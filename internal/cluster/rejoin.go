@@ -15,8 +15,8 @@ const (
 	// lonelyAfter is how long a member goes unsurveyed before it greets the others itself.
 	lonelyAfter = time.Second
 	knockEvery  = 250 * time.Millisecond
-	// formerSelfWait is how long a node that has moved gives its old address to answer.
-	formerSelfWait = 8 * time.Second
+	// answerWait is how long a restarted node gives silent addresses that matter.
+	answerWait = 8 * time.Second
 )
 
 // rejoin checks a member's disk against the nodes that are up, without needing
@@ -29,7 +29,7 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		syncx.Sleep(ctx, claimWait)
 	}
 	greetings := c.greet(ctx, c.contacts())
-	for began := time.Now(); c.formerSelfSilent(greetings) && time.Since(began) < formerSelfWait && syncx.Sleep(ctx, knockEvery); {
+	for began := time.Now(); c.awaitsAnswer(greetings) && time.Since(began) < answerWait && syncx.Sleep(ctx, knockEvery); {
 		greetings = c.greet(ctx, c.contacts())
 	}
 	if err := c.vet(greetings); err != nil {
@@ -53,12 +53,14 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 	return witnesses, ctx.Err()
 }
 
-// formerSelfSilent reports whether this node has moved from an address that neither answers
-// nor refuses. The node that this one is a copy of may still run there.
-func (c *Cluster) formerSelfSilent(greetings []greeting) bool {
+// awaitsAnswer reports whether an address that neither answers nor refuses may only be slow,
+// and could expose a mistake: it is where this node was before, and its original may still
+// run there, or no other node has answered, so that there is nothing to serve with anyway.
+func (c *Cluster) awaitsAnswer(greetings []greeting) bool {
 	me := c.view.Load().member(c.id)
-	return me != nil && me.Addr != c.addr && slices.ContainsFunc(greetings, func(g greeting) bool {
-		return g.at == me.Addr && errors.Is(g.err, peer.ErrSilent)
+	answered := slices.ContainsFunc(greetings, func(g greeting) bool { return g.err == nil && g.Boot != c.boot })
+	return slices.ContainsFunc(greetings, func(g greeting) bool {
+		return errors.Is(g.err, peer.ErrSilent) && g.at != c.addr && (!answered || me != nil && g.at == me.Addr)
 	})
 }
 

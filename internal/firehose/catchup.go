@@ -130,7 +130,7 @@ func (c *catchUp) end(err error) time.Duration {
 		}
 	case c.stuck >= maxStuck:
 		c.giveUpLocked("the replay breaks at the same frame every time")
-	case !s.status.Connected || !s.ring.placed:
+	case s.status.Error != "" || !s.ring.placed: // Connected would also miss its routine reconnects, which keep step with ours.
 		c.fruitlessSince = time.Time{}
 	case !c.fruitlessSince.IsZero() && time.Since(c.fruitlessSince) >= s.time.giveUp:
 		c.giveUpLocked("the relay does not replay from a shard's cursor")
@@ -252,7 +252,10 @@ func (c *catchUp) tick(now time.Time) error {
 	if c.resuming && c.head > 0 {
 		c.doubtLocked()
 	} else if silence >= s.time.progress {
-		s.drained, c.fruitlessSince = c.head, time.Time{}
+		// Running dry is no failure, unless the live connection has seen later frames.
+		if s.drained = c.head; !s.ring.placed || c.head >= s.ring.head {
+			c.fruitlessSince = time.Time{}
+		}
 	}
 	for sub := range s.each(replaying) {
 		if sub.turn != c.turn && sub.hasRoomLocked() && now.Sub(c.dialedAt) >= c.slice {

@@ -301,3 +301,22 @@ func TestQuietIntervalDoublesOnlyWhileTheStreamIsQuiet(t *testing.T) {
 	require.True(t, p.tooQuiet(2*first, &tracker{}))
 	require.True(t, p.tooQuiet(first, &tracker{accepted: 1000}), "a busy connection has stalled")
 }
+
+// Behind holds repairs back, so on a quiet stream it must end without a further frame.
+func TestAReplayThatRunsDryBelowTheRingIsGivenUp(t *testing.T) {
+	for name, after := range map[string]atp.Seq{"no frame seen yet": origin, "expired": 50} {
+		t.Run(name, func(t *testing.T) {
+			r := newRelay(t)
+			r.emit(100)
+			s := startSource(t, r, func(s *Source) {
+				s.time.settle, s.time.giveUp, s.time.quiet, s.time.maxQuiet = soon, 5*soon, 2*soon, 2*soon
+			})
+			r.emit(20)
+			awaitHead(t, s, r)
+			r.do(func() { r.oldest = len(r.log) })
+			l := lead(t, s, 0, after).awaitLoss().reach(120)
+			require.Equal(t, r.seqs(0, 100), l.seqs)
+			require.False(t, l.local().Behind())
+		})
+	}
+}

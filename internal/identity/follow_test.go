@@ -18,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/larkfeed/atmirror/internal/atp/atptest"
 )
 
 const aliceOperation = `{"sig":"-ogOLrskPFC2sF1fHTWYrwksSxYAnz13dk8rgxJrNP9MlXv1t9UpzEY9kyOOUEcR7gTZq31HtMJJhlxkIMma6w","prev":null,` +
@@ -202,12 +204,8 @@ func TestOperations(t *testing.T) {
 
 // The reference directory's export has the old format, and its documents have legacy keys.
 func TestReferenceDirectory(t *testing.T) {
-	const capture = "../../../shared/refnet/capture"
-	export, err := os.ReadFile(capture + "/plc-export.jsonl")
-	if err != nil {
-		t.Skip("needs ../shared/refnet/capture")
-	}
-	documents, err := filepath.Glob(capture + "/after/did/*.json")
+	export := atptest.File(t, "refnet/capture/plc-export.jsonl")
+	documents, err := filepath.Glob(atptest.Path(t, "refnet/capture/after/did/*.json"))
 	require.NoError(t, err)
 	require.NotEmpty(t, documents)
 	synctest.Test(t, func(t *testing.T) {

@@ -157,7 +157,11 @@ func (h *Host) Close() (err error) {
 		// The flush only shortens the next start, so it is not worth hanging for on a full disk.
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
-		err = errors.Join(h.flush(ctx), h.lock.Close())
+		if err = h.flush(ctx); errors.Is(err, context.DeadlineExceeded) {
+			h.cfg.Logger.Warn("the data store is slow to flush, so the next start replays more of the log; nothing is lost")
+			err = nil
+		}
+		err = errors.Join(err, h.lock.Close())
 	})
 	return err
 }

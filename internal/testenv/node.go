@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp/atptest"
 )
 
 // nodeMajor is the version that the reference PDS and its SQLite binding are built for.
@@ -23,22 +25,11 @@ type Node struct {
 	Modules string // the node_modules directory
 }
 
-// refnetDir returns the folder with the reference network's launcher and lock
-// file. It is not part of the repository, so its absence always skips.
-func refnetDir(t testing.TB) string {
-	t.Helper()
-	dir := filepath.Join(Root(t), "..", "shared", "refnet")
-	if _, err := os.Stat(dir); err != nil {
-		t.Skip("this test needs the reference network in ../shared/refnet")
-	}
-	return dir
-}
-
 // InstallNode installs the packages into the user's cache directory, once for
 // each lock file. The first time takes about two minutes, to compile SQLite.
 func InstallNode(t testing.TB) Node {
 	t.Helper()
-	source := refnetDir(t)
+	source := atptest.Path(t, "refnet")
 	cache, err := os.UserCacheDir()
 	require.NoError(t, err)
 	cache = filepath.Join(cache, "atmirror")

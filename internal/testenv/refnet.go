@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"path/filepath"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp/atptest"
 )
 
 // Refnet is the reference PLC directory and two reference PDSes.
@@ -33,7 +34,7 @@ func StartRefnet(t testing.TB, flags ...string) *Refnet {
 	node := InstallNode(t)
 	port := strconv.Itoa(FreePorts(t, 4))
 	r := &Refnet{t: t, control: "http://127.0.0.1:" + port}
-	launcher := node.Command(t, filepath.Join(refnetDir(t), "refnet.mjs"), append(flags, "--port="+port)...)
+	launcher := node.Command(t, atptest.Path(t, "refnet/refnet.mjs"), append(flags, "--port="+port)...)
 	Start(t, launcher).Await(t, func() error { return r.call("state", r) })
 	return r
 }

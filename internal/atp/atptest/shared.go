@@ -12,15 +12,21 @@ import (
 	"testing"
 )
 
-// File returns a file of that folder, or skips the test if it is absent.
-func File(t testing.TB, name string) []byte {
+// Path returns a name's place in that folder, or skips the test if the folder is absent.
+func Path(t testing.TB, name string) string {
 	t.Helper()
 	_, self, _, _ := runtime.Caller(0)
 	shared := filepath.Join(filepath.Dir(self), "../../../../shared")
 	if _, err := os.Stat(shared); errors.Is(err, fs.ErrNotExist) {
 		t.Skipf("this test needs ../shared/%s", name)
 	}
-	data, err := os.ReadFile(filepath.Join(shared, name))
+	return filepath.Join(shared, name)
+}
+
+// File returns the contents of a file there.
+func File(t testing.TB, name string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(Path(t, name))
 	if err != nil {
 		t.Fatal(err)
 	}
