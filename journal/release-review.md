@@ -1,0 +1,54 @@
+# The release review
+
+A model that had written none of the code read it against the protocol and the libraries' docs, used it from the README,
+and ran the checks on two cores of a shared machine with a load of 40 to 140. Starving the tests found more faults than
+reading did.
+
+## Faults
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A shard with no cursor yet, on a quiet relay with an empty window, counted as behind for ever. That held back every repair that a sweep found, so P3 failed. | One run of `RefnetScenarioDuringAnOutage`; 18 reruns passed. A warning that was missing from the log left only this path. | A replay that runs dry below the ring is given up after 30 s. |
+| Two fields of the shard's header had CBOR key 10 after a merge. The library then saves neither, and says nothing. One was the collection filter. | A store test demanded that a fast path had been taken. | A new key, and a test of every struct in the tree. |
+| A relay's 502 lifted the relay's own takedown. | Reading. No test had such a takedown. | Only "no such method" counts as an answer. |
+| A stopping node gave up its handover when one 300 ms survey timed out. | Two cores. | It goes by Raft's own liveness, and waits for the elections. |
+| A copied data directory was accepted if the original took over 1 s to answer. So were a removed node and a wrong secret, until the next contact. | Two cores. | Up to 8 s for silent addresses that matter. Two running copies that meet both stop. |
+| A node short of CPU took its own delay for a peer's silence. | Two cores. | The wait is in ten steps that each yield. |
+| A sweep ordered at the instant that a listing began was dropped. | 10 of 40 runs on the fake clock. | A tie counts. |
+| A dropped consumer could be told that it had fallen behind. | A test had been widened to allow it. | The row says that it is being dropped. |
+| A missing `--allow-net` or an unreachable seed logged nothing. `-data`, a file given as `--data`, and a URL with a password got misleading messages. | Use. | Each names its cause. |
+
+Reading `internal/replica` and `internal/cluster` against Raft's and Pebble's docs, and the sink against pgx's, found no
+other mismatch. Three departures from the stream's spec are deliberate: an unreadable frame is skipped and reported as a
+loss, a falling `seq` is checked by reconnecting, and a 501 is retried.
+
+Still open: two copies of one directory that cannot reach each other can both run, and then writes are not safe. Peers
+would have to fence a node's old address, which needs a quorum that the node itself may be part of.
+
+## Checks that were changed after a failure
+
+| Change | As strict? |
+|---|---|
+| A restarted reader may report one unreadable frame once or twice | Looser by one report, which costs a merged sweep. A new test demands more: the report comes before the cursor passes. |
+| The checker accepts a rumoured deletion shown as deactivated | Yes. Convergence still needs the purge, and a purge still needs a true deletion. |
+| The checker accepts the sound commit that ends `bad-key` and `short-rev` | Yes. The old rule refused a valid commit. |
+| Search may leave out a malformed post | Looser for those posts only. A post that does not match is still refused. |
+| A dropped consumer gets either of two errors | No. The system was fixed, and the old assertion is back. |
+| 1,000 repairs in 20 s, not 5 s | No: a host is now spent at three times its mean rate until it has honoured a window. The 5 s bound is back for a host that has. |
+| No deletion in mid-listing where cursors are offsets | Looser there, where no reader could pass. Key cursors now meet deletions at random moments. |
+| Throughput is summed over 100 successive owners | It bounds the whole, not each owner. The limit is still checked for each. |
+| The export that `resync-race` waits for ignores `since` | Yes for the long download. That fault does not race a `since` repair. |
+| A second `limits` fault counts as fired | Yes. A request must still meet it. |
+| `AccountLife` waits for the migration's first write | Stricter: the migrated repo is now compared. |
+
+The review changed two tests itself. The cluster's tests ran 32 at a time, about 100 nodes under the race detector, and
+on two busy cores most failed; they now run two a core, with the same limits. `CallsReachTheRightNode` compared an answer
+with whoever led afterwards; it now judges a round in which no lead moved, and each node's round has its own minute.
+
+One `FuzzDocument` run had failed with no saved input. A further 1.1M inputs found nothing, so its cause is unknown.
+
+## Design
+
+Ten copies of a cancellable sleep and seven of a merging signal became `internal/syncx`. `deadcode` found two unused
+functions, one of which a test has since come to use. The duplicate finder's other pairs are import lists, declarations and
+test set-up. `clustertest` and `mirrortest` stay apart: one runs bare clusters on fake disks, the other the public API.
