@@ -11,7 +11,7 @@ import (
 )
 
 // routeFrom is the size from which one node reads each relay for the whole
-// cluster. Below it every node reads for itself, which makes failover quicker.
+// cluster. Below it that is no faster, so every node reads for itself.
 const routeFrom = 4
 
 // streamRequest asks the node that reads the relays for a part of one.
