@@ -14,6 +14,9 @@ import (
 // maxQueueBytes is how far a replay may run ahead of one subscription.
 const maxQueueBytes = 2 << 20
 
+// maxOvertaken is how often a replay may fall out of the relay's window.
+const maxOvertaken = 3
+
 // catchUp replays the stream for the subscriptions that are behind the ring.
 //
 // A connection starts at one subscription's position. The others board as it
@@ -37,6 +40,9 @@ type catchUp struct {
 	dialedAt, heardAt time.Time
 	slice             time.Duration // 0 until the first frame
 	fruitlessSince    time.Time
+	// overtaken counts the cursors that have expired in a row, the last at overtakenAt.
+	overtaken   int
+	overtakenAt time.Time
 }
 
 func (c *catchUp) run(ctx context.Context) {
@@ -169,7 +175,7 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	if c.heardAt = time.Now(); c.slice == 0 {
 		c.slice = max(s.time.slice, 10*at.Sub(c.dialedAt)) // Connecting takes at most a tenth of the time.
 	}
-	from := c.head
+	from, resuming := c.head, c.resuming
 	v := verdict{loss: "a replayed frame was unreadable or too large"}
 	if h.Seq > 0 {
 		v = c.see(h, at)
@@ -181,6 +187,9 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	c.boardLocked(from, max(from, c.head-1))
 	if v.tooDeep {
 		c.giveUpLocked("the relay's window is too long to replay")
+		return errAgain
+	}
+	if resuming && h.Seq > 0 && v.loss != "" && c.outrunLocked(at) {
 		return errAgain
 	}
 	if v.loss != "" && len(c.riders) > 0 {
@@ -203,6 +212,21 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 		return errAgain
 	}
 	return nil
+}
+
+// outrunLocked notes an expired cursor. If that keeps happening, the relay's
+// window moves faster than the replay, which would chase its tail for ever and
+// lose frames all the way. Then the shards skip to the ring, and repairs take over.
+func (c *catchUp) outrunLocked(now time.Time) bool {
+	if now.Sub(c.overtakenAt) > c.src.time.giveUp {
+		c.overtaken = 0
+	}
+	if c.overtaken, c.overtakenAt = c.overtaken+1, now; c.overtaken < maxOvertaken {
+		return false
+	}
+	c.boardLocked(0, c.head)
+	c.giveUpLocked("the replay cannot keep up with the relay's window")
+	return true
 }
 
 // waitForRoomLocked lets go of the lock while the shard rides with a full queue.

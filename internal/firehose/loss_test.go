@@ -320,3 +320,16 @@ func TestAReplayThatRunsDryBelowTheRingIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplayThatTheWindowOutrunsSkipsToTheRing(t *testing.T) {
+	r := newRelay(t)
+	r.do(func() { r.add(1000); r.outrunBelow = 900 })
+	s := startSource(t, r)
+	await(t, s, "it connects", func(st Status) bool { return st.Connected })
+	r.emit(20)
+	awaitHead(t, s, r)
+	l := lead(t, s, 0, 10).reach(r.head())
+	require.Positive(t, l.losses)
+	require.Subset(t, l.seqs, r.seqs(0, 1001))
+	require.LessOrEqual(t, s.Status().Replays, int64(1+maxOvertaken))
+}

@@ -48,6 +48,7 @@ type event struct {
 // relay is a fake whose cursor rules can be those of the spec, the reference
 // PDS or the reference relay (the default).
 type relay struct {
+	outrunBelow int // a replay from before this event is dropped, and the window moves past it
 	*httptest.Server
 
 	mu      sync.Mutex
@@ -171,7 +172,11 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		if r.notices && cursor > 0 && c.next < r.oldest {
 			_ = ws.WriteMessage(websocket.BinaryMessage, wire.AppendField(message("#info", 1), "name", "OutdatedCursor"))
 		}
-		c.next = max(c.next, r.oldest)
+		if c.next = max(c.next, r.oldest); c.next < r.outrunBelow {
+			r.oldest = c.next + 10
+			_ = send(ws, r.log[c.next:c.next+5])
+			return
+		}
 	}
 	for err == nil && !c.closed {
 		if c.mute || c.next == len(r.log) {
