@@ -1,0 +1,81 @@
+# The scenarios at full size
+
+The small twins passed, so these runs were to give figures. They also found a deadlock, two costs that grow with the number
+of repos, a wrong metric and a wrong check. The figures are in `docs/performance.md`. Nearly all are single runs, on virtual machines
+that differ in speed; there was no time to alternate old and new three times.
+
+## A swapped relay hung the cluster for good
+
+`quiet/swapped` had never been run. After the restart no commit was applied, and the status said only that some shards did not answer.
+A shard that meets a new stream asks every host's owner for a sweep before it takes its place there, and an owner started only once its
+shard had that place. Now owners start first and only fetches wait. `TestASwappedRelayIsFollowedAndTheGapSwept` hangs on the old code.
+
+## 4M repos
+
+| | Repos/s | Directory lookups |
+|---|---|---|
+| First run | 5,300 | 3.5M |
+| After both changes below, same machines, another seed | 9,000 | 2.3M |
+
+Reading repos' states took 26% of the busiest node's CPU, and 44% on a single node. The states are 1.5 GB and the block cache 128 MB.
+
+- **Sweeps** read every state to find that nothing had changed. A leader now remembers a digest of the row that it expects for
+  each repo (`shard/expected.go`). This breaks the rule that memory follows only active repos, by about 30 bytes a repo (arithmetic).
+  The alternative at 40M repos is some 80,000 random reads a second for ever.
+- **The directory's export** ran slower than the backfill, so nearly every repo cost a lookup as well. I guessed at key decompression.
+  A goroutine dump showed instead that each round waited on one goroutine a shard, reading 250 states in turn behind the cache's locks.
+  On the first reading, entries now go straight to the repos' queues.
+
+The two went in together, so I cannot say what each gave. What is left is flat: compaction 18%, memtable inserts 12%, state reads 9%,
+signatures 7%. The 4M rate is 19% under the 400,000 rate against a limit of 20%, which one pair of runs does not settle.
+
+## Cold restart misses its lookups
+
+200,000 lookups/s leaves 40 µs of all eight cores for each. A `Get` of a 400-byte state costs about 55 µs warm, 45% of it in reading blocks.
+A 2 GiB cache gives 320,000/s, but takes 12 s of misses to pass 200,000.
+In the scenario the node is also catching up with about 200,000 commits from a cold disk. I did not build the cure, which is
+probably a compact identity table held in memory on every replica: followers apply opaque batches, and have no hook to keep one current.
+
+Catching up took 25 s in the second run and 41 s in the first, which also broke `lag_max_s` (15.7 s) and was ready only after 7 s. Both times two nodes
+were done in 10 to 15 s and the same third was not. It had 18 shards behind and had opened 17 replays in 14 s. My guess is that leads which
+arrive four at a time, each with its own cursor, take turns on the one catch-up connection, and that each turn reads the whole stream for a few shards.
+Not confirmed, and not changed.
+
+## A false alarm, and a changed check
+
+The first cold restart reported "a commit was skipped". The seed had drawn one repo for a silent key rotation and, a second later, for an announced one.
+Both are a `#sync` over the same tree, and a `#sync` does not name its predecessor, so no mirror could know of the first. The checker now allows exactly
+that: every revision passed over was lost, and changed no record. A test shows that it still refuses the neighbouring cases.
+
+## Seeding
+
+A mirror on another machine always has a password, and there was no way to give it; now `--seed-password` does. The first run loaded in 38 s but
+failed the checker. The stream had shown commits of a repo not yet loaded, the seed's older copy then landed, and a second snapshot made up the difference. The
+records were right. The host has to be asked in that case anyway, so such a copy is now refused. A copy that only a listing shows to be stale still loads.
+
+"100 times faster" holds only for small repos. The host's limit counts requests and the cluster's counts records.
+
+## One machine is too small for `stampede`
+
+Three nodes and the simulator on 8 cores missed `small_host_overrun_s` in four variants of five. The same seed passed all five on
+four machines, with a slightly later build and no change aimed at it.
+
+## `chaos` at its full rate
+
+Its faults need the runner to own the nodes, so it ran on one machine of 8 cores. At 3,000 commits/s it passed on two seeds. At 15,000 the nodes fell 20 s behind, the simulator
+5.6 s, and the relay dropped slow consumers four times. It failed with 134 violations; the 20 printed were snapshots that fold commits which had come intact.
+My guess is that a sweep saw revisions which were still in the socket, where `streamBehind` cannot see them. Not confirmed, and not fixed.
+
+## Data larger than memory
+
+With hosts that set no limit, the node was killed by its 1,500 MiB limit after 5 minutes, at 200,000 records/s and 11.8 GB. Its own memory had grown
+from 0.8 to 1.4 GB, in spite of `GOMEMLIMIT=800MiB`, and lag had reached 10 s. I have no profile of it. Memtables and the block cache are outside Go's heap,
+and up to six memtables of 64 MB may wait. I took that for backlog under full-speed backfill, and went on with paced hosts.
+
+That was wrong, or not all. Both paced runs were killed too, after 29 and 24 minutes, at 19.9 and 16.7 GB. Memory stayed between 0.6 and 1.1 GB for about 20
+minutes, climbed to 1.3 GB over the last five, and then passed 1.55 GB within 30 s. Lag stayed low almost to the end. I had not sampled heap profiles, so I cannot
+say whether it was Go's heap, Pebble's own allocations or `malloc` holding on to freed blocks, nor rule out a leak. There was no time for another half hour.
+The next run should record heap profiles and Pebble's metrics every 30 s. Until then the target, ten times the memory with the checker's `ok`, is not met.
+
+`data_bytes` fell from 8 GB to 3.8 GB across a restart, which looked like leaked files. It was Pebble's `DiskSpaceUsage`, which forgets blob
+files at `Open`. `store.DiskBytes` corrects it.
