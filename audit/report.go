@@ -24,14 +24,14 @@ func printReport(out io.Writer, rec *record.Record, report *judge.Report) {
 	}
 
 	table := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(table, "\nat\twindow\tpromised\tp50\tp99\tmax\tlate\ttimed\tbackfill/s\trefetches\tfolded\tanswers")
+	fmt.Fprintln(table, "\nat\twindow\tpromised\tp50\tp99\tmax\tlate (in repair)\ttimed\tbackfill/s\trefetches\tfolded\tanswers")
 	for _, w := range report.Windows {
 		promised := "-"
 		if w.MaxLag > 0 {
 			promised = w.MaxLag.String()
 		}
-		fmt.Fprintf(table, "%.0f\t%s\t%s\t%.2f\t%.2f\t%.2f\t%d\t%.0f%%\t%.0f\t%d\t%d\t%d\n", w.At.Sub(rec.Began).Seconds(), w.Name, promised,
-			w.P50.Seconds(), w.P99.Seconds(), w.Max.Seconds(), w.Late, 100*float64(w.Timed)/float64(max(w.Commits, 1)),
+		fmt.Fprintf(table, "%.0f\t%s\t%s\t%.2f\t%.2f\t%.2f\t%d (%d)\t%.0f%%\t%.0f\t%d\t%d\t%d\n", w.At.Sub(rec.Began).Seconds(), w.Name, promised,
+			w.P50.Seconds(), w.P99.Seconds(), w.Max.Seconds(), w.Late, w.LateByRepair, 100*float64(w.Timed)/float64(max(w.Commits, 1)),
 			float64(w.Backfilled)/max(w.Length.Seconds(), 1), w.Refetches, w.Folded, w.Answers)
 	}
 	table.Flush()

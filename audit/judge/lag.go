@@ -17,6 +17,7 @@ type Window struct {
 	Commits, Timed int
 	P50, P99, Max  time.Duration
 	Late           int // commits over MaxLag
+	LateByRepair   int // those of them that followed a damaged commit of their repo, and waited for it
 	Backfilled     int // records that hosts sent for repos not yet seen
 	Refetches      int // fetches of repos that had been seen, and that the network had not damaged
 	Folded         int // sound commits that came as part of a snapshot
@@ -54,17 +55,20 @@ func (j *judge) window(t record.Time) *Window { return &j.Windows[j.windowIndex(
 func (j *judge) checkLag(epochs []*epoch) {
 	j.Seconds = make([]Second, j.rec.Quiet.Sub(j.rec.Began)/time.Second+1)
 	for r, repo := range j.rec.Repos {
+		var repaired record.Time // when the repo's latest damaged commit was seen
 		for i := 1; i < len(repo.Revs); i++ {
-			rev := repo.Revs[i]
-			j.window(rev.At).Commits++
-			if rev.Damaged || repo.Exported == 0 || rev.At < repo.Exported {
-				continue
-			}
-			seen := never
+			rev, seen := repo.Revs[i], never
 			for _, e := range epochs {
 				seen = min(seen, e.seen[r][i])
 			}
-			j.timeCommit(repo.DID, rev, seen)
+			j.window(rev.At).Commits++
+			if rev.Damaged {
+				repaired = seen
+			}
+			if rev.Damaged || repo.Exported == 0 || rev.At < repo.Exported {
+				continue
+			}
+			j.timeCommit(repo.DID, rev, seen, rev.At < repaired)
 		}
 	}
 	for i := range j.Windows {
@@ -75,7 +79,7 @@ func (j *judge) checkLag(epochs []*epoch) {
 	}
 }
 
-func (j *judge) timeCommit(did string, rev record.Revision, seen record.Time) {
+func (j *judge) timeCommit(did string, rev record.Revision, seen record.Time, inRepair bool) {
 	j.Checked["timed commits"]++
 	lag := seen.Sub(rev.At)
 	i := j.windowIndex(rev.At)
@@ -90,6 +94,9 @@ func (j *judge) timeCommit(did string, rev record.Revision, seen record.Time) {
 	w.lags = append(w.lags, lag)
 	if w.MaxLag > 0 && lag > w.MaxLag {
 		w.Late++
+		if inRepair {
+			w.LateByRepair++
+		}
 		j.violate(Late, rev.At, "%s at %s took %v", did, rev.Rev, lag.Round(time.Millisecond))
 	}
 	if n := int(rev.At.Sub(j.rec.Began) / time.Second); n >= 0 && n < len(j.Seconds) {
