@@ -13,11 +13,12 @@ Each step below was found by running `burst` or a shorter cut of it, and reading
 | 4 | Reading the feed's tail was 11% of a node's CPU: three seeks through every level for each entry. | Point reads from a head kept in the shard's header. Entries close every 20 ms, not 10. |
 | 5 | p99 was 350 ms with backfill at 305,000 records/s. Pausing is all or nothing, and between pauses the cores were full. | Above 45 ms of lag, narrow the window of bulk writes, down to an eighth. |
 | 6 | On separate machines the engine's own lag was under 0.2 s and the checker's 10 s. The frames were waiting on the link. | Pause when the median age of arriving commits rises 150 ms above its recent low. |
-| 7 | At a cold start, busy repos waited behind thousands of idle ones that had finished downloading first. | A repo with commits in its inbox goes ahead. |
+| 7 | At a cold start, busy repos waited behind thousands of idle ones that had finished downloading first. | Tried in c2c71f1 and reverted: letting a repo with commits in its inbox go ahead. |
 
 **What is not shown.** Steps 1 to 5 were not measured one at a time on a quiet machine; their sum is in
 `baseline.md`. Step 5 went in together with a fix to the simulator, whose two players had run up to 0.3 s
-behind their schedule, so part of the fall from 350 ms to 105 ms is the simulator's. Step 7 has no measurement of its own.
+behind their schedule, so part of the fall from 350 ms to 105 ms is the simulator's. Step 7 made the worst lag on an overloaded machine 36 s where it had been 10 s (one run each,
+and the loads differed). The likely reason is that a repo whose first commit came just after its download waited behind every busy one. First come, first served stayed.
 
 Step 6, three nodes and the simulator on four 8-core virtual machines, 9,000 commits/s with backfill, alternating:
 

@@ -155,14 +155,6 @@ func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 // land publishes a commit whose blocks are in x. A signature that fails earns
 // one fresh lookup.
 func (j *job) land(x *verify.Export, c verify.Commit) error {
-	// Commits that came during the download are waiting for it now.
-	if _, err := j.l.call(j.did, func(r *repo) {
-		if r.Inbox > 0 {
-			j.class = min(j.class, actor.Hot)
-		}
-	}); err != nil {
-		return err
-	}
 	err := j.l.runBulk(j.ctx, j.snapshot(x, c))
 	if errors.Is(err, verify.ErrSignature) || errors.Is(err, actor.ErrNoKey) {
 		if err = j.l.refresh(j.ctx, j.did, true); err == nil {

@@ -36,7 +36,6 @@ const (
 // are never stopped.
 type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
-	turnstile                  *semaphore.Weighted
 	stages                     *semaphore.Weighted // published stages slow readers down
 	window                     *semaphore.Weighted
 	checks                     chan func() // see checkAhead
@@ -59,7 +58,6 @@ func NewPacer() *Pacer {
 	p := &Pacer{
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
-		turnstile:     semaphore.NewWeighted(1),
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
 		checks:        make(chan func(), 4096),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
@@ -143,13 +141,6 @@ func (p *Pacer) wait(ctx context.Context, class actor.Class, held func() string)
 func (p *Pacer) core(ctx context.Context, class actor.Class) (release func(), err error) {
 	if class == actor.Repair {
 		return hold(ctx, p.repairCores, 1)
-	}
-	if class != actor.Hot {
-		// Only one of the rest queues at a time, so hot repos pass all but that one.
-		if err := p.turnstile.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer p.turnstile.Release(1)
 	}
 	return hold(ctx, p.backfillCores, 1)
 }
