@@ -46,7 +46,7 @@ func (e *Env) LastEvent(host string) time.Time {
 // way, and rev may be yet to come. Only hosts' clocks are compared, and a wrong
 // one costs a fetch or a few minutes.
 func (e *Env) streamBefore(rev atp.Rev) bool {
-	flowing := time.Since(time.Unix(0, e.lastArrival.Load())) < 2*time.Second
+	flowing := time.Since(time.Unix(0, e.lastArrival.Load())) < 15*time.Second // It outlasts a reconnect.
 	return flowing && time.Since(rev.Time()).Abs() < 3*time.Minute &&
 		atp.Rev(e.lastRev.Load()).Time().Before(rev.Time().Add(time.Second))
 }
