@@ -54,7 +54,7 @@ Every run is listed. None was repeated on the same code or seed, and no rule was
 | Trial, no faults | a57a9ba | 100 | 0.45M; 3.9 KB | Passed. Lag at most 2.7 s. |
 | 1 | ba012f4 | 4101 | 7.5M; 4.3 KB | **Failed**, spoiled by three mistakes of the check's own. In the sound part, P4 was broken once. |
 | 2 | 107a648 | 4102 | 7.7M; 4.3 KB | **Failed P4**: it never caught up after all five lost power. Every other rule held. |
-RUNS
+| 3 | 21630f2 | 4103 | 7.5M; 4.3 KB | **Failed**: a node panicked, and P4 was broken. Every other rule held. |
 
 ### Run 1: the check's own mistakes
 
@@ -78,3 +78,12 @@ live connections took 300 MB/s, though no shard could use them, which leaves eac
 
 The collapse hid the lag of every procedure after it. So later runs do the procedures first, and cut all power afterwards, at
 the same load.
+
+### Run 3: a panic
+
+35 s in, while the cluster grew from one node to five, the first node ended with `index out of range [-1]` in
+`store.(*Fold).nextPack` (`internal/store/fold.go:83`, by way of `shard.(*Leader).foldRepos`). Nothing restarted it. The planned
+power loss of a second node then stopped their shards, and with them every feed, for three minutes. No answer was wrong, and
+everything matched 95 s after the traffic.
+
+In later runs a node that panics is started again at once, as a service manager would, and the panic still fails the run.
