@@ -14,6 +14,7 @@ reading did.
 | A stopping node gave up its handover when one 300 ms survey timed out. | Two cores. | It goes by Raft's own liveness, and waits for the elections. |
 | A copied data directory was accepted if the original took over 1 s to answer. So were a removed node and a wrong secret, until the next contact. | Two cores. | Up to 8 s for silent addresses that matter. Two running copies that meet both stop. |
 | A node short of CPU took its own delay for a peer's silence. | Two cores. | The wait is in ten steps that each yield. |
+| A node with an old app kept a lead if one transfer failed, or if one slow survey had made it forget who was ahead. | The race detector, under load. | It tries for 8 s, and a survey changes only what it heard. |
 | A sweep ordered at the instant that a listing began was dropped. | 10 of 40 runs on the fake clock. | A tie counts. |
 | A dropped consumer could be told that it had fallen behind. | A test had been widened to allow it. | The row says that it is being dropped. |
 | A missing `--allow-net` or an unreachable seed logged nothing. `-data`, a file given as `--data`, and a URL with a password got misleading messages. | Use. | Each names its cause. |
@@ -39,6 +40,8 @@ would have to fence a node's old address, which needs a quorum that the node its
 | Throughput is summed over 100 successive owners | It bounds the whole, not each owner. The limit is still checked for each. |
 | The export that `resync-race` waits for ignores `since` | Yes for the long download. That fault does not race a `since` repair. |
 | A second `limits` fault counts as fired | Yes. A request must still meet it. |
+| A `#sync` may pass over lost revisions of the same tree | Nearly. No mirror can know of them, and no op can hide there; but any damaged empty commit qualifies, not only a lost one. |
+| Backfill is paused 96% of the time on a late stream, not 90% | Yes. It follows a change of behaviour, and the tolerance is narrower. |
 | `AccountLife` waits for the migration's first write | Stricter: the migrated repo is now compared. |
 
 The review changed two tests itself. The cluster's tests ran 32 at a time, about 100 nodes under the race detector, and

@@ -155,12 +155,17 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 // briefer returns each node's briefing, from the last survey.
 func (ctl *controller) briefer(l *layout) func(NodeID) *briefing {
 	last := ctl.last
-	var leaders []NodeID
+	var leaders, unheard []NodeID
 	if last != nil {
 		leaders = last.leaders()
+		for _, m := range l.Nodes {
+			if last.reports[m.ID] == nil && !m.Dead {
+				unheard = append(unheard, m.ID)
+			}
+		}
 	}
 	return func(id NodeID) *briefing {
-		b := &briefing{Leaders: leaders}
+		b := &briefing{Leaders: leaders, Unheard: unheard}
 		if h := ctl.nodes[id]; h == nil || h.version < l.Version {
 			b.Layout = l
 		}

@@ -14,6 +14,8 @@ const (
 	// leadsPerRound bounds the leads that one node gets for balance's sake in a
 	// round, since each new leader has a backlog to work off.
 	leadsPerRound = 4
+	// yieldTime bounds the wait for a voter with newer apps that is slow, or down, to take a lead.
+	yieldTime = 8 * time.Second
 	// handOverTime bounds a graceful stop's wait for successors. Docker waits 10 s before it kills.
 	handOverTime   = 8 * time.Second
 	handOverSurvey = 300 * time.Millisecond
@@ -101,10 +103,19 @@ func covers(a, b []string) bool {
 // yield passes on a lead that this node has just won but should not use, because
 // another voter's apps are ahead. If none can take it the shard is better led here than not at all.
 func (c *Cluster) yield(ctx context.Context, group uint16) bool {
-	status, _ := c.host.Status(group)
-	for _, p := range status.Peers {
-		if ahead, _ := c.ahead.Load(NodeID(p.Node)); ahead == true && !p.Learner && p.Live && c.host.Transfer(ctx, group, p.Node) == nil {
-			return true
+	for began := time.Now(); time.Since(began) < yieldTime; {
+		status, _ := c.host.Status(group)
+		worthWaiting := false
+		for _, p := range status.Peers {
+			if ahead, _ := c.ahead.Load(NodeID(p.Node)); ahead == true && !p.Learner {
+				if p.Live && c.host.Transfer(ctx, group, p.Node) == nil {
+					return true
+				}
+				worthWaiting = true
+			}
+		}
+		if !worthWaiting || !syncx.Sleep(ctx, tendEvery) {
+			break
 		}
 	}
 	return false

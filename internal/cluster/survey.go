@@ -42,6 +42,8 @@ type briefing struct {
 	Leaders []NodeID // by slot, as of the last survey
 	// Ahead lists the live nodes whose apps are ahead of the receiver's.
 	Ahead []NodeID `cbor:",omitempty"`
+	// Unheard lists the nodes that missed the last survey, whose apps were not compared.
+	Unheard []NodeID `cbor:",omitempty"`
 }
 
 // report is a node's answer to a survey.
@@ -99,7 +101,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		if len(b.Leaders) == len(c.leaders) {
 			c.learnLeaders(b.Leaders)
 			for _, m := range c.view.Load().Nodes {
-				c.ahead.Store(m.ID, slices.Contains(b.Ahead, m.ID))
+				if !slices.Contains(b.Unheard, m.ID) && !slices.Contains(b.Unheard, c.id) {
+					c.ahead.Store(m.ID, slices.Contains(b.Ahead, m.ID))
+				}
 			}
 		}
 		c.briefed.Store(new(time.Now()))
