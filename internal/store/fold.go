@@ -60,6 +60,9 @@ func (f *Fold) nextPack(v View) (more bool, err error) {
 		}
 		return stopUnless(more)
 	})
+	if len(top) == 0 {
+		return false, err // The copy was deleted, or another leader folded it; the step will be called off.
+	}
 	if err == nil && packEnd != nil {
 		base, err = decodePack(pack)
 		f.packs.delete(append(packs, packEnd...))
