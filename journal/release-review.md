@@ -11,6 +11,7 @@ reading did.
 | A shard with no cursor yet, on a quiet relay with an empty window, counted as behind for ever. That held back every repair that a sweep found, so P3 failed. | One run of `RefnetScenarioDuringAnOutage`; 18 reruns passed. A warning that was missing from the log left only this path. | A replay that runs dry below the ring is given up after 30 s. |
 | Two fields of the shard's header had CBOR key 10 after a merge. The library then saves neither, and says nothing. One was the collection filter. | A store test demanded that a fast path had been taken. | A new key, and a test of every struct in the tree. |
 | A relay's 502 lifted the relay's own takedown. | Reading. No test had such a takedown. | Only "no such method" counts as an answer. |
+| A node panicked when a repair deleted a copy between two of a fold's reads. | The independent check, under load. | The fold ends. A test deletes the copy before each read in turn. |
 | A stopping node gave up its handover when one 300 ms survey timed out. | Two cores. | It goes by Raft's own liveness, and waits for the elections. |
 | A copied data directory was accepted if the original took over 1 s to answer. So were a removed node and a wrong secret, until the next contact. | Two cores. | Up to 8 s for silent addresses that matter. Two running copies that meet both stop. |
 | A node short of CPU took its own delay for a peer's silence. | Two cores. | The wait is in ten steps that each yield. |
@@ -42,6 +43,7 @@ would have to fence a node's old address, which needs a quorum that the node its
 | A second `limits` fault counts as fired | Yes. A request must still meet it. |
 | A `#sync` may pass over lost revisions of the same tree | Nearly. No mirror can know of them, and no op can hide there; but any damaged empty commit qualifies, not only a lost one. |
 | Backfill is paused 96% of the time on a late stream, not 90% | Yes. It follows a change of behaviour, and the tolerance is narrower. |
+| The simulator plays its schedule on more goroutines | Yes. The rates are the same. |
 | `AccountLife` waits for the migration's first write | Stricter: the migrated repo is now compared. |
 
 The review changed two tests itself. The cluster's tests ran 32 at a time, about 100 nodes under the race detector, and
