@@ -55,6 +55,7 @@ Every run is listed. None was repeated on the same code or seed, and no rule was
 | 1 | ba012f4 | 4101 | 7.5M; 4.3 KB | **Failed**, spoiled by three mistakes of the check's own. In the sound part, P4 was broken once. |
 | 2 | 107a648 | 4102 | 7.7M; 4.3 KB | **Failed P4**: it never caught up after all five lost power. Every other rule held. |
 | 3 | 21630f2 | 4103 | 7.5M; 4.3 KB | **Failed**: a node panicked, and P4 was broken. Every other rule held. |
+| 4 | 0165e25 | 4104 | 4.1M; 4.1 KB | Stopped after 270 s and **not judged**, because the fix for the panic had landed. No node had panicked. |
 
 ### Run 1: the check's own mistakes
 
@@ -84,6 +85,6 @@ the same load.
 35 s in, while the cluster grew from one node to five, the first node ended with `index out of range [-1]` in
 `store.(*Fold).nextPack` (`internal/store/fold.go:83`, by way of `shard.(*Leader).foldRepos`). Nothing restarted it. The planned
 power loss of a second node then stopped their shards, and with them every feed, for three minutes. No answer was wrong, and
-everything matched 95 s after the traffic.
+everything matched 95 s after the traffic. The panic was fixed in 6ea6810.
 
 In later runs a node that panics is started again at once, as a service manager would, and the panic still fails the run.
