@@ -79,3 +79,19 @@ The next run should record heap profiles and Pebble's metrics every 30 s. Until 
 
 `data_bytes` fell from 8 GB to 3.8 GB across a restart, which looked like leaked files. It was Pebble's `DiskSpaceUsage`, which forgets blob
 files at `Open`. `store.DiskBytes` corrects it.
+
+A later look: two nodes, with no memory limit, each loaded about 115M records at full speed beside 2,000 commits/s, sampled every 15 s. Go's heap did not grow with the data.
+With the default `malloc` the node's own memory crept from 0.97 to 1.22 GB by 15 GB of data. With `MALLOC_ARENA_MAX=2` and a low trim threshold it stayed between 0.88 and 1.02 GB.
+Both fell to 0.6-0.7 GB once the load ended. That is one run each, and points at `malloc` keeping Pebble's freed blocks more than at a leak. The spike was not reproduced.
+
+## Seeds of the small chaos scenario
+
+| Build | Runs | Failed |
+|---|---|---|
+| Just after `baseline`, `small/chaos` on 3 nodes | 204 | 1: the runner gave two nodes one port, and was fixed |
+| 21630f2, `small/chaos` on 3 and on 5 nodes | 72 | 1, below |
+| 21630f2, `chaos/snapshots` | 36 | 0 |
+
+`small/chaos --nodes 5 --seed 70031` left one shard without a leader for the three minutes that the runner waits. No answer was wrong. Node 1 was wiped 0.3 s after node 0
+had restarted and reported ready. A restarted replica and an empty one are two of three that may not vote, which is the known price of the old-disk rule. What looks wrong is that
+`/readyz` passes once each shard has a known leader, and so perhaps before every local replica is trusted again. That reading comes from the timeline and is not confirmed. Not fixed.

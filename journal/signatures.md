@@ -30,3 +30,9 @@ compressed key takes.
 Wrong guess: that parsing X and Y would be free. voi takes 6-7 µs over it, because building a public key inverts a Z that is 1.
 A cache of parsed keys would save at most that, 5% of a signature, and only for repos that commit often. It was not built.
 Calling voi's point arithmetic directly would avoid it too, but that is writing ECDSA ourselves.
+
+## In a whole node
+
+One node and the simulator on an 8-core virtual machine, 15,000 commits/s, alternating: 221, 229 and 236 µs of CPU a commit
+with the default build, and 173, 178 and 162 with `-tags libsecp256k1`. The C library is what would meet 200 µs on that
+hardware. The default stays pure Go, so that Go is all it takes to build.
