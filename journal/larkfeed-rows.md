@@ -42,3 +42,9 @@ Larkfeed has to be faster.
 On 6.07M records, one node, three requests each: the front page 2-3 ms, a count 2-4 ms, one word 4-9 ms,
 two words 13-32 ms. Three common words that seldom meet took 380-400 ms, because search walks the rarest
 word and reads posts until it has enough or has read 10,000. Intersecting the indexes first would cut that.
+
+## Search for several words
+
+It was the slowest read by far: every candidate of the rarest word was loaded, at the cost of a pack each, to look at its
+text. Asking the index for the other words first (`Reader.Lookup`) took three common words from 122, 117 and 125 ms to 40, 39
+and 39 ms, in alternating runs of `BenchmarkInterfaces`. The text is still checked, since words are only hashed.
