@@ -80,7 +80,7 @@ The next run should record heap profiles and Pebble's metrics every 30 s. Until 
 `data_bytes` fell from 8 GB to 3.8 GB across a restart, which looked like leaked files. It was Pebble's `DiskSpaceUsage`, which forgets blob
 files at `Open`. `store.DiskBytes` corrects it.
 
-A later look: two nodes, with no memory limit, each loaded about 115M records at full speed beside 2,000 commits/s, sampled every 15 s. Go's heap did not grow with the data.
+A later look: two nodes, with no memory limit, each loaded 89M records at full speed beside 2,000 commits/s, sampled every 15 s. Go's heap did not grow with the data.
 With the default `malloc` the node's own memory crept from 0.97 to 1.22 GB by 15 GB of data. With `MALLOC_ARENA_MAX=2` and a low trim threshold it stayed between 0.88 and 1.02 GB.
 Both fell to 0.6-0.7 GB once the load ended. That is one run each, and points at `malloc` keeping Pebble's freed blocks more than at a leak. The spike was not reproduced.
 
