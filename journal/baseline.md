@@ -34,6 +34,13 @@ The same scenario on a 32-core machine that others were using, in the order run:
 So the first half minute is still the weak spot: the nodes download about 4M records in their first five seconds, and
 when their cores are contended, busy repos wait longer than the checker allows.
 
+`scenarios/backfill.toml` on the idle machine, alternating, seeds 951 to 953:
+
+| | `baseline` | dc2a2a8 |
+|---|---|---|
+| Records/s | 842,000 / 919,000 / 1,010,000 | 1,113,000 / 1,187,000 / 1,436,000 |
+| CPU, µs a record | 7.1 / 6.7 / 6.3 | 5.9 / 5.6 / 4.7 |
+
 ## Against Tap
 
 The first run, on a shared machine, had 35,000 commits/s at 186 µs, exactly five times Tap. Three runs on a machine of its

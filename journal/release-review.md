@@ -49,6 +49,7 @@ would have to fence a node's old address, which needs a quorum that the node its
 The review changed two tests itself. The cluster's tests ran 32 at a time, about 100 nodes under the race detector, and
 on two busy cores most failed; they now run two a core, with the same limits. `CallsReachTheRightNode` compared an answer
 with whoever led afterwards; it now judges a round in which no lead moved, and each node's round has its own minute.
+A second model read the change to that test, and found the same assertions.
 
 One `FuzzDocument` run had failed with no saved input. A further 1.1M inputs found nothing, so its cause is unknown.
 
