@@ -36,7 +36,7 @@ of two, so the figures are rough.
 The load was 15,000 commits/s throughout, on 2,000 of 60,000 repos. The hosts' limits kept the backfill going for the whole
 run, which also makes P6 bind. Every 10 s the network dropped, repeated, swapped, tampered with and forged a commit.
 
-Which windows promise 5 s was fixed before the first run. Lag is until the first client sees a commit, on any node. Commits
+Which windows promise 5 s was fixed before each run. Lag is until the first client sees a commit, on any node. Commits
 that wait behind a dropped one are timed.
 
 Power was cut by killing the programs and dropping their unsynced writes. The machines could only be cut one after another, so
@@ -56,6 +56,7 @@ Every run is listed. None was repeated on the same code or seed, and no rule was
 | 2 | 107a648 | 4102 | 7.7M; 4.3 KB | **Failed P4**: it never caught up after all five lost power. Every other rule held. |
 | 3 | 21630f2 | 4103 | 7.5M; 4.3 KB | **Failed**: a node panicked, and P4 was broken. Every other rule held. |
 | 4 | 0165e25 | 4104 | 4.1M; 4.1 KB | Stopped after 270 s and **not judged**, because the fix for the panic had landed. No node had panicked. |
+| 5, final | f429170 | 4105 | 7.6M; 4.3 KB | **Failed P4** in three windows. No panic, and every other rule held. |
 
 ### Run 1: the check's own mistakes
 
@@ -88,3 +89,61 @@ power loss of a second node then stopped their shards, and with them every feed,
 everything matched 95 s after the traffic. The panic was fixed in 6ea6810.
 
 In later runs a node that panics is started again at once, as a service manager would, and the panic still fails the run.
+
+### Run 5: the final code
+
+No answer was wrong, nothing seen was lost, and no server refused a request, though the limits were used to 100%. That rests on
+17.6M feed changes over 220 connections, 168,000 reads of one repo or record, 4,800 exports, 31,600 counts under load, 894,000
+final counts and 75,000 requests to servers. All five nodes matched the network 97 s after the traffic. 98% of commits were
+timed. Backfill ran at 10,000 to 21,000 records/s from `healthy` to `rejoin`.
+
+P4 was broken by 15,649 of 7.5M timed commits:
+
+- **The lone node, and growing from it.** 190 commits in the first 14 s, and 15,452 while growing. One node of 8 cores took the
+  whole load, with the busiest repos still loading. Growing began 8 s after its restart, while it was still behind. The cause was not found.
+- **A node whose sends are lost.** 7 commits, each waiting behind a commit that the network had damaged. Run 1 was late in a one-way partition too.
+
+Lag in seconds, with the maxima of earlier runs where they were not hidden by another failure:
+
+| Window | Promised | p99 | Max | Max in runs 1, 2, 3 |
+|---|---|---|---|---|
+| One node, from empty | 5 | 4.4 | **6.2** | -, 1.6, **5.7** |
+| Its restart with a peer address | | 24 | 29 | -, 7.0, 24 |
+| Growing to five | 5 | 13 | **19** | 3.6, **5.6**, **13** |
+| Healthy | 5 | 0.15 | 0.6 | 1.0, 4.2, 0.7 |
+| Power loss on one | 5 | 0.4 | 1.3 | 3.6, 2.2, - |
+| SIGKILL | 5 | 0.4 | 1.2 | 1.1, 1.1, - |
+| Paused for 8 s | | 0.3 | 1.4 | 1.7, 1.7, - |
+| Cut off | 5 | 0.6 | 1.4 | 1.4, 1.3, - |
+| One way: its sends are lost | 5 | 3.9 | **6.4** | 4.4, 1.8, - |
+| One way: it hears nothing | 5 | 0.6 | 1.5 | **6.5**, 1.8, - |
+| Split into two and three for 8 s | | 9.0 | 10 | 11, 9.5, - |
+| An old copy of a disk | 5 | 1.4 | 4.6 | 1.1, **5.3**, - |
+| A slow disk: 50 operations/s, 5 MiB/s | | 3.9 | 5.2 | 9.5, 4.2, - |
+| A full disk, for 14 s | | 9.6 | 13 | 4.6, 3.0, - |
+| Rolling restart | 5 | 1.0 | 3.7 | |
+| A machine is lost | 5 | 0.7 | 1.4 | |
+| Backup, with that one down | 5 | 0.3 | 0.7 | |
+| Its replacement is rebuilt | 5 | 0.2 | 1.1 | -, -, 0.8 |
+| Drain | 5 | 0.9 | 3.1 | -, -, 2.2 |
+| Remove; then join again, empty | 5 | 0.7 | 1.3 | -, -, 0.8 |
+
+| Under load | Run 5 | Earlier |
+|---|---|---|
+| Rebuilding the replaced machine | 2.65 GB in 28 s: 95 MB/s | 89 MB/s |
+| Backup | 4.2 GB in 56 s: 74 MB/s | 55 and 75 MB/s |
+| Restore | 71 s | 57 and 69 s |
+
+**Not shown: catching up under load after a whole-cluster outage.** After 11 s without power on all five, mean lag was 24 s,
+and fell to 16 s over the next 25 s of commits. So it gained, unlike in run 2, but the planned stop for the restore came first. The
+restored cluster got only 15 s of traffic, and did most of its catching up once that had ended.
+
+## What the docs left unclear
+
+These were reported against the docs as they stood during the runs.
+
+- A data directory that is copied back must be synced, and nothing said what to do about a damaged `cluster.json`.
+- If all nodes lose power and one does not return, all its shards wait for it or for `trust-disk`.
+- Catching up takes a second stream from the relay for each node, beside the live one.
+- A feed on a node that is cut off from its peers stayed connected for over 5 s with no changes, so the rule of silence does not tell a consumer to move.
+- Dropping an unknown consumer answers 404 `NotFound`.
