@@ -64,7 +64,8 @@ four machines, with a slightly later build and no change aimed at it.
 
 Its faults need the runner to own the nodes, so it ran on one machine of 8 cores. At 3,000 commits/s it passed on two seeds. At 15,000 the nodes fell 20 s behind, the simulator
 5.6 s, and the relay dropped slow consumers four times. It failed with 134 violations; the 20 printed were snapshots that fold commits which had come intact.
-My guess is that a sweep saw revisions which were still in the socket, where `streamBehind` cannot see them. Not confirmed, and not fixed.
+My guess is that a sweep saw revisions which were still in the socket, where `streamBehind` cannot see them. Not confirmed. A listed revision now waits 15 s after the last frame and not 2, but a second run on
+8 cores (0165e25) fell 100 s behind, far past the relay's window, and failed with 4,841 violations of which those read were of the same kind. On 32 cores, seed 1412, the scenario passes as written.
 
 ## Data larger than memory
 
