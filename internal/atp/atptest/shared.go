@@ -8,19 +8,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 )
 
 // Path returns a name's place in that folder, or skips the test if the folder is absent.
 func Path(t testing.TB, name string) string {
 	t.Helper()
-	_, self, _, _ := runtime.Caller(0)
-	shared := filepath.Join(filepath.Dir(self), "../../../../shared")
+	shared := filepath.Join(moduleRoot(t), "../shared")
 	if _, err := os.Stat(shared); errors.Is(err, fs.ErrNotExist) {
 		t.Skipf("this test needs ../shared/%s", name)
 	}
 	return filepath.Join(shared, name)
+}
+
+// moduleRoot climbs from the test's directory, since a build with -trimpath does not know where its source is.
+func moduleRoot(t testing.TB) string {
+	t.Helper()
+	dir, err := os.Getwd()
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir
+		}
+	}
+	t.Skipf("this test needs ../shared, and runs outside the module (%v)", err)
+	return ""
 }
 
 // File returns the contents of a file there.
