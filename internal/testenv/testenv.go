@@ -8,6 +8,7 @@ package testenv
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -48,25 +49,34 @@ func Root(t testing.TB) string {
 }
 
 // FreePorts returns the first of n consecutive free ports, for programs that cannot take port 0.
+// They are the test's until it ends, even while nothing listens on them.
 func FreePorts(t testing.TB, n int) int {
 	t.Helper()
 	// Below the ephemeral range, where no outgoing connection can take one meanwhile.
 	const low, span = 20_000, 10_000
-	for try := range 100 {
-		first := low + (int(time.Now().UnixMicro())+try*n)%span
-		free := true
-		for port := first; port < first+n && free; port++ {
-			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-			if free = err == nil; free {
-				l.Close()
-			}
+	for range 100 {
+		first, got := low+rand.IntN(span), 0
+		for got < n && reserve(t, first+got) {
+			got++
 		}
-		if free {
+		if got == n {
 			return first
 		}
 	}
 	t.Fatalf("found no %d free ports in a row", n)
 	return 0
+}
+
+// reserve holds the UDP port of the same number, as a lock that tests in other processes see too.
+func reserve(t testing.TB, port int) bool {
+	addr := "127.0.0.1:" + strconv.Itoa(port)
+	lock, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return false
+	}
+	t.Cleanup(func() { lock.Close() })
+	l, err := net.Listen("tcp", addr)
+	return err == nil && l.Close() == nil
 }
 
 // Process is a child that ends with the test.
