@@ -47,3 +47,13 @@ window". Reporting a loss instead would have started a second listing during eve
 | Relay down for 2 s | 2.5 s | no |
 | Renumbering | 0.1 s, no frame missed | yes |
 | Window expires during a 2 s outage | 3.5 s | yes |
+
+## Three shards were taken for one replay losing a race
+
+`TestNewVersionsAndConsumersStartFromTheLocalCopy` failed once in CI with one export too many. It looked like a test that counts
+too exactly. Fifty copies at once on 18 cores failed about 3 runs in 100, always with "a commit is missing from the stream", and
+printing the first frames of both connections showed why. After a restart the leads arrive one at a time, and each replayed on
+its own connection from a cursor below the relay's window. The rule that ends a replay which the window outruns counted expired
+cursors for the whole source, so the third shard was sent to the ring and skipped frames that the relay still had. It was reported as a
+loss and repaired, so no answer was wrong, but after a long outage most shards would have thrown the relay's whole window away.
+The count is now kept for each shard. 300 runs under the same load pass.

@@ -14,7 +14,7 @@ import (
 // maxQueueBytes is how far a replay may run ahead of one subscription.
 const maxQueueBytes = 2 << 20
 
-// maxOvertaken is how often a replay may fall out of the relay's window.
+// maxOvertaken is how often one shard's replay may fall out of the relay's window.
 const maxOvertaken = 3
 
 // catchUp replays the stream for the subscriptions that are behind the ring.
@@ -40,9 +40,6 @@ type catchUp struct {
 	dialedAt, heardAt time.Time
 	slice             time.Duration // 0 until the first frame
 	fruitlessSince    time.Time
-	// overtaken counts the cursors that have expired in a row, the last at overtakenAt.
-	overtaken   int
-	overtakenAt time.Time
 }
 
 func (c *catchUp) run(ctx context.Context) {
@@ -214,14 +211,20 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	return nil
 }
 
-// outrunLocked notes an expired cursor. If that keeps happening, the relay's
-// window moves faster than the replay, which would chase its tail for ever and
-// lose frames all the way. Then the shards skip to the ring, and repairs take over.
+// outrunLocked notes that the riders' cursor has expired. If that keeps happening
+// to one of them, the relay's window moves faster than the replay, which would
+// chase its tail for ever and lose frames all the way. Then the shards skip to the
+// ring, and repairs take over.
 func (c *catchUp) outrunLocked(now time.Time) bool {
-	if now.Sub(c.overtakenAt) > c.src.time.giveUp {
-		c.overtaken = 0
+	outrun := false
+	for _, sub := range c.riders {
+		if now.Sub(sub.overtakenAt) > c.src.time.giveUp {
+			sub.overtaken = 0
+		}
+		sub.overtaken, sub.overtakenAt = sub.overtaken+1, now
+		outrun = outrun || sub.overtaken >= maxOvertaken
 	}
-	if c.overtaken, c.overtakenAt = c.overtaken+1, now; c.overtaken < maxOvertaken {
+	if !outrun {
 		return false
 	}
 	c.boardLocked(0, c.head)

@@ -333,3 +333,16 @@ func TestAReplayThatTheWindowOutrunsSkipsToTheRing(t *testing.T) {
 	require.Subset(t, l.seqs, r.seqs(0, 1001))
 	require.LessOrEqual(t, s.Status().Replays, int64(1+maxOvertaken))
 }
+
+func TestEachShardWithAnExpiredCursorGetsTheWholeWindow(t *testing.T) {
+	r := newRelay(t)
+	r.do(func() { r.add(200); r.oldest = 100 })
+	s := startSource(t, r)
+	await(t, s, "it connects", func(st Status) bool { return st.Connected })
+	r.emit(20)
+	awaitHead(t, s, r)
+	require.GreaterOrEqual(t, testShards, maxOvertaken)
+	for shard := range testShards {
+		require.Equal(t, r.seqs(shard, 100), lead(t, s, shard, 10).reach(r.head()).seqs)
+	}
+}
