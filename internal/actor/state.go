@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -42,14 +43,14 @@ func (t Time) Std() time.Time {
 }
 
 // Class is the urgency of a request to a repo's host, most urgent first.
-type Class uint8
+type Class = priority.Class
 
 // A repo that is not loaded yet moves up from Backfill with each stream event.
 const (
-	Repair Class = iota
-	Hot
-	Busy
-	Backfill
+	Repair   = priority.Repair
+	Hot      = priority.Hot
+	Busy     = priority.Busy
+	Backfill = priority.Backfill
 )
 
 // Origin says where a repo's key and host came from.

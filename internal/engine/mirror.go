@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // Reasons why a repo's data is not served.
@@ -185,14 +183,6 @@ func (n *Node) Export(ctx context.Context, did string) (io.ReadCloser, error) {
 func (n *Node) writeExport(v store.View, did string, s *actor.State, w io.Writer) error {
 	if len(n.env.Collections) > 0 {
 		return ErrPartial
-	} else if err := store.CheckCommit(did, s); err != nil {
-		return err
 	}
-	buffered := bufio.NewWriterSize(w, int(min(4096+400*s.Records, 256<<10)))
-	if err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false)); errors.Is(err, verify.ErrMalformed) {
-		return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
-	} else if err != nil {
-		return err
-	}
-	return buffered.Flush()
+	return v.Export(w, did, s)
 }

@@ -79,7 +79,7 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 			return err
 		}
 		releaseCore()
-		release, err := l.admit(ctx, class, p.writes)
+		release, err := l.admit(ctx, class, p.writes.Rows(), p.writes.Len())
 		if err == nil {
 			p.release = append(p.release, release)
 		}
@@ -136,13 +136,9 @@ func (r *repo) adoptStage() {
 // drainStage moves a repo's published stage into place. Each step runs on the
 // queue, between the repo's commits.
 func (l *Leader) drainStage(ctx context.Context, did string, class actor.Class) error {
-	pacer := l.env.Pacer
 	var last *ticket
 	for more := true; more; {
-		if err := pacer.wait(ctx, class, l.strain); err != nil {
-			return err
-		}
-		release, err := hold(ctx, pacer.window, pacer.cost(drainRows, 0))
+		release, err := l.admit(ctx, class, drainRows, 0)
 		if err != nil {
 			return err
 		}

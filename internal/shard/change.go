@@ -69,7 +69,7 @@ func (p *prepared) spill() (err error) {
 	}
 	release := func() {}
 	if p.paced {
-		if release, err = p.l.admit(p.ctx, p.class, p.writes); err != nil {
+		if release, err = p.l.admit(p.ctx, p.class, p.writes.Rows(), p.writes.Len()); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -112,11 +111,7 @@ func (j *job) addOwn(x *verify.Export) error {
 	}
 	r, w := io.Pipe()
 	var writing sync.WaitGroup
-	writing.Go(func() {
-		buffered := bufio.NewWriterSize(w, 32<<10)
-		err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false))
-		w.CloseWithError(errors.Join(err, buffered.Flush()))
-	})
+	writing.Go(func() { w.CloseWithError(v.Export(w, j.did, &s)) })
 	defer writing.Wait()
 	defer r.Close()
 	defer context.AfterFunc(j.ctx, func() { r.Close() })()

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -170,12 +169,12 @@ func (l *Leader) strain() string {
 	return ""
 }
 
-// admit waits until w may be proposed. The caller gives the room back once w
-// has been applied, or will never be.
-func (l *Leader) admit(ctx context.Context, class actor.Class, w *store.Writes) (release func(), err error) {
+// admit waits until so many rows and bytes may be proposed. The caller gives the
+// room back once they have been applied, or will never be.
+func (l *Leader) admit(ctx context.Context, class actor.Class, rows, bytes int) (release func(), err error) {
 	p := l.env.Pacer
 	if err := p.wait(ctx, class, l.strain); err != nil {
 		return nil, err
 	}
-	return hold(ctx, p.window, p.cost(w.Rows(), w.Len()))
+	return hold(ctx, p.window, p.cost(rows, bytes))
 }

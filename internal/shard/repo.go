@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -297,7 +296,7 @@ func (r *repo) afterSave() func() {
 
 func (l *Leader) notify(q store.Queue) {
 	if host := l.hostOf(q); host != "" {
-		l.env.Hosts.Notify(int(l.shard), host, hosts.Class(q.Class))
+		l.env.Hosts.Notify(int(l.shard), host, q.Class)
 	}
 }
 

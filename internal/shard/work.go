@@ -28,7 +28,7 @@ func (p hostPort) Save(ctx context.Context, rows map[string][]byte) error {
 func (p hostPort) WantedHosts(fn func(string, hosts.Class)) error {
 	return p.l.view.Queues(func(q store.Queue) {
 		if host := p.l.hostOf(q); host != "" {
-			fn(host, hosts.Class(q.Class))
+			fn(host, q.Class)
 		} else {
 			p.l.spawn(func() error { return p.l.unseed(q) })
 		}
@@ -39,7 +39,7 @@ func (p hostPort) Wanted(host string, c hosts.Class, after string, n int) ([]str
 	if host == p.l.env.Seed {
 		host = store.SeedHost
 	}
-	return p.l.view.Wanted(store.Queue{Host: host, Class: actor.Class(c)}, after, n)
+	return p.l.view.Wanted(store.Queue{Host: host, Class: c}, after, n)
 }
 
 func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) {
@@ -48,7 +48,7 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	case <-ctx.Done():
 		return
 	}
-	j := &job{l: p.l, did: did, host: host, turn: turn, class: actor.Class(turn.Class()), done: make(chan struct{})}
+	j := &job{l: p.l, did: did, host: host, turn: turn, class: turn.Class(), done: make(chan struct{})}
 	j.ctx, j.cancel = context.WithCancel(ctx)
 	defer j.cancel()
 	j.work()

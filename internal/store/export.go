@@ -1,0 +1,27 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Export writes a repo's copy as a CAR, its tree rebuilt. It fails with
+// ErrCorrupt rather than end one whose records do not give the signed root.
+func (v View) Export(w io.Writer, did string, s *actor.State) error {
+	if err := CheckCommit(did, s); err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(w, int(min(4096+400*s.Records, 256<<10)))
+	err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false))
+	if errors.Is(err, verify.ErrMalformed) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
