@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // routeFrom is the size from which one node reads each relay for the whole
@@ -38,6 +39,7 @@ func (n *Node) openStreams() {
 		router := firehose.StartRouter(n.ctx, firehose.RouterConfig{
 			Config: firehose.Config{
 				URL: src.Origin, Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds, Logger: n.cfg.Logger,
+				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)),
 			},
 			Role: n.streamRole,
 			Open: func(ctx context.Context, req firehose.Request) (io.ReadCloser, error) {

@@ -33,13 +33,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
-// DefaultCacheBytes is the block cache of a node. The system's page cache,
-// which needs no setting, does the rest.
-const DefaultCacheBytes = 128 << 20
-
-const memTableBytes = 64 << 20
+// The sizes on a node with memory to spare. The system's page cache, which needs
+// no setting, does the rest.
+const (
+	usualCacheBytes    = 128 << 20
+	usualMemTableBytes = 64 << 20
+)
 
 // ErrCorrupt reports stored bytes that do not decode.
 var ErrCorrupt = errors.New("stored data is damaged")
@@ -56,9 +59,8 @@ type Options struct {
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
 func Open(o Options) (*pebble.DB, error) {
-	if o.CacheBytes == 0 {
-		o.CacheBytes = DefaultCacheBytes
-	}
+	o.CacheBytes = cmp.Or(o.CacheBytes, memory.Share(usualCacheBytes, 10))
+	memTableBytes := memory.Share(usualMemTableBytes, 20)
 	opts := &pebble.Options{
 		FS:                 bufferedFS{cmp.Or(o.FS, vfs.Default)},
 		DisableWAL:         true,
@@ -67,7 +69,7 @@ func Open(o Options) (*pebble.DB, error) {
 		Logger:             pebbleLogger{o.Logger},
 		// Pebble counts memtables against the cache.
 		CacheSize:                   o.CacheBytes + 2*memTableBytes,
-		MemTableSize:                memTableBytes,
+		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.

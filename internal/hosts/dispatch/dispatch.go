@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 const (
@@ -205,6 +206,9 @@ func (d *Dispatcher) startLocked() {
 }
 
 func (d *Dispatcher) fillLocked(p *pool) {
+	if p != &d.repairs && p.jobs > 0 && memory.Downloads.Pressing() {
+		return // Each job that ends looks again.
+	}
 	for p.held < slots && p.jobs < maxJobs {
 		var waiting [priority.NumClasses]bool
 		for c := range waiting {

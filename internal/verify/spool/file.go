@@ -24,7 +24,7 @@ type file struct {
 	f       *os.File
 	written int64  // a multiple of writeBytes, so that a cached line never changes
 	tail    []byte // follows the written bytes
-	lines   *[cacheLines][lineBytes]byte
+	lines   [cacheLines]*[lineBytes]byte
 	cached  [cacheLines]int64 // which line each holds, plus one
 }
 
@@ -36,7 +36,7 @@ func createFile(dir string) (*file, error) {
 	if err := os.Remove(f.Name()); err != nil {
 		return nil, diskError(errors.Join(err, f.Close()))
 	}
-	return &file{f: f, lines: new([cacheLines][lineBytes]byte)}, nil
+	return &file{f: f}, nil
 }
 
 func (f *file) size() int64 { return f.written + int64(len(f.tail)) }
@@ -64,7 +64,9 @@ func (f *file) read(dst []byte, offset int64) error {
 		line := offset / lineBytes
 		i := line % cacheLines
 		if f.cached[i] != line+1 {
-			f.cached[i] = 0
+			if f.cached[i] = 0; f.lines[i] == nil {
+				f.lines[i] = new([lineBytes]byte)
+			}
 			if _, err := f.f.ReadAt(f.lines[i][:], line*lineBytes); err != nil {
 				return diskError(err)
 			}

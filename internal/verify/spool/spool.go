@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 	"github.com/larkfeed/atmirror/internal/verify/flaw"
 )
@@ -42,7 +43,7 @@ type Set struct {
 	// An address below len(chunks)*chunkBytes is in a chunk, and the file starts there.
 	// A block larger than chunkBytes has a chunk to itself.
 	chunks     [][]byte
-	chunkTotal int64 // their capacity
+	chunkTotal int64 // their capacity, and that of the file's buffer
 	file       *file // once set, no chunk is added
 	index      index
 	size       int64
@@ -95,20 +96,35 @@ func (s *Set) room(n int) (*[]byte, int64, error) {
 		if last >= 0 && len(s.chunks[last])+n <= chunkBytes {
 			return &s.chunks[last], int64(last*chunkBytes + len(s.chunks[last])), nil
 		}
-		if size := max(n, chunkBytes); s.chunkTotal+int64(size) <= s.memoryBytes {
+		if size := max(n, chunkBytes); s.mayHold(int64(size)) {
 			if size == chunkBytes {
 				s.chunks = append(s.chunks, chunks.Get().(*[chunkBytes]byte)[:0])
 			} else {
 				s.chunks = append(s.chunks, make([]byte, 0, size))
 			}
-			s.chunkTotal += int64(size)
 			return &s.chunks[last+1], int64(last+1) * chunkBytes, nil
 		}
 		if s.file, err = createFile(s.dir); err != nil {
 			return nil, 0, err
 		}
+		s.hold(writeBytes)
 	}
 	return &s.file.tail, s.fileStart() + s.file.size(), s.file.flush()
+}
+
+// mayHold takes the memory for one more chunk, if the set and the process can spare it.
+// The first is always granted, since a file's buffer would take more.
+func (s *Set) mayHold(size int64) bool {
+	if s.chunkTotal+size > s.memoryBytes || len(s.chunks) > 0 && !memory.Downloads.Has(size) {
+		return false
+	}
+	s.hold(size)
+	return true
+}
+
+func (s *Set) hold(size int64) {
+	s.chunkTotal += size
+	memory.Downloads.Add(size)
 }
 
 func (s *Set) fileStart() int64 { return int64(len(s.chunks)) * chunkBytes }
@@ -198,6 +214,7 @@ func (s *Set) Close() (err error) {
 		}
 	}
 	s.index.release()
+	memory.Downloads.Add(-s.chunkTotal)
 	if s.file != nil {
 		err = s.file.f.Close()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 )
 
@@ -66,4 +67,25 @@ func TestDiskFaultsAreNeverPassedOn(t *testing.T) {
 		err = s.Put(nth(i))
 	}
 	require.ErrorIs(t, err, ErrDisk)
+}
+
+func TestSetsShareABudget(t *testing.T) {
+	defer func(size int64) { memory.Downloads.Size = size }(memory.Downloads.Size)
+	memory.Downloads.Size = 20 * chunkBytes
+	fill := func() *Set {
+		s := New(t.TempDir(), MaxMemoryBytes, MaxBytes)
+		for i := range 12_000 { // 13 chunks
+			require.NoError(t, s.Put(nth(i)))
+		}
+		return &s
+	}
+	first, second := fill(), fill()
+	require.True(t, first.InMemory())
+	require.False(t, second.InMemory())
+	require.NoError(t, first.Close())
+	require.NoError(t, second.Close())
+
+	third := fill()
+	defer third.Close()
+	require.True(t, third.InMemory())
 }
