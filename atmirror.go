@@ -81,6 +81,8 @@ type Config struct {
 
 	// CacheBytes is the size of the block cache. Zero picks the default.
 	CacheBytes int64
+	// IdentityCacheBytes bounds the identities kept in memory, at 84 bytes each. Zero picks the default.
+	IdentityCacheBytes int64
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 }
@@ -101,8 +103,8 @@ func (c Config) Validate() error {
 	if _, err := collections.Parse(slices.Concat(c.Collections, c.TapCollections)); err != nil {
 		errs = append(errs, fmt.Errorf("collections: %w", err))
 	}
-	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 || c.TapAckTimeout < 0 {
-		errs = append(errs, errors.New("shards, replicas, the cache size and the ack timeout cannot be negative"))
+	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 {
+		errs = append(errs, errors.New("shards, replicas, cache sizes and the ack timeout cannot be negative"))
 	}
 	return errors.Join(errs...)
 }
@@ -116,7 +118,7 @@ func (c Config) engine() engine.Config {
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		Chosen: c.Chosen || len(c.DIDs) > 0, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
-		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes,
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: c.Apps, NewConsumer: feed.NewApp, Logger: c.Logger,
 	}
 }

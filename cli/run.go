@@ -15,12 +15,13 @@ import (
 )
 
 type runCmd struct {
-	Data     string   `group:"Node" type:"path" placeholder:"DIR" help:"Directory for this node's data. Required."`
-	Listen   string   `group:"Node" default:"${listen}" placeholder:"ADDR" help:"HTTP address (default ${default}). Beyond loopback it needs a password."`
-	Password string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
-	Cache    byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
-	LogLevel string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
-	LogJSON  bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
+	Data          string   `group:"Node" type:"path" placeholder:"DIR" help:"Directory for this node's data. Required."`
+	Listen        string   `group:"Node" default:"${listen}" placeholder:"ADDR" help:"HTTP address (default ${default}). Beyond loopback it needs a password."`
+	Password      string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
+	Cache         byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
+	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default 384MiB)."`
+	LogLevel      string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
+	LogJSON       bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
 
 	Relay        []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
 	PLC          string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
@@ -69,7 +70,7 @@ func (c *runCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
 // plain returns the settings that need no checking here.
 func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
-		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache),
+		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
 		Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,

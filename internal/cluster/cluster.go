@@ -153,7 +153,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	}
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), FS: cfg.FS, DB: cfg.DB,
-		Transport: &transport{c: c}, OnLead: c.onLead, Logger: c.log,
+		Transport: &transport{c: c}, OnLead: c.onLead, OnWrite: c.cfg.OnWrite, Logger: c.log,
 		Tick: cfg.Tick, LogBytes: cfg.LogBytes, SnapshotBytes: cfg.SnapshotBytes,
 	})
 	if err != nil {

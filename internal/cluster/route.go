@@ -143,7 +143,7 @@ func (c *Cluster) runHere(ctx context.Context, slot int, target Target, handler 
 	switch {
 	case v.Restoring && target != metaLeader:
 		return &failure{Text: errRestoring.Error(), Retry: true}
-	case target == AnyReplica && !c.hasReady(slot):
+	case target == AnyReplica && !c.HasReady(slot):
 		err = replica.ErrNotReady
 	case (target == Leader || target == metaLeader) && c.host.Lead(group) == nil:
 		err = replica.ErrNotLeader
@@ -160,10 +160,10 @@ func (c *Cluster) runHere(ctx context.Context, slot int, target Target, handler 
 	return err
 }
 
-// hasReady keeps calls from waiting on a replica that is still being built or catching up.
-func (c *Cluster) hasReady(shard int) bool {
-	s, _ := c.host.Status(uint16(shard))
-	return s.Ready && c.Holds(shard)
+// HasReady reports whether this node may answer for a shard. It keeps calls from waiting on a
+// replica that is still being built or catching up.
+func (c *Cluster) HasReady(shard int) bool {
+	return c.host.Ready(uint16(shard)) && c.Holds(shard) && !c.view.Load().Restoring
 }
 
 // bind returns a context that also ends when the node stops.

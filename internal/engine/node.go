@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -34,10 +35,10 @@ import (
 
 // Config describes a node. The public package documents the fields.
 type Config struct {
-	Dir        string
-	FS         vfs.FS // under the stores; the real one if nil
-	CacheBytes int64
-	Logger     *slog.Logger
+	Dir                            string
+	FS                             vfs.FS // under the stores; the real one if nil
+	CacheBytes, IdentityCacheBytes int64
+	Logger                         *slog.Logger
 
 	Relays   []string
 	PLC      string
@@ -85,9 +86,10 @@ type Node struct {
 	wired  chan struct{} // closed once env is complete
 	close  func() error
 
-	leaders  sync.Map // shard -> *shard.Leader
-	logIDs   sync.Map // logKey -> the app's ID
-	versions sync.Map // app name -> its newest version, once that is complete
+	identities sync.Map // shard -> *store.IdentityCache
+	leaders    sync.Map // shard -> *shard.Leader
+	logIDs     sync.Map // logKey -> the app's ID
+	versions   sync.Map // app name -> its newest version, once that is complete
 }
 
 // Start returns once the node is a member of its cluster. ctx bounds only the start.
@@ -98,6 +100,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		}
 	}()
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.IdentityCacheBytes = cmp.Or(cfg.IdentityCacheBytes, memory.Share(usualIdentityCacheBytes, 12))
 	env, err := cfg.env()
 	if err = errors.Join(err, crashpoint.Check()); err != nil {
 		return nil, err
@@ -136,6 +139,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	for range runtime.GOMAXPROCS(0) / 2 {
 		n.wg.Go(func() { env.Pacer.Check(n.ctx.Done()) })
 	}
+	n.wg.Go(func() { memory.Watch(n.ctx) })
 	n.wg.Go(n.warm)
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.introduce)
@@ -163,6 +167,7 @@ func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
 	member.OnLead = n.lead
+	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
 	n.cluster = cluster.New(member)
 	trusted := []string{cfg.PLC}
 	if env.Seed != "" {
@@ -206,15 +211,6 @@ func (n *Node) checkShards() error {
 
 // local reads a shard as this node's disk has it, however far behind that is.
 func (n *Node) local(s int) store.View { return store.View{Shard: store.Shard(s), Reader: n.db} }
-
-// warm brings the repos' state rows in from a cold disk.
-func (n *Node) warm() {
-	for s := range n.Shards() {
-		if err := n.local(s).Warm(func() bool { return n.ctx.Err() != nil }); err != nil {
-			n.cfg.Logger.Warn("could not read the repos' states", "shard", s, "err", err)
-		}
-	}
-}
 
 // introduce tells the cluster of the seed and of the repos in the configuration.
 func (n *Node) introduce() {

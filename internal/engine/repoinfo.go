@@ -125,26 +125,3 @@ func nextStep(s *actor.State) (string, actor.Time) {
 	}
 	return "", 0
 }
-
-// Identity is the key and host that the mirror holds for a DID.
-type Identity struct {
-	DID  string `json:"did"`
-	Key  string `json:"key"` // a multikey
-	Host string `json:"host"`
-}
-
-func readIdentities(v store.View, dids []string) ([]Identity, error) {
-	return mapErr(dids, func(did string) (Identity, error) {
-		s, err := v.State(did)
-		if err != nil || s.Key == "" {
-			return Identity{}, err
-		}
-		return Identity{did, s.Key.String(), s.Host}, nil
-	})
-}
-
-// Identities returns what a replica's disk holds for each DID, or the zero
-// Identity. It asks nobody else, and may be a moment out of date.
-func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error) {
-	return gather(ctx, n, n.calls.identities, dids, same, same)
-}

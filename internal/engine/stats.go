@@ -21,15 +21,9 @@ type statusReads struct {
 
 func (n *Node) registerStatusReads() statusReads {
 	return statusReads{
-		repo: onReplica(n, "repo.info", readRepo),
-		identities: cluster.Register(n.cluster, "repo.identities", cluster.AnyReplica, func(_ context.Context, s int, dids []string) (ids []Identity, err error) {
-			err = n.committed(s, func(v store.View) (err error) {
-				ids, err = readIdentities(v, dids)
-				return err
-			})
-			return ids, err
-		}),
-		progress: onReplica(n, "progress", readProgress),
+		repo:       onReplica(n, "repo.info", readRepo),
+		identities: cluster.Register(n.cluster, "repo.identities", cluster.AnyReplica, n.readIdentities),
+		progress:   onReplica(n, "progress", readProgress),
 		stats: cluster.RegisterNode(n.cluster, "stats", func(context.Context, none) (Stats, error) {
 			select {
 			case <-n.wired:

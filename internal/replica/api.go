@@ -59,6 +59,9 @@ type Config struct {
 	// OnLead is called in a goroutine of its own once this node leads a group and has applied all
 	// earlier entries. It may return at once, or stay until the Lead's context ends.
 	OnLead func(group uint16, lead *Lead)
+	// OnWrite is told of each batch that has changed or deleted a shard's keys, just after its commit.
+	// It is not told of the snapshot that fills a shard after a batch has deleted them all.
+	OnWrite func(group uint16, batch []byte)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

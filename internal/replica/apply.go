@@ -139,7 +139,7 @@ func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 		}
 	}
 	beforeApply.Hit()
-	store(b, g.id, a.state)
+	g.host.store(b, g.id, a.state)
 	afterApply.Hit()
 	a.index.Store(a.state.Index)
 	g.changed.fire()

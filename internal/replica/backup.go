@@ -45,7 +45,7 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 	db, log := h.cfg.DB, h.log.Group(group)
 	hard, _, _ := log.State()
 	log.Write(hard) // Start-up looks only at the groups that the log names.
-	store(wiping(db, group), group, applied{Condition: importing})
+	h.store(wiping(db, group), group, applied{Condition: importing})
 	err = dump.each(func(repr []byte) error {
 		b := db.NewBatch()
 		addRepr(b, repr)
@@ -58,7 +58,7 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 	}
 	state := dump.State
 	state.Members = members{Since: state.Index, Voters: []uint64{h.id}}
-	store(db.NewBatch(), group, state)
+	h.store(db.NewBatch(), group, state)
 	if err := h.flush(h.ctx); err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ type fetchProgress struct {
 // hollowOut gives up the replica's data, to be replaced by a snapshot.
 func (g *group) hollowOut() {
 	g.reload(func() {
-		store(wiping(g.host.cfg.DB, g.id), g.id, applied{Condition: hollow, Members: g.members})
+		g.host.store(wiping(g.host.cfg.DB, g.id), g.id, applied{Condition: hollow, Members: g.members})
 	})
 }
 
@@ -125,7 +125,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		return err
 	}
 	if dump.Session != progress.Session {
-		store(wiping(db, g.id), g.id, applied{Condition: hollow, Members: members})
+		h.store(wiping(db, g.id), g.id, applied{Condition: hollow, Members: members})
 	}
 	progress.Session = dump.Session
 	err = dump.each(func(repr []byte) error {
@@ -148,7 +148,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	release()
 	b := db.NewBatch()
 	must(b.Delete(ownKey(g.id, keyProgress), nil))
-	store(b, g.id, dump.State)
+	h.store(b, g.id, dump.State)
 	// Once the log restarts at the snapshot, the leader counts on this replica having all before it.
 	if err := h.flush(g.ctx); err != nil {
 		return err

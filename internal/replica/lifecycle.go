@@ -156,6 +156,6 @@ func (h *Host) erase(id uint16, remains applied) error {
 	hard.Commit = 0
 	log.Reset(hard, raftlog.Position{})
 	midDrop.Hit()
-	store(wiping(h.cfg.DB, id), id, remains)
+	h.store(wiping(h.cfg.DB, id), id, remains)
 	return h.flush(h.ctx)
 }

@@ -156,9 +156,13 @@ func readApplied(r pebble.Reader, group uint16) (a applied, err error) {
 }
 
 // store commits b, with the state that it leads to, and closes it.
-func store(b *pebble.Batch, group uint16, a applied) {
+func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 	must(b.Set(ownKey(group, keyState), encode(a), nil))
+	repr := b.Repr() // Commit takes a large one away.
 	must(b.Commit(pebble.NoSync))
+	if h.cfg.OnWrite != nil && group != MetaGroup {
+		h.cfg.OnWrite(group, repr)
+	}
 	must(b.Close())
 }
 

@@ -35,6 +35,12 @@ func (h *Host) Statuses() (all []Status) {
 	return all
 }
 
+// Ready reports whether View would answer. It is cheap.
+func (h *Host) Ready(group uint16) bool {
+	g := h.group(group)
+	return g != nil && g.status.Load().Ready
+}
+
 // Leader returns the group's leader as the local replica knows it, or 0. It is cheap.
 func (h *Host) Leader(group uint16) uint64 {
 	if g := h.group(group); g != nil {

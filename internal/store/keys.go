@@ -11,6 +11,7 @@ const (
 	tagApp       = 'a' // app, then one of the kinds below
 	tagAppInfo   = 'b' // app -> App
 	tagTally     = 'c' // host, 0, Tally -> sum
+	tagIdentity  = 'd' // DID -> multikey, 0, host
 	tagHeader    = 'e' // -> Header
 	tagIntent    = 'g' // ID of a copy, stage or run that is not published yet
 	tagHostRepo  = 'h' // host, 0, repo: the loaded repos of a host

@@ -80,6 +80,9 @@ func (w *Writes) PutState(did string, old, now *actor.State) {
 	c.state(now)
 	w.set(s.key(tagState).str(did), c.out)
 
+	if old.Key != now.Key || now.Key != "" && old.Host != now.Host {
+		w.putIdentity(did, now)
+	}
 	was, wasWanted := QueueOf(old)
 	if is, wanted := QueueOf(now); was != is || wasWanted != wanted {
 		w.move(wasWanted, s.queue(was).str(did), wanted, s.queue(is).str(did))

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const (
+	usualIdentityCacheBytes = 384 << 20 // 4.8 million identities
+	// loadingShards is how many scans it takes to keep a disk busy.
+	loadingShards = 4
+)
+
+// Identity is the key and host that the mirror holds for a DID.
+type Identity struct {
+	DID  string `json:"did"`
+	Key  string `json:"key"` // a multikey
+	Host string `json:"host"`
+}
+
+func identityOf(did string, id store.Identity) Identity {
+	if id.Key == "" {
+		return Identity{}
+	}
+	return Identity{did, id.Key, id.Host}
+}
+
+// Identities returns what a replica's disk holds for each DID, or the zero
+// Identity. It asks nobody else, and may be a moment out of date.
+func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error) {
+	ids := make([]Identity, len(dids))
+	// What is in memory is answered on this goroutine. On a busy node, one for
+	// each shard would wait far longer for a core than it needs it.
+	caches := make([]*store.IdentityCache, n.Shards())
+	for s := range caches {
+		if n.cluster.HasReady(s) {
+			caches[s] = n.identitiesOf(s)
+		}
+	}
+	var missing []int
+	for i, did := range dids {
+		if cache := caches[n.cluster.ShardOf(did)]; cache != nil {
+			if id, ok := cache.Get(did); ok {
+				ids[i] = identityOf(did, id)
+				continue
+			}
+		}
+		missing = append(missing, i)
+	}
+	rest := make([]string, len(missing))
+	for j, i := range missing {
+		rest[j] = dids[i]
+	}
+	read, err := gather(ctx, n, n.calls.identities, rest, same, same)
+	if err != nil {
+		return nil, err
+	}
+	for j, i := range missing {
+		ids[i] = read[j]
+	}
+	return ids, nil
+}
+
+func (n *Node) readIdentities(_ context.Context, s int, dids []string) (ids []Identity, err error) {
+	cache := n.identitiesOf(s)
+	mark := cache.Mark()
+	err = n.committed(s, func(v store.View) (err error) {
+		ids, err = mapErr(dids, func(did string) (Identity, error) {
+			id, err := cache.Read(v, mark, did)
+			return identityOf(did, id), err
+		})
+		return err
+	})
+	return ids, err
+}
+
+func (n *Node) identitiesOf(s int) *store.IdentityCache {
+	cache, ok := n.identities.Load(s)
+	if !ok {
+		cache, _ = n.identities.LoadOrStore(s, new(store.IdentityCache))
+	}
+	return cache.(*store.IdentityCache)
+}
+
+// warm brings the repos' identities into memory, and then their states into
+// the system's page cache.
+func (n *Node) warm() {
+	stopped := func() bool { return n.ctx.Err() != nil }
+	report := func(s int, err error) {
+		if err != nil {
+			n.cfg.Logger.Warn("could not read ahead in a shard", "shard", s, "err", err)
+		}
+	}
+	var g errgroup.Group
+	g.SetLimit(loadingShards)
+	for s := range n.Shards() {
+		g.Go(func() error {
+			cache := n.identitiesOf(s)
+			cache.SetSize(n.cfg.IdentityCacheBytes / int64(n.Shards()))
+			report(s, cache.Load(n.local(s), stopped))
+			return nil
+		})
+	}
+	_ = g.Wait() // None fails.
+	for s := range n.Shards() {
+		report(s, n.local(s).Warm(stopped))
+	}
+}

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+)
+
+const (
+	// cachedIdentityBytes is what an identity costs: its slot, and its share of the index at worst.
+	cachedIdentityBytes = 64 + 20
+	multikeyBytes       = 49 // on both curves
+	slotsPerPage        = 256
+)
+
+// IdentityCache keeps one shard's identity rows in memory, up to a size. Pebble's
+// own cache cannot do this job: random DIDs each need another block, and even a
+// cached one takes ten times as long to search.
+//
+// It holds only what the store holds. The replica passes every batch that it
+// commits to Wrote, which drops the rows that the batch touched. A row is read
+// outside the lock, so it is kept only if no such batch has come since just
+// before the read.
+//
+// The zero value keeps nothing until it has a size.
+type IdentityCache struct {
+	mu    sync.Mutex
+	index map[uint32]uint32 // by the start of the digest; a collision only costs a read
+	pages []*[slotsPerPage]identitySlot
+	used  int // slots
+	limit int
+	hand  int // the next slot to consider for reuse
+
+	hosts   []string
+	hostIDs map[string]uint16
+
+	writes  uint64
+	written [256]uint64 // the value of writes when a DID in this class last changed
+}
+
+// identitySlot has no pointers, so that the collector need not look at millions of them.
+type identitySlot struct {
+	did      didDigest
+	host     uint16
+	asked    bool // since the hand last passed
+	multikey [multikeyBytes]byte
+}
+
+// didDigest stands for a DID of any length. Its seeds are secret, so nobody can aim for a collision.
+type didDigest [3]uint32
+
+var digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func digestDID(did []byte) didDigest {
+	a, b := maphash.Bytes(digestSeeds[0], did), maphash.Bytes(digestSeeds[1], did)
+	return didDigest{uint32(a), uint32(b), uint32(b >> 32)}
+}
+
+// SetSize gives the cache its allowance, and empties it.
+func (c *IdentityCache) SetSize(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = int(min(bytes/cachedIdentityBytes, math.MaxInt32))
+	c.resetLocked()
+}
+
+// Get returns an identity if it is in memory.
+func (c *IdentityCache) Get(did string) (Identity, bool) {
+	digest := digestDID([]byte(did))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i, ok := c.index[digest[0]]
+	if !ok || c.slot(i).did != digest {
+		return Identity{}, false
+	}
+	slot := c.slot(i)
+	slot.asked = true
+	return Identity{string(slot.multikey[:]), c.hosts[slot.host]}, true
+}
+
+// Mark must precede the making of the view that is passed to Read.
+func (c *IdentityCache) Mark() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writes
+}
+
+// Read returns an identity from memory, or else from v.
+func (c *IdentityCache) Read(v View, mark uint64, did string) (id Identity, err error) {
+	if id, ok := c.Get(did); ok {
+		return id, nil
+	}
+	_, err = v.get(v.Shard.key(tagIdentity).str(did), func(value []byte) error {
+		multikey, host, err := splitIdentity(value)
+		if err == nil {
+			id = Identity{string(multikey), string(host)}
+			c.keep(mark, digestDID([]byte(did)), multikey, host)
+		}
+		return err
+	})
+	return id, err
+}
+
+// Load fills the cache by one scan of v, which must read the database itself.
+func (c *IdentityCache) Load(v View, stopped func() bool) error {
+	mark := c.Mark()
+	return v.scanValues(v.Shard.key(tagIdentity), nil, func(did, value []byte) error {
+		multikey, host, err := splitIdentity(value)
+		if err != nil {
+			return err
+		}
+		full := c.keep(mark, digestDID(did), multikey, host)
+		return stopUnless(!full && !stopped())
+	})
+}
+
+// Wrote takes a batch that has been committed to shard s.
+func (c *IdentityCache) Wrote(s Shard, repr []byte) {
+	prefix := s.key(tagIdentity)
+	for r := batchrepr.Read(repr); len(r) > 0; {
+		kind, k, end, _, err := r.Next()
+		must(err) // Pebble has just read it.
+		if kind == pebble.InternalKeyKindRangeDelete {
+			if bytes.Compare(k, prefix.end()) < 0 && bytes.Compare(end, prefix) > 0 {
+				c.mu.Lock()
+				c.resetLocked()
+				c.mu.Unlock()
+			}
+		} else if did, ok := bytes.CutPrefix(k, prefix); ok {
+			c.drop(digestDID(did))
+		}
+	}
+}
+
+func (c *IdentityCache) slot(i uint32) *identitySlot { return &c.pages[i/slotsPerPage][i%slotsPerPage] }
+
+func (c *IdentityCache) drop(did didDigest) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.writes++
+	c.written[byte(did[0])] = c.writes
+	delete(c.index, did[0])
+}
+
+func (c *IdentityCache) resetLocked() {
+	c.index, c.pages, c.used, c.hand, c.hosts, c.hostIDs = nil, nil, 0, 0, nil, nil
+	c.writes++
+	for i := range c.written {
+		c.written[i] = c.writes
+	}
+}
+
+// keep takes a row that was read after mark, and reports whether every slot has been used.
+func (c *IdentityCache) keep(mark uint64, did didDigest, multikey, host []byte) (full bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.hosts) > min(c.limit, math.MaxUint16) {
+		c.resetLocked() // The names of hosts are never freed one by one.
+	}
+	if c.limit > 0 && c.written[byte(did[0])] <= mark && len(multikey) == multikeyBytes {
+		if c.index == nil {
+			c.index, c.hostIDs = map[uint32]uint32{}, map[string]uint16{}
+		}
+		i, ok := c.index[did[0]]
+		if !ok {
+			i = c.freeSlotLocked()
+			c.index[did[0]] = i
+		}
+		*c.slot(i) = identitySlot{did: did, host: c.hostIDLocked(host), multikey: [multikeyBytes]byte(multikey)}
+	}
+	return c.used == c.limit
+}
+
+func (c *IdentityCache) hostIDLocked(name []byte) uint16 {
+	id, ok := c.hostIDs[string(name)]
+	if !ok {
+		id = uint16(len(c.hosts))
+		c.hosts = append(c.hosts, string(name))
+		c.hostIDs[c.hosts[id]] = id
+	}
+	return id
+}
+
+// freeSlotLocked returns a new slot, or else the next whose DID nobody has asked for lately.
+func (c *IdentityCache) freeSlotLocked() uint32 {
+	if c.used < c.limit {
+		if c.used%slotsPerPage == 0 {
+			c.pages = append(c.pages, new([slotsPerPage]identitySlot))
+		}
+		c.used++
+		return uint32(c.used - 1)
+	}
+	for {
+		i := uint32(c.hand)
+		c.hand = (c.hand + 1) % c.used
+		slot := c.slot(i)
+		if at, ok := c.index[slot.did[0]]; !ok || at != i {
+			return i // It was dropped.
+		} else if !slot.asked {
+			delete(c.index, slot.did[0])
+			return i
+		}
+		slot.asked = false
+	}
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// identities is a shard with its cache, and the states that were written to it.
+type identities struct {
+	*disk
+	cache  IdentityCache
+	states map[string]actor.State
+}
+
+func newIdentities(d *disk, room int64) *identities {
+	m := &identities{disk: d, states: map[string]actor.State{}}
+	m.cache.SetSize(room * cachedIdentityBytes)
+	return m
+}
+
+func (m *identities) commit(fn func(*Writes)) {
+	w := m.Shard.NewWrites()
+	fn(w)
+	m.apply(w)
+	m.cache.Wrote(m.Shard, w.Repr())
+}
+
+// put gives a DID the nth key, of which the 0th is none.
+func (m *identities) put(did string, n int, host string) {
+	old, now := m.states[did], actor.State{Host: host}
+	if n > 0 {
+		now.Key = verify.Key(append([]byte{byte(1 + n%2)}, fmt.Sprintf("%032d%032d", n, n)...))
+	}
+	m.commit(func(w *Writes) { w.PutState(did, &old, &now) })
+	m.states[did] = now
+}
+
+func (m *identities) wipe() {
+	m.commit(func(w *Writes) { w.deleteRange([]byte{1, 0xff}, []byte{2, 0}) })
+	clear(m.states)
+}
+
+func (m *identities) check(did string) {
+	var want Identity
+	if s := m.states[did]; s.Key != "" {
+		want = Identity{s.Key.String(), s.Host}
+	}
+	have, err := m.cache.Read(m.View, m.cache.Mark(), did)
+	require.NoError(m.t, err)
+	require.Equal(m.t, want, have, did)
+}
+
+func (m *identities) load() { require.NoError(m.t, m.cache.Load(m.View, func() bool { return false })) }
+
+func TestCachedIdentitiesAgreeWithTheStates(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, d *disk) {
+		room := []int64{0, 1, 7, 1000}[d.rng.IntN(4)]
+		m := newIdentities(d, room)
+		for range 2000 {
+			did := fmt.Sprint("did:web:", d.rng.IntN(20))
+			change := func() { m.put(did, d.rng.IntN(4), strings.Repeat("h", d.rng.IntN(12))) }
+			switch n := d.rng.IntN(100); {
+			case n < 2:
+				m.wipe()
+			case n < 5:
+				m.load()
+			case n < 20:
+				change()
+			case n < 40: // A read that a write overtakes must not be kept.
+				mark, before := m.cache.Mark(), d.db.NewSnapshot()
+				if n < 22 {
+					m.wipe()
+				} else {
+					change()
+				}
+				_, err := m.cache.Read(View{d.Shard, before}, mark, did)
+				require.NoError(t, err)
+				require.NoError(t, before.Close())
+			}
+			m.check(did)
+			require.LessOrEqual(t, len(m.cache.index), int(room))
+		}
+	})
+}
+
+func TestIdentitiesInUseStayInMemory(t *testing.T) {
+	t.Parallel()
+	m := newIdentities(newDisk(t, 0), 50)
+	for i := range 200 {
+		m.put(fmt.Sprintf("did:web:%03d", i), 1+i, "https://host")
+	}
+	m.load()
+	require.Equal(t, 50, m.cache.used)
+
+	const busy = "did:web:199"
+	m.check(busy)
+	for did := range m.states {
+		_, ok := m.cache.Get(busy)
+		require.True(t, ok)
+		m.check(did)
+	}
+	m.commit(func(w *Writes) { w.DeleteApp(1) })
+	_, ok := m.cache.Get(busy)
+	require.True(t, ok, "deleting other rows must not empty the cache")
+}
+
+func BenchmarkIdentities(b *testing.B) {
+	const repos = 62_500 // a 64th of four million
+	m := newIdentities(newDisk(b, 0), repos)
+	dids := make([]string, repos)
+	for i := range dids {
+		dids[i] = fmt.Sprintf("did:plc:%024x", m.rng.Uint64())
+		m.put(dids[i], 1+i, fmt.Sprint("https://host", i%1000))
+	}
+	require.NoError(b, m.db.Flush())
+	b.Run("load", func(b *testing.B) {
+		for b.Loop() {
+			m.cache.SetSize(repos * cachedIdentityBytes)
+			m.load()
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*repos), "ns/identity")
+	})
+	for _, c := range []struct {
+		name string
+		room int64
+	}{{"memory", repos}, {"store", 0}} {
+		b.Run(c.name, func(b *testing.B) {
+			m.cache.SetSize(c.room * cachedIdentityBytes)
+			m.load()
+			for b.Loop() {
+				_, _ = m.cache.Read(m.View, 0, dids[m.rng.IntN(repos)])
+			}
+		})
+	}
+}
