@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -70,10 +71,7 @@ func appendHead(dst []byte, c *app.Change, detail Detail) []byte {
 
 // appendOp encodes op, given the path of the op before it in the same item.
 func appendOp(dst []byte, op *atp.Op, before []byte) []byte {
-	shared := 0
-	for shared < min(len(before), len(op.Path)) && before[shared] == op.Path[shared] {
-		shared++
-	}
+	shared := atp.SharedPrefix(before, []byte(op.Path))
 	at := len(dst)
 	dst = binary.AppendUvarint(append(dst, 0), uint64(shared))
 	dst = appendSized(dst, op.Path[shared:])
@@ -120,12 +118,20 @@ func DecodePart(item []byte) (Part, error) {
 func (p *Part) EachOp(fn func(*atp.Op)) error {
 	d := decoder{rest: p.ops}
 	var op atp.Op
+	var paths strings.Builder // Paths are cut from slabs, to save an allocation each.
 	for len(d.rest) > 0 {
 		flags, shared, suffix := d.take(1)[0], d.uvarint(), d.sized()
 		if shared > uint64(len(op.Path)) {
 			return errBadItem
 		}
-		op.Action, op.Path = atp.Action(flags&3), op.Path[:shared]+string(suffix)
+		size := int(shared) + len(suffix)
+		if paths.Cap()-paths.Len() < size {
+			paths.Reset()
+			paths.Grow(size + len(d.rest)/16)
+		}
+		paths.WriteString(op.Path[:shared])
+		paths.Write(suffix)
+		op.Action, op.Path = atp.Action(flags&3), paths.String()[paths.Len()-size:]
 		op.CID, op.Record = d.side(flags >> newShift)
 		op.Prev, op.Old = d.side(flags >> oldShift)
 		if d.err != nil {

@@ -94,7 +94,7 @@ func TestKeyVectors(t *testing.T) {
 		require.Equal(t, v.Height, Layer([]byte(v.Key)))
 	}
 	for _, v := range atptest.Vectors[vector](t, "mst/common_prefix.json") {
-		require.Equal(t, v.Len, sharedPrefix([]byte(v.Left), []byte(v.Right)))
+		require.Equal(t, v.Len, atp.SharedPrefix([]byte(v.Left), []byte(v.Right)))
 	}
 	for _, key := range strings.Fields(string(atptest.File(t, "vectors/mst/example_keys.txt"))) {
 		require.Equal(t, int(key[1]-'0'), Layer([]byte(key)))

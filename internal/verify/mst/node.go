@@ -168,7 +168,7 @@ func appendNodeHead(dst []byte, entries int) []byte {
 }
 
 func appendKey(dst, last, key []byte) []byte {
-	shared := sharedPrefix(last, key)
+	shared := atp.SharedPrefix(last, key)
 	dst = dagcbor.AppendHead(append(dst, "\xa4\x61k"...), dagcbor.Bytes, uint64(len(key)-shared))
 	dst = append(append(dst, key[shared:]...), "\x61p"...)
 	return dagcbor.AppendHead(dst, dagcbor.Uint, uint64(shared))
@@ -181,12 +181,4 @@ func appendLinks(dst []byte, right, value *atp.CID) []byte {
 
 func appendNodeTail(dst []byte, left *atp.CID) []byte {
 	return dagcbor.AppendLink(append(dst, "\x61l"...), (*[36]byte)(left))
-}
-
-func sharedPrefix(a, b []byte) int {
-	n, limit := 0, min(len(a), len(b))
-	for n < limit && a[n] == b[n] {
-		n++
-	}
-	return n
 }
