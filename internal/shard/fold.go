@@ -9,23 +9,33 @@ import (
 )
 
 // A fold rewrites a pack for each place in the repo that has changed, so a busy
-// repo waits for foldBusy rows. The scrub folds a quiet one from FoldQuiet.
+// repo waits for foldBusy rows, and then folds only packs with foldDense rows on
+// them: mostly the ends of its collections. The scrub folds all of a repo that
+// has FoldQuiet rows.
 const (
 	foldBusy  = 512
+	foldDense = 16
 	FoldQuiet = 16
 )
 
-// wrote notes a change's rows, and asks for a fold at each multiple of foldBusy.
+// foldRequest names a repo, and the fewest rows for which to rewrite a pack.
+type foldRequest struct {
+	did     string
+	minRows int
+}
+
+// wrote notes a change's rows, and now and then asks for a fold. A large repo
+// waits longer, since each fold reads again the rows that the last one left.
 func (r *repo) wrote(ops []atp.Op) {
 	if r.rewritten != nil {
 		for _, op := range ops {
 			r.rewritten[op.Path] = true
 		}
 	}
-	before := r.Rows
-	if r.Rows += int64(len(ops)); r.Rows/foldBusy > before/foldBusy {
+	before, every := r.Rows, foldBusy*(1+r.Records/(64*foldBusy))
+	if r.Rows += int64(len(ops)); r.Rows/every > before/every {
 		select {
-		case r.l.folds <- r.DID:
+		case r.l.folds <- foldRequest{r.DID, foldDense}:
 		default: // It asks again at the next multiple.
 		}
 	}
@@ -34,7 +44,7 @@ func (r *repo) wrote(ops []atp.Op) {
 // FoldLater waits for a place in the queue of repos to fold.
 func (l *Leader) FoldLater(ctx context.Context, did string) {
 	select {
-	case l.folds <- did:
+	case l.folds <- foldRequest{did, 1}:
 	case <-l.ctx.Done():
 	case <-ctx.Done():
 	}
@@ -46,9 +56,9 @@ func (l *Leader) foldRepos() error {
 		select {
 		case <-l.ctx.Done():
 			return nil
-		case did := <-l.folds:
-			if err := l.fold(did); store.IsDamage(err) {
-				l.reportDamage(did, err)
+		case req := <-l.folds:
+			if err := l.fold(req.did, req.minRows); store.IsDamage(err) {
+				l.reportDamage(req.did, err)
 			} else if err != nil {
 				return err
 			}
@@ -60,12 +70,12 @@ func (l *Leader) foldRepos() error {
 // it: the packs are made beside the queue, which notes the paths written
 // meanwhile and keeps their rows. Freezing the repo calls the fold off, since a
 // large change reads packs and rows at different moments.
-func (l *Leader) fold(did string) error {
+func (l *Leader) fold(did string, minRows int) error {
 	if err := l.env.Pacer.Yield(l.ctx, l.strain); err != nil {
 		return err
 	}
 	var copyID uint64
-	var rows int64
+	var rows, left int64
 	last, err := l.call(did, func(r *repo) {
 		if r.Rows >= FoldQuiet && !r.Frozen && !r.Damaged {
 			copyID, rows, r.rewritten = r.Copy, r.Rows, map[string]bool{}
@@ -80,7 +90,7 @@ func (l *Leader) fold(did string) error {
 		if err := l.log.wait(l.ctx, last); err != nil {
 			return err
 		}
-		step, err := l.view.Fold(copyID, from)
+		step, err := l.view.Fold(copyID, from, minRows)
 		if err != nil {
 			return err
 		}
@@ -89,8 +99,9 @@ func (l *Leader) fold(did string) error {
 				return
 			}
 			step.WriteTo(r.writes(), r.rewritten)
+			left += int64(step.Left)
 			if from, more = step.Next, step.Next != ""; !more {
-				r.Rows -= rows
+				r.Rows += min(left, FoldQuiet) - rows // Enough for the scrub to see, and too few to bring on the next fold.
 				l.env.Stats.Folds.Add(1)
 			}
 		})

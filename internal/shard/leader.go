@@ -40,7 +40,7 @@ type Leader struct {
 	timers        timers
 	passes        passes
 	expected      expected
-	folds         chan string     // DIDs
+	folds         chan foldRequest
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 
 	mu      sync.Mutex
@@ -78,7 +78,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps}
 	l.apps.Store(apps)
 	l.directoryRead.Store(header.DirectoryRead)
-	l.folds = make(chan string, 1024)
+	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
 	for _, src := range env.Sources {
 		l.streams = append(l.streams, &stream{l: l, source: src})

@@ -2,8 +2,7 @@ package store
 
 import (
 	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
+	"errors"
 )
 
 // foldRows and foldBytes bound the rows in one step of folding.
@@ -16,78 +15,77 @@ const foldRows, foldBytes = 4096, 16 * packBytes
 type Fold struct {
 	// Next is the path from which to go on, or "" after the last row.
 	Next string
+	// Left counts the rows that were passed over.
+	Left int
 
 	copy  uint64
 	packs *Writes
 	rows  []row
 }
 
-// Fold prepares a step for the rows from a path on.
-func (v View) Fold(copyID uint64, from string) (*Fold, error) {
-	f := &Fold{Next: from, copy: copyID, packs: v.Shard.NewWrites()}
-	for more := true; more && f.packs.Len() < foldBytes/2 && len(f.rows) < foldRows; {
-		var err error
-		if more, err = f.nextPack(v); err != nil {
-			return nil, err
-		}
-	}
-	return f, nil
+// Fold prepares a step for the rows from a path on. It passes over a pack with
+// fewer than minRows rows on it, since one row costs as much to fold as a hundred.
+func (v View) Fold(copyID uint64, from string, minRows int) (*Fold, error) {
+	f := &Fold{copy: copyID, packs: v.Shard.NewWrites()}
+	rd := reading{view: v}
+	err := f.prepare(&rd, from, minRows)
+	return f, errors.Join(err, rd.close())
 }
 
-// nextPack rewrites the pack under the next row. It reports whether the step
-// may go on, which it cannot if the same pack is due again.
-func (f *Fold) nextPack(v View) (more bool, err error) {
-	packs, rows := v.Shard.key(tagPack).u64(f.copy).clip(), v.Shard.key(tagRow).u64(f.copy)
-	firstRow, _, err := v.first(rows, []byte(f.Next))
-	if f.Next = ""; firstRow == nil || err != nil {
-		return false, err
-	}
-	packEnd, pack, err := v.first(packs, firstRow)
-	if err != nil {
-		return false, err
-	}
-	var base, top []row
-	size := 0
-	more = true
-	err = v.scan(rows, firstRow, func(path []byte, it *pebble.Iterator) error {
-		if packEnd != nil && bytes.Compare(path, packEnd) > 0 {
-			return errStop
+func (f *Fold) prepare(rd *reading, from string, minRows int) error {
+	prefix := rd.view.Shard.key(tagPack).u64(f.copy).clip()
+	packs := rd.open(prefix, prefix.end())
+	next := rd.rows(rd.view.Shard.key(tagRow).u64(f.copy), span{lo: []byte(from)})
+	r, ok := next()
+	for ok && f.packs.Len() < foldBytes/2 && len(f.rows)+f.Left < foldRows {
+		packed := packs.SeekGE(append(prefix, r.key...))
+		onPack := func() bool { return ok && (!packed || bytes.Compare(r.key, packs.Key()[len(prefix):]) <= 0) }
+		var top, base []row
+		size := 0
+		for ; onPack() && len(top) < foldRows && size < foldBytes; r, ok = next() {
+			top, size = append(top, r), size+len(r.value)
 		}
-		value, err := it.ValueAndErr()
-		top, size = append(top, row{key: bytes.Clone(path), value: bytes.Clone(value)}), size+len(value)
-		if more = len(top) < foldRows && size < foldBytes; err != nil {
+		if len(top) < minRows && size < packBytes {
+			f.Left += len(top)
+			continue
+		}
+		pack, err := []byte(nil), packs.Error()
+		if packed {
+			if pack, err = packs.ValueAndErr(); err == nil {
+				base, err = decodePack(pack)
+			}
+			f.packs.delete(packs.Key())
+		}
+		if err == nil {
+			err = f.rewrite(base, top)
+		}
+		if err != nil {
 			return err
 		}
-		return stopUnless(more)
-	})
-	if len(top) == 0 {
-		return false, err // The copy was deleted, or another leader folded it; the step will be called off.
+		if onPack() {
+			break // The rest must wait until the store shows the new packs.
+		}
 	}
-	if err == nil && packEnd != nil {
-		base, err = decodePack(pack)
-		f.packs.delete(append(packs, packEnd...))
-	}
-	if err != nil {
-		return false, err
-	}
+	f.Next = string(r.key)
+	return nil
+}
+
+// rewrite packs a pack's records again with the rows that lie on it.
+func (f *Fold) rewrite(base, top []row) error {
 	packer := NewPacker(f.copy)
 	defer packer.Close()
 	merged := overlay(sliceCursor(base), sliceCursor(top), false)
 	for r, ok := merged(); ok; r, ok = merged() {
 		if len(r.value) > 0 {
-			e, err := r.entry()
-			if err != nil {
-				return false, err
+			if err := r.check(); err != nil {
+				return err
 			}
-			packer.Add(f.packs, e)
+			packer.add(f.packs, r.key, r.value)
 		}
 	}
 	packer.Flush(f.packs)
-	f.rows, f.Next = append(f.rows, top...), string(after(top[len(top)-1].key))
-	if more {
-		f.Next = string(after(packEnd)) // A row written since the scan could lie in the same pack.
-	}
-	return more && packEnd != nil, nil
+	f.rows = append(f.rows, top...)
+	return nil
 }
 
 // WriteTo adds the step to w. It leaves the rows of the paths in rewritten,

@@ -41,7 +41,7 @@ func BenchmarkLayouts(b *testing.B) {
 				})
 				for from, more := "", layout == "folded" && len(ops) >= 16; more; more = from != "" {
 					began := time.Now()
-					step, err := d.Fold(id, from)
+					step, err := d.Fold(id, from, 1)
 					require.NoError(b, err)
 					w := d.Shard.NewWrites()
 					step.WriteTo(w, nil)

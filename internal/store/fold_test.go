@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +23,7 @@ func (w watched) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
 
 // A fold reads the store as it is, so a repair can replace the copy between any two of its reads.
 func TestAFoldOutlivesItsCopy(t *testing.T) {
-	for deleteAt := range 3 {
+	for deleteAt := range 2 {
 		d, reads := newDisk(t, 0), 0
 		record := atp.Record{0xa0}
 		d.write(func(w *Writes) {
@@ -32,10 +33,41 @@ func TestAFoldOutlivesItsCopy(t *testing.T) {
 			if reads++; reads == deleteAt+1 {
 				d.write(func(w *Writes) { require.NoError(t, w.DeleteCopy(d.View, 1)) })
 			}
-		}}}.Fold(1, "")
+		}}}.Fold(1, "", 1)
 		require.NoError(t, err)
 		require.Greater(t, reads, deleteAt)
 		require.Empty(t, step.Next)
 		require.Empty(t, step.rows)
+	}
+}
+
+func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
+	d, m := newDisk(t, 1), model{}
+	put := func(w *Writes, path string) {
+		e := d.entry(path)
+		m[path] = e
+		w.PutOp(testCopy, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record})
+	}
+	for i := range 5000 {
+		path := fmt.Sprintf("app.test.a/%05d", i)
+		m[path] = d.entry(path)
+	}
+	d.pack(testCopy, m.sorted("", "", false))
+	d.write(func(w *Writes) {
+		put(w, "app.test.a/00001")
+		put(w, "app.test.a/04000")
+		for i := range 20 {
+			put(w, fmt.Sprintf("app.test.a/02000.%d", i))
+			put(w, fmt.Sprintf("app.test.b/%d", i))
+		}
+	})
+	for _, want := range []struct{ minRows, left int }{{16, 2}, {1, 0}} {
+		step, err := d.Fold(testCopy, "", want.minRows)
+		require.NoError(t, err)
+		d.write(func(w *Writes) { step.WriteTo(w, nil) })
+		require.Empty(t, step.Next)
+		require.Equal(t, want.left, step.Left)
+		require.Equal(t, want.left, d.count(tagRow))
+		d.compare(m)
 	}
 }

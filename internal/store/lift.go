@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 )
 
 // A third of a typical record is the base32 text of other records' CIDs and of
@@ -30,62 +31,84 @@ var base32Values = func() (values [256]uint8) {
 	return values
 }()
 
+// lifter remembers where the last record had its markers. Most records are laid
+// out like the one before, and need no search.
+type lifter struct {
+	cuts   []cut
+	length int
+}
+
+// cut is where a marker ends.
+type cut struct{ at, marker int }
+
 // lift appends record to rest without its random text, and that to bits. The
 // record is cut into pieces, each after its length times four plus, if text
 // was taken from its end, the marker's number. The last piece has none.
-func lift(rest, bits, record []byte) (_, _ []byte) {
-	var found [len(markers)]int // where each marker next ends, or 0 for nowhere
-	find := func(m, from int) {
-		if found[m] = bytes.Index(record[from:], markers[m].text); found[m] >= 0 {
-			found[m] += from + len(markers[m].text)
-		} else {
-			found[m] = 0
-		}
+func (l *lifter) lift(rest, bits, record []byte) (_, _ []byte) {
+	if !l.fits(record) {
+		l.search(record)
 	}
-	find(0, 0)
-	find(1, 0)
 	start := 0
-	for found != [len(markers)]int{} {
-		m := 0
-		if found[0] == 0 || found[1] != 0 && found[1] < found[0] {
-			m = 1
-		}
-		at, end := found[m], found[m]+markers[m].chars
-		if at > start && end <= len(record) {
-			if packed, ok := appendBits(bits, record[at:end]); ok {
-				rest = append(binary.AppendUvarint(rest, uint64((at-start)<<2|(m+1))), record[start:at]...)
+	for _, c := range l.cuts {
+		if end := c.at + markers[c.marker].chars; c.at > start && end <= len(record) {
+			if packed, ok := appendBits(bits, record[c.at:end]); ok {
+				rest = append(binary.AppendUvarint(rest, uint64((c.at-start)<<2|(c.marker+1))), record[start:c.at]...)
 				bits, start = packed, end
 			}
 		}
-		find(m, max(at, start))
 	}
 	return append(binary.AppendUvarint(rest, uint64((len(record)-start)<<2)), record[start:]...), bits
 }
 
+// fits may overlook a further marker, which costs only space.
+func (l *lifter) fits(record []byte) bool {
+	if len(record) != l.length || len(l.cuts) == 0 {
+		return false
+	}
+	for _, c := range l.cuts {
+		if !bytes.HasSuffix(record[:c.at], markers[c.marker].text) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *lifter) search(record []byte) {
+	l.cuts, l.length = l.cuts[:0], len(record)
+	for m, marker := range markers {
+		for rest, found := record, true; found; {
+			if _, rest, found = bytes.Cut(rest, marker.text); found {
+				l.cuts = append(l.cuts, cut{len(record) - len(rest), m})
+			}
+		}
+	}
+	slices.SortFunc(l.cuts, func(a, b cut) int { return a.at - b.at })
+}
+
 func appendBits(dst, text []byte) ([]byte, bool) {
 	var all uint8
-	for ; len(text) >= 8; text = text[8:] {
-		var n uint64
-		for _, c := range text[:8] {
-			v := base32Values[c]
-			n, all = n<<5|uint64(v), all|v
-		}
-		dst = append(dst, byte(n>>32), byte(n>>24), byte(n>>16), byte(n>>8), byte(n))
+	for v := &base32Values; len(text) >= 8; text = text[8:] {
+		a, b, c, d, e, f, g, h := v[text[0]], v[text[1]], v[text[2]], v[text[3]], v[text[4]], v[text[5]], v[text[6]], v[text[7]]
+		all |= a | b | c | d | e | f | g | h
+		n := uint64(a)<<59 | uint64(b)<<54 | uint64(c)<<49 | uint64(d)<<44 | uint64(e)<<39 | uint64(f)<<34 | uint64(g)<<29 | uint64(h)<<24
+		dst = binary.BigEndian.AppendUint64(dst, n)[:len(dst)+5]
 	}
 	return dst, all < 32
 }
 
-// unlift appends the next record of rest to dst, with its text from bits.
-func unlift(dst []byte, rest, bits *codec) []byte {
+// unlift reads a record, and if it is wanted appends it to dst with its text put back.
+func (r *packReader) unlift(dst []byte, wanted bool) []byte {
 	for {
-		head := rest.readUint()
-		dst = append(dst, rest.read(head>>2)...)
+		head := r.rest.readUint()
+		if piece := r.rest.read(head >> 2); wanted {
+			dst = append(dst, piece...)
+		}
 		m := int(head&3) - 1
 		if m < 0 || m >= len(markers) {
-			rest.failed = rest.failed || m >= 0
+			r.rest.failed = r.rest.failed || m >= 0
 			return dst
 		}
-		for b := bits.read(uint64(markers[m].chars / 8 * 5)); len(b) >= 5; b = b[5:] {
+		for b := r.bits.read(uint64(markers[m].chars / 8 * 5)); wanted && len(b) >= 5; b = b[5:] {
 			n := uint64(b[0])<<32 | uint64(binary.BigEndian.Uint32(b[1:]))
 			dst = append(dst, base32Chars[n>>35&31], base32Chars[n>>30&31], base32Chars[n>>25&31], base32Chars[n>>20&31],
 				base32Chars[n>>15&31], base32Chars[n>>10&31], base32Chars[n>>5&31], base32Chars[n&31])

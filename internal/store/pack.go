@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -39,18 +40,26 @@ func appendStored(dst []byte, e atp.Entry) []byte {
 	return append(append(dst, e.CID.Codec()), e.Record...)
 }
 
+// check refuses a value that is not a stored form.
+func (r row) check() error {
+	if len(r.value) == 0 || r.value[0] == 0 && len(r.value) != 1+len(atp.CID{}) {
+		return fmt.Errorf("%w: record %q", ErrCorrupt, r.key)
+	}
+	return nil
+}
+
 func (r row) entry() (atp.Entry, error) {
 	e := atp.Entry{Path: string(r.key)}
+	err := r.check()
 	switch {
-	case len(r.value) > 0 && r.value[0] != 0:
-		e.Record = r.value[1:]
-		e.CID = atp.SumCID(r.value[0], e.Record)
-	case len(r.value) == 1+len(e.CID):
+	case err != nil:
+	case r.value[0] == 0:
 		e.CID = atp.CID(r.value[1:])
 	default:
-		return e, fmt.Errorf("%w: record %q", ErrCorrupt, e.Path)
+		e.Record = r.value[1:]
+		e.CID = atp.SumCID(r.value[0], e.Record)
 	}
-	return e, nil
+	return e, err
 }
 
 // Packer writes a sorted run of records into a copy.
@@ -58,6 +67,7 @@ type Packer struct {
 	copy                     uint64
 	size                     int // of the records in the unfinished pack
 	raw, bits, last, scratch []byte
+	lifter                   lifter
 	// An encoder of its own stays in the cache of the core that uses the packer.
 	encoder *zstd.Encoder
 }
@@ -72,7 +82,7 @@ var packers = sync.Pool{New: func() any {
 // NewPacker returns a packer for a copy. Close it.
 func NewPacker(copyID uint64) *Packer {
 	p := packers.Get().(*Packer)
-	p.copy = copyID
+	p.copy, p.lifter.length = copyID, 0
 	p.reset()
 	return p
 }
@@ -82,16 +92,17 @@ func (p *Packer) Close() { packers.Put(p) }
 
 // Add takes the next record, and adds a pack to w when one is full.
 func (p *Packer) Add(w *Writes, e atp.Entry) {
-	shared := 0
-	for shared < min(len(p.last), len(e.Path)) && p.last[shared] == e.Path[shared] {
-		shared++
-	}
+	p.scratch = appendStored(append(p.scratch[:0], e.Path...), e)
+	p.add(w, p.scratch[:len(e.Path)], p.scratch[len(e.Path):])
+}
+
+func (p *Packer) add(w *Writes, path, stored []byte) {
+	shared := atp.SharedPrefix(p.last, path)
 	p.raw = binary.AppendUvarint(p.raw, uint64(shared))
-	p.raw = append(binary.AppendUvarint(p.raw, uint64(len(e.Path)-shared)), e.Path[shared:]...)
-	p.scratch = appendStored(p.scratch[:0], e)
-	p.raw, p.bits = lift(p.raw, p.bits, p.scratch)
-	p.last = append(p.last[:shared], e.Path[shared:]...)
-	if p.size += len(p.scratch) + len(e.Path) - shared; p.size >= packBytes {
+	p.raw = append(binary.AppendUvarint(p.raw, uint64(len(path)-shared)), path[shared:]...)
+	p.raw, p.bits = p.lifter.lift(p.raw, p.bits, stored)
+	p.last = append(p.last[:shared], path[shared:]...)
+	if p.size += len(stored) + len(path) - shared; p.size >= packBytes {
 		p.Flush(w)
 	}
 }
@@ -108,25 +119,74 @@ func (p *Packer) Flush(w *Writes) {
 
 func (p *Packer) reset() { p.raw, p.bits, p.last, p.size = p.raw[:0], p.bits[:0], p.last[:0], 0 }
 
-func decodePack(pack []byte) ([]row, error) {
+// packReader goes through a pack's records. After each next, call unlift.
+type packReader struct {
+	raw, path  []byte
+	rest, bits codec
+}
+
+var packReaders = sync.Pool{New: func() any { return new(packReader) }}
+
+// readPack lends fn a reader, whose errors it reports.
+func readPack(pack []byte, fn func(*packReader)) (err error) {
+	r := packReaders.Get().(*packReader)
+	defer packReaders.Put(r)
 	frame := codec{in: pack}
-	bits := codec{in: frame.readBytes()}
-	raw, err := decoder.DecodeAll(frame.in, nil)
-	if err != nil {
-		return nil, fmt.Errorf("%w: pack: %w", ErrCorrupt, err)
+	bits := frame.readBytes()
+	if r.raw, err = decoder.DecodeAll(frame.in, r.raw[:0]); err != nil {
+		return fmt.Errorf("%w: pack: %w", ErrCorrupt, err)
 	}
-	rows := make([]row, 0, len(raw)/120+1)
-	paths, values := make([]byte, 0, len(raw)/4), make([]byte, 0, len(raw)+len(bits.in)/5*8)
-	var last []byte
-	for c := (codec{in: raw}); len(c.in) > 0; {
-		shared, suffix, at := c.readUint(), c.readBytes(), len(values)
-		if values = unlift(values, &c, &bits); c.failed || bits.failed || shared > uint64(len(last)) {
-			return nil, fmt.Errorf("%w: pack", ErrCorrupt)
+	r.rest, r.bits, r.path = codec{in: r.raw}, codec{in: bits}, r.path[:0]
+	if fn(r); r.rest.failed || r.bits.failed {
+		return fmt.Errorf("%w: pack", ErrCorrupt)
+	}
+	return nil
+}
+
+// next reads the next record's path.
+func (r *packReader) next() bool {
+	if len(r.rest.in) == 0 {
+		return false
+	}
+	shared, suffix := r.rest.readUint(), r.rest.readBytes()
+	if r.rest.failed = r.rest.failed || shared > uint64(len(r.path)); r.rest.failed {
+		return false
+	}
+	r.path = append(r.path[:shared], suffix...)
+	return true
+}
+
+func decodePack(pack []byte) (rows []row, err error) {
+	err = readPack(pack, func(r *packReader) {
+		rows = make([]row, 0, len(r.raw)/120+1)
+		paths, values := make([]byte, 0, len(r.raw)/4), make([]byte, 0, len(r.raw)+len(r.bits.in)/5*8)
+		for r.next() {
+			start, at := len(paths), len(values)
+			paths, values = append(paths, r.path...), r.unlift(values, true)
+			rows = append(rows, row{key: paths[start:], value: values[at:len(values):len(values)]})
 		}
-		start := len(paths)
-		paths = append(append(paths, last[:shared]...), suffix...)
-		last = paths[start:]
-		rows = append(rows, row{key: last, value: values[at:len(values):len(values)]})
+	})
+	if err != nil {
+		return nil, err
 	}
 	return rows, nil
+}
+
+// onlyPath is decodePack for a reader that wants nothing past one path. It yields
+// the first record that is not before it.
+func onlyPath(path []byte) func([]byte) ([]row, error) {
+	return func(pack []byte) (rows []row, err error) {
+		err = readPack(pack, func(r *packReader) {
+			for rows == nil && r.next() {
+				found := bytes.Compare(r.path, path) >= 0
+				if value := r.unlift(nil, found); found {
+					rows = []row{{key: bytes.Clone(r.path), value: value}}
+				}
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		return rows, nil
+	}
 }

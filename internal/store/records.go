@@ -39,7 +39,7 @@ func (v View) Record(copyID uint64, path string, pending Pending) (atp.Entry, er
 	}
 	if !found && err == nil {
 		rd := reading{view: v}
-		r, _ = rd.chunks(v.Shard.key(tagPack).u64(copyID), span{lo: []byte(path), hi: after(path)}, decodePack)()
+		r, _ = rd.chunks(v.Shard.key(tagPack).u64(copyID), span{lo: []byte(path), hi: after(path)}, onlyPath([]byte(path)))()
 		err = rd.close()
 	}
 	if err != nil || len(r.value) == 0 {

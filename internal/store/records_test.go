@@ -126,7 +126,7 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 			rewritten := map[string]bool{}
 			for from, more := "", true; more; {
 				d.apply(d.edit(m, d.rng.IntN(busy), rewritten))
-				step, err := d.Fold(testCopy, from)
+				step, err := d.Fold(testCopy, from, 1)
 				require.NoError(t, err)
 				pending := Pending{d.edit(m, d.rng.IntN(busy), rewritten), d.Shard.NewWrites()}
 				step.WriteTo(pending[1], rewritten)
@@ -168,7 +168,7 @@ func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 		}
 	})
 	for from, more := "", true; more; more = from != "" {
-		step, err := d.Fold(testCopy, from)
+		step, err := d.Fold(testCopy, from, 1)
 		require.NoError(t, err)
 		d.write(func(w *Writes) {
 			step.WriteTo(w, nil)
