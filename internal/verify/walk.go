@@ -2,6 +2,8 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -34,6 +36,10 @@ type walk struct {
 		ref spool.Ref
 		buf []byte
 	}
+	// Entries whose records are yet to be looked for, so that it can be done for many at once.
+	duePaths []string
+	dueCIDs  []atp.CID
+
 	record     []byte
 	paths      strings.Builder // paths are cut from slabs, to save an allocation each
 	collection string          // the last one that was valid
@@ -76,7 +82,9 @@ func (w *walk) entries(root atp.CID, fn func(atp.Entry) error) error {
 		}
 		return nil
 	}
-	w.forget()
+	if w.forget(); w.keeping() {
+		w.kept = slices.Grow(w.kept, min(w.x.blocks.Len(), int(w.x.limits.MemoryBytes/entryBytes)))
+	}
 	err := w.run(root, fn)
 	if err == nil && w.keeping() {
 		w.keptRoot = root
@@ -90,7 +98,8 @@ func (w *walk) keeping() bool { return w.x.InMemory() && w.keptBytes <= w.x.limi
 
 func (w *walk) run(root atp.CID, fn func(atp.Entry) error) error {
 	w.fn, w.yielded, w.borrowed = fn, 0, 0
-	return w.tree.Walk(root, w)
+	err := w.tree.Walk(root, w)
+	return cmp.Or(w.yieldDue(), err)
 }
 
 // Enter implements mst.Visitor.
@@ -109,18 +118,49 @@ func (w *walk) Enter(cid *atp.CID, depth int) ([]byte, error) {
 }
 
 // Leave implements mst.Visitor.
-func (w *walk) Leave(depth int) { w.nodes[depth].ref.Mark() }
+func (w *walk) Leave(depth int) {
+	if len(w.dueCIDs) == 0 {
+		w.nodes[depth].ref.Mark()
+	}
+}
 
 // Entry implements mst.Visitor.
 func (w *walk) Entry(key []byte, value *atp.CID) error {
+	if w.fn == nil {
+		if ref, err := w.x.blocks.Find(value); err != nil || ref.Found() {
+			return err
+		}
+	}
+	path, err := w.path(key)
+	if err != nil {
+		return err
+	}
+	w.duePaths, w.dueCIDs = append(w.duePaths, path), append(w.dueCIDs, *value)
+	if w.fn != nil && w.x.InMemory() && len(w.dueCIDs) < spool.Batch {
+		return nil
+	}
+	return w.yieldDue()
+}
+
+func (w *walk) yieldDue() error {
+	paths, cids := w.duePaths, w.dueCIDs
+	if w.duePaths, w.dueCIDs = paths[:0], cids[:0]; len(cids) > 1 {
+		w.x.blocks.Warm(cids)
+	}
+	for i, path := range paths {
+		if err := w.yield(path, &cids[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *walk) yield(path string, value *atp.CID) error {
 	ref, err := w.x.blocks.Find(value)
-	if err != nil || ref.Found() && w.fn == nil {
+	if err != nil {
 		return err
 	}
-	e := atp.Entry{CID: *value}
-	if e.Path, err = w.path(key); err != nil {
-		return err
-	}
+	e := atp.Entry{Path: path, CID: *value}
 	if ref.Found() {
 		e.Record, err = w.x.blocks.Block(ref, &w.record)
 	} else {

@@ -47,6 +47,7 @@ type Set struct {
 	file       *file // once set, no chunk is added
 	index      index
 	size       int64
+	warmed     byte // keeps the compiler from dropping Warm's loads
 }
 
 // New returns an empty set that keeps up to memoryBytes in memory, and up to maxBytes in all.
@@ -56,6 +57,9 @@ func New(dir string, memoryBytes, maxBytes int64) Set {
 
 // Size returns the bytes of blocks and CIDs held.
 func (s *Set) Size() int64 { return s.size }
+
+// Len returns the number of blocks.
+func (s *Set) Len() int { return s.index.count }
 
 // InMemory reports whether every block is in memory.
 func (s *Set) InMemory() bool { return s.file == nil }
@@ -129,9 +133,44 @@ func (s *Set) hold(size int64) {
 
 func (s *Set) fileStart() int64 { return int64(len(s.chunks)) * chunkBytes }
 
+func hashOf(cid *atp.CID) slot { return slot(maphash.Bytes(seed, cid[:])) & hashMask }
+
+// Batch is the most CIDs that Warm takes.
+const Batch = 32
+
+// Warm brings blocks that are in memory into the processor's cache. Finding one
+// block waits for memory three times in a row. Here no load depends on the one
+// before, so the waits overlap.
+func (s *Set) Warm(cids []atp.CID) {
+	if s.index.count == 0 {
+		return
+	}
+	var hashes, slots [Batch]slot
+	for i := range cids {
+		hashes[i] = hashOf(&cids[i])
+	}
+	for i, hash := range hashes[:len(cids)] {
+		slots[i] = *s.index.at(s.index.home(hash))
+	}
+	for i, hash := range hashes[:len(cids)] {
+		for at := s.index.home(hash) + 1; slots[i] != 0 && slots[i]&hashMask != hash; at++ {
+			slots[i] = *s.index.at(at)
+		}
+	}
+	const lineBytes, typicalBytes = 64, 320
+	for _, found := range slots[:len(cids)] {
+		if address := found.address(); found != 0 && address < s.fileStart() {
+			block := s.chunks[address/chunkBytes][address%chunkBytes:]
+			for i := 0; i < min(len(block), typicalBytes); i += lineBytes {
+				s.warmed += block[i]
+			}
+		}
+	}
+}
+
 // probe returns the slot that holds cid, or else the free one where it belongs.
 func (s *Set) probe(cid *atp.CID) (at *slot, hash slot, err error) {
-	hash = slot(maphash.Bytes(seed, cid[:])) & hashMask
+	hash = hashOf(cid)
 	for i := s.index.home(hash); ; i++ {
 		if at = s.index.at(i); *at == 0 {
 			return at, hash, nil
