@@ -17,6 +17,8 @@ const (
 	entryEvery = 20 * time.Millisecond
 	// entryBytes closes an entry early.
 	entryBytes = 512 << 10
+	// maxEntryRoom keeps one large entry from making the next one as large.
+	maxEntryRoom = 32 << 10
 )
 
 // ErrStopped means that this node no longer leads the shard.
@@ -71,6 +73,7 @@ type proposer struct {
 	inFlight []*ticket // closed but not applied, oldest first
 	dirty    bool      // the header has changed since the last entry
 	timer    *time.Timer
+	room     int // for the next entry to start with, going by the last
 }
 
 // submit lets fn add to the open entry. If fn fails, it must have added nothing.
@@ -81,7 +84,7 @@ func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
 		return nil, ErrStopped
 	}
 	if p.open == nil {
-		p.open = &entry{Writes: p.shard.NewWrites(), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
+		p.open = &entry{Writes: p.shard.NewWrites().Reserve(p.room), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
 		wait := entryEvery - time.Duration(time.Now().UnixNano())%entryEvery
 		if p.timer == nil {
 			p.timer = time.AfterFunc(wait, p.tick)
@@ -213,6 +216,7 @@ func (p *proposer) closeLocked() {
 	}
 	e.PutHeader(&p.header)
 	t := e.ticket
+	p.room = min(e.Len()*3/2, maxEntryRoom)
 	p.open, p.dirty, p.inFlight = nil, false, append(p.inFlight, t)
 	p.lead.Propose(e.Repr(), func() { p.applied(t) })
 }

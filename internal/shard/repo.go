@@ -112,9 +112,22 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 	return l.log.settle(ctx)
 }
 
+// growStack gives a new goroutine the stack that a commit needs. Growing it now
+// moves two frames once, where growing it on the way moves dozens, three times.
+//
+//go:noinline
+func growStack(never bool) byte {
+	if never {
+		var frame [12 << 10]byte
+		return frame[time.Now().Second()]
+	}
+	return 0
+}
+
 func (r *repo) run() {
 	l := r.l
 	defer l.wg.Done()
+	growStack(false)
 	for {
 		l.mu.Lock()
 		if r.Loaded() || r.Fetching {
@@ -232,8 +245,10 @@ func (r *repo) save(p *prepared) error {
 	}
 	l := r.l
 	r.needID()
-	own := l.shard.NewWrites()
-	if r.out != nil {
+	var own *store.Writes
+	if p != nil && r.out == nil {
+		own = p.writes // If this fails, p is abandoned.
+	} else if own = l.shard.NewWrites(); r.out != nil {
 		own.Add(r.out)
 	}
 	if changed {
@@ -244,7 +259,9 @@ func (r *repo) save(p *prepared) error {
 		if p != nil && p.apps != e.apps {
 			return errAppsChanged
 		}
-		e.Add(own)
+		if p == nil || own != p.writes {
+			e.Add(own)
+		}
 		if p != nil {
 			p.appendTo(e)
 		}
@@ -260,7 +277,7 @@ func (r *repo) save(p *prepared) error {
 		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
 	}
 	r.tickets, r.pending = append(r.tickets, t), append(r.pending, own)
-	if p != nil {
+	if p != nil && own != p.writes {
 		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.writes)
 	}
 	l.expected.saved(&r.Repo)

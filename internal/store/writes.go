@@ -47,7 +47,7 @@ func (w *Writes) Take(other *Writes) {
 
 // Reserve makes room for n bytes in an empty set.
 func (w *Writes) Reserve(n int) *Writes {
-	must(w.batch.SetRepr(make([]byte, batchrepr.HeaderLen, n)))
+	must(w.batch.SetRepr(make([]byte, batchrepr.HeaderLen, max(n, batchrepr.HeaderLen))))
 	return w
 }
 
