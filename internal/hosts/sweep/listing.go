@@ -161,6 +161,7 @@ func (h *Host) advance(r *Range, repos []Listed, cursor string, done bool) {
 		}
 		digest += sum
 	}
+	h.stalls.Store(0)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	r.trail = append(r.trail, r.Cursor)
@@ -188,8 +189,10 @@ func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
 			}
 			break
 		}
-		if try == pageTries || errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) || !syncx.Sleep(ctx, firstRetry/4<<try) {
+		if errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) {
 			return nil, err
+		} else if try == pageTries || !syncx.Sleep(ctx, firstRetry/4<<try) {
+			return nil, pageError{err, cursor}
 		}
 	}
 	start := time.Now()

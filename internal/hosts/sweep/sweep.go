@@ -140,6 +140,8 @@ type Host struct {
 	name  string
 	since time.Time
 
+	stalls atomic.Int32 // failed attempts since a page was last read
+
 	mu        sync.Mutex
 	saved     Saved
 	dirty     bool
@@ -208,7 +210,7 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 	case !first && len(h.saved.Ranges) == 0 && (!f.due() || !f.full() && !n.gentle.AllowN(now, passRows)):
 	case n.starts.AllowN(now, 1):
 		ctx, h.cancel = context.WithCancel(ctx)
-		wg.Go(func() { h.ended(ctx, h.list(ctx)) })
+		wg.Go(func() { h.ended(ctx, h.attempt(ctx)) })
 	}
 }
 
@@ -224,7 +226,7 @@ func (h *Host) costLocked() time.Duration {
 func (h *Host) ended(ctx context.Context, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.abandon || errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) {
+	if h.abandon || errors.Is(err, errStuck) || errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) {
 		h.saved.Ranges, h.saved.Opened = nil, false
 	}
 	if errors.Is(err, ErrBadCursor) {
@@ -241,6 +243,8 @@ func (h *Host) ended(ctx context.Context, err error) {
 		limit := maxRetry
 		if errors.Is(err, ErrHopeless) {
 			limit = cycle
+		} else if errors.Is(err, errStuck) {
+			h.backoff = limit
 		}
 		h.err, h.backoff = err, min(max(firstRetry, 2*h.backoff), limit)
 		h.retryAt = time.Now().Add(h.backoff)

@@ -326,3 +326,55 @@ func TestAListingOfEmptyPagesIsGivenUp(t *testing.T) {
 		assert.Equal(t, maxEmptyPages+1, pages)
 	})
 }
+
+func TestAPageThatAlwaysFailsDoesNotStopTheOthersBeingRead(t *testing.T) {
+	for name, pages := range map[string]int{"one range": 3, "many": 100} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, pages, 5, 20, func(t *testing.T, r *rig) {
+				r.until(t, time.Hour, func() bool { return r.passes == 2 })
+				r.with(func() {
+					r.twist = func(cursor string) (string, error) {
+						if cursor == r.dids[len(r.dids)-6] {
+							return "", fmt.Errorf("a row after %s breaks the host", cursor)
+						}
+						return cursor, nil
+					}
+				})
+				time.Sleep(time.Hour)
+				r.with(func() {
+					for _, did := range r.dids[:len(r.dids)-5] {
+						require.Less(t, time.Since(r.read[did]), cycle, did)
+					}
+					assert.Less(t, r.requests, 3600+60*pages, "it is listed in a tight loop")
+					assert.Less(t, time.Since(r.covered), cycle, "the repos that were not listed are asked after")
+				})
+			})
+		})
+	}
+}
+
+func TestSavedCursorsThatFailAreGivenUpButNotInAnOutage(t *testing.T) {
+	withRig(t, 100, 5, 20, func(t *testing.T, r *rig) {
+		r.until(t, time.Hour, func() bool { return r.passes == 2 })
+		cost := r.host.Status().Cost
+		r.with(func() { r.twist = func(string) (string, error) { return "", fmt.Errorf("all is down") } })
+		time.Sleep(time.Hour)
+		require.Equal(t, cost, r.host.Status().Cost)
+
+		r.host.mu.Lock()
+		expired := slices.Clone(r.host.saved.Cuts)
+		r.host.mu.Unlock()
+		r.with(func() {
+			require.Equal(t, 2, r.passes)
+			r.dids = r.dids[1:] // No new page ends where an old one did.
+			r.twist = func(cursor string) (string, error) {
+				if slices.Contains(expired, cursor) {
+					return "", fmt.Errorf("cursor %s has expired", cursor)
+				}
+				return cursor, nil
+			}
+		})
+		r.until(t, cycle, func() bool { return r.passes == 3 })
+		r.with(func() { assert.Zero(t, r.missed) })
+	})
+}
