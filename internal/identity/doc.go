@@ -8,6 +8,7 @@
 package identity
 
 import (
+	"encoding/json"
 	"errors"
 	"strings"
 
@@ -34,7 +35,7 @@ type Doc struct {
 // type must spoil only itself.
 func parseDocument(did, text string) (Doc, error) {
 	root := gjson.Parse(text)
-	if !gjson.Valid(text) || !root.IsObject() {
+	if !validJSON(text) || !root.IsObject() {
 		return Doc{}, errors.New("the reply is not a JSON object")
 	}
 	if root.Get("id").Str != did {
@@ -92,6 +93,15 @@ func parseOperation(op gjson.Result) Doc {
 		}
 	}
 	return Doc{Gone: kind == "plc_tombstone"}
+}
+
+// validJSON gives only a short text to gjson, whose check is the quicker but
+// recurses without bound.
+func validJSON(text string) bool {
+	if len(text) <= 8<<10 {
+		return gjson.Valid(text)
+	}
+	return json.Valid([]byte(text))
 }
 
 func findEntry(list gjson.Result, did, fragment string) (found gjson.Result) {

@@ -68,7 +68,7 @@ func parseExport(body string) ([]exportLine, error) {
 }
 
 func parseLine(text string) (l exportLine, err error) {
-	if !gjson.Valid(text) {
+	if !validJSON(text) {
 		return l, errors.New("not JSON")
 	}
 	var createdAt string

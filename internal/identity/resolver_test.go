@@ -184,3 +184,11 @@ func requireCanonical(t *testing.T, doc Doc) {
 	require.Equal(t, doc.Host, hostName(doc.Host))
 	require.Equal(t, doc.Handle, handle(doc.Handle))
 }
+
+func TestNestingIsRefusedBeforeItDeepensTheStack(t *testing.T) {
+	nested := strings.Repeat("[", 20_000) + strings.Repeat("]", 20_000)
+	_, err := parseDocument("did:web:example.com", `{"id":"did:web:example.com","a":`+nested+`}`)
+	require.Error(t, err)
+	_, err = parseExport(strings.Repeat("[", maxPageBytes/2))
+	require.Error(t, err)
+}
