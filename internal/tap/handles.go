@@ -49,6 +49,11 @@ func (r publicResolver) Do(req *http.Request) (*http.Response, error) {
 	return r.client.Do(req, false, 4<<10)
 }
 
+// hop lets the standard client follow redirects, each of them through the guard.
+type hop struct{ HandleResolver }
+
+func (h hop) RoundTrip(req *http.Request) (*http.Response, error) { return h.Do(req) }
+
 // handles checks that the handle which a DID claims points back at it.
 type handles struct {
 	resolver HandleResolver
@@ -125,13 +130,13 @@ func (h *handles) resolve(ctx context.Context, handle string) string {
 	if err != nil {
 		return ""
 	}
-	resp, err := h.resolver.Do(req)
+	resp, err := (&http.Client{Transport: hop{h.resolver}}).Do(req)
 	if err != nil {
 		return ""
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
-	if err != nil || resp.StatusCode != http.StatusOK {
+	if err != nil || resp.StatusCode/100 != 2 {
 		return ""
 	}
 	return strings.TrimSpace(string(body))

@@ -23,6 +23,9 @@ func (f *fakeResolver) LookupTXT(_ context.Context, name string) ([]string, erro
 }
 
 func (f *fakeResolver) Do(req *http.Request) (*http.Response, error) {
+	if to, ok := strings.CutPrefix(f.pages[req.URL.String()], "see "); ok {
+		return &http.Response{StatusCode: http.StatusMovedPermanently, Header: http.Header{"Location": {to}}, Body: http.NoBody, Request: req}, nil
+	}
 	if page, ok := f.pages[req.URL.String()]; ok {
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(page))}, nil
 	}
@@ -57,6 +60,15 @@ func TestOnlyAHandleThatPointsBackIsVerified(t *testing.T) {
 		require.True(t, known, claimed)
 		require.Equal(t, invalidHandle, handle)
 	}
+}
+
+func TestAHandlesSiteMayRedirect(t *testing.T) {
+	h := newHandles(&fakeResolver{pages: map[string]string{
+		"https://example.com/.well-known/atproto-did": "see https://www.example.com/did", "https://www.example.com/did": alice,
+		"https://loop.example.com/.well-known/atproto-did": "see /.well-known/atproto-did",
+	}})
+	require.True(t, h.check(t.Context(), alice, "example.com"))
+	require.False(t, h.check(t.Context(), alice, "loop.example.com"))
 }
 
 func TestAHandleFollowsWithoutHoldingAnythingUp(t *testing.T) {
