@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
 )
@@ -17,6 +18,14 @@ var ErrRefused = guard.ErrRefused
 type RepoError struct{ Name string }
 
 func (e *RepoError) Error() string { return "host answered " + e.Name }
+
+// Status is what the verdict says of the account.
+func (e *RepoError) Status() RepoStatus {
+	if e.Name == "RepoNotFound" {
+		return RepoStatus{Missing: true}
+	}
+	return RepoStatus{Status: strings.ToLower(strings.TrimPrefix(e.Name, "Repo"))}
+}
 
 // HTTPError is any other reply that is not a success. It says nothing about
 // whether the repo exists.

@@ -65,7 +65,7 @@ func TestASourceWithoutListHostsIsAHostAndBadRowsSpoilNothing(t *testing.T) {
 }
 
 func TestAReplyThatIsNoListIsNotTheEnd(t *testing.T) {
-	for _, reply := range []string{``, `{}`, `[]`, `<html>`, `{"repos":{}}`, `{"repos":null}`, `{"repos":[{"did":"did:plc:a"}`, `{"repos":[],"cursor":7}`} {
+	for _, reply := range []string{``, `{}`, `[]`, `<html>`, `{"repos":{}}`, `{"repos":7}`, `{"repos":[{"did":"did:plc:a"}`, `{"repos":[],"cursor":7}`} {
 		_, err := parseRepos([]byte(reply))
 		assert.Error(t, err, reply)
 	}

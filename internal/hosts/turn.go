@@ -84,13 +84,6 @@ func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadC
 	return &download{ReadCloser: body, turn: t}, nil
 }
 
-// Status asks the host about one account.
-func (t *Turn) Status(ctx context.Context, did string) (RepoStatus, error) {
-	status, err := t.s.status(ctx, t.begin(), t.job.Host, did)
-	t.end(err, 0)
-	return status, err
-}
-
 // download ends its turn's wait for the host when it has been read or closed.
 type download struct {
 	io.ReadCloser

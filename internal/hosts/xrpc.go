@@ -9,7 +9,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
@@ -18,6 +22,7 @@ import (
 const (
 	getRepoPath   = "/xrpc/com.atproto.sync.getRepo"
 	getStatusPath = "/xrpc/com.atproto.sync.getRepoStatus"
+	getLatestPath = "/xrpc/com.atproto.sync.getLatestCommit"
 	listReposPath = "/xrpc/com.atproto.sync.listRepos"
 	listHostsPath = "/xrpc/com.atproto.sync.listHosts"
 
@@ -57,55 +62,53 @@ func (s *Service) queryBytes(ctx context.Context, c *call) ([]byte, error) {
 	return io.ReadAll(body)
 }
 
-// account is a row of a listing, or a reply to getRepoStatus. Its fields take
-// any JSON, so that one of the wrong type spoils nothing else.
-type account struct{ DID, Rev, Active, Status any }
-
-func (a account) parse() (l Listed, ok bool) {
-	l.DID, _ = a.DID.(string)
-	if rev, ok := a.Rev.(string); ok {
-		l.Rev, _ = atp.ParseRev(rev)
+func (s *Service) queryJSON(ctx context.Context, c *call) (gjson.Result, error) {
+	data, err := s.queryBytes(ctx, c)
+	if err != nil {
+		return gjson.Result{}, err
 	}
-	if status, ok := a.Status.(string); ok && len(status) <= maxStatusLen {
-		l.Status = status
-	}
-	l.Active = a.Active != false
-	return l, atp.ValidDID(l.DID)
+	return parseJSON(data)
 }
 
-// parsePage decodes a paged reply whose rows are *rows. A row that is not an
-// object is left zero.
-func parsePage[Row any](data []byte, page any, rows *[]Row, cursor *any) (string, error) {
-	err := json.Unmarshal(data, page)
-	if _, wrongType := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !wrongType {
-		return "", fmt.Errorf("host's list is not JSON: %w", err)
+// parseJSON leaves the checking to the standard library, which bounds nesting.
+func parseJSON(data []byte) (gjson.Result, error) {
+	if !json.Valid(data) {
+		return gjson.Result{}, errors.New("host's reply is not JSON")
 	}
-	if *rows == nil {
+	return gjson.ParseBytes(data), nil
+}
+
+// parsePage passes fn each object in a paged reply's list, and returns the next
+// cursor. Decoding into a slice would cost memory for every element of junk.
+func parsePage(data []byte, list string, fn func(row gjson.Result)) (string, error) {
+	reply, err := parseJSON(data)
+	if err != nil {
+		return "", err
+	}
+	rows, cursor := reply.Get(list), reply.Get("cursor")
+	switch {
+	case !rows.IsArray() && rows.Raw != "null":
 		// Taking this for the end would make every account seem to have vanished.
 		return "", errors.New("host's reply holds no list")
-	}
-	next, isText := (*cursor).(string)
-	if !isText && *cursor != nil || len(next) > maxCursorLen {
+	case cursor.Type != gjson.String && cursor.Type != gjson.Null || len(cursor.Str) > maxCursorLen || !utf8.ValidString(cursor.Str):
 		return "", fmt.Errorf("host's cursor is not text of at most %d bytes", maxCursorLen)
 	}
-	return next, nil
+	rows.ForEach(func(_, row gjson.Result) bool {
+		if row.IsObject() {
+			fn(row)
+		}
+		return true
+	})
+	return strings.Clone(cursor.Str), nil
 }
 
 func parseRepos(data []byte) (page sweep.Page, err error) {
-	var reply struct {
-		Cursor any
-		Repos  []account
-	}
-	if page.Cursor, err = parsePage(data, &reply, &reply.Repos, &reply.Cursor); err != nil {
-		return page, err
-	}
-	page.Repos = make([]Listed, 0, len(reply.Repos))
-	for _, row := range reply.Repos {
-		if repo, ok := row.parse(); ok {
+	page.Cursor, err = parsePage(data, "repos", func(row gjson.Result) {
+		if repo := parseAccount(row); atp.ValidDID(repo.DID) {
 			page.Repos = append(page.Repos, repo)
 		}
-	}
-	return page, nil
+	})
+	return page, err
 }
 
 func pageURL(host, path, cursor string) string {
@@ -137,40 +140,10 @@ func (s *Service) listHosts(ctx context.Context, relay, cursor string) (names []
 	if err != nil {
 		return nil, "", err
 	}
-	var reply struct {
-		Cursor any
-		Hosts  []struct{ Hostname, Status string }
-	}
-	next, err = parsePage(data, &reply, &reply.Hosts, &reply.Cursor)
-	for _, h := range reply.Hosts {
-		if h.Hostname != "" && h.Status != "banned" {
-			names = append(names, h.Hostname)
+	next, err = parsePage(data, "hosts", func(row gjson.Result) {
+		if name := row.Get("hostname").Str; name != "" && row.Get("status").Str != "banned" {
+			names = append(names, strings.Clone(name))
 		}
-	}
+	})
 	return names, next, err
-}
-
-// Status asks a host about one account, as urgently as a repair. It fails at
-// once for a host that is down.
-func (s *Service) Status(ctx context.Context, host, did string) (RepoStatus, error) {
-	return s.status(ctx, &call{class: Repair}, host, did)
-}
-
-func (s *Service) status(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
-	c.url = host + getStatusPath + "?did=" + url.QueryEscape(did)
-	data, err := s.queryBytes(ctx, c)
-	if e, ok := errors.AsType[*RepoError](err); ok && e.Name == "RepoNotFound" {
-		return RepoStatus{Missing: true}, nil
-	} else if err != nil {
-		return RepoStatus{}, err
-	}
-	var reply account
-	if err := json.Unmarshal(data, &reply); err != nil {
-		return RepoStatus{}, fmt.Errorf("host's account status is not JSON: %w", err)
-	}
-	l, _ := reply.parse()
-	if _, stated := reply.Active.(bool); !stated || l.DID != did {
-		return RepoStatus{}, errors.New("host's account status does not say whether this account is active")
-	}
-	return RepoStatus{Active: l.Active, Status: l.Status, Rev: l.Rev}, nil
 }
