@@ -25,6 +25,11 @@ func (c Claim) status() string {
 	return strings.ToValidUTF8(c.Status, "?")
 }
 
+// TakenDown reports whether someone other than its owner has hidden the account.
+func (c Claim) TakenDown() bool {
+	return !c.Active && (c.Status == "takendown" || c.Status == "suspended")
+}
+
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
 	switch {
@@ -33,8 +38,8 @@ func (r *Repo) Account(w World, c Claim) {
 		if r.Rev == 0 {
 			r.discover(w)
 		}
-	case r.ID != 0:
-		r.Upstream = !c.Active && (r.Upstream || r.Active())
+	case r.ID != 0 || c.TakenDown():
+		r.Upstream = r.Upstream || c.TakenDown()
 		r.suspect(c)
 	}
 }
@@ -67,7 +72,7 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 		r.Known = true
 		switch {
 		case r.Check || c.status() == r.Status:
-		case r.Fetching || r.Inbox > 0:
+		case r.Fetching || r.Inbox > 0 || r.Upstream:
 			r.suspect(c)
 		default:
 			r.Status = c.status() // Nothing is shown or waiting, so the listing will do.
@@ -81,13 +86,11 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 		}
 		return
 	}
-	if c.status() != r.Status && !r.Check {
+	if c.status() != r.Status && (!r.Check || r.Active()) {
 		r.suspect(c)
 	}
 	r.hint(w, c.Rev)
-	if strings.HasPrefix(r.DID, "did:web:") && r.Asked == r.Answered && r.ResolvedAt.Add(webExpiry) <= w.Now {
-		r.doubt(w, 0)
-	}
+	r.expire(w)
 }
 
 // Settled reports whether Listed will change nothing, however late, for an active
@@ -145,7 +148,8 @@ func (r *Repo) Vanished() {
 // Checked takes the current host's own answer about the account or, if
 // upstream is set, the word of a relay that has taken it down.
 func (r *Repo) Checked(w World, c Claim, upstream bool) {
-	r.Check, r.CheckAt, r.Upstream = false, 0, upstream
+	// Only a takedown of the host's own accounts for one that the stream has told of.
+	r.Check, r.CheckAt, r.Upstream = false, 0, upstream || r.Upstream && !c.Active && !c.TakenDown()
 	r.setStatus(c.status())
 	r.poll(w)
 	if strings.HasPrefix(r.Problem, aboutStatus) {
@@ -155,6 +159,7 @@ func (r *Repo) Checked(w World, c Claim, upstream bool) {
 		r.Known = true
 		if r.Loaded() {
 			r.hint(w, c.Rev)
+			r.expire(w)
 		}
 	} else if r.Loaded() && !upstream {
 		r.doubt(w, doubtEvery) // A host says the same of an account that has moved away.
@@ -189,7 +194,7 @@ func (r *Repo) setStatus(status string) {
 // Track adds a repo on the operator's word.
 func (r *Repo) Track(w World) {
 	if r.Status == Untracked {
-		r.Status, r.Check, r.Behind = "", r.Loaded(), r.Loaded()
+		r.Status, r.Check, r.Behind = "", r.Loaded() || r.Upstream, r.Loaded()
 		r.Announced(w) // Nothing was followed in the meantime.
 	}
 	if !r.Known {

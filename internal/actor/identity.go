@@ -58,6 +58,16 @@ func (r *Repo) Announced(w World) {
 	r.Asked++
 	r.Distrusted = r.Asked
 	r.NeedKey(w)
+	if r.Rev == 0 {
+		r.retrySooner(w) // Its lookup waits for its fetch.
+	}
+}
+
+// expire has a did:web document read again once it is old.
+func (r *Repo) expire(w World) {
+	if strings.HasPrefix(r.DID, "did:web:") && r.Asked == r.Answered && r.ResolvedAt.Add(webExpiry) <= w.Now {
+		r.doubt(w, 0)
+	}
 }
 
 // doubt asks for a lookup, no sooner than gap after the last, while the held

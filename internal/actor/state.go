@@ -103,7 +103,7 @@ type State struct {
 	LookupFailures              uint8
 
 	Status       string // "" while active
-	Upstream     bool   // only the stream has said so; a relay may hide an account by itself
+	Upstream     bool   // the stream has told of a takedown that may be a relay's own
 	Check        bool   // the status must be confirmed with the host
 	CheckAt      Time   // no check before
 	PollAt       Time   // when to check although nothing was heard

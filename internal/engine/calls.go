@@ -23,7 +23,7 @@ type none = struct{}
 
 func (n *Node) register() {
 	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading,
-		ErrLogGone, ErrUnknownConsumer, ErrConsumerDiffers, store.ErrCorrupt)
+		ErrLogGone, ErrUnknownConsumer, ErrConsumerDiffers, ErrTooManyConsumers, store.ErrCorrupt)
 	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),

@@ -16,9 +16,10 @@ import (
 
 // Errors about consumers and their logs.
 var (
-	ErrLogGone         = errors.New("the log does not hold this position")
-	ErrUnknownConsumer = shard.ErrUnknownConsumer
-	ErrConsumerDiffers = shard.ErrConsumerDiffers
+	ErrLogGone          = errors.New("the log does not hold this position")
+	ErrUnknownConsumer  = shard.ErrUnknownConsumer
+	ErrConsumerDiffers  = shard.ErrConsumerDiffers
+	ErrTooManyConsumers = shard.ErrTooManyConsumers
 )
 
 // LogItem is one item of a log.

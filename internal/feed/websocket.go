@@ -259,7 +259,7 @@ func (s *session) readAcks(acker *Acker) error {
 func (s *session) sayWhy(err error) {
 	name, code, message := "Unavailable", websocket.ClosePolicyViolation, err.Error()
 	switch {
-	case errors.Is(err, errBadRequest):
+	case errors.Is(err, errBadRequest), errors.Is(err, engine.ErrTooManyConsumers):
 		name = "InvalidRequest"
 	case errors.Is(err, ErrBadCursor):
 		name = "InvalidCursor"

@@ -20,6 +20,12 @@ import (
 // ErrConsumerDiffers reports a name that is taken by a consumer with other settings.
 var ErrConsumerDiffers = errors.New("a consumer of this name exists with another filter or detail")
 
+// MaxConsumers bounds the logs that each change is written to.
+const MaxConsumers = 64
+
+// ErrTooManyConsumers refuses one more.
+var ErrTooManyConsumers = fmt.Errorf("the mirror has %d consumers already; drop one that you no longer run", MaxConsumers)
+
 // appSet is a shard's apps at one moment. A change is published only under the
 // set that it was prepared with.
 type appSet struct {
@@ -49,6 +55,15 @@ func (s *appSet) find(name string, consumer bool) *appEntry {
 		return s.list[i]
 	}
 	return nil
+}
+
+func (s *appSet) consumers() (n int) {
+	for _, a := range s.list {
+		if a.consumer {
+			n++
+		}
+	}
+	return n
 }
 
 func (l *Leader) loadApps(last uint32) (*appSet, error) {
@@ -142,6 +157,9 @@ func (l *Leader) adoptApps() error {
 func (l *Leader) AddConsumer(ctx context.Context, name string, spec []byte) error {
 	return l.changeApps(ctx, func(e *entry) error {
 		if a := e.apps.find(name, true); a == nil {
+			if e.apps.consumers() >= MaxConsumers {
+				return ErrTooManyConsumers
+			}
 			l.addApp(e, store.App{Name: name, Consumer: true, Spec: spec})
 		} else if !bytes.Equal(a.row.Spec, spec) {
 			return ErrConsumerDiffers

@@ -34,12 +34,11 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 	if state.Records >= sinceRecords && !state.Forced && !state.Damaged && len(l.env.Collections) == 0 {
 		err = j.fetchFrom(x, state.Rev, state)
 	}
-	if errors.Is(err, verify.ErrIncomplete) && j.ctx.Err() == nil {
+	if (errors.Is(err, verify.ErrIncomplete) || refusesSince(err)) && j.ctx.Err() == nil {
 		err = j.fetchFrom(x, 0, state)
 	}
 	if verdict, ok := errors.AsType[*hosts.RepoError](err); ok && j.host != l.env.Seed {
-		status := hosts.RepoStatus{Status: strings.ToLower(strings.TrimPrefix(verdict.Name, "Repo")), Missing: verdict.Name == "RepoNotFound"}
-		return j.verdict(state, j.attempt.Epoch, status, nil)
+		return j.verdict(state, j.attempt.Epoch, verdict.Status(), nil)
 	}
 	stats := &l.env.Stats
 	switch {
@@ -63,7 +62,7 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 		default:
 			l.logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
 			l.reportDamage(j.did, err)
-			r.FetchFailed(w, err, transient(err))
+			r.FetchFailed(w, err, j.transient(err))
 			if _, ok := errors.AsType[*appError](err); ok {
 				r.park(err)
 			}
@@ -121,12 +120,23 @@ func (j *job) addOwn(x *verify.Export) error {
 	return nil
 }
 
-// transient reports whether the same request may well succeed soon.
-func transient(err error) bool {
+// refusesSince reports whether a host may have failed only on that parameter.
+func refusesSince(err error) bool {
+	reply, ok := errors.AsType[*hosts.HTTPError](err)
+	return ok && (reply.LacksMethod() || reply.Code == http.StatusInternalServerError)
+}
+
+// transient reports whether the same request may well succeed soon. A commit
+// that arrived intact and is unsound stays so, until its key changes; and
+// nothing need announce that of a did:web.
+func (j *job) transient(err error) bool {
 	if reply, ok := errors.AsType[*hosts.HTTPError](err); ok {
 		return reply.Code != http.StatusNotImplemented
 	}
-	return !errors.Is(err, verify.ErrLimit) && !errors.Is(err, hosts.ErrRefused)
+	if errors.Is(err, verify.ErrSignature) {
+		return strings.HasPrefix(j.did, "did:web:")
+	}
+	return !errors.Is(err, verify.ErrMalformed) && !errors.Is(err, verify.ErrLimit) && !errors.Is(err, hosts.ErrRefused)
 }
 
 // download adds the host's export to x, and returns its commit, or at
@@ -139,7 +149,9 @@ func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	before := x.Size()
 	root, err := x.Add(body)
 	j.l.env.Stats.FetchedBytes.Add(x.Size() - before)
-	if body.Close(); err != nil {
+	if body.Close(); errors.Is(err, verify.ErrMalformed) {
+		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.
+	} else if err != nil {
 		return verify.Commit{}, err
 	}
 	head, err := x.Commit(root)

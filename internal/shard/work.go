@@ -197,9 +197,10 @@ func (j *job) verdict(state *actor.State, epoch uint64, status hosts.RepoStatus,
 		if claim = (actor.Claim{Status: actor.Deleted}); state.Loaded() {
 			err = j.l.refresh(j.ctx, j.did, true)
 		}
-	case claim.Active && state.Upstream && takenDown(state.Status):
-		if upstream, err = j.relayHides(); upstream {
-			claim = actor.Claim{Status: state.Status}
+	case claim.Active && state.Upstream:
+		var relay actor.Claim
+		if relay, err = j.relayTakedown(); relay.TakenDown() {
+			claim, upstream = relay, true
 		}
 	}
 	return func(r *repo) {
@@ -215,22 +216,20 @@ func (j *job) verdict(state *actor.State, epoch uint64, status hosts.RepoStatus,
 	}
 }
 
-func takenDown(status string) bool { return status == "takendown" || status == "suspended" }
-
-// relayHides reports whether a relay has itself taken down an account that its
-// host shows.
-func (j *job) relayHides() (bool, error) {
+// relayTakedown returns the word of a relay that has itself taken down an account
+// that its host shows, if any has.
+func (j *job) relayTakedown() (actor.Claim, error) {
 	for _, src := range j.l.env.Sources {
 		if src.Origin == j.host {
 			continue
 		}
 		status, err := j.l.env.Hosts.Status(j.ctx, src.Origin, j.did)
 		if reply, ok := errors.AsType[*hosts.HTTPError](err); err != nil && (!ok || !reply.LacksMethod()) {
-			return false, err // A relay that is failing has lifted nothing.
+			return actor.Claim{}, err // A relay that is failing has lifted nothing.
 		}
-		if err == nil && !status.Active && takenDown(status.Status) {
-			return true, nil
+		if claim := (actor.Claim{Active: status.Active, Status: status.Status}); claim.TakenDown() {
+			return claim, nil
 		}
 	}
-	return false, nil
+	return actor.Claim{}, nil
 }
