@@ -14,6 +14,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
+// tempDirName is emptied at every start, so it is a name that a user's own directory will not have.
+const tempDirName = "atmirror-tmp"
+
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // ErrInvalid reports an argument that could never be right.
@@ -43,7 +46,7 @@ func (c *Config) env() (*shard.Env, error) {
 		return nil, err
 	}
 	env := &shard.Env{
-		TempDir: filepath.Join(c.Dir, "tmp"), Logger: c.Logger, Apps: c.Apps, NewConsumer: c.NewConsumer,
+		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps, NewConsumer: c.NewConsumer,
 		Limits: c.LogLimits, Chosen: c.Chosen, Collections: filter, Pacer: shard.NewPacer(),
 	}
 	if env.Limits == (shard.LogLimits{}) {

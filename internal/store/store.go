@@ -96,6 +96,9 @@ func Open(o Options) (*pebble.DB, error) {
 			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
 		}
 	}
+	if err := checkDir(opts.FS, o.Dir); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(o.Dir, opts)
 	if errors.Is(err, syscall.EAGAIN) { // its lock is held
 		return nil, fmt.Errorf("another node is using the data store in %s", o.Dir)

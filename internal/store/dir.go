@@ -1,0 +1,21 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// checkDir refuses a directory that holds somebody's own files and no store.
+// Pebble would take those with names like 2024.log for its own.
+func checkDir(fs vfs.FS, dir string) error {
+	names, _ := fs.List(dir) // Pebble creates the directory, or says what is wrong with it.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || strings.HasPrefix(name, ".") })
+	isStore := func(name string) bool { return name == "LOCK" || strings.HasPrefix(name, "MANIFEST-") }
+	if len(names) == 0 || slices.ContainsFunc(names, isStore) {
+		return nil
+	}
+	return fmt.Errorf("%s holds files that are not a node's, such as %q: give the node a directory of its own", dir, slices.Min(names))
+}
