@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/nodeapi"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/tap"
 )
@@ -112,7 +113,7 @@ func (c Config) Validate() error {
 func (c Config) engine() engine.Config {
 	var seedLogin *url.Userinfo
 	if c.SeedPassword != "" {
-		seedLogin = url.UserPassword(server.AdminUser, c.SeedPassword)
+		seedLogin = url.UserPassword(nodeapi.AdminUser, c.SeedPassword)
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,

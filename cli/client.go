@@ -8,11 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
-	"github.com/larkfeed/atmirror/internal/server"
+	"github.com/larkfeed/atmirror/internal/nodeapi"
 )
 
 // client holds the flags of a command that talks to a running node.
@@ -23,22 +22,15 @@ type client struct {
 
 // open returns the body of a successful reply. in, unless nil, is sent as JSON.
 func (c client) open(ctx context.Context, method, path string, in any) (io.ReadCloser, error) {
-	base := strings.TrimSuffix(c.Node, "/")
-	if !strings.Contains(base, "://") {
-		base = "http://" + base
-	}
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
 			return nil, err
 		}
 	}
-	req, err := http.NewRequestWithContext(ctx, method, base+path, &body)
+	req, err := nodeapi.NewRequest(ctx, method, c.Node, path, c.Password, &body)
 	if err != nil {
-		return nil, usageError{errors.New("--node must be like 127.0.0.1:2480 or https://mirror.example.com")}
-	}
-	if c.Password != "" {
-		req.SetBasicAuth(server.AdminUser, c.Password)
+		return nil, usageError{fmt.Errorf("--node: %w", err)}
 	}
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
@@ -48,14 +40,11 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
-	var refusal httpjson.Error
-	switch {
-	case resp.StatusCode == http.StatusUnauthorized:
+	if resp.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("%s wants its password: set ATMIRROR_PASSWORD to the one it runs with", req.URL.Host)
-	case json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(&refusal) != nil || refusal.Message == "" || refusal.Message == http.StatusText(resp.StatusCode):
-		return nil, fmt.Errorf("%s answered %s; is that a node's HTTP address?", req.URL.Host, resp.Status)
 	}
-	return nil, errors.New(printable(refusal.Message))
+	_, message := nodeapi.Refusal(resp)
+	return nil, errors.New(printable(message))
 }
 
 // call is open for a quick request. The reply is decoded into out, unless that is nil.

@@ -15,8 +15,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -24,6 +22,8 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/larkfeed/atmirror/internal/nodeapi"
 )
 
 // patience is the longest wait for a node. A healthy one sends something every second.
@@ -115,7 +115,7 @@ func (f Feed) Dial(ctx context.Context, node, cursor string) (*Conn, error) {
 	socket, resp, err := dialer.DialContext(ctx, req.URL.String(), req.Header)
 	if errors.Is(err, websocket.ErrBadHandshake) {
 		defer resp.Body.Close()
-		return nil, explain(req, resp)
+		return nil, explain(resp)
 	} else if err != nil {
 		return nil, err
 	}
@@ -138,31 +138,23 @@ func (f Feed) Exists(ctx context.Context, node string) (bool, error) {
 	type consumer struct{ Name string }
 	var all []consumer
 	if resp.StatusCode != http.StatusOK {
-		return false, explain(req, resp)
+		return false, explain(resp)
 	}
 	err = json.NewDecoder(resp.Body).Decode(&all)
 	return slices.Contains(all, consumer{f.Name}), err
 }
 
 func (f Feed) request(ctx context.Context, node, path string) (*http.Request, error) {
-	if !strings.Contains(node, "://") {
-		node = "http://" + node
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(node, "/")+path, nil)
-	if err != nil || req.URL.Host == "" || req.URL.User != nil || req.URL.Scheme != "http" && req.URL.Scheme != "https" {
-		return nil, &Refusal{"InvalidRequest", "a node is named like 127.0.0.1:2480 or https://mirror.example.com"}
-	}
-	if f.Password != "" {
-		req.SetBasicAuth("admin", f.Password)
+	req, err := nodeapi.NewRequest(ctx, http.MethodGet, node, path, f.Password, nil)
+	if err != nil {
+		return nil, &Refusal{"InvalidRequest", err.Error()}
 	}
 	return req, nil
 }
 
-func explain(req *http.Request, resp *http.Response) error {
+func explain(resp *http.Response) error {
 	r := new(Refusal)
-	if json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(r) != nil || r.Name == "" {
-		r = &Refusal{resp.Status, fmt.Sprintf("is %s a node's HTTP address?", req.URL.Host)}
-	}
+	r.Name, r.Message = nodeapi.Refusal(resp)
 	if code := resp.StatusCode; code >= 500 || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
 		return errors.New(r.Error())
 	}

@@ -9,10 +9,8 @@ import (
 	"strings"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/nodeapi"
 )
-
-// AdminUser is the one user name of Basic authentication.
-const AdminUser = "admin"
 
 // guard stands before every route. It stops three kinds of stranger:
 //
@@ -23,7 +21,7 @@ const AdminUser = "admin"
 //     browser has no credentials for that name.
 //   - Anyone who lacks the password. Only the two probes are open.
 func guard(password string, next http.Handler) http.Handler {
-	want := sha256.Sum256([]byte(AdminUser + ":" + password))
+	want := sha256.Sum256([]byte(nodeapi.AdminUser + ":" + password))
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
