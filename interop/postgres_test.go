@@ -285,10 +285,13 @@ func TestSinkRefusesWhatWouldLoseData(t *testing.T) {
 	refused("ConsumerDiffers", "--only", "app.bsky.feed.post")
 
 	require.NoError(t, s.read(func(tx pgx.Tx) error {
-		_, err := tx.Exec(t.Context(), "CREATE SCHEMA empty")
+		_, err := tx.Exec(t.Context(), "CREATE SCHEMA empty; CREATE SCHEMA tap; CREATE TABLE tap.repos (did text, rev text, status text, handle text)")
 		return err
 	}))
 	refused("has no cursor for it", "--database", s.pg.URL+"&search_path=empty")
+	refused("CREATE SCHEMA", "--database", s.pg.URL+"&search_path=absent")
+	refused("another program's", "--database", s.pg.URL+"&search_path=tap", "--consumer", "beside-tap")
+	refused("rows that this consumer did not write", "--consumer", "second")
 	code, _ := s.call(s.nodes[0], http.MethodDelete, "/v1/consumers/postgres", "")
 	require.Equal(t, http.StatusOK, code)
 	refused("UnknownConsumer")

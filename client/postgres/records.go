@@ -30,6 +30,10 @@ const createRecords = `
 		PRIMARY KEY (did, collection, rkey))`
 
 const (
+	checkColumns = `
+		SELECT did, rev, status, handle, host FROM repos LIMIT 0;
+		SELECT did, collection, rkey, cid, record, exact_json, cbor FROM records LIMIT 0`
+
 	createVisible = `CREATE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
 
 	deleteRecords = `
@@ -47,6 +51,8 @@ const (
 		SET rev = excluded.rev, status = excluded.status, handle = coalesce(excluded.handle, r.handle), host = coalesce(excluded.host, r.host)`
 )
 
+const ownSchema = "give the sink a database of its own, or a schema with ?search_path=NAME"
+
 var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor"}
 
 // CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords].
@@ -55,6 +61,11 @@ func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 		return fmt.Errorf("records need a database whose encoding is UTF8, not %s", encoding)
 	}
 	if _, err := tx.Exec(ctx, createRecords); err != nil {
+		return err
+	}
+	if _, err := tx.Exec(ctx, checkColumns); sqlState(err) == undefinedColumn {
+		return fmt.Errorf("the table repos or records is another program's: %s: %w", ownSchema, err)
+	} else if err != nil {
 		return err
 	}
 	// Replacing the view would wait for its readers at every reconnection.
@@ -95,6 +106,9 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 		return nil
 	}
 	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromRows(created))
+	if sqlState(err) == uniqueViolation {
+		return fmt.Errorf("the table records has rows that this consumer did not write: drop the consumer, and either empty the tables or %s: %w", ownSchema, err)
+	}
 	return err
 }
 

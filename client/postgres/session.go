@@ -110,7 +110,9 @@ func (s *session) lock(ctx context.Context) error {
 // open finds the cursor. A database without one must get the feed from its
 // start, which a consumer that exists already cannot give.
 func (s *session) open(ctx context.Context, tx pgx.Tx) error {
-	if _, err := tx.Exec(ctx, createCursors); err != nil {
+	if _, err := tx.Exec(ctx, createCursors); sqlState(err) == invalidSchemaName {
+		return fmt.Errorf("no schema in the search_path exists, so run CREATE SCHEMA first: %w", err)
+	} else if err != nil {
 		return err
 	}
 	err := tx.QueryRow(ctx, `SELECT cursor FROM atmirror_cursors WHERE consumer = $1`, s.Feed.Name).Scan(&s.cursor)

@@ -101,6 +101,21 @@ func feedError(node string, err error) error {
 	return passing{fmt.Errorf("node %s: %w", node, err)}
 }
 
+// The SQLSTATEs of mistakes that get an explanation.
+const (
+	uniqueViolation   = "23505"
+	invalidSchemaName = "3F000"
+	undefinedColumn   = "42703"
+)
+
+// sqlState returns the code of an error that the server sent, and is empty for any other.
+func sqlState(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
 // passingCodes begin the SQLSTATEs of a lost connection, a conflict, a lack of
 // resources, a shutdown, a lock timeout, and a server that has become a standby.
 var passingCodes = []string{"08", "40", "53", "57", "55P03", "25006", "25P03"}
@@ -108,8 +123,8 @@ var passingCodes = []string{"08", "40", "53", "57", "55P03", "25006", "25P03"}
 // databaseError classifies an error that is not yet classified. db is nil if
 // there is no connection.
 func databaseError(db *pgx.Conn, err error) error {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		if slices.ContainsFunc(passingCodes, func(code string) bool { return strings.HasPrefix(e.Code, code) }) {
+	if state := sqlState(err); state != "" {
+		if slices.ContainsFunc(passingCodes, func(code string) bool { return strings.HasPrefix(state, code) }) {
 			return passing{err}
 		}
 	} else if _, refused := errors.AsType[*client.Refusal](err); !refused && (db == nil || db.IsClosed()) {
