@@ -55,25 +55,56 @@ func TestPage(t *testing.T) {
 	require.Empty(t, b.Console())
 }
 
-func TestPageShowsMarkupAsText(t *testing.T) {
-	const markup = `<img src="x" onerror="alert(1)"><b>bold</b> #<i>`
+// openWith opens the page, with fixed replies in place of the node's for some paths.
+func openWith(t *testing.T, replies map[string]any) *testenv.Browser {
 	b := testenv.StartBrowser(t)
 	m := start(t, mirrortest.Small(1, 0))
 	node, err := url.Parse(m.URL)
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	mux.Handle("/", httputil.NewSingleHostReverseProxy(node))
-	mux.Handle("/larkfeed/top", httpjson.Handler(func(*http.Request) (any, error) {
-		return frontPage{Top: []*post{{URI: postURI(alice, someTID), Text: markup, CreatedAt: markup}}, Hashtags: []hashtag{{markup, 1}}}, nil
-	}))
+	for path, reply := range replies {
+		mux.Handle(path, httpjson.Handler(func(*http.Request) (any, error) { return reply, nil }))
+	}
 	proxy := httptest.NewServer(mux)
-	defer proxy.Close()
-
+	t.Cleanup(proxy.Close)
 	b.Open(proxy.URL + "/larkfeed/")
+	return b
+}
+
+func TestPageShowsMarkupAsText(t *testing.T) {
+	const markup = `<img src="x" onerror="alert(1)"><b>bold</b> #<i>`
+	b := openWith(t, map[string]any{
+		"/larkfeed/top": frontPage{Top: []*post{{URI: postURI(alice, someTID), Text: markup, CreatedAt: markup}}, Hashtags: []hashtag{{markup, 1}}},
+	})
 	b.Await("document.querySelector('.post')")
 	require.Equal(t, markup, b.Eval("document.querySelector('.post .text').innerText"))
 	b.Enter("#query", markup)
 	b.Await("view.querySelector('h2')")
 	require.Equal(t, "0", b.Eval("String(document.querySelectorAll('main img, main i').length)"))
 	require.Empty(t, b.Console())
+}
+
+func TestPageFitsAPhoneWhateverItShows(t *testing.T) {
+	unbroken, stacked := strings.Repeat("W", 2000), "Z"+strings.Repeat("\u0301\u0316", 300)
+	var posts []*post
+	for _, text := range []string{unbroken, "\u202eright to left " + stacked, strings.Repeat("\n.", 1000)} {
+		posts = append(posts, &post{URI: postURI(alice, someTID), Text: text, CreatedAt: "+275760-09-13T00:00:00Z"})
+	}
+	b := openWith(t, map[string]any{
+		"/larkfeed/top":       frontPage{Top: posts, Hashtags: []hashtag{{unbroken[:64], 1234}}},
+		"/larkfeed/accounts/": map[string]any{"displayName": stacked + unbroken, "handle": unbroken[:253], "description": unbroken, "records": 1, "followers": 1, "posts": posts},
+	})
+	b.Resize(360, 700)
+	fits := func(name, selector string) {
+		b.Await("document.querySelector('" + selector + "') && document.querySelector('.tag')")
+		b.Screenshot(name)
+		require.Empty(t, b.Eval(`[...document.querySelectorAll('body, main, #view, #view > *, aside > *')]
+			.filter(e => e.scrollWidth > e.clientWidth + 1 || e.matches('#view > *') && e.clientHeight > 2 * innerHeight).map(e => e.outerHTML.slice(0, 40)).join()`), name)
+	}
+	fits("front", ".post")
+	b.Click(".byline a")
+	fits("account", ".profile")
+	b.Enter("#query", unbroken[:60])
+	fits("search", "#view > h2")
 }

@@ -69,6 +69,12 @@ func run[T any](b *Browser, action chromedp.Action[T], what string) T {
 // Open goes to a URL.
 func (b *Browser) Open(url string) { b.t.Helper(); run(b, chromedp.Navigate(url), url) }
 
+// Resize sets the size of the window, in pixels.
+func (b *Browser) Resize(width, height int64) {
+	b.t.Helper()
+	run(b, chromedp.EmulateViewport(width, height), "resize")
+}
+
 // Click clicks the first element that a CSS selector matches, once there is one.
 func (b *Browser) Click(selector string) {
 	b.t.Helper()
