@@ -26,7 +26,9 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.File == "-" {
 		return c.copyTo(ctx, out)
 	}
-	if _, err := os.Lstat(c.File); err == nil && !c.Force {
+	if info, err := os.Lstat(c.File); err == nil && info.IsDir() {
+		return usageError{fmt.Errorf("%s is a directory; name a file, like %s", c.File, filepath.Join(c.File, "mirror.backup"))}
+	} else if err == nil && !c.Force {
 		return usageError{fmt.Errorf("%s exists; add --force to replace it", c.File)}
 	}
 	dir, err := os.Open(filepath.Dir(c.File))

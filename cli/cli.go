@@ -113,10 +113,7 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 	if err != nil {
 		return err
 	}
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
-	parsed, err := parser.Parse(args)
+	parsed, err := parser.Parse(p.spelledOut(args))
 	switch {
 	case helped:
 		return nil
@@ -124,6 +121,18 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 		return usageError{explainParseError(p.Name, args, err)}
 	}
 	return parsed.Run()
+}
+
+// spelledOut turns "help run" into "run --help", and "version" into "--version".
+func (p Program) spelledOut(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case slices.ContainsFunc(p.Commands, func(c Command) bool { return c.Name == args[0] }):
+	case args[0] == "help", args[0] == "version":
+		return append(slices.Clone(args[1:]), "--"+args[0])
+	}
+	return args
 }
 
 func version() string {
@@ -136,6 +145,12 @@ func version() string {
 func explainParseError(program string, args []string, err error) error {
 	if e, ok := errors.AsType[configError](err); ok {
 		return e // Kong would blame whichever flag it was resolving.
+	}
+	for _, arg := range args {
+		flag, _, _ := strings.Cut(arg, "=")
+		if tap := explainTapSetting(strings.TrimPrefix(flag, "--")); tap != nil && strings.HasPrefix(err.Error(), "unknown flag "+flag) {
+			err = tap
+		}
 	}
 	if e, ok := errors.AsType[*kong.ParseError](err); ok && e.Context != nil && e.Context.Selected() != nil {
 		program += " " + e.Context.Selected().Path()

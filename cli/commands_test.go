@@ -41,6 +41,11 @@ func TestCommands(t *testing.T) {
 	did, host := m.Net.Repo(0).DID(), m.Net.Hosts()[0].URL
 
 	require.Contains(t, must(t), "Commands:")
+	require.Contains(t, must(t, "help", "cluster", "drain"), "Usage: atmirror cluster drain")
+	require.Equal(t, must(t, "--version"), must(t, "version"))
+	require.Contains(t, must(t, "status", "--host", "pds.test"), "knows no host")
+	fails(t, "is that a node's HTTP address?", "status", "--node", m.Net.RelayURL())
+	fails(t, "is a directory", "backup", "--force", t.TempDir())
 	require.Contains(t, must(t, "status"), "RECORDS 40 40 0")
 	require.Contains(t, must(t, "status", "--json"), `"known":40`)
 	require.Contains(t, must(t, "status", "--host", host), "1 shown")

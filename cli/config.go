@@ -6,11 +6,14 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
 )
 
 const variablePrefix = "ATMIRROR_"
@@ -19,8 +22,9 @@ const variablePrefix = "ATMIRROR_"
 // Those that only shape one invocation, like --json, cannot.
 func isSetting(flag *kong.Flag) bool { return flag.Group != nil }
 
-func eachFlag(root kong.Visitable, fn func(*kong.Flag)) error {
-	return kong.Visit(root, func(node kong.Visitable, next kong.Next) error {
+func eachFlag(root kong.Visitable, fn func(*kong.Flag)) {
+	// It fails only if the visitor does.
+	_ = kong.Visit(root, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {
 			fn(flag)
 		}
@@ -36,15 +40,33 @@ func variables(flag *kong.Flag) []string {
 	case flag.Name == "node":
 		return []string{variablePrefix + "NODE", variablePrefix + "LISTEN"}
 	}
-	return []string{variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+	return []string{variableName(variablePrefix, flag.Name)}
+}
+
+func variableName(prefix, flag string) string {
+	return prefix + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// strayVariables returns the variables that look like ours, but that no command
+// reads. They are no error, since Kubernetes sets some after a service's name.
+func strayVariables(model *kong.Application) (stray []string) {
+	known := []string{crashpoint.Env}
+	eachFlag(model, func(flag *kong.Flag) { known = append(known, variables(flag)...) })
+	for _, entry := range os.Environ() {
+		if name, value, _ := strings.Cut(entry, "="); strings.HasPrefix(name, variablePrefix) && value != "" && !slices.Contains(known, name) {
+			stray = append(stray, name)
+		}
+	}
+	return stray
 }
 
 // bindVariables tells kong only of the variables that are set, since it would
 // take an empty one for a value.
 func bindVariables(k *kong.Kong) error {
-	return eachFlag(k.Model, func(flag *kong.Flag) {
+	eachFlag(k.Model, func(flag *kong.Flag) {
 		flag.Tag.Envs = slices.DeleteFunc(append(flag.Tag.Envs, variables(flag)...), func(name string) bool { return os.Getenv(name) == "" })
 	})
+	return nil
 }
 
 func helpWithVariable(v *kong.Value) string {
@@ -97,6 +119,11 @@ func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		if flag.Tag.Type == "path" && !filepath.IsAbs(v) && !strings.HasPrefix(v, "~/") {
 			return filepath.Join(filepath.Dir(c.path), v), nil
 		}
+	default:
+		// TOML has already made 1.5 of 1.50, and 1000 of 1_000.
+		if flag.Target.Kind() == reflect.String {
+			return nil, configError{fmt.Errorf("%s: %s is text, so put quotes around it", c.path, flag.Name)}
+		}
 	}
 	return fmt.Sprint(value), nil
 }
@@ -130,7 +157,7 @@ func (c *configFile) load(ctx *kong.Context) error {
 	}
 
 	known := map[string]bool{}
-	err = eachFlag(ctx.Model, func(flag *kong.Flag) {
+	eachFlag(ctx.Model, func(flag *kong.Flag) {
 		if isSetting(flag) {
 			known[flag.Name] = true
 		}
@@ -141,6 +168,9 @@ func (c *configFile) load(ctx *kong.Context) error {
 			return fmt.Errorf("%s: [%s]: the file has no sections; put every setting at the top level", c.path, key)
 		}
 		if !known[name] {
+			if err := explainTapSetting(name); err != nil {
+				return fmt.Errorf("%s: %w", c.path, err)
+			}
 			return fmt.Errorf("%s: unknown setting %q; the settings are %s", c.path, key, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
 		}
 		if _, twice := c.values[name]; twice {
@@ -148,5 +178,5 @@ func (c *configFile) load(ctx *kong.Context) error {
 		}
 		c.values[name] = table[key]
 	}
-	return err
+	return nil
 }

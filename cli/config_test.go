@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +74,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		required + "shard = 4":                              `unknown setting "shard"`,
 		required + "[cluster]\nshards = 4":                  "no sections",
 		required + "secret = hunter2hunter2":                "line 4",
+		required + "password = 1.50":                        "password is text",
+		required + "webhook_url = 'x'":                      "there are no webhooks",
 		required + "shards = 'many'":                        "--shards",
 		required + "listen = ['a', 'b']":                    "listen takes one value",
 		required + "cache = 512":                            "with its unit",
@@ -121,4 +124,42 @@ func TestDIDList(t *testing.T) {
 	}
 	_, err = settings("--config", write(t, required), "--dids", write(t, "# none\n"))
 	require.ErrorContains(t, err, "holds no DIDs")
+}
+
+func TestTapsSettingsAreExplained(t *testing.T) {
+	config := write(t, required)
+	for _, s := range tapSettings {
+		_, err := settings("--"+s.flag+"=x", "--config", config)
+		require.ErrorContains(t, err, s.instead)
+	}
+	for entry, want := range map[string]string{
+		"TAP_WEBHOOK_URL=http://127.0.0.1:3":       "no webhooks",
+		"TAP_DISABLE_ACKS=true":                    "needs an ack",
+		"TAP_SIGNAL_COLLECTION=app.bsky.feed.post": "--collections",
+		"TAP_FULL_NETWORK=false":                   "--chosen",
+		"TAP_ADMIN_PASSWORD=hunter2":               "ATMIRROR_PASSWORD",
+	} {
+		name, value, _ := strings.Cut(entry, "=")
+		t.Setenv(name, value)
+		_, err := settings("--config", config)
+		require.ErrorContains(t, err, name)
+		require.ErrorContains(t, err, want)
+		require.NotContains(t, err.Error(), "hunter2")
+		t.Setenv(name, "")
+	}
+	t.Setenv("TAP_DISABLE_ACKS", "false")
+	t.Setenv("TAP_FULL_NETWORK", "false")
+	t.Setenv("TAP_ADMIN_PASSWORD", "sesame")
+	_, err := settings("--config", config, "--chosen", "--password", "sesame")
+	require.NoError(t, err, "the node does what these ask")
+}
+
+func TestAMistypedVariableIsReported(t *testing.T) {
+	t.Setenv("ATMIRROR_COLLECTION", "app.bsky.feed.post")
+	t.Setenv("ATMIRROR_DATABASE", "another command's")
+	var log bytes.Buffer
+	err := Program{}.Run(t.Context(), []string{"run", "--config", write(t, required), "--listen", "nowhere"}, &log, &log)
+	require.ErrorContains(t, err, "listen address")
+	require.Contains(t, log.String(), "ATMIRROR_COLLECTION")
+	require.NotContains(t, log.String(), "ATMIRROR_DATABASE")
 }

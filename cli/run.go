@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/atmirror"
@@ -44,12 +45,15 @@ type runCmd struct {
 	Replicas   int           `group:"Cluster" placeholder:"N" help:"Copies of each shard, once there are that many nodes (default 3)."`
 }
 
-func (c *runCmd) Run(ctx context.Context, p *Program, logs logOutput) error {
+func (c *runCmd) Run(ctx context.Context, p *Program, parsed *kong.Context, logs logOutput) error {
 	cfg, err := c.config(p)
 	if err != nil {
 		return usageError{err}
 	}
 	cfg.Logger = c.logger(logs)
+	if stray := strayVariables(parsed.Model); stray != nil {
+		cfg.Logger.Warn("these variables name no setting, and are ignored", "variables", stray)
+	}
 	engine, err := atmirror.Start(ctx, cfg)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -110,7 +114,7 @@ func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
 			return cfg, fmt.Errorf("%s holds no DIDs; to start with none, add --chosen", c.DIDs)
 		}
 	}
-	return cfg, cfg.Validate()
+	return cfg, errors.Join(cfg.Validate(), checkTapVariables(cfg.Chosen, cfg.Password))
 }
 
 func (c *runCmd) logger(logs logOutput) *slog.Logger {

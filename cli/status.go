@@ -20,7 +20,13 @@ type statusCmd struct {
 
 func (c *statusCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.Host != "" {
-		return show(ctx, c.query, "/v1/hosts?host="+url.QueryEscape(c.Host), out, printHosts)
+		return show(ctx, c.query, "/v1/hosts?host="+url.QueryEscape(c.Host), out, func(t *table, found server.Hosts) {
+			if len(found.Hosts) == 0 {
+				t.row("The mirror knows no host " + c.Host + ".")
+				return
+			}
+			printHosts(t, found)
+		})
 	}
 	return show(ctx, c.query, "/v1/status", out, printStatus)
 }
