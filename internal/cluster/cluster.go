@@ -205,6 +205,9 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 	}
 	close(c.started)
 	c.log.Info("member of the cluster", "cluster", l.Cluster, "node", c.id, "nodes", len(l.Nodes), "shards", l.Shards)
+	if l.Restoring && c.cfg.Restore == nil {
+		c.log.Warn("nothing is served yet", "because", errRestoring)
+	}
 	return nil
 }
 

@@ -76,7 +76,7 @@ func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
 	case h == nil && r.URL.Path == tap.ChannelPath:
 		panic(http.ErrAbortHandler) // Tap's client would take an error status as final.
 	case h == nil:
-		httpjson.WriteError(w, errors.New("this node is starting or stopping"))
+		httpjson.WriteError(w, errors.New("this node is starting or stopping; if that lasts, its log says what it waits for"))
 	default:
 		(*h).ServeHTTP(w, r)
 	}

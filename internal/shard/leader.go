@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -92,7 +93,7 @@ func CheckCollections(h store.Header, want []string) error {
 		return nil
 	}
 	return fmt.Errorf("this mirror was created for the collections %q, not %q: keep that setting, or start a new mirror",
-		strings.Join(h.Collections, ","), strings.Join(want, ","))
+		cmp.Or(strings.Join(h.Collections, ","), "all"), cmp.Or(strings.Join(want, ","), "all"))
 }
 
 // Run leads until the Lead ends, or until the store fails, which it reports.
