@@ -72,9 +72,11 @@ func (b *bucket) rate() (r float64) {
 	return r
 }
 
-// answered takes in a reply. Its request was slower than the fastest by late.
-func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) {
-	if late = min(late, b.jitter); !b.heard {
+// answered takes in a reply. Its request was slower than the fastest by late,
+// and than is usual by stalled. Some kinds of request are always slow, so only
+// the second is believed in full.
+func (b *bucket) answered(now Time, r Report, granted Time, late, stalled time.Duration) {
+	if late = max(min(late, b.jitter), min(stalled, maxJitter)); !b.heard {
 		late = r.Took // There is nothing to compare it with.
 	}
 	b.heard = true

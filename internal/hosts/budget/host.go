@@ -110,6 +110,7 @@ type route struct {
 	batches     []batch // oldest first
 	outstanding int
 	fastest     time.Duration
+	usual       time.Duration // a mean that no run of slow replies moves much
 
 	last   Headers // of the latest success
 	lastAt Time
@@ -216,11 +217,13 @@ func (h *Host) Observe(now Time, r Report) {
 			b.ledger.uncounted(1, granted)
 		}
 	default:
+		usual := cmp.Or(rt.usual, r.Took)
 		// The floor creeps up so that it follows a path that has got longer.
 		if r.Outcome == Succeeded {
 			rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
+			rt.usual = usual + (min(r.Took, 2*usual+time.Millisecond)-usual)/64
 		}
-		b.answered(now, r, granted, max(0, r.Took-rt.fastest))
+		b.answered(now, r, granted, max(0, r.Took-rt.fastest), r.Took-usual*5/4)
 	}
 	switch r.Outcome {
 	case Abandoned:

@@ -94,6 +94,7 @@ type world struct {
 	urgent   bool
 	dead     bool
 	slowNo   time.Duration // extra time that a refusal takes
+	thaws    Time          // the host takes in no request before
 	stalled  bool          // the mirror is too busy to ask
 
 	sent, ok, refused int
@@ -133,7 +134,7 @@ func (w *world) run(d time.Duration) {
 func (w *world) send(route Route, ticket Ticket) {
 	w.sent++
 	sent := w.now
-	w.after(time.Millisecond+w.upTo(8*time.Millisecond), func() {
+	w.after(max(time.Millisecond+w.upTo(8*time.Millisecond), w.thaws-w.now), func() {
 		r := Report{Ticket: ticket, Route: route, Outcome: Failed}
 		if !w.dead {
 			r.Outcome, r.Headers = w.limiters[route].serve(w.now)
@@ -236,6 +237,18 @@ func TestARefusalHeardLateDoesNotShutTheNextWindow(t *testing.T) {
 	w.slowNo = 600 * ms
 	w.check(t, 5*time.Minute, 50)
 	assert.Zero(t, w.host.Save(w.now).Buckets[General].Ceiling, "the limit was taken for one that only pacing suits")
+}
+
+func TestAHostThatStallsAsAWindowOpensIsNotAskedEarlyForTheNext(t *testing.T) {
+	for _, stall := range []time.Duration{100 * ms, 300 * ms, 900 * ms} {
+		l := &limiter{limit: 60, window: 4 * time.Second}
+		w := newWorld(1, 2*ms, map[Route]*limiter{Repo: l})
+		w.run(10 * time.Second)
+		w.run(l.end - w.now - 20*ms)
+		w.thaws = l.end + stall
+		w.run(20 * time.Second)
+		assert.Zero(t, w.refused, stall)
+	}
 }
 
 func TestTellsSharedLimitsFromSeparateOnes(t *testing.T) {
