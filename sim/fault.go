@@ -235,9 +235,20 @@ func (n *Network) later(f *fault, delay time.Duration, step func()) {
 	})
 }
 
-// undo runs a step when a fault's For has passed, if it has one.
+// undo runs a step when a fault's For has passed, if it has one. An early fault's time
+// starts when it first fires, or a mirror that is slow to start would never meet it.
 func (n *Network) undo(f *fault, step func()) {
-	if f.For > 0 {
+	switch {
+	case f.For == 0:
+	case f.Early:
+		f.pending.Go(func() {
+			select {
+			case <-f.fired:
+				n.later(f, f.For.D(), step)
+			case <-n.ctx.Done():
+			}
+		})
+	default:
 		n.later(f, f.For.D(), step)
 	}
 }

@@ -274,6 +274,16 @@ func TestHostAndDirectoryOutages(t *testing.T) {
 	}
 }
 
+func TestAnEarlyFaultWaitsForItsFirstClient(t *testing.T) {
+	cfg := small()
+	cfg.Faults = []Fault{{Kind: "host-down", Host: "0", Early: true, For: soon}}
+	n := mustStart(t, cfg)
+	require.Equal(t, http.StatusOK, get(t, n.Repo(39).url("getLatestCommit")).status, "the other host is spared")
+	require.Equal(t, http.StatusServiceUnavailable, get(t, n.Repo(1).url("getLatestCommit")).status)
+	awaitUndone(n)
+	require.Equal(t, http.StatusOK, get(t, n.Repo(1).url("getLatestCommit")).status)
+}
+
 func TestScheduleFromTOML(t *testing.T) {
 	var cfg Config
 	require.NoError(t, toml.NewDecoder(strings.NewReader(`
