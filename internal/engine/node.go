@@ -74,7 +74,7 @@ type Node struct {
 	cluster *cluster.Cluster
 	env     *shard.Env
 	calls   calls
-	frames  *cluster.Stream[streamRequest]
+	frames  *cluster.Duties[streamRequest]
 	started time.Time
 
 	doctor   *doctor
@@ -189,7 +189,7 @@ func (n *Node) wire() {
 	})
 	env.Resolver.Logger = cfg.Logger
 	n.register()
-	n.frames = cluster.RegisterStream(n.cluster, "frames", cluster.Leader, n.serveFrames)
+	n.frames = cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
 	if cfg.Register != nil {
 		cfg.Register(n)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -15,43 +16,58 @@ import (
 // cluster. Below it that is no faster, so every node reads for itself.
 const routeFrom = 4
 
-// streamRequest asks the node that reads the relays for a part of one.
+// streamRequest asks the node that reads a relay for a part of it.
 type streamRequest struct {
 	Origin string
 	firehose.Request
 }
 
-// readerShard's leader reads the relays. Shard 0's has the directory to follow.
-func (n *Node) readerShard() int { return n.Shards() - 1 }
+// routedStreams is how many relays have a reader.
+func (n *Node) routedStreams() int {
+	if n.cluster.Size() < routeFrom {
+		return 0
+	}
+	return len(n.env.Sources)
+}
 
-func (n *Node) streamRole() firehose.Role {
+// streamRole is this node's part in reading the relay whose origin sorts at place.
+func (n *Node) streamRole(place int) firehose.Role {
 	switch {
-	case n.cluster.Size() < routeFrom:
+	case n.routedStreams() == 0:
 		return firehose.Alone
-	case n.cluster.Replicas().Lead(uint16(n.readerShard())) != nil:
+	case n.frames.Mine(place):
 		return firehose.Reader
 	}
 	return firehose.Follower
 }
 
+// openStreams spreads the relays over the nodes, in whatever order each was given them.
 func (n *Node) openStreams() {
+	var origins []string
+	for _, src := range n.env.Sources {
+		origins = append(origins, src.Origin)
+	}
+	slices.Sort(origins)
+	rings := new(firehose.Rings)
 	for i, src := range n.env.Sources {
+		place := slices.Index(origins, src.Origin)
 		router := firehose.StartRouter(n.ctx, firehose.RouterConfig{
 			Config: firehose.Config{
-				URL: src.Origin, Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds, Logger: n.cfg.Logger,
-				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)),
+				URL: src.Origin, Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
+				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Logger: n.cfg.Logger,
 			},
-			Role: n.streamRole,
+			Role: func() firehose.Role { return n.streamRole(place) },
 			Open: func(ctx context.Context, req firehose.Request) (io.ReadCloser, error) {
-				return n.frames.Open(ctx, n.readerShard(), streamRequest{src.Origin, req})
+				return n.frames.Open(ctx, place, streamRequest{src.Origin, req})
 			},
 		})
 		n.env.Sources[i].Router = router
 		n.wg.Go(router.Wait)
 	}
+	n.wg.Go(func() { n.frames.Watch(n.ctx, n.routedStreams) })
 }
 
-func (n *Node) serveFrames(ctx context.Context, _ int, req streamRequest, w io.Writer) error {
+func (n *Node) serveFrames(ctx context.Context, req streamRequest, w io.Writer) error {
 	select {
 	case <-n.wired:
 	default:

@@ -2,31 +2,74 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/sim"
 )
 
-// awaitReader waits until the relay has one connection, and returns the node that has it.
-func (w *world) awaitReader(nodes []*world) (reader *world) {
+// awaitReaders waits until each relay has one connection, and returns the nodes that have them.
+func (w *world) awaitReaders(nodes []*world) (readers []*world) {
+	relays := len(w.cfg.Relays)
 	w.eventually(func() error {
 		routed := 0
-		for _, n := range nodes {
-			if st := n.node.Stats().Streams[0]; st.Routed && st.Connected {
-				routed++
-			} else if n.node.streamRole() == firehose.Reader {
-				reader = n
+		readers = nil
+		for relay := range relays {
+			for _, n := range nodes {
+				if st := n.node.Stats().Streams[relay]; st.Routed && st.Connected {
+					routed++
+				} else if !st.Routed && st.Connected {
+					readers = append(readers, n)
+				}
 			}
 		}
-		if consumers := w.net.Stats().Consumers; routed != len(nodes)-1 || consumers != 1 || reader == nil {
-			return fmt.Errorf("%d nodes are routed, and the relay has %d connections", routed, consumers)
+		if consumers := int(w.net.Stats().Consumers); routed != relays*(len(nodes)-1) || consumers != relays || len(readers) != relays {
+			return fmt.Errorf("%d streams are routed, and the relays have %d connections", routed, consumers)
 		}
 		return nil
 	})
-	return reader
+	return readers
+}
+
+func (w *world) awaitReader(nodes []*world) *world { return w.awaitReaders(nodes)[0] }
+
+func TestRelaysThatEachCarrySomeHostsAreReadByDifferentNodes(t *testing.T) {
+	network := small(62, 40)
+	network.Repos.Active, network.Relay.Parts, network.Traffic = 40, routeFrom, traffic(200, time.Second)
+	w := newWorld(t, network, quiet)
+	nodes := w.grow(routeFrom, func(c *Config) { c.Relays = w.net.RelayURLs() })
+	w.converge()
+
+	played := make(chan error, 1)
+	go func() { played <- w.net.Play(t.Context()) }()
+	w.awaitReaders(nodes)
+	require.NoError(t, nodes[routeFrom-1].node.Close())
+	require.NoError(t, <-played)
+	w.converge()
+	w.awaitReaders(nodes[:routeFrom-1])
+	nodes[routeFrom-1].start()
+	w.eventually(func() error {
+		if readers := slices.Compact(slices.Sorted(slices.Values(names(w.awaitReaders(nodes))))); len(readers) != routeFrom {
+			return fmt.Errorf("only %v read", readers)
+		}
+		return nil
+	})
+
+	// A loss on one relay is repaired, though the others have nothing to report.
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "lose-last", Host: "0"}))
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "relay-renumber"}))
+	w.converge()
+	w.audit()
+}
+
+func names(nodes []*world) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.node.Cluster().Name())
+	}
+	return names
 }
 
 func TestALargeClusterOutlivesItsReader(t *testing.T) {

@@ -48,6 +48,8 @@ type Config struct {
 	Holds func(shard int) bool
 	// RingBytes caps the frames kept for all shards together.
 	RingBytes int
+	// Rings, if set, makes the sources that have it share that cap.
+	Rings *Rings
 	// After, if not 0, is a recent seq for the live connection to begin after.
 	After  atp.Seq
 	Logger *slog.Logger
@@ -162,6 +164,7 @@ func New(cfg Config) *Source {
 
 // Run reads the stream, reconnecting as needed, until ctx ends.
 func (s *Source) Run(ctx context.Context) {
+	defer s.cfg.Rings.forget(s)
 	s.tend(time.Now())
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -181,6 +184,9 @@ func (s *Source) tend(now time.Time) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.cfg.Rings != nil {
+		s.capRingLocked()
+	}
 	for shard, sub := range s.subs {
 		s.keep[shard].Store(s.all || held[shard] || sub != nil)
 		if sub != nil {
@@ -193,12 +199,21 @@ func (s *Source) tend(now time.Time) {
 func (s *Source) keepAll(all bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.all, s.ring.maxBytes = all, s.cfg.RingBytes; all {
-		s.ring.maxBytes *= 2
+	s.all = all
+	if s.capRingLocked(); all {
 		for shard := range s.keep {
 			s.keep[shard].Store(true)
 		}
 	}
+}
+
+// capRingLocked doubles the cap for a ring of all shards, and takes off what other sources use.
+func (s *Source) capRingLocked() {
+	limit := s.cfg.RingBytes
+	if s.all {
+		limit *= 2
+	}
+	s.ring.maxBytes = s.cfg.Rings.share(s, s.ring.bytes, limit)
 }
 
 // Release says that the shard's replicated cursor has reached seq, so that no

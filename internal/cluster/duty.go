@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// rollCallEvery is how often a node asks whether those on duty are still there.
+const rollCallEvery = 200 * time.Millisecond
+
+// Duties deals numbered jobs out evenly over the members, and streams from
+// whichever has one. A job goes to the next member while its own is draining,
+// stopping or out of reach.
+//
+// Nothing is agreed: each node goes by the layout and by who answers it. So for
+// a moment, or across a partition, a job can have two holders or none.
+type Duties[Req any] struct {
+	c      *Cluster
+	stream *Stream[Req]
+	roll   *NodeMethod[struct{}, bool]
+	absent atomic.Pointer[[]NodeID] // at the last roll call
+}
+
+// RegisterDuties adds a set of jobs. Call it before Start.
+func RegisterDuties[Req any](c *Cluster, name string, handler func(context.Context, Req, io.Writer) error) *Duties[Req] {
+	d := &Duties[Req]{
+		c: c,
+		stream: RegisterStream(c, name, namedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
+			return handler(ctx, req, w)
+		}),
+		roll: RegisterNode(c, name+".roll", func(context.Context, struct{}) (bool, error) { return !c.stopping.Load(), nil }),
+	}
+	d.absent.Store(new([]NodeID))
+	return d
+}
+
+// Watch keeps track of who holds the first jobs(), until ctx ends.
+func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
+	for syncx.Sleep(ctx, rollCallEvery) {
+		var asked, absent []NodeID
+		for job := range jobs() {
+			holder, passed := d.holder(job)
+			asked = append(append(asked, passed...), holder)
+		}
+		slices.Sort(asked)
+		asked = slices.DeleteFunc(slices.Compact(asked), func(id NodeID) bool { return id == 0 })
+		callCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		for i, answer := range d.roll.callEach(callCtx, asked, func(NodeID) struct{} { return struct{}{} }) {
+			if !answer.Resp {
+				absent = append(absent, asked[i])
+			}
+		}
+		cancel()
+		d.absent.Store(&absent)
+	}
+}
+
+func (d *Duties[Req]) holder(job int) (holder NodeID, passed []NodeID) {
+	return d.c.view.Load().onDuty(job, *d.absent.Load())
+}
+
+// onDuty returns a job's holder, or 0, and the absent members that come before it.
+func (l *layout) onDuty(job int, absent []NodeID) (holder NodeID, passed []NodeID) {
+	n := len(l.Nodes)
+	for turn := range n {
+		if turn > 0 { // One member's jobs go to different stand-ins.
+			turn = 1 + (turn-1+job/n)%(n-1)
+		}
+		switch m := l.Nodes[(job+turn)%n]; {
+		case m.Dead || m.Draining:
+		case slices.Contains(absent, m.ID):
+			passed = append(passed, m.ID)
+		default:
+			return m.ID, passed
+		}
+	}
+	return 0, passed
+}
+
+// Mine reports whether this node holds a job.
+func (d *Duties[Req]) Mine(job int) bool {
+	holder, _ := d.holder(job)
+	return holder == d.c.id
+}
+
+// Open is like [Stream.Open] on a job's holder, but tries only once.
+func (d *Duties[Req]) Open(ctx context.Context, job int, req Req) (io.ReadCloser, error) {
+	holder, _ := d.holder(job)
+	if holder == 0 {
+		return nil, errors.New("every node is draining or out of reach")
+	}
+	return d.stream.openOn(ctx, holder, 0, req)
+}
