@@ -60,6 +60,7 @@ type account struct {
 	clock       int64 // the microsecond of the last TID made
 	highest     Rev   // of all revisions ever made
 	muted       *fault
+	script      *script // if a remote relay makes its commits
 	events      []event
 	ops         []repo.Op
 	tearing     int   // the number of exports that are watching superseded
@@ -78,8 +79,15 @@ type event struct {
 
 type labels struct{ status, damage string }
 
-func (a *account) locked(fn func()) {
+// lock brings an account up to the present, and leaves it locked.
+func (a *account) lock() {
 	a.mu.Lock()
+	a.follow()
+	a.seal()
+}
+
+func (a *account) locked(fn func()) {
+	a.lock()
 	defer a.mu.Unlock()
 	fn()
 }

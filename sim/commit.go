@@ -81,14 +81,20 @@ func planEach(a *account, d *draft, at time.Time) {
 	d.change(a, d.head.rev, at)
 }
 
-// draft makes the account's next commit. The caller must accept it, and then returns it to drafts.
-func (n *Network) draft(a *account, at time.Time, choose plan) *draft {
+// sketch chooses the revision and the ops of the account's next commit.
+func (n *Network) sketch(a *account, at time.Time, choose plan) *draft {
 	d := drafts.Get().(*draft)
 	d.rand = repo.NewRand(n.cfg.Seed, saltWrite, uint64(a.index), uint64(len(a.events)))
 	d.ops, d.head.rev = d.ops[:0], a.nextRev(at)
 	clear(d.changed)
 	choose(a, d, at)
 	slices.SortFunc(d.ops, func(a, b repo.Op) int { return cmp.Compare(a.Key, b.Key) })
+	return d
+}
+
+// draft makes the account's next commit. The caller must accept it, and then returns it to drafts.
+func (n *Network) draft(a *account, at time.Time, choose plan) *draft {
+	d := n.sketch(a, at, choose)
 	prevData := a.head.tree.Root()
 	d.head.tree = a.head.tree.Apply(d.head.rev, d.ops, &d.delta)
 	d.message = commitMessage{
@@ -129,19 +135,20 @@ func (n *Network) accept(a *account, d *draft, kind EventKind, damage string) {
 // route is the way from an account to the stream at one moment.
 type route struct {
 	net   *Network
+	relay *relay
 	index int
 	loss  *fault // what keeps the frames from the first relay's consumers, if anything
 }
 
 func (n *Network) route(a *account) route {
-	loss := a.muted
+	loss, relay := a.muted, n.relayOf(a.host)
 	if loss == nil {
 		loss = n.hosts[a.host].faults.of("host-mute")
 	}
-	if loss == nil {
+	if loss == nil && relay.part == 0 {
 		loss = n.outages.of("relay-silence", "relay-expire", "relay-down", "relay-renumber", "relay-stall")
 	}
-	return route{net: n, index: a.index, loss: loss}
+	return route{net: n, relay: relay, index: a.index, loss: loss}
 }
 
 // routeOf returns the route for the events of an account action, which drops them if the action is silent.
@@ -166,7 +173,7 @@ func (r route) send(frames ...frame) {
 			r.loss.fire(r.index)
 			continue
 		}
-		r.net.publish(f)
+		r.relay.publish(f)
 	}
 }
 

@@ -32,8 +32,10 @@ type Config struct {
 	// Address is the IP address to bind and advertise. By default each host has its own loopback address.
 	Address string `toml:"address"`
 	// BasePort, if set, gives the relay this port, the spare relay the next, the directory the third and
-	// the hosts those after it. By default the system picks ports.
+	// the hosts and further relays those after it. By default the system picks ports.
 	BasePort int `toml:"base_port"`
+	// RemoteRelays are the origins of a [RelayServer] for each of Relay.Parts, which then make the frames.
+	RemoteRelays []string `toml:"remote_relays"`
 
 	Repos     ReposConfig     `toml:"repos"`
 	Hosts     []HostGroup     `toml:"hosts"` // default: one group of 4
@@ -96,8 +98,12 @@ type Limits struct {
 	NoHeaders bool    `toml:"no_headers"` // send neither RateLimit-* nor Retry-After
 }
 
-// RelayConfig describes both relays, which carry the same events under different numbers.
+// RelayConfig describes each relay.
 type RelayConfig struct {
+	// Parts is the number of relays. Host h is on relay h mod Parts alone, and relay faults hit the first.
+	// Default: as many as there are RemoteRelays, or 1.
+	Parts int `toml:"parts"`
+
 	ReplayBytes int64 `toml:"replay_bytes"` // the replay window; default 2 GiB, 26 s at 15,000 real frames a second
 	QueueFrames int   `toml:"queue_frames"` // a live consumer further behind is dropped; default 16,384
 	// Notices makes the relay announce outdated and future cursors as the spec asks. The reference relay does not.
@@ -141,6 +147,7 @@ func (c Config) withDefaults() Config {
 	for i := range c.Hosts {
 		c.Hosts[i].Count = cmp.Or(c.Hosts[i].Count, 1)
 	}
+	c.Relay.Parts = cmp.Or(c.Relay.Parts, len(c.RemoteRelays), 1)
 	c.Relay.ReplayBytes = cmp.Or(c.Relay.ReplayBytes, 2<<30)
 	c.Relay.QueueFrames = cmp.Or(c.Relay.QueueFrames, 16384)
 	c.Relay.ListedShare = cmp.Or(c.Relay.ListedShare, 1)
@@ -175,8 +182,14 @@ func (c Config) Validate() error {
 		return fmt.Errorf("hosts: %d is more than the limit of %d", hosts, maxHosts)
 	case share > 1.000001:
 		return fmt.Errorf("hosts: shares add up to %g, more than 1", share)
-	case c.BasePort < 0 || c.BasePort+hosts+3 > 1<<16:
-		return fmt.Errorf("base_port %d leaves no room for %d ports", c.BasePort, hosts+3)
+	case c.Relay.Parts < 0 || c.Relay.Parts > hosts:
+		return fmt.Errorf("relay.parts is %d, want from 1 to the number of hosts, %d", c.Relay.Parts, hosts)
+	case len(c.RemoteRelays) > 0 && len(c.RemoteRelays) != c.Relay.Parts:
+		return fmt.Errorf("relay.parts is %d, but there are %d remote relays", c.Relay.Parts, len(c.RemoteRelays))
+	case len(c.RemoteRelays) > 0 && (len(c.Faults) > 0 || slices.ContainsFunc(c.Hosts, func(g HostGroup) bool { return g.Tear })):
+		return errRemoteFault
+	case c.BasePort < 0 || c.BasePort+hosts+2+c.Relay.Parts > 1<<16:
+		return fmt.Errorf("base_port %d leaves no room for %d ports", c.BasePort, hosts+2+c.Relay.Parts)
 	case c.Relay.ReplayBytes < 0 || c.Relay.QueueFrames < 0 || c.Relay.ListedShare < 0 || c.Directory.negative():
 		return errors.New("relay and directory: no setting may be negative")
 	}

@@ -73,7 +73,7 @@ func (r *relay) attach(c *consumer, cursor int64) (outdated, future bool) {
 	if cursor < 0 {
 		after = math.MaxInt64
 	}
-	pos, dropped, w := r.net.log.seek(max(after, r.floor))
+	pos, dropped, w := r.log.seek(max(after, r.floor))
 	c.offset, c.pos = r.offset, pos
 	if r.consumers == nil {
 		r.consumers = map[*consumer]struct{}{}
@@ -117,7 +117,7 @@ func (c *consumer) stream(ctx context.Context) {
 	n, buf := c.relay.net, make([]frame, batchFrames)
 	var message []byte
 	for c.stalled.Load() == nil && ctx.Err() == nil {
-		frames, w, grown := n.log.read(c.pos, buf)
+		frames, w, grown := c.relay.log.read(c.pos, buf)
 		if c.pos < w.first || c.live && w.end-c.pos > int64(n.cfg.Relay.QueueFrames) {
 			n.stats.slowDrops.Add(1)
 			c.fail("ConsumerTooSlow")

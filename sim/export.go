@@ -143,7 +143,7 @@ func (d *download) snapshot(h *Host) {
 		d.commit = d.net.baseCommit(d.index, d.export.Root())
 		return
 	}
-	a.mu.Lock()
+	a.lock()
 	defer a.mu.Unlock()
 	head := a.keepHead()
 	switch forced := d.fault.name() == "export-tear"; {

@@ -170,6 +170,9 @@ func (n *Network) Fired(name string) <-chan struct{} {
 
 // Inject applies a fault now, ignoring its At, Every and Early. It appears in Faults.
 func (n *Network) Inject(spec Fault) error {
+	if len(n.remotes) > 0 {
+		return errRemoteFault
+	}
 	c, cause := n.cfg, n.named(spec.After)
 	c.Repos.Count = n.NumRepos()
 	if cause != nil {

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// frameLog is the replay window that both relays read. Adding to it never waits for a reader.
+// frameLog is the replay window of a relay and its spare. Adding to it never waits for a reader.
 // A position counts frames from the first ever added.
 type frameLog struct {
 	limit int64 // bytes
@@ -19,10 +19,10 @@ type frameLog struct {
 	grown  chan struct{} // if not nil, closed by the next add
 }
 
-func (n *Network) publish(f frame) {
-	n.stats.frames.Add(1)
-	n.stats.frameBytes.Add(int64(len(f.data)))
-	n.log.add(f)
+func (r *relay) publish(f frame) {
+	r.net.stats.frames.Add(1)
+	r.net.stats.frameBytes.Add(int64(len(f.data)))
+	r.log.add(f)
 }
 
 func (l *frameLog) add(f frame) {

@@ -195,7 +195,7 @@ func (s subscription) next() (m message) {
 // drain returns every message that has been published so far.
 func (s subscription) drain(n *Network) (messages []message) {
 	s.t.Helper()
-	n.publish(startFrame("#end", 0, "did:example:end", ""))
+	n.relays[0].publish(startFrame("#end", 0, "did:example:end", ""))
 	for m := s.next(); m.kind != "#end"; m = s.next() {
 		messages = append(messages, m)
 	}

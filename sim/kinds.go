@@ -193,12 +193,12 @@ func (n *Network) relayFault(f *fault) error {
 		r.forget(f, true)
 		r.interrupt(f)
 	case "relay-replay":
-		for _, old := range n.log.tail(cmp.Or(f.Count, 1000)) {
-			n.publish(old)
+		for _, old := range r.log.tail(cmp.Or(f.Count, 1000)) {
+			r.publish(old)
 			f.fire(-1)
 		}
 	case "seq-gap":
-		n.log.skip(f.count())
+		r.log.skip(f.count())
 		f.fire(-1)
 	default:
 		r.interrupt(f)

@@ -1,4 +1,4 @@
-// Package sim is a simulated AT Protocol network: hosts, two relays and a directory, on real sockets and
+// Package sim is a simulated AT Protocol network: hosts, relays and a directory, on real sockets and
 // with real signed bytes. It is also the truth that a mirror is judged by, so it imports none of the mirror.
 //
 // Everything happens on the wall clock. A commit is made when the schedule says, goes into its account's
@@ -50,9 +50,13 @@ type Network struct {
 	slots        []slot // one for each repo that existed at the start
 
 	hosts     []*Host
-	log       frameLog
-	relays    [2]*relay
+	relays    []*relay // by part
+	spare     *relay
 	directory *directory
+
+	only    *relay                    // in a RelayServer, the one whose traffic is played
+	remotes []*remote                 // by part, if RelayServers make the frames
+	started atomic.Pointer[time.Time] // when they were told to
 
 	ambient faultSet // those with a Share
 	outages faultSet // those of the relay and the directory
@@ -85,22 +89,22 @@ type counters struct {
 
 // Start builds the network and begins serving. No traffic flows before Play. The context bounds only Start.
 func Start(ctx context.Context, cfg Config) (_ *Network, err error) {
-	if err := cfg.Validate(); err != nil {
+	n, err := newNetwork(cfg)
+	if err != nil {
 		return nil, err
 	}
-	n := &Network{cfg: cfg.withDefaults(), webDIDs: map[string]int{}}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
 			n.Close()
 		}
 	}()
-	n.log.limit = n.cfg.Relay.ReplayBytes
-	n.drawSizes()
 	if err := n.buildTrees(ctx); err != nil {
 		return nil, err
 	}
 	if err := n.startServers(); err != nil {
+		return nil, err
+	}
+	if err := n.loadRemotes(ctx); err != nil {
 		return nil, err
 	}
 	for _, spec := range n.cfg.Faults {
@@ -113,6 +117,17 @@ func Start(ctx context.Context, cfg Config) (_ *Network, err error) {
 			}
 		}
 	}
+	return n, nil
+}
+
+func newNetwork(cfg Config) (*Network, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	n := &Network{cfg: cfg.withDefaults(), webDIDs: map[string]int{}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.drawSizes()
+	n.addRelays()
 	return n, nil
 }
 
@@ -182,7 +197,7 @@ func (n *Network) buildTrees(ctx context.Context) error {
 	}
 	for _, i := range indexes {
 		group.Go(func() error {
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && n.plays(i) {
 				n.account(i)
 			}
 			return ctx.Err()
@@ -192,20 +207,21 @@ func (n *Network) buildTrees(ctx context.Context) error {
 }
 
 func (n *Network) startServers() (err error) {
-	n.relays[0] = &relay{net: n, offset: 20_000_000_000}
-	n.relays[1] = &relay{net: n, offset: 500_000_000, spare: true}
 	n.directory = &directory{net: n, latest: map[int]*operation{}}
 	n.directory.gate.setLimits(n.cfg.Directory.Limits)
 
 	// Every address is known before the first request is served, because documents and redirects name them.
-	urls := []*string{&n.relays[0].url, &n.relays[1].url, &n.directory.url}
-	handlers := []http.Handler{n.relays[0], n.relays[1], n.directory}
+	urls := []*string{&n.relays[0].url, &n.spare.url, &n.directory.url}
+	handlers := []http.Handler{n.relays[0], n.spare, n.directory}
 	for _, h := range n.hosts {
 		urls, handlers = append(urls, &h.URL), append(handlers, http.HandlerFunc(h.serve))
 	}
+	for _, r := range n.relays[1:] {
+		urls, handlers = append(urls, &r.url), append(handlers, r)
+	}
 	var listeners []net.Listener
 	for i, url := range urls {
-		listener, err := n.listen(i, len(urls)-len(n.hosts))
+		listener, err := n.listen(i)
 		if err != nil {
 			for _, l := range listeners {
 				l.Close()
@@ -221,7 +237,8 @@ func (n *Network) startServers() (err error) {
 }
 
 // listen opens the listener of server i. Hosts get 127.1.0.1 and so on, where the system has those addresses.
-func (n *Network) listen(i, firstHost int) (net.Listener, error) {
+func (n *Network) listen(i int) (net.Listener, error) {
+	const firstHost = 3
 	port := "0"
 	if n.cfg.BasePort > 0 {
 		port = strconv.Itoa(n.cfg.BasePort + i)
@@ -251,11 +268,22 @@ func (n *Network) serve(listener net.Listener, handler http.Handler) {
 	go server.Serve(listener) //nolint:errcheck // It returns only when Close has closed the listener.
 }
 
-// RelayURL returns the relay's http:// origin.
-func (n *Network) RelayURL() string { return n.relays[0].url }
+// RelayURL returns the first relay's http:// origin.
+func (n *Network) RelayURL() string { return n.RelayURLs()[0] }
 
-// SpareRelayURL returns a second relay, with the same events under other numbers. Relay faults spare it.
-func (n *Network) SpareRelayURL() string { return n.relays[1].url }
+// RelayURLs returns the relays that between them carry every host.
+func (n *Network) RelayURLs() (urls []string) {
+	if len(n.remotes) > 0 {
+		return slices.Clone(n.cfg.RemoteRelays)
+	}
+	for _, r := range n.relays {
+		urls = append(urls, r.url)
+	}
+	return urls
+}
+
+// SpareRelayURL returns another relay, with the first's events under other numbers. Relay faults spare it.
+func (n *Network) SpareRelayURL() string { return n.spare.url }
 
 // DirectoryURL returns the PLC directory's origin.
 func (n *Network) DirectoryURL() string { return n.directory.url }
@@ -288,11 +316,15 @@ func (n *Network) Records() (total int64) {
 // Stats returns running totals.
 func (n *Network) Stats() Stats {
 	c := &n.stats
-	return Stats{
+	s := Stats{
 		Commits: c.commits.Load(), Frames: c.frames.Load(), FrameBytes: c.frameBytes.Load(),
 		MaxLate: time.Duration(c.maxLate.Load()), Consumers: c.consumers.Load(), SlowDrops: c.slowDrops.Load(),
 		Requests: c.requests.Load(), Refused: c.refused.Load(), Exports: c.exports.Load(),
 		ExportRecords: c.exportRecords.Load(), ExportBytes: c.exportBytes.Load(),
 		Lookups: c.lookups.Load(), LoadedRepos: c.loadedRepos.Load(),
 	}
+	for _, r := range n.remotes {
+		r.addTo(&s)
+	}
+	return s
 }

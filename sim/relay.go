@@ -10,10 +10,12 @@ import (
 	"github.com/larkfeed/atmirror/sim/repo"
 )
 
-// relay is one numbering of the network's frames, and the lists that a relay keeps.
+// relay is one numbering of the frames of some hosts, and the lists that a relay keeps.
 type relay struct {
 	net   *Network
 	url   string
+	part  int
+	log   *frameLog
 	spare bool
 	gate  gate
 
@@ -24,12 +26,28 @@ type relay struct {
 	consumers map[*consumer]struct{}
 }
 
+// addRelays makes a relay for each part of the hosts, and a spare for the first.
+func (n *Network) addRelays() {
+	for part := range n.cfg.Relay.Parts {
+		n.relays = append(n.relays, &relay{
+			net: n, part: part, log: &frameLog{limit: n.cfg.Relay.ReplayBytes}, offset: 20_000_000_000 + int64(part)*1_000_000_000,
+		})
+	}
+	n.spare = &relay{net: n, log: n.relays[0].log, offset: 500_000_000, spare: true}
+}
+
+func (n *Network) relayOf(host int) *relay { return n.relays[host%len(n.relays)] }
+
+func (r *relay) carries(host int) bool { return r.net.relayOf(host).part == r.part }
+
+func (r *relay) lists(h *Host) bool { return r.carries(h.Index) && !h.Group.Unlisted }
+
 func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	n := r.net
 	endpoint, index := n.target(req)
 	x := r.gate.begin(w, req, endpoint, index, false)
 	defer x.end()
-	if f := n.outages.of("relay-down", "relay-expire"); f != nil && !r.spare {
+	if f := n.outages.of("relay-down", "relay-expire"); f != nil && r == n.relays[0] {
 		if f.Kind == "relay-down" {
 			f.fire(-1)
 		}
@@ -53,7 +71,7 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 }
 
 func (r *relay) serveRepo(x *exchange, endpoint string, index int) {
-	if index < 0 {
+	if index < 0 || !r.carries(r.net.standing(index).host) {
 		x.fail(http.StatusNotFound, "RepoNotFound", "account not found")
 		return
 	}
@@ -73,7 +91,7 @@ func (h *Host) entry() object {
 
 func (r *relay) hostStatus(x *exchange) {
 	for _, h := range r.net.hosts {
-		if h.URL == "http://"+x.param("hostname") && !h.Group.Unlisted {
+		if h.URL == "http://"+x.param("hostname") && r.lists(h) {
 			writeJSON(x, http.StatusOK, h.entry())
 			return
 		}
@@ -107,10 +125,10 @@ func (r *relay) listHosts(x *exchange) {
 	}{Hosts: []object{}}
 	cursor, ok := pageRows(x, 200, len(r.net.hosts), func(row int) bool {
 		h := r.net.hosts[row]
-		if !h.Group.Unlisted {
+		if r.lists(h) {
 			page.Hosts = append(page.Hosts, h.entry())
 		}
-		return !h.Group.Unlisted
+		return r.lists(h)
 	})
 	if page.Cursor = cursor; ok {
 		writeJSON(x, http.StatusOK, page)
@@ -124,7 +142,7 @@ func (r *relay) listRepos(x *exchange) {
 			row = n.scatter(row)
 		}
 		s, luck := n.standing(row), repo.NewRand(n.cfg.Seed, saltListed, uint64(row))
-		listed := s.status == StatusActive && luck.Float() < n.cfg.Relay.ListedShare
+		listed := s.status == StatusActive && r.carries(s.host) && luck.Float() < n.cfg.Relay.ListedShare
 		if listed {
 			page.add(n, row, s)
 		}
@@ -155,7 +173,7 @@ func (r *relay) interrupt(f *fault) {
 func (r *relay) forget(f *fault, renumber bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, _, w := r.net.log.seek(math.MaxInt64)
+	_, _, w := r.log.seek(math.MaxInt64)
 	if r.floor, r.forgetter = w.number, f; renumber {
 		r.offset = -w.number
 	}

@@ -232,7 +232,7 @@ func TestSlowConsumerIsDroppedAndDelaysNothing(t *testing.T) {
 	slow.drain(n)
 	mustInject(t, n, Fault{Kind: "commits"})
 	for range 30_000 { // far more than the socket holds
-		n.publish(n.log.tail(1)[0])
+		n.relays[0].publish(n.relays[0].log.tail(1)[0])
 	}
 	for m := slow.next(); m.Error != "ConsumerTooSlow"; m = slow.next() {
 		require.Equal(t, "#commit", m.kind)

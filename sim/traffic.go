@@ -14,19 +14,28 @@ import (
 
 // Play runs the traffic and the faults, and returns when both have ended and timed faults are undone.
 // It can be called once.
-func (n *Network) Play(ctx context.Context) error {
+func (n *Network) Play(ctx context.Context) error { return n.play(ctx, time.Now()) }
+
+// play dates the commits from start, which in a RelayServer is by another machine's clock.
+func (n *Network) play(ctx context.Context, start time.Time) error {
 	if n.played.Swap(true) {
 		return errors.New("sim: the network has been played already")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-
-	start := time.Now()
-	end, peak := start, 0.0
-	for _, phase := range n.cfg.Traffic {
-		end, peak = end.Add(phase.For.D()), max(peak, phase.Rate)
+	if len(n.remotes) > 0 {
+		return n.playRemotely(ctx, start)
 	}
+
+	began, length, peak := start, time.Duration(0), 0.0
+	for _, phase := range n.cfg.Traffic {
+		length, peak = length+phase.For.D(), max(peak, phase.Rate)
+	}
+	if n.only != nil {
+		began, peak = time.Now(), peak/float64(len(n.relays))
+	}
+	end := began.Add(length)
 	n.mu.RLock()
 	faults := n.faults[:len(n.cfg.Faults)]
 	n.mu.RUnlock()
@@ -34,8 +43,12 @@ func (n *Network) Play(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	players := min(1+int(peak/commitsPerPlayer), runtime.GOMAXPROCS(0))
 	for player := range players {
-		group.Go(func() error { return n.playTraffic(ctx, start, player, players) })
+		group.Go(func() error { return n.playTraffic(ctx, began, start, player, players) })
 	}
+	group.Go(func() error {
+		syncx.Sleep(ctx, time.Until(end))
+		return ctx.Err()
+	})
 	for _, f := range faults {
 		group.Go(func() error {
 			if !f.Early {
@@ -61,35 +74,53 @@ const (
 	trafficFlatness  = 50 // of the Zipf law: among 5,000 repos the busiest makes 0.4% of the commits
 )
 
-// playTraffic makes one player's part of the commits. Each player draws the whole schedule and keeps its
-// own repos, so the players need no queue between them, and a repo's commits keep their order.
-func (n *Network) playTraffic(ctx context.Context, start time.Time, player, players int) error {
-	r := repo.NewRand(n.cfg.Seed, saltTraffic)
+// due is one commit of the schedule.
+type due struct {
+	rank  int           // among the active repos
+	after time.Duration // the start
+	luck  repo.Rand
+}
+
+// traffic yields the traffic in order. It depends on nothing but the configuration.
+func (n *Network) traffic(yield func(due) bool) {
+	r, begun := repo.NewRand(n.cfg.Seed, saltTraffic), time.Duration(0)
 	for _, phase := range n.cfg.Traffic {
 		for i := range int64(phase.Rate * phase.For.D().Seconds()) {
-			rank, luck := r.Zipf(len(n.active), trafficFlatness), repo.Rand(r.Uint64())
-			if rank%players != player {
-				continue
+			after := begun + time.Duration(float64(i)/phase.Rate*float64(time.Second))
+			if !yield(due{r.Zipf(len(n.active), trafficFlatness), after, repo.Rand(r.Uint64())}) {
+				return
 			}
-			at := start.Add(time.Duration(float64(i) / phase.Rate * float64(time.Second)))
-			if wait := time.Until(at); wait > 0 {
-				syncx.Sleep(ctx, max(wait, tick))
-			}
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			a := n.account(n.active[rank])
-			a.locked(func() {
-				if a.writable() {
-					n.commit(a, at, n.ambient.draw(commits, a.host, &luck))
-				}
-			})
-			n.noteLate(time.Since(at))
 		}
-		start = start.Add(phase.For.D())
+		begun += phase.For.D()
 	}
-	syncx.Sleep(ctx, time.Until(start))
-	return ctx.Err()
+}
+
+// plays reports whether this process makes a repo's traffic.
+func (n *Network) plays(index int) bool { return n.only == nil || n.only.carries(n.firstHostOf(index)) }
+
+// playTraffic makes one player's part of the commits. Each player draws the whole schedule and keeps its
+// own repos, so the players need no queue between them, and a repo's commits keep their order.
+// The commits are made from began on, and dated from start.
+func (n *Network) playTraffic(ctx context.Context, began, start time.Time, player, players int) error {
+	for next := range n.traffic {
+		if next.rank%players != player || !n.plays(n.active[next.rank]) {
+			continue
+		}
+		if wait := next.after - time.Since(began); wait > 0 {
+			syncx.Sleep(ctx, max(wait, tick))
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		a := n.account(n.active[next.rank])
+		a.locked(func() {
+			if a.writable() {
+				n.commit(a, start.Add(next.after), n.ambient.draw(commits, a.host, &next.luck))
+			}
+		})
+		n.noteLate(time.Since(began) - next.after)
+	}
+	return nil
 }
 
 func (n *Network) noteLate(late time.Duration) {

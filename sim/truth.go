@@ -122,7 +122,10 @@ func (r Repo) history() history {
 	h := history{base: r.net.world.Base(r.Index)}
 	h.baseRev, _ = r.Base()
 	if a := r.net.existing(r.Index); a != nil {
-		a.locked(func() { h.events, h.ops = a.events, a.ops })
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.follow()
+		h.events, h.ops = a.events, a.ops
 	}
 	return h
 }

@@ -14,6 +14,7 @@ import (
 type cli struct {
 	Channel channelCmd `cmd:"" help:"Measure a program that speaks Tap's protocol, and check its answers."`
 	Serve   serveCmd   `cmd:"" help:"Run the network alone, to rehearse a mirror or an app against it."`
+	Relay   relayCmd   `cmd:"" help:"Make and serve the frames of one relay, for a run on another machine."`
 	Run     runCmd     `cmd:"" help:"Run a scenario against a mirror, and check every promise."`
 }
 

@@ -35,6 +35,7 @@ type runCmd struct {
 	Password string   `help:"The attached nodes' password." env:"ATMIRROR_PASSWORD"`
 	Address  *string  `help:"Serve the network on this IP address, for nodes on other machines."`
 	BasePort *int     `help:"Give the relay this port, the directory the next but one, and the hosts those after it."`
+	Relays   []string `help:"Have these processes of atsim relay make the frames, each for its part of the hosts." placeholder:"URL"`
 }
 
 func override[T any](setting, flag *T) {
@@ -59,6 +60,9 @@ func (c *runCmd) Run(ctx context.Context) error {
 	override(&s.Check.Converge, c.Converge)
 	override(&s.Network.Address, c.Address)
 	override(&s.Network.BasePort, c.BasePort)
+	if len(c.Relays) > 0 {
+		s.Network.RemoteRelays, s.Network.Relay.Parts = c.Relays, len(c.Relays)
+	}
 
 	opts := scenario.Options{Bin: c.Bin, Dir: c.Dir, Env: c.Env, Untimed: c.Untimed, Attach: c.Attach, Event: say, Progress: progressLines()}
 	if len(c.Attach) > 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim"
@@ -73,7 +74,7 @@ func (c *serveCmd) serve(ctx context.Context, out, log io.Writer) error {
 	defer network.Close()
 	fmt.Fprintf(log, "Serving %d repos with %d records on %d hosts. Mirror them with:\n\n"+
 		"  atmirror run --data ./data --relay %s --plc %s --allow-net %s\n\n",
-		network.NumRepos(), network.Records(), len(network.Hosts()), network.RelayURL(), network.DirectoryURL(), network.AllowNet())
+		network.NumRepos(), network.Records(), len(network.Hosts()), strings.Join(network.RelayURLs(), " --relay "), network.DirectoryURL(), network.AllowNet())
 	lines := json.NewEncoder(out)
 	if err := lines.Encode(map[string]string{
 		"relay": network.RelayURL(), "spare_relay": network.SpareRelayURL(), "plc": network.DirectoryURL(), "allow_net": network.AllowNet(),

@@ -40,11 +40,32 @@ func (d *Delta) AppendSuperseded(cids []wire.CID) []wire.CID {
 // Apply returns the tree after ops, which are sorted by key and delete only records that exist.
 // It fills in each op's Prev, and the delta.
 func (t Tree) Apply(rev wire.TID, ops []Op, d *Delta) Tree {
+	t = t.Edit(rev, ops, d)
+	e := editor{base: t.base, delta: d, manyOps: len(ops) > 1}
+	e.prove(t.root, ops)
+	return t
+}
+
+// Seal hashes the nodes that Edit has changed.
+func (t Tree) Seal() { seal(t.root, make([]byte, 0, 1024)) }
+
+func seal(n *node, buf []byte) {
+	if n != nil && n.cid.IsZero() {
+		for i := range len(n.entries) + 1 {
+			seal(*n.child(i), buf)
+		}
+		n.cid = wire.Sum(n.encode(buf))
+	}
+}
+
+// Edit is Apply without the nodes' hashes, which are most of its work. Until Seal, the
+// tree is good only for Pick and Edit.
+func (t Tree) Edit(rev wire.TID, ops []Op, d *Delta) Tree {
 	d.Records, d.Nodes, d.replaced, d.written = d.Records[:0], d.Nodes[:0], d.replaced[:0], d.written[:0]
 	if t.owner == 0 {
 		t.owner = owners.Add(1)
 	}
-	e := editor{base: t.base, rev: rev, owner: t.owner, delta: d, manyOps: len(ops) > 1}
+	e := editor{base: t.base, rev: rev, owner: t.owner, delta: d}
 	for i := range ops {
 		op := &ops[i]
 		if op.Rev == 0 {
@@ -75,7 +96,6 @@ func (t Tree) Apply(rev wire.TID, ops []Op, d *Delta) Tree {
 			t.len++
 		}
 	}
-	e.prove(t.root, ops)
 	return t
 }
 
@@ -95,6 +115,7 @@ func (e *editor) own(n *node, layer int32) *node {
 	case n == nil:
 		return &node{layer: layer, rev: e.rev, owner: e.owner}
 	case n.cid.IsZero():
+		n.rev = e.rev
 		return n
 	}
 	e.delta.replaced = append(e.delta.replaced, n.cid)

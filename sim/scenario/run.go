@@ -114,7 +114,11 @@ func tidy(dir string, keepLogs bool) {
 
 func (r *run) prepareNodes() (err error) {
 	c := r.Cluster
-	args := []string{"--plc", r.net.DirectoryURL(), "--allow-net", r.net.AllowNet()}
+	var args []string
+	for _, url := range r.net.RelayURLs()[1:] {
+		args = append(args, "--relay", url)
+	}
+	args = append(args, "--plc", r.net.DirectoryURL(), "--allow-net", r.net.AllowNet())
 	if c.Shards > 0 {
 		args = append(args, "--shards", strconv.Itoa(c.Shards))
 	}
@@ -224,8 +228,8 @@ func (r *run) start(ctx context.Context, background *sync.WaitGroup) error {
 				return fmt.Errorf("feed %s has sent nothing: %s", c.Name, c.LastError())
 			}
 		}
-		if r.net.Stats().Consumers == 0 {
-			return errors.New("no node has connected to the relay")
+		if r.net.Stats().Consumers < int64(len(r.net.RelayURLs())) {
+			return errors.New("no node has connected to some relay")
 		}
 		return nil
 	})

@@ -170,6 +170,8 @@ func (s *Scenario) Validate() error {
 		return errors.New("no setting of [cluster] or [check] may be negative")
 	case s.Check.Detail != check.Full && s.Check.Detail != check.Ops:
 		return fmt.Errorf("check.detail is %q, want full or ops", s.Check.Detail)
+	case len(s.Network.RemoteRelays) > 0 && anyStep(s.Steps, "stop-traffic"):
+		return errors.New("the traffic of remote relays cannot be stopped early")
 	}
 	if err := s.Network.Validate(); err != nil {
 		return fmt.Errorf("network: %w", err)

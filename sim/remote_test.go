@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireRelaysCarryTheTruth plays a network of three relays. Each commit of the history must be on
+// its host's relay and no other, and the last must be the head that the host serves.
+func requireRelaysCarryTheTruth(t *testing.T, cfg Config) {
+	cfg.Hosts, cfg.Relay.Parts = []HostGroup{{Count: 5}}, 3
+	cfg.Traffic = []Phase{{Rate: 2000, For: Duration(100 * time.Millisecond)}, {Rate: 3000, For: Duration(100 * time.Millisecond)}}
+	cfg.Repos.Active = cfg.Repos.Count
+	n := mustStart(t, cfg)
+	played := make(chan error, 1)
+	go func() { played <- n.Play(t.Context()) }()
+	for len(played) == 0 {
+		requireExportIsSound(t, n.Active()[0])
+	}
+	require.NoError(t, <-played)
+	require.EqualValues(t, 500, n.Stats().Commits)
+	require.EqualValues(t, 500, n.Stats().Frames)
+
+	for part, url := range n.RelayURLs() {
+		pending, commits := map[string][]Event{}, 0
+		for _, r := range n.Changed() {
+			if r.State().Host%3 == part {
+				pending[r.DID()] = r.History(0)
+				commits += len(r.History(0))
+			} else {
+				require.Equal(t, http.StatusNotFound, get(t, url+syncPrefix+"getRepoStatus?did="+r.DID()).status)
+			}
+		}
+		require.Positive(t, commits)
+		for stream := subscribe(t, url, "?cursor=0"); commits > 0; commits-- {
+			commit, err := verifyCommit(t.Context(), resolver(n), stream.next())
+			require.NoError(t, err)
+			require.NotEmpty(t, pending[commit.Repo])
+			want := pending[commit.Repo][0]
+			require.Equal(t, want.Rev.String(), commit.Rev)
+			require.Equal(t, want.Ops[0].Path, commit.Ops[0].Path)
+			if pending[commit.Repo] = pending[commit.Repo][1:]; len(pending[commit.Repo]) == 0 {
+				r, _ := n.Lookup(commit.Repo)
+				head, _ := r.Head()
+				require.Equal(t, head.String(), commit.Commit.String())
+				requireExportIsTruth(t, r)
+			}
+		}
+		hosts := decode[struct{ Hosts []object }](t, get(t, url+syncPrefix+"listHosts")).Hosts
+		require.Len(t, hosts, []int{2, 2, 1}[part])
+	}
+}
+
+// requireExportIsSound is for a repo under traffic.
+func requireExportIsSound(t *testing.T, r Repo) {
+	text, records, err := loadExport(t.Context(), r.net, get(t, r.url("getRepo")).body)
+	require.NoError(t, err)
+	rev, _ := ParseRev(text)
+	require.Equal(t, trueRecords(t, r, rev), records)
+}
+
+func TestEachRelayCarriesItsHosts(t *testing.T) {
+	t.Parallel()
+	requireRelaysCarryTheTruth(t, small())
+}
+
+func TestRemoteRelaysMakeTheCommitsThatTheTruthHas(t *testing.T) {
+	t.Parallel()
+	cfg := small()
+	for range 3 {
+		relay := new(RelayServer)
+		server := httptest.NewServer(relay)
+		t.Cleanup(func() { relay.Close(); server.Close() })
+		cfg.RemoteRelays = append(cfg.RemoteRelays, server.URL)
+	}
+	requireRelaysCarryTheTruth(t, cfg)
+	cfg.Repos.MaxRecords = 200 // The same servers take another network.
+	requireRelaysCarryTheTruth(t, cfg)
+
+	cfg.Hosts, cfg.Faults = []HostGroup{{Count: 3}}, []Fault{{Kind: "drop"}}
+	require.ErrorIs(t, cfg.Validate(), errRemoteFault)
+}
