@@ -74,6 +74,12 @@ var rules = []struct {
 			raise(true, "%s", problem)
 		}
 	}},
+	{"RelayDown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		for _, stream := range n.Streams {
+			raise(!stream.Connected && n.IncompleteSeconds > streamDownAfter && n.DisconnectedSeconds <= streamDownAfter,
+				"node %s is without %s: %s", name, stream.URL, stream.Error)
+		}
+	})},
 	{"CatchingUp", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		for _, stream := range n.Streams {
 			raise(stream.Behind > 0, "node %s is replaying the past of %s for %d shards", name, stream.URL, stream.Behind)

@@ -87,7 +87,8 @@ type nodeSample struct {
 	engine.Stats
 	// streaming is when it last had a relay connection, or was first seen.
 	streaming time.Time
-	answered  bool // in the latest sample
+	whole     time.Time // the same for a connection to every relay
+	answered  bool      // in the latest sample
 }
 
 // run samples every second, or less often in a large cluster, where the calls
@@ -112,9 +113,12 @@ func (h *history) record(now time.Time, all map[string]cluster.Result[engine.Sta
 	s, nodes := span{end: now, length: now.Sub(h.sampled)}, map[string]nodeSample{}
 	for name, result := range all {
 		before, stats := h.nodes[name], result.Resp
-		sample := nodeSample{stats, before.streaming, result.Err == nil}
+		sample := nodeSample{stats, before.streaming, before.whole, result.Err == nil}
 		if !before.answered || slices.ContainsFunc(stats.Streams, func(s firehose.Status) bool { return s.Connected }) {
 			sample.streaming = now
+		}
+		if !before.answered || !slices.ContainsFunc(stats.Streams, func(s firehose.Status) bool { return !s.Connected }) {
+			sample.whole = now
 		}
 		// Counters start again with the process, and a gap would show as a spike.
 		if sample.answered && before.answered && stats.Started.Equal(before.Started) {
@@ -152,7 +156,7 @@ func (h *history) recent() (Point, map[string]NodeStats) {
 	nodes := map[string]NodeStats{}
 	for name, sample := range h.nodes {
 		if sample.answered {
-			nodes[name] = NodeStats{sample.Stats, h.sampled.Sub(sample.streaming).Seconds()}
+			nodes[name] = NodeStats{sample.Stats, h.sampled.Sub(sample.streaming).Seconds(), h.sampled.Sub(sample.whole).Seconds()}
 		}
 	}
 	return sum.point(), nodes

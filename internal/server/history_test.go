@@ -57,6 +57,22 @@ func TestStreamDownWaitsOutAReconnection(t *testing.T) {
 	require.Empty(t, raised(streamDownAfter+3, true))
 }
 
+func TestOneRelayOfSeveralIsMissed(t *testing.T) {
+	var h history
+	raised := func(at int64, connected bool) []Alert {
+		r := reading(0, 0, true)
+		r.Resp.Streams = append(r.Resp.Streams, firehose.Status{URL: "second", Connected: connected})
+		h.record(time.Unix(at, 0), results{"a": r})
+		s := &Status{}
+		s.Now, s.Nodes = h.recent()
+		return alerts(s)
+	}
+	require.Empty(t, raised(1, true))
+	require.Empty(t, raised(streamDownAfter, false))
+	require.Equal(t, "RelayDown", raised(streamDownAfter+2, false)[0].Name)
+	require.Empty(t, raised(streamDownAfter+3, true))
+}
+
 func TestEveryAlertIsInTheManual(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/alerts.md")
 	require.NoError(t, err)

@@ -42,6 +42,8 @@ type NodeStats struct {
 	engine.Stats
 	// DisconnectedSeconds is how long it has been without any relay.
 	DisconnectedSeconds float64 `json:"disconnected_s"`
+	// IncompleteSeconds is how long it has been without some relay.
+	IncompleteSeconds float64 `json:"incomplete_s"`
 }
 
 // Hosts is totals over all hosts, and some of them in full.
