@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -60,5 +61,21 @@ func (l *Ledger) Story(w io.Writer, repo sim.Repo, log *RequestLog) {
 	fmt.Fprintf(w, "%s began at %q with %d records, and is now %+v\n", describe(repo), base, size, repo.State())
 	for _, line := range lines {
 		fmt.Fprintln(w, line.at.UTC().Format(clock), line.text)
+	}
+}
+
+// Refusals writes, for each host that refused a request, the requests that led up to the first refusal.
+func (log *RequestLog) Refusals(w io.Writer) {
+	const before, after = 150, 20
+	for host, requests := range log.hosts {
+		first := slices.IndexFunc(requests, func(r sim.Request) bool { return r.Status == http.StatusTooManyRequests })
+		if first < 0 {
+			continue
+		}
+		fmt.Fprintf(w, "\nhost %d refused its request %d\n", host, first+1)
+		for i := max(0, first-before); i < min(first+after, len(requests)); i++ {
+			r := requests[i]
+			fmt.Fprintf(w, "%s %d %s: %d in %s\n", r.At.UTC().Format(clock), i+1, r.Endpoint, r.Status, r.Took.Round(time.Millisecond))
+		}
 	}
 }
