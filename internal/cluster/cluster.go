@@ -57,6 +57,7 @@ type Cluster struct {
 	view       atomic.Pointer[view]      // nil until a member
 	leaders    []leaderHint              // by slot: hints, for groups with no replica here
 	briefed    atomic.Pointer[time.Time] // when the controller last called
+	untrusted  atomic.Pointer[[]int]     // slots whose replicas have not caught up since the start
 	controller atomic.Pointer[controller]
 	claim      atomic.Pointer[claim] // a cluster that expects one of its members at this address
 
@@ -125,6 +126,7 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	}
 	c.spawn(c.stayInTouch)
 	c.spawn(c.saveLayouts)
+	c.spawn(c.awaitTrust)
 	if backup != nil {
 		return c.restore(ctx, backup)
 	}
@@ -154,6 +156,10 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), FS: cfg.FS, DB: cfg.DB,
 		Transport: &transport{c: c}, OnLead: c.onLead, OnWrite: c.cfg.OnWrite, Logger: c.log,
+		OnOutdated: func() {
+			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
+				"keep only one of the two, and give a new node an empty directory", cfg.Dir))
+		},
 		Tick: cfg.Tick, LogBytes: cfg.LogBytes, SnapshotBytes: cfg.SnapshotBytes,
 	})
 	if err != nil {
@@ -203,6 +209,7 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 	if err := c.createGroups(l.layout); err != nil {
 		return err
 	}
+	c.untrusted.Store(new(c.startedWith()))
 	close(c.started)
 	c.log.Info("member of the cluster", "cluster", l.Cluster, "node", c.id, "nodes", len(l.Nodes), "shards", l.Shards)
 	if l.Restoring && c.cfg.Restore == nil {
@@ -298,30 +305,6 @@ func (c *Cluster) running() bool {
 	default:
 		return false
 	}
-}
-
-// Ready returns nil if this node knows a leader for every shard, and otherwise
-// says what is missing. It overlooks a failover of the usual length, as calls do.
-func (c *Cluster) Ready() error {
-	if err := c.usable(); err != nil {
-		return err
-	}
-	l := c.view.Load()
-	if l.Restoring {
-		return errRestoring
-	} else if c.stopping.Load() {
-		return errors.New("this node is stopping")
-	}
-	missing := 0
-	for shard := range l.Shards {
-		if c.host.Leader(uint16(shard)) == 0 && !within(&c.leaders[shard].seen, hintLife) {
-			missing++
-		}
-	}
-	if missing > 0 {
-		return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
-	}
-	return nil
 }
 
 func (c *Cluster) usable() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 const (
@@ -26,6 +27,8 @@ type hello struct {
 	Version uint64
 	Apps    []string
 	Running bool // past the checks of Start
+	// Run is the sender's own, and Yours, in an answer, the highest that it knows of the caller.
+	Run, Yours replica.Incarnation
 	// Layout comes in an answer to a node that lacks it.
 	Layout *layout `cbor:",omitempty"`
 
@@ -36,7 +39,7 @@ type hello struct {
 }
 
 func (c *Cluster) hello() hello {
-	h := hello{Format: format, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.cfg.Apps}
+	h := hello{Format: format, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.cfg.Apps, Run: c.host.Incarnation(uint64(c.id))}
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
@@ -49,6 +52,9 @@ func (c *Cluster) serveHello(_ context.Context, from peer.Header, caller hello) 
 	c.noteClaim(from)
 	c.notePeer(caller)
 	h := c.hello()
+	if caller.ID != c.id {
+		h.Yours = c.host.Incarnation(uint64(caller.ID))
+	}
 	if h.Cluster != "" && (caller.Cluster == "" || caller.Cluster == h.Cluster && caller.Version < h.Version) {
 		h.Layout = c.view.Load().layout
 	}
@@ -85,13 +91,12 @@ func (c *Cluster) notePeer(h hello) {
 	if v == nil || h.Cluster != v.Cluster || !h.Running {
 		return
 	}
-	if h.ID == c.id {
-		// Each may lack what the other has acknowledged, so both stop. A restart puts that right.
-		if h.Boot != c.boot && c.running() {
-			why := fmt.Errorf("the node at %s runs on a copy of %s, or this one on a copy of its directory: start only one of them again", h.Addr, c.cfg.Dir)
-			time.AfterFunc(helloTimeout, func() { c.fail(why) }) // not at once: the other learns of it from the answer
-		}
-		return
+	c.host.Pin(uint64(c.id), h.Yours)
+	if h.ID == c.id && c.running() {
+		c.host.Pin(uint64(c.id), h.Run)
+	}
+	if h.ID == c.id || h.Run.Before(c.host.Incarnation(uint64(h.ID))) {
+		return // A run that is shut out must not draw its successor's traffic.
 	}
 	if m := v.member(h.ID); m != nil && m.Addr == h.Addr {
 		c.moved.Delete(h.ID)

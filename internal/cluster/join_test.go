@@ -193,7 +193,7 @@ func TestANodeMovesToAnotherAddress(t *testing.T) {
 	s.requireAll(1, 3)
 }
 
-func TestANodeThatMeetsItsRunningCopyStops(t *testing.T) {
+func TestANodeWhoseCopyHasTakenItsPlaceStops(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, clustertest.Options{Nodes: 3})
 	s.write(0, 10)
@@ -205,9 +205,12 @@ func TestANodeThatMeetsItsRunningCopyStops(t *testing.T) {
 	s.write(0, 10)
 
 	s.Heal()
-	s.Await("both to stop", func(cluster.Status) bool { return original.Err() != nil && copied.Err() != nil })
+	s.Await("the original to stop", func(cluster.Status) bool { return original.Err() != nil })
 	require.ErrorContains(t, original.Err(), "runs on a copy of")
 	original.Kill()
+	s.write(3, 10)
+	s.requireAll(0, 3)
+	require.NoError(t, copied.Err())
 	copied.Kill()
 	original.Start()
 	s.AwaitBalance()

@@ -62,6 +62,9 @@ type Config struct {
 	// OnWrite is told of each batch that has changed or deleted a shard's keys, just after its commit.
 	// It is not told of the snapshot that fills a shard after a batch has deleted them all.
 	OnWrite func(group uint16, batch []byte)
+	// OnOutdated is called, in a goroutine of its own, if another run of this node has taken its
+	// place. The Host has then stopped talking to its peers, and should be closed.
+	OnOutdated func()
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -113,6 +116,9 @@ type Status struct {
 	Applied  uint64   `json:"applied"`
 	// Ready is set once View answers.
 	Ready bool `json:"ready"`
+	// Trusted is set once the replica has caught up since the node started, and would vote for any
+	// voter that Raft allows to lead. Until then the group cannot spare another voter.
+	Trusted bool `json:"trusted"`
 	// Installing is set while the replica lacks its data and waits for, or receives, a snapshot.
 	Installing bool `json:"installing,omitempty"`
 	// WaitingFor lists the nodes that a restarted replica has yet to hear from before it may vote.

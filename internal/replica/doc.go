@@ -21,7 +21,8 @@
 // # Old disks
 //
 // Raft assumes that a node remembers what it acknowledged. A disk restored from a copy does not, and
-// looks like any other restart. So every replica starts in doubt (doubt.go).
+// looks like any other restart. So every replica starts in doubt (doubt.go). If the copy runs beside
+// its original, the peers listen to only one of the two (incarnation.go).
 //
 // # Replicas without data
 //

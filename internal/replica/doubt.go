@@ -20,7 +20,8 @@ const witnessTicks = 50
 // all, since even an answer to a heartbeat could prop up a deposed leader, until
 //
 //   - every other voter has told it its term and the end of its log, or
-//   - a leader has told it so, after confirming its lead with a quorum that left this replica out.
+//   - a leader has told it so, after confirming its lead with a quorum that left this replica out,
+//     and so many voters have answered that every quorum has one of them (see roster).
 //
 // From then on it does not vote in any term that it was told of, and neither votes for nor becomes a
 // candidate whose log ends before the furthest that it was told of.
@@ -29,8 +30,10 @@ const witnessTicks = 50
 // Every change of voters is joint, so some old voter always knows of the new ones.
 type doubt struct {
 	hearing   bool
-	nonce     uint64 // answers to questions asked before the restart are worthless
-	replay    uint64 // the stored commit index; the members are not known until it is reached
+	over      bool        // it has caught up with all that it was told of
+	run       Incarnation // of this node, as the questions named it
+	nonce     uint64      // answers to questions asked before the restart are worthless
+	replay    uint64      // the stored commit index; the members are not known until it is reached
 	witnesses []uint64
 	contacts  []uint64 // nodes that have written to the replica
 	standings map[uint64]standing
@@ -48,10 +51,11 @@ type standing struct {
 	Last    raftlog.Position
 	Members members
 	Vouched bool // it leads, as a quorum confirmed after the question arrived
+	Run     Incarnation
 }
 
-func (d *doubt) begin(commit uint64) {
-	*d = doubt{hearing: true, nonce: rand.Uint64(), replay: commit, standings: map[uint64]standing{}}
+func (d *doubt) begin(commit uint64, run Incarnation) {
+	*d = doubt{hearing: true, run: run, witnesses: d.witnesses, nonce: rand.Uint64(), replay: commit, standings: map[uint64]standing{}}
 }
 
 func (d *doubt) mayVoteFor(m *pb.Message) bool {
@@ -78,14 +82,19 @@ func (g *group) excused(node uint64) bool {
 	return g.host.trusted.Load() && g.host.peer(node).silence() >= silentTicks
 }
 
-// toHear lists the nodes whose standing matters, and reports whether any voters are known at all.
-func (g *group) toHear() (nodes []uint64, known bool) {
+func (g *group) latestMembers() members {
 	latest := g.members
 	for _, s := range g.doubt.standings {
 		if s.Members.Since > latest.Since {
 			latest = s.Members
 		}
 	}
+	return latest
+}
+
+// toHear lists the nodes whose standing matters, and reports whether any voters are known at all.
+func (g *group) toHear() (nodes []uint64, known bool) {
+	latest := g.latestMembers()
 	nodes = latest.allVoters()
 	for _, node := range g.doubt.witnesses {
 		if node != g.host.id && g.host.peer(node).silence() < witnessTicks {
@@ -98,10 +107,22 @@ func (g *group) toHear() (nodes []uint64, known bool) {
 // unheard lists the nodes that the replica still waits for.
 func (g *group) unheard() (nodes []uint64, known bool) {
 	nodes, known = g.toHear()
-	return slices.DeleteFunc(nodes, func(node uint64) bool {
-		_, heard := g.doubt.standings[node]
-		return heard
-	}), known
+	return slices.DeleteFunc(nodes, g.heard), known
+}
+
+// heard reports whether a node has answered. An answer is void once another run has taken its place.
+func (g *group) heard(node uint64) bool {
+	s, ok := g.doubt.standings[node]
+	return ok && s.Run.Boot == g.host.Incarnation(node).Boot
+}
+
+func (g *group) vouchedFor() bool {
+	for node, s := range g.doubt.standings {
+		if s.Vouched && g.heard(node) {
+			return !g.latestMembers().quorum(func(node uint64) bool { return !g.heard(node) })
+		}
+	}
+	return false
 }
 
 // meet asks a node that wrote to the replica: it may be a leader that the disk has never heard of.
@@ -112,7 +133,7 @@ func (g *group) meet(node uint64) {
 	}
 }
 
-// ask asks all who matter, again. A later answer replaces an earlier one: a log's uncommitted end may
+// ask asks all who matter, again. A later answer may lower an earlier one: a log's uncommitted end may
 // since have been lost, and then no candidate could ever reach it.
 func (g *group) ask() {
 	nodes, _ := g.toHear()
@@ -129,23 +150,19 @@ func (g *group) standing() standing {
 	return standing{Term: g.hard.Term, Last: g.last, Members: g.members}
 }
 
-func tell(question *pb.Message, s standing) *pb.Message {
-	return &pb.Message{Type: msgTell.Enum(), To: question.From, Index: question.Index, Context: encode(s)}
-}
-
 // answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
 // that restart together would wait for each other.
 func (g *group) answer(question *pb.Message) {
 	if !g.replayed() {
 		return
 	}
-	g.send(tell(question, g.standing()))
+	g.host.tell(g.id, question, g.standing())
 	if lead := g.lead; lead != nil {
 		g.afterBarrier(question.GetFrom(), func() {
 			if g.lead == lead {
 				s := g.standing()
 				s.Vouched = true
-				g.send(tell(question, s))
+				g.host.tell(g.id, question, s)
 			}
 		})
 	}
@@ -153,15 +170,20 @@ func (g *group) answer(question *pb.Message) {
 
 func (g *group) told(m *pb.Message) {
 	var s standing
-	if m.GetIndex() != g.doubt.nonce || cbor.Unmarshal(m.Context, &s) != nil {
+	if g.doubt.over || m.GetIndex() != g.doubt.nonce || cbor.Unmarshal(m.Context, &s) != nil {
 		return
 	}
 	before, _ := g.toHear()
+	if first := g.doubt.standings[m.GetFrom()]; first.Run == s.Run && (first.Vouched || !s.Vouched) {
+		if s.Vouched = first.Vouched; first.Last.Before(s.Last) {
+			s.Last = first.Last // What it has gained since is nothing that this replica forgot.
+		}
+	}
 	g.doubt.standings[m.GetFrom()] = s
 	g.stale = true
 	if !g.doubt.hearing {
 		g.setFloor()
-	} else if s.Vouched {
+	} else if g.vouchedFor() {
 		g.endHearing()
 	} else if after, _ := g.toHear(); !slices.Equal(before, after) {
 		g.ask()
@@ -172,6 +194,10 @@ func (g *group) resolveDoubt() {
 	if !g.doubt.hearing || !g.replayed() {
 		return
 	}
+	if run := g.host.Incarnation(g.host.id); run != g.doubt.run {
+		g.doubt.begin(g.doubt.replay, run)
+		g.ask()
+	}
 	if nodes, known := g.unheard(); known && len(nodes) == 0 {
 		g.endHearing()
 	}
@@ -179,6 +205,9 @@ func (g *group) resolveDoubt() {
 
 func (g *group) endHearing() {
 	d := &g.doubt
+	if !g.host.settleAs(d.run) {
+		return
+	}
 	d.hearing, d.term, g.stale = false, g.hard.Term, true
 	for _, s := range d.standings {
 		d.term = max(d.term, s.Term)
@@ -190,6 +219,13 @@ func (g *group) endHearing() {
 	}
 	g.publishHardState()
 	g.scheduleCampaign(0)
+}
+
+// endDoubt notes that the replica's own log has reached the floor, which Raft then enforces by itself.
+func (g *group) endDoubt() {
+	if d := &g.doubt; !d.over && !d.hearing && g.ready && !g.last.Before(d.floor) {
+		d.over, g.stale = true, true
+	}
 }
 
 func (g *group) setFloor() {

@@ -28,6 +28,8 @@ type timers struct {
 	campaignAt int64
 	campaigns  int    // since there last was a leader
 	favourite  uint64 // campaigns first, until the group has had a leader
+
+	pinsAtStart *pins // when the role or the term last changed
 }
 
 func (g *group) leading() bool { return g.role == raft.StateLeader }
@@ -139,7 +141,7 @@ func (g *group) forgetLeader() {
 
 func (g *group) leaderChanged() {
 	g.touch()
-	g.stale = true
+	g.stale, g.pinsAtStart = true, g.host.roster.current.Load()
 	if g.lead != nil && (!g.leading() || g.lead.term != g.hard.Term) {
 		g.endLead()
 	}

@@ -290,6 +290,34 @@ var faults = []struct {
 		time.Sleep(40 * testTick)
 		tr.settle()
 	}},
+	{"a copy runs beside its original", func(tr *trial) {
+		tr.settle()
+		group := tr.group()
+		leader, _ := tr.leader(group)
+		voters := tr.voters(leader.status(group))
+		original := voters[tr.rng.IntN(len(voters))]
+		copied := tr.addOn(original.disk(killed), "/node")
+		tr.isolate(original)
+		tr.boot(copied)
+		tr.dwell()
+		// Each gets half of the other voters, and so a quorum.
+		rest := others(voters, original)
+		left, right := append([]*machine{original}, rest[:len(rest)/2]...), append(rest[len(rest)/2:], copied)
+		tr.heal()
+		for _, m := range left {
+			tr.sever(m, right...)
+		}
+		for _, m := range right {
+			tr.sever(m, left...)
+		}
+		time.Sleep(60 * testTick)
+		crash(killed, original, copied)
+		tr.mu.Lock()
+		tr.machines = tr.machines[:len(tr.machines)-1]
+		tr.mu.Unlock()
+		tr.boot(original)
+		tr.settle()
+	}},
 	{"empty disk", func(tr *trial) {
 		tr.settle()
 		m := tr.pick()

@@ -103,7 +103,7 @@ func newGroup(h *Host, id uint16) (*group, error) {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(h.ctx)
-	g.doubt.begin(g.hard.Commit)
+	g.doubt.begin(g.hard.Commit, h.Incarnation(h.id))
 	g.publish()
 	return g, nil
 }
@@ -303,6 +303,7 @@ func (g *group) settle() {
 	g.beginRound()
 	g.advance()
 	g.finishRounds()
+	g.endDoubt()
 	waiting := g.waits[:0]
 	for _, done := range g.waits {
 		if !done() {

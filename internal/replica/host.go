@@ -50,6 +50,7 @@ type Host struct {
 	changes sync.Map // uint16 to *broadcast
 
 	probed    broadcast // fires when a probe is answered, and at every tick
+	roster    roster
 	gauges    gauges
 	snapshots snapshots
 
@@ -99,6 +100,9 @@ func (h *Host) load() error {
 		return err
 	}
 	h.id, h.cluster = id.Node, id.Cluster
+	if err := h.loadRoster(); err != nil {
+		return err
+	}
 	h.log, err = raftlog.Open(raftlog.Options{
 		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), MaxEntries: maxLogEntries, Pause: h.pause(),
 	})
@@ -121,6 +125,7 @@ func (h *Host) load() error {
 // so old that it believes it is alone.
 func (h *Host) Start(witnesses ...uint64) {
 	if h.startGroups(witnesses) {
+		h.spawn(h.saveRoster)
 		h.spawn(func() { h.every(1, h.tick) })
 		h.spawn(func() { h.every(1, h.ping) })
 		h.spawn(func() { h.every(1, h.checkHealth) })

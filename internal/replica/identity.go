@@ -42,7 +42,7 @@ func loadIdentity(cfg Config) (id identity, unclaimed bool, err error) {
 	case errors.Is(err, fs.ErrNotExist):
 		// Ids stay below 2^53, so that any JSON reader keeps them exact.
 		id = identity{Format: formatVersion, Node: 1 + rand.Uint64N(1<<53-1)}
-		err = writeIdentity(cfg, id)
+		err = writeJSON(cfg, identityFile, id)
 	case err != nil:
 	case id.Format != formatVersion:
 		err = fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
@@ -64,29 +64,37 @@ func (h *Host) claimStore() error {
 }
 
 func readIdentity(cfg Config) (id identity, err error) {
-	name := cfg.FS.PathJoin(cfg.Dir, identityFile)
-	f, err := cfg.FS.Open(name)
+	if err = readJSON(cfg, identityFile, &id); err == nil && id.Node == 0 {
+		err = damaged(cfg, identityFile)
+	}
+	return id, err
+}
+
+func damaged(cfg Config, file string) error {
+	return fmt.Errorf("%s is damaged; %s", cfg.FS.PathJoin(cfg.Dir, file), startAfresh)
+}
+
+func readJSON(cfg Config, file string, v any) error {
+	f, err := cfg.FS.Open(cfg.FS.PathJoin(cfg.Dir, file))
 	if err != nil {
-		return id, err
+		return err
 	}
 	defer f.Close()
 	b, err := io.ReadAll(f)
-	if err != nil {
-		return id, err
+	if err == nil && json.Unmarshal(b, v) != nil {
+		return damaged(cfg, file)
 	}
-	if json.Unmarshal(b, &id) != nil || id.Node == 0 {
-		return id, fmt.Errorf("%s is damaged; %s", name, startAfresh)
-	}
-	return id, nil
+	return err
 }
 
-func writeIdentity(cfg Config, id identity) error {
-	name := cfg.FS.PathJoin(cfg.Dir, identityFile)
+// writeJSON replaces a file atomically and durably.
+func writeJSON(cfg Config, file string, v any) error {
+	name := cfg.FS.PathJoin(cfg.Dir, file)
 	f, err := cfg.FS.Create(name+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(f).Encode(id), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(f).Encode(v), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := cfg.FS.Rename(name+".new", name); err != nil {
@@ -138,7 +146,7 @@ func (h *Host) BindCluster(id string) error {
 	if h.cluster != "" {
 		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, or %s", h.cfg.Dir, h.cluster, id, startAfresh)
 	}
-	if err := writeIdentity(h.cfg, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
+	if err := writeJSON(h.cfg, identityFile, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
 		return err
 	}
 	h.cluster = id

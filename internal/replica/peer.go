@@ -31,6 +31,7 @@ type peer struct {
 	boot    atomic.Uint64 // 0 until it is heard
 	deaf    atomic.Int64  // how many ticks it had not heard us for, when it last spoke
 	flags   atomic.Uint64
+	digest  atomic.Uint64 // of its pins
 
 	lanes  [NumLanes]outbox
 	probes probes
@@ -134,8 +135,10 @@ func (p *peer) run(lane Lane) {
 		} else if len(messages) == 0 {
 			continue
 		}
-		e := envelope{to: p.id, lane: lane, boot: h.boot, silence: uint64(max(0, h.now()-p.heardAt.Load())), flags: h.flags.Load()}
-		batch := encodeBatch(e, messages)
+		batch := encodeBatch(p.envelope(lane), messages)
+		if h.roster.outdated.Load() {
+			return
+		}
 		clear(messages)
 		switch err := h.cfg.Transport.Send(h.ctx, p.id, lane, batch); {
 		case err != nil:
@@ -150,6 +153,19 @@ func (p *peer) run(lane Lane) {
 	}
 }
 
+func (p *peer) envelope(lane Lane) envelope {
+	h := p.host
+	pins := h.roster.current.Load()
+	e := envelope{
+		to: p.id, lane: lane, boot: h.boot, silence: uint64(max(0, h.now()-p.heardAt.Load())), flags: h.flags.Load(),
+		rank: pins.of[h.id].Rank, yours: pins.of[p.id], digest: pins.digest,
+	}
+	if p.digest.Load() != pins.digest {
+		e.pins = pins.encoded
+	}
+	return e
+}
+
 // Receive takes a batch that a peer sent, and keeps it. It never blocks.
 func (h *Host) Receive(from uint64, batch []byte) error {
 	e, messages, err := decodeBatch(from, batch)
@@ -160,7 +176,15 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 	if e.to != h.id || from == h.id || !h.running() {
 		return nil
 	}
+	h.learn(from, e)
+	h.roster.mu.RLock()
+	defer h.roster.mu.RUnlock()
 	p := h.peer(from)
+	if h.roster.outdated.Load() || h.Incarnation(from) != (Incarnation{e.rank, e.boot}) {
+		p.lanes[LaneControl].wake.Raise() // A ping tells the sender which of its runs is pinned.
+		return nil
+	}
+	p.digest.Store(e.digest)
 	p.heardAt.Store(h.now())
 	if e.lane == LaneControl {
 		p.deaf.Store(int64(e.silence))

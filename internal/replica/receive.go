@@ -63,7 +63,12 @@ func (g *group) receive(m *pb.Message) {
 		return
 	case pb.MsgAppResp:
 		g.touch()
-	case pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgVoteResp:
+		// With five voters, a run may be shut out by others while its vote for this candidate stands.
+		if g.pinsAtStart != g.host.roster.current.Load() && len(g.members.allVoters()) > 3 {
+			return
+		}
+	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 	default:
 		return
 	}

@@ -19,6 +19,11 @@ type envelope struct {
 	boot    uint64 // differs each time the sender starts
 	silence uint64 // ticks since the sender heard the receiver
 	flags   uint64
+
+	rank   uint64      // with boot, the sender's incarnation
+	yours  Incarnation // the receiver's, as the sender has pinned it
+	digest uint64      // of all the sender's pins
+	pins   []byte      // those pins, unless the receiver last had the same digest
 }
 
 // A node's flags.
@@ -68,11 +73,12 @@ func appendCounted(b, data []byte) []byte {
 }
 
 func encodeBatch(e envelope, messages []message) []byte {
-	size := 64
+	size := 128 + len(e.pins)
 	for _, m := range messages {
 		size += m.size()
 	}
 	b := appendVarints(make([]byte, 0, size), wireVersion, e.to, uint64(e.lane), e.boot, e.silence, e.flags)
+	b = appendCounted(appendVarints(b, e.rank, e.yours.Rank, e.yours.Boot, e.digest), e.pins)
 	for _, m := range messages {
 		var reject uint64
 		if m.GetReject() {
@@ -127,6 +133,7 @@ func decodeBatch(from uint64, b []byte) (e envelope, messages []message, err err
 		return e, nil, fmt.Errorf("replica: node %d speaks version %d, and this node version %d", from, version, wireVersion)
 	}
 	e = envelope{to: r.varint(), lane: Lane(r.varint()), boot: r.varint(), silence: r.varint(), flags: r.varint()}
+	e.rank, e.yours, e.digest, e.pins = r.varint(), Incarnation{r.varint(), r.varint()}, r.varint(), r.counted()
 	for len(r.rest) > 0 {
 		messages = append(messages, message{uint16(r.varint()), r.message(from, e.to)})
 	}

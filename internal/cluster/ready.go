@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const trustPoll = 20 * time.Millisecond
+
+// Ready returns nil if this node knows a leader for every shard, and each replica that it started
+// with has caught up and votes again, so that another node may be stopped. Otherwise it says what is
+// missing. It overlooks a failover of the usual length, as calls do, and replicas that arrive later.
+func (c *Cluster) Ready() error {
+	if err := c.usable(); err != nil {
+		return err
+	}
+	l := c.view.Load()
+	if l.Restoring {
+		return errRestoring
+	} else if c.stopping.Load() {
+		return errors.New("this node is stopping")
+	}
+	if slots := *c.untrusted.Load(); len(slots) > 0 {
+		var awaited []string
+		for _, slot := range slots {
+			s, _ := c.host.Status(l.group(slot))
+			awaited = append(awaited, l.names(nodeIDs(s.WaitingFor)...)...)
+		}
+		if slices.Sort(awaited); len(awaited) > 0 {
+			return fmt.Errorf("%d of this node's replicas do not vote until they hear from %s", len(slots), strings.Join(slices.Compact(awaited), ", "))
+		}
+		return fmt.Errorf("%d of this node's replicas are still catching up", len(slots))
+	}
+	missing := 0
+	for shard := range l.Shards {
+		if c.host.Leader(uint16(shard)) == 0 && !within(&c.leaders[shard].seen, hintLife) {
+			missing++
+		}
+	}
+	if missing > 0 {
+		return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
+	}
+	return nil
+}
+
+// startedWith lists the slots whose groups may count on this node.
+func (c *Cluster) startedWith() (slots []int) {
+	for slot, held := range c.view.Load().held {
+		if _, here := c.host.Status(c.view.Load().group(slot)); held || here {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// awaitTrust strikes each slot off c.untrusted once its replica is trusted, or has moved away.
+func (c *Cluster) awaitTrust() {
+	for slots := *c.untrusted.Load(); len(slots) > 0 && syncx.Sleep(c.ctx, trustPoll); {
+		v := c.view.Load()
+		slots = slices.DeleteFunc(slices.Clone(slots), func(slot int) bool {
+			s, here := c.host.Status(v.group(slot))
+			return s.Trusted || !here && !v.held[slot]
+		})
+		c.untrusted.Store(new(slots))
+	}
+}
