@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
@@ -24,6 +25,9 @@ import (
 
 // DefaultListen is where a node serves HTTP unless told otherwise.
 const DefaultListen = "127.0.0.1:2480"
+
+// ErrRemoved is what [Start] and [Engine.Err] return once an operator has removed the node from its cluster.
+var ErrRemoved = cluster.ErrRemoved
 
 // Config describes one node. Dir, Relays and PLC are required. The nodes of a
 // cluster should agree on everything but their own directory, addresses and cache.
@@ -197,7 +201,8 @@ func (e *Engine) Addr() string { return e.addr }
 // cluster, from any node.
 func (e *Engine) Reader(app string) *Reader { return e.node.Reader(app) }
 
-// Ready returns why the node cannot answer reads, or nil.
+// Ready returns nil once the node can answer reads, and the replicas that it started
+// with have caught up. Otherwise it says what is missing.
 func (e *Engine) Ready() error { return e.node.Ready() }
 
 // Shards returns the cluster's shard count.

@@ -59,16 +59,25 @@ func (c *runCmd) Run(ctx context.Context, p *Program, parsed *kong.Context, logs
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // It was told to stop before it had started.
 		}
-		return err
+		return unlessRemoved(err, cfg.Logger)
 	}
 	cfg.Logger.Info("running", "status_page", "http://"+engine.Addr()+"/status/", "data", cfg.Dir)
 	select {
 	case <-ctx.Done():
 		cfg.Logger.Info("stopping")
 	case <-engine.Done():
-		err = engine.Err()
+		err = unlessRemoved(engine.Err(), cfg.Logger)
 	}
 	return errors.Join(err, engine.Close())
+}
+
+// unlessRemoved makes a removal a success, or a service manager would start the node again for ever.
+func unlessRemoved(err error, logger *slog.Logger) error {
+	if !errors.Is(err, atmirror.ErrRemoved) {
+		return err
+	}
+	logger.Warn(atmirror.ErrRemoved.Error())
+	return nil
 }
 
 // plain returns the settings that need no checking here.

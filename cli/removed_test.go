@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+)
+
+func TestARemovedNodeEndsWithoutAnError(t *testing.T) {
+	const anyPort, secret = "127.0.0.1:0", "a secret for tests only"
+	cfg := atmirror.Config{Dir: t.TempDir(), Shards: 1}
+	m := mirrortest.Start(t, mirrortest.Small(3, 0), cfg)
+	require.NoError(t, m.Close())
+	cfg.Relays, cfg.PLC, cfg.Logger = []string{m.Net.RelayURL()}, m.Net.DirectoryURL(), slog.New(slog.DiscardHandler)
+	cfg.Listen, cfg.PeerListen, cfg.Secret = anyPort, anyPort, secret
+	first, err := atmirror.Start(t.Context(), cfg)
+	require.NoError(t, err)
+	defer first.Close()
+	t.Setenv("ATMIRROR_NODE", first.Addr())
+
+	var status struct {
+		Node     string
+		Balanced bool
+		Nodes    []struct{ Name string }
+	}
+	await := func(nodes int) {
+		mirrortest.Eventually(t, func(c *assert.CollectT) {
+			require.NoError(c, json.Unmarshal([]byte(must(c, "cluster", "status", "--json")), &status))
+			require.True(c, status.Balanced)
+			require.Len(c, status.Nodes, nodes)
+		})
+	}
+	await(1)
+	args := []string{
+		"run", "--data", t.TempDir(), "--relay", cfg.Relays[0], "--plc", cfg.PLC,
+		"--listen", anyPort, "--peer-listen", anyPort, "--secret", secret, "--join", status.Node,
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- Program{}.Run(t.Context(), args, io.Discard, io.Discard) }()
+	await(2)
+	for _, n := range status.Nodes {
+		if n.Name != status.Node {
+			must(t, "cluster", "remove", n.Name)
+		}
+	}
+	require.NoError(t, <-ended)
+
+	var log bytes.Buffer
+	require.NoError(t, Program{}.Run(t.Context(), args, io.Discard, &log))
+	require.Contains(t, log.String(), "was removed from its cluster")
+}
