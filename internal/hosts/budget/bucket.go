@@ -6,12 +6,9 @@ const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 30 * time.Second
 
-	// A slow reply may mean that its request arrived late, so the next window
-	// is put off by up to this much. A 429 just as a window was thought to open
-	// doubles it, and it wears off again.
-	firstJitter = 30 * time.Millisecond
-	maxJitter   = time.Second
-	// It is also put off by a 150th of its length, up to this much, for clock
+	// A probe for the end of a guessed window goes this much after it.
+	probeJitter = 30 * time.Millisecond
+	// A window is put off by a 150th of its length, up to this much, for clock
 	// drift and for delays that no reply shows.
 	maxMargin = 250 * time.Millisecond
 )
@@ -22,9 +19,8 @@ type bucket struct {
 	ledger ledger
 	pace   pace
 
-	heard  bool // a reply has come since this owner took over
+	heard  bool // a reply has come to one of this owner's requests
 	paused Time // until
-	jitter time.Duration
 	shut   *shutdown
 }
 
@@ -40,7 +36,7 @@ type shutdown struct {
 }
 
 func newBucket() bucket {
-	return bucket{pace: pace{rate: firstRate, tokens: 1, plateau: plateauTime, measuring: true}, jitter: firstJitter}
+	return bucket{pace: pace{rate: firstRate, tokens: 1, plateau: plateauTime, measuring: true}}
 }
 
 // probing says that only one request at a time may go.
@@ -72,18 +68,11 @@ func (b *bucket) rate() (r float64) {
 	return r
 }
 
-// answered takes in a reply. Its request was slower than the fastest by late,
-// and than is usual by stalled. Some kinds of request are always slow, so only
-// the second is believed in full.
-func (b *bucket) answered(now Time, r Report, granted Time, late, stalled time.Duration) {
-	if late = max(min(late, b.jitter), min(stalled, maxJitter)); !b.heard {
-		late = r.Took // There is nothing to compare it with.
-	}
-	b.heard = true
+// answered takes in a reply. Its request may have been held up on the way by as much as late.
+func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) {
 	replied := now - r.Age
 	counted := replied - r.Took + late + min(r.Window/150, maxMargin)
 	explained := r.Limit > 0 && r.Remaining == 0
-	early := r.Limit == b.ledger.limit && granted >= b.paused && granted-b.ledger.start < maxJitter
 	switch {
 	case r.Limit > 0:
 		b.ledger.observe(now, r.Headers, granted, counted, replied)
@@ -100,16 +89,12 @@ func (b *bucket) answered(now Time, r Report, granted Time, late, stalled time.D
 	}
 	switch {
 	case r.Outcome == Refused && explained:
-		if early {
-			b.jitter = min(2*b.jitter, maxJitter)
-		}
 		b.paused = max(b.paused, replied+firstBackoff)
 	case r.Outcome == Refused:
 		if b.refused(now, granted); b.shut != nil {
 			b.shut.closed = max(b.shut.closed, replied+r.RetryAfter)
 		}
 	case r.Outcome != Unavailable:
-		b.jitter = max(b.jitter-b.jitter/4096, firstJitter)
 		b.succeeded(now, r, granted)
 	}
 }
@@ -155,7 +140,7 @@ func (b *bucket) nextProbe(now Time) Time {
 		latest := now + min(max(3*shut, 3*firstBackoff), 2*maxBackoff)
 		for _, w := range usualWindows {
 			w *= time.Second
-			if at := s.pace.cycleStart + w + min(w/100, maxMargin) + firstJitter; at > now {
+			if at := s.pace.cycleStart + w + min(w/100, maxMargin) + probeJitter; at > now {
 				s.guessed = at <= latest
 				return min(at, latest)
 			}

@@ -9,7 +9,8 @@
 // The ledger follows the host's own count. Its credit is the least Remaining
 // seen in this window, less the permits not yet reported, which is safe in
 // whatever order requests arrive. The window is over one window's length after
-// its first request was sent. Half of the allowance for the time left is held
+// its first request was sent, plus whatever that request took beyond the
+// fastest, since it may have arrived that much later. Half of the allowance for the time left is held
 // back for repairs, and released as the time runs out.
 //
 // The pace covers limits that nobody states. It doubles until a refusal, falls
@@ -72,6 +73,8 @@ type Report struct {
 const (
 	// An unreported permit is charged as spent after this long.
 	permitLife = 3 * time.Second
+	// The fastest of fewer replies than this may have been held up too.
+	enoughTimed = 16
 	// How soon to ask again when only a report can change the answer.
 	awaitReport = 20 * time.Millisecond
 
@@ -96,6 +99,7 @@ type Host struct {
 	buckets [NumRoutes]bucket
 	routes  [NumRoutes]route
 	apart   proof
+	first   Ticket // those up to this one are another owner's
 	ticket  Ticket
 
 	failures     int
@@ -110,10 +114,23 @@ type route struct {
 	batches     []batch // oldest first
 	outstanding int
 	fastest     time.Duration
-	usual       time.Duration // a mean that no run of slow replies moves much
+	timed       int // successes that fastest is drawn from
 
-	last   Headers // of the latest success
-	lastAt Time
+	last                Headers // of the latest success
+	lastGranted, lastAt Time
+}
+
+// lateness takes in a reply, and bounds how long its request was held up on the way.
+func (rt *route) lateness(r Report) time.Duration {
+	if r.Outcome == Succeeded {
+		// The floor creeps up so that it follows a path that has got longer.
+		rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
+		rt.timed++
+	}
+	if rt.timed < enoughTimed {
+		return r.Took
+	}
+	return max(0, r.Took-rt.fastest)
 }
 
 type batch struct {
@@ -126,7 +143,7 @@ type batch struct {
 // count up from first. An essential host, one that everything waits for, is
 // probed every two seconds while it is down.
 func New(first Ticket, essential bool) *Host {
-	h := &Host{ticket: first, maxDownPause: maxDownPause}
+	h := &Host{first: first, ticket: first, maxDownPause: maxDownPause}
 	if essential {
 		h.maxDownPause = 2 * time.Second
 	}
@@ -193,7 +210,7 @@ func (h *Host) expire(now Time) {
 // owner granted.
 func (h *Host) Observe(now Time, r Report) {
 	rt := &h.routes[r.Route]
-	granted := now - r.Age - r.Took
+	granted := now - max(r.Age+r.Took, permitLife) // unless it is open; the report itself may have been held up
 	i, open := slices.BinarySearchFunc(rt.batches, r.Ticket, func(b batch, t Ticket) int { return cmp.Compare(b.ticket, t) })
 	if open = open && rt.batches[i].n > 0; open {
 		granted = rt.batches[i].granted
@@ -217,13 +234,8 @@ func (h *Host) Observe(now Time, r Report) {
 			b.ledger.uncounted(1, granted)
 		}
 	default:
-		usual := cmp.Or(rt.usual, r.Took)
-		// The floor creeps up so that it follows a path that has got longer.
-		if r.Outcome == Succeeded {
-			rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
-			rt.usual = usual + (min(r.Took, 2*usual+time.Millisecond)-usual)/64
-		}
-		b.answered(now, r, granted, max(0, r.Took-rt.fastest), r.Took-usual*5/4)
+		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
+		b.answered(now, r, granted, rt.lateness(r))
 	}
 	switch r.Outcome {
 	case Abandoned:
@@ -255,12 +267,12 @@ func (h *Host) compareRoutes(now Time, r Report, granted Time) {
 	}
 	this, other := &h.routes[r.Route], &h.routes[Repo-r.Route]
 	previous, previousAt := other.last, other.lastAt
-	this.last, this.lastAt = r.Headers, now
+	this.last, this.lastGranted, this.lastAt = r.Headers, granted, now
 	if previousAt == 0 {
 		return
 	}
 	ordered := granted >= previousAt
-	stillOpen := now-previousAt < previous.ResetIn-2*time.Second
+	stillOpen := now-other.lastGranted < previous.ResetIn-2*time.Second
 	sameWindow := r.Limit > 0 && r.Reset == previous.Reset
 	alike := r.Limit == previous.Limit && r.Window == previous.Window
 	switch {

@@ -96,6 +96,8 @@ type world struct {
 	slowNo   time.Duration // extra time that a refusal takes
 	thaws    Time          // the host takes in no request before
 	stalled  bool          // the mirror is too busy to ask
+	// hiccups, if set, holds up everything on the way to the host for this long, about once a second.
+	hiccups, hiccupEnd time.Duration
 
 	sent, ok, refused int
 }
@@ -134,7 +136,10 @@ func (w *world) run(d time.Duration) {
 func (w *world) send(route Route, ticket Ticket) {
 	w.sent++
 	sent := w.now
-	w.after(max(time.Millisecond+w.upTo(8*time.Millisecond), w.thaws-w.now), func() {
+	if w.hiccups > 0 && sent > w.hiccupEnd+w.upTo(4*time.Second) {
+		w.hiccupEnd = sent + w.upTo(w.hiccups)
+	}
+	w.after(max(max(0, w.hiccupEnd-sent)+time.Millisecond+w.upTo(8*time.Millisecond), w.thaws-w.now), func() {
 		r := Report{Ticket: ticket, Route: route, Outcome: Failed}
 		if !w.dead {
 			r.Outcome, r.Headers = w.limiters[route].serve(w.now)
@@ -322,6 +327,38 @@ func TestNewOwnersStayUnderTheLimit(t *testing.T) {
 		}
 		assert.Greater(t, float64(served), 0.8*10*w.now.Seconds())
 	}
+}
+
+// A window begins when its first request arrives, which may be long after it was sent.
+func TestARequestThatArrivesLatePutsOffTheNextWindow(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, ms, map[Route]*limiter{Repo: {limit: 60, window: 4 * time.Second}})
+		w.hiccups = 300 * ms
+		w.run(2 * time.Minute)
+		require.Zero(t, w.refused, "seed %d", seed)
+		require.Greater(t, w.ok, 15*120*9/10, "seed %d", seed)
+	}
+}
+
+// A node that was paused or cut off reports on permits of a window, and an owner, long gone.
+func TestAStaleReportProvesNothing(t *testing.T) {
+	const start = time.Hour
+	window := func(reset int64, remaining int) Headers {
+		return Headers{Limit: 60, Remaining: remaining, Window: 10 * time.Second, Reset: reset, ResetIn: 10 * time.Second}
+	}
+	h := New(1000, false)
+	h.Restore(start, Saved{Buckets: [NumRoutes]SavedBucket{{Limit: 60, Window: 10 * time.Second}}})
+	now := h.Ready(start, Repo, false)
+	h.Observe(now, Report{Ticket: 7, Route: General, Outcome: Succeeded, Took: ms, Age: 12 * time.Second, Headers: window(100, 59)})
+	require.Equal(t, now, h.Ready(now, Repo, false))
+	probe := h.Take(now, Repo)
+	now += time.Second
+	require.Greater(t, h.Ready(now, Repo, true), now, "a second request goes before the first has shown what is left")
+
+	h.Observe(now, Report{Ticket: probe, Route: Repo, Outcome: Succeeded, Took: ms, Headers: window(111, 0)})
+	require.Equal(t, General, h.Bucket(Repo), "two windows in turn are taken for two limits")
+	h.Observe(now+ms, Report{Ticket: 8, Route: Repo, Outcome: Succeeded, Took: ms, Headers: window(100, 58)})
+	require.Greater(t, h.Ready(now+ms, Repo, true), now+time.Second, "the spent window is forgotten")
 }
 
 func TestAPauseOutlivesItsOwner(t *testing.T) {
