@@ -142,6 +142,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 		}
 	}
 	p := c.permit
+	p.Page = strings.HasSuffix(u.Path, listReposPath)
 	c.permit, c.sent = nil, time.Now()
 	resp, err = s.client.Do(req, trusted, c.maxBytes)
 	now := time.Now()

@@ -67,6 +67,7 @@ type Report struct {
 	Outcome Outcome
 	Took    time.Duration // from sending the request to the reply's headers
 	Age     time.Duration // from then until this report
+	Page    bool          // of a listing, which is slower than the route's other requests
 	Headers
 }
 
@@ -113,24 +114,33 @@ type Host struct {
 type route struct {
 	batches     []batch // oldest first
 	outstanding int
-	fastest     time.Duration
-	timed       int // successes that fastest is drawn from
+	pages, rest timing
 
 	last                Headers // of the latest success
 	lastGranted, lastAt Time
 }
 
+// timing is how fast one kind of request can be.
+type timing struct {
+	fastest   time.Duration
+	successes int
+}
+
 // lateness takes in a reply, and bounds how long its request was held up on the way.
 func (rt *route) lateness(r Report) time.Duration {
+	t := &rt.rest
+	if r.Page {
+		t = &rt.pages
+	}
 	if r.Outcome == Succeeded {
 		// The floor creeps up so that it follows a path that has got longer.
-		rt.fastest = min(r.Took, cmp.Or(rt.fastest+rt.fastest/4096, r.Took))
-		rt.timed++
+		t.fastest = min(r.Took, cmp.Or(t.fastest+t.fastest/4096, r.Took))
+		t.successes++
 	}
-	if rt.timed < enoughTimed {
+	if t.successes < enoughTimed {
 		return r.Took
 	}
-	return max(0, r.Took-rt.fastest)
+	return max(0, r.Took-t.fastest)
 }
 
 type batch struct {

@@ -140,7 +140,7 @@ func (w *world) send(route Route, ticket Ticket) {
 		w.hiccupEnd = sent + w.upTo(w.hiccups)
 	}
 	w.after(max(max(0, w.hiccupEnd-sent)+time.Millisecond+w.upTo(8*time.Millisecond), w.thaws-w.now), func() {
-		r := Report{Ticket: ticket, Route: route, Outcome: Failed}
+		r := Report{Ticket: ticket, Route: route, Outcome: Failed, Page: w.latency >= pageLatency}
 		if !w.dead {
 			r.Outcome, r.Headers = w.limiters[route].serve(w.now)
 		}
@@ -169,7 +169,10 @@ func (w *world) check(t *testing.T, d time.Duration, rate float64) {
 	assert.Less(t, refused, 0.005)
 }
 
-const ms = time.Millisecond
+const (
+	ms          = time.Millisecond
+	pageLatency = 550 * ms
+)
 
 func TestUsesTheAllowanceWithFewRefusals(t *testing.T) {
 	for _, c := range []struct {
@@ -231,6 +234,15 @@ func TestAFallingLimitLeavesNoLastingCaution(t *testing.T) {
 	l.limit = 20
 	w.run(20 * time.Second)
 	require.Greater(t, w.refused, 20)
+	w.run(560 * time.Second)
+	assert.Greater(t, w.ok, 1120*98/100)
+	assert.Zero(t, w.refused)
+}
+
+func TestSlowPagesAreNotTakenForLateOnes(t *testing.T) {
+	w := newWorld(1, 2*ms, map[Route]*limiter{General: {limit: 20, window: 10 * time.Second}})
+	w.run(20 * time.Second)
+	w.latency = pageLatency
 	w.run(560 * time.Second)
 	assert.Greater(t, w.ok, 1120*98/100)
 	assert.Zero(t, w.refused)

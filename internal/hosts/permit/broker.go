@@ -73,6 +73,8 @@ func (b *Broker) Node() uint64 { return b.node }
 type Permit struct {
 	// Backlog is the least time that the host's first load still needs.
 	Backlog time.Duration
+	// Page is for the holder to set, if the request is for a page of a listing.
+	Page bool
 
 	broker  *Broker
 	key     lineKey
@@ -93,7 +95,7 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	b := p.broker
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.touchLocked(p.key).report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Headers: headers})
+	b.touchLocked(p.key).report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Headers: headers})
 }
 
 // Return gives the permit back unused.
