@@ -95,4 +95,4 @@ Both fell to 0.6-0.7 GB once the load ended. That is one run each, and points at
 
 `small/chaos --nodes 5 --seed 70031` left one shard without a leader for the three minutes that the runner waits. No answer was wrong. Node 1 was wiped 0.3 s after node 0
 had restarted and reported ready. A restarted replica and an empty one are two of three that may not vote, which is the known price of the old-disk rule. What looks wrong is that
-`/readyz` passes once each shard has a known leader, and so perhaps before every local replica is trusted again. That reading comes from the timeline and is not confirmed. Not fixed.
+`/readyz` passes once each shard has a known leader, and so perhaps before every local replica is trusted again. That was later confirmed and fixed: see [old-disks.md](old-disks.md#when-is-a-restart-over).

@@ -34,7 +34,7 @@ These were weighed by their failure cases, and only the last was built.
 - **A cloned directory.** Each process has a random boot id, so a clone sees its own node id with another boot id, and exits. A node's new address is
   believed only once it has passed that check, or the clone's first greeting would redirect the original's traffic.
 
-Still open: a wiped node started with no peer flags at all, and a clone started while its original is out of reach.
+Still open: a wiped node started with no peer flags at all. A clone started while its original is out of reach is in [clones.md](clones.md).
 
 ## Time to form
 

@@ -30,3 +30,21 @@ returns or an operator overrides. I found no way round it without trusting eithe
 bugs were all caught within 16 seeds. The weakest catch is a `Confirm` that asks nobody (3 of 16), because a
 cut-off leader steps down soon after its successor is elected; a named test covers it directly. The fault
 test never failed on the real code, so the planted bugs are the only measure of its strength.
+
+## When is a restart over?
+
+A chaos seed wiped one node 0.3 s after another had restarted and passed `/readyz`, and a shard stayed without a
+leader. It came back as 1 of 114 seeds on an overloaded machine, with the status naming the cause: the restarted node
+"does not vote until it hears from" the wiped id. `/readyz` had passed on the controller's word that every shard had
+a leader, which says nothing of the node's own replicas. It now waits until each replica that the node started with has
+heard its peers, applied what was committed, and has a log as long as any that it was told of. The last part matters:
+a replica that has heard a leader's uncommitted tail refuses the only other candidate if that leader then dies.
+Replicas that arrive later do not count, or a rebalance would take every node out of a load balancer at once.
+
+I looked for a way to let such a shard recover by itself, and built none.
+
+| Idea | Why not |
+|---|---|
+| Excuse a voter whose address an empty disk has taken | If the restarted disk is an old copy and the third voter was behind, acknowledged writes vanish without a word. It is two lost disks of three, but today that stops and asks. An empty directory may also be a volume that failed to mount. |
+| Let the third voter speak for the lost one | It cannot know that it heard the lost one *after* the restarted node's last vote, except through a round that already ends the wait. |
+| On a graceful stop, leave the final term and log position with a peer | A later run can finish hearing without that peer, and the note is then stale with nobody to say so. |
