@@ -111,7 +111,7 @@ func (n *Node) command(env []string) *exec.Cmd {
 	}
 	cmd := exec.Command(args[0], args[1:]...)
 	// The user's own settings could point a node at a real relay or data directory.
-	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "ATMIRROR_") })
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "ATMIRROR_") || strings.HasPrefix(v, "TAP_") })
 	cmd.Env = slices.Concat(cmd.Env, []string{"ATMIRROR_SECRET=" + c.secret}, cfg.Env, env)
 	if cfg.GoMaxProcs > 0 {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(cfg.GoMaxProcs))
