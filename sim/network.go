@@ -291,9 +291,6 @@ func (n *Network) DirectoryURL() string { return n.directory.url }
 // DirectoryRequests returns the directory's log.
 func (n *Network) DirectoryRequests() []Request { return n.directory.gate.requests() }
 
-// RelayRequests returns the log of the first relay.
-func (n *Network) RelayRequests() []Request { return n.relays[0].gate.requests() }
-
 // AllowNet returns the CIDR that covers every host.
 func (n *Network) AllowNet() string {
 	if addr, err := netip.ParseAddr(n.cfg.Address); err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -99,9 +100,7 @@ func (s *session) lock(ctx context.Context) error {
 		if !said {
 			s.Logger.Warn("another sink is writing this feed into this database, so this one stands by", "consumer", s.Feed.Name)
 		}
-		select {
-		case <-time.After(standbyPoll):
-		case <-ctx.Done():
+		if !syncx.Sleep(ctx, standbyPoll) {
 			return ctx.Err()
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -85,9 +86,7 @@ func (s Sink) Run(ctx context.Context) error {
 			wait = firstRetry
 		}
 		s.Logger.Warn("the sink will try again", "in", wait, "err", err)
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if !syncx.Sleep(ctx, wait) {
 			return nil
 		}
 	}

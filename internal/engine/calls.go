@@ -15,6 +15,7 @@ type calls struct {
 	ordering
 	mirrorReads
 	appReads
+	consumerCalls
 	logCalls
 	statusReads
 }
@@ -27,7 +28,7 @@ func (n *Node) register() {
 	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),
-		n.registerAppReads(), n.registerLogCalls(), n.registerStatusReads(),
+		n.registerAppReads(), n.registerConsumerCalls(), n.registerLogCalls(), n.registerStatusReads(),
 	}
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // feeding carries what hosts and the directory say to the repos' shards.
@@ -98,7 +100,7 @@ func (n *Node) followDirectory(l *shard.Leader) {
 		g.Go(func() error { return n.dealExport(ctx, l, pages) })
 		if err := g.Wait(); l.Context().Err() == nil {
 			n.cfg.Logger.Warn("following the directory failed; trying again", "err", err)
-			time.Sleep(time.Second)
+			syncx.Sleep(l.Context(), time.Second)
 		}
 	}
 }
@@ -109,7 +111,7 @@ func (n *Node) dealExport(ctx context.Context, l *shard.Leader, pages chan ident
 		entries := page.Entries
 		for range len(pages) {
 			page = <-pages
-			entries = append(entries[:len(entries):len(entries)], page.Entries...)
+			entries = append(slices.Clip(entries), page.Entries...)
 		}
 		reqs := map[int]exportedRequest{}
 		for _, e := range entries {

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -99,9 +100,7 @@ func (h *history) run(ctx context.Context, node *engine.Node) {
 		all := node.AllStats(sampleCtx)
 		cancel()
 		h.record(time.Now(), all)
-		select {
-		case <-time.After(time.Duration(max(1, len(all)/4)) * time.Second):
-		case <-ctx.Done():
+		if !syncx.Sleep(ctx, time.Duration(max(1, len(all)/4))*time.Second) {
 			return
 		}
 	}
