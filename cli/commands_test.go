@@ -57,6 +57,12 @@ func TestCommands(t *testing.T) {
 	fails(t, "no repo on https://pds.test", "resync", "pds.test")
 	fails(t, "there is no node", "cluster", "drain", "elsewhere:1")
 
+	must(t, "track", alice)
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		_, err := command("repo", alice)
+		assert.ErrorContains(c, err, "the DID does not resolve")
+	})
+
 	exports := m.Net.Stats().Exports
 	must(t, "resync", did)
 	mirrortest.Eventually(t, func(c *assert.CollectT) { assert.Greater(c, m.Net.Stats().Exports, exports) })

@@ -62,6 +62,8 @@ func readRepo(v store.View, did string) (RepoInfo, error) {
 	s, err := v.State(did)
 	if err != nil {
 		return RepoInfo{}, err
+	} else if !known(&s) && s.Problem != "" {
+		return RepoInfo{}, fmt.Errorf("%w: %s", ErrUnknownRepo, s.Problem)
 	} else if !known(&s) {
 		return RepoInfo{}, ErrUnknownRepo
 	}

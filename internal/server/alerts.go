@@ -85,6 +85,12 @@ var rules = []struct {
 			raise(stream.Behind > 0, "node %s is replaying the past of %s for %d shards", name, stream.URL, stream.Behind)
 		}
 	})},
+	// Some repos always fail, on hosts that have gone. When most do, the fault is near.
+	{"NotLoading", Warning, func(s *Status, raise raiser) {
+		if r := s.Repos; r != nil {
+			raise(2*r.Failing > r.Known, "%d of %d repos fail to load; the log, or `repo DID`, says whether the directory or their host is why", r.Failing, r.Known)
+		}
+	}},
 	{"ReposParked", Warning, func(s *Status, raise raiser) {
 		if s.Repos != nil {
 			raise(s.Repos.Parked > 0, "%d repos wait because an app failed on them or their copy is damaged", s.Repos.Parked)

@@ -73,6 +73,14 @@ func TestOneRelayOfSeveralIsMissed(t *testing.T) {
 	require.Empty(t, raised(streamDownAfter+3, true))
 }
 
+func TestFailingReposAreAnAlertOnlyWhenMostFail(t *testing.T) {
+	raised := func(failing int64) []Alert {
+		return alerts(&Status{Repos: &engine.Progress{Counts: engine.Counts{Known: 10, Failing: failing}}})
+	}
+	require.Empty(t, raised(5))
+	require.Equal(t, "NotLoading", raised(6)[0].Name)
+}
+
 func TestEveryAlertIsInTheManual(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/alerts.md")
 	require.NoError(t, err)

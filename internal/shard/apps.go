@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
@@ -41,6 +42,7 @@ type appEntry struct {
 	consumer bool
 	handler  app.App // nil if this node lacks it
 	lapsed   atomic.Bool
+	stacks   rate.Sometimes // a bug that panics on every repo must not fill the disk with them
 
 	// Guarded by the proposer's lock.
 	row     store.App
@@ -82,6 +84,7 @@ func (l *Leader) loadApps(last uint32) (*appSet, error) {
 func (l *Leader) newAppEntry(row store.App) *appEntry {
 	a := &appEntry{id: row.ID, name: row.Name, version: row.Version, consumer: row.Consumer, row: row, head: row.Start}
 	a.lapsed.Store(row.Lapsed)
+	a.stacks.Interval = time.Minute
 	if row.Consumer && l.env.NewConsumer != nil {
 		if handler, err := l.env.NewConsumer(row.Spec); err == nil {
 			a.handler = handler

@@ -172,7 +172,9 @@ func (p *prepared) call(a *appEntry, c *app.Change, b *app.Batch) (err error) {
 	defer func() {
 		if v := recover(); v != nil {
 			err = fmt.Errorf("panic: %v", v)
-			p.l.logger.Error("an app panicked", "app", a.name, "did", c.DID, "panic", v, "stack", string(debug.Stack()))
+			a.stacks.Do(func() {
+				p.l.logger.Error("an app panicked", "app", a.name, "did", c.DID, "panic", v, "stack", string(debug.Stack()))
+			})
 		}
 	}()
 	return a.handler.Apply(p.ctx, c, b)
