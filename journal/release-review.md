@@ -58,3 +58,33 @@ One `FuzzDocument` run had failed with no saved input. A further 1.1M inputs fou
 Ten copies of a cancellable sleep and seven of a merging signal became `internal/syncx`. `deadcode` found two unused
 functions, one of which a test has since come to use. The duplicate finder's other pairs are import lists, declarations and
 test set-up. `clustertest` and `mirrortest` stay apart: one runs bare clusters on fake disks, the other the public API.
+
+## A second review
+
+Another model that had written none of the code used the product from the README before it read any, all on loopback: the demo,
+an app in its own module, a cluster that was grown, drained, shrunk, backed up and restored, the sink, Tap's npm client, and about 70
+mistakes. Most already named their cause. Ctrl-C at eleven moments of a first start left a directory that started again each
+time. Of 74 re-saved config files and DID lists none was misread; a list with a second column is refused, with its line.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| **A node deleted `tmp/` under `--data` at every start,** so `--data ~` lost `~/tmp`. Pebble also took `data/2024.log` for its own. | A start in a directory that had other files left a `tmp` there; the code then showed `RemoveAll`. | The scratch directory has our name, and a `data/` with strangers' files is refused. Demanding an empty directory, as `initdb` does, would have refused a config file kept there, and not protected a `tmp` filled later. |
+| `TAP_WEBHOOK_URL`, `TAP_SIGNAL_COLLECTION` and `TAP_ADMIN_PASSWORD` were ignored, although two other `TAP_` variables are read. | Following tap.md with Tap's settings in mind. | Refused, with what to do instead. A warning would scroll away while terabytes load. The demo then failed in such a shell, so scenarios clear `TAP_` too. |
+| A mistyped `ATMIRROR_COLLECTION` would mirror everything, unremarked. | Reading. | A warning only: Kubernetes sets `ATMIRROR_PORT` and the like for a service of that name. |
+| With the directory out of reach all 300 repos failed, under "No alerts". | A closed port as `--plc`. | `NotLoading`, when most fail. Any failure at all would always fire on the real network. |
+| An app that always panicked wrote 2 MB of log in 4 s, for 300 repos. | A nil map in the example. | One stack a minute for each shard. Each failure still logs a line. |
+| After an interrupted restore, `run` logged "running" and served nothing. | A signal during `restore`. | It logs why. Refusing would be wrong for the nodes that wait for a restore elsewhere. |
+| The sink met another program's `repos` table, or another consumer's rows, with a bare SQL error. Tap has such a table. | Two sinks, one database. | Both are explained, the first before a consumer is created. |
+| A tracked DID that did not resolve was just "unknown". `password = 1.50` became `1.5`. A long handle overflowed Larkfeed's page on a phone. | Use; reading; a test at 360 pixels. | Each is explained, refused or wrapped. |
+
+A wrong guess: Larkfeed's page was empty in two screenshots of a cluster. They had been taken before its first request returned.
+
+**Windows is not built.** Three packages would compile with small changes, but the spool unlinks a file that it has open,
+backups sync a directory, and a full disk is known by `ENOSPC`. A binary that compiled would promise what nobody has run. The
+Go client does build there. macOS and arm64 compile, and have not been run.
+
+**Design.** `cli` and `client` each named a node, sent the password and read a refusal, and had drifted apart; that is now
+`internal/nodeapi`. The engine's `logs.go` and `stats.go` each had two jobs and were split. `deadcode`, `unused` and `dupl` found
+nothing more in the product; a count of identifiers found one unused method of the simulator. Five one-line doublings of a
+delay stay as they are, since the backoff library is longer at each place. The API's types are aliases into `internal`, so
+`go doc` shows no methods for them; apps.md gives the commands that do.
