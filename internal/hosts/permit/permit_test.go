@@ -159,6 +159,13 @@ func (r *rig) measure(d time.Duration) (total int, served [3][priority.NumClasse
 	return total, r.served
 }
 
+// read returns one of the rig's counters, which the brokers go on changing.
+func read(r *rig, counter *int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return *counter
+}
+
 func TestUrgencyHoldsAcrossNodesAndNodesShareAlike(t *testing.T) {
 	withRig(t, 50, func(t *testing.T, r *rig) {
 		for range 8 {
@@ -186,7 +193,7 @@ func TestUrgencyHoldsAcrossNodesAndNodesShareAlike(t *testing.T) {
 		t.Logf("repairs got %d of %d", served[2][priority.Repair], total)
 		assert.Greater(t, served[2][priority.Repair], total*8/10)
 		assert.Greater(t, served[0][priority.Backfill], 10)
-		assert.Zero(t, r.refused)
+		assert.Zero(t, read(r, &r.refused))
 	})
 }
 
@@ -201,7 +208,7 @@ func TestP6ADeposedOwnerAndItsSuccessorNeverBothGrant(t *testing.T) {
 			total, _ := r.measure(3*time.Second + time.Duration(i)*37*time.Millisecond)
 			require.Greater(t, total, 50)
 		}
-		assert.Zero(t, r.refused)
+		assert.Zero(t, read(r, &r.refused))
 	})
 }
 
@@ -219,7 +226,7 @@ func TestLostAndRepeatedCallsStrandNobody(t *testing.T) {
 		for node := range 3 {
 			assert.Greater(t, served[node][priority.Backfill], 50)
 		}
-		assert.Zero(t, r.refused)
+		assert.Zero(t, read(r, &r.refused))
 	})
 }
 
@@ -231,8 +238,8 @@ func TestAThousandHostsCostFewCalls(t *testing.T) {
 		r.measure(2 * time.Second)
 		total, _ := r.measure(2 * time.Second)
 		assert.Greater(t, total, 19_000)
-		assert.LessOrEqual(t, r.calls, 3*2*int(time.Second/minPoll)+3)
-		assert.Zero(t, r.refused)
+		assert.LessOrEqual(t, read(r, &r.calls), 3*2*int(time.Second/minPoll)+3)
+		assert.Zero(t, read(r, &r.refused))
 	})
 }
 
