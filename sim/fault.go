@@ -238,12 +238,12 @@ func (n *Network) later(f *fault, delay time.Duration, step func()) {
 	})
 }
 
-// undo runs a step when a fault's For has passed, if it has one. An early fault's time
-// starts when it first fires, or a mirror that is slow to start would never meet it.
+// undo runs a step when a fault's For has passed, if it has one. The time of an early fault or
+// a directory's outage starts when it first fires, or a mirror that is slow to start would never meet it.
 func (n *Network) undo(f *fault, step func()) {
 	switch {
 	case f.For == 0:
-	case f.Early:
+	case f.Early, f.Kind == "directory-down":
 		f.pending.Go(func() {
 			select {
 			case <-f.fired:
