@@ -194,8 +194,8 @@ func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) 
 		if err == nil && len(answer.Resps) != len(b.Slots) {
 			err = fmt.Errorf("%s: %d answers for %d shards", m.name, len(answer.Resps), len(b.Slots))
 		}
-	case c.busy.enter():
-		defer c.busy.leave()
+	case c.busy.Enter():
+		defer c.busy.Leave()
 		ctx, cancel := c.bind(ctx)
 		defer cancel()
 		return m.runBatch(ctx, b)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
@@ -51,7 +52,7 @@ type Cluster struct {
 	cancel   context.CancelCauseFunc
 	started  chan struct{} // closed once the groups run
 	stopping atomic.Bool   // handing its leads over
-	busy     gate          // background loops and local handlers
+	busy     syncx.Gate    // background loops and local handlers, which return when ctx ends
 	halt     func() error
 
 	view       atomic.Pointer[view]      // nil until a member
@@ -124,9 +125,9 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	if err := c.startGroups(witnesses); err != nil {
 		return err
 	}
-	c.spawn(c.stayInTouch)
-	c.spawn(c.saveLayouts)
-	c.spawn(c.awaitTrust)
+	c.busy.Go(c.stayInTouch)
+	c.busy.Go(c.saveLayouts)
+	c.busy.Go(c.awaitTrust)
 	if backup != nil {
 		return c.restore(ctx, backup)
 	}
@@ -287,7 +288,7 @@ func (c *Cluster) release() error {
 	if c.host != nil {
 		err = c.host.Close()
 	}
-	c.busy.close()
+	c.busy.Close()
 	return err
 }
 
@@ -352,41 +353,4 @@ func (c *Cluster) ShardOfBytes(key []byte) int { return int(xxhash.Sum64(key) % 
 func (c *Cluster) Holds(shard int) bool {
 	v := c.view.Load()
 	return v != nil && (v.held[shard] || NodeID(c.host.Leader(v.group(shard))) == c.id)
-}
-
-// spawn runs fn in the background, unless the node has stopped. fn returns when c.ctx ends.
-func (c *Cluster) spawn(fn func()) bool {
-	if !c.busy.enter() {
-		return false
-	}
-	go func() {
-		defer c.busy.leave()
-		fn()
-	}()
-	return true
-}
-
-// gate is a WaitGroup that admits nobody once it is being waited for.
-type gate struct {
-	mu     sync.RWMutex
-	closed bool
-	inside sync.WaitGroup
-}
-
-func (g *gate) enter() bool {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	if !g.closed {
-		g.inside.Add(1)
-	}
-	return !g.closed
-}
-
-func (g *gate) leave() { g.inside.Done() }
-
-func (g *gate) close() {
-	g.mu.Lock()
-	g.closed = true
-	g.mu.Unlock()
-	g.inside.Wait()
 }

@@ -237,7 +237,7 @@ type order struct {
 func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 	// Deleting waits for the disk, and the controller does not.
 	if len(o.Drop) > 0 && c.dropping.TryLock() {
-		c.spawn(func() {
+		c.busy.Go(func() {
 			defer c.dropping.Unlock()
 			c.drop(o)
 		})

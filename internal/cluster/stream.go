@@ -89,7 +89,7 @@ func (s *Stream[Req]) openHere(ctx context.Context, shard int, req Req) (io.Read
 	ctx, cancel := s.c.bind(ctx)
 	r, w := io.Pipe()
 	verdict := make(chan error, 1)
-	if !s.c.spawn(func() {
+	if !s.c.busy.Go(func() {
 		defer cancel()
 		defer context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })()
 		w.CloseWithError(s.run(ctx, shard, req, w, func(err error) { verdict <- err }))

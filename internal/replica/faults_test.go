@@ -119,7 +119,7 @@ func (tr *trial) write(n *node, group uint16, l *Lead) {
 		}
 	}
 	// A writer that has not noticed its loss goes on proposing, well into the next Lead.
-	n.spawn(func() {
+	n.workers.Go(func() {
 		for i := 0; i < 20 && syncx.Sleep(n.ctx, testTick); i++ {
 			propose()
 		}

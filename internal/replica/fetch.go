@@ -164,7 +164,7 @@ func (g *group) watch(ctx context.Context, cancel func(), source uint64) (fed fu
 	var fedAt atomic.Int64
 	fed = func() { fedAt.Store(h.now()) }
 	fed()
-	h.spawn(func() {
+	h.workers.Go(func() {
 		defer cancel()
 		for p := h.peer(source); syncx.Sleep(ctx, h.cfg.Tick) && p.silence() < 2*silentTicks && h.now()-fedAt.Load() < starvedTicks; {
 			p.use()

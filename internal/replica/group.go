@@ -182,7 +182,7 @@ func (g *group) reload(change func()) {
 }
 
 func (g *group) start() {
-	if !g.host.spawn(g.run) {
+	if !g.host.workers.Go(g.run) {
 		close(g.stopped)
 	}
 }

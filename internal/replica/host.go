@@ -58,8 +58,7 @@ type Host struct {
 	adminMu sync.Mutex
 	cluster string
 
-	spawnMu sync.Mutex // orders spawn and cancel
-	workers sync.WaitGroup
+	workers syncx.Gate
 	closed  sync.Once
 }
 
@@ -125,11 +124,11 @@ func (h *Host) load() error {
 // so old that it believes it is alone.
 func (h *Host) Start(witnesses ...uint64) {
 	if h.startGroups(witnesses) {
-		h.spawn(h.saveRoster)
-		h.spawn(func() { h.every(1, h.tick) })
-		h.spawn(func() { h.every(1, h.ping) })
-		h.spawn(func() { h.every(1, h.checkHealth) })
-		h.spawn(func() { h.every(5, h.tidy) })
+		h.workers.Go(h.saveRoster)
+		h.workers.Go(func() { h.every(1, h.tick) })
+		h.workers.Go(func() { h.every(1, h.ping) })
+		h.workers.Go(func() { h.every(1, h.checkHealth) })
+		h.workers.Go(func() { h.every(5, h.tidy) })
 	}
 }
 
@@ -151,10 +150,8 @@ func (h *Host) startGroups(witnesses []uint64) bool {
 // Close stops every group, waits for OnLead calls to return, and flushes the data store.
 func (h *Host) Close() (err error) {
 	h.closed.Do(func() {
-		h.spawnMu.Lock()
 		h.cancel()
-		h.spawnMu.Unlock()
-		h.workers.Wait()
+		h.workers.Close()
 		h.adminMu.Lock()
 		defer h.adminMu.Unlock()
 		h.snapshots.expire(math.MaxInt64)
@@ -169,29 +166,6 @@ func (h *Host) Close() (err error) {
 		err = errors.Join(err, h.lock.Close())
 	})
 	return err
-}
-
-// spawn runs fn in a goroutine that Close waits for, unless the Host is closing.
-func (h *Host) spawn(fn func()) bool {
-	if !h.enter() {
-		return false
-	}
-	go func() {
-		defer h.workers.Done()
-		fn()
-	}()
-	return true
-}
-
-// enter makes Close wait for h.workers.Done, unless the Host is closing.
-func (h *Host) enter() bool {
-	h.spawnMu.Lock()
-	defer h.spawnMu.Unlock()
-	if h.ctx.Err() != nil {
-		return false
-	}
-	h.workers.Add(1)
-	return true
 }
 
 // flush returns once all that the data store holds is on disk.

@@ -153,7 +153,7 @@ func (h *Host) Pin(node uint64, run Incarnation) {
 	case !r.settled.Load():
 		run = Incarnation{run.Rank + 1, h.boot}
 	case !r.outdated.Swap(true) && h.cfg.OnOutdated != nil:
-		h.spawn(h.cfg.OnOutdated)
+		h.workers.Go(h.cfg.OnOutdated)
 	}
 	of = maps.Clone(of)
 	of[node] = run

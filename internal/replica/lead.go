@@ -123,7 +123,7 @@ func (g *group) beginLead() {
 	g.setReady(true)
 	g.host.gauges.leads.Add(1)
 	g.logger.Debug("leading", "term", l.term)
-	g.host.spawn(func() {
+	g.host.workers.Go(func() {
 		defer close(done)
 		if previous != nil {
 			<-previous

@@ -61,7 +61,7 @@ func (h *Host) peer(id uint64) *peer {
 	}
 	if h.cfg.Transport != nil {
 		for lane := range NumLanes {
-			h.spawn(func() { p.run(lane) })
+			h.workers.Go(func() { p.run(lane) })
 		}
 	}
 	return p

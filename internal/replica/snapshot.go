@@ -105,10 +105,10 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 
 // during runs fn, which uses the data store, so that Close ends its context and waits for it.
 func (h *Host) during(ctx context.Context, fn func(context.Context) error) error {
-	if !h.enter() {
+	if !h.workers.Enter() {
 		return ErrClosed
 	}
-	defer h.workers.Done()
+	defer h.workers.Leave()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
