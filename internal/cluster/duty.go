@@ -16,15 +16,16 @@ const rollCallEvery = 200 * time.Millisecond
 
 // Duties deals numbered jobs out evenly over the members, and streams from
 // whichever has one. A job goes to the next member while its own is draining,
-// stopping or out of reach.
+// stopping or out of reach, or has declined.
 //
 // Nothing is agreed: each node goes by the layout and by who answers it. So for
 // a moment, or across a partition, a job can have two holders or none.
 type Duties[Req any] struct {
-	c      *Cluster
-	stream *Stream[Req]
-	roll   *NodeMethod[struct{}, bool]
-	absent atomic.Pointer[[]NodeID] // at the last roll call
+	c        *Cluster
+	stream   *Stream[Req]
+	roll     *NodeMethod[struct{}, bool]
+	absent   atomic.Pointer[[]NodeID] // at the last roll call
+	declined atomic.Bool
 }
 
 // RegisterDuties adds a set of jobs. Call it before Start.
@@ -34,8 +35,10 @@ func RegisterDuties[Req any](c *Cluster, name string, handler func(context.Conte
 		stream: RegisterStream(c, name, namedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
 			return handler(ctx, req, w)
 		}),
-		roll: RegisterNode(c, name+".roll", func(context.Context, struct{}) (bool, error) { return !c.stopping.Load(), nil }),
 	}
+	d.roll = RegisterNode(c, name+".roll", func(context.Context, struct{}) (bool, error) {
+		return !c.stopping.Load() && !d.declined.Load(), nil
+	})
 	d.absent.Store(new([]NodeID))
 	return d
 }
@@ -46,6 +49,9 @@ func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
 		var asked, absent []NodeID
 		for job := range jobs() {
 			holder, passed := d.holder(job)
+			if holder == 0 {
+				d.declined.Store(false)
+			}
 			asked = append(append(asked, passed...), holder)
 		}
 		slices.Sort(asked)
@@ -82,6 +88,9 @@ func (l *layout) onDuty(job int, absent []NodeID) (holder NodeID, passed []NodeI
 	}
 	return 0, passed
 }
+
+// Decline passes this node's jobs on, until it restarts or no other will have them.
+func (d *Duties[Req]) Decline() { d.declined.Store(true) }
 
 // Mine reports whether this node holds a job.
 func (d *Duties[Req]) Mine(job int) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // routeFrom is the size from which one node reads each relay for the whole
@@ -65,6 +66,22 @@ func (n *Node) openStreams() {
 		n.wg.Go(router.Wait)
 	}
 	n.wg.Go(func() { n.frames.Watch(n.ctx, n.routedStreams) })
+	n.wg.Go(n.giveUpSlowStreams)
+}
+
+// giveUpSlowStreams lets another node read for the cluster if this one's way to
+// a relay is too narrow. The relay itself may be what is slow, so it is not done
+// often, nor when the other nodes have relays of their own to read.
+func (n *Node) giveUpSlowStreams() {
+	for syncx.Sleep(n.ctx, 100*time.Millisecond) {
+		for _, src := range n.env.Sources {
+			if st := src.Status(); st.Slow && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
+				n.cfg.Logger.Warn("the stream arrives slower than it is written, so another node will read it", "stream", st.URL)
+				n.frames.Decline()
+				syncx.Sleep(n.ctx, time.Minute)
+			}
+		}
+	}
 }
 
 func (n *Node) serveFrames(ctx context.Context, req streamRequest, w io.Writer) error {

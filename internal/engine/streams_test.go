@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -98,4 +99,39 @@ func TestALargeClusterOutlivesItsReader(t *testing.T) {
 	for _, n := range rest {
 		require.Zero(t, n.node.Stats().Repairs, "every commit came on the stream")
 	}
+}
+
+func TestAReaderThatGivesUpIsReplaced(t *testing.T) {
+	network := small(63, 40)
+	network.Traffic = traffic(100, time.Second)
+	w := newWorld(t, network, quiet)
+	nodes := w.grow(routeFrom)
+	w.converge()
+
+	played := make(chan error, 1)
+	go func() { played <- w.net.Play(t.Context()) }()
+	slow := w.awaitReader(nodes)
+	slow.node.frames.Decline()
+	w.eventually(func() error {
+		if w.awaitReader(nodes) == slow {
+			return errors.New("it still reads")
+		}
+		return nil
+	})
+	require.NoError(t, <-played)
+	w.converge()
+	w.audit()
+
+	// When the last one gives up too, they all start again.
+	w.eventually(func() error {
+		for _, n := range nodes {
+			if n != slow {
+				n.node.frames.Decline()
+			}
+		}
+		if !slow.node.frames.Mine(0) {
+			return errors.New("the first reader has not taken it back")
+		}
+		return nil
+	})
 }

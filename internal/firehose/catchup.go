@@ -11,7 +11,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// maxQueueBytes is how far a replay may run ahead of one subscription.
+// maxQueueBytes is how far a replay may run ahead of one subscription, once all
+// the queues together have half as much as the ring may.
 const maxQueueBytes = 2 << 20
 
 // maxOvertaken is how often one shard's replay may fall out of the relay's window.
@@ -21,11 +22,13 @@ const maxOvertaken = 3
 //
 // A connection starts at one subscription's position. The others board as it
 // passes theirs, and each rider gets off once the ring covers its position.
-// Those that it cannot pick up soon wait for their turn: while any does, a
-// connection lasts one time slice, and the next starts at whoever has waited
-// longest. The replay waits for a rider whose queue is full, but one that keeps
-// others idle for a slice is left behind. So a slow shard costs the rest at most
-// about half of the connection's time.
+// Those that are not on its way wait for their turn: while any does, a
+// connection lasts one time slice, and the next serves whoever has waited
+// longest. It starts far enough back to bring along the others near there, so
+// that shards which arrive a few at a time soon travel together.
+//
+// The replay waits for a rider whose queue is full, but one that keeps others
+// idle for a slice, while they fall further behind the present, is left behind.
 //
 // Its fields are guarded by src.mu.
 type catchUp struct {
@@ -37,6 +40,7 @@ type catchUp struct {
 	riders    []*Subscription
 	// blamed is how long the replay has waited for each shard while others were idle.
 	blamed            map[int]time.Duration
+	ground            ground
 	dialedAt, heardAt time.Time
 	slice             time.Duration // 0 until the first frame
 	fruitlessSince    time.Time
@@ -62,7 +66,22 @@ func (c *catchUp) run(ctx context.Context) {
 	}
 }
 
-func (sub *Subscription) hasRoomLocked() bool { return sub.queueBytes < maxQueueBytes }
+func (sub *Subscription) hasRoomLocked() bool {
+	if sub.queueBytes < maxQueueBytes {
+		return true
+	}
+	queued := 0
+	for other := range sub.src.each(replaying) {
+		queued += other.queueBytes
+	}
+	return queued < sub.src.ring.maxBytes/2
+}
+
+// onTheWayLocked reports whether a replay from a position reaches sub's no later
+// than sub would reach the ring's head. Then waiting costs it no more than taking turns.
+func (sub *Subscription) onTheWayLocked(from atp.Seq) bool {
+	return from <= sub.pos && sub.pos-from <= sub.src.ring.head-sub.pos
+}
 
 // begin picks where the next connection starts, if one is needed.
 func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
@@ -80,11 +99,17 @@ func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
 		c.fruitlessSince = time.Time{}
 		return 0, false
 	}
-	if first.pos != c.head || c.numbering != s.numbering {
-		c.tracker, c.stuck = tracker{head: first.pos}, 0
+	start := first.pos
+	for sub := range s.each(replaying) {
+		if sub.hasRoomLocked() && c.blamed[sub.shard] < s.time.slice && first.onTheWayLocked(sub.pos) {
+			start = min(start, sub.pos)
+		}
+	}
+	if start != c.head || c.numbering != s.numbering {
+		c.tracker, c.stuck = tracker{head: start}, 0
 	}
 	c.turn++
-	c.numbering, c.slice = s.numbering, 0
+	c.numbering, c.slice, c.ground = s.numbering, 0, ground{}
 	c.dialedAt, c.riders, c.blamed = time.Now(), nil, map[int]time.Duration{}
 	if c.fruitlessSince.IsZero() {
 		c.fruitlessSince = c.dialedAt
@@ -176,6 +201,7 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	v := verdict{loss: "a replayed frame was unreadable or too large"}
 	if h.Seq > 0 {
 		v = c.see(h, at)
+		c.ground.see(h)
 	}
 	if v.renumbered {
 		return errRenumbered
@@ -197,7 +223,7 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 			sub.loseLocked()
 		}
 		if v.use && sub.shard == shard {
-			e := entry{Frame{h.Seq, bytes.Clone(data), at}, c.head}
+			e := entry{Frame: Frame{h.Seq, bytes.Clone(data), at}, place: c.head}
 			sub.queue, sub.queueBytes = append(sub.queue, e), sub.queueBytes+e.size()
 			s.markUnreadLocked(sub)
 		}
@@ -257,7 +283,7 @@ func (c *catchUp) waitForRoomLocked(ctx context.Context, shard int) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if othersIdle {
+		if c.ground.lost(time.Now()) > s.time.slice && othersIdle {
 			c.blamed[shard] += time.Since(began)
 		}
 	}
@@ -285,7 +311,7 @@ func (c *catchUp) tick(now time.Time) error {
 		}
 	}
 	for sub := range s.each(replaying) {
-		if sub.turn != c.turn && sub.hasRoomLocked() && now.Sub(c.dialedAt) >= c.slice {
+		if sub.turn != c.turn && sub.hasRoomLocked() && !sub.onTheWayLocked(c.head) && now.Sub(c.dialedAt) >= c.slice {
 			return errAgain
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// live fills the ring and never waits for a subscription. Its fields are guarded by src.mu.
+// live fills the ring, and waits only under a hold. Its fields are guarded by src.mu.
 type live struct {
 	src *Source
 	tracker
@@ -21,6 +21,7 @@ type live struct {
 	// whose falling successors have been checked. Each happens once, not in a loop.
 	doubted, checked atp.Seq
 	junk             junk
+	slip             slip
 }
 
 // junk accounts for unreadable frames. Any of them may have been a repo's last
@@ -78,7 +79,7 @@ func (l *live) end(err error) time.Duration {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.status.Connected = false
+	s.status.Connected, s.status.Slow = false, false
 	if !errors.Is(err, errAgain) {
 		s.status.Error = err.Error()
 	}
@@ -129,7 +130,7 @@ func (l *live) opened(now time.Time) {
 	s.dialOnce.Do(func() { close(s.dialed) })
 }
 
-func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.Time) error {
+func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time.Time) error {
 	s := l.src
 	shard := s.shardOf(h)
 	var kept []byte
@@ -148,6 +149,9 @@ func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.T
 		l.reportJunkLocked(at)
 		return nil
 	}
+	if err := l.makeRoomLocked(ctx, h, len(kept)+entryOverhead); err != nil {
+		return err
+	}
 	if !s.ring.placed {
 		s.ring.place(h.Seq - 1)
 		for sub := range s.each(onRing) {
@@ -162,7 +166,9 @@ func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.T
 		l.skipAheadLocked("the relay's window is too long to replay")
 		return errAgain
 	}
-	s.ring.head = l.head
+	if s.ring.head = l.head; s.status.Frames%16 == 0 {
+		l.slip.see(h)
+	}
 	if v.loss != "" {
 		l.loseLocked(v.loss, l.head)
 	}
@@ -171,7 +177,7 @@ func (l *live) frame(_ context.Context, h *verify.Header, data []byte, at time.T
 	case kept == nil:
 		s.ring.skip(shard)
 	default:
-		s.ring.add(shard, entry{Frame{h.Seq, kept, at}, l.head})
+		s.ring.add(shard, entry{Frame: Frame{h.Seq, kept, at}, place: l.head})
 		if sub := s.subs[shard]; sub != nil && sub.mode == onRing {
 			s.markUnreadLocked(sub)
 		}
@@ -209,6 +215,10 @@ func (l *live) tick(now time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l.reportJunkLocked(now)
+	if s.hold.on(now) {
+		l.slip = slip{} // It is the shards that are slow.
+	}
+	s.status.Slow = l.slip.slow(now, s.time.slice)
 	silence := now.Sub(l.heardAt)
 	switch {
 	case !s.ring.placed:

@@ -35,7 +35,7 @@ func message(kind string, fields byte) []byte {
 func commitFrame(seq atp.Seq, did string, at time.Time, size int) []byte {
 	b := wire.AppendHead(wire.AppendText(message("#commit", 4), "seq"), wire.Uint, uint64(seq))
 	b = wire.AppendField(b, "repo", did)
-	b = wire.AppendField(b, "time", at.UTC().Format(time.RFC3339))
+	b = wire.AppendField(b, "time", at.UTC().Format(time.RFC3339Nano))
 	return wire.AppendBytes(wire.AppendText(b, "blocks"), make([]byte, size))
 }
 

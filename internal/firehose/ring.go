@@ -1,10 +1,6 @@
 package firehose
 
-import (
-	"slices"
-
-	"github.com/larkfeed/atmirror/internal/atp"
-)
+import "github.com/larkfeed/atmirror/internal/atp"
 
 // entryOverhead is charged for each kept frame on top of its bytes.
 const entryOverhead = 96
@@ -14,6 +10,8 @@ const entryOverhead = 96
 type entry struct {
 	Frame
 	place atp.Seq
+	// offset is the size of all that its lane was given before it.
+	offset int
 }
 
 // after reports whether a reader at pos may not have had this entry.
@@ -28,6 +26,7 @@ type lane struct {
 	entries []entry
 	first   int     // how many entries have left; an entry's index is first + its offset
 	floor   atp.Seq // entries holds every frame of the shard above this
+	added   int     // the size of all that it was given
 	// released is the shard's replicated cursor. It is outdated from a
 	// renumbering until it is seen to fall.
 	released atp.Seq
@@ -35,6 +34,14 @@ type lane struct {
 }
 
 func (l *lane) end() int { return l.first + len(l.entries) }
+
+// bytesFrom returns the size of the entries from an index on.
+func (l *lane) bytesFrom(index int) int {
+	if index = max(index, l.first); index >= l.end() {
+		return 0
+	}
+	return l.added - l.entries[index-l.first].offset
+}
 
 // ring holds the recent frames of the live connection.
 type ring struct {
@@ -69,10 +76,11 @@ func (r *ring) reset() {
 
 func (r *ring) add(shard int, e entry) {
 	l := &r.lanes[shard]
+	e.offset, l.added = l.added, l.added+e.size()
 	l.entries = append(l.entries, e)
 	r.bytes += e.size()
 	for r.bytes > r.maxBytes {
-		r.evictOldest()
+		r.evictOldest(func(shard int) int { return r.lanes[shard].end() })
 	}
 }
 
@@ -94,12 +102,22 @@ func (r *ring) evict(l *lane, seq atp.Seq, limit int) {
 	l.entries, l.first = l.entries[n:], l.first+n
 }
 
-// evictOldest drops about a sixteenth of the frames, which spreads the cost of
-// looking at every lane over many frames.
-func (r *ring) evictOldest() {
-	longest := slices.MaxFunc(r.lanes, func(a, b lane) int { return len(a.entries) - len(b.entries) }).entries
+// evictOldest drops about a sixteenth of the frames that come before each shard's
+// limit, which spreads the cost of looking at every lane over many frames. It
+// reports whether there were any.
+func (r *ring) evictOldest(limit func(shard int) int) bool {
+	var longest []entry
+	for i := range r.lanes {
+		if l := &r.lanes[i]; limit(i)-l.first > len(longest) {
+			longest = l.entries[:limit(i)-l.first]
+		}
+	}
+	if len(longest) == 0 {
+		return false
+	}
 	cut := longest[len(longest)/16].place
 	for i := range r.lanes {
-		r.evict(&r.lanes[i], cut, r.lanes[i].end())
+		r.evict(&r.lanes[i], cut, limit(i))
 	}
+	return true
 }

@@ -5,8 +5,8 @@
 // be slow, or start from a cursor that is hours old. So there are two
 // connections:
 //
-//   - The live one never waits. It keeps the frames of held shards in a ring
-//     (ring.go) until Release or the byte cap passes them.
+//   - The live one keeps the frames of held shards in a ring (ring.go) until
+//     Release or the byte cap passes them. It waits only if most are behind (hold.go).
 //   - The catch-up one (catchup.go) exists only while some subscription is
 //     behind the ring. They all share it, and it waits for them.
 //
@@ -95,13 +95,15 @@ type Status struct {
 	Bytes      int64 `json:"bytes"`
 	Unreadable int64 `json:"unreadable"`
 	Connects   int64 `json:"connects"`
-	// Replays counts catch-up connections; Behind, the shards that need one now.
+	// Replays counts catch-up connections; Behind, the shards that are catching up now.
 	Replays   int64  `json:"replays"`
 	Behind    int    `json:"behind"`
 	RingBytes int    `json:"ring_bytes"`
 	Losses    int64  `json:"losses"`
 	LastLoss  string `json:"last_loss,omitempty"`
 	Error     string `json:"error,omitempty"` // why it is not connected
+	// Slow says that the live connection is falling behind, though it waits for no shard.
+	Slow bool `json:"slow,omitempty"`
 	// Routed says that another node reads the relay for this one; the rest describes that node's connection.
 	Routed bool `json:"routed,omitempty"`
 	// Served counts the shards whose frames this node passes to others.
@@ -124,6 +126,7 @@ type Source struct {
 
 	mu     sync.Mutex
 	ring   ring
+	hold   hold
 	subs   []*Subscription // by shard; nil where there is none
 	unread []*Subscription // have new frames and have not been woken yet
 	// numbering counts the times that the live connection saw seq start over.
@@ -239,8 +242,9 @@ func (s *Source) Status() Status {
 	defer s.mu.Unlock()
 	st := s.status
 	st.Seq, st.RingBytes, st.Served = s.ring.head, s.ring.bytes, int(s.served.Load())
-	for sub := range s.each(replaying) {
-		if sub.behindLocked(time.Now()) {
+	now := time.Now()
+	for _, sub := range s.subs {
+		if sub != nil && (sub.mode == replaying || s.hold.on(now)) && sub.behindLocked(now) {
 			st.Behind++
 		}
 	}
@@ -260,7 +264,7 @@ func (s *Source) each(m mode) func(func(*Subscription) bool) {
 
 func (s *Source) noteLossLocked(reason string) {
 	s.status.Losses++
-	s.status.LastLoss = reason
+	s.status.LastLoss, s.hold.lostAt = reason, time.Now()
 	go s.cfg.Logger.Warn("stream events may have been lost", "reason", reason) // A slow log must not block the reader.
 }
 

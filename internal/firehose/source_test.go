@@ -71,7 +71,7 @@ func TestStalledShardDoesNotStarveTheOthers(t *testing.T) {
 	r := newRelay(t)
 	r.size = 10_000
 	r.emit(4000) // Each shard has five times what its queue holds.
-	s := startSource(t, r)
+	s := startSource(t, r, ringOf(maxQueueBytes))
 	stalled := lead(t, s, 0, 2)
 	for shard, after := range map[int]atp.Seq{1: 2, 2: 2000} {
 		lead(t, s, shard, after).requireExact(r, after)

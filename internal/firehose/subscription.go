@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxBatchFrames = 1024
+	maxBatchFrames = 256
 	maxBatchBytes  = 4 << 20
 
 	// origin is the cursor of a shard that has not seen a frame: it stands for
@@ -73,6 +73,7 @@ type Subscription struct {
 	lost       bool
 	closed     bool
 	unread     bool // listed in src.unread
+	leftBehind bool // by the present hold
 
 	through    atp.Seq   // of the last batch
 	reportedAt time.Time // when that was
@@ -173,7 +174,7 @@ func (sub *Subscription) lane() *lane { return &sub.src.ring.lanes[sub.shard] }
 func (sub *Subscription) behindLocked(now time.Time) bool {
 	s, l := sub.src, sub.lane()
 	switch {
-	case len(sub.queue) > 0:
+	case len(sub.queue) > 0 || s.hold.on(now):
 		return true
 	case sub.mode == replaying:
 		return now.Sub(sub.movedAt) < s.time.progress || s.status.Connected && sub.pos < l.floor
@@ -265,7 +266,7 @@ func (sub *Subscription) tendLocked(now time.Time) {
 	case sub.mode == adrift && s.status.Connected:
 		sub.joinAtFloorLocked()
 		sub.loseLocked()
-	case sub.mode == onRing && sub.pos > s.ring.head && now.Sub(sub.movedAt) > s.time.progress:
+	case sub.mode == onRing && sub.pos > s.ring.head && !s.hold.on(now) && now.Sub(sub.movedAt) > s.time.progress:
 		// Either the live connection lags or the cursor is from another numbering. The relay knows.
 		sub.replayLocked()
 	}
