@@ -56,6 +56,9 @@ type Turn struct {
 // Class is the class under which the repo was wanted.
 func (t *Turn) Class() Class { return t.job.Class }
 
+// Yield runs wait before the turn's first request. Few other turns begin meanwhile.
+func (t *Turn) Yield(wait func() error) error { return t.job.Yield(wait) }
+
 func (t *Turn) begin() *call {
 	t.job.Fetching()
 	return &call{class: t.job.Class, permit: t.permit.Swap(nil)}

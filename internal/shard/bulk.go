@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -32,6 +33,8 @@ type bulk struct {
 	class actor.Class
 	// urgent ends the yielding once the repo is frozen, since its commits wait.
 	urgent bool
+	// patience, if set, ends when the change has been waiting for its turn too long.
+	patience context.Context
 	// check runs on the queue, before the repo is frozen and again before the
 	// change is published. An error calls the change off.
 	check func(r *repo, publishing bool) error
@@ -48,10 +51,7 @@ func (l *Leader) runBulk(ctx context.Context, b bulk) error {
 }
 
 func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
-	if err := l.env.Pacer.wait(ctx, b.class, l.holdBackfill); err != nil {
-		return err
-	}
-	releaseCore, err := l.env.Pacer.core(ctx, b.class)
+	releaseCore, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, l.holdBackfill)
 	if err != nil {
 		return err
 	}

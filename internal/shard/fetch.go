@@ -162,10 +162,16 @@ func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 // land publishes a commit whose blocks are in x. A signature that fails earns
 // one fresh lookup.
 func (j *job) land(x *verify.Export, c verify.Commit) error {
-	err := j.l.runBulk(j.ctx, j.snapshot(x, c))
+	b := j.snapshot(x, c)
+	if j.class != actor.Repair && x.Size() <= hurryBytes {
+		var done func()
+		b.patience, done = j.l.env.Pacer.patience(j.ctx, j.awaited)
+		defer done()
+	}
+	err := j.l.runBulk(j.ctx, b)
 	if errors.Is(err, verify.ErrSignature) || errors.Is(err, actor.ErrNoKey) {
 		if err = j.l.refresh(j.ctx, j.did, true); err == nil {
-			err = j.l.runBulk(j.ctx, j.snapshot(x, c))
+			err = j.l.runBulk(j.ctx, b)
 		}
 	}
 	return err

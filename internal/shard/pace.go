@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,6 +23,12 @@ const (
 	maxNarrowing = 8
 	// pauseLag is the live lag above which backfill stops.
 	pauseLag = 100 * time.Millisecond
+	// behindPause stops backfill after a frame from the stream's backlog.
+	behindPause = 500 * time.Millisecond
+	// A downloaded repo whose commits are waiting yields for hurryAfter at most,
+	// unless it is over hurryBytes, and would be late anyway.
+	hurryAfter = time.Second
+	hurryBytes = 64 << 20
 )
 
 // Pacer admits a node's bulk work so that the stream does not feel it.
@@ -30,11 +37,13 @@ const (
 // is protected by never letting much bulk work stand in front of it: a few
 // cores are kept free, and only a few tens of milliseconds of bulk writes may be
 // on their way through the log. That window narrows as live lag rises, and
-// backfill stops while lag is high or any replica's store is strained.
-// Repairs have cores of their own and
-// are never stopped.
+// backfill stops while lag is high, the stream is behind or any replica's store
+// is strained. Repairs have cores of their own and are never stopped. Nor for
+// long is a download that commits are waiting for.
 type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
+	hurriedCores               *semaphore.Weighted
+	hurried                    atomic.Int32        // loads whose patience has ended
 	stages                     *semaphore.Weighted // published stages slow readers down
 	window                     *semaphore.Weighted
 	checks                     chan func() // see checkAhead
@@ -57,6 +66,7 @@ func NewPacer() *Pacer {
 	p := &Pacer{
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
+		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
 		checks:        make(chan func(), 4096),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
@@ -105,6 +115,13 @@ func (p *Pacer) observe(lag time.Duration, now time.Time) {
 	}
 }
 
+// behind says that a shard is working through old frames, which the lag since their arrival does not show.
+func (p *Pacer) behind(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pauseLocked(now.Add(behindPause), "the stream is being caught up with")
+}
+
 // Paused says why backfill has had to wait in the last second, or returns "".
 func (p *Pacer) Paused() string {
 	p.mu.Lock()
@@ -117,7 +134,16 @@ func (p *Pacer) Paused() string {
 
 // wait blocks backfill while live lag is high, or while held returns a reason.
 func (p *Pacer) wait(ctx context.Context, class actor.Class, held func() string) error {
-	for class != actor.Repair {
+	return p.waitWhile(ctx, func() bool { return class != actor.Repair }, held)
+}
+
+// carryOn is wait for work that has begun. A hurried load may be that work, or need what it holds.
+func (p *Pacer) carryOn(ctx context.Context, class actor.Class, held func() string) error {
+	return p.waitWhile(ctx, func() bool { return class != actor.Repair && p.hurried.Load() == 0 }, held)
+}
+
+func (p *Pacer) waitWhile(ctx context.Context, yielding func() bool, held func() string) error {
+	for yielding() {
 		reason, nap := held(), 20*time.Millisecond
 		p.mu.Lock()
 		now := time.Now()
@@ -142,6 +168,32 @@ func (p *Pacer) core(ctx context.Context, class actor.Class) (release func(), er
 		return hold(ctx, p.repairCores, 1)
 	}
 	return hold(ctx, p.backfillCores, 1)
+}
+
+// begin waits until a change may start, and for a core. Once patience ends it goes ahead of the rest.
+func (p *Pacer) begin(ctx, patience context.Context, class actor.Class, held func() string) (release func(), err error) {
+	if err = p.wait(patience, class, held); err == nil {
+		release, err = p.core(patience, class)
+	}
+	if err != nil {
+		return hold(ctx, p.hurriedCores, 1)
+	}
+	return release, nil
+}
+
+// patience returns a context for begin, which ends once hurryAfter has passed
+// and awaited has been raised. Call done when the load is over.
+func (p *Pacer) patience(ctx context.Context, awaited syncx.Signal) (patience context.Context, done func()) {
+	ctx, end := context.WithCancel(ctx)
+	patience, hurry := context.WithCancel(ctx)
+	timer := time.AfterFunc(hurryAfter, func() {
+		if awaited.Wait(ctx) {
+			p.hurried.Add(1)
+			context.AfterFunc(ctx, func() { p.hurried.Add(-1) })
+		}
+		hurry()
+	})
+	return patience, func() { timer.Stop(); end() }
 }
 
 // breathe is for the nth turn of a loop over records. About once a millisecond
@@ -173,7 +225,7 @@ func (l *Leader) strain() string {
 // room back once they have been applied, or will never be.
 func (l *Leader) admit(ctx context.Context, class actor.Class, rows, bytes int) (release func(), err error) {
 	p := l.env.Pacer
-	if err := p.wait(ctx, class, l.strain); err != nil {
+	if err := p.carryOn(ctx, class, l.strain); err != nil {
 		return nil, err
 	}
 	return hold(ctx, p.window, p.cost(rows, bytes))

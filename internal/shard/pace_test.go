@@ -1,10 +1,16 @@
 package shard
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const ms = time.Millisecond
@@ -45,4 +51,50 @@ func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
 	require.Zero(t, pausedShare(p, &now, 5*time.Second, age(0)))
 	require.InDelta(t, 0.96, pausedShare(p, &now, 20*time.Second, age(time.Second)), 0.02)
 	require.Less(t, pausedShare(p, &now, 20*time.Second, age(0)), 0.03)
+}
+
+func TestADownloadYieldsOnlyUntilCommitsHaveWaitedForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, strained := NewPacer(), func() string { return "a disk is full" }
+		// load runs a first load, and counts its steps: beginning, and one write.
+		var steps atomic.Int32
+		load := func(awaited syncx.Signal) {
+			patience, done := p.patience(t.Context(), awaited)
+			defer done()
+			release, err := p.begin(t.Context(), patience, actor.Backfill, strained)
+			if err == nil {
+				defer release()
+				if steps.Add(1); p.carryOn(t.Context(), actor.Backfill, strained) == nil {
+					steps.Add(1)
+				}
+			}
+		}
+		stepsAfter := func(d time.Duration) int32 {
+			time.Sleep(d)
+			synctest.Wait()
+			return steps.Swap(0)
+		}
+		early, late := syncx.NewSignal(), syncx.NewSignal()
+		early.Raise()
+		go load(early)
+		go load(late)
+		require.Zero(t, stepsAfter(hurryAfter-ms))
+		require.EqualValues(t, 2, stepsAfter(ms))
+		require.Zero(t, stepsAfter(time.Minute))
+		late.Raise()
+		require.EqualValues(t, 2, stepsAfter(0))
+		require.Zero(t, p.hurried.Load())
+	})
+}
+
+func TestAListingWaitsForAStreamHoweverFarBehind(t *testing.T) {
+	var e Env
+	now := time.Now()
+	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
+	e.sawEvent("", rev(time.Hour), now)
+	require.True(t, e.streamBefore(rev(30*time.Minute)))
+	require.False(t, e.streamBefore(rev(2*time.Hour)), "the stream has passed it")
+	require.False(t, e.streamBefore(rev(-time.Hour)), "its host's clock is wrong")
+	e.sawEvent("", rev(time.Hour), now.Add(-time.Minute))
+	require.False(t, e.streamBefore(rev(30*time.Minute)), "the stream is quiet")
 }

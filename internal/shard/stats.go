@@ -44,10 +44,10 @@ func (e *Env) LastEvent(host string) time.Time {
 // streamBefore reports whether commits are arriving that are no newer than rev.
 // Then the stream is held up somewhere out of our sight, in the relay or on the
 // way, and rev may be yet to come. Only hosts' clocks are compared, and a wrong
-// one costs a fetch or a few minutes.
+// one costs a fetch, or a wait that ends once the stream is quiet.
 func (e *Env) streamBefore(rev atp.Rev) bool {
 	flowing := time.Since(time.Unix(0, e.lastArrival.Load())) < 15*time.Second // It outlasts a reconnect.
-	return flowing && time.Since(rev.Time()).Abs() < 3*time.Minute &&
+	return flowing && time.Until(rev.Time()) < 3*time.Minute &&
 		atp.Rev(e.lastRev.Load()).Time().Before(rev.Time().Add(time.Second))
 }
 

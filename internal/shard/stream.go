@@ -65,6 +65,9 @@ func (s *stream) pump(placed func()) error {
 			}
 			lost = false
 		}
+		if len(batch.Frames) > 0 && sub.Behind() {
+			l.env.Pacer.behind(time.Now())
+		}
 		b := s.begin(batch)
 		for i, f := range batch.Frames {
 			ev, err := verify.ParseEvent(f.Data)
@@ -204,6 +207,9 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 	if r.Buffer(r.l.world(), ev, len(frame)) {
 		r.writes().PutInbox(r.ID, store.InboxRow{Key: key, Stored: actor.Stored{Asked: r.Asked}, Frame: frame})
 		r.l.env.Stats.Buffered.Add(1)
+		if r.job != nil {
+			r.job.awaited.Raise()
+		}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // hostPort is the shard as the hosts service sees it.
@@ -48,7 +49,12 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	case <-ctx.Done():
 		return
 	}
-	j := &job{l: p.l, did: did, host: host, turn: turn, class: turn.Class(), done: make(chan struct{})}
+	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
+	class := turn.Class()
+	if turn.Yield(func() error { return p.l.env.Pacer.wait(ctx, class, p.l.holdBackfill) }) != nil {
+		return
+	}
+	j := &job{l: p.l, did: did, host: host, turn: turn, class: class, done: make(chan struct{}), awaited: syncx.NewSignal()}
 	j.ctx, j.cancel = context.WithCancel(ctx)
 	defer j.cancel()
 	j.work()
@@ -86,6 +92,7 @@ type job struct {
 	ctx       context.Context
 	cancel    context.CancelFunc // called by the queue when the attempt is void
 	done      chan struct{}
+	awaited   syncx.Signal // raised while the repo has commits in its inbox
 
 	attempt actor.Attempt
 	first   bool // the rest describe a fetch that has landed
@@ -161,7 +168,9 @@ func (j *job) plan(r *repo) step {
 	case r.Check && r.CheckAt == 0:
 		return check
 	}
-	j.attempt = r.BeginFetch()
+	if j.attempt = r.BeginFetch(); r.Inbox > 0 {
+		j.awaited.Raise()
+	}
 	return fetch
 }
 

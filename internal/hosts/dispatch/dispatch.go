@@ -11,6 +11,9 @@
 // host costs only its own window. Last, windows shrink as the node fills with
 // such jobs.
 //
+// A downloaded repo's commits wait until it is stored, so first loads get only
+// as many slots as the node can work off in about a second. They start with few.
+//
 // Repairs have a pool of slots of their own. So have the hosts with a long way
 // to go, whose allowance is lost for good if a crowd of small ones holds them up.
 package dispatch
@@ -28,16 +31,20 @@ import (
 )
 
 const (
-	// Each pool has this many slots. A job keeps one for slotGrace while it
+	// Each pool has up to this many slots. A job keeps one for slotGrace while it
 	// waits, so a pool can start 5,000 slow jobs a second.
-	slots        = 256
-	slotGrace    = 50 * time.Millisecond
-	receiveGrace = time.Second
+	slots                = 256
+	firstSlots, minSlots = 64, 8
+	slotGrace            = 50 * time.Millisecond
+	receiveGrace         = time.Second
 	// A job takes a slot for each slotBytes that it has downloaded, and before
 	// that as many as its class has lately. So about 64 MB a pool wait to be stored:
 	// more would only keep their repos' commits waiting, and cost memory.
 	slotBytes = 256 << 10
 	maxWeight = 24
+	// A job is slow if it spends longer on the node than promptWork, and a second for each promptBytes.
+	promptWork  = time.Second
+	promptBytes = 8 << 20
 	// A queue gets a 16th of the room left under crowdedJobs, and at least one
 	// job until the pool has maxJobs.
 	crowdedJobs = 2048
@@ -79,7 +86,8 @@ type shard struct {
 }
 
 type pool struct {
-	held int // slots
+	size float64 // in slots
+	held int
 	jobs int // admitted and not finished
 
 	ready  [priority.NumClasses]readyList
@@ -124,6 +132,7 @@ type item struct {
 func New(log *slog.Logger) *Dispatcher {
 	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[claim]*Job{}}
 	d.weights = [...]float64{priority.Repair: 1, priority.Hot: maxWeight, priority.Busy: maxWeight, priority.Backfill: 1}
+	d.repairs.size, d.long.size, d.short.size = slots, firstSlots, firstSlots
 	return d
 }
 
@@ -205,11 +214,13 @@ func (d *Dispatcher) startLocked() {
 	d.fillLocked(&d.long)
 }
 
+func (d *Dispatcher) hasRoomLocked(p *pool) bool {
+	// Under pressure, each job that ends looks again.
+	return p.held < int(p.size) && p.jobs < maxJobs && (p == &d.repairs || p.jobs == 0 || !memory.Downloads.Pressing())
+}
+
 func (d *Dispatcher) fillLocked(p *pool) {
-	if p != &d.repairs && p.jobs > 0 && memory.Downloads.Pressing() {
-		return // Each job that ends looks again.
-	}
-	for p.held < slots && p.jobs < maxJobs {
+	for d.hasRoomLocked(p) {
 		var waiting [priority.NumClasses]bool
 		for c := range waiting {
 			waiting[c] = !p.ready[c].empty()
@@ -226,9 +237,7 @@ func (d *Dispatcher) fillLocked(p *pool) {
 		switch {
 		case !d.canStartLocked(q):
 		case len(q.next) > 0:
-			it := q.next[0]
-			q.next = q.next[1:]
-			d.spawnLocked(p, q, it)
+			d.spawnNextLocked(p, q)
 		case q.lanes[0].shard.live():
 			q.reading = true
 			p.held++
@@ -269,6 +278,10 @@ func (d *Dispatcher) read(p *pool, q *queue, from lane, n int) {
 	}
 	q.reading = false
 	p.held--
+	// Only a job can tell how long a host's way is, so the first does not queue again.
+	if q.jobs == 0 && len(q.next) > 0 && p == d.pool(q) && d.hasRoomLocked(p) {
+		d.spawnNextLocked(p, q)
+	}
 	d.reviewLocked(q)
 	d.startLocked()
 }

@@ -177,6 +177,50 @@ func TestBlockedBackfillStopsItselfButNotRepairs(t *testing.T) {
 	})
 }
 
+func TestDownloadsAreNoFurtherAheadThanTheNodeCanStore(t *testing.T) {
+	var store chan struct{}
+	var longest atomic.Int64
+	withRows(t, func(ctx context.Context, j *Job) bool {
+		if !fetch(ctx, j, 0, ms, 20*ms, 0) {
+			return false
+		}
+		downloaded := time.Now()
+		store <- struct{}{}
+		syncx.Sleep(ctx, 25*ms)
+		longest.Store(max(longest.Load(), int64(time.Since(downloaded))))
+		<-store
+		return true
+	}, func(t *testing.T, r *rows) {
+		store = make(chan struct{}, 1)
+		for i := range 20 {
+			r.want(fmt.Sprint(i), priority.Backfill, 0, 200)
+		}
+		done := r.doneAfter(time.Minute, "0")
+		for i := 1; i < 20; i++ {
+			done += r.doneAfter(0, fmt.Sprint(i))
+		}
+		assert.Greater(t, done, 2350, "the store takes 2,400 a minute")
+		assert.Less(t, time.Duration(longest.Load()), 2500*ms, "with all the slots it would be 6.4 s")
+	})
+}
+
+func TestFewJobsStartWhileBackfillYields(t *testing.T) {
+	var started atomic.Int32
+	withRows(t, func(ctx context.Context, j *Job) bool {
+		if !j.Admit(0) {
+			return false
+		}
+		started.Add(1)
+		return j.Yield(func() error { <-ctx.Done(); return ctx.Err() }) == nil
+	}, func(t *testing.T, r *rows) {
+		for i := range 1000 {
+			r.want(fmt.Sprint(i), priority.Backfill, 0, 10)
+		}
+		r.doneAfter(time.Minute, "")
+		assert.EqualValues(t, firstSlots, started.Load())
+	})
+}
+
 func TestABusyNodePrefersTheLongestWayToGo(t *testing.T) {
 	withRows(t, func(ctx context.Context, j *Job) bool {
 		if j.Host == "long" {

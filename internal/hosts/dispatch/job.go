@@ -10,9 +10,10 @@ import (
 type phase uint8
 
 const (
-	asking  phase = iota // for a permit; left by Admit
-	atHost               // left by Returned
-	working              // on what the host sent; left by Fetching
+	asking   phase = iota // for a permit; left by Admit
+	atHost                // left by Returned
+	yielding              // to more urgent work, before its request
+	working               // on what the host sent; left by Fetching
 	done
 )
 
@@ -31,11 +32,15 @@ type Job struct {
 	phase phase
 	holds int   // slots
 	bytes int64 // that the host has sent
+	// spent is the time that it has yielded, and worked until since.
+	spent time.Duration
+	since time.Time
 	again [priority.NumClasses]*shard
 }
 
-func (d *Dispatcher) spawnLocked(p *pool, q *queue, it item) {
-	if !it.shard.live() || d.claimedLocked(q, it) {
+func (d *Dispatcher) spawnNextLocked(p *pool, q *queue) {
+	it := q.next[0]
+	if q.next = q.next[1:]; !it.shard.live() || d.claimedLocked(q, it) {
 		return
 	}
 	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, pool: p, q: q, shard: it.shard}
@@ -78,7 +83,7 @@ func (j *Job) park() {
 		if j.phase == asking {
 			q.maxAsking = max(1, q.maxAsking-1)
 		}
-		if j.phase != working {
+		if j.phase <= atHost {
 			j.holdLocked(false)
 		}
 	})
@@ -93,7 +98,7 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 		q.level = levelOf(backlog)
 		if j.holds > 0 {
 			q.maxAsking = min(q.maxAsking+1, maxWindow)
-		} else if p.held >= 2*slots || p.jobs >= maxJobs {
+		} else if p.held >= 2*int(p.size) || p.jobs >= maxJobs {
 			return
 		}
 		j.phase, admitted = atHost, true
@@ -107,11 +112,25 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 	return admitted
 }
 
+// Yield runs wait, which must come between Admit and the job's request. The job
+// keeps its slots meanwhile, so that few are waiting when the node is ready again.
+func (j *Job) Yield(wait func() error) error {
+	j.change(func(*queue) {
+		j.phase, j.since = yielding, time.Now()
+		j.holdLocked(true)
+	})
+	defer j.change(func(*queue) {
+		j.phase, j.spent = atHost, j.spent+time.Since(j.since)
+		j.timer.Reset(slotGrace * time.Duration(j.holds))
+	})
+	return wait()
+}
+
 // Fetching says that the job waits for its host again.
 func (j *Job) Fetching() {
 	j.change(func(q *queue) {
 		if j.phase == working {
-			j.phase = atHost
+			j.phase, j.spent = atHost, j.spent+time.Since(j.since)
 			q.out++
 			j.timer.Reset(slotGrace)
 		}
@@ -136,7 +155,7 @@ func (j *Job) Returned(ok bool, bytes int64) {
 		if j.phase != atHost {
 			return
 		}
-		j.phase, j.bytes = working, j.bytes+bytes
+		j.phase, j.bytes, j.since = working, j.bytes+bytes, time.Now()
 		j.timer.Stop()
 		j.holdLocked(true)
 		j.d.weights[j.Class] += (float64(j.holds) - j.d.weights[j.Class]) / 8
@@ -149,10 +168,23 @@ func (j *Job) Returned(ok bool, bytes int64) {
 	})
 }
 
+// resizeLocked halves the pool over a round of slow jobs, and adds half over a round of prompt ones that need the room.
+func (j *Job) resizeLocked() {
+	p, prompt := j.pool, promptWork+time.Duration(j.bytes/(promptBytes/1000))*time.Millisecond
+	if j.spent+time.Since(j.since) > prompt {
+		p.size = max(p.size-float64(j.holds)/2, minSlots)
+	} else if 2*p.held >= int(p.size) {
+		p.size = min(p.size+float64(j.holds)/2, slots)
+	}
+}
+
 func (j *Job) finish() {
 	j.change(func(q *queue) {
 		d := j.d
 		j.timer.Stop()
+		if j.phase == working && j.Class != priority.Repair {
+			j.resizeLocked()
+		}
 		j.holdLocked(false)
 		delete(d.claims, claim{j.Host, j.DID})
 		if j.phase != working {
