@@ -52,7 +52,7 @@ func onLeader[Req any](n *Node, name string, fn func(context.Context, *shard.Lea
 // onReplica registers a linearizable read, which any replica can answer.
 func onReplica[Req, Resp any](n *Node, name string, fn func(store.View, Req) (Resp, error)) *cluster.Method[Req, Resp] {
 	return cluster.Register(n.cluster, name, cluster.AnyReplica, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
-		err = n.confirmed(ctx, s, func(v store.View) (err error) {
+		err = n.current(ctx, s, func(v store.View) (err error) {
 			resp, err = fn(v, req)
 			return err
 		})

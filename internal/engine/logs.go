@@ -59,6 +59,9 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 		page, err = n.readLog(v, r)
 		return err
 	}
+	if err := n.keepUp(ctx, s); err != nil {
+		return page, err
+	}
 	timeout := time.NewTimer(r.Wait)
 	defer timeout.Stop()
 	for waiting := r.After != 0; waiting; {
@@ -76,7 +79,7 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 			return LogPage{}, ctx.Err()
 		}
 	}
-	err = n.confirmed(ctx, s, read)
+	err = n.current(ctx, s, read)
 	return page, err
 }
 

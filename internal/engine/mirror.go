@@ -73,7 +73,7 @@ func (n *Node) registerMirrorReads() mirrorReads {
 			return repos, err
 		}),
 		export: cluster.RegisterStream(n.cluster, "repo.export", cluster.AnyReplica, func(ctx context.Context, s int, did string, w io.Writer) error {
-			return n.confirmed(ctx, s, func(v store.View) error {
+			return n.current(ctx, s, func(v store.View) error {
 				return n.readCopy(v, did, func(s *actor.State) error { return n.writeExport(v, did, s, w) })
 			})
 		}),
