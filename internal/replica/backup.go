@@ -24,7 +24,11 @@ func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error {
 			return err
 		}
 		defer view.Close()
-		return writeDump(w, view, dumpHeader{Group: group, State: state}, nil, func(n int) error {
+		cuts, err := tableCuts(h.cfg.DB, group)
+		if err != nil {
+			return err
+		}
+		return writeDump(ctx, w, view, dumpHeader{Group: group, State: state}, cuts, func(n int) error {
 			return h.pace(ctx, h.snapshots.sending, n)
 		})
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -86,10 +87,11 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		if err != nil {
 			return err
 		}
-		if s.id != req.Session {
-			req.After = nil
+		first, _ := dataSpan(s.group)
+		if s.id == req.Session && bytes.Compare(req.After, first) >= 0 {
+			first = append(req.After, 0)
 		}
-		err = writeDump(w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, req.After, func(n int) error {
+		err = writeDump(ctx, w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, [][]byte{first}, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
 			return h.pace(ctx, h.snapshots.sending, n)
 		})
