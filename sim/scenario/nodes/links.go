@@ -3,6 +3,7 @@ package nodes
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // links is the network between nodes: a TCP proxy before each peer port. A cut
@@ -11,6 +12,10 @@ import (
 type links struct {
 	pids        func() map[int]int
 	identifying sync.RWMutex // read-locked for each connection whose dialler is not known yet
+
+	scans    atomic.Int64 // begun
+	scanMu   sync.Mutex
+	lastScan map[ports]int
 
 	mu        sync.Mutex
 	healed    *sync.Cond
@@ -58,7 +63,7 @@ func (l *links) serve(client net.Conn, to int, target string) {
 	// Bytes flow meanwhile unless something is cut, and a new cut waits for it.
 	from := sync.OnceValue(func() int {
 		for range 3 { // The socket table is not a snapshot, and can skip a row.
-			if node, ok := dialler(client, l.pids()); ok {
+			if node, ok := l.dialler(client); ok {
 				return node
 			}
 		}
@@ -71,6 +76,22 @@ func (l *links) serve(client net.Conn, to int, target string) {
 	}()
 	go l.pipe(client, server, func() [2]int { return [2]int{to, from()} })
 	l.pipe(server, client, func() [2]int { return [2]int{from(), to} })
+}
+
+// ports names a connection to a proxy.
+type ports struct{ from, to int }
+
+// dialler returns the node at the other end of conn. Callers that wait share one scan: with one
+// each, a busy machine fell behind, the nodes dialled again, and it never caught up.
+func (l *links) dialler(conn net.Conn) (node int, ok bool) {
+	before := l.scans.Load()
+	l.scanMu.Lock()
+	defer l.scanMu.Unlock()
+	if l.scans.CompareAndSwap(before, before+1) {
+		l.lastScan = diallers(l.pids())
+	}
+	node, ok = l.lastScan[ports{conn.RemoteAddr().(*net.TCPAddr).Port, conn.LocalAddr().(*net.TCPAddr).Port}]
+	return node, ok
 }
 
 func (l *links) pipe(dst, src net.Conn, link func() [2]int) {

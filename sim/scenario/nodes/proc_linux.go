@@ -55,30 +55,27 @@ func evict(path string) error {
 	return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
-// dialler returns the node that holds the other end of conn.
-func dialler(conn net.Conn, pids map[int]int) (node int, ok bool) {
+// diallers returns the node that holds each connection to 127.0.0.1.
+func diallers(pids map[int]int) map[ports]int {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, false
+		return nil
 	}
-	sockets, err := proc.NetTCP() //nolint:staticcheck // Netlink, its successor, is not open to every sandbox.
-	if err != nil {
-		return 0, false
+	holders := map[string]int{}
+	for pid, node := range pids {
+		if p, err := proc.Proc(pid); err == nil {
+			fds, _ := p.FileDescriptorTargets()
+			for _, fd := range fds {
+				holders[fd] = node
+			}
+		}
 	}
-	from, to := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // Netlink, its successor, is not open to every sandbox.
+	found := map[ports]int{}
 	for _, s := range sockets {
-		if int(s.LocalPort) != from.Port || int(s.RemPort) != to.Port || !s.RemAddr.Equal(to.IP) {
-			continue
-		}
-		for pid, node := range pids {
-			p, err := proc.Proc(pid)
-			if err != nil {
-				continue
-			}
-			if fds, _ := p.FileDescriptorTargets(); slices.Contains(fds, fmt.Sprintf("socket:[%d]", s.Inode)) {
-				return node, true
-			}
+		if node, ok := holders[fmt.Sprintf("socket:[%d]", s.Inode)]; ok && s.RemAddr.Equal(net.IPv4(127, 0, 0, 1)) {
+			found[ports{int(s.LocalPort), int(s.RemPort)}] = node
 		}
 	}
-	return 0, false
+	return found
 }

@@ -4,7 +4,6 @@ package nodes
 
 import (
 	"errors"
-	"net"
 	"syscall"
 )
 
@@ -16,4 +15,4 @@ func frozen(int) bool { return true }
 
 func evict(string) error { return errors.New("dropping the page cache needs Linux") }
 
-func dialler(net.Conn, map[int]int) (int, bool) { return 0, false }
+func diallers(map[int]int) map[ports]int { return nil }
