@@ -56,8 +56,9 @@ type fetchRequest struct {
 }
 
 func (s *snapshots) init(cfg Config) {
-	s.sending = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), chunkBytes)
-	s.receiving = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), chunkBytes)
+	burst := max(chunkBytes, cfg.SnapshotBytes/10) // A pause between runs or shards is made up.
+	s.sending = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), burst)
+	s.receiving = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), burst)
 	s.fetches = semaphore.NewWeighted(maxFetches)
 	s.sessions = map[uint64]*session{}
 }
