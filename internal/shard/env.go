@@ -21,7 +21,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,9 +59,8 @@ type Env struct {
 	Pacer *Pacer
 	Stats Stats
 
-	lastRev     atomic.Uint64 // of the latest commit from any stream
-	lastArrival atomic.Int64
-	lastEvents  sync.Map // host -> *atomic.Int64, Unix nanoseconds
+	last       lastCommit // from any stream
+	lastByHost sync.Map   // host -> *lastCommit
 
 	suspectMu   sync.Mutex
 	suspectedAt time.Time // when the last sweep that was ordered began

@@ -98,3 +98,14 @@ func TestAListingWaitsForAStreamHoweverFarBehind(t *testing.T) {
 	e.sawEvent("", rev(time.Hour), now.Add(-time.Minute))
 	require.False(t, e.streamBefore(rev(30*time.Minute)), "the stream is quiet")
 }
+
+func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
+	e, now := Env{Sources: make([]Source, 2)}, time.Now()
+	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
+	e.sawEvent("late", rev(time.Hour), now)
+	e.sawEvent("timely", rev(0), now)
+	require.False(t, e.streamBefore(rev(time.Minute)))
+	require.True(t, e.hostBefore("late", rev(time.Minute)))
+	require.False(t, e.hostBefore("timely", rev(time.Minute)))
+	require.False(t, e.hostBefore("unheard", rev(time.Minute)))
+}

@@ -33,10 +33,27 @@ func (s *Stats) observe(lag time.Duration) {
 	s.LagNanos.Add(int64(lag))
 }
 
+// lastCommit is the latest commit to have arrived from somewhere.
+type lastCommit struct {
+	rev atomic.Uint64
+	at  atomic.Int64 // Unix nanoseconds
+}
+
+func (c *lastCommit) set(rev atp.Rev, at time.Time) {
+	c.rev.Store(uint64(rev))
+	c.at.Store(at.UnixNano())
+}
+
+func (c *lastCommit) before(rev atp.Rev) bool {
+	flowing := time.Since(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
+	return flowing && time.Until(rev.Time()) < 3*time.Minute &&
+		atp.Rev(c.rev.Load()).Time().Before(rev.Time().Add(time.Second))
+}
+
 // LastEvent returns when this node last saw a commit from a host's repo.
 func (e *Env) LastEvent(host string) time.Time {
-	if at, ok := e.lastEvents.Load(host); ok {
-		return time.Unix(0, at.(*atomic.Int64).Load())
+	if last, ok := e.lastByHost.Load(host); ok {
+		return time.Unix(0, last.(*lastCommit).at.Load())
 	}
 	return time.Time{}
 }
@@ -45,21 +62,23 @@ func (e *Env) LastEvent(host string) time.Time {
 // Then the stream is held up somewhere out of our sight, in the relay or on the
 // way, and rev may be yet to come. Only hosts' clocks are compared, and a wrong
 // one costs a fetch, or a wait that ends once the stream is quiet.
-func (e *Env) streamBefore(rev atp.Rev) bool {
-	flowing := time.Since(time.Unix(0, e.lastArrival.Load())) < 15*time.Second // It outlasts a reconnect.
-	return flowing && time.Until(rev.Time()) < 3*time.Minute &&
-		atp.Rev(e.lastRev.Load()).Time().Before(rev.Time().Add(time.Second))
+func (e *Env) streamBefore(rev atp.Rev) bool { return e.last.before(rev) }
+
+// hostBefore is the same for one host's commits. Of several sources, the one
+// that carries the host may be late while the others are not.
+func (e *Env) hostBefore(host string, rev atp.Rev) bool {
+	last, ok := e.lastByHost.Load(host)
+	return ok && len(e.Sources) > 1 && last.(*lastCommit).before(rev)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
-	e.lastRev.Store(uint64(rev))
-	e.lastArrival.Store(at.UnixNano())
+	e.last.set(rev, at)
 	if host == "" {
 		return
 	}
-	last, ok := e.lastEvents.Load(host)
+	last, ok := e.lastByHost.Load(host)
 	if !ok {
-		last, _ = e.lastEvents.LoadOrStore(host, new(atomic.Int64))
+		last, _ = e.lastByHost.LoadOrStore(host, new(lastCommit))
 	}
-	last.(*atomic.Int64).Store(at.UnixNano())
+	last.(*lastCommit).set(rev, at)
 }
