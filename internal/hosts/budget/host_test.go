@@ -341,6 +341,19 @@ func TestNewOwnersStayUnderTheLimit(t *testing.T) {
 	}
 }
 
+func TestARepairAtASlowHostWaitsAboutASecondForANewOwner(t *testing.T) {
+	w := newWorld(3, 40*ms, map[Route]*limiter{Repo: {limit: 30, window: 10 * time.Second}})
+	for i := range 100 {
+		w.urgent = i%2 == 0
+		w.run(2*time.Second + w.upTo(20*time.Second))
+		require.Zero(t, w.refused, "owner %d", i)
+		next := New(Ticket(i+1)<<32, false)
+		next.Restore(w.now, w.host.Save(w.now))
+		require.Less(t, next.Ready(w.now, Repo, true)-w.now, 1200*ms, "owner %d", i)
+		w.host = next
+	}
+}
+
 // A window begins when its first request arrives, which may be long after it was sent.
 func TestARequestThatArrivesLatePutsOffTheNextWindow(t *testing.T) {
 	for seed := range uint64(20) {

@@ -95,10 +95,15 @@ func (l *ledger) ready(now Time, outstanding int, urgent bool) Time {
 	}
 	share := reserveShare
 	if urgent {
-		share = urgentReserveShare
+		share = l.urgentShare()
 	}
 	lasts := min(float64(credit)/(share*l.rate()), 2*maxWindow.Seconds())
 	return max(now, end-reserveLead-seconds(lasts))
+}
+
+// urgentShare is larger for a slow host, so that its repairs wait about a second for a new owner.
+func (l *ledger) urgentShare() float64 {
+	return min(max(urgentReserveShare, 1/l.rate()), reserveShare-urgentReserveShare)
 }
 
 // handover is how long after its predecessor's last request a new owner is
@@ -107,7 +112,7 @@ func (l *ledger) handover() time.Duration {
 	if l.limit == 0 {
 		return 0
 	}
-	return min(seconds(1/(urgentReserveShare*l.rate()))+reserveLead, l.window+time.Second, MaxPause)
+	return min(seconds(1/(l.urgentShare()*l.rate()))+reserveLead, l.window+time.Second, MaxPause)
 }
 
 func (l *ledger) take(now Time) {
