@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,12 +27,21 @@ type Duties[Req any] struct {
 	roll     *NodeMethod[struct{}, bool]
 	absent   atomic.Pointer[[]NodeID] // at the last roll call
 	declined atomic.Bool
+
+	mu      sync.Mutex
+	present map[NodeID]presence
+}
+
+// presence lasts until a member misses a roll call.
+type presence struct {
+	ctx context.Context
+	end func()
 }
 
 // RegisterDuties adds a set of jobs. Call it before Start.
 func RegisterDuties[Req any](c *Cluster, name string, handler func(context.Context, Req, io.Writer) error) *Duties[Req] {
 	d := &Duties[Req]{
-		c: c,
+		c: c, present: map[NodeID]presence{},
 		stream: RegisterStream(c, name, namedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
 			return handler(ctx, req, w)
 		}),
@@ -64,7 +74,26 @@ func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
 		}
 		cancel()
 		d.absent.Store(&absent)
+		d.mu.Lock()
+		for _, id := range absent {
+			if p, ok := d.present[id]; ok {
+				p.end()
+				delete(d.present, id)
+			}
+		}
+		d.mu.Unlock()
 	}
+}
+
+func (d *Duties[Req]) presenceOf(id NodeID) context.Context {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p, ok := d.present[id]
+	if !ok {
+		p.ctx, p.end = context.WithCancel(d.c.ctx)
+		d.present[id] = p
+	}
+	return p.ctx
 }
 
 func (d *Duties[Req]) holder(job int) (holder NodeID, passed []NodeID) {
@@ -98,11 +127,30 @@ func (d *Duties[Req]) Mine(job int) bool {
 	return holder == d.c.id
 }
 
-// Open is like [Stream.Open] on a job's holder, but tries only once.
+// Open is like [Stream.Open] on a job's holder, but tries only once. The stream
+// breaks when the holder misses a roll call, which is sooner than the transport would notice.
 func (d *Duties[Req]) Open(ctx context.Context, job int, req Req) (io.ReadCloser, error) {
 	holder, _ := d.holder(job)
 	if holder == 0 {
 		return nil, errors.New("every node is draining or out of reach")
 	}
-	return d.stream.openOn(ctx, holder, 0, req)
+	ctx, cancel := context.WithCancel(ctx)
+	unlink := context.AfterFunc(d.presenceOf(holder), cancel)
+	release := func() { unlink(); cancel() }
+	body, err := d.stream.openOn(ctx, holder, 0, req)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return dutyBody{body, release}, nil
+}
+
+type dutyBody struct {
+	io.ReadCloser
+	release func()
+}
+
+func (b dutyBody) Close() error {
+	defer b.release()
+	return b.ReadCloser.Close()
 }
