@@ -59,12 +59,13 @@ func (c *Cluster) startedWith() (slots []int) {
 }
 
 // awaitTrust strikes each slot off c.untrusted once its replica is trusted, or has moved away.
+// A missing membership replica is not waited for: only a controller can send it, and shards serve without one.
 func (c *Cluster) awaitTrust() {
 	for slots := *c.untrusted.Load(); len(slots) > 0 && syncx.Sleep(c.ctx, trustPoll); {
 		v := c.view.Load()
 		slots = slices.DeleteFunc(slices.Clone(slots), func(slot int) bool {
 			s, here := c.host.Status(v.group(slot))
-			return s.Trusted || !here && !v.held[slot]
+			return s.Trusted || !here && (!v.held[slot] || slot == v.metaSlot())
 		})
 		c.untrusted.Store(new(slots))
 	}
