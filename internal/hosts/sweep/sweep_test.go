@@ -378,3 +378,21 @@ func TestSavedCursorsThatFailAreGivenUpButNotInAnOutage(t *testing.T) {
 		r.with(func() { assert.Zero(t, r.missed) })
 	})
 }
+
+func TestAListingMayHaveMaxPagesAndNoMore(t *testing.T) {
+	for over, want := range []error{nil, ErrHopeless} {
+		synctest.Test(t, func(t *testing.T) {
+			left := 3 + over
+			h := NewNode(func(context.Context, string, string, priority.Class) (page Page, _ error) {
+				if left--; left > 0 {
+					page.Cursor = strconv.Itoa(left)
+				}
+				return page, nil
+			}, &rig{}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{Ranges: []Range{{Pages: MaxPages - 3}}, Opened: true})
+			var wg sync.WaitGroup
+			h.Tick(t.Context(), &wg, time.Now(), Outlook{})
+			wg.Wait()
+			require.ErrorIs(t, h.Status().Err, want)
+		})
+	}
+}

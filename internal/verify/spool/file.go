@@ -46,6 +46,8 @@ func (f *file) flush() error {
 	n := len(f.tail) / writeBytes * writeBytes
 	if n == 0 {
 		return nil
+	} else if err := f.mayGrow(int64(n)); err != nil {
+		return err
 	}
 	if _, err := f.f.WriteAt(f.tail[:n], f.written); err != nil {
 		return diskError(err)

@@ -28,6 +28,8 @@ type index struct {
 	pages []*page // nil pages are empty
 	bits  int     // the table has 1<<bits slots
 	count int
+
+	charged int64 // to the budget that all indexes share
 }
 
 func (x *index) home(s slot) uint64 { return uint64(s) >> (64 - x.bits) }
@@ -43,9 +45,11 @@ func (x *index) at(i uint64) *slot {
 }
 
 // reserve makes room for one more slot. It moves the others.
-func (x *index) reserve() {
+func (x *index) reserve() error {
 	if 5*(x.count+1) <= 4<<x.bits {
-		return
+		return nil
+	} else if err := x.charge(16 << x.bits); err != nil {
+		return err
 	}
 	old := x.pages
 	x.bits = max(x.bits+1, pageBits)
@@ -67,9 +71,11 @@ func (x *index) reserve() {
 		old[n] = nil
 		pages.Put(p)
 	}
+	return nil
 }
 
 func (x *index) release() {
+	indexes.Add(-x.charged)
 	for _, p := range x.pages {
 		if p != nil {
 			pages.Put(p)

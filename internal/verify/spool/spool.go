@@ -69,7 +69,9 @@ func (s *Set) Put(b car.Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
-	s.index.reserve()
+	if err := s.index.reserve(); err != nil {
+		return err
+	}
 	free, hash, err := s.probe(b.CID)
 	if err != nil || *free != 0 {
 		return err
