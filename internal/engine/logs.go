@@ -83,26 +83,16 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 	return page, err
 }
 
-// logKey finds an app's ID in one shard. IDs are never reused, so one that is
-// out of date only finds no log.
-type logKey struct {
-	app   appRef
-	shard store.Shard
-}
-
 func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
-	key := logKey{r.App, v.Shard}
-	if id, known := n.logIDs.Load(key); known && r.After != 0 {
+	if id, known := n.appIDs.Load(appKey{r.App, v.Shard}); known && r.After != 0 {
 		if items, head, ok := v.TailLog(id.(uint32), r.After, r.MaxBytes); ok {
 			return LogPage{items, r.After, head}, nil
 		}
 	}
-	a, err := findApp(v, r.App)
+	a, err := n.findApp(v, r.App)
 	if err != nil {
-		n.logIDs.Delete(key)
 		return LogPage{}, err
 	}
-	n.logIDs.Store(key, a.ID)
 	page := LogPage{After: cmp.Or(r.After, max(a.Acked, a.Start))}
 	if page.Head, err = v.LogHead(a); err != nil {
 		return LogPage{}, err

@@ -88,7 +88,7 @@ type Node struct {
 
 	identities sync.Map // shard -> *store.IdentityCache
 	leaders    sync.Map // shard -> *shard.Leader
-	logIDs     sync.Map // logKey -> the app's ID
+	appIDs     sync.Map // appKey -> the app's ID
 	barriers   sync.Map // shard -> *barriers
 	versions   sync.Map // app name -> its newest version, once that is complete
 }

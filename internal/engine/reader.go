@@ -56,10 +56,28 @@ type appStatus struct {
 	Head uint64
 }
 
-func findApp(v store.View, ref appRef) (store.App, error) {
+func refOf(a store.App) appRef { return appRef{a.Name, a.Version, a.Consumer} }
+
+// appKey finds an app's ID in one shard. IDs are never reused, so one that is
+// out of date only finds nothing.
+type appKey struct {
+	app   appRef
+	shard store.Shard
+}
+
+func (n *Node) findApp(v store.View, ref appRef) (store.App, error) {
+	// One row is found in the newest table that has it, while a scan opens them all.
+	key := appKey{ref, v.Shard}
+	if id, known := n.appIDs.Load(key); known {
+		if a, err := v.App(id.(uint32)); err != nil || refOf(a) == ref {
+			return a, err
+		}
+		n.appIDs.Delete(key)
+	}
 	apps, err := v.Apps()
 	for _, a := range apps {
-		if (appRef{a.Name, a.Version, a.Consumer}) == ref {
+		if refOf(a) == ref {
+			n.appIDs.Store(key, a.ID)
 			return a, err
 		}
 	}
@@ -74,7 +92,7 @@ func findApp(v store.View, ref appRef) (store.App, error) {
 
 func onApp[T, Resp any](n *Node, name string, fn func(store.View, store.App, T) (Resp, error)) *cluster.Method[appRequest[T], Resp] {
 	return onReplica(n, name, func(v store.View, r appRequest[T]) (resp Resp, err error) {
-		a, err := findApp(v, r.App)
+		a, err := n.findApp(v, r.App)
 		if err != nil {
 			return resp, err
 		} else if !a.Complete {
@@ -169,7 +187,7 @@ func (r *Reader) app(ctx context.Context) (appRef, error) {
 	for i, version := range slices.Backward(versions) {
 		ref := appRef{Name: r.name, Version: version}
 		complete := func(s appStatus) bool {
-			return s.App.Complete && appRef{s.App.Name, s.App.Version, s.App.Consumer} == ref
+			return s.App.Complete && refOf(s.App) == ref
 		}
 		if !slices.ContainsFunc(shards, func(apps []appStatus) bool { return !slices.ContainsFunc(apps, complete) }) {
 			if i == len(versions)-1 {

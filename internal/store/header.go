@@ -77,6 +77,12 @@ func (v View) Apps() (apps []App, err error) {
 	return apps, err
 }
 
+// App returns one of them, or the zero App.
+func (v View) App(id uint32) (a App, err error) {
+	_, err = v.get(v.Shard.key(tagAppInfo).u32(id), func(value []byte) error { return cbor.Unmarshal(value, &a) })
+	return a, err
+}
+
 // PutApp adds or updates an app.
 func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.key(tagAppInfo).u32(a.ID), a) }
 
