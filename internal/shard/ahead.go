@@ -2,7 +2,9 @@ package shard
 
 import (
 	"sync"
+	"time"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -12,17 +14,26 @@ import (
 // second, and working off an inbox would take nearly as long as filling it.
 
 // checkAhead starts preparing ev. Call wait before using it.
-func (l *Leader) checkAhead(ev *verify.Event, key verify.Key) (wait func()) {
+func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time) (wait func()) {
 	if key == "" || ev.Kind != verify.KindCommit {
 		return func() {}
 	}
-	// Whoever comes first does the work, so a queue never waits for a turn.
-	wait = sync.OnceFunc(func() { ev.Prepare(key) })
+	// Whoever comes first does the work, so a queue never waits for a helper.
+	wait = sync.OnceFunc(func() { l.env.Pacer.turns.take(arrived, func() { ev.Prepare(key) }) })
 	select {
 	case l.env.Pacer.checks <- wait:
 	default:
 	}
 	return wait
+}
+
+// judge waits for a turn if the checks are still to be done.
+func (r *repo) judge(ev *verify.Event, from *actor.Stored, arrived time.Time) (v actor.Verdict) {
+	if from != nil || ev.Prepared() || ev.Rev <= r.Rev || r.Key == "" {
+		return r.Judge(r.l.world(), ev, from)
+	}
+	r.l.env.Pacer.turns.take(arrived, func() { v = r.Judge(r.l.world(), ev, from) })
+	return v
 }
 
 // Check lends this goroutine to checkAhead until done is closed.

@@ -47,6 +47,7 @@ type Pacer struct {
 	stages                     *semaphore.Weighted // published stages slow readers down
 	window                     *semaphore.Weighted
 	checks                     chan func() // see checkAhead
+	turns                      *turns
 	windowSize                 int64
 
 	mu          sync.Mutex
@@ -69,6 +70,7 @@ func NewPacer() *Pacer {
 		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
 		checks:        make(chan func(), 4096),
+		turns:         newTurns(int(cores)),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)

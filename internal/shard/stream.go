@@ -87,7 +87,7 @@ func (s *stream) pump(placed func()) error {
 			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
 			}
-			checked := l.checkAhead(ev, key)
+			checked := l.checkAhead(ev, key, f.At)
 			l.send(ev.DID, message{func(r *repo) { checked(); r.take(ev, f) }, func(*ticket) {
 				room.Release(weight)
 				s.finish(b)
@@ -182,7 +182,7 @@ func (r *repo) take(ev *verify.Event, f firehose.Frame) {
 
 // offer judges a commit, and applies it if it may be.
 func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) actor.Outcome {
-	v := r.Judge(r.l.world(), ev, from)
+	v := r.judge(ev, from, arrived)
 	switch v.Outcome {
 	case actor.Reject:
 		r.l.env.Stats.Rejected.Add(1)
@@ -239,7 +239,7 @@ scan:
 			if ev, err := verify.ParseEvent(row.Frame); err == nil {
 				events[i], checked[i] = ev, func() {}
 				if ev.Since == max(next, r.Rev) {
-					next, checked[i] = ev.Rev, r.l.checkAhead(ev, r.Key)
+					next, checked[i] = ev.Rev, r.l.checkAhead(ev, r.Key, time.Now())
 				}
 			}
 		}

@@ -21,6 +21,9 @@ func (e *Event) Prepare(key Key) {
 	e.ahead = a
 }
 
+// Prepared reports whether Prepare has run.
+func (e *Event) Prepared() bool { return e.ahead != nil }
+
 // Verify checks the signature of the event's commit.
 func (e *Event) Verify(key Key) error {
 	if e.ahead != nil && e.ahead.key == key {
