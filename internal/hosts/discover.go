@@ -140,8 +140,8 @@ func endpointOf(name, relay string, allow guard.AllowNet) string {
 	return "https://" + name
 }
 
-// fullName is Name for what an operator typed, which may lack its scheme.
-func (s *Service) fullName(host string) (string, error) {
+// FullName is Name for what an operator typed, which may lack its scheme.
+func (s *Service) FullName(host string) (string, error) {
 	relay := ""
 	if len(s.relays) > 0 {
 		relay = s.relays[0]

@@ -252,7 +252,7 @@ func (s *Service) Suspect(ctx context.Context) error {
 
 // Sweep gives one host a listing at full speed. It returns once that is noted.
 func (s *Service) Sweep(ctx context.Context, host string) error {
-	name, err := s.fullName(host)
+	name, err := s.FullName(host)
 	if err != nil {
 		return err
 	} else if s.cluster.Shards() == 0 {

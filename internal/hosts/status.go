@@ -14,7 +14,7 @@ import (
 // Hosts reports on the whole cluster's hosts.
 func (s *Service) Hosts(ctx context.Context, q Query) (sum Summary, err error) {
 	if q.Host != "" {
-		if q.Host, err = s.fullName(q.Host); err != nil {
+		if q.Host, err = s.FullName(q.Host); err != nil {
 			return sum, err
 		}
 	}

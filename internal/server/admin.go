@@ -5,12 +5,10 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/engine"
-	"github.com/larkfeed/atmirror/internal/hosts"
 )
 
 const (
@@ -62,7 +60,7 @@ func (s *Server) resyncRepo(ctx context.Context, did string) (any, error) {
 }
 
 func (s *Server) resyncHost(r *http.Request) (any, error) {
-	host, err := hostName(r.URL.Query().Get("host"))
+	host, err := s.hostName(r.URL.Query().Get("host"))
 	if err != nil {
 		return nil, err
 	}
@@ -76,12 +74,9 @@ func (s *Server) resyncHost(r *http.Request) (any, error) {
 	return okReply, s.node.ResyncHost(r.Context(), host)
 }
 
-// hostName takes a host's URL, or a bare name for HTTPS.
-func hostName(text string) (string, error) {
-	if !strings.Contains(text, "://") {
-		text = "https://" + text
-	}
-	host, err := hosts.Name(text)
+// hostName takes a host's URL, or its bare name.
+func (s *Server) hostName(text string) (string, error) {
+	host, err := s.node.Hosts().FullName(text)
 	if err != nil {
 		return "", httpjson.BadRequest("a host is like https://pds.example.com: %v", err)
 	}

@@ -74,7 +74,7 @@ func (s *Server) statusRoutes() {
 			return nil, err
 		}
 		if host := r.URL.Query().Get("host"); host != "" {
-			if q.Host, err = hostName(host); err != nil {
+			if q.Host, err = s.hostName(host); err != nil {
 				return nil, err
 			}
 		}
