@@ -8,6 +8,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 const (
@@ -55,27 +57,7 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 // write replaces the file atomically and durably.
 func (file nodeFile) write(fsys vfs.FS, dir string) error {
 	file.Format = format
-	data, err := json.Marshal(file)
-	if err != nil {
-		return err
-	}
-	path := fsys.PathJoin(dir, nodeFileName)
-	f, err := fsys.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := fsys.Rename(path+".new", path); err != nil {
-		return err
-	}
-	d, err := fsys.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return replica.WriteJSON(fsys, dir, nodeFileName, file)
 }
 
 // saveLayouts keeps the node file current. It is only a cache, since a restart

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -78,11 +79,7 @@ func (n *Node) readIdentities(_ context.Context, s int, dids []string) (ids []Id
 }
 
 func (n *Node) identitiesOf(s int) *store.IdentityCache {
-	cache, ok := n.identities.Load(s)
-	if !ok {
-		cache, _ = n.identities.LoadOrStore(s, new(store.IdentityCache))
-	}
-	return cache.(*store.IdentityCache)
+	return syncx.LoadOrNew[store.IdentityCache](&n.identities, s)
 }
 
 // warm brings the repos' identities into memory, and then their states into

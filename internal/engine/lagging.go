@@ -24,13 +24,7 @@ const (
 // barriers is how a replica's last barriers went, as times since the node started.
 type barriers struct{ passed, lagsUntil atomic.Int64 }
 
-func (n *Node) barriersOf(s int) *barriers {
-	b, ok := n.barriers.Load(s)
-	if !ok {
-		b, _ = n.barriers.LoadOrStore(s, new(barriers))
-	}
-	return b.(*barriers)
-}
+func (n *Node) barriersOf(s int) *barriers { return syncx.LoadOrNew[barriers](&n.barriers, s) }
 
 // ledElsewhere reports whether another node is known to lead a shard.
 func (n *Node) ledElsewhere(s int) bool {

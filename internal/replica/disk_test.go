@@ -109,7 +109,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	m.stop()
 
 	rewrite := func(id identity) func(vfs.FS) error {
-		return func(fs vfs.FS) error { return writeJSON(Config{FS: fs, Dir: "/node/log"}, identityFile, id) }
+		return func(fs vfs.FS) error { return WriteJSON(fs, "/node/log", identityFile, id) }
 	}
 	for want, damage := range map[string]func(vfs.FS) error{
 		"Raft log in /node/log is missing": func(fs vfs.FS) error { return fs.RemoveAll("/node/log") },

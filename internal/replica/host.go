@@ -277,11 +277,7 @@ func (h *Host) View(group uint16) (*pebble.Snapshot, error) {
 func (h *Host) Changed(group uint16) <-chan struct{} { return h.broadcast(group).wait() }
 
 func (h *Host) broadcast(group uint16) *broadcast {
-	b, ok := h.changes.Load(group)
-	if !ok {
-		b, _ = h.changes.LoadOrStore(group, new(broadcast))
-	}
-	return b.(*broadcast)
+	return syncx.LoadOrNew[broadcast](&h.changes, group)
 }
 
 // broadcast wakes all who wait, and allocates only when someone does.

@@ -42,7 +42,7 @@ func loadIdentity(cfg Config) (id identity, unclaimed bool, err error) {
 	case errors.Is(err, fs.ErrNotExist):
 		// Ids stay below 2^53, so that any JSON reader keeps them exact.
 		id = identity{Format: formatVersion, Node: 1 + rand.Uint64N(1<<53-1)}
-		err = writeJSON(cfg, identityFile, id)
+		err = WriteJSON(cfg.FS, cfg.Dir, identityFile, id)
 	case err != nil:
 	case id.Format != formatVersion:
 		err = fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
@@ -87,20 +87,20 @@ func readJSON(cfg Config, file string, v any) error {
 	return err
 }
 
-// writeJSON replaces a file atomically and durably.
-func writeJSON(cfg Config, file string, v any) error {
-	name := cfg.FS.PathJoin(cfg.Dir, file)
-	f, err := cfg.FS.Create(name+".new", vfs.WriteCategoryUnspecified)
+// WriteJSON replaces a small file atomically and durably.
+func WriteJSON(fsys vfs.FS, dir, file string, v any) error {
+	name := fsys.PathJoin(dir, file)
+	f, err := fsys.Create(name+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(json.NewEncoder(f).Encode(v), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := cfg.FS.Rename(name+".new", name); err != nil {
+	if err := fsys.Rename(name+".new", name); err != nil {
 		return err
 	}
-	return syncDir(cfg.FS, cfg.Dir)
+	return syncDir(fsys, dir)
 }
 
 // makeDir creates a directory so that it survives a power cut.
@@ -146,7 +146,7 @@ func (h *Host) BindCluster(id string) error {
 	if h.cluster != "" {
 		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, or %s", h.cfg.Dir, h.cluster, id, startAfresh)
 	}
-	if err := writeJSON(h.cfg, identityFile, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
+	if err := WriteJSON(h.cfg.FS, h.cfg.Dir, identityFile, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
 		return err
 	}
 	h.cluster = id

@@ -107,7 +107,7 @@ func (h *Host) saveRoster() {
 		r.held = nil
 		r.savedMu.Unlock()
 		if unsaved {
-			must(writeJSON(h.cfg, rosterFile, storedPins{p.of}))
+			must(WriteJSON(h.cfg.FS, h.cfg.Dir, rosterFile, storedPins{p.of}))
 		}
 		r.savedMu.Lock()
 		r.saved = p

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // LagBounds are the upper bounds of the lag histogram's buckets.
@@ -73,12 +74,7 @@ func (e *Env) hostBefore(host string, rev atp.Rev) bool {
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
 	e.last.set(rev, at)
-	if host == "" {
-		return
+	if host != "" {
+		syncx.LoadOrNew[lastCommit](&e.lastByHost, host).set(rev, at)
 	}
-	last, ok := e.lastByHost.Load(host)
-	if !ok {
-		last, _ = e.lastByHost.LoadOrStore(host, new(lastCommit))
-	}
-	last.(*lastCommit).set(rev, at)
 }

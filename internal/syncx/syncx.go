@@ -1,8 +1,9 @@
-// Package syncx holds the few ways of waiting that the standard library lacks.
+// Package syncx holds the few tools for concurrency that the standard library lacks.
 package syncx
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -39,4 +40,13 @@ func (s Signal) Wait(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// LoadOrNew returns the *V that m holds for key, and stores a new one if there is none.
+func LoadOrNew[V any, K comparable](m *sync.Map, key K) *V {
+	v, ok := m.Load(key)
+	if !ok {
+		v, _ = m.LoadOrStore(key, new(V))
+	}
+	return v.(*V)
 }
