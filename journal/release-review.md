@@ -84,7 +84,9 @@ backups sync a directory, and a full disk is known by `ENOSPC`. A binary that co
 Go client does build there. macOS and arm64 compile, and have not been run.
 
 **Design.** `cli` and `client` each named a node, sent the password and read a refusal, and had drifted apart; that is now
-`internal/nodeapi`. The engine's `logs.go` and `stats.go` each had two jobs and were split. `deadcode`, `unused` and `dupl` found
+`internal/nodeapi`. The engine's `logs.go` and `stats.go` each had two jobs and were split. `cluster` and `replica` each had a gate for
+goroutines and an atomic file write, and four places had a get-or-create on a `sync.Map`; no tool found these, since the
+names and shapes differed, and each is now written once. `deadcode`, `unused` and `dupl` found
 nothing more in the product; a count of identifiers found one unused method of the simulator. Five one-line doublings of a
 delay stay as they are, since the backoff library is longer at each place. The API's types are aliases into `internal`, so
 `go doc` shows no methods for them; apps.md gives the commands that do.
