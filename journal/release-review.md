@@ -24,7 +24,7 @@ Reading `internal/replica` and `internal/cluster` against Raft's and Pebble's do
 other mismatch. Three departures from the stream's spec are deliberate: an unreadable frame is skipped and reported as a
 loss, a falling `seq` is checked by reconnecting, and a 501 is retried.
 
-Still open: two copies of one directory that cannot reach each other can both run, and then writes are not safe. Peers
+Open at the time, and closed since by pinning one run of each node: two copies of one directory that cannot reach each other can both run, and then writes are not safe. Peers
 would have to fence a node's old address, which needs a quorum that the node itself may be part of.
 
 ## Checks that were changed after a failure
