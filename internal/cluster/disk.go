@@ -27,6 +27,15 @@ type nodeFile struct {
 	Layout   *layout `json:"layout,omitempty"` // nil until it is a member
 }
 
+// StoredShards returns the shard count of the cluster that a directory belongs to, or 0 if that
+// cannot be told. Start reports any error.
+func StoredShards(fsys vfs.FS, dir string) int {
+	if file, err := readNodeFile(fsys, dir); err == nil && file.Layout != nil {
+		return file.Layout.Shards
+	}
+	return 0
+}
+
 // readNodeFile returns the zero value if there is no file.
 func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 	path := fsys.PathJoin(dir, nodeFileName)

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"context"
+	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,8 +13,7 @@ import (
 
 const (
 	usualIdentityCacheBytes = 384 << 20 // 4.8 million identities
-	// loadingShards is how many scans it takes to keep a disk busy.
-	loadingShards = 4
+	identitiesHeadStart     = 4 * time.Second
 )
 
 // Identity is the key and host that the mirror holds for a DID.
@@ -32,6 +33,7 @@ func identityOf(did string, id store.Identity) Identity {
 // Identities returns what a replica's disk holds for each DID, or the zero
 // Identity. It asks nobody else, and may be a moment out of date.
 func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error) {
+	n.env.Pacer.FavourReaders()
 	ids := make([]Identity, len(dids))
 	// What is in memory is answered on this goroutine. On a busy node, one for
 	// each shard would wait far longer for a core than it needs it.
@@ -66,6 +68,7 @@ func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error
 }
 
 func (n *Node) readIdentities(_ context.Context, s int, dids []string) (ids []Identity, err error) {
+	n.env.Pacer.FavourReaders()
 	cache := n.identitiesOf(s)
 	mark := cache.Mark()
 	err = n.committed(s, func(v store.View) (err error) {
@@ -82,27 +85,31 @@ func (n *Node) identitiesOf(s int) *store.IdentityCache {
 	return syncx.LoadOrNew[store.IdentityCache](&n.identities, s)
 }
 
-// warm brings the repos' identities into memory, and then their states into
-// the system's page cache.
-func (n *Node) warm() {
-	stopped := func() bool { return n.ctx.Err() != nil }
-	report := func(s int, err error) {
-		if err != nil {
-			n.cfg.Logger.Warn("could not read ahead in a shard", "shard", s, "err", err)
-		}
+// loadIdentities starts to read the identities into memory, and gives that a
+// head start: once the node is catching up with the stream, a scan hardly gets a core.
+func (n *Node) loadIdentities(ctx context.Context, shards int) {
+	for s := range shards {
+		n.identitiesOf(s).SetSize(n.cfg.IdentityCacheBytes / int64(shards))
 	}
-	var g errgroup.Group
-	g.SetLimit(loadingShards)
-	for s := range n.Shards() {
-		g.Go(func() error {
-			cache := n.identitiesOf(s)
-			cache.SetSize(n.cfg.IdentityCacheBytes / int64(n.Shards()))
-			report(s, cache.Load(n.local(s), stopped))
-			return nil
+	ctx, loaded := context.WithTimeout(ctx, identitiesHeadStart)
+	n.wg.Go(func() {
+		n.readAhead(shards, max(4, runtime.GOMAXPROCS(0)), func(s int, stopped func() bool) error {
+			return n.identitiesOf(s).Load(n.local(s), stopped)
 		})
+		loaded()
+		n.readAhead(shards, 1, func(s int, stopped func() bool) error { return n.local(s).Warm(stopped) })
+	})
+	<-ctx.Done()
+}
+
+// readAhead scans some shards at a time, until the node stops.
+func (n *Node) readAhead(shards, atOnce int, scan func(s int, stopped func() bool) error) {
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	for s := range shards {
+		g.Go(func() error { return scan(s, func() bool { return n.ctx.Err() != nil }) })
 	}
-	_ = g.Wait() // None fails.
-	for s := range n.Shards() {
-		report(s, n.local(s).Warm(stopped))
+	if err := g.Wait(); err != nil {
+		n.cfg.Logger.Warn("could not read the repos' identities and states ahead", "err", err)
 	}
 }

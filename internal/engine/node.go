@@ -128,10 +128,14 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if err := errors.Join(os.RemoveAll(env.TempDir), os.MkdirAll(env.TempDir, 0o700)); err != nil {
 		return nil, err
 	}
+	stored := cluster.StoredShards(cmp.Or(cfg.FS, vfs.Default), cfg.Dir)
+	n.loadIdentities(ctx, stored)
 	if err := n.cluster.Start(ctx); err != nil {
 		return nil, err
 	}
-	env.Shards = n.cluster.Shards()
+	if env.Shards = n.cluster.Shards(); stored == 0 {
+		n.loadIdentities(ctx, env.Shards)
+	}
 	if err := n.checkShards(); err != nil {
 		return nil, err
 	}
@@ -141,7 +145,6 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		n.wg.Go(func() { env.Pacer.Check(n.ctx.Done()) })
 	}
 	n.wg.Go(func() { memory.Watch(n.ctx) })
-	n.wg.Go(n.warm)
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.introduce)
 	n.wg.Go(n.scrub)

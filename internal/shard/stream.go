@@ -65,7 +65,8 @@ func (s *stream) pump(placed func()) error {
 			}
 			lost = false
 		}
-		if len(batch.Frames) > 0 && sub.Behind() {
+		behind := len(batch.Frames) > 0 && sub.Behind()
+		if behind {
 			l.env.Pacer.behind(time.Now())
 		}
 		b := s.begin(batch)
@@ -87,8 +88,15 @@ func (s *stream) pump(placed func()) error {
 			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
 			}
+			leave := func() {}
+			if !running && (behind || time.Since(f.At) > oldFrame) {
+				if leave, err = l.env.Pacer.seats.take(l.ctx); err != nil {
+					return err
+				}
+			}
 			checked := l.checkAhead(ev, key, f.At)
 			l.send(ev.DID, message{func(r *repo) { checked(); r.take(ev, f) }, func(*ticket) {
+				leave()
 				room.Release(weight)
 				s.finish(b)
 			}})
