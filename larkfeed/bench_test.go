@@ -1,6 +1,7 @@
 package larkfeed
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -99,13 +100,16 @@ func replay(b *testing.B, m *mirrortest.Mirror, name string) {
 	defer reply.Body.Close()
 	defer conn.Close()
 	left := m.Net.Records()
-	for left > 0 {
-		_, message, err := conn.ReadMessage()
+	for buf := new(bytes.Buffer); left > 0; buf.Reset() {
+		_, r, err := conn.NextReader()
 		require.NoError(b, err)
-		text := string(message)
-		left -= int64(strings.Count(text, `{"action":"create"`))
-		if at := strings.LastIndex(text, `],"cursor":`); at >= 0 {
-			require.NoError(b, conn.WriteJSON(map[string]json.RawMessage{"ack": message[at+len(`],"cursor":`) : len(message)-1]}))
+		_, err = buf.ReadFrom(r)
+		require.NoError(b, err)
+		message := buf.Bytes()
+		left -= int64(bytes.Count(message, []byte(`{"action":"create"`)))
+		// The cursor comes last. Searching whole messages for it would time this client.
+		if _, cursor, ok := bytes.Cut(message[max(0, len(message)-4096):], []byte(`],"cursor":`)); ok {
+			require.NoError(b, conn.WriteJSON(map[string]json.RawMessage{"ack": cursor[:len(cursor)-1]}))
 		}
 	}
 	require.Zero(b, left)
