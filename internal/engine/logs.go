@@ -51,6 +51,13 @@ func (n *Node) registerLogCalls() logCalls {
 	}
 }
 
+// logEnd says where a log ends until the shard changes. It saves a reader that
+// has just had everything from looking again at once.
+type logEnd struct {
+	changed <-chan struct{}
+	head    uint64
+}
+
 // tailLog waits for items. What a replica has applied is committed, so items
 // need no barrier. Saying that there are none, or that the position is wrong,
 // does: a node that is cut off must fall silent.
@@ -64,12 +71,17 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 	}
 	timeout := time.NewTimer(r.Wait)
 	defer timeout.Stop()
+	key := appKey{r.App, store.Shard(s)}
 	for waiting := r.After != 0; waiting; {
 		changed := n.cluster.Replicas().Changed(uint16(s))
-		if err = n.committed(s, read); err != nil {
-			break
-		} else if len(page.Items) > 0 {
-			return page, nil
+		if end, _ := n.logEnds.Load(key); end != (logEnd{changed, r.After}) {
+			if err = n.committed(s, read); err != nil {
+				n.logEnds.Delete(key)
+				break
+			} else if len(page.Items) > 0 {
+				n.logEnds.Store(key, logEnd{changed, page.Head})
+				return page, nil
+			}
 		}
 		select {
 		case <-changed:

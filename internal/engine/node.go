@@ -89,6 +89,7 @@ type Node struct {
 	identities sync.Map // shard -> *store.IdentityCache
 	leaders    sync.Map // shard -> *shard.Leader
 	appIDs     sync.Map // appKey -> the app's ID
+	logEnds    sync.Map // appKey to logEnd
 	barriers   sync.Map // shard -> *barriers
 	versions   sync.Map // app name -> its newest version, once that is complete
 }
