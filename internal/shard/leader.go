@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -45,7 +47,8 @@ type Leader struct {
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 
 	mu      sync.Mutex
-	repos   map[string]*repo // those with work in hand
+	repos   map[string]*repo                    // those with work in hand
+	retired *simplelru.LRU[string, actor.State] // of no account for those in repos
 	stopped bool
 	wg      sync.WaitGroup
 }
@@ -79,6 +82,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps}
 	l.apps.Store(apps)
 	l.directoryRead.Store(header.DirectoryRead)
+	l.retired, _ = simplelru.NewLRU[string, actor.State](retiredStates, nil) // It refuses only a size below 1.
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
 	for _, src := range env.Sources {

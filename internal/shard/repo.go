@@ -55,6 +55,8 @@ func (l *Leader) send(did string, m message) {
 	if r == nil {
 		r = &repo{l: l}
 		r.DID = did
+		r.saved, r.read = l.retired.Get(did)
+		r.State = r.saved
 		l.repos[did] = r
 	}
 	r.queue = append(r.queue, m)
@@ -197,13 +199,19 @@ func (r *repo) background(fn func() error) {
 	})
 }
 
+// retiredStates is how many states a shard keeps, at about 1 KB each. An account
+// that has just committed is likely to do so again, and only its queue writes its state.
+const retiredStates = 256
+
 // retireLocked forgets the repo once the store knows all that it does.
 func (r *repo) retireLocked() {
 	if r.running || r.holds > 0 || r.l.repos[r.DID] != r {
 		return
 	}
 	if t := r.last(); t == nil || t.done() {
-		delete(r.l.repos, r.DID)
+		if delete(r.l.repos, r.DID); r.read {
+			r.l.retired.Add(r.DID, r.saved)
+		}
 	}
 }
 
