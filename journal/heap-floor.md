@@ -16,3 +16,5 @@ One Larkfeed node, `GOMAXPROCS=8`, 6,000 commits a second for 7 s, three alterna
 
 That is 3 to 14% of the CPU for about 350 MB, less than we had guessed. In a backfill the difference
 was within the noise: 8.6-10.1 µs a record with it, and 9.6-11.9 without.
+
+The untouched memory has since given way to a percentage that is set after each collection: see [memory](memory.md).
