@@ -50,6 +50,8 @@ type Config struct {
 	RingBytes int
 	// Rings, if set, makes the sources that have it share that cap.
 	Rings *Rings
+	// Sources is how many streams the cluster reads. See [Source.round].
+	Sources int
 	// After, if not 0, is a recent seq for the live connection to begin after.
 	After  atp.Seq
 	Logger *slog.Logger
@@ -286,8 +288,14 @@ func (s *Source) wakeReaders(ctx context.Context) {
 		s.mu.Lock()
 		s.wakeReadersLocked()
 		s.mu.Unlock()
-		time.Sleep(s.time.round)
+		time.Sleep(s.round())
 	}
+}
+
+// round grows with the number of sources, up to four times. Each source wakes
+// each shard, so many short rounds would send the frames nearly one by one.
+func (s *Source) round() time.Duration {
+	return s.time.round * time.Duration(min(1+s.cfg.Sources/4, 4))
 }
 
 func (s *Source) wakeReadersLocked() {
