@@ -145,6 +145,9 @@ func (c *consumer) stream(ctx context.Context) {
 		if c.conn.release() != nil {
 			return
 		}
+		if n.only != nil && c.pos == w.end {
+			time.Sleep(remoteTick)
+		}
 	}
 	<-ctx.Done()
 }

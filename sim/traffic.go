@@ -70,8 +70,9 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 
 const (
 	commitsPerPlayer = 2000 // a second; so few that a player keeps time even while exports fill every core
-	tick             = time.Millisecond
-	trafficFlatness  = 50 // of the Zipf law: among 5,000 repos the busiest makes 0.4% of the commits
+	localTick        = time.Millisecond
+	remoteTick       = 4 * time.Millisecond // a packet for each frame would cost more than making the frame
+	trafficFlatness  = 50                   // of the Zipf law: among 5,000 repos the busiest makes 0.4% of the commits
 )
 
 // due is one commit of the schedule.
@@ -95,6 +96,14 @@ func (n *Network) traffic(yield func(due) bool) {
 	}
 }
 
+// tick is the least time for which a player sleeps.
+func (n *Network) tick() time.Duration {
+	if n.only != nil {
+		return remoteTick
+	}
+	return localTick
+}
+
 // plays reports whether this process makes a repo's traffic.
 func (n *Network) plays(index int) bool { return n.only == nil || n.only.carries(n.firstHostOf(index)) }
 
@@ -107,7 +116,7 @@ func (n *Network) playTraffic(ctx context.Context, began, start time.Time, playe
 			continue
 		}
 		if wait := next.after - time.Since(began); wait > 0 {
-			syncx.Sleep(ctx, max(wait, tick))
+			syncx.Sleep(ctx, max(wait, n.tick()))
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -148,19 +148,32 @@ func (r Repo) Commit(rev Rev) (Event, bool) {
 	return Event{}, false
 }
 
+// CommitHead is Commit without the Ops, which are most of its work.
+func (r Repo) CommitHead(rev Rev) (Event, bool) {
+	h := r.history()
+	if i, ok := h.find(rev); ok {
+		return h.head(i), true
+	}
+	return Event{}, false
+}
+
 func (h history) find(rev Rev) (int, bool) {
 	i := sort.Search(len(h.events), func(i int) bool { return h.events[i].highest >= rev })
 	return i, i < len(h.events) && h.events[i].rev == rev && rev > h.baseRev
 }
 
+func (h history) head(i int) Event {
+	e := h.events[i]
+	l := e.labels.Value()
+	return Event{Kind: e.kind, Rev: e.rev, Since: e.since, At: time.Unix(0, e.at), Status: l.status, Damage: l.damage}
+}
+
 func (h history) event(i int) Event {
-	e, from := h.events[i], uint32(0)
+	out, from := h.head(i), uint32(0)
 	if i > 0 {
 		from = h.events[i-1].opsEnd
 	}
-	l := e.labels.Value()
-	out := Event{Kind: e.kind, Rev: e.rev, Since: e.since, At: time.Unix(0, e.at), Status: l.status, Damage: l.damage}
-	out.Ops = describe(h.base, h.ops[from:e.opsEnd])
+	out.Ops = describe(h.base, h.ops[from:h.events[i].opsEnd])
 	return out
 }
 

@@ -194,6 +194,9 @@ func (l *Ledger) judgeCommit(repo sim.Repo, c *Change, since, rev sim.Rev) error
 	if !ok {
 		return errors.New("forged: the account made no such commit")
 	}
+	if truth.Since != since || l.detail != Heads {
+		truth, _ = repo.Commit(rev)
+	}
 	if truth.Since != since && !skipsUnseen(repo, truth, since) {
 		return fmt.Errorf("a commit was skipped: this one follows %q", truth.Since)
 	}
@@ -247,10 +250,10 @@ func isRevision(repo sim.Repo, rev sim.Rev) bool {
 	return ok
 }
 
-// validCommit finds the commit that made rev, unless it is one that the host
+// validCommit finds the commit that made rev, without its ops, unless it is one that the host
 // serves but nobody may accept.
 func validCommit(repo sim.Repo, rev sim.Rev) (sim.Event, bool) {
-	e, ok := repo.Commit(rev)
+	e, ok := repo.CommitHead(rev)
 	if e.Damage == "bad-key" || e.Damage == "short-rev" {
 		before, _ := repo.Commit(e.Since)
 		ok = before.Damage == e.Damage // The sound commit that ends the fault bears its name too.
