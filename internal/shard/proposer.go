@@ -85,7 +85,11 @@ func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
 	}
 	if p.open == nil {
 		p.open = &entry{Writes: p.shard.NewWrites().Reserve(p.room), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
-		wait := entryEvery - time.Duration(time.Now().UnixNano())%entryEvery
+		every := entryEvery
+		if p.env.Pacer.turns.overloaded.Load() {
+			every *= 3 // Fewer entries save a twentieth of the CPU, which now does more for lag.
+		}
+		wait := every - time.Duration(time.Now().UnixNano())%every
 		if p.timer == nil {
 			p.timer = time.AfterFunc(wait, p.tick)
 		} else {
