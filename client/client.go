@@ -32,7 +32,7 @@ const patience = 10 * time.Second
 // Feed names a consumer. Its Detail and Collections are fixed by its first connection.
 type Feed struct {
 	Name string
-	// Detail is "full" (the default), "ops" for no records, or "heads" for no ops.
+	// Detail is "full" (the default), "new" for no old records, "ops" for no records, or "heads" for no ops.
 	Detail string
 	// Collections are names, or prefixes that end in "*". Empty means all.
 	Collections []string

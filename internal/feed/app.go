@@ -27,6 +27,9 @@ func (c consumer) Apply(_ context.Context, change *app.Change, batch *app.Batch)
 	return nil
 }
 
+// IgnoresOld spares the engine reading old records.
+func (c consumer) IgnoresOld() bool { return c.spec.Detail != Full }
+
 type scratch struct{ item, path []byte }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -56,8 +59,11 @@ func (c consumer) encode(change *app.Change, emit func(item []byte)) {
 			emit(s.item)
 			s.item, s.path = s.item[:headBytes], s.path[:0]
 		}
+		if c.IgnoresOld() {
+			op.Old = nil
+		}
 		if c.spec.Detail == Ops {
-			op.Record, op.Old = nil, nil
+			op.Record = nil
 		}
 		s.item = appendOp(s.item, &op, s.path)
 		s.path = append(s.path[:0], op.Path...)

@@ -345,6 +345,7 @@ func TestDetailAndFilter(t *testing.T) {
 	create := fmt.Sprintf(`{"action":"create","path":"a.b.c/1","cid":"%s"`, rawCID)
 	del := fmt.Sprintf(`{"action":"delete","path":"a.b.d/\"","prev":"%s"`, ops[1].Prev)
 	require.Equal(t, `,"ops":[`+create+`,"record_cbor":"/w=="},`+del+`,"old":{"a":1}}]}`, render(app.Commit, ""))
+	require.Equal(t, `,"ops":[`+create+`,"record_cbor":"/w=="},`+del+`}]}`, render(app.Commit, "new"))
 	require.Equal(t, `,"ops":[`+del+`}]}`, render(app.Commit, "ops", "a.b.d"))
 	require.Equal(t, `}`, render(app.Commit, "heads", "a.b.*"))
 	require.Empty(t, render(app.Commit, "heads", "x.*"))

@@ -14,6 +14,7 @@ type Detail string
 // The levels of detail.
 const (
 	Full  Detail = "full"  // ops with the new and the old record
+	New   Detail = "new"   // ops with the new record, and the CID of the old one
 	Ops   Detail = "ops"   // ops with paths and CIDs only
 	Heads Detail = "heads" // no ops
 )
@@ -31,9 +32,9 @@ func NewSpec(detail string, patterns []string) (Spec, error) {
 	switch s.Detail {
 	case "":
 		s.Detail = Full
-	case Full, Ops, Heads:
+	case Full, New, Ops, Heads:
 	default:
-		return Spec{}, fmt.Errorf("detail must be full, ops or heads, not %q", detail)
+		return Spec{}, fmt.Errorf("detail must be full, new, ops or heads, not %q", detail)
 	}
 	var err error
 	s.Collections, err = collections.Parse(patterns)

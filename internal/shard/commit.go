@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -15,11 +16,6 @@ import (
 func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	if err := r.l.log.wait(r.l.ctx, r.barrier); err != nil {
 		return err
-	}
-	for i := range v.Ops {
-		if err := r.findOld(&v.Ops[i]); err != nil {
-			return err
-		}
 	}
 	r.needID()
 	change := describe(app.Commit, r.DID, &r.State)
@@ -35,17 +31,29 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	})
 }
 
-// findOld gives an update or a delete the record that it replaces.
-func (r *repo) findOld(op *atp.Op) error {
-	if op.Action == atp.Create {
+// findOld gives updates and deletes the records that they replace, if an app
+// wants them. Each costs about as much as a whole commit, and often a disk read.
+func (r *repo) findOld(apps *appSet, ops []atp.Op) error {
+	if !slices.ContainsFunc(apps.list, (*appEntry).readsOld) {
 		return nil
 	}
-	old, err := r.l.view.Record(r.Copy, op.Path, r.pending)
-	if err == nil && old.CID != op.Prev {
-		err = fmt.Errorf("%w: the stored record %s is not the signed one", store.ErrCorrupt, op.Path)
+	for i := range ops {
+		if op := &ops[i]; op.Action != atp.Create {
+			old, err := r.l.view.Record(r.Copy, op.Path, r.pending)
+			if err != nil {
+				return err
+			} else if old.CID != op.Prev {
+				return fmt.Errorf("%w: the stored record %s is not the signed one", store.ErrCorrupt, op.Path)
+			}
+			op.Old = old.Record
+		}
 	}
-	op.Old = old.Record
-	return err
+	return nil
+}
+
+func (a *appEntry) readsOld() bool {
+	consumer, ok := a.handler.(interface{ IgnoresOld() bool })
+	return !ok || !a.consumer || !consumer.IgnoresOld()
 }
 
 // tell gives the apps a new status or identity.
@@ -69,7 +77,10 @@ func (r *repo) tell(task actor.Task) {
 func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, update func(*prepared, actor.World)) error {
 	for {
 		p := r.l.prepare(r.l.ctx, actor.Repair, false)
-		err := p.runApps(&r.State, r.pending, c, opsOf(ops), wants)
+		err := r.findOld(p.apps, ops)
+		if err == nil {
+			err = p.runApps(&r.State, r.pending, c, opsOf(ops), wants)
+		}
 		if err == nil {
 			err = r.publish(p, update)
 		}

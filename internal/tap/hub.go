@@ -46,7 +46,7 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	if lead == nil || s.closed {
 		return nil, cluster.ErrRetry
 	}
-	if err := s.node.AddConsumer(ctx, Consumer, feed.Spec{Detail: feed.Full}.Encode()); err != nil {
+	if err := s.node.AddConsumer(ctx, Consumer, feed.Spec{Detail: feed.New}.Encode()); err != nil {
 		return nil, err
 	}
 	from, err := feed.Resolve(ctx, s.node, Consumer, nil)

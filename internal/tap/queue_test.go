@@ -62,7 +62,7 @@ func (r *rig) restart(from feed.Cursor) {
 }
 
 func (r *rig) append(shard int, c app.Change, ops ...atp.Op) {
-	consumer, err := feed.NewApp(feed.Spec{Detail: feed.Full}.Encode())
+	consumer, err := feed.NewApp(feed.Spec{Detail: feed.New}.Encode())
 	require.NoError(r.t, err)
 	c.Ops, c.Active = slices.Values(ops), c.Status == ""
 	log := r.logs[shard]
