@@ -15,6 +15,7 @@ import (
 )
 
 func TestExportsTakenUnderWritesVerifyWithAtprotoRepo(t *testing.T) {
+	t.Parallel()
 	node := testenv.InstallNode(t)
 	s := startSimulated(t, sim.Config{Seed: 1, Traffic: steady(1000), Repos: sim.ReposConfig{Count: 2, Active: 2, ActiveRecords: 3000}}, 1)
 	repo := s.net.Active()[0]

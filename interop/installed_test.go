@@ -35,7 +35,7 @@ func newOutsider(t *testing.T) *outsider {
 		t.Skip("this test needs a git checkout")
 	}
 	o := &outsider{t: t, dir: t.TempDir(), env: append(os.Environ(),
-		"GOPRIVATE="+module, "GOFLAGS=-mod=mod", "GOWORK=off", "GIT_ALLOW_PROTOCOL=file", "GIT_CONFIG_COUNT=1",
+		"GOPRIVATE="+module, "GOFLAGS="+os.Getenv("GOFLAGS")+" -mod=mod", "GOWORK=off", "GIT_ALLOW_PROTOCOL=file", "GIT_CONFIG_COUNT=1",
 		"GIT_CONFIG_KEY_0=url.file://"+root+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+module)}
 	o.run("go", "mod", "init", "example.com/outsider")
 	o.copy(filepath.Join(root, "go.sum"))
@@ -65,6 +65,7 @@ func TestTheDemoRunsOutsideTheCheckout(t *testing.T) {
 }
 
 func TestAnotherModuleEmbedsTheEngine(t *testing.T) {
+	t.Parallel()
 	o := newOutsider(t)
 	o.copy("../examples/languages/main.go")
 	o.run("go", "build", "-o", "languages", ".")

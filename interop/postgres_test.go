@@ -143,6 +143,7 @@ func (s *sunk) compare() error {
 }
 
 func TestSinkIsExactThroughEveryKill(t *testing.T) {
+	t.Parallel()
 	s := startSunk(t, smallNetwork, 3)
 	stop := s.play()
 	works := func() {
@@ -182,6 +183,7 @@ func TestSinkIsExactThroughEveryKill(t *testing.T) {
 
 // The function is not idempotent, and the lock is thrown away as a pooler would.
 func TestUsersFunctionCommitsOnceEvenWithoutTheLock(t *testing.T) {
+	t.Parallel()
 	s := startSunk(t, smallNetwork, 1)
 	stop := s.play()
 	var calls, sessions atomic.Int64
@@ -241,6 +243,7 @@ func TestUsersFunctionCommitsOnceEvenWithoutTheLock(t *testing.T) {
 }
 
 func TestSinkLoadsAHugeRepoAtomicallyInBoundedMemory(t *testing.T) {
+	t.Parallel()
 	const records = 800_000 // 330 MB as JSON
 	s := startSunk(t, sim.Config{Seed: 7, Repos: sim.ReposConfig{Count: 5, MaxRecords: 10, BigRecords: records}}, 1)
 	count := "SELECT count(*) FROM records WHERE did = '" + s.net.Repo(0).DID() + "'"
@@ -264,6 +267,7 @@ func TestSinkLoadsAHugeRepoAtomicallyInBoundedMemory(t *testing.T) {
 }
 
 func TestSinkRefusesWhatWouldLoseData(t *testing.T) {
+	t.Parallel()
 	s := startSunk(t, sim.Config{Seed: 7, Repos: sim.ReposConfig{Count: 5, MaxRecords: 10}}, 1)
 	refused := func(want string, flags ...string) {
 		t.Helper()
@@ -298,6 +302,7 @@ func TestSinkRefusesWhatWouldLoseData(t *testing.T) {
 }
 
 func TestTypeScriptExampleIsExactThroughKills(t *testing.T) {
+	t.Parallel()
 	node := testenv.InstallNode(t)
 	s := startSunk(t, smallNetwork, 1)
 	start := func() *testenv.Process {

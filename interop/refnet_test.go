@@ -144,6 +144,7 @@ func (m *mirrored) explain(ctx context.Context, did string) string {
 
 // One node follows every action in turn. The directory exports in its old format.
 func TestRefnetEveryAction(t *testing.T) {
+	t.Parallel()
 	m := newMirrored(t, 1, "--accounts=8", "--records=20", "--rate-limits", "--plc-db="+testenv.StartPostgres(t).URL)
 	m.start()
 	feed := m.follow("early")
@@ -183,6 +184,7 @@ func TestRefnetEveryAction(t *testing.T) {
 // Three nodes follow the whole scenario at full speed while one of them is
 // dead. The directory's export is empty.
 func TestRefnetScenarioOnACluster(t *testing.T) {
+	t.Parallel()
 	m := newMirrored(t, 3, "--accounts=8", "--records=20")
 	m.start()
 	m.follow("app")
@@ -203,6 +205,7 @@ func TestRefnetScenarioOnACluster(t *testing.T) {
 
 // The whole scenario happens while the mirror is dead.
 func TestRefnetScenarioDuringAnOutage(t *testing.T) {
+	t.Parallel()
 	for name, replay := range map[string]string{"replayed": "--replay-ms=86400000", "cursor expired": "--replay-ms=1"} {
 		t.Run(name, func(t *testing.T) {
 			m := newMirrored(t, 1, "--accounts=8", "--records=20", replay)
@@ -220,6 +223,7 @@ func TestRefnetScenarioDuringAnOutage(t *testing.T) {
 
 // The reference PDS tears an export that is written to while it is sent.
 func TestRefnetBackfillUnderWrites(t *testing.T) {
+	t.Parallel()
 	m := newMirrored(t, 1, "--accounts=1", "--records=4000")
 	m.start()
 	feed := m.follow("app")

@@ -122,6 +122,7 @@ func (a *tapApp) admin(password, command string, args ...string) (string, error)
 }
 
 func TestTapClientAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	a := newTapApp(t, 1, "--tap-ack-timeout", "1s")
 	c := a.connect(a.nodes[0], "fussy")
 	c.awaitMore(2000)
@@ -145,6 +146,7 @@ func TestTapClientAcrossRestarts(t *testing.T) {
 }
 
 func TestTapClientsOnThreeNodesShareOneQueue(t *testing.T) {
+	t.Parallel()
 	a := newTapApp(t, 3)
 	var clients []*tapClient
 	for _, n := range a.nodes {
@@ -179,6 +181,7 @@ func TestTapClientsOnThreeNodesShareOneQueue(t *testing.T) {
 }
 
 func TestTapAdminRoutesAndFilter(t *testing.T) {
+	t.Parallel()
 	a := newTapApp(t, 1, "--chosen", "--tap-collections", "app.bsky.feed.post,app.bsky.graph.*")
 	n, repo := a.nodes[0], a.net.Active()[0]
 	must := func(command string, args ...string) string {

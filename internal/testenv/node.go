@@ -26,7 +26,7 @@ type Node struct {
 }
 
 // InstallNode installs the packages into the user's cache directory, once for
-// each lock file. The first time takes about two minutes, to compile SQLite.
+// each lock file. The first time takes about half a minute, to compile SQLite.
 func InstallNode(t testing.TB) Node {
 	t.Helper()
 	source := atptest.Path(t, "refnet")
@@ -77,7 +77,8 @@ func (n Node) npm(t testing.TB, dir string, args ...string) {
 	cmd := exec.Command(filepath.Join(bin, "npm"), args...)
 	cmd.Dir = dir
 	// Without the npm_config settings the build would download a binary, or Node's headers.
-	cmd.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"), "JOBS=max",
+	// Optimising SQLite takes far longer than all the tests spend in it.
+	cmd.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"), "JOBS=max", "CFLAGS=-O0", "CXXFLAGS=-O0",
 		"npm_config_build_from_source=true", "npm_config_nodedir="+filepath.Dir(bin))
 	output(t, cmd)
 }
