@@ -94,13 +94,13 @@ func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, up
 }
 
 // publish makes a prepared change visible, atomically with the new state. If it
-// fails, the state is as before.
+// fails, the repo is as before, and so still keeps its commits if it was being fetched.
 func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
 	if err := r.clearStage(p); err != nil {
 		r.l.fail(err)
 		return err
 	}
-	before := r.State
+	before := r.Repo
 	w := r.l.world()
 	w.LastApp = p.apps.last
 	update(p, w)
@@ -108,7 +108,7 @@ func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
 		r.Stage = p.stage
 	}
 	if err := r.save(p); err != nil {
-		r.State = before
+		r.Repo = before
 		return err
 	}
 	// Packs and chunks are found by seeking, which the pending writes cannot
