@@ -61,8 +61,14 @@ type Options struct {
 func Open(o Options) (*pebble.DB, error) {
 	o.CacheBytes = cmp.Or(o.CacheBytes, memory.Share(usualCacheBytes, 10))
 	memTableBytes := memory.Share(usualMemTableBytes, 20)
+	damaged := func(info pebble.DataCorruptionInfo) {
+		o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
+		if o.OnCorruption != nil {
+			o.OnCorruption(info)
+		}
+	}
 	opts := &pebble.Options{
-		FS:                 bufferedFS{cmp.Or(o.FS, vfs.Default)},
+		FS:                 bufferedFS{blobCheckingFS{cmp.Or(o.FS, vfs.Default), damaged}},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             sumMerger,
@@ -76,12 +82,7 @@ func Open(o Options) (*pebble.DB, error) {
 		LBaseMaxBytes:               512 << 20,
 		MaxOpenFiles:                8192,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
-			if o.OnCorruption != nil {
-				o.OnCorruption(info)
-			}
-		}},
+		EventListener:               &pebble.EventListener{DataCorruption: damaged},
 	}
 	opts.TargetFileSizes[0] = 8 << 20
 	for i := range opts.Levels {
