@@ -10,17 +10,21 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// A shard has this much in hand from one source; the rest waits in the ring. A
-// frame that only joins a busy repo's queue counts for little, so that one repo
-// working through its inbox does not hold up the others.
-const (
-	streamRoom = 64 << 20
-	repoWeight = streamRoom / 64
-)
+// streamRoom is how much a shard has in hand from one source; the rest waits in
+// the ring. While a node catches up, all its shards fill theirs.
+func (e *Env) streamRoom() int64 {
+	share := memory.Share(2<<30, 5) / int64(max(1, e.Shards*len(e.Sources)))
+	return min(max(share, verify.MaxFrameBytes), 64<<20)
+}
+
+// reposInHand can be at work in that room. A frame that only joins a busy repo's
+// queue counts for its size, so that one repo working through its inbox does not hold up the others.
+const reposInHand = 64
 
 // stream feeds one source's frames to the shard's repos and moves its cursor.
 type stream struct {
@@ -53,6 +57,7 @@ func (s *stream) pump(placed func()) error {
 	if cursor != 0 {
 		placed()
 	}
+	streamRoom := l.env.streamRoom()
 	room := semaphore.NewWeighted(streamRoom)
 	for {
 		batch, err := sub.Next(l.ctx)
@@ -83,7 +88,7 @@ func (s *stream) pump(placed func()) error {
 			weight := int64(len(f.Data))
 			running, key := l.isRunning(ev.DID)
 			if !running {
-				weight = max(weight, repoWeight)
+				weight = max(weight, streamRoom/reposInHand)
 			}
 			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
