@@ -29,6 +29,7 @@ type recordCommand struct {
 	For      time.Duration `default:"8m" help:"Length of the traffic. Ctrl-C ends it early."`
 	Repos    int           `default:"60000" help:"Accounts. The hosts' limits make their backfill last as long as the traffic."`
 	Records  int           `default:"300" help:"Median size of the repos that get traffic, which decides the frame size."`
+	Relays   int           `default:"1" help:"Relays, each with a part of the hosts. The further ones take the ports after the hosts'."`
 	Late     time.Duration `default:"1m" help:"When the third consumer joins."`
 	Settle   time.Duration `default:"10m" help:"How long the mirror may take to match the quiet network."`
 }
@@ -46,7 +47,7 @@ func (c *recordCommand) network() sim.Config {
 			{Count: smallHosts, Limits: limits(0.3 / smallHosts)},
 		},
 		Directory: sim.DirectoryConfig{Limits: sim.Limits{Limit: 2000, Window: sim.Duration(window)}},
-		Relay:     sim.RelayConfig{ReplayBytes: 4 << 30},
+		Relay:     sim.RelayConfig{Parts: c.Relays, ReplayBytes: 4 << 30 / int64(max(c.Relays, 1))},
 		Traffic:   []sim.Phase{{Rate: c.Rate, For: sim.Duration(c.For)}},
 	}
 	for i, kind := range []string{"drop", "duplicate", "reorder", "tamper-signature", "tamper-ops", "forge", "lose-last"} {

@@ -11,11 +11,13 @@ import (
 // ended. So must the first after a reconnection with a cursor; without one it may start earlier, but never later.
 func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 	held := make([]sim.Rev, len(j.rec.Repos))
+	hidden := map[int32]bool{}
 	excuses := len(epochs) - 1 // each restore voids the cursor once
 	for n, conn := range feed.Conns {
 		j.Checked["feed connections"]++
 		if conn.Fresh {
 			clear(held)
+			clear(hidden)
 			excuses--
 		}
 		restored := conn.Error == "InvalidCursor" && !epochs[0].holds(conn.Ended) && excuses > 0
@@ -33,11 +35,18 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 		}
 		here := map[int32]sim.Rev{}
 		for _, change := range feed.Changes[conn.First:end] {
+			if hidden[change.Repo] = change.Hidden; change.Hidden {
+				j.checkHidden(change.Repo, change.At, feed.Name)
+			}
+			if change.Notice {
+				j.Checked["feed notices"]++
+				continue
+			}
 			want, met := here[change.Repo]
 			if !met {
 				want = held[change.Repo]
 			}
-			if repeat := feed.ByAck && !met && change.Since < want; change.Since != want && !repeat {
+			if repeat := feed.ByAck && !met && change.Since < want; !repeat && !j.follows(feed, change.Repo, want, change.Since) {
 				j.violate(FeedChain, change.At, "%s on %s: %s goes from %q to %s, but the consumer holds %q",
 					feed.Name, j.rec.Nodes[conn.Node], j.rec.Repos[change.Repo].DID, change.Since, change.Rev, want)
 			}
@@ -48,14 +57,34 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 		}
 	}
 	for r, repo := range j.rec.Repos {
-		if last := repo.Revs[len(repo.Revs)-1].Rev; held[r] != last {
-			j.violate(Unsettled, j.rec.Quiet, "%s: %s ends at %q, not %s", feed.Name, repo.DID, held[r], last)
+		last := repo.Revs[len(repo.Revs)-1].Rev
+		if repo.Deleted() {
+			if held[r] != 0 && held[r] != last {
+				j.violate(Unsettled, j.rec.Quiet, "%s: %s is never purged", feed.Name, repo.DID)
+			}
+		} else if hidden[int32(r)] || !j.follows(feed, int32(r), held[r], last) {
+			j.violate(Unsettled, j.rec.Quiet, "%s: %s ends at %q, not %s (hidden: %t)", feed.Name, repo.DID, held[r], last, hidden[int32(r)])
 		}
 	}
 }
 
+// follows reports whether a consumer that holds one revision has all that it asked for of another.
+func (j *judge) follows(feed *record.Feed, repo int32, held, rev sim.Rev) bool {
+	if !feed.Filtered {
+		return held == rev
+	}
+	from, _ := j.find(repo, held)
+	to, ok := j.find(repo, rev)
+	return ok && from <= to && j.state(repo, from).Part == j.state(repo, to).Part
+}
+
 func (j *judge) checkChange(feed *record.Feed, change record.Change) {
 	j.Checked["feed changes"]++
+	digest := func(i int) record.Digest { return j.state(change.Repo, i).Digest }
+	if feed.Filtered {
+		j.Checked["filtered changes"]++
+		digest = func(i int) record.Digest { return j.state(change.Repo, i).Part }
+	}
 	repo := &j.rec.Repos[change.Repo]
 	from, fromOK := j.find(change.Repo, change.Since)
 	to, toOK := j.find(change.Repo, change.Rev)
@@ -65,7 +94,7 @@ func (j *judge) checkChange(feed *record.Feed, change record.Change) {
 		rule = Invented
 	case to <= from || change.Commit && to != from+1:
 		rule = FeedChain
-	case feed.Detail != "heads" && change.Delta != repo.Revs[to].Digest-j.state(change.Repo, from).Digest:
+	case feed.Detail != "heads" && change.Delta != digest(to)-digest(from):
 		rule = WrongState
 	default:
 		// Right, but not one by one: sound commits came as one difference.

@@ -10,7 +10,6 @@ package judge
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 
@@ -23,22 +22,24 @@ type Rule string
 
 // The rules.
 const (
-	Invented   Rule = "P1 a revision that the repo never had"
-	WrongState Rule = "P1 records that differ from their revision"
-	WrongCount Rule = "P1 a count that no set of revisions explains"
-	FeedChain  Rule = "P2 a gap or a repeat in a feed"
-	FeedEnded  Rule = "P2 a cursor or consumer that stopped working"
-	Unsettled  Rule = "P3 a quiet network that is not matched"
-	Late       Rule = "P4 a commit later than its window allows"
-	WentBack   Rule = "P5 an answer older than one already seen"
-	OverLimit  Rule = "P6 more requests than a server allows"
-	Refetched  Rule = "a second fetch of a repo that never changed"
-	Malformed  Rule = "a reply that the docs rule out"
-	Vacuous    Rule = "a run that proves too little"
+	Invented     Rule = "P1 a revision that the repo never had"
+	WrongState   Rule = "P1 records that differ from their revision"
+	WrongCount   Rule = "P1 a count that no set of revisions explains"
+	FeedChain    Rule = "P2 a gap or a repeat in a feed"
+	FeedEnded    Rule = "P2 a cursor or consumer that stopped working"
+	Unsettled    Rule = "P3 a quiet network that is not matched"
+	Late         Rule = "P4 a commit later than its window allows"
+	WentBack     Rule = "P5 an answer older than one already seen"
+	OverLimit    Rule = "P6 more requests than a server allows"
+	WrongStatus  Rule = "an account that is wrongly hidden or shown"
+	WrongChannel Rule = "Tap's channel is not the repos' history"
+	Refetched    Rule = "a second fetch of a repo that never changed"
+	Malformed    Rule = "a reply that the docs rule out"
+	Vacuous      Rule = "a run that proves too little"
 )
 
 const (
-	never       = record.Time(math.MaxInt64)
+	never       = record.Never
 	maxExamples = 12
 )
 
@@ -65,7 +66,8 @@ type judge struct {
 // epoch is a stretch of the run with no restore in it.
 type epoch struct {
 	from, to record.Time
-	seen     [][]record.Time // by repo and index of revision; never falling
+	seen     [][]record.Time       // by repo and index of revision; never falling
+	hidden   map[int32]record.Time // when a client first saw that an account was hidden
 }
 
 func (e *epoch) holds(t record.Time) bool { return e.from <= t && t < e.to }
@@ -89,6 +91,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 	}
 	for _, e := range epochs {
 		j.findSeen(e)
+		j.findHidden(e)
 		j.checkReads(e)
 		j.checkCounts(e)
 		j.checkRefetches(e)
@@ -97,6 +100,8 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 		j.checkFeed(&rec.Feeds[i], epochs)
 	}
 	j.checkLag(epochs)
+	j.checkChannel()
+	j.checkIdentities()
 	j.checkLimits()
 	j.checkEnd()
 	j.checkFailures()
@@ -168,7 +173,8 @@ func (j *judge) checkFailures() {
 
 // checkCoverage refuses a pass that rests on nothing.
 func (j *judge) checkCoverage() {
-	for _, what := range []string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos", "count reads",
+	for _, what := range []string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos", "listRecords", "search", "count reads",
+		"reads of hidden accounts", "filtered changes", "channel events", "identities",
 		"final counts", "feed changes", "feed connections", "timed commits", "requests to servers"} {
 		if j.Checked[what] == 0 {
 			j.violate(Vacuous, j.rec.Quiet, "no %s", what)

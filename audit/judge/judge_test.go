@@ -72,14 +72,50 @@ func sound() *record.Record {
 	}
 }
 
+// Indexes into the reads that full adds.
+const (
+	listRead = iota + listingRead + 2
+	searchRead
+	hiddenRead
+	shownRead
+	purgedRead
+)
+
+// full adds the other clients to sound. Repo 0's second like is in the filter. Repo 1 is taken down from 10 s to 20 s,
+// and repo 2 is deleted at 15 s.
+func full() *record.Record {
+	r := sound()
+	r.Repos[0].Revs[2].Part, r.Repos[0].Revs[3].Part = 100, 100
+	r.Repos[1].Hidden = record.Span{From: at(10), To: at(20), Status: "takendown"}
+	r.Repos = append(r.Repos, record.Repo{DID: "deleted", Acted: true, Hidden: record.Span{From: at(15), To: never, Status: "deleted"},
+		Revs: []record.Revision{{Rev: 300, Digest: 3}, {Rev: record.Gone, At: at(15), Damaged: true}}})
+	r.Feeds[0].Changes = append(r.Feeds[0].Changes,
+		record.Change{Repo: 2, Rev: 300, Delta: 3, At: at(2)},
+		record.Change{Repo: 2, Hidden: true, Since: 300, Rev: record.Gone, Delta: ^record.Digest(2), At: at(16)})
+	r.Feeds = append(r.Feeds, record.Feed{Detail: "ops", Filtered: true, Conns: []record.Conn{{Ended: at(41)}}, Changes: []record.Change{
+		{Repo: 1, Notice: true, Hidden: true, At: at(11)},
+		{Repo: 1, Notice: true, At: at(21)},
+		{Commit: true, Since: 110, Rev: 120, Delta: 100, At: at(21)},
+	}})
+	r.Reads = append(r.Reads,
+		record.Read{Call: call(12), Kind: record.ListRecords, Path: "like", Digest: 10},
+		record.Read{Call: call(12), Kind: record.Search, Path: "like", Digest: 10},
+		record.Read{Call: call(12), Kind: record.LatestCommit, Repo: 1, Hidden: "takendown"},
+		record.Read{Call: call(21), Kind: record.LatestCommit, Repo: 1, Rev: 200},
+		record.Read{Call: call(17), Kind: record.LatestCommit, Repo: 2})
+	r.Channel = []record.Event{{ID: 1, Rev: 120, Path: 1, Digest: 100, At: at(21)}, {ID: 1, Rev: 120, Path: 1, Digest: 100, At: at(26)}}
+	r.Identities = []record.Identity{{Got: "host key", Want: "host key"}}
+	return r
+}
+
 func broken(rec *record.Record, marks ...Mark) []Rule {
 	return slices.Sorted(maps.Keys(Judge(rec, marks).Violations))
 }
 
 func TestSoundRecordPasses(t *testing.T) {
-	report := Judge(sound(), nil)
+	report := Judge(full(), nil)
 	require.Empty(t, report.Violations)
-	require.Equal(t, 3, report.Windows[0].Timed)
+	require.Equal(t, 5, report.Windows[0].Timed, "three commits, a takedown and a deletion")
 	require.Equal(t, time.Second, report.Windows[0].Max)
 	require.Equal(t, 1.0, report.PeakUse)
 }
@@ -90,6 +126,29 @@ func TestEachBreachIsCaught(t *testing.T) {
 		rule  Rule
 		plant func(*rec)
 	}{
+		"listing misses a record":      {WentBack, func(r *rec) { r.Reads[listRead].Digest = 0 }},
+		"search misses a post":         {WentBack, func(r *rec) { r.Reads[searchRead].Missed = true }},
+		"search finds a deleted post":  {WentBack, func(r *rec) { r.Reads[searchRead].Call = call(32) }},
+		"takedown is undone":           {WrongStatus, func(r *rec) { r.Reads[shownRead].Call = call(13) }},
+		"deleted account is served":    {WrongStatus, func(r *rec) { r.Reads[purgedRead].Rev = 300 }},
+		"hidden before its time":       {WrongStatus, func(r *rec) { r.Reads[hiddenRead].Call = call(5) }},
+		"feed hides a sound account":   {WrongStatus, func(r *rec) { r.Feeds[0].Changes[2].Hidden = true }},
+		"hidden under another name":    {WrongStatus, func(r *rec) { r.Reads[hiddenRead].Hidden = "suspended" }},
+		"hidden late":                  {Late, func(r *rec) { r.Repos[1].Hidden.From = at(5) }},
+		"node ends hiding":             {Unsettled, func(r *rec) { r.Reads[listingRead+1].Hidden = "takendown" }},
+		"feed ends hiding":             {Unsettled, func(r *rec) { r.Feeds[1].Changes[1].Hidden = true }},
+		"never purged":                 {Unsettled, func(r *rec) { r.Feeds[0].Changes = r.Feeds[0].Changes[:7] }},
+		"purge leaves a record":        {WrongState, func(r *rec) { r.Feeds[0].Changes[7].Delta = 0 }},
+		"purge on a rumour":            {Invented, func(r *rec) { r.Repos[2].Revs = r.Repos[2].Revs[:1] }},
+		"old key is kept":              {Unsettled, func(r *rec) { r.Identities[0].Got = "host old" }},
+		"filter lets an op through":    {WrongState, func(r *rec) { r.Feeds[1].Changes[2].Delta += 10 }},
+		"filter drops a last match":    {Unsettled, func(r *rec) { r.Feeds[1].Changes = r.Feeds[1].Changes[:2] }},
+		"filter drops a match":         {FeedChain, func(r *rec) { r.Feeds[1].Changes[2] = record.Change{Since: 120, Rev: 130, At: at(31)} }},
+		"channel loses an event":       {WrongChannel, func(r *rec) { r.Channel = nil }},
+		"channel reuses an id":         {WrongChannel, func(r *rec) { r.Channel[1].Rev = 130 }},
+		"channel goes back":            {WrongChannel, func(r *rec) { r.Channel[1].ID, r.Channel[1].Rev = 2, 110 }},
+		"forged commit on the channel": {Invented, func(r *rec) { r.Channel[0].Rev = 115 }},
+
 		"forged commit in a feed":  {Invented, func(r *rec) { r.Feeds[0].Changes[3].Rev = 115 }},
 		"forged commit in a read":  {Invented, func(r *rec) { r.Reads[statusRead].Rev = 125 }},
 		"an op is left out":        {WrongState, func(r *rec) { r.Feeds[0].Changes[2].Delta = 0 }},
@@ -130,7 +189,7 @@ func TestEachBreachIsCaught(t *testing.T) {
 		"a node was never asked":  {Vacuous, func(r *rec) { r.Nodes = append(r.Nodes, "b") }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := sound()
+			r := full()
 			c.plant(r)
 			require.Contains(t, broken(r), c.rule)
 		})
@@ -139,12 +198,12 @@ func TestEachBreachIsCaught(t *testing.T) {
 
 func TestWhatIsAllowed(t *testing.T) {
 	t.Run("a repeat, without a cursor", func(t *testing.T) {
-		r := sound()
+		r := full()
 		r.Feeds[0].ByAck, r.Feeds[0].Changes[3].Undone = true, false
 		require.Empty(t, broken(r))
 	})
 	t.Run("lag, only where none is promised", func(t *testing.T) {
-		r := sound()
+		r := full()
 		r.Feeds[0].Changes[5].At = at(39)
 		require.Empty(t, broken(r, Mark{At: at(29)}))
 		require.Empty(t, broken(r, Mark{At: at(34)}))
@@ -152,7 +211,7 @@ func TestWhatIsAllowed(t *testing.T) {
 		require.Equal(t, []Rule{Late}, broken(r, Mark{At: at(29), MaxLag: 5 * time.Second}))
 	})
 	t.Run("going back, only across a restore", func(t *testing.T) {
-		r := sound()
+		r := full()
 		r.Reads[statusRead].Call, r.Reads[statusRead].Rev = call(25), 110
 		require.Empty(t, broken(r, Mark{At: at(24), Restore: true}))
 		require.Equal(t, []Rule{WentBack}, broken(r, Mark{At: at(24)}))

@@ -51,7 +51,7 @@ func (j *judge) windowIndex(t record.Time) int {
 func (j *judge) window(t record.Time) *Window { return &j.Windows[j.windowIndex(t)] }
 
 // checkLag times each commit from its schedule until any client saw it. Only the network excuses one: it damaged the
-// commit, or had not yet sent the repo's export.
+// commit, had not yet sent the repo's export, or hid the account while it needed a repair.
 func (j *judge) checkLag(epochs []*epoch) {
 	j.Seconds = make([]Second, j.rec.Quiet.Sub(j.rec.Began)/time.Second+1)
 	for r, repo := range j.rec.Repos {
@@ -68,8 +68,12 @@ func (j *judge) checkLag(epochs []*epoch) {
 			if rev.Damaged || repo.Exported == 0 || rev.At < repo.Exported {
 				continue
 			}
+			if rev.At < repaired && repo.Hidden.From < seen && rev.At < repo.Hidden.To {
+				continue
+			}
 			j.timeCommit(repo.DID, rev, seen, rev.At < repaired)
 		}
+		j.timeHiding(int32(r), epochs)
 	}
 	for i := range j.Windows {
 		if w := &j.Windows[i]; w.Timed > 0 {
@@ -97,7 +101,7 @@ func (j *judge) timeCommit(did string, rev record.Revision, seen record.Time, in
 		if inRepair {
 			w.LateByRepair++
 		}
-		j.violate(Late, rev.At, "%s at %s took %v", did, rev.Rev, lag.Round(time.Millisecond))
+		j.violate(Late, rev.At, "%s at %q took %v", did, rev.Rev, lag.Round(time.Millisecond))
 	}
 	if n := int(rev.At.Sub(j.rec.Began) / time.Second); n >= 0 && n < len(j.Seconds) {
 		s := &j.Seconds[n]

@@ -13,9 +13,11 @@ func (j *judge) checkReads(e *epoch) {
 		}
 		j.Checked[read.Kind.String()]++
 		j.window(read.Start).Answers++
-		if read.Kind == record.GetRecord {
+		switch {
+		case j.checkStatus(e, read):
+		case read.Path != "":
 			j.checkRecord(e, read)
-		} else {
+		default:
 			j.checkRevision(e, read)
 		}
 	}
@@ -46,7 +48,7 @@ func (j *judge) checkRecord(e *epoch, read record.Read) {
 	versions := slices.Concat([]record.Version{{}}, j.rec.Paths[record.Path{Repo: read.Repo, Path: read.Path}])
 	rule := WrongState
 	for i, version := range versions {
-		if version.Digest != read.Digest {
+		if !explains(version, read) {
 			continue
 		}
 		made, _ := j.find(read.Repo, version.Rev)
@@ -56,8 +58,18 @@ func (j *judge) checkRecord(e *epoch, read record.Read) {
 			return
 		}
 	}
-	j.violate(rule, read.End, "%s getRecord: %s/%s (present: %t) when %s had been seen",
-		j.rec.Nodes[read.Node], j.rec.Repos[read.Repo].DID, read.Path, read.Digest != 0, floor)
+	j.violate(rule, read.End, "%s %s: %s/%s (present: %t) when %s had been seen",
+		j.rec.Nodes[read.Node], read.Kind, j.rec.Repos[read.Repo].DID, read.Path, shows(read), floor)
+}
+
+func explains(version record.Version, read record.Read) bool {
+	switch {
+	case read.Missed:
+		return version.Digest != read.Digest
+	case read.Kind == record.Search: // which gives no CID
+		return version.Digest != 0
+	}
+	return version.Digest == read.Digest
 }
 
 // checkEnd demands that every node that is still up has every repo, and exact counts.
@@ -76,7 +88,15 @@ func (j *judge) checkEnd() {
 			continue
 		}
 		listed[key] = true
-		rows[read.Node]++
+		if !j.rec.Repos[read.Repo].Deleted() {
+			rows[read.Node]++
+		}
+	}
+	var alive int
+	for i := range j.rec.Repos {
+		if !j.rec.Repos[i].Deleted() {
+			alive++
+		}
 	}
 	for _, t := range j.rec.Tallies {
 		j.Checked["final counts"]++
@@ -86,9 +106,9 @@ func (j *judge) checkEnd() {
 		}
 	}
 	for _, node := range j.rec.Finishers {
-		if rows[node] != len(j.rec.Repos) || tallies[node] != len(j.rec.Totals) {
+		if rows[node] != alive || tallies[node] != len(j.rec.Totals) {
 			j.violate(Unsettled, j.rec.Quiet, "%s gave %d of %d repos and %d of %d counts",
-				j.rec.Nodes[node], rows[node], len(j.rec.Repos), tallies[node], len(j.rec.Totals))
+				j.rec.Nodes[node], rows[node], alive, tallies[node], len(j.rec.Totals))
 		}
 	}
 }

@@ -61,10 +61,10 @@ func (j *judge) checkRefetches(e *epoch) {
 			window.Backfilled += request.Records
 			return
 		}
-		if len(repo.Revs) == 1 {
+		if len(repo.Revs) == 1 && !repo.Acted {
 			j.violate(Refetched, at, "%s, %v after it was seen", repo.DID, at.Sub(e.seen[request.Repo][0]))
 		}
-		if !slices.ContainsFunc(repo.Revs, func(r record.Revision) bool { return r.Damaged && r.At < at }) {
+		if !repo.Acted && !slices.ContainsFunc(repo.Revs, func(r record.Revision) bool { return r.Damaged && r.At < at }) {
 			window.Refetches++
 		}
 	})

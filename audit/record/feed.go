@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -55,12 +56,26 @@ type consumer struct {
 	open     *Change // a change whose last part is still to come
 	lastPath string
 
-	held     []atomic.Uint64 // each repo's latest rev
+	held     []holding
 	received atomic.Int64
 }
 
+// holding is what a client has of one repo.
+type holding struct {
+	rev, digest atomic.Uint64
+	hidden      atomic.Bool
+}
+
+func forget(held []holding) {
+	for i := range held {
+		held[i].rev.Store(0)
+		held[i].digest.Store(0)
+		held[i].hidden.Store(false)
+	}
+}
+
 func (r *recorder) newConsumer(feed Feed, delay, stay time.Duration) *consumer {
-	return &consumer{recorder: r, feed: feed, delay: delay, stay: stay, held: make([]atomic.Uint64, r.net.NumRepos())}
+	return &consumer{recorder: r, feed: feed, delay: delay, stay: stay, held: make([]holding, r.net.NumRepos())}
 }
 
 func (c *consumer) follow(ctx context.Context, node int) {
@@ -69,25 +84,35 @@ func (c *consumer) follow(ctx context.Context, node int) {
 		var err error
 		c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
 		if refusedAs(err, "InvalidCursor") || refusedAs(err, "UnknownConsumer") || refusedAs(err, "CursorLapsed") {
-			c.startAgain(ctx, node)
+			c.restores.Add(1)
+			if c.drop(ctx, node, c.feed.Name) {
+				c.cursor, c.fresh = "", true
+				forget(c.held)
+			}
 		}
 	}
 }
 
-func (c *consumer) startAgain(ctx context.Context, node int) {
-	_, dropped := c.call(ctx, node, func() error {
-		_, err := c.send(ctx, node, http.MethodDelete, "/v1/consumers/"+c.feed.Name, nil)
+// drop reports whether the consumer of that name is gone.
+func (r *recorder) drop(ctx context.Context, node int, name string) bool {
+	_, dropped := r.call(ctx, node, func() error {
+		_, err := r.send(ctx, node, http.MethodDelete, "/v1/consumers/"+name, nil)
 		if refusedAs(err, "NotFound") {
 			return nil
 		}
 		return err
 	})
-	if dropped {
-		c.cursor, c.fresh = "", true
-		for i := range c.held {
-			c.held[i].Store(0)
-		}
+	return dropped
+}
+
+func (r *recorder) dial(ctx context.Context, node int, route string) (*websocket.Conn, error) {
+	auth := http.Header{"Authorization": {"Basic " + base64.StdEncoding.EncodeToString([]byte("admin:"+r.cfg.Password))}}
+	dialer := websocket.Dialer{HandshakeTimeout: feedSilence, ReadBufferSize: 1 << 16}
+	ws, resp, err := dialer.DialContext(ctx, "ws://"+r.cfg.Nodes[node]+route, auth)
+	if resp != nil {
+		resp.Body.Close()
 	}
+	return ws, err
 }
 
 // connect reads from one node until it fails or it is time to move.
@@ -96,12 +121,10 @@ func (c *consumer) connect(ctx context.Context, node int) error {
 	if c.cursor != "" && !c.feed.ByAck {
 		query.Set("cursor", c.cursor)
 	}
-	auth := http.Header{"Authorization": {"Basic " + base64.StdEncoding.EncodeToString([]byte("admin:"+c.cfg.Password))}}
-	dialer := websocket.Dialer{HandshakeTimeout: feedSilence, ReadBufferSize: 1 << 16}
-	ws, resp, err := dialer.DialContext(ctx, fmt.Sprintf("ws://%s/v1/feed/%s?%s", c.cfg.Nodes[node], c.feed.Name, query.Encode()), auth)
-	if resp != nil {
-		resp.Body.Close()
+	if c.feed.Filtered {
+		query.Set("collections", filter)
 	}
+	ws, err := c.dial(ctx, node, "/v1/feed/"+c.feed.Name+"?"+query.Encode())
 	if err != nil {
 		return err
 	}
@@ -168,7 +191,12 @@ func (c *consumer) take(m *message, at Time) error {
 		return errors.New("a cursor inside a change")
 	}
 	for _, change := range c.feed.Changes[c.saved:] {
-		c.held[change.Repo].Store(uint64(change.Rev))
+		held := &c.held[change.Repo]
+		held.hidden.Store(change.Hidden)
+		held.digest.Add(uint64(change.Delta))
+		if !change.Notice {
+			held.rev.Store(uint64(change.Rev))
+		}
 	}
 	c.cursor, c.saved = m.Cursor, len(c.feed.Changes)
 	c.received.Store(int64(c.saved))
@@ -179,11 +207,14 @@ func (c *consumer) takePart(p *part, at Time) error {
 	repo, known := c.net.Lookup(p.DID)
 	since, sinceOK := sim.ParseRev(p.Since)
 	rev, revOK := sim.ParseRev(p.Rev)
-	// No account changes its status or identity in this network.
-	if !known || !sinceOK || !revOK || p.Status != sim.StatusActive || p.Kind != "commit" && p.Kind != "snapshot" {
+	notice := p.Kind == "status" || p.Kind == "identity"
+	if p.Kind == "purge" {
+		rev = Gone
+	}
+	if !known || !sinceOK || !revOK || notice && len(p.Ops) > 0 || !notice && p.Kind != "commit" && p.Kind != "snapshot" && p.Kind != "purge" {
 		return fmt.Errorf("nothing in the network explains kind %q, status %q, since %q", p.Kind, p.Status, p.Since)
 	}
-	change := Change{Repo: int32(repo.Index), Commit: p.Kind == "commit", Since: since, Rev: rev}
+	change := Change{Repo: int32(repo.Index), Commit: p.Kind == "commit", Notice: notice, Hidden: p.Status != sim.StatusActive, Since: since, Rev: rev}
 	if c.open == nil {
 		c.lastPath = ""
 	} else if change.Delta = c.open.Delta; change != *c.open {
@@ -195,6 +226,9 @@ func (c *consumer) takePart(p *part, at Time) error {
 			return fmt.Errorf("%s %s: %w", o.Action, o.Path, err)
 		}
 		change.Delta += DigestOf(o.Path, o.CID) - DigestOf(o.Path, o.Prev)
+		if change.Commit && o.Record != nil && strings.HasPrefix(o.Path, postPrefix) {
+			c.post.Store(&post{Path{change.Repo, o.Path}, DigestOf(o.Path, o.CID), o.Record})
+		}
 	}
 	if p.More {
 		open := change

@@ -20,18 +20,28 @@ const (
 	keysAtOnce   = 5000
 )
 
-// settle waits until every consumer holds every repo's last revision, or the time is up.
-func (r *recorder) settle(ctx context.Context, consumers []*consumer) {
-	behind := func(c *consumer) bool {
-		for i := range c.held {
-			if sim.Rev(c.held[i].Load()) != r.net.Repo(i).State().Rev {
+// settle waits until every client holds what it should of every repo, or the time is up.
+func (r *recorder) settle(ctx context.Context, consumers []*consumer, tap *channel) {
+	parts := make([]Digest, r.net.NumRepos())
+	for i := range parts {
+		parts[i] = finalPart(r.net.Repo(i))
+	}
+	behind := func(held []holding, filtered bool) bool {
+		for i := range held {
+			want, rev := finalRev(r.net.Repo(i)), sim.Rev(held[i].rev.Load())
+			switch {
+			case want == 0 && rev != 0 && rev != Gone,
+				want != 0 && held[i].hidden.Load(),
+				want != 0 && filtered && Digest(held[i].digest.Load()) != parts[i],
+				want != 0 && !filtered && rev != want:
 				return true
 			}
 		}
 		return false
 	}
+	feedBehind := func(c *consumer) bool { return behind(c.held, c.feed.Filtered) }
 	for now().Sub(r.rec.Quiet) < r.cfg.Settle && sleep(ctx, 250*time.Millisecond) {
-		if !slices.ContainsFunc(consumers, behind) {
+		if !slices.ContainsFunc(consumers, feedBehind) && !behind(tap.held, true) {
 			r.rec.Settled = now()
 			slog.Info("the mirror has caught up")
 			return
@@ -68,8 +78,8 @@ func (r *recorder) list(ctx context.Context, node int) {
 		var page struct {
 			Cursor string
 			Repos  []struct {
-				DID, Rev string
-				Active   bool
+				DID, Rev, Status string
+				Active           bool
 			}
 		}
 		var reads []Read
@@ -81,10 +91,10 @@ func (r *recorder) list(ctx context.Context, node int) {
 			for _, row := range page.Repos {
 				repo, known := r.net.Lookup(row.DID)
 				rev, ok := sim.ParseRev(row.Rev)
-				if !known || !ok || !row.Active {
+				if !known || !ok || row.Active != (row.Status == "") {
 					return malformed("listRepos has %+v", row)
 				}
-				reads = append(reads, Read{Kind: Listing, Repo: int32(repo.Index), Rev: rev, Final: true})
+				reads = append(reads, Read{Kind: Listing, Repo: int32(repo.Index), Rev: rev, Hidden: row.Status, Final: true})
 			}
 			return nil
 		})

@@ -3,6 +3,7 @@ package record
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -26,11 +27,19 @@ func (r *recorder) startReaders(ctx context.Context, wg *sync.WaitGroup, node in
 	for _, kind := range []ReadKind{RepoStatus, LatestCommit} {
 		every(20*time.Millisecond, func() { r.read(ctx, node, Read{Kind: kind, Repo: r.pick()}) })
 	}
-	every(20*time.Millisecond, func() {
-		if p := r.recent.Load(); p != nil {
-			r.read(ctx, node, Read{Kind: GetRecord, Repo: p.Repo, Path: p.Path})
+	for kind, pause := range map[ReadKind]time.Duration{GetRecord: 20 * time.Millisecond, ListRecords: 100 * time.Millisecond} {
+		every(pause, func() {
+			if p := r.recent.Load(); p != nil {
+				r.read(ctx, node, Read{Kind: kind, Repo: p.Repo, Path: p.Path})
+			}
+		})
+	}
+	every(500*time.Millisecond, func() {
+		if p := r.post.Load(); p != nil {
+			r.search(ctx, node, p)
 		}
 	})
+	every(50*time.Millisecond, func() { r.watchAccount(ctx, node) })
 	// The very busiest repos grow too large to export again and again.
 	active := r.net.Active()
 	active = active[len(active)/100:]
@@ -49,16 +58,31 @@ func (r *recorder) pick() int32 {
 	return int32(rand.IntN(r.net.NumRepos()))
 }
 
+var hiddenAs = map[string]string{
+	"RepoDeactivated": sim.StatusDeactivated, "RepoSuspended": sim.StatusSuspended, "RepoTakendown": sim.StatusTakendown,
+}
+
 // read asks the question in q, and records it with its answer.
 func (r *recorder) read(ctx context.Context, node int, q Read) {
+	var moot bool
 	call, ok := r.call(ctx, node, func() error {
 		err := r.answer(ctx, node, &q)
 		if refusedAs(err, "RepoNotFound") || refusedAs(err, "RecordNotFound") {
 			return nil
 		}
+		for name, status := range hiddenAs {
+			if refusedAs(err, name) {
+				q.Hidden = status
+				return nil
+			}
+		}
+		if errors.Is(err, errNoVerdict) {
+			moot = true
+			return nil
+		}
 		return err
 	})
-	if ok {
+	if ok && !moot {
 		q.Call = call
 		r.note(func(rec *Record) { rec.Reads = append(rec.Reads, q) })
 	}
@@ -76,6 +100,8 @@ func (r *recorder) answer(ctx context.Context, node int, q *Read) error {
 		if q.Rev, q.Digest, err = readExport(ctx, car, did); err != nil {
 			return malformed("export of %s, %d bytes that ended cleanly: %w", did, len(car), err)
 		}
+	case ListRecords:
+		return r.listRecords(ctx, node, q)
 	case GetRecord:
 		collection, rkey, _ := strings.Cut(q.Path, "/")
 		route = "/xrpc/com.atproto.repo.getRecord?" + url.Values{"repo": {did}, "collection": {collection}, "rkey": {rkey}}.Encode()
@@ -92,16 +118,17 @@ func (r *recorder) answer(ctx context.Context, node int, q *Read) error {
 		q.Digest = DigestOf(q.Path, reply.CID)
 	default:
 		var reply struct {
-			Rev    string
-			Active *bool
+			Rev, Status string
+			Active      *bool
 		}
 		if err := r.sendJSON(ctx, node, http.MethodGet, route, nil, &reply); err != nil {
 			return err
 		}
 		var ok bool
-		if q.Rev, ok = sim.ParseRev(reply.Rev); !ok || reply.Active != nil && !*reply.Active {
-			return malformed("%s: inactive, or rev %q", route, reply.Rev)
+		if q.Rev, ok = sim.ParseRev(reply.Rev); !ok || reply.Active != nil && *reply.Active != (reply.Status == "") {
+			return malformed("%s: rev %q, or status %q", route, reply.Rev, reply.Status)
 		}
+		q.Hidden = reply.Status
 	}
 	return nil
 }

@@ -10,7 +10,9 @@ import (
 	"bufio"
 	"encoding/gob"
 	"errors"
+	"math"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,6 +22,9 @@ import (
 
 // Time is nanoseconds since 1970. The network and all clients share one process, and so one clock.
 type Time int64
+
+// Never is later than any moment.
+const Never = Time(math.MaxInt64)
 
 func now() Time { return Time(time.Now().UnixNano()) }
 
@@ -40,6 +45,16 @@ func DigestOf(path, cid string) Digest {
 // Collections are those whose counts are read under load.
 var Collections = [...]string{"app.bsky.feed.like", "app.bsky.feed.post", "app.bsky.feed.repost", "app.bsky.graph.follow"}
 
+// filter is what the filtered consumer asks for, and the part of Tap's channel that is recorded.
+const filter = "app.bsky.actor.profile,app.bsky.graph.*"
+
+func inFilter(path string) bool {
+	return strings.HasPrefix(path, "app.bsky.actor.profile/") || strings.HasPrefix(path, "app.bsky.graph.")
+}
+
+// Gone stands in for the revision of a deleted account, so that a purge is one more link in a repo's chain.
+const Gone = sim.Rev(math.MaxInt64)
+
 // Counts has a number of records for each of Collections.
 type Counts [len(Collections)]int32
 
@@ -58,6 +73,8 @@ type Record struct {
 	Faults  map[string]int64 // how often each of the network's own faults fired
 
 	Feeds      []Feed
+	Channel    []Event // since the consumer of Tap's channel last started from nothing
+	Identities []Identity
 	Reads      []Read
 	CountReads []CountRead
 	Tallies    []Tally
@@ -71,6 +88,33 @@ type Repo struct {
 	DID      string
 	Exported Time       // when a host first sent its export to the end
 	Revs     []Revision // rising; the first is the state at the start
+	Acted    bool       // its status or identity changed, which happens at most once to an account
+	Hidden   Span
+}
+
+// Deleted reports whether the account ends deleted.
+func (r *Repo) Deleted() bool { return r.Revs[len(r.Revs)-1].Rev == Gone }
+
+// Span is the time for which an account was not active. It is empty for a false rumour, and zero if there was neither.
+type Span struct {
+	From, To Time
+	Status   string
+}
+
+// Event is a record event on Tap's channel.
+type Event struct {
+	ID           uint64
+	Repo         int32
+	Rev          sim.Rev
+	Path, Digest Digest // a hash of the path; the record, or zero if it was deleted
+	At           Time
+}
+
+// Identity is a node's final answer for an account's host and key, and the directory's.
+type Identity struct {
+	Node      int
+	Repo      int32
+	Got, Want string
 }
 
 // Revision is a state that a repo really had.
@@ -78,8 +122,9 @@ type Revision struct {
 	Rev     sim.Rev
 	At      Time // when it was scheduled
 	Digest  Digest
+	Part    Digest // of the records in the filter
 	Counts  Counts
-	Damaged bool // the network did not deliver it whole and in order
+	Damaged bool // the network did not deliver it as a commit, whole and in order
 }
 
 // Path names a record.
@@ -104,11 +149,12 @@ type Server struct {
 
 // Feed is what one consumer received.
 type Feed struct {
-	Name    string
-	Detail  string
-	ByAck   bool // it reconnects without a cursor, so it may be sent repeats
-	Changes []Change
-	Conns   []Conn
+	Name     string
+	Detail   string
+	ByAck    bool // it reconnects without a cursor, so it may be sent repeats
+	Filtered bool // it asks for some collections only
+	Changes  []Change
+	Conns    []Conn
 }
 
 // Conn is one connection of a consumer.
@@ -124,7 +170,9 @@ type Conn struct {
 // Change is one whole change.
 type Change struct {
 	Repo       int32
-	Commit     bool // else a snapshot
+	Commit     bool // else a snapshot, a purge or a notice
+	Notice     bool // of a status or an identity, with no ops
+	Hidden     bool // its status is not active
 	Undone     bool // no cursor followed it, so the consumer rolled it back
 	Since, Rev sim.Rev
 	Delta      Digest
@@ -141,10 +189,12 @@ const (
 	GetRecord
 	Export
 	Listing
+	ListRecords
+	Search
 )
 
 func (k ReadKind) String() string {
-	return [...]string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos"}[k]
+	return [...]string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos", "listRecords", "search"}[k]
 }
 
 // Call is a request that was answered.
@@ -159,8 +209,10 @@ type Read struct {
 	Kind   ReadKind
 	Repo   int32
 	Path   string
-	Rev    sim.Rev // zero: the mirror has no copy. Unused by GetRecord.
+	Rev    sim.Rev // zero: the mirror has no copy. Unused where there is a Path.
 	Digest Digest  // of the export or the record; zero if absent
+	Missed bool    // a search did not find the post that has Digest
+	Hidden string  // the status, if the answer was that the account is not active
 	Final  bool    // asked after the network had gone quiet and the mirror had had its time
 }
 

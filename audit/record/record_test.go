@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -35,6 +36,63 @@ func TestExportsAgreeWithTheTruth(t *testing.T) {
 	for i, want := range r.rec.Repos[2].Revs {
 		require.Equal(t, want.Rev, r.rec.Reads[i].Rev)
 		require.Equal(t, want.Digest, r.rec.Reads[i].Digest)
+	}
+}
+
+func TestTheTruthHasStatusesAndPurges(t *testing.T) {
+	r := hostAsNode(t)
+	for _, f := range []sim.Fault{{Kind: "takedown", Repo: "0"}, {Kind: "delete", Repo: "1"}, {Kind: "replay-delete", Repo: "2"}} {
+		require.NoError(t, r.net.Inject(f))
+	}
+	r.read(t.Context(), 0, Read{Kind: LatestCommit})
+	require.NoError(t, r.net.Inject(sim.Fault{Kind: "activate", Repo: "0"}))
+	r.writeTruth()
+	read, span := r.rec.Reads[0], r.rec.Repos[0].Hidden
+	require.Equal(t, sim.StatusTakendown, read.Hidden)
+	require.Equal(t, sim.StatusTakendown, span.Status)
+	require.Less(t, span.To, Never)
+	for i := range r.rec.Repos {
+		repo := &r.rec.Repos[i]
+		require.Equal(t, i == 1, repo.Deleted())
+		require.Equal(t, finalPart(r.net.Repo(i)), repo.Revs[len(repo.Revs)-1].Part)
+	}
+}
+
+func TestPages(t *testing.T) {
+	r := hostAsNode(t)
+	var reply string
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, reply) }))
+	defer node.Close()
+	r.cfg.Nodes[0] = node.Listener.Addr().String()
+	row := func(key, text string) string {
+		return fmt.Sprintf(`{"uri":"at://%s/%s%s","text":%q}`, r.net.Repo(0).DID(), postPrefix, key, text)
+	}
+	for _, c := range [][2]string{
+		{`{"cursor":"c","posts":[` + row("5", "b a") + `]}`, "found"},
+		{`{"cursor":"c","posts":[` + row("4", "a b") + `]}`, "missed"},
+		{`{"posts":[]}`, "missed"},
+		{`{"cursor":"c","posts":[` + row("6", "a b") + `]}`, "nothing"},
+		{`{"cursor":"c","posts":[]}`, "nothing"},
+		{`{"posts":[` + row("5", "a") + `]}`, "malformed"},
+		{`{"records":[` + row("6", "") + "," + row("4", "") + `]}`, "missed"},
+		{`{"records":[` + row("4", "") + "," + row("6", "") + `]}`, "malformed"},
+	} {
+		reply, r.rec = c[0], Record{}
+		if strings.Contains(reply, "posts") {
+			r.search(t.Context(), 0, &post{Path{Path: postPrefix + "5"}, 1, []byte(`{"text":"A, b"}`)})
+		} else {
+			r.read(t.Context(), 0, Read{Kind: ListRecords, Path: postPrefix + "5"})
+		}
+		got := "nothing"
+		switch {
+		case len(r.rec.Failures) > 0 && r.rec.Failures[0].Malformed:
+			got = "malformed"
+		case len(r.rec.Reads) > 0 && (r.rec.Reads[0].Missed || r.rec.Reads[0].Digest == 0):
+			got = "missed"
+		case len(r.rec.Reads) > 0:
+			got = "found"
+		}
+		require.Equal(t, c[1], got, reply)
 	}
 }
 
@@ -86,7 +144,8 @@ func TestMessages(t *testing.T) {
 		"hashes to":         {part(0, false, create("x/1", 2))},
 		"record and old":    {part(0, false, `{"action":"delete","path":"x/1","prev":"b"}`)},
 		"cid and prev":      {part(0, false, `{"action":"delete","path":"x/1"}`)},
-		`kind "purge"`:      {strings.Replace(part(0, false, ""), "snapshot", "purge", 1)},
+		`kind "other"`:      {strings.Replace(part(0, false, ""), "snapshot", "other", 1)},
+		`kind "status"`:     {strings.Replace(part(0, false, create("x/1", 1)), "snapshot", "status", 1)},
 	} {
 		_, err := take(parts...)
 		require.ErrorContains(t, err, want)

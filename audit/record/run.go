@@ -29,9 +29,13 @@ type recorder struct {
 
 	// What a feed delivered last. Readers ask for it at once, which is when a stale answer would show.
 	recent atomic.Pointer[Path]
+	post   atomic.Pointer[post]
 
-	mu  sync.Mutex
-	rec Record
+	restores atomic.Int64 // how often a cursor was refused as one from before a restore
+
+	mu    sync.Mutex
+	rec   Record
+	acted []post // of each account whose status or identity was changed; Path is empty if it has none
 }
 
 // Run serves the network, waits for a node to be ready, plays the traffic, and returns once the mirror has caught up
@@ -44,7 +48,7 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	defer network.Close()
 	r := &recorder{cfg: cfg, net: network, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
 	r.rec = Record{Nodes: cfg.Nodes, Seed: cfg.Network.Seed}
-	slog.Info("waiting for a node", "relay", network.RelayURL(), "plc", network.DirectoryURL(), "allow-net", network.AllowNet())
+	slog.Info("waiting for a node", "relay", network.RelayURLs(), "plc", network.DirectoryURL(), "allow-net", network.AllowNet())
 	for len(r.readyNodes(ctx)) == 0 || network.Stats().Consumers == 0 {
 		if !sleep(ctx, 100*time.Millisecond) {
 			return nil, ctx.Err()
@@ -58,7 +62,10 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 		r.newConsumer(Feed{Name: "audit-heads", Detail: "heads"}, 0, 0),
 		r.newConsumer(Feed{Name: "audit-moving", Detail: "full"}, 0, 4*time.Second),
 		r.newConsumer(Feed{Name: "audit-late", Detail: "ops", ByAck: true}, cfg.Late, 15*time.Second),
+		r.newConsumer(Feed{Name: "audit-filtered", Detail: "ops", Filtered: true}, 0, 7*time.Second),
 	}
+	tap := r.newChannel()
+	wg.Go(func() { tap.follow(clients) })
 	for i, c := range consumers {
 		wg.Go(func() { c.follow(clients, 2*i) })
 	}
@@ -67,9 +74,9 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	}
 	wg.Go(func() { r.logProgress(clients, consumers) })
 
-	err = r.play(ctx)
+	err = r.play(ctx, consumers[0])
 	if err == nil {
-		r.settle(ctx, consumers)
+		r.settle(ctx, consumers, tap)
 	}
 	stopClients()
 	wg.Wait()
@@ -79,14 +86,18 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	for _, c := range consumers {
 		r.rec.Feeds = append(r.rec.Feeds, c.feed)
 	}
+	r.rec.Channel = tap.events
 	r.writeTruth()
 	r.readFinalState(ctx)
 	r.writeLogs()
+	if err := r.readIdentities(ctx); err != nil { // last, so that its lookups are not in the directory's log
+		slog.Error("reading the directory", "error", err)
+	}
 	return &r.rec, ctx.Err()
 }
 
 // play runs the traffic. Then it raises the hosts' limits, which were set to make the backfill last.
-func (r *recorder) play(ctx context.Context) error {
+func (r *recorder) play(ctx context.Context, heads *consumer) error {
 	traffic, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
@@ -98,8 +109,14 @@ func (r *recorder) play(ctx context.Context) error {
 	}()
 	r.rec.Began = now()
 	slog.Info("traffic begins")
+	acted := make(chan error, 1)
+	go func() { acted <- r.actOnAccounts(traffic, heads) }()
 	if err := r.net.Play(traffic); err != nil && (traffic.Err() == nil || ctx.Err() != nil) {
 		return fmt.Errorf("playing the traffic: %w", err)
+	}
+	stop()
+	if err := <-acted; err != nil {
+		return fmt.Errorf("changing an account: %w", err)
 	}
 	r.rec.Quiet = now()
 	slog.Info("traffic has ended")

@@ -20,7 +20,7 @@ var subjectCounts = map[string]string{"app.bsky.feed.like": "likes ", "app.bsky.
 func (r *recorder) writeTruth() {
 	asked := map[Path]bool{}
 	for _, read := range r.rec.Reads {
-		if read.Kind == GetRecord {
+		if read.Path != "" {
 			asked[Path{read.Repo, read.Path}] = true
 		}
 	}
@@ -57,6 +57,9 @@ func history(repo sim.Repo, asked map[Path]bool, paths map[Path][]Version) Repo 
 		}
 		digest := DigestOf(path, cid)
 		state.Digest += Digest(by) * digest
+		if inFilter(path) {
+			state.Part += Digest(by) * digest
+		}
 		return digest
 	}
 	put := func(path, cid string) {
@@ -76,10 +79,12 @@ func history(repo sim.Repo, asked map[Path]bool, paths map[Path][]Version) Repo 
 		truth.Exported = Time(at.UnixNano())
 	}
 	for _, event := range repo.History(0) {
-		if event.Kind != sim.EventCommit {
+		at := Time(event.At.UnixNano())
+		if event.Kind != sim.EventCommit && event.Kind != sim.EventSync {
+			truth.act(event, at)
 			continue
 		}
-		state.Rev, state.At, state.Damaged = event.Rev, Time(event.At.UnixNano()), event.Damage != ""
+		state.Rev, state.At, state.Damaged = event.Rev, at, event.Damage != "" || event.Kind == sim.EventSync
 		for _, op := range event.Ops {
 			move(op.Path, cidText(op.Prev), -1)
 			put(op.Path, cidText(op.CID))
@@ -87,6 +92,44 @@ func history(repo sim.Repo, asked map[Path]bool, paths map[Path][]Version) Repo 
 		truth.Revs = append(truth.Revs, state)
 	}
 	return truth
+}
+
+// act adds an event that makes no revision. A deleted account never returns in this network.
+func (r *Repo) act(event sim.Event, at Time) {
+	r.Acted = true
+	switch {
+	case event.Kind == sim.EventIdentity:
+	case event.Kind == sim.EventRumor:
+		r.Hidden = Span{at, at, event.Status}
+	case event.Status == sim.StatusActive:
+		r.Hidden.To = at
+	default:
+		r.Hidden = Span{at, Never, event.Status}
+		if event.Status == sim.StatusDeleted {
+			r.Revs = append(r.Revs, Revision{Rev: Gone, At: at, Damaged: true})
+		}
+	}
+}
+
+// finalRev returns the revision at which a mirror must end, which is none for a deleted account.
+func finalRev(repo sim.Repo) sim.Rev {
+	if state := repo.State(); state.Status != sim.StatusDeleted {
+		return state.Rev
+	}
+	return 0
+}
+
+// finalPart returns the digest of the records in the filter at that revision.
+func finalPart(repo sim.Repo) (part Digest) {
+	if rev := finalRev(repo); rev != 0 {
+		records, _ := repo.Records(rev)
+		for record := range records {
+			if path := string(record.Path); inFilter(path) {
+				part += DigestOf(path, record.CID.String())
+			}
+		}
+	}
+	return part
 }
 
 func cidText(cid sim.CID) string {
@@ -108,11 +151,13 @@ func finalTotals(repo sim.Repo) map[string]int64 {
 			}
 		}
 	}
-	last := repo.State().Rev
+	last := finalRev(repo)
 	if first, _ := repo.Base(); first != last {
 		add(first, 0)
 	}
-	add(last, 1)
+	if last != 0 {
+		add(last, 1)
+	}
 	return totals
 }
 
@@ -125,7 +170,12 @@ func (r *recorder) writeLogs() {
 	}
 	add("the directory", r.cfg.Network.Directory.Limits, r.net.DirectoryRequests())
 	r.rec.Stats, r.rec.Faults = r.net.Stats(), map[string]int64{}
-	for _, report := range r.net.Faults()[:len(r.cfg.Network.Faults)] {
-		r.rec.Faults[report.Fault.Kind] += report.Fired
+	for _, action := range actions {
+		r.rec.Faults[action.kind] += 0
+	}
+	for _, report := range r.net.Faults() {
+		if report.Fault.Kind != "limits" {
+			r.rec.Faults[report.Fault.Kind] += report.Fired
+		}
 	}
 }

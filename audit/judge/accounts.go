@@ -1,0 +1,96 @@
+package judge
+
+import (
+	"github.com/larkfeed/atmirror/audit/record"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// findHidden notes when each account was first seen to be hidden.
+func (j *judge) findHidden(e *epoch) {
+	e.hidden = map[int32]record.Time{}
+	see := func(repo int32, at record.Time) {
+		if e.holds(at) {
+			e.hidden[repo] = min(e.hiddenAt(repo), at)
+		}
+	}
+	for _, feed := range j.rec.Feeds {
+		for _, change := range feed.Changes {
+			if change.Hidden {
+				see(change.Repo, change.At)
+			}
+		}
+	}
+	for _, read := range j.rec.Reads {
+		if read.Hidden != "" {
+			see(read.Repo, read.End)
+		}
+	}
+}
+
+func (e *epoch) hiddenAt(repo int32) record.Time {
+	if at, ok := e.hidden[repo]; ok {
+		return at
+	}
+	return never
+}
+
+// shows reports whether an answer gave out something of the account.
+func shows(read record.Read) bool {
+	return read.Hidden == "" && (read.Rev != 0 || read.Digest != 0 && !read.Missed)
+}
+
+// checkHidden demands a cause for hiding an account. The cause may be over: events are hints, and can be replayed.
+func (j *judge) checkHidden(repo int32, at record.Time, who string) {
+	if span := j.rec.Repos[repo].Hidden; span.Status == "" || at < span.From {
+		j.violate(WrongStatus, at, "%s hides %s for no reason", who, j.rec.Repos[repo].DID)
+	}
+}
+
+// checkStatus demands that an account that was seen hidden stays so until its host has it back. It reports whether the
+// account's status is all that the answer tells.
+func (j *judge) checkStatus(e *epoch, read record.Read) bool {
+	repo, node := &j.rec.Repos[read.Repo], j.rec.Nodes[read.Node]
+	span := repo.Hidden
+	if e.hiddenAt(read.Repo) < read.Start && read.End < span.To {
+		j.Checked["reads of hidden accounts"]++
+		if shows(read) {
+			j.violate(WrongStatus, read.End, "%s %s shows %s, which was seen to be %s %v before the request",
+				node, read.Kind, repo.DID, span.Status, read.Start.Sub(e.hiddenAt(read.Repo)))
+		}
+	}
+	if read.Hidden == "" {
+		// A search leaves a hidden account out, and a deleted one is not found, without saying why.
+		return span.Status != "" && span.From <= read.End && !shows(read) &&
+			(read.Missed || span.Status == sim.StatusDeleted && (!read.Final || repo.Deleted()))
+	}
+	j.checkHidden(read.Repo, read.End, node)
+	if read.Hidden != span.Status {
+		j.violate(WrongStatus, read.End, "%s %s calls %s %s, not %q", node, read.Kind, repo.DID, read.Hidden, span.Status)
+	}
+	if read.Final && !repo.Deleted() {
+		j.violate(Unsettled, read.End, "%s %s: %s ends hidden", node, read.Kind, repo.DID)
+	}
+	return true
+}
+
+// timeHiding holds the hiding of an account to the same lag as a commit.
+func (j *judge) timeHiding(repo int32, epochs []*epoch) {
+	span := j.rec.Repos[repo].Hidden
+	if span.From == span.To {
+		return
+	}
+	seen := span.To
+	for _, e := range epochs {
+		seen = min(seen, e.hiddenAt(repo))
+	}
+	j.window(span.From).Commits++
+	j.timeCommit("hiding "+j.rec.Repos[repo].DID, record.Revision{At: span.From}, seen, false)
+}
+
+func (j *judge) checkIdentities() {
+	for _, id := range j.rec.Identities {
+		if j.Checked["identities"]++; id.Got != id.Want {
+			j.violate(Unsettled, j.rec.Quiet, "%s: %s ends with %q, not %q", j.rec.Nodes[id.Node], j.rec.Repos[id.Repo].DID, id.Got, id.Want)
+		}
+	}
+}

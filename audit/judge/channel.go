@@ -1,0 +1,38 @@
+package judge
+
+import "github.com/larkfeed/atmirror/audit/record"
+
+// checkChannel replays Tap's channel as its one client got it. Events may come again, but an id names one event, a
+// repo's events first arrive in order, and applying them all in order of arrival gives the true records.
+func (j *judge) checkChannel() {
+	type key struct {
+		repo int32
+		path record.Digest
+	}
+	byID, records := map[uint64]record.Event{}, map[key]record.Digest{}
+	latest, held := make([]int, len(j.rec.Repos)), make([]record.Digest, len(j.rec.Repos))
+	for _, event := range j.rec.Channel {
+		j.Checked["channel events"]++
+		did := j.rec.Repos[event.Repo].DID
+		i, ok := j.find(event.Repo, event.Rev)
+		first, again := byID[event.ID]
+		switch first.At = event.At; {
+		case !ok || i < 0:
+			j.violate(Invented, event.At, "the channel: %s at %q", did, event.Rev)
+		case again && first != event:
+			j.violate(WrongChannel, event.At, "id %d names two events, the second of %s at %s", event.ID, did, event.Rev)
+		case !again && i < latest[event.Repo]:
+			j.violate(WrongChannel, event.At, "%s at %s first comes after a later revision", did, event.Rev)
+		default:
+			byID[event.ID], latest[event.Repo] = event, max(latest[event.Repo], i)
+		}
+		k := key{event.Repo, event.Path}
+		held[event.Repo] += event.Digest - records[k]
+		records[k] = event.Digest
+	}
+	for r, repo := range j.rec.Repos {
+		if !repo.Deleted() && held[r] != repo.Revs[len(repo.Revs)-1].Part { // a deleted account is sent no deletes
+			j.violate(WrongChannel, j.rec.Quiet, "%s ends with other records than it has", repo.DID)
+		}
+	}
+}
