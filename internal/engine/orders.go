@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,14 +50,19 @@ func (n *Node) Resync(ctx context.Context, did string) error {
 	return n.order(ctx, shard.Resync, []string{did})
 }
 
-// ResyncHost fetches each loaded repo of a host again.
+// ResyncHost fetches each loaded repo of a host again, and lists the host for others.
 func (n *Node) ResyncHost(ctx context.Context, host string) error {
 	name, err := hosts.Name(host)
 	if err != nil {
 		return fmt.Errorf("%w host: %w", ErrInvalid, err)
 	}
-	_, err = n.calls.resyncHost.CallAll(ctx, name)
-	return err
+	if _, err := n.calls.resyncHost.CallAll(ctx, name); err != nil {
+		return err
+	}
+	if err := n.env.Hosts.Sweep(ctx, name); !errors.Is(err, hosts.ErrUnknownHost) {
+		return err
+	}
+	return nil // A mirror of chosen repos lists no host.
 }
 
 func (n *Node) order(ctx context.Context, order shard.Order, dids []string) error {

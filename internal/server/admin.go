@@ -19,8 +19,8 @@ const (
 
 // adminRoutes explain one repo, and change what the cluster does.
 func (s *Server) adminRoutes() {
-	s.json("GET /v1/repos/{did}", withDID(func(ctx context.Context, did string) (any, error) { return s.node.Repo(ctx, did) }))
-	s.json("POST /v1/repos/{did}/resync", withDID(s.resyncRepo))
+	s.json("GET /v1/repos/{did}", httpjson.WithDID(func(ctx context.Context, did string) (any, error) { return s.node.Repo(ctx, did) }))
+	s.json("POST /v1/repos/{did}/resync", httpjson.WithDID(s.resyncRepo))
 	s.json("POST /v1/identities", s.identities)
 	s.json("POST /v1/repos/track", withDIDs(s.node.Track))
 	s.json("POST /v1/repos/untrack", withDIDs(s.node.Untrack))
@@ -96,15 +96,6 @@ func dropping(list func(context.Context) ([]engine.Consumer, error), drop func(c
 			return nil, httpjson.Errorf(http.StatusNotFound, "NotFound", "there is none named %.80q", name)
 		}
 		return okReply, drop(r.Context(), name)
-	}
-}
-
-func withDID(fn func(ctx context.Context, did string) (any, error)) httpjson.Handler {
-	return func(r *http.Request) (any, error) {
-		if err := checkDID(r.PathValue("did")); err != nil {
-			return nil, err
-		}
-		return fn(r.Context(), r.PathValue("did"))
 	}
 }
 

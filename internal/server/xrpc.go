@@ -36,20 +36,13 @@ func refuse(name, message string) error {
 	return httpjson.Errorf(http.StatusBadRequest, name, "%s", message)
 }
 
-func checkDID(did string) error {
-	if !atp.ValidDID(did) {
-		return httpjson.BadRequest("%.80q is not a DID, like did:plc:ewvi7nxzyoun6zhxrhs64oiz; handles are not resolved", did)
-	}
-	return nil
-}
-
 // knownRepo looks up the repo that a parameter names.
 func (s *Server) knownRepo(r *http.Request, parameter string) (engine.RepoInfo, error) {
 	did := r.URL.Query().Get(parameter)
 	if did == "" {
 		return engine.RepoInfo{}, httpjson.BadRequest("the parameter %s is required", parameter)
 	}
-	if err := checkDID(did); err != nil {
+	if err := httpjson.CheckDID(did); err != nil {
 		return engine.RepoInfo{}, err
 	}
 	repo, err := s.node.Repo(r.Context(), did)

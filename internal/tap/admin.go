@@ -15,8 +15,8 @@ import (
 func (s *Service) adminRoutes(mux *http.ServeMux) {
 	mux.Handle("POST /repos/add", order(s.node.Track))
 	mux.Handle("POST /repos/remove", order(s.node.Untrack))
-	mux.Handle("GET /resolve/{did}", withDID(s.resolve))
-	mux.Handle("GET /info/{did}", withDID(s.info))
+	mux.Handle("GET /resolve/{did}", httpjson.WithDID(s.resolve))
+	mux.Handle("GET /info/{did}", httpjson.WithDID(s.info))
 	mux.Handle("GET /stats/{name}", httpjson.Handler(s.stats))
 	mux.Handle("GET /health", httpjson.Handler(func(*http.Request) (any, error) {
 		return map[string]string{"status": "ok"}, s.node.Ready()
@@ -40,16 +40,6 @@ func order(fn func(context.Context, []string) error) http.HandlerFunc {
 		if err != nil {
 			httpjson.WriteError(w, err)
 		}
-	}
-}
-
-func withDID(fn func(context.Context, string) (any, error)) httpjson.Handler {
-	return func(r *http.Request) (any, error) {
-		did := r.PathValue("did")
-		if !atp.ValidDID(did) {
-			return nil, httpjson.BadRequest("%.100q is not a DID", did)
-		}
-		return fn(r.Context(), did)
 	}
 }
 
