@@ -49,7 +49,7 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 	db, log := h.cfg.DB, h.log.Group(group)
 	hard, _, _ := log.State()
 	log.Write(hard) // Start-up looks only at the groups that the log names.
-	h.store(wiping(db, group), group, applied{Condition: importing})
+	h.wipe(group, applied{Condition: importing})
 	err = dump.each(func(repr []byte) error {
 		b := db.NewBatch()
 		addRepr(b, repr)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,8 @@ const (
 
 // fetch is a hollow replica's attempt to pull a snapshot. It alone writes the group's keys meanwhile.
 //
-// The snapshot is written in place, as ordinary batches. With no WAL, a crash leaves some prefix of
-// them, and each carries the progress so far; only the last says that the data is whole.
+// The snapshot is written in place, a table at a time. The progress is noted after each, so a crash
+// can only make it seem less; a last batch says that the data is whole.
 type fetch struct {
 	done chan struct{}
 }
@@ -50,7 +51,7 @@ type fetchProgress struct {
 // hollowOut gives up the replica's data, to be replaced by a snapshot.
 func (g *group) hollowOut() {
 	g.reload(func() {
-		g.host.store(wiping(g.host.cfg.DB, g.id), g.id, applied{Condition: hollow, Members: g.members})
+		g.host.wipe(g.id, applied{Condition: hollow, Members: g.members})
 	})
 }
 
@@ -125,24 +126,40 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		return err
 	}
 	if dump.Session != progress.Session {
-		h.store(wiping(db, g.id), g.id, applied{Condition: hollow, Members: members})
+		h.wipe(g.id, applied{Condition: hollow, Members: members})
+	}
+	// A table is on disk at once, so the mark that the replica is hollow must be there first.
+	if err := h.flush(ctx); err != nil {
+		return err
 	}
 	progress.Session = dump.Session
+	table := tableWriter{host: h, path: h.tablePath(g.id)}
+	save := func() error {
+		if err := table.ingest(); err != nil {
+			return err
+		}
+		must(db.Set(ownKey(g.id, keyProgress), encode(progress), pebble.NoSync))
+		midInstall.Hit()
+		return nil
+	}
 	err = dump.each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")
 		}
-		progress.After = lastKey(repr)
-		b := db.NewBatch()
-		addRepr(b, repr)
-		must(b.Set(ownKey(g.id, keyProgress), encode(progress), nil))
-		must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
-		midInstall.Hit()
+		if err := table.add(repr); err != nil {
+			return err
+		}
+		progress.After = bytes.Clone(lastKey(repr))
+		if table.full() {
+			if err := save(); err != nil {
+				return err
+			}
+		}
 		h.snapshots.bytesIn.Add(int64(len(repr)))
 		defer fed()
 		return h.pace(ctx, h.snapshots.receiving, len(repr))
 	})
-	if err != nil {
+	if err := errors.Join(err, save()); err != nil {
 		return err
 	}
 	release()

@@ -22,6 +22,9 @@ func (h *Host) restore(id uint16) error {
 	if err != nil {
 		return err
 	}
+	if state.Condition == hollow {
+		_ = h.cfg.FS.Remove(h.tablePath(id)) // Only a crash leaves one.
+	}
 	_, _, last := h.log.Group(id).State()
 	if state.Condition == importing {
 		return h.erase(id, applied{})
@@ -156,6 +159,6 @@ func (h *Host) erase(id uint16, remains applied) error {
 	hard.Commit = 0
 	log.Reset(hard, raftlog.Position{})
 	midDrop.Hit()
-	h.store(wiping(h.cfg.DB, id), id, remains)
+	h.wipe(id, remains)
 	return h.flush(h.ctx)
 }

@@ -160,19 +160,30 @@ func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 	must(b.Set(ownKey(group, keyState), encode(a), nil))
 	repr := b.Repr() // Commit takes a large one away.
 	must(b.Commit(pebble.NoSync))
-	if h.cfg.OnWrite != nil && group != MetaGroup {
-		h.cfg.OnWrite(group, repr)
-	}
+	h.wrote(group, repr)
 	must(b.Close())
 }
 
-// wiping returns a batch that deletes a group's data.
-func wiping(db *pebble.DB, group uint16) *pebble.Batch {
-	b := db.NewBatch()
+// wipe deletes a group's data, and stores the state that remains.
+func (h *Host) wipe(group uint16, remains applied) {
+	b := h.cfg.DB.NewBatch()
 	lower, upper := dataSpan(group)
 	must(b.DeleteRange(lower, upper, nil))
+	it, err := h.cfg.DB.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	must(err)
+	if found := it.First(); it.Close() == nil && !found {
+		// A needless tombstone would keep a snapshot's tables from the lowest level.
+		h.wrote(group, b.Repr())
+		b.Reset()
+	}
 	must(b.Delete(ownKey(group, keyProgress), nil))
-	return b
+	h.store(b, group, remains)
+}
+
+func (h *Host) wrote(group uint16, repr []byte) {
+	if h.cfg.OnWrite != nil && group != MetaGroup {
+		h.cfg.OnWrite(group, repr)
+	}
 }
 
 // addRepr copies a batch's writes into b. Pebble would keep and alter the original, which the log shares.
