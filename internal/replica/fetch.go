@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -30,8 +27,8 @@ const (
 
 // fetch is a hollow replica's attempt to pull a snapshot. It alone writes the group's keys meanwhile.
 //
-// The snapshot is written in place, a table at a time. The progress is noted after each, so a crash
-// can only make it seem less; a last batch says that the data is whole.
+// The snapshot is written in place (install.go). A crash leaves at least as much of it as the progress
+// that is stored says; only a last batch says that the data is whole.
 type fetch struct {
 	done chan struct{}
 }
@@ -128,38 +125,20 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	if dump.Session != progress.Session {
 		h.wipe(g.id, applied{Condition: hollow, Members: members})
 	}
-	// A table is on disk at once, so the mark that the replica is hollow must be there first.
-	if err := h.flush(ctx); err != nil {
-		return err
-	}
 	progress.Session = dump.Session
-	table := tableWriter{host: h, path: h.tablePath(g.id)}
-	save := func() error {
-		if err := table.ingest(); err != nil {
-			return err
-		}
-		must(db.Set(ownKey(g.id, keyProgress), encode(progress), pebble.NoSync))
-		midInstall.Hit()
-		return nil
-	}
+	in := installer{host: h, group: g.id, progress: progress}
 	err = dump.each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")
 		}
-		if err := table.add(repr); err != nil {
+		if err := in.add(ctx, repr); err != nil {
 			return err
-		}
-		progress.After = bytes.Clone(lastKey(repr))
-		if table.full() {
-			if err := save(); err != nil {
-				return err
-			}
 		}
 		h.snapshots.bytesIn.Add(int64(len(repr)))
 		defer fed()
 		return h.pace(ctx, h.snapshots.receiving, len(repr))
 	})
-	if err := errors.Join(err, save()); err != nil {
+	if err := errors.Join(err, in.ingest()); err != nil {
 		return err
 	}
 	release()
