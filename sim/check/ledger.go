@@ -210,14 +210,17 @@ func (l *Ledger) judgeCommit(repo sim.Repo, c *Change, since, rev sim.Rev) error
 }
 
 // skipsUnseen reports whether e is a #sync that follows since but for revisions
-// that never reached the stream, all over the same tree. A #sync does not name its
-// predecessor, so no mirror could know of them.
+// over the same tree that never reached the stream, or whose key was retired at once.
+// A #sync does not name its predecessor, so no mirror could vouch for them.
 func skipsUnseen(repo sim.Repo, e sim.Event, since sim.Rev) bool {
 	if e.Kind != sim.EventSync || len(e.Ops) > 0 {
 		return false
 	}
+	retired := func(rev sim.Rev) bool {
+		return slices.ContainsFunc(repo.History(0), func(h sim.Event) bool { return h.Kind == sim.EventIdentity && h.Rev == rev })
+	}
 	for ok := false; e.Since != since; {
-		if e, ok = repo.Commit(e.Since); !ok || e.Damage == "" || len(e.Ops) > 0 {
+		if e, ok = repo.Commit(e.Since); !ok || e.Damage == "" && !retired(e.Rev) || len(e.Ops) > 0 {
 			return false
 		}
 	}

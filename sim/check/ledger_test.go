@@ -85,6 +85,23 @@ func TestASyncMayHideOnlyALostRevisionOfTheSameTree(t *testing.T) {
 	}
 }
 
+func TestASyncMayHideOneWhoseKeyItRetired(t *testing.T) {
+	for kinds, allowed := range map[[2]string]bool{
+		{"rotate-key", "rotate-key"}: true,
+		{"rotate-key", "sync"}:       false,
+		{"sync-reset", "rotate-key"}: false,
+	} {
+		net, repo := mustNetwork(t)
+		held := repo.State().Rev
+		for _, kind := range kinds {
+			require.NoError(t, net.Inject(sim.Fault{Kind: kind, Repo: strconv.Itoa(repo.Index)}))
+		}
+		last, _ := repo.Commit(repo.State().Rev)
+		require.NotEqual(t, held, last.Since)
+		require.Equal(t, allowed, skipsUnseen(repo, last, held), "%v", kinds)
+	}
+}
+
 func TestLedgerCatchesEachWrongFeed(t *testing.T) {
 	net, repo := mustNetwork(t)
 	require.Empty(t, judged(net, repo, rightFeed(repo)))
