@@ -164,7 +164,14 @@ func TestRefnetEveryAction(t *testing.T) {
 		{0, "account?pds=1&n=5", 2},
 	} {
 		commits, snapshots := feed.count(check.KindCommit), feed.count(check.KindSnapshot)
-		m.act(step.account, step.action)
+		// The mirror waits only two seconds for a new account's first commit, and a busy PDS takes longer.
+		creates := strings.HasPrefix(step.action, "account")
+		if creates {
+			m.eachNode((*nodes.Node).Pause)
+		}
+		if m.act(step.account, step.action); creates {
+			m.eachNode((*nodes.Node).Resume)
+		}
 		m.converge(step.action)
 		require.Equal(t, snapshots, feed.count(check.KindSnapshot), "snapshots after %s", step.action)
 		require.Equal(t, commits+step.commits, feed.count(check.KindCommit), "commits after %s", step.action)
