@@ -64,7 +64,10 @@ func (j *judge) checkStatus(e *epoch, read record.Read) bool {
 			(read.Missed || span.Status == sim.StatusDeleted && (!read.Final || repo.Deleted()))
 	}
 	j.checkHidden(read.Repo, read.End, node)
-	if read.Hidden != span.Status {
+	// An account counts as deactivated until its deletion is confirmed, which a purge shows.
+	floor := j.state(read.Repo, e.floor(read.Repo, read.Start)).Rev
+	unconfirmed := span.Status == sim.StatusDeleted && read.Hidden == sim.StatusDeactivated && floor != record.Gone
+	if read.Hidden != span.Status && !unconfirmed {
 		j.violate(WrongStatus, read.End, "%s %s calls %s %s, not %q", node, read.Kind, repo.DID, read.Hidden, span.Status)
 	}
 	if read.Final && !repo.Deleted() {

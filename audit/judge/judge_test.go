@@ -134,6 +134,7 @@ func TestEachBreachIsCaught(t *testing.T) {
 		"hidden before its time":       {WrongStatus, func(r *rec) { r.Reads[hiddenRead].Call = call(5) }},
 		"feed hides a sound account":   {WrongStatus, func(r *rec) { r.Feeds[0].Changes[2].Hidden = true }},
 		"hidden under another name":    {WrongStatus, func(r *rec) { r.Reads[hiddenRead].Hidden = "suspended" }},
+		"deactivated after its purge":  {WrongStatus, func(r *rec) { r.Reads[purgedRead].Hidden = "deactivated" }},
 		"hidden late":                  {Late, func(r *rec) { r.Repos[1].Hidden.From = at(5) }},
 		"node ends hiding":             {Unsettled, func(r *rec) { r.Reads[listingRead+1].Hidden = "takendown" }},
 		"feed ends hiding":             {Unsettled, func(r *rec) { r.Feeds[1].Changes[1].Hidden = true }},
@@ -200,6 +201,11 @@ func TestWhatIsAllowed(t *testing.T) {
 	t.Run("a repeat, without a cursor", func(t *testing.T) {
 		r := full()
 		r.Feeds[0].ByAck, r.Feeds[0].Changes[3].Undone = true, false
+		require.Empty(t, broken(r))
+	})
+	t.Run("deactivated, until the purge", func(t *testing.T) {
+		r := full()
+		r.Reads[purgedRead].Call, r.Reads[purgedRead].Hidden = call(15.5), "deactivated"
 		require.Empty(t, broken(r))
 	})
 	t.Run("lag, only where none is promised", func(t *testing.T) {
