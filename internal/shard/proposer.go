@@ -17,8 +17,8 @@ const (
 	entryEvery = 20 * time.Millisecond
 	// entryBytes closes an entry early.
 	entryBytes = 512 << 10
-	// maxEntryRoom keeps one large entry from making the next one as large.
-	maxEntryRoom = 32 << 10
+	// draftBytes holds most entries while they are open.
+	draftBytes = 64 << 10
 )
 
 // ErrStopped means that this node no longer leads the shard.
@@ -73,7 +73,7 @@ type proposer struct {
 	inFlight []*ticket // closed but not applied, oldest first
 	dirty    bool      // the header has changed since the last entry
 	timer    *time.Timer
-	room     int // for the next entry to start with, going by the last
+	draft    []byte // each entry starts here, so that it is allocated once and at its final size
 }
 
 // submit lets fn add to the open entry. If fn fails, it must have added nothing.
@@ -84,7 +84,10 @@ func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
 		return nil, ErrStopped
 	}
 	if p.open == nil {
-		p.open = &entry{Writes: p.shard.NewWrites().Reserve(p.room), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
+		if p.draft == nil {
+			p.draft = make([]byte, draftBytes)
+		}
+		p.open = &entry{Writes: p.shard.NewWrites().In(p.draft), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
 		every := entryEvery
 		if p.env.Pacer.turns.overloaded.Load() {
 			every *= 3 // Fewer entries save a twentieth of the CPU, which now does more for lag.
@@ -220,9 +223,12 @@ func (p *proposer) closeLocked() {
 	}
 	e.PutHeader(&p.header)
 	t := e.ticket
-	p.room = min(e.Len()*3/2, maxEntryRoom)
+	repr := e.Repr()
+	if &repr[0] == &p.draft[0] {
+		repr = slices.Clone(repr)
+	}
 	p.open, p.dirty, p.inFlight = nil, false, append(p.inFlight, t)
-	p.lead.Propose(e.Repr(), func() { p.applied(t) })
+	p.lead.Propose(repr, func() { p.applied(t) })
 }
 
 func (p *proposer) applied(t *ticket) {

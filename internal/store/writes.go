@@ -46,8 +46,12 @@ func (w *Writes) Take(other *Writes) {
 }
 
 // Reserve makes room for n bytes in an empty set.
-func (w *Writes) Reserve(n int) *Writes {
-	must(w.batch.SetRepr(make([]byte, batchrepr.HeaderLen, max(n, batchrepr.HeaderLen))))
+func (w *Writes) Reserve(n int) *Writes { return w.In(make([]byte, n)) }
+
+// In makes an empty set use buf, until it outgrows that.
+func (w *Writes) In(buf []byte) *Writes {
+	clear(buf[:batchrepr.HeaderLen])
+	must(w.batch.SetRepr(buf[:batchrepr.HeaderLen]))
 	return w
 }
 
