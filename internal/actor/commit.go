@@ -17,6 +17,9 @@ const (
 	// maxDoubted caps the inbox for frames whose signature failed, so that
 	// forgeries cannot overflow it and force a fetch.
 	maxDoubted, maxDoubtedBytes = 64, MaxInboxBytes / 4
+	// laxStrikes is where the backoff starts after a commit that cannot be proven.
+	// From zero, a few seconds of sound commits would end it before the next came.
+	laxStrikes = 2
 )
 
 // Outcome is what becomes of a #commit or #sync.
@@ -90,6 +93,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	ops, prev, err := ev.Prove()
 	if err != nil {
 		r.fallBehind(w, "a signed commit could not be proven: "+err.Error())
+		if r.Loaded() {
+			r.Strikes = max(r.Strikes, laxStrikes)
+		}
 		return Verdict{Outcome: Reject}
 	}
 	if r.Loaded() && (prev != r.Root || ev.Since != r.Rev) || !r.Loaded() && (prev != verify.EmptyRoot || !first) {

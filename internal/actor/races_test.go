@@ -335,6 +335,23 @@ func TestLaxCommitsFoldIntoFewFetches(t *testing.T) {
 	require.Len(t, g.changes, g.fetches, "no commit is applied unproven")
 }
 
+func TestSoundCommitsDoNotExcuseALaxOneEveryFewSeconds(t *testing.T) {
+	for gap := 2; gap <= 10; gap++ {
+		g := loadedRig(t)
+		for second := range 60 {
+			c := g.truth.commit()
+			if second%gap == 0 {
+				c.PrevData, c.Blocks = atp.CID{}, map[atp.CID][]byte{c.CID: c.Block}
+			}
+			g.deliver(c.Frame(1))
+			g.run(time.Second)
+		}
+		g.run(RetryCap + time.Second)
+		g.inStep()
+		require.LessOrEqual(t, g.fetches, 8, "with one lax commit in %d", gap)
+	}
+}
+
 func TestFailedFetchesBackOffAcrossFailovers(t *testing.T) {
 	g := loadedRig(t)
 	g.deliver(g.frames(2)[1])
