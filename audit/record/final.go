@@ -26,22 +26,27 @@ func (r *recorder) settle(ctx context.Context, consumers []*consumer, tap *chann
 	for i := range parts {
 		parts[i] = finalPart(r.net.Repo(i))
 	}
-	behind := func(held []holding, filtered bool) bool {
+	var logged time.Time
+	behind := func(name string, held []holding, filtered bool) bool {
 		for i := range held {
-			want, rev := finalRev(r.net.Repo(i)), sim.Rev(held[i].rev.Load())
+			want, rev, hidden := finalRev(r.net.Repo(i)), sim.Rev(held[i].rev.Load()), held[i].hidden.Load()
 			switch {
 			case want == 0 && rev != 0 && rev != Gone,
-				want != 0 && held[i].hidden.Load(),
+				want != 0 && hidden,
 				want != 0 && filtered && Digest(held[i].digest.Load()) != parts[i],
 				want != 0 && !filtered && rev != want:
+				if time.Since(logged) > 10*time.Second {
+					logged = time.Now()
+					slog.Info("still behind", "client", name, "did", r.net.Repo(i).DID(), "rev", rev, "want", want, "hidden", hidden)
+				}
 				return true
 			}
 		}
 		return false
 	}
-	feedBehind := func(c *consumer) bool { return behind(c.held, c.feed.Filtered) }
+	feedBehind := func(c *consumer) bool { return behind(c.feed.Name, c.held, c.feed.Filtered) }
 	for now().Sub(r.rec.Quiet) < r.cfg.Settle && sleep(ctx, 250*time.Millisecond) {
-		if !slices.ContainsFunc(consumers, feedBehind) && !behind(tap.held, true) {
+		if !slices.ContainsFunc(consumers, feedBehind) && !behind("tap", tap.held, true) {
 			r.rec.Settled = now()
 			slog.Info("the mirror has caught up")
 			return
