@@ -216,11 +216,12 @@ func skipsUnseen(repo sim.Repo, e sim.Event, since sim.Rev) bool {
 	if e.Kind != sim.EventSync || len(e.Ops) > 0 {
 		return false
 	}
-	retired := func(rev sim.Rev) bool {
-		return slices.ContainsFunc(repo.History(0), func(h sim.Event) bool { return h.Kind == sim.EventIdentity && h.Rev == rev })
+	retired := func(e sim.Event) bool {
+		return e.Kind == sim.EventSync &&
+			slices.ContainsFunc(repo.History(0), func(h sim.Event) bool { return h.Kind == sim.EventIdentity && h.Rev == e.Rev })
 	}
 	for ok := false; e.Since != since; {
-		if e, ok = repo.Commit(e.Since); !ok || e.Damage == "" && !retired(e.Rev) || len(e.Ops) > 0 {
+		if e, ok = repo.Commit(e.Since); !ok || e.Damage == "" && !retired(e) || len(e.Ops) > 0 {
 			return false
 		}
 	}
