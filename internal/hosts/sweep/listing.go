@@ -22,6 +22,9 @@ const (
 	maxRanges     = 128
 	marksPerRange = 4
 	pageTries     = 3
+	// Some hosts take the cursor of a deleted account for the start. So a cursor that comes
+	// again does not show that a listing goes in circles, until it has come this often.
+	maxLaps = 3
 )
 
 // Range is one of the parts of a listing that are read side by side.
@@ -126,7 +129,7 @@ func (h *Host) open(ctx context.Context, ranges []Range, firsts []*Page) error {
 // readRange reads range number i to its end. page is its next page, if that has
 // been read already.
 func (h *Host) readRange(ctx context.Context, r *Range, i int, b borders, page *Page) (err error) {
-	seen := map[string]bool{r.Cursor: true}
+	seen := map[string]int{r.Cursor: 1}
 	for empty := 0; !r.Done; page = nil {
 		if page == nil {
 			if page, err = h.readPage(ctx, r.Cursor); err != nil {
@@ -144,8 +147,9 @@ func (h *Host) readRange(ctx context.Context, r *Range, i int, b borders, page *
 		if empty > maxEmptyPages || r.Pages >= MaxPages {
 			return fmt.Errorf("%w: its listing is over %d pages long, or has %d empty ones running", ErrHopeless, MaxPages, maxEmptyPages)
 		}
-		h.advance(r, own, page.Cursor, met >= 0 || page.Cursor == "" || seen[page.Cursor] || b.cursors[page.Cursor] > i)
-		seen[page.Cursor] = true
+		seen[page.Cursor]++
+		circles := page.Cursor == r.Cursor || seen[page.Cursor] > maxLaps
+		h.advance(r, own, page.Cursor, met >= 0 || page.Cursor == "" || circles || b.cursors[page.Cursor] > i)
 	}
 	return nil
 }

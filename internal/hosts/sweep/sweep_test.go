@@ -290,6 +290,25 @@ func TestRangesMissNothingWhateverCursorsDo(t *testing.T) {
 	}
 }
 
+func TestAListingThatIsSentBackToItsStartIsNotOver(t *testing.T) {
+	withRig(t, 10, 1, 20, func(t *testing.T, r *rig) {
+		r.with(func() {
+			r.twist = func(cursor string) (string, error) {
+				if cursor != "00000005" {
+					return cursor, nil
+				}
+				r.twist, r.dids = nil, slices.Delete(r.dids, 5, 6)
+				return "", nil
+			}
+		})
+		r.until(t, time.Hour, func() bool { return r.passes > 0 })
+		r.with(func() {
+			assert.Nil(t, r.twist)
+			assert.Zero(t, r.missed)
+		})
+	})
+}
+
 func TestANewOwnerCarriesOn(t *testing.T) {
 	withRig(t, 200, 5, 10, func(t *testing.T, r *rig) {
 		r.until(t, time.Hour, func() bool { return r.requests >= 120 })
