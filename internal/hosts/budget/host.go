@@ -75,7 +75,7 @@ const (
 	// An unreported permit is charged as spent after this long.
 	permitLife = 3 * time.Second
 	// The fastest of fewer replies than this may have been held up too.
-	enoughTimed = 16
+	enoughTimed = 8
 	// How soon to ask again when only a report can change the answer.
 	awaitReport = 20 * time.Millisecond
 
@@ -123,11 +123,12 @@ type route struct {
 // timing is how fast one kind of request can be.
 type timing struct {
 	fastest   time.Duration
-	successes int
+	successes int  // one after another: those that overlap may all have met one stall
+	last      Time // when the latest of them came
 }
 
 // lateness takes in a reply, and bounds how long its request was held up on the way.
-func (rt *route) lateness(r Report) time.Duration {
+func (rt *route) lateness(now Time, r Report) time.Duration {
 	t := &rt.rest
 	if r.Page {
 		t = &rt.pages
@@ -135,7 +136,9 @@ func (rt *route) lateness(r Report) time.Duration {
 	if r.Outcome == Succeeded {
 		// The floor creeps up so that it follows a path that has got longer.
 		t.fastest = min(r.Took, cmp.Or(t.fastest+t.fastest/4096, r.Took))
-		t.successes++
+		if replied := now - r.Age; replied-r.Took >= t.last {
+			t.successes, t.last = t.successes+1, replied
+		}
 	}
 	if t.successes < enoughTimed {
 		return r.Took
@@ -245,7 +248,7 @@ func (h *Host) Observe(now Time, r Report) {
 		}
 	default:
 		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
-		b.answered(now, r, granted, rt.lateness(r))
+		b.answered(now, r, granted, rt.lateness(now, r))
 	}
 	switch r.Outcome {
 	case Abandoned:

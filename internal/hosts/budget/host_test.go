@@ -365,6 +365,22 @@ func TestARequestThatArrivesLatePutsOffTheNextWindow(t *testing.T) {
 	}
 }
 
+func TestRepliesFromOneStallAreNoMeasureOfTheFastest(t *testing.T) {
+	w := newWorld(1, ms, map[Route]*limiter{Repo: {limit: 60, window: 4 * time.Second}})
+	for _, asks := range []time.Duration{50 * ms, 900 * ms} { // One request, and then a window's first burst.
+		w.thaws, w.stalled = w.now+1500*ms, false
+		w.run(asks)
+		w.stalled = true
+		w.run(time.Second + 600*ms - asks)
+		if asks < 100*ms {
+			w.run(5 * time.Second)
+		}
+	}
+	w.stalled = false
+	w.run(20 * time.Second)
+	require.Zero(t, w.refused)
+}
+
 // A node that was paused or cut off reports on permits of a window, and an owner, long gone.
 func TestAStaleReportProvesNothing(t *testing.T) {
 	const start = time.Hour
