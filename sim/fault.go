@@ -231,12 +231,18 @@ func (n *Network) schedule(ctx context.Context, f *fault, start, end time.Time) 
 
 // later runs a step of a fault after a delay, unless the network has closed by then.
 func (n *Network) later(f *fault, delay time.Duration, step func()) {
+	n.delayed.Add(1)
 	f.pending.Go(func() {
+		defer n.delayed.Add(-1)
 		if syncx.Sleep(n.ctx, delay) {
 			step()
 		}
 	})
 }
+
+// DelayedSteps counts what faults that have begun are still to do, such as bringing a deleted account
+// back. Those go on when Play is ended early.
+func (n *Network) DelayedSteps() int { return int(n.delayed.Load()) }
 
 // undo runs a step when a fault's For has passed, if it has one. The time of an early fault or
 // a directory's outage starts when it first fires, or a mirror that is slow to start would never meet it.

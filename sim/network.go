@@ -61,6 +61,7 @@ type Network struct {
 	ambient faultSet // those with a Share
 	outages faultSet // those of the relay and the directory
 	played  atomic.Bool
+	delayed atomic.Int64 // faults' steps that wait for their time
 	stats   counters
 
 	mu      sync.RWMutex

@@ -163,7 +163,16 @@ func (r *run) stopTraffic(ctx context.Context, s Step) error {
 		r.traffic.To = time.Now()
 		r.stopPlaying()
 	}
-	return r.awaitTraffic(ctx, s)
+	if err := r.awaitTraffic(ctx, s); err != nil {
+		return err
+	}
+	// Or the truth could change after the mirror has matched it.
+	return r.await(ctx, startPatience, func() error {
+		if n := r.net.DelayedSteps(); n > 0 {
+			return fmt.Errorf("%d of the network's faults are not undone", n)
+		}
+		return nil
+	})
 }
 
 // chaos deals out its choices in a seeded order, one at a time, each with a
