@@ -245,11 +245,11 @@ func (n *Network) later(f *fault, delay time.Duration, step func()) {
 func (n *Network) DelayedSteps() int { return int(n.delayed.Load()) }
 
 // undo runs a step when a fault's For has passed, if it has one. The time of an early fault or
-// a directory's outage starts when it first fires, or a mirror that is slow to start would never meet it.
+// of one at the directory starts when it first fires, or on a slow machine nothing might ever meet it.
 func (n *Network) undo(f *fault, step func()) {
 	switch {
 	case f.For == 0:
-	case f.Early, f.Kind == "directory-down":
+	case f.Early, strings.HasPrefix(f.Kind, "directory-"):
 		f.pending.Go(func() {
 			select {
 			case <-f.fired:
