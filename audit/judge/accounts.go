@@ -86,6 +86,9 @@ func (j *judge) timeHiding(repo int32, epochs []*epoch) {
 	for _, e := range epochs {
 		seen = min(seen, e.hiddenAt(repo))
 	}
+	if seen == never && j.window(span.From).MaxLag == 0 { // deleted, and in no backup
+		return
+	}
 	j.window(span.From).Commits++
 	j.timeCommit("hiding "+j.rec.Repos[repo].DID, record.Revision{At: span.From}, seen, false)
 }

@@ -79,16 +79,23 @@ func (r *recorder) newConsumer(feed Feed, delay, stay time.Duration) *consumer {
 }
 
 func (c *consumer) follow(ctx context.Context, node int) {
+	var began int64 // restores, when it last started from nothing
 	for wait := c.delay; sleep(ctx, wait); node, wait = node+1, 20*time.Millisecond {
 		node %= len(c.cfg.Nodes)
 		var err error
-		c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
-		if refusedAs(err, "InvalidCursor") || refusedAs(err, "UnknownConsumer") || refusedAs(err, "CursorLapsed") {
+		// With no cursor to be refused, a consumer learns of a restore only from the others.
+		restores := c.restores.Load()
+		restored := c.feed.ByAck && restores != began
+		if !restored {
+			c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
+		}
+		if refusedAs(err, "InvalidCursor") {
 			c.restores.Add(1)
-			if c.drop(ctx, node, c.feed.Name) {
-				c.cursor, c.fresh = "", true
-				forget(c.held)
-			}
+			restored = true
+		}
+		if (restored || refusedAs(err, "UnknownConsumer") || refusedAs(err, "CursorLapsed")) && c.drop(ctx, node, c.feed.Name) {
+			c.cursor, c.fresh, began = "", true, restores
+			forget(c.held)
 		}
 	}
 }
