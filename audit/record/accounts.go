@@ -30,7 +30,7 @@ var actions = []struct {
 }
 
 // actOnAccounts changes the status or identity of accounts that the mirror holds, each at most once, until ctx ends.
-// It then brings back those that are hidden.
+// It then brings back those that are hidden, and loses a last commit on every host, which only its sweep can find.
 func (r *recorder) actOnAccounts(ctx context.Context, heads *consumer) error {
 	inject := func(kind string, repo int) error {
 		return r.net.Inject(sim.Fault{Kind: kind, Repo: strconv.Itoa(repo)})
@@ -68,6 +68,15 @@ func (r *recorder) actOnAccounts(ctx context.Context, heads *consumer) error {
 				return err
 			}
 			break
+		}
+	}
+	hit := map[int]bool{}
+	for _, repo := range random.Perm(r.net.NumRepos()) {
+		if host := r.net.Repo(repo).State().Host; !hit[host] && !used[repo] && !busy[repo] && heads.held[repo].rev.Load() != 0 {
+			hit[host] = true
+			if err := inject("lose-last", repo); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
