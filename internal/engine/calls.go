@@ -36,17 +36,26 @@ func (n *Node) register() {
 // than once.
 func onLeader[Req any](n *Node, name string, fn func(context.Context, *shard.Leader, Req) error) *cluster.Method[Req, none] {
 	return cluster.Register(n.cluster, name, cluster.Leader, func(ctx context.Context, s int, req Req) (none, error) {
-		found, ok := n.leaders.Load(s)
-		if !ok {
-			return none{}, cluster.ErrRetry
-		}
-		l := found.(*shard.Leader)
-		err := fn(ctx, l, req)
-		if err != nil && (errors.Is(err, shard.ErrStopped) || l.Context().Err() != nil) {
-			err = cluster.ErrRetry
-		}
-		return none{}, err
+		return none{}, n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return fn(ctx, l, req) })
 	})
+}
+
+// withLeader runs fn on this node's leader of a shard. Its context ends with the
+// lead, since nothing that a former leader waits for will ever change.
+func (n *Node) withLeader(ctx context.Context, s int, fn func(context.Context, *shard.Leader) error) error {
+	found, ok := n.leaders.Load(s)
+	if !ok {
+		return cluster.ErrRetry
+	}
+	l := found.(*shard.Leader)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.Context(), cancel)()
+	err := fn(ctx, l)
+	if err != nil && (errors.Is(err, shard.ErrStopped) || l.Context().Err() != nil) {
+		return cluster.ErrRetry
+	}
+	return err
 }
 
 // onReplica registers a linearizable read, which any replica can answer.
