@@ -26,6 +26,9 @@ At 40,000 records (14 MB) the rate falls from about 1.5M to 0.9M records/s, and 
 headers. Commit 3bcf320 touched all of a node's blocks before visiting them. Six alternating runs, shuffled: 0.78-1.08M records/s with it,
 0.74-1.03M without. That did not pay for a fourth method on the visitor, so it was removed.
 
+A wider batch did pay. A node has four entries on average, too few for their waits to overlap. The walk now gathers 32 entries, touches their slots and then their records, and
+only then yields them. In a whole node's backfill, finding and first touching records went from 11.5% of the profile to 7.6% (one run each).
+
 ## Small inputs that unfold
 
 - A subtree linked many times needs no special case. Keys must rise and every subtree holds one, so the second link fails.

@@ -23,3 +23,11 @@ the paths that it writes; the fold then deletes only the other rows. Whatever va
 
 Two traps. A pending delete of a row used to mean "no such record", which after a fold would have made the next update look like damage. And a large
 change reads packs and rows through two iterators opened at different moments, so freezing a repo calls its fold off.
+
+## Packs with few rows
+
+In a live profile folding was 5.7% of a commit. By arithmetic, 512 ops on a repo of 8,000 records touch the ends of four or five collections and, through deletes, some 17 other packs,
+each rewritten for one row. A busy repo's fold now passes over a pack with fewer than 16 rows, and the share fell to 2.1%. The scrub still folds everything.
+
+The rows that are left must not count towards the next fold: a repo left with 500 would be folded again after 12 more. So the count keeps at most 16 of them, which is enough for the scrub.
+Each fold reads them again, so a large repo folds less often, at every 64th of its size.

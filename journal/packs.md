@@ -39,3 +39,11 @@ loading 30M records with Larkfeed on one 8-core machine that also ran the simula
 The differences are within the noise between machines, so the small memtable stayed, for memory's sake, with
 a threshold of 8. The default block cache went from 1 GB to 128 MB for the same reason: a 2 GB repo passing
 through filled it, and broke the limit of 1 GB of growth by itself.
+
+## Lifting without searching
+
+Searching each record for the two markers, and packing the text, was 9.3% of a backfill. Likes, reposts and follows mostly have the length of the record before, so the lifter first
+tries the last record's offsets. With an unrolled loop for the bits it is 3.2%, and packs are still 77.6 bytes a record.
+
+zstd is now the largest cost, at a fifth. Its 256 KB table goes cold when a goroutine yields and resumes on another core, and with no yielding its search took about a quarter less in one run.
+The yielding protects live lag, so it stays.

@@ -28,7 +28,7 @@ signature. That saves about 6 µs, which is within the spread of the table's fir
 compressed key takes.
 
 Wrong guess: that parsing X and Y would be free. voi takes 6-7 µs over it, because building a public key inverts a Z that is 1.
-A cache of parsed keys would save at most that, 5% of a signature, and only for repos that commit often. It was not built.
+A cache of the last 16,384 parsed keys saves that for repos that commit often: 3% of a whole commit.
 Calling voi's point arithmetic directly would avoid it too, but that is writing ECDSA ourselves.
 
 ## In a whole node
@@ -36,3 +36,18 @@ Calling voi's point arithmetic directly would avoid it too, but that is writing 
 One node and the simulator on an 8-core virtual machine, 15,000 commits/s, alternating: 221, 229 and 236 µs of CPU a commit
 with the default build, and 173, 178 and 162 with `-tags libsecp256k1`. The C library is what would meet 200 µs on that
 hardware. The default stays pure Go, so that Go is all it takes to build.
+
+## A second search
+
+Signatures were still over half of a commit, so we looked again. With all 8 virtual cores busy voi takes 124 to 139 µs, against 85 to 93 on one, probably since two share a physical core.
+
+| Tried, three alternating runs on 8 busy cores | µs a signature |
+|---|---|
+| voi | 124-139 |
+| With a profile for the compiler | 136-144 |
+| With `GOAMD64=v3` | 124-137 |
+| gnark-crypto v0.23.0, its Go version lowered by hand for the trial | 135-144 |
+
+On one core gnark-crypto v0.21.0 and v0.22.0 took 129 to 138 µs and decred v4.4.1 took 119 to 146. decred has merged a 64-bit field but not released it; its main branch was not available to us, nor was islishude/secp256k1.
+
+Wrong guess: that profile-guided optimisation would inline the field arithmetic and win. A whole node built with its own profile took 238 and 240 µs a commit, against 219 twice without. So there is no `default.pgo`.
