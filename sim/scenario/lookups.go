@@ -2,7 +2,9 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -25,33 +27,28 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 	end := time.Now().Add(s.For.D())
 	measured := s.For.D() / 5
 	answered := make([]atomic.Int64, len(r.nodes.Nodes()))
-	hosts := r.net.Hosts()
+	batch := min(lookupBatch, r.net.NumRepos())
 	client := func(ctx context.Context, n *nodes.Node, rng *rand.Rand) error {
-		for first := true; first || time.Now().Before(end); first = false {
-			var query struct {
-				DIDs []string `json:"dids"`
-			}
-			for start, i := rng.IntN(r.net.NumRepos()), 0; i < min(lookupBatch, r.net.NumRepos()); i++ {
-				query.DIDs = append(query.DIDs, r.net.Repo((start+i*lookupStride)%r.net.NumRepos()).DID())
-			}
-			var reply struct {
-				Identities []struct{ DID, Key, Host string }
-			}
-			if err := r.client.Call(ctx, n.URL+"/v1/identities", query, &reply); err != nil {
+		// Judging a reply costs more than giving it, and this one machine asks all the nodes.
+		// So the replies that count are judged when the step is over.
+		var replies [][]byte
+		for more := true; more; {
+			reply, err := r.askIdentities(ctx, n, rng.IntN(r.net.NumRepos()), batch)
+			if err != nil {
 				return fmt.Errorf("%s: %w", n, err)
 			}
-			if len(reply.Identities) != len(query.DIDs) {
-				return fmt.Errorf("%s knows %d of %d identities", n, len(reply.Identities), len(query.DIDs))
+			replies = append(replies, reply)
+			left := time.Until(end)
+			if more = left > 0; more && left < measured {
+				answered[n.Index].Add(int64(batch))
+				continue
 			}
-			for _, id := range reply.Identities {
-				repo, ok := r.net.Lookup(id.DID)
-				if !ok || id.Key == "" || id.Host != hosts[repo.State().Host].URL && len(repo.History(0)) == 0 {
-					return fmt.Errorf("%s gives a wrong identity: %+v", n, id)
+			for _, reply := range replies {
+				if err := r.judgeIdentities(reply, batch); err != nil {
+					return fmt.Errorf("%s %w", n, err)
 				}
 			}
-			if left := time.Until(end); left >= 0 && left < measured {
-				answered[n.Index].Add(int64(len(query.DIDs)))
-			}
+			replies = nil
 		}
 		return nil
 	}
@@ -66,4 +63,36 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 		r.figures.Lower("identity_lookups_per_s", float64(answered[i].Load())/measured.Seconds())
 	}
 	return err
+}
+
+func (r *run) askIdentities(ctx context.Context, n *nodes.Node, start, count int) ([]byte, error) {
+	dids := make([]string, count)
+	for i := range dids {
+		dids[i] = r.net.Repo((start + i*lookupStride) % r.net.NumRepos()).DID()
+	}
+	body, err := r.client.Open(ctx, n.URL+"/v1/identities", map[string][]string{"dids": dids})
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+func (r *run) judgeIdentities(text []byte, count int) error {
+	var reply struct {
+		Identities []struct{ DID, Key, Host string }
+	}
+	if err := json.Unmarshal(text, &reply); err != nil {
+		return fmt.Errorf("gives no identities: %w", err)
+	} else if len(reply.Identities) != count {
+		return fmt.Errorf("knows %d of %d identities", len(reply.Identities), count)
+	}
+	hosts := r.net.Hosts()
+	for _, id := range reply.Identities {
+		repo, ok := r.net.Lookup(id.DID)
+		if !ok || id.Key == "" || id.Host != hosts[repo.State().Host].URL && len(repo.History(0)) == 0 {
+			return fmt.Errorf("gives a wrong identity: %+v", id)
+		}
+	}
+	return nil
 }
