@@ -53,6 +53,29 @@ A second model read the change to that test, and found the same assertions.
 
 One `FuzzDocument` run had failed with no saved input. A further 1.1M inputs found nothing, so its cause is unknown.
 
+### A second round
+
+The model that extended [the audit](independent-check.md) read every change to an existing test, scenario or checker rule from
+db580b9 to d23a85d. It wrote none of them, and read no engine code, so what a test needs of the engine is its author's word.
+
+| Change | As strict? |
+|---|---|
+| A `#sync` may pass over a `#sync` whose key was retired at once | Looser by that case, in which the mirror must refuse the first. As first written it let any empty commit before any identity event be skipped, and was narrowed. A change of handle after a `#sync` still qualifies; no op can hide there. |
+| `outgrow` has 46,000 repos, not 58,000 | A lighter load, chosen to fit a disk. Its limits are the same, and the data is still over ten times the memory. The old size was not run again. |
+| `scale-out` has 24 relays on 24 hosts, not one on 20 | The same limits on another load. It no longer shows what one relay can feed. |
+| The `lookups` step judges its timed replies afterwards | Yes, every reply is still judged. The rate leaves out the client's work now, so it is not comparable with earlier ones. |
+| `{"repos":null}` is an empty listing, not an error | A change of behaviour, with a test of its own. `{"repos":7}` takes its place. |
+| Of a node and its running copy only the original stops | A change of behaviour. Stricter: the copy must go on to serve every write. |
+| `TestFaults` has a copy beside its original, and a planted bug for it | Stricter. Each seed now draws other faults. |
+| `AFoldOutlivesItsCopy` deletes before two reads, not three | Yes while a fold makes two. Neither version asserts that there are no more. |
+| `StalledShardDoesNotStarveTheOthers` has a small ring | Yes. Its queues would not fill otherwise. |
+| Early faults and those of the directory are timed from when they first fire | Yes. The mirror meets each for at least as long. |
+| `stop-traffic` waits until faults are undone | Stricter: what they bring back must be matched too. |
+| `RefnetEveryAction` pauses the mirror while an account is made | The same assertions, but it no longer races the reference PDS. A first commit that takes over 2 s costs a fetch, and this test does not see that. |
+| The checker reads a commit's ops only where it compares them | Yes. |
+| The rig's counters are read under its lock; fewer tests run at once; Tap's queue test uses the channel's own detail; renames and new arguments | Yes. No assertion changed. |
+| The audit accepts a deleted account as deactivated until its purge was seen | Looser than its first run, which failed on this. The docs were changed, not the engine. |
+
 ## Design
 
 Ten copies of a cancellable sleep and seven of a merging signal became `internal/syncx`. `deadcode` found two unused
