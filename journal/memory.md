@@ -29,7 +29,7 @@ than the 24 GB that the scenario names, once the 4 GB at which backfill stops ar
 
 The `malloc` settings did nothing for `resync-race`: it grew a node by 897 MB. Of the 876 MiB at the peak, 215 were live in Go, 330 were Pebble's, and 330 were garbage or kept by Go.
 The collector's floor was a ballast, whose allowance came on top of a quarter of the live heap, and Go keeps a tenth of its goal besides, ballast included.
-Now the percentage is set after each collection, to allow 192 MB or a quarter, whichever is more.
+Now the percentage is set after each collection, to allow 192 MB or a quarter, whichever is more. The growth fell to 755 MB. Each figure is one run, and the first was on a shared machine.
 
 ## Where the writes go
 

@@ -1,0 +1,48 @@
+# Identity lookups after a cold restart
+
+**Problem.** With 4M repos a restarted node should answer 200,000 lookups a second while it catches up with the stream. It answered none then,
+and 120,000 warm and idle. Each was a `Get` of a 400-byte state, 55 µs, and the states are 1.5 GB that every commit scatters over the levels.
+
+| Option | Verdict |
+|---|---|
+| A larger block cache | Measured before: 320,000/s with 2 GiB, after 12 s of misses. |
+| A small row of its own, read by `Get` | Built, and is the path of a miss. 3.6 µs when its block is cached, but random DIDs each need another block. |
+| The same in sorted batches | Not built. A batch of 1,000 is 16 DIDs to a shard of 60,000, so no two share a block. |
+| A mapped hash file | Not built. It would scale with the page cache, and needs a crash story of its own. |
+| Those rows, and a bounded cache filled by one scan (kept) | 0.4 µs to load an identity and 0.7 µs to answer one (`BenchmarkIdentities`, on a busy shared machine). |
+
+The row holds the key as text. That is 16 bytes more, and no base58 for each answer. Followers apply opaque batches, so the replica now shows each
+batch to the cache, which drops what it touched. Dropping is easier to get right than updating: a read is kept only if no write to its class of DIDs
+has come since before it began.
+
+## The cache alone was not enough
+
+The first run at 4M had two nodes. They were ready in 0.7 s, and then the scan got almost no CPU, since Go shares the cores among goroutines and catching up has thousands.
+On the busier node lookups were still reading the store in the fifth second. Being ready early was worth nothing, so the scan now goes first, for at most 4 s.
+
+A request has the same trouble, and Go polls the network only every 10 ms unless a core is idle. So while identities are asked for, a backlog of
+frames is held to five eighths of the cores (`shard/seats.go`). **Its worth is not shown.** Signature checks had begun to take turns meanwhile, which does part of the same job:
+
+| One node on 4 cores, 150,000 repos, 8,000 commits/s, alternating | Lookups/s | Greatest lag |
+|---|---|---|
+| With seats | 946,000; 800,000 | 11.0 s; 14.7 s |
+| Without | 867,000; 736,000 | 11.0 s; 11.8 s |
+
+It was kept because three nodes without it, at 300,000 repos, reached only 255,000. The simulator may have been the limit there too.
+
+## A false alarm
+
+One of those runs reported a skipped commit. An account had rotated its key twice during the outage, so its first `#sync` was signed by a retired key and rightly refused.
+The checker now lets a `#sync` pass over that one.
+
+## At full size
+
+On four machines (seed 8312) **the slowest node gave 46,000 a second, a miss.** Every other limit held. The profiles show no read of the store for an identity, and about 0.35 cores
+spent on lookups on each node; two nodes of the three had half their cores idle. The simulator's eight cores were full for the last 2.5 s of the step, the timed second included.
+
+My first guess was that judging the replies filled them, and the runner now judges the timed ones after the step. That is probably not the cause: the same
+machines carried three times 255,000 at 300,000 repos, and in the two-node run the simulator had the same four full seconds after the lookups had ended. The better guess
+is that the new owners list all 4M repos at once, which also fits the state reads in one node's profile. I have no profile of the simulator.
+If so, a first sweep that waits until the stream has been caught up with would cure it, and would spare the cold disk too. Not built.
+
+One node took 3 s to begin its scan, reading 65 MB/s on 1.4 cores. I suspected Pebble's manifest, which turned out to be 1 MB. Not explained.
