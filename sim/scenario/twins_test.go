@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -15,9 +16,14 @@ func TestScenarios(t *testing.T) {
 	}
 	bin, err := Build(t.Context(), "larkfeed", t.TempDir())
 	require.NoError(t, err)
+	// Their simulated networks share this process. If it stalls for seconds, faults pass
+	// unmet, and hosts count requests in a later window than the one they were sent for.
+	running := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
 	for _, name := range []string{"small/chaos", "small/quiet", "small/accounts", "small/resync-race", "smoke", "small/stampede", "small/cold-restart"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			running <- struct{}{}
+			defer func() { <-running }()
 			s, err := Builtin(name)
 			require.NoError(t, err)
 			report, err := Run(t.Context(), s, Options{Bin: bin, Untimed: true, Event: func(at time.Duration, text string) {
