@@ -202,6 +202,9 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	if h.Seq > 0 {
 		v = c.see(h, at)
 		c.ground.see(h)
+		if from == 0 && at.Sub(s.emptyAt) < s.time.giveUp {
+			v.loss = "" // This is the stream's first frame, whatever its number.
+		}
 	}
 	if v.renumbered {
 		return errRenumbered
@@ -301,6 +304,9 @@ func (c *catchUp) tick(now time.Time) error {
 	silence := now.Sub(c.heardAt)
 	if c.resuming && silence < s.time.settle {
 		return nil
+	}
+	if c.head == 0 && !s.ring.placed {
+		s.emptyAt = now
 	}
 	if c.resuming && c.head > 0 {
 		c.doubtLocked()

@@ -346,3 +346,20 @@ func TestEachShardWithAnExpiredCursorGetsTheWholeWindow(t *testing.T) {
 		require.Equal(t, r.seqs(shard, 100), lead(t, s, shard, 10).reach(r.head()).seqs)
 	}
 }
+
+func TestTheFirstFrameAfterAnEmptyWindowIsNoLoss(t *testing.T) {
+	r := newRelay(t)
+	r.do(func() { r.seq = 5000 })
+	s := startSource(t, r, func(s *Source) { s.time.settle = soon })
+	l := lead(t, s, 0, origin)
+	require.Eventually(t, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return !s.emptyAt.IsZero()
+	}, patience, s.time.tick)
+	s.mu.Lock()
+	s.time.settle = never // A slow echo is another test's subject.
+	s.mu.Unlock()
+	r.emit(20)
+	l.requireExact(r, 0)
+}

@@ -136,6 +136,8 @@ type Source struct {
 	// drained is where a catch-up connection ran out of frames. It places the
 	// ring on a stream too quiet to do so itself.
 	drained atp.Seq
+	// emptyAt is when a replay last found the relay's window empty.
+	emptyAt time.Time
 	status  Status
 	// all overrides Holds.
 	all bool

@@ -45,6 +45,10 @@ const (
 	// Stands in for the allowance of a host with no known limit, in requests a second.
 	unlimitedRate = 100
 
+	// A node that has just started hears no commit because it is not reading the
+	// stream yet. For so long, that does not count as calm.
+	startUp = 15 * time.Second
+
 	firstRetry   = time.Second
 	maxRetry     = time.Minute
 	saveInterval = 2 * time.Second
@@ -110,11 +114,13 @@ type Node struct {
 
 // NewNode returns a node with no hosts.
 func NewNode(list Lister, mirror Mirror, log *slog.Logger) *Node {
-	return &Node{
+	n := &Node{
 		list: list, mirror: mirror, log: log, origin: time.Now(), gentle: rate.NewLimiter(gentleRows, gentleRows),
 		starts: rate.NewLimiter(startsPerSecond, startsPerSecond), delivering: semaphore.NewWeighted(deliveries),
 		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Minute},
 	}
+	n.stream.Store(int64(startUp))
+	return n
 }
 
 // Saved is the replicated state of one host.

@@ -415,3 +415,14 @@ func TestAListingMayHaveMaxPagesAndNoMore(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatIsStartingDoesNotTakeItsOwnSilenceForCalm(t *testing.T) {
+	withRig(t, 200, 1, 50, func(t *testing.T, r *rig) {
+		r.until(t, time.Hour, func() bool { return r.passes == 1 })
+		r.failOver(t)
+		r.with(func() { r.requests = 0 })
+		time.Sleep(startUp)
+		r.with(func() { assert.LessOrEqual(t, float64(r.requests), gentleShare*50*startUp.Seconds()) })
+		r.until(t, time.Minute, func() bool { return r.passes == 2 })
+	})
+}
