@@ -74,7 +74,7 @@ held to the mean rate, and repairs get 91%.
 ## Refusals on a starved machine
 
 One chaos run had shown five 429s, and I suspected failovers. On an overloaded machine (eight runs at a time on 8 cores)
-11 of 114 seeds had some. In each of the seven that I traced, the owner had not just changed: the refusals were the first
+13 of 110 seeds had some. In each of the seven that I traced, the owner had not just changed: the refusals were the first
 burst of a window that we opened 20 to 170 ms early. A host's window begins when its first request *arrives*, and we
 believed a slow reply for at most 30 ms, to save the allowance of slow listings. Now the whole excess over the fastest
 reply counts, and the whole round trip until eight replies in a row, none overlapping, have been timed: 16 from one stall once passed for the fastest in the model. A window ends by the best bound of any of its
@@ -84,8 +84,10 @@ requests, so this costs little: 96.9-97.3% in the model with 550 ms pages, from 
 - Believing only what exceeds the *usual* time (`d57aa9e`) needs no such flag, but is no bound: a starved machine raises the usual.
 - Keeping one request back to scout for the new window is safe too, but wastes it in most windows: 5% of a limit of 20.
 
-Afterwards no seed of several hundred had one. One run on another machine, at load 170, still had two in mid-window, just after the host had
+Afterwards none of 411 seeds had one. One run on another machine, at load 170, still had two in mid-window, just after the host had
 stalled for 1.3 s while a node was being cut off. It was not traced, and the model does not show it. My guess is a request that was abandoned, and reached the host after later ones.
+Two more runs, at load 230 and before the rule of eight, had some after stalls of 2 to 3 s. A permit of the previous window that is still unreported after
+3 s is charged to neither window, which fits one of them. That is not fixed.
 
 Reading found two more ways, neither seen in a run. A report that a paused node delivered late could end a new owner's
 one-at-a-time probing, or pass for proof that two routes have separate limits.

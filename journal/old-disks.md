@@ -34,7 +34,7 @@ test never failed on the real code, so the planted bugs are the only measure of 
 ## When is a restart over?
 
 A chaos seed wiped one node 0.3 s after another had restarted and passed `/readyz`, and a shard stayed without a
-leader. It came back as 1 of 114 seeds on an overloaded machine, with the status naming the cause: the restarted node
+leader. It came back as 1 of 110 seeds on an overloaded machine, with the status naming the cause: the restarted node
 "does not vote until it hears from" the wiped id. `/readyz` had passed on the controller's word that every shard had
 a leader, which says nothing of the node's own replicas. It now waits until each replica that the node started with has
 heard its peers, applied what was committed, and has a log as long as any that it was told of. The last part matters:
@@ -48,3 +48,19 @@ I looked for a way to let such a shard recover by itself, and built none.
 | Excuse a voter whose address an empty disk has taken | If the restarted disk is an old copy and the third voter was behind, acknowledged writes vanish without a word. It is two lost disks of three, but today that stops and asks. An empty directory may also be a volume that failed to mount. |
 | Let the third voter speak for the lost one | It cannot know that it heard the lost one *after* the restarted node's last vote, except through a round that already ends the wait. |
 | On a graceful stop, leave the final term and log position with a peer | A later run can finish hearing without that peer, and the note is then stale with nobody to say so. |
+
+## Seeds after these changes
+
+All on one 8-core virtual machine, five to eight runs at a time, half on three nodes and half on five.
+
+| Scenario | Build | Runs | Failed |
+|---|---|---|---|
+| `small/chaos` | Before | 110 | 14: the stuck shard above, and 13 with [429s](host-budgets.md#refusals-on-a-starved-machine) |
+| | With both fixed | 43 | 1, and six more that I ended: the runner read the socket table once for each connection, and fell behind for good |
+| | Five later builds | 369 | 0 |
+| `chaos/snapshots` | With ingested tables | 10 | 1: the runner let a deleted account return during its final reads |
+| | With the store's check of blob files | 2 | 2: a panic, as `Ingest` compares a file system that could no longer be compared |
+| | f865fae | 9 | 0 |
+
+`TestFaults` passed 500 fresh seeds with the cloned disk among its faults, and all eight planted bugs were caught.
+`small/chaos` has too little data to ingest a table, so it passed on the build that panicked.
