@@ -59,7 +59,9 @@ fell back to the relay at once. A reader whose `seq` still rises now counts as w
 
 One 12-machine run never began, because our script started it while the last one's nodes were still up. It is not in the tables.
 
-## Where the limit is now
+## Where the limit was then
+
+[several-relays.md](several-relays.md) goes on from here, and replaces the choice of the reader.
 
 All frames come down one WebSocket, whichever design reads it. 150,000 real frames a second is 780 MB/s, four times what one connection
 carried here, so that target could not be tried. Nor could one simulator of 8 cores have made them: it and the checker spend about 90 µs on a commit.
