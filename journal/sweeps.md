@@ -44,3 +44,22 @@ as activity. An idle host's interval grows to eight minutes: 30,000 of them cost
 
 Not done: a new owner does not know the cursors of a first listing's earlier pages, so after such a failover
 the second listing reads that part in one range. The status shows the resulting cost.
+
+## A host that was never swept again
+
+The independent check restored a backup under load, and seven of twenty hosts were still "sweeping" eleven minutes later. Their
+goroutines all waited in the pacer, for a strained replica, on an idle cluster. My first guess was a follower stuck behind its leader,
+and one node did have an applier fewer than groups; that was only the membership group, which had had nothing to apply. What ruled
+it out was that every repo had loaded, which a shard strained for good would not have allowed. The calls were waiting on a *former*
+leader: its last reading of the strain is never refreshed, and they ran under the caller's context. Every call on a leader now ends
+with the lead. Clearing the reading alone would have cured this wait and left the next one of its kind.
+
+## Listing everything at the worst moment
+
+`cold-restart` at 4M repos filled the simulator's cores while the nodes were catching up. The nodes' logs showed a suspected loss twenty
+seconds *before* the kill: the stream had been empty during the backfill, and its first frame was not number 1. That forced a listing of
+every host, which is replicated, so the restarted nodes resumed it at full speed. A first frame after an empty window is now no loss.
+
+Reading the schedule for this showed a second way to the same place. A node that has just started has heard no commit, and after 1.5 s took
+that for a calm stream: in the test rig it made 201 requests in its first 15 s, where a gentle listing makes 22. It now assumes a busy stream
+for 15 s, or until its first commit. Holding all listings while the stream is behind was not built, since a listing of 560 s has no time to lose.
