@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/sim/check"
 	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
@@ -142,6 +144,40 @@ func (m *mirrored) explain(ctx context.Context, did string) string {
 	return fmt.Sprintf("\nthe mirror says: %v (%v)", state, err)
 }
 
+// addAccount checks a new account. If a listing shows it before the stream does, the mirror
+// rightly fetches it, so its commits are proven here as the mirror would have proven them.
+func (m *mirrored) addAccount(feed *ledger) {
+	t := m.t
+	stream, resp, err := websocket.DefaultDialer.Dial("ws"+strings.TrimPrefix(m.ref.PDS[1], "http")+"/xrpc/com.atproto.sync.subscribeRepos?cursor=0", nil)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	defer stream.Close()
+	commits, snapshots := feed.count(check.KindCommit), feed.count(check.KindSnapshot)
+	m.act(0, "account?pds=1&n=5")
+	m.converge("a new account")
+	// Both commits, a first load and the second commit, or a first load of everything.
+	require.Contains(t, [][]int{{0, 2}, {1, 1}, {1, 0}}, []int{feed.count(check.KindSnapshot) - snapshots, feed.count(check.KindCommit) - commits})
+
+	accounts := m.ref.Accounts()
+	held := verify.Commit{Data: verify.EmptyRoot}
+	require.NoError(t, stream.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	for proven := 0; proven < 2; {
+		_, frame, err := stream.ReadMessage()
+		require.NoError(t, err)
+		ev, err := verify.ParseEvent(frame)
+		require.NoError(t, err)
+		if ev.Kind != verify.KindCommit || ev.DID != accounts[len(accounts)-1].DID {
+			continue
+		}
+		_, prev, err := ev.Prove()
+		require.NoError(t, err)
+		require.Equal(t, []any{held.Rev, held.Data}, []any{ev.Since, prev})
+		held, err = ev.Commit()
+		require.NoError(t, err)
+		proven++
+	}
+}
+
 // One node follows every action in turn. The directory exports in its old format.
 func TestRefnetEveryAction(t *testing.T) {
 	t.Parallel()
@@ -161,21 +197,14 @@ func TestRefnetEveryAction(t *testing.T) {
 		{2, "handle", 0}, {2, "create", 1}, {2, "rotate", 1}, {2, "create", 1},
 		{3, "deactivate", 0}, {3, "activate", 0}, {3, "create", 1},
 		{3, "takedown", 0}, {3, "restore", 0}, {3, "create", 1},
-		{0, "account?pds=1&n=5", 2},
 	} {
 		commits, snapshots := feed.count(check.KindCommit), feed.count(check.KindSnapshot)
-		// The mirror waits only two seconds for a new account's first commit, and a busy PDS takes longer.
-		creates := strings.HasPrefix(step.action, "account")
-		if creates {
-			m.eachNode((*nodes.Node).Pause)
-		}
-		if m.act(step.account, step.action); creates {
-			m.eachNode((*nodes.Node).Resume)
-		}
+		m.act(step.account, step.action)
 		m.converge(step.action)
 		require.Equal(t, snapshots, feed.count(check.KindSnapshot), "snapshots after %s", step.action)
 		require.Equal(t, commits+step.commits, feed.count(check.KindCommit), "commits after %s", step.action)
 	}
+	m.addAccount(feed)
 	// These may need a fetch, or never end active.
 	for account, actions := range []string{"samekey create", "delete?n=20", "rotate migrate create", "", "migrate create", "deactivate", "takedown", "remove"} {
 		for action := range strings.FieldsSeq(actions) {
