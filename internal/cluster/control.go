@@ -191,7 +191,8 @@ func (ctl *controller) record(p *picture, now time.Time) {
 			ctl.nodes[m.ID] = h
 		}
 		r := p.reports[m.ID]
-		if r == nil || r.Boot != h.boot || r.Unready > 0 {
+		// Replicas keep arriving all the while that a cluster grows, which is when its old nodes most need relief.
+		if r == nil || r.Boot != h.boot || r.Unready > r.Arriving {
 			h.steady = now
 		}
 		if r != nil {

@@ -252,6 +252,19 @@ func TestLeadsReturnAFewAtATimeAndOnlyWhenReady(t *testing.T) {
 	require.Equal(t, leadsPerRound, count(p.up))
 }
 
+func TestANodeMayLeadWhileOtherReplicasAreStillArriving(t *testing.T) {
+	p := newModel(t, 0, 3, 12, 3).picture()
+	p.reports[1].Boot, p.reports[2].Boot = 1, 1
+	ctl, start := &controller{nodes: map[NodeID]*history{}}, time.Now()
+	ctl.record(p, start)
+	p.reports[1].Unready, p.reports[1].Arriving = 4, 4
+	p.reports[2].Unready, p.reports[2].Arriving = 4, 3
+	later := start.Add(steadyAfter)
+	ctl.record(p, later)
+	require.Equal(t, start, ctl.nodes[1].steady)
+	require.Equal(t, later, ctl.nodes[2].steady, "a voter that is behind holds its node's leads back")
+}
+
 func TestOnlyNodesWithTheNewestAppsLead(t *testing.T) {
 	m := newModel(t, 0, 3, 12, 3)
 	m.apps = map[NodeID][]string{1: {"a@9"}, 2: {"a@10"}, 3: {"a@10"}}

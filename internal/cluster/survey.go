@@ -56,6 +56,7 @@ type report struct {
 	Health   replica.Health
 	Held     []int      // slots with a replica there
 	Unready  int        // replicas that are not caught up
+	Arriving int        // those of them that are being added, and do not vote yet
 	Led      []ledGroup // groups that it leads
 	Awaited  []NodeID   // nodes that its restarted replicas must hear from before they vote
 }
@@ -118,6 +119,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		r.Held = append(r.Held, slot)
 		if !s.Ready && v.held[slot] {
 			r.Unready++
+			if !slices.Contains(s.Voters, uint64(c.id)) {
+				r.Arriving++
+			}
 		}
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))
