@@ -254,7 +254,7 @@ func TestLeadsReturnAFewAtATimeAndOnlyWhenReady(t *testing.T) {
 
 func TestANodeMayLeadWhileOtherReplicasAreStillArriving(t *testing.T) {
 	p := newModel(t, 0, 3, 12, 3).picture()
-	p.reports[1].Boot, p.reports[2].Boot = 1, 1
+	p.reports[1].Boot, p.reports[2].Boot = "a", "b"
 	ctl, start := &controller{nodes: map[NodeID]*history{}}, time.Now()
 	ctl.record(p, start)
 	p.reports[1].Unready, p.reports[1].Arriving = 4, 4
