@@ -167,7 +167,9 @@ func (c *Consumer) follow(ctx context.Context, node string, patience time.Durati
 			c.Deliver(held)
 			held, c.cursor = nil, m.Cursor
 			_ = conn.SetWriteDeadline(time.Now().Add(feedSilence))
-			_ = conn.WriteJSON(map[string]string{"ack": m.Cursor}) // The reader notices a dead connection.
+			if conn.WriteJSON(map[string]string{"ack": m.Cursor}) != nil {
+				_ = conn.Close() // After one timeout every write fails, although reading would go on.
+			}
 		}
 	}
 	return err
