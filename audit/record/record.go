@@ -95,7 +95,8 @@ type Repo struct {
 // Deleted reports whether the account ends deleted.
 func (r *Repo) Deleted() bool { return r.Revs[len(r.Revs)-1].Rev == Gone }
 
-// Span is the time for which an account was not active. It is empty for a false rumour, and zero if there was neither.
+// Span is the time for which an account was not active. It is empty where only a false rumour or a former host says so,
+// and zero if nothing does.
 type Span struct {
 	From, To Time
 	Status   string

@@ -45,6 +45,16 @@ func (r *recorder) writeTruth() {
 		})
 	}
 	group.Wait() //nolint:errcheck // none fails
+
+	// The host that an account has left lists it as deactivated, and a listing hides at once.
+	for _, report := range r.net.Faults() {
+		if report.Fault.Kind == "migrate" && report.Fired > 0 {
+			events := r.net.Repo(report.Repos[0]).History(0)
+			left := events[slices.IndexFunc(events, func(e sim.Event) bool { return e.Kind == sim.EventIdentity })]
+			at := Time(left.At.UnixNano())
+			r.rec.Repos[report.Repos[0]].Hidden = Span{at, at, sim.StatusDeactivated}
+		}
+	}
 }
 
 // history returns a repo's revisions, and adds to paths the versions of those that were asked for.
