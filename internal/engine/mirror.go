@@ -28,6 +28,7 @@ const maxPage, maxPageBytes = 1000, 16 << 20
 
 // mirrorReads read the repos themselves.
 type mirrorReads struct {
+	record      *cluster.Method[RecordRef, atp.Entry]
 	records     *cluster.Method[[]RecordRef, []atp.Entry]
 	listRecords *cluster.Method[listRecordsRequest, []atp.Entry]
 	listRepos   *cluster.Method[listReposRequest, []RepoInfo]
@@ -53,6 +54,7 @@ type listReposRequest struct {
 
 func (n *Node) registerMirrorReads() mirrorReads {
 	return mirrorReads{
+		record: onReplica(n, "repo.record", n.readServedRecord),
 		records: onReplica(n, "repo.records", func(v store.View, refs []RecordRef) ([]atp.Entry, error) {
 			return mapErr(refs, func(ref RecordRef) (atp.Entry, error) { return n.readRecord(v, ref) })
 		}),
@@ -105,18 +107,31 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func (n *Node) readRecord(v store.View, ref RecordRef) (e atp.Entry, err error) {
-	if ref.Path == "" {
-		return e, nil
-	}
+func (n *Node) readServedRecord(v store.View, ref RecordRef) (e atp.Entry, err error) {
 	err = n.readCopy(v, ref.DID, func(s *actor.State) (err error) {
 		e, err = v.Record(s.Copy, ref.Path, nil)
 		return err
 	})
-	if absent(err) || err == nil && e.Record == nil {
+	if e.Record == nil {
+		return atp.Entry{}, err
+	}
+	return e, err
+}
+
+func (n *Node) readRecord(v store.View, ref RecordRef) (e atp.Entry, err error) {
+	if ref.Path == "" {
+		return e, nil
+	}
+	if e, err = n.readServedRecord(v, ref); absent(err) {
 		return atp.Entry{}, nil
 	}
 	return e, err
+}
+
+// Record returns the zero entry only if the account is served and lacks the
+// record, at one and the same moment.
+func (n *Node) Record(ctx context.Context, ref RecordRef) (atp.Entry, error) {
+	return n.calls.record.Call(ctx, n.cluster.ShardOf(ref.DID), ref)
 }
 
 // Records returns an entry for each reference: the zero one where the record

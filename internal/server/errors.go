@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -18,12 +19,25 @@ var verdicts = []struct {
 	{engine.ErrInvalid, http.StatusBadRequest, "InvalidRequest"},
 	{engine.ErrUnknownRepo, http.StatusNotFound, "RepoNotFound"},
 	{engine.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
-	{engine.ErrInactive, http.StatusBadRequest, "RepoDeactivated"},
 	{engine.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 }
 
+func refuseHidden(status string) error {
+	name, ok := map[string]string{
+		"takendown": "RepoTakendown", "suspended": "RepoSuspended", "deleted": "RepoNotFound", "untracked": "RepoNotFound",
+	}[status]
+	if !ok {
+		name = "RepoDeactivated"
+	}
+	return refuse(name, "the account is "+status)
+}
+
 func explain(err error) error {
+	if errors.Is(err, engine.ErrInactive) {
+		_, status, _ := strings.Cut(err.Error(), engine.ErrInactive.Error()+": ") // Only its text crosses between nodes.
+		return refuseHidden(status)
+	}
 	for _, v := range verdicts {
 		if errors.Is(err, v.err) {
 			return httpjson.Errorf(v.code, v.name, "%v", err)

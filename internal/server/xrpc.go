@@ -58,13 +58,7 @@ func (s *Server) servedRepo(r *http.Request, parameter string) (engine.RepoInfo,
 	switch {
 	case err != nil:
 	case !repo.Active:
-		name, ok := map[string]string{
-			"takendown": "RepoTakendown", "suspended": "RepoSuspended", "deleted": "RepoNotFound", "untracked": "RepoNotFound",
-		}[repo.Status]
-		if !ok {
-			name = "RepoDeactivated"
-		}
-		err = refuse(name, "the account is "+repo.Status)
+		err = refuseHidden(repo.Status)
 	case !repo.Loaded:
 		err = refuse("RepoNotFound", "the mirror has not loaded this repo yet")
 	}
@@ -188,14 +182,14 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.node.Records(r.Context(), []engine.RecordRef{{DID: repo.DID, Path: path}})
+	entry, err := s.node.Record(r.Context(), engine.RecordRef{DID: repo.DID, Path: path})
 	if err != nil {
 		return nil, err
 	}
-	if cid := entries[0].CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
+	if cid := entry.CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
 		return nil, refuse("RecordNotFound", "there is no such record")
 	}
-	return newRecord(repo.DID, entries[0]), nil
+	return newRecord(repo.DID, entry), nil
 }
 
 // listRecords goes from the highest record key down, unless reversed.

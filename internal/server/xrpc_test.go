@@ -2,16 +2,22 @@ package server_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bluesky-social/indigo/atproto/repo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -121,4 +127,40 @@ func TestProtocolReads(t *testing.T) {
 		require.Equal(t, map[string]any{"did": did, "active": false, "status": "takendown"},
 			mirrortest.JSON[map[string]any](m, syncAPI+"getRepoStatus?did="+did))
 	})
+}
+
+func TestAReadThatRacesASuspensionNeverDeniesTheRecord(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, mirrortest.Small(31, 0), atmirror.Config{})
+	account := m.Net.Repo(0)
+	records, _ := account.Records(account.State().Rev)
+	var url string
+	for r := range records {
+		collection, rkey, _ := strings.Cut(string(r.Path), "/")
+		url = m.URL + repoAPI + "getRecord?repo=" + account.DID() + "&collection=" + collection + "&rkey=" + rkey
+	}
+	await := func(want string) error {
+		for deadline := time.Now().Add(testenv.Patience); time.Now().Before(deadline); {
+			resp, err := http.Get(url)
+			if err != nil {
+				return err
+			}
+			var reply struct{ Error string }
+			if err := errors.Join(json.NewDecoder(resp.Body).Decode(&reply), resp.Body.Close()); err != nil || reply.Error == want {
+				return err
+			} else if reply.Error != "" && reply.Error != "RepoSuspended" {
+				return errors.New(reply.Error)
+			}
+		}
+		return fmt.Errorf("the answer was never %q", want)
+	}
+	for range 30 {
+		var readers errgroup.Group
+		readers.Go(func() error { return await("RepoSuspended") })
+		readers.Go(func() error { return await("RepoSuspended") })
+		require.NoError(t, m.Net.Inject(sim.Fault{Kind: "suspend", Repo: "0"}))
+		require.NoError(t, readers.Wait())
+		require.NoError(t, m.Net.Inject(sim.Fault{Kind: "activate", Repo: "0"}))
+		require.NoError(t, await(""))
+	}
 }
