@@ -25,7 +25,7 @@ import (
 // TestMain runs two tests a core, since they mostly wait for timers. With many more, their
 // nodes starve each other until none can tell a live peer from a dead one.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(min(16, 2*runtime.GOMAXPROCS(0)))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(8, 2*runtime.GOMAXPROCS(0)))); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())
