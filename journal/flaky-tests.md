@@ -1,0 +1,65 @@
+# Flaky tests: five were bugs in the product
+
+CI runs once, and one test failed there that had never failed on a desk. So every package's test binary (plain,
+`-race -short`, and the interop tag) was run in a loop at GOMAXPROCS 2 to 32, on 2 and on 8 cores of a shared machine
+whose load went from 30 to 290. Of some 2,970 runs, 36 failed.
+Ten of those were one broken commit.
+
+Reading the tests for sleeps and exact counts found one real hazard, the ports. Volume found the rest.
+
+## Bugs in the product
+
+| Symptom | Cause | How often |
+|---|---|---|
+| One export too many after a restart | Expired cursors were counted across shards: see [stream loss](stream-loss.md). | 3 in 100 |
+| `smoke`: a snapshot folds commits that came intact | A consumer added during a first load makes its publishing fail and start again. The failure restored the repo's state, but not the flag that keeps its commits during a fetch. | 6 of 44 starved three-second runs; 0 of 65 after |
+| A sweep misses accounts | A host may take a dead cursor for the start. The listing then met a cursor that it had seen, and took that for the end. | 2 in 844; 0 in 4,627 after |
+| `small/chaos`, `small/stampede`: requests refused | A window's first request was assumed to arrive within 30 ms: see [host budgets](host-budgets.md). Not wholly cured; see below. | Often, above a load of 120 |
+| A restarted node is never ready without a controller | Readiness waited for a membership replica that only a controller could send. | Most runs |
+
+The second looked like a lost frame, and reading the stream's code led nowhere. A
+three-second scenario that logged each verdict showed at once that the commit had arrived and been ignored.
+
+## Bugs in the tests
+
+| Symptom | Cause | Now |
+|---|---|---|
+| A planned fault "never fired" | An early fault, or one at the directory, ran out before a slow node met it. | Its time counts from when it first fires. |
+| A new account came as a snapshot, in `RefnetEveryAction` | The reference PDS lists an account before it streams it, and the mirror rightly fetches it. | The test proves the account's commits itself. |
+| `smoke` waited ten minutes for a backfill that a consumer held up | The checker ignored a failed ack, and after one write timeout a WebSocket refuses every write. This is inferred: it happened once, and all changes had been read. | It reconnects. |
+| A data race in `permit` | The test read a counter without its lock. | It takes the lock. |
+| None seen | Free ports were probed and bound later, so two tests could get the same. | A test holds the UDP port of the same number as a lock. |
+| None: the tests were skipped | With `-trimpath` they could not find `../shared`. | They climb from the working directory. |
+
+For the new account we first blamed the two seconds that the mirror waits for a first commit, and paused the mirror
+while the account was made. The test then failed on idle cores. Logging who asked for the fetch took two minutes, and
+should have come first.
+
+## Starvation
+
+Raft takes a node for dead after a short silence, so tests that starve each other spend their time on elections. The engine's
+tests under the race detector on two cores took 172 s of CPU four at a time, and 345 s sixteen at a time, when single
+tests ran for 218 s. Tests with clusters now run two to a core, and at most sixteen (the engine) or eight (the cluster) at once, CI runs at most four packages at
+once, and the scenarios get eight cores each, but run at least two at a time. On the same loaded cores, 23 runs of the scenarios two at a time all passed,
+and 8 of 28 runs of all seven at once failed. The first group also had GOMAXPROCS 2, so that is not a clean comparison.
+
+These still fail with about ten runnable threads to a core, and no limit was raised for them:
+
+- The cluster's tests under the race detector give up after their minute.
+- A simulated host that stalls for seconds can refuse requests. A permit that is unreported after three seconds is
+  charged to the window in which it was granted, and its request may arrive in the next. That explains only some of the cases.
+- `relay-expire` does not fire if no frame was delivered in the second before it.
+- `SnapshotKeepsItsLog` once counted two snapshots. The cause is unknown.
+
+## Twenty minutes on two cores
+
+Seconds from empty caches, on two cores of their own while the rest of the machine was busy.
+
+| | Linter's build | Lint and vet | Tests | Race | Interop | All |
+|---|---|---|---|---|---|---|
+| Before | not timed | 158, no vet | 223 | 438 | 431 | 1,252 |
+| After, with more tests | 80 | 150 | 309, with the race build | 195 | 267 | 1,002 |
+
+Debian's packages were installed already. The race build now compiles at the lowest priority beside the plain tests, which
+mostly wait. The interop step runs only the tagged tests, two at a time, and builds SQLite without optimisation.
+Leaving out DWARF and raising the compiler's GOGC saved less than two identical builds differed by, so neither was kept.
