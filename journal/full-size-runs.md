@@ -96,3 +96,26 @@ Both fell to 0.6-0.7 GB once the load ended. That is one run each, and points at
 `small/chaos --nodes 5 --seed 70031` left one shard without a leader for the three minutes that the runner waits. No answer was wrong. Node 1 was wiped 0.3 s after node 0
 had restarted and reported ready. A restarted replica and an empty one are two of three that may not vote, which is the known price of the old-disk rule. What looks wrong is that
 `/readyz` passes once each shard has a known leader, and so perhaps before every local replica is trusted again. That was later confirmed and fixed: see [old-disks.md](old-disks.md#when-is-a-restart-over).
+
+## The pass before the release
+
+Pacing, budgets, catch-up and memory had all changed, so every scenario ran again on fresh seeds: some early, to leave time for fixes, and then all at
+bb82eef. The variations of `resync-race` ran twice, at 21261c6 and 79f7a2d, and passed both times. Each figure is still one run.
+
+**A pass that was a fault.** `accounts`, seed 9121, fetched one repo 15 times against a limit of 15, and did so again on the same seed. The evidence showed a fetch every
+four seconds with no backoff. On a lax host only some commits cannot be proven, and a fetch left one strike, which any sound commit forgave after 2 s. So the worst repo
+was not the busiest, but one whose bad commits came just too rarely, and it would have been fetched 20,000 times a day. An unproven commit now starts the backoff at two strikes.
+The seed gives 8, and a fresh one 9. Slower forgiveness for every repo was the other choice; I did not try it, since it would delay the repair of lost commits on strict hosts.
+
+**`quiet/long-listing`** took 594 s and 579 s. The pages take 560 s, 30 repairs 15 s, and noticing the quiet 3.5 s, so there is little left to gain.
+
+**A starved machine says little.** Beside other work, at loads of 100 to 240, three variants of `stampede` missed their limits, and `resync-race/deactivated` had a lag of 8.3 s while
+the simulator itself was 7.9 s late. All four then passed on machines of their own, on other seeds. `chaos` (79f7a2d, seed 9701) started on 18 cores that were nearly idle, with a lag of 2 to 5 s.
+Other work then took them, until at one look its four nodes had 3.8 cores in all. They fell 110 s behind and applied almost no commit singly, and I stopped the run with no verdict.
+The whole machine was never free, so **`chaos` as written has no pass on this code,** and a regression at that rate is not ruled out.
+
+**4M repos load 33% slower than 400,000,** where it was 19%. The smaller run gained (10,400 to 12,100 repos/s) and the larger did not (8,400 to 8,100). One machine was slower, had
+also started late, and worked on for 100 s after the others were done: leads are spread by count, not by speed. That is not all of it, since the rate was about 9,000 while all three
+were busy. Other machines gave 10,900 and 9,400, on two builds and with `cold-restart` as the larger run, which is 14%. I took no profile.
+
+**`cold-restart`** went from 46,000 lookups/s to 180,000, still a miss: see [identity-lookups.md](identity-lookups.md#at-full-size).

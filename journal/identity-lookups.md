@@ -43,6 +43,10 @@ spent on lookups on each node; two nodes of the three had half their cores idle.
 My first guess was that judging the replies filled them, and the runner now judges the timed ones after the step. That is probably not the cause: the same
 machines carried three times 255,000 at 300,000 repos, and in the two-node run the simulator had the same four full seconds after the lookups had ended. The better guess
 is that the new owners list all 4M repos at once, which also fits the state reads in one node's profile. I have no profile of the simulator.
-If so, a first sweep that waits until the stream has been caught up with would cure it, and would spare the cold disk too. Not built.
+If so, a first sweep that waits until the stream has been caught up with would cure it, and would spare the cold disk too.
+
+The listing was there by mistake: the stream's first frame had been taken for a loss, which forced a full sweep, and the restart resumed it. With that fixed (bb82eef), seed 9501 gave
+**180,000, still a miss,** and no other violation. The simulator had 7 cores busy until the timed second, and 3 in the two seconds that hold it; the nodes had 6 to 7. So the limit is now
+probably the nodes' catching up. Fewer seats for the backlog is the next thing to try.
 
 One node took 3 s to begin its scan, reading 65 MB/s on 1.4 cores. I suspected Pebble's manifest, which turned out to be 1 MB. Not explained.
