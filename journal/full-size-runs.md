@@ -112,7 +112,8 @@ The seed gives 8, and a fresh one 9. Slower forgiveness for every repo was the o
 **A starved machine says little.** Beside other work, at loads of 100 to 240, three variants of `stampede` missed their limits, and `resync-race/deactivated` had a lag of 8.3 s while
 the simulator itself was 7.9 s late. All four then passed on machines of their own, on other seeds. `chaos` (79f7a2d, seed 9701) started on 18 cores that were nearly idle, with a lag of 2 to 5 s.
 Other work then took them, until at one look its four nodes had 3.8 cores in all. They fell 110 s behind and applied almost no commit singly, and I stopped the run with no verdict.
-The whole machine was never free, so **`chaos` as written has no pass on this code,** and a regression at that rate is not ruled out.
+With all 32 cores free, the same seed passed at 3af1505: 2.66M commits, lag at most 0.17 s, and 2.5 s in a fault. A `cold-restart` begun
+beside other work (seed 9601) loaded only 1,600 repos/s, and was stopped long before its kill.
 
 **4M repos load 33% slower than 400,000,** where it was 19%. The smaller run gained (10,400 to 12,100 repos/s) and the larger did not (8,400 to 8,100). One machine was slower, had
 also started late, and worked on for 100 s after the others were done: leads are spread by count, not by speed. That is not all of it, since the rate was about 9,000 while all three

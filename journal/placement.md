@@ -46,3 +46,12 @@ Forming is all-to-all once: about 4,000 TLS handshakes.
 
 `TestNoWriteIsLostWhateverHappensToMembers` (stops, power cuts, wipes, old disks and isolation, with nodes joining meanwhile) passed 128 seeds of 8 faults, and 24 more
 under the race detector. It strikes one node at a time and checks only that every acknowledged write is counted.
+
+## Leads must move while replicas are still arriving
+
+The independent check grew one slow node to five at 15,000 commits/s and saw 38 s of lag. That node stayed at 89% CPU for 40 s while the new ones
+idled at 15 to 50%. A node got leads only after a second with every replica caught up, a rule meant for one that has restarted. But during growth
+eight replicas are always on their way to each new node, so the old one kept all 64 leads, and sent every snapshot, until the end. Replicas that do not
+vote yet no longer count against a node. The same timeline, with the same first machine and another seed, then gave 1.7 s: one run each.
+
+Slowing snapshots while live lag is high was the other cure. It was not built: it puts off the relief, and backfill keeps lag near that line, so it would slow every rebuild.
