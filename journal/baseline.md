@@ -47,3 +47,9 @@ The first run, on a shared machine, had 35,000 commits/s at 186 µs, exactly fiv
 own had 30,000 at 243 to 257 µs, and those are the published figures. In a profile of such a node, K-256 signatures
 are 47% to 60% of the CPU; then proofs 9%, folding 7%, allocation 5%, the feed 5% and reading old records 4%. Skipping packs with few
 rows when folding, and not decoding a whole pack for one record, might give 10% between them. They were not built, and would not reach 200 µs there. `libsecp256k1` does.
+
+## After the work on CPU
+
+`commit-cpu.md` and `overload.md` have the changes. The comparison with Tap and the backfill were run again at 21261c6 (seeds 2701 to 2703), and `burst` and seed 2704 at 61258ab;
+`docs/performance.md` has the figures, which replace those above. Through `/channel` the node went from 30,000 commits/s at 243 to 257 µs to 35,000 or 40,000 at 197 to 223.
+One run, in which the host withheld a tenth of the whole machine's time, delivered 35% of 35,000/s in time. It is published with the rest. The p99 of `burst` rose from 96 to 110 ms, and we did not find out why.

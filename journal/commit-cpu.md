@@ -24,6 +24,6 @@ Three alternating runs on a quiet machine at 30,000 commits/s, with the first fo
 
 ## Other interfaces
 
-The replay benchmark spent 2.3 s of its client's one core searching messages for their cursors. With that gone it took 8.4 s for 4.6M records on a shared machine,
+The replay benchmark spent 2.3 s of its client's one core searching messages for their cursors. With that gone it took 8.4 s for about 4.6M records on a shared machine,
 against 7.8 and 10.6 before, so the client was not the limit. The node used under 3 cores; we suspect the disk and the one repo of a million records, and did not isolate them.
 `getRepo` of that repo is 2.3 s of one core, a third of it hashing. A three-word search spreads 130 ms of point reads over 64 shards. None was changed.
