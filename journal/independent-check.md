@@ -24,7 +24,7 @@ network. It is `audit/`, and [docs/audit.md](../docs/audit.md) is its manual.
 | http.md | An export that fails is broken off, never ended cleanly; only 503 says nothing | A clean body that indigo cannot load whole; any other error status |
 | Operations | A restored cluster catches up by itself | The final state, after a restore under load |
 
-Not covered: signatures in exports, search, `listRecords`, filters, changes of status and identity, the scrub, access
+Not covered in this first round: signatures in exports, search, `listRecords`, filters, changes of status and identity, the scrub, access
 control, clock skew and `backup --salvage`.
 
 ## Method
@@ -147,3 +147,121 @@ These were reported against the docs as they stood during the runs.
 - Catching up takes a second stream from the relay for each node, beside the live one.
 - A feed on a node that is cut off from its peers stayed connected for over 5 s with no changes, so the rule of silence does not tell a consumer to move.
 - Dropping an unknown consumer answers 404 `NotFound`.
+
+# The second round
+
+Another model, which also read no engine code, listed the promises afresh from the design and the docs. It found the rules
+above sound, and able to fail. These promises had no rule:
+
+| Source | Promise | A record refutes it with |
+|---|---|---|
+| Design, hosts.md, http.md | An account is hidden at once, and shown again only when its host says so | Any read or search that shows it after a client saw it hidden; hiding that is later than a commit may be, has no cause, or lasts to the end |
+| Design, feed.md | A deletion arrives as deletes, and only when the host confirms it | A purge after a false announcement; one that leaves records or counts; none at all |
+| P2 | A retired key signs nothing; a migration is followed | The forged revision in any answer; an old key or host in `/v1/identities` at the end |
+| P5, apps.md | `listRecords` and search are linearizable | A page that passes the place of a record which had been seen, or has one whose deletion had |
+| feed.md | `collections` leaves out only what does not match | Ops that do not sum to the filtered difference; a gap in which it changed |
+| tap.md | At least once, in order by repo, with ids that are the same on every node | An id for two events; a first delivery after a later revision's; events that do not add up to the records |
+| P3, hosts.md | Every host is swept once the stream is quiet | A last commit, lost on each host as the traffic ends, that is not found |
+| stream.md | Several relays, each read by one node | Any rule, with `--relays` |
+| replication.md | A copy of a disk takes its original's place, and no write is lost | Any rule, while clients ask both |
+| P4 | 5 s also while growing, and with one node down, cut off, or on a slow or full disk | A late commit in those windows |
+
+The judge's tests now plant 56 breaches. Still not covered: signatures in exports, later pages, handles, the scrub, access
+control, clock skew, `trust-disk` and `backup --salvage`.
+
+The load and the machines were as before, with two more clients and two account actions a second. The machines fell into two
+zones, with 65 MB/s a connection between them and over 200 within. Runs 8 to 11 began in one zone. The replaced machine of run 11 came up in the other; run 13 began with one there, and its replacement was near. Processors differed by a factor of two.
+
+## Runs
+
+Every run on separate machines is listed. Four of five short rehearsals on one node passed; the first failed as run 6 did.
+
+| Run | Commit | Seed | Nodes; commits | Result |
+|---|---|---|---|---|
+| 6, trial | fbe4ad2 | 7001 | 3, in two zones; 2.0M | **Failed**: between a deletion and its purge, reads said `RepoDeactivated`, and the docs `RepoNotFound`. The docs and the rule were changed. |
+| 7, trial | 3dbb574 | 7002 | 3, in two zones; 3.4M | **Failed** by a mistake of the recorder's, which led to a real fault. No lag was promised after its start. |
+| 8 | e291746 | 7101 | 3; 1.9M | Every rule held. Two nodes exited once at the start, rightly: a node left from run 7 called them. |
+| 9 | a9f1c81 | 7102 | 5 | **Failed**, and stopped after a minute: the joining node whose log was read panicked at every snapshot. Fixed in f865fae. |
+| 10, faults | f865fae | 7103 | 5; 8.2M | **Failed P4** while growing. No panic, and every other rule held. |
+| 11, procedures | 7318e5c | 7104 | 5, two relays; 7.2M | **Failed P5** with one wrong answer, and **P4** after the restore. A rule on hiding was too strict. |
+| 12, faults | 1bbc832 | 7105 | 5, one in the other zone; 8.2M | Every rule held. |
+| 13, procedures | 385d82b | 7106 | 5, two relays; 7.2M | **Failed P4** after the restore. No panic, and every other rule held. |
+
+### Run 7: hosts that were never swept again
+
+The consumer that resumes by ack is told nothing of a restore, so it kept ten accounts that had been deleted since the backup.
+While the recorder waited its ten minutes for those, the status showed 7 of 20 hosts as `sweeping` throughout. Their logs had no
+listing after the moment of the restore, and a goroutine for each was waiting on a shard's leader. That breaks P3, and was
+fixed in 4dd4445. No rule had noticed, since none of those hosts lost a commit afterwards. Now each does.
+
+### Run 8: one node of three
+
+| At 15,000 commits/s, one of three | p99 | Max |
+|---|---|---|
+| is killed | 1.3 s | 2.2 s |
+| is cut off from its peers | 2.3 s | 3.4 s |
+| is cut off from everything | 1.2 s | 1.9 s |
+| loses power | 0.6 s | 2.3 s |
+
+### Runs 10 and 12: faults on five nodes
+
+Run 10 rests on 24M feed changes over 264 connections, 1.2M events of Tap's channel, 220,000 reads under and after load, 4,000 of them
+of hidden accounts, and 913,000 final counts. The rate limits were used to 100%, with no refusal. Backfill ran at 14,000 to
+21,000 records/s. All five nodes matched 18 s after the traffic. Run 12 has about as much of each.
+
+| Window | Promised | Run 10: p99 | Max | Run 12: p99 | Max |
+|---|---|---|---|---|---|
+| One node, from empty | 5 | 0.9 | 2.7 | 0.09 | 0.6 |
+| Its restart with a peer address | | 1.7 | 5.2 | 1.7 | 3.1 |
+| Growing to five | 5 | **16** | **38** | 0.3 | 1.7 |
+| Healthy | 5 | 0.09 | 0.6 | 0.07 | 0.7 |
+| Power loss on one | 5 | 0.3 | 1.1 | 0.3 | 1.9 |
+| SIGKILL | 5 | 0.1 | 2.5 | 0.3 | 2.5 |
+| Paused for 9 s | 5 | 0.4 | 1.5 | 0.3 | 1.3 |
+| Cut off | 5 | 1.4 | 2.5 | 2.1 | 4.3 |
+| One way: its sends are lost; it hears nothing | 5 | 0.3; 0.2 | 1.4; 1.4 | 0.3; 0.2 | 1.6; 2.1 |
+| Split into two and three for 8 s | | 2.1 | 9.1 | 1.8 | 6.7 |
+| A slow disk: 50 operations/s, 5 MiB/s | 5 | 0.4 | 3.0 | 0.08 | 4.3 |
+| A full disk, for 14 s | 5 | 0.3 | 1.7 | 0.2 | 1.6 |
+| An old copy of a disk | 5 | 0.2 | 3.3 | 0.1 | 2.0 |
+| A wiped disk | 5 | 0.2 | 1.2 | 0.1 | 1.1 |
+| A cloned disk; the original wakes, and stops | 5 | 0.2 | 1.7 | 0.3 | 2.1 |
+| All five without power for 15 s | | 22 | 40 | 23 | 35 |
+| 85 s after that began | 5 | 0.1 | 0.7 | 0.1 | 0.7 |
+
+After the outage the cluster caught up under load, within 30 s of its nodes' start. In run 12 the node in the other zone was still
+not ready 130 s after its start, with eight replicas catching up, so the final reads left it out. It was ready three minutes later.
+
+While run 10 grew, 290,653 commits were late. The first node was already at 88% of its CPU, though only 0.2 s behind. It stayed
+there for 40 s while the others were mostly under half, and mean lag rose to 11 s. The maximum is that of commits from the window's
+first seconds which were all released at its end; the outage shows the same shape. The cause of that was not found.
+The rest was fixed in 1bbc832: no lead could move to a node while any replica was still arriving there. Run 12 grew from the same machine.
+
+### Runs 11 and 13: procedures
+
+**A wrong answer.** One `getRecord` of 50,000 began 11 ms after its account was deactivated, and said that the record did not exist.
+A loop that hides and shows one account on one node gave 11 such answers in 184 hidings, and none in 226 after 3af1505.
+
+Ten answers hid two accounts that had migrated. A former host lists such an account as deactivated, and hosts.md says that a listing
+hides at once, so the rule now allows it. On the stream that lasted 0.3 s.
+
+| Window | Promised | Run 11: p99 | Max | Run 13: p99 | Max |
+|---|---|---|---|---|---|
+| Five nodes, from empty | 5 | 0.09 | 0.8 | 0.08 | 0.6 |
+| Rolling restart | 5 | 0.1 | 0.9 | 0.1 | 1.7 |
+| A machine is lost | 5 | 0.2 | 3.3 | 0.2 | 2.0 |
+| Backup; the replacement starts near this window's end | 5 | 0.2 | 0.9 | 0.2 | 2.4 |
+| The replacement is rebuilt | 5 | 0.4 | 1.4 | 0.1 | 0.7 |
+| Drain | 5 | 0.6 | 2.9 | 0.3 | 2.3 |
+| Remove | 5 | 0.1 | 0.6 | 0.1 | 0.8 |
+| Join again, empty | 5 | 0.2 | 1.2 | 0.4 | 2.9 |
+| All stop, and the backup is restored | | 180 | 191 | 212 | 221 |
+| From 123 s after the restore began | 5 | **45** | **58** | **76** | **88** |
+
+Backups of 3.9 and 3.8 GB took 30 and 23 s, and their restores 57 and 46 s.
+
+**Not shown: catching up under load after a restore.** The backup's cursors had left the relay's window, so all 2,000 busy repos
+needed a repair. The last window's 5 s was the checker's own demand: the docs give no time for that backlog. It was fixed before run 11
+and kept. In both runs mean lag was falling steadily when the traffic ended, about 90 s after the restore, but over a quarter of that
+window's commits were late. Everything matched 59 and 87 s after the traffic. In run 13 the last repairs came 66 s after it, although
+the hosts' limits had been lifted by then, and the cause of that was not found.

@@ -56,7 +56,7 @@ One `FuzzDocument` run had failed with no saved input. A further 1.1M inputs fou
 ### A second round
 
 The model that extended [the audit](independent-check.md) read every change to an existing test, scenario or checker rule from
-db580b9 to d23a85d. It wrote none of them, and read no engine code, so what a test needs of the engine is its author's word.
+db580b9 to 385d82b. It wrote none of them, and read no engine code, so what a test needs of the engine is its author's word.
 
 | Change | As strict? |
 |---|---|
@@ -71,10 +71,15 @@ db580b9 to d23a85d. It wrote none of them, and read no engine code, so what a te
 | `StalledShardDoesNotStarveTheOthers` has a small ring | Yes. Its queues would not fill otherwise. |
 | Early faults and those of the directory are timed from when they first fire | Yes. The mirror meets each for at least as long. |
 | `stop-traffic` waits until faults are undone | Stricter: what they bring back must be matched too. |
-| `RefnetEveryAction` pauses the mirror while an account is made | The same assertions, but it no longer races the reference PDS. A first commit that takes over 2 s costs a fetch, and this test does not see that. |
+| `RefnetEveryAction` accepts a first load of a new account, where it demanded two commits | Looser. A mirror that always fetched new accounts would pass it. The test now proves the PDS's two commits itself, and `ANewAccountNeedsNoFetch` holds the rule on made-up events, but nothing holds it from the real PDS to the feed. |
+| Scenarios run two or more at a time, not seven | The same limits on a calmer machine. The failure that led to it, refusals by a host that stalls for seconds, is now a stated limit of P6, and was not fixed. |
+| The checker's consumer reconnects when an ack cannot be sent | Yes. No rule changed. |
 | The checker reads a commit's ops only where it compares them | Yes. |
 | The rig's counters are read under its lock; fewer tests run at once; Tap's queue test uses the channel's own detail; renames and new arguments | Yes. No assertion changed. |
 | The audit accepts a deleted account as deactivated until its purge was seen | Looser than its first run, which failed on this. The docs were changed, not the engine. |
+| The audit accepts that a migrated account is hidden for a while | Looser than the run that failed on it. The docs already said that a listing hides at once. |
+
+The tests that came with the audit's four fixes were read too. That of the racing `getRecord` failed 10 times of 10 on the code before its fix.
 
 ## Design
 
