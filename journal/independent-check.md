@@ -265,3 +265,23 @@ needed a repair. The last window's 5 s was the checker's own demand: the docs gi
 and kept. In both runs mean lag was falling steadily when the traffic ended, about 90 s after the restore, but over a quarter of that
 window's commits were late. Everything matched 59 and 87 s after the traffic. In run 13 the last repairs came 66 s after it, although
 the hosts' limits had been lifted by then, and the cause of that was not found.
+
+### Run 14: the faults again, on the final code
+
+Another checker repeated run 12's timeline at 9dcf901, with seed 7107 and two nodes in the distant zone. No answer was wrong, but **it failed P4**
+with 207,452 late commits of 8.2M. It was not rerun, and none of the causes was found.
+
+| Window | p99 | Max | What is known |
+|---|---|---|---|
+| Growing to five | 2.8 | 12 | 581 of the 586 late commits were behind a repair |
+| A full disk | 13 | 15 | It lasted until the space was freed |
+| An old copy of a disk | 10 | 16 | That node was in the distant zone |
+| A cloned disk | 15 | 24 | So was this one, and the node wiped before it seemed to be still rebuilding |
+
+A guess for the last three: one replica of some shards was still behind from the step before, so that the next fault left them without a majority.
+The timeline does not wait for that. 1bbc832 is a suspect too, as it gives leads to a node that is being rebuilt. As in run 12, a distant node
+was not ready after the outage, and the final reads left it out.
+
+The same checker read the rules that the second round had loosened. It found 0ddef44 and 81720c0 sound. Two are wider than they need be: 1310c30 lets a migrated
+account be hidden until the final reads, and the excuse for a repair behind a hidden account has no bound. An older clause likewise excuses "not found" for ever
+after a false deletion. None has been narrowed.
