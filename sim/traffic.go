@@ -21,9 +21,8 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 	if n.played.Swap(true) {
 		return errors.New("sim: the network has been played already")
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := syncx.Within(ctx, n.ctx)
 	defer cancel()
-	defer context.AfterFunc(n.ctx, cancel)()
 	if len(n.remotes) > 0 {
 		return n.playRemotely(ctx, start)
 	}

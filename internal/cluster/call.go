@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Method is a call that runs on one of a shard's nodes. A local call passes its
@@ -196,7 +198,7 @@ func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) 
 		}
 	case c.busy.Enter():
 		defer c.busy.Leave()
-		ctx, cancel := c.bind(ctx)
+		ctx, cancel := syncx.Within(ctx, c.ctx)
 		defer cancel()
 		return m.runBatch(ctx, b)
 	default:

@@ -134,9 +134,7 @@ func (d *Duties[Req]) Open(ctx context.Context, job int, req Req) (io.ReadCloser
 	if holder == 0 {
 		return nil, errors.New("every node is draining or out of reach")
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	unlink := context.AfterFunc(d.presenceOf(holder), cancel)
-	release := func() { unlink(); cancel() }
+	ctx, release := syncx.Within(ctx, d.presenceOf(holder))
 	body, err := d.stream.openOn(ctx, holder, 0, req)
 	if err != nil {
 		release()

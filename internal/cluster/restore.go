@@ -32,7 +32,7 @@ func (c *Cluster) openBackup() (*backupReader, error) {
 // it to the others, so no node needs room for more than its share. The cluster
 // serves only once the checksum has held and every shard has all its copies.
 func (c *Cluster) restore(ctx context.Context, b *backupReader) error {
-	ctx, cancel := c.bind(ctx)
+	ctx, cancel := syncx.Within(ctx, c.ctx)
 	defer cancel()
 	err := b.shards(func(shard int, r io.Reader) error {
 		c.log.Info("restoring", "shard", shard, "of", b.Shards)

@@ -166,13 +166,6 @@ func (c *Cluster) HasReady(shard int) bool {
 	return c.host.Ready(uint16(shard)) && c.Holds(shard) && !c.view.Load().Restoring
 }
 
-// bind returns a context that also ends when the node stops.
-func (c *Cluster) bind(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	unlink := context.AfterFunc(c.ctx, cancel)
-	return ctx, func() { unlink(); cancel() }
-}
-
 // await lets a call made from an early OnLead wait for Start to finish.
 func (c *Cluster) await(ctx context.Context) error {
 	if !c.running() {

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Stream is a call whose answer is a stream of bytes, of any length. It is
@@ -86,7 +87,7 @@ func (f *firstWrite) Write(p []byte) (int, error) {
 }
 
 func (s *Stream[Req]) openHere(ctx context.Context, shard int, req Req) (io.ReadCloser, error) {
-	ctx, cancel := s.c.bind(ctx)
+	ctx, cancel := syncx.Within(ctx, s.c.ctx)
 	r, w := io.Pipe()
 	verdict := make(chan error, 1)
 	if !s.c.busy.Go(func() {

@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // calls are the methods that nodes call on each other's shards.
@@ -48,9 +49,8 @@ func (n *Node) withLeader(ctx context.Context, s int, fn func(context.Context, *
 		return cluster.ErrRetry
 	}
 	l := found.(*shard.Leader)
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := syncx.Within(ctx, l.Context())
 	defer cancel()
-	defer context.AfterFunc(l.Context(), cancel)()
 	err := fn(ctx, l)
 	if err != nil && (errors.Is(err, shard.ErrStopped) || l.Context().Err() != nil) {
 		return cluster.ErrRetry

@@ -55,7 +55,7 @@ func (r *Router) Serve(ctx context.Context, req Request, w io.Writer) error {
 	if e.src == nil {
 		return ErrNotReader
 	}
-	ctx, cancel := e.bind(ctx)
+	ctx, cancel := syncx.Within(ctx, e.ctx)
 	defer cancel()
 	out := cbor.NewEncoder(w)
 	if !req.Reports {

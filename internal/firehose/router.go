@@ -209,7 +209,7 @@ func (t *Tail) next(ctx context.Context) (Batch, error) {
 	if t.from == nil {
 		t.attach()
 	}
-	ctx, cancel := t.era.bind(ctx)
+	ctx, cancel := syncx.Within(ctx, t.era.ctx)
 	defer cancel()
 	return t.from.Next(ctx)
 }
@@ -242,11 +242,4 @@ func (t *Tail) Close() {
 		t.from.Close()
 		t.from = nil
 	}
-}
-
-// bind returns a context that also ends with the era.
-func (e *era) bind(ctx context.Context) (context.Context, func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	unlink := context.AfterFunc(e.ctx, cancel)
-	return ctx, func() { unlink(); cancel() }
 }

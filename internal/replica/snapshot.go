@@ -13,6 +13,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -112,9 +114,8 @@ func (h *Host) during(ctx context.Context, fn func(context.Context) error) error
 		return ErrClosed
 	}
 	defer h.workers.Leave()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := syncx.Within(ctx, h.ctx)
 	defer cancel()
-	defer context.AfterFunc(h.ctx, cancel)()
 	return fn(ctx)
 }
 

@@ -18,6 +18,14 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// Within returns a child of ctx that is also canceled when lifetime ends. As with
+// [context.WithCancel], the caller must call cancel.
+func Within(ctx, lifetime context.Context) (_ context.Context, cancel context.CancelFunc) {
+	ctx, end := context.WithCancel(ctx)
+	unlink := context.AfterFunc(lifetime, end)
+	return ctx, func() { unlink(); end() }
+}
+
 // Signal wakes one goroutine. Wake-ups that it has not seen yet merge.
 type Signal chan struct{}
 
