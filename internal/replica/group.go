@@ -15,14 +15,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// Flow control, for each group.
-const (
-	appendBytes   = 1 << 20 // in one message
-	inflightBytes = 4 << 20 // sent to a follower and unacknowledged
-	inflightCount = 512
-	applyingBytes = 8 << 20 // handed to the applier and unapplied
-)
-
 // Raft's own log lines are many and name no group. Its panics still carry their text.
 var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
@@ -79,6 +71,7 @@ type group struct {
 	held          []proposal      // of lead, not yet given to Raft
 	waits         []func() bool   // each is called after every step, until it returns true
 	stale         bool            // the published status is out of date
+	skimming      bool            // Raft is reading the log for a probe
 	doubt         doubt
 	rounds        rounds
 	timers
@@ -399,6 +392,10 @@ func local(kind pb.MessageType, term uint64) *pb.Message {
 
 func (g *group) send(m *pb.Message) {
 	switch m.GetType() {
+	case pb.MsgApp:
+		if !g.lighten(m) {
+			return
+		}
 	case pb.MsgHeartbeat:
 		m.Index = new(g.replicated.Load())
 	case pb.MsgSnap:

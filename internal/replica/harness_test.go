@@ -35,6 +35,8 @@ type network struct {
 	loss     float64
 	// intercept, if set, may replace the writer of a snapshot's stream.
 	intercept func(w io.Writer) io.Writer
+	// sending, if set before any machine starts, sees each batch on its way out, and may hold it up.
+	sending func(to *machine, lane Lane, batch []byte)
 
 	closing sync.WaitGroup
 }
@@ -260,6 +262,9 @@ func (n *node) Send(ctx context.Context, id uint64, lane Lane, batch []byte) err
 	to := n.reach(id)
 	if to == nil {
 		return nil
+	}
+	if sending := n.machine.net.sending; sending != nil {
+		sending(to.machine, lane, batch)
 	}
 	queue, ok := n.links.Load(link{to, lane})
 	if !ok {

@@ -68,7 +68,10 @@ func (g *group) receive(m *pb.Message) {
 		if g.pinsAtStart != g.host.roster.current.Load() && len(g.members.allVoters()) > 3 {
 			return
 		}
-	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgHeartbeatResp:
+		g.stepHeartbeatResp(m)
+		return
+	case pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 	default:
 		return
 	}
@@ -91,7 +94,10 @@ func (g *group) takes(m *pb.Message) bool {
 	return true
 }
 
-func (g *group) diskFull() bool { return g.id != MetaGroup && g.host.flags.Load()&flagFull != 0 }
+func (g *group) diskFull() bool { return g.full(g.host.flags.Load()) }
+
+// full reports whether a node with these flags takes none of the group's writes.
+func (g *group) full(flags uint64) bool { return g.id != MetaGroup && flags&flagFull != 0 }
 
 // offered handles a leader's notice that its log starts after the entry that m names.
 func (g *group) offered(m *pb.Message) {
