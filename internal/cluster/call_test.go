@@ -34,7 +34,7 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		handler := func(_ context.Context, shard int, req string) (answer, error) {
 			switch {
 			case req == "fail":
-				return answer{}, fmt.Errorf("shard %d: %w", shard, errKept)
+				return answer{}, fmt.Errorf("shard %d: %w, %w", shard, errKept, cluster.Detail("why"))
 			case req == "later" && refusals.Add(1) < 25:
 				return answer{}, fmt.Errorf("wrapped: %w", cluster.ErrRetry)
 			}
@@ -75,8 +75,9 @@ func TestCallsReachTheRightNode(t *testing.T) {
 			require.Equal(t, n.Holds(shard), held[shard].Node == i)
 
 			_, err = leader[i].Call(ctx, shard, "fail")
-			require.EqualError(t, err, fmt.Sprintf("shard %d: kept", shard))
+			require.EqualError(t, err, fmt.Sprintf("shard %d: kept, why", shard))
 			require.ErrorIs(t, err, errKept)
+			require.ErrorIs(t, err, cluster.Detail("why"))
 		}
 		some, err := leader[i].CallEach(ctx, map[int]string{1: "a", 4: "later", 9: "c"})
 		require.NoError(t, err)

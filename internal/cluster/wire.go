@@ -31,12 +31,19 @@ type failure struct {
 	Retry     bool     `cbor:"2,keyasint,omitempty"`
 	Leader    NodeID   `cbor:"3,keyasint,omitempty"` // with Retry: whom to ask instead, if known
 	Sentinels []string `cbor:"4,keyasint,omitempty"` // the texts of the kept errors that it wraps
+	Detail    string   `cbor:"5,keyasint,omitempty"`
 
 	wraps []error
 }
 
 func (f *failure) Error() string   { return f.Text }
 func (f *failure) Unwrap() []error { return f.wraps }
+
+// Detail is a value that an error wraps for its receiver to act on.
+// errors.As still finds it on another node.
+type Detail string
+
+func (d Detail) Error() string { return string(d) }
 
 // KeepErrors names sentinel errors that errors.Is still matches after they
 // have crossed to another node. Call it before Start.
@@ -53,7 +60,8 @@ func (c *Cluster) pack(err error) *failure {
 	if f, ok := errors.AsType[*failure](err); ok && f.Retry {
 		return f
 	}
-	f := &failure{Text: err.Error()}
+	detail, _ := errors.AsType[Detail](err)
+	f := &failure{Text: err.Error(), Detail: string(detail)}
 	for text, sentinel := range c.sentinels {
 		if errors.Is(err, sentinel) {
 			f.Sentinels = append(f.Sentinels, text)
@@ -65,6 +73,9 @@ func (c *Cluster) pack(err error) *failure {
 func (c *Cluster) unpack(f *failure) error {
 	if f == nil {
 		return nil
+	}
+	if f.Detail != "" {
+		f.wraps = append(f.wraps, Detail(f.Detail))
 	}
 	for _, text := range f.Sentinels {
 		if sentinel := c.sentinels[text]; sentinel != nil {

@@ -22,6 +22,12 @@ var (
 	ErrPartial     = errors.New("the mirror keeps only some collections, so it has no exports")
 )
 
+// InactiveStatus returns the account's status, if err is an ErrInactive.
+func InactiveStatus(err error) (status string, ok bool) {
+	detail, ok := errors.AsType[cluster.Detail](err)
+	return string(detail), ok && errors.Is(err, ErrInactive)
+}
+
 // maxPage bounds the entries of any one listing or scan, and maxPageBytes
 // roughly their size.
 const maxPage, maxPageBytes = 1000, 16 << 20
@@ -91,7 +97,7 @@ func served(v store.View, did string) (actor.State, error) {
 	case !known(&s):
 		return s, ErrUnknownRepo
 	case !s.Active():
-		return s, fmt.Errorf("%w: %s", ErrInactive, s.Status)
+		return s, fmt.Errorf("%w: %w", ErrInactive, cluster.Detail(s.Status))
 	case !s.Loaded():
 		return s, ErrNotLoaded
 	case s.Damaged:

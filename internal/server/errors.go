@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"net/http"
-	"strings"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -34,8 +33,7 @@ func refuseHidden(status string) error {
 }
 
 func explain(err error) error {
-	if errors.Is(err, engine.ErrInactive) {
-		_, status, _ := strings.Cut(err.Error(), engine.ErrInactive.Error()+": ") // Only its text crosses between nodes.
+	if status, ok := engine.InactiveStatus(err); ok {
 		return refuseHidden(status)
 	}
 	for _, v := range verdicts {

@@ -36,34 +36,25 @@ func refuse(name, message string) error {
 	return httpjson.Errorf(http.StatusBadRequest, name, "%s", message)
 }
 
-// knownRepo looks up the repo that a parameter names.
-func (s *Server) knownRepo(r *http.Request, parameter string) (engine.RepoInfo, error) {
+// readRepo runs one read of the repo that a parameter names, and refuses as a PDS would.
+func readRepo[T any](r *http.Request, parameter string, read func(ctx context.Context, did string) (T, error)) (answer T, err error) {
 	did := r.URL.Query().Get(parameter)
 	if did == "" {
-		return engine.RepoInfo{}, httpjson.BadRequest("the parameter %s is required", parameter)
+		return answer, httpjson.BadRequest("the parameter %s is required", parameter)
 	}
 	if err := httpjson.CheckDID(did); err != nil {
-		return engine.RepoInfo{}, err
+		return answer, err
 	}
-	repo, err := s.node.Repo(r.Context(), did)
-	if errors.Is(err, engine.ErrUnknownRepo) {
+	switch answer, err = read(r.Context(), did); {
+	case errors.Is(err, engine.ErrUnknownRepo):
 		err = refuse("RepoNotFound", "the mirror does not know "+did)
+	case errors.Is(err, engine.ErrNotLoaded):
+		err = errNotLoaded
 	}
-	return repo, err
+	return answer, err
 }
 
-// servedRepo is knownRepo for reads of content, which must be active and loaded.
-func (s *Server) servedRepo(r *http.Request, parameter string) (engine.RepoInfo, error) {
-	repo, err := s.knownRepo(r, parameter)
-	switch {
-	case err != nil:
-	case !repo.Active:
-		err = refuseHidden(repo.Status)
-	case !repo.Loaded:
-		err = refuse("RepoNotFound", "the mirror has not loaded this repo yet")
-	}
-	return repo, err
-}
+var errNotLoaded = refuse("RepoNotFound", "the mirror has not loaded this repo yet")
 
 // getRepo ignores "since": the whole repo is a valid answer to any.
 func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
@@ -71,11 +62,7 @@ func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	deadline := time.AfterFunc(httpjson.Timeout, cancel)
-	var car io.ReadCloser
-	repo, err := s.servedRepo(r.WithContext(ctx), "did")
-	if err == nil {
-		car, err = s.node.Export(ctx, repo.DID)
-	}
+	car, err := readRepo(r.WithContext(ctx), "did", s.node.Export)
 	deadline.Stop()
 	if err != nil {
 		httpjson.WriteError(w, explain(err))
@@ -141,12 +128,19 @@ func (s *Server) listRepos(r *http.Request) (any, error) {
 }
 
 func (s *Server) getLatestCommit(r *http.Request) (any, error) {
-	repo, err := s.servedRepo(r, "did")
+	repo, err := readRepo(r, "did", s.node.Repo)
+	switch {
+	case err != nil:
+	case !repo.Active:
+		err = refuseHidden(repo.Status)
+	case !repo.Loaded:
+		err = errNotLoaded
+	}
 	return map[string]any{"cid": repo.Head, "rev": repo.Rev}, err
 }
 
 func (s *Server) getRepoStatus(r *http.Request) (any, error) {
-	repo, err := s.knownRepo(r, "did")
+	repo, err := readRepo(r, "did", s.node.Repo)
 	reply := repoStatus{DID: repo.DID, Active: repo.Active, Status: repo.Status}
 	if repo.Active {
 		reply.Rev = repo.Rev
@@ -178,18 +172,16 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 	if !atp.ValidPath(path) {
 		return nil, httpjson.BadRequest("collection and rkey must be like app.bsky.feed.post and 3jzfcijpj2z2a")
 	}
-	repo, err := s.servedRepo(r, "repo")
-	if err != nil {
-		return nil, err
-	}
-	entry, err := s.node.Record(r.Context(), engine.RecordRef{DID: repo.DID, Path: path})
+	entry, err := readRepo(r, "repo", func(ctx context.Context, did string) (atp.Entry, error) {
+		return s.node.Record(ctx, engine.RecordRef{DID: did, Path: path})
+	})
 	if err != nil {
 		return nil, err
 	}
 	if cid := entry.CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
 		return nil, refuse("RecordNotFound", "there is no such record")
 	}
-	return newRecord(repo.DID, entry), nil
+	return newRecord(q.Get("repo"), entry), nil
 }
 
 // listRecords goes from the highest record key down, unless reversed.
@@ -206,17 +198,15 @@ func (s *Server) listRecords(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	repo, err := s.servedRepo(r, "repo")
-	if err != nil {
-		return nil, err
-	}
-	entries, err := s.node.ListRecords(r.Context(), repo.DID, q.Get("collection"), q.Get("cursor"), limit, !ascending)
+	entries, err := readRepo(r, "repo", func(ctx context.Context, did string) ([]atp.Entry, error) {
+		return s.node.ListRecords(ctx, did, q.Get("collection"), q.Get("cursor"), limit, !ascending)
+	})
 	reply := struct {
 		Cursor  string   `json:"cursor,omitempty"`
 		Records []record `json:"records"`
 	}{Records: make([]record, len(entries))}
 	for i, e := range entries {
-		reply.Records[i] = newRecord(repo.DID, e)
+		reply.Records[i] = newRecord(q.Get("repo"), e)
 		_, reply.Cursor = atp.SplitPath(e.Path)
 	}
 	return reply, err

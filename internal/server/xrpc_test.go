@@ -116,6 +116,11 @@ func TestProtocolReads(t *testing.T) {
 		} {
 			require.Equal(t, want, m.Refusal(path), path)
 		}
+		for _, path := range []string{getRecord, listRecords} {
+			code, body := m.Get(strings.Replace(path, did, "did:web:absent.test", 1))
+			require.Equal(t, http.StatusBadRequest, code)
+			require.JSONEq(t, `{"error": "RepoNotFound", "message": "the mirror does not know did:web:absent.test"}`, string(body))
+		}
 	})
 
 	t.Run("an inactive account is not served", func(t *testing.T) {
