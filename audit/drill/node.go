@@ -1,0 +1,175 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	nodeCount = 5
+	exitLimit = 20 * time.Second // a graceful stop is promised in 8
+)
+
+// A node is one machine. Only the goroutine that plays its actions changes it.
+type node struct {
+	*drill
+	index      int
+	disk, copy disk
+	rules      []string // of routing, which cut it off
+
+	process, clone atomic.Pointer[process]
+}
+
+// verbs are what a timeline can do to a node. They are given the nodes that were named with it.
+var verbs = map[string]func(n *node, group []int) error{
+	"start": func(n *node, _ []int) error {
+		return n.start(&n.process, n.disk, 2480, peerFlags(peerAddress(n.index)))
+	},
+	"start-alone": func(n *node, _ []int) error { return n.start(&n.process, n.disk, 2480, nil) },
+	"stop":        func(n *node, _ []int) error { return n.process.Load().end(syscall.SIGTERM) },
+	"kill":        func(n *node, _ []int) error { return n.process.Load().end(syscall.SIGKILL) },
+	"pause":       func(n *node, _ []int) error { return n.process.Load().signal(syscall.SIGSTOP) },
+	"resume":      func(n *node, _ []int) error { return n.process.Load().signal(syscall.SIGCONT) },
+	"expect-exit": func(n *node, _ []int) error { return n.process.Load().expectExit() },
+	"await-exit":  func(n *node, _ []int) error { return n.process.Load().awaitExit() },
+	"await-ready": func(n *node, _ []int) error { return n.awaitReady() },
+
+	"power-off": func(n *node, _ []int) error { return n.powerOff() },
+	"power-on":  func(n *node, _ []int) error { return errors.Join(n.disk.unmount(), n.disk.mount(), n.heal()) },
+
+	"mute":   func(n *node, group []int) error { return n.cut(group, true) },
+	"deafen": func(n *node, group []int) error { return n.cut(group, false) },
+	"heal":   func(n *node, _ []int) error { return n.heal() },
+
+	"slow-disk": func(n *node, _ []int) error { return n.disk.throttle(n.cgroup, slowBytes, slowOperations) },
+	"fast-disk": func(n *node, _ []int) error { return n.disk.throttle(n.cgroup, 0, 0) },
+	"fill-disk": func(n *node, _ []int) error { return n.disk.fill() },
+	"free-disk": func(n *node, _ []int) error { return os.Remove(n.disk.ballast()) },
+	"wipe":      func(n *node, _ []int) error { return os.RemoveAll(n.disk.data()) },
+
+	"copy":     func(n *node, _ []int) error { return n.takeCopy() },
+	"use-copy": func(n *node, _ []int) error { return n.useCopy() },
+	"start-clone": func(n *node, _ []int) error {
+		return n.start(&n.clone, n.copy, 2490, peerFlags(address(n.index)+":2491"))
+	},
+	"stop-clone": func(n *node, _ []int) error { return n.clone.Load().end(syscall.SIGTERM) },
+
+	"drain":  func(n *node, _ []int) error { return n.administer("drain") },
+	"remove": func(n *node, _ []int) error { return n.administer("remove") },
+	"backup": func(n *node, _ []int) error { return n.run("backup", n.backup(), "--node", httpAddress(n.index)) },
+	"restore": func(n *node, _ []int) error {
+		return n.run(append([]string{"restore", n.backup(), "--data", n.disk.data()}, peerFlags(peerAddress(n.index))...)...)
+	},
+}
+
+func peerFlags(listen string) []string {
+	var all []string
+	for n := range nodeCount {
+		all = append(all, peerAddress(n))
+	}
+	return []string{"--peer-listen", listen, "--join", strings.Join(all, ",")}
+}
+
+func (n *node) name() string   { return fmt.Sprint("node", n.index) }
+func (n *node) backup() string { return filepath.Join(n.scratch, "backup") }
+
+// launch starts Larkfeed on the node, with its output in the log of that name. `ip netns exec` would keep every disk mounted.
+func (n *node) launch(name string, args ...string) (*process, error) {
+	cmd := exec.Command("nsenter", append([]string{"--net=/run/netns/" + n.name(), n.Larkfeed}, args...)...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.Cores), "ATMIRROR_SECRET="+secret)
+	return n.spawn(name, cmd)
+}
+
+func (n *node) start(slot *atomic.Pointer[process], d disk, port int, flags []string) error {
+	if d == "" {
+		return errNoCopy
+	}
+	if slot.Load().running() {
+		return errors.New("it is already running")
+	}
+	name := n.name()
+	if slot == &n.clone {
+		name += "-clone"
+	}
+	p, err := n.launch(name, append([]string{
+		"run", "--data", d.data(), "--listen", fmt.Sprint("0.0.0.0:", port), "--relay", n.relays, "--plc", "http://" + hubAddress + ":3002",
+		"--allow-net", hubAddress + "/32", "--tap-collections", "app.bsky.actor.profile,app.bsky.graph.*",
+	}, flags...)...)
+	if err != nil {
+		return err
+	}
+	slot.Store(p)
+	go func() {
+		if <-p.exited; !p.expected.Load() {
+			n.fail(fmt.Errorf("%s ended by itself: %v", name, p.cmd.ProcessState))
+		}
+	}()
+	return nil
+}
+
+// run waits for a command of Larkfeed's on the node.
+func (n *node) run(args ...string) error {
+	p, err := n.launch(n.name(), args...)
+	if err != nil {
+		return err
+	}
+	<-p.exited
+	return p.err
+}
+
+func (n *node) administer(verb string) error {
+	return n.run("cluster", verb, peerAddress(n.index), "--node", httpAddress((n.index+2)%nodeCount))
+}
+
+// powerOff silences the node first, so that no connection is closed.
+func (n *node) powerOff() error {
+	p := n.process.Load()
+	return errors.Join(p.signal(syscall.SIGSTOP), n.drop(address(n.index), "all"), n.drop("all", address(n.index)),
+		n.disk.cutPower(), p.end(syscall.SIGKILL))
+}
+
+var errNoCopy = errors.New("no copy of its disk has been taken")
+
+func (n *node) takeCopy() (err error) {
+	if n.copy, err = newDisk(n.scratch); err != nil {
+		return err
+	}
+	return errors.Join(command("cp", "-a", n.disk.data(), n.copy.data()), command("sync", "-f", string(n.copy)))
+}
+
+func (n *node) useCopy() error {
+	if n.copy == "" {
+		return errNoCopy
+	}
+	old := n.disk
+	n.disk, n.copy = n.copy, ""
+	go func() { n.fail(old.destroy()) }() // which takes seconds, and would put off the start
+	return nil
+}
+
+// awaitReady waits for all nodes, as a rolling restart must.
+func (n *node) awaitReady() error {
+	deadline := time.Now().Add(time.Minute)
+	for other := range nodeCount {
+		for {
+			_, err := get(httpAddress(other), "/readyz")
+			if err == nil {
+				break
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("node%d: %w", other, err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"embed"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/larkfeed/atmirror/audit/judge"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+//go:embed timelines
+var builtIn embed.FS
+
+type timeline struct {
+	Far    []int
+	Relays int
+	Steps  []step `toml:"step"`
+}
+
+// A step is one window of the judge's report, and what is done from its start.
+type step struct {
+	Name, Mark, Lag string
+	For             sim.Duration
+	Always          bool
+	Needs           string   // an earlier step
+	Do              []string // such as "9s 2,4 kill start": how far into the step, to which nodes, and the verbs in order
+}
+
+// An action is a verb for one node. It begins at its time, or when that node's previous one has ended.
+type action struct {
+	at    time.Duration
+	verb  string
+	group []int // the nodes that were named together
+}
+
+type mark struct {
+	at        time.Duration
+	lag, name string
+}
+
+// A plan is the chosen steps of a timeline, laid end to end.
+type plan struct {
+	marks   []mark
+	actions [nodeCount][]action
+	length  time.Duration
+	full    time.Duration // the length with every step, which sets the backfill's pace
+}
+
+func loadTimeline(name string) (*timeline, error) {
+	text, err := builtIn.ReadFile("timelines/" + name + ".toml")
+	if err != nil {
+		if text, err = os.ReadFile(name); err != nil {
+			return nil, err
+		}
+	}
+	tl := timeline{Relays: 1}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&tl); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return &tl, nil
+}
+
+// plan takes the named steps and those that they need, or all if none is named.
+func (tl *timeline) plan(names []string) (*plan, error) {
+	wanted := map[string]bool{}
+	for _, name := range names {
+		wanted[name] = true
+	}
+	var p plan
+	var chosen []step
+	for _, s := range slices.Backward(tl.Steps) {
+		p.full += time.Duration(s.For)
+		if len(names) == 0 || s.Always || wanted[s.Name] {
+			chosen = append(chosen, s)
+			delete(wanted, s.Name)
+			if s.Needs != "" {
+				wanted[s.Needs] = true
+			}
+		}
+	}
+	for name := range wanted {
+		return nil, fmt.Errorf("the timeline has no step %q", name)
+	}
+	for _, s := range slices.Backward(chosen) {
+		if err := p.add(s); err != nil {
+			return nil, fmt.Errorf("step %s: %w", s.Name, err)
+		}
+	}
+	if p.length <= 0 {
+		return nil, errors.New("the timeline is empty")
+	}
+	for _, actions := range p.actions {
+		slices.SortStableFunc(actions, func(a, b action) int { return cmp.Compare(a.at, b.at) })
+	}
+	return &p, nil
+}
+
+func (p *plan) add(s step) error {
+	if _, err := judge.ParseMarks("0 " + s.Lag + " " + s.Mark); err != nil {
+		return fmt.Errorf("its lag and mark: %w", err)
+	}
+	p.marks = append(p.marks, mark{p.length, s.Lag, s.Mark})
+	for _, line := range s.Do {
+		fields := strings.Fields(line)
+		if len(fields) < 3 {
+			return fmt.Errorf("%q: want a time, nodes and a verb", line)
+		}
+		after, err := time.ParseDuration(fields[0])
+		if err != nil {
+			return err
+		}
+		group, err := parseNodes(fields[1])
+		if err != nil {
+			return err
+		}
+		for _, verb := range fields[2:] {
+			if verbs[verb] == nil {
+				return fmt.Errorf("unknown verb %q", verb)
+			}
+			for _, n := range group {
+				p.actions[n] = append(p.actions[n], action{p.length + after, verb, group})
+			}
+		}
+	}
+	p.length += time.Duration(s.For)
+	return nil
+}
+
+func parseNodes(list string) ([]int, error) {
+	var nodes []int
+	for field := range strings.SplitSeq(list, ",") {
+		n, err := strconv.Atoi(field)
+		if err != nil || n < 0 || n >= nodeCount {
+			return nil, fmt.Errorf("%q is not a node from 0 to %d", field, nodeCount-1)
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes, nil
+}
+
+func uses(actions []action, verb string) bool {
+	return slices.ContainsFunc(actions, func(a action) bool { return a.verb == verb })
+}
