@@ -15,8 +15,9 @@ import (
 )
 
 type consumersCmd struct {
-	List listConsumersCmd `cmd:"" default:"withargs" help:"List the consumers."`
-	Drop dropConsumerCmd  `cmd:"" help:"Remove a consumer and its backlog."`
+	List   listConsumersCmd  `cmd:"" default:"withargs" help:"List the consumers."`
+	Drop   dropConsumerCmd   `cmd:"" help:"Remove a consumer and its backlog."`
+	Resume resumeConsumerCmd `cmd:"" help:"After a restore, let a consumer go on from its last ack in the backup."`
 }
 
 type listConsumersCmd struct{ query }
@@ -36,6 +37,8 @@ func progressOf(c engine.Consumer) string {
 	switch {
 	case c.Lapsed:
 		return "lapsed"
+	case c.Restored:
+		return "restored"
 	case c.Loading:
 		return "loading"
 	}
@@ -49,6 +52,15 @@ type dropConsumerCmd struct {
 
 func (c *dropConsumerCmd) Run(ctx context.Context, out io.Writer) error {
 	return c.order(ctx, out, http.MethodDelete, "/v1/consumers/"+url.PathEscape(c.Name), "The consumer is gone.")
+}
+
+type resumeConsumerCmd struct {
+	client
+	Name string `arg:"" help:"The consumer."`
+}
+
+func (c *resumeConsumerCmd) Run(ctx context.Context, out io.Writer) error {
+	return c.order(ctx, out, http.MethodPost, "/v1/consumers/"+url.PathEscape(c.Name)+"/resume", "Connect without a cursor to go on from the consumer's last ack.")
 }
 
 type appsCmd struct {

@@ -87,8 +87,8 @@ func (op *Op) Split() (collection, rkey string) {
 	return collection, rkey
 }
 
-// Refusal is an error that another try will not cure, such as a wrong password
-// or a lapsed cursor. After any other error, connect again, to any node.
+// Refusal is an error that another try will not cure, such as a wrong password,
+// a lapsed cursor or a restore of the mirror. After any other error, connect again, to any node.
 type Refusal struct {
 	Name    string `json:"error"`
 	Message string `json:"message"`

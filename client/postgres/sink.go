@@ -92,9 +92,14 @@ func (s Sink) Run(ctx context.Context) error {
 	}
 }
 
+// placeLost are the refusals after which the stored cursor is of no use.
+var placeLost = []string{"InvalidCursor", "Restored", "CursorLapsed", "UnknownConsumer"}
+
 // feedError classifies an error of the client.
 func feedError(node string, err error) error {
-	if _, refused := errors.AsType[*client.Refusal](err); refused || err == nil {
+	if refusal, refused := errors.AsType[*client.Refusal](err); refused && slices.Contains(placeLost, refusal.Name) {
+		return fmt.Errorf("%w. This database cannot go on exactly: to start again, drop the consumer, empty the tables, and delete its row in atmirror_cursors", err)
+	} else if refused || err == nil {
 		return err
 	}
 	return passing{fmt.Errorf("node %s: %w", node, err)}

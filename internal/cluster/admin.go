@@ -32,6 +32,8 @@ type change struct {
 	Kind changeKind
 	Node NodeID
 	Addr string // for changeJoin
+
+	Rewound time.Duration `cbor:",omitempty"` // for changeRestored
 }
 
 func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
@@ -67,7 +69,7 @@ func (ch change) apply(l *layout) error {
 	m, removed := l.member(ch.Node), slices.Contains(l.Removed, ch.Node)
 	switch {
 	case ch.Kind == changeRestored:
-		l.Restoring = false
+		l.Restoring, l.Rewound = false, ch.Rewound
 	case removed && ch.Kind == changeRemove:
 	case removed:
 		return ErrRemoved

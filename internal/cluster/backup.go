@@ -62,7 +62,7 @@ func (c *Cluster) backUp(ctx context.Context, w io.Writer, export exporter) erro
 	}
 	l := c.view.Load()
 	out, err := newBackupWriter(w, BackupInfo{
-		DataFormat: c.cfg.DataFormat, Cluster: l.Cluster, Shards: l.Shards, Apps: c.cfg.Apps, Began: time.Now().UTC(),
+		DataFormat: c.cfg.DataFormat, Cluster: l.Cluster, Shards: l.Shards, Apps: c.cfg.Apps, Began: time.Now().UTC(), Rewound: l.Rewound,
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,8 @@ type BackupInfo struct {
 	Shards     int       `json:"shards"`
 	Apps       []string  `json:"apps,omitempty"`
 	Began      time.Time `json:"began"`
+	// Rewound is that cluster's [Cluster.Rewound].
+	Rewound time.Duration `json:"rewound,omitempty"`
 }
 
 type backupWriter struct {

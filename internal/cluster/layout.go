@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/replica"
 )
@@ -56,6 +57,8 @@ type layout struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// RestoredFrom is the cluster that the backup was of. Its survivors have no claim on these addresses.
 	RestoredFrom string `json:"restoredFrom,omitempty"`
+	// Rewound is set as Restoring ends. See [Cluster.Rewound].
+	Rewound time.Duration `json:"rewound,omitempty"`
 
 	Founders []NodeID `json:"founders"`
 	Nodes    []member `json:"nodes"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -46,13 +47,27 @@ func (c *Cluster) restore(ctx context.Context, b *backupReader) error {
 		err = ctx.Err()
 	}
 	if err == nil {
-		_, err = c.request(ctx, change{Kind: changeRestored})
+		_, err = c.request(ctx, change{Kind: changeRestored, Rewound: b.Rewound + undone(time.Since(b.Began))})
 	}
 	if err != nil {
 		return fmt.Errorf("the restore failed, so empty every node's data directory before the next try: %w", err)
 	}
 	return nil
 }
+
+// undone is how long a backup's cluster can have run on after it. A day is added
+// for wrong clocks, and for a salvaged shard that is older than its backup. Time
+// past a month counts for less, so that old backups do not use up the range.
+func undone(age time.Duration) time.Duration {
+	const day, month = 24 * time.Hour, 30 * 24 * time.Hour
+	age = max(age, 0)
+	return day + min(age, month) + max(age-month, 0)/32
+}
+
+// Rewound is about how much time restores have taken back from this data, in
+// all. It is zero without one, rises with each, and is higher for the later of
+// two restores of one backup. It is fixed once the cluster serves.
+func (c *Cluster) Rewound() time.Duration { return c.view.Load().Rewound }
 
 func (p *picture) allSettled() bool {
 	for slot := range p.Place {

@@ -25,7 +25,7 @@ type none = struct{}
 
 func (n *Node) register() {
 	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading,
-		ErrLogGone, ErrUnknownConsumer, ErrConsumerDiffers, ErrTooManyConsumers, store.ErrCorrupt)
+		ErrLogGone, ErrRestored, ErrUnknownConsumer, ErrConsumerDiffers, ErrTooManyConsumers, store.ErrCorrupt)
 	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),

@@ -18,9 +18,10 @@ var (
 	ErrTooManyConsumers = shard.ErrTooManyConsumers
 )
 
-// consumerCalls add consumers, and drop them or Go apps.
+// consumerCalls add and resume consumers, and drop them or Go apps.
 type consumerCalls struct {
 	addConsumer *cluster.Method[consumerRequest, none]
+	resume      *cluster.Method[string, none]
 	drop        *cluster.Method[appRef, none]
 }
 
@@ -32,7 +33,10 @@ type consumerRequest struct {
 func (n *Node) registerConsumerCalls() consumerCalls {
 	return consumerCalls{
 		addConsumer: onLeader(n, "consumer.add", func(ctx context.Context, l *shard.Leader, r consumerRequest) error {
-			return l.AddConsumer(ctx, r.Name, r.Spec)
+			return l.AddConsumer(ctx, r.Name, r.Spec, n.cluster.Rewound())
+		}),
+		resume: onLeader(n, "consumer.resume", func(ctx context.Context, l *shard.Leader, name string) error {
+			return l.Resume(ctx, name, n.cluster.Rewound())
 		}),
 		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r appRef) error {
 			return l.Drop(ctx, r.Name, r.Consumer)
@@ -64,6 +68,13 @@ func (n *Node) DropConsumer(ctx context.Context, name string) error {
 	return err
 }
 
+// ResumeConsumer lets a consumer that a restore has stopped go on from its last
+// ack in the backup.
+func (n *Node) ResumeConsumer(ctx context.Context, name string) error {
+	_, err := n.calls.resume.CallAll(ctx, name)
+	return err
+}
+
 // DropApp removes every version of a Go app with its state. This node must no
 // longer have the app, or it would be added again.
 func (n *Node) DropApp(ctx context.Context, name string) error {
@@ -84,6 +95,8 @@ type Consumer struct {
 	// Backlog is the bytes not acknowledged.
 	Backlog uint64 `json:"backlog_bytes"`
 	Lapsed  bool   `json:"lapsed"`
+	// Restored is set from a restore until the consumer is dropped or resumed.
+	Restored bool `json:"restored"`
 	// Loading is set until it has been given all that preceded it.
 	Loading bool `json:"loading"`
 }
@@ -103,6 +116,7 @@ func (n *Node) listApps(ctx context.Context, consumers bool) ([]Consumer, error)
 			c := all[ref]
 			c.Name, c.Version, c.Spec = a.Name, a.Version, a.Spec
 			c.Lapsed, c.Loading = c.Lapsed || a.Lapsed, c.Loading || !a.Complete
+			c.Restored = c.Restored || n.restoredSince(a)
 			if consumers {
 				c.Backlog += s.Head - a.Acked
 			}

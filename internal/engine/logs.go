@@ -44,11 +44,26 @@ type logRequest struct {
 
 func (n *Node) registerLogCalls() logCalls {
 	return logCalls{
-		ack: onLeader(n, "consumer.ack", func(_ context.Context, l *shard.Leader, r ackRequest) error {
-			return l.Ack(r.Name, r.Position)
+		ack: onLeader(n, "consumer.ack", func(ctx context.Context, l *shard.Leader, r ackRequest) error {
+			return l.Ack(ctx, r.Name, r.Position-min(r.Position, n.logShift()))
 		}),
-		readLog: cluster.Register(n.cluster, "log.read", cluster.AnyReplica, n.tailLog),
+		readLog: cluster.Register(n.cluster, "log.read", cluster.AnyReplica, n.tailShiftedLog),
 	}
+}
+
+// tailShiftedLog is tailLog in the positions that readers see.
+func (n *Node) tailShiftedLog(ctx context.Context, s int, r logRequest) (LogPage, error) {
+	shift := n.logShift()
+	if r.After != 0 && r.After <= shift {
+		return LogPage{}, fmt.Errorf("%w: it is from before a restore", ErrLogGone)
+	}
+	r.After -= min(r.After, shift)
+	page, err := n.tailLog(ctx, s, r)
+	page.After, page.Head = page.After+shift, page.Head+shift
+	for i := range page.Items {
+		page.Items[i].End += shift
+	}
+	return page, err
 }
 
 // logEnd says where a log ends until the shard changes. It saves a reader that
@@ -114,6 +129,8 @@ func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
 		return LogPage{}, ErrUnknownConsumer
 	case a.Lapsed:
 		return LogPage{}, fmt.Errorf("%w: the consumer fell too far behind; drop it and start again", ErrLogGone)
+	case n.restoredSince(a):
+		return LogPage{}, ErrRestored
 	case page.After < a.Start:
 		return LogPage{}, fmt.Errorf("%w: it is older than what is kept", ErrLogGone)
 	case page.After > page.Head:

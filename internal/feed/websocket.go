@@ -255,6 +255,12 @@ func (s *session) readAcks(acker *Acker) error {
 	}
 }
 
+// AfterRestore explains [engine.ErrRestored], and the two ways on.
+func AfterRestore(consumer string) string {
+	return fmt.Sprintf("%v: empty what was built from it and run `atmirror consumers drop %s` to start again from snapshots, "+
+		"or run `atmirror consumers resume %[2]s` to go on from its last ack in the backup", engine.ErrRestored, consumer)
+}
+
 // sayWhy sends the last message. Only "Unavailable" is worth a retry.
 func (s *session) sayWhy(err error) {
 	name, code, message := "Unavailable", websocket.ClosePolicyViolation, err.Error()
@@ -266,6 +272,8 @@ func (s *session) sayWhy(err error) {
 	case errors.Is(err, engine.ErrLogGone):
 		name = "CursorLapsed"
 		message += "; connect without a cursor to go on from the last ack, or drop the consumer to start again from snapshots"
+	case errors.Is(err, engine.ErrRestored):
+		name, message = "Restored", AfterRestore(s.scope.Consumer)
 	case errors.Is(err, engine.ErrUnknownConsumer):
 		name = "UnknownConsumer"
 		message += "; connect without a cursor to start again from snapshots"

@@ -27,8 +27,9 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/hosts/resync", s.resyncHost)
 
 	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
-	s.json("DELETE /v1/apps/{name}", dropping(s.node.Apps, s.node.DropApp))
-	s.json("DELETE /v1/consumers/{name}", dropping(s.node.Consumers, s.node.DropConsumer))
+	s.json("DELETE /v1/apps/{name}", byName(s.node.Apps, s.node.DropApp))
+	s.json("DELETE /v1/consumers/{name}", byName(s.node.Consumers, s.node.DropConsumer))
+	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
 
 	c := s.node.Cluster()
 	s.json("GET /v1/cluster", func(r *http.Request) (any, error) { return c.Status(r.Context()) })
@@ -83,9 +84,9 @@ func (s *Server) hostName(text string) (string, error) {
 	return host, nil
 }
 
-// dropping removes the consumer or app that the path names. The engine takes an
+// byName acts on the consumer or app that the path names. The engine takes an
 // unknown name for a repeat, but from a person it is a slip.
-func dropping(list func(context.Context) ([]engine.Consumer, error), drop func(context.Context, string) error) httpjson.Handler {
+func byName(list func(context.Context) ([]engine.Consumer, error), act func(context.Context, string) error) httpjson.Handler {
 	return func(r *http.Request) (any, error) {
 		name := r.PathValue("name")
 		all, err := list(r.Context())
@@ -95,7 +96,7 @@ func dropping(list func(context.Context) ([]engine.Consumer, error), drop func(c
 		if !slices.ContainsFunc(all, func(c engine.Consumer) bool { return c.Name == name }) {
 			return nil, httpjson.Errorf(http.StatusNotFound, "NotFound", "there is none named %.80q", name)
 		}
-		return okReply, drop(r.Context(), name)
+		return okReply, act(r.Context(), name)
 	}
 }
 

@@ -69,6 +69,11 @@ var rules = []struct {
 			raise(c.Lapsed, "consumer %s fell too far behind, and must start again", c.Name)
 		}
 	}},
+	{"ConsumerRestored", Critical, func(s *Status, raise raiser) {
+		for _, c := range s.Consumers {
+			raise(c.Restored && !c.Lapsed, "consumer %s is from before a restore, and gets nothing until it is dropped or resumed", c.Name)
+		}
+	}},
 	{"ClusterDegraded", Warning, func(s *Status, raise raiser) {
 		for _, problem := range s.Cluster.Problems {
 			raise(true, "%s", problem)

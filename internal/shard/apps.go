@@ -157,13 +157,13 @@ func (l *Leader) adoptApps() error {
 }
 
 // AddConsumer registers a consumer of the feed, unless it exists.
-func (l *Leader) AddConsumer(ctx context.Context, name string, spec []byte) error {
+func (l *Leader) AddConsumer(ctx context.Context, name string, spec []byte, rewound time.Duration) error {
 	return l.changeApps(ctx, func(e *entry) error {
 		if a := e.apps.find(name, true); a == nil {
 			if e.apps.consumers() >= MaxConsumers {
 				return ErrTooManyConsumers
 			}
-			l.addApp(e, store.App{Name: name, Consumer: true, Spec: spec})
+			l.addApp(e, store.App{Name: name, Consumer: true, Spec: spec, Rewound: rewound})
 		} else if !bytes.Equal(a.row.Spec, spec) {
 			return ErrConsumerDiffers
 		}

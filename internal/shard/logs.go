@@ -48,10 +48,10 @@ func (a *appEntry) closeSegment(w *store.Writes) {
 	}
 }
 
-// Ack records that a consumer has all up to a position. It does not wait: a
-// lost acknowledgement only repeats items for a reader that brings no cursor.
-func (l *Leader) Ack(name string, position uint64) error {
-	_, err := l.log.submit(func(e *entry) error {
+// Ack records that a consumer has all up to a position. It waits for the commit:
+// on a silent stream no later ack would make up for a lost one.
+func (l *Leader) Ack(ctx context.Context, name string, position uint64) error {
+	return l.log.commit(ctx, func(e *entry) error {
 		a := e.apps.find(name, true)
 		if a == nil {
 			return ErrUnknownConsumer
@@ -61,7 +61,17 @@ func (l *Leader) Ack(name string, position uint64) error {
 		}
 		return nil
 	})
-	return err
+}
+
+// Resume records that a consumer accepts the restores that add up to rewound.
+// A backup may have been taken while it was being added, so it may be missing.
+func (l *Leader) Resume(ctx context.Context, name string, rewound time.Duration) error {
+	return l.log.commit(ctx, func(e *entry) error {
+		if a := e.apps.find(name, true); a != nil {
+			a.update(e, func(row *store.App) { row.Rewound = rewound })
+		}
+		return nil
+	})
 }
 
 // holdBackfill says why no new backfill should start in this shard.

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -66,6 +67,9 @@ type App struct {
 	Lapsed bool `cbor:"9,keyasint,omitempty"`
 	// Dropping is set, with Lapsed, while its log is deleted on the way to deleting the app.
 	Dropping bool `cbor:"10,keyasint,omitempty"`
+	// Rewound is the cluster's when a consumer was added or last resumed. If it
+	// differs now, a restore has come since.
+	Rewound time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // Apps returns the shard's apps in order of ID.

@@ -49,7 +49,11 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	abort := context.AfterFunc(ctx, detach)
 	events, err := s.attach(attached)
 	abort()
-	if errors.Is(err, engine.ErrLogGone) || errors.Is(err, engine.ErrConsumerDiffers) {
+	if errors.Is(err, engine.ErrRestored) {
+		s.cfg.Logger.Error("/channel cannot go on", "err", feed.AfterRestore(Consumer))
+		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterRestore(Consumer)))
+		return
+	} else if errors.Is(err, engine.ErrLogGone) || errors.Is(err, engine.ErrConsumerDiffers) {
 		s.cfg.Logger.Error("/channel cannot go on", "err", err)
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer))
 		return
