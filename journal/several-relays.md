@@ -48,12 +48,34 @@ Other changes of the same day made commits cheaper and overload calmer, so the s
 
 We had expected routing's copies or Raft's traffic to be the next limit. With reading the relays they are an eighth of the profile. The limit is uneven load: the busiest
 of 12 nodes led 1.27 times the mean. Five or six leads a node explain 1.125, and the rest is which hot repos share a shard. It also makes the limit depend on the seed:
-9 machines passed at 115,000, and fell further behind at 120,000 than at 130,000. Balancing leads by traffic is the next step. We did not build it, because each move
-interrupts a shard just when it is busiest, and there was no time to test that under faults.
+9 machines passed at 115,000, and fell further behind at 120,000 than at 130,000.
 
 Machines were scarce. That is why there is one run a rate, and 9 machines in place of 6. One run with a killed node has no verdict, since our script left the node down and the final reads ask every node.
 
 On one machine, the small `chaos`, `accounts` and `quiet` scenarios passed with 5 nodes and 3 relays, on three seeds each. `accounts` has migrations.
+
+## Leads by traffic: built, and taken out
+
+Commit 9f9c5f5 has it. The controller kept a 10 s average of each shard's events, frozen around faults, and moved a lead when its node had 1.5 times that shard's weight more to do.
+
+| A model of 12 nodes at 150,000/s: the busiest node's traffic over the mean, median of 20 seeds | By number | Single moves | With swaps |
+|---|---|---|---|
+| 64 shards, 600 busy repos | 1.38 | 1.13 | 1.09 |
+| 256 shards, 600 busy repos | 1.35 | 1.15 | |
+| 64 shards, 200,000 busy repos | 1.18 | 1.09 | 1.08 |
+
+So more shards would not help, and single moves promised a fifth more rate. With a fixed margin, noise moved a lead about every two minutes; a margin in proportion to the shard's weight stopped that, and gave 1.16.
+
+We then ran 12 real nodes of 2 cores on one 32-core machine, with 12 relays and 26,000 commits/s, old and new in turn. All six runs passed the checker.
+
+| Seed | Busiest node's commits over the mean: old, new | Its CPU in % of a core: old, new |
+|---|---|---|
+| 6111 | 1.43, 1.27 | 146, 146 |
+| 6112 | 1.19, 1.17 | 148, 150 |
+| 6113 | 1.19, 1.18 | 150, 140 |
+
+The busiest node by CPU, at 1.13 to 1.20 times the mean, was often not the one that led most. Reading a busy relay and serving the feed are our guesses for the rest. No gain showed beyond the old build's range,
+and each move aborts that shard's downloads, so we reverted it. Nodes of 8 cores spend more of their time on leading, and it may pay there; we had no machines left to try.
 
 ## The runs that had failed the checker
 

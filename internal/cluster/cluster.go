@@ -59,7 +59,6 @@ type Cluster struct {
 	leaders    []leaderHint              // by slot: hints, for groups with no replica here
 	briefed    atomic.Pointer[time.Time] // when the controller last called
 	untrusted  atomic.Pointer[[]int]     // slots whose replicas have not caught up since the start
-	traffic    atomic.Pointer[traffic]
 	controller atomic.Pointer[controller]
 	claim      atomic.Pointer[claim] // a cluster that expects one of its members at this address
 
@@ -84,7 +83,6 @@ func New(cfg Config) *Cluster {
 	c := &Cluster{cfg: cfg, log: cfg.Logger, sentinels: map[string]error{}, boot: rand.Text(), started: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.halt = sync.OnceValue(c.release)
-	c.traffic.Store(new(traffic))
 	c.registerOwn()
 	return c
 }

@@ -56,8 +56,6 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// Events, if set, counts the stream events that a shard has had under its current lead here.
-	Events func(shard int) int64
 	// OnWrite is as in package replica.
 	OnWrite func(shard uint16, batch []byte)
 	// DeadAfter is how long a node may be silent before it is replaced.

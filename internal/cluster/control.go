@@ -35,9 +35,8 @@ type controller struct {
 	current *layout
 
 	// These belong to round.
-	last    *picture
-	faultAt time.Time // when a node was last down or behind
-	nodes   map[NodeID]*history
+	last  *picture
+	nodes map[NodeID]*history
 }
 
 // history is what the controller has seen of a node during its own term.
@@ -128,7 +127,6 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	ctl.mu.Unlock()
 	p := ctl.c.survey(ctx, l, ctl.briefer(l))
 	now := time.Now()
-	ctl.measure(p)
 	ctl.record(p, now)
 
 	next, err := ctl.update(func(next *layout) error {
@@ -167,7 +165,7 @@ func (ctl *controller) briefer(l *layout) func(NodeID) *briefing {
 		}
 	}
 	return func(id NodeID) *briefing {
-		b := &briefing{Leaders: leaders, Unheard: unheard, Traffic: *ctl.c.traffic.Load()}
+		b := &briefing{Leaders: leaders, Unheard: unheard}
 		if h := ctl.nodes[id]; h == nil || h.version < l.Version {
 			b.Layout = l
 		}

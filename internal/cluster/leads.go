@@ -14,8 +14,6 @@ const (
 	// leadsPerRound bounds the leads that one node gets for balance's sake in a
 	// round, since each new leader has a backlog to work off.
 	leadsPerRound = 4
-	// A lead moves if its node has worthMoving times its weight more to do. The margin over 1 keeps it from going to and fro.
-	worthMoving = 1.5
 	// yieldTime bounds the wait for a voter with newer apps that is slow, or down, to take a lead.
 	yieldTime = 8 * time.Second
 	// handOverTime bounds a graceful stop's wait for successors. Docker waits 10 s before it kills.
@@ -30,12 +28,12 @@ type leadMove struct {
 }
 
 // planLeads returns the moves for each leader to make. Leads leave a node that
-// is unfit for them at once, and otherwise go to ready nodes that would still have less to do.
+// is unfit for them at once, and otherwise go to ready nodes that have at least two fewer.
 func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
-	load, given, moves := map[NodeID]float64{}, map[NodeID]int{}, map[NodeID][]leadMove{}
-	for slot, g := range p.groups[:p.Shards] {
+	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
+	for _, g := range p.groups[:p.Shards] {
 		if g != nil {
-			load[g.Leader] += p.traffic.weight(slot)
+			leads[g.Leader]++
 		}
 	}
 	for slot, g := range p.groups {
@@ -51,18 +49,17 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 			if id == g.Leader || !slices.Contains(g.CaughtUp, id) || !slices.Contains(p.Place[slot], id) || !p.fit(id, g) {
 				continue
 			}
-			if (forced || ready(id)) && (to == 0 || load[id] < load[to]) {
+			if (forced || ready(id)) && (to == 0 || leads[id] < leads[to]) {
 				to = id
 			}
 		}
-		weight := p.traffic.weight(slot)
-		if to == 0 || !forced && (load[g.Leader]-load[to] < worthMoving*weight || given[to] >= leadsPerRound) {
+		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 || given[to] >= leadsPerRound) {
 			continue
 		}
 		moves[g.Leader] = append(moves[g.Leader], leadMove{slot, to})
 		if slot != p.metaSlot() {
-			load[g.Leader] -= weight
-			load[to] += weight
+			leads[g.Leader]--
+			leads[to]++
 			given[to]++
 		}
 	}

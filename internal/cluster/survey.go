@@ -44,7 +44,6 @@ type briefing struct {
 	Ahead []NodeID `cbor:",omitempty"`
 	// Unheard lists the nodes that missed the last survey, whose apps were not compared.
 	Unheard []NodeID `cbor:",omitempty"`
-	Traffic traffic  `cbor:",omitempty"`
 }
 
 // report is a node's answer to a survey.
@@ -55,12 +54,11 @@ type report struct {
 	Stopping bool
 	Rival    string // a node of another cluster that takes this address for one of its own
 	Health   replica.Health
-	Held     []int         // slots with a replica there
-	Unready  int           // replicas that are not caught up
-	Arriving int           // those of them that are being added, and do not vote yet
-	Led      []ledGroup    // groups that it leads
-	Events   map[int]int64 // Config.Events, for the shards among them
-	Awaited  []NodeID      // nodes that its restarted replicas must hear from before they vote
+	Held     []int      // slots with a replica there
+	Unready  int        // replicas that are not caught up
+	Arriving int        // those of them that are being added, and do not vote yet
+	Led      []ledGroup // groups that it leads
+	Awaited  []NodeID   // nodes that its restarted replicas must hear from before they vote
 }
 
 // ledGroup is a group as its leader sees it.
@@ -109,13 +107,10 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 				}
 			}
 		}
-		if b.Traffic != nil {
-			c.traffic.Store(&b.Traffic)
-		}
 		c.briefed.Store(new(time.Now()))
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health(), Events: map[int]int64{}}
+	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health()}
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}
@@ -130,9 +125,6 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		}
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))
-			if c.cfg.Events != nil && slot != v.metaSlot() {
-				r.Events[slot] = c.cfg.Events(slot)
-			}
 		}
 		r.Awaited = append(r.Awaited, nodeIDs(s.WaitingFor)...)
 	}
@@ -147,8 +139,6 @@ type picture struct {
 	reports map[NodeID]*report // of the nodes that answered
 	errs    map[NodeID]error   // of the others
 	groups  []*ledGroup        // by slot; nil without a leader
-	at      time.Time          // when the nodes were asked
-	traffic traffic
 }
 
 // survey asks every member for its report, with a briefing if brief gives one.
@@ -160,7 +150,6 @@ func (c *Cluster) survey(ctx context.Context, l *layout, brief func(NodeID) *bri
 		ids = append(ids, m.ID)
 	}
 	p := newPicture(l)
-	p.at, p.traffic = time.Now(), *c.traffic.Load()
 	for i, result := range c.own.survey.callEach(ctx, ids, brief) {
 		if result.Err != nil {
 			p.errs[ids[i]] = result.Err

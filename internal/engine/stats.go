@@ -100,11 +100,3 @@ func (n *Node) Stats() Stats {
 func (n *Node) AllStats(ctx context.Context) map[string]cluster.Result[Stats] {
 	return n.calls.stats.CallNodes(ctx, none{})
 }
-
-// events counts what a shard's leader here has read from the stream.
-func (n *Node) events(s int) int64 {
-	if l, leading := n.leaders.Load(s); leading {
-		return l.(*shard.Leader).Events()
-	}
-	return 0
-}

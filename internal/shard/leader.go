@@ -44,7 +44,6 @@ type Leader struct {
 	passes        passes
 	expected      expected
 	folds         chan foldRequest
-	events        atomic.Int64    // frames read
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 
 	mu      sync.Mutex

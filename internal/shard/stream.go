@@ -36,9 +36,6 @@ type stream struct {
 	batches []*frameBatch // not finished, or behind one that is not
 }
 
-// Events counts the frames that this leader has read, from all sources.
-func (l *Leader) Events() int64 { return l.events.Load() }
-
 // frameBatch is frames that the cursor passes together.
 type frameBatch struct {
 	through atp.Seq
@@ -77,7 +74,6 @@ func (s *stream) pump(placed func()) error {
 		if behind {
 			l.env.Pacer.behind(time.Now())
 		}
-		l.events.Add(int64(len(batch.Frames)))
 		b := s.begin(batch)
 		for i, f := range batch.Frames {
 			ev, err := verify.ParseEvent(f.Data)
