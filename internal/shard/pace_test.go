@@ -92,11 +92,11 @@ func TestAListingWaitsForAStreamHoweverFarBehind(t *testing.T) {
 	now := time.Now()
 	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
 	e.sawEvent("", rev(time.Hour), now)
-	require.True(t, e.streamBefore(rev(30*time.Minute)))
-	require.False(t, e.streamBefore(rev(2*time.Hour)), "the stream has passed it")
-	require.False(t, e.streamBefore(rev(-time.Hour)), "its host's clock is wrong")
+	require.True(t, e.streamBefore("", rev(30*time.Minute)))
+	require.False(t, e.streamBefore("", rev(2*time.Hour)), "the stream has passed it")
+	require.False(t, e.streamBefore("", rev(-time.Hour)), "its host's clock is wrong")
 	e.sawEvent("", rev(time.Hour), now.Add(-time.Minute))
-	require.False(t, e.streamBefore(rev(30*time.Minute)), "the stream is quiet")
+	require.False(t, e.streamBefore("", rev(30*time.Minute)), "the stream is quiet")
 }
 
 func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
@@ -104,8 +104,8 @@ func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
 	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
 	e.sawEvent("late", rev(time.Hour), now)
 	e.sawEvent("timely", rev(0), now)
-	require.False(t, e.streamBefore(rev(time.Minute)))
-	require.True(t, e.hostBefore("late", rev(time.Minute)))
-	require.False(t, e.hostBefore("timely", rev(time.Minute)))
-	require.False(t, e.hostBefore("unheard", rev(time.Minute)))
+	require.False(t, e.streamBefore("", rev(time.Minute)))
+	require.True(t, e.streamBefore("late", rev(time.Minute)))
+	require.False(t, e.streamBefore("timely", rev(time.Minute)))
+	require.False(t, e.streamBefore("unheard", rev(time.Minute)))
 }

@@ -63,13 +63,12 @@ func (e *Env) LastEvent(host string) time.Time {
 // Then the stream is held up somewhere out of our sight, in the relay or on the
 // way, and rev may be yet to come. Only hosts' clocks are compared, and a wrong
 // one costs a fetch, or a wait that ends once the stream is quiet.
-func (e *Env) streamBefore(rev atp.Rev) bool { return e.last.before(rev) }
-
-// hostBefore is the same for one host's commits. Of several sources, the one
-// that carries the host may be late while the others are not.
-func (e *Env) hostBefore(host string, rev atp.Rev) bool {
-	last, ok := e.lastByHost.Load(host)
-	return ok && len(e.Sources) > 1 && last.(*lastCommit).before(rev)
+//
+// Of several sources, the one that carries the host may be late while the others
+// are not, so then the host's own commits count too.
+func (e *Env) streamBefore(host string, rev atp.Rev) bool {
+	own, heard := e.lastByHost.Load(host)
+	return e.last.before(rev) || heard && len(e.Sources) > 1 && own.(*lastCommit).before(rev)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {

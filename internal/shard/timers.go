@@ -73,7 +73,7 @@ func (l *Leader) fireTimers() error {
 			behind := l.streamBehind()
 			err = l.each(l.ctx, dids, func(_ int, r *repo) {
 				w := l.world()
-				w.Now, w.StreamBehind = max(w.Now, now), behind || l.env.streamBefore(r.Hint) || l.env.hostBefore(r.Host, r.Hint)
+				w.Now, w.StreamBehind = max(w.Now, now), behind || l.env.streamBefore(r.Host, r.Hint)
 				r.Wake(w)
 			})
 			if err != nil {
