@@ -114,7 +114,7 @@ func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
 	// Packs and chunks are found by seeking, which the pending writes cannot
 	// stand in for.
 	if len(p.ids) > 0 {
-		r.barrier = r.last()
+		r.barrier = r.last
 	}
 	return nil
 }

@@ -57,6 +57,8 @@ type entry struct {
 	*ticket
 	header *store.Header
 	apps   *appSet
+
+	repos []*repo // whose states it is to write
 }
 
 // proposer gathers many repos' writes into each log entry.
@@ -104,7 +106,7 @@ func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
 	if err := fn(e); err != nil {
 		return nil, err
 	}
-	if p.apps = e.apps; e.Len() >= entryBytes {
+	if p.apps = e.apps; e.Len()+len(e.repos)*stateBytes >= entryBytes {
 		p.closeLocked()
 	}
 	return e.ticket, nil
@@ -215,6 +217,7 @@ func (p *proposer) tick() {
 
 func (p *proposer) closeLocked() {
 	e := p.open
+	e.writeStates()
 	clear(p.header.Heads)
 	for _, a := range p.apps.list {
 		if a.closeSegment(e.Writes); !a.row.Lapsed {

@@ -28,9 +28,14 @@ type repo struct {
 	running   bool
 	likelyKey verify.Key
 
+	// Guarded by l.log.mu.
+	inEntry bool        // the open entry is to write saved when it closes
+	before  actor.State // as of that entry's start
+
 	// The rest belongs to the goroutine, or to l.mu while there is none.
 	read    bool
-	saved   actor.State   // as of the last write to the log
+	saved   actor.State   // as of the last write to the log; changing it takes l.log.mu too
+	last    *ticket       // of that write
 	out     *store.Writes // not in the log yet
 	pending store.Pending // in the log, perhaps not in the store
 	tickets []*ticket     // of pending
@@ -145,7 +150,7 @@ func (r *repo) run() {
 		l.mu.Unlock()
 		for _, m := range queue {
 			r.handle(m.step)
-			m.done(r.last())
+			m.done(r.last)
 		}
 	}
 }
@@ -208,18 +213,11 @@ func (r *repo) retireLocked() {
 	if r.running || r.holds > 0 || r.l.repos[r.DID] != r {
 		return
 	}
-	if t := r.last(); t == nil || t.done() {
+	if r.last == nil || r.last.done() {
 		if delete(r.l.repos, r.DID); r.read {
 			r.l.retired.Add(r.DID, r.saved)
 		}
 	}
-}
-
-func (r *repo) last() *ticket {
-	if len(r.tickets) == 0 {
-		return nil
-	}
-	return r.tickets[len(r.tickets)-1]
 }
 
 // writes returns the writes that will go out with the state.
@@ -241,7 +239,7 @@ func (r *repo) settle() error {
 	if err := r.save(nil); err != nil {
 		return err
 	}
-	return r.l.log.wait(r.l.ctx, r.last())
+	return r.l.log.wait(r.l.ctx, r.last)
 }
 
 // save appends the state, the repo's writes and p, which may be nil, to the log
@@ -253,28 +251,20 @@ func (r *repo) save(p *prepared) error {
 	}
 	l := r.l
 	r.needID()
-	var own *store.Writes
-	if p != nil && r.out == nil {
-		own = p.writes // If this fails, p is abandoned.
-	} else if own = l.shard.NewWrites(); r.out != nil {
-		own.Add(r.out)
-	}
-	if changed {
-		own.PutState(r.DID, &r.saved, &r.State)
-	}
 	after := r.afterSave()
 	t, err := l.log.submit(func(e *entry) error {
 		if p != nil && p.apps != e.apps {
 			return errAppsChanged
 		}
-		if p == nil || own != p.writes {
-			e.Add(own)
+		if r.out != nil {
+			e.Add(r.out)
 		}
 		if p != nil {
 			p.appendTo(e)
 		}
-		e.header.Records += r.Records - r.saved.Records
-		e.header.Repos.Move(&r.saved, &r.State)
+		if changed {
+			e.putState(r)
+		}
 		e.after = append(e.after, after)
 		return nil
 	})
@@ -284,12 +274,14 @@ func (r *repo) save(p *prepared) error {
 	for len(r.tickets) > 0 && r.tickets[0].done() {
 		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
 	}
-	r.tickets, r.pending = append(r.tickets, t), append(r.pending, own)
-	if p != nil && own != p.writes {
+	if r.out != nil {
+		r.tickets, r.pending = append(r.tickets, t), append(r.pending, r.out)
+	}
+	if p != nil {
 		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.writes)
 	}
 	l.expected.saved(&r.Repo)
-	r.saved, r.out = r.State, nil
+	r.last, r.out = t, nil
 	return nil
 }
 
