@@ -3,7 +3,9 @@
 package verify
 
 import (
-	lru "github.com/hashicorp/golang-lru/v2"
+	"hash/maphash"
+	"sync/atomic"
+
 	"gitlab.com/yawning/secp256k1-voi/secec"
 )
 
@@ -12,18 +14,28 @@ const K256Library = "secp256k1-voi"
 
 var k256Options = &secec.ECDSAOptions{Encoding: secec.EncodingCompact, RejectMalleable: true}
 
-// k256Keys has the keys that signed last, in about 8 MB. Parsing one costs a
-// fifteenth of a signature.
-var k256Keys, _ = lru.New[[keyBytes]byte, *secec.PublicKey](16 << 10)
+// k256Keys has the key that signed last in each slot, in about 8 MB. Parsing one
+// costs a fifteenth of a signature. An LRU's lock and list cost a fifth of that.
+var (
+	k256Keys [16 << 10]atomic.Pointer[k256Key]
+	k256Seed = maphash.MakeSeed()
+)
+
+type k256Key struct {
+	point  [keyBytes]byte
+	public *secec.PublicKey
+}
 
 func verifyK256(point [keyBytes]byte, digest [32]byte, sig []byte) bool {
-	public, ok := k256Keys.Get(point)
-	if !ok {
+	slot := &k256Keys[maphash.Bytes(k256Seed, point[:])%uint64(len(k256Keys))]
+	key := slot.Load()
+	if key == nil || key.point != point {
+		key = &k256Key{point: point}
 		var err error
-		if public, err = secec.NewPublicKey(point[:]); err != nil {
+		if key.public, err = secec.NewPublicKey(key.point[:]); err != nil {
 			return false
 		}
-		k256Keys.Add(point, public)
+		slot.Store(key)
 	}
-	return public.Verify(digest[:], sig, k256Options)
+	return key.public.Verify(digest[:], sig, k256Options)
 }
