@@ -255,7 +255,7 @@ func TestScrubDatesEveryRepoAndHostAndResumes(t *testing.T) {
 
 func TestRowsAreFoldedWhileCommitsGoOn(t *testing.T) {
 	network := sized(21, 2, 2000)
-	network.Traffic = traffic(600, 3*time.Second)
+	network.Repos.Active, network.Traffic = 1, traffic(600, 4*time.Second) // past the rows at which a busy repo is folded
 	w := newWorld(t, network)
 	w.converge()
 	require.NoError(t, w.net.Play(t.Context()))

@@ -13,7 +13,7 @@ import (
 // them: mostly the ends of its collections. The scrub folds all of a repo that
 // has FoldQuiet rows.
 const (
-	foldBusy  = 512
+	foldBusy  = 2048
 	foldDense = 16
 	FoldQuiet = 16
 )
