@@ -59,6 +59,7 @@ type Env struct {
 	Pacer *Pacer
 	Stats Stats
 
+	spacing    spacing
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit
 

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// entryEvery spaces a shard's log entries. All shards close theirs on the
-	// same multiples of it, so that they share one sync and one packet a peer.
-	entryEvery = 20 * time.Millisecond
 	// entryBytes closes an entry early.
 	entryBytes = 512 << 10
 	// draftBytes holds most entries while they are open.
@@ -36,7 +33,8 @@ type Lead interface {
 // ticket stands for one log entry.
 type ticket struct {
 	applied  chan struct{}
-	arrivals []time.Time // of the commits in it
+	arrivals []time.Time   // of the commits in it
+	held     time.Duration // how much longer its last commit waited for it to close than on an idle node
 	// Both lists must not block. after runs if the entry is applied; finally
 	// runs then too, or else when the leader stops.
 	after, finally []func()
@@ -58,7 +56,9 @@ type entry struct {
 	header *store.Header
 	apps   *appSet
 
-	repos []*repo // whose states it is to write
+	repos   []*repo   // whose states it is to write
+	due     int64     // when it closes, in Unix nanoseconds
+	touched time.Time // by the latest submit
 }
 
 // proposer gathers many repos' writes into each log entry.
@@ -90,20 +90,13 @@ func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
 			p.draft = make([]byte, draftBytes)
 		}
 		p.open = &entry{Writes: p.shard.NewWrites().In(p.draft), ticket: &ticket{applied: make(chan struct{})}, header: &p.header}
-		every := entryEvery
-		if p.env.Pacer.turns.overloaded.Load() {
-			every *= 3 // Fewer entries save a twentieth of the CPU, which now does more for lag.
-		}
-		wait := every - time.Duration(time.Now().UnixNano())%every
-		if p.timer == nil {
-			p.timer = time.AfterFunc(wait, p.tick)
-		} else {
-			p.timer.Reset(wait)
-		}
 	}
 	e := p.open
 	e.apps = p.apps
-	if err := fn(e); err != nil {
+	commits := len(e.arrivals)
+	err := fn(e)
+	p.scheduleLocked(len(e.arrivals) > commits)
+	if err != nil {
 		return nil, err
 	}
 	if p.apps = e.apps; e.Len()+len(e.repos)*stateBytes >= entryBytes {
@@ -147,9 +140,10 @@ func (p *proposer) when(t *ticket, release func()) {
 
 // wait returns once t, which may be nil, is applied.
 func (p *proposer) wait(ctx context.Context, t *ticket) error {
-	if t == nil {
+	if t == nil || t.done() {
 		return nil
 	}
+	p.hurry(t)
 	select {
 	case <-t.applied:
 		return nil
@@ -226,6 +220,7 @@ func (p *proposer) closeLocked() {
 	}
 	e.PutHeader(&p.header)
 	t := e.ticket
+	t.held = max(0, time.Since(e.touched)-entryEvery)
 	repr := e.Repr()
 	if &repr[0] == &p.draft[0] {
 		repr = slices.Clone(repr)
@@ -251,7 +246,7 @@ func (p *proposer) applied(t *ticket) {
 		p.env.Stats.observe(now.Sub(at))
 	}
 	if len(t.arrivals) > 0 {
-		p.env.Pacer.observe(least, now)
+		p.env.Pacer.observe(least-t.held, now)
 	}
 	run(t.after)
 	run(t.finally)

@@ -10,9 +10,6 @@ import (
 // lateFrame is the age from which a frame's wait shows that the node is not keeping up.
 const lateFrame = 30 * time.Millisecond
 
-// overloadFrame is the age from which a frame's wait is mostly the queue for a turn.
-const overloadFrame = 250 * time.Millisecond
-
 // turns lets a few goroutines at a time check commits, oldest frame first.
 //
 // Checks are most of a node's work. Left to Go's scheduler, an overload puts
@@ -22,8 +19,7 @@ const overloadFrame = 250 * time.Millisecond
 //
 // Taking turns has a cost, so it lasts only from a late frame until nobody wants one.
 type turns struct {
-	wanted     atomic.Int64 // turns that are held or waited for
-	overloaded atomic.Bool  // the last turn went to a frame older than overloadFrame, which had to queue
+	wanted atomic.Int64 // turns that are held or waited for
 
 	mu      sync.Mutex
 	free    int
@@ -60,12 +56,10 @@ func (t *turns) pass() {
 	t.mu.Lock()
 	if len(t.waiting) == 0 {
 		t.free++
-		t.overloaded.Store(false)
 		t.mu.Unlock()
 		return
 	}
 	next := heap.Pop(&t.waiting).(*waiter)
-	t.overloaded.Store(time.Since(next.arrived) > overloadFrame)
 	t.mu.Unlock()
 	next.turn.Done()
 }

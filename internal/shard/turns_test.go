@@ -31,21 +31,3 @@ func TestLateFramesAreCheckedOldestFirst(t *testing.T) {
 		require.Empty(t, order)
 	})
 }
-
-func TestOverloadLastsWhileOldFramesQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		turns := newTurns(1)
-		var all sync.WaitGroup
-		var seen []bool
-		for range 2 {
-			all.Go(func() {
-				turns.take(time.Now().Add(-lateFrame), func() {
-					seen = append(seen, turns.overloaded.Load())
-					time.Sleep(overloadFrame)
-				})
-			})
-		}
-		all.Wait()
-		require.Equal(t, []bool{false, true, false}, append(seen, turns.overloaded.Load()))
-	})
-}
