@@ -14,6 +14,8 @@ const (
 	ackBytes   = 4 << 20
 	ackTick    = 100 * time.Millisecond
 	ackTimeout = 5 * time.Second
+	// lastAckTimeout outlasts a failover. A stopping node waits for it, also when its peers are gone.
+	lastAckTimeout = 2 * time.Second
 )
 
 // Acker saves a consumer's acknowledgements. Each save is a replicated write to
@@ -22,7 +24,7 @@ const (
 type Acker struct {
 	log  Log
 	name string
-	stop chan struct{}
+	stop context.CancelFunc
 	done sync.WaitGroup
 
 	// These are owned by the saving goroutine.
@@ -35,16 +37,17 @@ type Acker struct {
 
 // NewAcker starts saving for one consumer. Close it.
 func NewAcker(log Log, name string) *Acker {
-	a := &Acker{log: log, name: name, stop: make(chan struct{}), saved: make(Cursor, log.Shards()), acked: make(Cursor, log.Shards())}
+	ctx, stop := context.WithCancel(context.Background())
+	a := &Acker{log: log, name: name, stop: stop, saved: make(Cursor, log.Shards()), acked: make(Cursor, log.Shards())}
 	a.done.Go(func() {
 		tick := time.NewTicker(ackTick)
 		defer tick.Stop()
 		for {
 			select {
 			case <-tick.C:
-				a.save(time.Since(a.savedAt) >= ackEvery)
-			case <-a.stop:
-				a.save(true)
+				a.save(ctx, ackTimeout, time.Since(a.savedAt) >= ackEvery)
+			case <-ctx.Done():
+				a.save(context.Background(), lastAckTimeout, true)
 				return
 			}
 		}
@@ -62,7 +65,7 @@ func (a *Acker) Ack(c Cursor) {
 }
 
 // save leaves a failure to the next tick.
-func (a *Acker) save(due bool) {
+func (a *Acker) save(ctx context.Context, timeout time.Duration, due bool) {
 	a.mu.Lock()
 	acked := slices.Clone(a.acked)
 	a.mu.Unlock()
@@ -73,7 +76,7 @@ func (a *Acker) save(due bool) {
 	if unsaved == 0 || !due && unsaved < ackBytes {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), ackTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if a.log.AckLog(ctx, a.name, acked) == nil {
 		a.saved, a.savedAt = acked, time.Now()
@@ -82,6 +85,6 @@ func (a *Acker) save(due bool) {
 
 // Close saves what is left.
 func (a *Acker) Close() {
-	close(a.stop)
+	a.stop()
 	a.done.Wait()
 }
