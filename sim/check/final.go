@@ -1,15 +1,19 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
@@ -67,6 +71,14 @@ func (f *Final) served(repo int) sim.Rev {
 
 // Listing checks every repo's revision and visibility in listRepos.
 func (f *Final) Listing(ctx context.Context) error {
+	// Working out a true head takes longer than listing it, so the cores share that.
+	var heads errgroup.Group
+	heads.SetLimit(runtime.GOMAXPROCS(0))
+	err := f.list(ctx, &heads)
+	return cmp.Or(heads.Wait(), err)
+}
+
+func (f *Final) list(ctx context.Context, heads *errgroup.Group) error {
 	listed := make([]bool, f.Net.NumRepos())
 	for turn, cursor := 0, ""; turn == 0 || cursor != ""; turn++ {
 		var page struct {
@@ -88,10 +100,13 @@ func (f *Final) Listing(ctx context.Context) error {
 				continue
 			}
 			listed[repo.Index] = true
-			want := f.served(repo.Index)
-			if head, _ := repo.Head(); row.Rev != want.String() || want == repo.State().Rev && row.Head != head.String() {
-				return fmt.Errorf("listRepos: %s is at %q with head %s, want %q with %s", describe(repo), row.Rev, row.Head, want, head)
-			}
+			heads.Go(func() error {
+				want := f.served(repo.Index)
+				if head, _ := repo.Head(); row.Rev != want.String() || want == repo.State().Rev && row.Head != head.String() {
+					return fmt.Errorf("listRepos: %s is at %q with head %s, want %q with %s", describe(repo), row.Rev, row.Head, want, head)
+				}
+				return nil
+			})
 		}
 		if page.Cursor == cursor && cursor != "" {
 			return fmt.Errorf("listRepos: cursor %q came back", cursor)

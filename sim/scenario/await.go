@@ -24,6 +24,8 @@ const (
 	bigRepo = 0 // the simulator's number for the repo of repos.big_records
 )
 
+var errDiffer = errors.New("repos differ from their hosts")
+
 // await polls until pending returns nil, and otherwise gives its last complaint.
 func (r *run) await(ctx context.Context, patience time.Duration, pending func() error) error {
 	for began := time.Now(); ; {
@@ -114,7 +116,11 @@ func (r *run) converge(ctx context.Context, s Step) error {
 	var pending []int
 	inStep := func(repo int) bool { return behind(repo) == "" }
 	err := r.await(ctx, r.Check.Converge.D(), func() error {
-		if pending = slices.DeleteFunc(pending, inStep); len(pending) == 0 { // Look at all again: one may have moved.
+		// One that differs is enough. Looking at millions in every poll would take cores from the nodes.
+		for len(pending) > 0 && inStep(pending[0]) {
+			pending = pending[1:]
+		}
+		if len(pending) == 0 { // Look at all again: one may have moved.
 			for repo := range r.net.NumRepos() {
 				if s.Repo == "big" && repo != bigRepo {
 					break
@@ -125,10 +131,13 @@ func (r *run) converge(ctx context.Context, s Step) error {
 			}
 		}
 		if len(pending) > 0 {
-			return fmt.Errorf("%d repos differ from their hosts. First: %s", len(pending), behind(pending[0]))
+			return fmt.Errorf("%w. First: %s", errDiffer, behind(pending[0]))
 		}
 		return nil
 	})
+	if errors.Is(err, errDiffer) {
+		err = fmt.Errorf("%w (%d in all)", err, len(slices.DeleteFunc(pending, inStep)))
+	}
 	if r.played != nil { // Before the traffic it is a wait for the backfill.
 		r.figures.Raise("converge_s", time.Since(began).Seconds())
 	}
