@@ -43,6 +43,7 @@ type Leader struct {
 	timers        timers
 	passes        passes
 	expected      expected
+	stored        *stored
 	folds         chan foldRequest
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 
@@ -76,6 +77,9 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	}
 	apps, err := l.loadApps(header.LastApp)
 	if err != nil {
+		return nil, err
+	}
+	if err := l.scanStored(header.LastRepo); err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())

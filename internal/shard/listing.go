@@ -137,7 +137,7 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 	class := actor.Backfill
 	for i := range n {
 		mark, busy := l.expected.mark(), l.isBusy(did(i))
-		stored, err := l.view.State(did(i))
+		stored, err := l.state(did(i))
 		if err != nil {
 			return err
 		}

@@ -159,7 +159,7 @@ func (r *repo) handle(step func(*repo)) {
 	l := r.l
 	if !r.read && l.ctx.Err() == nil {
 		var err error
-		r.State, err = l.view.State(r.DID)
+		r.State, err = l.state(r.DID)
 		r.saved, r.read = r.State, true
 		l.fail(err)
 	}
@@ -263,6 +263,7 @@ func (r *repo) save(p *prepared) error {
 			p.appendTo(e)
 		}
 		if changed {
+			l.stored.add(r.DID)
 			e.putState(r)
 		}
 		e.after = append(e.after, after)

@@ -10,9 +10,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 )
 
-// State returns a repo's state. For an unknown repo it is a fresh one, with no ID.
+// NewState returns the state of an unknown repo, which has no ID.
+func NewState() actor.State { return actor.State{Class: actor.Backfill} }
+
+// State returns a repo's state, or NewState.
 func (v View) State(did string) (s actor.State, err error) {
-	s.Class = actor.Backfill
+	s = NewState()
 	_, err = v.get(v.Shard.key(tagState).str(did), func(value []byte) error { return decodeState(value, &s) })
 	return s, err
 }
@@ -25,6 +28,14 @@ func (v View) States(afterDID string, fn func(did string, s *actor.State) bool) 
 			return err
 		}
 		return stopUnless(fn(string(did), &s))
+	})
+}
+
+// StateDIDs visits the DIDs that have a state.
+func (v View) StateDIDs(fn func(did string)) error {
+	return v.scan(v.Shard.key(tagState), nil, func(did []byte, _ *pebble.Iterator) error {
+		fn(string(did))
+		return nil
 	})
 }
 

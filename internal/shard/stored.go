@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const (
+	// storedWords is 256 KB. It rules out 99% of new DIDs at 100,000 repos a shard, and 80% at 600,000.
+	storedWords = 1 << 15
+	// fewRepos can be scanned in a few milliseconds.
+	fewRepos = 4096
+)
+
+// stored is a Bloom filter of the DIDs that have a state. In a first load half
+// of all reads are for a repo that has none yet, and such a read is the dearest,
+// since it searches every level of the store.
+//
+// Only a leader that finds its shard nearly empty has one. A nil one rules nothing out.
+type stored [storedWords]atomic.Uint64
+
+var storedSeed = maphash.MakeSeed()
+
+func (s *stored) place(did string) (word *atomic.Uint64, bits uint64) {
+	h := maphash.String(storedSeed, did)
+	return &s[h>>32%storedWords], 1<<(h%64) | 1<<(h>>6%64) | 1<<(h>>12%64)
+}
+
+// add must precede the write of the DID's state.
+func (s *stored) add(did string) {
+	if s != nil {
+		word, bits := s.place(did)
+		word.Or(bits)
+	}
+}
+
+func (s *stored) lacks(did string) bool {
+	if s == nil {
+		return false
+	}
+	word, bits := s.place(did)
+	return word.Load()&bits != bits
+}
+
+// scanStored gives the leader its filter, if the shard has so few repos.
+func (l *Leader) scanStored(repos uint32) error {
+	if repos > fewRepos {
+		return nil
+	}
+	l.stored = new(stored)
+	return l.view.StateDIDs(l.stored.add)
+}
+
+// state returns a repo's state as the store has it.
+func (l *Leader) state(did string) (actor.State, error) {
+	if l.stored.lacks(did) {
+		return store.NewState(), nil
+	}
+	return l.view.State(did)
+}
