@@ -113,7 +113,7 @@ func (s *Server) identities(r *http.Request) (any, error) {
 		return nil, httpjson.BadRequest("ask for at most %d identities at once", maxIdentities)
 	}
 	all, err := s.node.Identities(r.Context(), body.DIDs)
-	known := slices.DeleteFunc(append([]engine.Identity{}, all...), func(id engine.Identity) bool { return id.DID == "" })
+	known := slices.DeleteFunc(all, func(id engine.Identity) bool { return id.DID == "" })
 	return map[string]any{"identities": known}, err
 }
 

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -15,6 +18,8 @@ const (
 	cachedIdentityBytes = 64 + 20
 	multikeyBytes       = 49 // on both curves
 	slotsPerPage        = 256
+	// together is how many identities are looked for side by side.
+	together = 32
 )
 
 // IdentityCache keeps one shard's identity rows in memory, up to a size. Pebble's
@@ -28,10 +33,11 @@ const (
 //
 // The zero value keeps nothing until it has a size.
 type IdentityCache struct {
-	mu    sync.Mutex
+	mu    sync.RWMutex
 	index map[uint32]uint32 // by the start of the digest; a collision only costs a read
-	pages []*[slotsPerPage]identitySlot
-	used  int // slots
+	pages [][]identitySlot  // not pointers to arrays, whose nil check is another wait for memory
+	asked []atomic.Uint32   // a bit for each slot: since the hand last passed
+	used  int               // slots
 	limit int
 	hand  int // the next slot to consider for reuse
 
@@ -46,7 +52,6 @@ type IdentityCache struct {
 type identitySlot struct {
 	did      didDigest
 	host     uint16
-	asked    bool // since the hand last passed
 	multikey [multikeyBytes]byte
 }
 
@@ -69,23 +74,56 @@ func (c *IdentityCache) SetSize(bytes int64) {
 }
 
 // Get returns an identity if it is in memory.
-func (c *IdentityCache) Get(did string) (Identity, bool) {
-	digest := digestDID([]byte(did))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	i, ok := c.index[digest[0]]
-	if !ok || c.slot(i).did != digest {
-		return Identity{}, false
+func (c *IdentityCache) Get(did string) (id Identity, ok bool) {
+	c.GetEach([]string{did}, []int{0}, func(_ int, found Identity) { id, ok = found, true })
+	return id, ok
+}
+
+// GetEach passes to fn those of the picked DIDs that are in memory. fn must not block.
+func (c *IdentityCache) GetEach(dids []string, picks []int, fn func(pick int, id Identity)) {
+	for part := range slices.Chunk(picks, together) {
+		c.getTogether(dids, part, fn)
 	}
-	slot := c.slot(i)
-	slot.asked = true
-	return Identity{string(slot.multikey[:]), c.hosts[slot.host]}, true
+}
+
+// Nearly all of a lookup's time is two waits for main memory, the index's and
+// the slot's. In short loops with no lock or allocation, the CPU overlaps them.
+func (c *IdentityCache) getTogether(dids []string, picks []int, fn func(int, Identity)) {
+	var digests [together]didDigest
+	var places [together]uint32
+	var found [together]bool
+	var slots [together]identitySlot
+	for i, pick := range picks {
+		digests[i] = digestDID([]byte(dids[pick]))
+	}
+	var keys strings.Builder
+	keys.Grow(len(picks) * multikeyBytes)
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for i := range picks {
+		places[i], found[i] = c.index[digests[i][0]]
+	}
+	for i := range picks {
+		if found[i] {
+			slots[i] = *c.slot(places[i])
+		}
+	}
+	for i, pick := range picks {
+		if !found[i] || slots[i].did != digests[i] {
+			continue
+		}
+		if word, bit := c.askedBit(places[i]); word.Load()&bit == 0 {
+			word.Or(bit)
+		}
+		keys.Write(slots[i].multikey[:])
+		fn(pick, Identity{keys.String()[keys.Len()-multikeyBytes:], c.hosts[slots[i].host]})
+	}
 }
 
 // Mark must precede the making of the view that is passed to Read.
 func (c *IdentityCache) Mark() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
 	return c.writes
 }
 
@@ -138,6 +176,10 @@ func (c *IdentityCache) Wrote(s Shard, repr []byte) {
 
 func (c *IdentityCache) slot(i uint32) *identitySlot { return &c.pages[i/slotsPerPage][i%slotsPerPage] }
 
+func (c *IdentityCache) askedBit(i uint32) (word *atomic.Uint32, bit uint32) {
+	return &c.asked[i/32], 1 << (i % 32)
+}
+
 func (c *IdentityCache) drop(did didDigest) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -147,7 +189,7 @@ func (c *IdentityCache) drop(did didDigest) {
 }
 
 func (c *IdentityCache) resetLocked() {
-	c.index, c.pages, c.used, c.hand, c.hosts, c.hostIDs = nil, nil, 0, 0, nil, nil
+	c.index, c.pages, c.asked, c.used, c.hand, c.hosts, c.hostIDs = nil, nil, nil, 0, 0, nil, nil
 	c.writes++
 	for i := range c.written {
 		c.written[i] = c.writes
@@ -189,7 +231,8 @@ func (c *IdentityCache) hostIDLocked(name []byte) uint16 {
 func (c *IdentityCache) freeSlotLocked() uint32 {
 	if c.used < c.limit {
 		if c.used%slotsPerPage == 0 {
-			c.pages = append(c.pages, new([slotsPerPage]identitySlot))
+			c.pages = append(c.pages, make([]identitySlot, slotsPerPage))
+			c.asked = append(c.asked, make([]atomic.Uint32, slotsPerPage/32)...)
 		}
 		c.used++
 		return uint32(c.used - 1)
@@ -198,12 +241,13 @@ func (c *IdentityCache) freeSlotLocked() uint32 {
 		i := uint32(c.hand)
 		c.hand = (c.hand + 1) % c.used
 		slot := c.slot(i)
+		word, bit := c.askedBit(i)
+		asked := word.And(^bit)&bit != 0
 		if at, ok := c.index[slot.did[0]]; !ok || at != i {
 			return i // It was dropped.
-		} else if !slot.asked {
+		} else if !asked {
 			delete(c.index, slot.did[0])
 			return i
 		}
-		slot.asked = false
 	}
 }

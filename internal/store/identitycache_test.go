@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -108,6 +109,59 @@ func TestIdentitiesInUseStayInMemory(t *testing.T) {
 	m.commit(func(w *Writes) { w.DeleteApp(1) })
 	_, ok := m.cache.Get(busy)
 	require.True(t, ok, "deleting other rows must not empty the cache")
+}
+
+func TestManyIdentitiesAreFoundAtOnce(t *testing.T) {
+	t.Parallel()
+	m := newIdentities(newDisk(t, 0), 1000)
+	var dids []string
+	var picks []int
+	for i := range 5 * together {
+		if dids = append(dids, fmt.Sprint("did:web:", i)); i%3 != 0 {
+			m.put(dids[i], 1+i, fmt.Sprint("https://host", i%7))
+		}
+		if i%5 != 0 {
+			picks = append(picks, i)
+		}
+	}
+	m.load()
+	want, have := map[int]Identity{}, map[int]Identity{}
+	for _, i := range picks {
+		if _, ok := m.cache.Get(dids[i]); ok { // A collision can leave one out.
+			want[i] = Identity{m.states[dids[i]].Key.String(), m.states[dids[i]].Host}
+		}
+	}
+	m.cache.GetEach(dids, picks, func(i int, id Identity) { have[i] = id })
+	require.Greater(t, len(want), 2*together)
+	require.Equal(t, want, have)
+}
+
+// BenchmarkFourMillionIdentities has too many for the CPU's caches, and asks as a request for 1,000 does.
+func BenchmarkFourMillionIdentities(b *testing.B) {
+	const shards, repos, asked = 64, 62_500, 16
+	caches, multikey := make([]IdentityCache, shards), make([]byte, multikeyBytes)
+	dids := make([]string, repos)
+	for i := range dids {
+		dids[i] = fmt.Sprintf("did:plc:%024x", i)
+	}
+	for s := range caches {
+		caches[s].SetSize(repos * cachedIdentityBytes)
+		for _, did := range dids {
+			caches[s].keep(caches[s].Mark(), digestDID([]byte(did)), multikey, []byte("https://host"))
+		}
+	}
+	for _, size := range []int{1, asked} {
+		b.Run(fmt.Sprint(size, "-together"), func(b *testing.B) {
+			picks := make([]int, size)
+			for b.Loop() {
+				for i := range picks {
+					picks[i] = rand.IntN(repos)
+				}
+				caches[rand.IntN(shards)].GetEach(dids, picks, func(int, Identity) {})
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/identity")
+		})
+	}
 }
 
 func BenchmarkIdentities(b *testing.B) {
