@@ -16,7 +16,7 @@ import (
 
 const (
 	nodeCount = 5
-	exitLimit = 20 * time.Second // a graceful stop is promised in 8
+	exitLimit = 20 * time.Second // well over the 8 s that handing over the leads may take
 )
 
 // A node is one machine. Only the goroutine that plays its actions changes it.
@@ -42,6 +42,7 @@ var verbs = map[string]func(n *node, group []int) error{
 	"expect-exit": func(n *node, _ []int) error { return n.process.Load().expectExit() },
 	"await-exit":  func(n *node, _ []int) error { return n.process.Load().awaitExit() },
 	"await-ready": func(n *node, _ []int) error { return n.awaitReady() },
+	"await-stops": func(n *node, _ []int) error { n.awaitStops(); return nil },
 
 	"power-off": func(n *node, _ []int) error { return n.powerOff() },
 	"power-on":  func(n *node, _ []int) error { return errors.Join(n.disk.unmount(), n.disk.mount(), n.heal()) },
@@ -172,4 +173,13 @@ func (n *node) awaitReady() error {
 		}
 	}
 	return nil
+}
+
+// awaitStops waits for every node that is being stopped, as a restore must.
+func (d *drill) awaitStops() {
+	for _, n := range d.nodes {
+		if p := n.process.Load(); p != nil && p.expected.Load() {
+			<-p.exited
+		}
+	}
 }

@@ -75,7 +75,8 @@ func (p *process) awaitExit() error {
 	case <-p.exited:
 		return nil
 	case <-time.After(exitLimit):
-		_ = p.signal(syscall.SIGKILL) // so that the timeline can go on
+		_ = p.signal(syscall.SIGQUIT) // which logs its goroutines
+		time.AfterFunc(2*time.Second, func() { _ = p.signal(syscall.SIGKILL) })
 		<-p.exited
 		return fmt.Errorf("it did not exit within %v, and was killed", exitLimit)
 	}
