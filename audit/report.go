@@ -26,6 +26,9 @@ func printReport(out io.Writer, rec *record.Record, report *judge.Report) {
 	table := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
 	fmt.Fprintln(table, "\nat\twindow\tpromised\tp50\tp99\tmax\tlate (in repair)\ttimed\tbackfill/s\trefetches\tfolded\tanswers")
 	for _, w := range report.Windows {
+		if w.Commits == 0 && w.Length < time.Second { // as before a mark at the very start
+			continue
+		}
 		promised := "-"
 		if w.MaxLag > 0 {
 			promised = w.MaxLag.String()

@@ -1,6 +1,10 @@
 package judge
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/larkfeed/atmirror/audit/record"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -39,7 +43,49 @@ func shows(read record.Read) bool {
 	return read.Hidden == "" && (read.Rev != 0 || read.Digest != 0 && !read.Missed)
 }
 
-// checkHidden demands a cause for hiding an account. The cause may be over: events are hints, and can be replayed.
+// showBy returns when an account must be shown again: as soon after its return, a false announcement or its migration
+// as a commit must be. A restore can bring any of those back.
+func (j *judge) showBy(e *epoch, repo int32) record.Time {
+	return j.deadline(max(j.rec.Repos[repo].Hidden.To, e.from))
+}
+
+// checkShowing times the last return of each account, by the first feed to tell of it. The consumer that joins late
+// may not have been told of them all.
+func (j *judge) checkShowing(e *epoch) {
+	first := map[int32]record.Time{}
+	for _, feed := range j.rec.Feeds {
+		if feed.ByAck {
+			continue
+		}
+		hidden, last := map[int32]bool{}, map[int32]record.Time{}
+		for conn, changes := range feed.ByConn() {
+			if conn.Fresh {
+				clear(hidden)
+			}
+			for _, change := range changes {
+				if hidden[change.Repo] && !change.Hidden && e.holds(change.At) {
+					last[change.Repo] = change.At
+				}
+				hidden[change.Repo] = change.Hidden
+			}
+		}
+		for repo, at := range last {
+			first[repo] = min(at, cmp.Or(first[repo], never))
+		}
+	}
+	for _, repo := range slices.Sorted(maps.Keys(first)) {
+		if j.Checked["accounts shown again"]++; first[repo] > j.showBy(e, repo) {
+			j.stillHidden(repo, first[repo], "every feed")
+		}
+	}
+}
+
+func (j *judge) stillHidden(repo int32, at record.Time, who string) {
+	truth := &j.rec.Repos[repo]
+	j.violate(StillHidden, at, "%s hides %s, %v after it was last said to be %s", who, truth.DID, at.Sub(truth.Hidden.To), truth.Hidden.Status)
+}
+
+// checkHidden demands a cause for hiding an account. showBy says how long that may be over.
 func (j *judge) checkHidden(repo int32, at record.Time, who string) {
 	if span := j.rec.Repos[repo].Hidden; span.Status == "" || at < span.From {
 		j.violate(WrongStatus, at, "%s hides %s for no reason", who, j.rec.Repos[repo].DID)
@@ -58,16 +104,18 @@ func (j *judge) checkStatus(e *epoch, read record.Read) bool {
 				node, read.Kind, repo.DID, span.Status, read.Start.Sub(e.hiddenAt(read.Repo)))
 		}
 	}
+	overdue := span.Status != "" && read.Start > j.showBy(e, read.Repo)
 	if read.Hidden == "" {
 		// A search leaves a hidden account out, and a deleted one is not found, without saying why.
-		return span.Status != "" && span.From <= read.End && !shows(read) &&
-			(read.Missed || span.Status == sim.StatusDeleted && (!read.Final || repo.Deleted()))
+		return span.Status != "" && span.From <= read.End && !shows(read) && (read.Missed && !overdue || repo.Deleted())
 	}
-	j.checkHidden(read.Repo, read.End, node)
+	if j.checkHidden(read.Repo, read.End, node); overdue {
+		j.stillHidden(read.Repo, read.Start, node)
+	}
 	// An account counts as deactivated until its deletion is confirmed, which a purge shows.
 	floor := j.state(read.Repo, e.floor(read.Repo, read.Start)).Rev
 	unconfirmed := span.Status == sim.StatusDeleted && read.Hidden == sim.StatusDeactivated && floor != record.Gone
-	if read.Hidden != span.Status && !unconfirmed {
+	if read.Hidden != span.Status && !unconfirmed || read.Hidden == sim.StatusDeleted && !repo.Deleted() {
 		j.violate(WrongStatus, read.End, "%s %s calls %s %s, not %q", node, read.Kind, repo.DID, read.Hidden, span.Status)
 	}
 	if read.Final && !repo.Deleted() {

@@ -13,7 +13,7 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 	held := make([]sim.Rev, len(j.rec.Repos))
 	hidden := map[int32]bool{}
 	excuses := len(epochs) - 1 // each restore voids the cursor once
-	for n, conn := range feed.Conns {
+	for conn, changes := range feed.ByConn() {
 		j.Checked["feed connections"]++
 		if conn.Fresh {
 			clear(held)
@@ -29,12 +29,8 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 		if conn.Error != "" && conn.Error != "Unavailable" && !restored && !dropping {
 			j.violate(FeedEnded, conn.Ended, "%s on %s: %s", feed.Name, j.rec.Nodes[conn.Node], conn.Error)
 		}
-		end := len(feed.Changes)
-		if n+1 < len(feed.Conns) {
-			end = feed.Conns[n+1].First
-		}
 		here := map[int32]sim.Rev{}
-		for _, change := range feed.Changes[conn.First:end] {
+		for _, change := range changes {
 			if hidden[change.Repo] = change.Hidden; change.Hidden {
 				j.checkHidden(change.Repo, change.At, feed.Name)
 			}

@@ -29,6 +29,8 @@ const (
 	FeedEnded    Rule = "P2 a cursor or consumer that stopped working"
 	Unsettled    Rule = "P3 a quiet network that is not matched"
 	Late         Rule = "P4 a commit later than its window allows"
+	StillHidden  Rule = "P4 an account that is shown again later than its window allows"
+	Unready      Rule = "P5 a running node that is not ready in the end"
 	WentBack     Rule = "P5 an answer older than one already seen"
 	OverLimit    Rule = "P6 more requests than a server allows"
 	WrongStatus  Rule = "an account that is wrongly hidden or shown"
@@ -93,6 +95,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 		j.findSeen(e)
 		j.findHidden(e)
 		j.checkReads(e)
+		j.checkShowing(e)
 		j.checkCounts(e)
 		j.checkRefetches(e)
 	}
@@ -174,7 +177,7 @@ func (j *judge) checkFailures() {
 // checkCoverage refuses a pass that rests on nothing.
 func (j *judge) checkCoverage() {
 	for _, what := range []string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos", "listRecords", "search", "count reads",
-		"reads of hidden accounts", "filtered changes", "channel events", "identities",
+		"reads of hidden accounts", "accounts shown again", "filtered changes", "channel events", "identities",
 		"final counts", "feed changes", "feed connections", "timed commits", "requests to servers"} {
 		if j.Checked[what] == 0 {
 			j.violate(Vacuous, j.rec.Quiet, "no %s", what)

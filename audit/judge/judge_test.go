@@ -108,6 +108,31 @@ func full() *record.Record {
 	return r
 }
 
+// rumour falsely announces at 11.5 s that repo 0 is deleted.
+func rumour(r *record.Record) {
+	r.Repos[0].Hidden = record.Span{From: at(11.5), To: at(11.5), Status: "deleted"}
+}
+
+// hideAgain has a feed hide repo 1 for a moment, long after its return.
+func hideAgain(r *record.Record) {
+	r.Feeds[1].Changes = append(r.Feeds[1].Changes,
+		record.Change{Repo: 1, Notice: true, Hidden: true, At: at(30)}, record.Change{Repo: 1, Notice: true, At: at(30.1)})
+}
+
+// repairBehindHiding loses repo 0's first commit, and deactivates it from 22 s until it is back. Its second commit waits for the repair.
+func repairBehindHiding(r *record.Record, back, repaired float64) {
+	r.Repos[0].Revs[1].Damaged, r.Repos[0].Revs[3].Damaged = true, true
+	r.Repos[0].Hidden = record.Span{From: at(22), To: at(back), Status: "deactivated"}
+	r.Reads = []record.Read{{Call: call(25.2), Kind: record.RepoStatus, Hidden: "deactivated"}}
+	for _, feed := range r.Feeds {
+		for i, change := range feed.Changes {
+			if change.Repo == 0 && change.Commit {
+				feed.Changes[i].At = at(repaired)
+			}
+		}
+	}
+}
+
 func broken(rec *record.Record, marks ...Mark) []Rule {
 	return slices.Sorted(maps.Keys(Judge(rec, marks).Violations))
 }
@@ -149,6 +174,18 @@ func TestEachBreachIsCaught(t *testing.T) {
 		"channel reuses an id":         {WrongChannel, func(r *rec) { r.Channel[1].Rev = 130 }},
 		"channel goes back":            {WrongChannel, func(r *rec) { r.Channel[1].ID, r.Channel[1].Rev = 2, 110 }},
 		"forged commit on the channel": {Invented, func(r *rec) { r.Channel[0].Rev = 115 }},
+
+		"read hides for too long":     {StillHidden, func(r *rec) { r.Reads[hiddenRead].Call = call(25.1) }},
+		"feed hides for too long":     {StillHidden, func(r *rec) { r.Feeds[1].Changes[1].At = at(25.1) }},
+		"migration hides for long":    {StillHidden, func(r *rec) { r.Repos[1].Hidden.To = at(10) }},
+		"hidden a second time":        {StillHidden, func(r *rec) { hideAgain(r) }},
+		"not found on a rumour":       {WentBack, func(r *rec) { rumour(r); r.Reads[recordRead].Digest = 0 }},
+		"repo not found on a rumour":  {WentBack, func(r *rec) { rumour(r); r.Reads[statusRead].Rev = 0 }},
+		"called deleted on a rumour":  {WrongStatus, func(r *rec) { rumour(r); r.Reads[recordRead].Hidden = "deleted" }},
+		"search hides for too long":   {WentBack, func(r *rec) { rumour(r); r.Reads[searchRead].Missed, r.Reads[searchRead].Call = true, call(17) }},
+		"repair late after a return":  {Late, func(r *rec) { repairBehindHiding(r, 31, 36.1) }},
+		"repair late before a hiding": {Late, func(r *rec) { repairBehindHiding(r, 31, 32); r.Repos[0].Hidden.From = at(25.1) }},
+		"node is not ready":           {Unready, func(r *rec) { r.Unready = []int{0} }},
 
 		"forged commit in a feed":  {Invented, func(r *rec) { r.Feeds[0].Changes[3].Rev = 115 }},
 		"forged commit in a read":  {Invented, func(r *rec) { r.Reads[statusRead].Rev = 125 }},
@@ -215,6 +252,24 @@ func TestWhatIsAllowed(t *testing.T) {
 		require.Empty(t, broken(r, Mark{At: at(34)}))
 		require.Equal(t, []Rule{Late}, broken(r, Mark{At: at(36)}))
 		require.Equal(t, []Rule{Late}, broken(r, Mark{At: at(29), MaxLag: 5 * time.Second}))
+	})
+	t.Run("a repair that waits for its account's return", func(t *testing.T) {
+		r := full()
+		repairBehindHiding(r, 31, 35.9)
+		require.NotContains(t, broken(r), Late)
+	})
+	t.Run("hiding on a rumour, for a while", func(t *testing.T) {
+		r := full()
+		rumour(r)
+		r.Reads[recordRead].Hidden, r.Reads[searchRead].Missed = "deactivated", true
+		require.Empty(t, broken(r))
+	})
+	t.Run("hiding for longer, only until the next promise", func(t *testing.T) {
+		r := full()
+		r.Reads[hiddenRead].Call = call(34)
+		require.Empty(t, broken(r, Mark{At: at(24)}, Mark{At: at(30), MaxLag: 5 * time.Second}))
+		require.Equal(t, []Rule{StillHidden}, broken(r, Mark{At: at(24)}, Mark{At: at(28), MaxLag: 5 * time.Second}))
+		require.Equal(t, []Rule{StillHidden}, broken(r, Mark{At: at(26)}))
 	})
 	t.Run("going back, only across a restore", func(t *testing.T) {
 		r := full()

@@ -50,8 +50,26 @@ func (j *judge) windowIndex(t record.Time) int {
 
 func (j *judge) window(t record.Time) *Window { return &j.Windows[j.windowIndex(t)] }
 
+// deadline returns when the mirror must have dealt with what happened at t. If a window with no promise opens first,
+// the time starts again with the next promise.
+func (j *judge) deadline(t record.Time) record.Time {
+	due := never
+	for _, w := range j.Windows[j.windowIndex(t):] {
+		switch {
+		case t == never || w.At >= due:
+			return due
+		case w.MaxLag == 0:
+			due = never
+		case due == never:
+			due = max(t, w.At) + record.Time(w.MaxLag)
+		}
+	}
+	return due
+}
+
 // checkLag times each commit from its schedule until any client saw it. Only the network excuses one: it damaged the
-// commit, had not yet sent the repo's export, or hid the account while it needed a repair.
+// commit, or had not yet sent the repo's export. No host serves a hidden account, so a commit that is waiting for a
+// repair, and is still in time when its account is hidden, is timed from the account's return.
 func (j *judge) checkLag(epochs []*epoch) {
 	j.Seconds = make([]Second, j.rec.Quiet.Sub(j.rec.Began)/time.Second+1)
 	for r, repo := range j.rec.Repos {
@@ -68,10 +86,16 @@ func (j *judge) checkLag(epochs []*epoch) {
 			if rev.Damaged || repo.Exported == 0 || rev.At < repo.Exported {
 				continue
 			}
-			if rev.At < repaired && repo.Hidden.From < seen && rev.At < repo.Hidden.To {
-				continue
+			inRepair := rev.At < repaired
+			if span := repo.Hidden; inRepair && rev.At < span.To && span.From < min(seen, j.deadline(rev.At)) {
+				if seen <= span.To {
+					continue
+				}
+				j.window(rev.At).Commits--
+				j.window(span.To).Commits++
+				rev.At = span.To
 			}
-			j.timeCommit(repo.DID, rev, seen, rev.At < repaired)
+			j.timeCommit(repo.DID, rev, seen, inRepair)
 		}
 		j.timeHiding(int32(r), epochs)
 	}

@@ -72,10 +72,13 @@ func explains(version record.Version, read record.Read) bool {
 	return version.Digest == read.Digest
 }
 
-// checkEnd demands that every node that is still up has every repo, and exact counts.
+// checkEnd demands that every node that is still up is ready, and has every repo and exact counts.
 func (j *judge) checkEnd() {
 	if j.rec.Settled == 0 || len(j.rec.Finishers) == 0 {
 		j.violate(Unsettled, j.rec.Quiet, "the feeds did not catch up in time, or no node was ready")
+	}
+	for _, node := range j.rec.Unready {
+		j.violate(Unready, j.rec.Quiet, "%s", j.rec.Nodes[node])
 	}
 	listed, rows, tallies := map[[2]int]bool{}, map[int]int{}, map[int]int{}
 	for _, read := range j.rec.Reads {

@@ -54,9 +54,14 @@ func (r *recorder) settle(ctx context.Context, consumers []*consumer, tap *chann
 	}
 }
 
-// readFinalState asks every node that is up for all repos, the counts in Totals, and some exports.
+// readFinalState asks every node that is ready for all repos, the counts in Totals, and some exports.
 func (r *recorder) readFinalState(ctx context.Context) {
 	r.rec.Finishers = r.readyNodes(ctx)
+	for node := range r.cfg.Nodes {
+		if !slices.Contains(r.rec.Finishers, node) && r.listens(ctx, node) {
+			r.rec.Unready = append(r.rec.Unready, node)
+		}
+	}
 	keys := slices.Sorted(maps.Keys(r.rec.Totals))
 	active := r.net.Active()
 	var wg sync.WaitGroup

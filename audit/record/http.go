@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 )
@@ -90,6 +91,15 @@ func (r *recorder) ready(ctx context.Context, node int) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_, err := r.send(ctx, node, http.MethodGet, "/readyz", nil)
+	return err == nil
+}
+
+// listens reports whether the node's process is there, even if it hangs.
+func (r *recorder) listens(ctx context.Context, node int) bool {
+	conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", r.cfg.Nodes[node])
+	if err == nil {
+		conn.Close()
+	}
 	return err == nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"bufio"
 	"encoding/gob"
 	"errors"
+	"iter"
 	"math"
 	"os"
 	"strings"
@@ -79,6 +80,7 @@ type Record struct {
 	CountReads []CountRead
 	Tallies    []Tally
 	Finishers  []int // the nodes that were asked for the final state
+	Unready    []int // those that were running then, but not ready
 	Failures   []Failure
 	Samples    []Sample
 }
@@ -156,6 +158,21 @@ type Feed struct {
 	Filtered bool // it asks for some collections only
 	Changes  []Change
 	Conns    []Conn
+}
+
+// ByConn yields each connection with the changes that came over it.
+func (f *Feed) ByConn() iter.Seq2[Conn, []Change] {
+	return func(yield func(Conn, []Change) bool) {
+		for n, conn := range f.Conns {
+			end := len(f.Changes)
+			if n+1 < len(f.Conns) {
+				end = f.Conns[n+1].First
+			}
+			if !yield(conn, f.Changes[conn.First:end]) {
+				return
+			}
+		}
+	}
 }
 
 // Conn is one connection of a consumer.

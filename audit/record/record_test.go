@@ -151,3 +151,13 @@ func TestMessages(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestANodeThatIsNotReadyForTheFinalReadsIsNoted(t *testing.T) {
+	unready := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer unready.Close()
+	r := hostAsNode(t)
+	r.cfg.Nodes = []string{"127.0.0.1:0", unready.Listener.Addr().String()}
+	r.readFinalState(t.Context())
+	require.Empty(t, r.rec.Finishers)
+	require.Equal(t, []int{1}, r.rec.Unready)
+}
