@@ -171,7 +171,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
-	member.OnLead = n.lead
+	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
 	n.cluster = cluster.New(member)
 	trusted := []string{cfg.PLC}

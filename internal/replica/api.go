@@ -65,6 +65,8 @@ type Config struct {
 	// OnOutdated is called, in a goroutine of its own, if another run of this node has taken its
 	// place. The Host has then stopped talking to its peers, and should be closed.
 	OnOutdated func()
+	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
+	Overloaded func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

@@ -65,10 +65,10 @@ func (s *snapshots) init(cfg Config) {
 	s.sessions = map[uint64]*session{}
 }
 
-// pace waits until n more bytes may pass. They cost four times as much while the node is strained:
-// stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
+// pace waits until n more bytes may pass. They cost four times as much while the node is strained or
+// overloaded: stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
 func (h *Host) pace(ctx context.Context, limiter *rate.Limiter, n int) error {
-	if h.strained() {
+	if h.strained() || h.cfg.Overloaded != nil && h.cfg.Overloaded() {
 		n *= 4
 	}
 	for ; n > 0; n -= chunkBytes {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -193,4 +194,19 @@ func TestExportAndImport(t *testing.T) {
 	machines[0].showsBulk()
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.AddLearner(ctx, 0, machines[1].up().ID()) })
 	machines[1].showsBulk()
+}
+
+func TestSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
+	t.Parallel()
+	net, overloaded := newNetwork(t), false
+	net.configure = func(cfg *Config) { cfg.Overloaded = func() bool { return overloaded } }
+	n, err := net.addOn(newDisk(), "/node").open()
+	require.NoError(t, err)
+	defer n.close()
+	budget := rate.NewLimiter(0.001, 5000)
+	require.NoError(t, n.pace(t.Context(), budget, 100))
+	require.InDelta(t, 4900, budget.Tokens(), 1)
+	overloaded = true
+	require.NoError(t, n.pace(t.Context(), budget, 100))
+	require.InDelta(t, 4500, budget.Tokens(), 1)
 }

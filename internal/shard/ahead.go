@@ -13,6 +13,23 @@ import (
 // while they wait. Otherwise one core would cap a repo at 5,000 commits a
 // second, and working off an inbox would take nearly as long as filling it.
 
+// repairHeadStart is how much earlier than others a repo gets its turns while commits wait in its
+// inbox. Each step of a repair queues behind the repo's checks, so it would bear a busy node's lag many times over.
+const repairHeadStart = 2 * time.Second
+
+// outlook is what those who queue a repo's commits may know of it.
+type outlook struct {
+	key       verify.Key // empty unless its commits are being checked
+	headStart time.Duration
+}
+
+func (r *repo) headStart() time.Duration {
+	if r.Inbox > 0 {
+		return repairHeadStart
+	}
+	return 0
+}
+
 // checkAhead starts preparing ev. Call wait before using it.
 func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time) (wait func()) {
 	if key == "" || ev.Kind != verify.KindCommit {
@@ -32,7 +49,7 @@ func (r *repo) judge(ev *verify.Event, from *actor.Stored, arrived time.Time) (v
 	if from != nil || ev.Prepared() || ev.Rev <= r.Rev || r.Key == "" {
 		return r.Judge(r.l.world(), ev, from)
 	}
-	r.l.env.Pacer.turns.take(arrived, func() { v = r.Judge(r.l.world(), ev, from) })
+	r.l.env.Pacer.turns.take(arrived.Add(-r.headStart()), func() { v = r.Judge(r.l.world(), ev, from) })
 	return v
 }
 

@@ -23,6 +23,9 @@ const (
 	maxNarrowing = 8
 	// pauseLag is the live lag above which backfill stops.
 	pauseLag = 100 * time.Millisecond
+	// overloadLag is the live lag that stopping backfill has evidently not cured. It counts for overloadFor.
+	overloadLag = 250 * time.Millisecond
+	overloadFor = 500 * time.Millisecond
 	// behindPause stops backfill after a frame from the stream's backlog.
 	behindPause = 500 * time.Millisecond
 	// A downloaded repo whose commits are waiting yields for hurryAfter at most,
@@ -58,6 +61,7 @@ type Pacer struct {
 	brakedAt    time.Time
 	pausedUntil time.Time
 	pausedFor   string
+	overloadAt  time.Time
 	reason      string // why backfill last had to wait
 	reasonAt    time.Time
 }
@@ -117,6 +121,16 @@ func (p *Pacer) observe(lag time.Duration, now time.Time) {
 	if over := lag - max(pauseLag, floor); over > 0 {
 		p.pauseLocked(now.Add(min(over, pauseLag)), "live lag is high")
 	}
+	if lag > max(overloadLag, floor) {
+		p.overloadAt = now
+	}
+}
+
+// Overloaded reports whether the stream is late even with backfill stopped.
+func (p *Pacer) Overloaded() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.overloadAt) < overloadFor
 }
 
 // behind says that a shard is working through old frames, which the lag since their arrival does not show.

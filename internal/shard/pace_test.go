@@ -109,3 +109,16 @@ func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
 	require.False(t, e.streamBefore("timely", rev(time.Minute)))
 	require.False(t, e.streamBefore("unheard", rev(time.Minute)))
 }
+
+func TestOnlyLagThatBackfillCannotCauseIsOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPacer()
+		p.observe(10*ms, time.Now())
+		p.observe(2*pauseLag, time.Now())
+		require.False(t, p.Overloaded())
+		p.observe(time.Second, time.Now())
+		require.True(t, p.Overloaded())
+		time.Sleep(overloadFor)
+		require.False(t, p.Overloaded())
+	})
+}

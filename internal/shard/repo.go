@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // message is one step of a repo's actor. step may change the repo and add to
@@ -24,9 +23,9 @@ type repo struct {
 	l *Leader
 
 	// Guarded by l.mu.
-	queue     []message
-	running   bool
-	likelyKey verify.Key
+	queue   []message
+	running bool
+	outlook outlook
 
 	// Guarded by l.log.mu.
 	inEntry bool        // the open entry is to write saved when it closes
@@ -73,15 +72,14 @@ func (l *Leader) send(did string, m message) {
 	l.mu.Unlock()
 }
 
-// isRunning reports whether a repo's queue is at work and, if its commits are
-// being checked, with which key.
-func (l *Leader) isRunning(did string) (bool, verify.Key) {
+// isRunning reports whether a repo's queue is at work, and if so how to check its next commits.
+func (l *Leader) isRunning(did string) (bool, outlook) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r := l.repos[did]; r != nil && r.running {
-		return true, r.likelyKey
+		return true, r.outlook
 	}
-	return false, ""
+	return false, outlook{}
 }
 
 // call runs step on a repo's queue. It returns the entry after which the store
@@ -138,7 +136,7 @@ func (r *repo) run() {
 	for {
 		l.mu.Lock()
 		if r.Loaded() || r.Fetching {
-			r.likelyKey = r.Key
+			r.outlook = outlook{r.Key, r.headStart()}
 		}
 		queue := r.queue
 		if r.queue = nil; len(queue) == 0 {

@@ -86,7 +86,7 @@ func (s *stream) pump(placed func()) error {
 				l.env.Pacer.arrived(f.At.Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
-			running, key := l.isRunning(ev.DID)
+			running, outlook := l.isRunning(ev.DID)
 			if !running {
 				weight = max(weight, streamRoom/reposInHand)
 			}
@@ -99,7 +99,7 @@ func (s *stream) pump(placed func()) error {
 					return err
 				}
 			}
-			checked := l.checkAhead(ev, key, f.At)
+			checked := l.checkAhead(ev, outlook.key, f.At.Add(-outlook.headStart))
 			l.send(ev.DID, message{func(r *repo) { checked(); r.take(ev, f) }, func(*ticket) {
 				leave()
 				room.Release(weight)
@@ -252,7 +252,7 @@ scan:
 			if ev, err := verify.ParseEvent(row.Frame); err == nil {
 				events[i], checked[i] = ev, func() {}
 				if ev.Since == max(next, r.Rev) {
-					next, checked[i] = ev.Rev, r.l.checkAhead(ev, r.Key, time.Now())
+					next, checked[i] = ev.Rev, r.l.checkAhead(ev, r.Key, time.Now().Add(-r.headStart()))
 				}
 			}
 		}
