@@ -50,7 +50,7 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 	}
 	recorder, err := d.spawn("recorder", exec.Command(o.Audit, append([]string{
 		"record", filepath.Join(o.Out, "record"), "--seed", fmt.Sprint(o.Seed), "--address", hubAddress, "--nodes", strings.Join(addresses, ","),
-		"--for", p.full.String(), "--relays", fmt.Sprint(tl.Relays),
+		"--for", p.full.String(), "--late", p.late().String(), "--relays", fmt.Sprint(tl.Relays),
 	}, o.Record...)...))
 	if err != nil {
 		return err

@@ -153,3 +153,14 @@ func parseNodes(list string) ([]int, error) {
 func uses(actions []action, verb string) bool {
 	return slices.ContainsFunc(actions, func(a action) bool { return a.verb == verb })
 }
+
+// late returns when the last consumer joins. That must be before a backup, or a restore could not refuse it.
+func (p *plan) late() time.Duration {
+	late := time.Minute
+	for _, a := range slices.Concat(p.actions[:]...) {
+		if a.verb == "backup" {
+			late = min(late, a.at*2/3)
+		}
+	}
+	return late
+}

@@ -36,3 +36,21 @@ func (j *judge) checkChannel() {
 		}
 	}
 }
+
+// checkRestarts demands that the channel is refused once for each restore and never else, and then has higher ids.
+func (j *judge) checkRestarts(epochs []*epoch) {
+	for n, restart := range j.rec.Restarts {
+		if n+1 >= len(epochs) || restart.At < epochs[n+1].from {
+			j.violate(FeedEnded, restart.At, "the channel is refused, with no restore to cause it")
+		}
+	}
+	restarts := len(j.rec.Restarts)
+	if restarts < len(epochs)-1 {
+		j.violate(NotRefused, epochs[restarts+1].from, "the channel")
+	}
+	for _, event := range j.rec.Channel {
+		if restarts > 0 && event.ID <= j.rec.Restarts[restarts-1].Highest {
+			j.violate(WrongChannel, event.At, "id %d is not above those from before the restore", event.ID)
+		}
+	}
+}

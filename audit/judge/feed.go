@@ -13,14 +13,21 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 	held := make([]sim.Rev, len(j.rec.Repos))
 	hidden := map[int32]bool{}
 	excuses := len(epochs) - 1 // each restore voids the cursor once
+	latest := never            // when a connection last brought the consumer something that it still holds
 	for conn, changes := range feed.ByConn() {
 		j.Checked["feed connections"]++
 		if conn.Fresh {
 			clear(held)
 			clear(hidden)
-			excuses--
+			excuses, latest = excuses-1, never
 		}
-		restored := conn.Error == "InvalidCursor" && !epochs[0].holds(conn.Ended) && excuses > 0
+		if len(changes) > 0 {
+			if slices.ContainsFunc(epochs[1:], func(e *epoch) bool { return latest < e.from && e.from <= conn.At }) {
+				j.violate(NotRefused, conn.At, "%s on %s", feed.Name, j.rec.Nodes[conn.Node])
+			}
+			latest = conn.At
+		}
+		restored := (conn.Error == "InvalidCursor" || conn.Error == "Restored") && !epochs[0].holds(conn.Ended) && excuses > 0
 		// Until the drop that the consumer asked for is done, it is documented to be told that its cursor lapsed.
 		dropping := conn.Error == "CursorLapsed" && conn.Fresh
 		if dropping {

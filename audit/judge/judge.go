@@ -27,6 +27,7 @@ const (
 	WrongCount   Rule = "P1 a count that no set of revisions explains"
 	FeedChain    Rule = "P2 a gap or a repeat in a feed"
 	FeedEnded    Rule = "P2 a cursor or consumer that stopped working"
+	NotRefused   Rule = "P2 a consumer that goes on across a restore"
 	Unsettled    Rule = "P3 a quiet network that is not matched"
 	Late         Rule = "P4 a commit later than its window allows"
 	StillHidden  Rule = "P4 an account that is shown again later than its window allows"
@@ -104,6 +105,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 	}
 	j.checkLag(epochs)
 	j.checkChannel()
+	j.checkRestarts(epochs)
 	j.checkIdentities()
 	j.checkLimits()
 	j.checkEnd()

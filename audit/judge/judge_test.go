@@ -274,10 +274,28 @@ func TestWhatIsAllowed(t *testing.T) {
 	t.Run("going back, only across a restore", func(t *testing.T) {
 		r := full()
 		r.Reads[statusRead].Call, r.Reads[statusRead].Rev = call(25), 110
-		require.Empty(t, broken(r, Mark{At: at(24), Restore: true}))
 		require.Equal(t, []Rule{WentBack}, broken(r, Mark{At: at(24)}))
+		r.Restarts = []record.Restart{{At: at(25)}}
+		require.Empty(t, broken(r, Mark{At: at(24), Restore: true}))
 		require.Equal(t, []Rule{WentBack}, broken(r, Mark{At: at(20), Restore: true}))
 	})
+}
+
+func TestARestoreMustStopEveryConsumer(t *testing.T) {
+	restore := Mark{At: at(24), Restore: true}
+	r := full()
+	require.Equal(t, []Rule{NotRefused}, broken(r, restore), "the channel went on")
+	r.Restarts = []record.Restart{{At: at(25)}}
+	require.Equal(t, []Rule{FeedEnded}, broken(r), "there was no restore")
+	r.Restarts[0].Highest = 1
+	require.Equal(t, []Rule{WrongChannel}, broken(r, restore), "an id came again")
+	r.Restarts[0].Highest = 0
+
+	r.Feeds[0].Conns[1].At = at(25)
+	require.Equal(t, []Rule{NotRefused}, broken(r, restore), "the feed went on")
+	r.Feeds[0].Conns[0].Error, r.Feeds[0].Conns[1].Fresh = "Restored", true
+	require.NotContains(t, broken(r, restore), NotRefused)
+	require.Contains(t, broken(r), FeedEnded, "there was no restore")
 }
 
 func TestParseMarks(t *testing.T) {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,7 +23,9 @@ type channel struct {
 	events  []Event
 	records map[[2]Digest]Digest // by repo and path
 	held    []holding
-	began   int64 // restores, when it last started from nothing
+
+	highest  uint64 // of all ids
+	restarts []Restart
 }
 
 type channelEvent struct {
@@ -36,11 +39,10 @@ func (r *recorder) newChannel() *channel {
 
 func (c *channel) follow(ctx context.Context) {
 	for node := 0; sleep(ctx, 20*time.Millisecond); node = (node + 1) % len(c.cfg.Nodes) {
-		// A restore winds the channel back without telling its clients, so this one learns of it from the feed's.
-		if restores := c.restores.Load(); restores == c.began {
-			c.call(ctx, node, func() error { return c.connect(ctx, node) })
-		} else if c.drop(ctx, node, "tap") {
-			c.events, c.began = nil, restores
+		var err error
+		c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
+		if errors.Is(err, errGone) && c.drop(ctx, node, "tap") {
+			c.events, c.restarts = nil, append(c.restarts, Restart{now(), c.highest})
 			clear(c.records)
 			forget(c.held)
 		}
@@ -53,7 +55,7 @@ func (c *channel) connect(ctx context.Context, node int) error {
 		return fmt.Errorf("channel: %w", err)
 	}
 	defer ws.Close()
-	for began := time.Now(); ctx.Err() == nil && time.Since(began) < channelStay && c.restores.Load() == c.began; {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < channelStay; {
 		ws.SetReadDeadline(time.Now().Add(channelSilence))      //nolint:errcheck // the read reports it
 		ws.SetWriteDeadline(time.Now().Add(2 * channelSilence)) //nolint:errcheck // the write reports it
 		var event channelEvent
@@ -71,6 +73,7 @@ func (c *channel) connect(ctx context.Context, node int) error {
 }
 
 func (c *channel) take(event channelEvent, at Time) error {
+	c.highest = max(c.highest, event.ID)
 	got := event.Record
 	if got == nil {
 		return nil

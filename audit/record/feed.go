@@ -79,26 +79,20 @@ func (r *recorder) newConsumer(feed Feed, delay, stay time.Duration) *consumer {
 }
 
 func (c *consumer) follow(ctx context.Context, node int) {
-	var began int64 // restores, when it last started from nothing
 	for wait := c.delay; sleep(ctx, wait); node, wait = node+1, 20*time.Millisecond {
 		node %= len(c.cfg.Nodes)
 		var err error
-		// With no cursor to be refused, a consumer learns of a restore only from the others.
-		restores := c.restores.Load()
-		restored := c.feed.ByAck && restores != began
-		if !restored {
-			c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
-		}
-		if refusedAs(err, "InvalidCursor") {
-			c.restores.Add(1)
-			restored = true
-		}
-		if (restored || refusedAs(err, "UnknownConsumer") || refusedAs(err, "CursorLapsed")) && c.drop(ctx, node, c.feed.Name) {
-			c.cursor, c.fresh, began = "", true, restores
+		c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
+		ended := refusedAs(err, "InvalidCursor") || refusedAs(err, "Restored") || refusedAs(err, "UnknownConsumer") || refusedAs(err, "CursorLapsed")
+		if ended && c.drop(ctx, node, c.feed.Name) {
+			c.cursor, c.fresh = "", true
 			forget(c.held)
 		}
 	}
 }
+
+// errGone is how Tap's channel tells of a restore.
+var errGone = errors.New("410 Gone")
 
 // drop reports whether the consumer of that name is gone.
 func (r *recorder) drop(ctx context.Context, node int, name string) bool {
@@ -117,7 +111,9 @@ func (r *recorder) dial(ctx context.Context, node int, route string) (*websocket
 	dialer := websocket.Dialer{HandshakeTimeout: feedSilence, ReadBufferSize: 1 << 16}
 	ws, resp, err := dialer.DialContext(ctx, "ws://"+r.cfg.Nodes[node]+route, auth)
 	if resp != nil {
-		resp.Body.Close()
+		if resp.Body.Close(); resp.StatusCode == http.StatusGone {
+			err = errGone
+		}
 	}
 	return ws, err
 }

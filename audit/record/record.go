@@ -75,6 +75,7 @@ type Record struct {
 
 	Feeds      []Feed
 	Channel    []Event // since the consumer of Tap's channel last started from nothing
+	Restarts   []Restart
 	Identities []Identity
 	Reads      []Read
 	CountReads []CountRead
@@ -111,6 +112,12 @@ type Event struct {
 	Rev          sim.Rev
 	Path, Digest Digest // a hash of the path; the record, or zero if it was deleted
 	At           Time
+}
+
+// Restart is when Tap's channel was refused, and its client started from nothing.
+type Restart struct {
+	At      Time
+	Highest uint64 // of the ids that it had been sent
 }
 
 // Identity is a node's final answer for an account's host and key, and the directory's.

@@ -31,8 +31,6 @@ type recorder struct {
 	recent atomic.Pointer[Path]
 	post   atomic.Pointer[post]
 
-	restores atomic.Int64 // how often a cursor was refused as one from before a restore
-
 	mu    sync.Mutex
 	rec   Record
 	acted []post // of each account whose status or identity was changed; Path is empty if it has none
@@ -86,7 +84,7 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	for _, c := range consumers {
 		r.rec.Feeds = append(r.rec.Feeds, c.feed)
 	}
-	r.rec.Channel = tap.events
+	r.rec.Channel, r.rec.Restarts = tap.events, tap.restarts
 	r.writeTruth()
 	r.readFinalState(ctx)
 	r.writeLogs()
