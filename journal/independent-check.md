@@ -285,3 +285,56 @@ was not ready after the outage, and the final reads left it out.
 The same checker read the rules that the second round had loosened. It found 0ddef44 and 81720c0 sound. Two are wider than they need be: 1310c30 lets a migrated
 account be hidden until the final reads, and the excuse for a repair behind a hidden account has no bound. An older clause likewise excuses "not found" for ever
 after a false deletion. None has been narrowed.
+
+# The third round: one machine
+
+Runs 1 to 14 needed six machines, and the scripts that broke them were not kept. So run 14's failures could not be studied. A third model, which read
+no engine code either, wrote `audit/drill` to play the same timelines on one machine.
+
+## How the faults are made
+
+| Need | Choice | Why not otherwise |
+|---|---|---|
+| Power loss | ext4 on a loop device, shut down without a flush | The program has no switch for it, and a kill leaves the page cache. |
+| A far zone | A TUN device, and a queue for each connection in the drill | The kernel had no `netem` or `fq`. `tbf` caps a whole link, and cannot delay. It costs about one core. |
+| Cuts | Routing rules on a hub between the nodes | A rule on the sender would tell it at once. |
+| Cleaning up | Process, mount and network namespaces around the whole run | A killed script leaves nodes behind, which spoiled runs 1 and 8. |
+| Disks | Images in memory | Five nodes on one disk would slow each other. Syncs are cheaper than they were. |
+
+Two traps: `ip netns exec` takes a copy of all mounts, so a disk that had lost power could never be mounted afresh; and the kernel will not forward
+a packet that early demultiplexing has matched to a local socket, so the recorder's connections to far nodes opened and then hung.
+
+The timelines were rebuilt from the logs of runs 13 and 14. Guessed: the 10 ms round trip, the second node on the small side of the split, and the
+10 s that each cut lasts. **A mistake:** the slow disk was first given to a near node, because the recorder had listed the nodes in another order than their logs.
+In run 14 it was a far node's, whose size stands still from 248 to 263 s. That supports run 14's guess: a far node was still behind when another's disk filled, 10 s later.
+
+## The promises, listed again
+
+| Promise | What the judge let through | Now |
+|---|---|---|
+| An account is shown again once its host says so | Hidden until the final reads, after a migration, a false deletion or its return; and left out of searches for ever | Within the window's lag, by reads and by feeds |
+| P4, for a commit behind a repair | Not timed at all if its account was hidden at any moment of the wait | Timed from the return, and only if it was still in time at the hiding |
+| An unconfirmed deletion counts as deactivated | "Not found" or "deleted" for ever after a false one | Never |
+| P5: a node catches up | One that was not ready was left out of the final reads | It fails the run |
+| A restore stops every consumer; Tap's ids move on | Not promised before | Demanded |
+| No node ends by itself; a stop, drain, removal, backup or restore succeeds | Read from the logs | The drill fails |
+
+The docs give no time for showing an account again. The 5 s is the checker's demand: it takes one request to the host, as a repair does, and until then the account's commits cannot be read.
+
+Promised, and still without a rule: that the cluster ends balanced; that a full disk stops backfill first and says so; that backfill goes on at all in a window; that a ready node answers, and that
+each feed keeps up; the 8 s of a handover; the time until a purge; and the list in [the manual](../docs/audit.md#rules).
+
+## Runs
+
+| Run | Commit | Seed | Load | Result |
+|---|---|---|---|---|
+| 15, faults | 6b42b4f | 7107 | The default; 8.2M commits | **Failed P4** while growing: 354 commits, up to 7.3 s, 281 of them behind a repair. Every other rule held, the narrowed ones too. |
+
+In run 15 the first node used 7 to 7.8 of its 8 cores for the first 7 s of growth, while the others used at most 3.2. The full, old and cloned disks cost at most 1.6 s, and all nodes were ready 8 s after
+their start from the outage. So it reproduced only the first of run 14's failures. It had the slow disk on the wrong node and cheaper syncs, and rebuilt the wiped node in 28 s, where run 14 had not in 40. The corrected timeline was not run on that commit.
+
+Six rehearsals ran at 100 commits/s on six crowded cores, with timelines of their own. The first failed by the two traps, the second passed, and two more failed by restoring with no backup or while an old node ran.
+The last two broke only limits of time. They showed two things whose causes were not found:
+
+- When all five nodes got SIGTERM together, the last took 12 s to exit, twice, and once over 20 s. In the two later rehearsals it took under 6 s.
+- After a restore, accounts whose deletion had been falsely announced during the outage stayed hidden for up to 30 s after the restore had ended. The hosts' limits were very low, but some were still hidden 20 s after those had been lifted.
