@@ -14,6 +14,7 @@ compression, and keeps its CIDs and DIDs as text. At 3,000 commits a second the 
 Rows are eight times faster to read singly, but only updates and deletes (4% of ops) need that. Scans are equal, which we did not expect either.
 So we fold. It costs 12.8 µs and 162 B of log a record, against about 130 µs for checking the commit. Splitting packs again and again was feared to fragment them;
 it cost 0.5 B. The benchmark has only creates; each scattered delete adds one pack to rewrite.
+All three layouts are still in the benchmark. In the commit tagged `baseline` a node never folds, so its commits stay rows.
 
 ## Beside the queue
 

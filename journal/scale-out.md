@@ -10,7 +10,7 @@ idle. The relay's machine was sending 430 to 620 MB/s. A real relay would also o
 
 | Option | Verdict |
 |---|---|
-| Every node reads | Kept below four nodes, and as the fallback |
+| Every node reads | Kept below four nodes, and as the fallback. It is the only way in the commit tagged `baseline`. |
 | The reader serves a filtered copy of the relay's stream, which a follower's `Source` takes for a relay | Not built. Loss detection needs the echo of the frame at the cursor and the gaps in `seq`, so every frame needs at least a stub on every link, and the filter changes with each election. |
 | The reader serves *subscriptions*: a leader asks for one shard after one cursor, and gets that subscription's batches | Built (d241d43). A shard has one leader, so the reader needs one subscription a shard, which is what a `Source` already offers. The code for cursors, loss and catch-up did not change. |
 | The three holders of one shard all read, as warm standbys | Not built. It triples the relay's traffic, and a cold start turned out to cost little. |
