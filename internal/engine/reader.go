@@ -90,15 +90,28 @@ func (n *Node) findApp(v store.View, ref appRef) (store.App, error) {
 	return store.App{}, ErrLoading
 }
 
+// onApp registers a linearizable read of an app's state, which yields to the stream.
 func onApp[T, Resp any](n *Node, name string, fn func(store.View, store.App, T) (Resp, error)) *cluster.Method[appRequest[T], Resp] {
-	return onReplica(n, name, func(v store.View, r appRequest[T]) (resp Resp, err error) {
-		a, err := n.findApp(v, r.App)
+	return cluster.Register(n.cluster, name, cluster.AnyReplica, func(ctx context.Context, s int, r appRequest[T]) (resp Resp, err error) {
+		if err := n.barrier(ctx, s); err != nil {
+			return resp, err
+		}
+		release, err := n.env.Pacer.Query(ctx)
 		if err != nil {
 			return resp, err
-		} else if !a.Complete {
-			return resp, ErrLoading
 		}
-		return fn(v, a, r.Arg)
+		defer release()
+		err = n.committed(s, func(v store.View) error {
+			a, err := n.findApp(v, r.App)
+			if err != nil {
+				return err
+			} else if !a.Complete {
+				return ErrLoading
+			}
+			resp, err = fn(v, a, r.Arg)
+			return err
+		})
+		return resp, err
 	})
 }
 

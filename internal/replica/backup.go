@@ -28,9 +28,8 @@ func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error {
 		if err != nil {
 			return err
 		}
-		return writeDump(ctx, w, view, dumpHeader{Group: group, State: state}, cuts, func(n int) error {
-			return h.pace(ctx, h.snapshots.sending, n)
-		})
+		pace := pacer{host: h, limiter: h.snapshots.sending, passed: briefBytes} // A backup relieves nobody.
+		return writeDump(ctx, w, view, dumpHeader{Group: group, State: state}, cuts, func(n int) error { return pace.wait(ctx, n) })
 	})
 }
 

@@ -127,6 +127,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	}
 	progress.Session = dump.Session
 	in := installer{host: h, group: g.id, progress: progress}
+	pace := pacer{host: h, limiter: h.snapshots.receiving}
 	err = dump.each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")
@@ -136,7 +137,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		}
 		h.snapshots.bytesIn.Add(int64(len(repr)))
 		defer fed()
-		return h.pace(ctx, h.snapshots.receiving, len(repr))
+		return pace.wait(ctx, len(repr))
 	})
 	if err := errors.Join(err, in.ingest()); err != nil {
 		return err

@@ -24,6 +24,8 @@ const (
 	handoverTicks = 100
 	// maxFetches is how many snapshots a node receives at a time.
 	maxFetches = 8
+	// briefBytes of a snapshot do not yield to overload. Once a small shard is copied its lead can move, which is the cure.
+	briefBytes = 128 << 20
 )
 
 // snapshots is a Host's account of the snapshots that it sends and receives.
@@ -65,14 +67,22 @@ func (s *snapshots) init(cfg Config) {
 	s.sessions = map[uint64]*session{}
 }
 
-// pace waits until n more bytes may pass. They cost four times as much while the node is strained or
+// pacer paces one group's stream.
+type pacer struct {
+	host    *Host
+	limiter *rate.Limiter
+	passed  int64
+}
+
+// wait returns when n more bytes may pass. They cost four times as much while the node is strained or
 // overloaded: stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
-func (h *Host) pace(ctx context.Context, limiter *rate.Limiter, n int) error {
-	if h.strained() || h.cfg.Overloaded != nil && h.cfg.Overloaded() {
+func (p *pacer) wait(ctx context.Context, n int) error {
+	h := p.host
+	if p.passed += int64(n); h.strained() || p.passed > briefBytes && h.cfg.Overloaded != nil && h.cfg.Overloaded() {
 		n *= 4
 	}
 	for ; n > 0; n -= chunkBytes {
-		if err := limiter.WaitN(ctx, min(n, chunkBytes)); err != nil {
+		if err := p.limiter.WaitN(ctx, min(n, chunkBytes)); err != nil {
 			return err
 		}
 	}
@@ -94,9 +104,10 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		if s.id == req.Session && bytes.Compare(req.After, first) >= 0 {
 			first = append(req.After, 0)
 		}
+		pace := pacer{host: h, limiter: h.snapshots.sending}
 		err = writeDump(ctx, w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, [][]byte{first}, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
-			return h.pace(ctx, h.snapshots.sending, n)
+			return pace.wait(ctx, n)
 		})
 		h.snapshots.mu.Lock()
 		defer h.snapshots.mu.Unlock()

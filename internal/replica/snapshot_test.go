@@ -196,17 +196,23 @@ func TestExportAndImport(t *testing.T) {
 	machines[1].showsBulk()
 }
 
-func TestSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
+func TestLargeSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
 	t.Parallel()
 	net, overloaded := newNetwork(t), false
 	net.configure = func(cfg *Config) { cfg.Overloaded = func() bool { return overloaded } }
 	n, err := net.addOn(newDisk(), "/node").open()
 	require.NoError(t, err)
 	defer n.close()
-	budget := rate.NewLimiter(0.001, 5000)
-	require.NoError(t, n.pace(t.Context(), budget, 100))
-	require.InDelta(t, 4900, budget.Tokens(), 1)
+	p := pacer{host: n.Host, limiter: rate.NewLimiter(0.001, 5000)}
+	cost := func() float64 {
+		before := p.limiter.Tokens()
+		require.NoError(t, p.wait(t.Context(), 100))
+		return before - p.limiter.Tokens()
+	}
 	overloaded = true
-	require.NoError(t, n.pace(t.Context(), budget, 100))
-	require.InDelta(t, 4500, budget.Tokens(), 1)
+	require.InDelta(t, 100, cost(), 1, "a small one is better finished")
+	p.passed = briefBytes
+	require.InDelta(t, 400, cost(), 1)
+	overloaded = false
+	require.InDelta(t, 100, cost(), 1)
 }

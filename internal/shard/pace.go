@@ -45,7 +45,7 @@ const (
 // long is a download that commits are waiting for.
 type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
-	hurriedCores               *semaphore.Weighted
+	hurriedCores, queryCores   *semaphore.Weighted
 	hurried                    atomic.Int32        // loads whose patience has ended
 	stages                     *semaphore.Weighted // published stages slow readers down
 	window                     *semaphore.Weighted
@@ -73,6 +73,7 @@ func NewPacer() *Pacer {
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
+		queryCores:    semaphore.NewWeighted(max(1, cores/8)),
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
 		checks:        make(chan func(), 4096),
 		turns:         newTurns(int(cores)),
@@ -131,6 +132,15 @@ func (p *Pacer) Overloaded() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return time.Since(p.overloadAt) < overloadFor
+}
+
+// Query admits a read of an app's state. They cost whatever their callers choose,
+// so an overloaded node gives them only an eighth of its cores.
+func (p *Pacer) Query(ctx context.Context) (release func(), err error) {
+	if !p.Overloaded() {
+		return func() {}, nil
+	}
+	return hold(ctx, p.queryCores, 1)
 }
 
 // behind says that a shard is working through old frames, which the lag since their arrival does not show.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"context"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -120,5 +122,27 @@ func TestOnlyLagThatBackfillCannotCauseIsOverload(t *testing.T) {
 		require.True(t, p.Overloaded())
 		time.Sleep(overloadFor)
 		require.False(t, p.Overloaded())
+	})
+}
+
+func TestQueriesAreRationedOnlyInOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPacer()
+		admitted := func() (n int) {
+			ctx, cancel := context.WithTimeout(t.Context(), ms)
+			defer cancel()
+			for ; n < 1000; n++ {
+				release, err := p.Query(ctx)
+				if err != nil {
+					break
+				}
+				defer release()
+			}
+			return n
+		}
+		p.observe(10*ms, time.Now())
+		require.Equal(t, 1000, admitted())
+		p.observe(time.Second, time.Now())
+		require.Equal(t, max(1, runtime.GOMAXPROCS(0)/8), admitted())
 	})
 }
