@@ -1,4 +1,4 @@
-# Flaky tests: five were bugs in the product
+# Flaky tests: six were bugs in the product
 
 CI runs once, and one test failed there that had never failed on a desk. So every package's test binary (plain,
 `-race -short`, and the interop tag) was run in a loop at GOMAXPROCS 2 to 32, on 2 and on 8 cores of a shared machine
@@ -16,9 +16,14 @@ Reading the tests for sleeps and exact counts found one real hazard, the ports. 
 | A sweep misses accounts | A host may take a dead cursor for the start. The listing then met a cursor that it had seen, and took that for the end. | 2 in 844; 0 in 4,627 after |
 | `small/chaos`, `small/stampede`: requests refused | A window's first request was assumed to arrive within 30 ms: see [host budgets](host-budgets.md). Not wholly cured; see below. | Often, above a load of 120 |
 | A restarted node is never ready without a controller | Readiness waited for a membership replica that only a controller could send. | Most runs |
+| `SnapshotKeepsItsLog` counted two snapshots | The log was unpinned 100 ticks after a snapshot's last byte, whether or not the receiver had gone on from it. | Once |
 
 The second looked like a lost frame, and reading the stream's code led nowhere. A
 three-second scenario that logged each verdict showed at once that the commit had arrived and been ignored.
+
+The last never came back, in some 450 starved runs, so its cause is inferred. Holding the receiver's group after the last byte gave the same
+failure in 6 runs of 6 at 130 ticks, and in none of 6 at 60. At full size that is 10 s for a flush and for reading a log of over 16 GB.
+The pin now lasts while the receiver is live and behind, for ten minutes at most, and the test holds the group in that way.
 
 ## Bugs in the tests
 
@@ -49,7 +54,6 @@ These still fail with about ten runnable threads to a core, and no limit was rai
 - A simulated host that stalls for seconds can refuse requests. A permit that is unreported after three seconds is
   charged to the window in which it was granted, and its request may arrive in the next. That explains only some of the cases.
 - `relay-expire` does not fire if no frame was delivered in the second before it.
-- `SnapshotKeepsItsLog` once counted two snapshots. The cause is unknown.
 
 ## Twenty minutes on two cores
 

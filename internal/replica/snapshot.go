@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,8 @@ const (
 	sessionTicks = 600
 	// handoverTicks is how long its log is kept after it was sent whole, for the receiver to go on from.
 	handoverTicks = 100
+	// catchUpTicks bounds how long a receiver that is live but behind may prolong that.
+	catchUpTicks = 6000
 	// maxFetches is how many snapshots a node receives at a time.
 	maxFetches = 8
 	// briefBytes of a snapshot do not yield to overload. Once a small shard is copied its lead can move, which is the cure.
@@ -50,6 +53,7 @@ type session struct {
 	// Guarded by snapshots.mu.
 	streams   int
 	expiresAt int64
+	catchUpBy int64 // 0 until it has been sent whole
 }
 
 // fetchRequest asks for the rest of a session, or for a new one if that has expired.
@@ -113,7 +117,7 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		defer h.snapshots.mu.Unlock()
 		s.streams--
 		if s.expiresAt = h.now() + sessionTicks; err == nil {
-			s.expiresAt = h.now() + handoverTicks
+			s.expiresAt, s.catchUpBy = h.now()+handoverTicks, h.now()+catchUpTicks
 		}
 		return err
 	})
@@ -141,7 +145,7 @@ func (h *Host) openSession(node uint64, req fetchRequest) (*session, error) {
 		}
 		for _, old := range h.snapshots.sessions {
 			if old.group == req.Group && old.node == node {
-				old.expiresAt = 0
+				old.expiresAt, old.catchUpBy = 0, 0
 			}
 		}
 		s = &session{id: rand.Uint64() | 1, group: req.Group, node: node, view: view, state: state}
@@ -179,6 +183,20 @@ func (s *snapshots) pins() map[uint16]uint64 {
 		}
 	}
 	return pins
+}
+
+// prolongHandovers keeps the log for receivers that are still storing their snapshot or
+// reading the entries after it. Without it they would need another snapshot.
+func (h *Host) prolongHandovers() {
+	h.snapshots.mu.Lock()
+	defer h.snapshots.mu.Unlock()
+	for _, s := range h.snapshots.sessions {
+		status, _ := h.Status(s.group)
+		behind := slices.ContainsFunc(status.Peers, func(p Progress) bool { return p.Node == s.node && !p.CaughtUp })
+		if behind && h.now() < s.catchUpBy && h.Live(s.node) {
+			s.expiresAt = max(s.expiresAt, h.now()+handoverTicks)
+		}
+	}
 }
 
 // expire ends the sessions that are unused and were due before now.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -114,9 +116,33 @@ func TestSnapshotKeepsItsLog(t *testing.T) {
 	_, l := net.leader(0)
 	net.eventually("backfill yields", l.Strained)
 	source.wait(20)
+
+	// The receiver takes the rest of the stream, but is slow to go on from it.
+	resumed, slow := new(atomic.Bool), make(chan struct{})
+	goOn := sync.OnceFunc(func() { close(slow) })
+	defer goOn()
+	net.mu.Lock()
+	net.intercept = func(w io.Writer) io.Writer {
+		net.intercept = nil
+		machines[1].up().group(0).call(func() { <-slow })
+		return writerFunc(func(b []byte) (int, error) {
+			resumed.Store(true)
+			return w.Write(b)
+		})
+	}
+	net.mu.Unlock()
 	release()
+	net.eventually("the stream has been resumed, and has ended", func() bool {
+		began := resumed.Load() || machines[1].up().Health().Snapshots > 0 // If starved, it gave the held one up.
+		source.snapshots.mu.Lock()
+		defer source.snapshots.mu.Unlock()
+		return began && !slices.ContainsFunc(slices.Collect(maps.Values(source.snapshots.sessions)), func(s *session) bool { return s.streams > 0 })
+	})
+	source.wait(handoverTicks + 30)
+	goOn()
 	machines[1].shows(0, "later", "1")
 	require.EqualValues(t, 1, machines[1].up().Health().Snapshots)
+	net.eventually("the log is let go", func() bool { return len(source.snapshots.pins()) == 0 })
 }
 
 func TestLogIsKeptForAnAbsentReplicaUpToTheLimit(t *testing.T) {
