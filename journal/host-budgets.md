@@ -87,7 +87,25 @@ requests, so this costs little: 96.9-97.3% in the model with 550 ms pages, from 
 Afterwards none of 411 seeds had one. One run on another machine, at load 170, still had two in mid-window, just after the host had
 stalled for 1.3 s while a node was being cut off. It was not traced, and the model does not show it. My guess is a request that was abandoned, and reached the host after later ones.
 Two more runs, at load 230 and before the rule of eight, had some after stalls of 2 to 3 s. A permit of the previous window that is still unreported after
-3 s is charged to neither window, which fits one of them. That is not fixed.
+3 s is charged to neither window, which fits one of them, and is the next section.
 
 Reading found two more ways, neither seen in a run. A report that a paused node delivered late could end a new owner's
 one-at-a-time probing, or pass for proof that two routes have separate limits.
+
+## A host that stalls
+
+While a host took in nothing, each window passed with its permits unreported. After 3 s they were written off, and a whole allowance was granted again.
+All arrived together when it woke. On the made-up clock, at 50 a second, a stall of 4.4 s had 50 requests refused, and one of 2.7 s with a failover had one.
+
+| Option | |
+|---|---|
+| Keep permits open for the client's 30 s | Not built. A dead node's or a lost call's would take their share of every window for that long, and stop a new owner's probing. |
+| The owner counts expired permits until the host answers a later request | It needs no message, and covers a dead node. But a new owner knows nothing, and an answer on one connection says nothing of another. |
+| Each node says how many of its requests are over 2 s old, or of an earlier owner | It covers those two, but not a dead node, or a request that was given up. |
+
+The last two are both kept. A request is often counted twice, which only holds back a host that is not answering anyway. They are taken from a window's
+credit but do not delay it further by way of the reserve, or 26 lost permits of 50 would have kept out the request that clears them.
+Now stalls of 1 to 20 s, of every connection or of one node's, with and without a failover, get no refusal.
+
+The count is sent only when it changes. As first written, a lost call that said "none" would have left it standing for as long as that node
+had anything else to ask; a gap in a node's calls now voids its counts. An unstated limit has no window to count against, and is not helped.

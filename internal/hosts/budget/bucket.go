@@ -42,8 +42,8 @@ func newBucket() bucket {
 // probing says that only one request at a time may go.
 func (b *bucket) probing() bool { return !b.heard || b.shut != nil }
 
-func (b *bucket) ready(now Time, outstanding int, urgent bool) Time {
-	if at := max(b.paused, b.ledger.ready(now, outstanding, urgent)); at > now {
+func (b *bucket) ready(now Time, outstanding, overdue int, urgent bool) Time {
+	if at := max(b.paused, b.ledger.ready(now, outstanding, overdue, urgent)); at > now {
 		// A host may overstate its window, so it is asked now and then.
 		if outstanding > 0 || now-b.pace.lastTake < MaxPause || b.paused > now {
 			return at

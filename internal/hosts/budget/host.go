@@ -13,6 +13,10 @@
 // fastest, since it may have arrived that much later. Half of the allowance for the time left is held
 // back for repairs, and released as the time runs out.
 //
+// A request that has no answer may yet arrive, in any later window. So it takes
+// from every window's credit: while its sender says that it waits, and, as a
+// stray, until the host answers one that left after it.
+//
 // The pace covers limits that nobody states. It doubles until a refusal, falls
 // to the rate that the host bore, climbs to just under the rate refused, and
 // stays there for a minute before it tries for more.
@@ -74,6 +78,8 @@ type Report struct {
 const (
 	// An unreported permit is charged as spent after this long.
 	permitLife = 3 * time.Second
+	// A stray counts for no longer than its sender would have waited.
+	strayLife = 30 * time.Second
 	// The fastest of fewer replies than this may have been held up too.
 	enoughTimed = 8
 	// How soon to ask again when only a report can change the answer.
@@ -114,6 +120,8 @@ type Host struct {
 type route struct {
 	batches     []batch // oldest first
 	outstanding int
+	strays      strays
+	unanswered  int
 	pages, rest timing
 
 	last                Headers // of the latest success
@@ -178,11 +186,13 @@ func (h *Host) Bucket(r Route) Route {
 // once. A report can bring it forward. Urgent requests may use the reserve.
 func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 	h.expire(now)
-	b, outstanding, all := &h.buckets[h.Bucket(r)], 0, 0
+	b, outstanding, overdue, all := &h.buckets[h.Bucket(r)], 0, 0, 0
 	for other := range Route(NumRoutes) {
-		all += h.routes[other].outstanding
+		rt := &h.routes[other]
+		all += rt.outstanding
 		if h.Bucket(other) == h.Bucket(r) {
-			outstanding += h.routes[other].outstanding
+			outstanding += rt.outstanding
+			overdue += rt.strays.count + rt.unanswered
 		}
 	}
 	switch {
@@ -191,7 +201,15 @@ func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 	case h.Down() && all > 0, b.probing() && outstanding > 0:
 		return max(now+awaitReport, b.paused)
 	}
-	return b.ready(now, outstanding, urgent)
+	return b.ready(now, outstanding, overdue, urgent)
+}
+
+// SetUnanswered says how many requests on each route have been waiting for long,
+// or since an earlier owner's time.
+func (h *Host) SetUnanswered(counts [NumRoutes]int) {
+	for r, n := range counts {
+		h.routes[r].unanswered = n
+	}
 }
 
 // Take grants a permit. Ready must just have allowed it.
@@ -214,8 +232,10 @@ func (h *Host) expire(now Time) {
 		for len(rt.batches) > 0 && (rt.batches[0].n == 0 || now-rt.batches[0].granted > permitLife) {
 			h.buckets[h.Bucket(r)].ledger.uncounted(rt.batches[0].n, rt.batches[0].granted)
 			rt.outstanding -= rt.batches[0].n
+			rt.strays.add(now, rt.batches[0].ticket, rt.batches[0].n)
 			rt.batches = rt.batches[1:]
 		}
+		rt.strays.forget(now - strayLife)
 	}
 }
 
@@ -230,6 +250,7 @@ func (h *Host) Observe(now Time, r Report) {
 		rt.batches[i].n--
 		rt.outstanding--
 	}
+	h.noteStrays(now, r, open, granted)
 	if r.Outcome == Succeeded {
 		h.compareRoutes(now, r, granted)
 	} else if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {

@@ -268,6 +268,34 @@ func TestAHostThatStallsAsAWindowOpensIsNotAskedEarlyForTheNext(t *testing.T) {
 	}
 }
 
+// Nobody vouches for these requests, as when their node has died.
+func TestRequestsThatAreNotHeardOfCountUntilTheHostAnswers(t *testing.T) {
+	for stall := time.Second; stall < 25*time.Second; stall += 1300 * ms {
+		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 50, window: time.Second}})
+		w.run(10 * time.Second)
+		w.thaws = w.now + stall
+		w.run(stall + 2*time.Second)
+		require.Zero(t, w.refused, stall)
+		w.check(t, 20*time.Second, 50)
+	}
+}
+
+func TestLostPermitsDoNotHoldAHostThatAnswers(t *testing.T) {
+	for lost, limit := range map[int]time.Duration{49: 5 * time.Second, 50: strayLife + 5*time.Second} {
+		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 50, window: time.Second}})
+		w.run(10 * time.Second)
+		w.stalled = true
+		w.run(2 * time.Second)
+		for range lost {
+			w.host.Take(w.now, Repo)
+		}
+		w.run(permitLife)
+		w.stalled = false
+		w.run(limit)
+		w.check(t, 20*time.Second, 50)
+	}
+}
+
 func TestTellsSharedLimitsFromSeparateOnes(t *testing.T) {
 	one := func() *limiter { return &limiter{limit: 50, window: time.Second, aligned: true} }
 	shared := one()

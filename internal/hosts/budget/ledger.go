@@ -79,8 +79,9 @@ func (l *ledger) retreat() {
 	l.hidden, l.step, l.untested = min(l.hidden+l.step+l.step/2, l.limit-1), 0, 0
 }
 
-// ready is when a request may go, if no reply arrives meanwhile.
-func (l *ledger) ready(now Time, outstanding int, urgent bool) Time {
+// ready is when a request may go, if no reply arrives meanwhile. Overdue
+// requests do not add to the reserve, or the request that shows them to be over might never go.
+func (l *ledger) ready(now Time, outstanding, overdue int, urgent bool) Time {
 	if l.limit == 0 {
 		return now
 	}
@@ -90,7 +91,7 @@ func (l *ledger) ready(now Time, outstanding int, urgent bool) Time {
 		end = now + l.window
 	}
 	credit := l.remaining - l.hidden - outstanding
-	if credit <= 0 {
+	if credit <= overdue {
 		return end
 	}
 	share := reserveShare

@@ -54,6 +54,20 @@ type line struct {
 	waiters [priority.NumClasses]list.List // of *waiter
 	reports []budget.Report
 	replied []time.Time // for each report
+
+	out    list.List // of *Permit: those not reported yet, oldest first
+	stated int       // how many of them the desk was told are overdue
+}
+
+// overdue counts the requests that the desk of this session may not be counting.
+func (l *line) overdue(now time.Time, session uint64) (n int) {
+	for e := l.out.Front(); e != nil; e = e.Next() {
+		if p := e.Value.(*Permit); p.session == session && now.Sub(p.asked) < overdueAfter {
+			break
+		}
+		n++
+	}
+	return n
 }
 
 type waiter struct {
@@ -79,7 +93,10 @@ type Permit struct {
 	broker  *Broker
 	key     lineKey
 	ticket  budget.Ticket
-	expires time.Time
+	session uint64
+	place   *list.Element // in its line's out
+
+	asked, expires time.Time
 }
 
 // Covers says whether the permit allows this request, now.
@@ -95,7 +112,9 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	b := p.broker
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.touchLocked(p.key).report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Headers: headers})
+	l := b.touchLocked(p.key)
+	l.out.Remove(p.place)
+	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Headers: headers})
 }
 
 // Return gives the permit back unused.
@@ -204,6 +223,11 @@ func (b *Broker) gather(now time.Time) (groups map[uint64]map[int]Request, waiti
 }
 
 func (k *link) news(now time.Time) []Want {
+	for key, l := range k.lines {
+		if n := l.overdue(now, k.session); n != l.stated {
+			l.stated, k.dirty[key] = n, l
+		}
+	}
 	wants := make([]Want, 0, len(k.dirty))
 	for key, l := range k.dirty {
 		w := Want{Host: key.host, Route: key.route, Reports: l.reports}
@@ -213,8 +237,9 @@ func (k *link) news(now time.Time) []Want {
 		for c := range w.Waiting {
 			w.Waiting[c] = l.waiters[c].Len()
 		}
+		w.stateUnanswered(l.stated)
 		l.reports, l.replied = nil, nil
-		if w.Waiting == [priority.NumClasses]int{} {
+		if w.Waiting == [priority.NumClasses]int{} && l.out.Len() == 0 {
 			delete(k.lines, key)
 		}
 		wants = append(wants, w)
@@ -250,7 +275,7 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 		}
 		for _, g := range reply.Grants {
 			if g.N > 0 {
-				b.deliverLocked(g, sent.Add(reply.Valid))
+				b.deliverLocked(g, reply.Session, sent, sent.Add(reply.Valid))
 			} else if key := (lineKey{g.Host, g.Route}); k.lines[key] != nil && k.lines[key].turnAway() {
 				b.touchLocked(key)
 			}
@@ -258,7 +283,7 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 	}
 }
 
-func (b *Broker) deliverLocked(g Grant, expires time.Time) {
+func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time) {
 	key := lineKey{g.Host, g.Route}
 	l := b.touchLocked(key)
 	for range g.N {
@@ -267,7 +292,9 @@ func (b *Broker) deliverLocked(g Grant, expires time.Time) {
 			l.report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		l.waiters[g.Class].Remove(first).(*waiter).answer <- &Permit{Backlog: g.Backlog, broker: b, key: key, ticket: g.Ticket, expires: expires}
+		p := &Permit{Backlog: g.Backlog, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p.place = l.out.PushBack(p)
+		l.waiters[g.Class].Remove(first).(*waiter).answer <- p
 	}
 }
 

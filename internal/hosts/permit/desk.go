@@ -45,6 +45,7 @@ type Desk struct {
 
 type peer struct {
 	session, seq uint64
+	restated     uint64 // the request that last followed a lost one, and so said everything again
 	seen         budget.Time
 	held         []held // granted since its last request
 }
@@ -59,9 +60,21 @@ type demand struct {
 	peer    *peer
 	route   budget.Route
 	waiting [priority.NumClasses]int
-	seq     uint64 // of the request that stated it
-	told    bool   // that the host is down
+	// unanswered counts requests that may still reach the host, long after their permits.
+	unanswered int
+	seq        uint64 // of the request that stated it
+	told       bool   // that the host is down
 }
+
+// overdue is unanswered, unless the word that they had ended may have been lost.
+func (m *demand) overdue() int {
+	if m.seq < m.peer.restated {
+		return 0
+	}
+	return m.unanswered
+}
+
+func (m *demand) idle() bool { return m.waiting == [priority.NumClasses]int{} && m.overdue() == 0 }
 
 // NewDesk returns the desk of a shard that node has just come to lead. It
 // grants nothing unless KeepLease runs. essential is as for budget.New.
@@ -119,6 +132,9 @@ func (d *Desk) Exchange(req Request) Reply {
 		p = &peer{session: rand.Uint64() | 1}
 		d.peers[req.Node] = p
 	}
+	if req.Seq != p.seq+1 {
+		p.restated = req.Seq
+	}
 	p.seq, p.seen = req.Seq, now
 	for _, w := range req.Wants {
 		d.hearLocked(now, p, w)
@@ -134,7 +150,7 @@ func (d *Desk) Exchange(req Request) Reply {
 	if len(d.wanted) > 0 && reply.Valid < renewLease {
 		d.renew.Raise()
 	}
-	if now >= d.opens && reply.Valid >= minLease {
+	if len(d.wanted) == 0 || now >= d.opens && reply.Valid >= minLease {
 		reply.Wait = maxPoll
 		for a := range d.wanted {
 			if a.next <= now && !a.allot(now) {
@@ -163,22 +179,27 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 	}
 	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.peer == p && m.route == w.Route })
 	if i < 0 {
-		if w.Waiting == [priority.NumClasses]int{} {
+		if w.Waiting == [priority.NumClasses]int{} && w.unanswered() == 0 {
 			return
 		}
 		i = len(a.demands)
 		a.demands = append(a.demands, &demand{peer: p, route: w.Route})
 	}
 	m := a.demands[i]
-	m.waiting, m.seq, m.told = w.Waiting, p.seq, false
+	m.waiting, m.unanswered, m.seq, m.told = w.Waiting, w.unanswered(), p.seq, false
 	d.wanted[a] = struct{}{}
 }
 
 // allot grants what the host's budget allows, and says whether demand remains.
 func (a *account) allot(now budget.Time) bool {
 	a.demands = slices.DeleteFunc(a.demands, func(m *demand) bool {
-		return now-m.peer.seen > sessionTime || m.waiting == [priority.NumClasses]int{} && len(m.peer.held) == 0
+		return now-m.peer.seen > sessionTime || m.idle() && len(m.peer.held) == 0
 	})
+	var unanswered [budget.NumRoutes]int
+	for _, m := range a.demands {
+		unanswered[m.route] += m.overdue()
+	}
+	a.budget.SetUnanswered(unanswered)
 	a.next = now + maxPoll
 	for bucket := range budget.Route(budget.NumRoutes) {
 		for a.grantOne(now, bucket) {

@@ -33,10 +33,13 @@ type rig struct {
 	saved   map[string]*Saved
 	lossy   bool // calls are lost, or run twice
 	dead    bool // the hosts
-	calls   int
-	used    map[string]int // by host and second
-	refused int
-	served  [3][priority.NumClasses]int
+	// Until thaws, the hosts take in no request, or with onlyFirst none that node 0 sent.
+	thaws     time.Time
+	onlyFirst bool
+	calls     int
+	used      map[string]int // by host and second
+	refused   int
+	served    [3][priority.NumClasses]int
 }
 
 func withRig(t *testing.T, limit int, fn func(*testing.T, *rig)) {
@@ -115,10 +118,17 @@ func (r *rig) demand(node int, host string, class priority.Class) {
 			if err != nil {
 				return
 			}
-			outcome, headers := r.serve(node, host, class)
+			r.mu.Lock()
+			stall := max(0, time.Until(r.thaws))
+			if r.onlyFirst && node != 0 {
+				stall = 0
+			}
+			r.mu.Unlock()
 			r.wg.Go(func() {
+				time.Sleep(stall)
+				outcome, headers := r.serve(node, host, class)
 				time.Sleep(20 * time.Millisecond)
-				p.Report(outcome, headers, 20*time.Millisecond)
+				p.Report(outcome, headers, stall+20*time.Millisecond)
 			})
 		}
 	})
@@ -209,6 +219,62 @@ func TestP6ADeposedOwnerAndItsSuccessorNeverBothGrant(t *testing.T) {
 			require.Greater(t, total, 50)
 		}
 		assert.Zero(t, read(r, &r.refused))
+	})
+}
+
+func TestP6RequestsThatWaitAtAStalledHostStillCount(t *testing.T) {
+	for _, c := range []struct {
+		name                string
+		onlyFirst, failover bool
+	}{{"all wait", false, false}, {"one node's wait", true, false}, {"all wait through a failover", false, true}, {"one node's wait through a failover", true, true}} {
+		t.Run(c.name, func(t *testing.T) {
+			withRig(t, 50, func(t *testing.T, r *rig) {
+				for i := range 24 {
+					r.demand(i%3, "h", priority.Class(i%4))
+				}
+				for i := range time.Duration(12) {
+					r.measure(3*time.Second + i*83*time.Millisecond)
+					stall := time.Second + i*1700*time.Millisecond
+					r.mu.Lock()
+					r.thaws, r.onlyFirst = time.Now().Add(stall), c.onlyFirst
+					r.mu.Unlock()
+					if r.measure(stall / 3); c.failover {
+						r.elect(0, 1, 2)
+					}
+					r.measure(stall*2/3 + 3*time.Second)
+					total, _ := r.measure(4 * time.Second)
+					require.Zero(t, read(r, &r.refused), "a stall of %v", stall)
+					require.GreaterOrEqual(t, total, 150, "after a stall of %v", stall)
+				}
+			})
+		})
+	}
+}
+
+func TestALostCallLeavesNoRequestCountedForEver(t *testing.T) {
+	withRig(t, 50, func(t *testing.T, r *rig) {
+		r.demand(1, "h", priority.Backfill)
+		r.measure(3 * time.Second)
+		stuck := Want{Host: "h", Route: budget.Repo}
+		stuck.stateUnanswered(40)
+		for seq := range uint64(100) {
+			req := Request{Node: 7, Seq: seq + 1}
+			if seq == 0 {
+				req.Wants = []Want{stuck}
+			}
+			if seq != 50 { // That one said that they had ended.
+				r.leader.Exchange(req)
+			}
+			if seq%50 == 20 {
+				r.measure(0)
+			}
+			time.Sleep(maxPoll)
+			if served := read(r, &r.served[1][priority.Backfill]); seq == 49 {
+				assert.LessOrEqual(t, served, 40)
+			} else if seq == 99 {
+				assert.Greater(t, served, 100)
+			}
+		}
 	})
 }
 

@@ -11,6 +11,8 @@
 // the start of the last check that its desk still led, and a new desk waits
 // that long before it grants. Only durations travel, each counted from a moment
 // that errs on the safe side, so clocks need agree only in speed.
+// A request can outlast both its permit and its desk, at a host that has stalled.
+// So a broker also says how many such requests it still waits for.
 package permit
 
 import (
@@ -26,6 +28,9 @@ const (
 	// less often than maxPoll.
 	minPoll = 10 * time.Millisecond
 	maxPoll = 100 * time.Millisecond
+	// A broker speaks of a request this long after it asked for the permit, which
+	// is before the desk gives up on the report.
+	overdueAfter = 2 * time.Second
 )
 
 // Request goes from a broker to one desk.
@@ -44,6 +49,21 @@ type Want struct {
 	Route   budget.Route
 	Waiting [priority.NumClasses]int
 	Reports []budget.Report
+}
+
+// stateUnanswered adds how many of the node's requests are overdue. It travels
+// as a report on no ticket, which the desks of the first release pass over.
+func (w *Want) stateUnanswered(n int) {
+	if n > 0 {
+		w.Reports = append(w.Reports, budget.Report{Route: w.Route, Outcome: budget.Unused, Headers: budget.Headers{Remaining: n}})
+	}
+}
+
+func (w *Want) unanswered() int {
+	if last := len(w.Reports) - 1; last >= 0 && w.Reports[last].Ticket == 0 {
+		return w.Reports[last].Remaining
+	}
+	return 0
 }
 
 // Reply answers a Request.
