@@ -81,7 +81,7 @@ func (h *Host) checkHealth() {
 	case metrics.MemTable.Count >= strainedMemtables && metrics.Flush.NumInProgress > 0:
 		// With no flush running, they are only the small memtables that Pebble starts with.
 		health.Strain = "flushing is behind"
-	case metrics.Levels[0].Sublevels >= strainedSublevels:
+	case compactionIsBehind(metrics):
 		health.Strain = "compaction is behind"
 	case h.log.Bytes() > h.cfg.LogBytes && len(h.snapshots.pins()) > 0:
 		health.Strain = "the log is over its limit while a snapshot is sent"
@@ -96,6 +96,12 @@ func (h *Host) checkHealth() {
 	h.setFlags(flagStrained, health.Strain != "")
 	h.setFlags(flagFull, health.DiskFull)
 	h.setFlags(flagStalled, stalled)
+}
+
+// compactionIsBehind holds only while waiting will help. Shards that arrive one after another leave
+// files that each overlap the next. Those are many sublevels but no depth, so Pebble lets them be.
+func compactionIsBehind(m *pebble.Metrics) bool {
+	return m.Levels[0].Sublevels >= strainedSublevels && (m.Compact.NumInProgress > 0 || m.Levels[0].FillFactor >= 1)
 }
 
 // tidy tells the log what it may forget, and keeps the data store's disk from falling far behind.
