@@ -62,6 +62,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		}
 		return Verdict{Outcome: Ignore}
 	}
+	if from == nil && r.Defers(ev) {
+		return Verdict{Outcome: Wait}
+	}
 	c, err := ev.Commit()
 	switch {
 	case err != nil || future(w, c.Rev):
@@ -103,6 +106,21 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Gap}
 	}
 	return Verdict{Outcome: Apply, Commit: c, Ops: ops}
+}
+
+// Deferring reports whether a proven gap is about to be repaired. The export will
+// cover most commits that come meanwhile, and the rest are checked as they leave the
+// inbox. Checking them now as well would take the CPU that the repair needs.
+//
+// During a backoff they are checked, since only a sound one may cut it short. So
+// they are in an inbox that is filling up, so that forgeries cannot overflow it.
+func (s *State) Deferring() bool {
+	return s.Served() && s.Behind && s.Seen > s.Rev && (s.FetchAt == 0 || s.Strikes == 0) && s.InboxBytes < maxDoubtedBytes
+}
+
+// Defers reports whether a live event goes to the inbox unchecked. One that may close the gap does not.
+func (s *State) Defers(ev *verify.Event) bool {
+	return s.Deferring() && ev.Kind == verify.KindCommit && ev.Since != s.Rev
 }
 
 // Applied moves the repo to a commit that Judge accepted.

@@ -54,6 +54,25 @@ func TestASecondLossDuringTheFetchCostsOneMore(t *testing.T) {
 	require.Equal(t, 2, g.fetches)
 }
 
+func TestCommitsBehindAGapAreCheckedOnlyAfterTheRepair(t *testing.T) {
+	g := loadedRig(t)
+	f := g.frames(3)
+	g.deliver(f[1])
+	seen := g.Seen
+	g.deliver(f[2])
+	g.pass(ReorderGrace)
+	require.True(t, g.begin())
+	g.deliver(g.frames(1)...)
+	g.deliver(g.truth.forgery())
+	require.Equal(t, seen, g.Seen, "no signature was checked")
+	require.EqualValues(t, 4, g.Inbox)
+	g.end(false)
+	g.run(time.Hour)
+	g.told("snapshot 3", "commit 4")
+	require.Equal(t, 1, g.fetches)
+	g.inStep()
+}
+
 func TestALostEmptyCommitIsAGap(t *testing.T) {
 	g := loadedRig(t)
 	g.truth.repo.Commit()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -20,8 +21,27 @@ const repairHeadStart = 2 * time.Second
 // outlook is what those who queue a repo's commits may know of it.
 type outlook struct {
 	key       verify.Key // empty unless its commits are being checked
+	rev       atp.Rev    // commits up to it are repeats
 	headStart time.Duration
 }
+
+func (r *repo) look() outlook {
+	if r.Deferring() {
+		return outlook{}
+	}
+	return outlook{r.Key, r.Rev, r.headStart()}
+}
+
+// keyFor returns the key to check ev with, or none if the checks would be wasted.
+func (o outlook) keyFor(ev *verify.Event) verify.Key {
+	if ev.Rev <= o.rev {
+		return ""
+	}
+	return o.key
+}
+
+// skipsChecks reports whether a live event will be judged without them.
+func (r *repo) skipsChecks(ev *verify.Event) bool { return ev.Rev <= r.Rev || r.Defers(ev) }
 
 func (r *repo) headStart() time.Duration {
 	if r.Inbox > 0 {
@@ -30,7 +50,7 @@ func (r *repo) headStart() time.Duration {
 	return 0
 }
 
-// checkAhead starts preparing ev. Call wait before using it.
+// checkAhead starts preparing ev. Call wait before using the outcome.
 func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time) (wait func()) {
 	if key == "" || ev.Kind != verify.KindCommit {
 		return func() {}
@@ -46,7 +66,7 @@ func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time)
 
 // judge waits for a turn if the checks are still to be done.
 func (r *repo) judge(ev *verify.Event, from *actor.Stored, arrived time.Time) (v actor.Verdict) {
-	if from != nil || ev.Prepared() || ev.Rev <= r.Rev || r.Key == "" {
+	if from != nil || r.skipsChecks(ev) || ev.Prepared() || r.Key == "" {
 		return r.Judge(r.l.world(), ev, from)
 	}
 	r.l.env.Pacer.turns.take(arrived.Add(-r.headStart()), func() { v = r.Judge(r.l.world(), ev, from) })

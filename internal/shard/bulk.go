@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // drainRows is how many staged rows go into one log entry.
@@ -33,6 +34,8 @@ type bulk struct {
 	class actor.Class
 	// urgent ends the yielding once the repo is frozen, since its commits wait.
 	urgent bool
+	// downloaded waits for another large change to end, since failing would cost a request and a backoff.
+	downloaded bool
 	// patience, if set, ends when the change has been waiting for its turn too long.
 	patience context.Context
 	// check runs on the queue, before the repo is frozen and again before the
@@ -44,18 +47,31 @@ type bulk struct {
 
 func (l *Leader) runBulk(ctx context.Context, b bulk) error {
 	for {
-		if err := l.tryBulk(ctx, b); !errors.Is(err, errAppsChanged) {
+		err := l.tryBulk(ctx, b)
+		again := errors.Is(err, errAppsChanged) || b.downloaded && errors.Is(err, errFrozen) && syncx.Sleep(ctx, entryEvery)
+		if !again {
 			return err
 		}
 	}
 }
 
 func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
-	releaseCore, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, l.holdBackfill)
-	if err != nil {
+	releaseCore := func() {}
+	defer func() { releaseCore() }()
+	takeCore := func() error {
+		release, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, l.holdBackfill)
+		if err == nil {
+			releaseCore = release
+		}
 		return err
 	}
-	defer releaseCore()
+	// A freeze waits for the log, with the core idle. A repair's commits are waiting anyway, so it freezes first.
+	freezeFirst := b.downloaded && b.class == actor.Repair
+	if !freezeFirst {
+		if err := takeCore(); err != nil {
+			return err
+		}
+	}
 	base, err := l.freeze(b)
 	if err != nil {
 		return err
@@ -69,6 +85,11 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 	defer func() { p.drained() }()
 	var update func(*repo, actor.World)
 	failure := func() (err error) {
+		if freezeFirst {
+			if err = takeCore(); err != nil {
+				return err
+			}
+		}
 		if base.Stage != 0 {
 			if err = l.drainStage(ctx, b.did, class); err != nil {
 				return err

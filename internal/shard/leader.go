@@ -44,6 +44,7 @@ type Leader struct {
 	passes        passes
 	expected      expected
 	stored        *stored
+	withheld      withheld
 	folds         chan foldRequest
 	lookups       [2]atomic.Int32 // in flight: routine, urgent
 

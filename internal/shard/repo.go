@@ -136,7 +136,7 @@ func (r *repo) run() {
 	for {
 		l.mu.Lock()
 		if r.Loaded() || r.Fetching {
-			r.outlook = outlook{r.Key, r.headStart()}
+			r.outlook = r.look()
 		}
 		queue := r.queue
 		if r.queue = nil; len(queue) == 0 {

@@ -24,7 +24,7 @@ var errLarge = errors.New("the difference is large")
 func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 	l := j.l
 	return bulk{
-		did: j.did, class: j.class,
+		did: j.did, class: j.class, downloaded: true,
 		check: func(r *repo, publishing bool) error {
 			if !publishing {
 				return r.Admit(l.world(), j.attempt, c)

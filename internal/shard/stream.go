@@ -99,8 +99,13 @@ func (s *stream) pump(placed func()) error {
 					return err
 				}
 			}
-			checked := l.checkAhead(ev, outlook.key, f.At.Add(-outlook.headStart))
-			l.send(ev.DID, message{func(r *repo) { checked(); r.take(ev, f) }, func(*ticket) {
+			checked := l.checkAhead(ev, outlook.keyFor(ev), f.At.Add(-outlook.headStart))
+			l.send(ev.DID, message{func(r *repo) {
+				if !r.skipsChecks(ev) {
+					checked()
+				}
+				r.take(ev, f)
+			}, func(*ticket) {
 				leave()
 				room.Release(weight)
 				s.finish(b)
@@ -187,6 +192,9 @@ func (r *repo) take(ev *verify.Event, f firehose.Frame) {
 		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status})
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
+		if r.NeedsReplay(w) {
+			l.withheld.note(r.DID)
+		}
 		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {
 			l.fail(r.buffer(ev, f.Data))
 		}
