@@ -70,7 +70,11 @@ func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
 	}
 	defer car.Close()
 	s.download(w, r, "application/vnd.ipld.car", func(out io.Writer) error {
-		_, err := io.Copy(out, car)
+		const large = 256 << 10
+		n, err := io.Copy(out, io.LimitReader(car, large))
+		if err == nil && n == large { // Take each of the export's writes whole, so that it goes on meanwhile.
+			_, err = io.CopyBuffer(out, car, make([]byte, large))
+		}
 		return err
 	})
 }

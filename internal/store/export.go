@@ -17,7 +17,11 @@ func (v View) Export(w io.Writer, did string, s *actor.State) error {
 		return err
 	}
 	buffered := bufio.NewWriterSize(w, int(min(4096+400*s.Records, 256<<10)))
-	err := verify.WriteExport(buffered, []byte(s.Commit), v.Records(s.Copy, "", "", false))
+	rows := v.recordRows(s.Copy, "", "", false)
+	if s.Records >= readAheadRecords {
+		rows = readAhead(rows) // Unpacking is half the work.
+	}
+	err := verify.WriteExport(buffered, []byte(s.Commit), entries(rows))
 	if errors.Is(err, verify.ErrMalformed) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {

@@ -51,11 +51,16 @@ func (v View) Record(copyID uint64, path string, pending Pending) (atp.Entry, er
 // Records reads the paths from lo up to but not including hi, where "" is no
 // limit. Entries stay valid. After an error there is nothing more.
 func (v View) Records(copyID uint64, lo, hi string, reverse bool) iter.Seq2[atp.Entry, error] {
+	return entries(v.recordRows(copyID, lo, hi, reverse))
+}
+
+// recordRows is Records before their CIDs are computed.
+func (v View) recordRows(copyID uint64, lo, hi string, reverse bool) iter.Seq2[row, error] {
 	s := span{lo: []byte(lo), reverse: reverse}
 	if hi != "" {
 		s.hi = []byte(hi)
 	}
-	return func(yield func(atp.Entry, error) bool) {
+	return func(yield func(row, error) bool) {
 		if copyID == 0 || hi != "" && lo >= hi {
 			return
 		}
@@ -65,16 +70,26 @@ func (v View) Records(copyID uint64, lo, hi string, reverse bool) iter.Seq2[atp.
 			rd.chunks(v.Shard.key(tagPack).u64(copyID), s, decodePack),
 			rd.rows(v.Shard.key(tagRow).u64(copyID), s), reverse)
 		for r, ok := next(); ok && rd.err == nil; r, ok = next() {
-			if len(r.value) == 0 {
-				continue
-			}
-			e, err := r.entry()
-			if !yield(e, err) || err != nil {
+			if len(r.value) > 0 && !yield(r, nil) {
 				return
 			}
 		}
 		if err := rd.close(); err != nil {
-			yield(atp.Entry{}, err)
+			yield(row{}, err)
+		}
+	}
+}
+
+func entries(rows iter.Seq2[row, error]) iter.Seq2[atp.Entry, error] {
+	return func(yield func(atp.Entry, error) bool) {
+		for r, err := range rows {
+			var e atp.Entry
+			if err == nil {
+				e, err = r.entry()
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
 		}
 	}
 }

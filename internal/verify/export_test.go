@@ -272,8 +272,9 @@ func TestInvalidPathIsRefused(t *testing.T) {
 func TestWriteExportNeverFinishesAWrongRepo(t *testing.T) {
 	r := filled(1000)
 	for name, damage := range map[string]func([]atp.Entry) []atp.Entry{
-		"lost":    func(e []atp.Entry) []atp.Entry { return slices.Delete(e, 900, 901) },
-		"changed": func(e []atp.Entry) []atp.Entry { e[900].Record = e[0].Record; return e },
+		"lost":     func(e []atp.Entry) []atp.Entry { return slices.Delete(e, 900, 901) },
+		"changed":  func(e []atp.Entry) []atp.Entry { e[900].CID, e[900].Record = e[0].CID, e[0].Record; return e },
+		"left out": func(e []atp.Entry) []atp.Entry { e[900].Record = nil; return e },
 		"extra": func(e []atp.Entry) []atp.Entry {
 			return append(e, atp.Entry{Path: "z.z.z/z", CID: e[0].CID, Record: e[0].Record})
 		},

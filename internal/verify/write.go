@@ -12,8 +12,8 @@ import (
 // WriteExport writes a repo as a CAR, in bounded memory, from its commit block and its entries in
 // path order. The commit comes first, then records and rebuilt nodes, children before parents.
 //
-// It checks each record against its CID and the tree against the commit. The root is written
-// only if they all agree, so output that ends in an error never verifies.
+// Each CID must have been computed from its record, as the store's are. The root is written only
+// if they give the commit's tree, so output that ends in an error never verifies.
 func WriteExport(w io.Writer, commitBlock []byte, entries iter.Seq2[atp.Entry, error]) error {
 	const flushBytes = 64 << 10
 	commit, err := ParseCommit(commitBlock)
@@ -24,8 +24,8 @@ func WriteExport(w io.Writer, commitBlock []byte, entries iter.Seq2[atp.Entry, e
 	tree := RootBuilder{OnNode: func(cid atp.CID, block []byte) { out = car.AppendBlock(out, cid, block) }}
 	var e atp.Entry
 	for e, err = range entries {
-		if err == nil {
-			err = car.Block{CID: &e.CID, Data: e.Record}.Check()
+		if err == nil && e.Record == nil {
+			err = flaw.Malformed("there is no record at %s", e.Path)
 		}
 		if err == nil {
 			err = tree.Add(e.Path, e.CID)
