@@ -58,6 +58,8 @@ type Chunk[T any] struct {
 	Shard int
 	End   uint64 // the shard's position after the last item
 	More  bool   // the chunk ends inside a change, and the next chunk carries it on
+
+	value func() (T, error) // waits until Value has been prepared
 }
 
 // Merge is all shards' logs as one sequence. Its methods are for one goroutine.
@@ -78,13 +80,13 @@ type Merge[T any] struct {
 	done sync.WaitGroup
 }
 
-// Follow starts reading a consumer's logs after from. Shards call prepare
-// concurrently, and ahead of Next; it may keep the items.
+// Follow starts reading a consumer's logs after from. It calls prepare
+// concurrently, even for one shard, and ahead of Next; it may keep the items.
 func Follow[T any](ctx context.Context, log Log, name string, from Cursor, prepare func(shard int, items []engine.LogItem) (T, error)) *Merge[T] {
 	m := &Merge[T]{starts: make(chan Chunk[T]), rest: make([]chan Chunk[T], len(from)), inside: -1, cursor: slices.Clone(from)}
 	m.ctx, m.stop = context.WithCancelCause(ctx)
 	for shard, after := range from {
-		m.rest[shard] = make(chan Chunk[T], 2)
+		m.rest[shard] = make(chan Chunk[T], 4)
 		m.done.Go(func() {
 			m.stop(fmt.Errorf("shard %d: %w", shard, m.read(log, name, shard, after, prepare)))
 		})
@@ -127,13 +129,15 @@ func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare f
 			if len(items) == 0 {
 				continue
 			}
-			value, err := prepare(shard, items)
-			if err != nil {
+			last := items[len(items)-1]
+			value := sync.OnceValues(func() (T, error) { return prepare(shard, items) })
+			if last.More { // All shards wait for a large change, so it gets several cores.
+				m.done.Go(func() { _, _ = value() })
+			} else if _, err := value(); err != nil {
 				return err
 			}
-			last := items[len(items)-1]
 			select {
-			case out <- Chunk[T]{value, shard, last.End, last.More}:
+			case out <- Chunk[T]{Shard: shard, End: last.End, More: last.More, value: value}:
 			case <-m.ctx.Done():
 				return m.ctx.Err()
 			}
@@ -151,6 +155,10 @@ func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare f
 func (m *Merge[T]) Next(timeout <-chan time.Time) (Chunk[T], bool, error) {
 	select {
 	case c := <-m.source():
+		var err error
+		if c.Value, err = c.value(); err != nil {
+			return Chunk[T]{}, false, fmt.Errorf("shard %d: %w", c.Shard, err)
+		}
 		return m.advance(c), true, nil
 	case <-timeout:
 		return Chunk[T]{}, false, nil
