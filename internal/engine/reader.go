@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -282,15 +283,8 @@ func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
 		if err != nil {
 			return nil, err
 		}
-		var all []IndexEntry
-		for s := range r.n.Shards() {
-			if page, ok := answers[s]; ok {
-				pages[s] = page // It replaces the first, so that one repo is read at one moment.
-			}
-			all = append(all, pages[s]...)
-		}
-		slices.SortFunc(all, order)
-		all = all[:min(len(all), limit)]
+		maps.Copy(pages, answers) // A second page replaces the first, so that one repo is read at one moment.
+		all := mergeFirst(slices.Collect(maps.Values(pages)), limit, order)
 		clear(reqs)
 		for s, page := range pages {
 			if !again[s] && share < limit && len(page) == share && (len(all) < limit || order(page[share-1], all[limit-1]) < 0) {
@@ -302,6 +296,24 @@ func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
 			return all, nil
 		}
 	}
+}
+
+// mergeFirst returns the first items of sorted runs. It reorders runs, but not their items.
+func mergeFirst[T any](runs [][]T, limit int, order func(a, b T) int) (merged []T) {
+	byHead := func(a, b []T) int { return order(a[0], b[0]) }
+	runs = slices.DeleteFunc(runs, func(run []T) bool { return len(run) == 0 })
+	slices.SortFunc(runs, byHead)
+	for len(runs) > 0 && len(merged) < limit {
+		first, rest := runs[0], runs[1:]
+		if merged, first = append(merged, first[0]), first[1:]; len(first) == 0 {
+			runs = rest
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(rest, first, byHead)
+		copy(runs, rest[:at])
+		runs[at] = first
+	}
+	return merged
 }
 
 // Recent returns the newest items of the app's log, up to about bytesPerShard
