@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -73,8 +74,7 @@ func BenchmarkInterfaces(b *testing.B) {
 	} {
 		b.Run(read.name, func(b *testing.B) {
 			for n := 0; b.Loop(); n++ {
-				status, body := m.Get(read.path(n))
-				require.Equal(b, http.StatusOK, status, "%.200s", body)
+				fetch(b, m.URL+read.path(n))
 			}
 		})
 	}
@@ -86,6 +86,16 @@ func BenchmarkInterfaces(b *testing.B) {
 		}
 		b.ReportMetric(float64(m.Net.Records())*float64(b.N)/b.Elapsed().Seconds(), "records/s")
 	})
+}
+
+// fetch discards the reply, since collecting a large one would time this client.
+func fetch(b *testing.B, url string) {
+	reply, err := http.Get(url)
+	require.NoError(b, err)
+	defer reply.Body.Close()
+	require.Equal(b, http.StatusOK, reply.StatusCode, url)
+	_, err = io.Copy(io.Discard, reply.Body)
+	require.NoError(b, err)
 }
 
 func count(r sim.Repo) int {
