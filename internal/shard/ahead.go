@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -19,8 +20,8 @@ const repairHeadStart = 2 * time.Second
 
 // outlook is what those who queue a repo's commits may know of it.
 type outlook struct {
-	key       verify.Key // empty unless its commits are being checked
-	headStart time.Duration
+	key verify.Key // empty unless its commits are being checked
+	rev atp.Rev
 }
 
 func (r *repo) headStart() time.Duration {

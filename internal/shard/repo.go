@@ -72,14 +72,17 @@ func (l *Leader) send(did string, m message) {
 	l.mu.Unlock()
 }
 
-// isRunning reports whether a repo's queue is at work, and if so how to check its next commits.
-func (l *Leader) isRunning(did string) (bool, outlook) {
+// outlookOf reports whether a repo's queue is at work, and how to check its next commits.
+func (l *Leader) outlookOf(did string) (running bool, o outlook) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r := l.repos[did]; r != nil && r.running {
-		return true, r.outlook
+	if r := l.repos[did]; r != nil {
+		return r.running, r.outlook
 	}
-	return false, outlook{}
+	if s, ok := l.retired.Peek(did); ok && s.Loaded() {
+		o = outlook{s.Key, s.Rev}
+	}
+	return false, o
 }
 
 // call runs step on a repo's queue. It returns the entry after which the store
@@ -136,7 +139,7 @@ func (r *repo) run() {
 	for {
 		l.mu.Lock()
 		if r.Loaded() || r.Fetching {
-			r.outlook = outlook{r.Key, r.headStart()}
+			r.outlook = outlook{r.Key, r.Rev}
 		}
 		queue := r.queue
 		if r.queue = nil; len(queue) == 0 {

@@ -58,7 +58,7 @@ func (s *stream) pump(placed func()) error {
 		placed()
 	}
 	streamRoom := l.env.streamRoom()
-	room := semaphore.NewWeighted(streamRoom)
+	room, convoy := semaphore.NewWeighted(streamRoom), convoy{l: l}
 	for {
 		batch, err := sub.Next(l.ctx)
 		if err != nil {
@@ -70,8 +70,7 @@ func (s *stream) pump(placed func()) error {
 			}
 			lost = false
 		}
-		behind := len(batch.Frames) > 0 && sub.Behind()
-		if behind {
+		if len(batch.Frames) > 0 && sub.Behind() {
 			l.env.Pacer.behind(time.Now())
 		}
 		b := s.begin(batch)
@@ -86,26 +85,22 @@ func (s *stream) pump(placed func()) error {
 				l.env.Pacer.arrived(f.At.Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
-			running, outlook := l.isRunning(ev.DID)
-			if !running {
+			running, outlook := l.outlookOf(ev.DID)
+			if !running && outlook.key == "" {
 				weight = max(weight, streamRoom/reposInHand)
 			}
-			if err := room.Acquire(l.ctx, weight); err != nil {
-				return err
-			}
-			leave := func() {}
-			if !running && (behind || time.Since(f.At) > oldFrame) {
-				if leave, err = l.env.Pacer.seats.take(l.ctx); err != nil {
+			if !room.TryAcquire(weight) {
+				convoy.leave()
+				if err := room.Acquire(l.ctx, weight); err != nil {
 					return err
 				}
 			}
-			checked := l.checkAhead(ev, outlook.key, f.At.Add(-outlook.headStart))
-			l.send(ev.DID, message{func(r *repo) { checked(); r.take(ev, f) }, func(*ticket) {
-				leave()
+			convoy.add(ev, outlook, f.At, message{func(r *repo) { r.take(ev, f) }, func(*ticket) {
 				room.Release(weight)
 				s.finish(b)
 			}})
 		}
+		convoy.leave()
 		s.finish(b)
 		if cursor == 0 {
 			// Taking all the room waits for the frames, and so for the cursor.
