@@ -1,4 +1,4 @@
-# Consumers after a restore
+# After a restore: consumers, ids and catching up
 
 **Problem.** A restored cluster has a new id, so saved cursors were refused. But the backup also holds each consumer's last ack, and a client
 that resumes by it, as every client of `/channel` does, was wound back with no error. The [audit's](independent-check.md) consumer kept ten
@@ -38,3 +38,34 @@ The shift is added where positions leave the engine. A gap in the stored log wou
 
 `Leader.Ack` returned once the ack was in the open entry. The sender then took it as saved and sent nothing more until a position moved. If that
 entry died with its leader and the stream was silent, the backlog stood, and above 2 MB it held back the backfill that alone could have moved a position.
+
+## Catching up
+
+After a restore from outside the relay's window the audit saw commits 221 s late, and the last of them 66 s after the traffic. The guesses were the
+actor's backoff, repairs waiting for a late stream, and busy repos not being repaired first. None was quite it. The audit's record has only lag, so its load was played again on one node with
+`/v1/status` sampled every 2 s. That showed 1,490 repos behind and no repair at all for 45 s, and a dump of the goroutines showed why.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| Each commit of a repo that was behind had its signature and proof checked, only to be stored and then covered by the repair. A repair's five or more steps each queued behind those checks, 10 to 20 s at a time, and held one of three cores meanwhile. | 1,477 goroutines waited for a turn, and 172 jobs for their repo's queue. | Behind a proven gap commits are stored unchecked, and repeats are not checked ahead. A repair takes its core after its freeze. |
+| The audit's consumers start again after a restore. A new consumer hears nothing of a repo until the replay reaches it, which went by DID and at the pace of backfill. | In the audit's log the feed's rate rose evenly for a minute, and only 5,718 of 123,202 late commits were put down to a repair. So its "last repairs" were probably the replay's last repos. | The repos with the most withheld commits go first. |
+| A restore left 47 sublevels in level 0, as a staircase three files deep. We called 24 a strain; Pebble goes by depth, and saw nothing to do. Backfill and replays stopped. | Five of seven small runs loaded nothing after the restore. | It is a strain only while a compaction runs or is due. |
+| A download that met a replay failed, and backed off. | Reading. Busy repos first would have made it common. | It waits. |
+
+The audit's recorder on 3 cores, with a window of 512 MB, and one node on 7: 7,000 commits/s on 1,500 of 45,000 repos, a backup at 45 s and a stop 10 s later.
+Two runs shared the machine each time, all with seed 11. Each build was run once, and the third also has others' work on CPU.
+
+| Build | Its start until no repo is behind | Longest wait of a commit sent after its start |
+|---|---|---|
+| Before | 78 s, and only because the traffic ended | 94 s |
+| With the replay's order, the strain and the download mended | 81 s, likewise | 79 s |
+| And 2 s of head start for the checks of a repo with an inbox | 58 s | 59 s |
+| And no checks behind a gap, and the core taken late (kept) | 14 s | 22 s |
+
+The first two were ended before their backfill was, so only their lag was judged. The last two kept every promise, but that the recorder of the time did not know the error `Restored`.
+
+Letting a repair's steps jump their repo's queue was considered, and not built: the commit at the head would still wait for its turn, and the CPU would still be wasted.
+Unchecked commits can be forged, so they are taken only while the inbox is under a quarter full, and not during a backoff, which only a sound commit may cut short.
+
+**Left.** The deferred commits still go through the log. The status check of a repo that is not loaded waits for its turn in the backfill, so one that was falsely
+announced as deleted shows as deactivated until then.

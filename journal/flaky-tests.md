@@ -52,7 +52,7 @@ These still fail with about ten runnable threads to a core, and no limit was rai
 
 - The cluster's tests under the race detector give up after their minute.
 - A simulated host that stalls for seconds can refuse requests. A permit that is unreported after three seconds is
-  charged to the window in which it was granted, and its request may arrive in the next. That explains only some of the cases.
+  charged to the window in which it was granted, and its request may arrive in the next. That explains only some of the cases, and has [since been fixed](host-budgets.md#a-host-that-stalls).
 - `relay-expire` does not fire if no frame was delivered in the second before it.
 
 ## Twenty minutes on two cores
