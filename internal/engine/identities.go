@@ -33,25 +33,28 @@ func identityOf(did string, id store.Identity) Identity {
 // Identities returns what a replica's disk holds for each DID, or the zero
 // Identity. It asks nobody else, and may be a moment out of date.
 func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error) {
-	n.env.Pacer.FavourReaders()
+	n.env.Pacer.FavourReaders(len(dids))
 	ids := make([]Identity, len(dids))
 	// What is in memory is answered on this goroutine. On a busy node, one for
 	// each shard would wait far longer for a core than it needs it.
-	caches := make([]*store.IdentityCache, n.Shards())
-	for s := range caches {
-		if n.cluster.HasReady(s) {
-			caches[s] = n.identitiesOf(s)
+	picks := make([][]int, n.Shards())
+	for i, did := range dids {
+		s := n.cluster.ShardOf(did)
+		if picks[s] == nil {
+			picks[s] = make([]int, 0, 1+2*len(dids)/len(picks))
+		}
+		picks[s] = append(picks[s], i)
+	}
+	for s := range picks {
+		if picks[s] != nil && n.cluster.HasReady(s) {
+			n.identitiesOf(s).GetEach(dids, picks[s], func(i int, id store.Identity) { ids[i] = identityOf(dids[i], id) })
 		}
 	}
 	var missing []int
-	for i, did := range dids {
-		if cache := caches[n.cluster.ShardOf(did)]; cache != nil {
-			if id, ok := cache.Get(did); ok {
-				ids[i] = identityOf(did, id)
-				continue
-			}
+	for i := range ids {
+		if ids[i].DID == "" {
+			missing = append(missing, i)
 		}
-		missing = append(missing, i)
 	}
 	rest := make([]string, len(missing))
 	for j, i := range missing {
@@ -68,7 +71,6 @@ func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error
 }
 
 func (n *Node) readIdentities(_ context.Context, s int, dids []string) (ids []Identity, err error) {
-	n.env.Pacer.FavourReaders()
 	cache := n.identitiesOf(s)
 	mark := cache.Mark()
 	err = n.committed(s, func(v store.View) (err error) {

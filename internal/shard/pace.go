@@ -51,7 +51,6 @@ type Pacer struct {
 	window                     *semaphore.Weighted
 	checks                     chan func() // see checkAhead
 	turns                      *turns
-	seats                      *seats
 	windowSize                 int64
 
 	mu          sync.Mutex
@@ -77,7 +76,6 @@ func NewPacer() *Pacer {
 		stages:        semaphore.NewWeighted(max(8, 2*cores)),
 		checks:        make(chan func(), 4096),
 		turns:         newTurns(int(cores)),
-		seats:         newSeats(cores),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)

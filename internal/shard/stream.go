@@ -70,8 +70,7 @@ func (s *stream) pump(placed func()) error {
 			}
 			lost = false
 		}
-		behind := len(batch.Frames) > 0 && sub.Behind()
-		if behind {
+		if len(batch.Frames) > 0 && sub.Behind() {
 			l.env.Pacer.behind(time.Now())
 		}
 		b := s.begin(batch)
@@ -93,12 +92,6 @@ func (s *stream) pump(placed func()) error {
 			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
 			}
-			leave := func() {}
-			if !running && (behind || time.Since(f.At) > oldFrame) {
-				if leave, err = l.env.Pacer.seats.take(l.ctx); err != nil {
-					return err
-				}
-			}
 			checked := l.checkAhead(ev, outlook.keyFor(ev), f.At.Add(-outlook.headStart))
 			l.send(ev.DID, message{func(r *repo) {
 				if !r.skipsChecks(ev) {
@@ -106,7 +99,6 @@ func (s *stream) pump(placed func()) error {
 				}
 				r.take(ev, f)
 			}, func(*ticket) {
-				leave()
 				room.Release(weight)
 				s.finish(b)
 			}})

@@ -10,6 +10,13 @@ import (
 // lateFrame is the age from which a frame's wait shows that the node is not keeping up.
 const lateFrame = 30 * time.Millisecond
 
+const (
+	// Each identity that is asked for narrows the turns for readerShare, so only
+	// 100,000 a second keep them narrow. readersLinger is the most that adds up.
+	readerShare   = 10 * time.Microsecond
+	readersLinger = 250 * time.Millisecond
+)
+
 // turns lets a few goroutines at a time check commits, oldest frame first.
 //
 // Checks are most of a node's work. Left to Go's scheduler, an overload puts
@@ -17,17 +24,33 @@ const lateFrame = 30 * time.Millisecond
 // and the network is polled only every 10 ms. The scheduler also shares the cores
 // evenly among repos, so the busiest would bear the whole shortfall.
 //
+// A request is not even seen before a core is idle or that poll comes, so while
+// many identities are asked for, there are fewer turns.
+//
 // Taking turns has a cost, so it lasts only from a late frame until nobody wants one.
 type turns struct {
-	wanted atomic.Int64 // turns that are held or waited for
+	wanted       atomic.Int64 // turns that are held or waited for
+	wide, narrow int          // how many there are
 
-	mu      sync.Mutex
-	free    int
-	waiting waiters
+	mu          sync.Mutex
+	held        int
+	waiting     waiters
+	narrowUntil time.Time
 }
 
 // newTurns leaves an eighth of the cores to other work, which needs more than that anyway.
-func newTurns(cores int) *turns { return &turns{free: cores - (cores+4)/8} }
+func newTurns(cores int) *turns {
+	return &turns{wide: cores - (cores+4)/8, narrow: max(1, cores*3/8)}
+}
+
+// FavourReaders makes a backlog leave some cores idle, for a moment that grows with the identities asked for.
+func (p *Pacer) FavourReaders(identities int) {
+	t, now := p.turns, time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	left := max(0, t.narrowUntil.Sub(now)) + time.Duration(identities)*readerShare
+	t.narrowUntil = now.Add(min(left, readersLinger))
+}
 
 // take runs check, which must not block, when a frame that arrived at a time is due.
 func (t *turns) take(arrived time.Time, check func()) {
@@ -37,31 +60,33 @@ func (t *turns) take(arrived time.Time, check func()) {
 	}
 	t.wanted.Add(1)
 	defer t.wanted.Add(-1)
+	w := &waiter{arrived: arrived}
+	w.turn.Add(1)
 	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
-		t.mu.Unlock()
-	} else {
-		w := &waiter{arrived: arrived}
-		w.turn.Add(1)
-		heap.Push(&t.waiting, w)
-		t.mu.Unlock()
-		w.turn.Wait()
-	}
+	heap.Push(&t.waiting, w)
+	t.dealLocked()
+	t.mu.Unlock()
+	w.turn.Wait()
 	defer t.pass()
 	check()
 }
 
 func (t *turns) pass() {
 	t.mu.Lock()
-	if len(t.waiting) == 0 {
-		t.free++
-		t.mu.Unlock()
-		return
+	defer t.mu.Unlock()
+	t.held--
+	t.dealLocked()
+}
+
+// dealLocked gives out the free turns. Whoever is left waiting is behind one that will be passed.
+func (t *turns) dealLocked() {
+	limit := t.wide
+	if time.Until(t.narrowUntil) > 0 {
+		limit = t.narrow
 	}
-	next := heap.Pop(&t.waiting).(*waiter)
-	t.mu.Unlock()
-	next.turn.Done()
+	for ; t.held < limit && len(t.waiting) > 0; t.held++ {
+		heap.Pop(&t.waiting).(*waiter).turn.Done()
+	}
 }
 
 type waiter struct {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,5 +30,46 @@ func TestLateFramesAreCheckedOldestFirst(t *testing.T) {
 		// With nobody late, there is no limit.
 		turns.take(now, func() { turns.take(now, func() { order = nil }) })
 		require.Empty(t, order)
+	})
+}
+
+func TestABacklogMakesWayForReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &Pacer{turns: newTurns(8)}
+		var checking atomic.Int32
+		var all sync.WaitGroup
+		finish := make(chan struct{})
+		for range 100 {
+			all.Go(func() {
+				p.turns.take(time.Now().Add(-lateFrame), func() {
+					checking.Add(1)
+					<-finish
+					checking.Add(-1)
+				})
+			})
+		}
+		settlesAt := func(want int) {
+			t.Helper()
+			for range 10 {
+				finish <- struct{}{}
+				synctest.Wait()
+			}
+			require.EqualValues(t, want, checking.Load())
+		}
+		settlesAt(7)
+		p.FavourReaders(1000)
+		settlesAt(3)
+		time.Sleep(1000 * readerShare)
+		settlesAt(7)
+
+		for range 1000 {
+			p.FavourReaders(1000)
+		}
+		time.Sleep(readersLinger - time.Millisecond)
+		settlesAt(3)
+		time.Sleep(time.Millisecond)
+		settlesAt(7)
+		close(finish)
+		all.Wait()
 	})
 }
