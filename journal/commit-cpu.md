@@ -17,10 +17,51 @@ level. What paid was seeing that Tap's protocol never shows the old record. A mi
 
 **Not built.**
 - A pool of warm goroutines. Frames come in rounds of some 300, so it would hold that many cold stacks, where new goroutines reuse the last one's.
-- One state write for all of a repo's commits in an entry. It would help only when a few hundred repos make all the traffic, as in the benchmark.
+- One state write for all of a repo's commits in an entry. It would help only when a few hundred repos make all the traffic, as in the benchmark. It was built later, below.
 - Hashing one key of each tree node and not all, for 1.5%. It seems sound while the held tree is legal, but it would rest the proof on a longer argument.
 
 Three alternating runs on a quiet machine at 30,000 commits/s, with the first four rows but for dropping the read: 236, 250 and 244 µs before; 230, 224 and 212 after.
+
+## A second pass: fewer, larger steps
+
+Four runs had 197 to 223 µs. The aim was 15% off, so that a slow day would meet the target too. **We got about 8%, and it does not.**
+
+The signature's work is fixed, so it served as the clock: costs below are in µs for each 110 µs of signature, from `perf` over 3 to 4 s at 30,000 to 37,000 commits/s.
+Settings were switched inside one running node where that was possible. Even so, totals for one setting differ by up to 25, as neighbours slow memory more than arithmetic.
+
+| Cost | Before | After | Change |
+|---|---|---|---|
+| Entries: closing, Raft, applying, and reading the feed's log | 23 | 18 to 20 | An entry writes each repo's last state once (8bc720a) |
+| The same | 18 to 20 | 8 to 10 | Entries of live commits stay open up to 100 ms on a busy node (2390cc8) |
+| Folding, once under way | 5 to 8 | 2 to 3 | Every 2,048 rows and not 512 (c25c0c7) |
+| Finding the parsed key | 1.5 | 0.25 | Slots in place of an LRU, whose lock every core wanted (2046ccf) |
+
+By that difference an entry costs about 130 µs whatever it holds, and 64 shards close 3,200 a second. Longer entries were known to pay, but were used only once frames had queued for 250 ms, which is after the
+harm. The spacing now follows the rate of commits for each core. Measuring the time spent in checks would suit any machine, but it would also stretch entries whenever another process took the cores.
+Anything else in an entry, or anyone waiting for it, brings back the 20 ms, so that backfill's many small waits do not grow. The pacer is not told of lag that we chose.
+
+Two of these flatter the benchmark, whose traffic goes to 200 repos. One state for each entry saves nothing for a repo that commits once; it was kept because it also made `save` simpler.
+And a run of 30 s now ends with more rows unfolded, which by arithmetic hides under 1 µs.
+
+Whole runs at 35,000 commits/s, alternating with 6b42b4f on seeds 3201 to 3203: 236, 238 and 209 µs before; 218, 193 and 220 after. So one pair of three went the wrong way,
+and the ranges overlap. The profiles' totals went from 210 (one, at 30,000/s) to 187 to 201 (eight, at 35,000 and 37,000/s). The highest rate and Tap were not run again.
+
+| Tried and dropped | Result |
+|---|---|
+| Convoys: eight frames share a turn and a goroutine on the way to their repos (13599ae) | 179 to 194 against 187 to 195, four windows each. It needs the repo's key in memory, and adds a stage to the stream's path. |
+| Taking frames every 20 ms and not 10 | About 1.5 less. At 30 ms every frame counts as late and takes a turn, which costs 3 to 6. |
+| 400 MB of garbage between collections and not 192 | About 1.5 less, for 200 MB. With 32 MB, which might have stayed in the cache, it was 17 more. |
+| Huge pages for the heap and the memtables | Within the noise |
+| No checks ahead of the repo's queue | Within the noise |
+
+**Wrong guess.** We expected allocation to be the prize: a commit made about 75 objects and 17 KB. Allocating and collecting are 12 µs, but a third of the bytes are the frame, and no other site
+is worth 1 µs. None was changed.
+
+**What is left**, of about 190: the signature 110, the proof and the commit's own block 23 (half of it SHA-256), the apps and the writes 10, goroutines and turns 10, Tap's channel 9,
+taking in frames 12, entries 7, folding and compaction 6, and the collector 4. The library is called with a parsed key and a finished digest, and has no cheaper entry point. Its two inversions
+are 7% of a commit and could be shared among signatures, but only by writing ECDSA ourselves. A steady 200 µs on these machines needs `libsecp256k1`.
+
+Backfill was profiled again (seed 3105: 1.48M records/s, 4.5 µs each) and left alone: zstd is 19%, SHA-256 9%, and finding blocks 11%.
 
 ## Other interfaces
 

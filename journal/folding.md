@@ -32,3 +32,6 @@ each rewritten for one row. A busy repo's fold now passes over a pack with fewer
 
 The rows that are left must not count towards the next fold: a repo left with 500 would be folded again after 12 more. So the count keeps at most 16 of them, which is enough for the scrub.
 Each fold reads them again, so a large repo folds less often, at every 64th of its size.
+
+Each fold also rewrites the last pack of every collection, and steps over the tombstones of the folds before it. So a busy repo now waits for 2,048 rows, which [more than halved the cost](commit-cpu.md#a-second-pass-fewer-larger-steps).
+Its rows take at most 110 KB more than packs would, by arithmetic, until the next fold or the scrub.

@@ -26,6 +26,6 @@ Calling `runtime.Gosched` after each check was not built. It would put live work
 without turns, and 0.14, 0.10 and 0.08 s with them. The host took time from the first two runs without and the first with.
 
 **Fewer entries.** Closing log entries every 60 ms and not 20 took a commit from 241 to 226 µs in one pair of runs, and the signature's share from 51.9 to 54.7%.
-That is too much lag to pay always, so it applies only while frames queue for 250 ms.
+That is too much lag to pay always, so it applied only while frames queued for 250 ms. It now [follows the rate](commit-cpu.md#a-second-pass-fewer-larger-steps).
 
 **What is left.** A deep backlog is parsed frames on the heap, and marking them took 7.6% of the CPU in one profile, against 0.6% otherwise. So a long overload still feeds itself a little.

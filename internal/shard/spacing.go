@@ -17,9 +17,9 @@ const (
 	rateWindow  = 250 * time.Millisecond
 )
 
-// spacing trades lag for CPU as a node gets busy. An entry costs as much as all
-// the rest of a commit but its signature, however little it holds. That is free
-// while cores are idle, and later it is what makes commits queue.
+// spacing trades lag for CPU as a node gets busy. An entry costs about as much
+// as a signature, however little it holds. That is free while cores are idle,
+// and later it is what makes commits queue.
 type spacing struct {
 	mu      sync.Mutex
 	since   time.Time
