@@ -44,7 +44,7 @@ Two of these flatter the benchmark, whose traffic goes to 200 repos. One state f
 And a run of 30 s now ends with more rows unfolded, which by arithmetic hides under 1 µs.
 
 Whole runs at 35,000 commits/s, alternating with 6b42b4f on seeds 3201 to 3203: 236, 238 and 209 µs before; 218, 193 and 220 after. So one pair of three went the wrong way,
-and the ranges overlap. The profiles' totals went from 210 (one, at 30,000/s) to 187 to 201 (eight, at 35,000 and 37,000/s). The highest rate and Tap were not run again.
+and the ranges overlap. The profiles' totals went from 210 (one, at 30,000/s) to 187 to 201 (nine, at 35,000 and 37,000/s). The highest rate and Tap were not run again.
 
 | Tried and dropped | Result |
 |---|---|
