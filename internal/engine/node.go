@@ -109,15 +109,17 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	}
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), doctor: newDoctor()}
 	env.OnDamage = n.doctor.report
+	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: replica.WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger),
-		CacheBytes: cfg.CacheBytes, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
+		Cache: cache, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
 	})
 	if err != nil {
 		return nil, err
 	}
 	env.DB = n.db
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.wg.Go(func() { cache.Keep(n.ctx, n.db) })
 	n.wire()
 	n.close = sync.OnceValue(n.stop)
 	defer func() {

@@ -35,7 +35,7 @@ func (n *Node) restoredSince(a store.App) bool {
 // once every shard is in place. It contacts no relay, host or directory.
 func Restore(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), CacheBytes: cfg.CacheBytes, Logger: cfg.Logger})
+	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}

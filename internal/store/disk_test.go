@@ -20,7 +20,7 @@ type disk struct {
 }
 
 func newDisk(t testing.TB, seed uint64) *disk {
-	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), CacheBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)})
+	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), Cache: NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return &disk{View{0x01ff, db}, t, db, rand.New(rand.NewPCG(seed, 0))}

@@ -33,15 +33,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/larkfeed/atmirror/internal/memory"
-)
-
-// The sizes on a node with memory to spare. The system's page cache, which needs
-// no setting, does the rest.
-const (
-	usualCacheBytes    = 128 << 20
-	usualMemTableBytes = 64 << 20
 )
 
 // ErrCorrupt reports stored bytes that do not decode.
@@ -49,18 +40,20 @@ var ErrCorrupt = errors.New("stored data is damaged")
 
 // Options describes a node's data store.
 type Options struct {
-	Dir        string
-	FS         vfs.FS // the real one if nil
-	CacheBytes int64
-	Logger     *slog.Logger
+	Dir    string
+	FS     vfs.FS // the real one if nil
+	Cache  *Cache // a default one if nil
+	Logger *slog.Logger
 	// OnCorruption is told of a file that fails its checksum. The read fails too.
 	OnCorruption func(pebble.DataCorruptionInfo)
 }
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
 func Open(o Options) (*pebble.DB, error) {
-	o.CacheBytes = cmp.Or(o.CacheBytes, memory.Share(usualCacheBytes, 10))
-	memTableBytes := memory.Share(usualMemTableBytes, 20)
+	if o.Cache == nil {
+		o.Cache = NewCache(0)
+	}
+	defer o.Cache.blocks.Unref()
 	damaged := func(info pebble.DataCorruptionInfo) {
 		o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
 		if o.OnCorruption != nil {
@@ -68,14 +61,13 @@ func Open(o Options) (*pebble.DB, error) {
 		}
 	}
 	opts := &pebble.Options{
-		FS:                 &bufferedFS{blobCheckingFS{cmp.Or(o.FS, vfs.Default), damaged}}, // A pointer, as Ingest compares it.
-		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		Merger:             sumMerger,
-		Logger:             pebbleLogger{o.Logger},
-		// Pebble counts memtables against the cache.
-		CacheSize:                   o.CacheBytes + 2*memTableBytes,
-		MemTableSize:                uint64(memTableBytes),
+		FS:                          &bufferedFS{blobCheckingFS{cmp.Or(o.FS, vfs.Default), damaged}}, // A pointer, as Ingest compares it.
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		Merger:                      sumMerger,
+		Logger:                      pebbleLogger{o.Logger},
+		Cache:                       o.Cache.blocks,
+		MemTableSize:                uint64(o.Cache.memTableBytes),
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
