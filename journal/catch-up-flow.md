@@ -33,3 +33,25 @@ A full disk did the same on a fast link, because the node refuses writes and sti
 Empty probes alone would have made the full disk worse: the probe succeeds, 4 MB flows, is refused, and it starts again. So a leader sends no writes to a node that says it is full.
 
 Our tests had missed it because their links are instant, and one machine's loopback is nearly so.
+
+## Growing from one busy node
+
+The same check had seen 12 s of lag while one node grew to five, and `audit/drill` repeated it on one machine: 7.3 s, nearly all behind one repair, with the first node at 7 to 7.8 of its 8 cores.
+
+| Change | Why | What we saw |
+|---|---|---|
+| A repo with commits in its inbox gets its turns 2 s early | Each step of a repair queues behind the repo's own checks, so it bore the node's lag several times | Not measured apart |
+| Snapshots slow to a quarter past 250 ms of lag | We took them for the extra load | Wrong: slowed, they were under 3% of the profile. Growth took 55 s, not 23, and lag reached 18 s. Now only what follows a snapshot's first 128 MB yields, since a small one is worth finishing: its lead can then move. |
+| Reads of apps get an eighth of the cores past that lag | The profile: searches and counts were 29% of the node, because four new nodes passed theirs on to it | 1.7 s, in one run |
+
+That last figure proves little. The build that gave 18 s grew without trouble when we ran it again half an hour later: the machine is virtual, and its speed varies more than these changes are worth.
+
+The 18 s had a cause of its own. Only the busiest repos were late, 33 of them, on every shard of that node, and its status reads timed out too, so each read of the store must have become slow. It reported
+"flushing is behind". Pebble counts memtables against the block cache, and we had allowed for two. With three waiting and one kept for reuse, or held by the iterators of a new consumer's replay, the cache is empty,
+and each read loads every table's index and filter. `TestExtraMemtablesLeaveTheCacheItsRoom` shows the empty cache; we have no profile of that moment, so the link to the lag is inferred.
+
+| Option | Verdict |
+|---|---|
+| Allow for six memtables always | Not built: 256 MB more on every node, at all times |
+| A larger nominal size, and a reservation that we release as memtables come | Not built: Pebble picks its number of cache shards by the nominal size, and on 32 cores each would hold 1 MB, less than some filters |
+| A negative reservation for each extra memtable, checked every 50 ms | Built. Pebble does not document it, so the test guards it. |
