@@ -46,6 +46,13 @@ The same check had seen 12 s of lag while one node grew to five, and `audit/dril
 
 That last figure proves little. The build that gave 18 s grew without trouble when we ran it again half an hour later: the machine is virtual, and its speed varies more than these changes are worth.
 
+So we made the shortage certain, with `drill --cores 6 --steps healthy --seed 7201`, and read the nodes' own status. One run each, with all of that day's changes together:
+
+| Build | Oldest unapplied event on the first node | Balanced after |
+|---|---|---|
+| 6b42b4f | 35 s, and rising when we stopped it | not within 45 s |
+| With the changes here, and cheaper commits | 3.0 s | 21 s |
+
 The 18 s had a cause of its own. Only the busiest repos were late, 33 of them, on every shard of that node, and its status reads timed out too, so each read of the store must have become slow. It reported
 "flushing is behind". Pebble counts memtables against the block cache, and we had allowed for two. With three waiting and one kept for reuse, or held by the iterators of a new consumer's replay, the cache is empty,
 and each read loads every table's index and filter. `TestExtraMemtablesLeaveTheCacheItsRoom` shows the empty cache; we have no profile of that moment, so the link to the lag is inferred.
