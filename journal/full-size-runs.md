@@ -117,6 +117,6 @@ beside other work (seed 9601) loaded only 1,600 repos/s, and was stopped long be
 
 **4M repos load 33% slower than 400,000,** where it was 19%. The smaller run gained (10,400 to 12,100 repos/s) and the larger did not (8,400 to 8,100). One machine was slower, had
 also started late, and worked on for 100 s after the others were done: leads are spread by count, not by speed. That is not all of it, since the rate was about 9,000 while all three
-were busy. Other machines gave 10,900 and 9,400, on two builds and with `cold-restart` as the larger run, which is 14%. I took no profile.
+were busy. Other machines gave 10,900 and 9,400, on two builds and with `cold-restart` as the larger run, which is 14%. I took no profile; [scale-up.md](scale-up.md) has a later one.
 
 **`cold-restart`** went from 46,000 lookups/s to 180,000, still a miss: see [identity-lookups.md](identity-lookups.md#at-full-size).

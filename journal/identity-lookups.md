@@ -21,7 +21,7 @@ The first run at 4M had two nodes. They were ready in 0.7 s, and then the scan g
 On the busier node lookups were still reading the store in the fifth second. Being ready early was worth nothing, so the scan now goes first, for at most 4 s.
 
 A request has the same trouble, and Go polls the network only every 10 ms unless a core is idle. So while identities are asked for, a backlog of
-frames is held to five eighths of the cores (`shard/seats.go`). **Its worth is not shown.** Signature checks had begun to take turns meanwhile, which does part of the same job:
+frames is held to five eighths of the cores (`shard/seats.go`, since removed: see the last section). **Its worth is not shown.** Signature checks had begun to take turns meanwhile, which does part of the same job:
 
 | One node on 4 cores, 150,000 repos, 8,000 commits/s, alternating | Lookups/s | Greatest lag |
 |---|---|---|
@@ -50,3 +50,29 @@ The listing was there by mistake: the stream's first frame had been taken for a 
 probably the nodes' catching up. Fewer seats for the backlog is the next thing to try.
 
 One node took 3 s to begin its scan, reading 65 MB/s on 1.4 cores. I suspected Pebble's manifest, which turned out to be 1 MB. Not explained.
+
+## The profile, and one gate
+
+On the 32-core machine the same code passed, with 468,000 (seed 31001). So the miss belonged to the slower machines, which I could not use again, and the job was a margin.
+Those gave 2.6 times less.
+
+I had expected JSON. In the timed second it was 29% of the handler, and the cache was 63%. At 4M identities a lookup waited for main memory three times: for the map, for
+the slot, and for the start of the slot's page, which Go touches as the nil check of a pointer to an array. The lock around each lookup kept the CPU from overlapping the waits. A trace showed
+worse: a node's eight handlers spent 0.8 s a second blocked on those locks, and 1.1 s waiting for a core once woken. `BenchmarkIdentities` had one shard, which fits the CPU's caches, and so said 0.7 µs.
+
+Now a request takes each shard's lock once, shared, and looks for its DIDs in short loops. `BenchmarkFourMillionIdentities` gives 0.46 µs each, and 1.9 µs one at a time.
+JSON is now over half of the handler, and was left to the standard library.
+
+Then the gate. These are lookups/s on the slowest node, and the greatest lag, after a 10 s outage. The three builds took turns:
+
+| | 8 cores, 400,000 repos | 4 cores, 150,000 repos, two seeds |
+|---|---|---|
+| Old cache, seats | 481,000; 14.7 s | 486,000 and 529,000; 18.6 and 16.2 s |
+| New cache, no gate for readers | 771,000; 19.3 s | 673,000 and 452,000; 20.2 and 22.5 s |
+| New cache, three eighths of the cores get turns (kept) | 889,000; 18.0 s | 961,000 and 883,000; 23.1 and 24.7 s |
+
+With no gate, half a machine was no better than before, and dividing by 2.6 would miss again. So idle cores do matter, and the turns now provide them. The price is a slower catch-up under such a load,
+by 3 to 8 s against the old code, some of it because these runs were ready later. Seats gave way for 250 ms after any request at all, so one idle poller could hold back an overloaded node for good. Now each identity
+buys 10 µs. That rule came after the table; at those rates it narrows the turns all the time, as the measured build did.
+
+The unchanged scenario then gave **815,000** at full size (seed 31201), with a greatest lag of 20.7 s where the old code had 19.3.
