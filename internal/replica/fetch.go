@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,11 +91,11 @@ func (g *group) runFetch(work func() (installed bool)) {
 // pull installs a snapshot taken at entry atLeast or later, and returns once it is on disk.
 func (g *group) pull(leader, atLeast uint64, members members) error {
 	h, db := g.host, g.host.cfg.DB
-	if err := h.snapshots.fetches.Acquire(g.ctx, 1); err != nil {
+	turn := h.snapshots.fetches.enter(leader)
+	defer turn.leave()
+	if err := h.awaitTurn(g.ctx, turn, members, func() {}); err != nil {
 		return err
 	}
-	release := sync.OnceFunc(func() { h.snapshots.fetches.Release(1) })
-	defer release()
 	var progress fetchProgress
 	if err := readKey(db, ownKey(g.id, keyProgress), &progress); err != nil {
 		return err
@@ -137,12 +137,12 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		}
 		h.snapshots.bytesIn.Add(int64(len(repr)))
 		defer fed()
-		return pace.wait(ctx, len(repr))
+		return cmp.Or(pace.wait(ctx, len(repr)), h.awaitTurn(ctx, turn, members, fed))
 	})
 	if err := errors.Join(err, in.ingest()); err != nil {
 		return err
 	}
-	release()
+	turn.leave()
 	b := db.NewBatch()
 	must(b.Delete(ownKey(g.id, keyProgress), nil))
 	h.store(b, g.id, dump.State)

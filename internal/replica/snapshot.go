@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -25,8 +24,6 @@ const (
 	handoverTicks = 100
 	// catchUpTicks bounds how long a receiver that is live but behind may prolong that.
 	catchUpTicks = 6000
-	// maxFetches is how many snapshots a node receives at a time.
-	maxFetches = 8
 	// briefBytes of a snapshot do not yield to overload. Once a small shard is copied its lead can move, which is the cure.
 	briefBytes = 128 << 20
 )
@@ -34,7 +31,7 @@ const (
 // snapshots is a Host's account of the snapshots that it sends and receives.
 type snapshots struct {
 	sending, receiving *rate.Limiter
-	fetches            *semaphore.Weighted
+	fetches            admission
 
 	bytesIn, bytesOut, installed atomic.Int64
 
@@ -67,7 +64,6 @@ func (s *snapshots) init(cfg Config) {
 	burst := max(chunkBytes, cfg.SnapshotBytes/10) // A pause between runs or shards is made up.
 	s.sending = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), burst)
 	s.receiving = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), burst)
-	s.fetches = semaphore.NewWeighted(maxFetches)
 	s.sessions = map[uint64]*session{}
 }
 
