@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -24,10 +25,29 @@ const sinceRecords = 500
 // sinceTries bounds the extra requests that one torn export may cost.
 const sinceTries = 3
 
+// confirmedFor is how long a leader fetches without proof that it still leads. No successor starts sooner.
+const confirmedFor = 1500 * time.Millisecond
+
+// confirmLately keeps a leader that was paused, and deposed meanwhile, from fetching what its successor has.
+func (l *Leader) confirmLately(ctx context.Context) error {
+	if at := l.confirmedAt.Load(); at != nil && time.Since(*at) < confirmedFor {
+		return nil
+	}
+	began := time.Now()
+	err := l.lead.Confirm(ctx)
+	if err == nil {
+		l.confirmedAt.Store(&began)
+	}
+	return err
+}
+
 // fetch downloads the repo and lands it. It returns what the queue is to make
 // of a failure.
 func (j *job) fetch(state *actor.State) func(*repo) {
 	l := j.l
+	if l.confirmLately(j.ctx) != nil {
+		return func(*repo) {}
+	}
 	x := verify.NewExport(verify.Spool{Dir: l.env.TempDir})
 	defer x.Close()
 	err := verify.ErrIncomplete

@@ -1,8 +1,12 @@
 package shard
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,4 +19,30 @@ func TestAnUnsoundExportIsNotDownloadedEveryFewMinutesForEver(t *testing.T) {
 	require.False(t, plc.transient(verify.ErrSignature))
 	require.True(t, web.transient(verify.ErrSignature), "only a fetch finds out that its document was mended")
 	require.True(t, plc.transient(verify.ErrIncomplete))
+}
+
+type deposableLead struct {
+	Lead
+	asked   int
+	verdict error
+}
+
+func (d *deposableLead) Confirm(context.Context) error {
+	d.asked++
+	return d.verdict
+}
+
+func TestALeaderThatWasPausedProvesItselfBeforeItFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lead := new(deposableLead)
+		l := &Leader{lead: lead}
+		for range 3 {
+			require.NoError(t, l.confirmLately(t.Context()))
+		}
+		require.Equal(t, 1, lead.asked)
+		time.Sleep(confirmedFor)
+		lead.verdict = errors.New("deposed")
+		(&job{l: l, ctx: t.Context()}).fetch(nil)(nil) // With no host and no repo, a request would panic.
+		require.Equal(t, 2, lead.asked)
+	})
 }

@@ -39,6 +39,7 @@ type Leader struct {
 
 	apps          atomic.Pointer[appSet]
 	directoryRead atomic.Bool
+	confirmedAt   atomic.Pointer[time.Time]
 	streams       []*stream
 	timers        timers
 	passes        passes
