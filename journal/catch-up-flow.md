@@ -62,3 +62,20 @@ and each read loads every table's index and filter. `TestExtraMemtablesLeaveTheC
 | Allow for six memtables always | Not built: 256 MB more on every node, at all times |
 | A larger nominal size, and a reservation that we release as memtables come | Not built: Pebble picks its number of cache shards by the nominal size, and on 32 cores each would hold 1 MB, less than some filters |
 | A negative reservation for each extra memtable, checked every 50 ms | Built. Pebble does not document it, so the test guards it. |
+
+## A second fault during a rebuild
+
+With all of that in, the drill's seed 7107 still had 24 s of lag, in the wiped disk's step. The distant node that had come back on an old disk 33 s earlier was still rebuilding 15 replicas, so some shards had lost
+two copies of three. Nothing can commit for those, but the checker found four ways in which we made it worse.
+
+| Finding | Change |
+|---|---|
+| The rebuild ran at 56 MB/s of 200. The eight places were given in order, so they gathered at the slowest source, and one connection carries 55. | A place goes to the source that has the fewest. |
+| Eleven other snapshots finished while three shards waited for theirs. At real size that is hours. | A replica that its group needs for a quorum starts at once, and the others pause. The receiver can tell by itself, from who is in reach. |
+| Every node called itself unready and ended every feed, so 85% of the late commits were of healthy shards. | A node that the controller still briefs is not the one cut off, and keeps its feeds. `/readyz` still fails, since it says whether another node may be stopped. |
+| For 30 s the status named no problem, though one more failure would stop shards. | It names the node that is catching up. |
+
+We thought of pulling snapshots from followers too, which would use a near one where the leader is far. It is not built: a follower's copy may be older than the log that the leader keeps.
+
+The same run showed 12 needless fetches, by a leader that woke from a 28 s pause and got permits before it heard of its successor. A leader now fetches only within 1.5 s of a proof that it leads. Stepping down after
+any long gap between ticks was the alternative; it would turn a starved machine's stalls into elections.

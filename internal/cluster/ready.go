@@ -12,6 +12,9 @@ import (
 
 const trustPoll = 20 * time.Millisecond
 
+// ErrLeaderless is why a node that is in touch with its cluster is not ready. No other node could do better.
+var ErrLeaderless = errors.New("shards have no leader")
+
 // Ready returns nil if this node knows a leader for every shard, and each replica that it started
 // with has caught up and votes again, so that another node may be stopped. Otherwise it says what is
 // missing. It overlooks a failover of the usual length, as calls do, and replicas that arrive later.
@@ -42,7 +45,9 @@ func (c *Cluster) Ready() error {
 			missing++
 		}
 	}
-	if missing > 0 {
+	if missing > 0 && within(&c.briefed, hintLife/2) {
+		return fmt.Errorf("%d of %d %w", missing, l.Shards, ErrLeaderless)
+	} else if missing > 0 {
 		return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
 	}
 	return nil

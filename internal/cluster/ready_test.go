@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 func TestReadyMeansThatAnotherNodeCanBeLost(t *testing.T) {
@@ -39,4 +42,34 @@ func TestReadyMeansThatAnotherNodeCanBeLost(t *testing.T) {
 	next.Wipe()
 	s.write(1, 10)
 	s.requireAll(0, 1)
+}
+
+func TestANodeTellsLeaderlessShardsFromBeingCutOff(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 5, Shards: 10})
+	var meta replica.Status
+	for _, n := range s.Nodes {
+		if len(meta.Voters) == 0 {
+			meta, _ = n.Replicas().Status(replica.MetaGroup)
+		}
+	}
+	// Two voters of one shard, that the membership group can do without.
+	var lost []*clustertest.Node
+	for _, shard := range s.AwaitBalance().Shards {
+		lost = slices.DeleteFunc(slices.Clone(s.Nodes), func(n *clustertest.Node) bool { return !slices.Contains(shard.Voters, n.Addr) })[:2]
+		if len(meta.Voters) == 5 || !slices.Contains(meta.Voters, uint64(lost[0].Node())) || !slices.Contains(meta.Voters, uint64(lost[1].Node())) {
+			break
+		}
+	}
+	survivor := s.Nodes[slices.IndexFunc(s.Nodes, func(n *clustertest.Node) bool { return !slices.Contains(lost, n) })]
+	lost[0].Kill()
+	lost[1].Kill()
+	await := func(holds func(error) bool) {
+		for ctx := s.Context(); !holds(survivor.Ready()); time.Sleep(10 * time.Millisecond) {
+			require.NoError(t, ctx.Err())
+		}
+	}
+	await(func(err error) bool { return errors.Is(err, cluster.ErrLeaderless) })
+	s.Isolate(survivor)
+	await(func(err error) bool { return err != nil && !errors.Is(err, cluster.ErrLeaderless) })
 }

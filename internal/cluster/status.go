@@ -126,6 +126,9 @@ func (p *picture) status() Status {
 			if r.Rival != "" {
 				problem("%s is also called by %s, which is in another cluster and expects a member there", n.Name, r.Rival)
 			}
+			if behind := r.Unready - r.Arriving; behind > 0 {
+				problem("%s has %d copies that are catching up", n.Name, behind)
+			}
 			if r.Health.DiskFull {
 				problem("%s has a full disk", n.Name)
 			}

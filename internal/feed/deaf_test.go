@@ -2,12 +2,15 @@ package feed
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 )
 
@@ -36,5 +39,21 @@ func TestAMergeEndsOnlyWhenNoShardAnswers(t *testing.T) {
 		}
 		require.NoError(t, next(2, time.Minute))
 		require.ErrorContains(t, next(3, 4*time.Second), "try another")
+	})
+}
+
+type unreadyLog struct {
+	Log
+	why error
+}
+
+func (l unreadyLog) Ready() error { return l.why }
+
+func TestAFeedOutlastsLeaderlessShardsButNotItsNodesIsolation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorContains(t, WatchReady(ctx, unreadyLog{why: errors.New("cut off")}), "try another")
+		require.ErrorIs(t, WatchReady(ctx, unreadyLog{why: fmt.Errorf("3 of 64 %w", cluster.ErrLeaderless)}), context.DeadlineExceeded)
 	})
 }

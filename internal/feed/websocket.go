@@ -15,6 +15,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 )
 
@@ -86,7 +87,8 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // WatchReady returns once ctx ends or the node has been unable to answer for a
 // while. A node that is cut off can still read its own logs, so its feed would
-// look merely quiet; its consumers must be sent elsewhere.
+// look merely quiet; its consumers must be sent elsewhere. Where the whole cluster
+// lacks some shards, they stay, and get the rest.
 func WatchReady(ctx context.Context, log Log) error {
 	tick := time.NewTicker(100 * time.Millisecond)
 	defer tick.Stop()
@@ -95,7 +97,7 @@ func WatchReady(ctx context.Context, log Log) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case now := <-tick.C:
-			if err := log.Ready(); err == nil {
+			if err := log.Ready(); err == nil || errors.Is(err, cluster.ErrLeaderless) {
 				lastReady = now
 			} else if now.Sub(lastReady) > unreadyPatience {
 				return fmt.Errorf("this node is not ready, so try another: %w", err)
