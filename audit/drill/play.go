@@ -157,13 +157,14 @@ func (d *drill) awaitLine(ctx context.Context, recorder *process, text string) e
 }
 
 func (n *node) act(actions []action, traffic <-chan struct{}) {
+	var start time.Time
 	for _, a := range actions {
 		if a.at > 0 {
 			<-traffic
-			time.Sleep(a.at - n.elapsed())
+			time.Sleep(max(a.at-n.elapsed(), time.Until(start.Add(a.gap))))
 		}
 		n.note("%s %s", n.name(), a.verb)
-		start := time.Now()
+		start = time.Now()
 		if err := verbs[a.verb](n, a.group); err != nil {
 			n.fail(fmt.Errorf("%s %s: %w", n.name(), a.verb, err))
 		} else if took := time.Since(start); took > time.Second {

@@ -34,15 +34,18 @@ type step struct {
 	Name, Mark, Lag string
 	For             sim.Duration
 	Always          bool
-	Needs           string   // an earlier step
-	Do              []string // such as "9s 2,4 kill start": how far into the step, to which nodes, and the verbs in order
+	Needs           string // an earlier step
+	// Such as "9s 2,4 kill start": how far into the step, to which nodes, and the verbs in order.
+	// "+9s" counts from the line before, and from when its last verb really began.
+	Do []string
 }
 
 // An action is a verb for one node. It begins at its time, or when that node's previous one has ended.
 type action struct {
 	at    time.Duration
 	verb  string
-	group []int // the nodes that were named together
+	group []int         // the nodes that were named together
+	gap   time.Duration // the least time since that node's previous one began
 }
 
 type mark struct {
@@ -112,6 +115,7 @@ func (p *plan) add(s step) error {
 		return fmt.Errorf("its lag and mark: %w", err)
 	}
 	p.marks = append(p.marks, mark{p.length, s.Lag, s.Mark})
+	var last time.Duration
 	for _, line := range s.Do {
 		fields := strings.Fields(line)
 		if len(fields) < 3 {
@@ -121,6 +125,11 @@ func (p *plan) add(s step) error {
 		if err != nil {
 			return err
 		}
+		var gap time.Duration
+		if strings.HasPrefix(fields[0], "+") {
+			gap, after = after, last+after
+		}
+		last = after
 		group, err := parseNodes(fields[1])
 		if err != nil {
 			return err
@@ -130,8 +139,9 @@ func (p *plan) add(s step) error {
 				return fmt.Errorf("unknown verb %q", verb)
 			}
 			for _, n := range group {
-				p.actions[n] = append(p.actions[n], action{p.length + after, verb, group})
+				p.actions[n] = append(p.actions[n], action{p.length + after, verb, group, gap})
 			}
+			gap = 0
 		}
 	}
 	p.length += time.Duration(s.For)

@@ -35,9 +35,19 @@ func TestTimelinesKeepTheirSpacing(t *testing.T) {
 func TestChosenStepsCloseUpAndBringWhatTheyNeed(t *testing.T) {
 	p := planOf(t, "faults", "old")
 	require.Equal(t, []mark{{79 * time.Second, "5s", "pause"}, {101 * time.Second, "5s", "old copy of a disk"}}, p.marks[3:5])
-	require.Equal(t, action{102 * time.Second, "kill", []int{0}}, p.actions[0][4])
+	require.Equal(t, action{102 * time.Second, "kill", []int{0}, 0}, p.actions[0][4])
 	require.Equal(t, 157*time.Second, p.length)
 	require.Equal(t, 545*time.Second, p.full)
+}
+
+// Copying a disk can overrun, and a clone that starts late must still get its time.
+func TestACloneIsTimedFromItsStart(t *testing.T) {
+	const step, s = 79 * time.Second, time.Second
+	one := []int{1}
+	require.Equal(t, []action{
+		{step + 13*s, "start-clone", one, 0}, {step + 29*s, "expect-exit", one, 16 * s}, {step + 29*s, "resume", one, 0},
+		{step + 36*s, "await-exit", one, 7 * s}, {step + 36*s, "stop-clone", one, 0},
+	}, planOf(t, "faults", "clone").actions[1][3:8])
 }
 
 func TestMistakesInATimelineAreNamed(t *testing.T) {
