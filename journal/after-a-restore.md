@@ -67,5 +67,9 @@ The first two were ended before their backfill was, so only their lag was judged
 Letting a repair's steps jump their repo's queue was considered, and not built: the commit at the head would still wait for its turn, and the CPU would still be wasted.
 Unchecked commits can be forged, so they are taken only while the inbox is under a quarter full, and not during a backoff, which only a sound commit may cut short.
 
+On five nodes at 15,000 commits/s (drill, seed 11495) no repo was behind 42 s after the start, yet commits were still 46 s late at the feeds 25 s after that. All five consumers were loading again, and the slowest,
+at `detail=full`, held the replay for the rest. Repos with withheld commits may now take a backlog to 32 times the usual. No limit at all would let a whole network's busy repos pile up in a slow consumer's log.
+Replaying to the quick consumers first, and to the slow one later, was not built: it reads each repo twice, and needs a second pass in the state row.
+
 **Left.** The deferred commits still go through the log. The status check of a repo that is not loaded waits for its turn in the backfill, so one that was falsely
 announced as deleted shows as deactivated until then.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -72,4 +73,29 @@ func TestAFetchOutwaitsAReplay(t *testing.T) {
 	close(resume)
 	w.awaitConsumers()
 	w.audit()
+}
+
+func TestASlowConsumerDoesNotKeepBusyReposFromANewOne(t *testing.T) {
+	const repos = 300
+	w := newWorld(t, sim.Config{Seed: 73, Repos: sim.ReposConfig{Count: repos, MaxRecords: 10, Active: 1, ActiveRecords: 10}}, func(c *Config) {
+		c.Shards, c.LogLimits = 1, shard.LogLimits{Retain: 1 << 20, Pause: 2 << 10, Lapse: 1 << 30, LapseAfter: time.Hour}
+	})
+	w.converge()
+	require.NoError(t, w.node.AddConsumer(t.Context(), "slow", nil))
+	w.eventually(func() error {
+		if w.node.Stats().Paused != "consumer slow is behind" {
+			return errors.New("the replay is not held yet")
+		}
+		return nil
+	})
+	require.NoError(t, w.node.AddConsumer(t.Context(), "new", nil))
+	last := slices.MaxFunc(w.repos(), func(a, b sim.Repo) int { return cmp.Compare(a.DID(), b.DID()) })
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: strconv.Itoa(last.Index)}))
+	w.eventually(func() error {
+		if w.consume("new")[last.DID()] == nil {
+			return errors.New("the busy repo has not come")
+		}
+		return nil
+	})
+	require.Less(t, len(w.consume("new")), repos/2, "the others still wait")
 }

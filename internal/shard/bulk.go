@@ -36,6 +36,8 @@ type bulk struct {
 	urgent bool
 	// downloaded waits for another large change to end, since failing would cost a request and a backoff.
 	downloaded bool
+	// backlog, if set, replaces the consumers' backlog at which it waits.
+	backlog uint64
 	// patience, if set, ends when the change has been waiting for its turn too long.
 	patience context.Context
 	// check runs on the queue, before the repo is frozen and again before the
@@ -59,7 +61,8 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 	releaseCore := func() {}
 	defer func() { releaseCore() }()
 	takeCore := func() error {
-		release, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, l.holdBackfill)
+		held := func() string { return l.holdAbove(cmp.Or(b.backlog, l.env.Limits.Pause)) }
+		release, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, held)
 		if err == nil {
 			releaseCore = release
 		}

@@ -75,10 +75,13 @@ func (l *Leader) Resume(ctx context.Context, name string, rewound time.Duration)
 }
 
 // holdBackfill says why no new backfill should start in this shard.
-func (l *Leader) holdBackfill() (reason string) {
+func (l *Leader) holdBackfill() string { return l.holdAbove(l.env.Limits.Pause) }
+
+// holdAbove is holdBackfill for work that may take a consumer's backlog so far.
+func (l *Leader) holdAbove(backlog uint64) (reason string) {
 	l.log.locked(func(_ *store.Header, apps *appSet) {
 		for _, a := range apps.list {
-			if a.consumer && !a.row.Lapsed && a.head-a.row.Acked > l.env.Limits.Pause {
+			if a.consumer && !a.row.Lapsed && a.head-a.row.Acked > backlog {
 				reason = fmt.Sprintf("consumer %s is behind", a.name)
 			}
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -16,6 +17,10 @@ import (
 
 // maxWithheld bounds a shard's withheld repos. One that finds no room is noted at a later commit.
 const maxWithheld = 1024
+
+// withheldRoom is how many times the usual backlog a withheld repo's replay may add to. Every new
+// consumer waits for that repo's commits, so the slowest of them must not set the pace.
+const withheldRoom = 32
 
 // withheld counts the commits of repos that a new app has yet to be given. The
 // app hears of none of them until then, so the busiest are replayed first.
@@ -90,6 +95,11 @@ func (l *Leader) replayAll() (whole bool, err error) {
 	var left atomic.Bool
 	var workers errgroup.Group
 	workers.SetLimit(8)
+	pass, end := context.WithCancel(l.ctx)
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	defer end()
+	busy.Go(func() { l.replayWithheld(pass) })
 	w := l.world()
 	for after, more := "", true; more && err == nil && l.ctx.Err() == nil; {
 		var dids []string
@@ -105,10 +115,8 @@ func (l *Leader) replayAll() (whole bool, err error) {
 		})
 		for _, did := range dids {
 			workers.Go(func() error {
-				for busy := l.withheld.takeBusiest(); busy != ""; busy = l.withheld.takeBusiest() {
-					l.replayOne(busy) // If this fails, the pass comes to it, or already has.
-				}
-				if !l.replayOne(did) {
+				l.replayBusiest()
+				if !l.replayOne(did, 0) {
 					left.Store(true)
 				}
 				return nil
@@ -119,14 +127,29 @@ func (l *Leader) replayAll() (whole bool, err error) {
 	return !left.Load(), err
 }
 
-func (l *Leader) replayOne(did string) (done bool) {
+// replayWithheld goes on with withheld repos while the pass's own workers wait for a consumer.
+func (l *Leader) replayWithheld(ctx context.Context) {
+	for syncx.Sleep(ctx, entryEvery) {
+		l.replayBusiest()
+	}
+}
+
+func (l *Leader) replayBusiest() {
+	for did := l.withheld.takeBusiest(); did != ""; did = l.withheld.takeBusiest() {
+		l.replayOne(did, withheldRoom*l.env.Limits.Pause) // If this fails, the pass comes to it, or already has.
+	}
+}
+
+func (l *Leader) replayOne(did string, backlog uint64) (done bool) {
 	var due bool
 	if _, err := l.call(did, func(r *repo) { r.holds++; due = !r.Parked() && r.NeedsReplay(l.world()) }); err != nil {
 		return false
 	}
 	var failure error
 	if due {
-		failure = l.runBulk(l.ctx, l.replay(did, actor.Backfill))
+		b := l.replay(did, actor.Backfill)
+		b.backlog = backlog
+		failure = l.runBulk(l.ctx, b)
 	}
 	_, err := l.call(did, func(r *repo) {
 		r.holds--
