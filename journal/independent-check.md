@@ -338,3 +338,98 @@ The last two broke only limits of time. They showed two things whose causes were
 
 - When all five nodes got SIGTERM together, the last took 12 s to exit, twice, and once over 20 s. In the two later rehearsals it took under 6 s.
 - After a restore, accounts whose deletion had been falsely announced during the outage stayed hidden for up to 30 s after the restore had ended. The hosts' limits were very low, but some were still hidden 20 s after those had been lifted.
+
+# The fourth round: the same timelines, on all 32 cores
+
+A fourth model ran the drill and read its samples. It read engine code only around the commits whose tests it reviewed. No mark or rule was loosened. Each repeat followed a change to the product, and kept its seed.
+
+| Run | Commit | Timeline and seed | Result |
+|---|---|---|---|
+| 16 | 03bfc11 | `faults`, 7107 | **Failed**: 24 s after the wipe, 12 second fetches, and a clone that never took over |
+| 17 | 03bfc11 | `procedures`, 11495 | **Failed**: 46 s after the restore, and one account hidden for too long |
+| 18 | 35156d7 | `faults`, 7107 | Every rule held. At most 4.2 s where 5 is promised. |
+| 19 | 8cda9c6 | `procedures`, 11495 | **Failed**: one account hidden for too long. At most 3.1 s where 5 is promised. |
+| 20 | 8cda9c6 | `faults`, 7107 | Every rule held. At most 3.6 s where 5 is promised. |
+
+## Run 16: two of three copies
+
+The slow disk was now a far node's. **The run failed P4** in the window of the wiped disk, with 182,438 late commits, up to 24 s, and 13 accounts that were shown again late.
+The machine had 4 to 10 cores idle meanwhile. Run 14's guess held here: three shards had lost two of their three copies.
+
+| Time | State |
+|---|---|
+| 307 s | Node 0, which is far, starts on its old disk. It needs 39 snapshots, 4.3 GB in all. |
+| 314 to 330 s, 340 to 352 s | It receives a steady 56 MB/s, the rate of one far connection, where 200 MiB/s is allowed. |
+| 308 to 338 s | `/readyz` says that its replicas are catching up, but the status lists no problem. |
+| 340 s | Node 4 is wiped, with 15 of node 0's replicas still behind. Shards 32, 48 and 51 have no leader. They carry about a tenth of the commits. |
+| 340 to 356 s | Node 0 finishes 11 snapshots while those three wait. |
+| 347 s | All five nodes are unready, and end every feed. Mean lag goes from 2 to 15 s, so about 85% of the late commits were in healthy shards. |
+| 357 and 363 s | The three shards have leaders again. |
+
+The guarantees count a node as down until it has caught up, so they did not promise this window. The mark was kept, because those lines show faults that could be fixed: 27c5543 and 0e4a888.
+
+**Twelve second fetches** came within 0.21 s of node 1's waking from a pause of 28 s. They were for repos that had first been seen early in that pause. 282a154 fetches only soon after a proof of the lead.
+
+**A mistake of the drill's.** Copying the disk for the clone took 16.7 s, where the timeline allowed 12. The clone had run for 11.6 s of its 16 when the original woke, and rightly exited.
+So no takeover was tested, and the run failed for that too. Since 35156d7 that step's later actions count from the clone's real start.
+
+## Run 17: after a restore it is the consumers that are late
+
+No action failed, and every procedure before the restore cost at most 2.0 s. **The run failed P4** from 123 s after the restore
+began, with 68,326 late commits, up to 46 s. Run 13 had 88 s. The machine had about 6 cores idle in that window.
+
+The restored cluster ran from 392 s. No repo was behind at 438 s, and from 444 s it applied 15,000 commits/s with a p99 of 0.2 s. But all five consumers had started again, and were loading until about 525 s.
+A repo's commits reach a consumer only after its snapshot, and the `heads` consumer got about 10,000 changes a second. From 426 to 552 s backfill was paused for the `full` consumer, whose backlog reached 633 MB.
+That pause also held up the others' snapshots of busy repos.
+
+One account, whose deletion was falsely announced during the restore, was still hidden 110 s after the cluster's start. The third round's rehearsals had shown the like.
+
+## Runs 18 and 20: two passes, and what they do not show
+
+Node 0 now caught up from its old disk in about 33 s, where it had taken 55, and the status named it meanwhile. That is all the time there is: 2 s before the wipe it had 3 replicas
+to go in one run, and 2 in the other. No shard stayed without a leader, so **neither run tested the urgent snapshots, or feeds that go on without some shards**.
+
+The clone took over 15.2 and 11.5 s after its start, of the 16 that it gets. The docs speak of a wait of 8 s. In run 18 it used one core for the first 11 s, and why was not found.
+Copying its disk took 15.4 and 18.7 s, so under the old timing it would not have taken over in either run. No unchanged repo was fetched twice.
+
+Run 15's 7.3 s while growing did not recur: runs 16, 18 and 20 had 1.9, 2.5 and 2.6 s. The product had changed, but they also had six more cores. Run 14's 15 s on a full disk was not reproduced on any build.
+
+## Run 19: the account that stays hidden
+
+8cda9c6 lets a repo with waiting commits be replayed past a slow consumer. With it the `heads` consumer had the whole stream about 60 s after the cluster's start, and no commit was late.
+The `full` consumer's backlog reached 1.2 GB, and first loads stood nearly still until 25 s after the traffic. No rule covers either.
+
+Again one account was hidden for too long, and the record gave the cause. It had been loaded after the backup, so the restored cluster held no copy. The false deletion hid it, and its host was asked
+only with its first load, at 516 s. Eight accounts waited so, until 510 to 529 s; those in the backup had been asked about by 421 s. The judge saw one of the eight, because no feed carries
+such an account and few reads ask for it. No records are withheld, but the status is wrong for as long as the first load takes.
+
+This was not fixed. 22e7c79 states it as a limit, and the rule stands, so `procedures` still fails.
+
+## The promises, listed a fourth time
+
+These are promised and have no rule, beyond those that the third round lists:
+
+| Source | Promise | Why the judge lets it through |
+|---|---|---|
+| feed.md | A consumer never holds up another's live changes; the busiest repos come first; open feeds go on while some shards have no majority | Lag is until the first client sees a commit. It shows these only when all consumers suffer. |
+| feed.md | A cut-off node ends its feeds in about 3 s; a message comes every second | The recorder moves on after a silence, and nothing counts it. |
+| feed.md, alerts.md | `consumers resume`; `ConsumerRestored`; a consumer that was created after the backup; a Go app's position is refused | The recorder always drops its consumers, and all are in the backup. |
+| feed.md | Backlog limits and lapsing; an ack is saved within a second, and sent again after a failover | No consumer stops for long, and repeats are not bounded. |
+| tap.md | Several clients on one queue; an event comes again after a minute | There is one client, which acks everything. |
+| hosts.md | Requests that wait at a stalled host count against its limit | No host stalls. |
+| operations.md | The status names each problem; a ready node means that another may be lost; a drained node stays drained; a dead node's copies are rebuilt after `--dead-after` | The status is sampled, not judged, and no node stays away for five minutes. |
+| operations.md | Upgrades, a changed address, and the table of mistakes that are caught | No step does them. |
+| replication.md, architecture.md | The pace and order of snapshots; the rationing of reads; at most 80 ms more lag on a busy node | Only their effect on the 5 s is seen. |
+| P3, P4 | Lax, unreachable and very large hosts; a change of 2 GB | The network has none. |
+
+## The changed tests
+
+Each test that was changed or removed from 6b42b4f to 03bfc11 was read as a diff, but for a benchmark and the tests of leads by traffic, which went with that feature.
+
+| Commit | Test | Finding |
+|---|---|---|
+| 1d596f8 | `WriteExportNeverFinishesAWrongRepo` | **Looser**: a record that differs from its CID is no longer refused. The one caller computes each CID from the bytes, so damage still changes the root. |
+| c25c0c7 | `RowsAreFoldedWhileCommitsGoOn` | The same assertions and seed, with one busy repo where there were two, to pass the new threshold |
+| 2390cc8, 0ca1b6d, ed01744 | Overload, seats, the cost of snapshots | Each went or changed with its mechanism. What replaced it is tested as closely. |
+| d1927d9, 97aaf35, 6d92928 | A snapshot's log, errors between nodes, the slow disk | Stricter |
+| 9532a73, a3ab305, 0140a10, 16d773a, e3d0be3, 70b0d13 | Renamed calls, rigs, the runner's polling, the restore | As strict |
