@@ -53,3 +53,26 @@ rows when folding, and not decoding a whole pack for one record, might give 10% 
 `commit-cpu.md` and `overload.md` have the changes. The comparison with Tap and the backfill were run again at 21261c6 (seeds 2701 to 2703), and `burst` and seed 2704 at 61258ab;
 `docs/performance.md` has the figures, which replace those above. Through `/channel` the node went from 30,000 commits/s at 243 to 257 µs to 35,000 or 40,000 at 197 to 223.
 One run, in which the host withheld a tenth of the whole machine's time, delivered 35% of 35,000/s in time. It is published with the rest. The p99 of `burst` rose from 96 to 110 ms, and we did not find out why.
+
+`burst` at that time, three seeds from 2711:
+
+| | Target | Measured | The tag `baseline`, alternating |
+|---|---|---|---|
+| p99 in the worst 10 s | 250 ms | 109 to 110 ms | 28 to 38 s |
+| Greatest lag | 5 s | 0.19 to 0.22 s | 41 to 45 s |
+| p99 while a node is killed | 2.5 s | 1.3 to 1.4 s | 5.9 to 47 s |
+| Backfill meanwhile, mean under traffic | 200,000 records/s | 284,000 to 305,000 | 178,000 to 190,000 |
+| Share of commits timed | | 92 to 94% | 82 to 93% |
+| Peak memory of a node | | 1.3 to 1.5 GB | 3.6 to 3.7 GB |
+
+## 69e41ac against 6b42b4f
+
+`docs/performance.md` has these runs: `burst`, `stampede` and `/channel`, three alternating pairs each. None was repeated.
+
+`stampede` had missed its limit for small hosts (14.5 s against 10) on a starved machine after 0140a10. With 8 cores a node the builds are within 0.11 s of each other on every seed,
+so there is no regression with spare cores. They were not compared on starved ones.
+
+The plan for `/channel` was a mistake. To save time it began at the rates that had held before, 35,000/s and Tap's 7,000/s. The host was busy, eight runs of nine failed their first rate,
+and so no ratio came of it. Begin well below the expected rate. A failed rate's CPU figure is divided by the commits scheduled, not those handled, so it is not published.
+
+Before these, 2390cc8 held 35,000/s on seeds 3201 to 3203 with p99 of 0.60, 0.15 and 0.48 s, and 6b42b4f with 1.1, 1.1 and 0.25 s. That the same 6b42b4f now failed three times points to the machine.
