@@ -127,7 +127,15 @@ func (n *Node) registerAppReads() appReads {
 		sum:    onApp(n, "app.sum", func(v store.View, a store.App, keys [][]byte) ([]int64, error) { return v.Sums(a.ID, keys) }),
 		get:    onApp(n, "app.get", readKeys(store.View.Private)),
 		lookup: onApp(n, "app.lookup", readKeys(store.View.Indexed)),
-		scan:   onApp(n, "app.scan", func(v store.View, a store.App, r Range) ([]IndexEntry, error) { return v.Scan(a.ID, r) }),
+		scan: onApp(n, "app.scan", func(v store.View, a store.App, r Range) (entries []IndexEntry, err error) {
+			err = v.Scan(a.ID, r, func(e IndexEntry) bool {
+				if e.DID != "" {
+					entries = append(entries, e)
+				}
+				return len(entries) < r.Limit
+			})
+			return entries, err
+		}),
 		recent: onApp(n, "app.recent", func(v store.View, a store.App, size int) (items [][]byte, err error) {
 			head, err := v.LogHead(a)
 			if err != nil {

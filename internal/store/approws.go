@@ -92,11 +92,13 @@ type IndexEntry struct {
 	Cursor []byte
 }
 
-// Scan returns the first entries in a range whose repos are served. v must be a snapshot.
-func (v View) Scan(app uint32, r Range) (entries []IndexEntry, err error) {
+// Scan visits the entries in a range, whatever its Limit, until fn returns false. One that is
+// deleted or whose repo is not served has only its Cursor: the caller decides how many of those
+// to pass over. v must be a snapshot.
+func (v View) Scan(app uint32, r Range, fn func(IndexEntry) bool) error {
 	stages, err := v.ids(tagPublished)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	prefix := Space{Shard: v.Shard, App: app}.start(nil, kindIndex).clip()
 	s := span{lo: prefix.escaped(r.Prefix), reverse: r.Reverse}
@@ -112,7 +114,7 @@ func (v View) Scan(app uint32, r Range) (entries []IndexEntry, err error) {
 		}
 	}
 	if bytes.Compare(s.lo, s.hi) >= 0 {
-		return nil, nil
+		return nil
 	}
 	rd := reading{view: v}
 	next := rd.rows(nil, s)
@@ -120,28 +122,32 @@ func (v View) Scan(app uint32, r Range) (entries []IndexEntry, err error) {
 		next = overlay(next, rd.chunks(v.Shard.key(tagStage).u64(stage), s, decodeChunk), r.Reverse)
 	}
 	owners := map[uint32]string{}
-	for found, ok := next(); ok && len(entries) < r.Limit; found, ok = next() {
+	for found, ok := next(); ok; found, ok = next() {
 		place := found.key[len(prefix):]
-		e := IndexEntry{Value: found.value, Cursor: binary.BigEndian.AppendUint16(slices.Clone(place), uint16(v.Shard))}
+		e := IndexEntry{Cursor: binary.BigEndian.AppendUint16(slices.Clone(place), uint16(v.Shard))}
 		order := bytes.Compare(e.Cursor, r.After)
-		if found.deleted || len(r.After) > 0 && (r.Reverse && order >= 0 || !r.Reverse && order <= 0) {
+		if len(r.After) > 0 && (r.Reverse && order >= 0 || !r.Reverse && order <= 0) {
 			continue
 		}
 		repo := binary.BigEndian.Uint32(place[len(place)-4:])
-		if e.DID, ok = owners[repo]; !ok {
+		owner, known := owners[repo]
+		if !known {
 			did, served, err := v.Owner(repo)
 			if rd.err == nil {
 				rd.err = err
 			}
 			if served {
-				e.DID = did
+				owner = did
 			}
-			owners[repo] = e.DID
+			owners[repo] = owner
 		}
-		if e.DID != "" {
+		if owner != "" && !found.deleted {
+			e.DID, e.Value = owner, found.value
 			e.Key = bytes.ReplaceAll(place[:len(place)-indexSuffix], []byte{0, 0xff}, []byte{0})
-			entries = append(entries, e)
+		}
+		if !fn(e) {
+			break
 		}
 	}
-	return entries, rd.close()
+	return rd.close()
 }

@@ -158,8 +158,13 @@ func (m *appModel) compare() {
 	for _, reverse := range []bool{false, true} {
 		rest := places
 		for r := (Range{Prefix: prefix, Reverse: reverse, Limit: 1 + len(places)/3}); ; {
-			page, err := m.Scan(app, r)
-			require.NoError(m.t, err)
+			var page []IndexEntry
+			require.NoError(m.t, m.Scan(app, r, func(e IndexEntry) bool {
+				if e.DID != "" {
+					page = append(page, e)
+				}
+				return len(page) < r.Limit
+			}))
 			require.Len(m.t, page, min(r.Limit, len(rest)))
 			for i, e := range page {
 				if at := rest[i]; string(e.Key) != at.name || string(e.Value) != m.index[at] || e.DID != fmt.Sprint("did:test:", at.repo) {

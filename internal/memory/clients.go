@@ -1,0 +1,195 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// A claim above smallClaim may not use the last quarter of its pool, so
+	// that large answers cannot shut out probes and reads of one record.
+	smallClaim = 256 << 10
+	// takePatience is how long a client waits for room before it is refused.
+	takePatience = time.Second
+	// stalledAfter is how long a client may keep its holder waiting while others lack room.
+	stalledAfter = 2 * time.Second
+)
+
+// Refusals of [Claim.Take].
+var (
+	ErrBusy     = errors.New("the node's memory for clients is in use; try again shortly")
+	ErrTooLarge = errors.New("the answer needs more memory than this node gives to clients; ask for less at once")
+)
+
+// Clients is for all that the process holds on behalf of HTTP clients: their
+// requests, their answers, downloads and feeds.
+var Clients = NewPool(max(Share(1<<30, 8), 64<<20))
+
+// Pool is memory that clients share, and are refused beyond.
+type Pool struct {
+	size int64
+
+	mu      sync.Mutex
+	held    int64
+	refused int64
+	freed   chan struct{} // closed when memory is given back; nil while nobody waits
+	sending map[*sending]struct{}
+}
+
+// sending is one wait for a client to take some bytes.
+type sending struct {
+	since time.Time
+	cut   func()
+}
+
+// NewPool returns a pool of size bytes.
+func NewPool(size int64) *Pool { return &Pool{size: size, sending: map[*sending]struct{}{}} }
+
+// PoolStats is how a pool is faring.
+type PoolStats struct {
+	Size    int64 `json:"size"`
+	Held    int64 `json:"held"`
+	Refused int64 `json:"refused"`
+}
+
+// Stats describes the pool now.
+func (p *Pool) Stats() PoolStats {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return PoolStats{p.size, p.held, p.refused}
+}
+
+// Claim is one client's part of a pool. It is safe for concurrent use. A nil
+// claim, which is what the program's own reads have, is never refused.
+type Claim struct {
+	pool *Pool
+	// These are guarded by the pool's lock.
+	held, kept int64
+	closed     bool
+}
+
+// Open returns an empty claim, which must be closed.
+func (p *Pool) Open() *Claim { return &Claim{pool: p} }
+
+type claimKey struct{}
+
+// WithClaim returns a context whose work is charged to c.
+func WithClaim(ctx context.Context, c *Claim) context.Context {
+	return context.WithValue(ctx, claimKey{}, c)
+}
+
+// ClaimOf returns the claim of the request that ctx belongs to, or nil.
+func ClaimOf(ctx context.Context) *Claim {
+	c, _ := ctx.Value(claimKey{}).(*Claim)
+	return c
+}
+
+// Take reserves n bytes, before they are allocated. If they do not fit it cuts off
+// the clients that have stalled, waits a second at most, and returns [ErrBusy].
+// It returns [ErrTooLarge] if they would not fit beside nobody else.
+func (c *Claim) Take(ctx context.Context, n int64) error {
+	if c == nil {
+		return nil
+	}
+	var patience <-chan time.Time
+	for last := false; ; {
+		freed, err := c.try(n, last)
+		if freed == nil {
+			return err
+		}
+		if patience == nil {
+			patience = time.After(takePatience)
+		}
+		select {
+		case <-freed:
+		case <-patience:
+			last = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// try takes n bytes, refuses them, or returns what to wait for.
+func (c *Claim) try(n int64, last bool) (freed <-chan struct{}, err error) {
+	p := c.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	limit := p.size
+	if c.held+n > smallClaim {
+		limit -= p.size / 4
+	}
+	switch {
+	case p.held+n <= limit:
+		c.addLocked(n)
+		return nil, nil
+	case c.held+n > limit:
+		p.refused++
+		return nil, ErrTooLarge
+	}
+	for s := range p.sending {
+		if time.Since(s.since) > stalledAfter {
+			s.cut()
+			delete(p.sending, s)
+		}
+	}
+	if last {
+		p.refused++
+		return nil, ErrBusy
+	}
+	if p.freed == nil {
+		p.freed = make(chan struct{})
+	}
+	return p.freed, nil
+}
+
+func (c *Claim) addLocked(n int64) {
+	if c.closed {
+		return
+	}
+	p := c.pool
+	c.held, p.held = c.held+n, p.held+n
+	if n < 0 && p.freed != nil {
+		close(p.freed)
+		p.freed = nil
+	}
+}
+
+func (c *Claim) locked(fn func()) {
+	if c != nil {
+		c.pool.mu.Lock()
+		defer c.pool.mu.Unlock()
+		fn()
+	}
+}
+
+// Add takes n bytes whether or not they fit, or gives them back if n is negative.
+func (c *Claim) Add(n int64) { c.locked(func() { c.addLocked(n) }) }
+
+// Keep accounts for an answer of n bytes that has been handed to code which does not say
+// when it is done with it. The claim holds on to the largest of these until it is closed.
+func (c *Claim) Keep(n int64) {
+	c.locked(func() {
+		c.addLocked(max(n-c.kept, 0))
+		c.kept = max(c.kept, n)
+	})
+}
+
+// Sending says that the holder now waits for its client to take some bytes, until done
+// is called. If that lasts while others lack room, cut is called. It must end the wait,
+// and may neither block nor use the pool.
+func (c *Claim) Sending(cut func()) (done func()) {
+	s := &sending{time.Now(), cut}
+	c.locked(func() { c.pool.sending[s] = struct{}{} })
+	return func() { c.locked(func() { delete(c.pool.sending, s) }) }
+}
+
+// Close gives back all that the claim holds. Whatever is taken later is not counted.
+func (c *Claim) Close() {
+	c.locked(func() {
+		c.addLocked(-c.held)
+		c.closed = true
+	})
+}

@@ -1,0 +1,55 @@
+package memory
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const mib = 1 << 20
+
+func TestAFullPoolRefusesLargeClaimsQuicklyAndServesSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, ctx := NewPool(8*mib), t.Context()
+		first, second := p.Open(), p.Open()
+		require.NoError(t, first.Take(ctx, 6*mib))
+		began := time.Now()
+		require.ErrorIs(t, first.Take(ctx, 1), ErrTooLarge)
+		require.ErrorIs(t, second.Take(ctx, mib), ErrBusy)
+		require.Equal(t, takePatience, time.Since(began))
+		require.NoError(t, second.Take(ctx, smallClaim))
+
+		gone, leave := context.WithCancel(ctx)
+		leave()
+		require.ErrorIs(t, second.Take(gone, mib), context.Canceled)
+
+		time.AfterFunc(takePatience/2, first.Close)
+		require.NoError(t, second.Take(ctx, mib))
+		first.Add(-mib)
+		second.Keep(2 * mib)
+		second.Keep(mib)
+		require.Equal(t, PoolStats{Size: 8 * mib, Held: 3*mib + smallClaim, Refused: 2}, p.Stats())
+		second.Close()
+		require.Zero(t, p.Stats().Held)
+	})
+}
+
+func TestOnlyStalledClientsAreCutOffAndOnlyForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, ctx := NewPool(8*mib), t.Context()
+		stalled, reading := p.Open(), p.Open()
+		require.NoError(t, stalled.Take(ctx, 3*mib))
+		require.NoError(t, reading.Take(ctx, 3*mib))
+		stalled.Sending(func() { go stalled.Close() })
+		done := reading.Sending(func() { t.Error("a client that reads was cut off") })
+		time.Sleep(time.Hour)
+		done()
+		require.EqualValues(t, 6*mib, p.Stats().Held)
+
+		require.NoError(t, p.Open().Take(ctx, 2*mib))
+		require.EqualValues(t, 5*mib, p.Stats().Held)
+	})
+}
