@@ -11,6 +11,7 @@ type Claim struct {
 	Active bool
 	Status string
 	Rev    atp.Rev // 0 if not given
+	Head   atp.ShortCID
 }
 
 // status names the reason for hiding. Outside text is bounded, and cannot pose
@@ -52,7 +53,7 @@ func (r *Repo) suspect(c Claim) {
 			r.Status = Deactivated
 		}
 	}
-	r.Check, r.CheckAt = true, 0
+	r.Check, r.CheckAt, r.Polled = true, 0, false
 	r.Epoch++
 }
 
@@ -77,10 +78,7 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 		default:
 			r.Status = c.status() // Nothing is shown or waiting, so the listing will do.
 		}
-		if r.Strikes > 0 && c.Rev != r.Tried {
-			r.Tried = c.Rev
-			r.retrySooner(w)
-		}
+		r.listedAt(w, c)
 		if r.Seeded {
 			r.Hint = max(r.Hint, c.Rev) // The other mirror's copy may be older.
 		}
@@ -89,15 +87,15 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 	if c.status() != r.Status && (!r.Check || r.Active()) {
 		r.suspect(c)
 	}
-	r.hint(w, c.Rev)
+	r.listedAt(w, c)
 	r.expire(w)
 }
 
 // Settled reports whether Listed will change nothing, however late, for an active
 // row from the repo's own host that has the held revision, or any if none is held.
 func (r *Repo) Settled() bool {
-	return r.Active() && r.Host != "" && !strings.HasPrefix(r.DID, "did:web:") &&
-		(r.Rev != 0 || r.Known && r.Strikes == 0 && !r.Seeded)
+	return r.Active() && r.Host != "" && !r.Claimed && !r.Polled && !strings.HasPrefix(r.DID, "did:web:") &&
+		(r.Loaded() || r.Known && r.Strikes == 0 && !r.Seeded)
 }
 
 // listedElsewhere takes a row from a host that the DID does not name: the old
@@ -120,28 +118,10 @@ func (r *Repo) listedElsewhere(w World, c Claim) {
 	}
 }
 
-// hint notes the host's claim to a newer revision. One that a fetch has
-// disproved gets a second chance, since an export may lag for a moment.
-func (r *Repo) hint(w World, rev atp.Rev) {
-	if rev <= max(r.Rev, r.Hint) || rev == r.Tried && (r.TriedTwice || w.Now < r.FetchedAt.Add(secondChance)) {
-		return
-	}
-	if r.Hint == 0 || r.HintAt == 0 {
-		r.Hint, r.HintAt = rev, w.Now.Add(HintGrace)
-	}
-}
-
 // Offered takes a row of another mirror's listing.
 func (r *Repo) Offered(w World, c Claim) {
 	if c.Active && r.Rev == 0 && r.Strikes == 0 && !r.Fetching && !r.ignores(w) {
 		r.Known, r.Seeded = true, true
-	}
-}
-
-// Vanished notes that a whole listing of the repo's host left it out.
-func (r *Repo) Vanished() {
-	if r.Loaded() && r.Status != Untracked {
-		r.Check = true
 	}
 }
 
@@ -158,7 +138,7 @@ func (r *Repo) Checked(w World, c Claim, upstream bool) {
 	if c.Active {
 		r.Known = true
 		if r.Loaded() {
-			r.hint(w, c.Rev)
+			r.answeredAt(w, c)
 			r.expire(w)
 		}
 	} else if r.Loaded() && !upstream {
@@ -174,13 +154,6 @@ func (r *Repo) CheckFailed(w World, err error) {
 }
 
 const aboutStatus = "the account's status could not be confirmed: "
-
-// poll schedules the next comparison with the host, where no sweep makes one.
-func (r *Repo) poll(w World) {
-	if w.Chosen {
-		r.PollAt = w.Now.Add(PollEvery)
-	}
-}
 
 func (r *Repo) setStatus(status string) {
 	if status == r.Status || r.Status == Untracked {
@@ -237,7 +210,9 @@ func (s *State) NeedsPurge() bool {
 // Purged leaves a tombstone with the last revision.
 func (r *Repo) Purged() {
 	r.Root, r.Commit, r.Skipped = atp.CID{}, "", ""
-	r.Seen, r.Hint, r.HintAt, r.FetchAt = 0, 0, 0, 0
+	r.Seen, r.FetchAt = 0, 0
+	r.dropHint()
+	r.endFailures()
 	r.Behind, r.Forced, r.TellIdentity, r.ParkFailures, r.Problem = false, false, false, 0, ""
 	r.TellStatus = false // The purge carried it.
 	if r.Damaged {

@@ -57,7 +57,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	}
 	first := ev.Kind == verify.KindCommit && ev.Since == 0
 	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
-		if r.hintBusy(w); w.Seeding {
+		if r.hintBusy(w, ev.Rev); w.Seeding {
 			r.Hint = max(r.Hint, ev.Rev) // The seed's copy must not be older.
 		}
 		return Verdict{Outcome: Ignore}
@@ -126,7 +126,7 @@ func (s *State) Defers(ev *verify.Event) bool {
 // Applied moves the repo to a commit that Judge accepted.
 func (r *Repo) Applied(w World, c verify.Commit) {
 	if !r.Loaded() {
-		r.VerifiedAt = w.Now
+		r.VerifiedAt = w.Wall()
 	}
 	// A lax host's creates can be proven and its deletes cannot. Were every sound
 	// commit to forgive a fetch, each delete would cost another at once.
@@ -150,20 +150,6 @@ func (r *Repo) advance(w World, c verify.Commit) {
 	r.Rev, r.Root, r.Commit = c.Rev, c.Data, string(c.Block)
 	r.ParkFailures, r.Review = 0, r.Inbox > 0
 	r.catchUp()
-}
-
-// catchUp calls the repo synchronized once nothing newer is known of.
-func (r *Repo) catchUp() {
-	if r.Hint <= r.Rev {
-		r.Hint, r.HintAt = 0, 0
-	}
-	// A hint that is still within its grace says nothing yet.
-	if r.Seen <= r.Rev && (r.Hint == 0 || r.HintAt != 0) && !r.Damaged {
-		r.Behind, r.Problem = false, ""
-		if !r.Forced {
-			r.FetchAt = 0
-		}
-	}
 }
 
 // Buffer accounts for a frame that must wait. It reports false if the inbox is
@@ -206,39 +192,15 @@ func (r *Repo) ignores(w World) bool {
 
 // hintBusy notes an event for a repo that awaits its first fetch. The event is
 // not verified, and only moves the repo up the queue.
-func (r *Repo) hintBusy(w World) {
+func (r *Repo) hintBusy(w World, rev atp.Rev) {
 	r.discover(w)
 	if r.Class > Hot {
 		r.Class--
 	}
-	r.retrySooner(w)
-}
-
-// fallBehind schedules a fetch on fresh evidence that we lack a revision.
-func (r *Repo) fallBehind(w World, why string) {
-	if !r.NeedsFetch() {
-		r.FetchAt = r.nextFetch(w)
-	}
-	r.retrySooner(w)
-	if !r.Behind && !r.Damaged {
-		r.explain(why)
-	}
-	r.Behind = true
-}
-
-// retrySooner cuts a long backoff short, since the host has something new.
-func (r *Repo) retrySooner(w World) {
-	if r.Strikes > 0 && !r.Damaged {
-		r.FetchAt = min(r.FetchAt, r.nextFetch(w))
+	if r.Strikes > 0 && rev != r.Tried {
+		r.Tried = rev
+		r.retryOnceQuiet(w)
 	}
 }
 
-func (r *Repo) nextFetch(w World) Time {
-	at := w.Now.Add(ReorderGrace)
-	if r.Strikes > 0 {
-		at = max(at, r.FetchedAt.Add(backoff(r.Strikes-1, RetryCap)))
-	}
-	return at
-}
-
-func future(w World, rev atp.Rev) bool { return At(rev.Time()) > w.Now.Add(MaxFuture) }
+func future(w World, rev atp.Rev) bool { return At(rev.Time()) > w.Wall().Add(MaxFuture) }

@@ -19,7 +19,7 @@ func (r *Repo) FoundDamaged(why string) {
 // Repaired notes that the stored records give Root again.
 func (r *Repo) Repaired(w World) {
 	r.Damaged, r.Forced, r.FetchAt, r.Problem = false, false, 0, ""
-	r.VerifiedAt, r.FetchedAt, r.Review = w.Now, w.Now, true
+	r.VerifiedAt, r.FetchedAt, r.Review = w.Wall(), w.Now, true
 	r.catchUp()
 }
 

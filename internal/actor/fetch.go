@@ -63,7 +63,7 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 	if r.Seeded && r.Hint > c.Rev {
 		r.HintAt = w.Now.Add(HintGrace)
 	} else {
-		r.disprove(a, c.Rev)
+		r.followed(a)
 	}
 	if r.Rev == 0 {
 		r.Strikes = 0 // A first load says nothing about the host's commits.
@@ -72,40 +72,28 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 	}
 	// The inbox goes first. If it leaves the repo short of Seen, Reviewed
 	// schedules the next fetch.
-	r.Behind, r.Forced, r.Damaged, r.FetchAt, r.VerifiedAt = false, false, false, 0, w.Now
+	r.Behind, r.Forced, r.Damaged, r.FetchAt, r.VerifiedAt = false, false, false, 0, w.Wall()
+	r.endFailures()
 	r.advance(w, c)
 	r.Review = true
 }
 
 // NotNewer takes an export that had nothing for us.
 func (r *Repo) NotNewer(w World, a Attempt, err error) {
-	r.disprove(a, r.Rev)
+	r.followed(a)
 	r.Forced = false
 	r.catchUp()
-	if r.NeedsFetch() {
+	switch {
+	case r.NeedsFetch() && r.Claimed:
+		r.fruitless(w, err, latePatience)
+	case r.NeedsFetch():
 		r.FetchFailed(w, err, false)
-		return
+	default:
+		r.strike(w)
+		if err != ErrNotNewer { //nolint:errorlint // A wrapped one has more to say.
+			r.explain(err.Error())
+		}
 	}
-	r.strike(w)
-	if err != ErrNotNewer { //nolint:errorlint // A wrapped one has more to say.
-		r.explain(err.Error())
-	}
-}
-
-// FetchFailed schedules the next attempt. Failures that may pass are retried
-// within RetryCap; the others ever more rarely, until new evidence arrives.
-func (r *Repo) FetchFailed(w World, err error, transient bool) {
-	limit := GiveUpCap
-	if transient {
-		limit = RetryCap
-	}
-	r.FetchAt = w.Now.Add(backoff(r.Strikes, limit))
-	if r.Seeded {
-		r.Unseed(w)
-	}
-	r.Forced = false
-	r.strike(w)
-	r.explain(err.Error())
 }
 
 // Unseed sends the first fetch to the repo's own host after all.
@@ -121,17 +109,9 @@ func (r *Repo) EndFetch() {
 	r.Fetching = false
 }
 
-// disprove drops the hint that an attempt set out to follow, so that a listing
-// which is simply wrong costs two fetches.
-func (r *Repo) disprove(a Attempt, got atp.Rev) {
-	if a.Hint > got {
-		r.Tried, r.TriedTwice = a.Hint, r.Tried == a.Hint
+// followed drops the hint that an attempt set out to follow, unless it is the host's own.
+func (r *Repo) followed(a Attempt) {
+	if r.Hint == a.Hint && !r.Claimed {
+		r.dropHint()
 	}
-	if r.Hint == a.Hint {
-		r.Hint, r.HintAt = 0, 0
-	}
-}
-
-func (r *Repo) strike(w World) {
-	r.FetchedAt, r.Strikes = w.Now, more(r.Strikes)
 }

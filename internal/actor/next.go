@@ -1,9 +1,6 @@
 package actor
 
-import (
-	"strings"
-	"time"
-)
+import "strings"
 
 // Task is work that the shard's leader does without the repo's host.
 type Task uint8
@@ -52,14 +49,13 @@ func (r *Repo) Replayed(last uint32, skipped AppSet) {
 func (r *Repo) Wake(w World) {
 	due := func(t Time) bool { return t != 0 && t <= w.Now }
 	if due(r.HintAt) && r.Hint > r.Rev {
-		if w.StreamBehind {
-			r.HintAt = w.Now.Add(HintGrace)
-		} else {
-			r.fallBehind(w, "the host lists a newer revision than the stream has brought")
-		}
+		r.followHint(w)
 	}
 	if due(r.PollAt) {
-		r.Check = true
+		r.pollDue(w)
+	}
+	if due(r.CheckAt) {
+		r.abandonProbe()
 	}
 	if due(r.RetryAt) {
 		r.Review = r.Inbox > 0
@@ -78,31 +74,6 @@ func (r *Repo) Park(w World, err error) {
 	r.ParkFailures = more(r.ParkFailures)
 	r.explain(err.Error())
 }
-
-// Waits that keep a host from being asked in a loop.
-const (
-	// ReorderGrace lets a commit that is merely late close a gap.
-	ReorderGrace = 500 * time.Millisecond
-	// HintGrace lets the stream deliver a revision that a listing already shows.
-	HintGrace = 3 * time.Second
-	// RetryCap bounds a wait when there is reason to expect success, and keeps
-	// convergence within ten minutes.
-	RetryCap = 4 * time.Minute
-	// GiveUpCap bounds a wait when the same request will probably fail again.
-	GiveUpCap = 6 * time.Hour
-	// secondChance is the wait before a disproved listing is believed once more.
-	secondChance = time.Minute
-	// PollEvery is how often a chosen repo is compared with its host.
-	PollEvery = 5 * time.Minute
-)
-
-// backoff doubles from one second.
-func backoff(n uint8, limit time.Duration) time.Duration { return min(time.Second<<n, limit) }
-
-// maxStrikes is enough doublings to reach any limit.
-const maxStrikes = 16
-
-func more(n uint8) uint8 { return min(n+1, maxStrikes) }
 
 // explain keeps a bounded, valid copy of text that may come from outside.
 func (s *State) explain(problem string) {

@@ -294,11 +294,13 @@ func TestAListingWaitsForTheStream(t *testing.T) {
 func TestAWrongListedRevisionCausesNoLoop(t *testing.T) {
 	g := loadedRig(t)
 	for range 24 * 60 {
-		g.do(func() { g.Listed(g.w, g.Host, Claim{Active: true, Rev: g.Rev + 1}) })
+		g.do(func() {
+			g.Listed(g.w, g.Host, Claim{Active: true, Rev: g.Rev + 1000, Head: g.truth.claim(g.Host).Head})
+		})
 		g.run(time.Minute)
 	}
 	g.inStep()
-	require.Equal(t, 2, g.fetches)
+	require.Zero(t, g.fetches, "the head shows that the revision is wrong")
 }
 
 func TestOneStaleExportDoesNotHideALostCommit(t *testing.T) {

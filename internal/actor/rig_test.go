@@ -78,7 +78,7 @@ func (a *account) claim(host string) Claim {
 	if host != a.id.Host {
 		return Claim{Status: Deactivated}
 	}
-	return Claim{Active: a.status == "", Status: a.status, Rev: a.head().head.Rev}
+	return Claim{Active: a.status == "", Status: a.status, Rev: a.head().head.Rev, Head: a.head().head.CID.Short()}
 }
 
 type waiting struct {

@@ -25,7 +25,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// Time is Unix time in milliseconds. Zero means none.
+// Time is Unix time in milliseconds. Zero means none. All but State.VerifiedAt
+// are by the shard's clock, which never goes back.
 type Time int64
 
 // At converts t.
@@ -110,19 +111,26 @@ type State struct {
 	TellStatus   bool   // the apps have yet to hear of the status
 	TellIdentity bool
 
-	Known      bool    // a host or the stream says that the repo exists
-	Seeded     bool    // the first fetch goes to another mirror
-	Class      Class   // of the first fetch
-	Behind     bool    // the chain is broken; cleared once Rev reaches Seen and Hint
-	Forced     bool    // the operator asked for a fetch
-	Seen       atp.Rev // the highest correctly signed revision met
-	Hint       atp.Rev // an unsigned claim of a higher revision
-	HintAt     Time    // when the stream has had its chance to deliver Hint
-	Tried      atp.Rev // a hint that a fetch has disproved
-	TriedTwice bool
-	FetchAt    Time // no fetch before
-	FetchedAt  Time
-	Strikes    uint8 // recent fetches and failures; sets the backoff
+	Known     bool    // a host or the stream says that the repo exists
+	Seeded    bool    // the first fetch goes to another mirror
+	Class     Class   // of the first fetch
+	Behind    bool    // the chain is broken; cleared once Rev reaches Seen and Hint
+	Forced    bool    // the operator asked for a fetch
+	Seen      atp.Rev // the highest correctly signed revision met
+	Hint      atp.Rev // an unsigned claim of a higher revision
+	HintAt    Time    // when the stream has had its chance to deliver Hint
+	HintHead  atp.ShortCID
+	Claimed   bool    // Hint is the host's own word; Rev+1 stands for a commit of unknown revision
+	Tried     atp.Rev // the latest revision that was a reason to cut a backoff short
+	FetchAt   Time    // no fetch before
+	FetchedAt Time
+	Strikes   uint8 // recent fetches and failures; sets the backoff
+
+	FailingSince Time  // the first of the downloads running that were of no use
+	RestUntil    Time  // the end of the backoff after a failure, should nothing be heard
+	Relapses     uint8 // fetches running that were made before then, and failed too
+	Polled       bool  // Check is only a routine comparison, which a listing can make instead
+	Probed       bool  // the host has been asked although only the directory named it
 
 	Inbox, InboxBytes int64
 	Review            bool // the inbox may hold something that applies now
@@ -148,13 +156,18 @@ type Repo struct {
 
 // World is what the shard knows beyond the repo.
 type World struct {
-	Now           Time
+	Now           Time // by the shard's clock
+	Ahead         Time // how far that is ahead of the true time
+	ListedUntil   Time // for so long, listings of the repo's host stand in for polls; set for Wake
 	DirectoryRead bool // the export has been read to its end once
 	Chosen        bool // only repos that the operator added are mirrored
 	StreamBehind  bool // the stream is replaying, so listings run ahead of it
 	Seeding       bool // another mirror offers first fetches
 	LastApp       uint32
 }
+
+// Wall is the true time, for comparing with other people's dates.
+func (w World) Wall() Time { return w.Now - w.Ahead }
 
 // Loaded reports whether a verified copy is held.
 func (s *State) Loaded() bool { return !s.Root.IsZero() }

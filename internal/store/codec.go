@@ -84,7 +84,7 @@ func link(c *codec, f *atp.CID) {
 
 // state is the stored format of a repo's state. Only ever add to its end.
 func (c *codec) state(s *actor.State) {
-	flags(c, &s.Known, &s.Behind, &s.Review, &s.Check, &s.Forced, &s.Seeded, &s.TellStatus, &s.TellIdentity, &s.Damaged, &s.Upstream, &s.TriedTwice)
+	flags(c, &s.Known, &s.Behind, &s.Review, &s.Check, &s.Forced, &s.Seeded, &s.TellStatus, &s.TellIdentity, &s.Damaged, &s.Upstream, new(bool))
 	numbers(c, &s.ID, &s.Apps, &s.Asked, &s.Answered, &s.Distrusted)
 	numbers(c, &s.Rev, &s.Seen, &s.Hint, &s.Tried)
 	numbers(c, &s.Copy, &s.Stage)
@@ -98,4 +98,8 @@ func (c *codec) state(s *actor.State) {
 	texts(c, &s.Key)
 	link(c, &s.Root)
 	texts(c, &s.Commit)
+	flags(c, &s.Claimed, &s.Polled, &s.Probed)
+	numbers(c, &s.HintHead)
+	numbers(c, &s.FailingSince, &s.RestUntil)
+	numbers(c, &s.Relapses)
 }

@@ -36,7 +36,7 @@ func tallyOf(s *actor.State) Tally {
 		return Failing
 	case !s.Loaded():
 		return Waiting
-	case s.Behind:
+	case s.Behind || s.Claimed:
 		return Behind
 	}
 	return InSync

@@ -1,0 +1,146 @@
+package actor
+
+import (
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// A host says which commit a repo is at, in its listing and when asked. If that
+// is not the held one, the repo is behind until it has that commit or the host
+// takes its word back. No number of fetches disproves the host, since its export
+// may be late.
+
+const (
+	// HintGrace lets the stream deliver a revision that a listing already shows.
+	HintGrace = 3 * time.Second
+	// PollEvery is how often a chosen repo is compared with a host that is not listed.
+	PollEvery = 5 * time.Minute
+	// unclearGrace is the wait before the host is asked about a row that told us nothing.
+	unclearGrace = 30 * time.Second
+	// For so long after a commit, the host's word may be from before it.
+	overtakenFor = 15 * time.Second
+)
+
+// listedAt takes what a row from the repo's own host says of its commit.
+func (r *Repo) listedAt(w World, c Claim) {
+	switch {
+	case !c.Active:
+	case !r.Loaded():
+		if r.Strikes > 0 && (c.Rev != r.Tried && c.Rev != 0 || c.Rev == 0 && c.Head != r.HintHead) {
+			r.Tried, r.HintHead = c.Rev, c.Head
+			r.retrySooner(w)
+		}
+	case !r.compare(w, c):
+		if !r.Check {
+			r.Check, r.Polled, r.CheckAt = true, true, w.Now.Add(unclearGrace)
+		}
+	case r.Polled && r.Active() && !r.Upstream:
+		r.Check, r.CheckAt = false, 0 // The row has answered.
+		r.poll(w)
+	}
+}
+
+// answeredAt takes what the host says of a loaded repo's commit when it is asked.
+func (r *Repo) answeredAt(w World, c Claim) {
+	if !r.compare(w, c) && c.Rev != 0 {
+		r.expect(w, r.Rev+1, c.Head) // The host has gone back. Only its export can tell how far.
+	}
+}
+
+// compare reports false if the claim names no commit, or an earlier one than is held.
+func (r *Repo) compare(w World, c Claim) bool {
+	switch {
+	case c.Rev == r.Rev || r.holds(c.Head):
+		if r.Claimed {
+			r.dropHint()
+			r.catchUp()
+		}
+	case c.Rev > r.Rev:
+		r.expect(w, c.Rev, c.Head)
+	case w.Wall() < At(r.Rev.Time()).Add(overtakenFor):
+	case c.Rev == 0 && c.Head != 0:
+		r.expect(w, r.Rev+1, c.Head)
+	default:
+		return false
+	}
+	return true
+}
+
+// holds reports whether head names the held commit or, as some hosts have it, its tree.
+func (s *State) holds(head atp.ShortCID) bool {
+	return head != 0 && (head == s.Root.Short() || head == atp.SumCID(atp.CodecCBOR, []byte(s.Commit)).Short())
+}
+
+// expect notes the host's claim to a commit, unless the stream is being given time for another.
+func (r *Repo) expect(w World, rev atp.Rev, head atp.ShortCID) {
+	known := rev <= r.Hint
+	if r.Claimed {
+		known = rev == r.Hint && (head == 0 || head == r.HintHead)
+	}
+	if !known && r.HintAt == 0 {
+		r.Hint, r.HintHead, r.HintAt, r.Claimed = rev, head, w.Now.Add(HintGrace), true
+	}
+}
+
+// Newest is the highest revision that is known of. It leaves out a Hint that
+// only stands for "another commit".
+func (s *State) Newest() atp.Rev {
+	if s.Hint == s.Rev+1 {
+		return max(s.Rev, s.Seen)
+	}
+	return max(s.Rev, s.Seen, s.Hint)
+}
+
+// DescribeHint says what the host has claimed.
+func (s *State) DescribeHint() string {
+	if s.Hint == s.Rev+1 {
+		return "the host names another commit than the one that is held"
+	}
+	return "the host lists a newer revision than the stream has brought"
+}
+
+// followHint has the repo fetched, once the stream has had its chance.
+func (r *Repo) followHint(w World) {
+	if w.StreamBehind {
+		r.HintAt = w.Now.Add(HintGrace)
+		return
+	}
+	r.fallBehind(w, r.DescribeHint())
+	if r.Relapses == 0 || r.Hint > r.Seen || r.Hint == r.Rev+1 {
+		r.retrySooner(w)
+	}
+}
+
+func (s *State) dropHint() { s.Hint, s.HintHead, s.HintAt, s.Claimed = 0, 0, 0, false }
+
+// catchUp calls the repo synchronized once nothing newer is known of.
+func (r *Repo) catchUp() {
+	if r.Hint <= r.Rev || r.holds(r.HintHead) {
+		r.dropHint()
+	}
+	// A hint that is still within its grace calls for no fetch yet.
+	if r.Seen <= r.Rev && (r.Hint == 0 || r.HintAt != 0) && !r.Damaged {
+		r.Behind, r.Problem = false, ""
+		if !r.Forced {
+			r.FetchAt = 0
+			r.endFailures()
+		}
+	}
+}
+
+// poll schedules the next comparison with the host, in case no listing makes one.
+func (r *Repo) poll(w World) {
+	if r.Polled = false; w.Chosen {
+		r.PollAt = w.Now.Add(PollEvery)
+	}
+}
+
+// pollDue has the host asked, unless its listings are doing the job.
+func (r *Repo) pollDue(w World) {
+	if w.ListedUntil > w.Now {
+		r.PollAt = w.ListedUntil
+	} else if !r.Check {
+		r.Check, r.Polled = true, true
+	}
+}

@@ -1,0 +1,56 @@
+package actor
+
+import (
+	"strings"
+	"time"
+)
+
+// A host's listing can leave out accounts that the host has. Those that are
+// loaded are asked after. The others are found through a relay or the directory.
+
+const (
+	// vouchGrace gives the host's listing or the directory's export time to name the host.
+	vouchGrace = 2 * time.Minute
+	// probeTries is how often a host may fail to answer about a DID that may well be junk.
+	probeTries = 8
+)
+
+// Vanished notes that a whole listing of the repo's host left it out.
+func (r *Repo) Vanished() {
+	if r.Loaded() && r.Status != Untracked {
+		r.Check = true
+	}
+}
+
+// Vouched takes a row in which a relay lists the account as active.
+func (r *Repo) Vouched(w World) {
+	if r.Known || r.Rev != 0 || !r.Active() || r.ignores(w) {
+		return
+	}
+	if r.Known = true; r.Host == "" && r.Asked == r.Answered {
+		r.Asked++
+		r.LookupAt = w.Now.Add(vouchGrace)
+		if w.DirectoryRead || strings.HasPrefix(r.DID, "did:web:") {
+			r.LookupAt = w.Now.Add(discoverGrace)
+		}
+	}
+}
+
+// Unconfirmed reports whether only the directory says that the repo is on its
+// host, and the host has not been asked.
+func (s *State) Unconfirmed() bool {
+	return !s.Known && !s.Probed && s.Rev == 0 && s.Host != "" && s.Origin != Unresolved && s.Active() && !s.Check
+}
+
+// Probe asks the host, once, whether it has an account that it does not list.
+func (r *Repo) Probe() {
+	if r.Unconfirmed() {
+		r.Probed, r.Check = true, true
+	}
+}
+
+func (r *Repo) abandonProbe() {
+	if r.Probed && !r.Known && r.Rev == 0 && r.Active() && r.Strikes >= probeTries {
+		r.Check, r.Strikes = false, 0
+	}
+}
