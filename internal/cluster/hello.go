@@ -86,6 +86,9 @@ func (c *Cluster) noteClaim(h peer.Header) {
 // matter at the first election, and its new address, since changing the layout
 // may need its vote.
 func (c *Cluster) notePeer(h hello) {
+	if h.Format != format {
+		return
+	}
 	c.ahead.Store(h.ID, ahead(h.Apps, c.cfg.Apps))
 	v := c.view.Load()
 	if v == nil || h.Cluster != v.Cluster || !h.Running {
@@ -151,6 +154,11 @@ func (c *Cluster) contacts() []string {
 	return slices.Compact(addrs)
 }
 
+func otherFormat(addr string, theirs int) error {
+	return fmt.Errorf("%s speaks format %d, and this program format %d, and they cannot be mixed: "+
+		"stop all nodes, and start them all with the newer version", addr, theirs, format)
+}
+
 // vet finds the mistakes that waiting cannot mend.
 func (c *Cluster) vet(greetings []greeting) error {
 	var wrongSecret error
@@ -163,8 +171,8 @@ func (c *Cluster) vet(greetings []greeting) error {
 			wrong, wrongSecret = wrong+1, g.err
 		case g.ID == c.id:
 			return fmt.Errorf("%s is a copy of the data directory of the node that runs at %s: start a new node on an empty one", c.cfg.Dir, g.at)
-		case g.Format > format:
-			return fmt.Errorf("%s speaks format %d, and this program up to %d: run a newer version", g.at, g.Format, format)
+		case g.err == nil && g.Format != format:
+			return otherFormat(g.at, g.Format)
 		}
 		others++
 	}

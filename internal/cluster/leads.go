@@ -100,6 +100,14 @@ func covers(a, b []string) bool {
 	return true
 }
 
+// Overtaken reports whether a member had apps ahead of this node's when it was last heard from.
+func (c *Cluster) Overtaken() bool {
+	return slices.ContainsFunc(c.view.Load().Nodes, func(m member) bool {
+		ahead, _ := c.ahead.Load(m.ID)
+		return ahead == true
+	})
+}
+
 // yield passes on a lead that this node has just won but should not use, because
 // another voter's apps are ahead. If none can take it the shard is better led here than not at all.
 func (c *Cluster) yield(ctx context.Context, group uint16) bool {

@@ -32,7 +32,7 @@ func (c *Cluster) reach(to NodeID) (addr string, h peer.Header, err error) {
 }
 
 func (c *Cluster) header(to NodeID) peer.Header {
-	h := peer.Header{Addr: c.addr, From: uint64(c.id), To: uint64(to)}
+	h := peer.Header{Format: format, Addr: c.addr, From: uint64(c.id), To: uint64(to)}
 	if v := c.view.Load(); v != nil {
 		h.Cluster = v.Cluster
 	}
@@ -41,6 +41,9 @@ func (c *Cluster) header(to NodeID) peer.Header {
 
 // admit lets a call through if it is from a fellow member, and meant for this node.
 func (c *Cluster) admit(ctx context.Context, h peer.Header) error {
+	if h.Format != format {
+		return peer.Refuse(otherFormat(h.Addr, h.Format))
+	}
 	c.noteClaim(h)
 	if NodeID(h.To) != c.id {
 		return peer.Refuse(fmt.Errorf("node %v is no longer there", NodeID(h.To)))

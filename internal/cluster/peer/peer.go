@@ -56,18 +56,22 @@ type Header struct {
 	Cluster  string // the caller's; empty if it is in none
 	Addr     string // the caller's
 	From, To uint64
+	Format   int // of the caller's requests and data
 }
 
 func (h Header) attach(ctx context.Context) context.Context {
-	fields := []string{h.Cluster, h.Addr, strconv.FormatUint(h.From, 16), strconv.FormatUint(h.To, 16)}
+	fields := []string{h.Cluster, h.Addr, strconv.FormatUint(h.From, 16), strconv.FormatUint(h.To, 16), strconv.Itoa(h.Format)}
 	return metadata.NewOutgoingContext(ctx, metadata.MD{headerKey: fields})
 }
 
 func headerOf(ctx context.Context) (h Header) {
-	if fields := metadata.ValueFromIncomingContext(ctx, headerKey); len(fields) == 4 {
+	// Format 1 sends four fields, and takes a header of any other length for one that is meant for nobody.
+	fields := append(metadata.ValueFromIncomingContext(ctx, headerKey), "1")
+	if len(fields) >= 5 {
 		h.Cluster, h.Addr = fields[0], fields[1]
 		h.From, _ = strconv.ParseUint(fields[2], 16, 64) // 0 is nobody's id
 		h.To, _ = strconv.ParseUint(fields[3], 16, 64)
+		h.Format, _ = strconv.Atoi(fields[4])
 	}
 	return h
 }
