@@ -62,28 +62,3 @@ type resumeConsumerCmd struct {
 func (c *resumeConsumerCmd) Run(ctx context.Context, out io.Writer) error {
 	return c.order(ctx, out, http.MethodPost, "/v1/consumers/"+url.PathEscape(c.Name)+"/resume", "Connect without a cursor to go on from the consumer's last ack.")
 }
-
-type appsCmd struct {
-	List listAppsCmd `cmd:"" default:"withargs" help:"List the Go apps that the cluster holds state for."`
-	Drop dropAppCmd  `cmd:"" help:"Remove the state of an app that the program no longer has."`
-}
-
-type listAppsCmd struct{ query }
-
-func (c *listAppsCmd) Run(ctx context.Context, out io.Writer) error {
-	return show(ctx, c.query, "/v1/apps", out, func(t *table, all []engine.Consumer) {
-		t.row("APP", "VERSION", "STATE")
-		for _, a := range all {
-			t.row(a.Name, a.Version, progressOf(a))
-		}
-	})
-}
-
-type dropAppCmd struct {
-	client
-	Name string `arg:"" help:"The app."`
-}
-
-func (c *dropAppCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodDelete, "/v1/apps/"+url.PathEscape(c.Name), "The app's state is gone.")
-}

@@ -31,8 +31,9 @@ type appReads struct {
 
 // appStatus is an app in one shard.
 type appStatus struct {
-	App  store.App
-	Head uint64
+	App   store.App
+	Head  uint64
+	Repos uint32 // about how many the shard has
 }
 
 func refOf(a store.App) appRef { return appRef{a.Name, a.Version, a.Consumer} }
@@ -119,9 +120,13 @@ func (n *Node) registerAppReads() appReads {
 			if err != nil {
 				return nil, err
 			}
+			header, err := v.Header()
+			if err != nil {
+				return nil, err
+			}
 			return mapErr(apps, func(a store.App) (appStatus, error) {
 				head, err := v.LogHead(a)
-				return appStatus{a, head}, err
+				return appStatus{a, head, header.LastRepo}, err
 			})
 		}),
 		sum:    onApp(n, "app.sum", func(v store.View, a store.App, keys [][]byte) ([]int64, error) { return v.Sums(a.ID, keys) }),

@@ -20,9 +20,9 @@ var (
 
 // consumerCalls add and resume consumers, and drop them or Go apps.
 type consumerCalls struct {
-	addConsumer *cluster.Method[consumerRequest, none]
-	resume      *cluster.Method[string, none]
-	drop        *cluster.Method[appRef, none]
+	addConsumer   *cluster.Method[consumerRequest, none]
+	resume        *cluster.Method[string, none]
+	drop, promote *cluster.Method[appRef, none]
 }
 
 type consumerRequest struct {
@@ -39,7 +39,10 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			return l.Resume(ctx, name, n.cluster.Rewound())
 		}),
 		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r appRef) error {
-			return l.Drop(ctx, r.Name, r.Consumer)
+			return l.Drop(ctx, r.Name, r.Consumer, r.Version)
+		}),
+		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r appRef) error {
+			return l.Promote(ctx, r.Name, r.Version)
 		}),
 	}
 }
@@ -64,8 +67,22 @@ func (n *Node) AddConsumer(ctx context.Context, name string, spec []byte) error 
 
 // DropConsumer removes a consumer and its log.
 func (n *Node) DropConsumer(ctx context.Context, name string) error {
-	_, err := n.calls.drop.CallAll(ctx, appRef{Name: name, Consumer: true})
-	return err
+	return n.drop(ctx, appRef{Name: name, Consumer: true})
+}
+
+// drop goes on after ctx has ended, so that a caller who hangs up leaves nothing half dropped.
+func (n *Node) drop(ctx context.Context, ref appRef) error {
+	done := make(chan error, 1)
+	go func() {
+		_, err := n.calls.drop.CallAll(n.ctx, ref)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // ResumeConsumer lets a consumer that a restore has stopped go on from its last
@@ -75,23 +92,10 @@ func (n *Node) ResumeConsumer(ctx context.Context, name string) error {
 	return err
 }
 
-// DropApp removes every version of a Go app with its state. This node must no
-// longer have the app, or it would be added again.
-func (n *Node) DropApp(ctx context.Context, name string) error {
-	for _, a := range n.cfg.Apps {
-		if a.Name == name {
-			return fmt.Errorf("%w: app %s is part of this program; remove it there first", ErrInvalid, name)
-		}
-	}
-	_, err := n.calls.drop.CallAll(ctx, appRef{Name: name})
-	return err
-}
-
-// Consumer describes a consumer, or a version of a Go app, over all shards.
+// Consumer describes a consumer over all shards.
 type Consumer struct {
-	Name    string `json:"name"`
-	Version int    `json:"version,omitempty"`
-	Spec    []byte `json:"-"`
+	Name string `json:"name"`
+	Spec []byte `json:"-"`
 	// Backlog is the bytes not acknowledged.
 	Backlog uint64 `json:"backlog_bytes"`
 	Lapsed  bool   `json:"lapsed"`
@@ -102,28 +106,18 @@ type Consumer struct {
 }
 
 // Consumers lists the feed's consumers by name.
-func (n *Node) Consumers(ctx context.Context) ([]Consumer, error) { return n.listApps(ctx, true) }
-
-// Apps lists the Go apps that the cluster feeds.
-func (n *Node) Apps(ctx context.Context) ([]Consumer, error) { return n.listApps(ctx, false) }
-
-func (n *Node) listApps(ctx context.Context, consumers bool) ([]Consumer, error) {
+func (n *Node) Consumers(ctx context.Context) ([]Consumer, error) {
 	shards, err := n.calls.apps.CallAll(ctx, none{})
-	all := map[appRef]Consumer{}
+	all := map[string]Consumer{}
 	for _, s := range slices.Concat(shards...) {
-		if a := s.App; a.Consumer == consumers {
-			ref := appRef{Name: a.Name, Version: a.Version}
-			c := all[ref]
-			c.Name, c.Version, c.Spec = a.Name, a.Version, a.Spec
+		if a := s.App; a.Consumer && !a.Dropping {
+			c := all[a.Name]
+			c.Name, c.Spec = a.Name, a.Spec
 			c.Lapsed, c.Loading = c.Lapsed || a.Lapsed, c.Loading || !a.Complete
 			c.Restored = c.Restored || n.restoredSince(a)
-			if consumers {
-				c.Backlog += s.Head - a.Acked
-			}
-			all[ref] = c
+			c.Backlog += s.Head - a.Acked
+			all[a.Name] = c
 		}
 	}
-	return slices.SortedFunc(maps.Values(all), func(a, b Consumer) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Version-b.Version)
-	}), err
+	return slices.SortedFunc(maps.Values(all), func(a, b Consumer) int { return cmp.Compare(a.Name, b.Name) }), err
 }

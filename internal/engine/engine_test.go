@@ -182,7 +182,7 @@ func TestNewVersionsAndConsumersStartFromTheLocalCopy(t *testing.T) {
 	require.Equal(t, exports, w.net.Stats().Exports, "nothing is fetched again")
 	apps, err := w.node.Apps(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []Consumer{{Name: "ledger", Version: 2}}, apps)
+	require.Equal(t, []string{"ledger 2 complete"}, describeApps(apps))
 }
 
 func TestANodeWithoutTheAppSkipsNothing(t *testing.T) {
@@ -194,13 +194,16 @@ func TestANodeWithoutTheAppSkipsNothing(t *testing.T) {
 	w.start(func(c *Config) { c.Apps = nil })
 	require.NoError(t, w.net.Play(t.Context()))
 	require.Zero(t, w.node.Stats().Commits)
+	w.eventually(func() error {
+		return unless(w.node.Ready() != nil && w.node.cluster.Ready() == nil, "it claims to be ready")
+	})
 	w.start(func(c *Config) { c.Apps = apps })
 	w.converge()
 	w.audit()
 
-	require.ErrorIs(t, w.node.DropApp(t.Context(), "ledger"), ErrInvalid)
+	require.ErrorIs(t, w.node.DropApp(t.Context(), "ledger", AllVersions), ErrInvalid)
 	w.start(func(c *Config) { c.Apps = nil })
-	require.NoError(t, w.node.DropApp(t.Context(), "ledger"))
+	require.NoError(t, w.node.DropApp(t.Context(), "ledger", AllVersions))
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "1"}))
 	w.converge()
 }

@@ -91,7 +91,7 @@ type Node struct {
 	appIDs     sync.Map // appKey -> the app's ID
 	logEnds    sync.Map // appKey to logEnd
 	barriers   sync.Map // shard -> *barriers
-	versions   sync.Map // app name -> its newest version, once that is complete
+	versions   sync.Map // app name -> chosenVersion
 }
 
 // Start returns once the node is a member of its cluster. ctx bounds only the start.
@@ -237,12 +237,15 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	case <-ctx.Done():
 		return
 	}
-	l, err := shard.New(n.env, s, lead)
+	l, err := shard.New(n.env, s, lead, n.cluster.Overtaken)
 	if err == nil {
 		n.leaders.Store(s, l)
 		var wg sync.WaitGroup
 		if s == 0 && !n.cfg.Chosen {
 			wg.Go(func() { n.followDirectory(l) })
+		}
+		if s == 0 {
+			wg.Go(func() { n.promoteApps(l.Context()) })
 		}
 		err = l.Run()
 		n.leaders.Delete(s)
@@ -276,7 +279,7 @@ func (n *Node) stop() error {
 }
 
 // Ready says why the node cannot answer, or returns nil.
-func (n *Node) Ready() error { return n.cluster.Ready() }
+func (n *Node) Ready() error { return cmp.Or(n.cluster.Ready(), n.missingApps()) }
 
 // Shards is the cluster's shard count.
 func (n *Node) Shards() int { return n.cluster.Shards() }

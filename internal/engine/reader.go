@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -41,37 +42,39 @@ type Reader struct {
 // Reader returns the reader for one of this node's apps.
 func (n *Node) Reader(app string) *Reader { return &Reader{n, app} }
 
+// chosenVersion is the version of an app that reads go to. It is chosen again
+// after chosenFor, since a newer one may be complete by then, or this one stopped.
+type chosenVersion struct {
+	ref appRef
+	at  time.Time
+}
+
+const chosenFor = time.Second
+
 // app picks the newest version that this node has and every shard has completed.
 func (r *Reader) app(ctx context.Context) (appRef, error) {
-	if ref, ok := r.n.versions.Load(r.name); ok {
-		return ref.(appRef), nil
-	}
-	var versions []int
+	var own []appRef
 	for _, c := range r.n.cfg.Apps {
 		if c.Name == r.name {
-			versions = append(versions, c.Version)
+			own = append(own, appRef{Name: c.Name, Version: c.Version})
 		}
 	}
-	if len(versions) == 0 {
+	if len(own) == 0 {
 		return appRef{}, fmt.Errorf("%w app %q: this program does not have it", ErrInvalid, r.name)
+	} else if len(own) == 1 {
+		return own[0], nil // Each shard says if it is loading.
 	}
-	slices.Sort(versions)
-	if len(versions) == 1 {
-		return appRef{Name: r.name, Version: versions[0]}, nil // Each shard says if it is loading.
+	last, known := r.n.versions.Load(r.name)
+	if known && time.Since(last.(chosenVersion).at) < chosenFor {
+		return last.(chosenVersion).ref, nil
 	}
-	shards, err := r.n.calls.apps.CallAll(ctx, none{})
+	versions, err := r.n.Apps(ctx)
 	if err != nil {
 		return appRef{}, err
 	}
-	for i, version := range slices.Backward(versions) {
-		ref := appRef{Name: r.name, Version: version}
-		complete := func(s appStatus) bool {
-			return s.App.Complete && refOf(s.App) == ref
-		}
-		if !slices.ContainsFunc(shards, func(apps []appStatus) bool { return !slices.ContainsFunc(apps, complete) }) {
-			if i == len(versions)-1 {
-				r.n.versions.Store(r.name, ref)
-			}
+	for _, v := range slices.Backward(versions) {
+		if ref := (appRef{Name: v.Name, Version: v.Version}); !v.Loading && slices.Contains(own, ref) {
+			r.n.versions.Store(r.name, chosenVersion{ref, time.Now()})
 			return ref, nil
 		}
 	}

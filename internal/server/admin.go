@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
@@ -27,7 +28,8 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/hosts/resync", s.resyncHost)
 
 	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
-	s.json("DELETE /v1/apps/{name}", byName(s.node.Apps, s.node.DropApp))
+	s.json("DELETE /v1/apps/{name}", s.dropApp)
+	s.json("DELETE /v1/apps/{name}/{version}", s.dropApp)
 	s.json("DELETE /v1/consumers/{name}", byName(s.node.Consumers, s.node.DropConsumer))
 	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
 
@@ -84,7 +86,24 @@ func (s *Server) hostName(text string) (string, error) {
 	return host, nil
 }
 
-// byName acts on the consumer or app that the path names. The engine takes an
+// dropApp, like byName, refuses what does not exist.
+func (s *Server) dropApp(r *http.Request) (any, error) {
+	name, version := r.PathValue("name"), r.PathValue("version")
+	all, err := s.node.Apps(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range all {
+		if a.Name == name && version == "" {
+			return okReply, s.node.DropApp(r.Context(), name, engine.AllVersions)
+		} else if a.Name == name && version == strconv.Itoa(a.Version) {
+			return okReply, s.node.DropApp(r.Context(), name, a.Version)
+		}
+	}
+	return nil, httpjson.Errorf(http.StatusNotFound, "NotFound", "there is none named %.80q, or it has no such version", name)
+}
+
+// byName acts on the consumer that the path names. The engine takes an
 // unknown name for a repeat, but from a person it is a slip.
 func byName(list func(context.Context) ([]engine.Consumer, error), act func(context.Context, string) error) httpjson.Handler {
 	return func(r *http.Request) (any, error) {

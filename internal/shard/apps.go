@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +15,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // ErrConsumerDiffers reports a name that is taken by a consumer with other settings.
@@ -25,11 +26,61 @@ const MaxConsumers = 64
 // ErrTooManyConsumers refuses one more.
 var ErrTooManyConsumers = fmt.Errorf("the mirror has %d consumers already; drop one that you no longer run", MaxConsumers)
 
-// appSet is a shard's apps at one moment. A change is published only under the
-// set that it was prepared with.
+// appSet is a shard's apps at one moment.
+//
+// A change is prepared and published under the set that it began with, so adding
+// or dropping an app never makes a large load start again. Instead the app waits:
+// a new one is not replayed to, and an old one's data is not deleted, until the
+// changes that began before have ended.
 type appSet struct {
-	list []*appEntry
-	last uint32 // the highest ID ever given
+	list       []*appEntry
+	last       uint32 // the highest ID ever given
+	generation uint64 // rises with each new set
+}
+
+// appUsers counts the changes in hand, by the generation of their set.
+type appUsers struct {
+	mu     sync.Mutex
+	counts map[uint64]int
+}
+
+// useApps returns the present set, for one change. Call releaseApps when that is published or abandoned.
+func (l *Leader) useApps() *appSet {
+	u := &l.appUsers
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	set := l.apps.Load()
+	u.counts[set.generation]++
+	return set
+}
+
+func (l *Leader) releaseApps(set *appSet) {
+	u := &l.appUsers
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.counts[set.generation]--; u.counts[set.generation] == 0 {
+		delete(u.counts, set.generation)
+	}
+}
+
+// predated reports whether a change is in hand that began before a was added or stopped.
+func (l *Leader) predated(a *appEntry) bool {
+	var since uint64
+	l.log.locked(func(*store.Header, *appSet) { since = a.since })
+	u := &l.appUsers
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for generation := range u.counts {
+		if generation < since {
+			return true
+		}
+	}
+	return false
+}
+
+// replaceApps makes list the shard's apps.
+func (e *entry) replaceApps(list []*appEntry) {
+	e.apps = &appSet{list: list, last: e.header.LastApp, generation: e.apps.generation + 1}
 }
 
 // appEntry is one app or consumer.
@@ -48,10 +99,17 @@ type appEntry struct {
 	segment []byte // items of the open entry
 	// overSince is when its backlog passed the limit.
 	overSince time.Time
+	since     uint64    // the generation in which it was added or stopped
+	stoppedAt time.Time // by this leader
+}
+
+// is, find and consumers need the proposer's lock.
+func (a *appEntry) is(name string, consumer bool) bool {
+	return a.name == name && a.consumer == consumer && !a.row.Dropping
 }
 
 func (s *appSet) find(name string, consumer bool) *appEntry {
-	if i := slices.IndexFunc(s.list, func(a *appEntry) bool { return a.name == name && a.consumer == consumer }); i >= 0 {
+	if i := slices.IndexFunc(s.list, func(a *appEntry) bool { return a.is(name, consumer) }); i >= 0 {
 		return s.list[i]
 	}
 	return nil
@@ -59,7 +117,7 @@ func (s *appSet) find(name string, consumer bool) *appEntry {
 
 func (s *appSet) consumers() (n int) {
 	for _, a := range s.list {
-		if a.consumer {
+		if a.consumer && !a.row.Dropping {
 			n++
 		}
 	}
@@ -108,50 +166,12 @@ func (l *Leader) addApp(e *entry, row store.App) {
 	e.header.LastApp++
 	row.ID, row.Start, row.Acked = e.header.LastApp, e.header.LogFloor+1, e.header.LogFloor+1
 	row.Complete = e.header.LastRepo == 0
+	// An app's first version in an empty shard has nothing to be built from, and nothing to fall back on.
+	row.Building = !row.Consumer && (!row.Complete || e.apps.find(row.Name, false) != nil)
 	e.PutApp(row)
-	e.apps = &appSet{list: append(slices.Clone(e.apps.list), l.newAppEntry(row)), last: row.ID}
-}
-
-// adoptApps registers this node's apps. An older version that this node no
-// longer has is dropped. While the shard has any other app that this node
-// lacks, it waits: leading without the app would skip changes.
-func (l *Leader) adoptApps() error {
-	for warned := false; ; warned = true {
-		var missing []string
-		for _, a := range l.apps.Load().list {
-			newer := func(c app.Config) bool { return !a.consumer && c.Name == a.name && c.Version > a.version }
-			if a.handler == nil && slices.ContainsFunc(l.env.Apps, newer) {
-				if err := l.drop(l.ctx, a); err != nil {
-					return err
-				}
-			} else if a.handler == nil {
-				missing = append(missing, fmt.Sprintf("%s version %d", a.name, a.version))
-			}
-		}
-		if len(missing) == 0 {
-			break
-		}
-		if !warned {
-			l.logger.Error("this program lacks an app that the mirror feeds, so the shard stands still: run a program that has the app, or drop it", "apps", missing)
-		}
-		if !syncx.Sleep(l.ctx, 200*time.Millisecond) {
-			return ErrStopped
-		}
-	}
-	for _, c := range l.env.Apps {
-		has := func(a *appEntry) bool { return !a.consumer && a.name == c.Name && a.version == c.Version }
-		if slices.ContainsFunc(l.apps.Load().list, has) {
-			continue
-		}
-		err := l.changeApps(l.ctx, func(e *entry) error {
-			l.addApp(e, store.App{Name: c.Name, Version: c.Version})
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	a := l.newAppEntry(row)
+	e.replaceApps(append(slices.Clone(e.apps.list), a))
+	a.since = e.apps.generation
 }
 
 // AddConsumer registers a consumer of the feed, unless it exists.
@@ -169,30 +189,59 @@ func (l *Leader) AddConsumer(ctx context.Context, name string, spec []byte, rewo
 	})
 }
 
-// Drop removes a consumer, or every version of an app, with all its data.
-func (l *Leader) Drop(ctx context.Context, name string, consumer bool) error {
-	for {
-		a := l.apps.Load().find(name, consumer)
-		if a == nil {
-			return l.log.settle(ctx)
-		}
-		if err := l.drop(ctx, a); err != nil {
-			return err
-		}
-	}
-}
+// AllVersions makes Drop take every version of an app.
+const AllVersions = -1
 
-func (l *Leader) drop(ctx context.Context, a *appEntry) error {
-	// The log's runs are found through the store, so first it must stop growing.
-	if err := l.lapse(ctx, a, true); err != nil {
-		return err
-	}
+// Drop removes a consumer or an app, in one write. Its data is deleted afterwards.
+func (l *Leader) Drop(ctx context.Context, name string, consumer bool, version int) error {
 	return l.changeApps(ctx, func(e *entry) error {
-		e.header.LogFloor = max(e.header.LogFloor, a.head)
-		e.DeleteApp(a.id)
-		e.apps = &appSet{list: slices.DeleteFunc(slices.Clone(e.apps.list), func(b *appEntry) bool { return a == b }), last: e.apps.last}
+		for _, a := range e.apps.list {
+			if a.is(name, consumer) && (version == AllVersions || version == a.version) {
+				a.drop(e)
+			}
+		}
 		return nil
 	})
+}
+
+// drop frees the app's name, and leaves its data to finishDrop.
+func (a *appEntry) drop(e *entry) {
+	a.stop(e)
+	a.update(e, func(row *store.App) { row.Dropping, row.Name = true, "" })
+	e.header.LogFloor = max(e.header.LogFloor, a.head)
+}
+
+// stop gives the app no more changes, and has its readers refused.
+func (a *appEntry) stop(e *entry) {
+	a.update(e, func(row *store.App) { row.Lapsed, row.Complete = true, row.Complete && a.consumer })
+	a.lapsed.Store(true)
+	e.replaceApps(e.apps.list)
+	a.since, a.stoppedAt = e.apps.generation, time.Now()
+}
+
+// finishDrop deletes a dropped app's data, once no change in hand can add to it.
+func (l *Leader) finishDrop(a *appEntry) error {
+	if l.predated(a) {
+		return nil
+	}
+	// The log's runs are found through the store.
+	if err := l.log.settle(l.ctx); err != nil {
+		return err
+	}
+	if err := l.trim(l.ctx, a, math.MaxUint64); err != nil {
+		return err
+	}
+	return l.changeApps(l.ctx, func(e *entry) error {
+		e.DeleteApp(a.id)
+		e.replaceApps(slices.DeleteFunc(slices.Clone(e.apps.list), func(b *appEntry) bool { return a == b }))
+		return nil
+	})
+}
+
+// rowOf returns the app's row as of the open entry.
+func (l *Leader) rowOf(a *appEntry) (row store.App) {
+	l.log.locked(func(*store.Header, *appSet) { row = a.row })
+	return row
 }
 
 // update changes an app's row, unless the app has been dropped.

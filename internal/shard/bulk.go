@@ -50,7 +50,7 @@ type bulk struct {
 func (l *Leader) runBulk(ctx context.Context, b bulk) error {
 	for {
 		err := l.tryBulk(ctx, b)
-		again := errors.Is(err, errAppsChanged) || b.downloaded && errors.Is(err, errFrozen) && syncx.Sleep(ctx, entryEvery)
+		again := errors.Is(err, errVersionStopped) || b.downloaded && errors.Is(err, errFrozen) && syncx.Sleep(ctx, entryEvery)
 		if !again {
 			return err
 		}
@@ -112,23 +112,25 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 	if p.marked > 0 {
 		beforePublish.Hit()
 	}
+	published := false
 	_, err = l.call(b.did, func(r *repo) {
-		if r.Frozen = false; failure == nil {
+		r.Frozen = false
+		if failure == nil {
 			failure = b.check(r, true)
 		}
 		if failure == nil {
 			failure = r.publish(p, func(_ *prepared, w actor.World) { update(r, w) })
 		}
-		if failure == nil && p.stage != 0 {
+		published = failure == nil
+		if published && p.stage != 0 {
 			r.drain = &store.Drain{Stage: p.stage} // It is drained below, at this change's pace.
 		}
 	})
-	if err = errors.Join(err, failure); err != nil {
+	if !published {
 		p.abandon()
-		return err
 	}
-	if p.stage == 0 {
-		return nil
+	if err = errors.Join(err, failure); err != nil || p.stage == 0 {
+		return err
 	}
 	return l.drainStage(l.ctx, b.did, class)
 }

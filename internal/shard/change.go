@@ -17,9 +17,6 @@ import (
 // aheadBytes is how much of a large change goes into the log at a time.
 const aheadBytes = 256 << 10
 
-// errAppsChanged means that a change must be prepared again.
-var errAppsChanged = errors.New("an app was added or removed meanwhile")
-
 // opSource passes a change's ops to fn, in path order, as often as it is called.
 type opSource func(fn func(atp.Op) error) error
 
@@ -51,8 +48,9 @@ type logOutput struct {
 	items       store.Items
 }
 
+// prepare begins a change, which must be published or abandoned.
 func (l *Leader) prepare(ctx context.Context, class actor.Class, paced bool) *prepared {
-	return &prepared{l: l, ctx: ctx, class: class, paced: paced, apps: l.apps.Load(), writes: l.shard.NewWrites(), drained: func() {}}
+	return &prepared{l: l, ctx: ctx, class: class, paced: paced, apps: l.useApps(), writes: l.shard.NewWrites(), drained: func() {}}
 }
 
 // newID names a copy, a stage or a run.
@@ -84,6 +82,7 @@ func (p *prepared) spill() (err error) {
 // abandon deletes what was written ahead.
 func (p *prepared) abandon() {
 	run(p.release)
+	p.l.releaseApps(p.apps)
 	if l := p.l; p.marked > 0 {
 		l.spawn(func() error {
 			if err := l.log.wait(l.ctx, p.ahead); err != nil {
@@ -104,7 +103,7 @@ func (p *prepared) appendTo(e *entry) {
 		e.Publish(p.stage)
 	}
 	for _, out := range p.logs {
-		out.app.append(e.Writes, out)
+		out.app.append(e, out)
 	}
 	if !p.arrived.IsZero() {
 		e.arrivals = append(e.arrivals, p.arrived)
@@ -122,8 +121,9 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 	draft.Earlier = func(k []byte) ([]byte, error) { return l.view.Earlier(k, base.Stage, pending) }
 	var failure error // of the engine's own, while an app was running
 	change.Ops = p.iterate(ops, &failure)
+	inline := 0 // bytes of items that are to go into the entry that publishes
 	for _, a := range p.apps.list {
-		if !wants(a) || a.lapsed.Load() {
+		if a.lapsed.Load() || !wants(a) {
 			continue
 		}
 		out := logOutput{app: a}
@@ -137,10 +137,17 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 		if own := errors.Join(failure, draft.Err()); own != nil {
 			return own
 		}
-		if err = errors.Join(err, app.Failure(batch)); err != nil {
-			return &appError{a.name, err}
+		if err = errors.Join(err, app.Failure(batch)); err != nil && p.ctx.Err() != nil {
+			return p.ctx.Err()
+		} else if err != nil {
+			return l.appFailed(a, change.DID, err)
 		}
-		if len(out.items.Bytes) > 0 {
+		if inline+len(out.items.Bytes) > aheadBytes {
+			if err := p.writeAhead(&out); err != nil {
+				return err
+			}
+		}
+		if inline += len(out.items.Bytes); len(out.items.Bytes) > 0 || out.run != 0 {
 			p.logs = append(p.logs, out)
 		}
 	}
@@ -148,10 +155,11 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 		return draft.WriteTo(p.writes)
 	}
 	if p.paced && p.class != actor.Repair {
-		var err error
-		if p.drained, err = hold(p.ctx, l.env.Pacer.stages, 1); err != nil {
+		drained, err := hold(p.ctx, l.env.Pacer.stages, 1)
+		if err != nil {
 			return err
 		}
+		p.drained = drained
 	}
 	p.stage = p.newID()
 	return draft.Stage(l.shard, p.stage, func() (*store.Writes, error) {
@@ -202,18 +210,23 @@ func (p *prepared) iterate(ops opSource, failure *error) iter.Seq[atp.Op] {
 func (p *prepared) appendItem(out *logOutput, item []byte) error {
 	out.items.Continue()
 	if len(out.items.Bytes) >= aheadBytes/2 {
-		if out.run == 0 {
-			out.run = p.newID()
-		}
-		out.length += uint64(len(out.items.Bytes))
-		p.writes.PutRunPart(out.run, out.length, out.items.Bytes)
-		out.items.Bytes = out.items.Bytes[:0]
-		if err := p.spill(); err != nil {
+		if err := p.writeAhead(out); err != nil {
 			return err
 		}
 	}
 	out.items.Append(item)
 	return nil
+}
+
+// writeAhead moves an app's items so far into its run.
+func (p *prepared) writeAhead(out *logOutput) error {
+	if out.run == 0 {
+		out.run = p.newID()
+	}
+	out.length += uint64(len(out.items.Bytes))
+	p.writes.PutRunPart(out.run, out.length, out.items.Bytes)
+	out.items.Bytes = nil
+	return p.spill()
 }
 
 // putOps writes ops as rows on top of a copy. It must follow the last spill.

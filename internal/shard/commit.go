@@ -87,7 +87,7 @@ func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, up
 		if err != nil {
 			p.abandon()
 		}
-		if !errors.Is(err, errAppsChanged) {
+		if !errors.Is(err, errVersionStopped) {
 			return err
 		}
 	}
@@ -111,6 +111,7 @@ func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
 		r.Repo = before
 		return err
 	}
+	r.l.releaseApps(p.apps)
 	// Packs and chunks are found by seeking, which the pending writes cannot
 	// stand in for.
 	if len(p.ids) > 0 {

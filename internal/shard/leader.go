@@ -27,6 +27,8 @@ type Leader struct {
 	view   store.View // the store as it is now, not a snapshot
 	log    *proposer
 	logger *slog.Logger
+	// overtaken reports whether another node is known to have newer apps.
+	overtaken func() bool
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -38,6 +40,8 @@ type Leader struct {
 	placed chan struct{}
 
 	apps          atomic.Pointer[appSet]
+	appUsers      appUsers
+	missing       atomic.Pointer[[]string] // see MissingApps
 	directoryRead atomic.Bool
 	confirmedAt   atomic.Pointer[time.Time]
 	streams       []*stream
@@ -57,10 +61,10 @@ type Leader struct {
 }
 
 // New reads the shard's state. The store must show every earlier entry.
-func New(env *Env, id int, lead Lead) (*Leader, error) {
+func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	s := store.Shard(id)
 	l := &Leader{
-		env: env, shard: s, lead: lead, view: store.View{Shard: s, Reader: env.DB},
+		env: env, shard: s, lead: lead, overtaken: overtaken, view: store.View{Shard: s, Reader: env.DB},
 		logger: env.Logger.With("shard", id), repos: map[string]*repo{}, running: make(chan struct{}), placed: make(chan struct{}),
 	}
 	header, err := l.view.Header()
@@ -68,8 +72,9 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 		return nil, err
 	}
 	if header.Format == 0 {
-		header.Format, header.Collections = store.Format, env.Collections
+		header.Collections = env.Collections
 	}
+	header.Format = store.Format
 	if err := CheckCollections(header, env.Collections); err != nil {
 		return nil, err
 	}
@@ -87,6 +92,7 @@ func New(env *Env, id int, lead Lead) (*Leader, error) {
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
 	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps}
 	l.apps.Store(apps)
+	l.appUsers.counts = map[uint64]int{}
 	l.directoryRead.Store(header.DirectoryRead)
 	l.retired, _ = simplelru.NewLRU[string, actor.State](retiredStates, nil) // It refuses only a size below 1.
 	l.folds = make(chan foldRequest, 1024)
@@ -202,7 +208,7 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.log.flushHeader()
-		if err := l.trimLogs(); err != nil {
+		if err := l.tendApps(); err != nil {
 			return err
 		}
 	}

@@ -29,14 +29,15 @@ type LogLimits struct {
 var DefaultLogLimits = LogLimits{Retain: 16 << 20, Pause: 2 << 20, Lapse: 1 << 30, LapseAfter: time.Hour}
 
 // append gives a change's items their place in the log.
-func (a *appEntry) append(w *store.Writes, out logOutput) {
+func (a *appEntry) append(e *entry, out logOutput) {
 	if out.run != 0 {
-		a.closeSegment(w)
+		a.closeSegment(e.Writes)
 		a.head += out.length
-		w.PutRun(a.id, a.head, out.run, out.length)
+		e.PutRun(a.id, a.head, out.run, out.length)
 	}
 	a.segment = append(a.segment, out.items.Bytes...)
 	a.head += uint64(len(out.items.Bytes))
+	e.itemBytes += len(out.items.Bytes)
 }
 
 func (a *appEntry) closeSegment(w *store.Writes) {
@@ -92,7 +93,8 @@ func (l *Leader) holdAbove(backlog uint64) (reason string) {
 	return reason
 }
 
-func (l *Leader) trimLogs() error {
+// tendApps does what is due for each app: deleting, building again, or trimming its log.
+func (l *Leader) tendApps() error {
 	limits := l.env.Limits
 	for _, a := range l.apps.Load().list {
 		var row store.App
@@ -109,11 +111,15 @@ func (l *Leader) trimLogs() error {
 		})
 		var err error
 		switch {
+		case row.Dropping:
+			err = l.finishDrop(a)
+		case row.Lapsed && !a.consumer:
+			err = l.rebuild(a)
 		case row.Lapsed && row.Start < head:
-			err = l.lapse(l.ctx, a, false)
+			err = l.trim(l.ctx, a, head)
 		case !row.Lapsed && head-row.Acked > limits.Lapse && overFor >= limits.LapseAfter:
 			l.logger.Error("a consumer has fallen too far behind and has lost its place", "consumer", a.name)
-			err = l.lapse(l.ctx, a, false)
+			err = l.changeApps(l.ctx, func(e *entry) error { a.stop(e); return nil })
 		case row.Acked > row.Start+2*limits.Retain:
 			// Trimming in large steps keeps range tombstones few.
 			err = l.trim(l.ctx, a, row.Acked-limits.Retain)
@@ -125,25 +131,8 @@ func (l *Leader) trimLogs() error {
 	return nil
 }
 
-// lapse stops an app's log and deletes it. Its readers are told so.
-func (l *Leader) lapse(ctx context.Context, a *appEntry, dropping bool) error {
-	var head uint64
-	err := l.changeApps(ctx, func(e *entry) error {
-		a.update(e, func(row *store.App) { row.Lapsed, row.Dropping = true, row.Dropping || dropping })
-		a.lapsed.Store(true)
-		head = a.head
-		e.apps = &appSet{list: e.apps.list, last: e.apps.last} // Changes in hand start again without it.
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return l.trim(ctx, a, head)
-}
-
 func (l *Leader) trim(ctx context.Context, a *appEntry, upTo uint64) error {
-	var row store.App
-	l.log.locked(func(*store.Header, *appSet) { row = a.row })
+	row := l.rowOf(a)
 	w := l.shard.NewWrites()
 	start, err := w.TrimLog(l.view, row, upTo)
 	if err != nil || start == row.Start {

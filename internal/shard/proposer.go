@@ -56,9 +56,10 @@ type entry struct {
 	header *store.Header
 	apps   *appSet
 
-	repos   []*repo   // whose states it is to write
-	due     int64     // when it closes, in Unix nanoseconds
-	touched time.Time // by the latest submit
+	repos     []*repo   // whose states it is to write
+	itemBytes int       // of the logs' segments, which it writes as it closes
+	due       int64     // when it closes, in Unix nanoseconds
+	touched   time.Time // by the latest submit
 }
 
 // proposer gathers many repos' writes into each log entry.
@@ -99,7 +100,8 @@ func (p *proposer) submit(fn func(*entry) error) (*ticket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.apps = e.apps; e.Len()+len(e.repos)*stateBytes >= entryBytes {
+	p.apps = e.apps
+	if e.Len()+e.itemBytes+len(e.repos)*stateBytes >= entryBytes {
 		p.closeLocked()
 	}
 	return e.ticket, nil

@@ -3,12 +3,15 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -54,45 +57,61 @@ func (w *withheld) takeBusiest() (busiest string) {
 	return busiest
 }
 
+// maxPassWait bounds the wait between passes over a shard in which some repo cannot be replayed.
+const maxPassWait = time.Minute
+
 // replayApps gives the repos that are already held to each new app.
 func (l *Leader) replayApps() error {
-	for nap := time.Duration(0); syncx.Sleep(l.ctx, nap); {
-		var loading []*appEntry
-		l.log.locked(func(_ *store.Header, apps *appSet) {
-			for _, a := range apps.list {
-				if !a.row.Complete {
-					loading = append(loading, a)
-				}
-			}
+	var passed *appSet
+	var wait time.Duration
+	var next time.Time
+	for nap := time.Duration(0); syncx.Sleep(l.ctx, nap); nap = 100 * time.Millisecond {
+		set := l.apps.Load()
+		loading := slices.DeleteFunc(slices.Clone(set.list), func(a *appEntry) bool {
+			row := l.rowOf(a)
+			return row.Complete || row.Lapsed || l.predated(a)
 		})
-		if nap = 100 * time.Millisecond; len(loading) == 0 {
+		if set != passed {
+			wait, next = time.Second, time.Time{}
+		}
+		if len(loading) == 0 || time.Now().Before(next) {
 			continue
 		}
-		// Once the apps' own entry is applied, so is every load that left them out.
+		// Every load that left them out has been published. Now the store must show those.
 		if err := l.log.settle(l.ctx); err != nil {
 			return err
 		}
-		whole, err := l.replayAll()
-		if err == nil && whole {
-			err = l.log.commit(l.ctx, func(e *entry) error {
-				for _, a := range loading {
-					a.update(e, func(row *store.App) { row.Complete = true })
-				}
-				return nil
-			})
-		} else {
-			nap = time.Second
-		}
+		left, err := l.replayAll(loading)
 		if err != nil {
 			return err
+		}
+		err = l.updateApps(loading, func(row *store.App) { row.Complete, row.Problem = left == "", left })
+		if err != nil {
+			return err
+		}
+		if left != "" {
+			passed, next, wait = set, time.Now().Add(wait), min(2*wait, maxPassWait)
 		}
 	}
 	return nil
 }
 
-// replayAll makes one pass over the repos, and reports whether none is left.
-func (l *Leader) replayAll() (whole bool, err error) {
-	var left atomic.Bool
+// updateApps changes the rows of those apps that have not been stopped.
+func (l *Leader) updateApps(apps []*appEntry, fn func(*store.App)) error {
+	return l.log.commit(l.ctx, func(e *entry) error {
+		for _, a := range apps {
+			if !a.row.Lapsed {
+				a.update(e, fn)
+			}
+		}
+		return nil
+	})
+}
+
+// replayAll makes one pass over the repos. If any is left, it says which and why.
+func (l *Leader) replayAll(loading []*appEntry) (problem string, err error) {
+	var left atomic.Pointer[string]
+	left.Store(new(""))
 	var workers errgroup.Group
 	workers.SetLimit(8)
 	pass, end := context.WithCancel(l.ctx)
@@ -101,7 +120,10 @@ func (l *Leader) replayAll() (whole bool, err error) {
 	defer end()
 	busy.Go(func() { l.replayWithheld(pass) })
 	w := l.world()
-	for after, more := "", true; more && err == nil && l.ctx.Err() == nil; {
+	fed := func(a *appEntry) bool { return !a.lapsed.Load() }
+	var scanned uint32
+	progress := rate.Sometimes{Interval: time.Second}
+	for after, more := "", true; more && err == nil && l.ctx.Err() == nil && slices.ContainsFunc(loading, fed); {
 		var dids []string
 		seen := 0
 		more = false
@@ -116,15 +138,18 @@ func (l *Leader) replayAll() (whole bool, err error) {
 		for _, did := range dids {
 			workers.Go(func() error {
 				l.replayBusiest()
-				if !l.replayOne(did, 0) {
-					left.Store(true)
+				if problem := l.replayOne(did, 0); problem != "" {
+					left.Store(&problem)
 				}
 				return nil
 			})
 		}
+		if scanned += uint32(seen); more && err == nil {
+			progress.Do(func() { err = l.updateApps(loading, func(row *store.App) { row.Scanned = scanned }) })
+		}
 	}
 	err = errors.Join(err, workers.Wait(), l.ctx.Err())
-	return !left.Load(), err
+	return *left.Load(), err
 }
 
 // replayWithheld goes on with withheld repos while the pass's own workers wait for a consumer.
@@ -140,10 +165,13 @@ func (l *Leader) replayBusiest() {
 	}
 }
 
-func (l *Leader) replayOne(did string, backlog uint64) (done bool) {
+// replayOne says why the repo is still to be replayed, or returns "". A parked repo is
+// replayed too: a new version may be the cure for the failure of the live one.
+func (l *Leader) replayOne(did string, backlog uint64) (problem string) {
+	w := l.world()
 	var due bool
-	if _, err := l.call(did, func(r *repo) { r.holds++; due = !r.Parked() && r.NeedsReplay(l.world()) }); err != nil {
-		return false
+	if _, err := l.call(did, func(r *repo) { r.holds++; due = r.NeedsReplay(w) }); err != nil {
+		return err.Error()
 	}
 	var failure error
 	if due {
@@ -154,7 +182,12 @@ func (l *Leader) replayOne(did string, backlog uint64) (done bool) {
 	_, err := l.call(did, func(r *repo) {
 		r.holds--
 		r.parkOn(failure)
-		done = !r.NeedsReplay(l.world())
+		if r.NeedsReplay(w) {
+			problem = problemText(fmt.Sprintf("it waits for %s: %v", did, failure))
+		}
 	})
-	return done && err == nil
+	if err != nil {
+		return err.Error()
+	}
+	return problem
 }

@@ -251,9 +251,6 @@ func (r *repo) save(p *prepared) error {
 	r.needID()
 	after := r.afterSave()
 	t, err := l.log.submit(func(e *entry) error {
-		if p != nil && p.apps != e.apps {
-			return errAppsChanged
-		}
 		if r.out != nil {
 			e.Add(r.out)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // Format is the version of the layout that this package writes.
-const Format = 1
+const Format = 2
 
 // Header is a shard's own state. It is written with every log entry.
 type Header struct {
@@ -63,13 +63,20 @@ type App struct {
 	// Its log is readable from Start, and was acknowledged up to Acked.
 	Start uint64 `cbor:"7,keyasint"`
 	Acked uint64 `cbor:"8,keyasint"`
-	// Lapsed is set once unacknowledged items had to be dropped.
+	// Lapsed is set once it is given no more changes: a consumer that fell too far behind, or a version that failed.
 	Lapsed bool `cbor:"9,keyasint,omitempty"`
-	// Dropping is set, with Lapsed, while its log is deleted on the way to deleting the app.
+	// Dropping is set, with Lapsed, until its data has been deleted. Its name is free meanwhile.
 	Dropping bool `cbor:"10,keyasint,omitempty"`
 	// Rewound is the cluster's when a consumer was added or last resumed. If it
 	// differs now, a restore has come since.
 	Rewound time.Duration `cbor:"11,keyasint,omitempty"`
+	// Building is set on a Go app's version until it has been complete in every shard.
+	Building bool `cbor:"12,keyasint,omitempty"`
+	// Until it is complete here, Scanned counts the repos that its replay has come to,
+	// Problem says what keeps it, and Failures counts the times that it was stopped.
+	Scanned  uint32 `cbor:"13,keyasint,omitempty"`
+	Problem  string `cbor:"14,keyasint,omitempty"`
+	Failures int    `cbor:"15,keyasint,omitempty"`
 }
 
 // Apps returns the shard's apps in order of ID.

@@ -1,0 +1,133 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+func unless(holds bool, format string, args ...any) error {
+	if holds {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+func describeApps(apps []AppVersion) (lines []string) {
+	for _, a := range apps {
+		lines = append(lines, fmt.Sprintf("%s %d %s", a.Name, a.Version, map[bool]string{true: "loading", false: "complete"}[a.Loading]))
+	}
+	return lines
+}
+
+// awaitApps waits for these versions, and for one to be live.
+func (w *world) awaitApps(live int, want ...string) {
+	w.t.Helper()
+	w.eventually(func() error {
+		apps, err := w.node.Apps(w.t.Context())
+		isLive := slices.ContainsFunc(apps, func(a AppVersion) bool { return a.Version == live && a.Live })
+		return cmp.Or(err, unless(isLive && slices.Equal(want, describeApps(apps)), "have %+v", apps))
+	})
+}
+
+func versions(apps ...app.Config) func(*Config) { return func(c *Config) { c.Apps = apps } }
+
+func ledgerAt(version int) app.Config {
+	return app.Config{Name: "ledger", Version: version, App: app.Func(ledger)}
+}
+
+// faultyLedger fails on the changes that fails picks.
+func faultyLedger(version int, fails func(*app.Change) bool) app.Config {
+	return app.Config{Name: "ledger", Version: version, App: app.Func(func(ctx context.Context, c *app.Change, b *app.Batch) error {
+		if fails(c) {
+			return errors.New("not today")
+		}
+		return ledger(ctx, c, b)
+	})}
+}
+
+func TestGoingBackFromARolloutJustWorks(t *testing.T) {
+	network := small(80, 30)
+	network.Traffic = traffic(50, time.Second)
+	w := newWorld(t, network, quiet, versions(ledgerAt(2), ledgerAt(4)))
+	nodes := w.trio()
+	w.converge()
+	w.awaitApps(4, "ledger 2 complete", "ledger 4 complete")
+
+	// One rollout is given up half built, with a new app beside it, and one after it has gone live.
+	stuck := app.Func(func(ctx context.Context, _ *app.Change, _ *app.Batch) error { <-ctx.Done(); return ctx.Err() })
+	nodes[1].start(versions(ledgerAt(2), ledgerAt(4), app.Config{Name: "ledger", Version: 5, App: stuck}, app.Config{Name: "new", App: stuck}))
+	w.awaitApps(4, "ledger 2 complete", "ledger 4 complete", "ledger 5 loading", "new 0 loading")
+	nodes[1].start(versions(ledgerAt(2), ledgerAt(4)))
+	w.awaitApps(4, "ledger 2 complete", "ledger 4 complete")
+
+	nodes[1].start(versions(ledgerAt(2), ledgerAt(4), ledgerAt(5)))
+	w.awaitApps(5, "ledger 2 complete", "ledger 4 complete", "ledger 5 complete")
+	nodes[1].start(versions(ledgerAt(2), ledgerAt(4)))
+	require.NoError(t, w.net.Play(t.Context()))
+	w.converge()
+	w.awaitApps(4, "ledger 2 complete", "ledger 4 complete")
+	w.audit()
+}
+
+func TestGoingBackToAVersionThatWasDroppedBuildsItAgain(t *testing.T) {
+	w := newWorld(t, small(81, 20))
+	w.converge()
+	w.start(versions(ledgerAt(2)))
+	w.awaitApps(2, "ledger 2 complete")
+	w.start(versions(ledgerAt(1)))
+	w.awaitApps(1, "ledger 1 complete")
+	w.audit()
+}
+
+func TestAVersionThatIsNotLiveHoldsUpOnlyItself(t *testing.T) {
+	network := small(82, 20)
+	network.Traffic = traffic(100, time.Second)
+	w := newWorld(t, network, quiet)
+	w.converge()
+	busiest := w.net.Active()[0].DID()
+	var mended atomic.Bool
+	// It fails on one repo as it is built, and on the live commits of the repos that it has.
+	w.start(versions(ledgerAt(1), faultyLedger(2, func(c *app.Change) bool { return !mended.Load() && (c.DID == busiest || c.Kind == app.Commit) })))
+	w.eventually(func() error {
+		apps, err := w.node.Apps(t.Context())
+		return cmp.Or(err, unless(len(apps) == 2 && strings.Contains(apps[1].WaitingFor, busiest+", and will be built again: not today") &&
+			apps[1].Progress > 0 && apps[1].Progress < 1, "have %+v", apps))
+	})
+	require.NoError(t, w.net.Play(t.Context()))
+	w.converge()
+	w.awaitApps(1, "ledger 1 complete", "ledger 2 loading")
+	w.audit()
+	require.Zero(t, w.node.Stats().Parks)
+
+	mended.Store(true)
+	w.awaitApps(2, "ledger 1 complete", "ledger 2 complete")
+	w.node.versions.Clear()
+	w.audit()
+}
+
+func TestANewVersionFreesARepoThatTheLiveOneParked(t *testing.T) {
+	w := newWorld(t, small(83, 10), quiet, versions(faultyLedger(1, func(c *app.Change) bool { return c.Kind == app.Commit })))
+	w.converge()
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: "0"}))
+	w.awaitRepo(w.net.Repo(0).DID(), func(info RepoInfo) bool { return strings.Contains(info.Why, "not today") })
+	w.start(versions(w.cfg.Apps[0], ledgerAt(2)))
+	w.converge()
+	w.audit()
+
+	require.ErrorIs(t, w.node.DropApp(t.Context(), "ledger", 2), ErrInvalid)
+	w.start(versions())
+	require.NoError(t, w.node.DropApp(t.Context(), "ledger", 1))
+	w.awaitApps(2, "ledger 2 complete")
+}
