@@ -85,10 +85,12 @@ type HostGroup struct {
 	Lax string `toml:"lax"`
 	// Unlisted keeps the hosts out of the relay's listHosts.
 	Unlisted bool `toml:"unlisted"`
+	// NeedsContact answers 403 unless the User-Agent holds an email address.
+	NeedsContact bool `toml:"needs_contact"`
 }
 
-// Limits are a server's fixed-window rate limits, shared by all its clients. A zero limit is no limit.
-// The reference PDS has a Limit of 3,000 and a RepoLimit of 6,000.
+// Limits are a server's fixed-window rate limits. A zero limit is no limit.
+// The reference PDS has a Limit of 3,000 and a RepoLimit of 6,000. Bluesky's hosts add a HiddenLimit of 3,000.
 type Limits struct {
 	Limit     int      `toml:"limit"`      // requests a window; covers getRepo too unless RepoLimit is set
 	RepoLimit int      `toml:"repo_limit"` // getRepo requests a window, in a bucket of their own
@@ -96,6 +98,11 @@ type Limits struct {
 	// Advertise multiplies the limit that headers claim. Above 1, the early 429 carries no headers.
 	Advertise float64 `toml:"advertise"`
 	NoHeaders bool    `toml:"no_headers"` // send neither RateLimit-* nor Retry-After
+	// HiddenLimit counts every request, in front of the other limits. No header tells of it, and its 429 has none.
+	HiddenLimit int `toml:"hidden_limit"`
+	// ByClient gives each client its own counts. A client is an IP address and a User-Agent, so that
+	// nodes on one machine can stand for nodes on several.
+	ByClient bool `toml:"by_client"`
 }
 
 // RelayConfig describes each relay.
@@ -207,5 +214,5 @@ func (c Config) Validate() error {
 }
 
 func (l Limits) negative() bool {
-	return l.Limit < 0 || l.RepoLimit < 0 || l.Window < 0 || l.Advertise < 0
+	return l.Limit < 0 || l.RepoLimit < 0 || l.HiddenLimit < 0 || l.Window < 0 || l.Advertise < 0
 }

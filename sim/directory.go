@@ -66,7 +66,7 @@ func (n *Network) document(index int, id identity) object {
 		"verificationMethod": []object{
 			{"id": did + "#atproto", "type": "Multikey", "controller": did, "publicKeyMultibase": key.Multikey()},
 		},
-		"service": []object{{"id": "#atproto_pds", "type": pdsType, "serviceEndpoint": n.hosts[id.host].URL}},
+		"service": []object{{"id": "#atproto_pds", "type": pdsType, "serviceEndpoint": n.endpoint(index, id)}},
 	}
 }
 
@@ -267,7 +267,7 @@ func (d *directory) sign(op *operation) (signedOp, CID) {
 		key := d.net.key(op.repo, op.keyNumber)
 		state := &operationState{RotationKeys: []string{rotationDIDKey()}, AlsoKnownAs: d.net.aliases(op.repo, op.identity)}
 		state.VerificationMethods.Atproto = "did:key:" + key.Multikey()
-		state.Services.PDS.Type, state.Services.PDS.Endpoint = pdsType, d.net.hosts[op.host].URL
+		state.Services.PDS.Type, state.Services.PDS.Endpoint = pdsType, d.net.endpoint(op.repo, op.identity)
 		signed.Type, signed.operationState = "plc_operation", state
 	}
 	unsigned, _ := dagCBOR.Marshal(signed) // strings always encode

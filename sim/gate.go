@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -24,14 +25,26 @@ type LimitChange struct {
 type gate struct {
 	mu      sync.Mutex
 	limits  []LimitChange // the last is in force
-	buckets [2]bucket
+	clients map[string]*buckets
 	log     []logLine
 }
+
+// buckets are one client's counts.
+type buckets struct{ general, repo, hidden bucket }
 
 // bucket is a fixed window that opens with its first request, like the reference PDS's.
 type bucket struct {
 	reset time.Time
 	used  int
+}
+
+// charge counts a request, and reports whether it is within limit.
+func (b *bucket) charge(now time.Time, limit int, window Duration) bool {
+	if !now.Before(b.reset) {
+		*b = bucket{reset: now.Add(window.D())}
+	}
+	b.used++
+	return b.used <= limit
 }
 
 // logLine is a Request in half the space.
@@ -83,7 +96,7 @@ func (g *gate) begin(w http.ResponseWriter, r *http.Request, endpoint string, re
 	x := &exchange{ResponseWriter: w, request: r, gate: g, slot: len(g.log)}
 	x.line = logLine{at: now.UnixNano(), endpoint: unique.Make(endpoint), repo: int32(repo)}
 	if len(g.limits) > 0 {
-		if x.refused = !g.chargeLocked(now, bulk, w.Header()); x.refused {
+		if x.refused = !g.chargeLocked(now, g.bucketsLocked(r), bulk, w.Header()); x.refused {
 			x.line.status = http.StatusTooManyRequests
 		}
 	}
@@ -91,20 +104,34 @@ func (g *gate) begin(w http.ResponseWriter, r *http.Request, endpoint string, re
 	return x
 }
 
-func (g *gate) chargeLocked(now time.Time, bulk bool, header http.Header) (allowed bool) {
+func (g *gate) bucketsLocked(r *http.Request) *buckets {
+	client := ""
+	if g.limits[len(g.limits)-1].ByClient {
+		address, _, _ := net.SplitHostPort(r.RemoteAddr)
+		client = address + " " + r.UserAgent()
+	}
+	if g.clients == nil {
+		g.clients = map[string]*buckets{}
+	}
+	if g.clients[client] == nil {
+		g.clients[client] = &buckets{}
+	}
+	return g.clients[client]
+}
+
+func (g *gate) chargeLocked(now time.Time, counts *buckets, bulk bool, header http.Header) (allowed bool) {
 	l := g.limits[len(g.limits)-1]
-	b, limit := &g.buckets[0], l.Limit
+	if l.HiddenLimit > 0 && !counts.hidden.charge(now, l.HiddenLimit, l.Window) {
+		return false
+	}
+	b, limit := &counts.general, l.Limit
 	if bulk && l.RepoLimit > 0 {
-		b, limit = &g.buckets[1], l.RepoLimit
+		b, limit = &counts.repo, l.RepoLimit
 	}
 	if limit == 0 {
 		return true
 	}
-	if !now.Before(b.reset) {
-		*b = bucket{reset: now.Add(l.Window.D())}
-	}
-	b.used++
-	allowed = b.used <= limit
+	allowed = b.charge(now, limit, l.Window)
 	claimed := max(1, int(float64(limit)*cmp.Or(l.Advertise, 1)))
 	if l.NoHeaders || !allowed && claimed > limit {
 		return allowed

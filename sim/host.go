@@ -153,7 +153,7 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 		}
 		panic(http.ErrAbortHandler)
 	}
-	if !x.admit(n, h.Group.Latency) {
+	if !x.admit(n, h.Group.Latency) || h.turnsAway(x, endpoint, index) {
 		return
 	}
 	switch endpoint {

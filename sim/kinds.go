@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -85,6 +86,7 @@ func init() {
 			}
 		}}
 	}
+	maps.Copy(kinds, refusalKinds)
 	kinds["lose-last"] = kind{repo: kinds["drop"].repo, defaultRepo: "idle"}
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}

@@ -66,9 +66,10 @@ func TestOneAddressForAllHosts(t *testing.T) {
 func TestRateLimits(t *testing.T) {
 	start := time.Unix(1000, 5e8)
 	// charge returns "status limit remaining reset retry-after".
+	var counts buckets
 	charge := func(g *gate, seconds int, bulk bool) string {
 		h := http.Header{}
-		allowed := g.chargeLocked(start.Add(time.Duration(seconds)*time.Second), bulk, h)
+		allowed := g.chargeLocked(start.Add(time.Duration(seconds)*time.Second), &counts, bulk, h)
 		raw := map[string][]string(h)
 		return fmt.Sprint(allowed, raw["RateLimit-Limit"], raw["RateLimit-Remaining"], raw["RateLimit-Reset"], raw["Retry-After"])
 	}
@@ -86,6 +87,10 @@ func TestRateLimits(t *testing.T) {
 	require.Equal(t, "false [] [] [] []", charge(&g, 401, true))
 	g.setLimits(Limits{Limit: 1, NoHeaders: true})
 	require.Equal(t, "true [] [] [] []", charge(&g, 800, false))
+	g.setLimits(Limits{Limit: 1, RepoLimit: 2, HiddenLimit: 2})
+	require.Equal(t, "true [1] [0] [2500] []", charge(&g, 1200, false))
+	require.Equal(t, "true [2] [1] [2500] []", charge(&g, 1200, true))
+	require.Equal(t, "false [] [] [] []", charge(&g, 1200, true))
 
 	n := mustStart(t, small())
 	mustInject(t, n, Fault{Kind: "limits", Host: "0", Limits: Limits{Limit: 1, Window: Duration(time.Hour)}})
