@@ -54,7 +54,7 @@ func (n *Node) openStreams() {
 		place := slices.Index(origins, src.Origin)
 		router := firehose.StartRouter(n.ctx, firehose.RouterConfig{
 			Config: firehose.Config{
-				URL: src.Origin, Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
+				URL: src.Origin, UserAgent: n.env.Hosts.UserAgent(), Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
 				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Sources: len(origins), Logger: n.cfg.Logger,
 			},
 			Role: func() firehose.Role { return n.streamRole(place) },

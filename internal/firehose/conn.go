@@ -151,7 +151,7 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 			return sock, nil
 		},
 	}
-	ws, resp, err := dialer.DialContext(ctx, target, http.Header{"User-Agent": {"atmirror"}})
+	ws, resp, err := dialer.DialContext(ctx, target, http.Header{"User-Agent": {s.cfg.UserAgent}})
 	unwatch()
 	if resp != nil {
 		resp.Body.Close()

@@ -40,9 +40,10 @@ const DefaultRingBytes = 256 << 20
 // Config describes a stream and this node's share of it.
 type Config struct {
 	// URL is the relay's or host's origin, with scheme http, https, ws or wss.
-	URL     string
-	Shards  int
-	ShardOf func(did []byte) int
+	URL       string
+	UserAgent string
+	Shards    int
+	ShardOf   func(did []byte) int
 	// Holds reports whether this node may come to lead the shard. It is polled
 	// ten times a second. Nil holds all. A subscribed shard is always held.
 	Holds func(shard int) bool

@@ -39,6 +39,10 @@ type Config struct {
 	AllowNet []netip.Prefix
 	// Discover turns on the search for hosts and the listing of their repos.
 	Discover bool
+	// Contact is the operator's, for the User-Agent.
+	Contact string
+	// Seed is the Name of the mirror that first fetches go to, if any. It is listed only once.
+	Seed string
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }

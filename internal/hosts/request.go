@@ -26,8 +26,6 @@ const (
 	maxExportBytes = 64 << 30
 	maxReplyBytes  = 16 << 20
 	maxErrorBytes  = 8 << 10
-
-	userAgent = "atmirror (+https://github.com/larkfeed/atmirror)"
 )
 
 // call is one GET, with its redirects and its retries after a 429.
@@ -123,7 +121,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("User-Agent", userAgent)
+	req.Header.Set("User-Agent", s.UserAgent())
 	if login := s.cfg.Logins[host]; login != nil && trusted {
 		password, _ := login.Password()
 		req.SetBasicAuth(login.Username(), password)

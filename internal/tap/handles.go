@@ -56,10 +56,11 @@ func (h hop) RoundTrip(req *http.Request) (*http.Response, error) { return h.Do(
 
 // handles checks that the handle which a DID claims points back at it.
 type handles struct {
-	resolver HandleResolver
-	verdicts *lru.Cache[[2]string, verdict] // by DID and handle
-	pace     *rate.Limiter
-	slots    chan struct{}
+	resolver  HandleResolver
+	userAgent string
+	verdicts  *lru.Cache[[2]string, verdict] // by DID and handle
+	pace      *rate.Limiter
+	slots     chan struct{}
 }
 
 type verdict struct {
@@ -72,7 +73,7 @@ func newHandles(resolver HandleResolver) *handles {
 		resolver = publicResolver{net.DefaultResolver, guard.NewClient(nil)}
 	}
 	verdicts, _ := lru.New[[2]string, verdict](cachedHandles) // The size is positive.
-	return &handles{resolver, verdicts, rate.NewLimiter(wellKnownRate, wellKnownRate), make(chan struct{}, maxChecks)}
+	return &handles{resolver: resolver, verdicts: verdicts, pace: rate.NewLimiter(wellKnownRate, wellKnownRate), slots: make(chan struct{}, maxChecks)}
 }
 
 // known returns what to send for a claimed handle, if that needs no lookup.
@@ -130,6 +131,7 @@ func (h *handles) resolve(ctx context.Context, handle string) string {
 	if err != nil {
 		return ""
 	}
+	req.Header.Set("User-Agent", h.userAgent)
 	resp, err := (&http.Client{Transport: hop{h.resolver}}).Do(req)
 	if err != nil {
 		return ""

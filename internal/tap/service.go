@@ -56,7 +56,7 @@ func New(cfg Config) *Service {
 
 // Register ties the service to a node that has not started yet.
 func (s *Service) Register(node *engine.Node) {
-	s.node = node
+	s.node, s.handles.userAgent = node, node.Hosts().UserAgent()
 	s.events = cluster.RegisterStream(node.Cluster(), "tap.events", cluster.Leader, s.serveEvents)
 	s.ack = cluster.Register(node.Cluster(), "tap.ack", cluster.Leader, s.serveAcks)
 }
