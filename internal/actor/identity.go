@@ -205,3 +205,6 @@ func (r *Repo) adopt(id Identity) {
 	}
 	r.Key, r.Host, r.Handle = id.Key, id.Host, id.Handle
 }
+
+// LookupDue reports whether a lookup should begin now.
+func (r *Repo) LookupDue() bool { return r.needsLookup() && r.LookupAt == 0 && !r.LookingUp }

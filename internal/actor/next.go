@@ -19,7 +19,7 @@ const (
 // Next says what to do now.
 func (r *Repo) Next(w World) Task {
 	switch {
-	case r.needsLookup() && r.LookupAt == 0 && !r.LookingUp:
+	case r.LookupDue() && !w.LookupQueued:
 		return Lookup
 	case r.Frozen || r.Parked():
 		return Idle

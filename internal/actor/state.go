@@ -96,6 +96,10 @@ type State struct {
 	Origin       Origin
 	DirectorySeq int64 // of the newest export entry taken
 	ResolvedAt   Time
+	Logged       Marks // of that entry, unless it has the held key and host
+	Retired      Marks // keys, hosts and handles that have been seen replaced
+	ChangedAt    Time  // when one was last retired, or a document last brought news
+	AnnouncedAt  Time  // of a change that no document has shown yet
 
 	// Lookups are numbered. One that began when Asked was n answers every ask
 	// up to n. The key may not be used while Distrusted is above Answered.
@@ -164,6 +168,10 @@ type World struct {
 	StreamBehind  bool // the stream is replaying, so listings run ahead of it
 	Seeding       bool // another mirror offers first fetches
 	LastApp       uint32
+
+	ExportCurrent  bool // the directory's export was at its end a moment ago
+	ExportRepeated bool // the entry in hand is from a reading that began again at the start
+	LookupQueued   bool // the repo's lookup is waiting for its turn
 }
 
 // Wall is the true time, for comparing with other people's dates.

@@ -102,4 +102,6 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.HintHead)
 	numbers(c, &s.FailingSince, &s.RestUntil)
 	numbers(c, &s.Relapses)
+	numbers(c, &s.ChangedAt, &s.AnnouncedAt)
+	texts(c, &s.Logged, &s.Retired)
 }
