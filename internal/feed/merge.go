@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -19,6 +20,10 @@ const (
 	// pageBytes is one shard's turn. A live change waits for at most one page
 	// from each other shard, and for whatever precedes it in its own.
 	pageBytes = 128 << 10
+	// readAhead is how many shards may have a page waiting for the consumer.
+	readAhead = 8
+	// renderedPerByte bounds the memory of a page, with its wire form, for each byte of log.
+	renderedPerByte = 4
 	// pollWait bounds one wait for an idle shard, so that a replica that has been
 	// cut off is not waited on for ever.
 	pollWait = time.Second
@@ -60,6 +65,7 @@ type Chunk[T any] struct {
 	More  bool   // the chunk ends inside a change, and the next chunk carries it on
 
 	value func() (T, error) // waits until Value has been prepared
+	cost  int64
 }
 
 // Merge is all shards' logs as one sequence. Its methods are for one goroutine.
@@ -71,6 +77,9 @@ type Merge[T any] struct {
 	rest   []chan Chunk[T]
 	inside int // the shard whose change is under way, or -1
 	cursor Cursor
+
+	turns chan struct{} // holds a token for each shard that has a page in hand
+	claim *memory.Claim
 
 	asking atomic.Int32 // shards with a read under way
 	asked  atomic.Int64 // reads begun
@@ -84,6 +93,7 @@ type Merge[T any] struct {
 // concurrently, even for one shard, and ahead of Next; it may keep the items.
 func Follow[T any](ctx context.Context, log Log, name string, from Cursor, prepare func(shard int, items []engine.LogItem) (T, error)) *Merge[T] {
 	m := &Merge[T]{starts: make(chan Chunk[T]), rest: make([]chan Chunk[T], len(from)), inside: -1, cursor: slices.Clone(from)}
+	m.turns, m.claim = make(chan struct{}, readAhead), memory.ClaimOf(ctx)
 	m.ctx, m.stop = context.WithCancelCause(ctx)
 	for shard, after := range from {
 		m.rest[shard] = make(chan Chunk[T], 4)
@@ -110,7 +120,7 @@ func (m *Merge[T]) watch() {
 
 // read runs until it fails or the merge stops.
 func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare func(int, []engine.LogItem) (T, error)) error {
-	out := m.starts
+	out, hasTurn := m.starts, false
 	for m.ctx.Err() == nil {
 		m.asked.Add(1)
 		m.asking.Add(1)
@@ -118,6 +128,18 @@ func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare f
 		m.asking.Add(-1)
 		if err != nil {
 			return err
+		}
+		if len(page.Items) > 0 && !hasTurn {
+			hasTurn = true
+			select {
+			case m.turns <- struct{}{}:
+			default: // The page is let go while the shard waits.
+				select {
+				case m.turns <- struct{}{}:
+				case <-m.ctx.Done():
+				}
+				continue
+			}
 		}
 		// Cut the page after its last whole change. Otherwise a shard whose pages
 		// all end inside a change would never give the others a turn.
@@ -130,6 +152,13 @@ func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare f
 				continue
 			}
 			last := items[len(items)-1]
+			var cost int64
+			for _, item := range items {
+				cost += renderedPerByte * int64(len(item.Data))
+			}
+			if err := m.claim.Take(m.ctx, cost); err != nil {
+				return err
+			}
 			value := sync.OnceValues(func() (T, error) { return prepare(shard, items) })
 			if last.More { // All shards wait for a large change, so it gets several cores.
 				m.done.Go(func() { _, _ = value() })
@@ -137,7 +166,7 @@ func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare f
 				return err
 			}
 			select {
-			case out <- Chunk[T]{Shard: shard, End: last.End, More: last.More, value: value}:
+			case out <- Chunk[T]{Shard: shard, End: last.End, More: last.More, value: value, cost: cost}:
 			case <-m.ctx.Done():
 				return m.ctx.Err()
 			}
@@ -145,6 +174,10 @@ func (m *Merge[T]) read(log Log, name string, shard int, after uint64, prepare f
 			if last.More {
 				out = m.rest[shard]
 			}
+		}
+		if hasTurn && out == m.starts {
+			<-m.turns
+			hasTurn = false
 		}
 	}
 	return m.ctx.Err()
@@ -176,6 +209,7 @@ func (m *Merge[T]) source() <-chan Chunk[T] {
 
 func (m *Merge[T]) advance(c Chunk[T]) Chunk[T] {
 	m.inside, m.cursor[c.Shard] = -1, c.End
+	m.claim.Add(-c.cost)
 	if c.More {
 		m.inside = c.Shard
 	}

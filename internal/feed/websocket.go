@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 const (
@@ -26,10 +27,8 @@ const (
 	messageBytes = 256 << 10
 	// linger gathers small changes, so that a busy stream does not cost the
 	// consumer a message and a cursor for every commit.
-	linger = 2 * time.Millisecond
-	// writeTimeout drops a consumer that has stopped reading.
-	writeTimeout = 5 * time.Minute
-	maxAckBytes  = 64 << 10
+	linger      = 2 * time.Millisecond
+	maxAckBytes = 64 << 10
 	// unreadyPatience outlasts an ordinary election.
 	unreadyPatience = 2 * time.Second
 )
@@ -58,7 +57,11 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	s := &session{conn: conn, log: h.Log, scope: Scope{h.Cluster, r.PathValue("name"), h.Log.Shards()}}
-	ctx, cancel := context.WithCancelCause(r.Context())
+	if s.claim = memory.ClaimOf(r.Context()); s.claim == nil {
+		s.claim = memory.Clients.Open()
+		defer s.claim.Close()
+	}
+	ctx, cancel := context.WithCancelCause(memory.WithClaim(r.Context(), s.claim))
 	defer cancel(nil)
 
 	acker := NewAcker(h.Log, s.scope.Consumer)
@@ -110,6 +113,7 @@ type session struct {
 	conn  *websocket.Conn
 	log   Log
 	scope Scope
+	claim *memory.Claim
 }
 
 func (s *session) run(ctx context.Context, query url.Values) error {
@@ -225,11 +229,8 @@ func (s *session) deliver(merge *Merge[*[]byte]) error {
 }
 
 func (s *session) write(msg []byte) error {
-	err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if err == nil {
-		err = s.conn.WriteMessage(websocket.TextMessage, msg)
-	}
-	if err != nil {
+	s.claim.Keep(int64(cap(msg)))
+	if err := Send(s.conn, s.claim, func() error { return s.conn.WriteMessage(websocket.TextMessage, msg) }); err != nil {
 		return fmt.Errorf("%w: %w", errHungUp, err)
 	}
 	return nil

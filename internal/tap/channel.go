@@ -16,11 +16,14 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 const (
 	maxAckBytes = 4 << 10
 	ackBatch    = 16 << 10
+	// connectionBytes is a connection's buffers for acks, and the hub's for its batch.
+	connectionBytes = 512 << 10
 	// A stopping node waits for a client's acks until they pause, or time is up.
 	drainPause    = 250 * time.Millisecond
 	drainPatience = 5 * time.Second
@@ -39,6 +42,11 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	if !websocket.IsWebSocketUpgrade(r) {
 		httpjson.WriteError(w, httpjson.BadRequest("/channel is a WebSocket"))
 		return
+	}
+	claim := memory.Clients.Open()
+	defer claim.Close()
+	if claim.Take(r.Context(), connectionBytes) != nil {
+		panic(http.ErrAbortHandler)
 	}
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
@@ -66,7 +74,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has replied.
 	}
 
-	c := &connection{Service: s, conn: conn, acks: make(chan uint64, ackBatch)}
+	c := &connection{Service: s, conn: conn, claim: claim, acks: make(chan uint64, ackBatch)}
 	c.current.Store(events)
 	var acking, sending sync.WaitGroup
 	acking.Go(func() { cancel(c.readAcks()) })
@@ -88,6 +96,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 type connection struct {
 	*Service
 	conn    *websocket.Conn
+	claim   *memory.Claim
 	acks    chan uint64
 	acked   atomic.Int64
 	hungUp  atomic.Bool
@@ -105,7 +114,11 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case err == nil:
-			_, err = c.conn.NetConn().Write(batch)
+			c.claim.Keep(int64(cap(batch)))
+			err = feed.Send(c.conn, c.claim, func() error {
+				_, err := c.conn.NetConn().Write(batch)
+				return err
+			})
 		default:
 			c.cfg.Logger.Debug("/channel lost its queue, and attaches again", "reason", err)
 			events.Close()

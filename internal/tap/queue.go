@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 const (
 	// readyBytes is how far a shard is read ahead of the clients.
 	readyBytes = 128 << 10
-	// heldBytes bounds all events without an ack, over all shards. Most of it is
-	// room for those that wait behind an event which a client fails on.
-	heldBytes = 256 << 20
 	// batchBytes is the size at which a write to a client takes no further run.
 	batchBytes = 128 << 10
 )
+
+// heldBytes bounds all events without an ack, over all shards. Most of it is
+// room for those that wait behind an event which a client fails on.
+var heldBytes = int(memory.Share(256<<20, 16))
 
 type state uint8
 
