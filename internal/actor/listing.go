@@ -1,0 +1,71 @@
+package actor
+
+import "strings"
+
+// Listed takes a row of a host's listing. A row that matches changes nothing.
+func (r *Repo) Listed(w World, host string, c Claim) {
+	if r.ignores(w) {
+		return
+	}
+	if r.Host == "" && r.Origin == Unresolved {
+		r.Host, r.LookupAt = host, 0
+	}
+	if host != r.Host {
+		r.listedElsewhere(w, c)
+		return
+	}
+	if r.Rev == 0 {
+		r.Known = true
+		switch {
+		case r.Check || c.status() == r.Status:
+		case r.Fetching || r.Inbox > 0 || r.Upstream:
+			r.suspect(c)
+		default:
+			r.Status = c.status() // Nothing is shown or waiting, so the listing will do.
+		}
+		r.listedAt(w, c)
+		if r.Seeded {
+			r.Hint = max(r.Hint, c.Rev) // The other mirror's copy may be older.
+		}
+		return
+	}
+	if c.status() != r.Status && (!r.Check || r.Active()) {
+		r.suspect(c)
+	}
+	r.listedAt(w, c)
+	r.expire(w)
+}
+
+// Settled reports whether Listed will change nothing, however late, for an active
+// row from the repo's own host that has the held revision, or any if none is held.
+func (r *Repo) Settled() bool {
+	return r.Active() && r.Host != "" && !r.Claimed && !r.Polled && !strings.HasPrefix(r.DID, "did:web:") &&
+		(r.Loaded() || r.Known && r.Strikes == 0 && !r.Seeded)
+}
+
+// listedElsewhere takes a row from a host that the DID does not name: the old
+// or new home of a migrating account, or a liar. It has no say.
+func (r *Repo) listedElsewhere(w World, c Claim) {
+	switch {
+	case !c.Active:
+	case r.Rev == 0:
+		r.Known = true
+		stuck := !r.Active() || r.Host == "" || r.Strikes > 0
+		if !r.Active() && r.Origin == Unresolved {
+			r.Check = true // The host that listed it first may be the old one.
+		} else if stuck && r.Origin != Unresolved && !r.Check && !r.needsLookup() && r.ResolvedAt.Add(strayEvery) <= w.Now {
+			// Nothing else would look the DID up again before the first load.
+			r.Announced(w)
+			r.Check = r.Host != ""
+		}
+	case (c.Rev > r.Rev || !r.Active()) && r.Asked == r.Answered:
+		r.doubt(w, strayEvery)
+	}
+}
+
+// Offered takes a row of another mirror's listing.
+func (r *Repo) Offered(w World, c Claim) {
+	if c.Active && r.Rev == 0 && r.Strikes == 0 && !r.Fetching && !r.ignores(w) {
+		r.Known, r.Seeded = true, true
+	}
+}

@@ -1,0 +1,21 @@
+package actor
+
+import "github.com/larkfeed/atmirror/internal/atp"
+
+// NeedsPurge reports whether records are held that must go.
+func (s *State) NeedsPurge() bool {
+	return s.Loaded() && (s.Status == Deleted || s.Status == Untracked)
+}
+
+// Purged leaves a tombstone with the last revision.
+func (r *Repo) Purged() {
+	r.Root, r.Commit, r.Skipped = atp.CID{}, "", ""
+	r.Seen, r.FetchAt = 0, 0
+	r.dropHint()
+	r.endFailures()
+	r.Behind, r.Forced, r.TellIdentity, r.ParkFailures, r.Problem = false, false, false, 0, ""
+	r.TellStatus = false // The purge carried it.
+	if r.Damaged {
+		r.Damaged, r.Problem = false, "the copy was damaged when it was purged, so an app's state may be wrong"
+	}
+}
