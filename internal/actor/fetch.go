@@ -11,6 +11,7 @@ import (
 // Reasons why an export's commit is not taken.
 var (
 	ErrNotNewer = errors.New("the host's export is no newer than our copy")
+	ErrFuture   = errors.New("the export's revision is in the future")
 	ErrNoKey    = errors.New("the key must be looked up first")
 	ErrVoid     = errors.New("the repo changed during the fetch")
 )
@@ -40,7 +41,7 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 	case c.DID != r.DID:
 		return fmt.Errorf("%w: the export is of another repo", verify.ErrMalformed)
 	case future(w, c.Rev):
-		return fmt.Errorf("the export's revision %s is in the future", c.Rev)
+		return fmt.Errorf("%w: %s", ErrFuture, c.Rev)
 	case r.Seeded && r.Class != Backfill && c.Rev < a.Hint:
 		// The commits between were let go, so the host must be asked in any case.
 		return fmt.Errorf("the seed's copy is at %s, and the stream has shown %s", c.Rev, a.Hint)

@@ -12,7 +12,7 @@ const (
 	// vouchGrace gives the host's listing or the directory's export time to name the host.
 	vouchGrace = 2 * time.Minute
 	// probeTries is how often a host may fail to answer about a DID that may well be junk.
-	probeTries = 8
+	probeTries = 4
 )
 
 // Vanished notes that a whole listing of the repo's host left it out.

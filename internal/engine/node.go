@@ -63,6 +63,9 @@ type Config struct {
 	LogLimits   shard.LogLimits // shard.DefaultLogLimits if zero
 	ScrubEvery  time.Duration   // DefaultScrubEvery if zero
 
+	// Clock, if set, stands in for the machine's.
+	Clock func() time.Time
+
 	// Register, if set, may add cluster methods before the node starts.
 	Register func(*Node)
 }
@@ -108,7 +111,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), doctor: newDoctor()}
-	env.OnDamage = n.doctor.report
+	env.OnDamage, env.Wall.Machine = n.doctor.report, cfg.Clock
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: replica.WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger),
@@ -151,6 +154,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.introduce)
 	n.wg.Go(n.scrub)
+	n.wg.Go(n.watchClock)
 	n.wg.Go(n.treatReports)
 	n.wg.Go(n.probeFiles)
 	return n, nil
@@ -186,7 +190,8 @@ func (n *Node) wire() {
 	}
 	env.Hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
-		Logins: map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
+		OnTrustedReply: env.Wall.Observe,
+		Logins:         map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 	}, n.cluster, listings{n})
 	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,9 +68,15 @@ func readRepo(v store.View, did string) (RepoInfo, error) {
 	} else if !known(&s) {
 		return RepoInfo{}, ErrUnknownRepo
 	}
-	scrub, err := v.Scrub()
+	scrub, scrubErr := v.Scrub()
+	header, headerErr := v.Header()
 	s.VerifiedAt = scrub.VerifiedAt(did, &s)
-	return describeRepo(did, &s), err
+	info := describeRepo(did, &s)
+	next, at := nextStep(&s)
+	if info.Next = next; at != 0 {
+		info.NextAt = (at - header.Ahead).Std()
+	}
+	return info, errors.Join(scrubErr, headerErr)
 }
 
 func describeRepo(did string, s *actor.State) RepoInfo {
@@ -80,7 +87,7 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 	if s.Loaded() {
 		info.Head = atp.SumCID(atp.CodecCBOR, []byte(s.Commit))
 	}
-	if newest := max(s.Seen, s.Hint); newest > s.Rev {
+	if newest := s.Newest(); newest > s.Rev {
 		info.Newest = newest
 	}
 	waitsForKey := s.Distrusted > s.Answered
@@ -97,14 +104,14 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.State, info.Why = StateDesynchronized, cmp.Or(s.Problem, "its identity has changed, and commits wait for the new key")
 	case s.Behind || s.Seen > s.Rev:
 		info.State, info.Why = StateDesynchronized, cmp.Or(s.Problem, "newer commits wait for a large change to finish")
+	case s.Claimed:
+		info.State, info.Why = StateDesynchronized, s.DescribeHint()
 	default:
 		info.State = StateSynchronized
 	}
 	if info.State != StateSynchronized {
 		info.Retries = int(max(s.Strikes, s.ParkFailures, s.LookupFailures))
 	}
-	next, at := nextStep(s)
-	info.Next, info.NextAt = next, at.Std()
 	return info
 }
 
@@ -123,7 +130,7 @@ func nextStep(s *actor.State) (string, actor.Time) {
 	case s.NeedsFetch():
 		return fmt.Sprintf("fetch it from its host, in the queue for %s", queue), s.FetchAt
 	case s.HintAt != 0:
-		return "fetch it unless the stream brings the listed revision", s.HintAt
+		return "fetch it unless the stream brings the listed commit", s.HintAt
 	}
 	return "", 0
 }

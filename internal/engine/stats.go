@@ -61,6 +61,8 @@ type Stats struct {
 	// OldestSeconds is the age of the oldest event that is not durable yet. It
 	// is 0 while the stream is quiet.
 	OldestSeconds float64 `json:"oldest_s"`
+	// ClockSeconds is how far the machine's clock is ahead of the relays' and the directory's.
+	ClockSeconds float64 `json:"clock_ahead_s"`
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 
@@ -80,6 +82,7 @@ func (n *Node) Stats() Stats {
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
 		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrubStats(),
 	}
+	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -25,7 +26,7 @@ func (g *ground) lost(now time.Time) time.Duration {
 	times := g.times
 	recent := times[:max(1, min(g.seen, len(times)))]
 	slices.Sort(recent)
-	age := now.UnixMilli() - recent[len(recent)/2]
+	age := clock.Steady(now).UnixMilli() - recent[len(recent)/2]
 	if g.least == 0 || age < g.least {
 		g.least = age
 	}

@@ -18,13 +18,14 @@ func (s *Service) Status(ctx context.Context, host, did string) (RepoStatus, err
 }
 
 // Status asks the host about one account. Not every host has getRepoStatus, or
-// gives a revision with it, and then getLatestCommit stands in.
-func (t *Turn) Status(ctx context.Context, did string) (RepoStatus, error) {
+// gives a revision with it, and then getLatestCommit stands in. That is also
+// asked if the caller needs the commit's CID.
+func (t *Turn) Status(ctx context.Context, did string, needHead bool) (RepoStatus, error) {
 	status, err := t.s.status(ctx, t.begin(), t.job.Host, did)
 	defer func() { t.end(err, 0) }()
-	if reply, ok := errors.AsType[*HTTPError](err); ok && reply.LacksMethod() || status.Active && status.Rev == 0 {
-		if rev, failure := t.s.latestRev(ctx, t.begin(), t.job.Host, did); failure == nil {
-			status, err = RepoStatus{Active: true, Rev: rev}, nil
+	if reply, ok := errors.AsType[*HTTPError](err); ok && reply.LacksMethod() || status.Active && (status.Rev == 0 || needHead) {
+		if latest, failure := t.s.latestCommit(ctx, t.begin(), t.job.Host, did); failure == nil {
+			status, err = latest, nil
 		} else if _, verdict := errors.AsType[*RepoError](failure); verdict && err != nil {
 			err = failure
 		}
@@ -50,13 +51,23 @@ func (s *Service) status(ctx context.Context, c *call, host, did string) (RepoSt
 	return RepoStatus{Active: l.Active, Status: l.Status, Rev: l.Rev}, nil
 }
 
-func (s *Service) latestRev(ctx context.Context, c *call, host, did string) (atp.Rev, error) {
+func (s *Service) latestCommit(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
 	c.url = host + getLatestPath + "?did=" + url.QueryEscape(did)
 	reply, err := s.queryJSON(ctx, c)
 	if err != nil {
-		return 0, err
+		return RepoStatus{}, err
 	}
-	return atp.ParseRev(reply.Get("rev").Str)
+	latest := RepoStatus{Active: true, Head: parseHead(reply.Get("cid"))}
+	if latest.Rev, err = atp.ParseRev(reply.Get("rev").Str); err != nil && latest.Head == 0 {
+		return RepoStatus{}, err
+	}
+	return latest, nil
+}
+
+// parseHead gives zero for what is not a CID.
+func parseHead(value gjson.Result) atp.ShortCID {
+	cid, _ := atp.ParseCID(value.Str)
+	return cid.Short()
 }
 
 // parseAccount reads a row of a listing, or a reply to getRepoStatus. A field of

@@ -3,6 +3,7 @@ package hosts
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"time"
@@ -43,6 +44,8 @@ type Config struct {
 	Contact string
 	// Seed is the Name of the mirror that first fetches go to, if any. It is listed only once.
 	Seed string
+	// OnTrustedReply, if set, is shown the headers of each reply from a trusted host.
+	OnTrustedReply func(host string, h http.Header)
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -80,8 +83,9 @@ type Listed = sweep.Listed
 type RepoStatus struct {
 	Active  bool
 	Status  string
-	Rev     atp.Rev // zero if absent or malformed
-	Missing bool    // the host does not know the account
+	Rev     atp.Rev      // zero if absent or malformed
+	Head    atp.ShortCID // likewise
+	Missing bool         // the host does not know the account
 }
 
 // HostStatus is one host on the status page.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/clock"
 )
 
 const (
@@ -37,7 +39,7 @@ func (p *patientFS) retry(name string, op func() error) error {
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
-		if now, last := time.Now().UnixNano(), p.warnedAt.Load(); now-last > int64(spaceWarning) && p.warnedAt.CompareAndSwap(last, now) {
+		if now, last := clock.Steady(time.Now()).UnixNano(), p.warnedAt.Load(); now-last > int64(spaceWarning) && p.warnedAt.CompareAndSwap(last, now) {
 			p.logger.Error("the disk is full: waiting for space; nothing is lost", "file", name)
 		}
 		time.Sleep(spaceRetry)

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/larkfeed/atmirror/internal/clock"
 )
 
 // Thresholds, in seconds.
@@ -84,6 +86,11 @@ var rules = []struct {
 			raise(!stream.Connected && n.IncompleteSeconds > streamDownAfter && n.DisconnectedSeconds <= streamDownAfter,
 				"node %s is without %s: %s", name, stream.URL, stream.Error)
 		}
+	})},
+	{"ClockWrong", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		const format = "the clock of node %s is %.0f s %s the relay's and the directory's"
+		raise(n.ClockSeconds > clock.Tolerance.Seconds(), format, name, n.ClockSeconds, "ahead of")
+		raise(-n.ClockSeconds > clock.Tolerance.Seconds(), format, name, -n.ClockSeconds, "behind")
 	})},
 	{"CatchingUp", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		for _, stream := range n.Streams {

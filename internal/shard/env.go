@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -58,8 +59,10 @@ type Env struct {
 
 	Pacer *Pacer
 	Stats Stats
+	Wall  clock.Wall
 
 	spacing    spacing
+	listed     listedHosts
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 func TestOnlyAnUnchangedRowIsExpected(t *testing.T) {
@@ -15,7 +16,7 @@ func TestOnlyAnUnchangedRowIsExpected(t *testing.T) {
 		_, ok := e.match(did, host, c)
 		return ok
 	}
-	held := actor.Repo{DID: did, State: actor.State{ID: 7, Host: host, Rev: 5}}
+	held := actor.Repo{DID: did, State: actor.State{ID: 7, Host: host, Rev: 5, Root: atp.SumCID(atp.CodecCBOR, nil)}}
 	same := actor.Claim{Active: true, Rev: 5}
 	e.learn(&held, e.mark())
 	id, ok := e.match(did, host, same)

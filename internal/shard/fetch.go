@@ -79,6 +79,9 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 			r.Irreparable(w, err, hopeless)
 		case errors.Is(err, actor.ErrNotNewer):
 			r.NotNewer(w, j.attempt, err)
+		case j.broken(err, state):
+			l.logger.Debug("an export is broken", "did", j.did, "host", j.host, "err", err)
+			r.ExportBroken(w, err)
 		default:
 			l.logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
 			l.reportDamage(j.did, err)
@@ -159,6 +162,13 @@ func (j *job) transient(err error) bool {
 	return !errors.Is(err, verify.ErrMalformed) && !errors.Is(err, verify.ErrLimit) && !errors.Is(err, hosts.ErrRefused)
 }
 
+// broken reports whether the host sent an export, and the fault is in that. A
+// loaded did:web's key is looked up again by itself.
+func (j *job) broken(err error, state *actor.State) bool {
+	return j.received && (errors.Is(err, verify.ErrIncomplete) || errors.Is(err, actor.ErrFuture) ||
+		errors.Is(err, verify.ErrSignature) && state.Loaded() && j.transient(err))
+}
+
 // download adds the host's export to x, and returns its commit, or at
 // least the CID of one that the export names and lacks.
 func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
@@ -167,6 +177,7 @@ func (j *job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 		return verify.Commit{}, err
 	}
 	before := x.Size()
+	j.received = true
 	root, err := x.Add(body)
 	j.l.env.Stats.FetchedBytes.Add(x.Size() - before)
 	if body.Close(); errors.Is(err, verify.ErrMalformed) {

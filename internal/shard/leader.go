@@ -27,6 +27,7 @@ type Leader struct {
 	view   store.View // the store as it is now, not a snapshot
 	log    *proposer
 	logger *slog.Logger
+	clock  shardClock
 	// overtaken reports whether another node is known to have newer apps.
 	overtaken func() bool
 
@@ -78,6 +79,8 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	if err := CheckCollections(header, env.Collections); err != nil {
 		return nil, err
 	}
+	l.clock = startClock(env.Wall.Now(), header)
+	header.Clock = l.clock.now()
 	header.Heads = map[uint32]uint64{}
 	if header.Cursors == nil {
 		header.Cursors = map[string]atp.Seq{}
@@ -151,6 +154,9 @@ func (l *Leader) start() error {
 	placed.Wait()
 	close(l.placed)
 	l.spawn(l.fireTimers)
+	if !l.env.Chosen {
+		l.spawn(l.searchUnlisted)
+	}
 	return nil
 }
 
@@ -175,8 +181,9 @@ func (l *Leader) fail(err error) {
 func (l *Leader) Context() context.Context { return l.ctx }
 
 func (l *Leader) world() actor.World {
+	now := l.clock.now()
 	return actor.World{
-		Now: actor.At(time.Now()), DirectoryRead: l.directoryRead.Load(),
+		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(),
 		Chosen: l.env.Chosen, Seeding: l.env.Seed != "", LastApp: l.apps.Load().last,
 	}
 }
@@ -207,6 +214,7 @@ func (l *Leader) abandon(ids []uint64) error {
 func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
+		l.noteClock()
 		l.log.flushHeader()
 		if err := l.tendApps(); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -76,6 +77,7 @@ func (l *Leader) EndPass(ctx context.Context, host string, number uint64) error 
 		delete(p.open, host)
 	}
 	p.mu.Unlock()
+	l.env.listed.of(host).ended.Store(new(time.Now()))
 	return l.eachOfHost(ctx, host, func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo },
 		func(r *repo) { r.Vanished() })
 }
@@ -108,6 +110,7 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) e
 	claim := func(row hosts.Listed) actor.Claim {
 		return actor.Claim{Active: row.Active, Status: row.Status, Rev: row.Rev}
 	}
+	l.env.listed.of(host).hasRows.Store(true)
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row hosts.Listed) bool {
 		repo, same := l.expected.match(row.DID, host, claim(row))
 		if same = same && host != l.env.Seed && !l.isBusy(row.DID); same {

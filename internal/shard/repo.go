@@ -322,5 +322,5 @@ func (r *repo) park(err error) {
 	r.Park(r.l.world(), err)
 	r.l.env.Stats.Parks.Add(1)
 	r.l.logger.Warn("a repo is parked and will be tried again", "did", r.DID,
-		"in", time.Until(r.RetryAt.Std()).Round(time.Second), "err", err)
+		"in", r.RetryAt.Std().Sub(r.l.clock.now().Std()).Round(time.Second), "err", err)
 }

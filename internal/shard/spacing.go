@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/clock"
 )
 
 const (
@@ -60,6 +62,7 @@ func (p *proposer) hurry(t *ticket) {
 
 // closeWithinLocked has the open entry close by the next multiple of every.
 func (p *proposer) closeWithinLocked(every time.Duration, now time.Time) {
+	now = clock.Steady(now)
 	wait := every - time.Duration(now.UnixNano())%every
 	due := now.UnixNano() + int64(wait)
 	if p.open.due != 0 && p.open.due <= due {

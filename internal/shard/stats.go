@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -37,17 +38,17 @@ func (s *Stats) observe(lag time.Duration) {
 // lastCommit is the latest commit to have arrived from somewhere.
 type lastCommit struct {
 	rev atomic.Uint64
-	at  atomic.Int64 // Unix nanoseconds
+	at  atomic.Int64 // Unix nanoseconds, by clock.Steady
 }
 
 func (c *lastCommit) set(rev atp.Rev, at time.Time) {
 	c.rev.Store(uint64(rev))
-	c.at.Store(at.UnixNano())
+	c.at.Store(clock.Steady(at).UnixNano())
 }
 
-func (c *lastCommit) before(rev atp.Rev) bool {
-	flowing := time.Since(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
-	return flowing && time.Until(rev.Time()) < 3*time.Minute &&
+func (c *lastCommit) before(rev atp.Rev, date time.Time) bool {
+	flowing := clock.Steady(time.Now()).Sub(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
+	return flowing && rev.Time().Sub(date) < 3*time.Minute &&
 		atp.Rev(c.rev.Load()).Time().Before(rev.Time().Add(time.Second))
 }
 
@@ -68,7 +69,8 @@ func (e *Env) LastEvent(host string) time.Time {
 // are not, so then the host's own commits count too.
 func (e *Env) streamBefore(host string, rev atp.Rev) bool {
 	own, heard := e.lastByHost.Load(host)
-	return e.last.before(rev) || heard && len(e.Sources) > 1 && own.(*lastCommit).before(rev)
+	date := e.Wall.Now()
+	return e.last.before(rev, date) || heard && len(e.Sources) > 1 && own.(*lastCommit).before(rev, date)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {

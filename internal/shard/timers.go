@@ -42,15 +42,14 @@ func (t *timers) take(now actor.Time) (first actor.Time, due bool) {
 }
 
 func (l *Leader) fireTimers() error {
-	const page, coarse = 256, 20 * time.Millisecond
+	const page, coarse, longest = 256, 20 * time.Millisecond, 3_600_000
 	for syncx.Sleep(l.ctx, coarse) {
-		now := actor.At(time.Now())
+		now := l.clock.now()
 		first, due := l.timers.take(now)
 		if !due {
-			// The wall clock may be set, so look at it again before long.
 			select {
 			case <-l.timers.wake:
-			case <-time.After(time.Duration(min(first-now, 5000)) * time.Millisecond):
+			case <-time.After(time.Duration(min(first-now, longest)) * time.Millisecond):
 			case <-l.ctx.Done():
 			}
 			continue
@@ -73,7 +72,11 @@ func (l *Leader) fireTimers() error {
 			behind := l.streamBehind()
 			err = l.each(l.ctx, dids, func(_ int, r *repo) {
 				w := l.world()
-				w.Now, w.StreamBehind = max(w.Now, now), behind || l.env.streamBefore(r.Host, r.Hint)
+				w.StreamBehind = behind || l.env.streamBefore(r.Host, r.Hint)
+				if w.Chosen {
+					w.ListedUntil = w.Now.Add(l.env.listed.standsFor(r.Host))
+					l.env.Hosts.Add(r.Host) // Data of format 1 names no hosts to list.
+				}
 				r.Wake(w)
 			})
 			if err != nil {

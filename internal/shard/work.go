@@ -94,9 +94,10 @@ type job struct {
 	done      chan struct{}
 	awaited   syncx.Signal // raised while the repo has commits in its inbox
 
-	attempt actor.Attempt
-	first   bool // the rest describe a fetch that has landed
-	records int64
+	attempt  actor.Attempt
+	received bool // the host has begun to send an export
+	first    bool // the rest describe a fetch that has landed
+	records  int64
 }
 
 // step is what a job must do next.
@@ -190,14 +191,14 @@ func (j *job) check(state *actor.State) func(*repo) {
 	if _, err := j.l.call(j.did, func(r *repo) { epoch, *state = r.Epoch, r.State }); err != nil || state.Host != j.host {
 		return func(*repo) {}
 	}
-	status, err := j.turn.Status(j.ctx, j.did)
+	status, err := j.turn.Status(j.ctx, j.did, state.Claimed)
 	return j.verdict(state, epoch, status, err)
 }
 
 // verdict takes the host's word on the account, unless the repo has changed
 // since epoch.
 func (j *job) verdict(state *actor.State, epoch uint64, status hosts.RepoStatus, err error) func(*repo) {
-	claim := actor.Claim{Active: status.Active, Status: status.Status, Rev: status.Rev}
+	claim := actor.Claim{Active: status.Active, Status: status.Status, Rev: status.Rev, Head: status.Head}
 	upstream := false
 	switch {
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
@@ -31,6 +32,10 @@ type Header struct {
 	Repos         Tallies  `cbor:"14,keyasint"`
 	// Heads has where each live app's log ends, so that its readers need no seek.
 	Heads map[uint32]uint64 `cbor:"15,keyasint,omitempty"`
+	// Clock is a recent reading of the clock that the repos' deadlines are set by,
+	// and Ahead how far that is ahead of the date.
+	Clock actor.Time `cbor:"20,keyasint,omitempty"`
+	Ahead actor.Time `cbor:"21,keyasint,omitempty"`
 }
 
 // Header returns the shard's header, whose Format is 0 in a new shard.

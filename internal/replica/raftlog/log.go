@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -168,7 +169,7 @@ func (l *Log) Backlog() int64 { return l.backlog.Load() }
 // Stalled is how long the current write has taken so far.
 func (l *Log) Stalled() time.Duration {
 	if since := l.busy.Load(); since != 0 {
-		return time.Since(time.Unix(0, since))
+		return clock.Steady(time.Now()).Sub(time.Unix(0, since))
 	}
 	return 0
 }
@@ -192,7 +193,7 @@ func (l *Log) run() {
 		l.mu.Unlock()
 
 		began := time.Now()
-		l.busy.Store(began.UnixNano())
+		l.busy.Store(clock.Steady(began).UnixNano())
 		l.commit(writes)
 		clear(writes)
 		if closing {
