@@ -163,14 +163,18 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 		h.listRepos(x)
 	case "getRepoStatus":
 		if s, ok := h.find(x, index); ok {
-			writeJSON(x, http.StatusOK, statusReply(x.param("did"), s))
+			reply := statusReply(x.param("did"), s)
+			if s.status == StatusActive {
+				reply["rev"] = h.statedRev(index, s)
+			}
+			writeJSON(x, http.StatusOK, reply)
 		}
 	case "getLatestCommit":
 		if f := h.faults.of("host-no-latest-commit"); f != nil {
 			f.fire(index)
 			x.WriteHeader(http.StatusInternalServerError)
 		} else if s, ok := h.find(x, index); ok && x.active(s) {
-			writeJSON(x, http.StatusOK, object{"cid": n.headOf(index, s, true).String(), "rev": s.claimedRev()})
+			writeJSON(x, http.StatusOK, object{"cid": n.headOf(index, s, true).String(), "rev": h.statedRev(index, s)})
 		}
 	default:
 		x.fail(http.StatusNotImplemented, "MethodNotImplemented", "Method Not Implemented")
@@ -229,7 +233,7 @@ func (n *Network) headOf(index int, s standing, exact bool) CID {
 type listedRepo struct {
 	DID    string `json:"did"`
 	Head   string `json:"head"`
-	Rev    string `json:"rev"`
+	Rev    any    `json:"rev"`
 	Active bool   `json:"active"`
 	Status string `json:"status,omitempty"`
 }
@@ -239,7 +243,9 @@ type repoPage struct {
 	Repos  []listedRepo `json:"repos"`
 }
 
-func (p *repoPage) add(n *Network, index int, s standing) {
+func (p *repoPage) add(n *Network, index int, s standing) { p.Repos = append(p.Repos, n.row(index, s)) }
+
+func (n *Network) row(index int, s standing) listedRepo {
 	entry := listedRepo{
 		DID: n.Repo(index).DID(), Head: n.headOf(index, s, n.exactHeads).String(),
 		Rev: s.claimedRev(), Active: s.status == StatusActive,
@@ -247,7 +253,7 @@ func (p *repoPage) add(n *Network, index int, s standing) {
 	if !entry.Active {
 		entry.Status = s.status
 	}
-	p.Repos = append(p.Repos, entry)
+	return entry
 }
 
 // listRepos lists by time of creation, with the reference PDS's cursor: "<Unix ms>::<DID>".
@@ -280,9 +286,9 @@ func (h *Host) listRepos(x *exchange) {
 	}
 	page, last := repoPage{Repos: []listedRepo{}}, listing{}
 	for ; next < total && len(page.Repos) < int(limit); next++ {
-		if s, ok := h.view(h.net.standing(at(next).repo)); ok {
+		if s, ok := h.view(h.net.standing(at(next).repo)); ok && !h.omits(at(next).repo) {
 			last = at(next)
-			page.add(h.net, last.repo, s)
+			page.Repos = append(page.Repos, h.row(last.repo, s))
 		}
 	}
 	if count := len(page.Repos); count > 0 {

@@ -56,6 +56,7 @@ func init() {
 		"relay-inactive":      {repo: (*Network).relayInactive},
 		"short-rev":           {repo: (*Network).spoilHead},
 		"bad-key":             {repo: (*Network).spoilHead},
+		"unlisted":            {repo: (*Network).hideFromListing, defaultRepo: "idle"},
 		"listed-rev":          {repo: (*Network).listWrongRev, defaultRepo: "idle"},
 
 		"resync-race":  {network: (*Network).resyncRace},
@@ -91,7 +92,7 @@ func init() {
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}
 	}
-	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit"} {
+	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "bare-rows"} {
 		kinds["host-"+name] = kind{host: func(n *Network, f *fault, h *Host) { h.faults.hold(n, f) }}
 	}
 	for _, name := range []string{"down", "lag", "lookup-500"} {
