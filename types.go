@@ -4,6 +4,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // What an app is made of.
@@ -71,8 +72,8 @@ func ParseRev(tid string) (Rev, error) { return atp.ParseRev(tid) }
 
 // Reading an app's state.
 type (
-	// Reader reads what an app wrote (Sum, Get, Scan, Recent) and the mirror itself
-	// (Records, ListRecords, Repo). Each call takes many keys, and makes one request
+	// Reader reads what an app wrote (Sum, Get, Scan, ScanPage, Recent) and the mirror itself
+	// (Records, EachRecord, ListRecords, Repo). Each call takes many keys, and makes one request
 	// to each node. It is linearizable within a shard, but not a snapshot across shards.
 	Reader = engine.Reader
 	// Key names a value that an app Put for one repo.
@@ -95,4 +96,6 @@ var (
 	ErrNotLoaded   = engine.ErrNotLoaded   // it has no verified copy yet
 	ErrInactive    = engine.ErrInactive    // the account is hidden
 	ErrLoading     = engine.ErrLoading     // the app is still being given the existing data
+	ErrNotKept     = engine.ErrNotKept     // Config.Collections leaves the collection out
+	ErrTooLarge    = memory.ErrTooLarge    // a route asked for more at once than the node gives to all its clients
 )

@@ -1,6 +1,7 @@
 // Package httpjson is how the engine's HTTP routes answer, for apps whose routes
 // should answer the same way: JSON replies, errors in XRPC's shape, a deadline
-// that outlasts a failover, and a limit on request bodies.
+// that outlasts a failover, a limit on request bodies, and refusals when
+// the node's memory for clients is in use.
 package httpjson
 
 import (
@@ -11,6 +12,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // Limits on a request served by [Handler].
@@ -60,12 +63,26 @@ func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
 
 // Read decodes a request's body, and refuses fields that v lacks.
 func Read(r *http.Request, v any) error {
-	dec := json.NewDecoder(r.Body)
+	dec := json.NewDecoder(chargedBody{r})
 	dec.DisallowUnknownFields()
-	if err := dec.Decode(v); err != nil {
-		return BadRequest("the request's JSON body: %v", err)
+	err := dec.Decode(v)
+	if err == nil || errors.Is(err, memory.ErrBusy) {
+		return err
 	}
-	return nil
+	return BadRequest("the request's JSON body: %v", err)
+}
+
+// chargedBody charges a body to its client as it arrives: once for the values, and
+// three times for the decoder's growing buffer.
+type chargedBody struct{ r *http.Request }
+
+func (b chargedBody) Read(p []byte) (int, error) {
+	n, err := b.r.Body.Read(p)
+	ctx := b.r.Context()
+	if refusal := memory.ClaimOf(ctx).Take(ctx, 4*int64(n)); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
 }
 
 // Limit returns the request's "limit" parameter, or usual if it has none.
@@ -81,11 +98,18 @@ func Limit(r *http.Request, usual, most int) (int, error) {
 	return n, nil
 }
 
-// WriteError sends err. Anything but an [Error] says nothing about the thing asked
+// WriteError sends err. Any but an [Error] or an answer too large to hold says nothing about the thing asked
 // for, so it becomes a 503, to be tried again here or on another node.
 func WriteError(w http.ResponseWriter, err error) {
 	e, ok := errors.AsType[*Error](err)
-	if !ok {
+	switch {
+	case ok:
+	case errors.Is(err, memory.ErrTooLarge):
+		e = &Error{http.StatusBadRequest, "AnswerTooLarge", err.Error()}
+	case errors.Is(err, memory.ErrBusy):
+		w.Header().Set("Retry-After", "1")
+		e = &Error{http.StatusServiceUnavailable, "Busy", err.Error()}
+	default:
 		e = &Error{http.StatusServiceUnavailable, "Unavailable", err.Error()}
 	}
 	Write(w, e.Code, e)

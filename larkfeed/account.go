@@ -13,12 +13,13 @@ const accountPosts = 25
 type account struct {
 	DID string `json:"did"`
 	// Handle is what the DID document claims. Nobody has checked it.
-	Handle      string  `json:"handle,omitempty"`
-	DisplayName string  `json:"displayName,omitempty"`
-	Description string  `json:"description,omitempty"`
-	Records     int64   `json:"records"`
-	Followers   int64   `json:"followers"`
-	Posts       []*post `json:"posts"`
+	Handle      string `json:"handle,omitempty"`
+	DisplayName string `json:"displayName,omitempty"`
+	Description string `json:"description,omitempty"`
+	Records     int64  `json:"records"`
+	Followers   int64  `json:"followers"`
+	// Posts is absent if the mirror keeps none.
+	Posts []*post `json:"posts,omitzero"`
 }
 
 func (s service) account(r *http.Request) (any, error) {
@@ -43,13 +44,17 @@ func (s service) account(r *http.Request) (any, error) {
 	a.Followers = c.Accounts[did].Followers
 
 	profile, err := s.reader.Records(ctx, []atmirror.RecordRef{{DID: did, Path: "app.bsky.actor.profile/self"}})
-	if err != nil {
+	if err == nil {
+		a.DisplayName, _ = profile[0].Record.Text("displayName")
+		a.Description, _ = profile[0].Record.Text("description")
+	} else if !errors.Is(err, atmirror.ErrNotKept) {
 		return nil, err
 	}
-	a.DisplayName, _ = profile[0].Record.Text("displayName")
-	a.Description, _ = profile[0].Record.Text("description")
 
 	entries, err := s.reader.ListRecords(ctx, did, posts, "", accountPosts, true)
+	if errors.Is(err, atmirror.ErrNotKept) {
+		a.Posts, err = nil, nil
+	}
 	for _, entry := range entries {
 		a.Posts = append(a.Posts, newPost(did, entry))
 	}

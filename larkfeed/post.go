@@ -2,7 +2,6 @@ package larkfeed
 
 import (
 	"context"
-	"slices"
 
 	"github.com/larkfeed/atmirror"
 )
@@ -22,28 +21,20 @@ func newPost(did string, entry atmirror.Entry) *post {
 	return p
 }
 
-// load reads posts from the mirror. One that is deleted or hidden is nil.
-func (s service) load(ctx context.Context, uris []string) ([]*post, error) {
+// each shows fn the posts that are neither deleted nor hidden, with their places in uris, until
+// it returns false. A post can be a megabyte, so they are never all in memory at once.
+func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post) bool) error {
 	refs := make([]atmirror.RecordRef, len(uris))
 	for i, uri := range uris {
 		did, rkey, _ := splitPostURI(uri)
 		refs[i] = atmirror.RecordRef{DID: did, Path: posts + "/" + rkey}
 	}
-	entries, err := s.reader.Records(ctx, refs)
-	if err != nil {
-		return nil, err
-	}
-	loaded := make([]*post, len(uris))
-	for i, entry := range entries {
-		if !entry.CID.IsZero() {
-			loaded[i] = newPost(refs[i].DID, entry)
+	i := 0
+	for entry, err := range s.reader.EachRecord(ctx, refs) {
+		if err != nil || !entry.CID.IsZero() && !fn(i, newPost(refs[i].DID, entry)) {
+			return err
 		}
+		i++
 	}
-	return loaded, nil
-}
-
-// loadPresent is load without the gaps.
-func (s service) loadPresent(ctx context.Context, uris []string) ([]*post, error) {
-	loaded, err := s.load(ctx, uris)
-	return slices.DeleteFunc(loaded, func(p *post) bool { return p == nil }), err
+	return nil
 }

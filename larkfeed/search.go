@@ -21,6 +21,9 @@ const (
 	// maxCandidates bounds the posts read for one page. A query for common words
 	// that seldom meet gets a short page, with a cursor to go on from.
 	maxCandidates = 10_000
+	// A page also ends once it holds pageBytes of text, or maxReadBytes have been read for it.
+	pageBytes    = 4 << 20
+	maxReadBytes = 32 << 20
 )
 
 type results struct {
@@ -28,11 +31,25 @@ type results struct {
 	Cursor string  `json:"cursor,omitempty"`
 }
 
+// query is the words that a post must hold, and those of them that must be its hashtags.
+type query struct{ words, tags []string }
+
+func (q query) matches(text string) bool {
+	if !hasAll(text, q.words) {
+		return false
+	} else if len(q.tags) == 0 {
+		return true
+	}
+	have := hashtags(text)
+	return !slices.ContainsFunc(q.tags, func(tag string) bool { return !slices.Contains(have, tag) })
+}
+
 // search walks the index of the rarest word, newest first, and keeps the posts
-// whose text has all the words. A cursor is that word's number and a place in its index.
+// that match. A cursor is that word's number and a place in its index.
 func (s service) search(r *http.Request) (any, error) {
-	wanted := distinctWords(r.URL.Query().Get("q"))
-	if len(wanted) == 0 || len(wanted) > maxQueryWords {
+	text := r.URL.Query().Get("q")
+	q := query{distinctWords(text), hashtags(text)}
+	if len(q.words) == 0 || len(q.words) > maxQueryWords {
 		return nil, httpjson.BadRequest("q must hold from 1 to %d words", maxQueryWords)
 	}
 	limit, err := httpjson.Limit(r, 25, maxResults)
@@ -41,84 +58,76 @@ func (s service) search(r *http.Request) (any, error) {
 	}
 	cursor, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
 	switch {
-	case err != nil || len(cursor) > 0 && int(cursor[0]) >= len(wanted):
+	case err != nil || len(cursor) > 0 && int(cursor[0]) >= len(q.words):
 		return nil, httpjson.BadRequest("the cursor does not belong to this query")
 	case len(cursor) > 0:
-		return s.walk(r.Context(), wanted, int(cursor[0]), cursor[1:], limit)
+		return s.walk(r.Context(), q, int(cursor[0]), cursor[1:], limit)
 	}
-	rarest, err := s.rarest(r.Context(), wanted)
+	rarest, err := s.rarest(r.Context(), q.words)
 	if err != nil {
 		return nil, err
 	}
-	return s.walk(r.Context(), wanted, rarest, nil, limit)
+	return s.walk(r.Context(), q, rarest, nil, limit)
 }
 
-func (s service) walk(ctx context.Context, wanted []string, word int, after []byte, limit int) (results, error) {
+func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
 	found := results{Posts: []*post{}}
+	held, read, full := 0, 0, false // the first two are bytes of text
 	// Start with what one word needs, and widen if too many posts are discarded.
-	for step, read := limit, 0; len(found.Posts) < limit && read < maxCandidates; step = min(4*step, maxResults) {
-		entries, err := s.newest(ctx, wanted[word], after, step)
+	for step, tried := limit, 0; !full && tried < maxCandidates; step, tried = min(4*step, maxResults), tried+step {
+		entries, next, err := s.newest(ctx, q.words[word], after, step)
+		if err == nil {
+			entries, err = s.candidates(ctx, entries, slices.Delete(slices.Clone(q.words), word, word+1))
+		}
 		if err != nil {
 			return results{}, err
 		}
-		candidates, err := s.candidates(ctx, entries, slices.Delete(slices.Clone(wanted), word, word+1))
-		if err != nil {
-			return results{}, err
+		uris := make([]string, len(entries))
+		for i, e := range entries {
+			uris[i] = postURI(e.DID, indexedRKey(e.Key))
 		}
-		i := 0
-		for ; i < len(entries) && len(found.Posts) < limit; i++ {
-			after, read = entries[i].Cursor, read+1
-			if p := candidates[i]; p != nil && hasAll(p.Text, wanted) {
-				found.Posts = append(found.Posts, p)
+		err = s.each(ctx, uris, func(i int, p *post) bool {
+			if read += len(p.Text); q.matches(p.Text) {
+				found.Posts, held = append(found.Posts, p), held+len(p.Text)
 			}
-		}
-		if i == len(entries) && i < step {
-			return found, nil
+			if full = len(found.Posts) == limit || held >= pageBytes || read >= maxReadBytes; full && i < len(entries)-1 {
+				next = entries[i].Cursor
+			}
+			return !full
+		})
+		if after = next; err != nil || next == nil {
+			return found, err
 		}
 	}
 	found.Cursor = base64.RawURLEncoding.EncodeToString(append([]byte{byte(word)}, after...))
 	return found, nil
 }
 
-// candidates loads the posts of those entries that are indexed under the other
-// words too, and leaves nil for the rest. Asking the index costs a tenth of
-// reading a post.
-func (s service) candidates(ctx context.Context, entries []atmirror.IndexEntry, others []string) ([]*post, error) {
-	left := make([]int, len(entries))
-	for i := range left {
-		left[i] = i
-	}
+// candidates keeps the entries that are indexed under the other words too.
+// Asking the index costs a tenth of reading a post.
+func (s service) candidates(ctx context.Context, entries []atmirror.IndexEntry, others []string) ([]atmirror.IndexEntry, error) {
 	for _, word := range others {
-		keys := make([]atmirror.Key, len(left))
-		for n, i := range left {
-			keys[n] = atmirror.Key{DID: entries[i].DID, Key: indexKey(nil, wordHash(word), indexedRKey(entries[i].Key))}
+		keys := make([]atmirror.Key, len(entries))
+		for i, e := range entries {
+			keys[i] = atmirror.Key{DID: e.DID, Key: indexKey(nil, wordHash(word), indexedRKey(e.Key))}
 		}
 		found, err := s.reader.Lookup(ctx, keys)
 		if err != nil {
 			return nil, err
 		}
-		kept := left[:0]
-		for n, i := range left {
-			if found[n] != nil {
-				kept = append(kept, i)
+		kept := entries[:0]
+		for i, e := range entries {
+			if found[i] != nil {
+				kept = append(kept, e)
 			}
 		}
-		left = kept
+		entries = kept
 	}
-	uris := make([]string, len(left))
-	for n, i := range left {
-		uris[n] = postURI(entries[i].DID, indexedRKey(entries[i].Key))
-	}
-	loaded, err := s.load(ctx, uris)
-	all := make([]*post, len(entries))
-	for n, p := range loaded {
-		all[left[n]] = p
-	}
-	return all, err
+	return entries, nil
 }
 
-func (s service) newest(ctx context.Context, word string, after []byte, limit int) ([]atmirror.IndexEntry, error) {
-	return s.reader.Scan(ctx, atmirror.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true, Limit: limit})
+func (s service) newest(ctx context.Context, word string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
+	return s.reader.ScanPage(ctx, atmirror.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true, Limit: limit})
 }
 
 // rarest returns the word whose newest posts are fewest, or reach furthest back.
@@ -130,8 +139,10 @@ func (s service) rarest(ctx context.Context, wanted []string) (int, error) {
 	g, ctx := errgroup.WithContext(ctx)
 	for i, word := range wanted {
 		g.Go(func() error {
-			entries, err := s.newest(ctx, word, nil, probePosts)
-			if n := len(entries); n > 0 {
+			entries, next, err := s.newest(ctx, word, nil, probePosts)
+			if n := len(entries); n < probePosts && next != nil {
+				scores[i] = []byte{probePosts + 1} // Hidden accounts have used it a lot.
+			} else if n > 0 {
 				scores[i] = append([]byte{byte(n)}, entries[n-1].Key[hashBytes:]...)
 			}
 			return err

@@ -3,9 +3,12 @@ package larkfeed
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
+
+	"github.com/larkfeed/atmirror"
 )
 
 const (
@@ -46,12 +49,15 @@ func (s service) top(r *http.Request) (any, error) {
 			reactions[uri]++
 		}
 	}
-	var page frontPage
+	page := frontPage{Top: []*post{}, Latest: []*post{}}
 	// Some of the leaders will be gone, or not loaded yet.
-	if page.Top, err = s.loadPresent(r.Context(), leaders(reactions, 5*topCount)); err != nil {
+	err = s.each(r.Context(), leaders(reactions, 5*topCount), func(_ int, p *post) bool {
+		page.Top = append(page.Top, p)
+		return len(page.Top) < topCount
+	})
+	if err != nil && !errors.Is(err, atmirror.ErrNotKept) { // A mirror may keep likes and no posts.
 		return nil, err
 	}
-	page.Top = first(page.Top, topCount)
 
 	slices.SortFunc(fresh, func(a, b []byte) int {
 		return cmp.Or(bytes.Compare(b[1+plcBytes:], a[1+plcBytes:]), bytes.Compare(a, b))
@@ -61,21 +67,20 @@ func (s service) top(r *http.Request) (any, error) {
 		uri, _ := unpackPost(item)
 		uris = append(uris, uri)
 	}
-	latest, err := s.loadPresent(r.Context(), uris)
-	if err != nil {
-		return nil, err
-	}
-	page.Latest, page.Sampled, page.Hashtags = first(latest, topCount), len(latest), topHashtags(latest)
-	return page, nil
-}
-
-func topHashtags(sample []*post) []hashtag {
-	uses := map[string]int{}
-	for _, p := range sample {
+	uses, size := map[string]int{}, 0
+	err = s.each(r.Context(), uris, func(_ int, p *post) bool {
 		for _, tag := range hashtags(p.Text) {
 			uses[tag]++
 		}
-	}
+		page.Latest = first(append(page.Latest, p), topCount)
+		page.Sampled, size = page.Sampled+1, size+len(p.Text)
+		return page.Sampled < topCount || size < pageBytes
+	})
+	page.Hashtags = topHashtags(uses)
+	return page, err
+}
+
+func topHashtags(uses map[string]int) []hashtag {
 	top := []hashtag{}
 	for _, tag := range leaders(uses, topCount) {
 		top = append(top, hashtag{tag, uses[tag]})

@@ -10,7 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-var hashtagPattern = regexp.MustCompile(`(?:^|\s)#([\pL\p{Nd}_]*\pL[\pL\p{Nd}_]*)`)
+var hashtagPattern = regexp.MustCompile(`(?:^|[\s\p{Z}])#([\pL\p{Nd}_]*\pL[\pL\p{Nd}_]*)`)
 
 // words yields the runs of letters and digits in text, in lower case.
 func words(text string) iter.Seq[string] {
@@ -32,8 +32,13 @@ func wordHashes(dst []uint32, text string) []uint32 {
 }
 
 func hasAll(text string, wanted []string) bool {
-	have := slices.Collect(words(text))
-	return !slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(have, word) })
+	missing := slices.Clone(wanted)
+	for word := range words(text) {
+		if missing = slices.DeleteFunc(missing, func(w string) bool { return w == word }); len(missing) == 0 {
+			break
+		}
+	}
+	return len(missing) == 0
 }
 
 // hashtags returns text's distinct hashtags, in lower case and without the sign.

@@ -24,9 +24,9 @@ type appRequest[T any] struct {
 type appReads struct {
 	apps        *cluster.Method[none, []appStatus]
 	sum         *cluster.Method[appRequest[[][]byte], []int64]
-	get, lookup *cluster.Method[appRequest[[]Key], [][]byte]
-	scan        *cluster.Method[appRequest[Range], []IndexEntry]
-	recent      *cluster.Method[appRequest[int], [][]byte]
+	get, lookup sizedMethod[appRequest[[]Key], [][]byte]
+	scan        sizedMethod[appRequest[scanRequest], scanPage]
+	recent      sizedMethod[appRequest[int], [][]byte]
 }
 
 // appStatus is an app in one shard.
@@ -70,34 +70,54 @@ func (n *Node) findApp(v store.View, ref appRef) (store.App, error) {
 	return store.App{}, ErrLoading
 }
 
-// onApp registers a linearizable read of an app's state, which yields to the stream.
-func onApp[T, Resp any](n *Node, name string, fn func(store.View, store.App, T) (Resp, error)) *cluster.Method[appRequest[T], Resp] {
-	return cluster.Register(n.cluster, name, cluster.AnyReplica, func(ctx context.Context, s int, r appRequest[T]) (resp Resp, err error) {
-		if err := n.barrier(ctx, s); err != nil {
-			return resp, err
-		}
-		release, err := n.env.Pacer.Query(ctx)
+// readApp is a linearizable read of an app's state, which yields to the stream.
+func (n *Node) readApp(ctx context.Context, s int, ref appRef, fn func(store.View, store.App) error) error {
+	if err := n.barrier(ctx, s); err != nil {
+		return err
+	}
+	release, err := n.env.Pacer.Query(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return n.committed(s, func(v store.View) error {
+		a, err := n.findApp(v, ref)
 		if err != nil {
-			return resp, err
-		}
-		defer release()
-		err = n.committed(s, func(v store.View) error {
-			a, err := n.findApp(v, r.App)
-			if err != nil {
-				return err
-			} else if !a.Complete {
-				return ErrLoading
-			}
-			resp, err = fn(v, a, r.Arg)
 			return err
-		})
-		return resp, err
+		} else if !a.Complete {
+			return ErrLoading
+		}
+		return fn(v, a)
 	})
 }
 
+// onApp registers such a read, whose answer seldom exceeds usual bytes.
+func onApp[T, Resp any](n *Node, name string, usual func(T) int, fn func(store.View, store.App, T, *room) (Resp, error)) sizedMethod[appRequest[T], Resp] {
+	return registerSized(n, name, func(r appRequest[T]) int { return usual(r.Arg) },
+		func(ctx context.Context, s int, r appRequest[T], room *room) (resp Resp, err error) {
+			err = n.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
+				resp, err = fn(v, a, r.Arg, room)
+				return err
+			})
+			return resp, err
+		})
+}
+
+func (n *Node) readSums(ctx context.Context, s int, r appRequest[[][]byte]) (sums []int64, err error) {
+	err = n.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
+		sums, err = v.Sums(a.ID, r.Arg)
+		return err
+	})
+	return sums, err
+}
+
+func usualValueBytes(keys []Key) int { return (4 + len(keys)) * 2 * entryBytes }
+
+func usualRecentBytes(size int) int { return min(size, 64<<10) + entryBytes }
+
 // readKeys reads one kind of row that belongs to a repo.
-func readKeys(read func(store.View, store.Space, []byte, uint64) ([]byte, error)) func(store.View, store.App, []Key) ([][]byte, error) {
-	return func(v store.View, a store.App, keys []Key) ([][]byte, error) {
+func readKeys(read func(store.View, store.Space, []byte, uint64) ([]byte, error)) func(store.View, store.App, []Key, *room) ([][]byte, error) {
+	return func(v store.View, a store.App, keys []Key, room *room) ([][]byte, error) {
 		states := map[string]actor.State{}
 		return mapErr(keys, func(k Key) (_ []byte, err error) {
 			s, known := states[k.DID]
@@ -108,7 +128,11 @@ func readKeys(read func(store.View, store.Space, []byte, uint64) ([]byte, error)
 			if err != nil || !s.Served() {
 				return nil, err
 			}
-			return read(v, store.Space{Shard: v.Shard, App: a.ID, Repo: s.ID}, k.Key, s.Stage)
+			value, err := read(v, store.Space{Shard: v.Shard, App: a.ID, Repo: s.ID}, k.Key, s.Stage)
+			if err != nil {
+				return nil, err
+			}
+			return value, room.use(len(value))
 		})
 	}
 }
@@ -129,24 +153,20 @@ func (n *Node) registerAppReads() appReads {
 				return appStatus{a, head, header.LastRepo}, err
 			})
 		}),
-		sum:    onApp(n, "app.sum", func(v store.View, a store.App, keys [][]byte) ([]int64, error) { return v.Sums(a.ID, keys) }),
-		get:    onApp(n, "app.get", readKeys(store.View.Private)),
-		lookup: onApp(n, "app.lookup", readKeys(store.View.Indexed)),
-		scan: onApp(n, "app.scan", func(v store.View, a store.App, r Range) (entries []IndexEntry, err error) {
-			err = v.Scan(a.ID, r, func(e IndexEntry) bool {
-				if e.DID != "" {
-					entries = append(entries, e)
-				}
-				return len(entries) < r.Limit
-			})
-			return entries, err
-		}),
-		recent: onApp(n, "app.recent", func(v store.View, a store.App, size int) (items [][]byte, err error) {
+		sum:    cluster.Register(n.cluster, "app.sum", cluster.AnyReplica, n.readSums),
+		get:    onApp(n, "app.get", usualValueBytes, readKeys(store.View.Private)),
+		lookup: onApp(n, "app.lookup", usualValueBytes, readKeys(store.View.Indexed)),
+		scan:   onApp(n, "app.scan", usualScanBytes, scanShard),
+		recent: onApp(n, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) (items [][]byte, err error) {
 			head, err := v.LogHead(a)
 			if err != nil {
 				return nil, err
 			}
-			page, err := v.ReadLog(a.ID, head-min(head-a.Start, uint64(size)), size, false)
+			length := min(head-a.Start, uint64(size))
+			if err := room.use(int(length)); err != nil {
+				return nil, err
+			}
+			page, err := v.ReadLog(a.ID, head-length, size, false)
 			for _, item := range page {
 				items = append(items, item.Data)
 			}

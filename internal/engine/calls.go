@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -24,7 +25,7 @@ type calls struct {
 type none = struct{}
 
 func (n *Node) register() {
-	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading,
+	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading, memory.ErrBusy, memory.ErrTooLarge,
 		ErrLogGone, ErrRestored, ErrUnknownConsumer, ErrConsumerDiffers, ErrTooManyConsumers, store.ErrCorrupt)
 	n.registerDoctor()
 	n.calls = calls{
@@ -99,12 +100,12 @@ func byShard[T any](n *Node, items []T, did func(T) string) map[int][]T {
 
 // gather asks each item's shard, with one request a node, and returns the
 // answers in the items' order. wrap makes a shard's request of its items.
-func gather[T, Req, A any](ctx context.Context, n *Node, m *cluster.Method[Req, []A], items []T, did func(T) string, wrap func([]T) Req) ([]A, error) {
+func gather[T, Req, A any](ctx context.Context, n *Node, callEach func(context.Context, map[int]Req) (map[int][]A, error), items []T, did func(T) string, wrap func([]T) Req) ([]A, error) {
 	reqs := map[int]Req{}
 	for s, part := range byShard(n, items, did) {
 		reqs[s] = wrap(part)
 	}
-	resps, err := m.CallEach(ctx, reqs)
+	resps, err := callEach(ctx, reqs)
 	if err != nil {
 		return nil, err
 	}

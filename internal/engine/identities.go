@@ -60,7 +60,7 @@ func (n *Node) Identities(ctx context.Context, dids []string) ([]Identity, error
 	for j, i := range missing {
 		rest[j] = dids[i]
 	}
-	read, err := gather(ctx, n, n.calls.identities, rest, same, same)
+	read, err := gather(ctx, n, n.calls.identities.CallEach, rest, same, same)
 	if err != nil {
 		return nil, err
 	}

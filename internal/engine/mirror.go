@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -20,6 +21,7 @@ var (
 	ErrInactive    = errors.New("the account is not active")
 	ErrNotLoaded   = errors.New("the mirror has no verified copy of this repo yet")
 	ErrPartial     = errors.New("the mirror keeps only some collections, so it has no exports")
+	ErrNotKept     = errors.New("the mirror does not keep this collection")
 )
 
 // InactiveStatus returns the account's status, if err is an ErrInactive.
@@ -28,15 +30,24 @@ func InactiveStatus(err error) (status string, ok bool) {
 	return string(detail), ok && errors.Is(err, ErrInactive)
 }
 
-// maxPage bounds the entries of any one listing or scan, and maxPageBytes
-// roughly their size.
-const maxPage, maxPageBytes = 1000, 16 << 20
+const (
+	// maxPageBytes roughly bounds a page of a log.
+	maxPageBytes = 16 << 20
+	// usualPage is the size of a page for which no limit is given.
+	usualPage = 100
+	// usualRecordBytes is more than most records take.
+	usualRecordBytes = 1 << 10
+	// batchBytes is how much of large records a listing's page, or a batch of EachRecord, holds.
+	batchBytes = 4 << 20
+	// batchRecords is the most records that room is reserved for before their size is known.
+	batchRecords = 1000
+)
 
 // mirrorReads read the repos themselves.
 type mirrorReads struct {
-	record      *cluster.Method[RecordRef, atp.Entry]
-	records     *cluster.Method[[]RecordRef, []atp.Entry]
-	listRecords *cluster.Method[listRecordsRequest, []atp.Entry]
+	record      sizedMethod[RecordRef, atp.Entry]
+	records     sizedMethod[[]RecordRef, []atp.Entry]
+	listRecords sizedMethod[listRecordsRequest, []atp.Entry]
 	listRepos   *cluster.Method[listReposRequest, []RepoInfo]
 	export      *cluster.Stream[string]
 }
@@ -60,17 +71,16 @@ type listReposRequest struct {
 
 func (n *Node) registerMirrorReads() mirrorReads {
 	return mirrorReads{
-		record: onReplica(n, "repo.record", n.readServedRecord),
-		records: onReplica(n, "repo.records", func(v store.View, refs []RecordRef) ([]atp.Entry, error) {
-			return mapErr(refs, func(ref RecordRef) (atp.Entry, error) { return n.readRecord(v, ref) })
-		}),
-		listRecords: onReplica(n, "repo.listRecords", func(v store.View, r listRecordsRequest) (entries []atp.Entry, err error) {
-			err = n.readCopy(v, r.DID, func(s *actor.State) (err error) {
-				entries, err = listRecords(v, s, r)
-				return err
-			})
-			return entries, err
-		}),
+		record:  onRecords(n, "repo.record", func(RecordRef) int { return 1 }, n.readServedRecord),
+		records: onRecords(n, "repo.records", func(refs []RecordRef) int { return len(refs) }, n.readRecords),
+		listRecords: onRecords(n, "repo.listRecords", func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
+			func(v store.View, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
+				err = n.readCopy(v, r.DID, func(s *actor.State) (err error) {
+					entries, err = listRecords(v, s, r, room)
+					return err
+				})
+				return entries, err
+			}),
 		listRepos: onReplica(n, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {
 			err = v.States(r.After, func(did string, s *actor.State) bool {
 				if s.Loaded() {
@@ -80,12 +90,20 @@ func (n *Node) registerMirrorReads() mirrorReads {
 			})
 			return repos, err
 		}),
-		export: cluster.RegisterStream(n.cluster, "repo.export", cluster.AnyReplica, func(ctx context.Context, s int, did string, w io.Writer) error {
-			return n.current(ctx, s, func(v store.View) error {
-				return n.readCopy(v, did, func(s *actor.State) error { return n.writeExport(v, did, s, w) })
-			})
-		}),
+		export: cluster.RegisterStream(n.cluster, "repo.export", cluster.AnyReplica, n.serveExport),
 	}
+}
+
+// onRecords registers a linearizable read of about count records.
+func onRecords[Req, Resp any](n *Node, name string, count func(Req) int, fn func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
+	usual := func(req Req) int { return (4 + count(req)) * usualRecordBytes }
+	return registerSized(n, name, usual, func(ctx context.Context, s int, req Req, room *room) (resp Resp, err error) {
+		err = n.current(ctx, s, func(v store.View) (err error) {
+			resp, err = fn(v, req, room)
+			return err
+		})
+		return resp, err
+	})
 }
 
 // served returns the state of a repo whose data may be read.
@@ -113,52 +131,109 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func (n *Node) readServedRecord(v store.View, ref RecordRef) (e atp.Entry, err error) {
+func (n *Node) readServedRecord(v store.View, ref RecordRef, room *room) (e atp.Entry, err error) {
 	err = n.readCopy(v, ref.DID, func(s *actor.State) (err error) {
 		e, err = v.Record(s.Copy, ref.Path, nil)
 		return err
 	})
-	if e.Record == nil {
+	if err != nil || e.Record == nil {
 		return atp.Entry{}, err
 	}
-	return e, err
+	return e, room.use(len(e.Record))
 }
 
-func (n *Node) readRecord(v store.View, ref RecordRef) (e atp.Entry, err error) {
-	if ref.Path == "" {
-		return e, nil
+func (n *Node) readRecords(v store.View, refs []RecordRef, room *room) ([]atp.Entry, error) {
+	return mapErr(refs, func(ref RecordRef) (e atp.Entry, err error) {
+		if ref.Path == "" {
+			return e, nil
+		}
+		if e, err = n.readServedRecord(v, ref, room); absent(err) {
+			return atp.Entry{}, nil
+		}
+		return e, err
+	})
+}
+
+// checkKept refuses a collection of which a partial mirror cannot say what records it has.
+func (n *Node) checkKept(collection string) error {
+	if kept := n.env.Collections; !kept.Match(collection) {
+		return fmt.Errorf("%w: it has %s, and not %.100q", ErrNotKept, strings.Join(kept, ", "), collection)
 	}
-	if e, err = n.readServedRecord(v, ref); absent(err) {
-		return atp.Entry{}, nil
-	}
-	return e, err
+	return nil
 }
 
 // Record returns the zero entry only if the account is served and lacks the
 // record, at one and the same moment.
 func (n *Node) Record(ctx context.Context, ref RecordRef) (atp.Entry, error) {
+	collection, _ := atp.SplitPath(ref.Path)
+	if err := n.checkKept(collection); err != nil {
+		return atp.Entry{}, err
+	}
 	return n.calls.record.Call(ctx, n.cluster.ShardOf(ref.DID), ref)
 }
 
 // Records returns an entry for each reference: the zero one where the record
 // does not exist or is hidden.
 func (n *Node) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, error) {
-	return gather(ctx, n, n.calls.records, refs, func(r RecordRef) string { return r.DID }, same)
+	return n.recordsWithin(ctx, refs, anyRoom)
 }
 
-func listRecords(v store.View, s *actor.State, r listRecordsRequest) (entries []atp.Entry, err error) {
+func (n *Node) recordsWithin(ctx context.Context, refs []RecordRef, most int) ([]atp.Entry, error) {
+	for _, ref := range refs {
+		collection, _ := atp.SplitPath(ref.Path)
+		if err := n.checkKept(collection); ref.Path != "" && err != nil {
+			return nil, err
+		}
+	}
+	callEach := func(ctx context.Context, reqs map[int][]RecordRef) (map[int][]atp.Entry, error) {
+		return n.calls.records.callWithin(ctx, reqs, most)
+	}
+	return gather(ctx, n, callEach, refs, func(r RecordRef) string { return r.DID }, same)
+}
+
+// EachRecord yields what Records would return, but reads a few megabytes at a time, however
+// large the records are. So one repo's may be of different revisions. It ends after an error.
+func (r *Reader) EachRecord(ctx context.Context, refs []RecordRef) iter.Seq2[atp.Entry, error] {
+	return func(yield func(atp.Entry, error) bool) {
+		for rest, count := refs, batchRecords; len(rest) > 0; {
+			count = min(count, len(rest))
+			entries, err := r.n.recordsWithin(ctx, rest[:count], batchBytes)
+			if errors.Is(err, memory.ErrTooLarge) && count > 1 {
+				count = max(count/4, 1)
+				continue
+			} else if err != nil {
+				yield(atp.Entry{}, err)
+				return
+			}
+			size := 0
+			for _, e := range entries {
+				if size += len(e.Record); !yield(e, nil) {
+					return
+				}
+			}
+			if rest = rest[count:]; size < batchBytes/4 {
+				count = min(2*count, batchRecords)
+			}
+		}
+	}
+}
+
+// listRecords ends a page early only if its records are unusually large.
+func listRecords(v store.View, s *actor.State, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
 	lo, hi := r.Collection+"/", r.Collection+"0" // '0' follows '/'
 	if r.After != "" && r.Reverse {
 		hi = lo + r.After
 	} else if r.After != "" {
 		lo += r.After + "\x00"
 	}
-	size := 0
 	for e, err := range v.Records(s.Copy, lo, hi, r.Reverse) {
-		if err != nil || e.Record == nil {
+		if err == nil {
+			err = room.use(len(e.Record))
+		}
+		if err != nil {
 			return nil, err
 		}
-		if entries, size = append(entries, e), size+len(e.Record); len(entries) == r.Limit || size > maxPageBytes {
+		if entries = append(entries, e); len(entries) == r.Limit || room.used > batchBytes+len(entries)*4*usualRecordBytes {
 			break
 		}
 	}
@@ -168,10 +243,13 @@ func listRecords(v store.View, s *actor.State, r listRecordsRequest) (entries []
 // ListRecords returns a collection's records after a record key, in ascending
 // order of keys unless reverse is set. Only an empty page is the end.
 func (n *Node) ListRecords(ctx context.Context, did, collection, afterRKey string, limit int, reverse bool) ([]atp.Entry, error) {
+	if err := n.checkKept(collection); err != nil {
+		return nil, err
+	}
 	return n.calls.listRecords.Call(ctx, n.cluster.ShardOf(did), listRecordsRequest{did, collection, afterRKey, pageSize(limit), reverse})
 }
 
-func pageSize(limit int) int { return min(cmp.Or(max(limit, 0), 100), maxPage) }
+func pageSize(limit int) int { return cmp.Or(max(limit, 0), usualPage) }
 
 // ListRepos returns the loaded repos after a cursor, hidden ones included, and
 // the next cursor, which is "" at the end.
@@ -193,17 +271,4 @@ func (n *Node) ListRepos(ctx context.Context, cursor string, limit int) (repos [
 		}
 	}
 	return repos, "", nil
-}
-
-// Export streams a repo as a CAR file, at one revision. A read fails rather
-// than end an export whose records do not give the signed root.
-func (n *Node) Export(ctx context.Context, did string) (io.ReadCloser, error) {
-	return n.calls.export.Open(ctx, n.cluster.ShardOf(did), did)
-}
-
-func (n *Node) writeExport(v store.View, did string, s *actor.State, w io.Writer) error {
-	if len(n.env.Collections) > 0 {
-		return ErrPartial
-	}
-	return v.Export(w, did, s)
 }

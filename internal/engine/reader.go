@@ -1,16 +1,14 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -81,17 +79,18 @@ func (r *Reader) app(ctx context.Context) (appRef, error) {
 	return appRef{}, ErrLoading
 }
 
-func callApp[T, Resp any](ctx context.Context, r *Reader, m *cluster.Method[appRequest[T], Resp], arg T) ([]Resp, error) {
+// Sum returns the value of each counter.
+func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return m.CallAll(ctx, appRequest[T]{ref, arg})
-}
-
-// Sum returns the value of each counter.
-func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
-	shares, err := callApp(ctx, r, r.n.calls.sum, keys)
+	claim, size := memory.ClaimOf(ctx), int64(8*len(keys)*r.n.Shards())
+	if err := claim.Take(ctx, size); err != nil {
+		return nil, err
+	}
+	defer claim.Add(-size)
+	shares, err := r.n.calls.sum.CallAll(ctx, appRequest[[][]byte]{ref, keys})
 	if err != nil {
 		return nil, err
 	}
@@ -114,85 +113,36 @@ func (r *Reader) Lookup(ctx context.Context, keys []Key) ([][]byte, error) {
 	return r.values(ctx, r.n.calls.lookup, keys)
 }
 
-func (r *Reader) values(ctx context.Context, m *cluster.Method[appRequest[[]Key], [][]byte], keys []Key) ([][]byte, error) {
+func (r *Reader) values(ctx context.Context, m sizedMethod[appRequest[[]Key], [][]byte], keys []Key) ([][]byte, error) {
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return gather(ctx, r.n, m, keys, func(k Key) string { return k.DID },
+	return gather(ctx, r.n, m.CallEach, keys, func(k Key) string { return k.DID },
 		func(part []Key) appRequest[[]Key] { return appRequest[[]Key]{ref, part} })
-}
-
-// Scan returns a page of index entries: 100 by default and 1,000 at most. A
-// shorter page is the last.
-func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
-	ref, err := r.app(ctx)
-	if err != nil {
-		return nil, err
-	}
-	limit := pageSize(rg.Limit)
-	order := func(a, b IndexEntry) int {
-		if rg.Reverse {
-			a, b = b, a
-		}
-		return bytes.Compare(a.Cursor, b.Cursor)
-	}
-	// Entries are spread evenly as a rule, so first ask each shard for a little
-	// more than its share. Those that may have more for this page are asked again.
-	share, again := min(limit, 2*limit/r.n.Shards()+3), map[int]bool{}
-	rg.Limit = share
-	reqs := map[int]appRequest[Range]{}
-	for s := range r.n.Shards() {
-		reqs[s] = appRequest[Range]{ref, rg}
-	}
-	pages := map[int][]IndexEntry{}
-	for {
-		answers, err := r.n.calls.scan.CallEach(ctx, reqs)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(pages, answers) // A second page replaces the first, so that one repo is read at one moment.
-		all := mergeFirst(slices.Collect(maps.Values(pages)), limit, order)
-		clear(reqs)
-		for s, page := range pages {
-			if !again[s] && share < limit && len(page) == share && (len(all) < limit || order(page[share-1], all[limit-1]) < 0) {
-				rg.Limit, again[s] = limit, true
-				reqs[s] = appRequest[Range]{ref, rg}
-			}
-		}
-		if len(reqs) == 0 {
-			return all, nil
-		}
-	}
-}
-
-// mergeFirst returns the first items of sorted runs. It reorders runs, but not their items.
-func mergeFirst[T any](runs [][]T, limit int, order func(a, b T) int) (merged []T) {
-	byHead := func(a, b []T) int { return order(a[0], b[0]) }
-	runs = slices.DeleteFunc(runs, func(run []T) bool { return len(run) == 0 })
-	slices.SortFunc(runs, byHead)
-	for len(runs) > 0 && len(merged) < limit {
-		first, rest := runs[0], runs[1:]
-		if merged, first = append(merged, first[0]), first[1:]; len(first) == 0 {
-			runs = rest
-			continue
-		}
-		at, _ := slices.BinarySearchFunc(rest, first, byHead)
-		copy(runs, rest[:at])
-		runs[at] = first
-	}
-	return merged
 }
 
 // Recent returns the newest items of the app's log, up to about bytesPerShard
 // from each shard. The items of one shard are in order.
 func (r *Reader) Recent(ctx context.Context, bytesPerShard int) ([][]byte, error) {
-	shards, err := callApp(ctx, r, r.n.calls.recent, min(max(bytesPerShard, 1), maxPageBytes))
-	return slices.Concat(shards...), err
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reqs := map[int]appRequest[int]{}
+	for s := range r.n.Shards() {
+		reqs[s] = appRequest[int]{ref, max(bytesPerShard, 1)}
+	}
+	shards, err := r.n.calls.recent.CallEach(ctx, reqs)
+	var items [][]byte
+	for s := range r.n.Shards() {
+		items = append(items, shards[s]...)
+	}
+	return items, err
 }
 
 // Records returns an entry for each reference: the zero one where the record
-// does not exist or is hidden.
+// does not exist or is hidden. It refuses a collection that is not kept with ErrNotKept.
 func (r *Reader) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, error) {
 	return r.n.Records(ctx, refs)
 }

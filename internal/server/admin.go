@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -44,13 +43,7 @@ func (s *Server) adminRoutes() {
 		c.Replicas().TrustDisk()
 		return okReply, nil
 	})
-	s.Mux.HandleFunc("GET /v1/backup", func(w http.ResponseWriter, r *http.Request) {
-		backup := c.Backup
-		if r.URL.Query().Get("salvage") == "1" {
-			backup = c.Salvage
-		}
-		s.download(w, r, "application/octet-stream", func(out io.Writer) error { return backup(r.Context(), out) })
-	})
+	s.Mux.HandleFunc("GET "+backupPath, s.backup)
 }
 
 // resyncRepo and resyncHost refuse what the mirror does not know, or a slip of

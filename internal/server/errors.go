@@ -19,6 +19,7 @@ var verdicts = []struct {
 	{engine.ErrUnknownRepo, http.StatusNotFound, "RepoNotFound"},
 	{engine.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
 	{engine.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
+	{engine.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 }
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
-	"github.com/larkfeed/atmirror/internal/tap"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // stopPatience is how long running requests get to finish.
@@ -43,11 +43,12 @@ func Listen(addr, password string, logger *slog.Logger) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
+	limitUnsent(socket)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Listener{addr: socket.Addr(), cancel: cancel}
 	l.http = &http.Server{
-		Handler:           guard(password, http.HandlerFunc(l.serve)),
+		Handler:           guard(password, budgeted(memory.Clients, http.HandlerFunc(l.serve))),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -73,10 +74,8 @@ func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
 	switch h := l.handler.Load(); {
 	case r.URL.Path == "/healthz":
 		httpjson.Write(w, http.StatusOK, okReply)
-	case h == nil && r.URL.Path == tap.ChannelPath:
-		panic(http.ErrAbortHandler) // Tap's client would take an error status as final.
 	case h == nil:
-		httpjson.WriteError(w, errors.New("this node is starting or stopping; if that lasts, its log says what it waits for"))
+		refuseForNow(w, r, errors.New("this node is starting or stopping; if that lasts, its log says what it waits for"))
 	default:
 		(*h).ServeHTTP(w, r)
 	}

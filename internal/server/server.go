@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/engine"
@@ -33,6 +34,7 @@ type Server struct {
 	node    *engine.Node
 	log     *slog.Logger
 	history history
+	backups atomic.Int32 // being written
 	stop    context.CancelFunc
 	done    sync.WaitGroup
 }

@@ -4,19 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/engine"
 )
-
-// downloadStall ends a download whose reader has stopped, since it holds a
-// snapshot of the store open.
-const downloadStall = time.Minute
 
 // xrpcRoutes are the protocol's own reads. Like a PDS, they refuse with status
 // 400 and an error name.
@@ -55,57 +49,6 @@ func readRepo[T any](r *http.Request, parameter string, read func(ctx context.Co
 }
 
 var errNotLoaded = refuse("RepoNotFound", "the mirror has not loaded this repo yet")
-
-// getRepo ignores "since": the whole repo is a valid answer to any.
-func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
-	// The usual deadline holds until the export begins.
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	deadline := time.AfterFunc(httpjson.Timeout, cancel)
-	car, err := readRepo(r.WithContext(ctx), "did", s.node.Export)
-	deadline.Stop()
-	if err != nil {
-		httpjson.WriteError(w, explain(err))
-		return
-	}
-	defer car.Close()
-	s.download(w, r, "application/vnd.ipld.car", func(out io.Writer) error {
-		const large = 256 << 10
-		n, err := io.Copy(out, io.LimitReader(car, large))
-		if err == nil && n == large { // Take each of the export's writes whole, so that it goes on meanwhile.
-			_, err = io.CopyBuffer(out, car, make([]byte, large))
-		}
-		return err
-	})
-}
-
-// download streams what write produces. After a failure midway it breaks the
-// connection, so that a part cannot pass for the whole.
-func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, write func(io.Writer) error) {
-	w.Header().Set("Content-Type", contentType)
-	out := &stallWriter{w: w}
-	switch err := write(out); {
-	case err == nil:
-	case !out.began:
-		httpjson.WriteError(w, explain(err))
-	default:
-		s.log.Info("download cut short", "path", r.URL.Path, "err", err)
-		panic(http.ErrAbortHandler)
-	}
-}
-
-type stallWriter struct {
-	w     http.ResponseWriter
-	began bool
-}
-
-func (s *stallWriter) Write(p []byte) (int, error) {
-	s.began = true
-	if err := http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(downloadStall)); err != nil {
-		return 0, err
-	}
-	return s.w.Write(p)
-}
 
 type repoStatus struct {
 	DID    string  `json:"did"`

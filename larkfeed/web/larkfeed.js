@@ -6,12 +6,14 @@ import { api, button, byID, el, fill, keepFresh, link, meter, number, onSearch }
  * @typedef {{uri: string, text: string, createdAt?: string}} Post
  * @typedef {{likes: number, reposts: number}} Reactions
  * @typedef {{top: Post[], latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
- * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts: Post[]}} Account
+ * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts?: Post[]}} Account
  */
 
 const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
 const pageSize = 25;
 const maxResults = 1000;
+/** How many short pages of a search are fetched to fill the list. */
+const maxPages = 5;
 let shown = pageSize;
 
 /** @type {(key: string, value: string) => string} */
@@ -38,7 +40,7 @@ function avatar(did) {
  * @returns {Child[]}
  */
 function richText(text, marked) {
-  return text.slice(0, 3000).split(/((?<!\S)#[\p{L}\p{Nd}_]+|[\p{L}\p{Nd}]+)/u).map((piece, i) => {
+  return text.slice(0, 3000).split(/((?<!\S)#[\p{Nd}_]*\p{L}[\p{L}\p{Nd}_]*|[\p{L}\p{Nd}]+)/u).map((piece, i) => {
     const shownAs = marked.includes(piece.replace("#", "").toLowerCase()) ? el("mark", piece) : piece;
     return i % 2 && piece.startsWith("#") ? link(place("q", piece), shownAs) : shownAs;
   });
@@ -98,8 +100,12 @@ async function frontView(front, latest) {
  */
 async function searchView(q) {
   /** @type {{posts: Post[], cursor?: string}} */
-  const found = await api(`/larkfeed/search?${new URLSearchParams({ q, limit: String(shown) })}`);
-  const empty = found.cursor ? "No recent post has all these words." : "No post has all these words.";
+  let found = { posts: [], cursor: "" };
+  for (let i = 0; i < maxPages && found.cursor !== undefined && found.posts.length < shown; i++) {
+    const page = await api(`/larkfeed/search?${new URLSearchParams({ q, limit: String(shown - found.posts.length), cursor: found.cursor })}`);
+    found = { posts: [...found.posts, ...page.posts], cursor: page.cursor };
+  }
+  const empty = found.cursor ? "No recent post has all of this." : "No post has all of this.";
   const more = Boolean(found.cursor) && found.posts.length === shown && shown < maxResults;
   return [
     el("h2", `Posts with “${q}”`),
@@ -120,7 +126,7 @@ async function accountView(did) {
     el("p.muted", el("span.mono", did), a.handle && ` · claims @${a.handle}`),
     el("p.text", a.description),
     el("div.reactions.muted", tally("followers", a.followers), tally("records", a.records), link(`/status/${place("repo", did)}`, "Sync state"))));
-  return [profile, ...(await postList(a.posts, "No posts."))];
+  return [profile, ...(await postList(a.posts ?? [], a.posts ? "No posts." : "This mirror keeps no posts."))];
 }
 
 /**

@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// maxHidden is how many hidden entries one shard passes over for a page of ScanPage.
+const maxHidden = 2000
+
+type scanRequest struct {
+	Range
+	MaxHidden int // 0 for no bound
+}
+
+// scanPage is one shard's entries. Stopped is its place if it gave up among hidden ones.
+type scanPage struct {
+	Entries []IndexEntry
+	Stopped []byte
+}
+
+func usualScanBytes(r scanRequest) int { return min(r.Limit, batchRecords) * 2 * entryBytes }
+
+func scanShard(v store.View, a store.App, r scanRequest, room *room) (page scanPage, err error) {
+	hidden := 0
+	var stop error
+	err = v.Scan(a.ID, r.Range, func(e IndexEntry) bool {
+		if e.DID != "" {
+			page.Entries, stop = append(page.Entries, e), room.use(len(e.Key)+len(e.Value)+len(e.Cursor))
+		} else if hidden, stop = hidden+1, room.ctx.Err(); hidden == r.MaxHidden {
+			page.Stopped = e.Cursor
+		}
+		return stop == nil && page.Stopped == nil && len(page.Entries) < r.Limit
+	})
+	if err != nil {
+		return page, err
+	}
+	return page, stop
+}
+
+// Scan returns a page of index entries: as many as the Limit, or 100 without one. A shorter
+// page is the last. It passes over the entries of hidden accounts for as long as ctx lasts.
+func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
+	entries, _, err := r.scan(ctx, scanRequest{rg, 0})
+	return entries, err
+}
+
+// ScanPage is Scan with bounded work: among many entries of hidden accounts it returns
+// a short or empty page. Give next as After to go on; it is nil after the last page.
+func (r *Reader) ScanPage(ctx context.Context, rg Range) (entries []IndexEntry, next []byte, err error) {
+	return r.scan(ctx, scanRequest{rg, maxHidden})
+}
+
+func (r *Reader) scan(ctx context.Context, req scanRequest) (entries []IndexEntry, next []byte, err error) {
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	limit := pageSize(req.Limit)
+	order := bytes.Compare
+	if req.Reverse {
+		order = func(a, b []byte) int { return bytes.Compare(b, a) }
+	}
+	// Entries are spread evenly as a rule, so first ask each shard for a little
+	// more than its share. Those that may have more for this page are asked again.
+	share := limit
+	if shards := r.n.Shards(); shards > 2 {
+		share = min(limit, limit/shards*2+4)
+	}
+	req.Limit = share
+	reqs := map[int]appRequest[scanRequest]{}
+	for s := range r.n.Shards() {
+		reqs[s] = appRequest[scanRequest]{ref, req}
+	}
+	req.Limit = limit
+	pages, again := map[int]scanPage{}, map[int]bool{}
+	for len(reqs) > 0 {
+		answers, err := r.n.calls.scan.CallEach(ctx, reqs)
+		if err != nil {
+			return nil, nil, err
+		}
+		maps.Copy(pages, answers) // A second page replaces the first, so that one repo is read at one moment.
+		entries, next = mergePages(pages, limit, order)
+		clear(reqs)
+		for s, page := range pages {
+			if !again[s] && share < limit && len(page.Entries) == share && (next == nil || order(page.Entries[share-1].Cursor, next) < 0) {
+				reqs[s], again[s] = appRequest[scanRequest]{ref, req}, true
+			}
+		}
+	}
+	return entries, next, nil
+}
+
+// mergePages returns the first entries, and where they end: at the limit, or where
+// the first shard gave up. It is nil if neither happened.
+func mergePages(pages map[int]scanPage, limit int, order func(a, b []byte) int) (entries []IndexEntry, end []byte) {
+	var runs [][]IndexEntry
+	for _, page := range pages {
+		runs = append(runs, page.Entries)
+		if page.Stopped != nil && (end == nil || order(page.Stopped, end) < 0) {
+			end = page.Stopped
+		}
+	}
+	entries = mergeFirst(runs, limit, func(a, b IndexEntry) int { return order(a.Cursor, b.Cursor) })
+	if end != nil {
+		entries = slices.DeleteFunc(entries, func(e IndexEntry) bool { return order(e.Cursor, end) > 0 })
+	}
+	if len(entries) == limit {
+		end = entries[limit-1].Cursor
+	}
+	return entries, end
+}
+
+// mergeFirst returns the first items of sorted runs. It reorders runs, but not their items.
+func mergeFirst[T any](runs [][]T, limit int, order func(a, b T) int) (merged []T) {
+	byHead := func(a, b []T) int { return order(a[0], b[0]) }
+	runs = slices.DeleteFunc(runs, func(run []T) bool { return len(run) == 0 })
+	slices.SortFunc(runs, byHead)
+	for len(runs) > 0 && len(merged) < limit {
+		first, rest := runs[0], runs[1:]
+		if merged, first = append(merged, first[0]), first[1:]; len(first) == 0 {
+			runs = rest
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(rest, first, byHead)
+		copy(runs, rest[:at])
+		runs[at] = first
+	}
+	return merged
+}

@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/memory"
+)
+
+const (
+	// A client is charged readCost times the bytes that it reads: they are decoded, converted and encoded again.
+	readCost = 4
+	// entryBytes is what an entry of an answer takes beside its contents.
+	entryBytes = 128
+	// anyRoom is for the program's own reads, which no budget bounds.
+	anyRoom = math.MaxInt
+)
+
+var errNoRoom = errors.New("the answer does not fit the room that its caller has reserved")
+
+// room is the memory that a caller has reserved for one shard's answer.
+type room struct {
+	ctx        context.Context
+	size, used int
+}
+
+// use counts an entry of n bytes. It also fails once the caller has left.
+func (r *room) use(n int) error {
+	if r.used += n + entryBytes; r.used > r.size {
+		return errNoRoom
+	}
+	return r.ctx.Err()
+}
+
+type sizedRequest[Req any] struct {
+	Req  Req
+	Room int
+}
+
+// sizedAnswer has no Resp if Used is more than the room.
+type sizedAnswer[Resp any] struct {
+	Resp Resp
+	Used int
+}
+
+// sizedMethod is a read whose answers may be large. Its caller reserves their memory first, so the
+// client's budget holds on whichever nodes they are read. A shard whose answer does not fit drops it,
+// and is asked again with more room.
+type sizedMethod[Req, Resp any] struct {
+	method *cluster.Method[sizedRequest[Req], sizedAnswer[Resp]]
+	usual  func(Req) int // the bytes that an answer seldom exceeds
+}
+
+func registerSized[Req, Resp any](n *Node, name string, usual func(Req) int, read func(ctx context.Context, s int, req Req, room *room) (Resp, error)) sizedMethod[Req, Resp] {
+	handler := func(ctx context.Context, s int, r sizedRequest[Req]) (answer sizedAnswer[Resp], _ error) {
+		if r.Room != anyRoom && memory.ClaimOf(ctx) == nil { // The client is another node's.
+			claim := memory.Clients.Open()
+			defer claim.Close()
+			if err := claim.Take(ctx, 2*int64(r.Room)); err != nil { // the answer, and its encoding
+				return answer, err
+			}
+		}
+		room := &room{ctx: ctx, size: r.Room}
+		resp, err := read(ctx, s, r.Req, room)
+		if answer.Used = room.used; errors.Is(err, errNoRoom) {
+			return answer, nil
+		}
+		answer.Resp = resp
+		return answer, err
+	}
+	return sizedMethod[Req, Resp]{cluster.Register(n.cluster, name, cluster.AnyReplica, handler), usual}
+}
+
+// Call asks one shard.
+func (m sizedMethod[Req, Resp]) Call(ctx context.Context, s int, req Req) (Resp, error) {
+	resps, err := m.CallEach(ctx, map[int]Req{s: req})
+	return resps[s], err
+}
+
+// CallEach asks some shards, each with its own request.
+func (m sizedMethod[Req, Resp]) CallEach(ctx context.Context, reqs map[int]Req) (map[int]Resp, error) {
+	return m.callWithin(ctx, reqs, anyRoom)
+}
+
+// callWithin is CallEach, but returns memory.ErrTooLarge rather than ask again for more than most bytes.
+func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req, most int) (map[int]Resp, error) {
+	claim := memory.ClaimOf(ctx)
+	asking := make(map[int]sizedRequest[Req], len(reqs))
+	for s, req := range reqs {
+		size := m.usual(req)
+		if claim == nil && most == anyRoom {
+			size = anyRoom
+		}
+		asking[s] = sizedRequest[Req]{req, size}
+	}
+	resps, used := make(map[int]Resp, len(reqs)), 0
+	for len(asking) > 0 {
+		var reserved int64 // It means nothing without a claim.
+		for _, r := range asking {
+			reserved += readCost * int64(r.Room)
+		}
+		if err := claim.Take(ctx, reserved); err != nil {
+			return nil, err
+		}
+		answers, err := m.method.CallEach(ctx, asking)
+		wanted := 0
+		for s, answer := range answers {
+			if r := asking[s]; answer.Used > r.Room {
+				r.Room = max(4*r.Room, answer.Used+r.Room)
+				asking[s], wanted = r, wanted+r.Room
+			} else {
+				resps[s], used = answer.Resp, used+answer.Used
+				delete(asking, s)
+			}
+		}
+		claim.Keep(readCost * int64(used))
+		claim.Add(-reserved)
+		if err != nil {
+			return nil, err
+		} else if wanted > 0 && used+wanted > most {
+			return nil, memory.ErrTooLarge
+		}
+	}
+	return resps, nil
+}

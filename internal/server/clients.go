@@ -1,0 +1,135 @@
+package server
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/tap"
+)
+
+const (
+	// requestBytes is what any request costs: its goroutines, buffers and a small answer.
+	requestBytes = 32 << 10
+	// A client that takes less than pieceBytes, or sends nothing, in clientPatience is cut off.
+	pieceBytes     = 64 << 10
+	clientPatience = time.Minute
+	// unsentBytes is how much the system may hold for a connection beyond what is on the wire.
+	// Left alone it takes megabytes for each client that has stopped reading.
+	unsentBytes = 128 << 10
+)
+
+// neverRefused are the routes by which an operator sees that the node is short of memory.
+var neverRefused = []string{"/healthz", "/readyz", "/metrics", "/v1/status", "/v1/history"}
+
+// budgeted charges each request to a pool, and puts deadlines on its body and its answer.
+// A handler that takes the connection over sets its own.
+func budgeted(pool *memory.Pool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: pool.Open(), spared: r.URL.Path == backupPath}
+		defer c.claim.Close()
+		defer c.extendWrite() // for what is still buffered when the handler returns
+		r = r.WithContext(memory.WithClaim(r.Context(), c.claim))
+		if r.Body != http.NoBody {
+			c.extendRead() // The http package reads what a handler leaves of a body.
+			r.Body = clientBody{r.Body, c}
+		}
+		if slices.Contains(neverRefused, r.URL.Path) {
+			c.claim.Add(requestBytes)
+		} else if err := c.claim.Take(r.Context(), requestBytes); err != nil {
+			refuseForNow(c, r, err)
+			return
+		}
+		next.ServeHTTP(c, r)
+	})
+}
+
+// client is the connection of one request. Its deadlines fail only once it has
+// closed, which the next read or write reports.
+type client struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	claim   *memory.Claim
+	// spared keeps a short stall from ending hours of work, whoever waits for memory.
+	spared bool
+	// ownDeadline is set once the handler has set a write deadline, or taken the connection.
+	ownDeadline bool
+}
+
+func (c *client) extendRead() { _ = c.control.SetReadDeadline(time.Now().Add(clientPatience)) }
+
+func (c *client) extendWrite() {
+	if !c.ownDeadline {
+		_ = c.control.SetWriteDeadline(time.Now().Add(clientPatience))
+	}
+}
+
+// await runs one read or write, which the pool may end if it stalls while others lack memory.
+func (c *client) await(setDeadline func(time.Time) error, transfer func()) {
+	if !c.spared {
+		done := c.claim.Sending(func() { _ = setDeadline(time.Now()) })
+		defer done()
+	}
+	transfer()
+}
+
+func (c *client) Write(p []byte) (written int, err error) {
+	c.claim.Add(int64(len(p)))
+	defer c.claim.Add(-int64(len(p)))
+	for first := true; first || err == nil && written < len(p); first = false {
+		var n int
+		c.extendWrite()
+		c.await(c.control.SetWriteDeadline, func() { n, err = c.ResponseWriter.Write(p[written:min(written+pieceBytes, len(p))]) })
+		written += n
+	}
+	return written, err
+}
+
+func (c *client) FlushError() (err error) {
+	c.extendWrite()
+	c.await(c.control.SetWriteDeadline, func() { err = c.control.Flush() })
+	return err
+}
+
+func (c *client) Flush() { _ = c.FlushError() } // The next write fails too.
+
+func (c *client) SetWriteDeadline(deadline time.Time) error {
+	c.ownDeadline = true
+	return c.control.SetWriteDeadline(deadline)
+}
+
+func (c *client) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	c.ownDeadline = true
+	return c.control.Hijack()
+}
+
+func (c *client) Unwrap() http.ResponseWriter { return c.ResponseWriter }
+
+type clientBody struct {
+	io.ReadCloser
+	client *client
+}
+
+func (b clientBody) Read(p []byte) (n int, err error) {
+	c := b.client
+	c.extendRead()
+	c.await(c.control.SetReadDeadline, func() { n, err = b.ReadCloser.Read(p) })
+	if errors.Is(err, io.EOF) { // From here on, a read that timed out would cancel the request.
+		_ = c.control.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
+
+// refuseForNow answers a request that may be sent again.
+func refuseForNow(w http.ResponseWriter, r *http.Request, err error) {
+	if r.URL.Path == tap.ChannelPath {
+		panic(http.ErrAbortHandler) // Tap's client would take an error status as final.
+	}
+	httpjson.WriteError(w, err)
+}

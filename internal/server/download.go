@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/memory"
+)
+
+const (
+	backupPath = "/v1/backup"
+	// maxBackups bounds those that one node writes at once, and backupBytes is what each holds.
+	maxBackups  = 4
+	backupBytes = 4 << 20
+	// exportPiece takes each of a large export's writes whole, so that the export goes on meanwhile.
+	exportPiece = 256 << 10
+)
+
+// getRepo ignores "since": the whole repo is a valid answer to any.
+func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
+	// The usual deadline holds until the export begins.
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	deadline := time.AfterFunc(httpjson.Timeout, cancel)
+	car, err := readRepo(r.WithContext(ctx), "did", s.node.Export)
+	deadline.Stop()
+	if err != nil {
+		httpjson.WriteError(w, explain(err))
+		return
+	}
+	defer car.Close()
+	s.download(w, r, "application/vnd.ipld.car", func(out io.Writer) error {
+		n, err := io.Copy(out, io.LimitReader(car, exportPiece))
+		if err == nil && n == exportPiece {
+			_, err = io.CopyBuffer(out, car, make([]byte, exportPiece))
+		}
+		return err
+	})
+}
+
+func (s *Server) backup(w http.ResponseWriter, r *http.Request) {
+	backup := s.node.Cluster().Backup
+	if r.URL.Query().Get("salvage") == "1" {
+		backup = s.node.Cluster().Salvage
+	}
+	s.download(w, r, "application/octet-stream", func(out io.Writer) error {
+		defer s.backups.Add(-1)
+		if s.backups.Add(1) > maxBackups {
+			return errors.New("this node is writing as many backups as it can; try again when one has ended")
+		}
+		memory.ClaimOf(r.Context()).Add(backupBytes) // Readers cannot keep a backup from starting.
+		return backup(r.Context(), out)
+	})
+}
+
+// download streams what write produces. After a failure midway it breaks the
+// connection, so that a part cannot pass for the whole.
+func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, write func(io.Writer) error) {
+	w.Header().Set("Content-Type", contentType)
+	out := &watchedWriter{w: w}
+	switch err := write(out); {
+	case err == nil:
+	case !out.began:
+		httpjson.WriteError(w, explain(err))
+	default:
+		s.log.Info("download cut short", "path", r.URL.Path, "err", err)
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// watchedWriter notes whether anything has been written.
+type watchedWriter struct {
+	w     io.Writer
+	began bool
+}
+
+func (w *watchedWriter) Write(p []byte) (int, error) {
+	w.began = true
+	return w.w.Write(p)
+}
