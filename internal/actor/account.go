@@ -31,6 +31,24 @@ func (c Claim) TakenDown() bool {
 	return !c.Active && (c.Status == "takendown" || c.Status == "suspended")
 }
 
+// Testimony is what is kept of those who disagree about an account.
+type Testimony struct {
+	// Relay is the relay that told of a takedown while State.Upstream is set, and
+	// otherwise one that lists the account as active.
+	Relay string
+	// Explained is set once that takedown has been lifted, or has turned out to be the
+	// host's. Relays are still asked then, but their silence keeps nothing hidden.
+	Explained bool
+
+	Heard  string // the claim that the host is to confirm: a status, heardActive or heardUnlisted
+	Urgent bool   // that check does not wait for the first load
+
+	Disputes   uint8 // checks running that a listing has caused by calling a hidden account active
+	DisputedAt Time
+	Refusals   uint8   // of getRepo running, that no other word of the host has borne out
+	RefusedRev atp.Rev // what the host claimed before the last of them
+}
+
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
 	switch {

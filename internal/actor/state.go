@@ -69,7 +69,8 @@ const (
 // Statuses with a meaning of their own. Any status but "" hides the account.
 const (
 	Deactivated = "deactivated"
-	Deleted     = "deleted"   // confirmed by the current host or the directory
+	Deleted     = "deleted" // confirmed by the current host or the directory
+	Takendown   = "takendown"
 	Untracked   = "untracked" // removed by the operator
 )
 
@@ -108,12 +109,13 @@ type State struct {
 	LookupFailures              uint8
 
 	Status       string // "" while active
-	Upstream     bool   // the stream has told of a takedown that may be a relay's own
+	Upstream     bool   // a relay has told of a takedown that may be its own
 	Check        bool   // the status must be confirmed with the host
 	CheckAt      Time   // no check before
 	PollAt       Time   // when to check although nothing was heard
 	TellStatus   bool   // the apps have yet to hear of the status
 	TellIdentity bool
+	Testimony
 
 	Known     bool    // a host or the stream says that the repo exists
 	Seeded    bool    // the first fetch goes to another mirror
@@ -197,7 +199,7 @@ func (s *State) NeedsFetch() bool {
 // Wanted says whether there is a request to make now, and how urgent it is.
 func (s *State) Wanted() (Class, bool) {
 	due := s.Check && s.CheckAt == 0 || s.NeedsFetch() && s.FetchAt == 0
-	if s.Rev != 0 {
+	if s.Rev != 0 || s.Urgent && s.Check && s.CheckAt == 0 {
 		return Repair, due && s.Host != ""
 	}
 	return s.Class, due && (s.Host != "" || s.Seeded)

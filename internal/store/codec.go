@@ -104,4 +104,9 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Relapses)
 	numbers(c, &s.ChangedAt, &s.AnnouncedAt)
 	texts(c, &s.Logged, &s.Retired)
+	flags(c, &s.Explained, &s.Urgent)
+	texts(c, &s.Relay, &s.Heard)
+	numbers(c, &s.Disputes, &s.Refusals)
+	numbers(c, &s.DisputedAt)
+	numbers(c, &s.RefusedRev)
 }
