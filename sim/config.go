@@ -61,6 +61,8 @@ type ReposConfig struct {
 	// BigRecords, if set, is the size of repo 0, which faults name "big". It is on host 0 and gets no
 	// traffic of its own. 6,000,000 records export as 2 GB.
 	BigRecords int `toml:"big_records"`
+	// PostBytes, if set, pads the text of every post to this length, by repeating the word "padding".
+	PostBytes int `toml:"post_bytes"`
 }
 
 // RealActiveRecords is the size of active repos at which frames have the real network's mean size, 5.5 KB.

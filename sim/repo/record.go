@@ -154,6 +154,9 @@ func (g *generator) post(odd Oddity, key Key) {
 	case NUL:
 		text = append(text, " \x00"...)
 	}
+	for len(text) < g.world.PostBytes {
+		text = append(text, " padding"...)
+	}
 	g.b = append(g.b, "\x64text"...)
 	g.text(text)
 	from, to := g.from, g.to

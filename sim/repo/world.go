@@ -123,6 +123,8 @@ const (
 type World struct {
 	Seed  uint64
 	Sizes []uint32
+	// PostBytes is the length to which each post's text is padded.
+	PostBytes int
 }
 
 // Salts keep apart the generators that are seeded from the same numbers.
