@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -19,8 +22,10 @@ import (
 
 const (
 	maxRedirects = 5
-	// A request gives up after this many 429s, each of them waited out.
-	maxRefusals = 12
+	// A request gives up after this many 429s, each of them waited out. It does so
+	// sooner while the host serves others, since the fault is then likely its own.
+	maxRefusals    = 12
+	maxOwnRefusals = 2
 
 	// Caps on replies, after decompression.
 	maxExportBytes = 64 << 30
@@ -36,13 +41,19 @@ type call struct {
 	patient  bool           // waits for a host that is down
 	permit   *permit.Permit // in hand, or nil; the call uses or returns it
 
-	sent time.Time // set by do: when the last request left
+	// Set by do, of the last request.
+	sent  time.Time
+	probe bool // the host was thought to be shut
 }
 
 // Get makes a guarded, budgeted request, following redirects and waiting out
 // 429s. Any other status is a response. It fails at once for a host that is down.
-func (s *Service) Get(ctx context.Context, url string, class Class) (*http.Response, error) {
-	return s.do(ctx, &call{url: url, class: class, maxBytes: maxReplyBytes})
+func (s *Service) Get(ctx context.Context, target string, class Class) (*http.Response, error) {
+	c := &call{url: target, class: class, maxBytes: maxReplyBytes}
+	if u, err := url.Parse(target); err == nil && routeOf(u) == budget.Export {
+		c.maxBytes = maxExportBytes // Its reader streams it.
+	}
+	return s.do(ctx, c)
 }
 
 func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
@@ -54,7 +65,7 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 	// Trust is lost for good at the first host that the operator did not name,
 	// or a stranger could redirect to any path of a private directory.
 	trusted := true
-	for redirects, refusals := 0, 0; ; {
+	for redirects, refusals, own := 0, 0, 0; ; {
 		host, err := origin(u)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %.80q %w", ErrRefused, u.Redacted(), err)
@@ -71,7 +82,10 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 		switch resp.StatusCode {
 		case http.StatusTooManyRequests:
 			discard(resp)
-			if refusals++; refusals >= maxRefusals {
+			if refusals++; !c.probe {
+				own++
+			}
+			if refusals >= maxRefusals || own >= maxOwnRefusals {
 				return nil, &HTTPError{resp.StatusCode}
 			}
 		case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
@@ -111,6 +125,11 @@ func routeOf(u *url.URL) budget.Route {
 	return budget.General
 }
 
+// subjectOf names what u asks for. Requests of one method about one account are alike.
+func subjectOf(u *url.URL) uint32 {
+	return uint32(xxhash.Sum64String(u.Path+"?"+cmp.Or(u.Query().Get("did"), u.RawQuery))) | 1
+}
+
 // send makes one request under a permit, and reports how it fared.
 func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, trusted bool) (resp *http.Response, err error) {
 	// The host counts from the request's arrival, so the time to connect is left out.
@@ -140,8 +159,8 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 		}
 	}
 	p := c.permit
-	p.Page = strings.HasSuffix(u.Path, listReposPath)
-	c.permit, c.sent = nil, time.Now()
+	p.Page, p.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
+	c.permit, c.sent, c.probe = nil, time.Now(), p.Probe
 	resp, err = s.client.Do(req, trusted, c.maxBytes)
 	now := time.Now()
 	took := min(now.Sub(c.sent), now.Sub(clockOrigin)-time.Duration(connected.Load()))
@@ -154,6 +173,9 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 		p.Report(budget.Failed, budget.Headers{}, took)
 	default:
 		p.Report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, now), took)
+		if trusted && s.cfg.OnTrustedReply != nil {
+			s.cfg.OnTrustedReply(host, resp.Header)
+		}
 	}
 	return resp, err
 }

@@ -22,6 +22,17 @@ type bucket struct {
 	heard  bool // a reply has come to one of this owner's requests
 	paused Time // until
 	shut   *shutdown
+
+	tally tally
+	// byAddress says that the host counts each node apart. No header then shows
+	// what the cluster has spent, so the stated limit is kept by even and tally.
+	byAddress bool
+	even      even
+
+	served    Time // when the latest request to be served was granted
+	refusedAt Time // when the latest unexplained refusal was heard
+	refusals  int  // running, while the host is selective
+	clients   map[uint64]*client
 }
 
 // shutdown lasts from a refusal that headers did not explain to the next success.
@@ -33,6 +44,11 @@ type shutdown struct {
 	pace    pace  // as it was, before any probe
 	reset   int64 // of the window in which it began
 	used    int   // of that window, by the headers
+
+	refusals int
+	told     time.Duration // the longest Retry-After
+	served   int           // by General and Repo together, in a window's length before it
+	alone    bool          // the other of those two was served meanwhile
 }
 
 func newBucket() bucket {
@@ -49,12 +65,29 @@ func (b *bucket) ready(now Time, outstanding, overdue int, urgent bool) Time {
 			return at
 		}
 	}
+	if l := &b.ledger; b.evenly() {
+		if at := max(b.even.next, b.tally.room(now, l.limit-l.hidden-outstanding, l.window)); at > now {
+			return min(at, max(now, b.pace.lastTake+MaxPause))
+		}
+	}
 	return b.pace.ready(now)
 }
+
+func (b *bucket) evenly() bool { return b.byAddress && b.ledger.limit > 0 }
 
 func (b *bucket) take(now Time) {
 	b.ledger.take(now)
 	b.pace.take(now)
+	if b.evenly() {
+		b.even.take(now, b.ledger.limit-b.ledger.hidden, b.ledger.window)
+	}
+}
+
+func (b *bucket) giveBack() {
+	b.pace.tokens++
+	if b.evenly() {
+		b.even.giveBack(b.ledger.limit-b.ledger.hidden, b.ledger.window)
+	}
 }
 
 // rate is the allowance in requests a second, or zero if no limit is known.
@@ -69,7 +102,8 @@ func (b *bucket) rate() (r float64) {
 }
 
 // answered takes in a reply. Its request may have been held up on the way by as much as late.
-func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) {
+// It returns the shutdown that the reply has ended, if any.
+func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) (ended *shutdown) {
 	replied := now - r.Age
 	counted := replied - r.Took + late + min(r.Window/150, maxMargin)
 	explained := r.Limit > 0 && r.Remaining == 0
@@ -92,15 +126,18 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 		b.paused = max(b.paused, replied+firstBackoff)
 	case r.Outcome == Refused:
 		if b.refused(now, granted); b.shut != nil {
-			b.shut.closed = max(b.shut.closed, replied+r.RetryAfter)
+			b.shut.closed, b.shut.told = max(b.shut.closed, replied+r.RetryAfter), max(b.shut.told, r.RetryAfter)
+			b.shut.refusals++
 		}
 	case r.Outcome != Unavailable:
-		b.succeeded(now, r, granted)
+		return b.succeeded(now, r, granted)
 	}
+	return nil
 }
 
 func (b *bucket) refused(now, granted Time) {
 	s := b.shut
+	b.refusedAt = now
 	if l := &b.ledger; s == nil && l.hidden+l.step > 0 && granted < l.start+firstBackoff {
 		// It met the window before this one, and says nothing against this one.
 		l.retreat()
@@ -149,7 +186,7 @@ func (b *bucket) nextProbe(now Time) Time {
 	return now + min(max(shut, firstBackoff, s.pace.round/32, seconds(1/s.pace.rate)), maxBackoff)
 }
 
-func (b *bucket) succeeded(now Time, r Report, granted Time) {
+func (b *bucket) succeeded(now Time, r Report, granted Time) (ended *shutdown) {
 	s := b.shut
 	switch {
 	case s == nil:
@@ -158,21 +195,15 @@ func (b *bucket) succeeded(now Time, r Report, granted Time) {
 			s.used = max(s.used, r.Limit-r.Remaining)
 		}
 	default:
-		b.shut = nil
-		// Shut until the window ended: the limit is overstated. Open sooner:
-		// another limiter stands in front, and only pacing can suit it.
-		newWindow := r.Limit > 0 && !b.ledger.names(s.reset)
-		if !newWindow || !b.ledger.overstated(s.used) {
-			opened := granted
-			if !s.guessed {
-				opened = (s.closed + granted) / 2
-			}
-			b.pace.reopened(s.pace, opened-s.since)
-		}
+		ended, b.shut = s, nil
+	}
+	if b.ledger.limit > 0 {
+		b.tally.add(now-r.Age-r.Took, b.ledger.window)
 	}
 	trip := r.Took
 	if r.Limit > 0 {
 		trip = 0 // The ledger will stop us in time.
 	}
 	b.pace.succeeded(now, trip)
+	return ended
 }

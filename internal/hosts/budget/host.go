@@ -22,6 +22,13 @@
 // stays there for a minute before it tries for more.
 //
 // A host's routes are taken to share one limit until replies prove otherwise.
+//
+// Two kinds of count have windows that no reply shows, and are kept by spacing
+// requests evenly: a hidden one in front of two stated ones, and the cluster's
+// total at a host that counts each of our addresses apart.
+//
+// Not every refusal is a limit. It may be one account's, one address's, or an
+// accident, and then the host keeps its pace.
 package budget
 
 import (
@@ -72,6 +79,9 @@ type Report struct {
 	Took    time.Duration // from sending the request to the reply's headers
 	Age     time.Duration // from then until this report
 	Page    bool          // of a listing, which is slower than the route's other requests
+	// Subject is a hash of what was asked for, and the same for a retry. Zero is unknown.
+	Subject uint32
+	Node    uint64 `cbor:"-"` // that sent the request
 	Headers
 }
 
@@ -90,15 +100,9 @@ const (
 	downAfter      = 4
 	firstDownPause = 250 * time.Millisecond
 	maxDownPause   = time.Minute
-)
-
-// proof is why Repo is thought to have a limit of its own.
-type proof uint8
-
-const (
-	none       proof = iota
-	otherLimit       // void once the limits are alike: one limit may have changed
-	otherCount       // void at a 429 that the separate counts did not foresee
+	// After so many failures, which take half an hour, it is probed at the longer interval.
+	goneAfter = 40
+	gonePause = 5 * time.Minute
 )
 
 // Host is the budget of one host.
@@ -109,10 +113,15 @@ type Host struct {
 	first   Ticket // those up to this one are another owner's
 	ticket  Ticket
 
-	failures     int
-	downSince    Time // when the latest pause began
-	downUntil    Time
-	maxDownPause time.Duration
+	front front
+	blame blame
+	// A shutdown that begins between these follows one that was taken for an accident.
+	forgivenAt, waryUntil Time
+
+	failures  int
+	downSince Time // when the latest pause began
+	downUntil Time
+	essential bool
 
 	Refusals int64 // 429 replies
 }
@@ -124,8 +133,7 @@ type route struct {
 	unanswered  int
 	pages, rest timing
 
-	last                Headers // of the latest success
-	lastGranted, lastAt Time
+	last sighting // the latest success
 }
 
 // timing is how fast one kind of request can be.
@@ -164,10 +172,7 @@ type batch struct {
 // count up from first. An essential host, one that everything waits for, is
 // probed every two seconds while it is down.
 func New(first Ticket, essential bool) *Host {
-	h := &Host{first: first, ticket: first, maxDownPause: maxDownPause}
-	if essential {
-		h.maxDownPause = 2 * time.Second
-	}
+	h := &Host{first: first, ticket: first, essential: essential}
 	for r := range h.buckets {
 		h.buckets[r] = newBucket()
 	}
@@ -180,6 +185,14 @@ func (h *Host) Bucket(r Route) Route {
 		return General
 	}
 	return r
+}
+
+// Queue names the route with whose requests those of r must take turns.
+func (h *Host) Queue(r Route) Route {
+	if h.fronted(r) {
+		return General
+	}
+	return h.Bucket(r)
 }
 
 // Ready is the earliest time at which a request may go; now, if one may go at
@@ -200,6 +213,8 @@ func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 		return h.downUntil
 	case h.Down() && all > 0, b.probing() && outstanding > 0:
 		return max(now+awaitReport, b.paused)
+	case h.fronted(r) && h.front.even.next > now:
+		return h.front.even.next
 	}
 	return b.ready(now, outstanding, overdue, urgent)
 }
@@ -215,6 +230,9 @@ func (h *Host) SetUnanswered(counts [NumRoutes]int) {
 // Take grants a permit. Ready must just have allowed it.
 func (h *Host) Take(now Time, r Route) Ticket {
 	h.buckets[h.Bucket(r)].take(now)
+	if h.fronted(r) {
+		h.takeFront(now)
+	}
 	rt := &h.routes[r]
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
@@ -251,16 +269,21 @@ func (h *Host) Observe(now Time, r Report) {
 		rt.outstanding--
 	}
 	h.noteStrays(now, r, open, granted)
-	if r.Outcome == Succeeded {
-		h.compareRoutes(now, r, granted)
-	} else if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {
-		h.apart = none
+	if r.Outcome == Refused {
+		h.Refusals++
 	}
+	if b := &h.buckets[h.Bucket(r.Route)]; r.Outcome == Succeeded || r.Outcome == Answered {
+		h.noteServed(now, b, r, granted)
+	} else if r.Outcome >= Failed && h.excuse(now, b, r, granted) {
+		b.ledger.uncounted(1, granted)
+		return
+	}
+	h.compareCounts(sighting{r.Headers, r.Node, granted, now}, r, open)
 	b := &h.buckets[h.Bucket(r.Route)]
 	switch r.Outcome {
 	case Unused:
 		if open {
-			b.pace.tokens++
+			h.giveBack(r.Route)
 		}
 		return
 	case Abandoned, Failed:
@@ -269,17 +292,26 @@ func (h *Host) Observe(now Time, r Report) {
 		}
 	default:
 		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
-		b.answered(now, r, granted, rt.lateness(now, r))
+		if ended := b.answered(now, r, granted, rt.lateness(now, r)); ended != nil {
+			h.reopened(now, b, ended, r, granted)
+		} else if r.Outcome == Refused {
+			h.noteShut(now, b, granted)
+		}
 	}
 	switch r.Outcome {
 	case Abandoned:
 	case Failed, Unavailable:
 		h.failed(now, granted)
-	case Refused:
-		h.Refusals++
-		fallthrough
 	default:
 		h.failures, h.downUntil = 0, 0
+	}
+}
+
+func (h *Host) giveBack(r Route) {
+	h.buckets[h.Bucket(r)].giveBack()
+	if f := &h.front; h.fronted(r) {
+		f.even.giveBack(f.limit, f.window)
+		f.taken--
 	}
 }
 
@@ -288,48 +320,14 @@ func (h *Host) failed(now, granted Time) {
 		return
 	}
 	if h.failures++; h.Down() {
-		h.downSince = now
-		h.downUntil = now + min(firstDownPause<<min(h.failures-downAfter, 16), h.maxDownPause)
+		longest := maxDownPause
+		if h.essential {
+			longest = 2 * time.Second
+		} else if h.failures >= goneAfter {
+			longest = gonePause
+		}
+		h.downSince, h.downUntil = now, now+min(firstDownPause<<min(h.failures-downAfter, 16), longest)
 	}
-}
-
-// compareRoutes looks for proof that Repo and General are counted apart, in a
-// request that left after the other route's latest reply had come.
-func (h *Host) compareRoutes(now Time, r Report, granted Time) {
-	if r.Route == Export {
-		return
-	}
-	this, other := &h.routes[r.Route], &h.routes[Repo-r.Route]
-	previous, previousAt := other.last, other.lastAt
-	this.last, this.lastGranted, this.lastAt = r.Headers, granted, now
-	if previousAt == 0 {
-		return
-	}
-	ordered := granted >= previousAt
-	stillOpen := now-other.lastGranted < previous.ResetIn-2*time.Second
-	sameWindow := r.Limit > 0 && r.Reset == previous.Reset
-	alike := r.Limit == previous.Limit && r.Window == previous.Window
-	switch {
-	case !alike && (now-previousAt < permitLife || stillOpen):
-		h.setApart(otherLimit)
-	case !alike:
-	case sameWindow && (r.Remaining == previous.Remaining || ordered && r.Remaining > previous.Remaining),
-		stillOpen && (r.Reset > previous.Reset+1 || ordered && r.Reset < previous.Reset-1):
-		h.setApart(otherCount)
-	case h.apart == otherLimit:
-		h.apart = none
-	}
-}
-
-func (h *Host) setApart(why proof) {
-	if h.apart == none {
-		// The one ledger has followed both counts, so both start afresh.
-		general := &h.buckets[General]
-		general.ledger, general.heard = ledger{}, false
-		h.buckets[Repo] = *general
-		h.buckets[Repo].shut = nil
-	}
-	h.apart = why
 }
 
 // Down says whether the host has stopped answering.
@@ -341,4 +339,14 @@ func (h *Host) Paused(now Time, r Route) time.Duration {
 }
 
 // Rate is r's allowance in requests a second, or zero if no limit is known.
-func (h *Host) Rate(r Route) float64 { return h.buckets[h.Bucket(r)].rate() }
+func (h *Host) Rate(r Route) float64 {
+	rate := h.buckets[h.Bucket(r)].rate()
+	if h.fronted(r) {
+		shared := evenRate(h.front.limit, h.front.window)
+		rate = min(cmp.Or(rate, shared), shared)
+	}
+	return rate
+}
+
+// Probing says whether a request on r would test if a host that is shut has opened.
+func (h *Host) Probing(r Route) bool { return h.buckets[h.Bucket(r)].shut != nil }

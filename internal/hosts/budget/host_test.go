@@ -99,7 +99,59 @@ type world struct {
 	// hiccups, if set, holds up everything on the way to the host for this long, about once a second.
 	hiccups, hiccupEnd time.Duration
 
+	front      *limiter            // a count over every route
+	retryAfter time.Duration       // the next request is refused, with only this header
+	spoilt     map[uint32]Outcome  // if set, requests have subjects and are retried, and these always fare so
+	nodes      uint64              // requests come from this many, numbered from 1
+	banned     uint64              // this node is always refused
+	byAddress  map[uint64]*limiter // if set, each node has a copy of the one limiter
+
+	subject  uint32
+	retries  []uint32
+	arrivals []Time
+
 	sent, ok, refused int
+}
+
+// answer is what the host makes of a request.
+func (w *world) answer(r Report) (Outcome, Headers) {
+	l := w.limiters[r.Route]
+	if w.byAddress != nil {
+		if w.byAddress[r.Node] == nil {
+			w.byAddress[r.Node] = new(*l)
+		}
+		l, w.arrivals = w.byAddress[r.Node], append(w.arrivals, w.now)
+	}
+	if pause := w.retryAfter; pause > 0 {
+		w.retryAfter = 0
+		return Refused, Headers{RetryAfter: pause}
+	}
+	if outcome, ok := w.spoilt[r.Subject]; ok {
+		return outcome, Headers{}
+	}
+	if w.front != nil {
+		if outcome, _ := w.front.serve(w.now); outcome == Refused {
+			return Refused, Headers{}
+		}
+	}
+	if w.banned > 0 && r.Node == w.banned {
+		return Refused, Headers{}
+	}
+	return l.serve(w.now)
+}
+
+// ask picks the node and the subject of the next request.
+func (w *world) ask(route Route) (node uint64, subject uint32) {
+	for w.nodes > 0 && (node == 0 || w.host.Barred(route, node) > w.now) {
+		node = 1 + w.rng.Uint64N(w.nodes)
+	}
+	if len(w.retries) > 0 {
+		subject, w.retries = w.retries[0], w.retries[1:]
+	} else if w.spoilt != nil {
+		w.subject++
+		subject = w.subject
+	}
+	return node, subject
 }
 
 func newWorld(seed uint64, latency time.Duration, limiters map[Route]*limiter) *world {
@@ -136,13 +188,17 @@ func (w *world) run(d time.Duration) {
 func (w *world) send(route Route, ticket Ticket) {
 	w.sent++
 	sent := w.now
+	node, subject := w.ask(route)
 	if w.hiccups > 0 && sent > w.hiccupEnd+w.upTo(4*time.Second) {
 		w.hiccupEnd = sent + w.upTo(w.hiccups)
 	}
 	w.after(max(max(0, w.hiccupEnd-sent)+time.Millisecond+w.upTo(8*time.Millisecond), w.thaws-w.now), func() {
-		r := Report{Ticket: ticket, Route: route, Outcome: Failed, Page: w.latency >= pageLatency}
+		r := Report{Ticket: ticket, Route: route, Node: node, Subject: subject, Outcome: Failed, Page: w.latency >= pageLatency}
 		if !w.dead {
-			r.Outcome, r.Headers = w.limiters[route].serve(w.now)
+			r.Outcome, r.Headers = w.answer(r)
+		}
+		if subject != 0 && r.Outcome != Succeeded {
+			w.after(time.Second+w.upTo(time.Second+w.now/4), func() { w.retries = append(w.retries, subject) })
 		}
 		switch r.Outcome {
 		case Succeeded:

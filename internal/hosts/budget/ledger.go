@@ -43,6 +43,14 @@ func (l *ledger) rate() float64 {
 	return float64(l.limit-l.hidden) / l.window.Seconds()
 }
 
+// used is the host's count in the present window, if a reply has shown it.
+func (l *ledger) used(now Time) int {
+	if !l.seen || l.end <= now {
+		return 0
+	}
+	return l.limit - l.remaining
+}
+
 // topRate is how fast to spend a window. Until the host has honoured most of
 // one it may be overstating, and all that is in flight at the true limit is refused.
 func (l *ledger) topRate() float64 {

@@ -30,11 +30,12 @@ const (
 	plateauRequests = 600
 	plateauRounds   = 8
 
-	firstGrowth   = 0.025 // in the first round, and four times that in the second
-	maxGrowth     = 0.25
 	minRound      = time.Second
 	roundRequests = 5
 )
+
+// growths cap the rise in each round after a refusal. The last holds from then on.
+var growths = [...]float64{0.025, 0.1, 0.25, 0.25, 1}
 
 // pace is a token bucket whose rate is found by trial. It is all we have for a
 // limit that headers do not explain.
@@ -91,7 +92,7 @@ func (p *pace) take(now Time) {
 		p.rounds++
 		age := min(float64(p.cycleTime)/float64(p.plateau), float64(p.cycleOK)/plateauRequests, float64(p.rounds)/plateauRounds)
 		target := p.ceiling * (1 - plateauMargin + plateauMargin*math.Pow(age, 6))
-		growth := min(math.Ldexp(firstGrowth, 2*min(p.rounds-1, 2)), maxGrowth)
+		growth := growths[min(p.rounds, len(growths))-1]
 		p.proven, p.rate = p.rate, min(max(p.rate+(target-p.rate)/2, minRate), p.rate*(1+growth), maxRate)
 	}
 }
@@ -126,8 +127,19 @@ func (p *pace) reopened(before pace, shut time.Duration) {
 	// The next refusal should cost no more than 1% of the time until then.
 	p.plateau = min(max(100*shut, plateauTime), 3*plateauTime)
 	p.proven, p.rounds, p.stood = 0, 0, 0
-	p.cycleStart, p.cycleTime, p.cycleOK, p.slack = p.lastTake, 0, 0, 0
+	p.beginCycle()
 }
+
+// forgiven carries on after a shutdown that taught nothing. If it was a limit
+// after all, the next cycle starts with a window, and so measures it.
+func (p *pace) forgiven(before pace) {
+	if p.ceiling == 0 {
+		p.rate = max(firstRate, before.rate/2)
+		p.beginCycle()
+	}
+}
+
+func (p *pace) beginCycle() { p.cycleStart, p.cycleTime, p.cycleOK, p.slack = p.lastTake, 0, 0, 0 }
 
 // known says whether the rate still stands for a limit that was met.
 func (p *pace) known() bool { return p.rate < 2*p.ceiling }

@@ -12,6 +12,9 @@ import (
 type Saved struct {
 	Apart   bool                   `cbor:"1,keyasint,omitempty"`
 	Buckets [NumRoutes]SavedBucket `cbor:"2,keyasint"`
+
+	FrontLimit  int           `cbor:"3,keyasint,omitempty"`
+	FrontWindow time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // SavedBucket is one bucket of Saved.
@@ -23,14 +26,16 @@ type SavedBucket struct {
 	Ceiling float64       `cbor:"5,keyasint,omitempty"`
 	Round   time.Duration `cbor:"6,keyasint,omitempty"`
 	Pause   time.Duration `cbor:"7,keyasint,omitempty"`
+
+	ByAddress bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Save returns the state to replicate.
 func (h *Host) Save(now Time) Saved {
-	s := Saved{Apart: h.apart != none}
+	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window}
 	for r := range h.buckets {
 		b, out := &h.buckets[r], &s.Buckets[r]
-		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round}
+		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
 		switch {
 		case b.pace.ceiling > 0:
 			out.Rate = roundDown(b.pace.rate, 1.05)
@@ -57,8 +62,10 @@ func (h *Host) Restore(start Time, s Saved) {
 	if s.Apart {
 		h.apart = otherCount
 	}
+	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}
 	for r, saved := range s.Buckets {
 		b := &h.buckets[r]
+		b.byAddress, b.even = saved.ByAddress, even{next: start}
 		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
 		b.pace.rate, b.pace.ceiling, b.pace.round = cmp.Or(saved.Rate, firstRate), saved.Ceiling, saved.Round
 		b.pace.lastTake, b.pace.measuring = start, saved.Ceiling == 0

@@ -50,7 +50,7 @@ func (d *Desk) accountLocked(host string) *account {
 	return a
 }
 
-// turns shares one bucket among the classes.
+// turns shares one queue among the classes.
 //
 // A node asks for only a few permits at a time, so when a window opens with
 // many to give, an urgent class runs out of waiters long before it runs out of
@@ -174,7 +174,7 @@ func (d *Desk) Standings() map[string]Standing {
 func (a *account) standing(now budget.Time) Standing {
 	b := a.budget
 	return Standing{
-		FetchRate: b.Rate(budget.Repo), ListRate: b.Rate(budget.General), Shared: b.Bucket(budget.Repo) == budget.General,
+		FetchRate: b.Rate(budget.Repo), ListRate: b.Rate(budget.General), Shared: b.Queue(budget.Repo) == budget.General,
 		Paused: max(b.Paused(now, budget.Repo), b.Paused(now, budget.General)), Down: b.Down(),
 		Loading: a.loadingUntil > now, Fetches: a.fetches, Refusals: b.Refusals, Backlog: a.backlog(),
 	}

@@ -87,8 +87,11 @@ func (b *Broker) Node() uint64 { return b.node }
 type Permit struct {
 	// Backlog is the least time that the host's first load still needs.
 	Backlog time.Duration
-	// Page is for the holder to set, if the request is for a page of a listing.
-	Page bool
+	// Probe says that the host is thought to be shut, so a refusal is to be expected.
+	Probe bool
+	// Page and Subject are for the holder to set. See [budget.Report].
+	Page    bool
+	Subject uint32
 
 	broker  *Broker
 	key     lineKey
@@ -114,7 +117,7 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	defer b.mu.Unlock()
 	l := b.touchLocked(p.key)
 	l.out.Remove(p.place)
-	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Headers: headers})
+	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Subject: p.Subject, Headers: headers})
 }
 
 // Return gives the permit back unused.
@@ -230,14 +233,13 @@ func (k *link) news(now time.Time) []Want {
 	}
 	wants := make([]Want, 0, len(k.dirty))
 	for key, l := range k.dirty {
-		w := Want{Host: key.host, Route: key.route, Reports: l.reports}
+		w := Want{Host: key.host, Route: key.route, Unanswered: l.stated, Reports: l.reports}
 		for i, at := range l.replied {
 			w.Reports[i].Age = max(0, now.Sub(at))
 		}
 		for c := range w.Waiting {
 			w.Waiting[c] = l.waiters[c].Len()
 		}
-		w.stateUnanswered(l.stated)
 		l.reports, l.replied = nil, nil
 		if w.Waiting == [priority.NumClasses]int{} && l.out.Len() == 0 {
 			delete(k.lines, key)
@@ -292,7 +294,7 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 			l.report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		p := &Permit{Backlog: g.Backlog, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p := &Permit{Backlog: g.Backlog, Probe: g.Probe, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
 		p.place = l.out.PushBack(p)
 		l.waiters[g.Class].Remove(first).(*waiter).answer <- p
 	}

@@ -44,6 +44,7 @@ type Desk struct {
 }
 
 type peer struct {
+	node         uint64
 	session, seq uint64
 	restated     uint64 // the request that last followed a lost one, and so said everything again
 	seen         budget.Time
@@ -129,7 +130,7 @@ func (d *Desk) Exchange(req Request) Reply {
 		return Reply{Node: d.node, Session: p.session}
 	}
 	if p == nil || now-p.seen > sessionTime {
-		p = &peer{session: rand.Uint64() | 1}
+		p = &peer{node: req.Node, session: rand.Uint64() | 1}
 		d.peers[req.Node] = p
 	}
 	if req.Seq != p.seq+1 {
@@ -171,6 +172,7 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 	a := d.accountLocked(w.Host)
 	a.next, a.used = 0, now
 	for _, r := range w.Reports {
+		r.Node = p.node
 		a.budget.Observe(now, r)
 		if r.Route == budget.Repo && (r.Outcome == budget.Succeeded || r.Outcome == budget.Answered) {
 			a.fetches++
@@ -179,14 +181,14 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 	}
 	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.peer == p && m.route == w.Route })
 	if i < 0 {
-		if w.Waiting == [priority.NumClasses]int{} && w.unanswered() == 0 {
+		if w.Waiting == [priority.NumClasses]int{} && w.Unanswered == 0 {
 			return
 		}
 		i = len(a.demands)
 		a.demands = append(a.demands, &demand{peer: p, route: w.Route})
 	}
 	m := a.demands[i]
-	m.waiting, m.unanswered, m.seq, m.told = w.Waiting, w.unanswered(), p.seq, false
+	m.waiting, m.unanswered, m.seq, m.told = w.Waiting, w.Unanswered, p.seq, false
 	d.wanted[a] = struct{}{}
 }
 
@@ -201,8 +203,8 @@ func (a *account) allot(now budget.Time) bool {
 	}
 	a.budget.SetUnanswered(unanswered)
 	a.next = now + maxPoll
-	for bucket := range budget.Route(budget.NumRoutes) {
-		for a.grantOne(now, bucket) {
+	for queue := range budget.Route(budget.NumRoutes) {
+		for a.grantOne(now, queue) {
 		}
 	}
 	for _, m := range a.demands {
@@ -214,24 +216,40 @@ func (a *account) allot(now budget.Time) bool {
 	return len(a.demands) > 0
 }
 
-// grantOne gives one permit to the most urgent class that waits for bucket,
-// and within the class to each node and route in turn.
-func (a *account) grantOne(now budget.Time, bucket budget.Route) bool {
-	live := func(m *demand) bool { return now-m.peer.seen <= silentTime && a.budget.Bucket(m.route) == bucket }
-	var waiting [priority.NumClasses]bool
+// waitingClasses says which classes the demands that pass a test wait for.
+func (a *account) waitingClasses(test func(*demand) bool) (waiting [priority.NumClasses]bool) {
 	for _, m := range a.demands {
-		for c, n := range m.waiting {
-			waiting[c] = waiting[c] || n > 0 && live(m)
+		if test(m) {
+			for c, n := range m.waiting {
+				waiting[c] = waiting[c] || n > 0
+			}
 		}
 	}
-	if waiting == [priority.NumClasses]bool{} {
+	return waiting
+}
+
+// grantOne gives one permit to the most urgent class that waits in a queue,
+// and within the class to each node and route in turn.
+func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
+	b := a.budget
+	asks := func(m *demand) bool { return now-m.peer.seen <= silentTime && b.Barred(m.route, m.peer.node) <= now }
+	var ready [budget.NumRoutes]bool // by bucket
+	for bucket := range budget.Route(budget.NumRoutes) {
+		if b.Queue(bucket) != queue {
+			continue
+		}
+		if waiting := a.waitingClasses(func(m *demand) bool { return b.Bucket(m.route) == bucket && asks(m) }); waiting != [priority.NumClasses]bool{} {
+			at := b.Ready(now, bucket, waiting[priority.Repair])
+			if ready[bucket] = at <= now; at > now {
+				a.next = min(a.next, at)
+			}
+		}
+	}
+	if ready == [budget.NumRoutes]bool{} {
 		return false
 	}
-	if at := a.budget.Ready(now, bucket, waiting[priority.Repair]); at > now {
-		a.next = min(a.next, at)
-		return false
-	}
-	class, ok := a.turns[bucket].pick(now, waiting, a.budget.Rate(bucket))
+	live := func(m *demand) bool { return ready[b.Bucket(m.route)] && asks(m) }
+	class, ok := a.turns[queue].pick(now, a.waitingClasses(live), b.Rate(queue))
 	if !ok {
 		a.next = now
 		return false
@@ -248,7 +266,7 @@ func (a *account) grantOne(now budget.Time, bucket budget.Route) bool {
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {
-		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog()}, m})
+		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Probe: b.Probing(m.route)}, m})
 	}
 	return true
 }

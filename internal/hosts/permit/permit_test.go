@@ -255,8 +255,7 @@ func TestALostCallLeavesNoRequestCountedForEver(t *testing.T) {
 	withRig(t, 50, func(t *testing.T, r *rig) {
 		r.demand(1, "h", priority.Backfill)
 		r.measure(3 * time.Second)
-		stuck := Want{Host: "h", Route: budget.Repo}
-		stuck.stateUnanswered(40)
+		stuck := Want{Host: "h", Route: budget.Repo, Unanswered: 40}
 		for seq := range uint64(100) {
 			req := Request{Node: 7, Seq: seq + 1}
 			if seq == 0 {

@@ -48,22 +48,9 @@ type Want struct {
 	Host    string
 	Route   budget.Route
 	Waiting [priority.NumClasses]int
-	Reports []budget.Report
-}
-
-// stateUnanswered adds how many of the node's requests are overdue. It travels
-// as a report on no ticket, which the desks of the first release pass over.
-func (w *Want) stateUnanswered(n int) {
-	if n > 0 {
-		w.Reports = append(w.Reports, budget.Report{Route: w.Route, Outcome: budget.Unused, Headers: budget.Headers{Remaining: n}})
-	}
-}
-
-func (w *Want) unanswered() int {
-	if last := len(w.Reports) - 1; last >= 0 && w.Reports[last].Ticket == 0 {
-		return w.Reports[last].Remaining
-	}
-	return 0
+	// Unanswered is how many of the node's requests are overdue.
+	Unanswered int
+	Reports    []budget.Report
 }
 
 // Reply answers a Request.
@@ -87,4 +74,5 @@ type Grant struct {
 	Ticket  budget.Ticket
 	N       int
 	Backlog time.Duration // the least time that the host's first load still needs
+	Probe   bool          // the host is thought to be shut
 }

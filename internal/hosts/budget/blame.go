@@ -1,0 +1,134 @@
+package budget
+
+import (
+	"maps"
+	"time"
+)
+
+const (
+	// A host remembers this many subjects, and then starts afresh.
+	maxMarks = 4096
+	// A host that refuses single subjects is shut only by so many refusals running.
+	selectiveRefusals = 3
+	// A node that has not been heard of for this long is forgotten.
+	clientLife = 15 * time.Minute
+)
+
+// blame tells a host that refuses or fails everything from one that does so
+// only for some subjects, or only for one of our addresses.
+//
+// The first refusal is always believed. A subject that is refused again, after
+// others were served in between, is at fault by itself. From then on its
+// refusals are passed over, and what was learnt from them is taken back.
+type blame struct {
+	marks     map[uint32]mark // the subjects that have not been served since they were refused or failed
+	selective bool            // the latest refusal to be explained was its subject's own
+	// doubted is what was known before the refusals that no retry has borne out yet.
+	doubted *lessons
+}
+
+type mark struct {
+	at      Time
+	refused bool
+	own     bool
+}
+
+// lessons are what refusals teach.
+type lessons struct {
+	paces  [NumRoutes]pace
+	hidden [NumRoutes]int
+	front  front
+}
+
+// client is how one node fares in one bucket.
+type client struct {
+	served  Time // when the latest request to be served was granted
+	refused Time // when the latest refusal was heard
+	backoff time.Duration
+}
+
+func (b *bucket) client(now Time, node uint64) *client {
+	if b.clients[node] == nil {
+		if b.clients == nil {
+			b.clients = map[uint64]*client{}
+		}
+		maps.DeleteFunc(b.clients, func(_ uint64, c *client) bool { return now-max(c.served, c.refused) > clientLife })
+		b.clients[node] = &client{}
+	}
+	return b.clients[node]
+}
+
+// Barred is until when a node must leave r to the others, because the host refuses it alone.
+func (h *Host) Barred(r Route, node uint64) Time {
+	if c := h.buckets[h.Bucket(r)].clients[node]; c != nil && c.backoff > 0 {
+		return c.refused + c.backoff
+	}
+	return 0
+}
+
+// noteServed takes in a reply that was neither a refusal nor a failure.
+func (h *Host) noteServed(now Time, b *bucket, r Report, granted Time) {
+	c := b.client(now, r.Node)
+	c.served, b.served, b.refusals = max(c.served, granted), max(b.served, granted), 0
+	if granted > c.refused {
+		c.backoff = 0
+	}
+	if m := h.blame.marks[r.Subject]; m.refused && !m.own {
+		h.blame.selective, h.blame.doubted = false, nil
+	}
+	delete(h.blame.marks, r.Subject)
+}
+
+// excuse takes in a refusal or a failure, and reports whether it says nothing of the host as a whole.
+func (h *Host) excuse(now Time, b *bucket, r Report, granted Time) bool {
+	c, refused := b.client(now, r.Node), r.Outcome == Refused
+	m, again := h.blame.marks[r.Subject]
+	if again && !m.own && c.served > m.at {
+		if m.own = true; refused {
+			h.blame.selective = true
+			h.unlearn(b)
+		}
+	}
+	if r.Subject != 0 {
+		if h.blame.marks == nil || len(h.blame.marks) >= maxMarks {
+			h.blame.marks = map[uint32]mark{}
+		}
+		h.blame.marks[r.Subject] = mark{at: now, refused: refused, own: m.own}
+	}
+	if m.own || !refused {
+		return m.own
+	}
+
+	bare := r.Headers == Headers{}
+	if bare && h.blame.selective && b.shut == nil {
+		if !again {
+			b.refusals++
+		}
+		if b.refusals < selectiveRefusals {
+			return true
+		}
+	}
+	if bare && c.served < c.refused && c.refused < b.served {
+		if granted > c.refused {
+			c.refused, c.backoff = now, min(max(2*c.backoff, firstBackoff), maxBackoff)
+		}
+		return true
+	}
+	if c.refused = now; h.blame.doubted == nil {
+		h.blame.doubted = &lessons{front: h.front}
+		for i := range h.buckets {
+			h.blame.doubted.paces[i], h.blame.doubted.hidden[i] = h.buckets[i].pace, h.buckets[i].ledger.hidden
+		}
+	}
+	return false
+}
+
+// unlearn takes back what the doubted refusals taught, and opens b.
+func (h *Host) unlearn(b *bucket) {
+	if d := h.blame.doubted; d != nil {
+		for i := range h.buckets {
+			h.buckets[i].pace, h.buckets[i].ledger.hidden = d.paces[i], d.hidden[i]
+		}
+		h.front, h.blame.doubted, b.shut = d.front, nil, nil
+	}
+}
