@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -62,29 +64,35 @@ func Register[Req, Resp any](c *Cluster, name string, target Target, handler fun
 
 // Call runs the method on one shard.
 func (m *Method[Req, Resp]) Call(ctx context.Context, shard int, req Req) (resp Resp, err error) {
-	resps, err := m.call(ctx, batch[Req]{Slots: []int{shard}, Reqs: []Req{req}})
-	if err != nil {
+	f := fanOut[Req, Resp]{Method: m, all: batch[Req]{Slots: []int{shard}, Reqs: []Req{req}}}
+	if err := f.run(ctx); err != nil {
 		return resp, err
 	}
-	return resps[0], nil
+	return f.resps[0], nil
 }
 
 // CallEach runs the method on some shards at once, each with its own request.
-// The first error ends the others.
+// The first error ends the others, and comes with the answers that had arrived.
 func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[int]Req) (map[int]Resp, error) {
+	return m.CallAvailable(ctx, reqs, 0)
+}
+
+// CallAvailable is CallEach, but gives up on a shard for which no node has taken the call in
+// patience, unless that is 0. Such a shard has no answer, and causes no error. A handler may take longer.
+func (m *Method[Req, Resp]) CallAvailable(ctx context.Context, reqs map[int]Req, patience time.Duration) (map[int]Resp, error) {
 	b := batch[Req]{Slots: make([]int, 0, len(reqs)), Reqs: make([]Req, 0, len(reqs))}
 	for shard, req := range reqs {
 		b.Slots, b.Reqs = append(b.Slots, shard), append(b.Reqs, req)
 	}
-	resps, err := m.call(ctx, b)
-	if err != nil {
-		return nil, err
+	f := fanOut[Req, Resp]{Method: m, all: b, patience: patience}
+	err := f.run(ctx)
+	out := make(map[int]Resp, len(reqs))
+	for i, r := range f.routes {
+		if r.tries > 0 && r.err == nil {
+			out[r.slot] = f.resps[i]
+		}
 	}
-	out := make(map[int]Resp, len(resps))
-	for i, resp := range resps {
-		out[b.Slots[i]] = resp
-	}
-	return out, nil
+	return out, err
 }
 
 // CallAll runs the method on every shard at once, sending req once to each
@@ -97,33 +105,36 @@ func (m *Method[Req, Resp]) CallAll(ctx context.Context, req Req) ([]Resp, error
 	for shard := range b.Slots {
 		b.Slots[shard] = shard
 	}
-	return m.call(ctx, b)
+	f := fanOut[Req, Resp]{Method: m, all: b}
+	if err := f.run(ctx); err != nil {
+		return nil, err
+	}
+	return f.resps, nil
 }
 
 // fanOut is one call in progress. Each position belongs to one goroutine at a time.
 type fanOut[Req, Resp any] struct {
 	*Method[Req, Resp]
-	all    batch[Req]
-	routes []route
-	resps  []Resp
+	all      batch[Req]
+	patience time.Duration // see CallAvailable
+	routes   []route
+	resps    []Resp
 }
 
-func (m *Method[Req, Resp]) call(ctx context.Context, b batch[Req]) ([]Resp, error) {
-	if err := m.c.await(ctx); err != nil {
-		return nil, err
+func (f *fanOut[Req, Resp]) run(ctx context.Context) error {
+	if err := f.c.await(ctx); err != nil {
+		return err
 	}
-	f := fanOut[Req, Resp]{m, b, make([]route, len(b.Slots)), make([]Resp, len(b.Slots))}
-	positions, v := make([]int, len(b.Slots)), m.c.view.Load()
-	for i, slot := range b.Slots {
-		if err := v.checkSlot(slot, m.target); err != nil {
-			return nil, err
+	n := len(f.all.Slots)
+	f.routes, f.resps = make([]route, n), make([]Resp, n)
+	positions, v := make([]int, n), f.c.view.Load()
+	for i, slot := range f.all.Slots {
+		if err := v.checkSlot(slot, f.target); err != nil {
+			return err
 		}
 		positions[i], f.routes[i].slot = i, slot
 	}
-	if err := f.spread(ctx, positions); err != nil {
-		return nil, err
-	}
-	return f.resps, nil
+	return f.spread(ctx, positions)
 }
 
 // spread sends each node its share. A share that must be repeated is spread
@@ -170,16 +181,17 @@ func (f *fanOut[Req, Resp]) send(ctx context.Context, share []int) (again []int,
 	}
 	resps, errs := f.ask(ctx, f.routes[share[0]].node, b)
 	for j, i := range share {
-		switch {
-		case f.routes[i].retry(f.c, f.target, errs[j]):
+		switch r := &f.routes[i]; {
+		case !r.retry(f.c, f.target, errs[j]):
+			if errs[j] == nil {
+				f.resps[i] = resps[j]
+			}
+			err = cmp.Or(err, errs[j])
+		case f.patience == 0 || time.Since(r.refusedAt) < f.patience:
 			again = append(again, i)
-		case errs[j] != nil:
-			return nil, errs[j]
-		default:
-			f.resps[i] = resps[j]
 		}
 	}
-	if len(again) > 0 {
+	if len(again) > 0 && err == nil {
 		err = f.routes[again[0]].wait(ctx, f.c, f.name)
 	}
 	return again, err

@@ -122,6 +122,29 @@ func TestCallsOutliveASilentLeader(t *testing.T) {
 	require.Equal(t, 2, nodeStatus(s.AwaitBalance(), victim).Leads)
 }
 
+func TestAShardThatNeverAnswersLosesNoOtherAnswer(t *testing.T) {
+	t.Parallel()
+	var m *cluster.Method[int, int]
+	s := startStore(t, clustertest.Options{Nodes: 1, Shards: 3, Register: func(n *clustertest.Node) {
+		m = cluster.Register(n.Cluster, "double", cluster.Leader, func(_ context.Context, shard, req int) (int, error) {
+			if shard == 1 {
+				return 0, cluster.ErrRetry
+			}
+			return 2 * req, nil
+		})
+	}})
+	reqs, want := map[int]int{0: 1, 1: 2, 2: 3}, map[int]int{0: 2, 2: 6}
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	answers, err := m.CallEach(ctx, reqs)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Equal(t, want, answers)
+
+	answers, err = m.CallAvailable(s.Context(), reqs, 300*time.Millisecond)
+	require.NoError(t, err)
+	require.Equal(t, want, answers)
+}
+
 func TestStreams(t *testing.T) {
 	t.Parallel()
 	data := bytes.Repeat([]byte("0123456789"), 1<<20)

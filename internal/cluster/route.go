@@ -63,6 +63,8 @@ type route struct {
 	node  NodeID // the latest choice
 	hint  NodeID // the leader, according to that node
 	err   error  // why it did not work
+
+	refusedAt time.Time // when a try first failed
 }
 
 // next chooses a node: the one that the last named, else the leader as known
@@ -92,6 +94,9 @@ func (r *route) next(c *Cluster, v *view, target Target) NodeID {
 // retry takes the outcome of a try, and reports whether to make another.
 func (r *route) retry(c *Cluster, target Target, err error) bool {
 	r.hint, r.err = 0, err
+	if err != nil && r.refusedAt.IsZero() {
+		r.refusedAt = time.Now()
+	}
 	if f, ok := errors.AsType[*failure](err); ok && f.Retry {
 		r.hint = f.Leader
 		return true

@@ -2,16 +2,11 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/hosts"
-	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/shard"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // feeding carries what hosts and the directory say to the repos' shards.
@@ -19,6 +14,7 @@ type feeding struct {
 	beginPass, endPass *cluster.Method[passRequest, none]
 	listed             *cluster.Method[listedRequest, none]
 	exported           *cluster.Method[exportedRequest, none]
+	present            *cluster.Method[bool, none]
 }
 
 type passRequest struct {
@@ -34,6 +30,8 @@ type listedRequest struct {
 type exportedRequest struct {
 	Entries []shard.Exported
 	Read    bool
+	// Cursor, unless empty, is a place before which every shard has the export.
+	Cursor string
 }
 
 func (n *Node) registerFeeding() feeding {
@@ -48,7 +46,13 @@ func (n *Node) registerFeeding() feeding {
 			return l.Listed(ctx, r.Host, r.Rows)
 		}),
 		exported: onLeader(n, "directory.exported", func(ctx context.Context, l *shard.Leader, r exportedRequest) error {
+			if r.Cursor != "" {
+				l.SaveDirectoryCursor(r.Cursor)
+			}
 			return l.Export(ctx, r.Entries, r.Read)
+		}),
+		present: onLeader(n, "shard.present", func(_ context.Context, l *shard.Leader, missedPages bool) error {
+			return l.Present(missedPages)
 		}),
 	}
 }
@@ -57,12 +61,11 @@ func (n *Node) registerFeeding() feeding {
 type listings struct{ n *Node }
 
 func (m listings) BeginPass(ctx context.Context, host string, pass uint64) error {
-	_, err := m.n.calls.beginPass.CallAll(ctx, passRequest{host, pass})
-	return err
+	return skippedAsError(deal(ctx, m.n, m.n.calls.beginPass, forAll(m.n, passRequest{host, pass})))
 }
 
 func (m listings) EndPass(ctx context.Context, host string, pass uint64) error {
-	_, err := m.n.calls.endPass.CallAll(ctx, passRequest{host, pass})
+	_, err := deal(ctx, m.n, m.n.calls.endPass, forAll(m.n, passRequest{host, pass}))
 	return err
 }
 
@@ -71,66 +74,14 @@ func (m listings) Listed(ctx context.Context, host string, rows []hosts.Listed) 
 	for s, part := range byShard(m.n, rows, func(row hosts.Listed) string { return row.DID }) {
 		reqs[s] = listedRequest{host, part}
 	}
-	_, err := m.n.calls.listed.CallEach(ctx, reqs)
+	return skippedAsError(deal(ctx, m.n, m.n.calls.listed, reqs))
+}
+
+func skippedAsError(skipped []int, err error) error {
+	if err == nil && len(skipped) > 0 {
+		return hosts.ErrSkipped
+	}
 	return err
 }
 
 func (m listings) LastEvent(host string) time.Time { return m.n.env.LastEvent(host) }
-
-// exportPages is how many pages of the export may go to the shards as one.
-const exportPages = 16
-
-// followDirectory deals the directory's export out to the shards while l, the
-// leader of shard 0, lasts.
-func (n *Node) followDirectory(l *shard.Leader) {
-	for l.Context().Err() == nil {
-		pages := make(chan identity.Page, exportPages)
-		g, ctx := errgroup.WithContext(l.Context())
-		g.Go(func() error {
-			defer close(pages)
-			return n.env.Resolver.Follow(ctx, l.DirectoryCursor(), func(ctx context.Context, p identity.Page) error {
-				select {
-				case pages <- p:
-					return nil
-				case <-ctx.Done():
-					return ctx.Err()
-				}
-			})
-		})
-		g.Go(func() error { return n.dealExport(ctx, l, pages) })
-		if err := g.Wait(); l.Context().Err() == nil {
-			n.cfg.Logger.Warn("following the directory failed; trying again", "err", err)
-			syncx.Sleep(l.Context(), time.Second)
-		}
-	}
-}
-
-func (n *Node) dealExport(ctx context.Context, l *shard.Leader, pages chan identity.Page) error {
-	announced := false
-	for page := range pages {
-		entries := page.Entries
-		for range len(pages) {
-			page = <-pages
-			entries = append(slices.Clip(entries), page.Entries...)
-		}
-		reqs := map[int]exportedRequest{}
-		for _, e := range entries {
-			s := n.cluster.ShardOf(e.DID)
-			reqs[s] = exportedRequest{Entries: append(reqs[s].Entries,
-				shard.Exported{DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone})}
-		}
-		if page.CaughtUp && !announced {
-			announced = true
-			for s := range n.Shards() {
-				reqs[s] = exportedRequest{reqs[s].Entries, true}
-			}
-		}
-		if _, err := n.calls.exported.CallEach(ctx, reqs); err != nil {
-			return err
-		}
-		if page.Cursor != l.DirectoryCursor() {
-			l.SaveDirectoryCursor(page.Cursor)
-		}
-	}
-	return nil
-}

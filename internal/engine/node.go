@@ -82,6 +82,8 @@ type Node struct {
 
 	doctor   *doctor
 	scrubber scrubber
+	absent   sync.Map // the shards that deal leaves out
+	stalls   stalls
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -153,6 +155,10 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	n.wg.Go(func() { memory.Watch(n.ctx) })
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.introduce)
+	n.wg.Go(n.watchShards)
+	if !cfg.Chosen {
+		n.wg.Go(n.followDirectory)
+	}
 	n.wg.Go(n.scrub)
 	n.wg.Go(n.watchClock)
 	n.wg.Go(n.treatReports)
@@ -246,9 +252,6 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	if err == nil {
 		n.leaders.Store(s, l)
 		var wg sync.WaitGroup
-		if s == 0 && !n.cfg.Chosen {
-			wg.Go(func() { n.followDirectory(l) })
-		}
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 		}
@@ -284,7 +287,9 @@ func (n *Node) stop() error {
 }
 
 // Ready says why the node cannot answer, or returns nil.
-func (n *Node) Ready() error { return cmp.Or(n.cluster.Ready(), n.missingApps()) }
+func (n *Node) Ready() error {
+	return cmp.Or(n.cluster.Ready(), n.missingApps(), n.stalls.err(time.Now()))
+}
 
 // Shards is the cluster's shard count.
 func (n *Node) Shards() int { return n.cluster.Shards() }

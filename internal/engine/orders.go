@@ -6,11 +6,16 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
+
+// orderedAtOnce is how many repos the shards together work on for one order.
+const orderedAtOnce = 10_000
 
 // ordering carries the operator's instructions.
 type ordering struct {
@@ -69,16 +74,19 @@ func (n *Node) order(ctx context.Context, order shard.Order, dids []string) erro
 	if err := checkDIDs(dids); err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(dids, 10_000) {
-		reqs := map[int]orderRequest{}
-		for s, part := range byShard(n, chunk, same) {
-			reqs[s] = orderRequest{order, part}
-		}
-		if _, err := n.calls.order.CallEach(ctx, reqs); err != nil {
-			return err
-		}
+	// Each shard goes at its own pace, so that one without a leader holds up only its own repos.
+	g, ctx := errgroup.WithContext(ctx)
+	for s, part := range byShard(n, dids, same) {
+		g.Go(func() error {
+			for chunk := range slices.Chunk(part, max(1, orderedAtOnce/n.Shards())) {
+				if _, err := n.calls.order.Call(ctx, s, orderRequest{order, chunk}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	return nil
+	return g.Wait()
 }
 
 func checkDIDs(dids []string) error {

@@ -244,12 +244,6 @@ func (o *owner) force(_ context.Context, only string) (found bool, err error) {
 	return found, o.save(o.ctx)
 }
 
-// Suspect gives every host a listing at full speed.
-func (s *Service) Suspect(ctx context.Context) error {
-	_, err := s.force.CallAll(ctx, "")
-	return err
-}
-
 // Sweep gives one host a listing at full speed. It returns once that is noted.
 func (s *Service) Sweep(ctx context.Context, host string) error {
 	name, err := s.FullName(host)

@@ -26,6 +26,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Service is one node's part in talking to hosts.
@@ -41,6 +42,7 @@ type Service struct {
 	dispatcher *dispatch.Dispatcher
 	sweeps     *sweep.Node
 	found      finds
+	suspicions suspicions
 
 	add    method[[]string, struct{}]
 	force  method[string, bool]
@@ -80,6 +82,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
 		client: guard.NewClient(cfg.AllowNet), owners: map[int]*owner{},
 	}
+	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)
 	s.sweeps = sweep.NewNode(s.listRepos, mirror, s.log)
 	for _, relay := range cfg.Relays {
@@ -112,6 +115,7 @@ func (s *Service) start(send permit.Send) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, send)
 	s.background.Go(func() { s.broker.Run(ctx) })
+	s.background.Go(func() { s.deliverSuspicions(ctx) })
 	if s.cfg.Discover {
 		s.background.Go(func() { every(ctx, announceInterval, func() { s.announce(ctx) }) })
 	}

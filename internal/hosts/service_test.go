@@ -41,7 +41,7 @@ func TestP6FetchesEveryRepoThroughFailoversWithinTheLimit(t *testing.T) {
 	assert.InDelta(t, 200, sum.Hosts[0].FetchRate, 0.1)
 	require.NoError(t, c.nodes[1].Sweep(t.Context(), strings.TrimPrefix(sum.Hosts[0].Host, "http://")))
 	require.ErrorIs(t, c.nodes[1].Sweep(t.Context(), "unknown.test"), ErrUnknownHost)
-	require.NoError(t, c.nodes[2].Suspect(t.Context()))
+	<-c.nodes[2].Suspect()
 }
 
 func TestASourceWithoutListHostsIsAHostAndBadRowsSpoilNothing(t *testing.T) {

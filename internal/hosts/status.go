@@ -63,7 +63,7 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 		sum.Repos += h.Repos
 		if h.State == "unreachable" {
 			sum.Unreachable++
-		} else if listing != nil && listing.LastBegan.IsZero() && listing.Err == nil {
+		} else if listing != nil && (listing.LastBegan.IsZero() || listing.Partial) && listing.Err == nil {
 			sum.Listing++
 		}
 		if h.Warning != "" {

@@ -18,10 +18,8 @@
 package shard
 
 import (
-	"context"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -65,9 +63,6 @@ type Env struct {
 	listed     listedHosts
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit
-
-	suspectMu   sync.Mutex
-	suspectedAt time.Time // when the last sweep that was ordered began
 }
 
 // Source is one stream of events.
@@ -75,21 +70,4 @@ type Source struct {
 	*firehose.Router
 	// Origin is its host name, under which cursors are stored.
 	Origin string
-}
-
-// suspectLoss has every host swept. All shards notice the same loss, so one
-// order that began after this call serves them all.
-func (e *Env) suspectLoss(ctx context.Context) error {
-	noticed := time.Now()
-	e.suspectMu.Lock()
-	defer e.suspectMu.Unlock()
-	if e.suspectedAt.After(noticed) {
-		return nil
-	}
-	began := time.Now()
-	if err := e.Hosts.Suspect(ctx); err != nil {
-		return err
-	}
-	e.suspectedAt = began
-	return nil
 }

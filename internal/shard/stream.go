@@ -48,7 +48,13 @@ func (s *stream) pump(placed func()) error {
 	l := s.l
 	var cursor atp.Seq
 	var others int
-	l.log.locked(func(h *store.Header, _ *appSet) { cursor, others = h.Cursors[s.source.Origin], len(h.Cursors) })
+	var owed bool
+	l.log.locked(func(h *store.Header, _ *appSet) {
+		cursor, others, owed = h.Cursors[s.source.Origin], len(h.Cursors), h.SweepOwed != 0
+	})
+	if owed {
+		l.suspectLoss()
+	}
 	sub := s.source.Subscribe(int(l.shard), cursor)
 	defer sub.Close()
 	s.sub.Store(sub)
@@ -65,9 +71,7 @@ func (s *stream) pump(placed func()) error {
 			return err
 		}
 		if lost || batch.Lost {
-			if err := l.env.suspectLoss(l.ctx); err != nil {
-				return err
-			}
+			l.suspectLoss()
 			lost = false
 		}
 		if len(batch.Frames) > 0 && sub.Behind() {

@@ -27,9 +27,11 @@ type Header struct {
 	// LogFloor is above every position of a log that was dropped.
 	LogFloor      uint64   `cbor:"7,keyasint,omitempty"`
 	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`
-	Directory     string   `cbor:"9,keyasint,omitempty"` // the export's cursor, in shard 0
+	Directory     string   `cbor:"9,keyasint,omitempty"` // a place before which every shard has the export
 	Collections   []string `cbor:"10,keyasint,omitempty"`
 	Repos         Tallies  `cbor:"14,keyasint"`
+	// SweepOwed names the latest suspected loss of events, until every host's owner has noted it.
+	SweepOwed uint64 `cbor:"11,keyasint,omitempty"`
 	// Heads has where each live app's log ends, so that its readers need no seek.
 	Heads map[uint32]uint64 `cbor:"15,keyasint,omitempty"`
 	// Clock is a recent reading of the clock that the repos' deadlines are set by,

@@ -86,9 +86,9 @@ func (h *Host) begin(ctx context.Context) ([]Range, error) {
 	start := time.Now()
 	h.mu.Lock()
 	h.pass++
-	h.start = start
+	h.start, h.saved.Skipping = start, false
 	h.mu.Unlock()
-	if err := h.node.mirror.BeginPass(ctx, h.name, h.pass); err != nil {
+	if err := h.delivered(h.node.mirror.BeginPass(ctx, h.name, h.pass)); err != nil {
 		return nil, err
 	}
 	h.mu.Lock()
@@ -205,7 +205,7 @@ func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
 			return nil, err
 		}
 		start = time.Now()
-		err := n.mirror.Listed(ctx, h.name, slices.Clone(page.Repos))
+		err := h.delivered(n.mirror.Listed(ctx, h.name, slices.Clone(page.Repos)))
 		n.delivering.Release(1)
 		if err != nil {
 			return nil, err
@@ -225,6 +225,7 @@ func (h *Host) complete() {
 	defer h.mu.Unlock()
 	s, old := &h.saved, h.saved
 	s.Ranges, s.Opened = nil, false
+	s.Partial, s.Skipping = old.Skipping && (old.Partial || old.Began.IsZero()), false
 	s.Pages, s.Repos, s.Active, s.Longest = 0, 0, 0, 0
 	var digest uint64
 	var trail []string
@@ -248,7 +249,7 @@ func (h *Host) complete() {
 	}
 	s.Forced = h.facts.forcedSince(h.facts.covered)
 	h.restarts = 0
-	h.dirty = h.dirty || old.Began.IsZero() || s.Pages > 4 || s.Repos != old.Repos || s.Forced != old.Forced
+	h.dirty = h.dirty || old.Began.IsZero() || s.Pages > 4 || s.Repos != old.Repos || s.Forced != old.Forced || s.Partial != old.Partial
 }
 
 // recutLocked divides the next listing into even ranges, unless the present

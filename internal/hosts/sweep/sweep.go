@@ -79,7 +79,7 @@ type Page struct {
 }
 
 // Mirror takes what listings find to the repos' shards. Its calls return once
-// their effect is durable.
+// their effect is durable. BeginPass and Listed may return ErrSkipped.
 type Mirror interface {
 	// BeginPass announces a listing of the whole host. A host's pass numbers
 	// rise. A pass may be abandoned, in which case it gets no EndPass.
@@ -138,6 +138,9 @@ type Saved struct {
 
 	Ranges []Range `cbor:"9,keyasint,omitempty"`  // of the listing under way
 	Opened bool    `cbor:"10,keyasint,omitempty"` // all of them have their Marks
+
+	Skipping bool `cbor:"30,keyasint,omitempty"` // the listing under way has not reached some shard
+	Partial  bool `cbor:"31,keyasint,omitempty"` // no complete listing has reached every shard
 }
 
 // Host keeps one host listed. Its owner calls Tick a few times a second.
@@ -162,6 +165,7 @@ type Host struct {
 	cancel     func()    // set while a goroutine works on it
 	restarts   int
 	abandon    bool
+	skipped    bool // some shard since the last Relist
 	nextGentle time.Time
 
 	err     error
@@ -306,6 +310,7 @@ type Status struct {
 	Repos, Active int64
 	Running       bool
 	LastBegan     time.Time // the latest complete listing; zero before the first
+	Partial       bool      // see Saved
 	Cost          time.Duration
 	Err           error
 }
@@ -314,7 +319,7 @@ type Status struct {
 func (h *Host) Status() Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s := Status{Repos: h.saved.Repos, Active: h.saved.Active, Running: h.cancel != nil, LastBegan: h.saved.Began, Cost: h.costLocked(), Err: h.err}
+	s := Status{Repos: h.saved.Repos, Active: h.saved.Active, Running: h.cancel != nil, LastBegan: h.saved.Began, Partial: h.saved.Partial, Cost: h.costLocked(), Err: h.err}
 	if s.LastBegan.IsZero() && len(h.saved.Ranges) > 0 {
 		s.Repos, s.Active = h.saved.Ranges[0].Repos, h.saved.Ranges[0].Active
 	}

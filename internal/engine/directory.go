@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// exportPages is how many pages of the export may go to the shards as one.
+	exportPages = 16
+	// followerPoll is how often a node checks whether it should read the export.
+	followerPoll = 100 * time.Millisecond
+)
+
+var errShardReturned = errors.New("a shard that was left out has a leader again")
+
+// followDirectory reads the directory's export whenever this node leads the first shard that has a
+// leader. Two nodes may do so for a while, which costs requests, since shards ignore repeats.
+func (n *Node) followDirectory() {
+	for {
+		if l, absent := n.firstLeader(); l != nil {
+			err := n.readExport(l, absent)
+			if l.Context().Err() == nil && !errors.Is(err, errShardReturned) {
+				n.cfg.Logger.Warn("following the directory failed; trying again", "err", err)
+				syncx.Sleep(n.ctx, time.Second)
+			}
+		}
+		if !syncx.Sleep(n.ctx, followerPoll) {
+			return
+		}
+	}
+}
+
+// firstLeader returns the leader of the first shard that has one, if it is on this node, and the shards before it.
+func (n *Node) firstLeader() (l *shard.Leader, absent []int) {
+	for s := range n.Shards() {
+		skipped, err := deal(n.ctx, n, n.calls.present, map[int]bool{s: false})
+		if err != nil || len(skipped) == 0 {
+			found, _ := n.leaders.Load(s)
+			l, _ = found.(*shard.Leader)
+			break
+		}
+		absent = append(absent, s)
+	}
+	return l, absent
+}
+
+// readExport deals the export out from l's cursor, while l lasts.
+func (n *Node) readExport(l *shard.Leader, absent []int) error {
+	pages := make(chan identity.Page, exportPages)
+	g, ctx := errgroup.WithContext(l.Context())
+	g.Go(func() error {
+		defer close(pages)
+		return n.env.Resolver.Follow(ctx, l.DirectoryCursor(), func(ctx context.Context, p identity.Page) error {
+			select {
+			case pages <- p:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	g.Go(func() error { return n.dealExport(ctx, pages, absent) })
+	return g.Wait()
+}
+
+// dealExport gives each shard its entries. A shard that has missed any gets no later ones, and the
+// saved cursor stays before what it missed. When it is back, the export is read again from there.
+func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut []int) error {
+	announced := false
+	var saved, dealt string // cursors
+	for page := range pages {
+		entries := page.Entries
+		for range len(pages) {
+			page = <-pages
+			entries = append(slices.Clip(entries), page.Entries...)
+		}
+		reqs := map[int]exportedRequest{}
+		if read := page.CaughtUp && !announced; read || dealt != saved {
+			reqs = forAll(n, exportedRequest{Read: read, Cursor: dealt})
+			announced, saved = announced || read, dealt
+		}
+		for _, e := range entries {
+			s := n.cluster.ShardOf(e.DID)
+			req := reqs[s]
+			req.Entries = append(req.Entries, shard.Exported{DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone})
+			reqs[s] = req
+		}
+		for _, s := range leftOut {
+			if !n.isAbsent(s) {
+				return errShardReturned
+			}
+			delete(reqs, s)
+		}
+		skipped, err := deal(ctx, n, n.calls.exported, reqs)
+		if err != nil {
+			return err
+		}
+		if leftOut = append(leftOut, skipped...); len(leftOut) == 0 {
+			dealt = page.Cursor
+		}
+	}
+	return nil
+}

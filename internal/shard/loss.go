@@ -1,0 +1,44 @@
+package shard
+
+import "github.com/larkfeed/atmirror/internal/store"
+
+// suspectLoss has every host swept, without waiting for the hosts' owners. The debt is in the
+// header before the cursor passes the loss, so a successor orders the sweep again if need be.
+func (l *Leader) suspectLoss() {
+	var loss uint64
+	l.log.note(func(h *store.Header) {
+		h.LastID++
+		loss, h.SweepOwed = h.LastID, h.LastID
+	})
+	noted := l.env.Hosts.Suspect()
+	l.spawn(func() error {
+		select {
+		case <-noted:
+			l.log.note(func(h *store.Header) {
+				if h.SweepOwed == loss {
+					h.SweepOwed = 0
+				}
+			})
+		case <-l.ctx.Done():
+		}
+		return nil
+	})
+}
+
+// Present returns nil once the leader takes listings and the directory's export. If it has
+// missed pages, it sits out the listings under way, so that it takes no repo on them for vanished.
+func (l *Leader) Present(missedPages bool) error {
+	select {
+	case <-l.running:
+	default:
+		return ErrStopped
+	}
+	if missedPages {
+		l.passes.mu.Lock()
+		defer l.passes.mu.Unlock()
+		for host := range l.passes.open {
+			l.passes.open[host] = pass{}
+		}
+	}
+	return nil
+}
