@@ -1,8 +1,10 @@
 package identity
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"strings"
 	"time"
@@ -22,7 +24,6 @@ type exportLine struct {
 	Seq       int64 // 0 in the old format
 	operation gjson.Result
 	createdAt time.Time // only in the old format
-	nullified bool      // likewise
 }
 
 // rawPage is a Page whose entries have no Doc yet. Finding where a page ends
@@ -39,6 +40,7 @@ func (p rawPage) decode() Page {
 		g.Go(func() error {
 			for i := start; i < min(start+linesPerTask, len(p.Entries)); i++ {
 				p.Entries[i].Doc = parseOperation(p.operations[i])
+				p.Entries[i].First = p.operations[i].Get("prev").Type == gjson.Null
 			}
 			return nil
 		})
@@ -47,24 +49,34 @@ func (p rawPage) decode() Page {
 	return p.Page
 }
 
-// parseExport reads a page. One bad line fails it: skipping the line could
-// leave a retired key in force.
-func parseExport(body string) ([]exportLine, error) {
-	var lines []exportLine
-	for text := range strings.Lines(body) {
-		if text = strings.TrimSpace(text); text == "" {
+// readExport reads a page. One bad line fails it: skipping the line could leave
+// a retired key in force. A page that is long, or that breaks off, is cut after a
+// whole line, and the next request goes on from there.
+func readExport(body io.Reader) (lines []exportLine, cut bool, err error) {
+	in := bufio.NewScanner(body)
+	in.Buffer(make([]byte, 0, 64<<10), maxLineBytes)
+	// The first line is the one that was asked for again, so it takes two to get on.
+	const enough = 2
+	for size := 0; in.Scan(); {
+		text := strings.TrimSpace(in.Text())
+		if text == "" {
 			continue
 		}
-		if len(lines) == maxPageLines {
-			return nil, fmt.Errorf("the page has over %d lines", maxPageLines)
-		}
 		l, err := parseLine(text)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", len(lines)+1, err)
+		if err != nil && in.Err() != nil {
+			break
+		} else if err != nil {
+			return nil, false, fmt.Errorf("line %d: %w", len(lines)+1, err)
 		}
-		lines = append(lines, l)
+		lines, size = append(lines, l), size+len(text)
+		if len(lines) >= enough && size >= pageBytes {
+			return lines, true, nil
+		}
 	}
-	return lines, nil
+	if in.Err() != nil && len(lines) < enough {
+		return nil, false, fmt.Errorf("reading line %d: %w", len(lines)+1, in.Err())
+	}
+	return lines, in.Err() != nil, nil
 }
 
 func parseLine(text string) (l exportLine, err error) {
@@ -82,8 +94,6 @@ func parseLine(text string) (l exportLine, err error) {
 			l.operation = value
 		case "createdAt":
 			createdAt = value.Str
-		case "nullified":
-			l.nullified = value.Bool()
 		}
 		return true
 	})

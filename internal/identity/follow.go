@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -18,8 +19,8 @@ import (
 
 const (
 	pageLines    = 1000
-	maxPageLines = 100_000 // An old directory ignores count.
-	maxPageBytes = 64 << 20
+	pageBytes    = 8 << 20 // A page is cut at the end of the line that reaches this.
+	maxLineBytes = 64 << 20
 
 	// After this many replies in a row without our last entry or any later one,
 	// the directory is not merely lagging: it has another numbering.
@@ -32,6 +33,11 @@ type Entry struct {
 	// Seq rises from entry to entry, also across a saved cursor and a change of
 	// directory. The highest for a DID is its state.
 	Seq int64
+	// First says that the operation made the DID.
+	First bool
+	// Repeated says that the export is being read again from its start, so the
+	// entry may be older than those before it.
+	Repeated bool
 	Doc
 }
 
@@ -55,6 +61,8 @@ type position struct {
 	Time time.Time `json:"time,omitzero"`
 	// Count numbers the entries delivered.
 	Count int64 `json:"count,omitempty"`
+	// Repeated holds from a fresh start until the export's end.
+	Repeated bool `json:"repeated,omitempty"`
 }
 
 // follower decides what to ask for and what a reply proves. It does no I/O.
@@ -77,7 +85,7 @@ func (f *follower) query() string {
 }
 
 // advance takes a reply, and reports whether to ask for more at once.
-func (f *follower) advance(lines []exportLine) (page rawPage, more bool, err error) {
+func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more bool, err error) {
 	at := f.position
 	echoed := false
 	for _, l := range lines {
@@ -97,11 +105,10 @@ func (f *follower) advance(lines []exportLine) (page rawPage, more bool, err err
 		default:
 			at.Seq, at.DID, at.Time = l.Seq, l.DID, time.Time{}
 		}
-		if !l.nullified {
-			at.Count++
-			page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count})
-			page.operations = append(page.operations, l.operation)
-		}
+		// A nullified operation counts too. It was once the state, and what voided it follows.
+		at.Count++
+		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated})
+		page.operations = append(page.operations, l.operation)
 	}
 	moved := at != f.position
 	if f.emptyPolls++; moved || echoed || f.Seq == 0 {
@@ -109,15 +116,16 @@ func (f *follower) advance(lines []exportLine) (page rawPage, more bool, err err
 	} else if f.emptyPolls >= maxEmptyPolls {
 		return f.startOver(), false, nil
 	}
-	short := len(lines) < min(f.longest, pageLines)
+	short := !cut && len(lines) < min(f.longest, pageLines)
+	page.CaughtUp = at.Seq > 0 && (moved && short || echoed && !moved && !cut)
+	at.Repeated = at.Repeated && !page.CaughtUp
 	f.position, f.longest = at, max(f.longest, len(lines))
 	page.Cursor = f.cursor()
-	page.CaughtUp = at.Seq > 0 && (moved && short || echoed && !moved)
 	return page, moved && !short, nil
 }
 
 func (f *follower) startOver() rawPage {
-	*f = follower{position: position{Count: f.Count}}
+	*f = follower{position: position{Count: f.Count, Repeated: true}}
 	return rawPage{Page: Page{Cursor: f.cursor()}}
 }
 
@@ -182,16 +190,17 @@ func (r *Resolver) fetchPages(ctx context.Context, f *follower, pages chan<- raw
 }
 
 func (r *Resolver) fetchPage(ctx context.Context, f *follower) (page rawPage, more bool, err error) {
-	status, body, err := r.fetch(ctx, r.directory+"/export?"+f.query(), false, maxPageBytes)
+	var lines []exportLine
+	var cut bool
+	err = r.fetch(ctx, r.directory+"/export?"+f.query(), false, func(status int, body io.Reader) (err error) {
+		if status != http.StatusOK {
+			return fmt.Errorf("/export answered HTTP %d; is --plc a PLC directory?", status)
+		}
+		lines, cut, err = readExport(body)
+		return err
+	})
 	if err != nil {
 		return rawPage{}, false, err
 	}
-	if status != http.StatusOK {
-		return rawPage{}, false, fmt.Errorf("/export answered HTTP %d; is --plc a PLC directory?", status)
-	}
-	lines, err := parseExport(body)
-	if err != nil {
-		return rawPage{}, false, err
-	}
-	return f.advance(lines)
+	return f.advance(lines, cut)
 }

@@ -235,12 +235,12 @@ func FuzzExport(f *testing.F) {
 	f.Add(sequenced(1, alice, aliceOperation) + "\r\n\n" + sequenced(5, alice, `{"type":"create","service":"a.b"}`))
 	f.Add(`{"did":"` + alice + `","nullified":true,"createdAt":"2026-01-05T10:52:55.128Z","operation":{}}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		lines, err := parseExport(body)
+		lines, cut, err := readExport(strings.NewReader(body))
 		if err != nil {
 			return
 		}
 		var fl follower
-		page, _, err := fl.advance(lines)
+		page, _, err := fl.advance(lines, cut)
 		if err != nil {
 			return
 		}

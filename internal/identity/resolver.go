@@ -155,7 +155,7 @@ func (r *Resolver) lookUp(ctx context.Context, did string, urgent bool) (string,
 			return "", fmt.Errorf("%w: only did:plc, and did:web with a public host name, resolve", ErrNotFound)
 		}
 	}
-	status, text, err := r.fetch(ctx, url, urgent, maxDocumentBytes)
+	status, text, err := r.fetchDocument(ctx, url, urgent)
 	switch {
 	case err != nil:
 		return "", err
@@ -190,21 +190,30 @@ func webURL(did string) string {
 	return ""
 }
 
-func (r *Resolver) fetch(ctx context.Context, url string, urgent bool, maxBytes int64) (status int, body string, err error) {
+// fetch makes a request, and passes the reply to read.
+func (r *Resolver) fetch(ctx context.Context, url string, urgent bool, read func(status int, body io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	resp, err := r.get(ctx, url, urgent)
 	if err != nil {
-		return 0, "", err
+		return err
 	}
 	defer resp.Body.Close()
 	defer time.AfterFunc(bodyTimeout, cancel).Stop()
-	data, err := io.ReadAll(io.LimitReader(resp.Body, maxBytes+1))
-	if err != nil {
-		return 0, "", fmt.Errorf("reading the reply: %w", err)
-	}
-	if int64(len(data)) > maxBytes {
-		return 0, "", fmt.Errorf("the reply is over the limit of %d bytes", maxBytes)
-	}
-	return resp.StatusCode, string(data), nil
+	return read(resp.StatusCode, resp.Body)
+}
+
+func (r *Resolver) fetchDocument(ctx context.Context, url string, urgent bool) (status int, text string, err error) {
+	err = r.fetch(ctx, url, urgent, func(code int, body io.Reader) error {
+		data, err := io.ReadAll(io.LimitReader(body, maxDocumentBytes+1))
+		if err != nil {
+			return fmt.Errorf("reading the reply: %w", err)
+		}
+		if len(data) > maxDocumentBytes {
+			return fmt.Errorf("the reply is over the limit of %d bytes", maxDocumentBytes)
+		}
+		status, text = code, string(data)
+		return nil
+	})
+	return status, text, err
 }

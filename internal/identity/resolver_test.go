@@ -189,6 +189,6 @@ func TestNestingIsRefusedBeforeItDeepensTheStack(t *testing.T) {
 	nested := strings.Repeat("[", 20_000) + strings.Repeat("]", 20_000)
 	_, err := parseDocument("did:web:example.com", `{"id":"did:web:example.com","a":`+nested+`}`)
 	require.Error(t, err)
-	_, err = parseExport(strings.Repeat("[", maxPageBytes/2))
+	_, _, err = readExport(strings.NewReader(strings.Repeat("[", maxLineBytes/2)))
 	require.Error(t, err)
 }
