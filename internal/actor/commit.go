@@ -55,7 +55,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	if r.ignores(w) || ev.Kind == verify.KindCommit && ev.Rev <= r.Rev {
 		return Verdict{Outcome: Ignore}
 	}
-	first := ev.Kind == verify.KindCommit && ev.Since == 0
+	first := ev.Kind == verify.KindCommit && ev.Since == 0 && (ev.PrevData.IsZero() || ev.PrevData == verify.EmptyRoot)
 	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
 		if r.hintBusy(w, ev.Rev); w.Seeding {
 			r.Hint = max(r.Hint, ev.Rev) // The seed's copy must not be older.
@@ -73,6 +73,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Ignore}
 	case !r.HasKey(w):
 		r.NeedKey(w)
+		return Verdict{Outcome: Wait}
+	case r.mayBeReplaced(w):
+		r.distrust(w)
 		return Verdict{Outcome: Wait}
 	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}
@@ -101,7 +104,8 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		}
 		return Verdict{Outcome: Reject}
 	}
-	if r.Loaded() && (prev != r.Root || ev.Since != r.Rev) || !r.Loaded() && (prev != verify.EmptyRoot || !first) {
+	// Some hosts never give since. Then the tree is the only link.
+	if r.Loaded() && (prev != r.Root || ev.Since != r.Rev && ev.Since != 0) || !r.Loaded() && (prev != verify.EmptyRoot || !first) {
 		r.fallBehind(w, "a commit is missing from the stream")
 		return Verdict{Outcome: Gap}
 	}
@@ -120,7 +124,7 @@ func (s *State) Deferring() bool {
 
 // Defers reports whether a live event goes to the inbox unchecked. One that may close the gap does not.
 func (s *State) Defers(ev *verify.Event) bool {
-	return s.Deferring() && ev.Kind == verify.KindCommit && ev.Since != s.Rev
+	return s.Deferring() && ev.Kind == verify.KindCommit && !ev.Follows(s.Rev, s.Root)
 }
 
 // Applied moves the repo to a commit that Judge accepted.
@@ -193,7 +197,9 @@ func (r *Repo) ignores(w World) bool {
 // hintBusy notes an event for a repo that awaits its first fetch. The event is
 // not verified, and only moves the repo up the queue.
 func (r *Repo) hintBusy(w World, rev atp.Rev) {
-	r.discover(w)
+	if r.discover(w); r.Origin == Resolved {
+		r.doubtHost(w)
+	}
 	if r.Class > Hot {
 		r.Class--
 	}

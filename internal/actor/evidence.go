@@ -1,4 +1,218 @@
 package actor
 
+import (
+	"crypto/sha256"
+	"errors"
+	"strings"
+	"time"
+)
+
+// Evidence about an identity is put in the order of the directory's log, and
+// the newest wins. When a piece of evidence arrives says nothing, since the
+// export and the documents can each lag behind the other.
+//
+//  1. Export entries come in the log's order. Each retires what it replaces.
+//  2. A document has no date, so its values place it. One with a retired key or
+//     host is outdated. Any other is the newest evidence, and the entries that come
+//     before the export shows it are older.
+//  3. Only an entry brings a retired value back. If the export cannot say, a
+//     document does once the value has been retired for maxLag.
+//  4. Events and listings are no evidence. They only prompt a lookup.
+//
+// While the order is open, no key is used.
+
+// maxLag is how far a document is taken to be behind its directory at worst.
+const maxLag = 5 * time.Minute
+
+// ErrOutdated is an answer to a lookup that cannot be placed yet.
+var ErrOutdated = errors.New("its document still has a key or a host that has been replaced")
+
+// Entry is a DID's state after one operation in the directory's export.
+type Entry struct {
+	Identity
+	Seq      int64
+	First    bool // the operation made the DID
+	Repeated bool // the export is being read again from its start
+}
+
+// Exported takes an entry.
+func (r *Repo) Exported(w World, e Entry) {
+	id := e.Identity
+	if e.Seq <= r.DirectorySeq || w.Chosen && r.ID == 0 {
+		return
+	}
+	held, entry := r.held(), id.marks()
+	differs := entry != held.marks() || !id.Gone && id.Handle != held.Handle || id.Gone && r.Status != Deleted
+	if !differs && r.Logged == "" && r.Origin != Unresolved {
+		return
+	}
+	newest := r.entryIsNewest(w, e)
+	switch {
+	case e.Repeated:
+	// An export that has left out the DID's beginning may have left out the held identity.
+	case entry != held.marks() && r.aheadOfExport(w) && (e.First || r.DirectorySeq != 0):
+		r.retire(w, entry, held.marks())
+	default:
+		r.retire(w, r.logged(), entry)
+		r.retire(w, held.marks(), entry)
+	}
+	r.DirectorySeq = e.Seq
+	if r.LookupFailures > 0 {
+		r.LookupAt, r.LookupFailures = 0, 0 // The entry may settle what a document left open.
+	}
+	switch {
+	case newest:
+		if entry != held.marks() || r.Origin == Unresolved {
+			r.Origin = Exported
+		}
+		r.adopt(w, id)
+		if r.Rev == 0 && r.Host != "" && r.Inbox == 0 && r.Distrusted <= r.Answered && !r.LookingUp {
+			r.Answered, r.LookupAt = r.Asked, 0 // Only the host was being asked for.
+		}
+	case differs:
+		r.Announced(w)
+	}
+	r.setLogged(entry)
+}
+
+// entryIsNewest reports whether an entry can be taken without a lookup.
+func (r *Repo) entryIsNewest(w World, e Entry) bool {
+	switch {
+	case r.ignores(w), e.Gone && r.Rev != 0: // A recovery may follow, and a purge cannot be undone.
+		return false
+	case r.Origin == Unresolved, r.Origin == Exported && !w.DirectoryRead:
+		return true // HasKey waits for the export's end.
+	}
+	return w.DirectoryRead && !e.Repeated && r.Logged == ""
+}
+
+// aheadOfExport reports whether the held identity is from a document that the
+// export has yet to show. If it should have done so long ago, the order is open.
+func (r *Repo) aheadOfExport(w World) bool {
+	held := r.held().marks()
+	return r.Logged != "" && !r.Retired.has(held.key()) && !r.Retired.has(held.host()) &&
+		(recent(w, r.ChangedAt) || !w.DirectoryRead)
+}
+
+// vouched reports whether the export is being followed, and ends at the held identity.
+func (r *Repo) vouched(w World) bool {
+	return w.ExportCurrent && r.Logged == "" && r.Origin != Unresolved && !r.isWeb()
+}
+
+// showsRetired reports whether a document is from before a change that has been
+// seen. A new key makes it new wherever it is hosted, since accounts do move back.
+func (r *Repo) showsRetired(id Identity) bool {
+	doc := id.marks()
+	if id == (Identity{}) && !r.isWeb() {
+		return r.Key != "" // The directory never forgets a DID.
+	}
+	return r.Retired.has(doc.key()) || r.Retired.has(doc.host()) && (id.Key == r.Key || doc.key() == r.logged().key())
+}
+
+// takeDocument adopts a document if it is the newest evidence. overruled says
+// that the export is ahead of the documents.
+func (r *Repo) takeDocument(w World, id Identity) (overruled bool, err error) {
+	if r.showsRetired(id) {
+		switch {
+		case r.vouched(w) && r.Origin == Exported:
+			return true, nil
+		case r.vouched(w) || recent(w, r.ChangedAt):
+			// Either the document is behind, or the change has been undone.
+			r.Distrusted = r.Asked
+			return false, ErrOutdated
+		}
+		r.Check = r.Check || r.Loaded() // Its commits were not taken meanwhile.
+	}
+	if r.vouched(w) && r.Handle != "" && id.Handle != "" && r.Retired.has(mark(id.Handle)) {
+		id.Handle = r.Handle
+	}
+	logged, held := r.logged(), r.held().marks()
+	if r.retire(w, held, id.marks()); held != id.marks() {
+		r.ChangedAt = w.Now
+	}
+	r.Origin = Resolved
+	r.adopt(w, id)
+	r.setLogged(logged)
+	return false, nil
+}
+
+// retire notes that each of a list of marks has given way to its like in another.
+func (r *Repo) retire(w World, old, now Marks) {
+	for ; old != ""; old, now = old[markBytes:], now[markBytes:] {
+		was, is := old[:markBytes], now[:markBytes]
+		r.Retired = r.Retired.without(is)
+		// That there was no value counts only for a tombstone, or none could follow.
+		if was != is && !r.Retired.has(was) && (was != blank || r.Status == Deleted) {
+			r.Retired, r.ChangedAt = r.Retired.with(was), w.Now
+		}
+	}
+}
+
+func (s *State) held() Identity {
+	if s.Origin == Unresolved {
+		return Identity{}
+	}
+	return Identity{Key: s.Key, Host: s.Host, Handle: s.Handle}
+}
+
+func (s *State) logged() Marks {
+	if s.Logged == "" {
+		return s.held().marks()
+	}
+	return s.Logged
+}
+
+func (s *State) setLogged(entry Marks) {
+	if s.Logged = entry; entry == s.held().marks() {
+		s.Logged = ""
+	}
+}
+
+func (r *Repo) isWeb() bool { return strings.HasPrefix(r.DID, "did:web:") }
+
+func recent(w World, t Time) bool { return t != 0 && w.Now < t.Add(maxLag) }
+
 // Marks is a short list of digests, each of a key, a host or a handle.
 type Marks string
+
+// The directory takes ten operations an hour for a DID, so maxMarks covers
+// maxLag for all but an owner who changes everything at every chance.
+const markBytes, maxMarks = 8, 16
+
+// blank is the mark of any value that is absent.
+var blank = Marks(make([]byte, markBytes))
+
+func mark(value string) Marks {
+	if value == "" {
+		return blank
+	}
+	sum := sha256.Sum256([]byte(value))
+	return Marks(sum[:markBytes])
+}
+
+// marks lists the key and the host.
+func (id Identity) marks() Marks { return mark(string(id.Key)) + mark(id.Host) }
+
+func (m Marks) key() Marks  { return m[:markBytes] }
+func (m Marks) host() Marks { return m[markBytes:] }
+
+func (m Marks) index(one Marks) int {
+	for i := 0; i < len(m); i += markBytes {
+		if m[i:i+markBytes] == one {
+			return i
+		}
+	}
+	return -1
+}
+
+func (m Marks) has(one Marks) bool { return m.index(one) >= 0 }
+
+// with drops the oldest mark if there is no room.
+func (m Marks) with(one Marks) Marks { return m[max(0, len(m)-(maxMarks-1)*markBytes):] + one }
+
+func (m Marks) without(one Marks) Marks {
+	if i := m.index(one); i >= 0 {
+		return m[:i] + m[i+markBytes:]
+	}
+	return m
+}

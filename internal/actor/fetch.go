@@ -51,12 +51,8 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 		return fmt.Errorf("%w: it has other contents under the same revision %s", ErrNotNewer, c.Rev)
 	case c.Rev == r.Rev && r.Loaded():
 		return ErrNotNewer
-	case !r.HasKey(w):
-		return ErrNoKey
-	case r.Key == "":
-		return verify.ErrSignature
 	}
-	return c.Verify(r.Key)
+	return r.Signed(w, c)
 }
 
 // Fetched moves the repo to an admitted commit whose tree was complete.

@@ -14,7 +14,7 @@ const (
 	webExpiry = 5 * time.Minute
 	// strayEvery spaces the lookups caused by a host that the DID does not name.
 	strayEvery = RetryCap
-	// lagGrace is how far a directory may be behind an #identity event.
+	// lagGrace is how long after an #identity event frames are kept for a key that has yet to show.
 	lagGrace = 10 * time.Second
 	// discoverGrace gives a listing, the export or a first commit the chance to
 	// make a request for a newly heard-of repo unnecessary.
@@ -34,9 +34,9 @@ func (s *State) HasKey(w World) bool {
 }
 
 // needsLookup leaves out the repos that nothing is waiting for: their first
-// fetch resolves them.
+// fetch resolves them. One that may have moved cannot wait for a turn at its old host.
 func (s *State) needsLookup() bool {
-	return s.Asked > s.Answered && s.Status != Untracked && (s.Rev != 0 || s.Inbox > 0 || s.Known && s.Host == "")
+	return s.Asked > s.Answered && s.Status != Untracked && (s.Rev != 0 || s.Inbox > 0 || s.Known && (s.Host == "" || s.AnnouncedAt != 0))
 }
 
 // NeedKey asks for a lookup because there is no key to rely on.
@@ -55,17 +55,32 @@ func (r *Repo) Announced(w World) {
 	if r.ID == 0 || r.ignores(w) {
 		return
 	}
+	r.AnnouncedAt = w.Now
+	if r.distrust(w); r.Rev == 0 {
+		r.retrySooner(w)
+	}
+}
+
+// distrust stops the use of the held key until a new lookup has answered.
+func (r *Repo) distrust(w World) {
 	r.Asked++
 	r.Distrusted = r.Asked
 	r.NeedKey(w)
-	if r.Rev == 0 {
-		r.retrySooner(w) // Its lookup waits for its fetch.
+}
+
+// doubtHost takes a sign that a repo which waits for its first fetch lives
+// elsewhere. No turn may ever come at the held host, so the DID is looked up now,
+// unless the export will tell.
+func (r *Repo) doubtHost(w World) {
+	if r.Origin != Exported && !r.vouched(w) && !r.needsLookup() && r.ResolvedAt.Add(strayEvery) <= w.Now {
+		r.AnnouncedAt = w.Now.Add(-maxLag) // One lookup will do.
+		r.NeedKey(w)
 	}
 }
 
 // expire has a did:web document read again once it is old.
 func (r *Repo) expire(w World) {
-	if strings.HasPrefix(r.DID, "did:web:") && r.Asked == r.Answered && r.ResolvedAt.Add(webExpiry) <= w.Now {
+	if r.isWeb() && r.Asked == r.Answered && r.ResolvedAt.Add(webExpiry) <= w.Now {
 		r.doubt(w, 0)
 	}
 }
@@ -84,7 +99,11 @@ func (r *Repo) doubt(w World, gap time.Duration) {
 // badSignature gives a frame one fresh lookup before calling it forged.
 func (r *Repo) badSignature(w World, from *Stored) Outcome {
 	if from != nil {
-		if from.Asked <= r.Answered {
+		switch {
+		case from.Asked > r.Answered:
+		case w.Now < r.AnnouncedAt.Add(lagGrace):
+			r.lookAgain(w)
+		default:
 			return Reject
 		}
 		return Wait
@@ -108,64 +127,61 @@ func (r *Repo) discover(w World) {
 	}
 }
 
-// Exported takes an entry of the directory's export.
-func (r *Repo) Exported(w World, seq int64, id Identity) {
-	switch {
-	case r.ignores(w) || seq <= r.DirectorySeq:
-	case r.Rev == 0 && r.Origin != Resolved:
-		if r.Origin == Exported && w.DirectoryRead && id.Key != r.Key {
-			r.Announced(w) // A directory that was replaced is read from its start, retired keys included.
-		}
-		r.DirectorySeq, r.Origin = seq, Exported
-		r.adopt(id)
-		r.Review = r.Inbox > 0
-		if r.Host != "" && r.Inbox == 0 && r.Distrusted <= r.Answered && !r.LookingUp {
-			r.Answered, r.LookupAt = r.Asked, 0 // Only the host was being asked for.
-		}
-	case id.Key != r.Key || id.Host != r.Host || id.Handle != r.Handle || id.Gone && r.Status != Deleted:
-		// The entry may be older than our lookup, so it only prompts another.
-		r.DirectorySeq = seq
-		r.Announced(w)
-	}
-}
-
 // BeginLookup returns the number to pass to Resolved.
 func (r *Repo) BeginLookup() uint32 {
 	r.Asked++
 	return r.Asked
 }
 
-// Resolved takes the answer to a lookup.
-func (r *Repo) Resolved(w World, asked uint32, id Identity) {
+// Resolved takes the answer to a lookup. An error is to be treated as the lookup's failure.
+func (r *Repo) Resolved(w World, asked uint32, id Identity) error {
 	if asked <= r.Answered {
-		return // A lookup that began later has answered first.
+		return nil // A lookup that began later has answered first.
 	}
-	// The directory may not have the announced change yet, and only its export
-	// would tell us later.
-	early := r.Distrusted > r.Answered && r.Loaded() && id == Identity{Key: r.Key, Host: r.Host, Handle: r.Handle} &&
-		(!w.DirectoryRead || strings.HasPrefix(r.DID, "did:web:"))
-	r.Answered, r.Origin, r.ResolvedAt = asked, Resolved, w.Now
+	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
+	overruled, err := r.takeDocument(w, id)
+	if err != nil {
+		return err
+	}
+	r.Answered, r.ResolvedAt = asked, w.Now
 	r.LookupAt, r.LookupFailures = 0, 0
-	if r.Asked > r.Answered && r.Distrusted <= r.Answered {
-		r.LookupAt = w.Now.Add(doubtEvery)
-	} else if early && r.Asked == r.Answered {
-		r.doubt(w, lagGrace)
-	}
+	r.Review = r.Inbox > 0
 	if strings.HasPrefix(r.Problem, aboutDID) {
 		r.Problem = ""
 	}
-	r.adopt(id)
-	r.Review = r.Inbox > 0
-	if id.Key != "" && id.Host != "" || id.Gone {
-		return
+	shown := !overruled && (confirms || held != r.held())
+	switch {
+	case r.Distrusted > r.Answered:
+	case shown || !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w):
+		r.AnnouncedAt = 0
+	case overruled || !r.vouched(w):
+		r.lookAgain(w)
+	}
+	if r.Asked > r.Answered && r.Distrusted <= r.Answered && r.LookupAt == 0 {
+		r.LookupAt = w.Now.Add(doubtEvery)
+	}
+	if r.Key != "" && r.Host != "" || id.Gone && !overruled || r.Status == Deleted && overruled {
+		return nil
 	}
 	r.explain(aboutDID + "does not resolve to a signing key and a host")
 	if r.Rev == 0 {
 		r.Known, r.Check, r.Seeded = false, false, false // Until it is listed or heard of again.
-	} else {
-		r.Asked++
-		r.LookupAt = w.Now.Add(RetryCap)
+	} else if r.Asked == r.Answered {
+		r.doubt(w, RetryCap)
 	}
+	return nil
+}
+
+// lookAgain plans another lookup for an announced change, ever more rarely.
+func (r *Repo) lookAgain(w World) {
+	if age := time.Duration(w.Now-r.AnnouncedAt) * time.Millisecond; r.Asked == r.Answered {
+		r.doubt(w, min(max(lagGrace/2, 2*age), maxLag-age))
+	}
+}
+
+// mayBeReplaced reports whether an announced change can have reached the documents since the last lookup.
+func (r *Repo) mayBeReplaced(w World) bool {
+	return recent(w, r.AnnouncedAt) && r.ResolvedAt.Add(doubtEvery) < w.Now
 }
 
 // LookupFailed takes a lookup that gave no verdict.
@@ -180,7 +196,16 @@ func (r *Repo) LookupFailed(w World, err error) {
 // aboutDID starts each Problem that a successful lookup ends.
 const aboutDID = "the DID "
 
-func (r *Repo) adopt(id Identity) {
+// adopt makes id the held identity.
+func (r *Repo) adopt(w World, id Identity) {
+	r.Review = r.Inbox > 0
+	if id.Key != r.Key && r.Loaded() && r.Seen > r.Rev {
+		// What the retired key signed is now only a hint, which one fetch settles.
+		if !r.Claimed {
+			r.Hint, r.HintAt = max(r.Hint, r.Seen), 0
+		}
+		r.Seen = r.Rev
+	}
 	if id.Gone {
 		r.Key, r.Host = "", ""
 		r.setStatus(Deleted)
@@ -203,7 +228,21 @@ func (r *Repo) adopt(id Identity) {
 		// Only the new host has a say in the status.
 		r.Check, r.CheckAt = r.Check || r.Rev != 0 || !r.Active(), 0
 	}
+	if r.Handle != "" && id.Handle != "" {
+		r.retire(w, mark(r.Handle), mark(id.Handle))
+	}
 	r.Key, r.Host, r.Handle = id.Key, id.Host, id.Handle
+}
+
+// Signed checks a commit's signature against the held key.
+func (r *Repo) Signed(w World, c verify.Commit) error {
+	switch {
+	case !r.HasKey(w):
+		return ErrNoKey
+	case r.Key == "":
+		return verify.ErrSignature
+	}
+	return c.Verify(r.Key)
 }
 
 // LookupDue reports whether a lookup should begin now.

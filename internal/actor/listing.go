@@ -57,6 +57,8 @@ func (r *Repo) listedElsewhere(w World, c Claim) {
 			// Nothing else would look the DID up again before the first load.
 			r.Announced(w)
 			r.Check = r.Host != ""
+		} else {
+			r.doubtHost(w)
 		}
 	case (c.Rev > r.Rev || !r.Active()) && r.Asked == r.Answered:
 		r.doubt(w, strayEvery)

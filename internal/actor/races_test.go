@@ -97,7 +97,7 @@ func TestEventsOfAnUnloadedRepoOnlyMoveItUpTheQueue(t *testing.T) {
 	g := newRig(t)
 	g.w.DirectoryRead = true
 	g.deliver(g.frames(5)...)
-	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 	require.Equal(t, Hot, g.Class)
 	require.Zero(t, g.Inbox)
 	g.run(time.Hour)
@@ -110,7 +110,7 @@ func TestASeedsCopyThatTheStreamHasPassedIsNotLoaded(t *testing.T) {
 	g.w.DirectoryRead, g.w.Seeding = true, true
 	old := g.truth.head()
 	g.deliver(g.frames(2)...)
-	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 	g.do(func() { g.Offered(g.w, Claim{Active: true}) })
 	g.export = &old
 	g.pass(discoverGrace)
@@ -461,8 +461,8 @@ func TestAnExportThatIsReadAgainRevivesNoRetiredKey(t *testing.T) {
 	retired, stolen := g.truth.id, g.truth.head()
 	g.truth.rotate()
 	g.w.DirectoryRead = true
-	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
-	g.do(func() { g.Exported(g.w, 2, retired) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 2, Identity: retired, First: true, Repeated: true}) })
 	g.export = &stolen
 	g.sweep(1)
 	g.told()

@@ -193,8 +193,7 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 			then(errDown)
 			return
 		}
-		g.Resolved(g.w, asked, id)
-		then(nil)
+		then(g.Resolved(g.w, asked, id))
 	}
 }
 

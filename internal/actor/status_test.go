@@ -43,7 +43,7 @@ func TestANewKeyEndsTheWaitOfARepoThatCouldNotBeLoaded(t *testing.T) {
 		g.do(func() { g.FetchFailed(g.w, errDown, false) })
 	}
 	g.truth.rotate()
-	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 	g.run(RetryCap)
 	g.inStep()
 }

@@ -44,6 +44,7 @@ type Leader struct {
 	appUsers      appUsers
 	missing       atomic.Pointer[[]string] // see MissingApps
 	directoryRead atomic.Bool
+	exportEndedAt atomic.Pointer[time.Time]
 	confirmedAt   atomic.Pointer[time.Time]
 	streams       []*stream
 	timers        timers
@@ -52,7 +53,7 @@ type Leader struct {
 	stored        *stored
 	withheld      withheld
 	folds         chan foldRequest
-	lookups       [2]atomic.Int32 // in flight: routine, urgent
+	lookups       lookups
 
 	mu      sync.Mutex
 	repos   map[string]*repo                    // those with work in hand
@@ -184,7 +185,7 @@ func (l *Leader) world() actor.World {
 	now := l.clock.now()
 	return actor.World{
 		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(),
-		Chosen: l.env.Chosen, Seeding: l.env.Seed != "", LastApp: l.apps.Load().last,
+		Chosen: l.env.Chosen, Seeding: l.env.Seed != "", LastApp: l.apps.Load().last, ExportCurrent: l.exportCurrent(),
 	}
 }
 

@@ -3,48 +3,109 @@ package shard
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/identity"
-	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// A shard has this many lookups in flight at most; the others wait on disk.
+// A shard has this many lookups in flight at most.
 const routineLookups, urgentLookups = 16, 128
+
+// maxQueuedLookups of each urgency wait in memory, over all shards, at about 100
+// bytes each. That is minutes of work, so the rest can wait on disk for queueFullWait.
+const maxQueuedLookups, queueFullWait = 1 << 20, time.Minute
 
 const lookupTimeout = 30 * time.Second
 
-var errLookupsBusy = errors.New("too many lookups are waiting for the directory")
+// lookups are a shard's queues, one for each urgency.
+type lookups struct{ routine, urgent lookupQueue }
 
-// lookUp resolves the repo's DID beside the queue.
-func (r *repo) lookUp() {
+// lookupQueue is the repos that wait for a lookup, in order of arrival.
+type lookupQueue struct {
+	mu      sync.Mutex
+	dids    []string
+	queued  map[string]bool
+	workers int
+}
+
+// add reports whether the DID has a place, and whether the caller must start a worker.
+func (q *lookupQueue) add(did string, room, workers int) (placed, start bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.queued[did] || len(q.dids) >= room {
+		return q.queued[did], false
+	}
+	if q.queued == nil {
+		q.queued = map[string]bool{}
+	}
+	q.dids, q.queued[did] = append(q.dids, did), true
+	if start = q.workers < workers; start {
+		q.workers++
+	}
+	return true, start
+}
+
+// next gives a worker its next DID, or ends it.
+func (q *lookupQueue) next() (did string, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.dids) == 0 {
+		q.dids, q.queued = nil, nil // A map never shrinks.
+		q.workers--
+		return "", false
+	}
+	did, q.dids = q.dids[0], q.dids[1:]
+	delete(q.queued, did)
+	return did, true
+}
+
+// queueLookup has the repo's DID resolved beside the queue, when its turn comes.
+func (r *repo) queueLookup() {
 	l := r.l
-	urgent := r.Rev != 0 || r.Inbox > 0
-	count, limit := &l.lookups[0], int32(routineLookups)
+	q, workers, urgent := &l.lookups.routine, routineLookups, r.Rev != 0 || r.Inbox > 0
 	if urgent {
-		count, limit = &l.lookups[1], urgentLookups
+		q, workers = &l.lookups.urgent, urgentLookups
 	}
-	if count.Add(1) > limit {
-		count.Add(-1)
-		r.LookupFailed(l.world(), errLookupsBusy)
-		return
-	}
-	asked := r.BeginLookup()
-	r.LookingUp = true
-	r.background(func() error {
-		defer count.Add(-1)
-		id, failure := l.resolve(l.ctx, r.DID, urgent)
-		_, err := l.call(r.DID, func(r *repo) {
-			if r.LookingUp = false; failure != nil {
-				r.LookupFailed(l.world(), failure)
-			} else {
-				r.Resolved(l.world(), asked, id)
+	switch placed, start := q.add(r.DID, maxQueuedLookups/max(1, l.env.Shards), workers); {
+	case !placed:
+		r.LookupAt = l.world().Now.Add(queueFullWait)
+	case start:
+		l.spawn(func() error {
+			for did, ok := q.next(); ok; did, ok = q.next() {
+				if err := l.lookUp(did, urgent); err != nil {
+					return err
+				}
 			}
+			return nil
 		})
-		return err
+	}
+}
+
+// lookUp resolves a DID, if its repo still needs that.
+func (l *Leader) lookUp(did string, urgent bool) error {
+	var asked uint32
+	_, err := l.call(did, func(r *repo) {
+		if r.LookupDue() {
+			asked, r.LookingUp = r.BeginLookup(), true
+			r.holds++
+		}
 	})
+	if err != nil || asked == 0 {
+		return err
+	}
+	id, failure := l.resolve(l.ctx, did, urgent)
+	_, err = l.call(did, func(r *repo) {
+		r.holds--
+		if r.LookingUp = false; failure == nil {
+			failure = r.Resolved(l.world(), asked, id)
+		}
+		if failure != nil {
+			r.LookupFailed(l.world(), failure)
+		}
+	})
+	return err
 }
 
 // refresh resolves a DID for a caller beside the queue, and waits for the answer.
@@ -58,7 +119,7 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	id, failure := l.resolve(ctx, did, urgent)
 	_, err = l.call(did, func(r *repo) {
 		if r.LookingUp = r.LookingUp && looking; failure == nil {
-			r.Resolved(l.world(), asked, id)
+			failure = r.Resolved(l.world(), asked, id)
 		}
 	})
 	return errors.Join(failure, err)
@@ -73,54 +134,4 @@ func (l *Leader) resolve(ctx context.Context, did string, urgent bool) (actor.Id
 		return actor.Identity{}, nil
 	}
 	return actor.Identity(doc), err
-}
-
-// Exported is an entry of the directory's export, in a form fit to send.
-type Exported struct {
-	_            struct{} `cbor:",toarray"`
-	DID          string
-	Seq          int64
-	Key          []byte
-	Host, Handle string
-	Gone         bool
-}
-
-// Export takes this shard's entries from a run of the directory's export. read
-// says that the export has no more after them.
-func (l *Leader) Export(ctx context.Context, entries []Exported, read bool) error {
-	dids := make([]string, len(entries))
-	for i, e := range entries {
-		dids[i] = e.DID
-	}
-	take := func(i int, r *actor.Repo) {
-		e := entries[i]
-		r.Exported(l.world(), e.Seq, actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone})
-	}
-	if l.directoryRead.Load() {
-		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)
-	}
-	// On the first reading nearly every entry is news, and trying each in turn
-	// would leave the export slower than the lookups that it is to spare.
-	if err := l.env.Pacer.wait(ctx, actor.Backfill, l.strain); err != nil {
-		return err
-	}
-	if err := l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) }); err != nil || !read {
-		return err
-	}
-	return l.log.commit(ctx, func(e *entry) error {
-		e.header.DirectoryRead = true
-		l.directoryRead.Store(true)
-		return nil
-	})
-}
-
-// DirectoryCursor returns the place in the export that SaveDirectoryCursor left.
-func (l *Leader) DirectoryCursor() (cursor string) {
-	l.log.locked(func(h *store.Header, _ *appSet) { cursor = h.Directory })
-	return cursor
-}
-
-// SaveDirectoryCursor notes a place before which every shard has the export.
-func (l *Leader) SaveDirectoryCursor(cursor string) {
-	l.log.note(func(h *store.Header) { h.Directory = cursor })
 }

@@ -164,9 +164,11 @@ func (r *repo) handle(step func(*repo)) {
 	if l.ctx.Err() != nil {
 		return
 	}
+	host := r.Host
 	step(r)
 	r.advance()
-	if r.job != nil && r.Fetching && r.Void(r.job.attempt) {
+	// A request to a host that the repo has left would keep the new host's turn waiting.
+	if r.job != nil && (r.Fetching && r.Void(r.job.attempt) || r.job.host == host && r.Host != host) {
 		r.job.cancel()
 	}
 	l.fail(r.save(nil))
@@ -175,12 +177,15 @@ func (r *repo) handle(step func(*repo)) {
 // advance does what the state calls for.
 func (r *repo) advance() {
 	r.adoptStage()
-	for r.l.ctx.Err() == nil {
-		switch task := r.Next(r.l.world()); task {
+	for queued := false; r.l.ctx.Err() == nil; {
+		w := r.l.world()
+		w.LookupQueued = queued
+		switch task := r.Next(w); task {
 		case actor.Idle:
 			return
 		case actor.Lookup:
-			r.lookUp()
+			r.queueLookup()
+			queued = true
 		case actor.TellStatus, actor.TellIdentity:
 			r.tell(task)
 		case actor.ReviewInbox:

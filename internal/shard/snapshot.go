@@ -23,13 +23,18 @@ var errLarge = errors.New("the difference is large")
 // verified in full before any app sees a record of it.
 func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 	l := j.l
+	var admitted verify.Key
 	return bulk{
 		did: j.did, class: j.class, downloaded: true,
 		check: func(r *repo, publishing bool) error {
-			if !publishing {
-				return r.Admit(l.world(), j.attempt, c)
-			} else if r.Void(j.attempt) {
+			switch w := l.world(); {
+			case !publishing:
+				admitted = r.Key
+				return r.Admit(w, j.attempt, c)
+			case r.Void(j.attempt):
 				return actor.ErrVoid
+			case r.Key != admitted || !r.HasKey(w):
+				return r.Signed(w, c) // The key may have been retired meanwhile.
 			}
 			return nil
 		},

@@ -17,7 +17,7 @@ type Event struct {
 	Seq      atp.Seq
 	DID      string
 	Rev      atp.Rev // #commit and #sync
-	Since    atp.Rev // #commit; none on a repo's first
+	Since    atp.Rev // #commit; none on a repo's first, and on all commits of some hosts
 	PrevData atp.CID // #commit; none on a repo's first, and from lax hosts
 	Blocks   []byte  // #commit and #sync: a CAR
 	Active   bool    // #account
@@ -166,6 +166,12 @@ func (e *Event) read(f field, in *dagcbor.Reader) {
 	default:
 		in.Skip()
 	}
+}
+
+// Follows reports whether a #commit says that it comes right after a revision, which has the
+// given tree. It says so by since or, failing that, by prevData.
+func (e *Event) Follows(rev atp.Rev, root atp.CID) bool {
+	return e.Since == rev || e.Since == 0 && e.PrevData == root
 }
 
 // Commit returns the commit that a #commit or #sync carries; its signature is still to be checked.

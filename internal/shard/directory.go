@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// ExportNoticeEvery is how often a shard is to hear that the export is at its end.
+// After three missed notices, it no longer counts on the export to tell of changes.
+const ExportNoticeEvery = 4 * time.Second
+
+// Exported is an entry of the directory's export, in a form fit to send.
+type Exported struct {
+	_            struct{} `cbor:",toarray"`
+	DID          string
+	Seq          int64
+	Key          []byte
+	Host, Handle string
+	Gone         bool
+	First        bool
+	Repeated     bool
+}
+
+// Export takes this shard's entries from a run of the directory's export. read
+// says that the export has no more after them.
+func (l *Leader) Export(ctx context.Context, entries []Exported, read bool) error {
+	err := l.takeExport(ctx, entries, read)
+	if err == nil && read {
+		l.exportEndedAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (l *Leader) exportCurrent() bool {
+	at := l.exportEndedAt.Load()
+	return at != nil && time.Since(*at) < 4*ExportNoticeEvery
+}
+
+func (l *Leader) takeExport(ctx context.Context, entries []Exported, read bool) error {
+	dids := make([]string, len(entries))
+	for i, e := range entries {
+		dids[i] = e.DID
+	}
+	take := func(i int, r *actor.Repo) {
+		e := entries[i]
+		id := actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone}
+		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, First: e.First, Repeated: e.Repeated})
+	}
+	if l.directoryRead.Load() {
+		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)
+	}
+	// On the first reading nearly every entry is news, and trying each in turn
+	// would leave the export slower than the lookups that it is to spare.
+	if err := l.env.Pacer.wait(ctx, actor.Backfill, l.strain); err != nil {
+		return err
+	}
+	if err := l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) }); err != nil || !read {
+		return err
+	}
+	return l.log.commit(ctx, func(e *entry) error {
+		e.header.DirectoryRead = true
+		l.directoryRead.Store(true)
+		return nil
+	})
+}
+
+// DirectoryCursor returns the place in the export that SaveDirectoryCursor left.
+func (l *Leader) DirectoryCursor() (cursor string) {
+	l.log.locked(func(h *store.Header, _ *appSet) { cursor = h.Directory })
+	return cursor
+}
+
+// SaveDirectoryCursor notes a place before which every shard has the export.
+func (l *Leader) SaveDirectoryCursor(cursor string) {
+	l.log.note(func(h *store.Header) { h.Directory = cursor })
+}
