@@ -207,7 +207,7 @@ func TestAListingStandsInForPollsWhileItLasts(t *testing.T) {
 func TestAProbeThatKeepsFailingIsGivenUp(t *testing.T) {
 	g := newRig(t)
 	g.w.DirectoryRead = true
-	g.do(func() { g.Exported(g.w, 1, g.truth.id) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 	asked := 0
 	for range 600 {
 		g.do(g.Probe)
