@@ -24,7 +24,10 @@ func encodeState(s actor.State) []byte {
 // A field that is added to actor.State but not to the codec fails here.
 func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 	var whole actor.State
-	for field := range reflect.TypeFor[actor.State]().Fields() {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[actor.State]()) {
+		if field.Anonymous {
+			continue
+		}
 		var s, back actor.State
 		v := reflect.ValueOf(&s).Elem().FieldByIndex(field.Index)
 		switch {
