@@ -104,6 +104,9 @@ func (n *Network) draft(a *account, at time.Time, choose plan) *draft {
 	if a.rev != 0 {
 		d.message.prevData = &prevData
 	}
+	if n.hosts[a.host].Group.NullSince {
+		d.message.since = 0
+	}
 	d.sign(&a.key)
 	return d
 }

@@ -85,6 +85,8 @@ type HostGroup struct {
 	Tear bool `toml:"tear"`
 	// Lax is "no-prev-data", "no-proofs" or "too-big": how all commits of these hosts fall short.
 	Lax string `toml:"lax"`
+	// NullSince leaves since null in every commit, as Bridgy Fed does. prevData is still right.
+	NullSince bool `toml:"null_since"`
 	// Unlisted keeps the hosts out of the relay's listHosts.
 	Unlisted bool `toml:"unlisted"`
 	// NeedsContact answers 403 unless the User-Agent holds an email address.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -35,7 +36,9 @@ type operation struct {
 	identity
 	repo int
 	prev *operation
-	at   time.Time // when it shows; the log is in this order
+	at   time.Time // when it shows in the export; the log is in this order
+
+	documentAt time.Time // when it shows in the document
 }
 
 func (n *Network) handle(index int, id identity) string {
@@ -78,7 +81,7 @@ func (d *directory) genesis(index int) *operation {
 	return &operation{identity: identity{host: d.net.firstHostOf(index)}, repo: index, at: time.UnixMicro(repo.Epoch)}
 }
 
-// directoryLag is how far behind a lagging directory is.
+// directoryLag is how far behind a lagging directory is by default.
 const directoryLag = 3 * time.Second
 
 // update logs an account's identity. It is called with the account locked.
@@ -86,11 +89,15 @@ func (d *directory) update(a *account) {
 	if !strings.HasPrefix(a.did, "did:plc:") {
 		return
 	}
-	op := &operation{identity: a.identity, repo: a.index, at: time.Now()}
-	if f := d.net.outages.of("directory-lag"); f != nil {
-		op.at = op.at.Add(directoryLag)
+	shows := func(kind string) time.Time {
+		f := d.net.outages.of("directory-lag", kind)
+		if f == nil {
+			return time.Now()
+		}
 		f.fire(a.index)
+		return time.Now().Add(cmp.Or(f.Delay.D(), directoryLag))
 	}
+	op := &operation{identity: a.identity, repo: a.index, at: shows("directory-lag-export"), documentAt: shows("directory-lag-documents")}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if op.prev = d.latest[a.index]; op.prev == nil {
@@ -110,7 +117,7 @@ func (d *directory) current(index int) *operation {
 	if op == nil {
 		return d.genesis(index)
 	}
-	for op != nil && time.Now().Before(op.at) {
+	for op != nil && time.Now().Before(op.documentAt) {
 		op = op.prev
 	}
 	return op

@@ -40,6 +40,8 @@ type Fault struct {
 	Repo string `toml:"repo" json:"repo,omitempty"`
 	// Host is a number, "all", or by default a random host. It also narrows a random Repo.
 	Host string `toml:"host" json:"host,omitempty"`
+	// Delay is how far behind a lagging directory is.
+	Delay Duration `toml:"delay" json:"delay,omitempty"`
 	// Silent keeps an account action off the stream.
 	Silent bool `toml:"silent" json:"silent,omitempty"`
 
@@ -113,7 +115,7 @@ func (f Fault) validate(c Config, hosts int) error {
 		return err == nil && 0 <= i && i < n
 	}
 	switch {
-	case min(f.At, f.For, f.Every, f.Until) < 0 || f.Count < 0 || f.Bandwidth < 0 || f.negative():
+	case min(f.At, f.For, f.Every, f.Until, f.Delay) < 0 || f.Count < 0 || f.Bandwidth < 0 || f.negative():
 		return errors.New("no setting may be negative")
 	case !(f.Share >= 0 && f.Share <= 1):
 		return errors.New("share must be between 0 and 1")

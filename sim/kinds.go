@@ -46,6 +46,8 @@ func init() {
 		"change-handle":       {repo: (*Network).changeHandle},
 		"rotate-key":          {repo: (*Network).rotateKey},
 		"retired-key":         {repo: (*Network).rotateKey},
+		"retired-key-late":    {repo: (*Network).rotateKey},
+		"rotate-back":         {repo: (*Network).rotateKey},
 		"migrate":             {repo: (*Network).migrate},
 		"migrate-stay-active": {repo: (*Network).migrate},
 		"sync":                {repo: (*Network).syncFault},
@@ -95,7 +97,7 @@ func init() {
 	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "bare-rows"} {
 		kinds["host-"+name] = kind{host: func(n *Network, f *fault, h *Host) { h.faults.hold(n, f) }}
 	}
-	for _, name := range []string{"down", "lag", "lookup-500"} {
+	for _, name := range []string{"down", "lag", "lag-documents", "lag-export", "lookup-500"} {
 		kinds["directory-"+name] = kind{network: func(n *Network, f *fault) error {
 			n.outages.hold(n, f)
 			return nil

@@ -138,7 +138,15 @@ func (n *Network) newKey(a *account) {
 
 func (n *Network) rotateKey(f *fault, a *account) {
 	retired, route := a.key, n.routeOf(a, f)
-	n.newKey(a)
+	if f.Kind == "retired-key-late" {
+		n.forgeLater(f, a)
+	}
+	if f.Kind == "rotate-back" && a.keyNumber > 0 {
+		a.keyNumber--
+		a.key = n.key(a.index, a.keyNumber)
+	} else {
+		n.newKey(a)
+	}
 	n.announceIdentity(a, route)
 	n.announceSync(a, route, planOps(0), "")
 	if f.Kind == "retired-key" {
@@ -149,6 +157,19 @@ func (n *Network) rotateKey(f *fault, a *account) {
 		n.route(a).send(d.message.frame())
 	}
 	f.fire(a.index)
+}
+
+const defaultForgeryDelay = Duration(10 * time.Second)
+
+// forgeLater sends a commit under the present key once the fault's For has passed. It follows the
+// present head, so it fits a mirror that has not moved on to the next key.
+func (n *Network) forgeLater(f *fault, a *account) {
+	delay, clock := cmp.Or(f.For, defaultForgeryDelay).D(), a.clock
+	d := n.rivalDraft(a, time.Now().Add(delay))
+	defer drafts.Put(d)
+	a.clock = clock
+	forged := d.message.frame()
+	n.later(f, delay, func() { a.locked(func() { n.route(a).send(forged) }) })
 }
 
 const defaultFirstWrite = Duration(time.Second)

@@ -73,6 +73,12 @@ func (r Repo) State() State {
 	return State{Rev: s.rev, Status: s.status, Host: s.host, Unverifiable: s.unverifiable}
 }
 
+// OmitsSince reports whether the repo's first or present host leaves since out of its commits.
+func (r Repo) OmitsSince() bool {
+	hosts := r.net.hosts
+	return hosts[r.State().Host].Group.NullSince || r.Index < len(r.net.slots) && hosts[r.net.firstHostOf(r.Index)].Group.NullSince
+}
+
 // Base returns the revision and record count at the start, both zero for an account created since.
 func (r Repo) Base() (Rev, int) {
 	if r.Index >= len(r.net.slots) {

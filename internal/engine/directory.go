@@ -75,7 +75,7 @@ func (n *Node) readExport(l *shard.Leader, absent []int) error {
 // dealExport gives each shard its entries. A shard that has missed any gets no later ones, and the
 // saved cursor stays before what it missed. When it is back, the export is read again from there.
 func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut []int) error {
-	announced := false
+	var announced time.Time // when the shards were last told of the export's end
 	var saved, dealt string // cursors
 	for page := range pages {
 		entries := page.Entries
@@ -84,14 +84,18 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 			entries = append(slices.Clip(entries), page.Entries...)
 		}
 		reqs := map[int]exportedRequest{}
-		if read := page.CaughtUp && !announced; read || dealt != saved {
+		if read := page.CaughtUp && time.Since(announced) >= shard.ExportNoticeEvery; read || dealt != saved {
 			reqs = forAll(n, exportedRequest{Read: read, Cursor: dealt})
-			announced, saved = announced || read, dealt
+			if saved = dealt; read {
+				announced = time.Now()
+			}
 		}
 		for _, e := range entries {
 			s := n.cluster.ShardOf(e.DID)
 			req := reqs[s]
-			req.Entries = append(req.Entries, shard.Exported{DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone})
+			req.Entries = append(req.Entries, shard.Exported{
+				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, First: e.First, Repeated: e.Repeated,
+			})
 			reqs[s] = req
 		}
 		for _, s := range leftOut {

@@ -235,7 +235,8 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 // revision that has a gap before it, since nothing later can follow.
 func (r *repo) review() error {
 	var after store.InboxKey
-	var gap, next atp.Rev
+	var gap atp.Rev
+	var next verify.Commit // the end of the chain that is being checked ahead
 scan:
 	for r.Inbox > 0 {
 		// The first page must see every stored frame. Later ones start past what has changed.
@@ -255,8 +256,14 @@ scan:
 			// Checking ahead pays only while the frames form a chain from what we hold.
 			if ev, err := verify.ParseEvent(row.Frame); err == nil {
 				events[i], checked[i] = ev, func() {}
-				if ev.Since == max(next, r.Rev) {
-					next, checked[i] = ev.Rev, r.l.checkAhead(ev, r.Key, time.Now().Add(-r.headStart()))
+				if next.Rev <= r.Rev {
+					next = verify.Commit{Rev: r.Rev, Data: r.Root}
+				}
+				if !ev.Follows(next.Rev, next.Data) {
+					continue
+				}
+				if c, err := ev.Commit(); err == nil {
+					next, checked[i] = c, r.l.checkAhead(ev, r.Key, time.Now().Add(-r.headStart()))
 				}
 			}
 		}

@@ -197,7 +197,7 @@ func (l *Ledger) judgeCommit(repo sim.Repo, c *Change, since, rev sim.Rev) error
 	if truth.Since != since || l.detail != Heads {
 		truth, _ = repo.Commit(rev)
 	}
-	if truth.Since != since && !skipsUnseen(repo, truth, since) {
+	if truth.Since != since && !skipsUnseen(repo, truth, since) && !skipsCancelled(repo, truth, since) {
 		return fmt.Errorf("a commit was skipped: this one follows %q", truth.Since)
 	}
 	if lag := int64(c.At.Sub(truth.At)); lag > l.recentLag.Load() {
@@ -226,6 +226,15 @@ func skipsUnseen(repo sim.Repo, e sim.Event, since sim.Rev) bool {
 		}
 	}
 	return true
+}
+
+// skipsCancelled reports whether e does not name its predecessor, and follows the same records as since has.
+func skipsCancelled(repo sim.Repo, e sim.Event, since sim.Rev) bool {
+	if !repo.OmitsSince() {
+		return false
+	}
+	ops, ok := repo.Diff(since, e.Since)
+	return ok && len(ops) == 0
 }
 
 func (l *Ledger) judgeDifference(repo sim.Repo, c *Change, from, to sim.Rev) error {
