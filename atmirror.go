@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/tap"
@@ -38,6 +39,9 @@ type Config struct {
 	Relays []string
 	// PLC is the URL of the identity directory.
 	PLC string
+	// Contact says how other servers' operators can reach you: an email address or a URL.
+	// It is sent in the User-Agent of every request, and some hosts require it.
+	Contact string
 	// Apps are handed every change.
 	Apps []AppConfig
 
@@ -102,6 +106,7 @@ func (c Config) Validate() error {
 		errs = append(errs, checkURL("relay", relay, "https", "http", "wss", "ws"))
 	}
 	errs = append(errs, checkURL("PLC directory", c.PLC, "https", "http"))
+	errs = append(errs, hosts.CheckContact(c.Contact))
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
 	}
@@ -121,7 +126,7 @@ func (c Config) engine() engine.Config {
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
-		Chosen: c.Chosen || len(c.DIDs) > 0, DIDs: c.DIDs, Collections: c.Collections,
+		Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: c.Apps, NewConsumer: feed.NewApp, Logger: c.Logger,

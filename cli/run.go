@@ -26,6 +26,7 @@ type runCmd struct {
 
 	Relay        []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
 	PLC          string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
+	Contact      string   `group:"Network" placeholder:"TEXT" help:"Your email address or URL, sent in the User-Agent. Some hosts require it."`
 	AllowNet     []string `group:"Network" placeholder:"CIDR" help:"Private network in which hosts may be reached, over plain HTTP too."`
 	SeedFrom     string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
 	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
@@ -85,7 +86,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
-		Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
+		Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout,
@@ -106,7 +107,7 @@ func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
 	}
 	if missing != nil {
 		return cfg, fmt.Errorf("missing %s. No outside address is a default; to mirror the public network:\n"+
-			"  %s run --data ./data --relay https://relay1.us-east.bsky.network --plc https://plc.directory", strings.Join(missing, ", "), p.Name)
+			"  %s run --data ./data --relay https://relay1.us-east.bsky.network --plc https://plc.directory --contact you@example.com", strings.Join(missing, ", "), p.Name)
 	}
 	for _, text := range trimmed(c.AllowNet) {
 		prefix, err := netip.ParsePrefix(text)

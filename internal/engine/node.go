@@ -25,6 +25,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -42,6 +43,7 @@ type Config struct {
 
 	Relays   []string
 	PLC      string
+	Contact  string
 	AllowNet []netip.Prefix
 	SeedFrom string
 	// SeedLogin is sent to the seed, and to no other host.
@@ -109,7 +111,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.IdentityCacheBytes = cmp.Or(cfg.IdentityCacheBytes, memory.Share(usualIdentityCacheBytes, 12))
 	env, err := cfg.env()
-	if err = errors.Join(err, crashpoint.Check()); err != nil {
+	if err = errors.Join(err, crashpoint.Check(), files.Check()); err != nil {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), doctor: newDoctor()}
@@ -198,6 +200,7 @@ func (n *Node) wire() {
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
 		OnTrustedReply: env.Wall.Observe,
 		Logins:         map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
+		Contact:        cfg.Contact, Seed: env.Seed,
 	}, n.cluster, listings{n})
 	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {

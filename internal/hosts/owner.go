@@ -22,6 +22,7 @@ const (
 	epochRow  = "epoch" // counts the shard's owners
 	budgetRow = "b/"    // + host: permit.Saved
 	sweepRow  = "s/"    // + host: sweep.Saved; its presence makes the host known
+	seedRow   = "m/"    // the same for a seed, which is known only while it is configured
 )
 
 const (
@@ -131,7 +132,12 @@ func (o *owner) restore() error {
 			if err = cbor.Unmarshal(value, &saved); err == nil {
 				o.desk.Restore(host, saved)
 			}
-		} else if host, ok := strings.CutPrefix(key, sweepRow); ok {
+		} else if host, ok := strings.CutPrefix(key, sweepRow); ok || key == seedRow+o.s.cfg.Seed {
+			if !ok {
+				host = o.s.cfg.Seed
+			} else if host == o.s.cfg.Seed {
+				o.unsaved[key], o.unsaved[seedRow+host] = nil, slices.Clone(value) // Format 1 did not tell them apart.
+			}
 			var saved sweep.Saved
 			if err = cbor.Unmarshal(value, &saved); err != nil {
 				saved = sweep.Saved{}
@@ -167,9 +173,35 @@ func (o *owner) tick(wg *sync.WaitGroup) {
 	hosts, now := o.hosts(), time.Now()
 	all := len(hosts) * o.s.cluster.Shards()
 	for name, h := range hosts {
-		standing := o.desk.Listed(name, h.Status().Active)
-		h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Hosts: all})
+		status := h.Status()
+		standing := o.desk.Listed(name, status.Active)
+		switch {
+		case errors.Is(status.Err, errRelay):
+			o.forget(name)
+		case name == o.s.cfg.Seed && !status.LastBegan.IsZero() && !status.Partial:
+			// A seed offers only first fetches. Later repos come from their own hosts.
+		default:
+			h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Hosts: all})
+		}
 	}
+}
+
+func (o *owner) listingRow(name string) string {
+	if name == o.s.cfg.Seed {
+		return seedRow + name
+	}
+	return sweepRow + name
+}
+
+// forget stops listing a host.
+func (o *owner) forget(name string) {
+	o.saveMu.Lock()
+	defer o.saveMu.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.known = maps.Clone(o.known)
+	delete(o.known, name)
+	o.unsaved[o.listingRow(name)] = nil
 }
 
 // save replicates whatever has changed.
@@ -184,7 +216,7 @@ func (o *owner) save(ctx context.Context) error {
 	now := time.Now()
 	for name, h := range o.hosts() {
 		if saved, ok := h.Unsaved(now); ok {
-			o.unsaved[sweepRow+name] = encodeRow(saved)
+			o.unsaved[o.listingRow(name)] = encodeRow(saved)
 		}
 	}
 	for len(o.unsaved) > 0 {
@@ -221,7 +253,7 @@ func (o *owner) add(_ context.Context, names []string) (struct{}, error) {
 		case o.known[name] != nil:
 		case len(o.known) < 2*MaxHosts/o.s.cluster.Shards():
 			o.known[name] = o.s.sweeps.Host(name, o.epoch, sweep.Saved{})
-			o.unsaved[sweepRow+name] = encodeRow(sweep.Saved{})
+			o.unsaved[o.listingRow(name)] = encodeRow(sweep.Saved{})
 		case !o.full:
 			o.full = true
 			o.s.log.Warn("too many hosts: further ones are not listed", "limit", MaxHosts, "host", name)
@@ -236,7 +268,7 @@ func (o *owner) add(_ context.Context, names []string) (struct{}, error) {
 // says whether it knew any.
 func (o *owner) force(_ context.Context, only string) (found bool, err error) {
 	for name, h := range o.hosts() {
-		if only == "" || name == only {
+		if name != o.s.cfg.Seed && (only == "" || name == only) {
 			h.Force()
 			found = true
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/guard"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -76,7 +77,11 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 			}
 		}
 		resp, err := s.send(ctx, c, u, host, trusted)
-		if err != nil {
+		if errors.Is(err, guard.ErrNoSocket) {
+			s.warnOfFiles()
+			syncx.Sleep(ctx, socketRetry)
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		switch resp.StatusCode {
@@ -152,20 +157,23 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	for route := routeOf(u); c.permit == nil || !c.permit.Covers(host, route); {
-		c.returnPermit()
-		if c.permit, err = s.broker.Acquire(ctx, host, route, c.class, c.patient); err != nil {
-			return nil, err
-		}
+	release, err := s.admit(ctx, c, host, routeOf(u))
+	if err != nil {
+		return nil, err
 	}
 	p := c.permit
 	p.Page, p.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
 	c.permit, c.sent, c.probe = nil, time.Now(), p.Probe
 	resp, err = s.client.Do(req, trusted, c.maxBytes)
+	if err != nil {
+		release()
+	} else {
+		resp.Body = slotBody{resp.Body, release}
+	}
 	now := time.Now()
 	took := min(now.Sub(c.sent), now.Sub(clockOrigin)-time.Duration(connected.Load()))
 	switch {
-	case errors.Is(err, ErrRefused):
+	case errors.Is(err, ErrRefused), errors.Is(err, guard.ErrNoSocket):
 		p.Return()
 	case err != nil && ctx.Err() != nil && took < slowReply:
 		p.Report(budget.Abandoned, budget.Headers{}, took)

@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
@@ -38,10 +39,12 @@ type Service struct {
 	trusted map[string]bool
 
 	client     *guard.Client
+	slots      *slots
 	broker     *permit.Broker
 	dispatcher *dispatch.Dispatcher
 	sweeps     *sweep.Node
 	found      finds
+	plainHosts sync.Map // the names of those found not to be relays
 	suspicions suspicions
 
 	add    method[[]string, struct{}]
@@ -80,11 +83,11 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s := &Service{
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
-		client: guard.NewClient(cfg.AllowNet), owners: map[int]*owner{},
+		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newSlots(files.Hosts), owners: map[int]*owner{},
 	}
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)
-	s.sweeps = sweep.NewNode(s.listRepos, mirror, s.log)
+	s.sweeps = sweep.NewNode(s.listOwnRepos, mirror, s.log)
 	for _, relay := range cfg.Relays {
 		if name, ok := s.trust(relay); ok {
 			s.relays = append(s.relays, name)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
@@ -47,8 +48,10 @@ func Listen(addr, password string, logger *slog.Logger) (*Listener, error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Listener{addr: socket.Addr(), cancel: cancel}
+	conns := newConnections(files.Clients)
 	l.http = &http.Server{
-		Handler:           guard(password, budgeted(memory.Clients, http.HandlerFunc(l.serve))),
+		Handler:           conns.bounded(guard(password, budgeted(memory.Clients, http.HandlerFunc(l.serve)))),
+		ConnState:         conns.track,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

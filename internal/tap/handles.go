@@ -10,9 +10,11 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
 )
 
@@ -61,6 +63,7 @@ type handles struct {
 	verdicts  *lru.Cache[[2]string, verdict] // by DID and handle
 	pace      *rate.Limiter
 	slots     chan struct{}
+	sockets   *semaphore.Weighted
 }
 
 type verdict struct {
@@ -70,10 +73,13 @@ type verdict struct {
 
 func newHandles(resolver HandleResolver) *handles {
 	if resolver == nil {
-		resolver = publicResolver{net.DefaultResolver, guard.NewClient(nil)}
+		resolver = publicResolver{net.DefaultResolver, guard.NewClient(nil, files.Handles)}
 	}
 	verdicts, _ := lru.New[[2]string, verdict](cachedHandles) // The size is positive.
-	return &handles{resolver: resolver, verdicts: verdicts, pace: rate.NewLimiter(wellKnownRate, wellKnownRate), slots: make(chan struct{}, maxChecks)}
+	return &handles{
+		resolver: resolver, verdicts: verdicts, pace: rate.NewLimiter(wellKnownRate, wellKnownRate),
+		slots: make(chan struct{}, maxChecks), sockets: semaphore.NewWeighted(int64(files.Handles)),
+	}
 }
 
 // known returns what to send for a claimed handle, if that needs no lookup.
@@ -103,6 +109,10 @@ func (h *handles) check(ctx context.Context, did, handle string) bool {
 	default:
 		return false
 	}
+	if h.sockets.Acquire(ctx, guard.DialSockets) != nil {
+		return false
+	}
+	defer h.sockets.Release(guard.DialSockets)
 	limited, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	v := verdict{h.resolve(limited, handle) == did, time.Now().Add(distrustFor)}

@@ -6,6 +6,7 @@
 package guard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // ErrRefused means that a request was not allowed to leave.
@@ -74,19 +77,20 @@ func (a AllowNet) Check(target netip.AddrPort, tls bool) error {
 type Client struct {
 	allow                  AllowNet
 	secure, plain, trusted *http.Transport
+	sockets                *semaphore.Weighted
 }
 
-// NewClient returns a client that also reaches the addresses in allow.
-func NewClient(allow AllowNet) *Client {
-	return &Client{
-		allow:   allow,
-		secure:  newTransport(func(a netip.AddrPort) error { return allow.Check(a, true) }),
-		plain:   newTransport(func(a netip.AddrPort) error { return allow.Check(a, false) }),
-		trusted: newTransport(func(netip.AddrPort) error { return nil }),
-	}
+// NewClient returns a client that also reaches the addresses in allow. It has at
+// most so many sockets open, which is enough for one request in every DialSockets.
+func NewClient(allow AllowNet, sockets int) *Client {
+	c := &Client{allow: allow, sockets: semaphore.NewWeighted(int64(sockets))}
+	c.secure = c.newTransport(func(a netip.AddrPort) error { return allow.Check(a, true) })
+	c.plain = c.newTransport(func(a netip.AddrPort) error { return allow.Check(a, false) })
+	c.trusted = c.newTransport(func(netip.AddrPort) error { return nil })
+	return c
 }
 
-func newTransport(check func(netip.AddrPort) error) *http.Transport {
+func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport {
 	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
 		target, err := netip.ParseAddrPort(address)
 		if err != nil {
@@ -95,7 +99,9 @@ func newTransport(check func(netip.AddrPort) error) *http.Transport {
 		return check(target)
 	}}
 	return &http.Transport{
-		DialContext:            dialer.DialContext,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return c.dial(ctx, dialer, network, address)
+		},
 		ForceAttemptHTTP2:      true,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: headerTimeout},
 		TLSHandshakeTimeout:    dialTimeout,
@@ -103,7 +109,7 @@ func newTransport(check func(netip.AddrPort) error) *http.Transport {
 		MaxResponseHeaderBytes: maxHeaderSize,
 		IdleConnTimeout:        idleTimeout,
 		MaxIdleConns:           4096,
-		MaxIdleConnsPerHost:    256,
+		MaxIdleConnsPerHost:    1024,
 	}
 }
 

@@ -54,7 +54,7 @@ func TestANameIsJudgedByWhatItResolvesTo(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
 	defer server.Close()
 	url := strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
-	c := NewClient(prefixes("127.9.0.0/16"))
+	c := NewClient(prefixes("127.9.0.0/16"), 8)
 	defer c.Close()
 
 	_, err := fetch(c, url, true, 1)
@@ -76,7 +76,7 @@ func TestTheSizeCapCountsDecompressedBytes(t *testing.T) {
 		z.Close()
 	}))
 	defer server.Close()
-	c := NewClient(prefixes("127.0.0.0/8"))
+	c := NewClient(prefixes("127.0.0.0/8"), 8)
 	defer c.Close()
 	body, err := fetch(c, server.URL, false, 1<<20)
 	require.NoError(t, err)

@@ -195,7 +195,7 @@ func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
 		}
 		if errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) {
 			return nil, err
-		} else if try == pageTries || !syncx.Sleep(ctx, firstRetry/4<<try) {
+		} else if try == pageTries || h.absent() || !syncx.Sleep(ctx, firstRetry/4<<try) {
 			return nil, pageError{err, cursor}
 		}
 	}
@@ -217,6 +217,7 @@ func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
 	mean := cmp.Or(h.saved.PageTime, took)
 	h.saved.PageTime = mean + (min(took, 4*mean)-mean)/8
 	h.err, h.backoff = nil, h.backoff/2
+	h.heardLocked(time.Now())
 	return &page, nil
 }
 

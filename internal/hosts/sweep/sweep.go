@@ -141,6 +141,9 @@ type Saved struct {
 
 	Skipping bool `cbor:"30,keyasint,omitempty"` // the listing under way has not reached some shard
 	Partial  bool `cbor:"31,keyasint,omitempty"` // no complete listing has reached every shard
+
+	// Failing is since when the host has given no page, and had no commit on the stream.
+	Failing time.Time `cbor:"40,keyasint,omitzero"`
 }
 
 // Host keeps one host listed. Its owner calls Tick a few times a second.
@@ -201,6 +204,7 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 	// Only a change counts, not the time itself, which may be a wall clock's.
 	if !event.Equal(h.lastEvent) {
 		h.lastEvent, f.event = event, now
+		h.heardLocked(now)
 		n.stream.Store(int64(now.Sub(n.origin)))
 	}
 	h.rate = o.Rate
@@ -257,7 +261,8 @@ func (h *Host) ended(ctx context.Context, err error) {
 			h.backoff = limit
 		}
 		h.err, h.backoff = err, min(max(firstRetry, 2*h.backoff), limit)
-		h.retryAt = time.Now().Add(h.backoff)
+		now := time.Now()
+		h.retryAt = now.Add(max(h.backoff, h.absenceLocked(now)))
 	}
 	h.cancel()
 	h.cancel, h.abandon = nil, false

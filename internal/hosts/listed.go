@@ -1,0 +1,49 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+)
+
+// A host whose page holds this many repos is asked, once, whether it is a relay.
+const relayPageRows = 500
+
+// errRelay ends the listing of a server that a DID names as its host, but that lists other hosts' repos.
+var errRelay = errors.New("it is a relay, not a host")
+
+// listOwnRepos reads a page of a listing, unless the server is a relay.
+func (s *Service) listOwnRepos(ctx context.Context, host, cursor string, class Class) (sweep.Page, error) {
+	if slices.Contains(s.relays, host) {
+		if err := s.refuseRelay(ctx, host); err != nil {
+			return sweep.Page{}, err
+		}
+	}
+	page, err := s.listRepos(ctx, host, cursor, class)
+	if len(page.Repos) >= relayPageRows && host != s.cfg.Seed {
+		if refusal := s.refuseRelay(ctx, host); errors.Is(refusal, errRelay) {
+			return sweep.Page{}, refusal
+		}
+	}
+	return page, err
+}
+
+// refuseRelay returns an error that wraps errRelay if host has a list of hosts, and is not on it.
+func (s *Service) refuseRelay(ctx context.Context, host string) error {
+	if _, ok := s.plainHosts.Load(host); ok {
+		return nil
+	}
+	names, _, err := s.listHosts(ctx, host, "")
+	reply, replied := errors.AsType[*HTTPError](err)
+	switch {
+	case err != nil && (ctx.Err() != nil || slices.Contains(s.relays, host) && !(replied && reply.LacksMethod())):
+		return err
+	case len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return endpointOf(name, host, s.cfg.AllowNet) == host }):
+		return fmt.Errorf("%w: %w", sweep.ErrHopeless, errRelay)
+	}
+	s.plainHosts.Store(host, struct{}{})
+	return nil
+}

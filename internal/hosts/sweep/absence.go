@@ -1,0 +1,49 @@
+package sweep
+
+import "time"
+
+const (
+	// A host that has been failing for long is asked again after this part of that time.
+	absenceShare = 4
+	// One that was listed before is still asked in time to repair it within ten
+	// minutes. One that never was is most likely a dead or parked domain.
+	maxAbsence   = 4 * time.Minute
+	maxStranger  = 24 * time.Hour
+	absenceGrace = absenceShare * maxRetry
+)
+
+// absenceLocked notes a failed attempt, and returns the least wait before the next.
+func (h *Host) absenceLocked(now time.Time) time.Duration {
+	s := &h.saved
+	if s.Failing.IsZero() || s.Failing.After(now) {
+		s.Failing = now
+	}
+	absence := now.Sub(s.Failing)
+	if absence < absenceGrace {
+		return 0
+	}
+	h.dirty = true
+	if s.Began.IsZero() && h.lastEvent.IsZero() {
+		return min(absence/absenceShare, maxStranger)
+	}
+	return min(absence/absenceShare, maxAbsence)
+}
+
+// heardLocked takes in a sign that the host is alive.
+func (h *Host) heardLocked(now time.Time) {
+	if h.absentLocked(now) {
+		h.dirty, h.retryAt = true, time.Time{}
+	}
+	h.saved.Failing = time.Time{}
+}
+
+func (h *Host) absentLocked(now time.Time) bool {
+	return !h.saved.Failing.IsZero() && now.Sub(h.saved.Failing) >= absenceGrace
+}
+
+// absent says that one try at a page is enough.
+func (h *Host) absent() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.absentLocked(time.Now())
+}
