@@ -157,6 +157,9 @@ func repoRows(changes []client.Change) (rows [][]any) {
 		if c.Kind != "commit" || c.Since == "" {
 			row[3], row[4] = Text(c.Handle), Text(c.Host)
 		}
+		if c.Kind == "purge" {
+			row[3] = "" // One that was logged in format 1 has the last handle.
+		}
 	}
 	return rows
 }

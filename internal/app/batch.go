@@ -20,11 +20,25 @@ type Batch struct {
 	space store.Space
 	log   func(item []byte)
 	err   error
+	put   map[string]bool // the private keys that a purge has set; nil in any other change
 }
 
 // NewBatch returns a batch that writes rows to draft and items to log.
 func NewBatch(draft *store.Draft, space store.Space, log func(item []byte)) *Batch {
 	return &Batch{draft: draft, space: space, log: log}
+}
+
+// Begin readies b for a change. Call end after Apply: no private key outlives a purge.
+func Begin(b *Batch, kind Kind) (end func()) {
+	if kind != Purge {
+		return func() {}
+	}
+	b.put = map[string]bool{}
+	return func() {
+		for key := range b.put {
+			b.Delete([]byte(key))
+		}
+	}
 }
 
 // Failure returns the first misuse of b.
@@ -38,6 +52,9 @@ func (b *Batch) Get(key []byte) []byte { return b.draft.Get(b.space, key) }
 func (b *Batch) Put(key, value []byte) {
 	if b.fits(key, value) {
 		b.draft.Put(b.space, key, present(value))
+		if b.put != nil {
+			b.put[string(key)] = true
+		}
 	}
 }
 

@@ -157,7 +157,7 @@ func (n *Node) registerAppReads() appReads {
 		get:    onApp(n, "app.get", usualValueBytes, readKeys(store.View.Private)),
 		lookup: onApp(n, "app.lookup", usualValueBytes, readKeys(store.View.Indexed)),
 		scan:   onApp(n, "app.scan", usualScanBytes, scanShard),
-		recent: onApp(n, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) (items [][]byte, err error) {
+		recent: onApp(n, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
 			head, err := v.LogHead(a)
 			if err != nil {
 				return nil, err
@@ -166,11 +166,7 @@ func (n *Node) registerAppReads() appReads {
 			if err := room.use(int(length)); err != nil {
 				return nil, err
 			}
-			page, err := v.ReadLog(a.ID, head-length, size, false)
-			for _, item := range page {
-				items = append(items, item.Data)
-			}
-			return items, err
+			return v.Recent(a.ID, head-length, size)
 		}),
 	}
 }

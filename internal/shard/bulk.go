@@ -204,7 +204,7 @@ func (r *repo) startBulk(task actor.Task) {
 	l := r.l
 	b := l.replay(r.DID, actor.Repair)
 	if task == actor.Purge {
-		b = l.purge(r.DID)
+		b = l.purge(r.DID, (*actor.State).NeedsPurge)
 	}
 	r.tasked = true
 	r.background(func() error {
@@ -221,34 +221,6 @@ func (r *repo) startBulk(task actor.Task) {
 func (r *repo) parkOn(err error) {
 	if err != nil && !errors.Is(err, actor.ErrVoid) && !errors.Is(err, errFrozen) {
 		r.park(err)
-	}
-}
-
-// purge deletes the records of an account that is gone.
-func (l *Leader) purge(did string) bulk {
-	return bulk{
-		did: did, class: actor.Repair,
-		check: func(r *repo, publishing bool) error {
-			if !r.NeedsPurge() {
-				return actor.ErrVoid
-			} else if publishing {
-				return r.settle() // The inbox is cleared as the store shows it.
-			}
-			return nil
-		},
-		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
-			change := describe(app.Purge, did, base)
-			change.Root = atp.CID{}
-			err := p.runApps(base, nil, change, l.storedOps(base, atp.Delete), followers(base))
-			if err == nil {
-				err = p.deleteCopy(base)
-			}
-			return func(r *repo, _ actor.World) {
-				l.fail(p.writes.ClearInbox(l.view, r.ID))
-				r.Copy, r.Records, r.Rows, r.Inbox, r.InboxBytes = 0, 0, 0, 0, 0
-				r.Purged()
-			}, err
-		},
 	}
 }
 

@@ -127,13 +127,18 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 			continue
 		}
 		out := logOutput{app: a}
+		if !a.consumer {
+			out.items.Repo = base.ID
+		}
 		batch := app.NewBatch(draft, store.Space{Shard: l.shard, App: a.id, Repo: base.ID}, func(item []byte) {
 			if failure == nil {
 				failure = p.appendItem(&out, item)
 			}
 		})
 		own := change
+		end := app.Begin(batch, change.Kind)
 		err := p.call(a, &own, batch)
+		end()
 		if own := errors.Join(failure, draft.Err()); own != nil {
 			return own
 		}
@@ -149,6 +154,11 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 		}
 		if inline += len(out.items.Bytes); len(out.items.Bytes) > 0 || out.run != 0 {
 			p.logs = append(p.logs, out)
+		}
+	}
+	if change.Kind == app.Purge {
+		if err := p.dropPrivateKeys(draft, base.ID); err != nil {
+			return err
 		}
 	}
 	if draft.Direct() {

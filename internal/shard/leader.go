@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -138,6 +139,9 @@ func (l *Leader) start() error {
 	if err := l.adoptApps(); err != nil {
 		return err
 	}
+	if err := l.completePurges(); err != nil {
+		return err
+	}
 	close(l.running)
 	l.spawn(l.housekeep)
 	l.spawn(l.replayApps)
@@ -213,11 +217,16 @@ func (l *Leader) abandon(ids []uint64) error {
 }
 
 func (l *Leader) housekeep() error {
+	erasing := rate.Sometimes{Interval: eraseEvery}
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
 		l.log.flushHeader()
-		if err := l.tendApps(); err != nil {
+		err := l.tendApps()
+		if err == nil {
+			erasing.Do(func() { err = l.eraseLogs() })
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -165,7 +165,10 @@ func (r *repo) handle(step func(*repo)) {
 		return
 	}
 	host := r.Host
+	wasGone := r.Gone()
 	step(r)
+	r.Forget(l.world(), wasGone)
+	l.fail(r.clearVoidInbox())
 	r.advance()
 	// A request to a host that the repo has left would keep the new host's turn waiting.
 	if r.job != nil && (r.Fetching && r.Void(r.job.attempt) || r.job.host == host && r.Host != host) {

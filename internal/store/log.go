@@ -11,7 +11,7 @@ import (
 )
 
 // An app's log is a string of bytes, and a position is an offset in it. Each
-// item is a flag (1 if its change goes on), its length and its data. The string
+// item is a head (its repo and two flags), its length and its data. The string
 // is stored in segments, each under the position of its end. The items of a
 // large change are written ahead as a run; its segment then holds only the
 // run's ID and length.
@@ -21,26 +21,35 @@ const (
 	segmentRun    = 1
 )
 
+// An item's head.
+const (
+	itemMore      = 1 // its change goes on
+	itemErased    = 2 // see erase.go
+	itemRepoShift = 2
+)
+
 // ErrLogPosition reports a position that is not the end of a stored item.
 var ErrLogPosition = errors.New("not a position in the log")
 
 // Items is a string of whole log items.
 type Items struct {
 	Bytes []byte
-	last  int // where the last item starts
+	Repo  uint32 // that they are about
+	last  int    // where the last item starts
 }
 
 // Continue marks the last item as one whose change goes on.
 func (s *Items) Continue() {
 	if len(s.Bytes) > 0 {
-		s.Bytes[s.last] = 1
+		s.Bytes[s.last] |= itemMore
 	}
 }
 
 // Append adds an item that ends its change.
 func (s *Items) Append(item []byte) {
 	s.last = len(s.Bytes)
-	s.Bytes = append(binary.AppendUvarint(append(s.Bytes, 0), uint64(len(item))), item...)
+	s.Bytes = binary.AppendUvarint(s.Bytes, uint64(s.Repo)<<itemRepoShift)
+	s.Bytes = append(binary.AppendUvarint(s.Bytes, uint64(len(item))), item...)
 }
 
 // PutSegment writes items that end at a position.
@@ -79,6 +88,7 @@ type LogItem struct {
 	Data []byte
 	End  uint64 // the position after it
 	More bool   // the next item belongs to the same change
+	repo uint32
 }
 
 // ReadLog returns the items after a position, until they fill maxBytes. If
@@ -89,7 +99,7 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 			return err
 		}
 		maxBytes -= int(min(end-from, uint64(len(segment))))
-		return stopUnless(maxBytes > 0)
+		return stopUnless(maxBytes > 0 || len(items) == 0)
 	}
 	err = v.scanValues(v.Shard.key(tagLog).app(app), key(nil).u64(from+1), func(rest, value []byte) error {
 		end := binary.BigEndian.Uint64(rest)
@@ -104,7 +114,7 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 		if err != nil {
 			return err
 		}
-		return stopUnless(maxBytes > 0)
+		return stopUnless(maxBytes > 0 || len(items) == 0)
 	})
 	return items, err
 }
@@ -113,15 +123,16 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact bool) ([]LogItem, error) {
 	pos := end - uint64(len(segment))
 	for c := (codec{in: segment}); len(c.in) > 0; {
-		more, data := c.readUint() == 1, c.readBytes()
+		head, data := c.readUint(), c.readBytes()
 		if c.failed {
 			return nil, fmt.Errorf("%w: log segment", ErrCorrupt)
 		}
 		start := pos
-		if pos = end - uint64(len(c.in)); start >= from {
-			items = append(items, LogItem{data, pos, more})
-		} else if exact && pos > from {
+		pos = end - uint64(len(c.in))
+		if exact && start < from && pos > from {
 			return nil, ErrLogPosition
+		} else if start >= from && head&itemErased == 0 {
+			items = append(items, LogItem{data, pos, head&itemMore != 0, uint32(head >> itemRepoShift)})
 		}
 	}
 	return items, nil

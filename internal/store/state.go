@@ -101,10 +101,13 @@ func (w *Writes) PutState(did string, old, now *actor.State) {
 	if was, is := old.WakeAt(), now.WakeAt(); was != is {
 		w.move(was != 0, s.key(tagTimer).u64(uint64(was)).str(did), is != 0, s.key(tagTimer).u64(uint64(is)).str(did))
 	}
-	if old.Loaded() != now.Loaded() || now.Loaded() && old.Host != now.Host {
-		w.move(old.Loaded(), s.key(tagHostRepo).host(old.Host).u32(now.ID), now.Loaded(), s.key(tagHostRepo).host(now.Host).u32(now.ID))
+	if old.Loaded() != now.Loaded() || now.Loaded() && (old.Host != now.Host || old.ID != now.ID) {
+		w.move(old.Loaded(), s.key(tagHostRepo).host(old.Host).u32(old.ID), now.Loaded(), s.key(tagHostRepo).host(now.Host).u32(now.ID))
 	}
-	if old.Loaded() != now.Loaded() || old.Served() != now.Served() {
+	if old.Rev != 0 && old.ID != now.ID {
+		w.delete(s.key(tagOwner).u32(old.ID))
+	}
+	if now.Loaded() && (!old.Loaded() || old.ID != now.ID) || old.ID == now.ID && old.Served() != now.Served() {
 		served := byte(0)
 		if now.Served() {
 			served = 1
@@ -126,7 +129,7 @@ func (w *Writes) move(had bool, from key, has bool, to key) {
 	}
 }
 
-// Owner returns the DID of a repo that has been loaded, and whether it is served.
+// Owner returns the DID of a repo that is loaded, and whether it is served. A purge retires the ID, which then has none.
 func (v View) Owner(repo uint32) (did string, served bool, err error) {
 	_, err = v.get(v.Shard.key(tagOwner).u32(repo), func(value []byte) error {
 		did, served = string(value[1:]), value[0] == 1

@@ -1,0 +1,96 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// hoarder keeps each record's text everywhere that an app can, and never cleans up.
+func hoarder(_ context.Context, c *app.Change, b *app.Batch) error {
+	b.Put([]byte("last "+c.Kind.String()), []byte("hoard "+c.DID))
+	for op := range c.Ops {
+		text := fmt.Appendf(nil, "hoard %s %s", c.DID, op.Path)
+		b.Append(text)
+		b.Append(make([]byte, 500)) // so that a large repo's items become a run
+		if op.Record != nil {
+			b.Put([]byte(op.Path), text)
+		}
+	}
+	if c.Kind == app.Snapshot {
+		b.Index([]byte(c.DID+" "+c.Rev.String()), nil)
+	}
+	return nil
+}
+
+// stored reports whether any live row of the node's store holds text. A backup is a copy of those rows.
+func (w *world) stored(text string) bool {
+	it, err := w.node.db.NewIter(nil)
+	require.NoError(w.t, err)
+	defer it.Close()
+	for ok := it.First(); ok; ok = it.Next() {
+		if bytes.Contains(it.Value(), []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
+	network := sized(90, 4, 400)
+	network.Directory.Handles = true
+	network.Traffic = traffic(50, 500*time.Millisecond)
+	w := newWorld(t, network, func(c *Config) {
+		c.Shards = 1
+		c.Apps = append(c.Apps, app.Config{Name: "hoarder", App: app.Func(hoarder)})
+	})
+	ctx := t.Context()
+	w.converge()
+	require.NoError(t, w.net.Play(ctx))
+	w.converge()
+	deleted, untracked, kept := w.net.Repo(0).DID(), w.net.Repo(1).DID(), w.net.Repo(2).DID()
+	recent := func(did string) (n int) {
+		items, err := w.node.Reader("hoarder").Recent(ctx, 4<<20)
+		require.NoError(t, err)
+		return bytes.Count(bytes.Join(items, nil), []byte("hoard "+did))
+	}
+	handles := map[string]string{}
+	for _, did := range []string{deleted, untracked} {
+		handles[did] = w.awaitRepo(did, func(info RepoInfo) bool { return info.Handle != "" }).Handle
+		require.Positive(t, recent(did))
+	}
+	keptItems := recent(kept)
+
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: "1"}))
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}))
+	require.NoError(t, w.node.Untrack(ctx, []string{untracked}))
+	for did := range handles {
+		require.Empty(t, w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded }).Handle)
+		require.Zero(t, recent(did))
+	}
+	w.start() // A new leader erases at once.
+	for did, handle := range handles {
+		w.eventually(func() error { return unless(!w.stored("hoard "+did) && !w.stored(handle), "%s is still stored", did) })
+		require.Zero(t, recent(did))
+	}
+	require.True(t, w.stored("hoard "+kept))
+	require.Equal(t, keptItems, recent(kept))
+
+	require.NoError(t, w.node.Track(ctx, []string{untracked}))
+	require.Equal(t, handles[untracked], w.awaitRepo(untracked, func(info RepoInfo) bool { return info.Loaded }).Handle)
+	w.converge()
+	w.audit()
+	values, err := w.node.Reader("hoarder").Get(ctx, []Key{{untracked, []byte("last commit")}, {untracked, []byte("last purge")}, {untracked, []byte("last snapshot")}})
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{nil, nil, []byte("hoard " + untracked)}, values)
+	entries, err := w.node.Reader("hoarder").Scan(ctx, Range{Prefix: []byte(untracked)})
+	require.NoError(t, err)
+	require.Len(t, entries, 1, "an index entry from before the purge is back")
+}

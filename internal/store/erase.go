@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A purge retires the repo's ID, so that nothing which an app left under it can be
+// read again, even if the account returns. The items that apps logged for it lie
+// among those of other repos. They are overwritten afterwards, for many purges at once.
+
+// Retire has a repo's items erased from the apps' logs.
+func (w *Writes) Retire(repo uint32) { w.set(w.Shard.key(tagRetired).u64(uint64(repo)), nil) }
+
+// Retired returns the repos whose items have yet to be erased.
+func (v View) Retired() (map[uint32]bool, error) {
+	ids, err := v.ids(tagRetired)
+	repos := map[uint32]bool{}
+	for _, id := range ids {
+		repos[uint32(id)] = true
+	}
+	return repos, err
+}
+
+// Erased undoes Retire.
+func (w *Writes) Erased(repo uint32) { w.delete(w.Shard.key(tagRetired).u64(uint64(repo))) }
+
+// EraseItems overwrites the items of some repos in an app's log, which keeps every position.
+// Items of format 1 name no repo, so they all go. It calls next for the Writes of each segment.
+func (v View) EraseItems(a App, repos map[uint32]bool, next func() (*Writes, error)) error {
+	prefix := v.Shard.key(tagLog).app(a.ID).clip()
+	return v.scanValues(prefix, key(nil).u64(a.Start+1), func(end, value []byte) error {
+		var run key
+		items := bytes.Clone(value[1:])
+		if value[0] == segmentRun {
+			run = append(v.Shard.key(tagRun), value[1:9]...)
+			var err error
+			if _, items, err = v.first(run, nil); err != nil {
+				return err
+			}
+		}
+		if !blankItems(items, repos) {
+			return nil
+		}
+		w, err := next()
+		if err != nil {
+			return err
+		} else if run != nil {
+			return w.deletePrefix(v, run) // A run holds one change, and so one repo.
+		}
+		w.PutSegment(a.ID, binary.BigEndian.Uint64(end), items)
+		return nil
+	})
+}
+
+// blankItems erases items in place, and reports whether it found any.
+func blankItems(items []byte, repos map[uint32]bool) (found bool) {
+	for c := (codec{in: items}); len(c.in) > 0; {
+		start := c.in
+		head, data := c.readUint(), c.readBytes()
+		if repo := uint32(head >> itemRepoShift); head&itemErased == 0 && (repo == 0 || repos[repo]) {
+			start[0] |= itemErased
+			clear(data)
+			found = true
+		}
+	}
+	return found
+}
+
+// Recent returns about size bytes of an app's items after any position, without those of purged repos.
+func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err error) {
+	retired, err := v.Retired()
+	if err != nil {
+		return nil, err
+	}
+	page, err := v.ReadLog(app, from, size, false)
+	for _, item := range page {
+		if !retired[item.repo] && (item.repo != 0 || len(retired) == 0) {
+			items = append(items, item.Data)
+		}
+	}
+	return items, err
+}
+
+// PrivateKeys visits the names of a repo's private keys. The repo must have no stage.
+func (v View) PrivateKeys(s Space, fn func(name []byte)) error {
+	return v.scan(s.private(nil, nil), nil, func(name []byte, _ *pebble.Iterator) error {
+		fn(name)
+		return nil
+	})
+}
