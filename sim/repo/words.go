@@ -1,25 +1,36 @@
 package repo
 
 import (
+	"math"
+	"math/bits"
 	"strings"
 	"sync"
 )
 
-// words appends a sentence. Most words are real and Zipf-distributed; one in eight is from a long tail of
-// made-up ones, which stand for names and rare words. One sentence in seven ends with a hashtag.
+// The vocabulary has the two slopes of written English. Up to coreWords a word's share falls with its
+// rank, and beyond that with the rank to the power of 1.6, without end: the number of distinct words
+// keeps growing with the text. Only the commonest words and the topics are real.
+const (
+	coreWords = 20_000
+	tailSlope = 1.6
+)
+
+// words appends a sentence. One in seven ends with a hashtag.
 func (g *generator) words(b []byte, n int) []byte {
 	v := vocabulary()
 	for i := range n {
 		if i > 0 {
 			b = append(b, ' ')
 		}
-		switch g.rand.Intn(8) {
-		case 0:
-			b = append(b, v.rare[g.rand.Zipf(len(v.rare), 100)]...)
-		case 1:
-			b = append(b, v.topics[g.rand.Zipf(len(v.topics), 10)]...)
-		default:
+		switch percent := g.rand.Intn(100); {
+		case percent < 55:
 			b = append(b, v.common[g.rand.Zipf(len(v.common), 6)]...)
+		case percent < 60:
+			b = append(b, v.topics[g.rand.Zipf(len(v.topics), 10)]...)
+		case percent < 92:
+			b = appendMadeUp(b, uint64(g.rand.Zipf(coreWords, 350)))
+		default:
+			b = appendMadeUp(b, uint64(min(coreWords*math.Pow(g.rand.Float(), -1/(tailSlope-1)), 1<<40)))
 		}
 	}
 	if 'a' <= b[0] && b[0] <= 'z' {
@@ -51,17 +62,20 @@ mountains library museum theatre comics drawing pottery running swimming camping
 language design architecture bridges islands flowers mushrooms owls foxes whales bees cooking soup cheese
 guitar vinyl radio podcast puzzles programming robots climate election market snow fog harbour lighthouse`
 
-var vocabulary = sync.OnceValue(func() (v struct{ common, topics, rare []string }) {
+var vocabulary = sync.OnceValue(func() (v struct{ common, topics []string }) {
 	v.common, v.topics = strings.Fields(commonWords), strings.Fields(topicWords)
-	for r := Rand(1); len(v.rare) < 50000; {
-		var word []byte
-		for range 2 + r.Intn(2) {
-			word = append(word, "bcdfghklmnprstvw"[r.Intn(16)], "aeiou"[r.Intn(5)])
-			if r.Intn(3) == 0 {
-				word = append(word, "lnrst"[r.Intn(5)])
-			}
-		}
-		v.rare = append(v.rare, string(word))
-	}
 	return v
 })
+
+// appendMadeUp appends the word with a rank. Rarer words are longer.
+func appendMadeUp(b []byte, rank uint64) []byte {
+	r := NewRand(rank)
+	for range max(2, (bits.Len64(rank)+5)/6) {
+		n := r.Uint64()
+		b = append(b, "bcdfghklmnprstvw"[n%16], "aeiou"[n>>8%5])
+		if n>>24%3 == 0 {
+			b = append(b, "lnrst"[n>>40%5])
+		}
+	}
+	return b
+}
