@@ -36,9 +36,11 @@ type Cache struct {
 }
 
 // NewCache returns a cache for one Open, which takes it over. Zero picks the default size.
-func NewCache(bytes int64) *Cache {
-	c := &Cache{memTableBytes: memory.Share(usualMemTableBytes, 20), takeBack: func() {}}
-	c.blocks = pebble.NewCache(cmp.Or(bytes, memory.Share(usualCacheBytes, 10)) + usualMemTables*c.memTableBytes)
+func NewCache(bytes int64) *Cache { return newCache(bytes, 1) }
+
+func newCache(bytes, divide int64) *Cache {
+	c := &Cache{memTableBytes: memory.Share(usualMemTableBytes, 20) / divide, takeBack: func() {}}
+	c.blocks = pebble.NewCache(cmp.Or(bytes, memory.Share(usualCacheBytes, 10)/divide) + usualMemTables*c.memTableBytes)
 	return c
 }
 

@@ -46,12 +46,15 @@ type Options struct {
 	Logger *slog.Logger
 	// OnCorruption is told of a file that fails its checksum. The read fails too.
 	OnCorruption func(pebble.DataCorruptionInfo)
+	// Divide, in a scale model, divides the sizes of memtables, levels, files and the default cache.
+	Divide int64
 }
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
 func Open(o Options) (*pebble.DB, error) {
+	divide := max(o.Divide, 1)
 	if o.Cache == nil {
-		o.Cache = NewCache(0)
+		o.Cache = newCache(0, divide)
 	}
 	defer o.Cache.blocks.Unref()
 	damaged := func(info pebble.DataCorruptionInfo) {
@@ -71,12 +74,12 @@ func Open(o Options) (*pebble.DB, error) {
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
-		LBaseMaxBytes:               512 << 20,
+		LBaseMaxBytes:               512 << 20 / divide,
 		MaxOpenFiles:                8192,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener:               &pebble.EventListener{DataCorruption: damaged},
 	}
-	opts.TargetFileSizes[0] = 8 << 20
+	opts.TargetFileSizes[0] = 8 << 20 / divide
 	for i := range opts.Levels {
 		opts.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		opts.Levels[i].BlockSize = 8 << 10

@@ -1,0 +1,220 @@
+package larkfeed
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror"
+	engineapp "github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/sim/repo"
+	"github.com/larkfeed/atmirror/sim/wire"
+)
+
+var (
+	scaleRecords = flag.Float64("scale.records", 16e6, "how many records the scale model loads")
+	scaleShards  = flag.Int("scale.shards", 1, "how many of a node's 64 shards it has")
+	scalePacks   = flag.Bool("scale.packs", true, "store the records too, and not only Larkfeed's rows")
+)
+
+const (
+	nodeShards = 64
+	modelApp   = 1
+)
+
+// BenchmarkScaleModel loads simulated repos into the real store, with Larkfeed's rows and without Raft.
+//
+// It has only some of a node's shards, and that share of the node's memtables, cache and file sizes. Repos and
+// shards are as large as real ones. So one shard of 250M records stands for a node with 16 billion. At each
+// doubling it prints what a record has cost since the last, and what reads would cost in all 64 shards.
+func BenchmarkScaleModel(b *testing.B) {
+	seed := uint64(time.Now().Unix())
+	w := newWorkload(seed, int64(*scaleRecords))
+	making := w.cpuWithoutAStore(b)
+	s := openModelStore(b, *scaleShards)
+	fmt.Printf("seed %d; making and packing a record and its rows takes %.2f µs, which is left out\n", seed, making)
+	fmt.Println("stands for  records/s  CPU µs  log B  files B  kept B  count ms  search ms")
+	for _, share := range []int64{16, 8, 4, 2, 1} {
+		before, records, logged := measure(b), w.loaded.Load(), s.logged.Load()
+		require.NoError(b, w.load(w.total/share, s.change))
+		after, n := measure(b), float64(w.loaded.Load()-records)
+		fmt.Printf("%9.2fB %10.0f %7.2f %6.0f %8.0f %7.0f %s\n", float64(w.loaded.Load())*nodeShards/float64(*scaleShards)/1e9,
+			n/after.at.Sub(before.at).Seconds(), (after.cpu-before.cpu)*1e6/n-making, float64(s.logged.Load()-logged)/n,
+			float64(after.written-before.written)/n, float64(s.bytes())/float64(w.loaded.Load()), w.timeReads(b, s))
+	}
+	before := measure(b)
+	s.settle(b)
+	n := float64(w.loaded.Load())
+	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.timeReads(b, s))
+}
+
+// usage is what the process has used.
+type usage struct {
+	at      time.Time
+	cpu     float64
+	written uint64
+}
+
+func measure(b *testing.B) usage {
+	self, err := procfs.Self()
+	if err != nil {
+		b.Skip("the scale model needs Linux")
+	}
+	stat, err := self.Stat()
+	require.NoError(b, err)
+	io, err := self.IO()
+	require.NoError(b, err)
+	return usage{time.Now(), stat.CPUTime(), io.WChar}
+}
+
+// workload is repos of the real network's sizes.
+type workload struct {
+	world        repo.World
+	total        int64
+	next, loaded atomic.Int64 // repos, and records
+}
+
+func newWorkload(seed uint64, records int64) *workload {
+	w, r := &workload{world: repo.World{Seed: seed}}, repo.NewRand(seed)
+	for w.total < records {
+		size := min(math.Round(45*math.Exp(2.9*math.Sqrt2*math.Erfinv(2*r.Float()-1))), 60_000)
+		w.world.Sizes, w.total = append(w.world.Sizes, uint32(size)), w.total+int64(size)
+	}
+	return w
+}
+
+// firstLoad is one repo's change. Its records go to pack, and its rows to draft.
+type firstLoad func(space store.Space, draft *store.Draft, pack func(atp.Entry)) error
+
+// load passes repos to change, on every core, until so many records are in.
+func (w *workload) load(until int64, change func(number int, did string, load firstLoad) error) error {
+	var workers errgroup.Group
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() error {
+			for w.loaded.Load() < until {
+				i := int(w.next.Add(1) - 1)
+				if i >= len(w.world.Sizes) {
+					break
+				}
+				if err := change(i, w.did(i), w.firstLoad(i)); err != nil {
+					return err
+				}
+				w.loaded.Add(int64(w.world.Sizes[i]))
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (w *workload) did(i int) string { return string(w.world.AppendDID(nil, i)) }
+
+func (w *workload) firstLoad(i int) firstLoad {
+	return func(space store.Space, draft *store.Draft, pack func(atp.Entry)) error {
+		base, buf, cid := w.world.Base(i), make([]byte, 0, 2048), atp.SumCID(atp.CodecCBOR, nil) // Packs keep no CIDs.
+		change := atmirror.Change{Kind: atmirror.Snapshot, DID: w.did(i), Ops: func(yield func(atp.Op) bool) {
+			for pos := range base.Len() {
+				key, rev := base.At(pos)
+				e := atp.Entry{Path: key.String(), CID: cid, Record: base.Record(buf, key, rev).Bytes}
+				if *scalePacks {
+					pack(e)
+				}
+				if !yield(atp.Op{Action: atp.Create, Path: e.Path, CID: cid, Record: e.Record}) {
+					return
+				}
+			}
+		}}
+		return app{}.Apply(context.Background(), &change, engineapp.NewBatch(draft, space, nil))
+	}
+}
+
+// cpuWithoutAStore returns the microseconds that a record takes before anything is sorted or written.
+func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
+	trial, before := &workload{world: w.world}, measure(b)
+	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
+		draft, packer, packs := store.NewDraft(), store.NewPacker(1), store.Shard(0).NewWrites()
+		defer draft.Close()
+		defer packer.Close()
+		return load(store.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
+	}))
+	return (measure(b).cpu - before.cpu) * 1e6 / float64(trial.loaded.Load())
+}
+
+// timeReads returns the milliseconds of one count and of one search, for all of a node's shards. It waits for
+// no compaction or merge, and the page cache is warm.
+func (w *workload) timeReads(b *testing.B, s *modelStore) string {
+	r := repo.NewRand(uint64(w.loaded.Load()))
+	sample := func(c repo.Collection) repo.Record {
+		return w.world.Base(0).Record(nil, repo.NewKey(c, 1), 1024*wire.TID(r.Uint64()>>20))
+	}
+	each := func(times int, prepare func() func(store.View)) float64 {
+		var spent time.Duration
+		for range times {
+			read, began := prepare(), time.Now()
+			for shard := range s.shards {
+				s.view(store.Shard(shard), read)
+			}
+			spent += time.Since(began)
+		}
+		return spent.Seconds() * 1e3 / float64(times) * nodeShards / float64(s.shards)
+	}
+	count := each(2000/s.shards, func() func(store.View) {
+		uri := string(sample(repo.Like).Subject)
+		return func(v store.View) {
+			_, err := v.Sums(modelApp, [][]byte{postKey(nil, likeTag, uri), postKey(nil, repostTag, uri)})
+			require.NoError(b, err)
+		}
+	})
+	common := strings.Fields("the to and of is in it that you for this my on with but was so just have be not like are we at they all me if what")
+	search := each(max(3, 100/s.shards), func() func(store.View) {
+		first := r.Intn(len(common) - 2)
+		return func(v store.View) { modelSearch(b, v, common[first:][:3]) }
+	})
+	return fmt.Sprintf("%9.2f %10.1f", count, search)
+}
+
+// modelSearch is one shard's part in a search that has to go through maxCandidates posts.
+func modelSearch(b *testing.B, v store.View, wanted []string) {
+	newest := func(word string, after []byte, limit int) (page []store.IndexEntry) {
+		r := store.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true}
+		require.NoError(b, v.Scan(modelApp, r, func(e store.IndexEntry) bool { page = append(page, e); return len(page) < limit }))
+		require.Len(b, page, limit)
+		return page
+	}
+	for _, word := range wanted {
+		newest(word, nil, 3)
+	}
+	var after []byte
+	for step, read := 25, 0; read < maxCandidates; step, read = min(4*step, maxResults), read+step {
+		page := newest(wanted[0], after, 2*step/nodeShards+3)[:step/nodeShards+1]
+		after = page[len(page)-1].Cursor
+		for _, word := range wanted[1:] {
+			var kept []store.IndexEntry
+			for _, e := range page {
+				state, err := v.State(e.DID)
+				if err != nil {
+					b.Fatal(err)
+				}
+				found, err := v.Indexed(store.Space{Shard: v.Shard, App: modelApp, Repo: state.ID}, indexKey(nil, wordHash(word), indexedRKey(e.Key)), state.Stage)
+				if err != nil {
+					b.Fatal(err)
+				} else if found != nil {
+					kept = append(kept, e)
+				}
+			}
+			page = kept
+		}
+	}
+}
