@@ -39,7 +39,11 @@ func printStatus(t *table, s server.Status) {
 		t.row("No alerts.")
 	}
 	t.row()
-	t.row("Stream", fmt.Sprintf("%s commits/s, lag p50 %s, p99 %s", humanize.Comma(int64(s.Now.CommitsPerS)), seconds(s.Now.LagP50), seconds(s.Now.LagP99)))
+	lag := fmt.Sprintf("p50 %s, p99 %s", seconds(s.Now.LagP50), seconds(s.Now.LagP99))
+	if s.LagUnknown != "" {
+		lag = "unknown: " + s.LagUnknown
+	}
+	t.row("Stream", fmt.Sprintf("%s commits/s, lag %s", humanize.Comma(int64(s.Now.CommitsPerS)), lag))
 	t.row("Backfill", humanize.Comma(int64(s.Now.RecordsPerS))+" records/s")
 	for _, name := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[name]

@@ -107,6 +107,29 @@ func TestAnswersAreExactAfterDeletesAndTakedowns(t *testing.T) {
 		}
 	})
 
+	t.Run("a hashtag finds the posts that have it", func(t *testing.T) {
+		tagged, worded := map[string][]string{}, 0
+		for uri, text := range want.texts {
+			for _, tag := range hashtags(text) {
+				tagged["#"+tag] = append(tagged["#"+tag], uri)
+			}
+		}
+		for tag, uris := range tagged {
+			var got []string
+			for _, p := range mirrortest.JSON[results](m, "/larkfeed/search?limit=1000&q="+url.QueryEscape(strings.ToUpper(tag))).Posts {
+				require.Contains(t, strings.ToLower(p.Text), tag)
+				got = append(got, p.URI)
+			}
+			require.ElementsMatch(t, uris, got, tag)
+			worded += len(mirrortest.JSON[results](m, "/larkfeed/search?limit=1000&q="+url.QueryEscape(tag[1:])).Posts) - len(uris)
+		}
+		t.Log(worded, "posts have a tag's word without the tag")
+		q := query{distinctWords("#sky_blue day"), hashtags("#sky_blue day")}
+		for text, want := range map[string]bool{"Day\u3000#Sky_Blue!": true, "day sky blue": false, "#sky #blue day": false, "day a#sky_blue": false, "#sky_blue": false} {
+			require.Equal(t, want, q.matches(text), text)
+		}
+	})
+
 	t.Run("front page and accounts", func(t *testing.T) {
 		front := mirrortest.JSON[frontPage](m, "/larkfeed/top")
 		a := mirrortest.JSON[account](m, "/larkfeed/accounts/"+alive.DID())

@@ -24,9 +24,9 @@ type Point struct {
 	CommitsPerS float64 `json:"commits_per_s"`
 	RecordsPerS float64 `json:"records_per_s"` // fetched
 	// Lag runs from a commit's arrival at its leader until it is durable. The
-	// percentiles are estimated from a histogram.
-	LagP50 float64 `json:"lag_p50_s"`
-	LagP99 float64 `json:"lag_p99_s"`
+	// percentiles are estimated from a histogram, and are absent if there was no commit to time.
+	LagP50 float64 `json:"lag_p50_s,omitzero"`
+	LagP99 float64 `json:"lag_p99_s,omitzero"`
 }
 
 // span is what happened between two samples.

@@ -88,3 +88,19 @@ func TestEveryAlertIsInTheManual(t *testing.T) {
 		require.Contains(t, string(manual), "| `"+rule.name+"` | "+string(rule.severity)+" |")
 	}
 }
+
+func TestLagIsNotGivenWhereItWouldMislead(t *testing.T) {
+	var h history
+	why := func(at int64, r cluster.Result[engine.Stats]) string {
+		h.record(time.Unix(at, 0), results{"a": r})
+		s := &Status{}
+		s.Now, s.Nodes = h.recent()
+		return whyLagIsUnknown(s)
+	}
+	require.Equal(t, "no commits", why(1, reading(0, 0, true)))
+	require.Empty(t, why(2, reading(0, 5, true)))
+	require.Equal(t, "no relay", why(3, reading(0, 5, false)))
+	stuck := reading(0, 5, true)
+	stuck.Resp.OldestSeconds = 20
+	require.Equal(t, "stalled", why(30, stuck))
+}

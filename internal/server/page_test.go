@@ -32,7 +32,7 @@ func TestStatusPage(t *testing.T) {
 	b.Await(shows("repos", "100% of 40 known repos"))
 	b.Await(shows("hosts", m.Net.Hosts()[0].URL))
 	b.Await(shows("health", "healthy"))
-	b.Await("document.querySelectorAll('#shards .shard').length === 4 && document.querySelectorAll('.chart .line').length === 3")
+	b.Await("document.querySelectorAll('#shards .shard').length === 4 && document.querySelectorAll('.chart:has(.line)').length === 3")
 
 	b.Enter("#query", m.Net.Repo(0).DID())
 	b.Await(shows("detail", "synchronized"))
@@ -49,7 +49,7 @@ func TestStatusPage(t *testing.T) {
 	b.Enter("#query", "<b>alice</b>")
 	b.Await(shows("detail", `"<b>alice</b>" is not a DID`))
 	require.NoError(t, m.Close())
-	b.Await(shows("live", "no answer"))
+	b.Await(shows("live", "no answer") + " && " + shows("health", "unknown"))
 }
 
 func TestAnotherOriginGetsNothing(t *testing.T) {

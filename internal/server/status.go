@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 )
 
@@ -27,6 +29,8 @@ type Status struct {
 	Balanced bool    `json:"balanced"`
 	Alerts   []Alert `json:"alerts"`
 	Now      Point   `json:"now"`
+	// LagUnknown says why Now has no lag, or none that tells how far behind the mirror is.
+	LagUnknown string `json:"lag_unknown,omitempty"`
 
 	Repos     *engine.Progress     `json:"repos,omitempty"`
 	Hosts     *Hosts               `json:"hosts,omitempty"`
@@ -123,8 +127,27 @@ func (s *Server) status(ctx context.Context) *Status {
 		}
 	}
 	st.Now, st.Nodes = s.history.recent()
+	st.LagUnknown = whyLagIsUnknown(st)
 	st.Balanced, st.Alerts = st.Cluster.Balanced, alerts(st)
 	return st
+}
+
+// whyLagIsUnknown looks for what lag leaves out, since it times only commits that arrived and were applied.
+func whyLagIsUnknown(s *Status) string {
+	var oldest float64
+	for _, n := range s.Nodes {
+		if !slices.ContainsFunc(n.Streams, func(s firehose.Status) bool { return s.Connected }) {
+			return "no relay"
+		}
+		oldest = max(oldest, n.OldestSeconds)
+	}
+	switch {
+	case s.Now.LagP99 > 0:
+		return ""
+	case oldest > promisedLag:
+		return "stalled"
+	}
+	return "no commits"
 }
 
 func (s *Server) hosts(ctx context.Context, q hosts.Query) (*Hosts, error) {

@@ -1,11 +1,11 @@
 // @ts-check
-import { api, button, duration, el, fill, keepFresh, link, meter, number, onSearch } from "../ui/dom.js";
+import { api, button, duration, el, fill, keepFresh, link, meter, number, onSearch, unlessLate } from "../ui/dom.js";
 import { chart } from "./chart.js";
 
 /**
  * The replies of /v1/status and its kin, as far as this page reads them.
  * @typedef {import("../ui/dom.js").Child} Child
- * @typedef {{t: number, commits_per_s: number, records_per_s: number, lag_p99_s: number}} Point
+ * @typedef {{t: number, commits_per_s: number, records_per_s: number, lag_p99_s?: number}} Point
  * @typedef {{known: number, pending: number, failing: number, synchronized: number, behind: number, parked: number, inactive: number, verified_at?: string}} Counts
  * @typedef {{host: string, state: string, error?: string, warning?: string, fetch_rate: number, finish_s?: number, last_sweep?: string, mirrored: Counts}} Host
  * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[]}} Hosts
@@ -14,7 +14,7 @@ import { chart } from "./chart.js";
  * @typedef {{backfill_paused?: string, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
  * @typedef {{name: string, backlog_bytes: number, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
  * @typedef {{name: string, severity: string, message: string}} Alert
- * @typedef {{alerts: Alert[], now: Point, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
+ * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
  * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
  *   rev?: string, newest?: string, records: number, buffered: number, verified_at?: string}} Repo
@@ -71,10 +71,10 @@ function showActivity(s, history) {
   const critical = s.alerts.some((a) => a.severity === "critical");
   fill("health", pill(critical ? "needs attention" : s.alerts.length ? "has warnings" : "healthy", !s.alerts.length, critical ? "bad" : "warn"));
   fill("alerts", ...s.alerts.map((a) => el(a.severity === "critical" ? "div.alert.bad" : "div.alert.warn", el("b", a.name), a.message)));
-  /** @type {(title: string, key: keyof Point, format: (n: number) => string) => HTMLElement} */
-  const plot = (title, key, format) => chart(title, s.now[key], history.map((p) => [p.t, p[key]]), format);
+  /** @type {(title: string, key: keyof Point, format: (n: number) => string, instead?: string) => HTMLElement} */
+  const plot = (title, key, format, instead) => chart(title, instead ?? format(s.now[key] ?? 0), history.map((p) => [p.t, p[key]]), format);
   fill("charts",
-    plot("Lag, slowest 1% of commits", "lag_p99_s", duration),
+    plot("Lag, slowest 1% of commits", "lag_p99_s", duration, s.lag_unknown),
     plot("Commits a second", "commits_per_s", number),
     plot("Records fetched a second", "records_per_s", number));
 }
@@ -164,7 +164,7 @@ function resyncBar(title, path, question) {
   const resync = button("Resync", async () => {
     if (question && !confirm(question)) return;
     ordered = await api(path, {}).then(() => "Resync ordered. ", (error) => `${error.message} `);
-    refresh();
+    showDetail();
   });
   return el("div.spread", el("h2", title), el("span", el("span.muted", ordered), resync));
 }
@@ -203,14 +203,24 @@ async function showDetail() {
   const hash = location.hash;
   const at = new URLSearchParams(hash.slice(1));
   const [repo, host] = [at.get("repo"), at.get("host")];
-  const children = await (repo ? repoView(repo) : host ? hostView(host) : Promise.resolve([])).catch((error) => [el("p", error.message)]);
-  if (hash === location.hash) fill("detail", ...children);
+  /** @type {(...children: Child[]) => void} */
+  const show = (...children) => { if (hash === location.hash) fill("detail", ...children); };
+  const view = repo ? repoView(repo) : host ? hostView(host) : Promise.resolve([]);
+  const late = () => show(el("p", `No answer about ${repo ?? host} just now.`));
+  show(...(await unlessLate(view, late).catch((error) => [el("p", error.message)])));
 }
+
+/**
+ * The detail being refreshed. It can wait for a shard that has no leader, so the rest does not wait for it.
+ * @type {Promise<void> | undefined}
+ */
+let detail;
 
 /** @returns {Promise<void>} */
 async function refresh() {
-  /** @type {[Status, Point[], void]} */
-  const [s, history] = await Promise.all([api("/v1/status"), api("/v1/history"), showDetail()]);
+  detail ??= showDetail().finally(() => { detail = undefined; });
+  /** @type {[Status, Point[]]} */
+  const [s, history] = await Promise.all([api("/v1/status"), api("/v1/history")]);
   showActivity(s, history);
   fill("repos", ...reposView(s.repos));
   showCluster(s);
@@ -224,4 +234,4 @@ onhashchange = () => {
   scrollTo(0, 0);
   showDetail();
 };
-keepFresh(1000, refresh);
+keepFresh(1000, refresh, () => fill("health", pill("state unknown", false, "bad")));

@@ -4,6 +4,10 @@
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
+/** A request is given up after the node's own deadline, and an answer is called late well before. */
+const requestMS = 20_000;
+const lateMS = 4000;
+
 /**
  * Makes an element from "tag.class.class".
  * @param {string} name
@@ -109,26 +113,50 @@ export function duration(s) {
  */
 export async function api(path, body) {
   // Against the origin, since fetch refuses a page URL that holds a password.
-  const reply = await fetch(new URL(path, location.origin), body && { method: "POST", body: JSON.stringify(body) });
+  const reply = await fetch(new URL(path, location.origin), {
+    signal: AbortSignal.timeout(requestMS), ...(body && { method: "POST", body: JSON.stringify(body) }),
+  });
   const json = await reply.json();
   if (!reply.ok) throw Object.assign(new Error(json.message), { name: json.error });
   return json;
 }
 
 /**
+ * Waits for work, and calls late meanwhile if it takes more than a few seconds.
+ * @template T
+ * @param {Promise<T>} work
+ * @param {() => void} late
+ * @returns {Promise<T>}
+ */
+export function unlessLate(work, late) {
+  const timer = setTimeout(late, lateMS);
+  return work.finally(() => clearTimeout(timer));
+}
+
+/**
  * Runs refresh now, and again after each pause while the page can be seen. The
- * element "live" says how that is going.
+ * element "live" says how that is going, and the page fades while it is out of date.
  * @param {number} pauseMS
  * @param {() => Promise<void>} refresh
+ * @param {() => void} [onStale] takes back what the page can no longer vouch for
  * @returns {Promise<never>}
  */
-export async function keepFresh(pauseMS, refresh) {
+export async function keepFresh(pauseMS, refresh, onStale) {
+  /** @type {(why: string) => void} */
+  const stale = (why) => {
+    fill("live", Object.assign(el("span.pill.bad", "no answer, retrying"), { title: why }));
+    document.body.classList.add("stale");
+    onStale?.();
+  };
   for (;;) {
     try {
-      if (!document.hidden) await refresh();
-      fill("live", el("span.pill", "● live"));
+      if (!document.hidden) {
+        await unlessLate(refresh(), () => stale("The node is slow to answer."));
+        fill("live", el("span.pill", "● live"));
+        document.body.classList.remove("stale");
+      }
     } catch (error) {
-      fill("live", Object.assign(el("span.pill.bad", "no answer, retrying"), { title: String(error) }));
+      stale(String(error));
     }
     await new Promise((resolve) => setTimeout(resolve, pauseMS));
   }
