@@ -3,13 +3,17 @@ package engine
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -93,4 +97,36 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 	entries, err := w.node.Reader("hoarder").Scan(ctx, Range{Prefix: []byte(untracked)})
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "an index entry from before the purge is back")
+}
+
+func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
+	w := newWorld(t, small(91, 2), func(c *Config) { c.Shards = 1 })
+	w.converge()
+	did := w.net.Repo(0).DID()
+	require.NoError(t, w.node.Untrack(t.Context(), []string{did}))
+	w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded })
+	require.NoError(t, w.node.Close())
+
+	db, err := store.Open(store.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger})
+	require.NoError(t, err)
+	v := store.View{Reader: db}
+	header, err := v.Header()
+	require.NoError(t, err)
+	purged, err := v.State(did)
+	require.NoError(t, err)
+	old := purged
+	old.Handle, header.PurgesComplete = "left.behind.test", false
+	writes, draft, batch := v.Shard.NewWrites(), store.NewDraft(), db.NewBatch()
+	writes.PutState(did, &purged, &old)
+	writes.PutHeader(&header)
+	draft.Put(store.Space{App: header.LastApp, Repo: old.ID}, []byte("note"), []byte("a key left behind"))
+	require.NoError(t, errors.Join(draft.WriteTo(writes), batch.SetRepr(writes.Repr()), batch.Commit(pebble.NoSync), db.Flush(), db.Close()))
+
+	w.start()
+	w.eventually(func() error {
+		return unless(!w.stored("left.behind") && !w.stored("left behind"), "it is still stored")
+	})
+	require.NoError(t, w.node.Track(t.Context(), []string{did}))
+	w.converge()
+	w.audit()
 }
