@@ -79,8 +79,10 @@ func (sub *Subscription) hasRoomLocked() bool {
 
 // onTheWayLocked reports whether a replay from a position reaches sub's no later
 // than sub would reach the ring's head. Then waiting costs it no more than taking turns.
+// Until the live connection has seen a frame the head is unknown, and nothing live is kept waiting.
 func (sub *Subscription) onTheWayLocked(from atp.Seq) bool {
-	return from <= sub.pos && sub.pos-from <= sub.src.ring.head-sub.pos
+	r := &sub.src.ring
+	return from <= sub.pos && (!r.placed || sub.pos-from <= r.head-sub.pos)
 }
 
 // begin picks where the next connection starts, if one is needed.
@@ -148,6 +150,10 @@ func (c *catchUp) end(err error) time.Duration {
 		return delay
 	}
 	c.boardLocked(c.head, c.head)
+	refused, patience := c.resuming && !errors.Is(err, errAgain), s.time.giveUp
+	if refused {
+		patience = s.time.patience(err)
+	}
 	switch {
 	case errors.Is(err, errRenumbered):
 		s.noteLossLocked("a shard's cursor is not in the relay's numbering")
@@ -158,9 +164,9 @@ func (c *catchUp) end(err error) time.Duration {
 		}
 	case c.stuck >= maxStuck:
 		c.giveUpLocked("the replay breaks at the same frame every time")
-	case s.status.Error != "" || !s.ring.placed: // Connected would also miss its routine reconnects, which keep step with ours.
+	case s.status.Error != "" || !s.ring.placed && !(refused && s.status.Connected): // Connected would also miss its routine reconnects, which keep step with ours.
 		c.fruitlessSince = time.Time{}
-	case !c.fruitlessSince.IsZero() && time.Since(c.fruitlessSince) >= s.time.giveUp:
+	case !c.fruitlessSince.IsZero() && time.Since(c.fruitlessSince) >= patience:
 		c.giveUpLocked("the relay does not replay from a shard's cursor")
 	}
 	return delay

@@ -61,7 +61,7 @@ func (s *Source) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 	defer cancel(nil)
 	ws, sock, err := s.dial(ctx, cursor)
 	if err != nil {
-		return err
+		return handshakeError{err}
 	}
 	r.opened(time.Now())
 	wg.Go(func() {

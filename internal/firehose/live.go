@@ -22,6 +22,7 @@ type live struct {
 	doubted, checked atp.Seq
 	junk             junk
 	slip             slip
+	refusals         refusals // belongs to run
 }
 
 // junk accounts for unreadable frames. Any of them may have been a repo's last
@@ -49,13 +50,16 @@ func (l *live) run(ctx context.Context) {
 	l.head = s.Status().Seq
 	for {
 		err := s.stream(ctx, l.begin(), l)
-		delay := l.end(err)
+		delay, probe := l.end(err)
 		s.dialOnce.Do(func() { close(s.dialed) })
 		if ctx.Err() == nil && !errors.Is(err, errAgain) {
 			s.cfg.Logger.Warn("stream connection failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
 		}
 		if !syncx.Sleep(ctx, delay) {
 			return
+		}
+		if probe {
+			l.refusals.probed = s.worksWithoutCursor(ctx, errors.Is(err, errAgain))
 		}
 	}
 }
@@ -75,7 +79,8 @@ func (l *live) begin() atp.Seq {
 	return l.resume()
 }
 
-func (l *live) end(err error) time.Duration {
+// end returns the delay before the next connection, and whether a probe should come first.
+func (l *live) end(err error) (delay time.Duration, probe bool) {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -83,13 +88,16 @@ func (l *live) end(err error) time.Duration {
 	if !errors.Is(err, errAgain) {
 		s.status.Error = err.Error()
 	}
-	delay := l.ended(err, &l.tracker)
+	delay = l.ended(err, &l.tracker)
+	probe, refused := l.refusals.note(l.resuming && !errors.Is(err, errRenumbered), s.time.patience(err), time.Now())
 	switch {
 	case errors.Is(err, errRenumbered):
 		l.startOverLocked(err.Error(), (*Subscription).restartLocked)
 		for i := range s.ring.lanes {
 			s.ring.lanes[i].outdated = s.subs[i] == nil
 		}
+	case refused:
+		l.skipAheadLocked("the relay refuses the cursor")
 	case l.stuck >= maxStuck:
 		l.skipAheadLocked("the connection breaks at the same frame every time")
 	case !s.ring.placed:
@@ -98,7 +106,7 @@ func (l *live) end(err error) time.Duration {
 			sub.replayLocked()
 		}
 	}
-	return delay
+	return delay, probe
 }
 
 // startOverLocked makes the next connection start at the present.

@@ -61,10 +61,12 @@ type relay struct {
 	age     time.Duration
 
 	inclusive, notices bool
-	down               bool // refuses every connection
-	noReplays          bool // refuses those with a cursor
-	mute               bool // accepts them and sends nothing
-	deaf               bool // does not answer pings either
+	down               bool                                     // refuses every connection
+	noReplays          bool                                     // refuses those with a cursor
+	mute               bool                                     // accepts them and sends nothing
+	deaf               bool                                     // does not answer pings either
+	refusal            func(http.ResponseWriter, *http.Request) // if set, answers a cursor from before the window
+	turnedAway         int
 	conns              map[*relayConn]bool
 }
 
@@ -146,7 +148,14 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	number, err := strconv.Atoi(req.URL.Query().Get("cursor"))
 	cursor, replay := atp.Seq(number), err == nil
 	if r.down || replay && r.noReplays || req.URL.Path != streamPath {
+		r.turnedAway++
 		http.Error(w, "<html>down</html>", http.StatusServiceUnavailable)
+		return
+	}
+	if r.refusal != nil && replay && cursor < r.log[r.oldest-1].seq {
+		r.mu.Unlock()
+		defer r.mu.Lock()
+		r.refusal(w, req)
 		return
 	}
 	ws, err := new(websocket.Upgrader).Upgrade(w, req, nil)
@@ -208,7 +217,7 @@ const ms, never = time.Millisecond, time.Hour
 // for being slow unless the test shortens that delay.
 var testTiming = timing{
 	tick: 2 * ms, gather: ms / 10, progress: 10 * ms, retry: ms, maxRetry: 5 * ms, slice: 10 * ms, report: 5 * ms,
-	settle: never, quiet: never, maxQuiet: never, ping: never, dead: never, giveUp: never, junk: never, unserved: never,
+	settle: never, quiet: never, maxQuiet: never, ping: never, dead: never, giveUp: never, refused: never, junk: never, unserved: never,
 }
 
 func startSource(t testing.TB, r *relay, adjust ...func(*Source)) *Source {

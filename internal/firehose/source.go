@@ -73,6 +73,7 @@ type timing struct {
 	maxRetry time.Duration
 	slice    time.Duration // the least turn on the catch-up connection
 	giveUp   time.Duration // of fruitless catch-up, beside a working live connection
+	refused  time.Duration // the same, if the relay turns the cursor down
 	junk     time.Duration // between losses reported for unreadable frames
 	report   time.Duration // between the reader's heartbeats
 	unserved time.Duration // without a working reader, before a follower reads the relay itself
@@ -83,7 +84,7 @@ var defaultTiming = timing{
 	settle: 3 * time.Second, quiet: 3 * time.Second, maxQuiet: time.Minute,
 	ping: 5 * time.Second, dead: 15 * time.Second,
 	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,
-	slice: 500 * time.Millisecond, giveUp: 30 * time.Second, junk: time.Minute,
+	slice: 500 * time.Millisecond, giveUp: 30 * time.Second, refused: time.Second, junk: time.Minute,
 	report: 250 * time.Millisecond, unserved: 3 * time.Second,
 }
 
