@@ -119,6 +119,8 @@ type RelayConfig struct {
 	QueueFrames int   `toml:"queue_frames"` // a live consumer further behind is dropped; default 16,384
 	// Notices makes the relay announce outdated and future cursors as the spec asks. The reference relay does not.
 	Notices bool `toml:"notices"`
+	// Refuses, if set, is how the relay turns away a cursor from before its window: "error", "status" or "close".
+	Refuses string `toml:"refuses"`
 	// ListedShare is the part of the repos in the relay's listRepos; default 1. The real one lists under half.
 	ListedShare float64 `toml:"listed_share"`
 }
@@ -195,6 +197,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("hosts: shares add up to %g, more than 1", share)
 	case c.Relay.Parts < 0 || c.Relay.Parts > hosts:
 		return fmt.Errorf("relay.parts is %d, want from 1 to the number of hosts, %d", c.Relay.Parts, hosts)
+	case !slices.Contains([]string{"", RefuseWithError, RefuseWithStatus, RefuseByClosing}, c.Relay.Refuses):
+		return fmt.Errorf("relay.refuses is %q, want error, status or close", c.Relay.Refuses)
 	case len(c.RemoteRelays) > 0 && len(c.RemoteRelays) != c.Relay.Parts:
 		return fmt.Errorf("relay.parts is %d, but there are %d remote relays", c.Relay.Parts, len(c.RemoteRelays))
 	case len(c.RemoteRelays) > 0 && (len(c.Faults) > 0 || slices.ContainsFunc(c.Hosts, func(g HostGroup) bool { return g.Tear })):

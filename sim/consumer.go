@@ -13,6 +13,13 @@ import (
 	"github.com/gorilla/websocket"
 )
 
+// The values of RelayConfig.Refuses.
+const (
+	RefuseWithError  = "error"  // an OutdatedCursor error frame
+	RefuseWithStatus = "status" // HTTP 400
+	RefuseByClosing  = "close"  // the socket is closed without a word
+)
+
 // consumer is one subscription to a relay.
 type consumer struct {
 	relay   *relay
@@ -45,6 +52,14 @@ func (r *relay) subscribe(x *exchange) {
 	// The position is fixed before the handshake ends, so a client gets every frame made after it has connected.
 	outdated, future := r.attach(c, cursor)
 	defer r.detach(c)
+	refusal := ""
+	if outdated {
+		refusal = r.net.cfg.Relay.Refuses
+	}
+	if refusal == RefuseWithStatus {
+		x.fail(http.StatusBadRequest, "OutdatedCursor", "the cursor is too old")
+		return
+	}
 	var err error
 	if c.socket, err = upgrader.Upgrade(c.conn, x.request, nil); err != nil {
 		return // Upgrade has answered
@@ -55,7 +70,13 @@ func (r *relay) subscribe(x *exchange) {
 	x.update()
 	go c.answerPings()
 
-	if r.net.cfg.Relay.Notices && future {
+	switch {
+	case refusal == RefuseByClosing:
+		return
+	case refusal == RefuseWithError:
+		c.fail("OutdatedCursor")
+		return
+	case r.net.cfg.Relay.Notices && future:
 		c.fail("FutureCursor")
 		return
 	}
