@@ -46,12 +46,15 @@ const (
 	promptWork  = time.Second
 	promptBytes = 8 << 20
 	// A queue gets a 16th of the room left under crowdedJobs, and at least one
-	// job until the pool has maxJobs.
+	// job until the pool has maxJobs. Under half of crowdedJobs it has its whole window.
 	crowdedJobs = 2048
 	maxJobs     = 8192
 
+	// A window opens to usualWindow as downloads succeed. It opens further only
+	// while most take under twice the fastest: the host is then far away, not overworked.
 	firstWindow = 4
-	maxWindow   = 64
+	usualWindow = 64
+	maxWindow   = 1024
 
 	retryRead = time.Second
 )
@@ -111,8 +114,9 @@ type queue struct {
 	level   uint8
 
 	jobs              int
-	out, window       int // jobs asking or at the host, and their bound
-	asking, maxAsking int // those that wait for a permit; the bound rises while permits come promptly
+	out, window       int           // jobs asking or at the host, and their bound
+	asking, maxAsking int           // those that wait for a permit; the bound rises while permits come promptly
+	fastest           time.Duration // of its downloads
 }
 
 // lane is a place in one shard's rows. It only moves forward, since the rows
@@ -191,7 +195,10 @@ func (d *Dispatcher) pool(q *queue) *pool {
 }
 
 func (d *Dispatcher) canStartLocked(q *queue) bool {
-	window := min(q.window, max(1, (crowdedJobs-d.pool(q).jobs)/16))
+	window := q.window
+	if jobs := d.pool(q).jobs; jobs >= crowdedJobs/2 {
+		window = min(window, max(1, (crowdedJobs-jobs)/16))
+	}
 	return q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.lanes) > 0 && !q.reading)
 }
 
@@ -241,7 +248,7 @@ func (d *Dispatcher) fillLocked(p *pool) {
 		case q.lanes[0].shard.live():
 			q.reading = true
 			p.held++
-			l, n := q.lanes[0], 2*q.window
+			l, n := q.lanes[0], 2*min(q.window, usualWindow)
 			l.shard.busy.Go(func() { d.read(p, q, l, n) })
 		default:
 			q.lanes = q.lanes[1:]

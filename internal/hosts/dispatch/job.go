@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type Job struct {
 	// spent is the time that it has yielded, and worked until since.
 	spent time.Duration
 	since time.Time
+	asked time.Time // when it last turned to its host
 	again [priority.NumClasses]*shard
 }
 
@@ -97,11 +99,11 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 		p := j.pool
 		q.level = levelOf(backlog)
 		if j.holds > 0 {
-			q.maxAsking = min(q.maxAsking+1, maxWindow)
+			q.maxAsking = min(q.maxAsking+1, usualWindow)
 		} else if p.held >= 2*int(p.size) || p.jobs >= maxJobs {
 			return
 		}
-		j.phase, admitted = atHost, true
+		j.phase, j.asked, admitted = atHost, time.Now(), true
 		q.asking--
 		p.jobs++
 		if j.holds == 0 {
@@ -120,7 +122,7 @@ func (j *Job) Yield(wait func() error) error {
 		j.holdLocked(true)
 	})
 	defer j.change(func(*queue) {
-		j.phase, j.spent = atHost, j.spent+time.Since(j.since)
+		j.phase, j.asked, j.spent = atHost, time.Now(), j.spent+time.Since(j.since)
 		j.timer.Reset(slotGrace * time.Duration(j.holds))
 	})
 	return wait()
@@ -130,7 +132,7 @@ func (j *Job) Yield(wait func() error) error {
 func (j *Job) Fetching() {
 	j.change(func(q *queue) {
 		if j.phase == working {
-			j.phase, j.spent = atHost, j.spent+time.Since(j.since)
+			j.phase, j.asked, j.spent = atHost, time.Now(), j.spent+time.Since(j.since)
 			q.out++
 			j.timer.Reset(slotGrace)
 		}
@@ -159,13 +161,24 @@ func (j *Job) Returned(ok bool, bytes int64) {
 		j.timer.Stop()
 		j.holdLocked(true)
 		j.d.weights[j.Class] += (float64(j.holds) - j.d.weights[j.Class]) / 8
-		if !ok {
-			q.window = max(firstWindow, q.window/2)
-		} else if 2*q.out >= q.window {
-			q.window = min(q.window+1, maxWindow)
-		}
+		q.resize(ok, j.since.Sub(j.asked))
 		q.out--
 	})
+}
+
+// resize moves the window after a download that took so long.
+func (q *queue) resize(ok bool, took time.Duration) {
+	if !ok {
+		q.window = max(firstWindow, q.window/2)
+		return
+	}
+	q.fastest = min(cmp.Or(q.fastest, took), took)
+	switch {
+	case q.window >= usualWindow && took > 2*q.fastest:
+		q.window = max(q.window-1, usualWindow)
+	case 2*q.out >= q.window:
+		q.window = min(q.window+1, maxWindow)
+	}
 }
 
 // resizeLocked halves the pool over a round of slow jobs, and adds half over a round of prompt ones that need the room.
