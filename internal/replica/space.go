@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/clock"
+	"github.com/larkfeed/atmirror/internal/files"
 )
 
 const (
@@ -20,7 +21,8 @@ const (
 
 // WaitForSpace returns a file system on which a write that finds the disk full waits, and says so,
 // until there is room. Open the data store on it: Pebble ends the process if it cannot write its
-// manifest, and would do so again at every start.
+// manifest, and would do so again at every start. Opening a file waits likewise while the process,
+// or the program that embeds the node, has too many open.
 //
 // A failed sync is not tried again, because the kernel may have dropped what it could not write.
 func WaitForSpace(fs vfs.FS, logger *slog.Logger) vfs.FS {
@@ -36,11 +38,14 @@ type patientFS struct {
 func (p *patientFS) retry(name string, op func() error) error {
 	for {
 		err := op()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		problem := "the disk is full: waiting for space; nothing is lost"
+		if files.Short(err) {
+			problem = "too many files are open: waiting for one to close; nothing is lost"
+		} else if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
 		if now, last := clock.Steady(time.Now()).UnixNano(), p.warnedAt.Load(); now-last > int64(spaceWarning) && p.warnedAt.CompareAndSwap(last, now) {
-			p.logger.Error("the disk is full: waiting for space; nothing is lost", "file", name)
+			p.logger.Error(problem, "file", name)
 		}
 		time.Sleep(spaceRetry)
 	}
@@ -62,6 +67,25 @@ func (p *patientFS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, erro
 
 func (p *patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	return p.file(name, func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, c) })
+}
+
+func (p *patientFS) Open(name string, opts ...vfs.OpenOption) (f vfs.File, err error) {
+	err = p.retry(name, func() error { f, err = p.FS.Open(name, opts...); return err })
+	return f, err
+}
+
+func (p *patientFS) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return p.file(name, func() (vfs.File, error) { return p.FS.OpenReadWrite(name, c, opts...) })
+}
+
+func (p *patientFS) OpenDir(name string) (f vfs.File, err error) {
+	err = p.retry(name, func() error { f, err = p.FS.OpenDir(name); return err })
+	return f, err
+}
+
+func (p *patientFS) List(dir string) (names []string, err error) {
+	err = p.retry(dir, func() error { names, err = p.FS.List(dir); return err })
+	return names, err
 }
 
 func (p *patientFS) Rename(old, name string) error {

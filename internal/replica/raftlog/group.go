@@ -104,8 +104,10 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	r := reader{log: g.log}
+	defer r.close()
 	for i, s := range unread {
-		if entries[i], err = g.read(lo+uint64(i), s); err != nil {
+		if entries[i], err = g.read(&r, lo+uint64(i), s); err != nil {
 			return nil, g.damaged(lo+uint64(i), err)
 		}
 	}
@@ -140,9 +142,9 @@ func (g *Group) locate(lo, hi, maxSize uint64) (entries []*pb.Entry, unread []sl
 	return entries, unread, nil
 }
 
-func (g *Group) read(index uint64, s slot) (*pb.Entry, error) {
+func (g *Group) read(r *reader, index uint64, s slot) (*pb.Entry, error) {
 	b := make([]byte, headerBytes+s.size)
-	if n, err := g.log.files[s.segment].ReadAt(b, int64(s.offset)); n < len(b) {
+	if n, err := r.readAt(b, s); n < len(b) {
 		return nil, fmt.Errorf("%s: %w", g.log.path(s.segment, segmentSuffix), err)
 	}
 	h, data, ok := parseRecord(b, s.segment)

@@ -89,7 +89,6 @@ type Log struct {
 
 	// filesMu is held to read from a segment, so that its file is not reused meanwhile.
 	filesMu sync.RWMutex
-	files   map[uint32]vfs.File
 
 	// The rest belongs to the writer.
 	sealed []*segment // oldest first
@@ -106,7 +105,6 @@ func Open(opts Options) (*Log, error) {
 		wake:   syncx.NewSignal(),
 		closed: make(chan struct{}),
 		groups: map[uint16]*Group{},
-		files:  map[uint32]vfs.File{},
 		trimTo: -1,
 	}
 	var err error
@@ -132,9 +130,6 @@ func (l *Log) Close() {
 }
 
 func (l *Log) closeFiles() {
-	for _, f := range l.files {
-		f.Close()
-	}
 	if l.out != nil {
 		l.out.Close()
 	}

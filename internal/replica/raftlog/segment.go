@@ -87,19 +87,7 @@ func (l *Log) begin(number uint32) (err error) {
 	}
 	afterRotate.Hit()
 	l.active = newSegment(number)
-	_, err = l.openForReading(number)
-	return err
-}
-
-func (l *Log) openForReading(number uint32) (vfs.File, error) {
-	f, err := l.opts.FS.Open(l.path(number, segmentSuffix))
-	if err != nil {
-		return nil, err
-	}
-	l.filesMu.Lock()
-	defer l.filesMu.Unlock()
-	l.files[number] = f
-	return f, nil
+	return nil
 }
 
 // seal writes a segment's summary: its entries' headers, its states, its size and a checksum.
@@ -156,10 +144,11 @@ func (l *Log) load() error {
 }
 
 func (l *Log) loadSegment(number uint32) error {
-	f, err := l.openForReading(number)
+	f, err := l.opts.FS.Open(l.path(number, segmentSuffix))
 	if err != nil {
 		return err
 	}
+	defer f.Close()
 	s := newSegment(number)
 	defer func() { l.bytes.Add(s.size) }()
 	if l.replaySummary(s) {

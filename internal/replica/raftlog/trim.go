@@ -134,11 +134,9 @@ func (l *Log) moveForward(g *Group, index uint64) bool {
 
 // retire deletes a segment that no group refers to, or keeps its file for reuse.
 func (l *Log) retire(s *segment) error {
-	l.filesMu.Lock()
-	l.files[s.number].Close()
-	delete(l.files, s.number)
-	l.filesMu.Unlock()
+	l.filesMu.Lock() // Waits for the readers that found an entry there.
 	l.bytes.Add(-s.size)
+	l.filesMu.Unlock()
 	if err := l.opts.FS.Remove(l.path(s.number, summarySuffix)); err != nil {
 		return err
 	}

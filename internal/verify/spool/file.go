@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/files"
 )
 
 // ErrDisk is wrapped by every error of the temporary file: our fault, not the host's.
@@ -28,15 +31,33 @@ type file struct {
 	cached  [cacheLines]int64 // which line each holds, plus one
 }
 
+// openFiles has an element for each file. The wait for room has an end, since a
+// file's holder may itself be waiting for something that the waiter has.
+var openFiles = make(chan struct{}, files.Spool)
+
+const filePatience = 20 * time.Second
+
 func createFile(dir string) (*file, error) {
+	select {
+	case openFiles <- struct{}{}:
+	case <-time.After(filePatience):
+		return nil, diskError(fmt.Errorf("all %d that the limit of open files allows are in use", files.Spool))
+	}
 	f, err := os.CreateTemp(dir, "export-*")
 	if err != nil {
+		<-openFiles
 		return nil, diskError(err)
 	}
+	created := &file{f: f}
 	if err := os.Remove(f.Name()); err != nil {
-		return nil, diskError(errors.Join(err, f.Close()))
+		return nil, diskError(errors.Join(err, created.close()))
 	}
-	return &file{f: f}, nil
+	return created, nil
+}
+
+func (f *file) close() error {
+	defer func() { <-openFiles }()
+	return f.f.Close()
 }
 
 func (f *file) size() int64 { return f.written + int64(len(f.tail)) }

@@ -257,7 +257,7 @@ func (s *Set) Close() (err error) {
 	s.index.release()
 	memory.Downloads.Add(-s.chunkTotal)
 	if s.file != nil {
-		err = s.file.f.Close()
+		err = s.file.close()
 	}
 	*s = New(s.dir, s.memoryBytes, s.maxBytes)
 	return err
