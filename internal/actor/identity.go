@@ -136,7 +136,11 @@ func (r *Repo) BeginLookup() uint32 {
 // Resolved takes the answer to a lookup. An error is to be treated as the lookup's failure.
 func (r *Repo) Resolved(w World, asked uint32, id Identity) error {
 	if asked <= r.Answered {
-		return nil // A lookup that began later has answered first.
+		// A lookup that began later has answered first, though perhaps from a replica that lags.
+		if id.marks() != r.held().marks() && !r.showsRetired(id) {
+			r.Announced(w)
+		}
+		return nil
 	}
 	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
 	overruled, err := r.takeDocument(w, id)

@@ -100,6 +100,7 @@ type rig struct {
 	// export, if set, is served in place of the head, and document in place of the DID's.
 	export   *version
 	document *Identity
+	onAnswer func(Identity) // if set, hears each document that the repo takes
 
 	shown   version // to the apps
 	hidden  bool
@@ -192,6 +193,9 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 		if g.LookingUp = false; failed {
 			then(errDown)
 			return
+		}
+		if g.onAnswer != nil && asked > g.Answered {
+			g.onAnswer(id)
 		}
 		then(g.Resolved(g.w, asked, id))
 	}

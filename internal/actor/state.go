@@ -171,9 +171,8 @@ type World struct {
 	Seeding       bool // another mirror offers first fetches
 	LastApp       uint32
 
-	ExportCurrent  bool // the directory's export was at its end a moment ago
-	ExportRepeated bool // the entry in hand is from a reading that began again at the start
-	LookupQueued   bool // the repo's lookup is waiting for its turn
+	ExportCurrent bool // the directory's export was at its end a moment ago
+	LookupQueued  bool // the repo's lookup is waiting for its turn
 }
 
 // Wall is the true time, for comparing with other people's dates.
