@@ -34,6 +34,12 @@ type formerHost struct {
 	head   head
 }
 
+// retiredKey is a former key, with the last version that it signed.
+type retiredKey struct {
+	key  wire.Key
+	head head
+}
+
 func (s standing) writable() bool { return s.status == StatusActive && s.frozen == 0 }
 
 // head is one signed version of a repo.
@@ -56,6 +62,7 @@ type account struct {
 	head        head
 	stale       head // what an export-stale fault serves
 	key         wire.Key
+	retired     *retiredKey // the previous key, if any
 	counterRevs bool
 	clock       int64 // the microsecond of the last TID made
 	highest     Rev   // of all revisions ever made

@@ -90,7 +90,6 @@ func TestWhatRepoFaultsSend(t *testing.T) {
 		{Fault{Kind: "rotate-key"}, "identity sync commit", ""},
 		{Fault{Kind: "rotate-key", Silent: true}, "gap", "rotate-key rotate-key"},
 		{Fault{Kind: "retired-key"}, "identity sync bad commit", ""},
-		{Fault{Kind: "retired-key-late", For: soon}, "identity sync bad commit", ""},
 		{Fault{Kind: "rotate-back"}, "identity sync commit", ""},
 		{Fault{Kind: "migrate", For: soon}, "account identity sync commit commit", ""},
 		{Fault{Kind: "migrate-stay-active", For: soon, Silent: true}, "gap", "migrate-stay-active drop"},

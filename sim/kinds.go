@@ -46,7 +46,7 @@ func init() {
 		"change-handle":       {repo: (*Network).changeHandle},
 		"rotate-key":          {repo: (*Network).rotateKey},
 		"retired-key":         {repo: (*Network).rotateKey},
-		"retired-key-late":    {repo: (*Network).rotateKey},
+		"forge-retired":       {repo: (*Network).forgeRetired},
 		"rotate-back":         {repo: (*Network).rotateKey},
 		"migrate":             {repo: (*Network).migrate},
 		"migrate-stay-active": {repo: (*Network).migrate},

@@ -131,45 +131,43 @@ func (n *Network) changeHandle(f *fault, a *account) {
 	f.fire(a.index)
 }
 
-func (n *Network) newKey(a *account) {
-	a.keyNumber++
-	a.key = n.key(a.index, a.keyNumber)
+func (n *Network) changeKey(a *account, number int) {
+	a.retired = &retiredKey{a.key, a.keepHead()}
+	a.keyNumber, a.key = number, n.key(a.index, number)
 }
 
 func (n *Network) rotateKey(f *fault, a *account) {
-	retired, route := a.key, n.routeOf(a, f)
-	if f.Kind == "retired-key-late" {
-		n.forgeLater(f, a)
-	}
+	route, number := n.routeOf(a, f), a.keyNumber+1
 	if f.Kind == "rotate-back" && a.keyNumber > 0 {
-		a.keyNumber--
-		a.key = n.key(a.index, a.keyNumber)
-	} else {
-		n.newKey(a)
+		number = a.keyNumber - 1
 	}
+	n.changeKey(a, number)
 	n.announceIdentity(a, route)
 	n.announceSync(a, route, planOps(0), "")
 	if f.Kind == "retired-key" {
 		// Even a silent rotation lets the forgery through.
 		d := n.rivalDraft(a, time.Now())
 		defer drafts.Put(d)
-		d.sign(&retired)
+		d.sign(&a.retired.key)
 		n.route(a).send(d.message.frame())
 	}
 	f.fire(a.index)
 }
 
-const defaultForgeryDelay = Duration(10 * time.Second)
-
-// forgeLater sends a commit under the present key once the fault's For has passed. It follows the
-// present head, so it fits a mirror that has not moved on to the next key.
-func (n *Network) forgeLater(f *fault, a *account) {
-	delay, clock := cmp.Or(f.For, defaultForgeryDelay).D(), a.clock
-	d := n.rivalDraft(a, time.Now().Add(delay))
+// forgeRetired sends a commit under the account's previous key, if it has had one. It follows the
+// last revision that the key signed, so it fits a mirror that has not moved on.
+func (n *Network) forgeRetired(f *fault, a *account) {
+	if a.retired == nil {
+		return
+	}
+	head, rev := a.keepHead(), a.rev
+	a.head, a.rev = a.retired.head, a.retired.head.rev
+	d := n.rivalDraft(a, time.Now())
 	defer drafts.Put(d)
-	a.clock = clock
-	forged := d.message.frame()
-	n.later(f, delay, func() { a.locked(func() { n.route(a).send(forged) }) })
+	a.head, a.rev = head, rev
+	d.sign(&a.retired.key)
+	n.route(a).send(d.message.frame())
+	f.fire(a.index)
 }
 
 const defaultFirstWrite = Duration(time.Second)
@@ -183,7 +181,7 @@ func (n *Network) migrate(f *fault, a *account) {
 	}
 	a.host = (a.host + 1 + f.intn(len(n.hosts)-1)) % len(n.hosts)
 	n.hosts[a.host].admit(a.index)
-	n.newKey(a)
+	n.changeKey(a, a.keyNumber+1)
 	a.listedRev, a.unverifiable = a.nextRev(time.Now()).String(), f.Kind
 
 	route := n.routeOf(a, f)
