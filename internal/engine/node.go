@@ -198,9 +198,9 @@ func (n *Node) wire() {
 	}
 	env.Hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
-		OnTrustedReply: env.Wall.Observe,
-		Logins:         map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
-		Contact:        cfg.Contact, Seed: env.Seed,
+		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
+		Logins:  map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
+		Contact: cfg.Contact, Seed: env.Seed,
 	}, n.cluster, listings{n})
 	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {

@@ -67,7 +67,7 @@ func (n *Node) ResyncHost(ctx context.Context, host string) error {
 	if err := n.env.Hosts.Sweep(ctx, name); !errors.Is(err, hosts.ErrUnknownHost) {
 		return err
 	}
-	return nil // A mirror of chosen repos lists no host.
+	return nil // A mirror of chosen repos lists only some hosts.
 }
 
 func (n *Node) order(ctx context.Context, order shard.Order, dids []string) error {

@@ -80,6 +80,8 @@ func parseAccount(row gjson.Result) Listed {
 			l.DID = strings.Clone(value.Str)
 		case "rev":
 			l.Rev, _ = atp.RevFromText(value.Str)
+		case "head":
+			l.Head = parseHead(value)
 		case "active":
 			l.Active = value.Type != gjson.False
 		case "status":

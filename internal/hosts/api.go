@@ -40,6 +40,9 @@ type Config struct {
 	AllowNet []netip.Prefix
 	// Discover turns on the search for hosts and the listing of their repos.
 	Discover bool
+	// Chosen, in place of Discover, counts the repos that are chosen from a host. One
+	// that is added is listed if that takes fewer requests than asking about each.
+	Chosen func(ctx context.Context, host string) (int64, error)
 	// Contact is the operator's, for the User-Agent.
 	Contact string
 	// Seed is the Name of the mirror that first fetches go to, if any. It is listed only once.
@@ -49,6 +52,9 @@ type Config struct {
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
+
+// lists reports whether any host is listed.
+func (c *Config) lists() bool { return c.Discover || c.Chosen != nil }
 
 // Shard is a shard that this node leads.
 type Shard interface {
@@ -114,9 +120,11 @@ type HostStatus struct {
 
 	// LastSweep is when the latest complete listing began.
 	LastSweep time.Time `json:"last_sweep,omitzero"`
-	// SweepSeconds is how long a listing takes at full speed.
-	SweepSeconds float64 `json:"sweep_s"`
-	// Warning says so if that rules out convergence within ten minutes.
+	// SweepSeconds is how long listings have lately taken, and QuietSweepSeconds
+	// how long one takes at full speed, as it has once the stream is quiet.
+	SweepSeconds      float64 `json:"sweep_s"`
+	QuietSweepSeconds float64 `json:"quiet_sweep_s"`
+	// Warning says so if the latter rules out convergence within ten minutes.
 	Warning string `json:"warning,omitempty"`
 }
 

@@ -33,7 +33,7 @@ type finds struct {
 // Add makes a host known, so that it is listed. It does not block, and repeats
 // are free.
 func (s *Service) Add(host string) {
-	if !s.cfg.Discover {
+	if !s.cfg.lists() {
 		return
 	}
 	f := &s.found

@@ -84,8 +84,10 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	loop(rescanInterval, func() error {
 		return shard.WantedHosts(func(host string, c Class) { s.Notify(id, host, c) })
 	})
-	if s.cfg.Discover {
+	if s.cfg.lists() {
 		wg.Go(func() { every(ctx, tickInterval, func() { o.tick(&wg) }) })
+	}
+	if s.cfg.Discover {
 		for _, relay := range s.relays {
 			if s.cluster.ShardOf(relay) == id {
 				wg.Go(func() { s.discover(ctx, relay) })
@@ -270,7 +272,7 @@ func (o *owner) force(_ context.Context, only string) (found bool, err error) {
 	for name, h := range o.hosts() {
 		if name != o.s.cfg.Seed && (only == "" || name == only) {
 			h.Force()
-			found = true
+			found = found || !h.Status().Polled
 		}
 	}
 	return found, o.save(o.ctx)
@@ -285,7 +287,7 @@ func (s *Service) Sweep(ctx context.Context, host string) error {
 		return errors.New("this node has not joined its cluster yet")
 	}
 	found, err := s.force.Call(ctx, s.cluster.ShardOf(name), name)
-	if err == nil && (!found || !s.cfg.Discover) {
+	if err == nil && (!found || !s.cfg.lists()) {
 		err = fmt.Errorf("%w: %s", ErrUnknownHost, name)
 	}
 	return err

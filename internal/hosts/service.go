@@ -88,6 +88,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)
 	s.sweeps = sweep.NewNode(s.listOwnRepos, mirror, s.log)
+	s.sweeps.Chosen = cfg.Chosen
 	for _, relay := range cfg.Relays {
 		if name, ok := s.trust(relay); ok {
 			s.relays = append(s.relays, name)
@@ -119,7 +120,7 @@ func (s *Service) start(send permit.Send) {
 	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, send)
 	s.background.Go(func() { s.broker.Run(ctx) })
 	s.background.Go(func() { s.deliverSuspicions(ctx) })
-	if s.cfg.Discover {
+	if s.cfg.lists() {
 		s.background.Go(func() { every(ctx, announceInterval, func() { s.announce(ctx) }) })
 	}
 }

@@ -53,8 +53,8 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 		}
 	}
 	for name, h := range o.hosts() {
-		if o.s.cfg.Discover {
-			listings[name] = new(h.Status())
+		if listing := h.Status(); o.s.cfg.lists() && !listing.Polled {
+			listings[name] = &listing
 		}
 	}
 	for name, listing := range listings {
@@ -87,7 +87,7 @@ func describe(name string, b permit.Standing, l *sweep.Status) HostStatus {
 		h.FinishSeconds = b.Backlog.Seconds()
 	}
 	if l != nil {
-		h.Repos, h.LastSweep, h.SweepSeconds = l.Repos, l.LastBegan, l.Cost.Seconds()
+		h.Repos, h.LastSweep, h.SweepSeconds, h.QuietSweepSeconds = l.Repos, l.LastBegan, l.Takes.Seconds(), l.Cost.Seconds()
 		if l.Err != nil {
 			h.Error = l.Err.Error()
 		}

@@ -8,39 +8,34 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// listingLasts is how long a listing stands in for polls. While a host can be listed, the next ends sooner.
-const listingLasts = 510 * time.Second
+// Listings stand in for polls while one is read every listingLasts, and
+// one has come to its end within wholeListingLasts.
+const (
+	listingLasts      = 510 * time.Second
+	wholeListingLasts = 30 * time.Minute
+)
 
 // listedHosts is what a node's shards have seen of each host's listings.
 type listedHosts struct{ byHost sync.Map }
 
-type listedHost struct {
-	ended   atomic.Pointer[time.Time] // the latest listing
-	hasRows atomic.Bool
-}
+// listedHost has when rows last came, and when a listing last ended.
+type listedHost struct{ read, ended atomic.Pointer[time.Time] }
 
 func (h *listedHosts) of(host string) *listedHost {
 	return syncx.LoadOrNew[listedHost](&h.byHost, host)
 }
 
-func (h *listedHosts) find(host string) (ended *time.Time, hasRows bool) {
+// whole reports whether the host has listed some accounts, and claimed to have no more.
+func (h *listedHosts) whole(host string) bool {
 	found, ok := h.byHost.Load(host)
-	if !ok {
-		return nil, false
-	}
-	return found.(*listedHost).ended.Load(), found.(*listedHost).hasRows.Load()
+	return ok && found.(*listedHost).read.Load() != nil && found.(*listedHost).ended.Load() != nil
 }
 
 // standsFor is how much longer the host's repos need no polls.
 func (h *listedHosts) standsFor(host string) time.Duration {
-	if ended, _ := h.find(host); ended != nil {
-		return listingLasts - time.Since(*ended)
+	if !h.whole(host) {
+		return 0
 	}
-	return 0
-}
-
-// whole reports whether the host has listed some accounts, and claimed to have no more.
-func (h *listedHosts) whole(host string) bool {
-	ended, hasRows := h.find(host)
-	return ended != nil && hasRows
+	l := h.of(host)
+	return min(listingLasts-time.Since(*l.read.Load()), wholeListingLasts-time.Since(*l.ended.Load()))
 }

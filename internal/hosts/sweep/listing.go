@@ -46,6 +46,9 @@ type borders struct{ dids, cursors map[string]int }
 
 // list carries on with the listing under way, or makes a new one.
 func (h *Host) list(ctx context.Context) error {
+	if err := h.countChosen(ctx); err != nil {
+		return err
+	}
 	ranges, err := h.begin(ctx)
 	if err != nil {
 		return err
@@ -183,12 +186,12 @@ func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
 	n := h.node
 	var page Page
 	for try := 1; ; try++ {
-		class, gentle, err := h.admit(ctx)
+		class, shared, err := h.admit(ctx)
 		if err != nil {
 			return nil, err
 		}
 		if page, err = n.list(ctx, h.name, cursor, class); err == nil {
-			if gentle {
+			if shared {
 				n.gentle.ReserveN(time.Now(), min(max(len(page.Repos)-pageRows, 0), gentleRows))
 			}
 			break
@@ -246,7 +249,7 @@ func (h *Host) complete() {
 	}
 	// A listing that an earlier owner began is of unknown age, so another follows.
 	if s.Began = cmp.Or(h.start, h.since); !h.start.IsZero() {
-		h.facts.covered = h.start
+		h.facts.covered, s.Took = h.start, time.Since(h.start)
 	}
 	s.Forced = h.facts.forcedSince(h.facts.covered)
 	h.restarts = 0

@@ -31,6 +31,7 @@ type facts struct {
 	forced  time.Time // when loss was last suspected
 
 	cost    time.Duration // of a listing at full speed
+	spacing time.Duration // the least between listings that nothing forces
 	hosts   int           // in the whole cluster
 	loading bool
 }
@@ -64,7 +65,7 @@ func (f facts) due() bool {
 		idle := min(f.now.Sub(f.event), f.now.Sub(f.changed))
 		period = max(idle/2, 3*time.Second, 4*f.cost, time.Duration(f.hosts)*10*time.Millisecond)
 	}
-	return f.now.Sub(f.covered) >= min(period, cycle-f.cost)
+	return f.now.Sub(f.covered) >= min(max(period, f.spacing), cycle-f.cost)
 }
 
 // full says whether a listing may use all the allowance that others leave.
@@ -76,5 +77,5 @@ func (f facts) full() bool {
 // stale says whether a listing that began at start is better begun again, as
 // only a whole one can show that an account has vanished.
 func (f facts) stale(start time.Time) bool {
-	return f.cost > restartCost && (f.forcedSince(start) || !f.busy() && f.event.After(start)) && f.full()
+	return f.cost > restartCost && (f.forcedSince(start) || f.spacing == 0 && !f.busy() && f.event.After(start)) && f.full()
 }

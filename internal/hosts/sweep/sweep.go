@@ -12,7 +12,6 @@
 package sweep
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,19 +25,9 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
-	// A gentle listing takes this share of its host's allowance, and all of a
-	// node's gentle listings together read this many rows a second, a page
-	// counting as at least pageRows. Beginning and ending one reaches every
-	// shard, and counts as passRows.
-	gentleShare = 0.03
-	gentleRows  = 5000
-	pageRows    = 100
-	passRows    = 400
-
 	startsPerSecond = 1000
 	deliveries      = 16 // pages that a node has the mirror work on at once
 
@@ -66,7 +55,8 @@ var (
 // unsigned hints.
 type Listed struct {
 	DID    string
-	Rev    atp.Rev // zero if absent or malformed
+	Rev    atp.Rev      // zero if absent or malformed
+	Head   atp.ShortCID // likewise
 	Active bool
 	Status string
 }
@@ -100,6 +90,9 @@ type Lister func(ctx context.Context, host, cursor string, class priority.Class)
 
 // Node is what the hosts owned by one node share.
 type Node struct {
+	// Chosen, if set before the first host, counts the repos that are chosen from a host.
+	Chosen func(ctx context.Context, host string) (int64, error)
+
 	list   Lister
 	mirror Mirror
 	log    *slog.Logger
@@ -132,6 +125,7 @@ type Saved struct {
 	Active  int64     `cbor:"4,keyasint,omitempty"`
 	Longest int       `cbor:"5,keyasint,omitempty"` // pages in the next listing's longest range
 
+	Took     time.Duration `cbor:"20,keyasint,omitempty"`
 	PageTime time.Duration `cbor:"6,keyasint,omitempty"`
 	Cuts     []string      `cbor:"7,keyasint,omitempty"` // where ranges after the first start
 	Forced   bool          `cbor:"8,keyasint,omitempty"`
@@ -169,7 +163,8 @@ type Host struct {
 	restarts   int
 	abandon    bool
 	skipped    bool // some shard since the last Relist
-	nextGentle time.Time
+	lastGentle time.Time
+	chosen     int64 // as last counted
 
 	err     error
 	backoff time.Duration
@@ -221,7 +216,7 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 			h.cancel()
 		}
 	case now.Before(h.retryAt):
-	case !first && len(h.saved.Ranges) == 0 && (!f.due() || !f.full() && !n.gentle.AllowN(now, passRows)):
+	case !first && len(h.saved.Ranges) == 0 && (!f.due() || !h.mayBeginLocked(now)):
 	case n.starts.AllowN(now, 1):
 		ctx, h.cancel = context.WithCancel(ctx)
 		wg.Go(func() { h.ended(ctx, h.attempt(ctx)) })
@@ -248,6 +243,9 @@ func (h *Host) ended(ctx context.Context, err error) {
 	}
 	if err == nil {
 		h.err, h.backoff = nil, 0
+	} else if errors.Is(err, errPollsAreCheaper) {
+		h.err, h.backoff = nil, min(max(firstRetry, 2*h.backoff), pollEvery/2)
+		h.retryAt = time.Now().Add(h.backoff)
 	} else if ctx.Err() == nil {
 		if h.err == nil {
 			level := slog.LevelDebug
@@ -266,27 +264,6 @@ func (h *Host) ended(ctx context.Context, err error) {
 	}
 	h.cancel()
 	h.cancel, h.abandon = nil, false
-}
-
-// admit waits until the listing's speed allows another page.
-func (h *Host) admit(ctx context.Context) (class priority.Class, gentle bool, err error) {
-	for {
-		h.mu.Lock()
-		now, first, full := time.Now(), h.saved.Began.IsZero(), h.facts.full()
-		gentle = !first && !full && !now.Before(h.nextGentle) && h.node.gentle.AllowN(now, pageRows)
-		if gentle {
-			h.nextGentle = now.Add(time.Duration(float64(time.Second) / (gentleShare * cmp.Or(h.rate, unlimitedRate))))
-		}
-		h.mu.Unlock()
-		if first {
-			return priority.Hot, false, nil // Nothing can be fetched until it is listed.
-		} else if full || gentle {
-			return priority.Backfill, gentle, nil
-		}
-		if !syncx.Sleep(ctx, 200*time.Millisecond) {
-			return 0, false, context.Cause(ctx)
-		}
-	}
 }
 
 // Force asks for a listing at full speed that begins after now.
@@ -314,9 +291,11 @@ func (h *Host) Unsaved(now time.Time) (s Saved, ok bool) {
 type Status struct {
 	Repos, Active int64
 	Running       bool
-	LastBegan     time.Time // the latest complete listing; zero before the first
-	Partial       bool      // see Saved
-	Cost          time.Duration
+	LastBegan     time.Time     // the latest complete listing; zero before the first
+	Partial       bool          // see Saved
+	Polled        bool          // it is not listed, since asking about each chosen repo is cheaper
+	Cost          time.Duration // of a listing at full speed
+	Takes         time.Duration // at the speed that it really has
 	Err           error
 }
 
@@ -325,8 +304,12 @@ func (h *Host) Status() Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := Status{Repos: h.saved.Repos, Active: h.saved.Active, Running: h.cancel != nil, LastBegan: h.saved.Began, Partial: h.saved.Partial, Cost: h.costLocked(), Err: h.err}
+	s.Polled, s.Takes = h.pollsAreCheaperLocked(), h.takesLocked(time.Now())
 	if s.LastBegan.IsZero() && len(h.saved.Ranges) > 0 {
 		s.Repos, s.Active = h.saved.Ranges[0].Repos, h.saved.Ranges[0].Active
+	}
+	if h.node.Chosen != nil {
+		s.Active = min(s.Active, h.chosen) // No others are fetched.
 	}
 	return s
 }

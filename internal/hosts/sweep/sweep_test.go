@@ -28,6 +28,7 @@ type rig struct {
 	pageSize int
 	host     *Host
 	stop     func()
+	chosen   func(context.Context, string) (int64, error)
 
 	mu       sync.Mutex
 	dids     []string // sorted
@@ -63,6 +64,7 @@ func (r *rig) own(epoch uint32, saved Saved) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	h := NewNode(r.list, r, slog.New(slog.DiscardHandler)).Host("h", epoch, saved)
+	h.node.Chosen = r.chosen
 	r.host, r.stop = h, func() { cancel(); wg.Wait() }
 	wg.Go(func() {
 		for syncx.Sleep(ctx, 200*time.Millisecond) {
@@ -186,7 +188,7 @@ func TestP3AListingThatTakes560SecondsOfTheAllowance(t *testing.T) {
 		r.until(t, 5*time.Hour, func() bool { return r.passes == 1 })
 		r.with(func() { r.requests = 0 })
 		time.Sleep(5 * time.Minute)
-		r.with(func() { assert.InDelta(t, gentleShare*50*300, r.requests, 100, "requests while busy") })
+		r.with(func() { assert.InDelta(t, 50*(gentleShare*30+steadyShare*270), r.requests, 100, "requests while busy") })
 
 		took := r.goQuiet(t)
 		t.Log("after the stream went quiet:", took)

@@ -1,0 +1,105 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// A gentle listing takes this share of its host's allowance, and all of a
+	// node's gentle listings together read this many rows a second, a page
+	// counting as at least pageRows. Beginning and ending one reaches every
+	// shard, and counts as passRows.
+	gentleShare = 0.03
+	gentleRows  = 5000
+	pageRows    = 100
+	passRows    = 400
+
+	// One that would not end within steadyCycle at that pace takes up to steadyShare,
+	// whatever the node's other listings do. So a commit that is lost from a stream
+	// that is never quiet is found within half an hour.
+	steadyCycle  = 20 * time.Minute
+	steadyShare  = 0.095
+	steadyLeeway = 30 * time.Second
+	// A listing that is due waits no longer than this for the node's other listings.
+	steadyGap = 5 * time.Minute
+
+	admitEvery = 200 * time.Millisecond
+)
+
+// admit waits until the listing's speed allows another page. shared says that
+// the page counts towards gentleRows.
+func (h *Host) admit(ctx context.Context) (class priority.Class, shared bool, err error) {
+	for {
+		h.mu.Lock()
+		first, dear, admitted := h.saved.Began.IsZero(), h.pollsAreCheaperLocked(), h.facts.full()
+		if !first && !admitted {
+			admitted, shared = h.admitGentlyLocked(time.Now())
+		}
+		h.mu.Unlock()
+		switch {
+		case dear:
+			return 0, false, errPollsAreCheaper
+		case first:
+			return priority.Hot, false, nil // Nothing can be fetched until it is listed.
+		case admitted:
+			return priority.Backfill, shared, nil
+		case !syncx.Sleep(ctx, admitEvery):
+			return 0, false, context.Cause(ctx)
+		}
+	}
+}
+
+func (h *Host) admitGentlyLocked(now time.Time) (admitted, shared bool) {
+	share := gentleShare
+	planned := float64(h.saved.Pages) * (h.runningLocked(now) - steadyLeeway).Seconds() / steadyCycle.Seconds()
+	late := !h.facts.loading && float64(h.pagesReadLocked()) < planned
+	if late {
+		share = steadyShare
+	}
+	interval := time.Duration(float64(time.Second) / (share * cmp.Or(h.rate, unlimitedRate)))
+	next := h.lastGentle.Add(interval)
+	if now.Before(next) || !late && !h.node.gentle.AllowN(now, pageRows) {
+		return false, false
+	}
+	// The time lost between two looks is made up.
+	if h.lastGentle = next; now.Sub(next) > admitEvery {
+		h.lastGentle = now
+	}
+	return true, !late
+}
+
+// mayBeginLocked says whether the node has room for a listing that is due.
+func (h *Host) mayBeginLocked(now time.Time) bool {
+	f := &h.facts
+	return f.full() || !f.loading && now.Sub(f.covered) > steadyGap || h.node.gentle.AllowN(now, passRows)
+}
+
+// pagesReadLocked counts those of the listing under way.
+func (h *Host) pagesReadLocked() (pages int) {
+	for _, r := range h.saved.Ranges {
+		pages += r.Pages
+	}
+	return pages
+}
+
+// runningLocked is how long this owner has worked on the listing under way.
+func (h *Host) runningLocked(now time.Time) time.Duration { return now.Sub(cmp.Or(h.start, h.since)) }
+
+// takesLocked is how long listings really take: the one under way at its pace so
+// far, if that is slower than the last.
+func (h *Host) takesLocked(now time.Time) time.Duration {
+	if len(h.saved.Ranges) == 0 {
+		return h.saved.Took
+	}
+	running := h.runningLocked(now)
+	// The first pages say little about the pace.
+	if read := h.pagesReadLocked(); read >= max(4, h.saved.Pages/3) && read < h.saved.Pages && !h.start.IsZero() {
+		running = time.Duration(float64(running) * float64(h.saved.Pages) / float64(read))
+	}
+	return max(running, h.saved.Took)
+}
