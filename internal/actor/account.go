@@ -2,6 +2,7 @@ package actor
 
 import (
 	"strings"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -12,6 +13,9 @@ type Claim struct {
 	Status string
 	Rev    atp.Rev // 0 if not given
 	Head   atp.ShortCID
+
+	Relay      string // whose word it is, if a relay's
+	Redirected bool   // the server that was asked left it to another
 }
 
 // status names the reason for hiding. Outside text is bounded, and cannot pose
@@ -28,7 +32,7 @@ func (c Claim) status() string {
 
 // TakenDown reports whether someone other than its owner has hidden the account.
 func (c Claim) TakenDown() bool {
-	return !c.Active && (c.Status == "takendown" || c.Status == "suspended")
+	return !c.Active && (c.Status == Takendown || c.Status == "suspended")
 }
 
 // Testimony is what is kept of those who disagree about an account.
@@ -49,6 +53,17 @@ type Testimony struct {
 	RefusedRev atp.Rev // what the host claimed before the last of them
 }
 
+// Neither can be a status, which is valid text.
+const heardActive, heardUnlisted = "\xffa", "\xffu"
+
+const (
+	// maxRefusals is how often an export is asked for from a host that calls the
+	// account active and then refuses it.
+	maxRefusals = 2
+	// disputeEvery spaces the checks for a listing that is always wrong.
+	disputeEvery = 2 * time.Minute
+)
+
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
 	switch {
@@ -58,41 +73,137 @@ func (r *Repo) Account(w World, c Claim) {
 			r.discover(w)
 		}
 	case r.ID != 0 || c.TakenDown():
-		r.Upstream = r.Upstream || c.TakenDown()
-		r.suspect(c)
+		r.noteRelay(c)
+		r.Disputes, r.Refusals = 0, 0
+		r.suspect(w, ByRelay, c)
 	}
 }
 
 // suspect hides the account at once if the claim says so, and has the host
 // confirm. Showing it again, and deleting it, both wait for that answer.
-func (r *Repo) suspect(c Claim) {
-	if !c.Active && r.Active() {
-		if r.setStatus(c.status()); r.Status == Deleted {
-			r.Status = Deactivated
-		}
+func (r *Repo) suspect(w World, by Party, c Claim) {
+	if r.Active() {
+		r.decide(by, c.status())
 	}
-	r.Check, r.CheckAt, r.Polled = true, 0, false
-	r.Epoch++
+	if r.Heard = c.status(); c.Active {
+		r.Heard = heardActive
+	}
+	r.Check, r.CheckAt, r.Polled, r.Urgent = true, 0, false, r.Rev == 0
+	if by != ByStranger {
+		r.Epoch++
+	}
+	if r.Known && r.Host == "" && r.Status != Deleted {
+		r.NeedKey(w)
+	}
 }
 
-// Checked takes the current host's own answer about the account or, if
-// upstream is set, the word of a relay that has taken it down.
-func (r *Repo) Checked(w World, c Claim, upstream bool) {
-	// Only a takedown of the host's own accounts for one that the stream has told of.
-	r.Check, r.CheckAt, r.Upstream = false, 0, upstream || r.Upstream && !c.Active && !c.TakenDown()
-	r.setStatus(c.status())
+// listedAs takes what a row from the repo's own host says of its status.
+func (r *Repo) listedAs(w World, c Claim) {
+	by := ByListing
+	if c.Redirected {
+		by = ByStranger
+	}
+	if !c.Active {
+		r.Disputes, r.DisputedAt, r.Refusals = 0, 0, 0
+		r.Explained = r.Explained || r.Upstream && c.TakenDown() && by == ByListing
+	}
+	switch {
+	case c.status() == r.Status, r.Check && !r.Polled && (!r.Active() || by == ByStranger):
+	case c.Active:
+		r.dispute(w, by, c)
+	case by == ByListing && r.Rev == 0 && r.Active() && !r.Fetching && r.Inbox == 0 && c.status() != Deleted:
+		r.decide(by, c.status()) // Nothing is shown or waiting, so the listing will do.
+	default:
+		r.suspect(w, by, c)
+	}
+}
+
+// dispute takes a row that calls a hidden account active. Some hosts list every
+// account so, and all list those so that only a relay has taken down.
+func (r *Repo) dispute(w World, by Party, c Claim) {
+	limit := disputeEvery
+	if r.Upstream && !r.Explained && (Claim{Status: r.Status}).TakenDown() {
+		limit = GiveUpCap // The relay's stream will tell when it is over.
+	}
+	if r.Disputes > 0 && w.Now < r.DisputedAt.Add(backoff(min(4*r.Disputes, maxStrikes), limit)) {
+		return
+	}
+	r.Disputes, r.DisputedAt = more(r.Disputes), w.Now
+	r.suspect(w, by, c)
+}
+
+// Refused reports whether the host's refusals to export outweigh its claim that
+// the account is active at rev.
+func (s *State) Refused(w World, rev atp.Rev) bool {
+	return s.Refusals >= maxRefusals && !s.Active() && rev <= s.RefusedRev && w.Now < s.FetchedAt.Add(GiveUpCap)
+}
+
+// Hearsay stands in for the answer of a host that gives none of its own. other is
+// what a server that it redirects to has said, if anything.
+func (s *State) Hearsay(other Claim) Claim {
+	status := s.Heard
+	switch {
+	case status == heardActive:
+		status = ""
+	case status == heardUnlisted && other.Redirected && !other.Active:
+		status = other.status()
+	case status == heardUnlisted, status == "":
+		status = s.Status
+	}
+	return Claim{Active: status == "", Status: status, Rev: other.Rev, Head: other.Head}
+}
+
+// Decided ends a check, or a fetch that was refused, with the word that decides.
+func (r *Repo) Decided(w World, c Claim, by Party) {
+	r.Check, r.CheckAt, r.Heard, r.Urgent = false, 0, "", false
 	r.poll(w)
-	if strings.HasPrefix(r.Problem, aboutStatus) {
+	if strings.HasPrefix(r.Problem, aboutStatus) || strings.HasPrefix(r.Problem, aboutHiding) {
 		r.Problem = ""
 	}
-	if c.Active {
-		r.Known = true
-		if r.Loaded() {
-			r.answeredAt(w, c)
-			r.expire(w)
-		}
-	} else if r.Loaded() && !upstream {
+	switch {
+	case by == ByRelay:
+		r.noteRelay(c)
+		r.decide(by, c.status())
+		r.explain(aboutHiding + "a relay has taken it down")
+	case !c.Active:
+		r.denied(w, c, by)
+	case r.Refused(w, c.Rev):
+		r.explain(aboutHiding + "its host calls it active, but refuses to export it")
+	default:
+		r.confirmed(w, c, by)
+	}
+}
+
+func (r *Repo) denied(w World, c Claim, by Party) {
+	r.decide(by, c.status())
+	r.Explained = r.Explained || r.Upstream && c.TakenDown() && by != ByHearsay
+	switch by { //nolint:exhaustive // The others say nothing of the host.
+	case ByHost:
+		r.Refusals = 0
+	case ByExport:
+		// Refusals are held against the host only if it contradicts them at once.
+		r.Refusals, r.FetchedAt = more(r.Refusals), w.Now
+		r.Check = r.Refusals == maxRefusals
+	}
+	if r.Loaded() {
 		r.doubt(w, doubtEvery) // A host says the same of an account that has moved away.
+	}
+}
+
+func (r *Repo) confirmed(w World, c Claim, by Party) {
+	r.decide(by, "")
+	if r.Upstream {
+		r.Upstream, r.Explained, r.Relay = false, false, ""
+	}
+	if r.Refusals == 0 {
+		r.Disputes, r.DisputedAt, r.RefusedRev = 0, 0, 0
+	} else {
+		r.RefusedRev = c.Rev
+	}
+	r.Known = r.Known || by != ByHearsay
+	if r.Loaded() {
+		r.answeredAt(w, c)
+		r.expire(w)
 	}
 }
 
@@ -103,13 +214,8 @@ func (r *Repo) CheckFailed(w World, err error) {
 	r.explain(aboutStatus + err.Error())
 }
 
-const aboutStatus = "the account's status could not be confirmed: "
-
-func (r *Repo) setStatus(status string) {
-	if status == r.Status || r.Status == Untracked {
-		return
-	}
-	r.Status, r.TellStatus = status, r.Rev != 0
-	r.Review = r.Inbox > 0
-	r.Epoch++
-}
+// These start each Problem that an answer ends.
+const (
+	aboutStatus = "the account's status could not be confirmed: "
+	aboutHiding = "the account is hidden because "
+)

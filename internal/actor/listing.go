@@ -16,22 +16,14 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 	}
 	if r.Rev == 0 {
 		r.Known = true
-		switch {
-		case r.Check || c.status() == r.Status:
-		case r.Fetching || r.Inbox > 0 || r.Upstream:
-			r.suspect(c)
-		default:
-			r.Status = c.status() // Nothing is shown or waiting, so the listing will do.
-		}
+		r.listedAs(w, c)
 		r.listedAt(w, c)
 		if r.Seeded {
 			r.Hint = max(r.Hint, c.Rev) // The other mirror's copy may be older.
 		}
 		return
 	}
-	if c.status() != r.Status && (!r.Check || r.Active()) {
-		r.suspect(c)
-	}
+	r.listedAs(w, c)
 	r.listedAt(w, c)
 	r.expire(w)
 }

@@ -3,7 +3,8 @@ package actor
 // Track adds a repo on the operator's word.
 func (r *Repo) Track(w World) {
 	if r.Status == Untracked {
-		r.Status, r.Check, r.Behind = "", r.Loaded() || r.Upstream, r.Loaded()
+		r.decide(ByOperator, "")
+		r.Check, r.Behind = r.Loaded() || r.Upstream, r.Loaded()
 		r.Announced(w) // Nothing was followed in the meantime.
 	}
 	if !r.Known {
@@ -16,7 +17,7 @@ func (r *Repo) Track(w World) {
 
 // Untrack removes a repo on the operator's word, until Track.
 func (r *Repo) Untrack() {
-	r.setStatus(Untracked)
+	r.decide(ByOperator, Untracked)
 	r.Known, r.Check, r.CheckAt, r.PollAt, r.FetchAt = false, false, 0, 0, 0
 }
 
@@ -26,7 +27,7 @@ func (r *Repo) Resync(w World) {
 		return
 	}
 	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair
-	r.Check, r.CheckAt, r.FetchAt, r.Strikes, r.Tried = true, 0, 0, 0, 0
+	r.Check, r.CheckAt, r.FetchAt, r.Strikes, r.Tried, r.Refusals = true, 0, 0, 0, 0, 0
 	if r.Damaged {
 		r.Epoch++ // A repair that is under way does not know that it may accept a loss.
 	}

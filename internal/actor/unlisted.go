@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
@@ -18,7 +19,7 @@ const (
 // Vanished notes that a whole listing of the repo's host left it out.
 func (r *Repo) Vanished() {
 	if r.Loaded() && r.Status != Untracked {
-		r.Check = true
+		r.Check, r.Heard = true, cmp.Or(r.Heard, heardUnlisted)
 	}
 }
 

@@ -164,6 +164,8 @@ func (j *job) plan(r *repo) step {
 	switch {
 	case !wanted || j.l.hostOf(q) != j.host:
 		return stop
+	case j.class == actor.Repair && q.Class != actor.Repair:
+		return stop // Only its check was urgent.
 	case !r.HasKey(j.l.world()):
 		return resolve
 	case r.Check && r.CheckAt == 0:
@@ -199,7 +201,7 @@ func (j *job) check(state *actor.State) func(*repo) {
 // since epoch.
 func (j *job) verdict(state *actor.State, epoch uint64, status hosts.RepoStatus, err error) func(*repo) {
 	claim := actor.Claim{Active: status.Active, Status: status.Status, Rev: status.Rev, Head: status.Head}
-	upstream := false
+	by := actor.ByHost
 	switch {
 	case err != nil:
 	case status.Missing || !claim.Active && claim.Status == actor.Deleted:
@@ -210,14 +212,14 @@ func (j *job) verdict(state *actor.State, epoch uint64, status hosts.RepoStatus,
 	case claim.Active && state.Upstream:
 		var relay actor.Claim
 		if relay, err = j.relayTakedown(); relay.TakenDown() {
-			claim, upstream = relay, true
+			claim, by = relay, actor.ByRelay
 		}
 	}
 	return func(r *repo) {
 		switch w := j.l.world(); {
 		case r.Epoch != epoch:
 		case err == nil:
-			r.Checked(w, claim, upstream)
+			r.Decided(w, claim, by)
 		case r.Check:
 			r.CheckFailed(w, err)
 		default:

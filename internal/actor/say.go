@@ -1,0 +1,61 @@
+package actor
+
+// Who may say what about an account. Every change of status goes through
+// [Repo.decide], and so through this table. docs/accounts.md gives the reasons.
+
+// Party is someone who speaks of an account.
+type Party uint8
+
+const (
+	// ByStranger is a seed, a host that the DID does not name, or a server that the host redirects to.
+	ByStranger Party = iota
+	// ByRelay is a source's stream, its listing, its getRepoStatus or its list of banned hosts.
+	ByRelay
+	// ByListing is a row of the current host's listRepos, which may be stale.
+	ByListing
+	// ByHearsay is the latest event or row, once the host has turned out to give no answer of its own.
+	ByHearsay
+	// ByHost is the current host's own reply to getRepoStatus or getLatestCommit.
+	ByHost
+	// ByExport is its own reply to getRepo.
+	ByExport
+	// ByDirectory is a tombstone.
+	ByDirectory
+	// ByOperator is Track or Untrack.
+	ByOperator
+)
+
+var powers = [...]struct{ hide, show, purge, track bool }{
+	ByStranger:  {},
+	ByRelay:     {hide: true},
+	ByListing:   {hide: true},
+	ByHearsay:   {hide: true, show: true},
+	ByHost:      {hide: true, show: true, purge: true},
+	ByExport:    {hide: true, show: true, purge: true},
+	ByDirectory: {hide: true, purge: true},
+	ByOperator:  {hide: true, show: true, purge: true, track: true},
+}
+
+// decide takes as much of a party's word as it has the power to give. A
+// deletion by one that cannot purge only hides.
+func (r *Repo) decide(by Party, status string) {
+	may := powers[by]
+	if status == Deleted && !may.purge && r.Status != Deleted {
+		status = Deactivated
+	}
+	switch {
+	case status == r.Status:
+	case (status == Untracked || r.Status == Untracked) && !may.track:
+	case status == "" && !may.show, status != "" && !may.hide:
+	default:
+		r.TellStatus = r.TellStatus || r.Rev != 0 && r.Status != Untracked // Its next load tells of a repo that is tracked again.
+		r.Status = status
+		r.Review = r.Inbox > 0
+		r.Epoch++
+	}
+}
+
+func (r *Repo) setStatus(status string) { r.decide(ByDirectory, status) }
+
+// Checked is Decided for the host's own answer.
+func (r *Repo) Checked(w World, c Claim, _ bool) { r.Decided(w, c, ByHost) }
