@@ -91,6 +91,7 @@ type State struct {
 
 	Apps    uint32 // every app with an ID up to this one has seen the repo...
 	Skipped AppSet // ...but for these, which wait until the account is active
+	InLog   InLog
 
 	Key          verify.Key
 	Host, Handle string

@@ -109,4 +109,11 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Disputes, &s.Refusals)
 	numbers(c, &s.DisputedAt)
 	numbers(c, &s.RefusedRev)
+	if !c.writing && len(c.in) == 0 {
+		s.AdoptFormat1()
+		return
+	}
+	numbers(c, &s.InLog.Load, &s.InLog.Had)
+	numbers(c, &s.InLog.Last, &s.InLog.Hidden)
+	texts(c, &s.InLog.HadNot)
 }

@@ -38,6 +38,8 @@ type Header struct {
 	// and Ahead how far that is ahead of the date.
 	Clock actor.Time `cbor:"20,keyasint,omitempty"`
 	Ahead actor.Time `cbor:"21,keyasint,omitempty"`
+	// Changes describes the change log.
+	Changes ChangeLog `cbor:"40,keyasint"`
 	// PurgesComplete is set once no purge of format 1 is left.
 	PurgesComplete bool `cbor:"30,keyasint,omitempty"`
 }

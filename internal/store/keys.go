@@ -30,6 +30,17 @@ const (
 	tagWanted    = 'w' // host, 0, class, DID
 )
 
+// The change log and its consumers.
+const (
+	tagAck       = 'A' // consumer -> its last ack
+	tagChange    = 'C' // position -> entry
+	tagErasure   = 'E' // position of a purge -> the newest of the repo's entries that is left
+	tagLoad      = 'L' // load number -> DID
+	tagMark      = 'M' // consumer, load number, position -> withheld or not
+	tagConsumer  = 'N' // consumer -> Consumer
+	tagChangeRun = 'R' // position -> ID of the run with the entry's ops, whose keys end in last paths
+)
+
 // The kinds of an app's rows.
 const (
 	kindCounter = 'c' // key -> sum

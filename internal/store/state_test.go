@@ -39,6 +39,8 @@ func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 			v.SetBool(true)
 		case v.Kind() == reflect.String:
 			v.SetString("\x00\xff" + field.Name)
+		case field.Name == "InLog":
+			s.InLog = actor.InLog{Load: 1, Last: 2, Hidden: 3, Had: 4, HadNot: "5"}
 		default:
 			v.Set(reflect.ValueOf(verify.EmptyRoot))
 		}

@@ -1,0 +1,28 @@
+package actor
+
+// InLog is a repo's place in its shard's change log. Package changelog keeps it.
+type InLog struct {
+	// Load numbers the repo's present copy among the shard's first loads. It outlasts a purge.
+	Load uint32
+	// Last is the position of the repo's newest entry.
+	Last uint64
+	// Hidden is the position since which its entries have said that it is not active, or 0.
+	Hidden uint64
+	// Had and HadNot are Apps and Skipped as format 1 left them. They say which consumers of that format have the repo.
+	Had    uint32
+	HadNot AppSet
+}
+
+// HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.
+func (p InLog) HadBy(app uint32) bool { return app <= p.Had && !p.HadNot.Has(app) }
+
+// AdoptFormat1 places a repo that was last written before there was a change log.
+func (s *State) AdoptFormat1() {
+	if s.Rev == 0 {
+		return
+	}
+	s.InLog = InLog{Load: s.ID, Had: s.Apps, HadNot: s.Skipped}
+	if !s.Active() && !s.TellStatus {
+		s.InLog.Hidden = 1 // before every position
+	}
+}

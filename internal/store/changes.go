@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// These are the rows of the shard's change log. Package changelog gives them their meaning.
+
+// ChangeLog is the part of the header that describes the change log.
+type ChangeLog struct {
+	// Head is the last position given out. Entries up to Start have been trimmed.
+	Head  uint64 `cbor:"1,keyasint,omitempty"`
+	Start uint64 `cbor:"2,keyasint,omitempty"`
+	// Bytes counts all that was ever logged, and Trimmed the part before Start.
+	Bytes   uint64 `cbor:"3,keyasint,omitempty"`
+	Trimmed uint64 `cbor:"4,keyasint,omitempty"`
+	// Loads is the last load number. Those up to Format1Loads are the IDs that repos had in format 1.
+	Loads        uint32 `cbor:"5,keyasint,omitempty"`
+	Format1Loads uint32 `cbor:"6,keyasint,omitempty"`
+	LastConsumer uint32 `cbor:"7,keyasint,omitempty"`
+}
+
+// PutChange writes the log's entry at a position.
+func (w *Writes) PutChange(position uint64, entry []byte) {
+	w.set(w.Shard.key(tagChange).u64(position), entry)
+}
+
+// Change returns the entry at a position, or nil.
+func (v View) Change(position uint64) ([]byte, error) {
+	return v.copyOf(v.Shard.key(tagChange).u64(position))
+}
+
+// Changes visits the entries after a position while fn returns true. An entry is valid during the call.
+func (v View) Changes(after uint64, fn func(position uint64, entry []byte) (bool, error)) error {
+	return v.scanValues(v.Shard.key(tagChange), key(nil).u64(after+1), func(rest, value []byte) error {
+		more, err := fn(binary.BigEndian.Uint64(rest), value)
+		return cmp.Or(err, stopUnless(more))
+	})
+}
+
+// DeleteChange removes one entry. Its run, if it has one, must be deleted too.
+func (w *Writes) DeleteChange(position uint64) { w.delete(w.Shard.key(tagChange).u64(position)) }
+
+// PutChangeOps writes a part of a large change's ops, ahead of its entry.
+func (w *Writes) PutChangeOps(run uint64, lastPath, ops []byte) {
+	w.set(append(w.Shard.key(tagRun).u64(run), lastPath...), ops)
+}
+
+// ChangeOps returns the first part of a run that has a path from this one on, and its last path.
+func (v View) ChangeOps(run uint64, from []byte) (lastPath, ops []byte, err error) {
+	return v.first(v.Shard.key(tagRun).u64(run), from)
+}
+
+// PutChangeRun notes that the entry at a position has a run, so that trimming finds it.
+func (w *Writes) PutChangeRun(position, run uint64) {
+	w.set(w.Shard.key(tagChangeRun).u64(position), key(nil).u64(run))
+}
+
+// DeleteChangeRun removes the run of the entry at a position.
+func (w *Writes) DeleteChangeRun(v View, position, run uint64) error {
+	w.delete(w.Shard.key(tagChangeRun).u64(position))
+	return w.deletePrefix(v, w.Shard.key(tagRun).u64(run))
+}
+
+// trimRows bounds the deletions of one trim.
+const trimRows = 10_000
+
+// TrimChanges removes the entries after start and up to a position, or fewer if
+// they have very many runs. It returns the last position that it removed.
+func (w *Writes) TrimChanges(v View, start, upTo uint64) (uint64, error) {
+	err := v.scanValues(v.Shard.key(tagChangeRun), key(nil).u64(start+1), func(rest, run []byte) error {
+		position := binary.BigEndian.Uint64(rest)
+		if position > upTo {
+			return errStop
+		} else if w.Rows() >= trimRows {
+			upTo = position - 1
+			return errStop
+		}
+		return w.DeleteChangeRun(v, position, binary.BigEndian.Uint64(run))
+	})
+	prefix := w.Shard.key(tagChange).clip()
+	w.deleteRange(prefix.u64(start), prefix.u64(upTo+1))
+	return upTo, err
+}
+
+// Erasure is a purge whose repo still has entries in the log. Next is the newest of them.
+type Erasure struct{ Purge, Next uint64 }
+
+// PutErasure writes one, or deletes it if it has no Next.
+func (w *Writes) PutErasure(e Erasure) {
+	if k := w.Shard.key(tagErasure).u64(e.Purge); e.Next == 0 {
+		w.delete(k)
+	} else {
+		w.set(k, key(nil).u64(e.Next))
+	}
+}
+
+// Erasures returns the first n whose purges are at or before a position.
+func (v View) Erasures(upTo uint64, n int) (all []Erasure, err error) {
+	err = v.scanValues(v.Shard.key(tagErasure), nil, func(rest, next []byte) error {
+		e := Erasure{binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(next)}
+		if e.Purge <= upTo {
+			all = append(all, e)
+		}
+		return stopUnless(e.Purge <= upTo && len(all) < n)
+	})
+	return all, err
+}
+
+// Load is a repo's place in the order in which the shard loaded its repos.
+type Load struct {
+	Number uint32
+	DID    string
+}
+
+// PutLoad writes one.
+func (w *Writes) PutLoad(l Load) { w.set(w.Shard.key(tagLoad).u32(l.Number), []byte(l.DID)) }
+
+// Loads returns the first n loads after a number, as far as upTo.
+func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err error) {
+	read := func(tag byte, upTo uint32, skip int) error {
+		left := n
+		return v.scanValues(v.Shard.key(tag), key(nil).u32(after+1), func(rest, value []byte) error {
+			number := binary.BigEndian.Uint32(rest)
+			if number <= upTo {
+				loads = append(loads, Load{number, string(value[skip:])})
+			}
+			left--
+			return stopUnless(number < upTo && left > 0)
+		})
+	}
+	if err = read(tagLoad, upTo, 0); err != nil || after >= log.Format1Loads {
+		return loads, err
+	}
+	// A repo of format 1 is found by its ID until it is purged.
+	err = read(tagOwner, min(upTo, log.Format1Loads), 1)
+	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Number, b.Number) })
+	loads = slices.Compact(loads)
+	return loads[:min(n, len(loads))], err
+}
+
+// Stored is a record whose CID has not been computed.
+type Stored struct {
+	Path   []byte
+	Codec  byte
+	Record atp.Record
+}
+
+// StoredRecords is Records for a reader that passes records on. It leaves out
+// those that are not mirrored.
+func (v View) StoredRecords(copyID uint64, lo, hi string) iter.Seq2[Stored, error] {
+	return func(yield func(Stored, error) bool) {
+		for r, err := range v.recordRows(copyID, lo, hi, false) {
+			if err == nil {
+				err = r.check()
+			}
+			if err != nil {
+				yield(Stored{}, err)
+				return
+			}
+			if r.value[0] != 0 && !yield(Stored{r.key, r.value[0], r.value[1:]}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// ChangeBefore returns the last entry at or before a position, or none.
+func (v View) ChangeBefore(position uint64) (at uint64, entry []byte, err error) {
+	prefix := v.Shard.key(tagChange).clip()
+	err = v.last(prefix, prefix.u64(position+1), func(it *pebble.Iterator) error {
+		value, err := it.ValueAndErr()
+		at, entry = binary.BigEndian.Uint64(it.Key()[len(prefix):]), bytes.Clone(value)
+		return err
+	})
+	return at, entry, err
+}
+
+// last calls fn at the last key from lo up to but not including hi, if there is one.
+func (v View) last(lo, hi []byte, fn func(*pebble.Iterator) error) error {
+	rd := reading{view: v}
+	if it := rd.open(lo, hi); it != nil && it.Last() {
+		rd.err = fn(it)
+	}
+	return rd.close()
+}

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Consumer is a named reader of the change log, as one shard knows it.
+type Consumer struct {
+	ID   uint32 `cbor:"1,keyasint"`
+	Name string `cbor:"2,keyasint"`
+	Spec []byte `cbor:"3,keyasint,omitempty"`
+	// Began is the log's position when it was added.
+	Began uint64 `cbor:"4,keyasint"`
+	// It was never given a repo that has been hidden since HiddenBy or before.
+	HiddenBy uint64 `cbor:"5,keyasint,omitempty"`
+	// Dropped is the time of the order to drop it, in Unix microseconds, until all shards have had that.
+	Dropped uint64 `cbor:"6,keyasint,omitempty"`
+
+	// Rewound and Cluster are the cluster's when it was added or last went on after
+	// a restore. Former is the Cluster before that.
+	Rewound time.Duration `cbor:"7,keyasint,omitempty"`
+	Cluster uint32        `cbor:"8,keyasint,omitempty"`
+	Former  uint32        `cbor:"9,keyasint,omitempty"`
+	// Restored is set from a restore until it goes on. Backup describes the last restore.
+	Restored bool       `cbor:"10,keyasint,omitempty"`
+	Backup   *BackupEnd `cbor:"11,keyasint,omitempty"`
+
+	Own *OwnLog `cbor:"12,keyasint,omitempty"`
+}
+
+// BackupEnd is where a backup's log ended, and how many of its loads the consumer is known to have had.
+type BackupEnd struct {
+	_     struct{} `cbor:",toarray"`
+	Head  uint64
+	Loads uint32
+}
+
+// OwnLog is the log that a consumer had to itself in format 1, where it was an app.
+type OwnLog struct {
+	_           struct{} `cbor:",toarray"`
+	App         uint32
+	Start, Head uint64
+}
+
+// Consumers returns the shard's consumers in order of ID.
+func (v View) Consumers() (all []Consumer, err error) {
+	err = v.scanValues(v.Shard.key(tagConsumer), nil, func(_, value []byte) error {
+		all = append(all, Consumer{})
+		return cbor.Unmarshal(value, &all[len(all)-1])
+	})
+	return all, err
+}
+
+// Consumer returns one of them, or the zero Consumer.
+func (v View) Consumer(id uint32) (c Consumer, err error) {
+	_, err = v.get(v.Shard.key(tagConsumer).u32(id), func(value []byte) error { return cbor.Unmarshal(value, &c) })
+	return c, err
+}
+
+// PutConsumer adds or updates a consumer.
+func (w *Writes) PutConsumer(c Consumer) { w.setCBOR(w.Shard.key(tagConsumer).u32(c.ID), c) }
+
+// DeleteConsumer removes a consumer with its ack and marks. Trim its own log first.
+func (w *Writes) DeleteConsumer(id uint32) {
+	w.delete(w.Shard.key(tagConsumer).u32(id))
+	w.delete(w.Shard.key(tagAck).u32(id))
+	marks := w.Shard.key(tagMark).u32(id)
+	w.deleteRange(marks, marks.end())
+}
+
+// ForgetApp removes an app's row, and leaves its log.
+func (w *Writes) ForgetApp(id uint32) { w.delete(w.Shard.key(tagAppInfo).u32(id)) }
+
+// PutAck writes a consumer's last acknowledgement.
+func (w *Writes) PutAck(consumer uint32, ack []byte) { w.set(w.Shard.key(tagAck).u32(consumer), ack) }
+
+// Acks visits every consumer's. An ack is valid during the call.
+func (v View) Acks(fn func(consumer uint32, ack []byte) error) error {
+	return v.scanValues(v.Shard.key(tagAck), nil, func(rest, value []byte) error { return fn(binary.BigEndian.Uint32(rest), value) })
+}
+
+// Mark says that at a position of the log a loaded repo was withheld from a consumer, or given to it after all.
+type Mark struct {
+	_        struct{} `cbor:",toarray"`
+	Load     uint32
+	At       uint64
+	Withheld bool
+}
+
+// PutMark writes one.
+func (w *Writes) PutMark(consumer uint32, m Mark) {
+	var value []byte
+	if m.Withheld {
+		value = []byte{1}
+	}
+	w.set(w.Shard.key(tagMark).u32(consumer).u32(m.Load).u64(m.At), value)
+}
+
+// HasMarks reports whether a consumer has any.
+func (v View) HasMarks(consumer uint32) (bool, error) {
+	rest, _, err := v.first(v.Shard.key(tagMark).u32(consumer), nil)
+	return rest != nil, err
+}
+
+// LastMark returns a load's last mark at or before a position, or the zero Mark.
+func (v View) LastMark(consumer, load uint32, position uint64) (m Mark, err error) {
+	prefix := v.Shard.key(tagMark).u32(consumer).u32(load).clip()
+	err = v.last(prefix, prefix.u64(position+1), func(it *pebble.Iterator) error {
+		value, err := it.ValueAndErr()
+		m = Mark{Load: load, At: binary.BigEndian.Uint64(it.Key()[len(prefix):]), Withheld: len(value) > 0}
+		return err
+	})
+	return m, err
+}
