@@ -47,3 +47,13 @@ func (f Filter) Match(collection string) bool {
 	}
 	return len(f) == 0
 }
+
+// CheckOverlap refuses a narrower filter that has a pattern of which f lets nothing through.
+func (f Filter) CheckOverlap(narrower Filter) error {
+	for _, p := range narrower {
+		if !f.Match(p) && !slices.ContainsFunc(f, Filter{p}.Match) { // A prefix matches the longer ones as it does names.
+			return fmt.Errorf("the mirror keeps only %s, so it has nothing of %s", strings.Join(f, ", "), p)
+		}
+	}
+	return nil
+}

@@ -26,3 +26,14 @@ func TestFilter(t *testing.T) {
 		require.ErrorContains(t, err, bad)
 	}
 }
+
+func TestANarrowerFilterMustOverlap(t *testing.T) {
+	kept := Filter{"app.bsky.feed.post", "app.bsky.graph.*"}
+	for pattern, overlaps := range map[string]bool{
+		"app.bsky.feed.post": true, "app.bsky.*": true, "app.bsky.feed.*": true, "app.bsky.graph.follow": true, "app.bsky.graph.list.*": true,
+		"app.bsky.feed.like": false, "app.bsky.feed.post.*": false, "com.example.*": false,
+	} {
+		require.Equal(t, overlaps, kept.CheckOverlap(Filter{"app.bsky.feed.post", pattern}) == nil, pattern)
+		require.NoError(t, Filter{}.CheckOverlap(Filter{pattern}))
+	}
+}

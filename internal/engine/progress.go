@@ -74,7 +74,7 @@ func (n *Node) Progress(ctx context.Context, hosts ...string) (Progress, error) 
 	}
 	for _, s := range shards {
 		p.add(s.Header.Repos, s.Scrub.Whole)
-		p.Records += s.Header.Records
+		p.Records += s.Header.Records - s.Header.Unkept
 		for i, host := range hosts {
 			c := p.Hosts[host]
 			c.add(s.Hosts[i], s.Scrub.Whole)

@@ -81,7 +81,7 @@ func readRepo(v store.View, did string) (RepoInfo, error) {
 
 func describeRepo(did string, s *actor.State) RepoInfo {
 	info := RepoInfo{
-		DID: did, Rev: s.Rev, Root: s.Root, Loaded: s.Loaded(), Records: s.Records, Active: s.Active(), Status: s.Status,
+		DID: did, Rev: s.Rev, Root: s.Root, Loaded: s.Loaded(), Records: s.Records - s.Unkept, Active: s.Active(), Status: s.Status,
 		Handle: s.Handle, Host: s.Host, Why: s.Problem, Buffered: s.Inbox, VerifiedAt: s.VerifiedAt.Std(),
 	}
 	if s.Loaded() {

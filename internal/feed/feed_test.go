@@ -130,7 +130,7 @@ type wireMessage struct {
 
 func serve(tb testing.TB, log Log) (dial func(nameAndQuery string) *websocket.Conn) {
 	mux := http.NewServeMux()
-	mux.Handle("/{name}", Handler{log, "id", slog.New(slog.DiscardHandler)})
+	mux.Handle("/{name}", Handler{Log: log, Cluster: "id", Logger: slog.New(slog.DiscardHandler)})
 	srv := httptest.NewServer(mux)
 	tb.Cleanup(srv.Close)
 	return func(nameAndQuery string) *websocket.Conn {

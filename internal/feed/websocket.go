@@ -16,6 +16,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
@@ -45,7 +46,8 @@ var (
 // request's context.
 type Handler struct {
 	Log     Log
-	Cluster string // its ID
+	Cluster string             // its ID
+	Kept    collections.Filter // by the mirror
 	Logger  *slog.Logger
 }
 
@@ -56,7 +58,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has replied.
 	}
 	defer conn.Close()
-	s := &session{conn: conn, log: h.Log, scope: Scope{h.Cluster, r.PathValue("name"), h.Log.Shards()}}
+	s := &session{conn: conn, log: h.Log, kept: h.Kept, scope: Scope{h.Cluster, r.PathValue("name"), h.Log.Shards()}}
 	if s.claim = memory.ClaimOf(r.Context()); s.claim == nil {
 		s.claim = memory.Clients.Open()
 		defer s.claim.Close()
@@ -113,6 +115,7 @@ type session struct {
 	conn  *websocket.Conn
 	log   Log
 	scope Scope
+	kept  collections.Filter
 	claim *memory.Claim
 }
 
@@ -166,6 +169,12 @@ func (s *session) open(ctx context.Context, query url.Values) (Cursor, error) {
 		// This comes first, so that a cursor cannot bring a dropped consumer back.
 		if _, err := Resolve(ctx, s.log, s.scope.Consumer, from); err != nil {
 			return nil, err
+		}
+	}
+	if empty := s.kept.CheckOverlap(spec.Collections); empty != nil && from == nil {
+		// A consumer that exists goes on, since it cannot change what it asks for.
+		if _, err := s.log.ReadLog(ctx, s.scope.Consumer, 0, 0, 1, 0); errors.Is(err, engine.ErrUnknownConsumer) {
+			return nil, fmt.Errorf("%w: %w", errBadRequest, empty)
 		}
 	}
 	if err := s.log.AddConsumer(ctx, s.scope.Consumer, spec.Encode()); err != nil || from != nil {

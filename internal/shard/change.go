@@ -240,26 +240,24 @@ func (p *prepared) writeAhead(out *logOutput) error {
 }
 
 // putOps writes ops as rows on top of a copy. It must follow the last spill.
-func (p *prepared) putOps(copyID uint64, ops []atp.Op) (records int64) {
+func (p *prepared) putOps(copyID uint64, ops []atp.Op) (added counts) {
 	for _, op := range ops {
 		op.Record = p.l.kept(op.Path, op.Record)
 		p.writes.PutOp(copyID, op)
 		switch op.Action {
 		case atp.Create:
-			records++
+			added.note(p.l.keeps(op.Path), 1)
 		case atp.Delete:
-			records--
+			added.note(p.l.keeps(op.Path), -1)
 		}
 	}
-	return records
+	return added
 }
 
 // kept returns nil for a record of a collection that is not mirrored.
 func (l *Leader) kept(path string, record atp.Record) atp.Record {
-	if filter := l.env.Collections; len(filter) > 0 {
-		if collection, _ := atp.SplitPath(path); !filter.Match(collection) {
-			return nil
-		}
+	if !l.keeps(path) {
+		return nil
 	}
 	return record
 }

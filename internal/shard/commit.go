@@ -25,7 +25,7 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 			r.Copy = r.l.log.newID()
 		}
 		p.arrived = arrived
-		r.Records += p.putOps(r.Copy, v.Ops)
+		p.putOps(r.Copy, v.Ops).addTo(&r.State)
 		r.wrote(v.Ops)
 		r.Applied(w, v.Commit)
 	})

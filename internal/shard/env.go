@@ -49,8 +49,10 @@ type Env struct {
 	Limits      LogLimits
 
 	// Chosen limits the mirror to repos that the operator added.
-	Chosen      bool
-	Collections collections.Filter
+	Chosen bool
+	// WholeNetwork lifts that limit from a shard that has had it.
+	WholeNetwork bool
+	Collections  collections.Filter
 
 	// OnDamage is told of a repo whose copy seems to be wrong. It must not block.
 	OnDamage func(shard int, did string, err error)

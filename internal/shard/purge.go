@@ -43,7 +43,7 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) bulk {
 				l.fail(p.writes.ClearInbox(l.view, r.ID))
 				r.ClearedInbox()
 				p.writes.Retire(r.ID)
-				r.ID, r.Copy, r.Records, r.Rows = l.log.newRepo(), 0, 0, 0
+				r.ID, r.Copy, r.Records, r.Unkept, r.Rows = l.log.newRepo(), 0, 0, 0, 0
 				if r.Loaded() {
 					r.Purged()
 				}

@@ -156,7 +156,7 @@ func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			}
 			var tree verify.RootBuilder
 			copyID := p.newID()
-			records, err := p.pack(copyID, func(fn func(atp.Entry) error) error {
+			packed, err := p.pack(copyID, func(fn func(atp.Entry) error) error {
 				return l.undone(x, root, undo, base, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
 			})
 			if err != nil {
@@ -165,7 +165,8 @@ func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 				return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
 			}
 			return func(r *repo, w actor.World) {
-				r.Copy, r.Records, r.Rows, r.Commit = copyID, records, 0, commit
+				packed.setCopy(&r.State, copyID)
+				r.Commit = commit
 				r.Repaired(w)
 				r.EndFetch()
 			}, p.deleteCopy(base)

@@ -40,7 +40,8 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 		},
 		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
 			ops := l.difference(p.ctx, base, x, c.Data)
-			copyID, records, rows := base.Copy, base.Records, base.Rows
+			copyID, fresh := base.Copy, false
+			var packed counts
 			var small []atp.Op
 			err := errLarge
 			if base.Loaded() && !base.Damaged {
@@ -49,8 +50,8 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 			if err == nil {
 				ops = opsOf(small)
 			} else if errors.Is(err, errLarge) {
-				copyID, rows = p.newID(), 0
-				records, err = p.pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(c.Data, fn) })
+				copyID, fresh = p.newID(), true
+				packed, err = p.pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(c.Data, fn) })
 			}
 			if err != nil {
 				return nil, err
@@ -60,13 +61,16 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 			if err := p.runApps(base, nil, change, ops, followers(base)); err != nil {
 				return nil, err
 			}
-			records += p.putOps(copyID, small)
+			added := p.putOps(copyID, small)
 			if base.Loaded() && copyID != base.Copy {
 				err = p.deleteCopy(base)
 			}
 			return func(r *repo, w actor.World) {
-				j.first, j.records = r.Rev == 0, records
-				r.Copy, r.Records, r.Rows = copyID, records, rows
+				if fresh {
+					packed.setCopy(&r.State, copyID)
+				}
+				added.addTo(&r.State)
+				j.first, j.records = r.Rev == 0, r.Records
 				r.wrote(small)
 				r.Fetched(w, j.attempt, c)
 				r.TellIdentity = r.TellIdentity || r.Handle != base.Handle || r.Key != base.Key // It changed meanwhile.
@@ -77,20 +81,20 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 }
 
 // pack writes sorted records into a new copy, and counts them.
-func (p *prepared) pack(copyID uint64, walk func(func(atp.Entry) error) error) (records int64, err error) {
+func (p *prepared) pack(copyID uint64, walk func(func(atp.Entry) error) error) (packed counts, err error) {
 	packer := store.NewPacker(copyID)
 	defer packer.Close()
 	err = walk(func(e atp.Entry) error {
-		records++
+		packed.note(p.l.keeps(e.Path), 1)
 		e.Record = p.l.kept(e.Path, e.Record)
 		packer.Add(p.writes, e)
-		if err := breathe(p.ctx, int(records)); err != nil {
+		if err := breathe(p.ctx, int(packed.records)); err != nil {
 			return err
 		}
 		return p.spill()
 	})
 	packer.Flush(p.writes)
-	return records, err
+	return packed, err
 }
 
 // collect returns a source's ops if they are few, and errLarge if not.

@@ -12,6 +12,7 @@ func (e *entry) putState(r *repo) {
 		e.repos = append(e.repos, r)
 	}
 	e.header.Records += r.Records - r.saved.Records
+	e.header.Unkept += r.Unkept - r.saved.Unkept
 	e.header.Repos.Move(&r.saved, &r.State)
 	r.saved = r.State
 }

@@ -116,4 +116,6 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.InLog.Load, &s.InLog.Had)
 	numbers(c, &s.InLog.Last, &s.InLog.Hidden)
 	texts(c, &s.InLog.HadNot)
+	flags(c, &s.Counted)
+	numbers(c, &s.Unkept)
 }

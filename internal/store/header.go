@@ -41,8 +41,21 @@ type Header struct {
 	// Changes describes the change log.
 	Changes ChangeLog `cbor:"40,keyasint"`
 	// PurgesComplete is set once no purge of format 1 is left.
-	PurgesComplete bool `cbor:"30,keyasint,omitempty"`
+	PurgesComplete bool  `cbor:"30,keyasint,omitempty"`
+	Scope          Scope `cbor:"30,keyasint,omitempty"`
+	// Counted is set in a partial mirror once every repo's state is Counted. Unkept is their sum.
+	Counted bool  `cbor:"31,keyasint,omitempty"`
+	Unkept  int64 `cbor:"32,keyasint,omitempty"`
 }
+
+// Scope is which repos a mirror holds. Format 1 did not record it.
+type Scope uint8
+
+// The scopes.
+const (
+	WholeNetwork Scope = iota + 1
+	ChosenRepos
+)
 
 // Header returns the shard's header, whose Format is 0 in a new shard.
 func (v View) Header() (h Header, err error) {
