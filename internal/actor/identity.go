@@ -212,7 +212,7 @@ func (r *Repo) adopt(w World, id Identity) {
 	}
 	if id.Gone {
 		r.Key, r.Host = "", ""
-		r.setStatus(Deleted)
+		r.decide(ByDirectory, Deleted)
 		r.Check = false
 		return
 	}
@@ -230,6 +230,7 @@ func (r *Repo) adopt(w World, id Identity) {
 	if moved {
 		r.Epoch++
 		// Only the new host has a say in the status.
+		r.Disputes, r.Refusals = 0, 0
 		r.Check, r.CheckAt = r.Check || r.Rev != 0 || !r.Active(), 0
 	}
 	if r.Handle != "" && id.Handle != "" {

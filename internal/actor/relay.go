@@ -62,3 +62,11 @@ func (r *Repo) Banned(w World) {
 		r.poll(w)
 	}
 }
+
+// RelaysMatter reports whether a takedown, or its end, that the stream lost would otherwise go unnoticed.
+func (s *State) RelaysMatter() bool {
+	if s.Upstream {
+		return !s.Explained
+	}
+	return s.Loaded() || s.Relay != "" && s.Active()
+}

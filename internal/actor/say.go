@@ -55,7 +55,5 @@ func (r *Repo) decide(by Party, status string) {
 	}
 }
 
-func (r *Repo) setStatus(status string) { r.decide(ByDirectory, status) }
-
 // Checked is Decided for the host's own answer.
 func (r *Repo) Checked(w World, c Claim, _ bool) { r.Decided(w, c, ByHost) }

@@ -28,6 +28,9 @@ func (r *Repo) Vouched(w World) {
 	if r.Known || r.Rev != 0 || !r.Active() || r.ignores(w) {
 		return
 	}
+	if w.Seeding {
+		r.FetchAt = w.Now.Add(discoverGrace) // The seed may be about to offer it.
+	}
 	if r.Known = true; r.Host == "" && r.Asked == r.Answered {
 		r.Asked++
 		r.LookupAt = w.Now.Add(vouchGrace)

@@ -13,6 +13,7 @@ import (
 type feeding struct {
 	beginPass, endPass *cluster.Method[passRequest, none]
 	listed             *cluster.Method[listedRequest, none]
+	relayed            *cluster.Method[relayedRequest, none]
 	exported           *cluster.Method[exportedRequest, none]
 	present            *cluster.Method[bool, none]
 }
@@ -25,6 +26,12 @@ type passRequest struct {
 type listedRequest struct {
 	Host string
 	Rows []hosts.Listed
+}
+
+type relayedRequest struct {
+	Relay  string
+	Rows   []hosts.Listed
+	Covers bool
 }
 
 type exportedRequest struct {
@@ -44,6 +51,9 @@ func (n *Node) registerFeeding() feeding {
 		}),
 		listed: onLeader(n, "pass.listed", func(ctx context.Context, l *shard.Leader, r listedRequest) error {
 			return l.Listed(ctx, r.Host, r.Rows)
+		}),
+		relayed: onLeader(n, "relay.listed", func(ctx context.Context, l *shard.Leader, r relayedRequest) error {
+			return l.Relayed(ctx, r.Relay, r.Rows, r.Covers)
 		}),
 		exported: onLeader(n, "directory.exported", func(ctx context.Context, l *shard.Leader, r exportedRequest) error {
 			if r.Cursor != "" {
@@ -75,6 +85,17 @@ func (m listings) Listed(ctx context.Context, host string, rows []hosts.Listed) 
 		reqs[s] = listedRequest{host, part}
 	}
 	return skippedAsError(deal(ctx, m.n, m.n.calls.listed, reqs))
+}
+
+// relayed waits for a shard that has no leader, since the list is read only once. No
+// shard waits with it: until the list is read, each asks the relay about its first loads.
+func (m listings) relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool) error {
+	reqs := map[int]relayedRequest{}
+	for s, part := range byShard(m.n, rows, func(row hosts.Listed) string { return row.DID }) {
+		reqs[s] = relayedRequest{relay, part, covers}
+	}
+	_, err := m.n.calls.relayed.CallEach(ctx, reqs)
+	return err
 }
 
 func skippedAsError(skipped []int, err error) error {

@@ -198,6 +198,7 @@ func (n *Node) wire() {
 	}
 	env.Hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
+		Relayed:        listings{n}.relayed,
 		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
 		Logins:  map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		Contact: cfg.Contact, Seed: env.Seed,

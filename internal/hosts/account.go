@@ -1,8 +1,10 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -11,53 +13,85 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
-// Status asks a relay or host about one account, as urgently as a repair. It
-// fails at once for one that is down.
-func (s *Service) Status(ctx context.Context, host, did string) (RepoStatus, error) {
-	return s.status(ctx, &call{class: Repair}, host, did)
-}
-
 // Status asks the host about one account. Not every host has getRepoStatus, or
 // gives a revision with it, and then getLatestCommit stands in. That is also
 // asked if the caller needs the commit's CID.
-func (t *Turn) Status(ctx context.Context, did string, needHead bool) (RepoStatus, error) {
-	status, err := t.s.status(ctx, t.begin(), t.job.Host, did)
+//
+// ErrNoAnswer comes with the word of a server that the host redirects to, if there is one.
+func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status RepoStatus, err error) {
+	c := t.begin()
+	status, err = t.s.status(ctx, c, t.job.Host, did)
 	defer func() { t.end(err, 0) }()
-	if reply, ok := errors.AsType[*HTTPError](err); ok && reply.LacksMethod() || status.Active && (status.Rev == 0 || needHead) {
-		if latest, failure := t.s.latestCommit(ctx, t.begin(), t.job.Host, did); failure == nil {
-			status, err = latest, nil
-		} else if _, verdict := errors.AsType[*RepoError](failure); verdict && err != nil {
-			err = failure
-		}
+	silent := c.redirected || lacksMethod(err)
+	reply, _ := errors.AsType[*HTTPError](err)
+	broken := reply != nil && reply.Code == http.StatusInternalServerError
+	if !silent && !broken && (!status.Active || status.Rev != 0 && !needHead) {
+		return status, err
 	}
+	latest, failure := t.s.latestCommit(ctx, t.begin(), t.job.Host, did)
+	switch {
+	case failure == nil && !latest.Redirected && (silent || broken):
+		return latest, nil
+	case failure == nil && latest.Active && status.Active:
+		status.Rev, status.Head = latest.Rev, latest.Head
+	case failure == nil && silent && err != nil:
+		status = latest
+	}
+	if silent && ctx.Err() == nil {
+		return status, ErrNoAnswer
+	}
+	return status, cmp.Or(err, ctx.Err())
+}
+
+// Exports asks a host that has no other way to say so whether it serves an account. The export is not read.
+func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStatus, error) {
+	c := t.begin()
+	body, err := t.getRepo(ctx, c, did, since)
+	if err == nil {
+		body.Close()
+	}
+	switch {
+	case ctx.Err() == nil && (c.redirected || lacksMethod(err)):
+		return RepoStatus{}, ErrNoAnswer
+	case err != nil:
+		return statusOf(err)
+	}
+	return RepoStatus{Active: true}, nil
+}
+
+// statusOf returns what a verdict says, or else the error.
+func statusOf(err error) (RepoStatus, error) {
 	if verdict, ok := errors.AsType[*RepoError](err); ok {
 		return verdict.Status(), nil
 	}
-	return status, err
+	if stranger, ok := errors.AsType[*strangerError](err); ok {
+		status := stranger.verdict.Status()
+		status.Redirected = true
+		return status, nil
+	}
+	return RepoStatus{}, err
 }
 
 func (s *Service) status(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
 	c.url = host + getStatusPath + "?did=" + url.QueryEscape(did)
 	reply, err := s.queryJSON(ctx, c)
-	if e, ok := errors.AsType[*RepoError](err); ok && e.Name == "RepoNotFound" {
-		return e.Status(), nil
-	} else if err != nil {
-		return RepoStatus{}, err
+	if err != nil {
+		return statusOf(err)
 	}
 	l := parseAccount(reply)
 	if !reply.Get("active").IsBool() || l.DID != did {
 		return RepoStatus{}, errors.New("host's account status does not say whether this account is active")
 	}
-	return RepoStatus{Active: l.Active, Status: l.Status, Rev: l.Rev}, nil
+	return RepoStatus{Active: l.Active, Status: l.Status, Rev: l.Rev, Redirected: c.redirected}, nil
 }
 
 func (s *Service) latestCommit(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
 	c.url = host + getLatestPath + "?did=" + url.QueryEscape(did)
 	reply, err := s.queryJSON(ctx, c)
 	if err != nil {
-		return RepoStatus{}, err
+		return statusOf(err)
 	}
-	latest := RepoStatus{Active: true, Head: parseHead(reply.Get("cid"))}
+	latest := RepoStatus{Active: true, Redirected: c.redirected, Head: parseHead(reply.Get("cid"))}
 	if latest.Rev, err = atp.ParseRev(reply.Get("rev").Str); err != nil && latest.Head == 0 {
 		return RepoStatus{}, err
 	}

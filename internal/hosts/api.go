@@ -43,6 +43,9 @@ type Config struct {
 	// Chosen, in place of Discover, counts the repos that are chosen from a host. One
 	// that is added is listed if that takes fewer requests than asking about each.
 	Chosen func(ctx context.Context, host string) (int64, error)
+	// Relayed takes a page of a relay's listing to the repos' shards, and returns once its
+	// effect is durable. covers says that the listing is known to show inactive accounts.
+	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool) error
 	// Contact is the operator's, for the User-Agent.
 	Contact string
 	// Seed is the Name of the mirror that first fetches go to, if any. It is listed only once.
@@ -92,12 +95,14 @@ type RepoStatus struct {
 	Rev     atp.Rev      // zero if absent or malformed
 	Head    atp.ShortCID // likewise
 	Missing bool         // the host does not know the account
+	// Redirected is set if this is the word of a server that the host redirected to.
+	Redirected bool
 }
 
 // HostStatus is one host on the status page.
 type HostStatus struct {
 	Host string `json:"host"`
-	// State is "listing", "loading", "sweeping", "idle", "paused" or "unreachable".
+	// State is "listing", "loading", "sweeping", "idle", "paused", "unreachable" or "banned".
 	State string `json:"state"`
 	// Error is why the last listing failed.
 	Error string `json:"error,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// A relay is asked for its hosts again after a wait that doubles between these.
 	firstDiscovery = 2 * time.Second
 	maxDiscovery   = time.Minute
+	maxBansOnly    = 5 * time.Minute // in a mirror that seeks no hosts
+	maxBanned      = 10_000          // of one relay; the largest bans 71
 	maxHostPages   = 2 * MaxHosts / 200
 )
 
@@ -88,40 +91,65 @@ func (s *Service) announce(ctx context.Context) {
 	}
 }
 
-// discover keeps asking a source of the stream for its hosts.
-func (s *Service) discover(ctx context.Context, relay string) {
-	failing, hasList := false, false
-	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, maxDiscovery) {
-		pages, err := s.readHosts(ctx, relay)
-		hasList = hasList || pages > 0
-		if e, ok := errors.AsType[*HTTPError](err); ok && !hasList && e.LacksMethod() {
-			s.Add(relay) // It is a host itself.
+// discover keeps asking a source of the stream for its hosts, and for those that it bans.
+func (s *Service) discover(ctx context.Context, r *relay) {
+	failing, hasList, limit := false, false, maxDiscovery
+	if !s.cfg.Discover {
+		limit = maxBansOnly
+	}
+	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, limit) {
+		// The first attempt must not wait for a relay that is down, since first loads wait for it.
+		banned, pages, err := s.readHosts(ctx, r.name, r.get().HostsTried)
+		if ctx.Err() != nil {
+			return
+		}
+		if hasList = hasList || pages > 0; !hasList && lacksMethod(err) {
+			s.addFound(r.name) // It is a host itself.
 			err = nil
 		}
-		if err != nil && !failing && ctx.Err() == nil {
-			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", relay, "err", err)
+		r.update(func(state *RelayState) {
+			if err != nil || pages == 0 {
+				banned = append(banned, state.Banned...) // Only a whole list lifts a ban.
+			}
+			slices.Sort(banned)
+			state.Banned, state.HostsTried = slices.Compact(banned), true
+		})
+		if err != nil && !failing {
+			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", r.name, "err", err)
 		}
 		failing = err != nil
 		syncx.Sleep(ctx, wait)
 	}
 }
 
-func (s *Service) readHosts(ctx context.Context, relay string) (pages int, err error) {
+// addFound makes a relay's host known, unless only chosen repos' hosts are wanted.
+func (s *Service) addFound(host string) {
+	if s.cfg.Discover {
+		s.Add(host)
+	}
+}
+
+func (s *Service) readHosts(ctx context.Context, relay string, patient bool) (banned []string, pages int, err error) {
 	seen := map[string]bool{"": true}
 	for cursor := ""; pages < maxHostPages; pages++ {
-		names, next, err := s.listHosts(ctx, relay, cursor)
+		rows, next, err := s.listHosts(ctx, relay, cursor, patient)
 		if err != nil {
-			return pages, err
+			return banned, pages, err
 		}
-		for _, name := range names {
-			s.Add(endpointOf(name, relay, s.cfg.AllowNet))
+		for _, row := range rows {
+			endpoint := endpointOf(row.name, relay, s.cfg.AllowNet)
+			if !row.banned {
+				s.addFound(endpoint)
+			} else if name, err := Name(endpoint); err == nil && len(banned) < maxBanned {
+				banned = append(banned, name)
+			}
 		}
 		if seen[next] {
-			return pages + 1, nil
+			return banned, pages + 1, nil
 		}
 		cursor, seen[next] = next, true
 	}
-	return pages, errors.New("the list of hosts does not end")
+	return banned, pages, errors.New("the list of hosts does not end")
 }
 
 // endpointOf adds a scheme to a bare host name. That is HTTPS, unless a relay

@@ -55,9 +55,11 @@ func startCluster(t *testing.T, nodes int, cfg Config) *testCluster {
 	for i := range c.shards {
 		c.shards[i] = testShard{c: c, id: i, rows: map[string][]byte{}, wanted: map[string]string{}}
 	}
+	cfg.Relayed = func(context.Context, string, []Listed, bool) error { return nil }
 	for range nodes {
 		s := newService(cfg, c, c)
 		s.add, s.force, s.report = route(c, (*owner).add), route(c, (*owner).force), route(c, (*owner).report)
+		s.relay = route(c, (*owner).relayState)
 		s.start(route(c, (*owner).exchange).CallEach)
 		c.nodes = append(c.nodes, s)
 		t.Cleanup(s.Close)

@@ -36,12 +36,11 @@ func (s *Service) refuseRelay(ctx context.Context, host string) error {
 	if _, ok := s.plainHosts.Load(host); ok {
 		return nil
 	}
-	names, _, err := s.listHosts(ctx, host, "")
-	reply, replied := errors.AsType[*HTTPError](err)
+	rows, _, err := s.listHosts(ctx, host, "", true)
 	switch {
-	case err != nil && (ctx.Err() != nil || slices.Contains(s.relays, host) && !(replied && reply.LacksMethod())):
+	case err != nil && (ctx.Err() != nil || slices.Contains(s.relays, host) && !lacksMethod(err)):
 		return err
-	case len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return endpointOf(name, host, s.cfg.AllowNet) == host }):
+	case len(rows) > 0 && !slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, host, s.cfg.AllowNet) == host }):
 		return fmt.Errorf("%w: %w", sweep.ErrHopeless, errRelay)
 	}
 	s.plainHosts.Store(host, struct{}{})

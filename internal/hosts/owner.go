@@ -21,6 +21,7 @@ import (
 const (
 	epochRow  = "epoch" // counts the shard's owners
 	budgetRow = "b/"    // + host: permit.Saved
+	relayRow  = "r/"    // + relay: RelayState
 	sweepRow  = "s/"    // + host: sweep.Saved; its presence makes the host known
 	seedRow   = "m/"    // the same for a seed, which is known only while it is configured
 )
@@ -37,11 +38,12 @@ const (
 
 // owner is the owner of the hosts that hash to one shard.
 type owner struct {
-	s     *Service
-	ctx   context.Context
-	shard Shard
-	epoch uint32
-	desk  *permit.Desk
+	s      *Service
+	ctx    context.Context
+	shard  Shard
+	epoch  uint32
+	desk   *permit.Desk
+	relays map[string]*relay // those of the stream's sources that hash to the shard
 
 	saveMu  sync.Mutex
 	unsaved map[string][]byte
@@ -60,6 +62,12 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	o := &owner{
 		s: s, ctx: ctx, shard: shard, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{},
 		desk: permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] }),
+	}
+	o.relays = map[string]*relay{}
+	for _, name := range s.relays {
+		if s.cluster.ShardOf(name) == id {
+			o.relays[name] = &relay{o: o, name: name, gap: syncx.NewSignal()}
+		}
 	}
 	if err := o.restore(); err != nil {
 		return fmt.Errorf("taking over the hosts of shard %d: %w", id, err)
@@ -87,12 +95,9 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	if s.cfg.lists() {
 		wg.Go(func() { every(ctx, tickInterval, func() { o.tick(&wg) }) })
 	}
-	if s.cfg.Discover {
-		for _, relay := range s.relays {
-			if s.cluster.ShardOf(relay) == id {
-				wg.Go(func() { s.discover(ctx, relay) })
-			}
-		}
+	for _, r := range o.relays {
+		wg.Go(func() { s.discover(ctx, r) })
+		wg.Go(func() { r.readTakedowns(ctx) })
 	}
 
 	<-ctx.Done()
@@ -145,6 +150,8 @@ func (o *owner) restore() error {
 				saved = sweep.Saved{}
 			}
 			listings[host] = saved
+		} else if name, ok := strings.CutPrefix(key, relayRow); ok && o.relays[name] != nil {
+			err = cbor.Unmarshal(value, &o.relays[name].state)
 		} else if key == epochRow {
 			err = cbor.Unmarshal(value, &o.epoch)
 		}
@@ -178,6 +185,7 @@ func (o *owner) tick(wg *sync.WaitGroup) {
 		status := h.Status()
 		standing := o.desk.Listed(name, status.Active)
 		switch {
+		case !o.s.mayList(name):
 		case errors.Is(status.Err, errRelay):
 			o.forget(name)
 		case name == o.s.cfg.Seed && !status.LastBegan.IsZero() && !status.Partial:
@@ -273,6 +281,11 @@ func (o *owner) force(_ context.Context, only string) (found bool, err error) {
 		if name != o.s.cfg.Seed && (only == "" || name == only) {
 			h.Force()
 			found = found || !h.Status().Polled
+		}
+	}
+	if only == "" {
+		for _, r := range o.relays {
+			r.noteGap()
 		}
 	}
 	return found, o.save(o.ctx)

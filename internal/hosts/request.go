@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"path"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,8 +44,9 @@ type call struct {
 	permit   *permit.Permit // in hand, or nil; the call uses or returns it
 
 	// Set by do, of the last request.
-	sent  time.Time
-	probe bool // the host was thought to be shut
+	sent       time.Time
+	redirected bool // it went to another server than the first, or asked another question
+	probe      bool // the host was thought to be shut
 }
 
 // Get makes a guarded, budgeted request, following redirects and waiting out
@@ -95,9 +97,11 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 			}
 		case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
 			discard(resp)
-			if u, err = resp.Location(); err != nil {
+			next, err := resp.Location()
+			if err != nil {
 				return nil, &HTTPError{resp.StatusCode}
 			}
+			c.redirected, u = c.redirected || !sameQuestion(u, next), next
 			if redirects++; redirects > maxRedirects {
 				return nil, fmt.Errorf("host redirected more than %d times", maxRedirects)
 			}
@@ -105,6 +109,13 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 			return resp, nil
 		}
 	}
+}
+
+// sameQuestion reports whether a redirect leaves a server to answer for itself, about the same account.
+func sameQuestion(from, to *url.URL) bool {
+	asked, _ := origin(from)
+	next, _ := origin(to)
+	return asked == next && path.Base(from.Path) == path.Base(to.Path) && from.Query().Get("did") == to.Query().Get("did")
 }
 
 func (c *call) returnPermit() {

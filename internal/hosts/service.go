@@ -46,10 +46,13 @@ type Service struct {
 	found      finds
 	plainHosts sync.Map // the names of those found not to be relays
 	suspicions suspicions
+	views      map[string]*relayView // by relay
+	bansKnown  chan struct{}
 
 	add    method[[]string, struct{}]
 	force  method[string, bool]
 	report method[Query, Summary]
+	relay  method[string, RelayState]
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -76,6 +79,7 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s.add = cluster.Register(c, "hosts.add", cluster.Leader, atOwner(s, (*owner).add))
 	s.force = cluster.Register(c, "hosts.force", cluster.Leader, atOwner(s, (*owner).force))
 	s.report = cluster.Register(c, "hosts.report", cluster.Leader, atOwner(s, (*owner).report))
+	s.relay = cluster.Register(c, "hosts.relay", cluster.Leader, atOwner(s, (*owner).relayState))
 	s.start(cluster.Register(c, "hosts.permits", cluster.Leader, atOwner(s, (*owner).exchange)).CallEach)
 	return s
 }
@@ -85,13 +89,14 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
 		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newSlots(files.Hosts), owners: map[int]*owner{},
 	}
+	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)
 	s.sweeps = sweep.NewNode(s.listOwnRepos, mirror, s.log)
 	s.sweeps.Chosen = cfg.Chosen
 	for _, relay := range cfg.Relays {
 		if name, ok := s.trust(relay); ok {
-			s.relays = append(s.relays, name)
+			s.relays, s.views[name] = append(s.relays, name), newRelayView()
 		}
 	}
 	for _, other := range cfg.Trusted {
@@ -120,6 +125,7 @@ func (s *Service) start(send permit.Send) {
 	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, send)
 	s.background.Go(func() { s.broker.Run(ctx) })
 	s.background.Go(func() { s.deliverSuspicions(ctx) })
+	s.background.Go(func() { s.watchRelays(ctx) })
 	if s.cfg.lists() {
 		s.background.Go(func() { every(ctx, announceInterval, func() { s.announce(ctx) }) })
 	}

@@ -129,7 +129,8 @@ func TestStatusBelievesOnlyAClearAnswer(t *testing.T) {
 		{200, `{"did":"did:plc:a","active":false,"status":"deactivated"}`, RepoStatus{Status: "deactivated"}, ""},
 		{200, `{"did":"did:plc:a","active":true,"rev":"short"}`, RepoStatus{Active: true}, ""},
 		{400, `{"error":"RepoNotFound"}`, RepoStatus{Missing: true}, ""},
-		{400, `{"error":"RepoTakendown"}`, RepoStatus{}, "RepoTakendown"},
+		{400, `{"error":"RepoTakendown"}`, RepoStatus{Status: "takendown"}, ""},
+		{400, `{"error":"NotFound"}`, RepoStatus{}, "400"},
 		{500, `{"error":"RepoNotFound"}`, RepoStatus{}, "500"},
 		{404, `<html>`, RepoStatus{}, "404"},
 		{200, `{}`, RepoStatus{}, "does not say"},
@@ -139,7 +140,7 @@ func TestStatusBelievesOnlyAClearAnswer(t *testing.T) {
 			w.WriteHeader(c.code)
 			fmt.Fprint(w, c.reply)
 		})
-		got, err := s.Status(t.Context(), host, "did:plc:a")
+		got, err := s.status(t.Context(), &call{}, host, "did:plc:a")
 		assert.Equal(t, c.want, got, c.reply)
 		if c.err == "" {
 			assert.NoError(t, err)

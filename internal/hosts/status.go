@@ -61,7 +61,9 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 		h := describe(name, standings[name], listing)
 		sum.Total++
 		sum.Repos += h.Repos
-		if h.State == "unreachable" {
+		if o.s.Banned(name) {
+			h.State, h.Error, h.Warning = "banned", "", ""
+		} else if h.State == "unreachable" {
 			sum.Unreachable++
 		} else if listing != nil && (listing.LastBegan.IsZero() || listing.Partial) && listing.Err == nil {
 			sum.Listing++

@@ -67,13 +67,17 @@ func (t *Turn) begin() *call {
 // end tells the dispatcher whether the host gave a whole answer, of any kind.
 func (t *Turn) end(err error, bytes int64) {
 	_, verdict := errors.AsType[*RepoError](err)
-	t.job.Returned(err == nil || verdict, bytes)
+	_, stranger := errors.AsType[*strangerError](err)
+	t.job.Returned(err == nil || verdict || stranger || errors.Is(err, ErrNoAnswer), bytes)
 }
 
 // GetRepo downloads an export or, with since, only what is newer. Reading fails
 // if the host stalls or trickles.
 func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error) {
-	c := t.begin()
+	return t.getRepo(ctx, t.begin(), did, since)
+}
+
+func (t *Turn) getRepo(ctx context.Context, c *call, did string, since atp.Rev) (io.ReadCloser, error) {
 	c.url, c.maxBytes = t.job.Host+getRepoPath+"?did="+url.QueryEscape(did), maxExportBytes
 	if since != 0 {
 		c.url += "&since=" + since.String()

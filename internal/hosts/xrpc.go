@@ -46,10 +46,22 @@ func (s *Service) query(ctx context.Context, c *call) (io.ReadCloser, error) {
 	defer discard(resp)
 	var reply struct{ Error string }
 	// A proxy's HTML names no error, and a 5xx is never a verdict.
-	if json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&reply) == nil && resp.StatusCode/100 == 4 && slices.Contains(verdicts, reply.Error) {
-		return nil, &RepoError{reply.Error}
+	if json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&reply) != nil || !isVerdict(c.url, resp.StatusCode, reply.Error) {
+		return nil, &HTTPError{resp.StatusCode}
 	}
-	return nil, &HTTPError{resp.StatusCode}
+	if c.redirected {
+		return nil, &strangerError{RepoError{reply.Error}}
+	}
+	return nil, &RepoError{reply.Error}
+}
+
+func isVerdict(asked string, code int, name string) bool {
+	if name == "NotFound" {
+		// The reference PDS says so of an account whose store is gone. Others say it of
+		// a method that they lack, and only getRepo is one that every host has.
+		return code == http.StatusBadRequest && strings.Contains(asked, getRepoPath+"?")
+	}
+	return code/100 == 4 && slices.Contains(verdicts, name)
 }
 
 func (s *Service) queryBytes(ctx context.Context, c *call) ([]byte, error) {
@@ -132,18 +144,27 @@ func (s *Service) listRepos(ctx context.Context, host, cursor string, class Clas
 	}
 	page, err := parseRepos(data)
 	page.Took = time.Since(c.sent)
+	for i := range page.Repos {
+		page.Repos[i].Redirected = c.redirected
+	}
 	return page, err
 }
 
-func (s *Service) listHosts(ctx context.Context, relay, cursor string) (names []string, next string, err error) {
-	data, err := s.queryBytes(ctx, &call{url: pageURL(relay, listHostsPath, cursor), class: Busy, patient: true})
+// listedHost is one row of a relay's list of hosts.
+type listedHost struct {
+	name   string
+	banned bool
+}
+
+func (s *Service) listHosts(ctx context.Context, relay, cursor string, patient bool) (rows []listedHost, next string, err error) {
+	data, err := s.queryBytes(ctx, &call{url: pageURL(relay, listHostsPath, cursor), class: Hot, patient: patient})
 	if err != nil {
 		return nil, "", err
 	}
 	next, err = parsePage(data, "hosts", func(row gjson.Result) {
-		if name := row.Get("hostname").Str; name != "" && row.Get("status").Str != "banned" {
-			names = append(names, strings.Clone(name))
+		if name := row.Get("hostname").Str; name != "" {
+			rows = append(rows, listedHost{strings.Clone(name), row.Get("status").Str == "banned"})
 		}
 	})
-	return names, next, err
+	return rows, next, err
 }

@@ -51,6 +51,7 @@ type Leader struct {
 	timers        timers
 	passes        passes
 	expected      expected
+	review        review
 	stored        *stored
 	withheld      withheld
 	folds         chan foldRequest
@@ -142,10 +143,15 @@ func (l *Leader) start() error {
 	if err := l.completePurges(); err != nil {
 		return err
 	}
+	if err := l.loadReview(); err != nil {
+		return err
+	}
 	close(l.running)
 	l.spawn(l.housekeep)
 	l.spawn(l.replayApps)
 	l.spawn(l.foldRepos)
+	l.spawn(l.hideBanned)
+	l.spawn(l.reviewRelays)
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.
 	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
 	var placed sync.WaitGroup

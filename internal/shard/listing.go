@@ -108,7 +108,7 @@ func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(repo uin
 // Listed takes this shard's rows from a page of a host's listing.
 func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) error {
 	claim := func(row hosts.Listed) actor.Claim {
-		return actor.Claim{Active: row.Active, Status: row.Status, Rev: row.Rev, Head: row.Head}
+		return actor.Claim{Active: row.Active, Status: row.Status, Redirected: row.Redirected, Rev: row.Rev, Head: row.Head}
 	}
 	l.env.listed.of(host).read.Store(new(time.Now()))
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row hosts.Listed) bool {

@@ -166,7 +166,9 @@ func (r *repo) handle(step func(*repo)) {
 	}
 	host := r.Host
 	wasGone := r.Gone()
+	r.heedBans()
 	step(r)
+	r.heedBans()
 	r.Forget(l.world(), wasGone)
 	l.fail(r.clearVoidInbox())
 	r.advance()

@@ -101,7 +101,7 @@ func (s *stream) pump(placed func()) error {
 				if !r.skipsChecks(ev) {
 					checked()
 				}
-				r.take(ev, f)
+				r.take(s.source.Origin, ev, f)
 			}, func(*ticket) {
 				room.Release(weight)
 				s.finish(b)
@@ -179,13 +179,13 @@ func (l *Leader) streamBehind() bool {
 }
 
 // take handles a live frame.
-func (r *repo) take(ev *verify.Event, f firehose.Frame) {
+func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	l := r.l
 	switch w := l.world(); ev.Kind {
 	case verify.KindIdentity:
 		r.Announced(w)
 	case verify.KindAccount:
-		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status})
+		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay})
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
 		if r.NeedsReplay(w) {

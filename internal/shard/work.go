@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -94,6 +93,8 @@ type job struct {
 	done      chan struct{}
 	awaited   syncx.Signal // raised while the repo has commits in its inbox
 
+	vetted   bool
+	unheard  bool // a relay failed to answer then
 	attempt  actor.Attempt
 	received bool // the host has begun to send an export
 	first    bool // the rest describe a fetch that has landed
@@ -106,6 +107,7 @@ type step uint8
 const (
 	stop step = iota
 	resolve
+	vet
 	check
 	fetch
 )
@@ -135,13 +137,16 @@ func (j *job) work() {
 		switch next {
 		case resolve:
 			outcome = j.resolve()
+		case vet:
+			outcome = j.vet(&state)
 		case check:
 			outcome = j.check(&state)
 		case fetch:
 			outcome = j.fetch(&state)
 		}
 		_, err = l.call(j.did, func(r *repo) {
-			if outcome(r); last != fetch {
+			outcome(r)
+			if r.heedBans(); last != fetch {
 				plan(r)
 			}
 		})
@@ -149,6 +154,9 @@ func (j *job) work() {
 	var queue store.Queue
 	var wanted bool
 	t, err := l.call(j.did, func(r *repo) {
+		if j.unheard && r.Loaded() {
+			l.oweReview()
+		}
 		r.EndFetch()
 		r.job = nil
 		r.holds--
@@ -168,6 +176,8 @@ func (j *job) plan(r *repo) step {
 		return stop // Only its check was urgent.
 	case !r.HasKey(j.l.world()):
 		return resolve
+	case j.needsVetting(&r.State):
+		return vet
 	case r.Check && r.CheckAt == 0:
 		return check
 	}
@@ -186,62 +196,4 @@ func (j *job) resolve() func(*repo) {
 			r.FetchFailed(w, err, true)
 		}
 	}
-}
-
-func (j *job) check(state *actor.State) func(*repo) {
-	var epoch uint64
-	if _, err := j.l.call(j.did, func(r *repo) { epoch, *state = r.Epoch, r.State }); err != nil || state.Host != j.host {
-		return func(*repo) {}
-	}
-	status, err := j.turn.Status(j.ctx, j.did, state.Claimed)
-	return j.verdict(state, epoch, status, err)
-}
-
-// verdict takes the host's word on the account, unless the repo has changed
-// since epoch.
-func (j *job) verdict(state *actor.State, epoch uint64, status hosts.RepoStatus, err error) func(*repo) {
-	claim := actor.Claim{Active: status.Active, Status: status.Status, Rev: status.Rev, Head: status.Head}
-	by := actor.ByHost
-	switch {
-	case err != nil:
-	case status.Missing || !claim.Active && claim.Status == actor.Deleted:
-		// The old home of a migrated account says the same. A changed host moves the epoch.
-		if claim = (actor.Claim{Status: actor.Deleted}); state.Loaded() {
-			err = j.l.refresh(j.ctx, j.did, true)
-		}
-	case claim.Active && state.Upstream:
-		var relay actor.Claim
-		if relay, err = j.relayTakedown(); relay.TakenDown() {
-			claim, by = relay, actor.ByRelay
-		}
-	}
-	return func(r *repo) {
-		switch w := j.l.world(); {
-		case r.Epoch != epoch:
-		case err == nil:
-			r.Decided(w, claim, by)
-		case r.Check:
-			r.CheckFailed(w, err)
-		default:
-			r.FetchFailed(w, err, true)
-		}
-	}
-}
-
-// relayTakedown returns the word of a relay that has itself taken down an account
-// that its host shows, if any has.
-func (j *job) relayTakedown() (actor.Claim, error) {
-	for _, src := range j.l.env.Sources {
-		if src.Origin == j.host {
-			continue
-		}
-		status, err := j.l.env.Hosts.Status(j.ctx, src.Origin, j.did)
-		if reply, ok := errors.AsType[*hosts.HTTPError](err); err != nil && (!ok || !reply.LacksMethod()) {
-			return actor.Claim{}, err // A relay that is failing has lifted nothing.
-		}
-		if claim := (actor.Claim{Active: status.Active, Status: status.Status}); claim.TakenDown() {
-			return claim, nil
-		}
-	}
-	return actor.Claim{}, nil
 }

@@ -59,6 +59,8 @@ type Listed struct {
 	Head   atp.ShortCID // likewise
 	Active bool
 	Status string
+	// Redirected is set if the host left its listing to another server.
+	Redirected bool
 }
 
 // Page is one reply to listRepos.

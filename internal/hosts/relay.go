@@ -1,0 +1,164 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A relay's stream tells of its takedowns only as they happen. So the relay's
+// owner reads its list of repos once at the first start, and once after each gap.
+
+const (
+	// gapDelay lets all shards report a gap before the list is read for it.
+	gapDelay = 2 * time.Second
+
+	firstRelayRetry = time.Second
+	maxRelayRetry   = 4 * time.Minute
+	// pagesPerSave is how many pages a new owner may have to read again.
+	pagesPerSave = 16
+)
+
+// RelayState is what has been read of one relay.
+type RelayState struct {
+	Banned []string `cbor:"1,keyasint,omitempty"` // Names of hosts, sorted
+	// HostsTried is set once its list of hosts has been read, or has failed.
+	HostsTried bool `cbor:"2,keyasint,omitempty"`
+
+	Gaps uint64 `cbor:"3,keyasint,omitempty"` // counts the suspected losses of events
+	// Round is Gaps+1 as of the start of the latest reading, and Cursor is where that stands.
+	Round  uint64 `cbor:"4,keyasint,omitempty"`
+	Cursor string `cbor:"5,keyasint,omitempty"`
+	Pages  int    `cbor:"6,keyasint,omitempty"`
+	Done   bool   `cbor:"7,keyasint,omitempty"`
+	// ListsInactive is set once the list has shown an account that is not active.
+	// Some relays leave those out, and then their lists tell of no takedown.
+	ListsInactive bool `cbor:"8,keyasint,omitempty"`
+	// Failing is set while the list cannot be read, and in a mirror that does not read it.
+	Failing bool `cbor:"9,keyasint,omitempty"`
+}
+
+func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }
+
+// Covered reports whether every takedown of the relay's has been delivered, so that it need not be asked.
+func (r RelayState) Covered() bool { return r.read() && r.ListsInactive }
+
+// Undecided reports whether it is too early to tell if the list will cover the relay.
+func (r RelayState) Undecided() bool { return !r.read() && !r.ListsInactive && !r.Failing }
+
+// relay is the owner's part for one source of the stream.
+type relay struct {
+	o    *owner
+	name string
+	gap  syncx.Signal
+
+	mu    sync.Mutex
+	state RelayState
+}
+
+func (r *relay) get() RelayState {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+// update changes the state, and has the owner's next save replicate it.
+func (r *relay) update(fn func(*RelayState)) {
+	r.o.saveMu.Lock()
+	defer r.o.saveMu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := encodeRow(r.state)
+	fn(&r.state)
+	if row := encodeRow(r.state); !slices.Equal(row, before) {
+		r.o.unsaved[relayRow+r.name] = row
+	}
+}
+
+func (r *relay) noteGap() {
+	r.update(func(s *RelayState) { s.Gaps++ })
+	r.gap.Raise()
+}
+
+// readTakedowns reads the list whenever a reading is owed. A gap does not cut
+// one short, or frequent gaps would keep the end of a long list from being read.
+func (r *relay) readTakedowns(ctx context.Context) {
+	s := r.o.s
+	if !s.cfg.Discover {
+		r.update(func(s *RelayState) { s.Failing, s.Done = true, false }) // Asking about each chosen repo is cheaper.
+		return
+	}
+	for wait := firstRelayRetry; ctx.Err() == nil; {
+		if r.get().read() {
+			if r.gap.Wait(ctx) && !r.get().read() {
+				syncx.Sleep(ctx, gapDelay)
+			}
+			continue
+		}
+		r.update(func(s *RelayState) {
+			if s.Done || s.Cursor == "" {
+				s.Round, s.Cursor, s.Pages, s.Done = s.Gaps+1, "", 0, false
+			}
+		})
+		before := r.get()
+		err := r.readRepos(ctx)
+		if err == nil || r.get().Cursor != before.Cursor {
+			wait = firstRelayRetry
+		}
+		if err != nil && ctx.Err() == nil {
+			if !before.Failing {
+				s.log.Warn("cannot read the relay's takedowns; will keep trying, and ask it about each account meanwhile", "relay", r.name, "err", err)
+			}
+			r.update(func(s *RelayState) { s.Failing = true })
+			syncx.Sleep(ctx, wait)
+			wait = min(2*wait, maxRelayRetry)
+		}
+	}
+}
+
+// readRepos delivers the rest of the list.
+func (r *relay) readRepos(ctx context.Context) error {
+	s, at := r.o.s, r.get()
+	save := func() {
+		r.update(func(s *RelayState) {
+			s.Cursor, s.Pages, s.Done, s.ListsInactive = at.Cursor, at.Pages, at.Done, at.ListsInactive
+			s.Failing = s.Failing && at.Failing
+		})
+	}
+	defer save()
+	for seen := map[string]bool{"": true, at.Cursor: true}; !at.Done; {
+		page, err := s.listRepos(ctx, r.name, at.Cursor, Hot)
+		switch {
+		case errors.Is(err, sweep.ErrHopeless), errors.Is(err, sweep.ErrBadCursor):
+			// Starting again could fail at the same page for ever, so the relay is asked instead.
+			at.Done, at.ListsInactive = true, false
+			return nil
+		case err != nil:
+			return err
+		}
+		news := !at.ListsInactive && slices.ContainsFunc(page.Repos, func(row Listed) bool { return !row.Active })
+		if err := s.cfg.Relayed(ctx, r.name, page.Repos, at.ListsInactive || news); err != nil {
+			return err
+		}
+		at.Pages++
+		at.Cursor, at.Done, at.Failing = page.Cursor, seen[page.Cursor] || at.Pages >= sweep.MaxPages, false
+		// A list that was cut short, or goes in circles, covers nothing.
+		at.ListsInactive = (at.ListsInactive || news) && (!at.Done || at.Cursor == "" || len(page.Repos) == 0)
+		if seen[page.Cursor] = true; news || at.Pages%pagesPerSave == 0 {
+			save()
+		}
+	}
+	return nil
+}
+
+func (o *owner) relayState(_ context.Context, name string) (RelayState, error) {
+	if r := o.relays[name]; r != nil {
+		return r.get(), nil
+	}
+	return RelayState{HostsTried: true, Failing: true}, nil // This node does not read that relay.
+}

@@ -1,0 +1,137 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// Each node asks each relay's owner for its state this often, and more often at first.
+	relayPoll, firstRelayPoll = time.Second, 50 * time.Millisecond
+	// bansPatience is how long a node that has started waits to learn which hosts are banned.
+	bansPatience = 35 * time.Second
+
+	// A relay counts as failing after maxRelayFailures running, or once it has answered
+	// nobody for relaySilence. It is then asked only every relayProbe.
+	maxRelayFailures = 8
+	relaySilence     = 15 * time.Second
+	relayProbe       = 2 * time.Second
+)
+
+var errRelayFailing = errors.New("the relay is failing")
+
+// relayView is what one node knows of one relay.
+type relayView struct {
+	state    atomic.Pointer[RelayState]
+	answered atomic.Int64 // counts the replies to AskRelay
+	failures atomic.Int32 // running
+	lacks    atomic.Bool  // the latest reply said that it has no such method
+	probes   *rate.Limiter
+}
+
+func newRelayView() *relayView {
+	v := &relayView{probes: rate.NewLimiter(rate.Every(relayProbe), 1)}
+	v.state.Store(&RelayState{})
+	return v
+}
+
+// watchRelays keeps the views up to date, and closes bansKnown.
+func (s *Service) watchRelays(ctx context.Context) {
+	var watching, first sync.WaitGroup
+	for name, v := range s.views {
+		first.Add(1)
+		known := sync.OnceFunc(first.Done)
+		patience := time.AfterFunc(bansPatience, known)
+		watching.Go(func() {
+			defer patience.Stop()
+			defer known()
+			for wait := firstRelayPoll; ctx.Err() == nil; syncx.Sleep(ctx, wait) {
+				if s.cluster.Shards() == 0 {
+					continue
+				}
+				state, err := s.relay.Call(ctx, s.cluster.ShardOf(name), name)
+				if wait = min(wait*9/8, relayPoll); err != nil {
+					continue
+				}
+				if v.state.Store(&state); state.HostsTried {
+					known()
+				}
+			}
+		})
+	}
+	first.Wait()
+	close(s.bansKnown)
+	watching.Wait()
+}
+
+// Relays returns the Names of the stream's sources.
+func (s *Service) Relays() []string { return s.relays }
+
+// Relay returns what had been read of one of them a moment ago.
+func (s *Service) Relay(name string) RelayState { return *s.views[name].state.Load() }
+
+// BansKnown is closed once Banned is as good as it will soon be.
+func (s *Service) BansKnown() <-chan struct{} { return s.bansKnown }
+
+// Banned reports whether any relay bans a host.
+func (s *Service) Banned(host string) bool {
+	for _, name := range s.relays {
+		if _, found := slices.BinarySearch(s.Relay(name).Banned, host); found {
+			return true
+		}
+	}
+	return false
+}
+
+// mayList reports whether a host is known not to be banned.
+func (s *Service) mayList(host string) bool {
+	select {
+	case <-s.bansKnown:
+		return !s.Banned(host)
+	default:
+		return false
+	}
+}
+
+// AskRelay asks a relay about one account. It returns ErrNoAnswer if the relay has
+// nothing to say. It waits for a relay that is only busy, but not for one that is failing.
+func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) (RepoStatus, error) {
+	v := s.views[relay]
+	if v.failures.Load() >= maxRelayFailures && !v.probes.Allow() {
+		if v.lacks.Load() {
+			return RepoStatus{}, ErrNoAnswer
+		}
+		return RepoStatus{}, errRelayFailing
+	}
+	asking, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for answered := v.answered.Load(); syncx.Sleep(asking, relaySilence); answered = v.answered.Load() {
+			if v.answered.Load() == answered {
+				v.failures.Store(maxRelayFailures)
+				cancel(errRelayFailing)
+			}
+		}
+	}()
+	status, err := s.status(asking, &call{class: class}, relay, did)
+	if err == nil {
+		v.answered.Add(1)
+		v.failures.Store(0)
+	} else if ctx.Err() == nil {
+		v.lacks.Store(lacksMethod(err))
+		v.failures.Store(min(v.failures.Load()+1, maxRelayFailures))
+	}
+	// A relay that passes the question on may pass it to the host, which cannot lift its takedown.
+	if lacksMethod(err) || status.Missing || status.Redirected && status.Active {
+		return RepoStatus{}, ErrNoAnswer
+	}
+	return status, err
+}

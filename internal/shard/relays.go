@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// What relays have taken down or banned without the stream's telling us.
+
+// Relayed takes this shard's rows from a page of a relay's listing. covers says
+// that the listing shows takedowns, so that the relay will not have to be asked.
+func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool) error {
+	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
+		w, row := l.world(), rows[i]
+		if row.Active && !row.Redirected {
+			if r.Vouched(w); !covers {
+				r.Cleared(w, relay)
+			}
+		}
+		r.Relayed(w, actor.Claim{Active: row.Active, Status: row.Status, Relay: relay, Redirected: row.Redirected})
+	}, nil)
+}
+
+func (l *Leader) askRelay(ctx context.Context, relay, did string, class actor.Class) (actor.Claim, error) {
+	status, err := l.env.Hosts.AskRelay(ctx, relay, did, class)
+	return actor.Claim{Active: status.Active, Status: status.Status, Relay: relay}, err
+}
+
+// heedBans runs around each step of a repo, so that no way to an account on a banned host is left open.
+func (r *repo) heedBans() {
+	if r.l.env.Hosts.Banned(r.Host) {
+		r.Banned(r.l.world())
+	}
+}
+
+// hideBanned hides the served repos of each host as it is banned.
+func (l *Leader) hideBanned() error {
+	served := func(repo uint32) bool {
+		_, served, err := l.view.Owner(repo)
+		return served || err != nil
+	}
+	for done := map[string][]string{}; syncx.Sleep(l.ctx, time.Second); {
+		for _, relay := range l.env.Hosts.Relays() {
+			banned := l.env.Hosts.Relay(relay).Banned
+			for _, host := range banned {
+				if _, found := slices.BinarySearch(done[relay], host); !found {
+					if err := l.eachOfHost(l.ctx, host, served, (*repo).heedBans); err != nil {
+						return err
+					}
+				}
+			}
+			done[relay] = banned
+		}
+	}
+	return nil
+}
