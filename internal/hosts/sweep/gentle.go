@@ -66,8 +66,8 @@ func (h *Host) admitGentlyLocked(now time.Time) (admitted, shared bool) {
 	if now.Before(next) || !late && !h.node.gentle.AllowN(now, pageRows) {
 		return false, false
 	}
-	// The time lost between two looks is made up.
-	if h.lastGentle = next; now.Sub(next) > admitEvery {
+	// A late listing makes up the time lost between two looks.
+	if h.lastGentle = next; !late || now.Sub(next) > admitEvery {
 		h.lastGentle = now
 	}
 	return true, !late

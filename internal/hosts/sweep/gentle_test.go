@@ -17,18 +17,22 @@ func TestUnderSteadyTrafficEveryPageIsReadWithinHalfAnHourAtATenthOfTheAllowance
 		r.host.node.gentle.SetLimit(0)
 		r.with(func() { r.busy = true })
 		r.until(t, time.Hour, func() bool { return r.passes == 1 })
+		// The first listing only finds the repos. A quick one, as after a gap, leaves the longest wait.
+		r.host.Force()
+		r.until(t, time.Hour, func() bool { return r.passes == 2 })
+		r.with(func() { r.longest = 0 })
 		for window := range 18 {
 			r.with(func() { r.requests = 0 })
 			time.Sleep(5 * time.Minute)
 			r.with(func() { assert.LessOrEqual(t, r.requests, perSecond*300/10) })
-			if status := r.host.Status(); window > 0 {
+			if status := r.host.Status(); window > 1 {
 				assert.InEpsilon(t, steadyCycle, status.Takes, 0.1, "the status gives the time that a listing really takes")
 				assert.Less(t, status.Cost, 3*time.Minute)
 			}
 		}
 		r.with(func() {
 			t.Log("longest unread:", r.longest)
-			assert.GreaterOrEqual(t, r.passes, 5)
+			assert.GreaterOrEqual(t, r.passes, 6)
 			assert.Less(t, r.longest, 30*time.Minute)
 		})
 	})
