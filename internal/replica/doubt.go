@@ -30,6 +30,7 @@ const witnessTicks = 50
 // Every change of voters is joint, so some old voter always knows of the new ones.
 type doubt struct {
 	hearing   bool
+	warned    bool        // that a quorum has forgotten
 	over      bool        // it has caught up with all that it was told of
 	run       Incarnation // of this node, as the questions named it
 	nonce     uint64      // answers to questions asked before the restart are worthless
@@ -52,6 +53,7 @@ type standing struct {
 	Members members
 	Vouched bool // it leads, as a quorum confirmed after the question arrived
 	Run     Incarnation
+	Forgot  bool // its log was damaged, and it has not caught up since
 }
 
 func (d *doubt) begin(commit uint64, run Incarnation) {
@@ -147,7 +149,7 @@ func (g *group) askNode(node uint64) {
 }
 
 func (g *group) standing() standing {
-	return standing{Term: g.hard.Term, Last: g.last, Members: g.members}
+	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot()}
 }
 
 // answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
@@ -198,7 +200,7 @@ func (g *group) resolveDoubt() {
 		g.doubt.begin(g.doubt.replay, run)
 		g.ask()
 	}
-	if nodes, known := g.unheard(); known && len(nodes) == 0 {
+	if nodes, known := g.unheard(); known && len(nodes) == 0 && !g.quorumForgot() {
 		g.endHearing()
 	}
 }

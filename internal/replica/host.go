@@ -44,6 +44,7 @@ type Host struct {
 	alarm   atomic.Bool // a node's state changed: tick the idle groups too
 	flags   atomic.Uint64
 	trusted atomic.Bool // TrustDisk was called
+	forgot  atomic.Bool // the log was damaged, and some replica has not caught up since
 
 	groups  sync.Map // uint16 to *group
 	peers   sync.Map // uint64 to *peer
@@ -102,14 +103,21 @@ func (h *Host) load() error {
 	if err := h.loadRoster(); err != nil {
 		return err
 	}
+	if err := h.loadForgot(); err != nil {
+		return err
+	}
 	h.log, err = raftlog.Open(raftlog.Options{
 		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), MaxEntries: maxLogEntries, Pause: h.pause(),
+		OnDamage: h.onLogDamage,
 	})
 	if err != nil {
 		return err
 	}
 	if unclaimed {
 		return h.claimStore()
+	}
+	if err := h.verifyLog(); err != nil {
+		return err
 	}
 	for _, id := range h.log.Groups() {
 		if err := h.restore(id); err != nil {

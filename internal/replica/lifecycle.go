@@ -121,7 +121,7 @@ func (h *Host) receiveForAbsent(m message) error {
 		return err
 	case m.GetType() == msgAsk:
 		hard, _, _ := h.log.Group(m.group).State()
-		h.tell(m.group, m.Message, standing{Term: hard.Term, Members: state.Members})
+		h.tell(m.group, m.Message, standing{Term: hard.Term, Members: state.Members, Forgot: h.forgot.Load()})
 		return nil
 	case m.GetType() == pb.MsgPreVote && (state.Condition == dropped || m.GetIndex() <= foundingIndex):
 		// The sender is a leftover of a group that moved on, or Create is about to be called here.

@@ -166,6 +166,29 @@ func (g *Group) damaged(index uint64, cause error) error {
 	return raft.ErrCompacted
 }
 
+// Verify reads the entries after index, which the data store lacks. Open does not read sealed segments.
+// If one is damaged and Options.OnDamage agrees, the group forgets it and those that follow.
+func (g *Group) Verify(index uint64) error {
+	hard, base, last := g.State()
+	for next, size := max(index, base.Index)+1, uint64(bufferBytes); next <= last.Index; {
+		entries, err := g.Entries(next, last.Index+1, size)
+		if err == nil {
+			next += uint64(len(entries))
+			continue
+		} else if size > 0 {
+			size = 0 // One at a time, to find which it is.
+			continue
+		}
+		if err := g.log.reportDamage(err); err != nil {
+			return err
+		}
+		hard.Commit = min(hard.Commit, next-1)
+		g.wait(write{group: g, hard: hard, forget: next})
+		break
+	}
+	return nil
+}
+
 // Release says that entries up to index are applied and need not stay in memory.
 func (g *Group) Release(index uint64) {
 	g.mu.Lock()
@@ -201,12 +224,17 @@ func (g *Group) advanceLocked(index uint64) {
 	}
 }
 
+// cutLocked forgets the entries from index on.
+func (g *Group) cutLocked(index uint64) {
+	g.slots, g.recent, g.recentSize = g.slots[:index-g.base.Index-1], nil, 0
+}
+
 func (g *Group) extendLocked(entries []*pb.Entry, slots []slot) {
 	if len(entries) == 0 {
 		return
 	}
 	if first := entries[0].GetIndex(); first <= g.lastLocked() {
-		g.slots, g.recent, g.recentSize = g.slots[:first-g.base.Index-1], nil, 0
+		g.cutLocked(first)
 	}
 	g.slots = append(g.slots, slots...)
 	g.recent = append(g.recent, entries...)

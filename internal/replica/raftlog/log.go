@@ -9,7 +9,8 @@
 // once every group has a later state record whose bounds exclude that segment's entries.
 //
 // A crash can tear only the last write, of which nothing was acknowledged. Reading a segment stops at
-// the first record with a bad checksum, and writing resumes in a new segment.
+// the first record with a bad checksum, and writing resumes in a new segment. If that is short of what
+// was synced (extent.go), it is no tear but damage.
 package raftlog
 
 import (
@@ -48,6 +49,9 @@ type Options struct {
 	MaxEntries int
 	// Pause is the least time from the start of one sync to the next, which lets small writes gather.
 	Pause time.Duration
+	// OnDamage is told if Open finds that acknowledged records are gone. If it returns nil, the log
+	// goes back to the time before the first of them. Otherwise, or if it is nil, Open fails.
+	OnDamage func(error) error
 }
 
 // HardState is what Raft needs to remember besides entries.
@@ -67,6 +71,7 @@ type write struct {
 	hard    HardState
 	entries []*pb.Entry
 	reset   *Position // drop all entries, and go on after this one
+	forget  uint64    // if not 0, drop the entries from this one on
 	done    func()
 }
 
@@ -80,6 +85,7 @@ type Log struct {
 	bytes   atomic.Int64 // in all segments
 	backlog atomic.Int64 // entry bytes queued and not yet synced
 	busy    atomic.Int64 // when the current round of writing began, in Unix nanoseconds; 0 between rounds
+	backed  atomic.Bool  // see SetBackedUp
 
 	mu      sync.Mutex
 	groups  map[uint16]*Group
@@ -96,6 +102,7 @@ type Log struct {
 	out    vfs.File
 	buf    []byte
 	spares []string
+	extent extentFile
 }
 
 // Open reads the log in a directory that exists.
@@ -126,6 +133,9 @@ func (l *Log) Close() {
 	l.mu.Unlock()
 	l.wake.Raise()
 	<-l.closed
+	// With a summary, damage costs the next start only the entries that the data store lacks.
+	// Without one it reads the segment, so a failure here loses nothing.
+	_ = l.seal(l.active)
 	l.closeFiles()
 }
 
@@ -133,6 +143,7 @@ func (l *Log) closeFiles() {
 	if l.out != nil {
 		l.out.Close()
 	}
+	l.extent.close()
 	l.dir.Close()
 }
 
@@ -236,6 +247,9 @@ func (l *Log) put(w write) {
 	if w.reset != nil {
 		g.restartLocked(*w.reset)
 	}
+	if w.forget != 0 {
+		g.cutLocked(w.forget)
+	}
 	g.extendLocked(w.entries, slots)
 	g.hard = w.hard
 	state := g.stateLocked()
@@ -276,6 +290,7 @@ func (l *Log) sync() {
 	l.flush()
 	beforeSync.Hit()
 	must(l.out.SyncData())
+	must(l.recordExtent(!l.backed.Load()))
 }
 
 func must(err error) {

@@ -169,6 +169,7 @@ func TestDamage(t *testing.T) {
 
 	missing := fs.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, missing.Remove(l.path(2, segmentSuffix)))
+	require.NoError(t, missing.Remove(extentName)) // As in format 1.
 	_, err := Open(Options{FS: missing, Dir: "/", SegmentBytes: testSegmentBytes})
 	require.ErrorIs(t, err, ErrDamaged)
 

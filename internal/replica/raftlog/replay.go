@@ -41,7 +41,8 @@ func (g *Group) replay(h header, payload []byte, segment, offset uint32) {
 	}
 }
 
-func (g *Group) finishReplay() error {
+// finishReplay leaves the group usable even if it reports that entries are missing.
+func (g *Group) finishReplay() (err error) {
 	r := g.replayed
 	g.replayed, g.hard, g.base = nil, r.state.hard, r.state.base
 	want := g.base.Index + 1
@@ -50,11 +51,17 @@ func (g *Group) finishReplay() error {
 	}
 	last := g.lastLocked()
 	if last < r.state.last && (r.tail == 0 || last < r.tail) {
-		return fmt.Errorf("group %d lacks entries %d to %d: %w", g.id, last+1, r.state.last, ErrDamaged)
+		err = fmt.Errorf("group %d lacks entries %d to %d: %w", g.id, last+1, r.state.last, ErrDamaged)
+		// The record of a trim may be what was lost. The log can start again at any committed entry.
+		if len(r.slots) > 0 && want < r.first && r.first <= g.hard.Commit {
+			g.base, g.slots = Position{r.slots[0].term, r.first}, r.slots[1:]
+		}
+		last = g.lastLocked()
+		g.hard.Commit = min(g.hard.Commit, last)
 	}
 	// A torn write can keep entries and lose their term. No vote in that term was ever sent.
 	if term := g.positionLocked(last).Term; term > g.hard.Term {
 		g.hard.Term, g.hard.Vote = term, 0
 	}
-	return nil
+	return err
 }

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,12 +14,12 @@ import (
 var afterRotate = crashpoint.New("log-after-rotate")
 
 // ErrDamaged means that the log has lost entries that it acknowledged.
-var ErrDamaged = errors.New("the Raft log is damaged; empty the data directory to rejoin as a new node, or restore a backup")
+var ErrDamaged = errors.New("the Raft log is damaged")
 
 const (
 	segmentSuffix = ".log"
 	// A summary lists a sealed segment's entries and final states, so that start-up need not read the
-	// segment. It is only a cache: it is not synced, and is rebuilt when missing or torn.
+	// segment. It is rebuilt when missing or torn.
 	summarySuffix = ".sum"
 	// A spare is a trimmed segment kept for reuse. Syncing a file that does not grow spares the file
 	// system a journal commit.
@@ -67,7 +64,10 @@ func (l *Log) rotate() error {
 	if err := l.seal(l.active); err != nil {
 		return err
 	}
-	return l.begin(l.active.number + 1)
+	if err := l.begin(l.active.number + 1); err != nil {
+		return err
+	}
+	return l.recordExtent(true)
 }
 
 func (l *Log) begin(number uint32) (err error) {
@@ -106,81 +106,7 @@ func (l *Log) seal(s *segment) error {
 		return err
 	}
 	_, err = f.Write(b)
-	return errors.Join(err, f.Close())
-}
-
-// load replays every segment and begins a new one.
-func (l *Log) load() error {
-	names, err := l.opts.FS.List(l.opts.Dir)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	var last uint32
-	for _, name := range names {
-		stem, _, _ := strings.Cut(name, ".")
-		number, err := strconv.ParseUint(stem, 10, 32)
-		if err != nil {
-			continue
-		}
-		last = max(last, uint32(number))
-		_, paired := slices.BinarySearch(names, stem+segmentSuffix)
-		switch suffix := name[len(stem):]; {
-		case suffix == segmentSuffix:
-			err = l.loadSegment(uint32(number))
-		case suffix == spareSuffix, suffix == summarySuffix && !paired:
-			err = l.opts.FS.Remove(l.opts.FS.PathJoin(l.opts.Dir, name))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, g := range l.groups {
-		if err := g.finishReplay(); err != nil {
-			return err
-		}
-	}
-	return l.begin(last + 1)
-}
-
-func (l *Log) loadSegment(number uint32) error {
-	f, err := l.opts.FS.Open(l.path(number, segmentSuffix))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	s := newSegment(number)
-	defer func() { l.bytes.Add(s.size) }()
-	if l.replaySummary(s) {
-		l.sealed = append(l.sealed, s)
-		return nil
-	}
-	b, err := readAll(f)
-	if err != nil {
-		return err
-	}
-	for {
-		h, payload, ok := parseRecord(b[s.size:], number)
-		if !ok {
-			break
-		}
-		if h.kind == kindState {
-			s.states[h.group] = parseState(h, payload)
-		} else {
-			s.noteEntry(h, uint32(s.size))
-		}
-		l.Group(h.group).replay(h, payload, number, uint32(s.size))
-		s.size += headerBytes + int64(h.size)
-	}
-	// After a kill, the end of the file may be in the page cache alone, and is about to be relied on.
-	w, err := l.opts.FS.OpenReadWrite(l.path(number, segmentSuffix), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(w.Sync(), w.Close()); err != nil {
-		return err
-	}
-	return l.seal(s)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // replaySummary reports whether the segment has a sound summary.

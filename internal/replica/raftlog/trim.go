@@ -52,6 +52,18 @@ func (l *Log) trim(limit int64) {
 	if n == 0 {
 		return
 	}
+	l.putStates()
+	l.sync()
+	l.extent.first = max(l.extent.first, l.sealed[n-1].number+1)
+	must(l.supersedeExtent())
+	beforeDelete.Hit()
+	for _, s := range l.sealed[:n] {
+		must(l.retire(s))
+	}
+	l.sealed = l.sealed[n:]
+}
+
+func (l *Log) putStates() {
 	for _, id := range l.Groups() {
 		g := l.Group(id)
 		g.mu.Lock()
@@ -59,12 +71,6 @@ func (l *Log) trim(limit int64) {
 		g.mu.Unlock()
 		l.putState(id, state)
 	}
-	l.sync()
-	beforeDelete.Hit()
-	for _, s := range l.sealed[:n] {
-		must(l.retire(s))
-	}
-	l.sealed = l.sealed[n:]
 }
 
 // release makes the groups forget their entries in a segment, and reports whether all of them could.

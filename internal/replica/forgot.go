@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+)
+
+// A damaged log is cut back to what is sound. The disk is then an old copy of itself, and doubt.go keeps
+// its replicas from going back on what they have forgotten. That takes other voters who remember.
+// So a node that is some group's only voter refuses to start, and a group of which a quorum has
+// forgotten waits for the operator.
+
+// forgotFile exists from the damage until every replica has caught up.
+const forgotFile = "damage.json"
+
+func (h *Host) loadForgot() error {
+	_, err := h.cfg.FS.Stat(h.cfg.FS.PathJoin(h.cfg.Dir, forgotFile))
+	h.forgot.Store(err == nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// onLogDamage decides whether the node can do without the damaged part of its log.
+func (h *Host) onLogDamage(damage error) error {
+	stored, err := h.storedGroups()
+	if err != nil {
+		return errors.Join(damage, err)
+	}
+	alone := len(h.roster.current.Load().of) == 1
+	for _, state := range stored {
+		alone = alone || state.Condition == whole && h.soleVoter(state.Members.allVoters())
+	}
+	if alone {
+		return fmt.Errorf("%w; writes that readers have seen are lost with it, and no other node has them. "+
+			"If you have a sound copy of that file, put it back. Otherwise move this data directory aside, "+
+			"and restore a backup into an empty one or load the mirror again", damage)
+	}
+	h.cfg.Logger.Error("part of the Raft log is lost; this node gets it back from its peers, and does not vote until then. Check its disk", "err", damage)
+	h.forgot.Store(true)
+	return WriteJSON(h.cfg.FS, h.cfg.Dir, forgotFile, damage.Error())
+}
+
+func (h *Host) soleVoter(voters []uint64) bool { return slices.Equal(voters, []uint64{h.id}) }
+
+// storedGroups returns what the data store says of each group.
+func (h *Host) storedGroups() (map[uint16]applied, error) {
+	it, err := h.cfg.DB.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	stored := map[uint16]applied{}
+	for found := it.First(); found && err == nil; {
+		id := uint16(it.Key()[0])<<8 | uint16(it.Key()[1])
+		stored[id], err = readApplied(h.cfg.DB, id)
+		_, upper := dataSpan(id)
+		found = it.SeekGE(upper)
+	}
+	return stored, errors.Join(err, it.Close())
+}
+
+// verifyLog checks that the log has what the data store lacks.
+func (h *Host) verifyLog() error {
+	if len(h.log.Groups()) == 0 || h.forgot.Load() {
+		if err := h.adoptStoredGroups(); err != nil {
+			return err
+		}
+	}
+	for _, id := range h.log.Groups() {
+		state, err := readApplied(h.cfg.DB, id)
+		if err == nil && state.Condition == whole {
+			err = h.log.Group(id).Verify(state.Index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptStoredGroups gives a log to each group that has data, and of which no record is left.
+func (h *Host) adoptStoredGroups() error {
+	stored, err := h.storedGroups()
+	if err != nil {
+		return err
+	}
+	for id, state := range stored {
+		if state.Index == 0 {
+			continue
+		}
+		if !h.forgot.Load() {
+			if err := h.onLogDamage(fmt.Errorf("the log files in %s are missing: %w", h.cfg.Dir, raftlog.ErrDamaged)); err != nil {
+				return err
+			}
+		}
+		h.log.Group(id)
+	}
+	return nil
+}
+
+// checkCopies tells the log whether it is some group's only one, and notes when damage has healed.
+func (h *Host) checkCopies() {
+	statuses := h.Statuses()
+	h.log.SetBackedUp(len(statuses) > 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return h.soleVoter(s.Voters) }))
+	if !h.forgot.Load() || len(statuses) == 0 || slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted }) {
+		return
+	}
+	if err := h.cfg.FS.Remove(h.cfg.FS.PathJoin(h.cfg.Dir, forgotFile)); err != nil {
+		h.cfg.Logger.Warn("cannot remove the note of damage", "err", err)
+	}
+	h.forgot.Store(false)
+	h.cfg.Logger.Info("the damage to the Raft log has healed")
+}
+
+func (g *group) forgot() bool { return g.host.forgot.Load() && !g.doubt.over }
+
+// quorumForgot reports whether some write may have been acknowledged by damaged logs alone.
+func (g *group) quorumForgot() bool {
+	forgot := g.latestMembers().quorum(func(node uint64) bool {
+		return node == g.host.id && g.forgot() || g.doubt.standings[node].Forgot
+	})
+	if !forgot || g.host.trusted.Load() {
+		return false
+	}
+	if !g.doubt.warned {
+		g.doubt.warned = true
+		g.logger.Error("most of this group's Raft logs are damaged, so writes that readers have seen may be lost: " +
+			"restore a backup, or accept the loss with `atmirror cluster trust-disk` on each node")
+	}
+	return true
+}

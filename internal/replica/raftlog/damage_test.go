@@ -1,0 +1,133 @@
+package raftlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// spoil flips a bit in one file, cuts it short or removes it. It favours the ends of the newest.
+func spoil(t *testing.T, fs *vfs.MemFS, rng *rand.Rand) (what string) {
+	names, err := fs.List("/")
+	require.NoError(t, err)
+	slices.Sort(names)
+	if rng.IntN(3) > 0 {
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
+		names = names[rng.IntN(2)*(len(names)-1):]
+	}
+	dir, err := fs.OpenDir("/")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, dir.Sync()) }()
+	name := names[rng.IntN(len(names))]
+	data, err := fs.UnsafeGetFileDataBuffer(name)
+	require.NoError(t, err)
+	if len(data) == 0 || rng.IntN(4) == 0 {
+		require.NoError(t, fs.Remove(name))
+		return "removed " + name
+	}
+	data, at := slices.Clone(data), len(data)-1-rng.IntN(min(len(data), []int{100, len(data)}[rng.IntN(2)]))
+	if rng.IntN(3) == 0 {
+		data, what = data[:at], "cut"
+	} else {
+		data[at], what = data[at]^1<<rng.IntN(8), "flipped"
+	}
+	f, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = f.Write(data)
+	require.NoError(t, err)
+	require.NoError(t, f.Sync())
+	return fmt.Sprint(what, " ", name, " at ", at)
+}
+
+// openVerified opens a log as a node does whose data store has what the models have flushed.
+func openVerified(t *testing.T, fs vfs.FS, models []model, onDamage func(error) error) (*Log, error) {
+	l, err := Open(Options{FS: fs, Dir: "/", SegmentBytes: testSegmentBytes, OnDamage: onDamage})
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(l.Close)
+	for id, m := range models {
+		if err := l.Group(uint16(id)).Verify(m.flushed); err != nil {
+			return nil, err
+		}
+	}
+	return l, nil
+}
+
+// Whatever happens to one file after a crash, the log has all that was acknowledged and not flushed, or
+// says that it does not. A crash alone is never taken for damage, and going back leaves a sound log.
+func TestDamageIsToldFromATear(t *testing.T) {
+	reported, harmless := 0, 0
+	for seed := range uint64(400) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			rng, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
+			l, models := mustOpen(t, fs), make([]model, 3)
+			for i := range models {
+				models[i] = model{hard: HardState{Term: 1}, terms: []uint64{0}}
+				l.Group(uint16(i)).Write(models[i].hard)
+			}
+			for range 1 + rng.IntN(150) {
+				id := uint16(rng.IntN(1 + rng.IntN(len(models))))
+				m, g := &models[id], l.Group(id)
+				switch roll := rng.IntN(100); {
+				case roll < 85:
+					m.terms = append(m.terms, 1)
+					m.hard.Vote, m.hard.Commit = rng.Uint64(), m.flushed
+					g.Write(m.hard, entry(id, Position{1, m.last()}))
+				case roll < 98:
+					m.flushed += rng.Uint64N(1 + m.last() - m.flushed)
+					g.Retain(Retention{Flushed: m.flushed, Replicated: m.last()})
+					l.Trim(int64(rng.IntN(3)) * testSegmentBytes)
+				default:
+					fs = tear(fs, rng)
+					l = mustOpen(t, fs)
+				}
+			}
+			fs = tear(fs, rng)
+			what := spoil(t, fs, rng)
+
+			// holdsAll checks the entries that the data store lacks, and reports whether nothing is missing.
+			holdsAll := func(l *Log) bool {
+				all := true
+				for id, m := range models {
+					g := l.Group(uint16(id))
+					hard, base, last := g.State()
+					require.LessOrEqual(t, base.Index, m.flushed, what)
+					require.LessOrEqual(t, hard.Commit, last.Index, what)
+					for index := m.flushed + 1; index <= last.Index; index++ {
+						got, err := g.Entries(index, index+1, 0)
+						require.NoError(t, err, what)
+						require.Equal(t, string(entry(g.id, Position{1, index}).Data), string(got[0].Data), what)
+					}
+					all = all && hard == m.hard && last.Index == m.last()
+				}
+				return all
+			}
+			l, err := openVerified(t, fs, models, nil)
+			if err == nil {
+				harmless++
+				require.True(t, holdsAll(l), what)
+				return
+			}
+			reported++
+			require.ErrorIs(t, err, ErrDamaged, what)
+			fs = tear(fs, rng)
+			_, err = openVerified(t, fs, models, nil)
+			require.ErrorIs(t, err, ErrDamaged, "a second start must refuse too: %s", what)
+
+			fs = tear(fs, rng)
+			l, err = openVerified(t, fs, models, func(error) error { return nil })
+			require.NoError(t, err, what)
+			holdsAll(l)
+			l, err = openVerified(t, tear(fs, rng), models, nil)
+			require.NoError(t, err, "the log must be sound after going back: %s", what)
+			holdsAll(l)
+		})
+	}
+	require.Greater(t, min(reported, harmless), 50)
+}

@@ -1,0 +1,178 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// load replays every segment, up to the first damage, and begins a new one.
+func (l *Log) load() error {
+	numbers, err := l.listSegments()
+	if err := errors.Join(err, l.readExtent()); err != nil {
+		return err
+	}
+	want := l.extent.extent
+	var damage error
+	var cut *segment // the one whose records end early
+	next := want.first
+	for len(numbers) > 0 && damage == nil && (numbers[0] <= next || next > want.last || want.writes == 0) {
+		s, sealed, err := l.loadSegment(numbers[0])
+		if err != nil {
+			return err
+		}
+		numbers, next = numbers[1:], max(next, s.number+1)
+		if s.number == want.last && s.size < want.size {
+			damage = fmt.Errorf("%s is readable for %d of the %d bytes that were synced: %w", l.path(s.number, segmentSuffix), s.size, want.size, ErrDamaged)
+		}
+		if sealed {
+			l.sealed = append(l.sealed, s)
+		} else if damage != nil {
+			cut = s
+		} else if err := l.syncAndSeal(s); err != nil {
+			return err
+		}
+	}
+	if damage == nil && next <= want.last && want.writes > 0 {
+		damage = fmt.Errorf("%s is missing: %w", l.path(next, segmentSuffix), ErrDamaged)
+	}
+	for _, id := range l.Groups() {
+		damage = cmp.Or(damage, l.Group(id).finishReplay())
+	}
+	if damage != nil {
+		if err := l.goBack(damage, cut, numbers); err != nil {
+			return err
+		}
+	}
+	return l.resume(max(next, 1))
+}
+
+// listSegments returns the segments' numbers in order, and deletes the files that are left over.
+func (l *Log) listSegments() (numbers []uint32, err error) {
+	names, err := l.opts.FS.List(l.opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		stem, _, _ := strings.Cut(name, ".")
+		number, err := strconv.ParseUint(stem, 10, 32)
+		if err != nil {
+			continue
+		}
+		_, paired := slices.BinarySearch(names, stem+segmentSuffix)
+		switch suffix := name[len(stem):]; {
+		case suffix == segmentSuffix:
+			numbers = append(numbers, uint32(number))
+		case suffix == spareSuffix, suffix == summarySuffix && !paired:
+			if err := l.opts.FS.Remove(l.opts.FS.PathJoin(l.opts.Dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return numbers, nil
+}
+
+// loadSegment replays a segment, and reports whether it had a summary.
+func (l *Log) loadSegment(number uint32) (s *segment, sealed bool, err error) {
+	f, err := l.opts.FS.Open(l.path(number, segmentSuffix))
+	if err != nil {
+		return nil, false, err
+	}
+	defer f.Close()
+	s = newSegment(number)
+	if l.replaySummary(s) {
+		l.bytes.Add(s.size)
+		return s, true, nil
+	}
+	b, err := readAll(f)
+	if err != nil {
+		return nil, false, err
+	}
+	for {
+		h, payload, ok := parseRecord(b[s.size:], number)
+		if !ok {
+			l.bytes.Add(s.size)
+			return s, false, nil
+		}
+		if h.kind == kindState {
+			// It keeps its place in the summary: at the end it would undo the entries of a torn write.
+			s.entries = append(h.append(s.entries, 0), payload...)
+		} else {
+			s.noteEntry(h, uint32(s.size))
+		}
+		l.Group(h.group).replay(h, payload, number, uint32(s.size))
+		s.size += headerBytes + int64(h.size)
+	}
+}
+
+// syncAndSeal is for a segment of an earlier run. After a kill, its end may be in the page cache
+// alone, and is about to be relied on.
+func (l *Log) syncAndSeal(s *segment) error {
+	w, err := l.opts.FS.OpenReadWrite(l.path(s.number, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.Sync(), w.Close()); err != nil {
+		return err
+	}
+	return l.seal(s)
+}
+
+func (l *Log) reportDamage(damage error) error {
+	if l.opts.OnDamage == nil {
+		return damage
+	}
+	return l.opts.OnDamage(damage)
+}
+
+// goBack gives up all that follows the damage: a later record may rest on one that is lost.
+// Until the extent is written again, a crash leaves the damage to be found once more.
+func (l *Log) goBack(damage error, cut *segment, later []uint32) error {
+	if err := l.reportDamage(damage); err != nil {
+		return err
+	}
+	for _, number := range slices.Backward(later) {
+		// RemoveAll does not mind that a summary may be missing.
+		if err := errors.Join(l.opts.FS.RemoveAll(l.path(number, summarySuffix)), l.opts.FS.Remove(l.path(number, segmentSuffix))); err != nil {
+			return err
+		}
+	}
+	if err := l.dir.Sync(); err != nil || cut == nil {
+		return err
+	}
+	return l.syncAndSeal(cut)
+}
+
+// resume begins the segment that this run writes, with the state that each group starts from.
+func (l *Log) resume(number uint32) error {
+	// Format 1 has no extent, and a power cut may have brought back some of the segments that were trimmed.
+	if l.extent.writes == 0 {
+		l.extent.first = number
+		for _, s := range slices.Backward(l.sealed) {
+			if s.number+1 == l.extent.first {
+				l.extent.first = s.number
+			}
+		}
+	}
+	if err := l.openExtent(); err != nil {
+		return err
+	}
+	if err := l.begin(number); err != nil {
+		return err
+	}
+	l.putStates()
+	if _, err := l.out.Write(l.buf); err != nil {
+		return err
+	}
+	l.buf = l.buf[:0]
+	if err := l.out.SyncData(); err != nil {
+		return err
+	}
+	return l.supersedeExtent()
+}
