@@ -78,3 +78,10 @@ At 300,000 repos, lookups during the catch-up were 195,000/s with it and 197,000
 **Left.** Below four members each node reads for itself, and one whose link is narrower than the stream still makes its shards lag.
 A download that has begun is never slowed. While a hurried load runs, no begun load pauses; what that costs the p99 on a
 machine with cores to spare was not measured.
+
+## On a quiet stream
+
+After one restore, 442,000 commits took 245 s and 430 connections. Whether a shard is "on the way" of a replay was judged by its distance to the
+ring's head, which is zero until a live frame comes. So no shard was on any other's way, and each cut the connection after half a second.
+An unknown head now counts as far. In `BenchmarkCatchUpOnAQuietStream`, 14 to 15 connections became 2 to 4, and 7.9 to 8.0 s became 7.1 to 7.7 s, which is what
+its shards need for their work. That benchmark shows the turns but not the 245 s, and the restore itself was not run again.

@@ -57,3 +57,10 @@ its own connection from a cursor below the relay's window. The rule that ends a 
 cursors for the whole source, so the third shard was sent to the ring and skipped frames that the relay still had. It was reported as a
 loss and repaired, so no answer was wrong, but after a long outage most shards would have thrown the relay's whole window away.
 The count is now kept for each shard. 300 runs under the same load pass.
+
+## A refused cursor
+
+One source answers an old cursor with an `OutdatedCursor` *error* frame, where the spec has a notice. We reconnected with that cursor for ever.
+Matching the name would have mended one server; others use a status or just close, and so does a relay that is down. So the test is behaviour:
+connections fail with the cursor, one without it works, and the next with it fails again. An outage fails the probe too, and costs no cursor.
+The catch-up connection had such a rule already, but only once a live frame had placed the ring, so never on a quiet stream.
