@@ -36,6 +36,9 @@ func (n *Network) endpoint(index int, id identity) string {
 	return n.hosts[id.host].URL
 }
 
+// RelayRequests returns the first relay's log.
+func (n *Network) RelayRequests() []Request { return n.relays[0].gate.requests() }
+
 // turnsAway answers a request that the host will not serve, and reports whether it did.
 func (h *Host) turnsAway(x *exchange, endpoint string, index int) bool {
 	if h.Group.NeedsContact && !strings.Contains(x.request.UserAgent(), "@") {

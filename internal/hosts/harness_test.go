@@ -51,12 +51,17 @@ type testShard struct {
 }
 
 func startCluster(t *testing.T, nodes int, cfg Config) *testCluster {
+	return startNodes(t, nodes, func(int) Config { return cfg })
+}
+
+func startNodes(t *testing.T, nodes int, config func(node int) Config) *testCluster {
 	c := &testCluster{t: t, held: map[string]Listed{}, fetched: map[string]int{}, ended: map[string]int{}}
 	for i := range c.shards {
 		c.shards[i] = testShard{c: c, id: i, rows: map[string][]byte{}, wanted: map[string]string{}}
 	}
-	cfg.Relayed = func(context.Context, string, []Listed, bool) error { return nil }
-	for range nodes {
+	for node := range nodes {
+		cfg := config(node)
+		cfg.Relayed = func(context.Context, string, []Listed, bool) error { return nil }
 		s := newService(cfg, c, c)
 		s.add, s.force, s.report = route(c, (*owner).add), route(c, (*owner).force), route(c, (*owner).report)
 		s.relay = route(c, (*owner).relayState)

@@ -24,10 +24,11 @@ import (
 
 const (
 	maxRedirects = 5
-	// A request gives up after this many 429s, each of them waited out. It does so
-	// sooner while the host serves others, since the fault is then likely its own.
-	maxRefusals    = 12
-	maxOwnRefusals = 2
+	// A request gives up at its second 429. The fault may be its own, and only a
+	// request for something else can show that. A patient one has none to make way for.
+	maxRefusals        = 2
+	maxPatientRefusals = 12
+	refusalPause       = 250 * time.Millisecond // times the refusals before the latest
 
 	// Caps on replies, after decompression.
 	maxExportBytes = 64 << 30
@@ -46,11 +47,10 @@ type call struct {
 	// Set by do, of the last request.
 	sent       time.Time
 	redirected bool // it went to another server than the first, or asked another question
-	probe      bool // the host was thought to be shut
 }
 
 // Get makes a guarded, budgeted request, following redirects and waiting out
-// 429s. Any other status is a response. It fails at once for a host that is down.
+// a 429. Any other status is a response. It fails at once for a host that is down.
 func (s *Service) Get(ctx context.Context, target string, class Class) (*http.Response, error) {
 	c := &call{url: target, class: class, maxBytes: maxReplyBytes}
 	if u, err := url.Parse(target); err == nil && routeOf(u) == budget.Export {
@@ -68,7 +68,7 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 	// Trust is lost for good at the first host that the operator did not name,
 	// or a stranger could redirect to any path of a private directory.
 	trusted := true
-	for redirects, refusals, own := 0, 0, 0; ; {
+	for redirects, refusals := 0, 0; ; {
 		host, err := origin(u)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %.80q %w", ErrRefused, u.Redacted(), err)
@@ -89,12 +89,11 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 		switch resp.StatusCode {
 		case http.StatusTooManyRequests:
 			discard(resp)
-			if refusals++; !c.probe {
-				own++
-			}
-			if refusals >= maxRefusals || own >= maxOwnRefusals {
+			if refusals++; refusals >= maxRefusals && !c.patient || refusals >= maxPatientRefusals {
 				return nil, &HTTPError{resp.StatusCode}
 			}
+			// The owner does not pause a host for a request that alone is refused.
+			syncx.Sleep(ctx, max(budget.ParseHeaders(resp.Header, time.Now()).RetryAfter, time.Duration(refusals-1)*refusalPause))
 		case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
 			discard(resp)
 			next, err := resp.Location()
@@ -174,7 +173,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	}
 	p := c.permit
 	p.Page, p.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
-	c.permit, c.sent, c.probe = nil, time.Now(), p.Probe
+	c.permit, c.sent = nil, time.Now()
 	resp, err = s.client.Do(req, trusted, c.maxBytes)
 	if err != nil {
 		release()

@@ -347,6 +347,3 @@ func (h *Host) Rate(r Route) float64 {
 	}
 	return rate
 }
-
-// Probing says whether a request on r would test if a host that is shut has opened.
-func (h *Host) Probing(r Route) bool { return h.buckets[h.Bucket(r)].shut != nil }

@@ -74,5 +74,4 @@ type Grant struct {
 	Ticket  budget.Ticket
 	N       int
 	Backlog time.Duration // the least time that the host's first load still needs
-	Probe   bool          // the host is thought to be shut
 }
