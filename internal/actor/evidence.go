@@ -43,7 +43,7 @@ func (r *Repo) Exported(w World, e Entry) {
 	}
 	held, entry := r.held(), id.marks()
 	differs := entry != held.marks() || !id.Gone && id.Handle != held.Handle || id.Gone && r.Status != Deleted
-	if !differs && r.Logged == "" && r.Origin != Unresolved {
+	if !differs && r.Logged == "" && r.Origin != Unresolved && !r.Retired.has(mark(id.Handle)) {
 		return
 	}
 	newest := r.entryIsNewest(w, e)
@@ -56,6 +56,9 @@ func (r *Repo) Exported(w World, e Entry) {
 		r.retire(w, r.logged(), entry)
 		r.retire(w, held.marks(), entry)
 	}
+	if !e.Repeated && held.Handle != "" && id.Handle != "" {
+		r.retire(w, mark(held.Handle), mark(id.Handle))
+	}
 	r.DirectorySeq = e.Seq
 	if r.LookupFailures > 0 {
 		r.LookupAt, r.LookupFailures = 0, 0 // The entry may settle what a document left open.
@@ -65,7 +68,7 @@ func (r *Repo) Exported(w World, e Entry) {
 		if entry != held.marks() || r.Origin == Unresolved {
 			r.Origin = Exported
 		}
-		r.adopt(w, id)
+		r.adopt(id)
 		if r.Rev == 0 && r.Host != "" && r.Inbox == 0 && r.Distrusted <= r.Answered && !r.LookingUp {
 			r.Answered, r.LookupAt = r.Asked, 0 // Only the host was being asked for.
 		}
@@ -123,15 +126,16 @@ func (r *Repo) takeDocument(w World, id Identity) (overruled bool, err error) {
 		}
 		r.Check = r.Check || r.Loaded() // Its commits were not taken meanwhile.
 	}
-	if r.vouched(w) && r.Handle != "" && id.Handle != "" && r.Retired.has(mark(id.Handle)) {
-		id.Handle = r.Handle
+	if !w.Chosen && r.Handle != "" && id.Handle != "" && r.Retired.has(mark(id.Handle)) {
+		id.Handle = r.Handle // Only entries retire handles, and one will bring it back.
 	}
 	logged, held := r.logged(), r.held().marks()
 	if r.retire(w, held, id.marks()); held != id.marks() {
+		r.retire(w, logged, id.marks())
 		r.ChangedAt = w.Now
 	}
 	r.Origin = Resolved
-	r.adopt(w, id)
+	r.adopt(id)
 	r.setLogged(logged)
 	return false, nil
 }
@@ -141,8 +145,8 @@ func (r *Repo) retire(w World, old, now Marks) {
 	for ; old != ""; old, now = old[markBytes:], now[markBytes:] {
 		was, is := old[:markBytes], now[:markBytes]
 		r.Retired = r.Retired.without(is)
-		// That there was no value counts only for a tombstone, or none could follow.
-		if was != is && !r.Retired.has(was) && (was != blank || r.Status == Deleted) {
+		// Before a DID is known it is blank too, and a tombstone may still follow that.
+		if was != is && !r.Retired.has(was) && (was != blank || r.Status == Deleted || r.DirectorySeq != 0) {
 			r.Retired, r.ChangedAt = r.Retired.with(was), w.Now
 		}
 	}

@@ -201,7 +201,7 @@ func (r *Repo) LookupFailed(w World, err error) {
 const aboutDID = "the DID "
 
 // adopt makes id the held identity.
-func (r *Repo) adopt(w World, id Identity) {
+func (r *Repo) adopt(id Identity) {
 	r.Review = r.Inbox > 0
 	if id.Key != r.Key && r.Loaded() && r.Seen > r.Rev {
 		// What the retired key signed is now only a hint, which one fetch settles.
@@ -232,9 +232,6 @@ func (r *Repo) adopt(w World, id Identity) {
 		// Only the new host has a say in the status.
 		r.Disputes, r.Refusals = 0, 0
 		r.Check, r.CheckAt = r.Check || r.Rev != 0 || !r.Active(), 0
-	}
-	if r.Handle != "" && id.Handle != "" {
-		r.retire(w, mark(r.Handle), mark(id.Handle))
 	}
 	r.Key, r.Host, r.Handle = id.Key, id.Host, id.Handle
 }

@@ -235,7 +235,7 @@ func (g *rig) offer(ev *verify.Event, from *Stored) Outcome {
 				delete(records, op.Path)
 			}
 		}
-		if ev.Kind == verify.KindCommit {
+		if ev.Since != 0 {
 			require.Equal(g.t, g.shown.head.Rev, ev.Since, "a commit was skipped")
 		}
 		g.show("commit", version{v.Commit, records})

@@ -169,10 +169,18 @@ func (r *Repo) SetRev(rev atp.Rev) {
 
 // Rotate changes the key and, as a host does, signs the same tree at the next revision.
 // Only SyncFrame announces that revision.
-func (r *Repo) Rotate() {
+func (r *Repo) Rotate() { r.rotate(func() *secec.PrivateKey { return deriveKey(r.key.Bytes()) }) }
+
+// RotateTo is Rotate to the key of another repo, such as an earlier Clone.
+func (r *Repo) RotateTo(other *Repo) {
+	key := other.Clone().key
+	r.rotate(func() *secec.PrivateKey { return key })
+}
+
+func (r *Repo) rotate(next func() *secec.PrivateKey) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.key = deriveKey(r.key.Bytes())
+	r.key = next()
 	if r.head.Block != nil {
 		r.signLocked(r.head.Data)
 	}

@@ -1,0 +1,196 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+const forGood = sim.Duration(time.Hour)
+
+func (w *world) injectEach(f sim.Fault, repos []sim.Repo) {
+	for _, repo := range repos {
+		f.Repo = strconv.Itoa(repo.Index)
+		require.NoError(w.t, w.net.Inject(f))
+	}
+}
+
+func (w *world) storedState(did string) actor.State {
+	s, err := w.node.local(w.node.cluster.ShardOf(did)).State(did)
+	require.NoError(w.t, err)
+	return s
+}
+
+// awaitExport returns once each shard has had the directory's export to its end.
+func (w *world) awaitExport() {
+	for s := range w.node.Shards() {
+		w.eventually(func() error {
+			header, err := w.node.local(s).Header()
+			if err == nil && !header.DirectoryRead {
+				err = fmt.Errorf("shard %d has not had the whole export", s)
+			}
+			return err
+		})
+	}
+}
+
+// awaitStream returns once a live commit has been applied.
+func (w *world) awaitStream() {
+	w.eventually(func() error {
+		if w.node.env.Stats.Commits.Load() > 0 {
+			return nil
+		}
+		return errors.Join(errors.New("no commit yet"), w.net.Inject(sim.Fault{Kind: "commits", Host: "1"}))
+	})
+}
+
+func choose(w *world) func(*Config) {
+	return func(c *Config) {
+		c.Chosen, c.Dir = true, w.t.TempDir()
+		for _, repo := range w.repos() {
+			c.DIDs = append(c.DIDs, repo.DID())
+		}
+	}
+}
+
+// The new key's #sync is never sent, so the forgery follows the held revision.
+func TestAKeyThatOnlyOneSourceHasRetiredSignsNothing(t *testing.T) {
+	t.Parallel()
+	for _, lagging := range []string{"documents", "export"} {
+		t.Run("lagging "+lagging, func(t *testing.T) {
+			w := newWorld(t, small(81, 8))
+			w.converge()
+			w.awaitExport()
+			require.NoError(t, w.net.Inject(sim.Fault{Kind: "directory-lag-" + lagging, Delay: forGood}))
+			old := map[string]actor.State{}
+			for _, repo := range w.repos() {
+				old[repo.DID()] = w.storedState(repo.DID())
+			}
+			w.injectEach(sim.Fault{Kind: "rotate-key", Silent: true}, w.repos())
+			w.injectEach(sim.Fault{Kind: "change-handle"}, w.repos())
+			for did, was := range old {
+				w.eventually(func() error {
+					if s := w.storedState(did); s.Key == was.Key || s.Distrusted > s.Answered {
+						return fmt.Errorf("the new key is not in use: %+v", s)
+					}
+					return nil
+				})
+			}
+			w.injectEach(sim.Fault{Kind: "forge-retired"}, w.repos())
+			w.eventually(func() error {
+				// Each forgery waits for a lookup of its own, unless it is applied.
+				for did, was := range old {
+					require.Equal(t, was.Rev, w.storedState(did).Rev, "a forgery was applied")
+				}
+				if n := w.node.env.Stats.Buffered.Load(); n < int64(len(old)) {
+					return fmt.Errorf("%d forgeries have been met", n)
+				}
+				return nil
+			})
+			w.injectEach(sim.Fault{Kind: "commits"}, w.repos())
+			w.converge()
+			w.audit()
+		})
+	}
+}
+
+func TestMigrationsAreFollowedWhileTheDocumentsAreStale(t *testing.T) {
+	w := newWorld(t, small(82, 20))
+	w.converge()
+	w.awaitExport()
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "directory-lag-documents", Delay: forGood}))
+	w.injectEach(sim.Fault{Kind: "migrate"}, w.repos())
+	w.injectEach(sim.Fault{Kind: "commits"}, w.repos())
+	w.converge()
+	w.audit()
+}
+
+func TestAKeyThatIsRotatedBackSignsAgain(t *testing.T) {
+	w := newWorld(t, small(83, 4))
+	w.converge()
+	w.awaitExport()
+	for _, kind := range []string{"rotate-key", "rotate-back"} {
+		w.injectEach(sim.Fault{Kind: kind}, w.repos())
+		w.converge()
+	}
+	w.audit()
+}
+
+func TestARepoThatLeavesADeadHostBeforeItsFirstLoadIsLoaded(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"host-down", "host-hang"} {
+		for _, chosen := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, chosen %t", fault, chosen), func(t *testing.T) {
+				network := small(84, 40)
+				network.Hosts = []sim.HostGroup{{Count: 2}}
+				network.Faults = []sim.Fault{{Kind: fault, Host: "0", Early: true}}
+				w := newWorld(t, network)
+				if chosen {
+					w.start(choose(w))
+				}
+				var stranded []sim.Repo
+				for _, repo := range w.repos() {
+					if repo.State().Host == 0 {
+						stranded = append(stranded, repo)
+					}
+				}
+				for _, repo := range stranded {
+					require.NoError(t, w.node.Track(t.Context(), []string{repo.DID()}))
+					w.awaitRepo(repo.DID(), func(info RepoInfo) bool { return info.Host == w.net.Hosts()[0].URL })
+				}
+				w.awaitStream()
+				require.NoError(t, w.net.Inject(sim.Fault{Kind: "directory-lag-documents", Delay: sim.Duration(time.Second)}))
+				w.injectEach(sim.Fault{Kind: "migrate"}, stranded)
+				w.injectEach(sim.Fault{Kind: "commits"}, stranded)
+				w.converge()
+				w.audit()
+			})
+		}
+	}
+}
+
+func TestCommitsWithoutSinceApplyWithNoFetch(t *testing.T) {
+	network := small(85, 10)
+	network.Hosts = []sim.HostGroup{{NullSince: true}}
+	w := newWorld(t, network)
+	w.converge()
+	w.awaitExport()
+	exports := w.net.Stats().Exports
+	w.injectEach(sim.Fault{Kind: "commits", Count: 20}, w.repos())
+	w.converge()
+	require.EqualValues(t, 200, w.node.env.Stats.Commits.Load())
+	require.Equal(t, exports, w.net.Stats().Exports)
+
+	// A loss still shows, and the commits behind it come out of the inbox.
+	for _, kind := range []string{"reorder", "lose-last", "commits"} {
+		w.injectEach(sim.Fault{Kind: kind}, w.repos())
+	}
+	w.converge()
+	w.audit()
+}
+
+func TestLookupsWaitForTheirTurnAndDoNotFail(t *testing.T) {
+	network := sim.Config{Seed: 86, Repos: sim.ReposConfig{Count: 400, MaxRecords: 1, Active: 1}}
+	network.Directory.Latency = sim.Duration(20 * time.Millisecond)
+	w := newWorld(t, network)
+	w.start(choose(w), func(c *Config) { c.Shards = 1 })
+	w.eventually(func() (err error) {
+		for _, repo := range w.repos() {
+			s := w.storedState(repo.DID())
+			require.Zero(t, s.LookupFailures, s.Problem)
+			if s.Rev != atp.Rev(repo.State().Rev) {
+				err = fmt.Errorf("not loaded: %+v", s)
+			}
+		}
+		return err
+	})
+	require.EqualValues(t, 400, w.node.env.Stats.Lookups.Load())
+}
