@@ -146,7 +146,7 @@ type route struct {
 func (n *Network) route(a *account) route {
 	loss, relay := a.muted, n.relayOf(a.host)
 	if loss == nil {
-		loss = n.hosts[a.host].faults.of("host-mute")
+		loss = n.hosts[a.host].faults.of("host-mute", "host-banned")
 	}
 	if loss == nil && relay.part == 0 {
 		loss = n.outages.of("relay-silence", "relay-expire", "relay-down", "relay-renumber", "relay-stall")

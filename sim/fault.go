@@ -70,6 +70,7 @@ type fault struct {
 	mu     sync.Mutex
 	rand   repo.Rand
 	report FaultReport
+	undos  []func() // each runs once
 }
 
 const maxReportedRepos = 1000
@@ -188,6 +189,24 @@ func (n *Network) Inject(spec Fault) error {
 	return n.apply(f)
 }
 
+// End undoes the fault with that Name now, as the end of its For would.
+func (n *Network) End(name string) error {
+	f := n.named(name)
+	if f == nil {
+		return fmt.Errorf("no fault is named %q", name)
+	}
+	f.mu.Lock()
+	undos := slices.Clone(f.undos)
+	f.mu.Unlock()
+	for _, undo := range undos {
+		undo()
+	}
+	return nil
+}
+
+// RelayRequests returns the requests to the first relay, in order of arrival.
+func (n *Network) RelayRequests() []Request { return n.relays[0].gate.requests() }
+
 // Faults reports on the configured faults, in order, and then on the injected ones.
 func (n *Network) Faults() []FaultReport {
 	n.mu.RLock()
@@ -249,6 +268,10 @@ func (n *Network) DelayedSteps() int { return int(n.delayed.Load()) }
 // undo runs a step when a fault's For has passed, if it has one. The time of an early fault or
 // of one at the directory starts when it first fires, or on a slow machine nothing might ever meet it.
 func (n *Network) undo(f *fault, step func()) {
+	step = sync.OnceFunc(step)
+	f.mu.Lock()
+	f.undos = append(f.undos, step)
+	f.mu.Unlock()
 	switch {
 	case f.For == 0:
 	case f.Early, strings.HasPrefix(f.Kind, "directory-"):

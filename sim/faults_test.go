@@ -183,6 +183,8 @@ func TestInactiveAccountsAreNotServed(t *testing.T) {
 			require.Equal(t, r.State().Status, entry.Status)
 			require.Equal(t, false, decode[object](t, get(t, r.url("getRepoStatus")))["active"])
 		}
+		require.Equal(t, r.State().Status, listAll(t, n.RelayURL(), 1000)[r.DID()].Status)
+		mustInject(t, n, Fault{Kind: "relay-lists-active"})
 		require.NotContains(t, listAll(t, n.RelayURL(), 1000), r.DID())
 		require.Equal(t, kind == "tombstone", get(t, n.DirectoryURL()+"/"+r.DID()).status == http.StatusNotFound)
 		mustInject(t, n, Fault{Kind: "activate", Repo: "1"})

@@ -153,7 +153,7 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 		}
 		panic(http.ErrAbortHandler)
 	}
-	if !x.admit(n, h.Group.Latency) || h.turnsAway(x, endpoint, index) {
+	if !x.admit(n, h.Group.Latency) || h.turnsAway(x, endpoint, index) || h.misanswers(x, endpoint, index) {
 		return
 	}
 	switch endpoint {
@@ -288,6 +288,9 @@ func (h *Host) listRepos(x *exchange) {
 	for ; next < total && len(page.Repos) < int(limit); next++ {
 		if s, ok := h.view(h.net.standing(at(next).repo)); ok && !h.omits(at(next).repo) {
 			last = at(next)
+			if s.status != StatusActive && h.faults.of("host-lists-active").met(last.repo) {
+				s.status = StatusActive
+			}
 			page.Repos = append(page.Repos, h.row(last.repo, s))
 		}
 	}

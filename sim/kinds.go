@@ -90,18 +90,16 @@ func init() {
 		}}
 	}
 	maps.Copy(kinds, refusalKinds)
+	maps.Copy(kinds, statusKinds)
 	kinds["lose-last"] = kind{repo: kinds["drop"].repo, defaultRepo: "idle"}
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}
 	}
 	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "bare-rows"} {
-		kinds["host-"+name] = kind{host: func(n *Network, f *fault, h *Host) { h.faults.hold(n, f) }}
+		kinds["host-"+name] = kind{host: markHost}
 	}
 	for _, name := range []string{"down", "lag", "lag-documents", "lag-export", "lookup-500"} {
-		kinds["directory-"+name] = kind{network: func(n *Network, f *fault) error {
-			n.outages.hold(n, f)
-			return nil
-		}}
+		kinds["directory-"+name] = kind{network: markNetwork}
 	}
 }
 

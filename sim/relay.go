@@ -54,6 +54,13 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		x.failAsProxy()
 		return
 	}
+	if x.param(strangerParam) != "" {
+		r.serveAsStranger(x, endpoint)
+		return
+	}
+	if r.misanswers(x, endpoint) {
+		return
+	}
 	switch endpoint {
 	case "subscribeRepos":
 		r.subscribe(x)
@@ -75,7 +82,7 @@ func (r *relay) serveRepo(x *exchange, endpoint string, index int) {
 		x.fail(http.StatusNotFound, "RepoNotFound", "account not found")
 		return
 	}
-	switch s := r.net.standing(index); {
+	switch s := r.view(index); {
 	case endpoint == "getRepo":
 		http.Redirect(x, x.request, r.net.hosts[s.host].URL+x.request.URL.RequestURI(), http.StatusFound)
 	case endpoint == "getRepoStatus":
@@ -86,7 +93,11 @@ func (r *relay) serveRepo(x *exchange, endpoint string, index int) {
 }
 
 func (h *Host) entry() object {
-	return object{"hostname": strings.TrimPrefix(h.URL, "http://"), "accountCount": h.Repos, "status": "active", "seq": 0}
+	status := "active"
+	if h.faults.of("host-banned").met(-1) {
+		status = "banned"
+	}
+	return object{"hostname": strings.TrimPrefix(h.URL, "http://"), "accountCount": h.Repos, "status": status, "seq": 0}
 }
 
 func (r *relay) hostStatus(x *exchange) {
@@ -137,12 +148,16 @@ func (r *relay) listHosts(x *exchange) {
 
 func (r *relay) listRepos(x *exchange) {
 	n, page := r.net, repoPage{Repos: []listedRepo{}}
+	activeOnly := n.outages.of("relay-lists-active").met(-1)
+	if !activeOnly && x.param("cursor") == "" {
+		page.Repos, x.line.records = append(page.Repos, longGone), 1
+	}
 	cursor, ok := pageRows(x, 500, n.NumRepos(), func(row int) bool {
 		if row < len(n.slots) {
 			row = n.scatter(row)
 		}
-		s, luck := n.standing(row), repo.NewRand(n.cfg.Seed, saltListed, uint64(row))
-		listed := s.status == StatusActive && r.carries(s.host) && luck.Float() < n.cfg.Relay.ListedShare
+		s, luck := r.view(row), repo.NewRand(n.cfg.Seed, saltListed, uint64(row))
+		listed := (s.status == StatusActive || !activeOnly) && r.carries(s.host) && luck.Float() < n.cfg.Relay.ListedShare
 		if listed {
 			page.add(n, row, s)
 		}
