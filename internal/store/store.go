@@ -33,6 +33,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/files"
 )
 
 // ErrCorrupt reports stored bytes that do not decode.
@@ -75,7 +77,7 @@ func Open(o Options) (*pebble.DB, error) {
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
 		LBaseMaxBytes:               512 << 20 / divide,
-		MaxOpenFiles:                8192,
+		MaxOpenFiles:                min(files.Store, 8192),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener:               &pebble.EventListener{DataCorruption: damaged},
 	}

@@ -94,10 +94,14 @@ func isAccountEvent(e sim.Event) bool {
 	return e.Kind != sim.EventCommit && e.Kind != sim.EventSync
 }
 
-// perSecond returns the allowance of the bucket that getRepo is charged to.
+// perSecond returns the allowance of the bucket that getRepo is charged to, or of a hidden count that is lower.
 func perSecond(l sim.Limits) float64 {
-	return float64(cmp.Or(l.RepoLimit, l.Limit)) / l.Window.D().Seconds()
+	limit := cmp.Or(l.RepoLimit, l.Limit, l.HiddenLimit)
+	return float64(min(limit, cmp.Or(l.HiddenLimit, limit))) / l.Window.D().Seconds()
 }
+
+// shared says whether other requests take from getRepo's allowance.
+func shared(l sim.Limits) bool { return l.RepoLimit == 0 || l.HiddenLimit > 0 }
 
 // allowance returns how many requests a host would have taken during span.
 func allowance(changes []sim.LimitChange, span Span) (requests float64) {
@@ -124,7 +128,7 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 	floors, finished := make([]float64, len(hosts)), make([]time.Time, len(hosts))
 	for i, host := range hosts {
 		requests := float64(host.Repos)
-		if host.Group.RepoLimit == 0 {
+		if shared(host.Group.Limits) {
 			requests += math.Ceil(requests/listPage) + 1 // The end of a listing is an empty page.
 		}
 		if rate := perSecond(host.LimitHistory()[0].Limits); rate > 0 && !skip[i] {
@@ -147,7 +151,7 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 		case floors[i] >= longest/2:
 			span, served := Span{log.hosts[i][0].At, finished[i]}, 0.0
 			for _, r := range log.hosts[i] {
-				if r.At.Before(span.To) && r.Status != http.StatusTooManyRequests && (host.Group.RepoLimit == 0 || r.Endpoint == "getRepo") {
+				if r.At.Before(span.To) && r.Status != http.StatusTooManyRequests && (shared(host.Group.Limits) || r.Endpoint == "getRepo") {
 					served++
 				}
 			}
