@@ -204,9 +204,6 @@ func (n *Network) End(name string) error {
 	return nil
 }
 
-// RelayRequests returns the requests to the first relay, in order of arrival.
-func (n *Network) RelayRequests() []Request { return n.relays[0].gate.requests() }
-
 // Faults reports on the configured faults, in order, and then on the injected ones.
 func (n *Network) Faults() []FaultReport {
 	n.mu.RLock()
