@@ -13,10 +13,9 @@ future", and nothing said why.
 After such a fault the shard's clock stays ahead. That costs nothing, except that it is subtracted wherever a time is shown,
 and that downtime does not count towards waits until it has used the lead up.
 
-Searching for every conversion to Unix time found five more: the time of a host's last commit (a clock put back made the
-stream seem to flow for an hour, which held back every listed revision), the age of a connection's frames, the log's stall
-timer, the spacing of entries, and the full disk's warning. They now pass through `clock.Steady`. The pacer's measure of
-transit was left: it forgets a jump within four minutes, and only slows backfill.
+Searching for every conversion to Unix time found six more: the time of a host's last commit (a clock put back made the
+stream seem to flow for an hour, which held back every listed revision), the age of a connection's frames and of commits in transit, the log's stall
+timer, the spacing of entries, and the full disk's warning. They now pass through `clock.Steady`.
 
 ## The true date
 

@@ -63,3 +63,14 @@ every host, which is replicated, so the restarted nodes resumed it at full speed
 Reading the schedule for this showed a second way to the same place. A node that has just started has heard no commit, and after 1.5 s took
 that for a calm stream: in the test rig it made 201 requests in its first 15 s, where a gentle listing makes 22. It now assumes a busy stream
 for 15 s, or until its first commit. Holding all listings while the stream is behind was not built, since a listing of 560 s has no time to lose.
+
+## A stream that is never quiet
+
+The real stream never goes quiet, so the gentle listing is the one that counts. At 3% of an allowance and 5,000 rows/s a node, 46M repos took
+2.6 hours on one node (arithmetic), and the status hid that by giving only the cost at full speed: 50 s for a listing that took 1,670.
+
+Raising both constants would make every small host's listing three times as dear for no gain. Instead a listing is measured against an even
+schedule of 20 minutes, and only a page that is late by it may use 9.5% of the allowance and pass the node's limit. The largest real host, 1,140 pages
+at 10 requests/s, needs exactly that. On the made-up clock, with the node's shared rows all taken by others, no page of it went unread for over
+29 minutes in twelve runs; that wait follows a quick listing, and two gentle ones are 20.5 minutes apart. A page can wait longer, once, when the ranges
+are cut again: after the first listing, which is one range, it was 30 min 1 s. For 46M repos this is 38,000 rows/s over the cluster (arithmetic); what that costs in CPU beside a burst was not measured.

@@ -35,7 +35,7 @@ func (r *Repo) listedAt(w World, c Claim) {
 		if !r.Check {
 			r.Check, r.Polled, r.CheckAt = true, true, w.Now.Add(unclearGrace)
 		}
-	case r.Polled && r.Active() && !r.Upstream:
+	case r.Polled && r.Active() && !r.Upstream && r.Heard == "":
 		r.Check, r.CheckAt = false, 0 // The row has answered.
 		r.poll(w)
 	}

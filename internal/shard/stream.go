@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -86,7 +87,7 @@ func (s *stream) pump(placed func()) error {
 				continue
 			}
 			if i == 0 && ev.Kind == verify.KindCommit {
-				l.env.Pacer.arrived(f.At.Sub(ev.Rev.Time()), time.Now())
+				l.env.Pacer.arrived(clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
 			running, outlook := l.isRunning(ev.DID)
