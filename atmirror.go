@@ -63,6 +63,9 @@ type Config struct {
 	// A list of DIDs implies it.
 	Chosen bool
 	DIDs   []string
+	// WholeNetwork lets a mirror of chosen repos become one of all repos. Without it such a
+	// mirror refuses to start unless Chosen. A new mirror does not need it.
+	WholeNetwork bool
 	// Collections keeps only these, given as names or as prefixes that end in "*".
 	// Empty keeps all.
 	Collections []string
@@ -110,7 +113,9 @@ func (c Config) Validate() error {
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
 	}
-	if _, err := collections.Parse(slices.Concat(c.Collections, c.TapCollections)); err != nil {
+	kept, keptErr := collections.Parse(c.Collections)
+	sent, sentErr := collections.Parse(c.TapCollections)
+	if err := errors.Join(keptErr, sentErr, kept.CheckOverlap(sent)); err != nil {
 		errs = append(errs, fmt.Errorf("collections: %w", err))
 	}
 	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 {
@@ -126,7 +131,7 @@ func (c Config) engine() engine.Config {
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
-		Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, DIDs: c.DIDs, Collections: c.Collections,
+		Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: c.Apps, NewConsumer: feed.NewApp, Logger: c.Logger,

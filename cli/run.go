@@ -32,6 +32,7 @@ type runCmd struct {
 	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
 	DIDs         string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
 	Chosen       bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
+	WholeNetwork bool     `group:"Network" help:"Turn a mirror of chosen repos into one of the whole network."`
 	Collections  []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
@@ -86,7 +87,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
-		Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", Collections: trimmed(c.Collections),
+		Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout,

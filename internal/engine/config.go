@@ -38,6 +38,8 @@ func (c *Config) env() (*shard.Env, error) {
 		return nil, errors.New("no relay is set")
 	case c.PLC == "":
 		return nil, errors.New("no PLC directory is set")
+	case c.Chosen && c.WholeNetwork:
+		return nil, errors.New("a mirror holds the whole network or chosen repos, not both")
 	case c.SeedFrom != "" && c.Chosen:
 		return nil, errors.New("a seed is for mirroring the whole network, not chosen repos")
 	}
@@ -47,7 +49,7 @@ func (c *Config) env() (*shard.Env, error) {
 	}
 	env := &shard.Env{
 		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps, NewConsumer: c.NewConsumer,
-		Limits: c.LogLimits, Chosen: c.Chosen, Collections: filter, Pacer: shard.NewPacer(),
+		Limits: c.LogLimits, Chosen: c.Chosen, WholeNetwork: c.WholeNetwork, Collections: filter, Pacer: shard.NewPacer(),
 	}
 	if env.Limits == (shard.LogLimits{}) {
 		env.Limits = shard.DefaultLogLimits

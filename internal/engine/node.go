@@ -49,9 +49,10 @@ type Config struct {
 	// SeedLogin is sent to the seed, and to no other host.
 	SeedLogin *url.Userinfo
 
-	Chosen      bool
-	DIDs        []string
-	Collections []string
+	Chosen       bool
+	WholeNetwork bool
+	DIDs         []string
+	Collections  []string
 
 	PeerListen, Advertise string
 	Join                  []string
@@ -146,7 +147,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if env.Shards = n.cluster.Shards(); stored == 0 {
 		n.loadIdentities(ctx, env.Shards)
 	}
-	if err := n.checkShards(); err != nil {
+	if err := errors.Join(n.checkShards(), n.checkScope(ctx)); err != nil {
 		return nil, err
 	}
 	n.openStreams()

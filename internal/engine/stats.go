@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -16,6 +17,7 @@ type statusReads struct {
 	identities *cluster.Method[[]string, []Identity]
 	progress   *cluster.Method[[]string, shardProgress]
 	stats      *cluster.NodeMethod[none, Stats]
+	scope      *cluster.NodeMethod[none, scopeEvidence]
 }
 
 func (n *Node) registerStatusReads() statusReads {
@@ -23,6 +25,7 @@ func (n *Node) registerStatusReads() statusReads {
 		repo:       onReplica(n, "repo.info", readRepo),
 		identities: cluster.Register(n.cluster, "repo.identities", cluster.AnyReplica, n.readIdentities),
 		progress:   onReplica(n, "progress", readProgress),
+		scope:      cluster.RegisterNode(n.cluster, "scope", n.localScope),
 		stats: cluster.RegisterNode(n.cluster, "stats", func(context.Context, none) (Stats, error) {
 			select {
 			case <-n.wired:
@@ -41,6 +44,8 @@ var LagBounds = shard.LagBounds[:]
 type Stats struct {
 	Started time.Time `json:"started"`
 	Leads   int       `json:"leads"`
+	// Scope is what the node was told to mirror.
+	Scope string `json:"scope"`
 
 	Commits  int64 `json:"commits"`
 	Rejected int64 `json:"rejected"`
@@ -70,12 +75,14 @@ type Stats struct {
 	Streams   []firehose.Status `json:"streams"`
 	Disk      replica.Health    `json:"disk"`
 	DataBytes uint64            `json:"data_bytes"`
+	Clients   memory.PoolStats  `json:"client_memory"`
 }
 
 // Stats describes this node.
 func (n *Node) Stats() Stats {
 	c := &n.env.Stats
 	s := Stats{
+		Scope: n.describeScope(), Clients: memory.Clients.Stats(),
 		Started: n.started, Commits: c.Commits.Load(), Rejected: c.Rejected.Load(), Buffered: c.Buffered.Load(),
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),

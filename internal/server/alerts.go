@@ -81,6 +81,14 @@ var rules = []struct {
 			raise(true, "%s", problem)
 		}
 	}},
+	{"NodesDisagree", Warning, func(s *Status, raise raiser) {
+		var told []string
+		scopes := map[string]bool{}
+		for _, name := range slices.Sorted(maps.Keys(s.Nodes)) {
+			told, scopes[s.Nodes[name].Scope] = append(told, name+" "+s.Nodes[name].Scope), true
+		}
+		raise(len(scopes) > 1, "the nodes were told to mirror different things: %s", strings.Join(told, "; "))
+	}},
 	{"RelayDown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		for _, stream := range n.Streams {
 			raise(!stream.Connected && n.IncompleteSeconds > streamDownAfter && n.DisconnectedSeconds <= streamDownAfter,

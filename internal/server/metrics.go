@@ -62,6 +62,9 @@ func (out metricSink) node(s engine.Stats) {
 	out.gauge("leads", "Shards that this node leads.", float64(s.Leads))
 	out.gauge("backfill_paused", "Whether backfill is yielding.", one(s.Paused != ""))
 	out.gauge("data_bytes", "Size of the data store.", float64(s.DataBytes))
+	out.gauge("client_memory_bytes", "Memory held for clients.", float64(s.Clients.Held))
+	out.gauge("client_memory_limit_bytes", "Memory that clients may hold.", float64(s.Clients.Size))
+	out.counter("client_refusals_total", "Times that a client was refused memory.", s.Clients.Refused)
 	out.gauge("disk_free_bytes", "Room left on the data directory's disk.", float64(s.Disk.FreeBytes))
 	for _, stream := range s.Streams {
 		out.gauge("stream_connected", "Whether the relay is connected.", one(stream.Connected), "relay", stream.URL)

@@ -43,7 +43,7 @@ type Server struct {
 func New(node *engine.Node, logger *slog.Logger) *Server {
 	s := &Server{Mux: http.NewServeMux(), node: node, log: logger}
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
-	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Log: node, Cluster: node.Cluster().ID(), Logger: logger})
+	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Log: node, Cluster: node.Cluster().ID(), Kept: node.Collections(), Logger: logger})
 	s.xrpcRoutes()
 	s.adminRoutes()
 	s.statusRoutes()

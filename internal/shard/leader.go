@@ -23,6 +23,7 @@ import (
 // Leader runs one shard for as long as one Lead lasts.
 type Leader struct {
 	env    *Env
+	scope  store.Scope
 	shard  store.Shard
 	lead   Lead
 	view   store.View // the store as it is now, not a snapshot
@@ -78,7 +79,9 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	if header.Format == 0 {
 		header.Collections = env.Collections
 	}
-	header.Format = store.Format
+	l.scope = env.scopeFor(header.Scope)
+	rescoped := header.Scope != l.scope
+	header.Format, header.Scope = store.Format, l.scope
 	if err := CheckCollections(header, env.Collections); err != nil {
 		return nil, err
 	}
@@ -96,7 +99,7 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
-	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps}
+	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps, dirty: rescoped}
 	l.apps.Store(apps)
 	l.appUsers.counts = map[uint64]int{}
 	l.directoryRead.Store(header.DirectoryRead)
@@ -150,6 +153,7 @@ func (l *Leader) start() error {
 	l.spawn(l.housekeep)
 	l.spawn(l.replayApps)
 	l.spawn(l.foldRepos)
+	l.spawn(l.countUnkept)
 	l.spawn(l.hideBanned)
 	l.spawn(l.reviewRelays)
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.
@@ -165,7 +169,7 @@ func (l *Leader) start() error {
 	placed.Wait()
 	close(l.placed)
 	l.spawn(l.fireTimers)
-	if !l.env.Chosen {
+	if !l.Chosen() {
 		l.spawn(l.searchUnlisted)
 	}
 	return nil
@@ -195,7 +199,7 @@ func (l *Leader) world() actor.World {
 	now := l.clock.now()
 	return actor.World{
 		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(),
-		Chosen: l.env.Chosen, Seeding: l.env.Seed != "", LastApp: l.apps.Load().last, ExportCurrent: l.exportCurrent(),
+		Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Load().last, ExportCurrent: l.exportCurrent(),
 	}
 }
 

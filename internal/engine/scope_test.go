@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// rewrite stops the node and changes what its shards hold, as another version might have left it.
+func (w *world) rewrite(change func(store.View, *store.Header, *store.Writes)) {
+	w.t.Helper()
+	shards := w.node.Shards()
+	require.NoError(w.t, w.node.Close())
+	db, err := store.Open(store.Options{Dir: w.cfg.Dir + "/data", Cache: store.NewCache(1 << 20), Logger: w.cfg.Logger})
+	require.NoError(w.t, err)
+	for s := range store.Shard(shards) {
+		v, writes := store.View{Shard: s, Reader: db}, s.NewWrites()
+		header, err := v.Header()
+		require.NoError(w.t, err)
+		change(v, &header, writes)
+		writes.PutHeader(&header)
+		batch := db.NewBatch()
+		require.NoError(w.t, batch.SetRepr(writes.Repr()))
+		require.NoError(w.t, batch.Commit(pebble.NoSync))
+	}
+	require.NoError(w.t, db.Flush())
+	require.NoError(w.t, db.Close())
+}
+
+func (w *world) awaitScope(want store.Scope) {
+	w.eventually(func() error {
+		for s := range w.node.Shards() {
+			if h, err := w.node.local(s).Header(); err != nil || h.Scope != want {
+				return fmt.Errorf("shard %d has scope %d: %w", s, h.Scope, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (w *world) refusesToStart(want error) {
+	w.t.Helper()
+	require.NoError(w.t, w.node.Close())
+	cfg := w.cfg
+	cfg.Chosen, cfg.WholeNetwork, cfg.DIDs = false, false, nil
+	_, err := Start(w.t.Context(), cfg)
+	require.ErrorIs(w.t, err, want)
+}
+
+func TestAChosenMirrorWidensOnlyWhenAsked(t *testing.T) {
+	w := newWorld(t, small(41, 10), func(c *Config) { c.Chosen = true })
+	require.NoError(t, w.node.Track(t.Context(), []string{w.net.Repo(0).DID()}))
+	w.converge(w.net.Repo(0))
+	w.awaitScope(store.ChosenRepos)
+	w.refusesToStart(errChosenMirror)
+
+	asFormat1 := func(_ store.View, h *store.Header, _ *store.Writes) { h.Format, h.Scope = 1, 0 }
+	w.rewrite(asFormat1)
+	w.refusesToStart(errUnknownScope)
+	require.EqualValues(t, 1, w.net.Stats().Exports)
+
+	w.start(func(c *Config) { c.Chosen, c.WholeNetwork = false, true })
+	w.converge()
+	w.awaitScope(store.WholeNetwork)
+	w.eventually(func() error {
+		if h, err := w.node.local(0).Header(); !h.DirectoryRead {
+			return fmt.Errorf("the directory is unread: %w", err)
+		}
+		return nil
+	})
+	w.start(func(c *Config) { c.WholeNetwork = false })
+	w.rewrite(asFormat1)
+	w.start()
+	w.awaitScope(store.WholeNetwork)
+}
+
+func TestANodeWithoutTheSettingCannotWidenItsCluster(t *testing.T) {
+	address := func() string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer l.Close()
+		return l.Addr().String()
+	}
+	w := newWorld(t, small(42, 10), func(c *Config) {
+		c.Chosen, c.PeerListen, c.Secret = true, address(), strings.Repeat("s", 16)
+		c.Join = []string{c.PeerListen}
+	})
+	w.awaitScope(store.ChosenRepos)
+	second := w.cfg
+	second.Dir, second.Chosen, second.PeerListen, second.Join = t.TempDir(), false, address(), []string{w.cfg.PeerListen}
+	_, err := Start(t.Context(), second)
+	require.ErrorIs(t, err, errChosenMirror)
+	require.Zero(t, w.net.Stats().Exports)
+}
+
+func TestAPartialMirrorCountsAndAnswersOnlyForWhatItKeeps(t *testing.T) {
+	const posts, likes = "app.bsky.feed.post", "app.bsky.feed.like"
+	network := small(43, 12)
+	network.Traffic = traffic(300, time.Second)
+	w := newWorld(t, network, func(c *Config) { c.Collections = []string{posts} })
+	w.converge()
+	require.NoError(t, w.net.Play(t.Context()))
+	w.converge()
+	counted := func() error {
+		var total int64
+		for _, repo := range w.repos() {
+			info, err := w.node.Repo(t.Context(), repo.DID())
+			require.NoError(t, err)
+			var want int64
+			for path := range truth(t, repo, info.Rev) {
+				if strings.HasPrefix(path, posts+"/") {
+					want++
+				}
+			}
+			if total += want; info.Records != want {
+				return fmt.Errorf("%s counts %d records, and has %d", repo.DID(), info.Records, want)
+			}
+		}
+		progress, err := w.node.Progress(t.Context())
+		require.Equal(t, total, progress.Records)
+		return err
+	}
+	require.NoError(t, counted())
+
+	did := w.net.Repo(0).DID()
+	_, err := w.node.Record(t.Context(), RecordRef{did, likes + "/3jzfcijpj2z2a"})
+	require.ErrorIs(t, err, ErrNotKept)
+	_, err = w.node.Records(t.Context(), []RecordRef{{did, posts + "/3jzfcijpj2z2a"}, {did, likes + "/3jzfcijpj2z2a"}})
+	require.ErrorIs(t, err, ErrNotKept)
+	_, err = w.node.ListRecords(t.Context(), did, likes, "", 10, false)
+	require.ErrorIs(t, err, ErrNotKept)
+
+	// Format 1 had no such count.
+	w.rewrite(func(v store.View, h *store.Header, writes *store.Writes) {
+		h.Counted, h.Unkept = false, 0
+		require.NoError(t, v.States("", func(did string, s *actor.State) bool {
+			old := *s
+			s.Counted, s.Unkept = false, 0
+			writes.PutState(did, &old, s)
+			return true
+		}))
+	})
+	w.start()
+	w.eventually(counted)
+}
