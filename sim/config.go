@@ -129,6 +129,8 @@ type RelayConfig struct {
 type DirectoryConfig struct {
 	Limits
 	Latency Duration `toml:"latency"`
+	// PadBytes adds a field of this length to each line of the export, as spam has done to real ones.
+	PadBytes int `toml:"pad_bytes"`
 	// Handles puts a handle in each document. It is off by default because some clients look handles up in DNS.
 	Handles bool `toml:"handles"`
 }
@@ -205,7 +207,7 @@ func (c Config) Validate() error {
 		return errRemoteFault
 	case c.BasePort < 0 || c.BasePort+hosts+2+c.Relay.Parts > 1<<16:
 		return fmt.Errorf("base_port %d leaves no room for %d ports", c.BasePort, hosts+2+c.Relay.Parts)
-	case c.Relay.ReplayBytes < 0 || c.Relay.QueueFrames < 0 || c.Relay.ListedShare < 0 || c.Directory.negative():
+	case c.Relay.ReplayBytes < 0 || c.Relay.QueueFrames < 0 || c.Relay.ListedShare < 0 || c.Directory.PadBytes < 0 || c.Directory.negative():
 		return errors.New("relay and directory: no setting may be negative")
 	}
 	for i, p := range c.Traffic {

@@ -216,6 +216,7 @@ func (d *directory) line(seq int64, op *operation) []byte {
 	line, _ := json.Marshal(sequencedOp{ // strings always encode
 		Type: "sequenced_op", Seq: seq, DID: d.net.plcDID(op.repo), CID: cid.String(),
 		CreatedAt: op.at.UTC().Format("2006-01-02T15:04:05.000Z"), Operation: signed,
+		Padding: strings.Repeat("x", d.net.cfg.Directory.PadBytes),
 	})
 	return line
 }
@@ -227,6 +228,7 @@ type sequencedOp struct {
 	CID       string   `json:"cid"`
 	CreatedAt string   `json:"createdAt"`
 	Operation signedOp `json:"operation"`
+	Padding   string   `json:"padding,omitempty"`
 }
 
 // signedOp is a PLC operation. A tombstone has no state.

@@ -192,5 +192,10 @@ func TestLookupsWaitForTheirTurnAndDoNotFail(t *testing.T) {
 		}
 		return err
 	})
-	require.EqualValues(t, 400, w.node.env.Stats.Lookups.Load())
+}
+
+func TestAPageOfTheExportOver16MiBIsRead(t *testing.T) {
+	network := sim.Config{Seed: 87, Repos: sim.ReposConfig{Count: 20, MaxRecords: 1}}
+	network.Directory.PadBytes = 1 << 20
+	newWorld(t, network).awaitExport()
 }

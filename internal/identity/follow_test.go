@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -36,6 +38,7 @@ type fakeDirectory struct {
 	mu       sync.Mutex
 	dids     []string
 	maxCount int
+	padding  string
 	override func() (*http.Response, error)
 	requests int
 }
@@ -69,7 +72,7 @@ func (d *fakeDirectory) get(_ context.Context, target string, _ bool) (*http.Res
 	}
 	var lines []string
 	for i := after / 3; i < len(d.dids) && len(lines) < d.maxCount; i++ {
-		lines = append(lines, sequenced(3*(i+1), d.dids[i], `{"type":"plc_tombstone"}`))
+		lines = append(lines, sequenced(3*(i+1), d.dids[i], `{"type":"plc_tombstone"`+d.padding+`}`))
 	}
 	return reply(http.StatusOK, strings.Join(lines, "\n"))
 }
@@ -146,6 +149,13 @@ func TestReplacedDirectoryIsReadFromItsStart(t *testing.T) {
 			pages = append(pages, follow(t, d.get, last(pages).Cursor, 2*time.Minute)...)
 			require.Equal(t, d.dids, didsOf(t, pages)[10:])
 			require.True(t, last(pages).CaughtUp)
+
+			d.add("c", 1)
+			for _, p := range append(pages, follow(t, d.get, last(pages).Cursor, time.Second)...) {
+				for _, e := range p.Entries {
+					require.Equal(t, strings.HasPrefix(e.DID, "did:plc:b"), e.Repeated, e.DID)
+				}
+			}
 		})
 	}
 }
@@ -184,6 +194,43 @@ func TestNextPageIsFetchedWhileTheSinkWorks(t *testing.T) {
 			return full
 		})
 		require.ErrorIs(t, err, full)
+	})
+}
+
+func TestALongOrBrokenPageIsReadInParts(t *testing.T) {
+	for name, c := range map[string]struct{ padding, breakAt int }{
+		"long lines": {padding: pageBytes / 3}, "lines longer than a page": {padding: pageBytes + 1}, "broken off": {breakAt: 700},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := &fakeDirectory{maxCount: 1000, padding: strings.Repeat(" ", c.padding)}
+				d.add("a", 5)
+				pages := follow(t, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
+					resp, err := d.get(ctx, url, urgent)
+					if body, _ := io.ReadAll(resp.Body); c.breakAt > 0 && len(body) > c.breakAt {
+						resp.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:c.breakAt]), iotest.ErrReader(io.ErrUnexpectedEOF)))
+					} else {
+						resp.Body = io.NopCloser(bytes.NewReader(body))
+					}
+					return resp, err
+				}, "", 2*time.Second)
+				require.Less(t, len(pages[0].Entries), 5)
+				require.Equal(t, d.dids, didsOf(t, pages))
+				for i, p := range pages {
+					require.True(t, !p.CaughtUp || len(didsOf(t, pages[:i+1])) == 5)
+				}
+				require.True(t, last(pages).CaughtUp)
+			})
+		})
+	}
+}
+
+func TestANullifiedOperationIsPassedOnInItsPlace(t *testing.T) {
+	line := `{"did":"` + alice + `","nullified":%t,"createdAt":"2026-01-05T10:52:5%d.000Z","operation":%s}` + "\n"
+	export := fmt.Sprintf(line, false, 1, aliceOperation) + fmt.Sprintf(line, true, 2, `{"type":"plc_tombstone","prev":"a"}`)
+	synctest.Test(t, func(t *testing.T) {
+		pages := follow(t, answering(http.StatusOK, export).get, "", time.Second)
+		require.Equal(t, []Entry{{DID: alice, Seq: 1, First: true, Doc: aliceDoc}, {DID: alice, Seq: 2, Doc: Doc{Gone: true}}}, pages[0].Entries)
 	})
 }
 
