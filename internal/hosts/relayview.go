@@ -18,6 +18,8 @@ const (
 	relayPoll, firstRelayPoll = time.Second, 50 * time.Millisecond
 	// bansPatience is how long a node that has started waits to learn which hosts are banned.
 	bansPatience = 35 * time.Second
+	// readingPatience is how long it waits for the list of a relay that cannot be asked.
+	readingPatience = 2 * time.Minute
 
 	// A relay counts as failing after maxRelayFailures running, or once it has answered
 	// nobody for relaySilence. It is then asked only every relayProbe.
@@ -30,6 +32,7 @@ var errRelayFailing = errors.New("the relay is failing")
 
 // relayView is what one node knows of one relay.
 type relayView struct {
+	since    time.Time
 	state    atomic.Pointer[RelayState]
 	answered atomic.Int64 // counts the replies to AskRelay
 	failures atomic.Int32 // running
@@ -38,7 +41,7 @@ type relayView struct {
 }
 
 func newRelayView() *relayView {
-	v := &relayView{probes: rate.NewLimiter(rate.Every(relayProbe), 1)}
+	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1)}
 	v.state.Store(&RelayState{})
 	return v
 }
@@ -101,8 +104,17 @@ func (s *Service) mayList(host string) bool {
 	}
 }
 
-// AskRelay asks a relay about one account. It returns ErrNoAnswer if the relay has
-// nothing to say. It waits for a relay that is only busy, but not for one that is failing.
+// AwaitReading gives the reading of a relay's list some time to end, unless it is failing.
+func (s *Service) AwaitReading(ctx context.Context, relay string) {
+	ctx, cancel := context.WithDeadline(ctx, s.views[relay].since.Add(readingPatience))
+	defer cancel()
+	for state := s.Relay(relay); !state.read() && !state.Failing && syncx.Sleep(ctx, firstRelayPoll); {
+		state = s.Relay(relay)
+	}
+}
+
+// AskRelay asks a relay about one account. It returns ErrNoAnswer if the relay lacks
+// the method or the account. It waits for a relay that is only busy, but not for one that is failing.
 func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) (RepoStatus, error) {
 	v := s.views[relay]
 	if v.failures.Load() >= maxRelayFailures && !v.probes.Allow() {
@@ -131,7 +143,7 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 	}
 	// A relay that passes the question on may pass it to the host, which cannot lift its takedown.
 	if lacksMethod(err) || status.Missing || status.Redirected && status.Active {
-		return RepoStatus{}, ErrNoAnswer
+		return RepoStatus{Missing: status.Missing}, ErrNoAnswer
 	}
 	return status, err
 }

@@ -117,7 +117,7 @@ func (j *job) unheardRelays(s *actor.State) (relays []string) {
 }
 
 // vet waits for the relays' bans, and asks those whose takedowns have not been read.
-// One that fails holds nothing up, and is asked again later.
+// One that fails holds nothing up for long, and is asked again later.
 func (j *job) vet(state *actor.State) func(*repo) {
 	l := j.l
 	var takedown actor.Claim
@@ -127,8 +127,12 @@ func (j *job) vet(state *actor.State) func(*repo) {
 	}
 	for _, relay := range j.unheardRelays(state) {
 		claim, err := l.askRelay(j.ctx, relay, j.did, j.class)
-		if j.unheard = j.unheard || err != nil && !errors.Is(err, hosts.ErrNoAnswer); claim.TakenDown() {
+		switch {
+		case claim.TakenDown():
 			takedown = claim
+		case err != nil && claim.Status != actor.Deleted: // A relay that does not know the account will not list it either.
+			j.unheard = j.unheard || !errors.Is(err, hosts.ErrNoAnswer)
+			l.env.Hosts.AwaitReading(j.ctx, relay)
 		}
 	}
 	return func(r *repo) {
