@@ -104,3 +104,11 @@ func TestLagIsNotGivenWhereItWouldMislead(t *testing.T) {
 	stuck.Resp.OldestSeconds = 20
 	require.Equal(t, "stalled", why(30, stuck))
 }
+
+func TestNodesThatMirrorDifferentThingsRaiseAnAlert(t *testing.T) {
+	raised := func(scope string) []Alert {
+		return alerts(&Status{Nodes: map[string]NodeStats{"a": {Stats: engine.Stats{Scope: "chosen repos"}}, "b": {Stats: engine.Stats{Scope: scope}}}})
+	}
+	require.Empty(t, raised("chosen repos"))
+	require.Equal(t, "NodesDisagree", raised("the whole network")[0].Name)
+}
