@@ -53,3 +53,9 @@ Share of live commits whose repo was loaded, in `stampede` 4:
 |---|---|---|---|---|---|
 | Busy repos first | 74% | 98% | 98% | 100% | 100% |
 | In listing order | 26% | 37% | 53% | 73% | 99% |
+
+## A distant host
+
+A window of 64 gave a host 200 ms away 307 requests/s of the 2,000 that it allowed. A higher cap alone would also pile downloads on a host that is
+slow because of us. So past 64 the window grows only while most downloads take under twice the fastest. The same host now gives 1,940 (one run each, one node, three
+shared cores). I first let the fastest creep up to follow a changing path. It followed our own load instead, and a host that slowed under load got 245 downloads at once.
