@@ -30,13 +30,15 @@ type Consumer struct {
 	Backup   *BackupEnd `cbor:"11,keyasint,omitempty"`
 
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
+	// Numbered is set if its reader gives out the items' slots as IDs.
+	Numbered bool `cbor:"13,keyasint,omitempty"`
 }
 
-// BackupEnd is where a backup's log ended, and how many of its loads the consumer is known to have had.
+// BackupEnd is where a backup's log ended, and the position and the loads that the consumer had acked.
 type BackupEnd struct {
-	_     struct{} `cbor:",toarray"`
-	Head  uint64
-	Loads uint32
+	_           struct{} `cbor:",toarray"`
+	Head, Acked uint64
+	Loads       uint32
 }
 
 // OwnLog is the log that a consumer had to itself in format 1, where it was an app.
@@ -44,6 +46,7 @@ type OwnLog struct {
 	_           struct{} `cbor:",toarray"`
 	App         uint32
 	Start, Head uint64
+	Deleted     bool
 }
 
 // Consumers returns the shard's consumers in order of ID.

@@ -1,0 +1,335 @@
+package changelog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// MaxConsumers bounds what a shard's leader keeps in memory, and the list of consumers.
+const MaxConsumers = 10_000
+
+// Refusals of [Consumers.Open], besides those of reading.
+var (
+	ErrConsumerDiffers  = errors.New("a consumer of this name exists with another filter or detail")
+	ErrTooManyConsumers = fmt.Errorf("the mirror has %d consumers already; drop one that you no longer run", MaxConsumers)
+	ErrRestored         = errors.New("the mirror was restored from a backup, and this consumer may have had changes that it no longer has")
+	ErrOtherCluster     = errors.New("the cursor comes from another cluster, or from before a restore")
+)
+
+// ClusterMark shortens a cluster's ID for positions and consumers' rows. It is never 0.
+func ClusterMark(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) | 1 }
+
+// Era tells a cluster from those that it was restored from.
+type Era struct {
+	Cluster uint32
+	Rewound time.Duration
+}
+
+// Update is one atomic write of a shard, with its header as of then.
+type Update struct {
+	*store.Writes
+	Header *store.Header
+	Now    time.Time
+}
+
+// Consumers is a shard's consumers as its leader knows them. Its methods that take
+// an [Update] change nothing if they fail. It is not safe for concurrent use.
+type Consumers struct {
+	era    Era
+	byName map[string]*consumer
+}
+
+type consumer struct {
+	store.Consumer
+	ack Ack
+}
+
+// LoadConsumers reads the shard's consumers. Call Start next.
+func LoadConsumers(v store.View, era Era) (*Consumers, error) {
+	rows, err := v.Consumers()
+	if err != nil {
+		return nil, err
+	}
+	acks, err := Acks(v)
+	cs := &Consumers{era: era, byName: map[string]*consumer{}}
+	for _, row := range rows {
+		cs.byName[row.Name] = &consumer{row, acks[row.ID]}
+	}
+	return cs, err
+}
+
+// Format1Consumer is a consumer that was an app, and the end of its log.
+type Format1Consumer struct {
+	App  store.App
+	Head uint64
+}
+
+// Start begins the log if the shard has none, takes over the consumers of format 1,
+// and notes where the log stands if the shard has just been restored.
+func (cs *Consumers) Start(u Update, old []Format1Consumer) {
+	log := &u.Header.Changes
+	if log.Head == 0 {
+		log.Loads, log.Format1Loads = u.Header.LastRepo, u.Header.LastRepo
+		Tick(log, u.Now)
+	}
+	for _, o := range old {
+		c := cs.add(u, o.App.Name, o.App.Spec)
+		c.Own, c.HiddenBy, c.Rewound = &store.OwnLog{App: o.App.ID, Start: o.App.Start, Head: o.Head}, 0, o.App.Rewound
+		c.ack.Position = Position{Own: min(max(o.App.Acked, o.App.Start), o.Head)}
+		if o.App.Lapsed {
+			c.Own.Start = o.Head + 1
+		}
+		if o.App.Dropping {
+			c.Dropped = c.Began
+		}
+		if c.Rewound != cs.era.Rewound {
+			c.Cluster = 0 // It is not known.
+		}
+		u.ForgetApp(o.App.ID)
+		c.put(u)
+	}
+	for _, c := range cs.byName {
+		if c.Rewound != cs.era.Rewound && !c.Restored {
+			acked := c.ack.Position.recovering(*log)
+			c.Restored, c.Backup = true, &store.BackupEnd{Head: log.Head, Acked: acked.Stale, Loads: min(log.Loads, acked.StaleLoads)}
+			u.PutConsumer(c.Consumer)
+		}
+	}
+}
+
+func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {
+	log := &u.Header.Changes
+	log.LastConsumer++
+	began := Tick(log, u.Now)
+	c := &consumer{
+		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began, Rewound: cs.era.Rewound, Cluster: cs.era.Cluster},
+		Ack{Position: Position{Log: began, Slot: u.Header.LogFloor + 1}},
+	}
+	cs.byName[name] = c
+	return c
+}
+
+func (c *consumer) put(u Update) {
+	u.PutConsumer(c.Consumer)
+	c.ack.Put(u.Writes, c.ID)
+}
+
+// Opening is a consumer's wish to read a shard.
+type Opening struct {
+	Name string
+	Spec []byte
+	// From is where to go on. Only the zero Position may create the consumer.
+	From Position
+	// Existing keeps even that from creating it.
+	Existing bool
+	// FromNow has a new consumer do without the repos that are held already.
+	FromNow bool
+	Replace bool // see [Request]
+	// Numbered keeps a new consumer's slots from being used again after it is dropped.
+	Numbered bool
+}
+
+// Opened is what a consumer's requests start from.
+type Opened struct {
+	Consumer store.Consumer // without its Spec
+	From     Position
+	// Head is the log's. A replica that has it has all of the consumer's marks.
+	Head uint64
+}
+
+// Open creates the consumer if need be, and checks that it can go on.
+func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
+	log, c := &u.Header.Changes, cs.byName[o.Name]
+	switch {
+	case c == nil && o.From.Cluster != 0:
+		return Opened{}, ErrOtherCluster
+	case c == nil && (o.Existing || !o.From.IsZero()):
+		return Opened{}, ErrUnknownConsumer
+	case c == nil && len(cs.byName) >= MaxConsumers:
+		return Opened{}, ErrTooManyConsumers
+	case c == nil:
+		c = cs.add(u, o.Name, o.Spec)
+		if c.Numbered = o.Numbered; o.FromNow {
+			c.HiddenBy, c.ack.Position.Loads = 0, log.Loads
+		}
+		c.put(u)
+	case c.Dropped != 0:
+		return Opened{}, fmt.Errorf("%w: it is being dropped", ErrUnknownConsumer)
+	case !bytes.Equal(c.Spec, o.Spec):
+		return Opened{}, ErrConsumerDiffers
+	}
+	from, err := cs.resolve(u, c, o)
+	row := c.Consumer
+	row.Spec = nil
+	return Opened{row, from, log.Head}, err
+}
+
+// resolve lets a consumer that accepts replacements go on after a restore by itself.
+func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (Position, error) {
+	log, from, former := u.Header.Changes, o.From, c.Former
+	if c.Restored {
+		former = c.Cluster
+	}
+	switch {
+	case from.Cluster != 0 && (!o.Replace || from.Cluster != former || c.Backup == nil):
+		return from, ErrOtherCluster
+	case c.Restored && !o.Replace:
+		return from, ErrRestored
+	case from.Cluster != 0 && from.Own == 0 && from.Log < c.Began:
+		return from, ErrOtherCluster
+	case from.Cluster != 0:
+		from = from.afterRestore(log, *c.Backup, u.Now)
+	}
+	if c.Restored {
+		c.ack.Position = c.ack.Position.afterRestore(log, *c.Backup, u.Now)
+		cs.resume(u, c)
+	}
+	if from.IsZero() {
+		from = c.ack.Position
+	}
+	return from, Check(log, c.Consumer, from, o.Replace)
+}
+
+// Resume lets a consumer go on from its last ack in the backup. A backup may
+// have been taken while it was being added, so it may be missing.
+func (cs *Consumers) Resume(u Update, name string) {
+	if c := cs.byName[name]; c != nil && c.Restored {
+		cs.resume(u, c)
+	}
+}
+
+func (cs *Consumers) resume(u Update, c *consumer) {
+	c.Restored, c.Former, c.Cluster, c.Rewound = false, c.Cluster, cs.era.Cluster, cs.era.Rewound
+	c.put(u)
+}
+
+// Ack records that a consumer has all up to a position. One that is no further on, or not the consumer's, is ignored.
+func (cs *Consumers) Ack(u Update, name string, p Position) {
+	c := cs.byName[name]
+	if c == nil || c.Restored || p.Cluster != 0 || !p.After(c.ack.Position) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
+		return
+	}
+	p.Slot = max(p.Slot, c.ack.Position.Slot)
+	c.ack = Ack{p, PositionAt(u.Now)}
+	c.ack.Put(u.Writes, c.ID)
+}
+
+// Grant gives a consumer the loads up to a number, at the end of the log, and returns that position.
+func (cs *Consumers) Grant(u Update, name string, upTo uint32) (uint64, error) {
+	c := cs.byName[name]
+	if c == nil {
+		return 0, ErrUnknownConsumer
+	}
+	notify(u, c.ID, upTo)
+	return u.Header.Changes.Head, nil
+}
+
+// Mark stores a page's marks, and returns a position that only replicas which have them reach.
+func (cs *Consumers) Mark(u Update, of store.Consumer, marks []store.Mark) (uint64, error) {
+	if c := cs.byName[of.Name]; c == nil || c.ID != of.ID {
+		return 0, ErrUnknownConsumer
+	}
+	for _, m := range marks {
+		u.PutMark(of.ID, m)
+	}
+	return Tick(&u.Header.Changes, u.Now), nil
+}
+
+// Drop is the first step of removing a consumer, which every shard takes before any takes
+// the second. From then on the consumer is refused. One that began after the order is spared.
+func (cs *Consumers) Drop(u Update, name string, ordered uint64) {
+	if c := cs.byName[name]; c != nil && c.Dropped == 0 && c.Began <= ordered {
+		c.Dropped = max(c.Began, PositionAt(u.Now))
+		u.PutConsumer(c.Consumer)
+		notify(u, c.ID, 0)
+	}
+}
+
+// unackedSlots is more than a reader can have used past its last ack.
+const unackedSlots = 1 << 26
+
+// Delete is the second step. v finds the consumer's own log.
+func (cs *Consumers) Delete(u Update, v store.View, name string) error {
+	c := cs.byName[name]
+	if c == nil || c.Dropped == 0 {
+		return nil
+	}
+	if err := c.deleteOwnLog(u, v); err != nil {
+		return err
+	}
+	slot := c.ack.Position.Slot
+	if c.Own != nil {
+		slot = max(slot, c.Own.Head)
+	}
+	if c.Numbered || c.Own != nil {
+		u.Header.LogFloor = max(u.Header.LogFloor, slot+unackedSlots)
+	}
+	u.DeleteConsumer(c.ID)
+	delete(cs.byName, name)
+	return nil
+}
+
+// Dropping returns the consumers that have taken only the first step, with the time of that.
+func (cs *Consumers) Dropping() map[string]uint64 {
+	dropping := map[string]uint64{}
+	for name, c := range cs.byName {
+		if c.Dropped != 0 {
+			dropping[name] = c.Dropped
+		}
+	}
+	return dropping
+}
+
+// Acked returns the position up to which no consumer needs the log, and whether there is any that will need it.
+func (cs *Consumers) Acked(log store.ChangeLog) (position uint64, needed bool) {
+	position = log.Head
+	for _, c := range cs.byName {
+		if p := c.ack.Position; c.Dropped == 0 && !p.lapsed(log, c.Consumer) {
+			position, needed = min(position, p.Log), true
+		}
+	}
+	return position, needed
+}
+
+// OwnLogDue returns a consumer whose log of format 1 is to be deleted, or "": it has
+// acked all of that log, or the log is older than a position.
+func (cs *Consumers) OwnLogDue(before uint64) string {
+	for name, c := range cs.byName {
+		if c.Own != nil && !c.Own.Deleted && (c.ack.Position.Own == 0 || c.Own.Start > c.Own.Head || c.Began < before) {
+			return name
+		}
+	}
+	return ""
+}
+
+// DeleteOwnLog deletes that log.
+func (cs *Consumers) DeleteOwnLog(u Update, v store.View, name string) error {
+	c := cs.byName[name]
+	if c == nil {
+		return nil
+	}
+	err := c.deleteOwnLog(u, v)
+	if err == nil {
+		u.PutConsumer(c.Consumer)
+	}
+	return err
+}
+
+func (c *consumer) deleteOwnLog(u Update, v store.View) error {
+	if c.Own == nil || c.Own.Deleted {
+		return nil
+	}
+	w := u.Shard.NewWrites()
+	if _, err := w.TrimLog(v, store.App{ID: c.Own.App}, math.MaxUint64); err != nil {
+		return err
+	}
+	u.Add(w)
+	c.Own = &store.OwnLog{App: c.Own.App, Start: max(c.Own.Start, c.Own.Head), Head: c.Own.Head, Deleted: true}
+	return nil
+}

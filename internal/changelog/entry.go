@@ -1,0 +1,155 @@
+package changelog
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// form says what an entry is.
+type form byte
+
+const (
+	formChange   form = iota // a change with its ops
+	formLoad                 // a first load, whose records are in the stored copy
+	formRepaired             // a damaged copy can be read again, and nothing has changed
+	formErased               // a purge, after the repo's entries were removed
+	formNotice               // word for one consumer: a grant, or that it is being dropped
+)
+
+// Entry is one row of the log.
+type Entry struct {
+	At   uint64 // its position
+	form form
+	// end is the size of the log up to and with this entry.
+	end uint64
+
+	// before is the repo's place as of the entry before, with this entry's load number.
+	before actor.InLog
+	// run, if set, has the ops. Otherwise they follow the head.
+	run  uint64
+	part Part
+	// only is the collection of all the ops, if [Entry.Summarize] has found one.
+	only string
+
+	// The consumer is granted the loads up to upTo. loads was the last load at the time.
+	consumer, upTo, loads uint32
+}
+
+// append encodes all but the head and the ops.
+func (e *Entry) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(e.form)), e.end)
+	if e.form == formNotice {
+		return appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads))
+	}
+	b := e.before
+	dst = appendUvarints(dst, uint64(b.Load), e.ago(b.Last), e.ago(b.Hidden), e.run, uint64(b.Had))
+	return appendSized(dst, b.HadNot)
+}
+
+// ago turns an earlier position into its distance from the entry, and back. It keeps 0.
+func (e *Entry) ago(n uint64) uint64 {
+	if n == 0 {
+		return 0
+	}
+	return e.At - n
+}
+
+func appendUvarints(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+// DecodeEntry reads a row of the log. The result aliases it.
+func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
+	d := decoder{rest: row}
+	e.At, e.form, e.end = position, form(d.take(1)[0]), d.uvarint()
+	if e.form == formNotice {
+		e.consumer, e.upTo, e.loads = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
+		return e, d.err
+	}
+	e.before.Load, e.before.Last, e.before.Hidden = uint32(d.uvarint()), e.ago(d.uvarint()), e.ago(d.uvarint())
+	e.run, e.before.Had, e.before.HadNot = d.uvarint(), uint32(d.uvarint()), actor.AppSet(d.sized())
+	if d.err != nil {
+		return e, d.err
+	}
+	e.part, err = DecodePart(d.rest)
+	return e, err
+}
+
+// Size is about how much of its row the entry holds on to.
+func (e *Entry) Size() int { return len(e.part.ops) }
+
+// Summarize lets many readers' filters pass over the entry without reading its ops.
+func (e *Entry) Summarize() {
+	var only []byte
+	for op, err := range decodeOps(e.part.ops) {
+		if err != nil || only != nil && !bytes.Equal(only, op.collection()) {
+			return
+		}
+		only = bytes.Clone(op.collection())
+	}
+	e.only = string(only)
+}
+
+// plain reports whether the entry is a commit whose consumers follow from their positions alone.
+// A repo that was withheld always has another kind of entry before its next commit.
+func (e *Entry) plain() bool {
+	return e.form == formChange && e.part.Kind == app.Commit && e.before.Hidden == 0 && e.run == 0
+}
+
+// ops yields the entry's ops, at least those from a path on.
+func (e *Entry) ops(v store.View, from string) opSeq {
+	if e.run == 0 {
+		return decodeOps(e.part.ops)
+	}
+	return func(yield func(*rawOp, error) bool) {
+		next := pullRun(v, e.run, from)
+		for op, err := next(); op != nil || err != nil; op, err = next() {
+			if !yield(op, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// pullOps returns the next op, which is valid until the next call, or nil at the end.
+type pullOps func() (*rawOp, error)
+
+// pullRun reads a run's ops from a path on.
+func pullRun(v store.View, run uint64, from string) pullOps {
+	var d decoder
+	var op rawOp
+	next := []byte(from)
+	return func() (*rawOp, error) {
+		for {
+			if len(d.rest) == 0 {
+				last, ops, err := v.ChangeOps(run, next)
+				if last == nil || err != nil {
+					return nil, err
+				}
+				d.rest, next = ops, append(last, 0)
+			}
+			if d.op(&op); d.err != nil {
+				return nil, d.err
+			} else if string(op.path) >= from {
+				return &op, nil
+			}
+		}
+	}
+}
+
+// entryAt returns the entry at a position, and whether there is one.
+func entryAt(v store.View, position uint64) (Entry, bool, error) {
+	row, err := v.Change(position)
+	if row == nil || err != nil {
+		return Entry{}, false, err
+	}
+	e, err := DecodeEntry(position, row)
+	return e, err == nil, err
+}

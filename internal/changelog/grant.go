@@ -1,0 +1,105 @@
+package changelog
+
+import (
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// loadsAtOnce is how many loads are listed at a time.
+const loadsAtOnce = 64
+
+// takeGrant sends the repos that a grant adds. A page ends with it.
+func (r *reader) takeGrant(e *Entry) error {
+	last := min(e.upTo, e.loads)
+	if r.view.Reader == nil && (e.upTo == 0 || r.Next.Loads < last) {
+		return errNeedsStore
+	}
+	for r.Next.Loads < last {
+		loads, err := r.view.Loads(r.log, r.Next.Loads, last, loadsAtOnce)
+		if err != nil {
+			return err
+		}
+		for _, load := range loads {
+			work := entryWork
+			if r.Filter.wantsRepo(load.DID) {
+				if err := r.scan(load, e.At); err != nil || r.Page.Path != "" {
+					return err
+				}
+				work = repoWork
+			}
+			r.Next.Loads = load.Number
+			if r.spend(work); r.full {
+				return nil
+			}
+		}
+		if len(loads) < loadsAtOnce {
+			break
+		}
+	}
+	r.Next.Log, r.Next.Loads, r.full = e.At, max(r.Next.Loads, e.upTo), true
+	if r.Next.Loads >= e.loads {
+		r.Next.Stale, r.Next.StaleLoads = 0, 0
+	}
+	return nil
+}
+
+// scan sends a granted repo, unless the consumer has it as it is.
+func (r *reader) scan(load store.Load, at uint64) error {
+	p, err := pastOf(r.view, load, at)
+	if err != nil {
+		return err
+	}
+	had, stale := p.place.Load == load.Number && r.hadInFormat1(p.place), r.Next.Stale
+	switch {
+	case stale == 0 && had:
+		return nil
+	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
+		return nil
+	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number:
+		return nil // It was purged and loaded again, so this number has no further entries.
+	}
+	return r.givePast(p, load.Number, at, stale != 0 || r.Next.Doubt != 0)
+}
+
+// give sends a repo as it was at a position, or withholds it.
+func (r *reader) give(load store.Load, at uint64, replace bool) error {
+	p, err := pastOf(r.view, load, at)
+	if err != nil {
+		return err
+	}
+	r.work += repoWork
+	return r.givePast(p, load.Number, at, replace)
+}
+
+func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
+	mark, err := r.lastMark(load, at)
+	if err != nil {
+		return err
+	}
+	if replace {
+		p.head.Kind = Replace
+	}
+	// A mark here is what an earlier reading decided, which the consumer's later positions rely on.
+	decided := mark.Withheld && mark.At == at
+	switch underWay := r.Page.Path != ""; {
+	case p.readable && !decided, p.untold && underWay:
+		p.head.Active, p.head.Status = true, ""
+		if err := r.send(p.head, at, p.records(r.view, r.Filter.ranges(r.Page.Path)), true); err != nil {
+			return fmt.Errorf("%s: %w", p.head.DID, err)
+		}
+		if mark.Withheld && r.Page.Path == "" {
+			r.Marks = append(r.Marks, store.Mark{Load: load, At: at})
+		}
+		return nil
+	case underWay:
+		return ErrInterrupted
+	case !mark.Withheld && !r.neverShown(p.place):
+		r.Marks = append(r.Marks, store.Mark{Load: load, At: at, Withheld: true})
+	}
+	if !replace || r.neverShown(p.place) && r.Next.Doubt == 0 {
+		return nil
+	}
+	p.head.Rev, p.head.Handle, p.head.Host = 0, "", "" // The consumer is left with nothing.
+	return r.send(p.head, at, decodeOps(nil), true)
+}

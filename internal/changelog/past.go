@@ -1,0 +1,180 @@
+package changelog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// past is one load of a repo as it was at a position of the log.
+type past struct {
+	head  Part
+	place actor.InLog
+	// readable is false if it was hidden or purged then, or if its records are out of reach now.
+	readable bool
+	// untold is set if it is readable but for a status that the log has yet to tell of.
+	untold bool
+
+	// Its records are those of the copy, if any, with each of undos applied in turn.
+	copy  uint64
+	undos []undo
+}
+
+// undo takes back later changes: the one in a run, or else some small ones.
+type undo struct {
+	run uint64
+	ops map[string]*rawOp // the oldest op at each path
+}
+
+// pastOf looks a repo up, and follows its entries back to a position.
+func pastOf(v store.View, load store.Load, at uint64) (*past, error) {
+	s, err := v.State(load.DID)
+	if err != nil {
+		return nil, err
+	}
+	p := &past{place: s.InLog, head: Part{Kind: app.Snapshot, DID: load.DID, Rev: s.Rev, Status: s.Status, Handle: s.Handle, Host: s.Host}}
+	loaded := s.Loaded() && s.InLog.Load == load.Number
+	if loaded {
+		p.copy = s.Copy
+	}
+	damaged := loaded && s.Damaged
+	for p.place.Last > at {
+		e, found, err := entryAt(v, p.place.Last)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			return nil, fmt.Errorf("%w: the change log lacks an entry of %s", store.ErrCorrupt, load.DID)
+		}
+		loaded = e.before.Load == load.Number && e.part.Since != 0 && e.form != formErased
+		if p.place = e.before; e.form == formErased {
+			p.place.Last = at // What came before is unknown, so it counts as changed.
+		}
+		if !loaded {
+			continue
+		}
+		if p.head.Rev = e.part.Since; p.head.Host == "" || p.head.Handle == "" {
+			p.head.Handle, p.head.Host = cmp.Or(p.head.Handle, e.part.Handle), cmp.Or(p.head.Host, e.part.Host)
+		}
+		if err := p.takeBack(&e); err != nil {
+			return nil, err
+		}
+	}
+	shown := loaded && p.place.Hidden == 0
+	p.untold = shown && !damaged && s.InLog.Last <= at && !s.Active()
+	p.readable = shown && !damaged && !p.untold
+	switch {
+	case p.readable:
+		p.head.Status = ""
+	case !loaded:
+		p.head.Status = cmp.Or(s.Status, actor.Deleted)
+	case !shown:
+		p.head.Status = cmp.Or(s.Status, actor.Deactivated)
+	}
+	p.head.Active = p.head.Status == ""
+	return p, nil
+}
+
+// takeBack adds an entry that is older than those before it.
+func (p *past) takeBack(e *Entry) error {
+	if e.run != 0 {
+		p.undos = append(p.undos, undo{run: e.run})
+		return nil
+	}
+	if n := len(p.undos); n == 0 || p.undos[n-1].run != 0 {
+		p.undos = append(p.undos, undo{ops: map[string]*rawOp{}})
+	}
+	ops := p.undos[len(p.undos)-1].ops
+	for op, err := range decodeOps(e.part.ops) {
+		if err != nil {
+			return err
+		}
+		ops[string(op.path)] = &rawOp{action: op.action, path: bytes.Clone(op.path), old: side{bytes.Clone(op.old.cid), bytes.Clone(op.old.record)}}
+	}
+	return nil
+}
+
+// records yields the repo's records in some ranges of paths, as creates.
+func (p *past) records(v store.View, ranges []pathRange) opSeq {
+	return func(yield func(*rawOp, error) bool) {
+		for _, r := range ranges {
+			records := storedRecords(v, p.copy, r)
+			for _, u := range p.undos {
+				records = undone(records, u.pull(v, r.lo), r.hi)
+			}
+			for op, err := range records {
+				if !yield(op, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+func storedRecords(v store.View, copyID uint64, r pathRange) opSeq {
+	return func(yield func(*rawOp, error) bool) {
+		op := &rawOp{action: atp.Create}
+		for s, err := range v.StoredRecords(copyID, r.lo, r.hi) {
+			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR {
+				cid := atp.SumCID(s.Codec, s.Record)
+				op.now.cid = cid[:]
+			}
+			if !yield(op, err) {
+				return
+			}
+		}
+	}
+}
+
+func (u undo) pull(v store.View, from string) pullOps {
+	if u.run != 0 {
+		return pullRun(v, u.run, from)
+	}
+	paths := slices.Sorted(maps.Keys(u.ops))
+	i, _ := slices.BinarySearch(paths, from)
+	return func() (*rawOp, error) {
+		if i++; i > len(paths) {
+			return nil, nil
+		}
+		return u.ops[paths[i-1]], nil
+	}
+}
+
+// undone yields records as they were before some ops, as far as the path hi.
+func undone(records opSeq, next pullOps, hi string) opSeq {
+	return func(yield func(*rawOp, error) bool) {
+		op, failure := next()
+		was := &rawOp{action: atp.Create}
+		// restore takes back the ops while they are due, and reports whether to go on.
+		restore := func(due func() bool) bool {
+			for ; op != nil && due(); op, failure = next() {
+				if was.path, was.now = op.path, op.old; op.action != atp.Create && !yield(was, nil) {
+					return false
+				}
+			}
+			if failure != nil {
+				yield(nil, failure)
+			}
+			return failure == nil
+		}
+		for record, err := range records {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !restore(func() bool { return bytes.Compare(op.path, record.path) < 0 }) {
+				return
+			}
+			if (op == nil || !bytes.Equal(op.path, record.path)) && !yield(record, nil) {
+				return
+			}
+		}
+		restore(func() bool { return hi == "" || string(op.path) < hi })
+	}
+}

@@ -1,0 +1,261 @@
+package changelog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Errors of reading.
+var (
+	ErrUnknownConsumer = errors.New("no such consumer")
+	ErrLapsed          = errors.New("the log does not hold this position")
+	// ErrInterrupted asks for the change under way to be read again from its start.
+	ErrInterrupted = errors.New("a repo went out of reach while it was being sent")
+
+	errNeedsStore = errors.New("this entry cannot be judged without the store")
+)
+
+// Request asks for what follows a position.
+type Request struct {
+	// Consumer needs no Spec. If it has no ID, the reader gets every entry as it is,
+	// and no first loads. It cannot lapse, and passes over what the log has lost.
+	Consumer store.Consumer
+	Filter   Filter
+	// Replace lets a consumer that the log no longer reaches be sent the repos that may differ.
+	Replace bool
+
+	From Position
+	// Seen is a position that the replica must have reached, so that it has the consumer's marks.
+	Seen uint64
+	// Path is set if the change after From has been read up to it.
+	Path string
+	// MaxBytes is the size at which a page takes no further change. It breaks one off at twice that.
+	MaxBytes int
+}
+
+// Page is the answer to a [Request]. Next and Path are for the next one.
+type Page struct {
+	Items []Item
+	Next  Position
+	Path  string
+	// Marks must be stored before the items are passed on. Whoever does that sets Seen.
+	Marks []store.Mark
+	Seen  uint64
+	// AtEnd is set if nothing follows yet, and Loads is then the shard's last load number.
+	AtEnd bool
+	Loads uint32
+}
+
+// Check says why a consumer cannot go on from a position, if it cannot.
+func Check(log store.ChangeLog, c store.Consumer, p Position, replace bool) error {
+	var why string
+	switch {
+	case p.Own != 0 && (c.Own == nil || p.Own > c.Own.Head), p.Own == 0 && p.Log < c.Began:
+		return fmt.Errorf("%w: it is from before the consumer was dropped", ErrLapsed)
+	case p.Log > log.Head:
+		return fmt.Errorf("%w: it is past the end", ErrLapsed)
+	case replace:
+		return nil
+	case p.Stale != 0 || p.Doubt != 0:
+		why = "the consumer is having its repos replaced"
+	case p.lapsed(log, c):
+		why = "it is older than what is kept"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrLapsed, why)
+}
+
+func (p Position) lapsed(log store.ChangeLog, c store.Consumer) bool {
+	if p.Own != 0 {
+		return p.Own < c.Own.Start || c.Began < log.Start
+	}
+	return p.Log < log.Start
+}
+
+// A page ends after this much work, even if the filter has let nothing through.
+const (
+	pageWork  = 16 << 10
+	entryWork = 1
+	repoWork  = 32
+)
+
+// reader makes one page.
+type reader struct {
+	Request
+	Page
+	view   store.View // has no Reader in Follow
+	log    store.ChangeLog
+	marked bool // the consumer has marks in the store
+	work   int
+	full   bool // the page takes no more
+	buf    []byte
+	size   int
+}
+
+// Read returns the next page. v must be a snapshot whose log has reached the request's From and Seen.
+func Read(v store.View, req Request) (Page, error) {
+	h, err := v.Header()
+	if err != nil {
+		return Page{}, err
+	}
+	r := &reader{Request: req, Page: Page{Next: req.From, Path: req.Path}, view: v, log: h.Changes}
+	if err := r.begin(); err != nil {
+		return Page{}, err
+	}
+	if r.Next.Own != 0 {
+		err = r.readOwnLog()
+	} else if r.Next.Log < r.log.Head {
+		err = v.Changes(r.Next.Log, func(position uint64, row []byte) (bool, error) {
+			e, err := DecodeEntry(position, row)
+			if err == nil {
+				err = r.take(&e)
+			}
+			return !r.full, err
+		})
+	}
+	if err != nil {
+		return Page{}, err
+	}
+	r.finish()
+	return r.Page, nil
+}
+
+// Follow is Read from entries in memory, which must be all that follow the request's
+// position as far as the log's head. It is for a reader whose last page was at the
+// end. It reports false if the page has stopped at an entry that takes Read.
+func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
+	r := reader{Request: req, Page: Page{Next: req.From}, log: log}
+	for i := 0; i < len(entries) && !r.full; i++ {
+		if r.take(&entries[i]) != nil {
+			return r.Page, false
+		}
+	}
+	r.finish()
+	return r.Page, true
+}
+
+func (r *reader) finish() {
+	if !r.full {
+		r.Next.Log, r.AtEnd, r.Loads = max(r.Next.Log, r.log.Head), true, r.log.Loads
+	}
+}
+
+func (r *reader) begin() (err error) {
+	if r.Consumer.ID == 0 {
+		if r.Next.Log < r.log.Start && r.Page.Path != "" {
+			return ErrInterrupted
+		}
+		r.Next.Log = max(r.Next.Log, r.log.Start)
+		return nil
+	}
+	if r.Consumer, err = r.view.Consumer(r.Consumer.ID); err != nil {
+		return err
+	} else if r.Consumer.ID == 0 || r.Consumer.Dropped != 0 {
+		return ErrUnknownConsumer
+	}
+	if err := Check(r.log, r.Consumer, r.Next, r.Replace); err != nil {
+		return err
+	}
+	if r.Next.lapsed(r.log, r.Consumer) {
+		if r.Page.Path != "" {
+			return ErrInterrupted
+		}
+		r.Next = r.Next.recovering(r.log)
+	}
+	r.marked, err = r.view.HasMarks(r.Consumer.ID)
+	return err
+}
+
+// take deals with the entry after Next, and moves past it unless the page fills first.
+func (r *reader) take(e *Entry) (err error) {
+	switch {
+	case e.form == formNotice:
+		if e.consumer == r.Consumer.ID {
+			return r.takeGrant(e)
+		}
+	case !r.Filter.wantsRepo(e.part.DID):
+	case r.Consumer.ID == 0:
+		if e.form == formChange || e.form == formErased {
+			err = r.sendEntry(e)
+		}
+	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):
+		err = r.takeChange(e)
+	}
+	if err == nil && r.Page.Path == "" {
+		r.Next.Log = e.At
+		r.spend(entryWork)
+	}
+	return err
+}
+
+func (r *reader) spend(work int) {
+	r.work += work
+	r.full = r.full || r.work >= pageWork || r.size >= r.MaxBytes
+}
+
+func (r *reader) hadInFormat1(place actor.InLog) bool {
+	return r.Consumer.Own != nil && place.HadBy(r.Consumer.Own.App)
+}
+
+// takeChange deals with an entry of a repo that the consumer has been granted.
+func (r *reader) takeChange(e *Entry) error {
+	doubted := r.doubts(e)
+	if r.view.Reader == nil {
+		if doubted || !e.plain() {
+			return errNeedsStore
+		}
+		return r.sendEntry(e)
+	}
+	load := store.Load{Number: e.before.Load, DID: e.part.DID}
+	mark, err := r.lastMark(load.Number, e.At-1)
+	switch withheld := mark.Withheld || r.neverShown(e.before); {
+	case err != nil:
+		return err
+	case doubted, e.form == formErased && !withheld && r.Replace:
+		return r.give(load, e.At, true)
+	case withheld && !e.part.Active:
+		return nil
+	case withheld: // It may have been sent as an empty replacement, which no filter must leave standing.
+		return r.give(load, e.At, r.Replace)
+	case e.form == formLoad:
+		return r.give(load, e.At, r.Next.Doubt != 0)
+	case e.form == formErased:
+		return fmt.Errorf("%w: it is from before an account's deletion that the consumer has acknowledged since", ErrLapsed)
+	case e.form == formRepaired:
+		return nil
+	}
+	return r.sendEntry(e)
+}
+
+// neverShown reports whether the repo has been hidden since before the consumer began.
+func (r *reader) neverShown(place actor.InLog) bool {
+	return place.Hidden != 0 && place.Hidden <= r.Consumer.HiddenBy
+}
+
+// doubts reports whether the entry is its repo's first since a restore, and the
+// consumer may hold a later revision than it starts from. It cannot if the next
+// commit is dated so late that the mirror would have refused it before the restore.
+func (r *reader) doubts(e *Entry) bool {
+	if r.Next.Doubt == 0 || r.Consumer.Backup == nil || e.before.Last > r.Consumer.Backup.Head {
+		return false
+	}
+	return e.part.Kind != app.Commit || !e.part.Rev.Time().After(TimeOf(r.Next.Doubt).Add(actor.MaxFuture))
+}
+
+// lastMark also knows the marks of this page.
+func (r *reader) lastMark(load uint32, position uint64) (m store.Mark, err error) {
+	if r.marked {
+		m, err = r.view.LastMark(r.Consumer.ID, load, position)
+	}
+	for _, own := range r.Marks {
+		if own.Load == load && own.At <= position && own.At >= m.At {
+			m = own
+		}
+	}
+	return m, err
+}

@@ -1,0 +1,113 @@
+package changelog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+func (r *reader) sendEntry(e *Entry) error {
+	if e.run != 0 && r.view.Reader == nil {
+		return errNeedsStore
+	} else if e.run == 0 && r.Page.Path != "" {
+		return ErrInterrupted // It has been erased.
+	} else if e.only != "" && r.Filter.needsOp(e.part.Kind) && !r.Filter.Collections.Match(e.only) {
+		return nil
+	}
+	return r.send(e.part, e.At, e.ops(r.view, r.Page.Path), false)
+}
+
+// send adds a change to the page, from Path on. If the page fills first, it sets Path again.
+// matched says that the ops have passed the filter already.
+func (r *reader) send(head Part, at uint64, ops opSeq, matched bool) error {
+	f, resumed := &r.Filter, r.Page.Path != ""
+	head.HasOps, r.Page.Path = f.Detail != Heads, ""
+	wanted := !f.needsOp(head.Kind)
+	slot := r.Next.Slot // of the open item
+	if resumed {
+		slot -= HeadSlots
+	}
+	start, opsStart := r.openItem(&head)
+	count := uint64(0) // of its ops
+	closeItem := func(more bool) {
+		r.Items = append(r.Items, Item{Data: r.buf[start:len(r.buf):len(r.buf)], More: more, At: at, Slot: slot})
+		r.size += len(r.buf) - start
+		slot, count = slot+count, 0
+		r.Next.Slot = slot + HeadSlots
+	}
+	if wanted && !head.HasOps {
+		ops = decodeOps(nil)
+	}
+	var last []byte
+	for op, err := range ops {
+		if err != nil {
+			return err
+		}
+		if !matched && len(f.Collections) > 0 && !f.Collections.Match(string(op.collection())) {
+			continue
+		}
+		if wanted = true; !head.HasOps {
+			break
+		}
+		if len(r.buf)-opsStart >= partBytes {
+			if closeItem(true); r.size >= 2*r.MaxBytes {
+				r.Page.Path, r.full = string(op.path), true
+				return nil
+			}
+			start, opsStart = r.openItem(&head)
+			last = last[:0]
+		}
+		r.buf = op.append(r.buf, last, f.Detail)
+		last = append(last[:0], op.path...)
+		count++
+	}
+	if !wanted && !resumed {
+		r.buf = r.buf[:start]
+		return nil
+	}
+	closeItem(false)
+	r.full = r.full || resumed // All other shards have waited for this change.
+	return nil
+}
+
+// openItem begins an item at the end of buf, and returns where it and its ops start.
+func (r *reader) openItem(head *Part) (start, opsStart int) {
+	// Earlier items keep their memory, and growing would copy them.
+	if r.size >= partBytes/8 && cap(r.buf)-len(r.buf) < partBytes+partBytes/8 {
+		r.buf = make([]byte, 0, 2*partBytes+partBytes/4)
+	}
+	start = len(r.buf)
+	r.buf = head.appendHead(r.buf)
+	return start, len(r.buf)
+}
+
+// readOwnLog reads a log of format 1, whose items have passed the filter already.
+func (r *reader) readOwnLog() error {
+	own := r.Consumer.Own
+	r.full, r.Page.Path = true, ""
+	if r.Next.Own == own.Head {
+		r.Next = Position{Log: r.Consumer.Began, Slot: own.Head}
+		return nil
+	}
+	items, err := r.view.ReadLog(own.App, r.Next.Own, r.MaxBytes, true)
+	if errors.Is(err, store.ErrLogPosition) {
+		return fmt.Errorf("%w: it is inside an item", ErrLapsed)
+	} else if err == nil && len(items) == 0 {
+		return fmt.Errorf("%w: a consumer's log ends early", store.ErrCorrupt)
+	}
+	whole := len(items)
+	for whole > 0 && items[whole-1].More {
+		whole--
+	}
+	if whole > 0 {
+		items = items[:whole]
+	} else {
+		r.Page.Path = "/" // The position alone says where to go on.
+	}
+	for _, item := range items {
+		r.Items = append(r.Items, Item{Data: item.Data, More: item.More, Slot: item.End - uint64(len(item.Data))})
+		r.Next.Own = item.End
+	}
+	return err
+}

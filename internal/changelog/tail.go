@@ -1,0 +1,46 @@
+package changelog
+
+import (
+	"bytes"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// tailBytes is the size at which a tail takes no further row.
+const tailBytes = 256 << 10
+
+// Tail is all the rows of a log after one position, as far as Log.Head.
+type Tail struct {
+	After uint64
+	Rows  []Row
+	Log   store.ChangeLog
+}
+
+// Row is an encoded [Entry].
+type Row struct {
+	_    struct{} `cbor:",toarray"`
+	At   uint64
+	Data []byte
+}
+
+// ReadTail returns the next rows after a position. It starts at the end if the log does not reach back that far.
+func ReadTail(v store.View, after uint64) (Tail, error) {
+	h, err := v.Header()
+	t := Tail{After: after, Log: h.Changes}
+	if after == 0 || after < t.Log.Start {
+		t.After = t.Log.Head
+	}
+	if t.After >= t.Log.Head || err != nil {
+		t.Log.Head = t.After
+		return t, err
+	}
+	size := 0
+	err = v.Changes(after, func(position uint64, row []byte) (bool, error) {
+		t.Rows = append(t.Rows, Row{At: position, Data: bytes.Clone(row)})
+		if size += len(row); size >= tailBytes {
+			t.Log.Head = position
+		}
+		return size < tailBytes, nil
+	})
+	return t, err
+}

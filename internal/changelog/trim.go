@@ -1,0 +1,97 @@
+package changelog
+
+import (
+	"sort"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Retention bounds one shard's log. Whichever limit is reached first applies.
+type Retention struct {
+	Age   time.Duration
+	Bytes uint64
+	// Least is how long an entry stays whatever its size, so that one huge change can be read.
+	Least time.Duration
+}
+
+// trimSteps is the part of a limit by which the log may pass it. Trimming in steps keeps range tombstones few.
+const trimSteps = 32
+
+// Trim removes the oldest entries if the log is past its limits. It returns the
+// log with its new Start and Trimmed, to be stored with w.
+func Trim(v store.View, w *store.Writes, log store.ChangeLog, keep Retention, now time.Time) (store.ChangeLog, error) {
+	var upTo uint64
+	if old := PositionAt(now.Add(-keep.Age)); old > log.Start+uint64(keep.Age.Microseconds())/trimSteps {
+		upTo = old
+	}
+	var err error
+	if log.Bytes-log.Trimmed > keep.Bytes {
+		enough := log.Bytes - keep.Bytes + keep.Bytes/trimSteps
+		n := sort.Search(int(log.Head-log.Start), func(i int) bool {
+			size, failure := sizeAt(v, log, log.Start+uint64(i))
+			if failure != nil {
+				err = failure
+			}
+			return size >= enough
+		})
+		upTo = max(upTo, min(log.Start+uint64(n), PositionAt(now.Add(-keep.Least))))
+	}
+	if upTo <= log.Start || err != nil {
+		return log, err
+	}
+	// Start is an entry's position, so a reader that has had every entry never lapses.
+	last, _, err := v.ChangeBefore(upTo)
+	if last <= log.Start || err != nil {
+		return log, err
+	}
+	if last, err = w.TrimChanges(v, log.Start, last); err == nil {
+		log.Trimmed, err = sizeAt(v, log, last)
+		log.Start = last
+	}
+	return log, err
+}
+
+// sizeAt returns how much had been logged up to a position.
+func sizeAt(v store.View, log store.ChangeLog, position uint64) (uint64, error) {
+	if position >= log.Head {
+		return log.Bytes, nil
+	}
+	at, row, err := v.ChangeBefore(position)
+	if row == nil || err != nil {
+		return log.Trimmed, err
+	}
+	e, err := DecodeEntry(at, row)
+	return e.end, err
+}
+
+// eraseRows bounds one step of erasing.
+const eraseRows = 2000
+
+// Erase removes some of a purged repo's entries, and updates the erasure. It leaves
+// the purge without its ops, so that a reader who still needed them finds out. The newest
+// go first, so that no reader gets an entry without those before it.
+func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
+	for rows := w.Rows() + eraseRows; erasure.Next != 0 && w.Rows() < rows; {
+		e, found, err := entryAt(v, erasure.Next)
+		if err != nil {
+			return err
+		} else if !found || e.form == formErased {
+			erasure.Next = 0
+			break
+		}
+		if e.run != 0 {
+			if err := w.DeleteChangeRun(v, e.At, e.run); err != nil {
+				return err
+			}
+		}
+		if erasure.Next = e.before.Last; e.At != erasure.Purge {
+			w.DeleteChange(e.At)
+			continue
+		}
+		e.form, e.run, e.before.Last, e.part.Handle, e.part.Host = formErased, 0, 0, "", ""
+		w.PutChange(e.At, e.part.appendHead(e.append(nil)))
+	}
+	w.PutErasure(erasure)
+	return nil
+}

@@ -1,0 +1,123 @@
+package changelog
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// PositionAt returns the position that an entry written at t has, at the least.
+func PositionAt(t time.Time) uint64 { return uint64(max(t.UnixMicro(), 0)) }
+
+// TimeOf returns about when the entry at a position was written.
+func TimeOf(position uint64) time.Time { return time.UnixMicro(int64(position)) }
+
+// Tick gives out the log's next position.
+func Tick(log *store.ChangeLog, now time.Time) uint64 {
+	log.Head = max(log.Head+1, PositionAt(now))
+	return log.Head
+}
+
+// Ahead takes what is too large for the entry that publishes a change.
+type Ahead interface {
+	// NewRun returns an ID that no reader knows.
+	NewRun() uint64
+	// WriteAhead has fn write rows under that ID.
+	WriteAhead(fn func(*store.Writes)) error
+}
+
+// Draft is a change that is ready to take its place in the log.
+type Draft struct {
+	entry Entry
+	item  []byte // the head, with the ops unless they are in a run
+	bytes uint64 // in the run
+}
+
+// NewDraft encodes a change. The ops of a first load are not read.
+func NewDraft(c *app.Change, ahead Ahead) (*Draft, error) {
+	d := &Draft{entry: Entry{part: headOf(c)}}
+	d.item = d.entry.part.appendHead(make([]byte, 0, 384))
+	if c.Kind == app.Snapshot && c.Since == 0 {
+		d.entry.form = formLoad
+		return d, nil
+	}
+	head := len(d.item)
+	var raw rawOp
+	var last []byte
+	flush := func() error {
+		if d.entry.run == 0 {
+			d.entry.run = ahead.NewRun()
+		}
+		err := ahead.WriteAhead(func(w *store.Writes) { w.PutChangeOps(d.entry.run, last, d.item[head:]) })
+		d.bytes += uint64(len(d.item) - head)
+		d.item, last = d.item[:head], last[:0]
+		return err
+	}
+	for op := range c.Ops {
+		raw.set(&op)
+		d.item = raw.append(d.item, last, Full)
+		if last = append(last[:0], raw.path...); len(d.item)-head >= partBytes {
+			if err := flush(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if d.entry.run != 0 && len(d.item) > head {
+		return d, flush()
+	}
+	return d, nil
+}
+
+func (raw *rawOp) set(op *atp.Op) {
+	raw.action, raw.path = op.Action, append(raw.path[:0], op.Path...)
+	raw.now, raw.old = sideOf(&op.CID, op.Record), sideOf(&op.Prev, op.Old)
+}
+
+// Repaired returns the entry that says that a damaged copy can be read again.
+func Repaired(c *app.Change) *Draft {
+	part := headOf(c)
+	return &Draft{entry: Entry{form: formRepaired, part: part}, item: part.appendHead(nil)}
+}
+
+func headOf(c *app.Change) Part {
+	return Part{Kind: c.Kind, DID: c.DID, Since: c.Since, Rev: c.Rev, Active: c.Active, Status: c.Status, Handle: c.Handle, Host: c.Host, HasOps: true}
+}
+
+// Append writes the entry, and updates the repo's place, which must be stored with it.
+func (d *Draft) Append(u Update, repo *actor.InLog) {
+	w, log := u.Writes, &u.Header.Changes
+	e, p := d.entry, &d.entry.part
+	e.At = Tick(log, u.Now)
+	if p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot) {
+		log.Loads++
+		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
+		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID})
+	}
+	log.Bytes += uint64(len(d.item)) + d.bytes + rowBytes
+	e.before, e.end = *repo, log.Bytes
+	w.PutChange(e.At, append(e.append(make([]byte, 0, 48+len(d.item))), d.item...))
+	if e.run != 0 {
+		w.PutChangeRun(e.At, e.run)
+	}
+	if p.Kind == app.Purge {
+		w.PutErasure(store.Erasure{Purge: e.At, Next: e.At})
+		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID}) // A repo of format 1 has had none.
+	}
+	if repo.Last, repo.Hidden = e.At, cmp.Or(repo.Hidden, e.At); p.Active {
+		repo.Hidden = 0
+	}
+}
+
+// rowBytes is about what an entry's key and links take.
+const rowBytes = 32
+
+// notify grants a consumer the loads up to a number. With 0 it only makes its readers look at its row again.
+func notify(u Update, consumer, upTo uint32) {
+	log := &u.Header.Changes
+	e := Entry{At: Tick(log, u.Now), form: formNotice, end: log.Bytes, consumer: consumer, upTo: upTo, loads: log.Loads}
+	u.PutChange(e.At, e.append(nil))
+}
