@@ -67,6 +67,8 @@ const (
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
 	switch {
+	case r.Status == Untracked:
+		r.noteRelay(c) // It may be tracked again.
 	case r.ignores(w):
 	case c.Active && r.Active():
 		if r.Rev == 0 {
@@ -121,11 +123,11 @@ func (r *Repo) listedAs(w World, c Claim) {
 // dispute takes a row that calls a hidden account active. Some hosts list every
 // account so, and all list those so that only a relay has taken down.
 func (r *Repo) dispute(w World, by Party, c Claim) {
-	limit := disputeEvery
-	if r.Upstream && !r.Explained && (Claim{Status: r.Status}).TakenDown() {
-		limit = GiveUpCap // The relay's stream will tell when it is over.
+	wait := backoff(min(4*r.Disputes, maxStrikes), disputeEvery)
+	if r.Disputes == maxStrikes && r.Upstream && !r.Explained && (Claim{Status: r.Status}).TakenDown() {
+		wait = GiveUpCap // It has lasted. The relay's stream, or its list after a gap, will tell when it is over.
 	}
-	if r.Disputes > 0 && w.Now < r.DisputedAt.Add(backoff(min(4*r.Disputes, maxStrikes), limit)) {
+	if r.Disputes > 0 && w.Now < r.DisputedAt.Add(wait) {
 		return
 	}
 	r.Disputes, r.DisputedAt = more(r.Disputes), w.Now

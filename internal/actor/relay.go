@@ -21,6 +21,8 @@ func (s *State) HeldBy(relay string) bool {
 // copy of what the host once said.
 func (r *Repo) Relayed(w World, c Claim) {
 	switch {
+	case r.Status == Untracked && c.TakenDown():
+		r.noteRelay(c)
 	case r.ignores(w):
 	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
 		r.noteRelay(c)

@@ -304,7 +304,7 @@ func (g *rig) begin() bool {
 				if g.Epoch == epoch && failed {
 					g.CheckFailed(g.w, errDown)
 				} else if g.Epoch == epoch {
-					g.Checked(g.w, claim, false)
+					g.Decided(g.w, claim, ByHost)
 				}
 			}
 		default:
@@ -331,7 +331,7 @@ func (g *rig) fetch(claim Claim) func(bool) {
 		case failed:
 			g.FetchFailed(g.w, errDown, true)
 		case !claim.Active:
-			g.Checked(g.w, claim, false)
+			g.Decided(g.w, claim, ByExport)
 		case err == nil:
 			g.show("snapshot", export)
 			g.Fetched(g.w, attempt, export.head)

@@ -54,6 +54,3 @@ func (r *Repo) decide(by Party, status string) {
 		r.Epoch++
 	}
 }
-
-// Checked is Decided for the host's own answer.
-func (r *Repo) Checked(w World, c Claim, _ bool) { r.Decided(w, c, ByHost) }

@@ -91,6 +91,9 @@ func (m listings) Listed(ctx context.Context, host string, rows []hosts.Listed) 
 // shard waits with it: until the list is read, each asks the relay about its first loads.
 func (m listings) relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool) error {
 	reqs := map[int]relayedRequest{}
+	if len(rows) == 0 {
+		reqs = forAll(m.n, relayedRequest{Relay: relay})
+	}
 	for s, part := range byShard(m.n, rows, func(row hosts.Listed) string { return row.DID }) {
 		reqs[s] = relayedRequest{relay, part, covers}
 	}

@@ -45,6 +45,7 @@ type Config struct {
 	Chosen func(ctx context.Context, host string) (int64, error)
 	// Relayed takes a page of a relay's listing to the repos' shards, and returns once its
 	// effect is durable. covers says that the listing is known to show inactive accounts.
+	// With no rows, it returns once every shard is following the stream.
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool) error
 	// Contact is the operator's, for the User-Agent.
 	Contact string

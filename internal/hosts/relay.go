@@ -131,6 +131,10 @@ func (r *relay) readRepos(ctx context.Context) error {
 		})
 	}
 	defer save()
+	// A takedown between a page and the start of the stream would be in neither.
+	if err := s.cfg.Relayed(ctx, r.name, nil, false); err != nil {
+		return err
+	}
 	for seen := map[string]bool{"": true, at.Cursor: true}; !at.Done; {
 		page, err := s.listRepos(ctx, r.name, at.Cursor, Hot)
 		switch {

@@ -14,7 +14,13 @@ import (
 
 // Relayed takes this shard's rows from a page of a relay's listing. covers says
 // that the listing shows takedowns, so that the relay will not have to be asked.
+// It returns only once the shard has its place in the streams.
 func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool) error {
+	select {
+	case <-l.placed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		w, row := l.world(), rows[i]
 		if row.Active && !row.Redirected {

@@ -1,0 +1,114 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const relayA, relayB = "https://a.test", "https://b.test"
+
+// Each way in is tried with each claim, and only the parties that docs/accounts.md names have an effect.
+func TestWhoMayHideShowAndPurge(t *testing.T) {
+	for name, c := range map[string]struct {
+		say                  func(*rig, Claim)
+		hides, shows, purges bool
+	}{
+		"event":              {say: func(g *rig, c Claim) { g.Account(g.w, c) }, hides: true},
+		"relay's row":        {say: func(g *rig, c Claim) { g.Relayed(g.w, c) }, hides: true},
+		"listing":            {say: func(g *rig, c Claim) { g.Listed(g.w, g.Host, c) }, hides: true},
+		"another host's row": {say: func(g *rig, c Claim) { g.Listed(g.w, "https://other.test", c) }},
+		"seed":               {say: func(g *rig, c Claim) { g.Offered(g.w, c) }},
+		"redirected listing": {say: func(g *rig, c Claim) { c.Redirected = true; g.Listed(g.w, g.Host, c) }},
+		"redirected answer":  {say: func(g *rig, c Claim) { c.Redirected = true; g.Decided(g.w, g.Hearsay(c), ByHearsay) }},
+		"hearsay":            {say: func(g *rig, c Claim) { g.Account(g.w, c); g.Decided(g.w, g.Hearsay(Claim{}), ByHearsay) }, hides: true, shows: true},
+		"host":               {say: func(g *rig, c Claim) { g.Decided(g.w, c, ByHost) }, hides: true, shows: true, purges: true},
+		"refused export":     {say: func(g *rig, c Claim) { g.Decided(g.w, c, ByExport) }, hides: true, shows: true, purges: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			after := func(hidden bool, claim Claim) *rig {
+				g := loadedRig(t)
+				if hidden {
+					g.do(func() { g.Decided(g.w, Claim{Status: Deactivated}, ByHost) })
+				}
+				g.do(func() { c.say(g, claim) })
+				return g
+			}
+			require.Equal(t, c.hides, !after(false, Claim{Status: Takendown}).Active())
+			require.Equal(t, c.shows, after(true, Claim{Active: true}).Active())
+			require.Equal(t, c.purges, !after(false, Claim{Status: Deleted}).Loaded())
+			require.True(t, after(false, Claim{Status: Untracked}).Loaded())
+		})
+	}
+}
+
+func TestOnlyTheRelayThatToldOfATakedownLiftsIt(t *testing.T) {
+	g := loadedRig(t)
+	g.do(func() { g.Account(g.w, Claim{Status: Takendown, Relay: relayA}) })
+	g.do(func() { g.Account(g.w, Claim{Active: true, Relay: relayB}) })
+	g.do(func() { g.Relayed(g.w, Claim{Active: true, Relay: relayA, Redirected: true}) })
+	require.True(t, g.HeldBy(relayA))
+	require.False(t, g.HeldBy(relayB))
+	g.do(func() { g.Account(g.w, Claim{Active: true, Relay: relayA}) })
+	require.False(t, g.HeldBy(relayA))
+}
+
+func TestATakedownWhileUntrackedHoldsOnceTrackedAgain(t *testing.T) {
+	g := loadedRig(t)
+	g.do(g.Untrack)
+	g.do(func() { g.Account(g.w, Claim{Status: Takendown, Relay: relayA}) })
+	g.do(func() { g.Track(g.w) })
+	require.True(t, g.Check && g.HeldBy(relayA))
+}
+
+// listAlwaysActive lists the account as active each minute, and ends each request with answer.
+func listAlwaysActive(g *rig, d time.Duration, answer func(checking bool)) (checks, fetches int) {
+	for range d / time.Minute {
+		g.do(func() { g.Listed(g.w, g.truth.id.Host, Claim{Active: true, Rev: g.truth.head().head.Rev}) })
+		for _, wanted := g.Wanted(); wanted; _, wanted = g.Wanted() {
+			if g.Check {
+				checks++
+			} else {
+				fetches++
+			}
+			g.do(func() { answer(g.Check) })
+		}
+		g.pass(time.Minute)
+	}
+	return checks, fetches
+}
+
+func TestAnExportThatIsAlwaysRefusedIsAskedForOnlyOnNews(t *testing.T) {
+	g := newRig(t)
+	contradict := func(checking bool) {
+		if checking {
+			g.Decided(g.w, g.truth.claim(g.Host), ByHost)
+		} else {
+			g.Decided(g.w, Claim{Status: Deactivated}, ByExport)
+		}
+	}
+	checks, fetches := listAlwaysActive(g, 5*time.Hour, contradict)
+	require.Equal(t, 2, fetches)
+	require.LessOrEqual(t, checks, 155)
+
+	g.truth.commit()
+	_, fetches = listAlwaysActive(g, time.Hour, contradict)
+	require.Equal(t, 1, fetches)
+
+	g.sweep(7 * 60) // The host has mended, and nothing tells of it.
+	g.inStep()
+}
+
+func TestALastingTakedownOfARelaysIsAskedAfterRarely(t *testing.T) {
+	g := loadedRig(t)
+	takedown := Claim{Status: Takendown, Relay: relayA}
+	g.do(func() { g.Relayed(g.w, takedown) })
+	hold := func(bool) { g.Decided(g.w, takedown, ByRelay) }
+	checks, _ := listAlwaysActive(g, 20*time.Minute, hold)
+	require.GreaterOrEqual(t, checks, 10)
+	checks, fetches := listAlwaysActive(g, 24*time.Hour, hold)
+	require.LessOrEqual(t, checks, 12)
+	require.Zero(t, fetches)
+	require.True(t, g.Loaded() && !g.Active())
+}
