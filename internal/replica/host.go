@@ -24,7 +24,8 @@ import (
 
 const (
 	maxSegmentBytes = 32 << 20
-	maxLogEntries   = 4 << 20 // 100 MB of memory; five minutes of 64 busy groups
+	// logBytesPerEntry limits the entries too. By default they take 100 MB of memory, and last 64 busy groups half an hour.
+	logBytesPerEntry = 4 << 10
 	// starvedYields is how many times a tick waits its turn on a node that is short of CPU.
 	starvedYields = 2
 )
@@ -107,7 +108,7 @@ func (h *Host) load() error {
 		return err
 	}
 	h.log, err = raftlog.Open(raftlog.Options{
-		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), MaxEntries: maxLogEntries, Pause: h.pause(),
+		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), MaxEntries: int(h.cfg.LogBytes / logBytesPerEntry), Pause: h.pause(),
 		OnDamage: h.onLogDamage,
 	})
 	if err != nil {
