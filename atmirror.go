@@ -90,6 +90,10 @@ type Config struct {
 	Replicas int
 	// DeadAfter is how long a node may be silent before it is replaced. Zero means 5 minutes.
 	DeadAfter time.Duration
+	// CopyBytes caps the bytes a second of shards and backups that the node sends, and those it receives. Zero picks the default.
+	CopyBytes int64
+	// LogBytes caps the Raft log that is kept for a replica that is down. Zero means 16 GiB.
+	LogBytes int64
 
 	// CacheBytes is the size of the block cache. Zero picks the default.
 	CacheBytes int64
@@ -118,8 +122,8 @@ func (c Config) Validate() error {
 	if err := errors.Join(keptErr, sentErr, kept.CheckOverlap(sent)); err != nil {
 		errs = append(errs, fmt.Errorf("collections: %w", err))
 	}
-	if c.Shards < 0 || c.Replicas < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 {
-		errs = append(errs, errors.New("shards, replicas, cache sizes and the ack timeout cannot be negative"))
+	if c.Shards < 0 || c.Replicas < 0 || c.CopyBytes < 0 || c.LogBytes < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 {
+		errs = append(errs, errors.New("shards, replicas, sizes, the copy rate and the ack timeout cannot be negative"))
 	}
 	return errors.Join(errs...)
 }
@@ -133,7 +137,8 @@ func (c Config) engine() engine.Config {
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
-		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
+		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: c.Apps, NewConsumer: feed.NewApp, Logger: c.Logger,
 	}
 }

@@ -44,6 +44,8 @@ type runCmd struct {
 	Secret     string        `group:"Cluster" placeholder:"TEXT" help:"Secret that all nodes share, of 16 characters or more. Prefer the variable."`
 	Shards     int           `group:"Cluster" placeholder:"N" help:"Shards of a new cluster (default 64). Fixed for its life."`
 	DeadAfter  time.Duration `group:"Cluster" placeholder:"TIME" help:"Silence after which a node is replaced (default 5m)."`
+	CopyRate   byteSize      `group:"Cluster" placeholder:"SIZE" help:"Most bytes a second for rebuilds and backups, each way (default 1GiB)."`
+	LogLimit   byteSize      `group:"Cluster" placeholder:"SIZE" help:"Raft log kept for a node that is down (default 16GiB)."`
 	Replicas   int           `group:"Cluster" placeholder:"N" help:"Copies of each shard, once there are that many nodes (default 3)."`
 }
 
@@ -89,7 +91,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
 		Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
-		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter,
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout,
 		Apps: p.Apps, Routes: p.Routes,
 	}

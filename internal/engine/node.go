@@ -59,6 +59,7 @@ type Config struct {
 	Secret                string
 	Shards, Replicas      int
 	DeadAfter             time.Duration
+	CopyBytes, LogBytes   int64
 	Restore               io.Reader
 
 	Apps        []app.Config
@@ -102,14 +103,12 @@ type Node struct {
 	versions   sync.Map // app name -> chosenVersion
 }
 
-// Start returns once the node is a member of its cluster. ctx bounds only the start.
-func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
+func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, err error) {
 	defer func() {
 		if store.IsBadFile(err) {
 			err = fmt.Errorf("a file in %s is damaged: if other nodes have the data, empty the directory and start again, else restore a backup: %w", cfg.Dir, err)
 		}
 	}()
-	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.IdentityCacheBytes = cmp.Or(cfg.IdentityCacheBytes, memory.Share(usualIdentityCacheBytes, 12))
 	env, err := cfg.env()
 	if err = errors.Join(err, crashpoint.Check(), files.Check()); err != nil {
@@ -119,7 +118,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	env.OnDamage, env.Wall.Machine = n.doctor.report, cfg.Clock
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
-		Dir: filepath.Join(cfg.Dir, "data"), FS: replica.WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger),
+		Dir: filepath.Join(cfg.Dir, "data"), FS: disk,
 		Cache: cache, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
 	})
 	if err != nil {
@@ -129,7 +128,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.wg.Go(func() { cache.Keep(n.ctx, n.db) })
 	n.wire()
-	n.close = sync.OnceValue(n.stop)
+	n.close = sync.OnceValue(func() error { return unlessDiskFull(disk, n.stop) })
 	defer func() {
 		if err != nil {
 			n.Close()
@@ -139,7 +138,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if err := errors.Join(os.RemoveAll(env.TempDir), os.MkdirAll(env.TempDir, 0o700)); err != nil {
 		return nil, err
 	}
-	stored := cluster.StoredShards(cmp.Or(cfg.FS, vfs.Default), cfg.Dir)
+	stored := cluster.StoredShards(disk, cfg.Dir)
 	n.loadIdentities(ctx, stored)
 	if err := n.cluster.Start(ctx); err != nil {
 		return nil, err
@@ -179,6 +178,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 		Dir: cfg.Dir, FS: cfg.FS, DB: db, DataFormat: store.Format, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
 		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Restore: cfg.Restore, Apps: apps,
+		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes,
 	}
 }
 
