@@ -18,6 +18,7 @@ The state is a comparable struct, so "a listing that matches costs no write" is 
   across leaders with different clocks. `Asked` and `Answered` need none.
 - *An export entry never overrides a lookup.* It may be the older of the two. For a loaded repo it only
   prompts another lookup. That costs one request for each real change, and needs no comparison of clocks.
+  This proved wrong when documents lag: see `identity-order.md`.
 - *An unconfirmed deletion shows as `deactivated`.* Tap clients erase an account's data on `deleted`, and
   a replayed event must not be able to cause that.
 - *The repo freezes after the download, not before.* A late commit can then still close the gap and cancel
