@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -95,4 +96,37 @@ func TestLargePagesAndHiddenEntries(t *testing.T) {
 		return err
 	})
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestAClientsBudgetHoldsForShardsOnOtherNodes(t *testing.T) {
+	network := small(52, 12)
+	network.Repos.PostBytes = 50_000
+	w := newWorld(t, network, joinable(t), func(c *Config) { c.Replicas = 1 })
+	w.converge()
+	var refs []RecordRef
+	for _, repo := range w.repos() {
+		for path := range truth(t, repo, atp.Rev(repo.State().Rev)) {
+			refs = append(refs, RecordRef{repo.DID(), path})
+		}
+	}
+	want, err := w.node.Records(t.Context(), refs)
+	require.NoError(t, err)
+	second, err := Start(t.Context(), w.newcomer()) // It never has more than half of the shards.
+	require.NoError(t, err)
+	defer second.Close()
+
+	pool := memory.NewPool(32 << 20)
+	claim := pool.Open()
+	ctx := memory.WithClaim(t.Context(), claim)
+	_, err = second.Records(ctx, refs)
+	require.ErrorIs(t, err, memory.ErrTooLarge)
+	claim.Close()
+
+	ctx = memory.WithClaim(t.Context(), pool.Open())
+	var got []atp.Entry
+	for e, err := range second.Reader("ledger").EachRecord(ctx, refs) {
+		require.NoError(t, err)
+		got = append(got, e)
+	}
+	require.True(t, slices.EqualFunc(want, got, func(a, b atp.Entry) bool { return a.CID == b.CID && bytes.Equal(a.Record, b.Record) }))
 }

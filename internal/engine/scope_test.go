@@ -82,20 +82,33 @@ func TestAChosenMirrorWidensOnlyWhenAsked(t *testing.T) {
 	w.awaitScope(store.WholeNetwork)
 }
 
-func TestANodeWithoutTheSettingCannotWidenItsCluster(t *testing.T) {
-	address := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer l.Close()
-		return l.Addr().String()
-	}
-	w := newWorld(t, small(42, 10), func(c *Config) {
-		c.Chosen, c.PeerListen, c.Secret = true, address(), strings.Repeat("s", 16)
+func freeAddress(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer l.Close()
+	return l.Addr().String()
+}
+
+// joinable makes a world's node a cluster of one.
+func joinable(t *testing.T) func(*Config) {
+	return func(c *Config) {
+		c.PeerListen, c.Secret = freeAddress(t), strings.Repeat("s", 16)
 		c.Join = []string{c.PeerListen}
-	})
+	}
+}
+
+// newcomer describes a node that would join such a world.
+func (w *world) newcomer() Config {
+	cfg := w.cfg
+	cfg.Dir, cfg.PeerListen = w.t.TempDir(), freeAddress(w.t)
+	return cfg
+}
+
+func TestANodeWithoutTheSettingCannotWidenItsCluster(t *testing.T) {
+	w := newWorld(t, small(42, 10), joinable(t), func(c *Config) { c.Chosen = true })
 	w.awaitScope(store.ChosenRepos)
-	second := w.cfg
-	second.Dir, second.Chosen, second.PeerListen, second.Join = t.TempDir(), false, address(), []string{w.cfg.PeerListen}
+	second := w.newcomer()
+	second.Chosen = false
 	_, err := Start(t.Context(), second)
 	require.ErrorIs(t, err, errChosenMirror)
 	require.Zero(t, w.net.Stats().Exports)
