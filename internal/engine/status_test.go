@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -131,15 +133,16 @@ func TestAServerThatTheHostRedirectsToDeletesNothing(t *testing.T) {
 }
 
 func TestAListingThatIsRedirectedHidesNothing(t *testing.T) {
-	w := newWorld(t, disputed(early("host-redirect-list", "", "0")))
+	w := newWorld(t, disputed(early("host-redirect-list", "", "0")), func(c *Config) {
+		c.Apps = []app.Config{{Name: "ledger", App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+			b.Add([]byte(c.Kind.String()), 1)
+			return nil
+		})}}
+	})
 	w.converge()
 	w.listAgain(0, 1)
-	for repo := range 3 {
-		w.awaitState(repo, func(s actor.State) bool {
-			require.True(t, s.Served())
-			return !s.Check
-		})
-	}
+	w.converge()
+	require.Equal(t, []int64{0}, w.sums(app.Status.String()))
 }
 
 func TestAHostThatContradictsItsListingIsFetchedAtMostTwice(t *testing.T) {
