@@ -1,15 +1,18 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -100,6 +103,39 @@ func TestAKeyThatOnlyOneSourceHasRetiredSignsNothing(t *testing.T) {
 			w.audit()
 		})
 	}
+}
+
+func TestAnExportWhoseKeyIsRetiredDuringItsLoadIsNotPublished(t *testing.T) {
+	w := newWorld(t, small(88, 1))
+	repo, building, release := w.net.Repo(0), make(chan struct{}), make(chan struct{})
+	began, retired := sync.OnceFunc(func() { close(building) }), atp.Rev(repo.State().Rev)
+	w.start(func(c *Config) {
+		c.Dir = t.TempDir()
+		c.Apps = []app.Config{{Name: "revs", Version: 1, App: app.Func(func(ctx context.Context, c *app.Change, b *app.Batch) error {
+			began()
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+			b.Add([]byte(c.Rev.String()), 1)
+			return nil
+		})}}
+	})
+	<-building
+	w.awaitExport()
+	was := w.storedState(repo.DID()).Key
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "rotate-key", Repo: "0", Silent: true}))
+	w.eventually(func() error {
+		if w.storedState(repo.DID()).Key == was {
+			return errors.New("the rotation has not been seen")
+		}
+		return nil
+	})
+	close(release)
+	w.converge()
+	sums, err := w.node.Reader("revs").Sum(t.Context(), [][]byte{[]byte(retired.String())})
+	require.NoError(t, err)
+	require.Zero(t, sums[0])
 }
 
 func TestMigrationsAreFollowedWhileTheDocumentsAreStale(t *testing.T) {
