@@ -29,6 +29,12 @@ the second cycle starts with a window and measures it better than the first coul
 use 95% with under 0.5% refused. A shutdown that fits a known limit is never forgiven, or each upward test
 would cost two pauses. The rate may also double in each round from the fifth.
 
+## A first request that arrives late
+
+Two runs on starved cores used 77% and 86% of a host with no headers, and I first suspected the changes above. But the model gave 86% too, once its
+first request was held up for 200 ms. The probe at 10 s came before the window's end, the next guess was 15 s, and the rate settled at two thirds.
+After a slow first reply each guess is now made twice, the second time counted from that reply: 98% in the model, and 98.1-98.3% in four runs of three nodes.
+
 ## A hidden count over all methods
 
 Bluesky's hosts allow 3,000 requests in five minutes in all, in front of a stated 3,000 and 6,000. Whichever route met the

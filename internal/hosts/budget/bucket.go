@@ -8,6 +8,8 @@ const (
 
 	// A probe for the end of a guessed window goes this much after it.
 	probeJitter = 30 * time.Millisecond
+	// After a first reply this slow, each guess is made twice.
+	slowFirstReply = 120 * time.Millisecond
 	// A window is put off by a 150th of its length, up to this much, for clock
 	// drift and for delays that no reply shows.
 	maxMargin = 250 * time.Millisecond
@@ -177,7 +179,11 @@ func (b *bucket) nextProbe(now Time) Time {
 		latest := now + min(max(3*shut, 3*firstBackoff), 2*maxBackoff)
 		for _, w := range usualWindows {
 			w *= time.Second
-			if at := s.pace.cycleStart + w + min(w/100, maxMargin) + probeJitter; at > now {
+			at := s.pace.cycleStart + w + min(w/100, maxMargin) + probeJitter
+			if late := s.pace.firstReply - s.pace.cycleStart; at <= now && late > slowFirstReply {
+				at += late // That request may have been held up on the way.
+			}
+			if at > now {
 				s.guessed = at <= latest
 				return min(at, latest)
 			}

@@ -157,3 +157,11 @@ func TestAHostThatStaysDeadIsProbedEveryFiveMinutes(t *testing.T) {
 	w.run(time.Hour)
 	assert.InDelta(t, 12, w.sent, 1)
 }
+
+func TestAFirstRequestThatArrivesLateDoesNotLengthenTheGuessedWindow(t *testing.T) {
+	for _, late := range []time.Duration{200 * ms, 600 * ms} {
+		w := newWorld(1, 50*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second, bare: true}})
+		w.thaws = w.now + late
+		w.check(t, 3*time.Minute, 50)
+	}
+}

@@ -55,6 +55,7 @@ type pace struct {
 	// The cycle runs from one reopening to the next. The host's bucket is in
 	// the same state at both, so the cycle's mean rate is one that it can bear.
 	cycleStart Time
+	firstReply Time
 	cycleTime  time.Duration // long gaps left out
 	cycleOK    int
 	slack      time.Duration // of cycleTime, in which the rate would have allowed more
@@ -98,7 +99,9 @@ func (p *pace) take(now Time) {
 }
 
 func (p *pace) succeeded(now Time, trip time.Duration) {
-	p.cycleOK++
+	if p.cycleOK++; p.cycleOK == 1 {
+		p.firstReply = now
+	}
 	if p.ceiling == 0 && now <= p.limited {
 		p.rate = min(p.rate+min(max(gainPerTrip/trip.Seconds(), minGain), maxGain), maxRate)
 	}
