@@ -42,6 +42,9 @@ type Config struct {
 	// Contact says how other servers' operators can reach you: an email address or a URL.
 	// It is sent in the User-Agent of every request, and some hosts require it.
 	Contact string
+	// IgnoreBans mirrors the hosts that a relay has banned. It is off so that a relay's moderation
+	// holds here too. Set it if you moderate hosts yourself; journal/account-status.md has more.
+	IgnoreBans bool
 	// Apps are handed every change.
 	Apps []AppConfig
 
@@ -135,7 +138,7 @@ func (c Config) engine() engine.Config {
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
-		Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
+		IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,

@@ -27,6 +27,7 @@ type runCmd struct {
 	Relay        []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
 	PLC          string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
 	Contact      string   `group:"Network" placeholder:"TEXT" help:"Your email address or URL, sent in the User-Agent. Some hosts require it."`
+	IgnoreBans   bool     `group:"Network" help:"Mirror the hosts that a relay has banned, too."`
 	AllowNet     []string `group:"Network" placeholder:"CIDR" help:"Private network in which hosts may be reached, over plain HTTP too."`
 	SeedFrom     string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
 	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
@@ -89,7 +90,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
-		Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
+		IgnoreBans: c.IgnoreBans, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout,

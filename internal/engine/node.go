@@ -41,11 +41,12 @@ type Config struct {
 	CacheBytes, IdentityCacheBytes int64
 	Logger                         *slog.Logger
 
-	Relays   []string
-	PLC      string
-	Contact  string
-	AllowNet []netip.Prefix
-	SeedFrom string
+	Relays     []string
+	PLC        string
+	Contact    string
+	IgnoreBans bool
+	AllowNet   []netip.Prefix
+	SeedFrom   string
 	// SeedLogin is sent to the seed, and to no other host.
 	SeedLogin *url.Userinfo
 
@@ -201,8 +202,8 @@ func (n *Node) wire() {
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
 		Relayed:        listings{n}.relayed,
 		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
-		Logins:  map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
-		Contact: cfg.Contact, Seed: env.Seed,
+		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
+		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed,
 	}, n.cluster, listings{n})
 	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {

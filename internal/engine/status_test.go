@@ -265,6 +265,11 @@ func TestABannedHostIsAskedNothingAndItsAccountsAreHidden(t *testing.T) {
 		require.Positive(t, w.settlesAs(repo, actor.Takendown).Records)
 		w.converge(w.net.Repo(3 + repo))
 	}
+
+	w.start(func(c *Config) { c.IgnoreBans = true })
+	w.listAgain(0, 1)
+	w.converge()
+	w.audit()
 }
 
 // At five loads a second, the last repo's turn is two minutes away.

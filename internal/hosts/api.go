@@ -43,6 +43,8 @@ type Config struct {
 	// Chosen, in place of Discover, counts the repos that are chosen from a host. One
 	// that is added is listed if that takes fewer requests than asking about each.
 	Chosen func(ctx context.Context, host string) (int64, error)
+	// IgnoreBans has the hosts that relays ban mirrored like any other.
+	IgnoreBans bool
 	// Relayed takes a page of a relay's listing to the repos' shards, and returns once its
 	// effect is durable. covers says that the listing is known to show inactive accounts.
 	// With no rows, it returns once every shard is following the stream.

@@ -108,7 +108,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 			err = nil
 		}
 		r.update(func(state *RelayState) {
-			if err != nil || pages == 0 {
+			if (err != nil || pages == 0) && !s.cfg.IgnoreBans {
 				banned = append(banned, state.Banned...) // Only a whole list lifts a ban.
 			}
 			slices.Sort(banned)
@@ -138,7 +138,7 @@ func (s *Service) readHosts(ctx context.Context, relay string, patient bool) (ba
 		}
 		for _, row := range rows {
 			endpoint := endpointOf(row.name, relay, s.cfg.AllowNet)
-			if !row.banned {
+			if !row.banned || s.cfg.IgnoreBans {
 				s.addFound(endpoint)
 			} else if name, err := Name(endpoint); err == nil && len(banned) < maxBanned {
 				banned = append(banned, name)
