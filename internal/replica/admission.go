@@ -7,7 +7,8 @@ import (
 )
 
 // maxFetches is how many snapshots a node receives at a time, and as many again that are urgent.
-const maxFetches = 8
+// The second fills the first's pauses. More would only make each take longer, and hold more log.
+const maxFetches = 2
 
 // admission decides which snapshots a node receives now.
 //

@@ -28,7 +28,7 @@ func TestSnapshotsDoNotGatherAtTheSlowestSource(t *testing.T) {
 	}
 	never := func(*ticket) bool { return false }
 	for range 4 {
-		require.Equal(t, map[uint64]int{slow: 4, fast: 4}, admit(&a, never))
+		require.Equal(t, map[uint64]int{slow: maxFetches / 2, fast: maxFetches / 2}, admit(&a, never))
 		for i := len(a.tickets) - 1; i >= 0; i-- {
 			if done := a.tickets[i]; done.source == fast && done.running {
 				done.leave()

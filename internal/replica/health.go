@@ -31,8 +31,8 @@ type gauges struct {
 	applyBacklog atomic.Int64 // bytes
 	leads        atomic.Int64
 	health       atomic.Pointer[Health]
-	logLimit     atomic.Int64
-	flushedAt    int64 // the tick at which tidy last saw, or asked for, a flush
+	logRoom      atomic.Int64 // how large the log may grow on this disk
+	flushedAt    int64        // the tick at which tidy last saw, or asked for, a flush
 }
 
 // Health describes this node's disk and stores.
@@ -53,7 +53,7 @@ func (h *Host) strained() bool {
 
 func (h *Host) checkHealth() {
 	var health Health
-	limit := h.cfg.LogBytes
+	room := int64(math.MaxInt64)
 	if usage, err := h.cfg.FS.GetDiskUsage(h.cfg.Dir); err == nil {
 		reserve := min(usage.TotalBytes/10, strainedFreeBytes)
 		full := reserve / 4
@@ -62,9 +62,9 @@ func (h *Host) checkHealth() {
 		}
 		health.FreeBytes, health.DiskFull, health.DiskLow = usage.AvailBytes, usage.AvailBytes < full, usage.AvailBytes < reserve
 		// Log kept for others gives way before anything else has to.
-		limit = min(limit, h.log.Bytes()+int64(usage.AvailBytes)-2*int64(reserve))
+		room = h.log.Bytes() + int64(usage.AvailBytes) - 2*int64(reserve)
 	}
-	h.gauges.logLimit.Store(limit)
+	h.gauges.logRoom.Store(room)
 	stalled := h.log.Stalled() > stalledTicks*h.cfg.Tick
 	metrics := h.cfg.DB.Metrics()
 	switch {
@@ -83,8 +83,8 @@ func (h *Host) checkHealth() {
 		health.Strain = "flushing is behind"
 	case compactionIsBehind(metrics):
 		health.Strain = "compaction is behind"
-	case h.log.Bytes() > h.cfg.LogBytes && len(h.snapshots.pins()) > 0:
-		health.Strain = "the log is over its limit while a snapshot is sent"
+	case h.log.Bytes() > room/2 && len(h.snapshots.pins()) > 0:
+		health.Strain = "the log that a snapshot needs has half of the free disk"
 	}
 	if before := h.gauges.health.Swap(&health); before == nil && health.DiskFull || before != nil && before.DiskFull != health.DiskFull {
 		if health.DiskFull {
@@ -127,8 +127,12 @@ func (h *Host) tidy() {
 		behind = behind || g.flushed < appliedTo
 		g.log.Retain(raftlog.Retention{Flushed: min(g.flushed, appliedTo), Replicated: g.replicated.Load(), Pinned: pins[g.id]})
 	}
-	limit := h.gauges.logLimit.Load()
-	h.log.Trim(limit)
+	room := h.gauges.logRoom.Load()
+	limit := min(room, h.cfg.LogBytes)
+	h.log.Trim(raftlog.Limits{Kept: limit, Pinned: room})
+	if len(pins) > 0 {
+		limit = room // No flush would shorten the log.
+	}
 	if advanced || !behind {
 		h.gauges.flushedAt = h.now()
 	} else if waited := h.now() - h.gauges.flushedAt; waited >= flushTicks || h.log.Bytes() > limit && waited >= idleTicks {

@@ -22,7 +22,7 @@ const (
 	sessionTicks = 600
 	// handoverTicks is how long its log is kept after it was sent whole, for the receiver to go on from.
 	handoverTicks = 100
-	// catchUpTicks bounds how long a receiver that is live but behind may prolong that.
+	// catchUpTicks bounds how long a receiver that is live but gets no further may prolong that.
 	catchUpTicks = 6000
 	// briefBytes of a snapshot do not yield to overload. Once a small shard is copied its lead can move, which is the cure.
 	briefBytes = 128 << 20
@@ -49,6 +49,7 @@ type session struct {
 
 	// Guarded by snapshots.mu.
 	streams   int
+	needed    uint64 // the entry after which the receiver needs the log
 	expiresAt int64
 	catchUpBy int64 // 0 until it has been sent whole
 }
@@ -144,7 +145,7 @@ func (h *Host) openSession(node uint64, req fetchRequest) (*session, error) {
 				old.expiresAt, old.catchUpBy = 0, 0
 			}
 		}
-		s = &session{id: rand.Uint64() | 1, group: req.Group, node: node, view: view, state: state}
+		s = &session{id: rand.Uint64() | 1, group: req.Group, node: node, view: view, state: state, needed: state.Index}
 		h.snapshots.sessions[s.id] = s
 	}
 	s.streams++
@@ -168,14 +169,14 @@ func (h *Host) viewWithState(group uint16) (*pebble.Snapshot, applied, error) {
 	return view, state, nil
 }
 
-// pins returns, for each group, the earliest entry at which a snapshot still in use was taken.
+// pins returns, for each group, the earliest entry from which a snapshot's receiver has to go on.
 func (s *snapshots) pins() map[uint16]uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	pins := map[uint16]uint64{}
 	for _, session := range s.sessions {
-		if pin, ok := pins[session.group]; !ok || session.state.Index < pin {
-			pins[session.group] = session.state.Index
+		if pin, ok := pins[session.group]; !ok || session.needed < pin {
+			pins[session.group] = session.needed
 		}
 	}
 	return pins
@@ -188,8 +189,14 @@ func (h *Host) prolongHandovers() {
 	defer h.snapshots.mu.Unlock()
 	for _, s := range h.snapshots.sessions {
 		status, _ := h.Status(s.group)
-		behind := slices.ContainsFunc(status.Peers, func(p Progress) bool { return p.Node == s.node && !p.CaughtUp })
-		if behind && h.now() < s.catchUpBy && h.Live(s.node) {
+		i := slices.IndexFunc(status.Peers, func(p Progress) bool { return p.Node == s.node && !p.CaughtUp })
+		if i < 0 || s.catchUpBy == 0 {
+			continue
+		}
+		if match := status.Peers[i].Match; match > s.needed {
+			s.needed, s.catchUpBy = match, h.now()+catchUpTicks
+		}
+		if h.now() < s.catchUpBy && h.Live(s.node) {
 			s.expiresAt = max(s.expiresAt, h.now()+handoverTicks)
 		}
 	}

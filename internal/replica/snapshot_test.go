@@ -108,12 +108,14 @@ func TestSnapshotKeepsItsLog(t *testing.T) {
 	held, release := net.holdStream()
 	require.NoError(t, source.AddLearner(t.Context(), 0, machines[1].up().ID()))
 	<-held
-	for range 22 { // Over the limit of 1 MB, but not twice over.
+	for range 80 { // Five times the limit of 1 MB.
 		net.set(0, "later", make([]byte, bulkBytes))
 	}
 	net.set(0, "later", []byte("1"))
 	require.NoError(t, source.db.Flush())
 	_, l := net.leader(0)
+	net.eventually("the log is no strain while the disk has room", func() bool { return !l.Strained() })
+	setFree(machines[0], 2*strainedFreeBytes+3<<20)
 	net.eventually("backfill yields", l.Strained)
 	source.wait(20)
 

@@ -82,7 +82,7 @@ func TestDamageIsToldFromATear(t *testing.T) {
 				case roll < 98:
 					m.flushed += rng.Uint64N(1 + m.last() - m.flushed)
 					g.Retain(Retention{Flushed: m.flushed, Replicated: m.last()})
-					l.Trim(int64(rng.IntN(3)) * testSegmentBytes)
+					l.Trim(Limits{Kept: int64(rng.IntN(3)) * testSegmentBytes})
 				default:
 					fs = tear(fs, rng)
 					l = mustOpen(t, fs)

@@ -45,7 +45,7 @@ type Options struct {
 	Dir string
 	// SegmentBytes is the size at which a file is sealed and the next begun.
 	SegmentBytes int64
-	// MaxEntries, if not 0, is a second limit for Trim. It bounds memory and start-up when entries are small.
+	// MaxEntries, if not 0, is a second limit beside Limits.Kept. It bounds memory and start-up when entries are small.
 	MaxEntries int
 	// Pause is the least time from the start of one sync to the next, which lets small writes gather.
 	Pause time.Duration
@@ -90,7 +90,7 @@ type Log struct {
 	mu      sync.Mutex
 	groups  map[uint16]*Group
 	queue   []write
-	trimTo  int64 // the limit of a requested trim, or -1
+	trimTo  *Limits // of a requested trim
 	closing bool
 
 	// filesMu is held to read from a segment, so that its file is not reused meanwhile.
@@ -112,7 +112,6 @@ func Open(opts Options) (*Log, error) {
 		wake:   syncx.NewSignal(),
 		closed: make(chan struct{}),
 		groups: map[uint16]*Group{},
-		trimTo: -1,
 	}
 	var err error
 	if l.dir, err = opts.FS.OpenDir(opts.Dir); err != nil {
@@ -195,7 +194,7 @@ func (l *Log) run() {
 		l.mu.Lock()
 		writes, l.queue = l.queue, writes[:0]
 		trimTo, closing := l.trimTo, l.closing
-		l.trimTo = -1
+		l.trimTo = nil
 		l.mu.Unlock()
 
 		began := time.Now()
@@ -205,8 +204,8 @@ func (l *Log) run() {
 		if closing {
 			return
 		}
-		if trimTo >= 0 {
-			l.trim(trimTo)
+		if trimTo != nil {
+			l.trim(*trimTo)
 		}
 		l.busy.Store(0)
 		time.Sleep(l.opts.Pause - time.Since(began))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,7 +38,7 @@ func appendN(g *Group, n int) {
 
 // trimNow returns once a trim has run.
 func trimNow(l *Log, limit int64) {
-	l.Trim(limit)
+	l.Trim(Limits{Kept: limit, Pinned: 2 * limit})
 	for range 2 { // The first write may share the trim's round.
 		l.Group(99).Write(HardState{})
 	}
@@ -108,8 +109,8 @@ func TestAgainstAModelThroughCrashes(t *testing.T) {
 					g.Reset(m.hard, Position{m.hard.Term, m.last()})
 				case roll < 94:
 					m.flushed += rng.Uint64N(1 + m.last() - m.flushed)
-					g.Retain(Retention{Flushed: m.flushed, Replicated: rng.Uint64N(m.last() + 1)})
-					l.Trim(int64(rng.IntN(4)) * testSegmentBytes) // It races with what follows.
+					g.Retain(Retention{Flushed: m.flushed, Replicated: rng.Uint64N(m.last() + 1), Pinned: rng.Uint64N(m.last()+1) * rng.Uint64N(2)})
+					l.Trim(Limits{Kept: int64(rng.IntN(4)) * testSegmentBytes, Pinned: int64(rng.IntN(8)) * testSegmentBytes}) // It races with what follows.
 				default:
 					// An unacknowledged entry may survive, or not.
 					g.Append(m.hard, []*pb.Entry{entry(id, Position{m.hard.Term, m.last() + 1})}, nil)
@@ -145,8 +146,30 @@ func TestRetention(t *testing.T) {
 	require.EqualValues(t, 1, first(Retention{Flushed: 400}, 2*full), "a replica is behind")
 	require.EqualValues(t, 1, first(Retention{Flushed: 400, Pinned: 1}, full*2/3), "a snapshot is being sent")
 	require.InDelta(t, 85, first(Retention{Flushed: 400, Replicated: 100}, 2*full), 16)
-	require.InDelta(t, 200, first(Retention{Flushed: 400, Pinned: 1}, full/4), 30, "twice the limit")
+	require.InDelta(t, 200, first(Retention{Flushed: 400, Pinned: 1}, full/4), 30, "the limit for snapshots")
 	require.InDelta(t, 300, first(Retention{Flushed: 400}, full/4), 30)
+}
+
+func TestAPinKeepsOnlyItsOwnGroupInMemory(t *testing.T) {
+	l, err := Open(Options{FS: vfs.NewMem(), Dir: "/", SegmentBytes: testSegmentBytes, MaxEntries: 100})
+	require.NoError(t, err)
+	defer l.Close()
+	pinned, other := l.Group(0), l.Group(1)
+	for range 400 {
+		appendN(pinned, 1)
+		appendN(other, 1)
+	}
+	pinned.Retain(Retention{Flushed: 400, Pinned: 1})
+	other.Retain(Retention{Flushed: 400})
+	trimNow(l, 1<<40)
+	(&model{terms: append([]uint64{0}, slices.Repeat([]uint64{1}, 400)...), flushed: 1}).check(t, pinned, 400)
+	first, _ := other.FirstIndex()
+	require.Greater(t, first, uint64(340))
+
+	full := l.Bytes()
+	pinned.Retain(Retention{Flushed: 400})
+	trimNow(l, 1<<40)
+	require.Less(t, l.Bytes(), full/6)
 }
 
 func TestStalledGroupDoesNotHoldTheLog(t *testing.T) {
@@ -189,7 +212,7 @@ func TestManySmallEntriesAreOverTheLimit(t *testing.T) {
 	defer l.Close()
 	appendN(l.Group(0), 400)
 	l.Group(0).Retain(Retention{Flushed: 400})
-	trimNow(l, math.MaxInt64)
+	trimNow(l, math.MaxInt64/2)
 	first, _ := l.Group(0).FirstIndex()
 	require.InDelta(t, 315, first, 15)
 }

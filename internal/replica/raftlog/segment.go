@@ -32,6 +32,7 @@ type segment struct {
 	size   int64
 	count  int               // entries
 	tops   map[uint16]uint64 // each group's highest entry here
+	passed bool              // only snapshots have needed it since some trim
 
 	// Until the segment is sealed, the parts of its summary.
 	entries []byte // headers, with the record's offset in place of the checksum

@@ -16,7 +16,7 @@ type Retention struct {
 	// Replicated is the last entry that every replica has. Later ones stay while the log is in its limit.
 	Replicated uint64
 	// Pinned is the entry at which a snapshot now being sent was taken, or 0. Later ones stay while
-	// the log is within twice its limit.
+	// the log is within Limits.Pinned.
 	Pinned uint64
 }
 
@@ -27,27 +27,44 @@ func (g *Group) Retain(r Retention) {
 	g.retention = r
 }
 
-// Trim deletes, in the background, the oldest segments that the groups' Retention allows under limit.
-func (l *Log) Trim(limit int64) {
+// Limits are sizes of the log, in bytes.
+type Limits struct {
+	Kept   int64 // for replicas that are behind
+	Pinned int64 // for snapshots
+}
+
+// Trim deletes, in the background, the oldest segments that the groups' Retention allows under limits.
+func (l *Log) Trim(limits Limits) {
 	l.mu.Lock()
-	l.trimTo = max(limit, 0)
+	l.trimTo = &limits
 	l.mu.Unlock()
 	l.wake.Raise()
 }
 
-func (l *Log) trim(limit int64) {
-	if limit == 0 { // The disk is short of space.
+func (l *Log) trim(limits Limits) {
+	if limits.Kept <= 0 { // The disk is short of space.
 		defer l.dropSpares()
 	}
-	size, count, n := l.bytes.Load(), l.active.count, 0
+	size, count := l.bytes.Load(), l.active.count
 	for _, s := range l.sealed {
 		count += s.count
 	}
-	over := func(factor int) bool {
-		return size/int64(factor) > limit || l.opts.MaxEntries > 0 && count/factor > l.opts.MaxEntries
-	}
-	for ; n < len(l.sealed) && l.release(l.sealed[n], over(1), over(2)); n++ {
-		size, count = size-l.sealed[n].size, count-l.sealed[n].count
+	// The first n segments can go. Past a pinned one, the other groups still forget their
+	// entries, so that however long a snapshot takes, memory holds only its group's.
+	n := 0
+	for i, s := range l.sealed {
+		over := size > limits.Kept || l.opts.MaxEntries > 0 && count > l.opts.MaxEntries
+		if i == n || !s.passed {
+			released, pinned := l.release(s, over, i > n || size <= limits.Pinned)
+			if !released {
+				break
+			}
+			s.passed = true
+			if i == n && !pinned {
+				n++
+			}
+		}
+		size, count = size-s.size, count-s.count
 	}
 	if n == 0 {
 		return
@@ -74,7 +91,8 @@ func (l *Log) putStates() {
 }
 
 // release makes the groups forget their entries in a segment, and reports whether all of them could.
-func (l *Log) release(s *segment, overLimit, farOver bool) bool {
+// With keepPins it leaves out those whose snapshots need the segment, and says if there are any.
+func (l *Log) release(s *segment, overLimit, keepPins bool) (released, pinned bool) {
 	cuts := map[*Group]uint64{}
 	for id, top := range s.tops {
 		g := l.Group(id)
@@ -85,14 +103,18 @@ func (l *Log) release(s *segment, overLimit, farOver bool) bool {
 		if cut <= base {
 			continue
 		}
+		if keepPins && r.Pinned != 0 && cut > r.Pinned {
+			pinned = true
+			continue
+		}
 		if cut > r.Flushed {
 			// A group with no leader, or no data, would otherwise hold the whole log for ever.
 			if cut = max(r.Flushed, base); !overLimit || !l.moveForward(g, cut) {
-				return false
+				return false, pinned
 			}
 		}
-		if cut > base && (cut > r.Replicated && !overLimit || r.Pinned != 0 && cut > r.Pinned && !farOver) {
-			return false
+		if cut > base && cut > r.Replicated && !overLimit {
+			return false, pinned
 		}
 		cuts[g] = cut
 	}
@@ -101,7 +123,7 @@ func (l *Log) release(s *segment, overLimit, farOver bool) bool {
 		g.advanceLocked(cut)
 		g.mu.Unlock()
 	}
-	return true
+	return true, pinned
 }
 
 // moveForward copies a stalled group's entries after index to the active segment, and reports
