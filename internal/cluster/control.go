@@ -6,7 +6,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +30,7 @@ type controller struct {
 	lead *replica.Lead
 	wake syncx.Signal
 
-	mu      sync.Mutex // held from reading the layout until its change has committed
+	mu      syncx.LongMutex // held from reading the layout until its change has committed
 	current *layout
 
 	// These belong to round.

@@ -45,7 +45,7 @@ type owner struct {
 	desk   *permit.Desk
 	relays map[string]*relay // those of the stream's sources that hash to the shard
 
-	saveMu  sync.Mutex
+	saveMu  syncx.LongMutex
 	unsaved map[string][]byte
 
 	mu    sync.Mutex

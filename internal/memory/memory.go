@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -47,18 +48,16 @@ func Share(usual, n int64) int64 { return min(usual, Limit()/n) }
 // short is set while the process is near its limit.
 var short atomic.Bool
 
-// watching holds a token while one of the process's nodes does the watching.
-var watching = make(chan struct{}, 1)
+// watching is held by the one of the process's nodes that does the watching.
+var watching = semaphore.NewWeighted(1)
 
 // Watch runs until ctx ends. It sets Go's memory limit to what the rest of the
 // process leaves, unless the program or its operator has set one.
 func Watch(ctx context.Context) {
-	select {
-	case watching <- struct{}{}:
-		defer func() { <-watching }()
-	case <-ctx.Done():
+	if watching.Acquire(ctx, 1) != nil {
 		return
 	}
+	defer watching.Release(1)
 	ours := int64(math.MaxInt64)
 	set := func(limit int64) {
 		if debug.SetMemoryLimit(-1) == ours {
