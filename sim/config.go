@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	BasePort int `toml:"base_port"`
 	// RemoteRelays are the origins of a [RelayServer] for each of Relay.Parts, which then make the frames.
 	RemoteRelays []string `toml:"remote_relays"`
+	// Listen, if set, opens the servers' ports in place of the real network.
+	Listen func(address string) (net.Listener, error) `toml:"-" json:"-"`
 
 	Repos     ReposConfig     `toml:"repos"`
 	Hosts     []HostGroup     `toml:"hosts"` // default: one group of 4
@@ -149,6 +152,9 @@ const (
 )
 
 func (c Config) withDefaults() Config {
+	if c.Listen == nil {
+		c.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	}
 	r := &c.Repos
 	r.Count = cmp.Or(r.Count, 1000)
 	r.MedianRecords = cmp.Or(r.MedianRecords, 45)

@@ -18,7 +18,7 @@ func (n *Network) createAccounts(f *fault) error {
 		if f.Kind == "create-web" {
 			// A did:web may have a port only on localhost, and has no path, so each needs a listener.
 			var err error
-			if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			if listener, err = n.cfg.Listen("127.0.0.1:0"); err != nil {
 				return fmt.Errorf("fault %s: %w", f.Kind, err)
 			}
 		}

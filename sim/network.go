@@ -248,12 +248,12 @@ func (n *Network) listen(i int) (net.Listener, error) {
 	if address == "" {
 		address = "127.0.0.1"
 		if h := i - firstHost; h >= 0 {
-			if listener, err := net.Listen("tcp", fmt.Sprintf("127.1.%d.%d:%s", h/250, 1+h%250, port)); err == nil {
+			if listener, err := n.cfg.Listen(fmt.Sprintf("127.1.%d.%d:%s", h/250, 1+h%250, port)); err == nil {
 				return listener, nil
 			}
 		}
 	}
-	return net.Listen("tcp", net.JoinHostPort(address, port))
+	return n.cfg.Listen(net.JoinHostPort(address, port))
 }
 
 func (n *Network) serve(listener net.Listener, handler http.Handler) {

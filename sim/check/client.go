@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 )
@@ -18,11 +19,20 @@ type Client struct {
 	URLs     func() []string // every node, up or not
 	password string
 	http     *http.Client
+	dial     Dial
 }
+
+// Dial connects to a node.
+type Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
 // NewClient returns a client. The password is empty for nodes that ask for none.
 func NewClient(urls func() []string, password string) *Client {
-	return &Client{URLs: urls, password: password, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}}
+	return NewClientOn(nil, urls, password)
+}
+
+// NewClientOn is NewClient on a network of the caller's. A nil dial is the real one.
+func NewClientOn(dial Dial, urls func() []string, password string) *Client {
+	return &Client{URLs: urls, password: password, dial: dial, http: &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 64}}}
 }
 
 // Close drops idle connections.

@@ -129,7 +129,7 @@ func (c *Consumer) follow(ctx context.Context, node string, patience time.Durati
 	if c.cursor != "" {
 		query.Set("cursor", c.cursor)
 	}
-	dialer := websocket.Dialer{HandshakeTimeout: patience, ReadBufferSize: 256 << 10}
+	dialer := websocket.Dialer{NetDialContext: c.Client.dial, HandshakeTimeout: patience, ReadBufferSize: 256 << 10}
 	conn, resp, err := dialer.DialContext(ctx, "ws"+strings.TrimPrefix(node, "http")+"/v1/feed/"+c.Name+"?"+query.Encode(), c.Client.header())
 	if resp != nil {
 		defer resp.Body.Close()
