@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/tap"
@@ -171,13 +172,15 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	logger := cmp.Or(cfg.Logger, slog.Default())
-	listener, err := server.Listen(cmp.Or(cfg.Listen, DefaultListen), cfg.Password, logger)
+	on := machine.Of(ctx)
+	listener, err := server.Listen(cmp.Or(on.Net, machine.TCP), cmp.Or(cfg.Listen, DefaultListen), cfg.Password, logger)
 	if err != nil {
 		return nil, err
 	}
 	tapFilter, _ := collections.Parse(cfg.TapCollections) // Validate has checked it.
 	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Logger: cfg.Logger})
 	inner := cfg.engine()
+	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
 	inner.Register = channel.Register
 	node, err := engine.Start(ctx, inner)
 	if err != nil {

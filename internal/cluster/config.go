@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
@@ -74,7 +76,9 @@ type Config struct {
 	LogBytes      int64
 	SnapshotBytes int
 
-	// Listener and Dial stand in for PeerListen and plain TCP.
+	// Net is the real network if nil.
+	Net machine.Network
+	// Listener and Dial stand in for PeerListen and Net.
 	Listener net.Listener
 	Dial     peer.Dialer
 	// Logger defaults to slog.Default.
@@ -84,6 +88,13 @@ type Config struct {
 func (cfg *Config) fillDefaults() {
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
+	}
+	cfg.Net = cmp.Or(cfg.Net, machine.TCP)
+	if cfg.Dial == nil {
+		network := cfg.Net
+		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return network.Dial(ctx, new(net.Dialer), addr)
+		}
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.DeadAfter = cmp.Or(cfg.DeadAfter, DefaultDeadAfter)
@@ -135,7 +146,7 @@ func checkAddr(addr string) error {
 // listen opens the peer port, and returns the address to give to others.
 func (cfg *Config) listen() (l net.Listener, addr string, err error) {
 	if l = cfg.Listener; l == nil {
-		if l, err = net.Listen("tcp", cfg.PeerListen); err != nil {
+		if l, err = cfg.Net.Listen(cfg.PeerListen); err != nil {
 			return nil, "", fmt.Errorf("--peer-listen: %w", err)
 		}
 	}

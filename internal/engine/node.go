@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -28,6 +27,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -37,7 +37,8 @@ import (
 // Config describes a node. The public package documents the fields.
 type Config struct {
 	Dir                            string
-	FS                             vfs.FS // under the stores; the real one if nil
+	FS                             vfs.FS          // under all of the node's files; the real one if nil
+	Net                            machine.Network // the real one if nil
 	CacheBytes, IdentityCacheBytes int64
 	Logger                         *slog.Logger
 
@@ -136,7 +137,8 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		}
 	}()
 	// The store's lock shows that no other node is using these files.
-	if err := errors.Join(os.RemoveAll(env.TempDir), os.MkdirAll(env.TempDir, 0o700)); err != nil {
+	env.TempFS = disk.Unwrap()
+	if err := errors.Join(env.TempFS.RemoveAll(env.TempDir), env.TempFS.MkdirAll(env.TempDir, 0o700)); err != nil {
 		return nil, err
 	}
 	stored := cluster.StoredShards(disk, cfg.Dir)
@@ -176,7 +178,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 		apps = append(apps, fmt.Sprintf("%s@%d", a.Name, a.Version))
 	}
 	return cluster.Config{
-		Dir: cfg.Dir, FS: cfg.FS, DB: db, DataFormat: store.Format, Logger: cfg.Logger,
+		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, DataFormat: store.Format, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
 		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Restore: cfg.Restore, Apps: apps,
 		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes,
@@ -203,7 +205,7 @@ func (n *Node) wire() {
 		Relayed:        listings{n}.relayed,
 		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
-		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed,
+		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed, Net: cfg.Net,
 	}, n.cluster, listings{n})
 	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {

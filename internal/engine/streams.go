@@ -55,7 +55,7 @@ func (n *Node) openStreams() {
 		router := firehose.StartRouter(n.ctx, firehose.RouterConfig{
 			Config: firehose.Config{
 				URL: src.Origin, UserAgent: n.env.Hosts.UserAgent(), Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
-				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Sources: len(origins), Logger: n.cfg.Logger,
+				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Sources: len(origins), Logger: n.cfg.Logger, Net: n.cfg.Net,
 			},
 			Role: func() firehose.Role { return n.streamRole(place) },
 			Open: func(ctx context.Context, req firehose.Request) (io.ReadCloser, error) {

@@ -2,6 +2,7 @@ package firehose
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -141,12 +143,12 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 	dialer := websocket.Dialer{
 		ReadBufferSize:   readBufferBytes,
 		HandshakeTimeout: s.time.dead,
-		NetDialContext: func(dialCtx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(dialCtx, network, addr)
+		NetDialContext: func(dialCtx context.Context, _, addr string) (net.Conn, error) {
+			conn, err := cmp.Or(s.cfg.Net, machine.TCP).Dial(dialCtx, new(net.Dialer), addr)
 			if err != nil {
 				return nil, err
 			}
-			sock.TCPConn = conn.(*net.TCPConn)
+			sock.Conn = conn
 			unwatch = context.AfterFunc(ctx, func() { conn.Close() }) // The handshake heeds only deadlines.
 			return sock, nil
 		},

@@ -12,7 +12,7 @@ const gatherBytes = 1 << 20
 
 // socket hooks the reads under a WebSocket, to work once a read and not once a frame.
 type socket struct {
-	*net.TCPConn
+	net.Conn
 	time *timing
 	// open is false during the handshake, whose deadline is the dialer's.
 	open bool
@@ -32,7 +32,7 @@ func (c *socket) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	n, err := c.TCPConn.Read(p)
+	n, err := c.Conn.Read(p)
 	c.readAt, c.drained, c.bytes = time.Now(), n < len(p), c.bytes+n
 	return n, err
 }
@@ -52,7 +52,11 @@ func (c *socket) gather() {
 
 // setLowWater ignores errors: they mean that the option is unsupported, or that the next read fails too.
 func (c *socket) setLowWater(bytes int) {
-	if raw, err := c.SyscallConn(); err == nil {
+	tcp, ok := c.Conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -54,7 +55,9 @@ type Config struct {
 	// Sources is how many streams the cluster reads. See [Source.round].
 	Sources int
 	// After, if not 0, is a recent seq for the live connection to begin after.
-	After  atp.Seq
+	After atp.Seq
+	// Net is the real network if nil.
+	Net    machine.Network
 	Logger *slog.Logger
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/machine"
 )
 
 // Class says how urgent a request to a host is. A lower class is more urgent.
@@ -55,6 +56,8 @@ type Config struct {
 	Seed string
 	// OnTrustedReply, if set, is shown the headers of each reply from a trusted host.
 	OnTrustedReply func(host string, h http.Header)
+	// Net is the real network if nil.
+	Net machine.Network
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }

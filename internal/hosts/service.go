@@ -89,6 +89,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
 		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newSlots(files.Hosts), owners: map[int]*owner{},
 	}
+	s.client.Net = cfg.Net
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/machine"
 )
 
 func TestGuard(t *testing.T) {
@@ -52,16 +54,16 @@ func TestGuard(t *testing.T) {
 func TestListen(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	for _, addr := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		_, err := Listen(addr, "", logger)
+		_, err := Listen(machine.TCP, addr, "", logger)
 		require.ErrorContains(t, err, "ATMIRROR_PASSWORD", addr)
 	}
-	_, err := Listen("2480", "", logger)
+	_, err := Listen(machine.TCP, "2480", "", logger)
 	require.ErrorContains(t, err, "HOST:PORT")
 
-	l, err := Listen("127.0.0.1:0", "", logger)
+	l, err := Listen(machine.TCP, "127.0.0.1:0", "", logger)
 	require.NoError(t, err)
 	defer l.Close()
-	_, err = Listen(l.Addr().String(), "", logger)
+	_, err = Listen(machine.TCP, l.Addr().String(), "", logger)
 	require.ErrorContains(t, err, "--listen")
 
 	for path, want := range map[string]int{"/healthz": 200, "/readyz": 503} {

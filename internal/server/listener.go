@@ -7,13 +7,14 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/files"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // stopPatience is how long running requests get to finish.
@@ -26,13 +27,13 @@ type Listener struct {
 	http    *http.Server
 	handler atomic.Pointer[http.Handler]
 	cancel  context.CancelFunc
-	// running is read-held by every request. The http package stops tracking a
+	// running holds every request. The http package stops tracking a
 	// WebSocket at its upgrade, but the engine must outlive those too.
-	running sync.RWMutex
+	running syncx.Gate
 }
 
 // Listen binds addr. An address beyond loopback needs a password.
-func Listen(addr, password string, logger *slog.Logger) (*Listener, error) {
+func Listen(network machine.Network, addr, password string, logger *slog.Logger) (*Listener, error) {
 	tcp, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("the listen address must be HOST:PORT, like 127.0.0.1:2480: %w", err)
@@ -40,11 +41,13 @@ func Listen(addr, password string, logger *slog.Logger) (*Listener, error) {
 	if password == "" && !tcp.IP.IsLoopback() {
 		return nil, fmt.Errorf("listening on %s would open this node to other machines: set ATMIRROR_PASSWORD, or listen on 127.0.0.1:%d", addr, tcp.Port)
 	}
-	socket, err := net.ListenTCP("tcp", tcp)
+	socket, err := network.Listen(tcp.String())
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	limitUnsent(socket)
+	if tcp, ok := socket.(*net.TCPListener); ok {
+		limitUnsent(tcp)
+	}
 
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Listener{addr: socket.Addr(), cancel: cancel}
@@ -72,9 +75,12 @@ func (l *Listener) Addr() net.Addr { return l.addr }
 func (l *Listener) Serve(h http.Handler) { l.handler.Store(&h) }
 
 func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
-	l.running.RLock()
-	defer l.running.RUnlock()
-	switch h := l.handler.Load(); {
+	var h *http.Handler
+	if l.running.Enter() {
+		defer l.running.Leave()
+		h = l.handler.Load()
+	}
+	switch {
 	case r.URL.Path == "/healthz":
 		httpjson.Write(w, http.StatusOK, okReply)
 	case h == nil:
@@ -91,7 +97,5 @@ func (l *Listener) Close() {
 	_ = l.http.Shutdown(ctx) // What outlasts it is cut off next.
 	l.cancel()
 	l.http.Close()
-	l.running.Lock()
-	defer l.running.Unlock()
-	l.handler.Store(nil)
+	l.running.Close()
 }

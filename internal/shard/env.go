@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/clock"
@@ -34,6 +35,7 @@ import (
 // Env is what all the shards of a node share.
 type Env struct {
 	DB      *pebble.DB
+	TempFS  vfs.FS // holds TempDir; a write to it fails if the disk is full
 	TempDir string
 	Shards  int
 	Logger  *slog.Logger

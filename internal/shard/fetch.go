@@ -48,7 +48,7 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 	if l.confirmLately(j.ctx) != nil {
 		return func(*repo) {}
 	}
-	x := verify.NewExport(verify.Spool{Dir: l.env.TempDir})
+	x := verify.NewExport(verify.Spool{FS: l.env.TempFS, Dir: l.env.TempDir})
 	defer x.Close()
 	err := verify.ErrIncomplete
 	if state.Records >= sinceRecords && !state.Forced && !state.Damaged && len(l.env.Collections) == 0 {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 	"github.com/larkfeed/atmirror/internal/verify/flaw"
@@ -21,6 +23,7 @@ const (
 
 // Spool says where an export's blocks go.
 type Spool struct {
+	FS          vfs.FS // the real one if nil
 	Dir         string // for the temporary file; the system's if empty
 	MemoryBytes int64  // blocks beyond this go to the file; DefaultMemoryBytes if 0
 	MaxBytes    int64  // bounds each CAR, all blocks together, and a walk's entries; MaxExportBytes if 0 or more
@@ -42,7 +45,7 @@ type Export struct {
 func NewExport(s Spool) *Export {
 	s.MemoryBytes = cmp.Or(s.MemoryBytes, DefaultMemoryBytes)
 	s.MaxBytes = min(cmp.Or(s.MaxBytes, MaxExportBytes), MaxExportBytes)
-	return &Export{limits: s, blocks: spool.New(s.Dir, s.MemoryBytes, s.MaxBytes)}
+	return &Export{limits: s, blocks: spool.New(cmp.Or(s.FS, vfs.Default), s.Dir, s.MemoryBytes, s.MaxBytes)}
 }
 
 type readBuffer [32 << 10]byte

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/larkfeed/atmirror/internal/machine"
 )
 
 // ErrRefused means that a request was not allowed to leave.
@@ -75,6 +77,9 @@ func (a AllowNet) Check(target netip.AddrPort, tls bool) error {
 
 // Client sends requests. It follows no redirects.
 type Client struct {
+	// Net is the real network if nil. Set it before the first request.
+	Net machine.Network
+
 	allow                  AllowNet
 	secure, plain, trusted *http.Transport
 	sockets                *semaphore.Weighted
@@ -99,8 +104,8 @@ func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport 
 		return check(target)
 	}}
 	return &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			return c.dial(ctx, dialer, network, address)
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.dial(ctx, dialer, address)
 		},
 		ForceAttemptHTTP2:      true,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: headerTimeout},

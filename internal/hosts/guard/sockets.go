@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/files"
+	"github.com/larkfeed/atmirror/internal/machine"
 )
 
 // ErrNoSocket means that a request did not leave for want of a socket, which is no fault of its host.
@@ -23,7 +25,7 @@ const (
 
 // dial connects within the client's sockets. If all are taken it closes the idle
 // connections, since the transports cannot bound those that speak HTTP/2.
-func (c *Client) dial(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
+func (c *Client) dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	if !c.sockets.TryAcquire(DialSockets) {
 		wait, cancel := context.WithTimeout(context.WithoutCancel(ctx), socketWait)
 		defer cancel()
@@ -31,7 +33,7 @@ func (c *Client) dial(ctx context.Context, dialer *net.Dialer, network, address 
 			return nil, ErrNoSocket
 		}
 	}
-	conn, err := dialer.DialContext(ctx, network, address)
+	conn, err := cmp.Or(c.Net, machine.TCP).Dial(ctx, dialer, address)
 	if err == nil {
 		c.sockets.Release(DialSockets - 1)
 		return &socket{conn, sync.OnceFunc(func() { c.sockets.Release(1) })}, nil

@@ -1,10 +1,14 @@
 package spool
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/files"
 )
@@ -24,7 +28,7 @@ const (
 // last read; a small cache saves most system calls. The file is not mapped, because mapped
 // pages would count as the process's memory.
 type file struct {
-	f       *os.File
+	f       vfs.File
 	written int64  // a multiple of writeBytes, so that a cached line never changes
 	tail    []byte // follows the written bytes
 	lines   [cacheLines]*[lineBytes]byte
@@ -37,19 +41,20 @@ var openFiles = make(chan struct{}, files.Spool)
 
 const filePatience = 20 * time.Second
 
-func createFile(dir string) (*file, error) {
+func createFile(fs vfs.FS, dir string) (*file, error) {
 	select {
 	case openFiles <- struct{}{}:
 	case <-time.After(filePatience):
 		return nil, diskError(fmt.Errorf("all %d that the limit of open files allows are in use", files.Spool))
 	}
-	f, err := os.CreateTemp(dir, "export-*")
+	name := fs.PathJoin(cmp.Or(dir, os.TempDir()), "export-"+rand.Text())
+	f, err := fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		<-openFiles
 		return nil, diskError(err)
 	}
 	created := &file{f: f}
-	if err := os.Remove(f.Name()); err != nil {
+	if err := fs.Remove(name); err != nil {
 		return nil, diskError(errors.Join(err, created.close()))
 	}
 	return created, nil

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -15,7 +16,7 @@ func TestLargeIndexesShareABudget(t *testing.T) {
 	defer func(size int64) { indexes.Size = size }(indexes.Size)
 	indexes.Size = 2 * freeIndexBytes
 	const large = 110_000
-	first, second := New(t.TempDir(), 0, MaxBytes), New(t.TempDir(), 0, MaxBytes)
+	first, second := New(vfs.Default, t.TempDir(), 0, MaxBytes), New(vfs.Default, t.TempDir(), 0, MaxBytes)
 	defer second.Close()
 	fill := func(s *Set) (err error) {
 		for s.Len() < large && err == nil {
@@ -33,7 +34,7 @@ func TestLargeIndexesShareABudget(t *testing.T) {
 func TestALargeExportLeavesTheLastOfTheDiskToTheStore(t *testing.T) {
 	defer func(spare uint64) { spareDiskBytes = spare }(spareDiskBytes)
 	spareDiskBytes = math.MaxUint64
-	s := New(t.TempDir(), 0, MaxBytes)
+	s := New(vfs.Default, t.TempDir(), 0, MaxBytes)
 	defer s.Close()
 	var err error
 	for data := make([]byte, 100_000); err == nil && s.Size() < 2*diskStepBytes; {

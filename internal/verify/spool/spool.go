@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/verify/car"
@@ -37,6 +39,7 @@ var seed = maphash.MakeSeed()
 
 // Set is a set of blocks. It is not safe for concurrent use.
 type Set struct {
+	fs                    vfs.FS
 	dir                   string
 	memoryBytes, maxBytes int64
 
@@ -51,8 +54,8 @@ type Set struct {
 }
 
 // New returns an empty set that keeps up to memoryBytes in memory, and up to maxBytes in all.
-func New(dir string, memoryBytes, maxBytes int64) Set {
-	return Set{dir: dir, memoryBytes: min(memoryBytes, MaxMemoryBytes), maxBytes: min(maxBytes, MaxBytes)}
+func New(fs vfs.FS, dir string, memoryBytes, maxBytes int64) Set {
+	return Set{fs: fs, dir: dir, memoryBytes: min(memoryBytes, MaxMemoryBytes), maxBytes: min(maxBytes, MaxBytes)}
 }
 
 // Size returns the bytes of blocks and CIDs held.
@@ -110,7 +113,7 @@ func (s *Set) room(n int) (*[]byte, int64, error) {
 			}
 			return &s.chunks[last+1], int64(last+1) * chunkBytes, nil
 		}
-		if s.file, err = createFile(s.dir); err != nil {
+		if s.file, err = createFile(s.fs, s.dir); err != nil {
 			return nil, 0, err
 		}
 		s.hold(writeBytes)
@@ -259,6 +262,6 @@ func (s *Set) Close() (err error) {
 	if s.file != nil {
 		err = s.file.close()
 	}
-	*s = New(s.dir, s.memoryBytes, s.maxBytes)
+	*s = New(s.fs, s.dir, s.memoryBytes, s.maxBytes)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -19,7 +20,7 @@ func nth(n int) car.Block {
 // With this many blocks some share all the hash bits that the index keeps.
 func TestBlocksAndMarksSurviveGrowth(t *testing.T) {
 	const n = 100_000
-	s := New(t.TempDir(), 1<<20, MaxBytes)
+	s := New(vfs.Default, t.TempDir(), 1<<20, MaxBytes)
 	defer s.Close()
 	find := func(i int) Ref {
 		ref, err := s.Find(nth(i).CID)
@@ -48,7 +49,7 @@ func TestBlocksAndMarksSurviveGrowth(t *testing.T) {
 }
 
 func TestDiskFaultsAreNeverPassedOn(t *testing.T) {
-	s := New(t.TempDir(), 0, MaxBytes)
+	s := New(vfs.Default, t.TempDir(), 0, MaxBytes)
 	defer s.Close()
 	for i := range 10_000 {
 		require.NoError(t, s.Put(nth(i)))
@@ -73,7 +74,7 @@ func TestSetsShareABudget(t *testing.T) {
 	defer func(size int64) { memory.Downloads.Size = size }(memory.Downloads.Size)
 	memory.Downloads.Size = 20 * chunkBytes
 	fill := func() *Set {
-		s := New(t.TempDir(), MaxMemoryBytes, MaxBytes)
+		s := New(vfs.Default, t.TempDir(), MaxMemoryBytes, MaxBytes)
 		for i := range 12_000 { // 13 chunks
 			require.NoError(t, s.Put(nth(i)))
 		}

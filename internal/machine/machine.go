@@ -1,0 +1,50 @@
+// Package machine names what a node takes from the computer under it, so that a
+// test can run a whole cluster in one process, on simulated disks and sockets.
+// Time is not here: package testing/synctest replaces that for all code at once.
+package machine
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Machine is the surroundings of one node. A nil field means the real thing.
+type Machine struct {
+	FS  vfs.FS
+	Net Network
+	// Clock tells the date, rightly or not.
+	Clock func() time.Time
+}
+
+// Network makes TCP connections.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	// Dial heeds the dialer's Timeout and Control.
+	Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
+}
+
+// TCP is the real network.
+var TCP Network = tcp{}
+
+type tcp struct{}
+
+func (tcp) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+func (tcp) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+type key struct{}
+
+// With returns a context in which atmirror.Start runs its node on m. This keeps
+// the choice out of the public configuration.
+func With(ctx context.Context, m Machine) context.Context { return context.WithValue(ctx, key{}, m) }
+
+// Of returns the machine that With has set, or the real one.
+func Of(ctx context.Context) Machine {
+	m, _ := ctx.Value(key{}).(Machine)
+	return m
+}
