@@ -130,17 +130,22 @@ func TestGreedyClientsShareABudget(t *testing.T) {
 		m := start(t, largePosts(2, 1000, time.Second))
 		g = greedy{t, m.Net, m.Addr()}
 	}
+	played := time.Now()
 	var traffic sync.WaitGroup
 	traffic.Go(func() { assert.NoError(t, g.net.Play(t.Context())) })
 	defer traffic.Wait()
 	did := g.net.Repo(0).DID()
 	const search = "/larkfeed/search?q=padding&limit=1000"
 
+	var searches sync.WaitGroup
 	for range 8 {
-		traffic.Go(func() {
-			assert.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, g.get(search, nil))
+		searches.Go(func() {
+			status := g.get(search, nil)
+			t.Log("a search among eight:", status)
+			assert.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, status)
 		})
 	}
+	searches.Wait()
 	for _, c := range []struct {
 		clients int
 		path    string
@@ -166,6 +171,7 @@ func TestGreedyClientsShareABudget(t *testing.T) {
 		})
 		hangUp()
 	}
+	t.Log("the clients were done after", time.Since(played))
 	traffic.Wait()
 	g.converge()
 	var front frontPage
@@ -177,9 +183,5 @@ func TestGreedyClientsShareABudget(t *testing.T) {
 		Lag float64 `json:"lag_p99_s"`
 	}
 	require.Equal(t, http.StatusOK, g.get("/v1/history", &history))
-	var worst float64
-	for _, p := range history {
-		worst = max(worst, p.Lag)
-	}
-	t.Logf("p99 lag in the worst second: %.3f s", worst)
+	t.Logf("p99 lag in each second: %.2f", history)
 }
