@@ -1,0 +1,61 @@
+# The order of evidence about an identity
+
+**Problem.** An outside test rotated a key while the directory's documents stayed 5 s behind its export. A commit under the old key, ten seconds later,
+was applied in 4 of 6 tries. With migrations, 6 of 40 repos never loaded. The cause was our own rule that an export entry never overrides a lookup: the entry only
+prompted a lookup, the stale answer confirmed the old key, and nothing asked again. The simulator could not show it, since its documents and export lagged together.
+
+| Option | Verdict |
+|---|---|
+| Look again after a delay | Any delay is a race with the lag. Kept only for the case in which nothing has been seen yet. |
+| The export always wins | Wrong when the export is the one that lags, and a mirror of chosen repos or a `did:web` has none. |
+| Compare an entry's `createdAt` with the time of a lookup | It compares two clocks, and a stale document is older than its lookup anyway. |
+| Look up `/log/audit`, which is ordered | Not built. Replies grow with the history, `did:web` has no such thing, and we could not count on every replica serving it. |
+| Place a document by its values (kept) | Needs no clock while the export works, and no further request. |
+
+Each state keeps 8-byte digests of up to 16 retired values, and of the export's last entry while that differs from what is held. A repo that never changed stores
+4 more bytes. A rotation that the export shows now costs no lookup of its own. Format 1 rows decode as "agrees with the export, nothing retired", which is what they meant.
+One that already holds a retired key is put right by its next true commit or `#identity` event. Looking up every repo after an upgrade would have cost the directory 40M requests.
+
+**A key that comes back** cannot be told from a stale document. I first meant to keep using the newer key meanwhile, but if the return is real, that key is the retired one. So neither
+is used until a document agrees again, the export speaks, or five minutes pass. The exception is the common case, in which the documents have never shown the export's key.
+
+**Whether the export is alive** has to reach the shards, or a dead export would veto a return for ever. They are told every 4 s, in memory only.
+
+## What the property test found
+
+`TestARetiredKeySignsNothingInAnyOrderOfEvidence` draws each lookup from a replica up to a minute behind, and delivers entries, events, forgeries and failovers at random, in five
+modes. My first version failed 20 of 1,500 histories. Three causes were real:
+
+- A document with a new key retired the held key, but not the one in the export's last entry.
+- A tombstone that the export had shown recovered could be taken from a stale document, and purge the repo.
+- Documents retired handles, so one stale answer could make the true handle unwelcome for good. Now only entries do.
+
+The fourth was the checker's. Two documents with keys never seen before have no order between them, and it had assumed one. That is now a stated limit.
+7,500 histories pass: `go test ./internal/actor -run AnyOrder -seeds 3000`.
+
+An older test caught a wrong guess: that an entry which differs from a document must be older until the export shows that document. It does not hold for an export that lacks the DID's
+beginning, so an entry now says whether it is the first. For the same reason nullified operations are no longer skipped.
+
+Reading found three siblings. A large export was checked against the key only before it was built, which can take minutes. A revision that only a thief's key had signed kept the repo
+behind until the host passed it. And a status request to a dead old host kept the new host's turn waiting.
+
+## Lookups that waited as failures
+
+A shard with 16 lookups in flight failed the next one, with a backoff of up to a minute. All the refused repos came back together, and 16 got through each time.
+Now they wait in a queue in memory, a million at most, and any more wait a minute on disk with no strike. Finding waiters by their timer rows would need no memory, but an urgent
+lookup would then sit behind every routine one.
+
+60,000 repos of at most 2 records on 4 hosts, one node with 64 shards, sharing 3 cores with the simulator. Seconds until all are loaded:
+
+| | With `--dids` | Without |
+|---|---|---|
+| First release, one run each | 59,230 loaded when stopped at 660 | 14.5 |
+| With the queue, three seeds | 24.5; 26.9; 24.8 | 16.7; 16.6; 16.6 |
+
+Progress was polled once a second. The long run shared its cores with builds and tests, but was waiting out backoffs. The second row has other changes too, and the 2 s that it loses
+without `--dids` were not traced. With `--dids` each repo costs a lookup, which the export otherwise spares.
+
+## Commits without `since`
+
+Bridgy Fed sends a null `since` with a correct `prevData`, and each such commit cost a fetch. The tree is now the link when there is no `since`. That loses nothing against a liar, since
+`since` was never signed. Such a commit was also taken for a repo's first, and buffered for a repo that was not loaded.
