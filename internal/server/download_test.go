@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"testing"
@@ -25,16 +26,16 @@ func TestOnlyAFewBackupsAreWrittenAtOnce(t *testing.T) {
 		}
 		return conn, err
 	}}}
-	var stalled []*http.Response
+	var stalled []io.Closer
 	for range 4 {
 		resp, err := client.Get(m.URL + "/v1/backup")
 		require.NoError(t, err)
 		defer resp.Body.Close()
 		require.Equal(t, http.StatusOK, resp.StatusCode)
-		stalled = append(stalled, resp)
+		stalled = append(stalled, resp.Body)
 	}
 	require.Equal(t, "Unavailable", m.Refusal("/v1/backup"))
-	stalled[0].Body.Close()
+	stalled[0].Close()
 	mirrortest.Eventually(t, func(c *assert.CollectT) {
 		code, _ := m.Get("/v1/backup")
 		assert.Equal(c, http.StatusOK, code)
