@@ -21,6 +21,7 @@ import (
 type modelStore struct {
 	db     *pebble.DB
 	shards int
+	tables string
 	ids    atomic.Uint64
 	logged atomic.Int64 // bytes that would have gone through the Raft log
 }
@@ -29,7 +30,7 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 	db, err := store.Open(store.Options{Dir: b.TempDir(), Logger: slog.Default(), Divide: int64(nodeShards / shards)})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, db.Close()) })
-	return &modelStore{db: db, shards: shards}
+	return &modelStore{db: db, shards: shards, tables: b.TempDir()}
 }
 
 func (s *modelStore) apply(w *store.Writes) {
@@ -78,6 +79,10 @@ func (s *modelStore) change(number int, did string, load firstLoad) error {
 		err = draft.WriteTo(w)
 		s.apply(w)
 		return err
+	}
+	if *scaleIngest {
+		s.apply(w)
+		return s.ingest(shard, draft)
 	}
 	drain := store.Drain{Stage: s.ids.Add(1)}
 	err = draft.Stage(shard, drain.Stage, spill)

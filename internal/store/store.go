@@ -48,7 +48,7 @@ type Options struct {
 	Logger *slog.Logger
 	// OnCorruption is told of a file that fails its checksum. The read fails too.
 	OnCorruption func(pebble.DataCorruptionInfo)
-	// Divide, in a scale model, divides the sizes of memtables, levels, files and the default cache.
+	// Divide, in a scale model, divides the sizes of memtables, levels and the default cache.
 	Divide int64
 }
 
@@ -81,7 +81,7 @@ func Open(o Options) (*pebble.DB, error) {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener:               &pebble.EventListener{DataCorruption: damaged},
 	}
-	opts.TargetFileSizes[0] = 8 << 20 / divide
+	opts.TargetFileSizes[0] = 8 << 20
 	for i := range opts.Levels {
 		opts.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		opts.Levels[i].BlockSize = 8 << 10
