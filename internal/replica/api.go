@@ -18,7 +18,7 @@ const MetaGroup uint16 = 0xFFFF
 const (
 	DefaultTick          = 100 * time.Millisecond // a silent leader is replaced after 1 to 1.3 s
 	DefaultLogBytes      = 16 << 30               // 160 s of writes at 100 MB/s
-	DefaultSnapshotBytes = 200 << 20              // a 90 GB shard in 7 minutes
+	DefaultSnapshotBytes = 1 << 30                // most of a 10 Gbit/s link
 )
 
 // MaxBatchBytes bounds a batch handed to Transport.Send, and MaxEntryBytes one proposal.

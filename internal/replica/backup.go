@@ -24,12 +24,8 @@ func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error {
 			return err
 		}
 		defer view.Close()
-		cuts, err := tableCuts(h.cfg.DB, group)
-		if err != nil {
-			return err
-		}
-		pace := pacer{host: h, limiter: h.snapshots.sending, passed: briefBytes} // A backup relieves nobody.
-		return writeDump(ctx, w, view, dumpHeader{Group: group, State: state}, cuts, func(n int) error { return pace.wait(ctx, n) })
+		pace := pacer{host: h, limiter: h.snapshots.sending, passed: briefBytes, heedsStrain: true} // A backup relieves nobody.
+		return writeDump(ctx, w, view, dumpHeader{Group: group, State: state}, nil, func(n int) error { return pace.wait(ctx, n) })
 	})
 }
 

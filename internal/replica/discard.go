@@ -65,6 +65,10 @@ func (g *group) excise() error {
 			return errors.New("older views of the data store are still open")
 		}
 	}
-	lower, upper := dataSpan(g.id)
-	return db.Excise(g.ctx, pebble.KeyRange{Start: lower, End: upper})
+	for _, span := range dataSpans(g.id) {
+		if err := db.Excise(g.ctx, span); err != nil {
+			return err
+		}
+	}
+	return nil
 }

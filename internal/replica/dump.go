@@ -10,24 +10,19 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/sync/errgroup"
 )
 
 // A dump is one group's data as a stream, for a snapshot or a backup: a dumpHeader, batches of Sets
-// (a snapshot's in key order), and an empty frame. A frame is a length, a checksum and a payload. The checksum runs
+// (in key order, but for format 1's backups), and an empty frame. A frame is a length, a checksum and a payload. The checksum runs
 // on from frame to frame, so that one that is lost or out of place is noticed.
 const (
 	dumpMagic        = "atmirror group"
 	chunkBytes       = 256 << 10
 	frameHeaderBytes = 8
-
-	runChunks   = 16 // read through one iterator
-	dumpReaders = 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -54,94 +49,30 @@ func (d *dumpWriter) frame(payload []byte) error {
 	return err
 }
 
-// writeDump writes the group's keys from the first of cuts on, which are sorted. The spans that they
-// begin are read side by side, so only a dump with a single cut is in key order. It calls pace with
-// the size of each chunk first.
-func writeDump(ctx context.Context, w io.Writer, view *pebble.Snapshot, header dumpHeader, cuts [][]byte, pace func(n int) error) error {
+// writeDump writes the group's keys that follow after, which may be nil. It calls pace with the size of each chunk first.
+func writeDump(ctx context.Context, w io.Writer, view *pebble.Snapshot, header dumpHeader, after []byte, pace func(n int) error) error {
 	header.Magic, header.Format = dumpMagic, formatVersion
 	d := dumpWriter{w: w}
 	if err := d.frame(encode(header)); err != nil {
 		return err
 	}
-	var mu sync.Mutex
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(dumpReaders)
 	write := func(chunk []byte) error {
-		mu.Lock()
-		defer mu.Unlock()
 		if err := cmp.Or(ctx.Err(), pace(len(chunk))); err != nil {
 			return err
 		}
 		return d.frame(chunk)
 	}
-	_, end := dataSpan(header.Group)
-	for i, lower := range cuts {
-		upper := end
-		if i+1 < len(cuts) {
-			upper = cuts[i+1]
+	for _, span := range dataSpans(header.Group) {
+		if bytes.Compare(after, span.End) >= 0 {
+			continue
+		} else if bytes.Compare(after, span.Start) >= 0 {
+			span.Start = append(slices.Clip(after), 0)
 		}
-		readers.Go(func() error { return readSpan(ctx, view, lower, upper, write) })
-	}
-	if err := readers.Wait(); err != nil {
-		return err
-	}
-	return d.frame(nil)
-}
-
-// readSpan passes a span's keys to write, in chunks. An iterator keeps every memtable and file of
-// its time, those of other groups too, so none is open while write waits; the view alone holds the moment.
-func readSpan(ctx context.Context, view *pebble.Snapshot, lower, upper []byte, write func(chunk []byte) error) (err error) {
-	var chunks [runChunks]pebble.Batch
-	for lower != nil && ctx.Err() == nil {
-		if lower, err = readRun(view, lower, upper, chunks[:]); err != nil {
+		if err := readChunks(ctx, view, span.Start, span.End, write); err != nil {
 			return err
 		}
-		for i := 0; i < len(chunks) && !chunks[i].Empty(); i++ {
-			if err := write(chunks[i].Repr()); err != nil {
-				return err
-			}
-			chunks[i].Reset()
-		}
 	}
-	return ctx.Err()
-}
-
-// readRun fills chunks from lower on, and returns the first key left over, or nil.
-func readRun(view *pebble.Snapshot, lower, upper []byte, chunks []pebble.Batch) (next []byte, err error) {
-	it, err := view.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = cmp.Or(err, it.Close()) }()
-	size := 0
-	for it.First(); it.Valid(); it.Next() {
-		if n := chunks[0].Len(); n >= chunkBytes {
-			if size += n; size >= runChunks*chunkBytes {
-				return bytes.Clone(it.Key()), nil
-			}
-			chunks = chunks[1:]
-		}
-		value, err := it.ValueAndErr()
-		if err != nil {
-			return nil, err
-		}
-		must(chunks[0].Set(it.Key(), value, nil))
-	}
-	return nil, nil
-}
-
-// tableCuts divides a group's keys where the data store's tables begin.
-func tableCuts(db *pebble.DB, group uint16) ([][]byte, error) {
-	lower, upper := dataSpan(group)
-	levels, err := db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
-	cuts := [][]byte{lower}
-	for _, table := range slices.Concat(levels...) {
-		if key := table.Smallest.UserKey; bytes.Compare(key, lower) > 0 && bytes.Compare(key, upper) < 0 {
-			cuts = append(cuts, bytes.Clone(key))
-		}
-	}
-	slices.SortFunc(cuts, bytes.Compare)
-	return slices.CompactFunc(cuts, bytes.Equal), err
+	return d.frame(nil)
 }
 
 type dumpReader struct {

@@ -4,21 +4,29 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestADumpHasEachKeyOnceAndPinsNoFileWhileItWaits(t *testing.T) {
+func TestADumpHasEachKeyInOrderAndPinsNoFileWhileItWaits(t *testing.T) {
 	t.Parallel()
-	const rows = 3 * runChunks * chunkBytes / bulkBytes
+	// Large rows, more small ones than a run holds, and large ones again.
+	const large, small = 3 * runBytes / bulkBytes, 3 * runBytes / 800
+	const rows = 2*large + small
+	row := func(i int, version byte) []byte {
+		if i < large || i >= large+small {
+			return bytes.Repeat([]byte{version}, bulkBytes)
+		}
+		return bytes.Repeat([]byte{version}, 800)
+	}
 	db, err := pebble.Open("/data", &pebble.Options{FS: newDisk(), DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true, L0StopWritesThreshold: 1000, Logger: quietPebble{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	defer db.Close()
 	fill := func(group uint16, version byte) {
 		for i := range rows {
-			require.NoError(t, db.Set(key(group, fmt.Sprintf("%04d", i)), bytes.Repeat([]byte{version}, bulkBytes), pebble.NoSync))
+			require.NoError(t, db.Set(key(group, fmt.Sprintf("%05d", i)), row(i, version), pebble.NoSync))
 		}
 		require.NoError(t, db.Flush())
 	}
@@ -28,32 +36,24 @@ func TestADumpHasEachKeyOnceAndPinsNoFileWhileItWaits(t *testing.T) {
 	view := db.NewSnapshot()
 	defer view.Close()
 	fill(1, 2)
-	many, err := tableCuts(db, 1)
-	require.NoError(t, err)
-	require.Greater(t, len(many), 1)
 
-	for _, cuts := range [][][]byte{many, many[:1]} {
-		var out bytes.Buffer
-		require.NoError(t, writeDump(t.Context(), &out, view, dumpHeader{Group: 1}, cuts, func(int) error {
-			if len(cuts) == 1 {
-				assert.Zero(t, db.Metrics().TableIters)
-			}
-			return nil
-		}))
-		dump, err := readDump(&out, 1)
-		require.NoError(t, err)
-		seen := map[string]bool{}
-		require.NoError(t, dump.each(func(repr []byte) error {
-			var b pebble.Batch
-			require.NoError(t, b.SetRepr(repr))
-			for r := b.Reader(); len(r) > 0; {
-				_, key, value, _, _ := r.Next()
-				require.False(t, seen[string(key)])
-				require.EqualValues(t, 1, value[0])
-				seen[string(key)] = true
-			}
-			return nil
-		}))
-		require.Len(t, seen, rows)
-	}
+	var out bytes.Buffer
+	require.NoError(t, writeDump(t.Context(), &out, view, dumpHeader{Group: 1}, nil, func(int) error {
+		require.Eventually(t, func() bool { return db.Metrics().TableIters == 0 }, patience, time.Millisecond)
+		return nil
+	}))
+	dump, err := readDump(&out, 1)
+	require.NoError(t, err)
+	seen := 0
+	require.NoError(t, dump.each(func(repr []byte) error {
+		var b pebble.Batch
+		require.NoError(t, b.SetRepr(repr))
+		for r := b.Reader(); len(r) > 0; seen++ {
+			_, name, value, _, _ := r.Next()
+			require.Equal(t, key(1, fmt.Sprintf("%05d", seen)), name)
+			require.True(t, bytes.Equal(row(seen, 1), value))
+		}
+		return nil
+	}))
+	require.Equal(t, rows, seen)
 }

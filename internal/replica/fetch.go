@@ -127,7 +127,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	}
 	progress.Session = dump.Session
 	in := installer{host: h, group: g.id, progress: progress}
-	pace := pacer{host: h, limiter: h.snapshots.receiving}
+	pace := pacer{host: h, limiter: h.snapshots.receiving, heedsStrain: true}
 	err = dump.each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
@@ -50,16 +53,16 @@ func (h *Host) soleVoter(voters []uint64) bool { return slices.Equal(voters, []u
 
 // storedGroups returns what the data store says of each group.
 func (h *Host) storedGroups() (map[uint16]applied, error) {
-	it, err := h.cfg.DB.NewIter(nil)
+	it, err := h.cfg.DB.NewIter(&pebble.IterOptions{UpperBound: binary.BigEndian.AppendUint16(nil, spanStep)})
 	if err != nil {
 		return nil, err
 	}
 	stored := map[uint16]applied{}
+	stored[MetaGroup], err = readApplied(h.cfg.DB, MetaGroup)
 	for found := it.First(); found && err == nil; {
-		id := uint16(it.Key()[0])<<8 | uint16(it.Key()[1])
+		id := binary.BigEndian.Uint16(it.Key())
 		stored[id], err = readApplied(h.cfg.DB, id)
-		_, upper := dataSpan(id)
-		found = it.SeekGE(upper)
+		found = it.SeekGE(dataSpans(id)[0].End)
 	}
 	return stored, errors.Join(err, it.Close())
 }

@@ -50,7 +50,9 @@ func (in *installer) add(ctx context.Context, repr []byte) (err error) {
 		in.run = 0
 	}
 	asTable := in.run > tableBytes/32
-	if !asTable || in.size >= tableBytes {
+	last := lastKey(repr)
+	// No chunk reaches from one of the group's spans into the next, and no table may: other groups lie between.
+	if !asTable || in.size >= tableBytes || !bytes.HasPrefix(in.progress.After, last[:2]) {
 		if err := in.ingest(); err != nil {
 			return err
 		}
@@ -60,7 +62,7 @@ func (in *installer) add(ctx context.Context, repr []byte) (err error) {
 			return err
 		}
 	}
-	in.progress.After = bytes.Clone(lastKey(repr))
+	in.progress.After = bytes.Clone(last)
 	if !asTable {
 		b := in.host.cfg.DB.NewBatch()
 		addRepr(b, repr)

@@ -61,9 +61,9 @@ func (h *Host) Lead(group uint16) *Lead {
 func (l *Lead) Context() context.Context { return l.ctx }
 
 // Propose replicates the repr of a Pebble batch, and owns it from then on. Its keys start with the
-// group's two big-endian bytes and a third that is not 0. Propose never blocks. What commits is
-// always a prefix of the proposals. applied, if not nil, runs in order after the local apply, must
-// not block, and never runs for an entry that did not commit.
+// group's two big-endian bytes, perhaps plus 0x4000 or 0x8000, and a third that is not 0.
+// Propose never blocks. What commits is always a prefix of the proposals. applied, if not nil, runs
+// in order after the local apply, must not block, and never runs for an entry that did not commit.
 func (l *Lead) Propose(repr []byte, applied func()) {
 	// In the log, a bad batch would stop every replica at every start.
 	if len(repr) > MaxEntryBytes {

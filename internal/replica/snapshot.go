@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -24,8 +23,6 @@ const (
 	handoverTicks = 100
 	// catchUpTicks bounds how long a receiver that is live but gets no further may prolong that.
 	catchUpTicks = 6000
-	// briefBytes of a snapshot do not yield to overload. Once a small shard is copied its lead can move, which is the cure.
-	briefBytes = 128 << 20
 )
 
 // snapshots is a Host's account of the snapshots that it sends and receives.
@@ -68,28 +65,6 @@ func (s *snapshots) init(cfg Config) {
 	s.sessions = map[uint64]*session{}
 }
 
-// pacer paces one group's stream.
-type pacer struct {
-	host    *Host
-	limiter *rate.Limiter
-	passed  int64
-}
-
-// wait returns when n more bytes may pass. They cost four times as much while the node is strained or
-// overloaded: stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
-func (p *pacer) wait(ctx context.Context, n int) error {
-	h := p.host
-	if p.passed += int64(n); h.strained() || p.passed > briefBytes && h.cfg.Overloaded != nil && h.cfg.Overloaded() {
-		n *= 4
-	}
-	for ; n > 0; n -= chunkBytes {
-		if err := p.limiter.WaitN(ctx, min(n, chunkBytes)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ServeStream answers a peer's Transport.Stream. It does not keep what it passes to w.
 func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w io.Writer) error {
 	var req fetchRequest
@@ -101,12 +76,11 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		if err != nil {
 			return err
 		}
-		first, _ := dataSpan(s.group)
-		if s.id == req.Session && bytes.Compare(req.After, first) >= 0 {
-			first = append(req.After, 0)
+		if s.id != req.Session {
+			req.After = nil
 		}
 		pace := pacer{host: h, limiter: h.snapshots.sending}
-		err = writeDump(ctx, w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, [][]byte{first}, func(n int) error {
+		err = writeDump(ctx, w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, req.After, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
 			return pace.wait(ctx, n)
 		})

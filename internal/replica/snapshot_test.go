@@ -227,7 +227,9 @@ func TestExportAndImport(t *testing.T) {
 func TestLargeSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
 	t.Parallel()
 	net, overloaded := newNetwork(t), false
-	net.configure = func(cfg *Config) { cfg.Overloaded = func() bool { return overloaded } }
+	net.configure = func(cfg *Config) {
+		cfg.Overloaded, cfg.SnapshotBytes = func() bool { return overloaded }, 4*yieldingBytes
+	}
 	n, err := net.addOn(newDisk(), "/node").open()
 	require.NoError(t, err)
 	defer n.close()

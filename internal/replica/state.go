@@ -24,13 +24,19 @@ const (
 
 func ownKey(group uint16, name byte) []byte { return []byte{byte(group >> 8), byte(group), 0, name} }
 
-// dataSpan bounds the keys that a group's entries may write.
-func dataSpan(group uint16) (lower, upper []byte) {
-	lower = []byte{byte(group >> 8), byte(group), 1}
+// spanStep is the distance between the prefixes of a shard's spans, and above every shard's number.
+const spanStep = 0x4000
+
+// dataSpans bound the keys that a group's entries may write, in order. A shard has three, told apart
+// by the two highest bits, so that rows which change at different rates can lie in different files.
+func dataSpans(group uint16) (spans []pebble.KeyRange) {
 	if group == MetaGroup {
-		return lower, bytes.Repeat([]byte{0xFF}, 32)
+		return []pebble.KeyRange{{Start: []byte{0xFF, 0xFF, 1}, End: bytes.Repeat([]byte{0xFF}, 32)}}
 	}
-	return lower, binary.BigEndian.AppendUint16(nil, group+1)
+	for _, prefix := range [...]uint16{group, group + spanStep, group + 2*spanStep} {
+		spans = append(spans, pebble.KeyRange{Start: []byte{byte(prefix >> 8), byte(prefix), 1}, End: binary.BigEndian.AppendUint16(nil, prefix+1)})
+	}
+	return spans
 }
 
 // checkBatch refuses a batch that is malformed or that reaches outside its group.
@@ -44,15 +50,18 @@ func checkBatch(group uint16, repr []byte) (err error) {
 	if !ok {
 		return pebble.ErrInvalidBatch
 	}
-	lower, upper := dataSpan(group)
+	spans := dataSpans(group)
 	var count uint32
 	for r := batchrepr.Read(repr); len(r) > 0; count++ {
 		kind, key, value, _, err := r.Next()
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case bytes.Compare(key, lower) < 0, bytes.Compare(key, upper) >= 0,
-			kind == pebble.InternalKeyKindRangeDelete && bytes.Compare(value, upper) > 0:
+		}
+		holds := func(s pebble.KeyRange) bool {
+			return bytes.Compare(key, s.Start) >= 0 && bytes.Compare(key, s.End) < 0 &&
+				(kind != pebble.InternalKeyKindRangeDelete || bytes.Compare(value, s.End) <= 0)
+		}
+		if !slices.ContainsFunc(spans, holds) {
 			return fmt.Errorf("key %x is outside group %d", key, group)
 		}
 	}
@@ -167,17 +176,19 @@ func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 // wipe deletes a group's data, and stores the state that remains.
 func (h *Host) wipe(group uint16, remains applied) {
 	b := h.cfg.DB.NewBatch()
-	lower, upper := dataSpan(group)
-	must(b.DeleteRange(lower, upper, nil))
-	it, err := h.cfg.DB.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	must(err)
-	if found := it.First(); it.Close() == nil && !found {
+	var all pebble.Batch
+	for _, s := range dataSpans(group) {
+		must(all.DeleteRange(s.Start, s.End, nil))
+		it, err := h.cfg.DB.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End})
+		must(err)
 		// A needless tombstone would keep a snapshot's tables from the lowest level.
-		h.wrote(group, b.Repr())
-		b.Reset()
+		if found := it.First(); it.Close() != nil || found {
+			must(b.DeleteRange(s.Start, s.End, nil))
+		}
 	}
 	must(b.Delete(ownKey(group, keyProgress), nil))
 	h.store(b, group, remains)
+	h.wrote(group, all.Repr())
 }
 
 func (h *Host) wrote(group uint16, repr []byte) {
