@@ -72,10 +72,10 @@ func (w *world) fetchesOf(repo int) int {
 	return requestsFor(w.net.Hosts()[w.net.Repo(repo).State().Host].Requests(), "getRepo", repo)
 }
 
-// listAgain returns once a host has been listed so many more times.
-func (w *world) listAgain(host, times int) {
+// listAgain returns once the first host has been listed so many more times.
+func (w *world) listAgain(times int) {
 	w.t.Helper()
-	h := w.net.Hosts()[host]
+	h := w.net.Hosts()[0]
 	want := requestsFor(h.Requests(), "listRepos", -1) + 2*times + 1 // A listing ends with an empty page.
 	w.eventually(func() error {
 		if have := requestsFor(h.Requests(), "listRepos", -1); have < want {
@@ -116,7 +116,7 @@ func TestAServerThatTheHostRedirectsToDeletesNothing(t *testing.T) {
 			require.NoError(t, w.net.Inject(sim.Fault{Kind: kind, Name: "later", Repo: "1"}))
 			w.cause("replay-delete", 1)
 			w.cause("lose-last", 1)
-			w.listAgain(0, 1)
+			w.listAgain(1)
 			for _, repo := range []int{1, 2} {
 				s := w.awaitState(repo, func(s actor.State) bool {
 					require.NotEqual(t, actor.Deleted, s.Status)
@@ -140,7 +140,7 @@ func TestAListingThatIsRedirectedHidesNothing(t *testing.T) {
 		})}}
 	})
 	w.converge()
-	w.listAgain(0, 1)
+	w.listAgain(1)
 	w.converge()
 	require.Equal(t, []int64{0}, w.sums(app.Status.String()))
 }
@@ -149,7 +149,7 @@ func TestAHostThatContradictsItsListingIsFetchedAtMostTwice(t *testing.T) {
 	w := newWorld(t, disputed(early("host-lists-active", "", "0"), early("deactivate", "0", ""),
 		early("refuse-export", "1", ""), early("store-gone", "2", "")))
 	w.listening()
-	w.listAgain(0, 5)
+	w.listAgain(5)
 	for repo, status := range []string{actor.Deactivated, actor.Deactivated, actor.Deleted} {
 		w.settlesAs(repo, status)
 		require.LessOrEqual(t, w.fetchesOf(repo), 2, "repo %d", repo)
@@ -171,7 +171,7 @@ func TestNotFoundDeletesAnAccountOnlyIfGetRepoSaysIt(t *testing.T) {
 	w.cause("store-gone", 1)
 	w.cause("replay-delete", 1)
 	w.causeSilently("delete", 2)
-	w.listAgain(0, 1)
+	w.listAgain(1)
 	require.Zero(t, w.settlesAs(1, actor.Deleted).Records)
 	require.Zero(t, w.settlesAs(2, actor.Deleted).Records)
 	<-w.net.Fired("host-no-status")
@@ -222,7 +222,7 @@ func TestTakedownsThatAGapHidAreFoundAndTheRelayIsThenLeftAlone(t *testing.T) {
 			w.converge(w.net.Repo(0), w.net.Repo(2))
 			w.awaitState(1, func(s actor.State) bool { return s.Status == actor.Takendown })
 			w.readRelay()
-			w.listAgain(0, 3)
+			w.listAgain(3)
 			require.Equal(t, 1, requestsFor(w.net.RelayRequests(), "listRepos", -1))
 
 			w.end("relay-hold")
@@ -233,7 +233,7 @@ func TestTakedownsThatAGapHidAreFoundAndTheRelayIsThenLeftAlone(t *testing.T) {
 			w.converge(w.net.Repo(0), w.net.Repo(1))
 
 			w.start()
-			w.listAgain(0, 3)
+			w.listAgain(3)
 			require.Equal(t, 2, requestsFor(w.net.RelayRequests(), "listRepos", -1))
 		})
 	}
@@ -245,7 +245,7 @@ func TestALiftedTakedownEndsAlthoughTheRelaysStatusFails(t *testing.T) {
 	w.listening()
 	w.cause("relay-hold", 1)
 	w.awaitState(1, func(s actor.State) bool { return strings.Contains(s.Problem, "could not be confirmed") })
-	w.listAgain(0, 1)
+	w.listAgain(1)
 	require.Equal(t, actor.Takendown, w.awaitState(1, func(actor.State) bool { return true }).Status)
 	w.end("relay-hold")
 	w.converge()
@@ -267,7 +267,7 @@ func TestABannedHostIsAskedNothingAndItsAccountsAreHidden(t *testing.T) {
 	}
 
 	w.start(func(c *Config) { c.IgnoreBans = true })
-	w.listAgain(0, 1)
+	w.listAgain(1)
 	w.converge()
 	w.audit()
 }
