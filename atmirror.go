@@ -17,11 +17,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
-	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
 	"github.com/larkfeed/atmirror/internal/server"
+	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/tap"
 )
 
@@ -60,6 +60,10 @@ type Config struct {
 
 	// TapCollections narrows /channel alone, as Collections narrows the mirror.
 	TapCollections []string
+	// FeedAge and FeedBytes bound the log of changes that the feed's consumers read. Zero means
+	// 72 hours, and a tenth of the disk up to 400 GB. FeedBytes is for all shards together.
+	FeedAge   time.Duration
+	FeedBytes int64
 	// TapAckTimeout is how long /channel waits for an ack before it sends an event again. Zero means a minute.
 	TapAckTimeout time.Duration
 
@@ -126,8 +130,8 @@ func (c Config) Validate() error {
 	if err := errors.Join(keptErr, sentErr, kept.CheckOverlap(sent)); err != nil {
 		errs = append(errs, fmt.Errorf("collections: %w", err))
 	}
-	if c.Shards < 0 || c.Replicas < 0 || c.CopyBytes < 0 || c.LogBytes < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 {
-		errs = append(errs, errors.New("shards, replicas, sizes, the copy rate and the ack timeout cannot be negative"))
+	if c.Shards < 0 || c.Replicas < 0 || c.CopyBytes < 0 || c.LogBytes < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 || c.FeedAge < 0 || c.FeedBytes < 0 {
+		errs = append(errs, errors.New("shards, replicas, sizes, the log's age, the copy rate and the ack timeout cannot be negative"))
 	}
 	return errors.Join(errs...)
 }
@@ -143,7 +147,7 @@ func (c Config) engine() engine.Config {
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
-		Apps: c.Apps, NewConsumer: feed.NewApp, Logger: c.Logger,
+		Apps: c.Apps, LogLimits: shard.LogLimits{Age: c.FeedAge, Bytes: uint64(c.FeedBytes)}, Logger: c.Logger,
 	}
 }
 

@@ -36,6 +36,9 @@ type runCmd struct {
 	WholeNetwork bool     `group:"Network" help:"Turn a mirror of chosen repos into one of the whole network."`
 	Collections  []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
+	FeedKeep time.Duration `group:"Feed" placeholder:"TIME" help:"How long the log of changes is kept (default 72h)."`
+	FeedSize byteSize      `group:"Feed" placeholder:"SIZE" help:"Most log of changes, over all shards (default a tenth of the disk, up to 400GB)."`
+
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
 	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
 
@@ -93,7 +96,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		IgnoreBans: c.IgnoreBans, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
-		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout,
+		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
 		Apps: p.Apps, Routes: p.Routes,
 	}
 }

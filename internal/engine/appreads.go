@@ -8,11 +8,10 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// appRef names an app at one version, or a consumer.
+// appRef names an app at one version.
 type appRef struct {
-	Name     string
-	Version  int
-	Consumer bool
+	Name    string
+	Version int
 }
 
 // appRequest is a read of one app's state.
@@ -36,7 +35,7 @@ type appStatus struct {
 	Repos uint32 // about how many the shard has
 }
 
-func refOf(a store.App) appRef { return appRef{a.Name, a.Version, a.Consumer} }
+func refOf(a store.App) appRef { return appRef{a.Name, a.Version} }
 
 // appKey finds an app's ID in one shard. IDs are never reused, so one that is
 // out of date only finds nothing.
@@ -56,16 +55,13 @@ func (n *Node) findApp(v store.View, ref appRef) (store.App, error) {
 	}
 	apps, err := v.Apps()
 	for _, a := range apps {
-		if refOf(a) == ref {
+		if refOf(a) == ref && !a.Consumer {
 			n.appIDs.Store(key, a.ID)
 			return a, err
 		}
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return store.App{}, err
-	case ref.Consumer:
-		return store.App{}, ErrUnknownConsumer
 	}
 	return store.App{}, ErrLoading
 }

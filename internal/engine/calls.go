@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -18,7 +19,8 @@ type calls struct {
 	mirrorReads
 	appReads
 	consumerCalls
-	logCalls
+	changeCalls
+	appCalls
 	statusReads
 }
 
@@ -26,11 +28,12 @@ type none = struct{}
 
 func (n *Node) register() {
 	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading, memory.ErrBusy, memory.ErrTooLarge,
-		ErrLogGone, ErrRestored, ErrUnknownConsumer, ErrConsumerDiffers, ErrTooManyConsumers, store.ErrCorrupt)
+		ErrLogGone, changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
+		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, store.ErrCorrupt)
 	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),
-		n.registerAppReads(), n.registerConsumerCalls(), n.registerLogCalls(), n.registerStatusReads(),
+		n.registerAppReads(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerStatusReads(),
 	}
 }
 

@@ -48,11 +48,8 @@ func (c *Config) env() (*shard.Env, error) {
 		return nil, err
 	}
 	env := &shard.Env{
-		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps, NewConsumer: c.NewConsumer,
-		Limits: c.LogLimits, Chosen: c.Chosen, WholeNetwork: c.WholeNetwork, Collections: filter, Pacer: shard.NewPacer(),
-	}
-	if env.Limits == (shard.LogLimits{}) {
-		env.Limits = shard.DefaultLogLimits
+		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps,
+		Limits: c.logLimits(), Chosen: c.Chosen, WholeNetwork: c.WholeNetwork, Collections: filter, Pacer: shard.NewPacer(),
 	}
 	if c.SeedFrom != "" {
 		if env.Seed, err = hosts.Name(c.SeedFrom); err != nil {

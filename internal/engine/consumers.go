@@ -3,80 +3,159 @@ package engine
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// Errors about consumers.
-var (
-	ErrUnknownConsumer  = shard.ErrUnknownConsumer
-	ErrConsumerDiffers  = shard.ErrConsumerDiffers
-	ErrTooManyConsumers = shard.ErrTooManyConsumers
-)
-
-// consumerCalls add and resume consumers, and drop them or Go apps.
+// consumerCalls keep the feed's consumers.
 type consumerCalls struct {
-	addConsumer   *cluster.Method[consumerRequest, none]
-	resume        *cluster.Method[string, none]
-	drop, promote *cluster.Method[appRef, none]
+	openConsumer   *cluster.Method[changelog.Opening, changelog.Opened]
+	grant          *cluster.Method[grantRequest, uint64]
+	ack            *cluster.Method[map[string]changelog.Position, none]
+	resume         *cluster.Method[string, none]
+	dropConsumer   *cluster.Method[dropRequest, none]
+	deleteConsumer *cluster.Method[string, none]
+	consumers      *cluster.Method[none, []changelog.Progress]
+	connections    *cluster.NodeMethod[none, map[string]int]
 }
 
-type consumerRequest struct {
+type grantRequest struct {
 	Name string
-	Spec []byte
+	UpTo uint32
+}
+
+type dropRequest struct {
+	Name    string
+	Ordered uint64
+}
+
+// onConsumers registers a change to a shard's consumers. It may run more than once.
+func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *cluster.Method[Req, Resp] {
+	return cluster.Register(n.cluster, name, cluster.Leader, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
+		err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error {
+			return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
+				resp, err = fn(u, cs, req)
+				return err
+			})
+		})
+		return resp, err
+	})
 }
 
 func (n *Node) registerConsumerCalls() consumerCalls {
+	type update = changelog.Update
+	type consumers = *changelog.Consumers
 	return consumerCalls{
-		addConsumer: onLeader(n, "consumer.add", func(ctx context.Context, l *shard.Leader, r consumerRequest) error {
-			return l.AddConsumer(ctx, r.Name, r.Spec, n.cluster.Rewound())
+		openConsumer: onConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
+			return cs.Open(u, o)
 		}),
-		resume: onLeader(n, "consumer.resume", func(ctx context.Context, l *shard.Leader, name string) error {
-			return l.Resume(ctx, name, n.cluster.Rewound())
+		grant: onConsumers(n, "consumer.grant", func(u update, cs consumers, r grantRequest) (uint64, error) {
+			return cs.Grant(u, r.Name, r.UpTo)
 		}),
-		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r appRef) error {
-			return l.Drop(ctx, r.Name, r.Consumer, r.Version)
+		ack: onConsumers(n, "consumer.ack", func(u update, cs consumers, positions map[string]changelog.Position) (none, error) {
+			for name, position := range positions {
+				cs.Ack(u, name, position)
+			}
+			return none{}, nil
 		}),
-		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r appRef) error {
-			return l.Promote(ctx, r.Name, r.Version)
+		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
+			cs.Resume(u, name)
+			return none{}, nil
+		}),
+		dropConsumer: onConsumers(n, "consumer.drop", func(u update, cs consumers, r dropRequest) (none, error) {
+			cs.Drop(u, r.Name, r.Ordered)
+			return none{}, nil
+		}),
+		deleteConsumer: onLeader(n, "consumer.delete", func(ctx context.Context, l *shard.Leader, name string) error {
+			return l.DeleteConsumer(ctx, name)
+		}),
+		consumers: onReplica(n, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
+		connections: cluster.RegisterNode(n.cluster, "consumer.connections", func(context.Context, none) (map[string]int, error) {
+			n.connected.mu.Lock()
+			defer n.connected.mu.Unlock()
+			return maps.Clone(n.connected.counts), nil
 		}),
 	}
 }
 
-// AddConsumer has every shard feed a consumer, unless it does already.
-func (n *Node) AddConsumer(ctx context.Context, name string, spec []byte) error {
-	if err := checkName("consumer", name); err != nil {
-		return err
-	} else if n.cfg.NewConsumer == nil {
-		return fmt.Errorf("%w: this node has no feeds", ErrInvalid)
-	} else if _, err := n.cfg.NewConsumer(spec); err != nil {
-		return fmt.Errorf("%w consumer: %w", ErrInvalid, err)
+// OpenConsumer creates a consumer in one shard if need be, and returns where it goes on.
+func (n *Node) OpenConsumer(ctx context.Context, shard int, o changelog.Opening) (changelog.Opened, error) {
+	if err := checkName("consumer", o.Name); err != nil {
+		return changelog.Opened{}, err
 	}
-	// Shard 0 settles a race between two specs for one name.
-	req := consumerRequest{name, spec}
-	if _, err := n.calls.addConsumer.Call(ctx, 0, req); err != nil {
-		return err
-	}
-	_, err := n.calls.addConsumer.CallAll(ctx, req)
+	return n.calls.openConsumer.Call(ctx, shard, o)
+}
+
+// Grant gives a consumer a shard's loads up to a number, and returns where in the log it gets them.
+func (n *Node) Grant(ctx context.Context, shard int, name string, upTo uint32) (uint64, error) {
+	return n.calls.grant.Call(ctx, shard, grantRequest{name, upTo})
+}
+
+// Ack records consumers' positions in one shard.
+func (n *Node) Ack(ctx context.Context, shard int, positions map[string]changelog.Position) error {
+	_, err := n.calls.ack.Call(ctx, shard, positions)
 	return err
 }
 
-// DropConsumer removes a consumer and its log.
-func (n *Node) DropConsumer(ctx context.Context, name string) error {
-	return n.drop(ctx, appRef{Name: name, Consumer: true})
+// connected counts this node's connections by consumer.
+type connected struct {
+	mu     sync.Mutex
+	counts map[string]int
 }
 
-// drop goes on after ctx has ended, so that a caller who hangs up leaves nothing half dropped.
-func (n *Node) drop(ctx context.Context, ref appRef) error {
+// Connected counts a connection of a consumer until done is called.
+func (n *Node) Connected(name string) (done func()) {
+	add := func(delta int) {
+		c := &n.connected
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.counts == nil {
+			c.counts = map[string]int{}
+		}
+		if c.counts[name] += delta; c.counts[name] == 0 {
+			delete(c.counts, name)
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+// DropConsumer removes a consumer. If this node fails midway, a shard that has had the order sees it through.
+func (n *Node) DropConsumer(ctx context.Context, name string) error {
+	return n.outlast(ctx, func() error { return n.dropConsumer(dropRequest{name, math.MaxUint64}) })
+}
+
+// dropConsumer deletes it nowhere until it is refused everywhere, so it is never new in one shard and old in another.
+func (n *Node) dropConsumer(r dropRequest) error {
+	_, err := n.calls.dropConsumer.CallAll(n.ctx, r)
+	if err == nil {
+		_, err = n.calls.deleteConsumer.CallAll(n.ctx, r.Name)
+	}
+	return err
+}
+
+// finishDrop goes on with a drop that its node has left half done. The shard asks again if this fails.
+func (n *Node) finishDrop(name string, ordered uint64) {
+	if _, busy := n.drops.LoadOrStore(name, none{}); !busy {
+		n.wg.Go(func() {
+			defer n.drops.Delete(name)
+			_ = n.dropConsumer(dropRequest{name, ordered})
+		})
+	}
+}
+
+// outlast lets fn go on after ctx has ended, so that a caller who hangs up leaves nothing half done.
+func (n *Node) outlast(ctx context.Context, fn func() error) error {
 	done := make(chan error, 1)
-	go func() {
-		_, err := n.calls.drop.CallAll(n.ctx, ref)
-		done <- err
-	}()
+	go func() { done <- fn() }()
 	select {
 	case err := <-done:
 		return err
@@ -92,32 +171,56 @@ func (n *Node) ResumeConsumer(ctx context.Context, name string) error {
 	return err
 }
 
-// Consumer describes a consumer over all shards.
+// Consumer describes a consumer over all shards, as of its last ack.
 type Consumer struct {
 	Name string `json:"name"`
 	Spec []byte `json:"-"`
-	// Backlog is the bytes not acknowledged.
-	Backlog uint64 `json:"backlog_bytes"`
-	Lapsed  bool   `json:"lapsed"`
-	// Restored is set from a restore until the consumer is dropped or resumed.
+	// Backlog is the bytes of log that it has not acknowledged, and Behind the age of the oldest of them.
+	Backlog uint64  `json:"backlog_bytes"`
+	Behind  float64 `json:"behind_seconds"`
+	// ReposLeft is about how many repos it has yet to be given. Loading is set until that is none.
+	ReposLeft uint64    `json:"repos_left"`
+	Loading   bool      `json:"loading"`
+	AckedAt   time.Time `json:"acked_at,omitzero"`
+	// Connections counts its connections by the node that serves them.
+	Connections map[string]int `json:"connections,omitempty"`
+	Lapsed      bool           `json:"lapsed"`
+	// Restored is set from a restore until the consumer is dropped or goes on.
 	Restored bool `json:"restored"`
-	// Loading is set until it has been given all that preceded it.
-	Loading bool `json:"loading"`
 }
 
 // Consumers lists the feed's consumers by name.
 func (n *Node) Consumers(ctx context.Context) ([]Consumer, error) {
-	shards, err := n.calls.apps.CallAll(ctx, none{})
+	shards, err := n.calls.consumers.CallAll(ctx, none{})
 	all := map[string]Consumer{}
-	for _, s := range slices.Concat(shards...) {
-		if a := s.App; a.Consumer && !a.Dropping {
-			c := all[a.Name]
-			c.Name, c.Spec = a.Name, a.Spec
-			c.Lapsed, c.Loading = c.Lapsed || a.Lapsed, c.Loading || !a.Complete
-			c.Restored = c.Restored || n.restoredSince(a)
-			c.Backlog += s.Head - a.Acked
-			all[a.Name] = c
+	for _, p := range slices.Concat(shards...) {
+		c := all[p.Name]
+		c.Name, c.Spec, c.Lapsed, c.Restored = p.Name, p.Spec, c.Lapsed || p.Lapsed, c.Restored || p.Restored
+		c.Backlog, c.ReposLeft, c.Loading = c.Backlog+p.Backlog, c.ReposLeft+uint64(p.LoadsLeft), c.Loading || p.LoadsLeft > 0
+		if p.Oldest != 0 {
+			c.Behind = max(c.Behind, time.Since(changelog.TimeOf(p.Oldest)).Round(time.Millisecond).Seconds())
 		}
+		if at := changelog.TimeOf(p.AckedAt).UTC(); p.AckedAt != 0 && at.After(c.AckedAt) {
+			c.AckedAt = at
+		}
+		all[p.Name] = c
+	}
+	if len(all) > 0 {
+		n.addConnections(ctx, all)
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b Consumer) int { return cmp.Compare(a.Name, b.Name) }), err
+}
+
+// addConnections leaves out the nodes that do not answer.
+func (n *Node) addConnections(ctx context.Context, all map[string]Consumer) {
+	for node, result := range n.calls.connections.CallNodes(ctx, none{}) {
+		for name, count := range result.Resp {
+			if c, listed := all[name]; listed {
+				if c.Connections == nil {
+					c.Connections = map[string]int{}
+				}
+				c.Connections[node], all[name] = count, c
+			}
+		}
+	}
 }

@@ -119,7 +119,8 @@ func (w *world) flip(suffix string) {
 			largest, name = data, file
 		}
 	}
-	largest[len(largest)/2] ^= 0x10
+	// The very middle of four shards is where one ends, among the few rows without which no node starts.
+	largest[len(largest)*3/8] ^= 0x10
 	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
 }
 
@@ -188,18 +189,6 @@ func (w *world) awaitPass() {
 		}
 		return err
 	})
-}
-
-// changesOf returns the kinds of the changes that the journal has for a repo.
-func (w *world) changesOf(name, did string) (kinds []string) {
-	page, err := w.node.ReadLog(w.t.Context(), name, w.node.cluster.ShardOf(did), 0, maxPageBytes, 0)
-	require.NoError(w.t, err)
-	for _, item := range page.Items {
-		if f := strings.Fields(string(item.Data)); f[0] == did && (f[1] == "commit" || f[1] == "snapshot") {
-			kinds = append(kinds, f[1])
-		}
-	}
-	return kinds
 }
 
 func TestScrubDatesEveryRepoAndHostAndResumes(t *testing.T) {
@@ -289,7 +278,6 @@ func TestALoneNodeRepairsWrongRowsFromTheHost(t *testing.T) {
 	w := newWorld(t, network, quiet)
 	require.NoError(t, w.node.AddConsumer(t.Context(), "all", nil))
 	w.converge()
-	w.awaitConsumers()
 	repo := w.net.Repo(0)
 	did := repo.DID()
 	w.falsify(did, "app.bsky.feed.post/never", falsehood)
@@ -386,7 +374,6 @@ func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {
 
 	// It keeps no new app or consumer waiting.
 	require.NoError(t, w.node.AddConsumer(t.Context(), "late", nil))
-	w.awaitConsumers()
 	require.NotContains(t, w.consume("late"), repo.DID())
 
 	require.NoError(t, w.node.Resync(t.Context(), repo.DID()))

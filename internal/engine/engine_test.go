@@ -18,7 +18,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -160,9 +160,12 @@ func TestNewVersionsAndConsumersStartFromTheLocalCopy(t *testing.T) {
 	played := make(chan error)
 	go func() { played <- w.net.Play(t.Context()) }()
 	require.NoError(t, w.node.AddConsumer(t.Context(), "late", nil))
-	require.ErrorIs(t, w.node.AddConsumer(t.Context(), "late", []byte("other")), ErrConsumerDiffers)
+	require.ErrorIs(t, w.node.AddConsumer(t.Context(), "late", []byte("other")), changelog.ErrConsumerDiffers)
 	require.NoError(t, <-played)
-	w.awaitConsumers()
+	w.eventually(func() error {
+		_, err := w.node.Reader("ledger").Sum(t.Context(), [][]byte{{0}})
+		return err
+	})
 	w.converge()
 	w.audit()
 	require.NotContains(t, w.consume("late"), hidden.DID(), "a hidden account's records stay in the mirror")
@@ -206,41 +209,6 @@ func TestANodeWithoutTheAppSkipsNothing(t *testing.T) {
 	require.NoError(t, w.node.DropApp(t.Context(), "ledger", AllVersions))
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "1"}))
 	w.converge()
-}
-
-func TestASlowConsumerHoldsBackfillThenIsTold(t *testing.T) {
-	network := small(7, 200)
-	network.Traffic = traffic(100, time.Second)
-	network.Hosts = []sim.HostGroup{{Count: 2, Latency: sim.Duration(500 * time.Millisecond)}}
-	w := newWorld(t, network, func(c *Config) {
-		c.LogLimits = shard.LogLimits{Retain: 1 << 10, Pause: 8 << 10, Lapse: 1 << 30, LapseAfter: time.Hour}
-	})
-	require.NoError(t, w.node.AddConsumer(t.Context(), "slow", nil))
-	w.eventually(func() error {
-		if paused := w.node.Stats().Paused; paused != "consumer slow is behind" {
-			return fmt.Errorf("backfill is paused for %q", paused)
-		}
-		return nil
-	})
-	progress, err := w.node.Progress(t.Context())
-	require.NoError(t, err)
-	require.Positive(t, progress.Pending)
-
-	w.start(func(c *Config) { c.LogLimits.Lapse, c.LogLimits.LapseAfter = 4<<10, 0 })
-	w.converge()
-	w.audit()
-	_, err = w.node.ReadLog(t.Context(), "slow", 0, 0, 1, 0)
-	require.ErrorIs(t, err, ErrLogGone)
-	require.NoError(t, w.node.DropConsumer(t.Context(), "slow"))
-	_, err = w.node.ReadLog(t.Context(), "slow", 0, 0, 1, 0)
-	require.ErrorIs(t, err, ErrUnknownConsumer)
-
-	w.start(func(c *Config) { c.LogLimits = shard.LogLimits{} })
-	require.NoError(t, w.node.AddConsumer(t.Context(), "slow", nil))
-	_, err = w.node.ReadLog(t.Context(), "slow", 0, 1, 1, 0)
-	require.ErrorIs(t, err, ErrLogGone, "a position from its earlier life")
-	w.awaitConsumers()
-	require.Len(t, w.consume("slow"), 200)
 }
 
 func TestChosenReposAndCollections(t *testing.T) {

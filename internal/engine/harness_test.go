@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -47,17 +46,6 @@ func ledger(_ context.Context, c *app.Change, b *app.Batch) error {
 	return nil
 }
 
-// journal is a consumer that logs a line for each change and each op.
-func journal([]byte) (app.App, error) {
-	return app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
-		b.Append(fmt.Appendf(nil, "%s %s %s %s", c.DID, c.Kind, c.Since, c.Rev))
-		for op := range c.Ops {
-			b.Append(fmt.Appendf(nil, "%s %s %s %s", c.DID, op.Action, op.Path, op.CID))
-		}
-		return nil
-	}), nil
-}
-
 type world struct {
 	t    *testing.T
 	net  *sim.Network
@@ -73,9 +61,9 @@ func newWorld(t *testing.T, network sim.Config, configure ...func(*Config)) *wor
 	t.Cleanup(net.Close)
 	w := &world{t: t, net: net, cfg: Config{
 		Dir: t.TempDir(), Relays: []string{net.RelayURL()}, PLC: net.DirectoryURL(), Shards: 4, CacheBytes: 8 << 20,
-		AllowNet: []netip.Prefix{netip.MustParsePrefix(net.AllowNet())}, NewConsumer: journal,
-		Apps:   []app.Config{{Name: "ledger", Version: 1, App: app.Func(ledger)}},
-		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
+		AllowNet: []netip.Prefix{netip.MustParsePrefix(net.AllowNet())},
+		Apps:     []app.Config{{Name: "ledger", Version: 1, App: app.Func(ledger)}},
+		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 	}}
 	w.start(configure...)
 	t.Cleanup(func() { require.NoError(t, w.node.Close()) })
@@ -189,47 +177,6 @@ func (w *world) audit() {
 	progress, err := w.node.Progress(ctx)
 	require.NoError(w.t, err)
 	require.Equal(w.t, records, progress.Records)
-}
-
-// consume reads a journal to its end, and returns each repo's records.
-func (w *world) consume(name string) map[string]map[string]string {
-	w.t.Helper()
-	repos := map[string]map[string]string{}
-	for s := range w.node.Shards() {
-		for after, more := uint64(0), true; more; {
-			page, err := w.node.ReadLog(w.t.Context(), name, s, after, 1<<20, 0)
-			require.NoError(w.t, err)
-			more = len(page.Items) > 0
-			for _, item := range page.Items {
-				f := strings.Split(string(item.Data), " ")
-				if after = item.End; repos[f[0]] == nil {
-					repos[f[0]] = map[string]string{}
-				}
-				_, had := repos[f[0]][f[2]]
-				switch f[1] {
-				case "create", "update":
-					require.Equal(w.t, f[1] == "update", had, "%s", item.Data)
-					repos[f[0]][f[2]] = f[3]
-				case "delete":
-					require.True(w.t, had, "%s", item.Data)
-					delete(repos[f[0]], f[2])
-				}
-			}
-		}
-	}
-	return repos
-}
-
-func (w *world) awaitConsumers() {
-	w.eventually(func() error {
-		consumers, err := w.node.Consumers(w.t.Context())
-		for _, c := range consumers {
-			if c.Loading {
-				return fmt.Errorf("%s is loading", c.Name)
-			}
-		}
-		return err
-	})
 }
 
 func traffic(rate float64, d time.Duration) []sim.Phase {

@@ -29,7 +29,6 @@ func TestANodeWithAFullDiskPassesReadsOn(t *testing.T) {
 	nodes := w.grow(3, func(c *Config) { c.FS = &fillable{FS: vfs.Default} })
 	w.converge()
 	require.NoError(t, w.node.AddConsumer(t.Context(), "reader", nil))
-	w.awaitConsumers()
 
 	disk := w.cfg.FS.(*fillable)
 	disk.full.Store(true)

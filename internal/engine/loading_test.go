@@ -49,7 +49,6 @@ func TestALoadOutlastsConsumersThatComeAndGo(t *testing.T) {
 	w.audit()
 	require.EqualValues(t, 1, w.net.Stats().Exports)
 	require.Empty(t, building, "the load started again")
-	w.awaitConsumers()
 	repo := w.net.Repo(0)
 	require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), w.consume("late")[repo.DID()])
 }

@@ -25,14 +25,10 @@ type LogPage struct {
 	After, Head uint64
 }
 
-type logCalls struct {
-	ack     *cluster.Method[ackRequest, none]
-	readLog *cluster.Method[logRequest, LogPage]
-}
-
-type ackRequest struct {
-	Name     string
-	Position uint64
+// appCalls drop and promote the versions of Go apps, and read their logs.
+type appCalls struct {
+	drop, promote *cluster.Method[appRef, none]
+	readLog       *cluster.Method[logRequest, LogPage]
 }
 
 type logRequest struct {
@@ -42,23 +38,32 @@ type logRequest struct {
 	Wait     time.Duration
 }
 
-func (n *Node) registerLogCalls() logCalls {
-	return logCalls{
-		ack: onLeader(n, "consumer.ack", func(ctx context.Context, l *shard.Leader, r ackRequest) error {
-			return l.Ack(ctx, r.Name, r.Position-min(r.Position, n.logShift()))
+func (n *Node) registerAppCalls() appCalls {
+	return appCalls{
+		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r appRef) error {
+			return l.Drop(ctx, r.Name, r.Version)
 		}),
-		readLog: cluster.Register(n.cluster, "log.read", cluster.AnyReplica, n.tailShiftedLog),
+		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r appRef) error {
+			return l.Promote(ctx, r.Name, r.Version)
+		}),
+		readLog: cluster.Register(n.cluster, "log.read", cluster.AnyReplica, n.tailLog),
 	}
 }
 
-// tailShiftedLog is tailLog in the positions that readers see.
-func (n *Node) tailShiftedLog(ctx context.Context, s int, r logRequest) (LogPage, error) {
-	shift := n.logShift()
+// tailLog waits for items, and gives them the positions that readers see.
+func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
+	shift := n.LogShift()
 	if r.After != 0 && r.After <= shift {
 		return LogPage{}, fmt.Errorf("%w: it is from before a restore", ErrLogGone)
 	}
 	r.After -= min(r.After, shift)
-	page, err := n.tailLog(ctx, s, r)
+	if r.After == 0 {
+		r.Wait = 0
+	}
+	err = n.await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
+		page, err = n.readLog(v, r)
+		return len(page.Items) > 0, err
+	})
 	page.After, page.Head = page.After+shift, page.Head+shift
 	for i := range page.Items {
 		page.Items[i].End += shift
@@ -66,71 +71,18 @@ func (n *Node) tailShiftedLog(ctx context.Context, s int, r logRequest) (LogPage
 	return page, err
 }
 
-// logEnd says where a log ends until the shard changes. It saves a reader that
-// has just had everything from looking again at once.
-type logEnd struct {
-	changed <-chan struct{}
-	head    uint64
-}
-
-// tailLog waits for items. What a replica has applied is committed, so items
-// need no barrier. Saying that there are none, or that the position is wrong,
-// does: a node that is cut off must fall silent.
-func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
-	read := func(v store.View) (err error) {
-		page, err = n.readLog(v, r)
-		return err
-	}
-	if err := n.keepUp(ctx, s); err != nil {
-		return page, err
-	}
-	timeout := time.NewTimer(r.Wait)
-	defer timeout.Stop()
-	key := appKey{r.App, store.Shard(s)}
-	for waiting := r.After != 0; waiting; {
-		changed := n.cluster.Replicas().Changed(uint16(s))
-		if end, _ := n.logEnds.Load(key); end != (logEnd{changed, r.After}) {
-			if err = n.committed(s, read); err != nil {
-				n.logEnds.Delete(key)
-				break
-			} else if len(page.Items) > 0 {
-				n.logEnds.Store(key, logEnd{changed, page.Head})
-				return page, nil
-			}
-		}
-		select {
-		case <-changed:
-		case <-timeout.C:
-			waiting = false
-		case <-ctx.Done():
-			return LogPage{}, ctx.Err()
-		}
-	}
-	err = n.current(ctx, s, read)
-	return page, err
-}
-
 func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
-	if id, known := n.appIDs.Load(appKey{r.App, v.Shard}); known && r.After != 0 {
-		if items, head, ok := v.TailLog(id.(uint32), r.After, r.MaxBytes); ok {
-			return LogPage{items, r.After, head}, nil
-		}
-	}
 	a, err := n.findApp(v, r.App)
 	if err != nil {
 		return LogPage{}, err
 	}
-	page := LogPage{After: cmp.Or(r.After, max(a.Acked, a.Start))}
+	page := LogPage{After: cmp.Or(r.After, a.Start)}
 	if page.Head, err = v.LogHead(a); err != nil {
 		return LogPage{}, err
 	}
 	switch {
-	case a.Dropping:
-		return LogPage{}, ErrUnknownConsumer
 	case a.Lapsed:
-		return LogPage{}, fmt.Errorf("%w: the consumer fell too far behind; drop it and start again", ErrLogGone)
-	case n.restoredSince(a):
-		return LogPage{}, ErrRestored
+		return LogPage{}, ErrLoading
 	case page.After < a.Start:
 		return LogPage{}, fmt.Errorf("%w: it is older than what is kept", ErrLogGone)
 	case page.After > page.Head:
@@ -145,12 +97,6 @@ func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
 	return page, err
 }
 
-// ReadLog returns a consumer's items after a position in one shard, waiting a
-// while if there are none. Position 0 stands for the last acknowledgement.
-func (n *Node) ReadLog(ctx context.Context, name string, shard int, after uint64, maxBytes int, wait time.Duration) (LogPage, error) {
-	return n.calls.readLog.Call(ctx, shard, logRequest{appRef{Name: name, Consumer: true}, after, maxBytes, wait})
-}
-
 // Log returns the app's items after a position in one shard, waiting a while if
 // there are none. Position 0 stands for the oldest item that is kept.
 func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int, wait time.Duration) (LogPage, error) {
@@ -161,16 +107,4 @@ func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int,
 		return LogPage{}, fmt.Errorf("%w shard %d", ErrInvalid, shard)
 	}
 	return r.n.calls.readLog.Call(ctx, shard, logRequest{ref, after, maxBytes, wait})
-}
-
-// AckLog records a consumer's position in each shard. Zeros are left out.
-func (n *Node) AckLog(ctx context.Context, name string, positions []uint64) error {
-	reqs := map[int]ackRequest{}
-	for s, position := range positions {
-		if position != 0 {
-			reqs[s] = ackRequest{name, position}
-		}
-	}
-	_, err := n.calls.ack.CallEach(ctx, reqs)
-	return err
 }

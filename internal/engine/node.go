@@ -64,10 +64,9 @@ type Config struct {
 	CopyBytes, LogBytes   int64
 	Restore               io.Reader
 
-	Apps        []app.Config
-	NewConsumer func(spec []byte) (app.App, error)
-	LogLimits   shard.LogLimits // shard.DefaultLogLimits if zero
-	ScrubEvery  time.Duration   // DefaultScrubEvery if zero
+	Apps       []app.Config
+	LogLimits  shard.LogLimits // each has a default if zero
+	ScrubEvery time.Duration   // DefaultScrubEvery if zero
 
 	// Clock, if set, stands in for the machine's.
 	Clock func() time.Time
@@ -100,7 +99,8 @@ type Node struct {
 	identities sync.Map // shard -> *store.IdentityCache
 	leaders    sync.Map // shard -> *shard.Leader
 	appIDs     sync.Map // appKey -> the app's ID
-	logEnds    sync.Map // appKey to logEnd
+	drops      sync.Map // the names of the consumers whose drops this node is finishing
+	connected  connected
 	barriers   sync.Map // shard -> *barriers
 	versions   sync.Map // app name -> chosenVersion
 }
@@ -118,6 +118,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	}
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), doctor: newDoctor()}
 	env.OnDamage, env.Wall.Machine = n.doctor.report, cfg.Clock
+	env.Era, env.FinishDrop = n.era, n.finishDrop
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk,

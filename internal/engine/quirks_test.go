@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -50,8 +49,8 @@ func newOddNet(t *testing.T) *oddNet {
 	n.host, n.relay = serve(n.serveHost), serve(n.serveRelay)
 	n.world = &world{t: t, cfg: Config{
 		Dir: t.TempDir(), Relays: []string{n.relay}, PLC: serve(n.serveDirectory), Shards: 1, CacheBytes: 8 << 20,
-		AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, NewConsumer: journal,
-		Logger: slog.New(slog.DiscardHandler),
+		AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		Logger:   slog.New(slog.DiscardHandler),
 	}}
 	t.Cleanup(func() { require.NoError(t, n.node.Close()) })
 	return n
@@ -304,16 +303,4 @@ func TestRecordsThatAreNotRecordsAreServedAsSigned(t *testing.T) {
 	_, err = x.Add(bytes.NewReader(data))
 	require.NoError(t, err)
 	require.NoError(t, x.Walk(n.repo.Head().Data, func(atp.Entry) error { return nil }))
-}
-
-func TestConsumersAreLimited(t *testing.T) {
-	n := newOddNet(t)
-	n.start()
-	for i := range shard.MaxConsumers {
-		require.NoError(t, n.node.AddConsumer(t.Context(), fmt.Sprint("c", i), nil))
-	}
-	require.ErrorIs(t, n.node.AddConsumer(t.Context(), "more", nil), ErrTooManyConsumers)
-	require.NoError(t, n.node.AddConsumer(t.Context(), "c0", nil))
-	require.NoError(t, n.node.DropConsumer(t.Context(), "c0"))
-	require.NoError(t, n.node.AddConsumer(t.Context(), "more", nil))
 }

@@ -11,24 +11,16 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// ErrRestored refuses a consumer that a backup held, until it is dropped or resumed.
-var ErrRestored = errors.New("the mirror was restored from a backup, and this consumer may have had changes that it no longer has")
-
 // logsPace is more than a log grows in a millisecond, over all shards: 256 MB/s.
 // Tap's ids are positions times the shard count, and must stay below 2^53. At
 // this pace they do so until restores have taken back 400 days.
 const logsPace = 256_000
 
-// logShift is what readers see added to each stored position. A restore winds
+// LogShift is added to the positions of apps' logs, and to Tap's slots. A restore winds
 // the logs back, to be written differently, so it moves all their positions past
 // any that the old cluster can have given out.
-func (n *Node) logShift() uint64 {
+func (n *Node) LogShift() uint64 {
 	return uint64(n.cluster.Rewound().Milliseconds()) * logsPace / uint64(n.Shards())
-}
-
-// restoredSince reports whether a consumer has yet to say how to go on after a restore.
-func (n *Node) restoredSince(a store.App) bool {
-	return a.Consumer && a.Rewound != n.cluster.Rewound()
 }
 
 // Restore founds a cluster from cfg.Restore in an empty directory, and stops

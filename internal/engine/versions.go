@@ -88,7 +88,10 @@ func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 			return fmt.Errorf("%w: version %d of app %s is part of this program; remove it there first", ErrInvalid, a.Version, name)
 		}
 	}
-	return n.drop(ctx, appRef{Name: name, Version: version})
+	return n.outlast(ctx, func() error {
+		_, err := n.calls.drop.CallAll(n.ctx, appRef{Name: name, Version: version})
+		return err
+	})
 }
 
 // missingApps says why a shard that this node leads stands still, or returns nil.

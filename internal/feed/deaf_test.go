@@ -10,50 +10,48 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// deafLog is idle, and its first few shards never answer.
-type deafLog struct {
-	Log
-	hung int
+// deafNode has three idle shards, and its first few never answer.
+type deafNode struct {
+	Node
+	hung    int
+	unready error
 }
 
-func (l deafLog) ReadLog(ctx context.Context, _ string, shard int, after uint64, _ int, wait time.Duration) (engine.LogPage, error) {
-	if shard < l.hung {
+func (deafNode) Shards() int    { return 3 }
+func (n deafNode) Ready() error { return n.unready }
+
+func (n deafNode) TailChanges(ctx context.Context, shard int, _ uint64, wait time.Duration) (changelog.Tail, error) {
+	if shard < n.hung {
 		<-ctx.Done()
-	} else {
-		time.Sleep(wait)
 	}
-	return engine.LogPage{After: after, Head: after}, ctx.Err()
+	syncx.Sleep(ctx, wait)
+	return changelog.Tail{}, ctx.Err()
 }
 
-func TestAMergeEndsOnlyWhenNoShardAnswers(t *testing.T) {
+// outcome returns why a subscription has ended in a while, if it has.
+func outcome(t *testing.T, node deafNode, while time.Duration) error {
+	sub, err := NewService(node).Open(t.Context(), Options{})
+	require.NoError(t, err)
+	defer sub.Close()
+	time.Sleep(while)
+	return context.Cause(sub.Context())
+}
+
+func TestAFeedEndsOnlyWhenNoShardAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		next := func(hung int, patience time.Duration) error {
-			m := Follow(t.Context(), deafLog{hung: hung}, "c", Cursor{1, 1, 1}, renderChunk)
-			defer m.Close()
-			_, _, err := m.Next(time.After(patience))
-			return err
-		}
-		require.NoError(t, next(2, time.Minute))
-		require.ErrorContains(t, next(3, 4*time.Second), "try another")
+		require.NoError(t, outcome(t, deafNode{hung: 2}, time.Minute))
+		require.ErrorContains(t, outcome(t, deafNode{hung: 3}, 4*time.Second), "try another")
 	})
 }
 
-type unreadyLog struct {
-	Log
-	why error
-}
-
-func (l unreadyLog) Ready() error { return l.why }
-
 func TestAFeedOutlastsLeaderlessShardsButNotItsNodesIsolation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		require.ErrorContains(t, WatchReady(ctx, unreadyLog{why: errors.New("cut off")}), "try another")
-		require.ErrorIs(t, WatchReady(ctx, unreadyLog{why: fmt.Errorf("3 of 64 %w", cluster.ErrLeaderless)}), context.DeadlineExceeded)
+		require.ErrorContains(t, outcome(t, deafNode{unready: errors.New("cut off")}, 3*time.Second), "try another")
+		require.NoError(t, outcome(t, deafNode{unready: fmt.Errorf("3 of 64 %w", cluster.ErrLeaderless)}, time.Minute))
 	})
 }

@@ -1,126 +1,43 @@
 package feed
 
 import (
-	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
-
-// memLog is one consumer's logs. An item's position is its index plus two.
-type memLog struct {
-	mu      sync.Mutex
-	items   [][]engine.LogItem
-	acked   []uint64
-	spec    []byte
-	changed chan struct{}
-	broken  error
-	unready error
-}
-
-func newMemLog(shards int) *memLog {
-	return &memLog{items: make([][]engine.LogItem, shards), acked: slices.Repeat([]uint64{1}, shards), changed: make(chan struct{})}
-}
-
-func (l *memLog) with(fn func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	fn()
-}
-
-func (l *memLog) Shards() int { return len(l.items) }
-
-func (l *memLog) Ready() (err error) {
-	l.with(func() { err = l.unready })
-	return err
-}
-
-func (l *memLog) AddConsumer(_ context.Context, _ string, spec []byte) (err error) {
-	l.with(func() {
-		if l.spec == nil {
-			l.spec = spec
-		} else if string(l.spec) != string(spec) {
-			err = engine.ErrConsumerDiffers
-		}
-	})
-	return err
-}
-
-func (l *memLog) AckLog(_ context.Context, _ string, positions []uint64) error {
-	l.with(func() { copy(l.acked, positions) })
-	return nil
-}
-
-func (l *memLog) ReadLog(ctx context.Context, _ string, shard int, after uint64, maxBytes int, wait time.Duration) (page engine.LogPage, err error) {
-	var changed chan struct{}
-	l.with(func() {
-		if changed, err = l.changed, l.broken; l.spec == nil {
-			err = engine.ErrUnknownConsumer
-		}
-		if page.After = after; after == 0 {
-			page.After = l.acked[shard]
-		}
-		for _, item := range l.items[shard][page.After-1:] {
-			page.Items = append(page.Items, item)
-			if maxBytes -= len(item.Data); maxBytes <= 0 {
-				break
-			}
-		}
-	})
-	if err == nil && len(page.Items) == 0 {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-time.After(wait):
-		}
-	}
-	return page, err
-}
-
-func (l *memLog) add(shard int, spec Spec, c *app.Change) {
-	l.with(func() {
-		items := l.items[shard]
-		consumer{spec}.encode(c, func(item []byte) {
-			items = append(items, engine.LogItem{Data: slices.Clone(item), End: uint64(len(items) + 2), More: true})
-		})
-		if len(items) > 0 {
-			items[len(items)-1].More = false
-		}
-		l.items[shard] = items
-		close(l.changed)
-		l.changed = make(chan struct{})
-	})
-}
 
 type wireOp struct {
 	Action, Path string
 	CID, Prev    atp.CID
 	Record, Old  json.RawMessage
-	RecordCBOR   []byte `json:"record_cbor"`
 }
 
 type wireChange struct {
-	Kind, DID, Status, Handle string
-	Since, Rev                atp.Rev
-	Ops                       []wireOp
-	More                      bool
+	Kind, DID, Status string
+	Since, Rev        atp.Rev
+	Ops               []wireOp
+	More              bool
 }
 
 type wireMessage struct {
@@ -128,9 +45,13 @@ type wireMessage struct {
 	Cursor, Error, Message string
 }
 
-func serve(tb testing.TB, log Log) (dial func(nameAndQuery string) *websocket.Conn) {
+func serve(tb testing.TB, node Node) (dial func(nameAndQuery string) *websocket.Conn) {
 	mux := http.NewServeMux()
-	mux.Handle("/{name}", Handler{Log: log, Cluster: "id", Logger: slog.New(slog.DiscardHandler)})
+	handler, served := Handler{Service: NewService(node), Logger: slog.New(slog.DiscardHandler)}, make(chan struct{}, 1000)
+	mux.HandleFunc("/{name}", func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r)
+		served <- struct{}{}
+	})
 	srv := httptest.NewServer(mux)
 	tb.Cleanup(srv.Close)
 	return func(nameAndQuery string) *websocket.Conn {
@@ -138,7 +59,7 @@ func serve(tb testing.TB, log Log) (dial func(nameAndQuery string) *websocket.Co
 		conn, resp, err := dialer.Dial("ws"+strings.TrimPrefix(srv.URL, "http")+"/"+nameAndQuery, nil)
 		require.NoError(tb, err)
 		resp.Body.Close()
-		tb.Cleanup(func() { conn.Close() })
+		tb.Cleanup(func() { conn.Close(); <-served })
 		return conn
 	}
 }
@@ -160,66 +81,80 @@ func hasChanges(m wireMessage) bool { return len(m.Changes) > 0 }
 func hasCursor(m wireMessage) bool  { return m.Cursor != "" }
 func hasError(m wireMessage) bool   { return m.Error != "" }
 
-var canonical, _ = cbor.CanonicalEncOptions().EncMode()
-
-func like(r *rand.Rand) (atp.CID, atp.Record) {
-	record, _ := canonical.Marshal(map[string]any{
-		"$type": "app.bsky.feed.like", "createdAt": "2026-08-03T10:00:00.000Z",
-		"subject": map[string]any{
-			"cid": atp.SumCID(atp.CodecCBOR, fmt.Append(nil, r.Uint64())).String(),
-			"uri": "at://did:plc:ewvi7nxzyoun6zhxrhs64oiz/app.bsky.feed.post/" + atp.Rev(r.Int64()).String(),
-		},
+// hear reads until n repos have had a change, and returns them with the cursor after that.
+func hear(t *testing.T, conn *websocket.Conn, n int) (dids []string, cursor string) {
+	t.Helper()
+	heard := map[string]bool{}
+	last := until(t, conn, func(m wireMessage) bool {
+		require.Empty(t, m.Error, m.Message)
+		for _, c := range m.Changes {
+			heard[c.DID] = true
+		}
+		return len(heard) >= n && m.Cursor != ""
 	})
-	return atp.SumCID(atp.CodecCBOR, record), record
+	return slices.Sorted(maps.Keys(heard)), last.Cursor
 }
 
-// randomChange returns a change, and how the feed should show it.
-func randomChange(r *rand.Rand, did string, since atp.Rev, size int) (*app.Change, wireChange) {
-	want := wireChange{Kind: "snapshot", DID: did, Status: "active", Since: since, Rev: since + 1, Ops: []wireOp{}}
-	ops := make([]atp.Op, size)
-	for i := range ops {
-		op := atp.Op{Action: atp.Action(1 + r.IntN(3)), Path: "app.bsky.feed.like/" + atp.Rev(1+i*1000).String()}
-		var w wireOp
-		if op.Action != atp.Delete {
-			op.CID, op.Record = like(r)
-			w.Record, _ = op.Record.AppendJSON(nil)
+func didOf(i int) string { return fmt.Sprintf("did:web:h%03d.test", i) }
+
+// write gives a repo a change of some records, of about 250 bytes each.
+func (n *memNode) write(r *rand.Rand, kind app.Kind, did string, size int) changelogtest.Records {
+	records := n.of(did).Records(did)
+	for range size {
+		path := "app.bsky.feed.like/" + atp.Rev(1+r.IntN(2*size)).String()
+		if records[path] = changelogtest.Text(fmt.Sprintf("%0230d", r.Uint64())); r.IntN(4) == 0 && size > 1 {
+			delete(records, path)
 		}
-		if op.Action != atp.Create {
-			op.Prev, op.Old = like(r)
-			w.Old, _ = op.Old.AppendJSON(nil)
-		}
-		w.Action, w.Path, w.CID, w.Prev = op.Action.String(), op.Path, op.CID, op.Prev
-		ops[i], want.Ops = op, append(want.Ops, w)
 	}
-	return &app.Change{Kind: app.Snapshot, DID: did, Since: since, Rev: since + 1, Active: true, Ops: slices.Values(ops)}, want
+	n.of(did).Change(kind, did, records)
+	return records
+}
+
+func (n *memNode) load(repos, size int) (dids []string) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for i := range repos {
+		dids = append(dids, didOf(i))
+		n.write(r, app.Snapshot, didOf(i), size)
+	}
+	return dids
 }
 
 // A consumer that keeps changes only when it gets a cursor, and is cut off at
 // random, must end up with every change once, whole and in order.
 func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
+	t.Parallel()
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	r := rand.New(rand.NewPCG(seed, 0))
-	const shards, changes = 5, 100
-	log, want := newMemLog(shards), map[string][]wireChange{}
-	var all []*app.Change
-	for i := range changes {
-		did := fmt.Sprint("did:web:h", i%shards, ".test")
-		c, w := randomChange(r, did, atp.Rev(len(want[did])), []int{0, 1, 1, 1, 1, 3, 40, 400}[r.IntN(8)])
-		all, want[did] = append(all, c), append(want[did], w)
-	}
+	r, node := rand.New(rand.NewPCG(seed, 0)), newMemNode(t, 5)
+	dids := node.load(8, 3000)[:4]
+	finals := make(chan map[string]atp.Rev, 1)
 	go func() {
-		for i, c := range all {
-			log.add(i%shards, Spec{Detail: Full}, c)
+		r, revs := rand.New(rand.NewPCG(seed, 1)), map[string]atp.Rev{}
+		for i := range 100 {
+			did := didOf(r.IntN(4) + r.IntN(2)*(8+i/25))
+			node.write(r, app.Commit, did, []int{0, 1, 1, 1, 1, 3, 40, 1500}[r.IntN(8)])
+			revs[did] = node.of(did).State(did).Rev
 		}
+		for i := range 8 {
+			revs[didOf(i)] = node.of(didOf(i)).State(didOf(i)).Rev
+		}
+		finals <- revs
 	}()
 
-	dial, got, cursor, parts := serve(t, log), map[string][]wireChange{}, "", 0
-	for n := 0; n < changes; {
+	dial, cursor, parts := serve(t, node), "", 0
+	revs, records := map[string]atp.Rev{}, map[string]map[string]string{}
+	var final map[string]atp.Rev
+	done := func() bool {
+		if len(finals) > 0 {
+			final = <-finals
+		}
+		return final != nil && maps.Equal(final, revs)
+	}
+	for !done() {
 		conn := dial("c?cursor=" + cursor)
 		var held []wireChange
 		until(t, conn, func(m wireMessage) bool {
-			require.Empty(t, m.Error)
+			require.Empty(t, m.Error, m.Message)
 			for _, c := range m.Changes {
 				if last := len(held) - 1; last >= 0 && held[last].More {
 					require.Equal(t, []any{held[last].DID, held[last].Rev}, []any{c.DID, c.Rev}, "parts must be consecutive")
@@ -231,83 +166,240 @@ func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
 			}
 			if m.Cursor != "" {
 				for _, c := range held {
-					got[c.DID] = append(got[c.DID], c)
+					require.False(t, c.More)
+					require.Equal(t, revs[c.DID], c.Since)
+					if revs[c.DID] = c.Rev; records[c.DID] == nil {
+						records[c.DID] = map[string]string{}
+					}
+					for _, op := range c.Ops {
+						require.Equal(t, records[c.DID][op.Path], string(op.Old))
+						records[c.DID][op.Path] = string(op.Record)
+					}
 				}
-				n, held, cursor = n+len(held), nil, m.Cursor
+				held, cursor = nil, m.Cursor
 			}
-			return n >= changes || r.IntN(6) == 0
+			return done() || r.IntN(8) == 0
 		})
 		conn.Close()
 	}
 	require.Positive(t, parts)
-	require.Equal(t, want, got)
+	for _, did := range dids {
+		maps.DeleteFunc(records[did], func(_, record string) bool { return record == "" })
+		want := map[string]string{}
+		for path, record := range node.of(did).Records(did) {
+			text, _ := atp.Record(record).AppendJSON(nil)
+			want[path] = string(text)
+		}
+		require.Equal(t, want, records[did])
+	}
 }
 
-func TestLiveChangeOvertakesAnotherShardsBacklog(t *testing.T) {
-	r, log := rand.New(rand.NewPCG(1, 2)), newMemLog(2)
-	log.spec = []byte("{}")
-	// Each of these takes three items, so most pages end inside a change.
-	big, _ := randomChange(r, "did:web:big.test", 0, 500)
-	for range 50 {
-		log.add(0, Spec{Detail: Full}, big)
-	}
-	small, _ := randomChange(r, "did:web:small.test", 0, 1)
-	log.add(1, Spec{Detail: Full}, small)
+func passOn(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }
 
-	m := Follow(t.Context(), log, "c", Cursor{1, 1}, func(int, []engine.LogItem) (int, error) { return 0, nil })
-	defer m.Close()
+func TestLiveChangeOvertakesAnotherShardsBacklog(t *testing.T) {
+	t.Parallel()
+	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 2)
+	big, small := didOf(0), didOf(1)
+	for i := 2; node.ShardOf(big) == node.ShardOf(small); i++ {
+		small = didOf(i)
+	}
+	for range 30 {
+		node.write(r, app.Commit, big, 2000) // Each takes more than a page.
+	}
+	node.write(r, app.Commit, small, 1)
+	sub, err := NewService(node).Open(t.Context(), Options{Spec: Spec{Detail: changelog.Full}})
+	require.NoError(t, err)
+	defer sub.Close()
+	reader := Read(sub, passOn)
 	for whole := 0; ; {
 		time.Sleep(10 * time.Millisecond) // A slow consumer.
-		chunk, _, err := m.Next(nil)
+		chunk, _, err := reader.Next(nil)
 		require.NoError(t, err)
-		if chunk.Shard == 1 {
+		if chunk.Shard == node.ShardOf(small) {
 			return
 		}
 		if !chunk.More {
 			whole++
 		}
-		require.Less(t, whole, 40)
+		require.Less(t, whole, 24)
 	}
 }
 
 func TestResumesFromLastAck(t *testing.T) {
-	r, log := rand.New(rand.NewPCG(1, 2)), newMemLog(1)
-	dial := serve(t, log)
+	t.Parallel()
+	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 1)
+	dial := serve(t, node)
 	conn := dial("c")
-	for since := range atp.Rev(2) {
-		c, _ := randomChange(r, "did:web:a.test", since, 1)
-		log.add(0, Spec{Detail: Full}, c)
-		if m := until(t, conn, hasChanges); since == 0 {
+	for i := range 2 {
+		node.write(r, app.Commit, didOf(0), 1)
+		if m := until(t, conn, hasChanges); i == 0 {
 			require.NoError(t, conn.WriteJSON(map[string]string{"ack": m.Cursor}))
 		}
 	}
 	conn.Close()
 	require.Eventually(t, func() bool {
-		acked, _ := Resolve(t.Context(), log, "c", nil)
-		return acked[0] == 2
+		acks, _ := changelog.Acks(node.shards[0].View)
+		return acks[1].At != 0
 	}, time.Minute, time.Millisecond)
 	changes := until(t, dial("c"), hasChanges).Changes
 	require.Len(t, changes, 1)
-	require.Equal(t, atp.Rev(2), changes[0].Rev)
+	require.Equal(t, node.shards[0].State(didOf(0)).Rev, changes[0].Rev)
+}
+
+func TestAConsumerThatConnectsWhileAShardHasNoLeaderGetsTheOthers(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 8)
+	dids := node.load(40, 1)
+	healthy := slices.DeleteFunc(slices.Clone(dids), func(did string) bool { return node.ShardOf(did) < 6 })
+	var ups []func()
+	for shard := range 6 {
+		ups = append(ups, node.takeDown(shard))
+	}
+	dial := serve(t, node)
+	heard, cursor := hear(t, dial("c"), len(healthy))
+	require.Equal(t, healthy, heard)
+
+	conn := dial("c?cursor=" + cursor)
+	node.write(rand.New(rand.NewPCG(1, 2)), app.Commit, healthy[0], 1)
+	heard, _ = hear(t, conn, 1)
+	require.Equal(t, healthy[:1], heard)
+	for _, up := range ups {
+		up()
+	}
+	heard, _ = hear(t, conn, len(dids)-len(healthy))
+	require.ElementsMatch(t, dids, append(heard, healthy...))
+}
+
+func TestWorkersShareAConsumer(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 8)
+	dids, dial := node.load(40, 1), serve(t, node)
+	shareOf := func(part Part) []string {
+		return slices.DeleteFunc(slices.Clone(dids), func(did string) bool { return !part.Has(node.ShardOf(did)) })
+	}
+	var cursors []string
+	for n := 1; n <= 2; n++ {
+		heard, cursor := hear(t, dial(fmt.Sprintf("c?part=%d/2", n)), len(shareOf(Part{n, 2})))
+		require.Equal(t, shareOf(Part{n, 2}), heard)
+		cursors = append(cursors, cursor)
+	}
+	require.Equal(t, "InvalidCursor", until(t, dial("c?part=1/2&cursor="+cursors[1]), hasError).Error)
+	require.Equal(t, "InvalidCursor", until(t, dial("c?cursor="+cursors[1]), hasError).Error)
+
+	// A part's cursor serves each of the smaller parts that make it up.
+	for _, did := range dids {
+		node.write(rand.New(rand.NewPCG(1, 2)), app.Commit, did, 3)
+	}
+	until(t, dial("c?part=4/4&cursor="+cursors[1]), func(m wireMessage) bool {
+		for _, c := range m.Changes {
+			require.Equal(t, []any{"commit", 3}, []any{c.Kind, node.ShardOf(c.DID) % 4})
+		}
+		return hasChanges(m)
+	})
+}
+
+func TestStartingFromNowAndFilteringByDID(t *testing.T) {
+	t.Parallel()
+	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 4)
+	dids, dial := node.load(20, 1), serve(t, node)
+	query := "dids=" + dids[7] + "," + dids[3]
+	heard, _ := hear(t, dial("chosen?"+query), 2)
+	require.Equal(t, []string{dids[3], dids[7]}, heard)
+
+	now, both := dial("now?from=now"), dial("both?from=now&"+query)
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(node.shards, func(s *changelogtest.Shard) bool { all, _ := s.View.Consumers(); return len(all) < 3 })
+	}, time.Minute, time.Millisecond)
+	node.write(r, app.Commit, dids[0], 1)
+	node.write(r, app.Snapshot, didOf(20), 1)
+	heard, _ = hear(t, now, 2)
+	require.Equal(t, []string{dids[0], didOf(20)}, heard)
+	node.write(r, app.Commit, dids[3], 1)
+	changes := until(t, both, hasChanges).Changes
+	require.Equal(t, []any{1, "commit", dids[3]}, []any{len(changes), changes[0].Kind, changes[0].DID})
+}
+
+func TestHistoryAloneEndsWithTheCursorThatGoesOn(t *testing.T) {
+	t.Parallel()
+	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 8)
+	dids, service := node.load(6, 2000), NewService(node)
+	sub, err := service.Open(t.Context(), Options{Name: "c", Spec: Spec{Detail: changelog.Full}, HistoryOnly: true})
+	require.NoError(t, err)
+	defer sub.Close()
+	reader, revs := Read(sub, passOn), map[string]atp.Rev{}
+	for chunk, _, err := reader.Next(nil); !errors.Is(err, io.EOF); chunk, _, err = reader.Next(nil) {
+		require.NoError(t, err)
+		for _, item := range chunk.Value {
+			part, err := changelog.DecodePart(item.Data)
+			require.NoError(t, err)
+			require.Equal(t, app.Snapshot, part.Kind)
+			revs[part.DID] = part.Rev
+			node.write(r, app.Commit, part.DID, 1)
+		}
+	}
+	require.Len(t, revs, len(dids))
+	until(t, serve(t, node)("c?cursor="+string(service.Scope("c", Part{}).AppendCursor(nil, reader.Cursor()))), func(m wireMessage) bool {
+		for _, c := range m.Changes {
+			require.Equal(t, revs[c.DID], c.Since)
+			revs[c.DID] = c.Rev
+		}
+		return !slices.ContainsFunc(dids, func(did string) bool { return revs[did] != node.of(did).State(did).Rev })
+	})
+}
+
+func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
+	t.Parallel()
+	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 64)
+	for i := range 64 {
+		node.write(r, app.Commit, didOf(i), 600)
+	}
+	stall := func(pool *memory.Pool) (*Subscription, *Reader[[]changelog.Item]) {
+		sub, err := NewService(node).Open(memory.WithClaim(t.Context(), pool.Open()), Options{Spec: Spec{Detail: changelog.Full}})
+		require.NoError(t, err)
+		t.Cleanup(sub.Close)
+		return sub, Read(sub, passOn)
+	}
+	roomy, tight := memory.NewPool(1<<30), memory.NewPool(128<<10)
+	stall(roomy)
+	refused, _ := stall(tight)
+	<-refused.Context().Done()
+	require.Positive(t, tight.Stats().Refused)
+	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*laneBytes }, time.Minute, time.Millisecond)
+	require.Less(t, roomy.Stats().Held, int64(3*turns*memoryPerByte*pageBytes))
 }
 
 func TestErrorsAreExplicit(t *testing.T) {
-	log := newMemLog(2)
-	dial := serve(t, log)
-	cursor := string(Scope{"id", "c", 2}.AppendCursor(nil, Cursor{1, 1}))
-	require.Equal(t, "UnknownConsumer", until(t, dial("c?cursor="+cursor), hasError).Error)
-	require.Equal(t, cursor, until(t, dial("c"), hasCursor).Cursor, "an idle feed still sends messages")
+	t.Parallel()
+	node := newMemNode(t, 2)
+	dial, scope := serve(t, node), NewService(node).Scope("c", Part{})
+	early := Cursor{{Log: 1}, {Log: 1}}
+	require.Equal(t, "UnknownConsumer", until(t, dial("c?cursor="+string(scope.AppendCursor(nil, early))), hasError).Error)
+	cursor := until(t, dial("c"), hasCursor).Cursor // An idle feed still sends messages.
+	other := scope
+	other.Cluster = "old"
+	format1 := func(owner string) string {
+		return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte{1, 1}, sum(owner, []byte{1, 1})))
+	}
 
 	for request, want := range map[string]string{
 		"c?detail=ops":           "ConsumerDiffers",
+		"c?dids=did:web:a.test":  "ConsumerDiffers",
 		"c?detail=all":           "InvalidRequest",
 		"c?collection=a.b.c":     "InvalidRequest",
 		"c?collections=post":     "InvalidRequest",
+		"c?dids=alice":           "InvalidRequest",
+		"c?part=0/2":             "InvalidRequest",
+		"c?part=1/3":             "InvalidRequest",
+		"c?from=then":            "InvalidRequest",
+		"c?replace=yes":          "InvalidRequest",
 		"a%20b":                  "InvalidRequest",
 		"other?cursor=" + cursor: "InvalidCursor",
 		"c?cursor=" + cursor[1:]: "InvalidCursor",
 		"c?cursor=undefined":     "InvalidCursor",
-		"c?cursor=" + string(Scope{"old", "c", 2}.AppendCursor(nil, Cursor{1, 1})): "InvalidCursor",
+		"c?cursor=" + string(other.AppendCursor(nil, early)): "InvalidCursor",
+		"c?cursor=" + string(scope.AppendCursor(nil, early)): "CursorLapsed",
+		"c?cursor=" + format1("old/c"):                       "InvalidCursor",
+		"c?cursor=" + format1("id/c"):                        "CursorLapsed",
 	} {
 		require.Equal(t, want, until(t, dial(request), hasError).Error, request)
 	}
@@ -317,11 +409,8 @@ func TestErrorsAreExplicit(t *testing.T) {
 	require.Equal(t, "InvalidCursor", until(t, conn, hasError).Error)
 
 	conn = dial("c")
-	log.with(func() { log.unready = errors.New("cut off") })
+	node.with(func() { node.unready = errors.New("cut off") })
 	require.Equal(t, "Unavailable", until(t, conn, hasError).Error)
-
-	log.with(func() { log.unready, log.broken = nil, engine.ErrLogGone })
-	require.Equal(t, "CursorLapsed", until(t, dial("c?cursor="+cursor), hasError).Error)
 }
 
 func TestDetailAndFilter(t *testing.T) {
@@ -331,15 +420,17 @@ func TestDetailAndFilter(t *testing.T) {
 		{Action: atp.Create, Path: "a.b.c/1", CID: rawCID, Record: bad},
 		{Action: atp.Delete, Path: "a.b.d/\"", Prev: atp.SumCID(atp.CodecCBOR, good), Old: good},
 	}
-	render := func(kind app.Kind, detail string, collections ...string) (out string) {
-		spec, err := NewSpec(detail, collections)
+	shard, from := newMemNode(t, 1).shards[0], changelog.Position{Log: 1}
+	render := func(kind app.Kind, detail string, collections ...string) string {
+		spec, err := NewSpec(detail, collections, nil)
 		require.NoError(t, err)
-		c := &app.Change{Kind: kind, DID: "did:web:a", Rev: 1, Status: "deleted", Ops: slices.Values(ops)}
-		consumer{spec}.encode(c, func(item []byte) {
-			buf, err := renderChunk(0, []engine.LogItem{{Data: item}})
-			require.NoError(t, err)
-			_, out, _ = strings.Cut(string(*buf), `"did":"did:web:a","rev":"2222222222223","status":"deleted"`)
-		})
+		shard.Log(&app.Change{Kind: kind, DID: "did:web:a", Rev: 1, Status: "deleted", Ops: slices.Values(ops)})
+		page, err := shard.Read(changelog.Request{Filter: spec, From: from, MaxBytes: pageBytes})
+		require.NoError(t, err)
+		buf, err := renderChunk(0, page.Items)
+		require.NoError(t, err)
+		from = page.Next
+		_, out, _ := strings.Cut(string(*buf), `"did":"did:web:a","rev":"2222222222223","status":"deleted"`)
 		return out
 	}
 	create := fmt.Sprintf(`{"action":"create","path":"a.b.c/1","cid":"%s"`, rawCID)
@@ -353,12 +444,16 @@ func TestDetailAndFilter(t *testing.T) {
 }
 
 func TestDamagedItemsAreErrors(t *testing.T) {
-	c, _ := randomChange(rand.New(rand.NewPCG(1, 2)), "did:web:a.test", 0, 1)
-	consumer{Spec{Detail: Full}}.encode(c, func(item []byte) {
-		headBytes := len(appendHead(nil, c, Full))
-		for n := range len(item) {
-			_, err := renderChunk(0, []engine.LogItem{{Data: item[:n]}})
-			require.Equal(t, n != headBytes, err != nil, "cut at %d", n)
-		}
-	})
+	node := newMemNode(t, 1)
+	node.write(rand.New(rand.NewPCG(1, 2)), app.Commit, didOf(0), 1)
+	read := func(detail changelog.Detail) []byte {
+		page, err := node.shards[0].Read(changelog.Request{Filter: Spec{Detail: detail}, MaxBytes: pageBytes})
+		require.NoError(t, err)
+		return page.Items[0].Data
+	}
+	item, headBytes := read(changelog.Full), len(read(changelog.Heads))
+	for n := range len(item) {
+		_, err := renderChunk(0, []changelog.Item{{Data: item[:n]}})
+		require.Equal(t, n != headBytes, err != nil, "cut at %d", n)
+	}
 }

@@ -5,22 +5,12 @@ import (
 	"encoding/json"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
-// StatusName returns "active", or why the account is not.
-func (p *Part) StatusName() string {
-	switch {
-	case p.Active:
-		return "active"
-	case p.Status == "" || p.Status == "active":
-		return "inactive"
-	}
-	return p.Status
-}
-
-// appendJSON appends the part as one element of a message's "changes".
-func (p *Part) appendJSON(dst []byte, more bool) ([]byte, error) {
-	dst = append(append(dst, `{"kind":"`...), p.Kind.String()...)
+// appendChange appends a part as one element of a message's "changes".
+func appendChange(dst []byte, p *changelog.Part, more bool) ([]byte, error) {
+	dst = append(append(dst, `{"kind":"`...), p.KindName()...)
 	dst = AppendString(append(dst, `","did":`...), p.DID)
 	dst = appendRev(dst, `,"since":"`, p.Since)
 	dst = appendRev(dst, `,"rev":"`, p.Rev)

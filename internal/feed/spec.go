@@ -3,64 +3,78 @@ package feed
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/collections"
 )
 
-// Detail says how much of each change a consumer gets.
-type Detail string
-
-// The levels of detail.
-const (
-	Full  Detail = "full"  // ops with the new and the old record
-	New   Detail = "new"   // ops with the new record, and the CID of the old one
-	Ops   Detail = "ops"   // ops with paths and CIDs only
-	Heads Detail = "heads" // no ops
-)
+// maxDIDs bounds a consumer's filter, which every shard stores.
+const maxDIDs = 1000
 
 // Spec is what a consumer asked for. It is fixed for the consumer's life.
-type Spec struct {
-	Detail Detail `json:"detail"`
-	// Collections drops other ops, and commits and snapshots left with none.
-	Collections collections.Filter `json:"collections,omitempty"`
-}
+type Spec = changelog.Filter
 
-// NewSpec checks a request. An empty detail means [Full].
-func NewSpec(detail string, patterns []string) (Spec, error) {
-	s := Spec{Detail: Detail(detail)}
+// NewSpec checks a request. An empty detail means full.
+func NewSpec(detail string, patterns, dids []string) (Spec, error) {
+	s := Spec{Detail: changelog.Detail(detail)}
 	switch s.Detail {
 	case "":
-		s.Detail = Full
-	case Full, New, Ops, Heads:
+		s.Detail = changelog.Full
+	case changelog.Full, changelog.New, changelog.Ops, changelog.Heads:
 	default:
 		return Spec{}, fmt.Errorf("detail must be full, new, ops or heads, not %q", detail)
+	}
+	for _, did := range dids {
+		if did = strings.TrimSpace(did); atp.ValidDID(did) {
+			s.DIDs = append(s.DIDs, did)
+		} else if did != "" {
+			return Spec{}, fmt.Errorf("%q is not a DID", did)
+		}
+	}
+	slices.Sort(s.DIDs)
+	if s.DIDs = slices.Compact(s.DIDs); len(s.DIDs) > maxDIDs {
+		return Spec{}, fmt.Errorf("a consumer can name up to %d DIDs, not %d", maxDIDs, len(s.DIDs))
 	}
 	var err error
 	s.Collections, err = collections.Parse(patterns)
 	return s, err
 }
 
-// Encode returns the stored form. Equal specs give equal bytes.
-func (s Spec) Encode() []byte {
+// encodeSpec returns the stored form. Equal specs give equal bytes.
+func encodeSpec(s Spec) []byte {
 	b, _ := json.Marshal(s) // Strings always marshal.
 	return b
 }
 
-// DecodeSpec reads what Encode wrote.
-func DecodeSpec(b []byte) (Spec, error) {
-	var s Spec
+// DecodeSpec reads the stored form.
+func DecodeSpec(b []byte) (s Spec, err error) {
 	if err := json.Unmarshal(b, &s); err != nil {
 		return Spec{}, fmt.Errorf("consumer spec: %w", err)
 	}
-	return NewSpec(string(s.Detail), s.Collections)
+	return s, nil
 }
 
-// String returns the spec as the query that asks for it.
-func (s Spec) String() string {
-	q := "detail=" + string(s.Detail)
-	if len(s.Collections) > 0 {
-		q += "&collections=" + strings.Join(s.Collections, ",")
+// Part is one worker's share of a consumer: every Of-th shard, from the Nth on.
+// N counts from 1. The zero Part is the whole.
+type Part struct{ N, Of int }
+
+// ParsePart reads "2/8". An empty text is the whole.
+func ParsePart(text string) (Part, error) {
+	if text == "" {
+		return Part{}, nil
 	}
-	return q
+	first, second, _ := strings.Cut(text, "/")
+	n, _ := strconv.Atoi(first)
+	of, _ := strconv.Atoi(second)
+	if n < 1 || n > of {
+		return Part{}, fmt.Errorf("part must be like 2/8, the second of eight, not %q", text)
+	}
+	return Part{n, of}, nil
 }
+
+// Has reports whether a shard is in the part.
+func (p Part) Has(shard int) bool { return p.Of == 0 || shard%p.Of == p.N-1 }

@@ -9,15 +9,15 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
@@ -30,23 +30,21 @@ const (
 	// consumer a message and a cursor for every commit.
 	linger      = 2 * time.Millisecond
 	maxAckBytes = 64 << 10
-	// unreadyPatience outlasts an ordinary election.
-	unreadyPatience = 2 * time.Second
 )
 
 var (
-	errBadRequest = errors.New("bad request")
-	errHungUp     = errors.New("the consumer hung up")
+	errHungUp = errors.New("the consumer hung up")
 
 	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+	parameters = []string{"cursor", "detail", "collections", "dids", "part", "from", "replace"}
 )
 
 // Handler serves the WebSocket feed of the consumer in the path value "name".
 // Its caller checks the origin and the password. A connection ends with its
 // request's context.
 type Handler struct {
-	Log     Log
-	Cluster string             // its ID
+	Service *Service
 	Kept    collections.Filter // by the mirror
 	Logger  *slog.Logger
 }
@@ -58,87 +56,60 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has replied.
 	}
 	defer conn.Close()
-	s := &session{conn: conn, log: h.Log, kept: h.Kept, scope: Scope{h.Cluster, r.PathValue("name"), h.Log.Shards()}}
+	s := &session{Handler: h, conn: conn, name: r.PathValue("name"), opened: make(chan struct{})}
 	if s.claim = memory.ClaimOf(r.Context()); s.claim == nil {
 		s.claim = memory.Clients.Open()
 		defer s.claim.Close()
 	}
 	ctx, cancel := context.WithCancelCause(memory.WithClaim(r.Context(), s.claim))
-	defer cancel(nil)
-
-	acker := NewAcker(h.Log, s.scope.Consumer)
-	defer acker.Close()
+	go func() {
+		defer close(s.opened)
+		if err := s.open(ctx, r.URL.Query()); err != nil {
+			cancel(err)
+		}
+	}()
 	hungUp := make(chan struct{})
 	go func() {
 		defer close(hungUp)
-		cancel(s.readAcks(acker))
+		cancel(s.readAcks())
 	}()
-	go func() { cancel(WatchReady(ctx, h.Log)) }()
 	// Break a write that is blocked on a consumer who does not read.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, func() { conn.Close() }) })()
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, func() { conn.Close() }) })
 
-	err = s.run(ctx, r.URL.Query())
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	if !errors.Is(err, errHungUp) {
-		h.Logger.Info("feed connection ended", "consumer", s.scope.Consumer, "reason", err)
+	cancel(s.run(ctx))
+	if err = context.Cause(ctx); !errors.Is(err, errHungUp) {
+		h.Logger.Info("feed connection ended", "consumer", s.name, "reason", err)
 		s.sayWhy(err)
 	}
 	// Closing with acks unread would reset the connection, and lose the last message.
 	conn.SetReadDeadline(time.Now().Add(time.Second)) //nolint:errcheck // It fails only once closed.
 	<-hungUp
-}
-
-// WatchReady returns once ctx ends or the node has been unable to answer for a
-// while. A node that is cut off can still read its own logs, so its feed would
-// look merely quiet; its consumers must be sent elsewhere. Where the whole cluster
-// lacks some shards, they stay, and get the rest.
-func WatchReady(ctx context.Context, log Log) error {
-	tick := time.NewTicker(100 * time.Millisecond)
-	defer tick.Stop()
-	for lastReady := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case now := <-tick.C:
-			if err := log.Ready(); err == nil || errors.Is(err, cluster.ErrLeaderless) {
-				lastReady = now
-			} else if now.Sub(lastReady) > unreadyPatience {
-				return fmt.Errorf("this node is not ready, so try another: %w", err)
-			}
-		}
+	conn.Close()
+	if <-s.opened; s.sub != nil {
+		s.sub.Close()
 	}
 }
 
 type session struct {
+	Handler
 	conn  *websocket.Conn
-	log   Log
-	scope Scope
-	kept  collections.Filter
+	name  string
 	claim *memory.Claim
+
+	// These are set when opened is closed. sub is nil if opening failed.
+	opened chan struct{}
+	scope  Scope
+	sub    *Subscription
 }
 
-func (s *session) run(ctx context.Context, query url.Values) error {
-	var (
-		from    Cursor
-		openErr error
-		opened  = make(chan struct{})
-	)
-	go func() {
-		defer close(opened)
-		from, openErr = s.open(ctx, query)
-	}()
-	// Opening needs every shard, so it may have to wait out a failover.
+func (s *session) run(ctx context.Context) error {
 	for {
 		select {
-		case <-opened:
-			if openErr != nil {
-				return openErr
+		case <-s.opened:
+			if s.sub == nil {
+				return context.Cause(ctx)
 			}
-			merge := Follow(ctx, s.log, s.scope.Consumer, from, renderChunk)
-			defer merge.Close()
-			return s.deliver(merge)
+			return s.deliver(Read(s.sub, renderChunk))
 		case <-time.After(heartbeat):
 			if err := s.write([]byte(`{"changes":[]}`)); err != nil {
 				return err
@@ -147,54 +118,63 @@ func (s *session) run(ctx context.Context, query url.Values) error {
 	}
 }
 
-// open creates the consumer if need be, and returns where to start.
-func (s *session) open(ctx context.Context, query url.Values) (Cursor, error) {
-	if !validName.MatchString(s.scope.Consumer) {
-		return nil, fmt.Errorf("%w: a consumer's name is up to 64 letters, digits, dots, dashes and underscores", errBadRequest)
+// open creates the consumer if need be.
+func (s *session) open(ctx context.Context, query url.Values) error {
+	o, err := parseOptions(s.name, query)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadRequest, err)
+	}
+	s.scope = s.Service.Scope(s.name, o.Part)
+	if text := query.Get("cursor"); text != "" {
+		if o.From, err = s.scope.ParseCursor(text); err != nil {
+			return err
+		}
+	}
+	// A consumer that exists goes on, since it cannot change what it asks for.
+	empty := s.Kept.CheckOverlap(o.Spec.Collections)
+	o.Existing = empty != nil && o.From == nil
+	if s.sub, err = s.Service.Open(ctx, o); o.Existing && errors.Is(err, changelog.ErrUnknownConsumer) {
+		return fmt.Errorf("%w: %w", ErrBadRequest, empty)
+	}
+	return err
+}
+
+func parseOptions(name string, query url.Values) (o Options, err error) {
+	if o.Name = name; !validName.MatchString(name) {
+		return o, errors.New("a consumer's name is up to 64 letters, digits, dots, dashes and underscores")
 	}
 	for key := range query {
-		if key != "cursor" && key != "detail" && key != "collections" {
-			return nil, fmt.Errorf("%w: unknown parameter %q; the feed takes cursor, detail and collections", errBadRequest, key)
+		if !slices.Contains(parameters, key) {
+			return o, fmt.Errorf("unknown parameter %q; the feed takes %s", key, strings.Join(parameters, ", "))
 		}
 	}
-	spec, err := NewSpec(query.Get("detail"), strings.Split(strings.Join(query["collections"], ","), ","))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errBadRequest, err)
+	from, replace := query.Get("from"), query.Get("replace")
+	if o.FromNow = from == "now"; !o.FromNow && from != "" && from != "start" {
+		return o, fmt.Errorf("from must be start or now, not %q", from)
 	}
-	var from Cursor
-	if text := query.Get("cursor"); text != "" {
-		if from, err = s.scope.ParseCursor(text); err != nil {
-			return nil, err
-		}
-		// This comes first, so that a cursor cannot bring a dropped consumer back.
-		if _, err := Resolve(ctx, s.log, s.scope.Consumer, from); err != nil {
-			return nil, err
-		}
+	if o.Replace = replace == "true"; !o.Replace && replace != "" && replace != "false" {
+		return o, fmt.Errorf("replace must be true or false, not %q", replace)
 	}
-	if empty := s.kept.CheckOverlap(spec.Collections); empty != nil && from == nil {
-		// A consumer that exists goes on, since it cannot change what it asks for.
-		if _, err := s.log.ReadLog(ctx, s.scope.Consumer, 0, 0, 1, 0); errors.Is(err, engine.ErrUnknownConsumer) {
-			return nil, fmt.Errorf("%w: %w", errBadRequest, empty)
-		}
+	if o.Part, err = ParsePart(query.Get("part")); err != nil {
+		return o, err
 	}
-	if err := s.log.AddConsumer(ctx, s.scope.Consumer, spec.Encode()); err != nil || from != nil {
-		return from, err
-	}
-	return Resolve(ctx, s.log, s.scope.Consumer, nil)
+	list := func(key string) []string { return strings.Split(strings.Join(query[key], ","), ",") }
+	o.Spec, err = NewSpec(query.Get("detail"), list("collections"), list("dids"))
+	return o, err
 }
 
 var chunkPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // renderChunk returns the items as JSON objects, each led by a comma.
-func renderChunk(_ int, items []engine.LogItem) (*[]byte, error) {
+func renderChunk(_ int, items []changelog.Item) (*[]byte, error) {
 	buf := chunkPool.Get().(*[]byte)
 	*buf = (*buf)[:0]
 	for _, item := range items {
-		part, err := DecodePart(item.Data)
+		part, err := changelog.DecodePart(item.Data)
 		if err != nil {
 			return nil, err
 		}
-		if *buf, err = part.appendJSON(append(*buf, ','), item.More); err != nil {
+		if *buf, err = appendChange(append(*buf, ','), &part, item.More); err != nil {
 			return nil, err
 		}
 	}
@@ -202,7 +182,7 @@ func renderChunk(_ int, items []engine.LogItem) (*[]byte, error) {
 }
 
 // deliver writes messages until something fails.
-func (s *session) deliver(merge *Merge[*[]byte]) error {
+func (s *session) deliver(reader *Reader[*[]byte]) error {
 	const opening = `{"changes":[`
 	var msg []byte
 	timer := time.NewTimer(heartbeat)
@@ -211,7 +191,7 @@ func (s *session) deliver(merge *Merge[*[]byte]) error {
 		msg = append(msg[:0], opening...)
 		timer.Reset(heartbeat)
 		for len(msg) < messageBytes {
-			chunk, ok, err := merge.Next(timer.C)
+			chunk, ok, err := reader.Next(timer.C)
 			if err != nil {
 				return err
 			}
@@ -227,7 +207,7 @@ func (s *session) deliver(merge *Merge[*[]byte]) error {
 			chunkPool.Put(chunk.Value)
 		}
 		msg = append(msg, ']')
-		if cursor := merge.Cursor(); cursor != nil {
+		if cursor := reader.Cursor(); cursor != nil {
 			msg = append(s.scope.AppendCursor(append(msg, `,"cursor":"`...), cursor), '"')
 		}
 		msg = append(msg, '}')
@@ -246,52 +226,55 @@ func (s *session) write(msg []byte) error {
 }
 
 // readAcks returns why it stopped.
-func (s *session) readAcks(acker *Acker) error {
+func (s *session) readAcks() error {
 	s.conn.SetReadLimit(maxAckBytes)
 	for {
 		_, data, err := s.conn.ReadMessage()
 		if err != nil {
 			return fmt.Errorf("%w: %w", errHungUp, err)
 		}
+		if <-s.opened; s.sub == nil {
+			continue // The connection is ending.
+		}
 		var msg struct {
 			Ack string `json:"ack"`
 		}
 		if json.Unmarshal(data, &msg) != nil || msg.Ack == "" {
-			return fmt.Errorf(`%w: the only message a consumer sends is {"ack":"CURSOR"}`, errBadRequest)
+			return fmt.Errorf(`%w: the only message a consumer sends is {"ack":"CURSOR"}`, ErrBadRequest)
 		}
 		cursor, err := s.scope.ParseCursor(msg.Ack)
 		if err != nil {
 			return err
 		}
-		acker.Ack(cursor)
+		s.sub.Ack(cursor)
 	}
 }
 
-// AfterRestore explains [engine.ErrRestored], and the two ways on.
+// AfterRestore explains [changelog.ErrRestored], and the two ways on.
 func AfterRestore(consumer string) string {
 	return fmt.Sprintf("%v: empty what was built from it and run `atmirror consumers drop %s` to start again from snapshots, "+
-		"or run `atmirror consumers resume %[2]s` to go on from its last ack in the backup", engine.ErrRestored, consumer)
+		"or run `atmirror consumers resume %[2]s` to go on from its last ack in the backup", changelog.ErrRestored, consumer)
 }
 
 // sayWhy sends the last message. Only "Unavailable" is worth a retry.
 func (s *session) sayWhy(err error) {
 	name, code, message := "Unavailable", websocket.ClosePolicyViolation, err.Error()
 	switch {
-	case errors.Is(err, errBadRequest), errors.Is(err, engine.ErrTooManyConsumers):
+	case errors.Is(err, ErrBadRequest), errors.Is(err, changelog.ErrTooManyConsumers):
 		name = "InvalidRequest"
-	case errors.Is(err, ErrBadCursor):
+	case errors.Is(err, ErrBadCursor), errors.Is(err, changelog.ErrOtherCluster):
 		name = "InvalidCursor"
-	case errors.Is(err, engine.ErrLogGone):
+	case errors.Is(err, changelog.ErrLapsed):
 		name = "CursorLapsed"
-		message += "; connect without a cursor to go on from the last ack, or drop the consumer to start again from snapshots"
-	case errors.Is(err, engine.ErrRestored):
-		name, message = "Restored", AfterRestore(s.scope.Consumer)
-	case errors.Is(err, engine.ErrUnknownConsumer):
+		message += "; connect without a cursor to go on from the last ack, or with replace=true to be sent the repos that may differ, or drop the consumer to start again from snapshots"
+	case errors.Is(err, changelog.ErrRestored):
+		name, message = "Restored", AfterRestore(s.name)
+	case errors.Is(err, changelog.ErrUnknownConsumer):
 		name = "UnknownConsumer"
 		message += "; connect without a cursor to start again from snapshots"
-	case errors.Is(err, engine.ErrConsumerDiffers):
+	case errors.Is(err, changelog.ErrConsumerDiffers):
 		name = "ConsumerDiffers"
-		message += "; repeat the detail and collections it was created with, or use another name"
+		message += "; repeat the detail, collections and dids it was created with, or use another name"
 	case errors.Is(err, context.Canceled):
 		code, message = websocket.CloseTryAgainLater, "this node is stopping"
 	default:

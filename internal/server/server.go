@@ -30,6 +30,8 @@ var okReply = map[string]string{"status": "ok"}
 type Server struct {
 	// Mux takes further routes until the server is in use.
 	Mux *http.ServeMux
+	// Feed reads the change log for all of them.
+	Feed *feed.Service
 
 	node    *engine.Node
 	log     *slog.Logger
@@ -41,9 +43,9 @@ type Server struct {
 
 // New returns a node's routes. Close it before the node.
 func New(node *engine.Node, logger *slog.Logger) *Server {
-	s := &Server{Mux: http.NewServeMux(), node: node, log: logger}
+	s := &Server{Mux: http.NewServeMux(), Feed: feed.NewService(node), node: node, log: logger}
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
-	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Log: node, Cluster: node.Cluster().ID(), Kept: node.Collections(), Logger: logger})
+	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Service: s.Feed, Kept: node.Collections(), Logger: logger})
 	s.xrpcRoutes()
 	s.adminRoutes()
 	s.statusRoutes()

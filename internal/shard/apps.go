@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -16,15 +13,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
-
-// ErrConsumerDiffers reports a name that is taken by a consumer with other settings.
-var ErrConsumerDiffers = errors.New("a consumer of this name exists with another filter or detail")
-
-// MaxConsumers bounds the logs that each change is written to.
-const MaxConsumers = 64
-
-// ErrTooManyConsumers refuses one more.
-var ErrTooManyConsumers = fmt.Errorf("the mirror has %d consumers already; drop one that you no longer run", MaxConsumers)
 
 // appSet is a shard's apps at one moment.
 //
@@ -83,50 +71,28 @@ func (e *entry) replaceApps(list []*appEntry) {
 	e.apps = &appSet{list: list, last: e.header.LastApp, generation: e.apps.generation + 1}
 }
 
-// appEntry is one app or consumer.
+// appEntry is one version of an app.
 type appEntry struct {
-	id       uint32
-	name     string
-	version  int
-	consumer bool
-	handler  app.App // nil if this node lacks it
-	lapsed   atomic.Bool
-	stacks   rate.Sometimes // a bug that panics on every repo must not fill the disk with them
+	id      uint32
+	name    string
+	version int
+	handler app.App // nil if this node lacks it
+	lapsed  atomic.Bool
+	stacks  rate.Sometimes // a bug that panics on every repo must not fill the disk with them
 
 	// Guarded by the proposer's lock.
-	row     store.App
-	head    uint64 // of its log, segment included
-	segment []byte // items of the open entry
-	// overSince is when its backlog passed the limit.
-	overSince time.Time
+	row       store.App
+	head      uint64    // of its log, segment included
+	segment   []byte    // items of the open entry
 	since     uint64    // the generation in which it was added or stopped
 	stoppedAt time.Time // by this leader
 }
 
-// is, find and consumers need the proposer's lock.
-func (a *appEntry) is(name string, consumer bool) bool {
-	return a.name == name && a.consumer == consumer && !a.row.Dropping
-}
+// is needs the proposer's lock.
+func (a *appEntry) is(name string) bool { return a.name == name && !a.row.Dropping }
 
-func (s *appSet) find(name string, consumer bool) *appEntry {
-	if i := slices.IndexFunc(s.list, func(a *appEntry) bool { return a.is(name, consumer) }); i >= 0 {
-		return s.list[i]
-	}
-	return nil
-}
-
-func (s *appSet) consumers() (n int) {
-	for _, a := range s.list {
-		if a.consumer && !a.row.Dropping {
-			n++
-		}
-	}
-	return n
-}
-
-func (l *Leader) loadApps(last uint32) (*appSet, error) {
-	rows, err := l.view.Apps()
-	set := &appSet{last: last}
+func (l *Leader) loadApps(rows []store.App, last uint32) (set *appSet, err error) {
+	set = &appSet{last: last}
 	for _, row := range rows {
 		a := l.newAppEntry(row)
 		if a.head, err = l.view.LogHead(row); err != nil {
@@ -138,16 +104,11 @@ func (l *Leader) loadApps(last uint32) (*appSet, error) {
 }
 
 func (l *Leader) newAppEntry(row store.App) *appEntry {
-	a := &appEntry{id: row.ID, name: row.Name, version: row.Version, consumer: row.Consumer, row: row, head: row.Start}
+	a := &appEntry{id: row.ID, name: row.Name, version: row.Version, row: row, head: row.Start}
 	a.lapsed.Store(row.Lapsed)
 	a.stacks.Interval = time.Minute
-	if row.Consumer && l.env.NewConsumer != nil {
-		if handler, err := l.env.NewConsumer(row.Spec); err == nil {
-			a.handler = handler
-		}
-	}
 	for _, c := range l.env.Apps {
-		if !row.Consumer && c.Name == row.Name && c.Version == row.Version {
+		if c.Name == row.Name && c.Version == row.Version {
 			a.handler = c.App
 		}
 	}
@@ -167,36 +128,21 @@ func (l *Leader) addApp(e *entry, row store.App) {
 	row.ID, row.Start, row.Acked = e.header.LastApp, e.header.LogFloor+1, e.header.LogFloor+1
 	row.Complete = e.header.LastRepo == 0
 	// An app's first version in an empty shard has nothing to be built from, and nothing to fall back on.
-	row.Building = !row.Consumer && (!row.Complete || e.apps.find(row.Name, false) != nil)
+	row.Building = !row.Complete || slices.ContainsFunc(e.apps.list, func(a *appEntry) bool { return a.is(row.Name) })
 	e.PutApp(row)
 	a := l.newAppEntry(row)
 	e.replaceApps(append(slices.Clone(e.apps.list), a))
 	a.since = e.apps.generation
 }
 
-// AddConsumer registers a consumer of the feed, unless it exists.
-func (l *Leader) AddConsumer(ctx context.Context, name string, spec []byte, rewound time.Duration) error {
-	return l.changeApps(ctx, func(e *entry) error {
-		if a := e.apps.find(name, true); a == nil {
-			if e.apps.consumers() >= MaxConsumers {
-				return ErrTooManyConsumers
-			}
-			l.addApp(e, store.App{Name: name, Consumer: true, Spec: spec, Rewound: rewound})
-		} else if !bytes.Equal(a.row.Spec, spec) {
-			return ErrConsumerDiffers
-		}
-		return nil
-	})
-}
-
 // AllVersions makes Drop take every version of an app.
 const AllVersions = -1
 
-// Drop removes a consumer or an app, in one write. Its data is deleted afterwards.
-func (l *Leader) Drop(ctx context.Context, name string, consumer bool, version int) error {
+// Drop removes an app, in one write. Its data is deleted afterwards.
+func (l *Leader) Drop(ctx context.Context, name string, version int) error {
 	return l.changeApps(ctx, func(e *entry) error {
 		for _, a := range e.apps.list {
-			if a.is(name, consumer) && (version == AllVersions || version == a.version) {
+			if a.is(name) && (version == AllVersions || version == a.version) {
 				a.drop(e)
 			}
 		}
@@ -213,7 +159,7 @@ func (a *appEntry) drop(e *entry) {
 
 // stop gives the app no more changes, and has its readers refused.
 func (a *appEntry) stop(e *entry) {
-	a.update(e, func(row *store.App) { row.Lapsed, row.Complete = true, row.Complete && a.consumer })
+	a.update(e, func(row *store.App) { row.Lapsed, row.Complete = true, false })
 	a.lapsed.Store(true)
 	e.replaceApps(e.apps.list)
 	a.since, a.stoppedAt = e.apps.generation, time.Now()

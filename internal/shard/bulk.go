@@ -36,8 +36,6 @@ type bulk struct {
 	urgent bool
 	// downloaded waits for another large change to end, since failing would cost a request and a backoff.
 	downloaded bool
-	// backlog, if set, replaces the consumers' backlog at which it waits.
-	backlog uint64
 	// patience, if set, ends when the change has been waiting for its turn too long.
 	patience context.Context
 	// check runs on the queue, before the repo is frozen and again before the
@@ -61,8 +59,7 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 	releaseCore := func() {}
 	defer func() { releaseCore() }()
 	takeCore := func() error {
-		held := func() string { return l.holdAbove(cmp.Or(b.backlog, l.env.Limits.Pause)) }
-		release, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, held)
+		release, err := l.env.Pacer.begin(ctx, cmp.Or(b.patience, ctx), b.class, l.strain)
 		if err == nil {
 			releaseCore = release
 		}
@@ -224,8 +221,7 @@ func (r *repo) parkOn(err error) {
 	}
 }
 
-// replay gives a repo's records to the apps that lack them. A hidden account's
-// records do not leave the mirror, so consumers wait until it is shown again.
+// replay gives a repo's records to the apps that lack them.
 // All apps wait for a damaged repo, which must not keep them from being complete.
 func (l *Leader) replay(did string, class actor.Class) bulk {
 	return bulk{
@@ -241,7 +237,7 @@ func (l *Leader) replay(did string, class actor.Class) bulk {
 			change := describe(app.Snapshot, did, base)
 			change.Since = 0
 			err := p.runApps(base, nil, change, l.storedOps(base, atp.Create), func(a *appEntry) bool {
-				if !base.HasSeen(a.id) && (a.consumer && !base.Active() || base.Damaged) {
+				if !base.HasSeen(a.id) && base.Damaged {
 					skipped = skipped.With(a.id)
 					return false
 				}

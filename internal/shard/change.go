@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -30,6 +31,7 @@ type prepared struct {
 	apps  *appSet
 
 	writes  *store.Writes
+	logged  *changelog.Draft // nil if consumers are not to hear of it
 	logs    []logOutput
 	stage   uint64
 	arrived time.Time // of the frame, for a live commit
@@ -94,13 +96,16 @@ func (p *prepared) abandon() {
 }
 
 // appendTo publishes the change.
-func (p *prepared) appendTo(e *entry) {
+func (p *prepared) appendTo(e *entry, s *actor.State) {
 	e.Add(p.writes)
 	for _, id := range p.ids[:p.marked] {
 		e.Fulfil(id)
 	}
 	if p.stage != 0 {
 		e.Publish(p.stage)
+	}
+	if p.logged != nil {
+		p.logged.Append(e.update(), &s.InLog)
 	}
 	for _, out := range p.logs {
 		out.app.append(e, out)
@@ -127,9 +132,7 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 			continue
 		}
 		out := logOutput{app: a}
-		if !a.consumer {
-			out.items.Repo = base.ID
-		}
+		out.items.Repo = base.ID
 		batch := app.NewBatch(draft, store.Space{Shard: l.shard, App: a.id, Repo: base.ID}, func(item []byte) {
 			if failure == nil {
 				failure = p.appendItem(&out, item)

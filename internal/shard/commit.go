@@ -3,7 +3,6 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -31,12 +30,9 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	})
 }
 
-// findOld gives updates and deletes the records that they replace, if an app
-// wants them. Each costs about as much as a whole commit, and often a disk read.
-func (r *repo) findOld(apps *appSet, ops []atp.Op) error {
-	if !slices.ContainsFunc(apps.list, (*appEntry).readsOld) {
-		return nil
-	}
+// findOld gives updates and deletes the records that they replace. Each costs about
+// as much as a whole commit, and often a disk read.
+func (r *repo) findOld(ops []atp.Op) error {
 	for i := range ops {
 		if op := &ops[i]; op.Action != atp.Create {
 			old, err := r.l.view.Record(r.Copy, op.Path, r.pending)
@@ -49,11 +45,6 @@ func (r *repo) findOld(apps *appSet, ops []atp.Op) error {
 		}
 	}
 	return nil
-}
-
-func (a *appEntry) readsOld() bool {
-	consumer, ok := a.handler.(interface{ IgnoresOld() bool })
-	return !ok || !a.consumer || !consumer.IgnoresOld()
 }
 
 // tell gives the apps a new status or identity.
@@ -77,7 +68,10 @@ func (r *repo) tell(task actor.Task) {
 func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, update func(*prepared, actor.World)) error {
 	for {
 		p := r.l.prepare(r.l.ctx, actor.Repair, false)
-		err := r.findOld(p.apps, ops)
+		err := r.findOld(ops)
+		if err == nil {
+			err = p.logChange(c, opsOf(ops))
+		}
 		if err == nil {
 			err = p.runApps(&r.State, r.pending, c, opsOf(ops), wants)
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/firehose"
@@ -46,9 +47,11 @@ type Env struct {
 	// Seed is the host name of the mirror that first fetches go to, or "".
 	Seed string
 
-	Apps        []app.Config
-	NewConsumer func(spec []byte) (app.App, error)
-	Limits      LogLimits
+	Apps   []app.Config
+	Limits LogLimits
+	// Era identifies the cluster. FinishDrop, which must not block, drops a consumer in all shards.
+	Era        func() changelog.Era
+	FinishDrop func(name string, ordered uint64)
 
 	// Chosen limits the mirror to repos that the operator added.
 	Chosen bool

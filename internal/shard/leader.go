@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -54,7 +55,8 @@ type Leader struct {
 	expected      expected
 	review        review
 	stored        *stored
-	withheld      withheld
+	consumers     *changelog.Consumers // guarded by the proposer's lock
+	acked         ackedPast
 	folds         chan foldRequest
 	lookups       lookups
 
@@ -87,11 +89,14 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	}
 	l.clock = startClock(env.Wall.Now(), header)
 	header.Clock = l.clock.now()
-	header.Heads = map[uint32]uint64{}
 	if header.Cursors == nil {
 		header.Cursors = map[string]atp.Seq{}
 	}
-	apps, err := l.loadApps(header.LastApp)
+	rows, format1, err := l.loadConsumers()
+	if err != nil {
+		return nil, err
+	}
+	apps, err := l.loadApps(rows, header.LastApp)
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +114,8 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	for _, src := range env.Sources {
 		l.streams = append(l.streams, &stream{l: l, source: src})
 	}
+	// It fails only once the lead is over, which Run then finds.
+	_, _ = l.log.submit(func(e *entry) error { l.consumers.Start(e.update(), format1); return nil })
 	return l, nil
 }
 
@@ -233,6 +240,9 @@ func (l *Leader) housekeep() error {
 		l.noteClock()
 		l.log.flushHeader()
 		err := l.tendApps()
+		if err == nil {
+			err = l.tendLog()
+		}
 		if err == nil {
 			erasing.Do(func() { err = l.eraseLogs() })
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
 // fickleLead commits what is proposed, or else ends.
@@ -29,11 +29,10 @@ func TestAnAckSucceedsOnlyIfItCommits(t *testing.T) {
 	for commits, want := range map[bool]error{true: nil, false: ErrStopped} {
 		ctx, end := context.WithCancel(t.Context())
 		defer end()
-		consumer := &appEntry{name: "c", consumer: true, head: 100, row: store.App{Acked: 1}}
 		l := &Leader{log: &proposer{
 			ctx: ctx, lead: fickleLead{commits: commits, end: end}, env: &Env{Pacer: NewPacer()},
-			header: store.Header{Heads: map[uint32]uint64{}}, apps: &appSet{list: []*appEntry{consumer}},
+			apps: &appSet{},
 		}}
-		require.ErrorIs(t, l.Ack(t.Context(), "c", 100), want)
+		require.ErrorIs(t, l.UpdateConsumers(t.Context(), func(changelog.Update, *changelog.Consumers) error { return nil }), want)
 	}
 }

@@ -214,11 +214,8 @@ func (p *proposer) tick() {
 func (p *proposer) closeLocked() {
 	e := p.open
 	e.writeStates()
-	clear(p.header.Heads)
 	for _, a := range p.apps.list {
-		if a.closeSegment(e.Writes); !a.row.Lapsed {
-			p.header.Heads[a.id] = a.head
-		}
+		a.closeSegment(e.Writes)
 	}
 	e.PutHeader(&p.header)
 	t := e.ticket

@@ -35,6 +35,11 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) bulk {
 		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
 			change := describe(app.Purge, did, base)
 			change.Root, change.Handle = atp.CID{}, ""
+			if base.Loaded() {
+				if err := p.logChange(change, l.storedOps(base, atp.Delete)); err != nil {
+					return nil, err
+				}
+			}
 			err := p.runApps(base, nil, change, l.storedOps(base, atp.Delete), func(a *appEntry) bool { return base.Loaded() && base.HasSeen(a.id) })
 			if err == nil {
 				err = p.deleteCopy(base)
@@ -92,9 +97,6 @@ func (l *Leader) eraseLogs() error {
 		return w, l.log.commit(l.ctx, func(e *entry) error { e.Take(full); return nil })
 	}
 	for _, a := range l.apps.Load().list {
-		if a.consumer {
-			continue
-		}
 		if err := l.view.EraseItems(l.rowOf(a), repos, next); err != nil {
 			return err
 		}

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -164,6 +166,7 @@ func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			} else if tree.Root() != base.Root {
 				return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
 			}
+			p.logged = changelog.Repaired(new(describe(app.Status, j.did, base)))
 			return func(r *repo, w actor.World) {
 				packed.setCopy(&r.State, copyID)
 				r.Commit = commit

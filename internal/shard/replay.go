@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,45 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
-
-// maxWithheld bounds a shard's withheld repos. One that finds no room is noted at a later commit.
-const maxWithheld = 1024
-
-// withheldRoom is how many times the usual backlog a withheld repo's replay may add to. Every new
-// consumer waits for that repo's commits, so the slowest of them must not set the pace.
-const withheldRoom = 32
-
-// withheld counts the commits of repos that a new app has yet to be given. The
-// app hears of none of them until then, so the busiest are replayed first.
-type withheld struct {
-	mu      sync.Mutex
-	commits map[string]int // by DID
-}
-
-func (w *withheld) note(did string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.commits == nil {
-		w.commits = map[string]int{}
-	}
-	if w.commits[did] > 0 || len(w.commits) < maxWithheld {
-		w.commits[strings.Clone(did)]++
-	}
-}
-
-// takeBusiest returns "" if there is none.
-func (w *withheld) takeBusiest() (busiest string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	most := 0
-	for did, n := range w.commits {
-		if n > most {
-			busiest, most = did, n
-		}
-	}
-	delete(w.commits, busiest)
-	return busiest
-}
 
 // maxPassWait bounds the wait between passes over a shard in which some repo cannot be replayed.
 const maxPassWait = time.Minute
@@ -114,11 +72,6 @@ func (l *Leader) replayAll(loading []*appEntry) (problem string, err error) {
 	left.Store(new(""))
 	var workers errgroup.Group
 	workers.SetLimit(8)
-	pass, end := context.WithCancel(l.ctx)
-	var busy sync.WaitGroup
-	defer busy.Wait()
-	defer end()
-	busy.Go(func() { l.replayWithheld(pass) })
 	w := l.world()
 	fed := func(a *appEntry) bool { return !a.lapsed.Load() }
 	var scanned uint32
@@ -137,8 +90,7 @@ func (l *Leader) replayAll(loading []*appEntry) (problem string, err error) {
 		})
 		for _, did := range dids {
 			workers.Go(func() error {
-				l.replayBusiest()
-				if problem := l.replayOne(did, 0); problem != "" {
+				if problem := l.replayOne(did); problem != "" {
 					left.Store(&problem)
 				}
 				return nil
@@ -152,22 +104,9 @@ func (l *Leader) replayAll(loading []*appEntry) (problem string, err error) {
 	return *left.Load(), err
 }
 
-// replayWithheld goes on with withheld repos while the pass's own workers wait for a consumer.
-func (l *Leader) replayWithheld(ctx context.Context) {
-	for syncx.Sleep(ctx, entryEvery) {
-		l.replayBusiest()
-	}
-}
-
-func (l *Leader) replayBusiest() {
-	for did := l.withheld.takeBusiest(); did != ""; did = l.withheld.takeBusiest() {
-		l.replayOne(did, withheldRoom*l.env.Limits.Pause) // If this fails, the pass comes to it, or already has.
-	}
-}
-
 // replayOne says why the repo is still to be replayed, or returns "". A parked repo is
 // replayed too: a new version may be the cure for the failure of the live one.
-func (l *Leader) replayOne(did string, backlog uint64) (problem string) {
+func (l *Leader) replayOne(did string) (problem string) {
 	w := l.world()
 	var due bool
 	if _, err := l.call(did, func(r *repo) { r.holds++; due = r.NeedsReplay(w) }); err != nil {
@@ -175,9 +114,7 @@ func (l *Leader) replayOne(did string, backlog uint64) (problem string) {
 	}
 	var failure error
 	if due {
-		b := l.replay(did, actor.Backfill)
-		b.backlog = backlog
-		failure = l.runBulk(l.ctx, b)
+		failure = l.runBulk(l.ctx, l.replay(did, actor.Backfill))
 	}
 	_, err := l.call(did, func(r *repo) {
 		r.holds--

@@ -253,7 +253,7 @@ func (r *repo) settle() error {
 // save appends the state, the repo's writes and p, which may be nil, to the log
 // as one. If it fails, it has appended nothing.
 func (r *repo) save(p *prepared) error {
-	changed := r.State != r.saved
+	changed := r.State != r.saved || p != nil && p.logged != nil
 	if !changed && r.out == nil && p == nil {
 		return nil
 	}
@@ -265,7 +265,7 @@ func (r *repo) save(p *prepared) error {
 			e.Add(r.out)
 		}
 		if p != nil {
-			p.appendTo(e)
+			p.appendTo(e, &r.State)
 		}
 		if changed {
 			l.stored.add(r.DID)

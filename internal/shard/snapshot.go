@@ -58,6 +58,9 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 			}
 			change := describe(app.Snapshot, j.did, base)
 			change.Rev, change.Root = c.Rev, c.Data
+			if err := p.logChange(change, ops); err != nil {
+				return nil, err
+			}
 			if err := p.runApps(base, nil, change, ops, followers(base)); err != nil {
 				return nil, err
 			}

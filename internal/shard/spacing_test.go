@@ -29,7 +29,7 @@ func (l instantLead) Propose(repr []byte, applied func()) {
 func newTestProposer(ctx context.Context) (*proposer, chan []byte) {
 	lead := instantLead{entries: make(chan []byte, 100)}
 	return &proposer{
-		ctx: ctx, lead: lead, env: &Env{Pacer: NewPacer()}, header: store.Header{Heads: map[uint32]uint64{}}, apps: &appSet{},
+		ctx: ctx, lead: lead, env: &Env{Pacer: NewPacer()}, apps: &appSet{},
 	}, lead.entries
 }
 

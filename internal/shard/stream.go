@@ -189,9 +189,6 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay})
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
-		if r.NeedsReplay(w) {
-			l.withheld.note(r.DID)
-		}
 		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {
 			l.fail(r.buffer(ev, f.Data))
 		}

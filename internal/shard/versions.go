@@ -31,7 +31,7 @@ func (a *appEntry) built() bool { return a.row.Complete && !a.row.Building && !a
 // isLive needs the proposer's lock.
 func (s *appSet) isLive(a *appEntry) bool {
 	return a.built() && !slices.ContainsFunc(s.list, func(b *appEntry) bool {
-		return b.is(a.name, false) && b.version > a.version && b.built()
+		return b.is(a.name) && b.version > a.version && b.built()
 	})
 }
 
@@ -39,7 +39,7 @@ func (s *appSet) isLive(a *appEntry) bool {
 func (l *Leader) Promote(ctx context.Context, name string, version int) error {
 	return l.log.commit(ctx, func(e *entry) error {
 		for _, a := range e.apps.list {
-			if a.is(name, false) && a.version == version && a.row.Complete {
+			if a.is(name) && a.version == version && a.row.Complete {
 				a.update(e, func(row *store.App) { row.Building, row.Failures = false, 0 })
 			}
 		}
@@ -50,9 +50,6 @@ func (l *Leader) Promote(ctx context.Context, name string, version int) error {
 // appFailed returns an appError if the repo must wait for the app, and otherwise stops the app.
 func (l *Leader) appFailed(a *appEntry, did string, cause error) error {
 	var outcome error = &appError{a.name, cause}
-	if a.consumer {
-		return outcome
-	}
 	err := l.changeApps(l.ctx, func(e *entry) error {
 		if e.apps.isLive(a) {
 			return nil
@@ -135,7 +132,7 @@ func (l *Leader) compareApps(h *store.Header, apps *appSet) (missing []string, d
 			continue
 		}
 		differs = true
-		if a.consumer || h.LastRepo > 0 && apps.isLive(a) && !l.replaces(apps, a) {
+		if h.LastRepo > 0 && apps.isLive(a) && !l.replaces(apps, a) {
 			missing = append(missing, fmt.Sprintf("%s version %d", a.name, a.version))
 		}
 	}
@@ -145,7 +142,7 @@ func (l *Leader) compareApps(h *store.Header, apps *appSet) (missing []string, d
 // replaces reports whether this node's program takes the place of a live version that it lacks.
 // With only older versions that have yet to be built, it does so once no other node is known to have a newer program.
 func (l *Leader) replaces(apps *appSet, a *appEntry) bool {
-	fallback := func(b *appEntry) bool { return b.is(a.name, false) && b.handler != nil && b.built() }
+	fallback := func(b *appEntry) bool { return b.is(a.name) && b.handler != nil && b.built() }
 	return slices.ContainsFunc(l.env.Apps, func(c app.Config) bool {
 		return c.Name == a.name && (c.Version > a.version || slices.ContainsFunc(apps.list, fallback) || !l.overtaken())
 	})
@@ -154,13 +151,13 @@ func (l *Leader) replaces(apps *appSet, a *appEntry) bool {
 // unregistered returns the program's apps that the shard lacks.
 func (l *Leader) unregistered(apps *appSet) []app.Config {
 	return slices.DeleteFunc(slices.Clone(l.env.Apps), func(c app.Config) bool {
-		return slices.ContainsFunc(apps.list, func(a *appEntry) bool { return a.is(c.Name, false) && a.version == c.Version })
+		return slices.ContainsFunc(apps.list, func(a *appEntry) bool { return a.is(c.Name) && a.version == c.Version })
 	})
 }
 
 func (l *Leader) matchProgram(e *entry) error {
 	for _, a := range e.apps.list {
-		if a.handler == nil && !a.consumer && !a.row.Dropping {
+		if a.handler == nil && !a.row.Dropping {
 			l.logger.Info("this program lacks a version of an app, so the shard drops it", "app", a.name, "version", a.version)
 			a.drop(e)
 		}

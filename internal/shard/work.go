@@ -50,7 +50,7 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
 	class := turn.Class()
-	if turn.Yield(func() error { return p.l.env.Pacer.wait(ctx, class, p.l.holdBackfill) }) != nil {
+	if turn.Yield(func() error { return p.l.env.Pacer.wait(ctx, class, p.l.strain) }) != nil {
 		return
 	}
 	j := &job{l: p.l, did: did, host: host, turn: turn, class: class, done: make(chan struct{}), awaited: syncx.NewSignal()}

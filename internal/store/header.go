@@ -32,8 +32,6 @@ type Header struct {
 	Repos         Tallies  `cbor:"14,keyasint"`
 	// SweepOwed names the latest suspected loss of events, until every host's owner has noted it.
 	SweepOwed uint64 `cbor:"11,keyasint,omitempty"`
-	// Heads has where each live app's log ends, so that its readers need no seek.
-	Heads map[uint32]uint64 `cbor:"15,keyasint,omitempty"`
 	// Clock is a recent reading of the clock that the repos' deadlines are set by,
 	// and Ahead how far that is ahead of the date.
 	Clock actor.Time `cbor:"20,keyasint,omitempty"`
@@ -75,7 +73,8 @@ func (w *Writes) setCBOR(k key, value any) {
 	w.set(k, b)
 }
 
-// App is a Go app at one version, or a feed's consumer, as one shard knows it.
+// App is a Go app at one version, as one shard knows it. In format 1 the feed's consumers
+// were apps too: Consumer, Spec, Acked and Rewound are only read from those.
 type App struct {
 	ID       uint32 `cbor:"1,keyasint"`
 	Name     string `cbor:"2,keyasint"`
@@ -87,7 +86,7 @@ type App struct {
 	// Its log is readable from Start, and was acknowledged up to Acked.
 	Start uint64 `cbor:"7,keyasint"`
 	Acked uint64 `cbor:"8,keyasint"`
-	// Lapsed is set once it is given no more changes: a consumer that fell too far behind, or a version that failed.
+	// Lapsed is set once it is given no more changes: it has failed, or is being dropped.
 	Lapsed bool `cbor:"9,keyasint,omitempty"`
 	// Dropping is set, with Lapsed, until its data has been deleted. Its name is free meanwhile.
 	Dropping bool `cbor:"10,keyasint,omitempty"`

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -136,31 +135,6 @@ func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact
 		}
 	}
 	return items, nil
-}
-
-// TailLog is ReadLog for a reader that is at most a few segments from the end.
-// It walks back from there with point reads, which the memtable answers, where
-// a seek would visit every level. ok is false for any other reader.
-func (v View) TailLog(app uint32, from uint64, maxBytes int) (items []LogItem, head uint64, ok bool) {
-	h, err := v.Header()
-	if head = h.Heads[app]; err != nil || from > head || head-from > uint64(maxBytes) {
-		return nil, 0, false
-	}
-	var segments [][]byte
-	for end := head; end != from; {
-		value, err := v.copyOf(v.Shard.key(tagLog).app(app).u64(end))
-		if err != nil || len(value) < 2 || value[0] != segmentInline || uint64(len(value)-1) > end-from || len(segments) == 8 {
-			return nil, 0, false
-		}
-		segments, end = append(segments, value[1:]), end-uint64(len(value)-1)
-	}
-	for _, segment := range slices.Backward(segments) {
-		if items, err = appendItems(items, from+uint64(len(segment)), segment, from, true); err != nil {
-			return nil, 0, false
-		}
-		from += uint64(len(segment))
-	}
-	return items, head, true
 }
 
 // TrimLog removes the segments that end at or before upTo, and returns where

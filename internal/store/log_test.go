@@ -46,7 +46,6 @@ func (m *logModel) grow(w *Writes) {
 		segment := m.segment()
 		w.PutSegment(m.app.ID, m.head, segment)
 	}
-	w.PutHeader(&Header{Heads: map[uint32]uint64{m.app.ID: m.head}})
 }
 
 func (m *logModel) trim(upTo uint64) {
@@ -60,7 +59,7 @@ func (m *logModel) trim(upTo uint64) {
 }
 
 // compare reads in small pages from a random item on.
-func (m *logModel) compare() (tailed bool) {
+func (m *logModel) compare() {
 	head, err := m.LogHead(m.app)
 	require.NoError(m.t, err)
 	require.Equal(m.t, m.head, head)
@@ -74,20 +73,13 @@ func (m *logModel) compare() (tailed bool) {
 		loose, err := m.ReadLog(m.app.ID, from+1, 1<<20, false)
 		require.NoError(m.t, err)
 		require.Equal(m.t, want[1:], append([]LogItem{}, loose...))
-		_, _, ok := m.TailLog(m.app.ID, from+1, 1<<20)
-		require.False(m.t, ok)
-	}
-	if tail, head, ok := m.TailLog(m.app.ID, from, 1<<20); ok && len(want) > 0 {
-		require.Equal(m.t, m.head, head)
-		require.Equal(m.t, want, tail)
-		tailed = true
 	}
 	for {
 		page, err := m.ReadLog(m.app.ID, from, 1+m.rng.IntN(4000), true)
 		require.NoError(m.t, err)
 		if len(page) == 0 {
 			require.Empty(m.t, want)
-			return tailed
+			return
 		}
 		require.Equal(m.t, want[:len(page)], page)
 		from, want = page[len(page)-1].End, want[len(page):]
@@ -99,14 +91,13 @@ func TestLogAgreesWithAListThroughRunsAndTrims(t *testing.T) {
 		start := 1 + d.rng.Uint64N(1000)
 		m := &logModel{disk: d, app: App{ID: 255, Start: start}, head: start}
 		d.write(func(w *Writes) { w.PutSegment(256, 2, []byte{0, 0}) })
-		tailed := false
 		for range 80 {
 			if d.write(m.grow); d.rng.IntN(6) == 0 {
 				m.trim(m.app.Start + d.rng.Uint64N(m.head-m.app.Start+1))
 			}
-			tailed = m.compare() || tailed
+			m.compare()
 		}
-		require.True(t, tailed && m.runs > 0)
+		require.Positive(t, m.runs)
 		m.trim(m.head)
 		m.compare()
 		require.Equal(t, []int{1, 0}, []int{d.count(tagLog), d.count(tagRun)})

@@ -14,7 +14,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/httpjson"
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
@@ -57,11 +57,11 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	abort := context.AfterFunc(ctx, detach)
 	events, err := s.attach(attached)
 	abort()
-	if errors.Is(err, engine.ErrRestored) {
+	if errors.Is(err, changelog.ErrRestored) {
 		s.cfg.Logger.Error("/channel cannot go on", "err", feed.AfterRestore(Consumer))
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterRestore(Consumer)))
 		return
-	} else if errors.Is(err, engine.ErrLogGone) || errors.Is(err, engine.ErrConsumerDiffers) {
+	} else if errors.Is(err, changelog.ErrLapsed) || errors.Is(err, changelog.ErrConsumerDiffers) {
 		s.cfg.Logger.Error("/channel cannot go on", "err", err)
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer))
 		return

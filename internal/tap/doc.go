@@ -6,8 +6,8 @@
 // bridges the two in memory: it holds a window of each log as events, releases a
 // repo's events in order, and moves the saved position up to the oldest event
 // that has no ack. So an ack costs no write, and after a crash the events from
-// that position on are sent again, in order. An event's id is its place in the
-// log, so it is the same each time, on any node.
+// that position on are sent again, in order. An event's id is its place in what
+// the consumer is sent, so it is the same each time, on any node.
 //
 // All clients share one queue, so there is one [hub], on the node that leads
 // shard 0. The node that a client connects to only passes on bytes: finished

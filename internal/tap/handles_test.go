@@ -105,5 +105,5 @@ func TestAHandleFollowsWithoutHoldingAnythingUp(t *testing.T) {
 	r.queue.decide(r.claims[2], true)
 	require.Empty(t, told())
 	acked, _ = r.queue.sweep(r.now)
-	require.Equal(t, r.renderers[0].position, acked[0])
+	require.Equal(t, r.ends[0], acked[0])
 }

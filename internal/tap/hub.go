@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/feed"
 )
@@ -15,8 +16,7 @@ import (
 const (
 	// hubShard is the shard whose leader runs the hub.
 	hubShard   = 0
-	pageBytes  = 64 << 10
-	pollWait   = 2 * time.Second
+	idleEvery  = 500 * time.Millisecond
 	sweepEvery = 100 * time.Millisecond
 	// A batch of frames is led by its length.
 	batchHeaderBytes = 4
@@ -24,10 +24,11 @@ const (
 
 // hub keeps the queue filled from the logs, and saves its acks.
 type hub struct {
-	queue *queue
-	ctx   context.Context
-	stop  context.CancelCauseFunc
-	done  sync.WaitGroup
+	queue  *queue
+	places []places // by shard
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	done   sync.WaitGroup
 	// leases has a timer for each attachment, by its ID.
 	leases sync.Map
 }
@@ -46,37 +47,54 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	if lead == nil || s.closed {
 		return nil, cluster.ErrRetry
 	}
-	if err := s.node.AddConsumer(ctx, Consumer, feed.Spec{Detail: feed.New}.Encode()); err != nil {
-		return nil, err
-	}
-	from, err := feed.Resolve(ctx, s.node, Consumer, nil)
-	if err != nil {
-		return nil, err
-	}
-	h := &hub{queue: newQueue(from)}
+	h := &hub{queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
-	for shard, position := range from {
-		r := &renderer{shard: shard, shards: len(from), filter: s.cfg.Collections, handles: s.handles, position: position}
-		h.done.Go(func() { h.stop(s.fill(h, r)) })
+	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
+	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true})
+	if abort(); err != nil {
+		h.stop(err)
+		return nil, err
 	}
-	h.done.Go(func() { s.tend(h) })
+	var filling sync.WaitGroup
+	for shard := range h.places {
+		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
+		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.LogShift()}
+		filling.Go(func() { h.stop(s.fill(h, reader, r)) })
+	}
+	h.done.Go(func() {
+		s.tend(h, sub)
+		filling.Wait()
+		sub.Close()
+	})
 	s.hub.Store(h)
 	return h, nil
 }
 
 // fill reads one shard until it fails or the hub stops.
-func (s *Service) fill(h *hub, r *renderer) error {
+func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer) error {
+	idle := time.NewTicker(idleEvery)
+	defer idle.Stop()
 	for h.ctx.Err() == nil {
 		h.queue.awaitRoom(h.ctx, r.shard)
-		log, err := s.node.ReadLog(h.ctx, Consumer, r.shard, r.position, pageBytes, pollWait)
+		chunk, ok, err := reader.Next(idle.C)
+		if err != nil {
+			return err
+		}
+		cursor := reader.Cursor()
+		if !ok && cursor == nil {
+			continue
+		} else if !ok {
+			chunk.Next = cursor[r.shard] // It moves past entries that give no event.
+		}
+		p, err := r.render(chunk.Value)
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", r.shard, err)
 		}
-		p, err := r.render(log.Items)
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", r.shard, err)
-		}
+		p.end = slotAfter(chunk.Next)
 		h.queue.add(r.shard, p)
+		if !chunk.More {
+			h.places[r.shard].add(chunk.Next)
+		}
 		for _, c := range p.claims {
 			h.done.Go(func() {
 				if verified := s.handles.check(h.ctx, c.did, c.handle); h.ctx.Err() == nil {
@@ -88,9 +106,7 @@ func (s *Service) fill(h *hub, r *renderer) error {
 	return h.ctx.Err()
 }
 
-func (s *Service) tend(h *hub) {
-	acker := feed.NewAcker(s.node, Consumer)
-	defer acker.Close()
+func (s *Service) tend(h *hub, sub *feed.Subscription) {
 	tick := time.NewTicker(sweepEvery)
 	defer tick.Stop()
 	var warned time.Time
@@ -100,7 +116,11 @@ func (s *Service) tend(h *hub) {
 		case <-h.ctx.Done():
 		}
 		acked, late := h.queue.sweep(time.Now().Add(-s.cfg.AckTimeout))
-		acker.Ack(acked)
+		cursor := make(feed.Cursor, len(acked))
+		for shard, slot := range acked {
+			cursor[shard] = h.places[shard].before(slot)
+		}
+		sub.Ack(cursor)
 		if late != "" && time.Since(warned) > time.Minute {
 			s.cfg.Logger.Warn("an event on /channel got no ack, so it is sent again and its repo waits", "did", late, "timeout", s.cfg.AckTimeout)
 			warned = time.Now()

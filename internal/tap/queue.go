@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
@@ -36,7 +35,7 @@ const (
 type run struct {
 	did      string
 	shard    int
-	resume   uint64 // the log position from which it would be read again
+	resume   uint64 // the slot of the item that it comes from
 	first    uint64 // the slot of events[0]
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
@@ -64,7 +63,7 @@ type lane struct {
 // window is the part of one shard's log that is in memory.
 type window struct {
 	runs        []*run // by slot; those that are done stay until the next sweep
-	end         uint64 // the position after them
+	end         uint64 // the slot after them
 	ready, held int    // bytes
 	room        sync.Cond
 }
@@ -80,11 +79,11 @@ type queue struct {
 	work         sync.Cond
 }
 
-func newQueue(from feed.Cursor) *queue {
-	q := &queue{windows: make([]window, len(from)), lanes: map[string]*lane{}, checking: map[string]claim{}}
+func newQueue(shards int) *queue {
+	q := &queue{windows: make([]window, shards), lanes: map[string]*lane{}, checking: map[string]claim{}}
 	q.work.L = &q.mu
-	for shard, position := range from {
-		q.windows[shard].end, q.windows[shard].room.L = position, &q.mu
+	for shard := range shards {
+		q.windows[shard].room.L = &q.mu
 	}
 	return q
 }
@@ -282,9 +281,9 @@ func (q *queue) leave(c *client) {
 }
 
 // sweep takes back events that were sent before a deadline or to a client that
-// has left. It returns the positions up to which all is acked, and the repo of
+// has left. It returns the slots before which all is acked, and the repo of
 // an event that timed out, if any did.
-func (q *queue) sweep(deadline time.Time) (acked feed.Cursor, late string) {
+func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for shard := range q.windows {

@@ -1,13 +1,13 @@
 package tap
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -17,10 +17,9 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/engine"
-	"github.com/larkfeed/atmirror/internal/feed"
-	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
@@ -38,7 +37,11 @@ type wireEvent struct {
 // rig is a hub without the engine: logs in memory, and a clock that the test moves.
 type rig struct {
 	t         testing.TB
-	logs      [][]engine.LogItem
+	shard     *changelogtest.Shard // encodes the changes
+	logged    changelog.Position
+	logs      [][]changelog.Item
+	next      []int    // by shard, the item to read
+	ends      []uint64 // by shard, the slot after its log
 	filter    collections.Filter
 	handles   *handles
 	queue     *queue
@@ -49,39 +52,51 @@ type rig struct {
 }
 
 func newRig(t testing.TB, shards int, filter ...string) *rig {
-	r := &rig{t: t, logs: make([][]engine.LogItem, shards), filter: filter, handles: newHandles(&fakeResolver{})}
-	r.restart(slices.Repeat([]uint64{1}, shards))
+	r := &rig{t: t, logs: make([][]changelog.Item, shards), ends: make([]uint64, shards), filter: filter, handles: newHandles(&fakeResolver{})}
+	r.shard, r.logged = changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{}), changelog.Position{Log: 1, Slot: 1}
+	r.restart(make([]uint64, shards))
 	return r
 }
 
-func (r *rig) restart(from feed.Cursor) {
-	r.queue, r.renderers, r.claims, r.client = newQueue(from), nil, nil, new(client)
-	for shard, position := range from {
-		r.renderers = append(r.renderers, &renderer{shard: shard, shards: len(from), filter: r.filter, handles: r.handles, position: position})
+// restart goes back to the start of the change that has each slot.
+func (r *rig) restart(from []uint64) {
+	r.queue, r.renderers, r.next, r.claims, r.client = newQueue(len(from)), nil, nil, nil, new(client)
+	for shard, slot := range from {
+		log := r.logs[shard]
+		next := sort.Search(len(log), func(i int) bool { return log[i].Slot >= slot })
+		for next > 0 && log[next-1].More {
+			next--
+		}
+		r.next = append(r.next, next)
+		r.renderers = append(r.renderers, &renderer{shard: shard, shards: len(from), filter: r.filter, handles: r.handles})
 	}
 }
 
 func (r *rig) append(shard int, c app.Change, ops ...atp.Op) {
-	consumer, err := feed.NewApp(feed.Spec{Detail: feed.New}.Encode())
-	require.NoError(r.t, err)
+	slices.SortFunc(ops, func(a, b atp.Op) int { return strings.Compare(a.Path, b.Path) })
 	c.Ops, c.Active = slices.Values(ops), c.Status == ""
-	log := r.logs[shard]
-	require.NoError(r.t, consumer.Apply(context.Background(), &c, app.NewBatch(nil, store.Space{}, func(item []byte) {
-		end := uint64(1)
-		if len(log) > 0 {
-			end = log[len(log)-1].End
-		}
-		log = append(log, engine.LogItem{Data: slices.Clone(item), End: end + 2 + uint64(len(item)), More: true})
-	})))
-	log[len(log)-1].More = false
-	r.logs[shard] = log
+	kind := c.Kind
+	if kind == app.Snapshot && c.Since == 0 {
+		c.Kind = app.Commit // so that it is logged with its ops
+	}
+	r.shard.Log(&c)
+	page, err := r.shard.Read(changelog.Request{Filter: changelog.Filter{Detail: changelog.New}, From: r.logged, MaxBytes: 1 << 30})
+	require.NoError(r.t, err)
+	for _, item := range page.Items {
+		item.Data[0] = byte(kind)
+	}
+	r.logs[shard], r.ends[shard], r.logged = append(r.logs[shard], page.Items...), page.Next.Slot, page.Next
 }
 
 // read gives the queue up to n more items of a shard.
 func (r *rig) read(shard, n int) {
-	items := slices.DeleteFunc(slices.Clone(r.logs[shard]), func(i engine.LogItem) bool { return i.End <= r.renderers[shard].position })
-	p, err := r.renderers[shard].render(items[:min(n, len(items))])
+	items := r.logs[shard][r.next[shard]:]
+	n = min(n, len(items))
+	p, err := r.renderers[shard].render(items[:n])
 	require.NoError(r.t, err)
+	if r.next[shard], p.end = r.next[shard]+n, r.ends[shard]; n < len(items) {
+		p.end = items[n].Slot
+	}
 	r.queue.add(shard, p)
 	r.claims = append(r.claims, p.claims...)
 }
@@ -161,7 +176,7 @@ func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
 	r.queue.ack([]uint64{first[1].ID, first[1].ID, held, 0, 1 << 52}) // Repeated, unsent and unknown ids change nothing.
 
 	acked, late := r.queue.sweep(r.now)
-	require.Equal(t, feed.Cursor{1}, acked)
+	require.Equal(t, []uint64{1}, acked)
 	require.Empty(t, late)
 	require.Empty(t, r.take(r.client))
 	_, late = r.queue.sweep(r.now.Add(time.Second))
@@ -171,7 +186,7 @@ func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
 	r.queue.ack([]uint64{first[0].ID})
 	require.Equal(t, held, r.drain()[0].ID)
 	acked, _ = r.queue.sweep(r.now)
-	require.Equal(t, feed.Cursor{r.logs[0][2].End}, acked)
+	require.Equal(t, r.ends, acked)
 }
 
 func TestReadingStopsAheadOfTheClients(t *testing.T) {
@@ -216,12 +231,12 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 		truth := r.history(rng)
 		var (
 			clients  = []*client{{}, {}, {}}
-			saved    = feed.Cursor{1, 1, 1}
+			saved    = make([]uint64, 3)
 			inFlight = map[uint64]wireEvent{}
 			texts    = map[uint64]string{}
 			state    = map[string]string{}
 		)
-		finished := func(shard int) bool { return saved[shard] == r.logs[shard][len(r.logs[shard])-1].End }
+		finished := func(shard int) bool { return saved[shard] == r.ends[shard] }
 		for step := 0; !finished(0) || !finished(1) || !finished(2); step++ {
 			require.Less(t, step, 100_000, "seed %d is stuck", seed)
 			switch n, i := rng.IntN(200), rng.IntN(3); {

@@ -7,17 +7,16 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
 )
 
-// Each event has a slot: a position inside the log item that it comes from. An
-// item's head and each of its ops are longer than the slots that they need.
+// Each event has a slot, counted from that of the item that it comes from.
 const (
 	slotUnverified = iota // the identity event with invalidHandle
 	slotVerified          // the one with the account's handle
-	slotOps
+	slotOps        = changelog.HeadSlots
 )
 
 // untracked is the status of a repo that the operator removed. Tap says nothing of that.
@@ -28,12 +27,13 @@ type renderer struct {
 	shard, shards int
 	filter        collections.Filter
 	handles       *handles
+	shift         uint64 // is added to each slot
 
-	position uint64 // after the last item
-	change   uint64 // where the change under way began, or 0 between changes
-	json     []byte // the event being written
-	frames   []byte // the run being written
-	ends     []int
+	item   uint64 // the slot of the item in hand
+	change uint64 // where the change under way began, or 0 between changes
+	json   []byte // the event being written
+	frames []byte // the run being written
+	ends   []int
 }
 
 // claim is a handle that has yet to be checked, and what to say after that.
@@ -47,17 +47,17 @@ type claim struct {
 type page struct {
 	runs   []*run
 	claims []claim
-	end    uint64
+	end    uint64 // the slot after them
 }
 
-func (r *renderer) render(items []engine.LogItem) (out page, err error) {
+func (r *renderer) render(items []changelog.Item) (out page, err error) {
 	for _, item := range items {
-		part, err := feed.DecodePart(item.Data)
+		part, err := changelog.DecodePart(item.Data)
 		if err != nil {
 			return page{}, err
 		}
-		base, opens := item.End-uint64(len(item.Data)), r.change == 0
-		if opens {
+		base, opens := item.Slot+r.shift, r.change == 0
+		if r.item = item.Slot; opens {
 			r.change = base
 		}
 		hasRecords := part.Kind == app.Commit || part.Kind == app.Snapshot
@@ -69,17 +69,16 @@ func (r *renderer) render(items []engine.LogItem) (out page, err error) {
 				return page{}, err
 			}
 		}
-		if r.position = item.End; !item.More {
+		if !item.More {
 			r.change = 0
 		}
 	}
-	out.end = r.position
 	return out, nil
 }
 
 // identity never waits for a handle to be checked. The status goes out at once,
 // and the handle follows.
-func (r *renderer) identity(out *page, part *feed.Part, base uint64) {
+func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 	event := func(slot uint64, handle string) *run {
 		b := append(r.open(base+slot), `,"type":"identity","identity":{"did":`...)
 		b = append(feed.AppendString(b, part.DID), `,"handle":`...)
@@ -110,7 +109,7 @@ func (r *renderer) identity(out *page, part *feed.Part, base uint64) {
 }
 
 // status keeps to the five values that the client accepts.
-func status(part *feed.Part) string {
+func status(part *changelog.Part) string {
 	switch {
 	case part.Active:
 		return "active"
@@ -121,7 +120,7 @@ func status(part *feed.Part) string {
 }
 
 // records makes one run of a snapshot's item, and one of each op of a commit.
-func (r *renderer) records(out *page, part *feed.Part, first uint64) error {
+func (r *renderer) records(out *page, part *changelog.Part, first uint64) error {
 	live, slot := part.Kind == app.Commit, first
 	head := strconv.AppendBool(append(make([]byte, 0, 128), `,"type":"record","record":{"live":`...), live)
 	head = feed.AppendString(append(head, `,"did":`...), part.DID)
@@ -182,8 +181,8 @@ func (r *renderer) close(event []byte) {
 }
 
 // take makes a run of the events written since the last.
-func (r *renderer) take(part *feed.Part, first, group uint64, urgent bool) *run {
-	out := &run{did: part.DID, shard: r.shard, resume: r.position, first: first, group: group, urgent: urgent, size: len(r.frames)}
+func (r *renderer) take(part *changelog.Part, first, group uint64, urgent bool) *run {
+	out := &run{did: part.DID, shard: r.shard, resume: r.item, first: first, group: group, urgent: urgent, size: len(r.frames)}
 	frames, start := append([]byte(nil), r.frames...), 0
 	out.events = make([][]byte, len(r.ends))
 	for i, end := range r.ends {

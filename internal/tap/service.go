@@ -5,13 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -40,10 +41,11 @@ type Service struct {
 	cfg     Config
 	handles *handles
 	node    *engine.Node
+	feed    *feed.Service
 	events  *cluster.Stream[uint64]
 	ack     *cluster.Method[ackRequest, ackReply]
 
-	starting sync.Mutex
+	starting syncx.LongMutex
 	closed   bool
 	hub      atomic.Pointer[hub] // the last one started here
 }
@@ -57,6 +59,7 @@ func New(cfg Config) *Service {
 // Register ties the service to a node that has not started yet.
 func (s *Service) Register(node *engine.Node) {
 	s.node, s.handles.userAgent = node, node.Hosts().UserAgent()
+	s.feed = feed.NewService(node)
 	s.events = cluster.RegisterStream(node.Cluster(), "tap.events", cluster.Leader, s.serveEvents)
 	s.ack = cluster.Register(node.Cluster(), "tap.ack", cluster.Leader, s.serveAcks)
 }

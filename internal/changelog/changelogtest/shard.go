@@ -153,6 +153,15 @@ func (s *Shard) Change(kind app.Kind, did string, records Records) {
 	})
 }
 
+// Log writes a change's entry and nothing else.
+func (s *Shard) Log(c *app.Change) {
+	s.Update(func(u changelog.Update, _ *changelog.Consumers) {
+		draft, err := changelog.NewDraft(c, ahead{u})
+		require.NoError(s.tb, err)
+		draft.Append(u, new(actor.InLog))
+	})
+}
+
 // Repair ends a repo's damage.
 func (s *Shard) Repair(did string) {
 	s.Edit(did, func(u changelog.Update, state *actor.State) {

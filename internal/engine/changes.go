@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const (
+	// The log rides out a weekend by default. At 3,000 commits a second that is about 300 GB.
+	defaultLogAge   = 72 * time.Hour
+	defaultLogBytes = 400e9
+	logDiskShare    = 10
+	leastLogAge     = 10 * time.Minute
+	eraseGrace      = 30 * time.Second
+)
+
+func (c *Config) logLimits() shard.LogLimits {
+	l, bytes := c.LogLimits, uint64(defaultLogBytes)
+	// The directory may not exist yet.
+	for dir := filepath.Clean(c.Dir); l.Bytes == 0; dir = filepath.Dir(dir) {
+		if usage, err := cmp.Or(c.FS, vfs.Default).GetDiskUsage(dir); err == nil && usage.TotalBytes > 0 {
+			l.Bytes = min(bytes, usage.TotalBytes/logDiskShare)
+		} else if dir == filepath.Dir(dir) {
+			l.Bytes = bytes
+		}
+	}
+	l.Age, l.Least, l.Grace = cmp.Or(l.Age, defaultLogAge), cmp.Or(l.Least, leastLogAge), cmp.Or(l.Grace, eraseGrace)
+	return l
+}
+
+func (n *Node) era() changelog.Era {
+	return changelog.Era{Cluster: changelog.ClusterMark(n.ClusterID()), Rewound: n.cluster.Rewound()}
+}
+
+// changeCalls read the shards' change logs.
+type changeCalls struct {
+	readChanges *cluster.Method[changelog.Request, changelog.Page]
+	tailChanges *cluster.Method[tailRequest, changelog.Tail]
+	putMarks    *cluster.Method[marksRequest, uint64]
+}
+
+type tailRequest struct {
+	After uint64
+	Wait  time.Duration
+}
+
+type marksRequest struct {
+	Consumer store.Consumer
+	Marks    []store.Mark
+}
+
+func (n *Node) registerChangeCalls() changeCalls {
+	return changeCalls{
+		readChanges: cluster.Register(n.cluster, "changes.read", cluster.AnyReplica, n.readChanges),
+		tailChanges: cluster.Register(n.cluster, "changes.tail", cluster.AnyReplica, n.tailChanges),
+		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, r marksRequest) (uint64, error) {
+			return cs.Mark(u, r.Consumer, r.Marks)
+		}),
+	}
+}
+
+// ReadChanges returns what follows a position in one shard. It does not wait for more.
+func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error) {
+	page, err := n.calls.readChanges.Call(ctx, shard, req)
+	if err == nil && len(page.Marks) > 0 {
+		page.Seen, err = n.calls.putMarks.Call(ctx, shard, marksRequest{req.Consumer, page.Marks})
+	}
+	return page, err
+}
+
+var errReplicaBehind = errors.New("this replica has yet to reach the position")
+
+// readChanges needs no barrier unless the replica is behind the reader: what it has applied is committed.
+func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (page changelog.Page, err error) {
+	release, err := n.env.Pacer.Query(ctx)
+	if err != nil {
+		return page, err
+	}
+	err = n.committed(s, func(v store.View) error {
+		h, err := v.Header()
+		if err != nil {
+			return err
+		} else if req.Consumer.ID != 0 && h.Changes.Head < max(req.Seen, req.From.Log) {
+			return errReplicaBehind
+		}
+		page, err = changelog.Read(v, req)
+		return err
+	})
+	if release(); errors.Is(err, errReplicaBehind) {
+		err = n.current(ctx, s, func(v store.View) (err error) {
+			page, err = changelog.Read(v, req)
+			return err
+		})
+	}
+	return page, err
+}
+
+// TailChanges returns the rows of a shard's log after a position, waiting a while if there are none.
+func (n *Node) TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (changelog.Tail, error) {
+	return n.calls.tailChanges.Call(ctx, shard, tailRequest{after, wait})
+}
+
+func (n *Node) tailChanges(ctx context.Context, s int, r tailRequest) (tail changelog.Tail, err error) {
+	err = n.await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
+		tail, err = changelog.ReadTail(v, r.After)
+		return tail.Log.Head != r.After, err
+	})
+	return tail, err
+}
+
+// await runs read whenever a shard changes, until it finds something or time is up. What a replica
+// has applied is committed, so finding needs no barrier. Saying that there is nothing, or failing,
+// does: a node that is cut off must fall silent.
+func (n *Node) await(ctx context.Context, s int, wait time.Duration, read func(store.View) (found bool, err error)) error {
+	var found bool
+	look := func(v store.View) (err error) {
+		found, err = read(v)
+		return err
+	}
+	if err := n.keepUp(ctx, s); err != nil {
+		return err
+	}
+	timeout := time.NewTimer(wait)
+	defer timeout.Stop()
+	for {
+		changed := n.cluster.Replicas().Changed(uint16(s))
+		if err := n.committed(s, look); err != nil {
+			return n.current(ctx, s, look)
+		} else if found {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-timeout.C:
+			return n.current(ctx, s, look)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ShardOf returns the shard that a repo belongs to.
+func (n *Node) ShardOf(did string) int { return n.cluster.ShardOf(did) }
+
+// ClusterID identifies the cluster. A restored one has a new ID.
+func (n *Node) ClusterID() string { return n.cluster.ID() }

@@ -1,0 +1,176 @@
+package feed
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+)
+
+const (
+	// pageBytes is one shard's turn. A live change waits for at most one page from each of a few
+	// other shards, and for whatever precedes it in its own. A shard begins with firstPageBytes,
+	// since most that leave the tail are back at once.
+	pageBytes      = 128 << 10
+	firstPageBytes = 8 << 10
+	// memoryPerByte bounds the memory of a page, with its wire form, for each byte of its items.
+	memoryPerByte = 4
+	// turns is how many shards may have a page in hand. One whose replica takes longer than turnPatience makes way.
+	turns        = 4
+	turnPatience = 250 * time.Millisecond
+	// partsAhead is how many pages of a large change are rendered side by side, since all shards wait for it.
+	partsAhead = 3
+
+	// A grant is sized to take about so long. Live changes in its shard wait for the repos that are
+	// held already. Those still to be loaded come singly, between the live changes.
+	historyGrantFor = time.Second
+	futureGrantFor  = 4 * time.Second
+	minGrant        = 2
+	maxGrant        = 1024
+)
+
+// lane is one shard of a subscription.
+type lane struct {
+	shard  int
+	from   changelog.Position // as given
+	opened chan struct{}      // closed once req is set
+
+	// req belongs to the lane's goroutine while away is set, and otherwise to the reader, like the rest.
+	req  changelog.Request
+	away bool
+	// loads is the shard's last load number, as far as is known. end is the same when history was granted.
+	loads, end uint32
+
+	grant     uint32 // the size of the last one
+	grantedAt time.Time
+	granted   atomic.Uint64 // its position, which is above all others until that is known
+}
+
+// readPages takes a lane from its replica's pages until it is at the end of the log.
+func (r *Reader[T]) readPages(l *lane) error {
+	select {
+	case <-l.opened:
+	case <-r.sub.ctx.Done():
+		return nil
+	}
+	out := r.starts
+	for l.req.MaxBytes = firstPageBytes; ; l.req.MaxBytes = min(4*l.req.MaxBytes, pageBytes) {
+		c, err := r.readPage(l)
+		if err != nil {
+			return err
+		}
+		select {
+		case out <- c:
+		case <-r.sub.ctx.Done():
+			return nil
+		}
+		if out == r.starts {
+			<-r.turns
+		}
+		if out = r.starts; c.More {
+			out = r.rest
+		} else if c.last {
+			return nil
+		}
+	}
+}
+
+// readPage returns with a turn held, unless it carries a change on.
+func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
+	ctx, claim := r.sub.ctx, r.sub.claim
+	takeTurn := func() error {
+		select {
+		case r.turns <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	keptTurn := func() bool { return true }
+	c.cost = memoryPerByte * int64(l.req.MaxBytes)
+	if l.req.Path == "" {
+		err = takeTurn()
+	}
+	if err == nil {
+		err = claim.Take(ctx, c.cost)
+	}
+	if err != nil {
+		return c, err
+	}
+	if l.req.Path == "" {
+		keptTurn = time.AfterFunc(turnPatience, func() { <-r.turns }).Stop
+	}
+	page, err := r.sub.service.node.ReadChanges(ctx, l.shard, l.req)
+	if !keptTurn() && err == nil {
+		err = takeTurn()
+	}
+	if err != nil {
+		return c, err
+	}
+	reserved := c.cost
+	c = r.chunkOf(l, page)
+	for _, item := range page.Items {
+		c.cost += memoryPerByte * int64(len(item.Data))
+	}
+	claim.Add(c.cost - reserved)
+	if c.last = page.AtEnd || r.historyRead(l); c.value == nil {
+		return c, nil
+	} else if c.More {
+		r.sub.done.Go(func() { _, _ = c.value() })
+		return c, nil
+	}
+	_, err = c.value()
+	return c, err
+}
+
+// chunkOf moves the lane past a page.
+func (r *Reader[T]) chunkOf(l *lane, page changelog.Page) Chunk[T] {
+	l.req.From, l.req.Path, l.req.Seen = page.Next, page.Path, max(l.req.Seen, page.Seen)
+	l.loads = max(l.loads, page.Loads)
+	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, lane: l}
+	if len(page.Items) > 0 {
+		c.value = sync.OnceValues(func() (T, error) { return r.render(l.shard, page.Items) })
+	}
+	return c
+}
+
+// historyRead reports whether a lane that reads only history has had it all.
+func (r *Reader[T]) historyRead(l *lane) bool {
+	return r.sub.history && !l.grantedAt.IsZero() && l.req.From.Loads >= l.end && l.req.Path == ""
+}
+
+// askForRepos has a lane that is at the end of its log granted more, if it is running out.
+func (r *Reader[T]) askForRepos(l *lane) {
+	has := l.req.From.Loads
+	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
+		return
+	}
+	usual := futureGrantFor
+	if has < l.loads {
+		usual = historyGrantFor
+	}
+	if took := time.Since(l.grantedAt); took < usual/2 {
+		l.grant *= 2
+	} else if took > 2*usual {
+		l.grant /= 2
+	}
+	l.grant, l.grantedAt = min(max(l.grant, minGrant), maxGrant), time.Now()
+	upTo := min(has, l.loads) + l.grant
+	if r.sub.history {
+		if upTo, l.end = l.loads, l.loads; has >= upTo {
+			return
+		}
+	}
+	l.granted.Store(math.MaxUint64)
+	r.sub.done.Go(func() {
+		position, err := r.sub.service.node.Grant(r.sub.ctx, l.shard, r.sub.name, upTo)
+		if err != nil {
+			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
+		}
+		l.granted.Store(position)
+		r.wake.Raise()
+	})
+}

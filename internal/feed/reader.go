@@ -1,0 +1,197 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// A reader that has caught up looks at the tails no more often than this, so that a busy
+	// stream does not wake a thousand readers for every commit.
+	sweepPause     = time.Millisecond
+	pausePerReader = 50 * time.Microsecond
+	// tailPageBytes is a shard's turn when it is read from its tail.
+	tailPageBytes = 32 << 10
+)
+
+// Chunk is a run of one shard's items, in the form that the caller gave it.
+type Chunk[T any] struct {
+	Value T
+	Shard int
+	More  bool // the chunk ends inside a change, and the next chunk carries it on
+	// Next is the shard's position after it. Inside a change, nothing can go on from it.
+	Next changelog.Position
+
+	value func() (T, error) // waits until Value has been rendered; nil without items
+	cost  int64
+	lane  *lane
+	last  bool // the lane's goroutine ends with it
+}
+
+// Reader is some shards of a subscription as one sequence. Its methods are for one goroutine.
+type Reader[T any] struct {
+	sub    *Subscription
+	lanes  []*lane
+	render func(shard int, items []changelog.Item) (T, error)
+	cursor Cursor
+
+	// starts takes the chunks that begin at a change's start. Blocked senders
+	// queue in arrival order, so shards take turns. rest takes the chunks that
+	// carry a change on, and is all that is read until that change ends.
+	starts, rest chan Chunk[T]
+	inside       bool
+	turns        chan struct{}
+
+	// A sweep takes each lane that is not away through its tail.
+	swept    int             // lanes so far
+	finished int             // of those, with all their history read
+	grown    <-chan struct{} // closed if a tail has grown since the sweep began
+	pause    *time.Timer
+	paused   bool
+	wake     syncx.Signal
+}
+
+// Read starts reading a subscription's shards, or only those given. No shard may have two readers.
+// It calls render concurrently, even for one shard, and ahead of Next; render may keep the items.
+func Read[T any](sub *Subscription, render func(shard int, items []changelog.Item) (T, error), shards ...int) *Reader[T] {
+	r := &Reader[T]{
+		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.acked)),
+		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: make(chan struct{}, turns),
+		pause: time.NewTimer(sweepPause), wake: syncx.NewSignal(),
+	}
+	for _, l := range sub.lanes {
+		if len(shards) == 0 || slices.Contains(shards, l.shard) {
+			r.lanes, r.cursor[l.shard] = append(r.lanes, l), l.from
+			r.sendAway(l)
+		}
+	}
+	sub.shared.readers.Add(1)
+	context.AfterFunc(sub.ctx, func() { sub.shared.readers.Add(-1) })
+	return r
+}
+
+func (r *Reader[T]) sendAway(l *lane) {
+	l.away = true
+	r.sub.done.Go(func() {
+		if err := r.readPages(l); err != nil {
+			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
+		}
+	})
+}
+
+// Next returns the next chunk, or false if timeout fires first. A nil timeout never
+// fires. After an error the reader is over; io.EOF is the end of [Options.HistoryOnly].
+func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err error) {
+	for c.value == nil {
+		if c, ok, err = r.receive(timeout); !ok {
+			return Chunk[T]{}, false, err
+		}
+		r.sub.claim.Add(-c.cost)
+		if r.inside = c.More; !c.More {
+			r.cursor[c.Shard] = c.Next
+		}
+		if c.last {
+			c.lane.away = false
+			r.wake.Raise()
+		}
+	}
+	if c.Value, err = c.value(); err != nil {
+		return Chunk[T]{}, false, fmt.Errorf("shard %d: %w", c.Shard, err)
+	}
+	return c, true, nil
+}
+
+func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
+	for {
+		source, paused, grown, woken := r.rest, (<-chan time.Time)(nil), (<-chan struct{})(nil), syncx.Signal(nil)
+		if !r.inside {
+			if c, ok := r.sweep(); ok {
+				return c, true, nil
+			} else if r.finished == len(r.lanes) {
+				return c, false, io.EOF
+			}
+			if source = r.starts; r.paused {
+				paused = r.pause.C
+			} else {
+				grown, woken = r.grown, r.wake
+			}
+		}
+		select {
+		case c := <-source:
+			return c, true, nil
+		case <-paused:
+			r.paused = false
+		case <-grown:
+			r.swept = 0
+		case <-woken:
+			r.swept = 0
+		case <-timeout:
+			return Chunk[T]{}, false, nil
+		case <-r.sub.ctx.Done():
+			return Chunk[T]{}, false, context.Cause(r.sub.ctx)
+		}
+	}
+}
+
+// sweep goes on through the lanes until one has items.
+func (r *Reader[T]) sweep() (Chunk[T], bool) {
+	sh := r.sub.shared
+	if r.swept == 0 {
+		r.grown, r.finished, r.paused = sh.grown.Wait(), 0, true
+		r.pause.Reset(sweepPause + time.Duration(sh.readers.Load())*pausePerReader)
+	}
+	for r.swept < len(r.lanes) {
+		l := r.lanes[r.swept]
+		r.swept++
+		if c := r.readTail(l, sh.tails[l.shard].Load()); c.value != nil {
+			return c, true
+		}
+	}
+	return Chunk[T]{}, false
+}
+
+// readTail moves a lane on as far as it can without the store.
+func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
+	switch {
+	case l.away:
+	case r.historyRead(l):
+		r.finished++
+	case t == nil || t.log.Head <= l.req.From.Log:
+		if r.askForRepos(l); r.historyRead(l) {
+			r.finished++
+		}
+	case l.req.From.Log < t.after:
+		r.sendAway(l)
+	default:
+		l.req.MaxBytes = tailPageBytes
+		page, ok := changelog.Follow(t.from(l.req.From.Log), t.log, l.req)
+		if len(page.Items) > 0 {
+			c = r.chunkOf(l, page)
+		}
+		l.req.From, l.loads, r.cursor[l.shard] = page.Next, max(l.loads, page.Loads), page.Next
+		switch {
+		case !ok:
+			r.sendAway(l)
+		case page.AtEnd:
+			r.askForRepos(l)
+		default:
+			r.wake.Raise()
+		}
+	}
+	return c
+}
+
+// Cursor returns the place after the last chunk, or nil inside a change. It is
+// valid until the next call of Next. Only the reader's own shards are set.
+func (r *Reader[T]) Cursor() Cursor {
+	if r.inside {
+		return nil
+	}
+	return r.cursor
+}

@@ -1,0 +1,174 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/memory"
+)
+
+const (
+	// openPatience is how long opening waits for a shard before it goes on with the others.
+	openPatience = 500 * time.Millisecond
+	// laneBytes is about the memory of one idle shard of a subscription.
+	laneBytes = 1 << 10
+)
+
+// ErrBadRequest reports options that could never be right.
+var ErrBadRequest = errors.New("bad request")
+
+// Options say what a subscription reads.
+type Options struct {
+	// Name is the consumer, which is created if need be. Without one, the subscription leaves
+	// nothing in the mirror. It gets every change from Since on, but no first loads, and
+	// passes over what the log no longer has.
+	Name  string
+	Since time.Time
+
+	Spec Spec
+	Part Part
+	// From is where the consumer goes on, or nil for its last ack.
+	From Cursor
+	// FromNow, Replace, Numbered and Existing are as in [changelog.Opening].
+	FromNow, Replace, Numbered, Existing bool
+	// HistoryOnly, for a new consumer, ends each shard after the repos that it holds now: one
+	// snapshot of each, all as of one position. The last cursor goes on exactly from there.
+	HistoryOnly bool
+}
+
+// Subscription is one connection's hold on a consumer. Close it.
+type Subscription struct {
+	service *Service
+	shared  *shared
+	name    string
+	history bool
+	lanes   []*lane
+	acks    acks
+	claim   *memory.Claim
+
+	ctx          context.Context
+	stop         context.CancelCauseFunc
+	done         sync.WaitGroup
+	disconnected func()
+}
+
+// Open returns once the consumer is open in all the shards that answer soon. The others
+// join when they can. The subscription ends with ctx, and charges ctx's claim on memory.
+func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
+	shards := s.node.Shards()
+	if o.Part.Of > shards {
+		return nil, fmt.Errorf("%w: this mirror has %d shards, so a consumer can have no more parts than that", ErrBadRequest, shards)
+	}
+	sub := &Subscription{service: s, name: o.Name, history: o.HistoryOnly, claim: memory.ClaimOf(ctx), disconnected: func() {}}
+	if err := sub.claim.Take(ctx, int64(shards)*laneBytes); err != nil {
+		return nil, err
+	}
+	sub.acks.acked, sub.acks.saved = make(Cursor, shards), make(Cursor, shards)
+	sub.ctx, sub.stop = context.WithCancelCause(ctx)
+	sub.makeLanes(o)
+	sub.shared = s.join(sub)
+	unwatch := context.AfterFunc(sub.shared.ctx, func() { sub.stop(context.Cause(sub.shared.ctx)) })
+	context.AfterFunc(sub.ctx, func() { unwatch() })
+	if o.Name != "" {
+		sub.open(o)
+		sub.disconnected = s.node.Connected(o.Name)
+	}
+	if err := context.Cause(sub.ctx); err != nil {
+		sub.Close()
+		return nil, err
+	}
+	return sub, nil
+}
+
+func (sub *Subscription) makeLanes(o Options) {
+	node := sub.service.node
+	dids := map[int][]string{}
+	for _, did := range o.Spec.DIDs {
+		dids[node.ShardOf(did)] = append(dids[node.ShardOf(did)], did)
+	}
+	for shard := range node.Shards() {
+		if !o.Part.Has(shard) {
+			continue
+		}
+		l := &lane{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace}}
+		if len(o.Spec.DIDs) > 0 {
+			// Only the shard's own need travel with its requests. An empty list would mean all.
+			l.req.Filter.DIDs = append([]string{""}, dids[shard]...)
+		}
+		if o.From != nil {
+			l.from = o.From[shard]
+		}
+		if o.Name == "" {
+			l.from.Log = max(l.from.Log, max(changelog.PositionAt(o.Since), 2)-1)
+			l.req.From = l.from
+			close(l.opened)
+		}
+		sub.lanes = append(sub.lanes, l)
+	}
+}
+
+// open first asks shards that can refuse the consumer before it is created anywhere. With
+// a cursor those are the shards that it names, so that it cannot bring a dropped consumer
+// back. Without one, a single shard settles a race between two specs for one name.
+func (sub *Subscription) open(o Options) {
+	opening := changelog.Opening{Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing}
+	isNew := func(l *lane) bool { return l.from.IsZero() }
+	first := slices.DeleteFunc(slices.Clone(sub.lanes), isNew)
+	rest := slices.DeleteFunc(slices.Clone(sub.lanes), func(l *lane) bool { return !isNew(l) })
+	needAnswer := len(first) > 0
+	if !needAnswer {
+		first, rest = rest[:1], rest[1:]
+	}
+	sub.openLanes(first, opening, needAnswer)
+	sub.openLanes(rest, opening, false)
+}
+
+func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, needAnswer bool) {
+	if sub.ctx.Err() != nil {
+		return
+	}
+	answered := make(chan struct{}, len(lanes))
+	for _, l := range lanes {
+		opening := opening
+		opening.From = l.from
+		sub.done.Go(func() {
+			opened, err := sub.service.node.OpenConsumer(sub.ctx, l.shard, opening)
+			if err != nil {
+				sub.stop(err)
+				return
+			}
+			l.req.Consumer, l.req.From, l.req.Seen = opened.Consumer, opened.From, opened.Head
+			close(l.opened)
+			answered <- struct{}{}
+		})
+	}
+	patience := time.After(openPatience)
+	for left := len(lanes); left > 0 && (patience != nil || needAnswer); {
+		select {
+		case <-answered:
+			left, needAnswer = left-1, false
+		case <-patience:
+			patience = nil
+		case <-sub.ctx.Done():
+			return
+		}
+	}
+}
+
+// Context ends with the subscription, and its cause says why.
+func (sub *Subscription) Context() context.Context { return sub.ctx }
+
+// Close stops the subscription's readers, and saves its last acks.
+func (sub *Subscription) Close() {
+	sub.stop(context.Canceled)
+	sub.done.Wait()
+	sub.saveLastAcks()
+	sub.disconnected()
+	sub.service.leave(sub)
+	sub.claim.Add(-int64(len(sub.acks.acked)) * laneBytes)
+}

@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const (
+	// erasuresAtOnce bounds the purged repos whose entries are removed by one write.
+	erasuresAtOnce = 256
+	// dropPatience is how long the node that began a drop has to finish it.
+	dropPatience = 3 * time.Second
+)
+
+// LogLimits bound the change log.
+type LogLimits struct {
+	// Age, Bytes and Least are as in [changelog.Retention], but Bytes is for all shards together.
+	Age, Least time.Duration
+	Bytes      uint64
+	// Grace is how long a purged repo's entries stay after the last consumer has acked
+	// the purge, for another connection of that consumer which is a little behind.
+	Grace time.Duration
+}
+
+// logChange prepares the change's entry in the shard's log. It must come before
+// anything is written under other IDs than those from newID.
+func (p *prepared) logChange(change app.Change, ops opSource) (err error) {
+	var failure error
+	change.Ops = p.iterate(ops, &failure)
+	if p.logged, err = changelog.NewDraft(&change, p); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// NewRun is part of [changelog.Ahead].
+func (p *prepared) NewRun() uint64 { return p.newID() }
+
+// WriteAhead is part of [changelog.Ahead].
+func (p *prepared) WriteAhead(fn func(*store.Writes)) error {
+	fn(p.writes)
+	return p.spill()
+}
+
+func (e *entry) update() changelog.Update {
+	return changelog.Update{Writes: e.Writes, Header: e.header, Now: time.Now()}
+}
+
+// loadConsumers also sorts those of format 1 out of the shard's apps.
+func (l *Leader) loadConsumers() (apps []store.App, old []changelog.Format1Consumer, err error) {
+	rows, err := l.view.Apps()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, row := range rows {
+		if !row.Consumer {
+			apps = append(apps, row)
+			continue
+		}
+		head, err := l.view.LogHead(row)
+		if err != nil {
+			return nil, nil, err
+		}
+		old = append(old, changelog.Format1Consumer{App: row, Head: head})
+	}
+	l.consumers, err = changelog.LoadConsumers(l.view, l.env.Era())
+	return apps, old, err
+}
+
+// UpdateConsumers runs fn, and returns its error once what it wrote has committed.
+// A refusal waits too, since only a leader that can still commit may give one.
+func (l *Leader) UpdateConsumers(ctx context.Context, fn func(changelog.Update, *changelog.Consumers) error) error {
+	var refusal error
+	err := l.log.commit(ctx, func(e *entry) error {
+		refusal = fn(e.update(), l.consumers)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+// DeleteConsumer is the second step of a drop.
+func (l *Leader) DeleteConsumer(ctx context.Context, name string) error {
+	return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error { return cs.Delete(u, l.view, name) })
+}
+
+// ackedPast is where all consumers' acks stood at some times, oldest first.
+type ackedPast []ackedThen
+
+type ackedThen struct {
+	at       time.Time
+	position uint64
+}
+
+// since notes where the acks stand now, and returns where they stood at a time, or 0.
+func (past *ackedPast) since(then time.Time, now ackedThen) (position uint64) {
+	for *past = append(*past, now); len(*past) > 0 && !(*past)[0].at.After(then); *past = (*past)[1:] {
+		position = (*past)[0].position
+	}
+	return position
+}
+
+// tendLog trims the change log, and removes from it what no consumer needs any more.
+func (l *Leader) tendLog() error {
+	limits, now := l.env.Limits, time.Now()
+	header, err := l.view.Header()
+	if err != nil {
+		return err
+	}
+	log := header.Changes
+	var acked uint64
+	var needed bool
+	var ownLog string
+	var dropping map[string]uint64
+	l.log.locked(func(*store.Header, *appSet) {
+		acked, needed = l.consumers.Acked(log)
+		ownLog, dropping = l.consumers.OwnLogDue(max(log.Start, changelog.PositionAt(now.Add(-limits.Age)))), l.consumers.Dropping()
+	})
+	for name, ordered := range dropping {
+		if now.Sub(changelog.TimeOf(ordered)).Abs() > dropPatience {
+			l.env.FinishDrop(name, ordered)
+		}
+	}
+	if ownLog != "" {
+		err := l.UpdateConsumers(l.ctx, func(u changelog.Update, cs *changelog.Consumers) error { return cs.DeleteOwnLog(u, l.view, ownLog) })
+		if err != nil {
+			return err
+		}
+	}
+	if needed {
+		acked = min(acked, l.acked.since(now.Add(-limits.Grace), ackedThen{now, acked}))
+	}
+	if err := l.erasePurged(max(acked, log.Start)); err != nil {
+		return err
+	}
+	w := l.shard.NewWrites()
+	keep := changelog.Retention{Age: limits.Age, Bytes: limits.Bytes / uint64(l.env.Shards), Least: limits.Least}
+	if log, err = changelog.Trim(l.view, w, log, keep, now); err != nil || w.Rows() == 0 {
+		return err
+	}
+	return l.log.commit(l.ctx, func(e *entry) error {
+		e.Take(w)
+		e.header.Changes.Start, e.header.Changes.Trimmed = log.Start, log.Trimmed
+		return nil
+	})
+}
+
+// erasePurged removes the entries of the repos that were purged up to a position.
+func (l *Leader) erasePurged(upTo uint64) error {
+	for {
+		due, err := l.view.Erasures(upTo, erasuresAtOnce)
+		if len(due) == 0 || err != nil {
+			return err
+		}
+		w := l.shard.NewWrites()
+		for _, erasure := range due {
+			if err := changelog.Erase(l.view, w, erasure); err != nil {
+				return err
+			} else if w.Len() >= aheadBytes {
+				break
+			}
+		}
+		if err := l.log.commit(l.ctx, func(e *entry) error { e.Take(w); return nil }); err != nil {
+			return err
+		}
+	}
+}

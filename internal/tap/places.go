@@ -1,0 +1,36 @@
+package tap
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+)
+
+// places is the positions between changes that one shard's reader has passed, and that are not yet acked.
+type places struct {
+	mu   sync.Mutex
+	list []changelog.Position
+}
+
+// slotAfter returns a slot between those of the items before and after a position.
+func slotAfter(p changelog.Position) uint64 { return cmp.Or(p.Own, p.Slot) }
+
+func (ps *places) add(p changelog.Position) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if n := len(ps.list); n > 0 && slotAfter(ps.list[n-1]) == slotAfter(p) {
+		ps.list = ps.list[:n-1]
+	}
+	ps.list = append(ps.list, p)
+}
+
+// before returns the last position that no item from a slot on precedes, or zero, and forgets those up to it.
+func (ps *places) before(slot uint64) (p changelog.Position) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for len(ps.list) > 0 && slotAfter(ps.list[0]) <= slot {
+		p, ps.list = ps.list[0], ps.list[1:]
+	}
+	return p
+}
