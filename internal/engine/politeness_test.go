@@ -128,7 +128,7 @@ func TestEveryRequestNamesTheOperator(t *testing.T) {
 func TestARelayThatADIDNamesIsNotListed(t *testing.T) {
 	for name, maxPages := range map[string]int{"our own": 0, "another": 1} {
 		t.Run(name, func(t *testing.T) {
-			network := tinyRepos(135, 600, sim.HostGroup{Limits: sim.Limits{Limit: 100, RepoLimit: 1}})
+			network := tinyRepos(135, 600, sim.HostGroup{})
 			network.Faults = []sim.Fault{{Kind: "name-relay", Repo: "0", Early: true}}
 			w := newWorld(t, network, func(c *Config) {
 				if name == "another" {
@@ -152,7 +152,7 @@ func TestARelayThatADIDNamesIsNotListed(t *testing.T) {
 				return nil
 			})
 			pages := slices.DeleteFunc(w.net.RelayRequests(), func(r sim.Request) bool { return r.Endpoint != "listRepos" })
-			require.LessOrEqual(t, len(pages), maxPages)
+			require.LessOrEqual(t, len(pages), maxPages+1, "beside the one page that is read for takedowns")
 		})
 	}
 }

@@ -165,3 +165,23 @@ func TestAFirstRequestThatArrivesLateDoesNotLengthenTheGuessedWindow(t *testing.
 		w.check(t, 3*time.Minute, 50)
 	}
 }
+
+func TestAHostIsNotDownBecauseOnlyItsFailingAccountsAreLeft(t *testing.T) {
+	h, now := New(0, false), time.Second
+	ask := func(subject uint32, outcome Outcome) {
+		now += time.Second
+		h.Observe(now, Report{Ticket: h.Take(now, Repo), Route: Repo, Subject: subject, Outcome: outcome})
+	}
+	for subject := range uint32(20) {
+		ask(1+subject, Unavailable)
+		ask(100+subject, Succeeded)
+	}
+	for subject := range uint32(20) {
+		ask(1+subject, Unavailable)
+	}
+	require.False(t, h.Down())
+	for subject := range uint32(downAfter) {
+		ask(100+subject, Unavailable)
+	}
+	require.True(t, h.Down())
+}
