@@ -54,6 +54,13 @@ type Config struct {
 	// Password, if set, is asked of every HTTP request, for the user "admin". It is
 	// required to listen beyond loopback.
 	Password string
+	// ReadPassword, with any user name, allows the status, the metrics, the protocol's reads and
+	// an app's reads. It allows no change, backup, profile or feed.
+	ReadPassword string
+	// Public holds paths, such as "/xrpc/" or "/myapp/". The protocol's reads and an app's reads under
+	// them need no password, and pages on any origin may use them. An app's reads are its routes
+	// for GET, and those wrapped in [ReadOnly].
+	Public []string
 	// Routes may add an app's own routes. They stand behind the same password and
 	// origin check, and their pages may load nothing inline or from elsewhere.
 	Routes func(*http.ServeMux, *Engine)
@@ -79,7 +86,7 @@ type Config struct {
 	Collections []string
 	// SeedFrom is the URL of another mirror to backfill from.
 	SeedFrom string
-	// SeedPassword is that mirror's Password, if it has one.
+	// SeedPassword is that mirror's ReadPassword or Password, if it has one.
 	SeedPassword string
 	// AllowNet holds private networks in which hosts may be reached. Empty allows none.
 	AllowNet []netip.Prefix
@@ -111,6 +118,14 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// ReadOnly marks a handler in [Config.Routes] as a read although it takes a POST, so
+// that [Config.ReadPassword] and [Config.Public] apply to it. It must be the outermost wrapper.
+func ReadOnly(h http.Handler) http.Handler { return server.ReadOnly{Handler: h} }
+
+func (c Config) access() server.Access {
+	return server.Access{Password: c.Password, ReadPassword: c.ReadPassword, Public: c.Public}
+}
+
 // Validate reports the mistakes that can be seen without starting anything.
 func (c Config) Validate() error {
 	if c.Dir == "" || len(c.Relays) == 0 || c.PLC == "" {
@@ -121,7 +136,7 @@ func (c Config) Validate() error {
 		errs = append(errs, checkURL("relay", relay, "https", "http", "wss", "ws"))
 	}
 	errs = append(errs, checkURL("PLC directory", c.PLC, "https", "http"))
-	errs = append(errs, hosts.CheckContact(c.Contact))
+	errs = append(errs, hosts.CheckContact(c.Contact), c.access().Validate())
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
 	}
@@ -177,7 +192,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	}
 	logger := cmp.Or(cfg.Logger, slog.Default())
 	on := machine.Of(ctx)
-	listener, err := server.Listen(cmp.Or(on.Net, machine.TCP), cmp.Or(cfg.Listen, DefaultListen), cfg.Password, logger)
+	listener, err := server.Listen(cmp.Or(on.Net, machine.TCP), cmp.Or(cfg.Listen, DefaultListen), cfg.access(), logger)
 	if err != nil {
 		return nil, err
 	}
@@ -201,9 +216,11 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		return node.Close()
 	})
 	if cfg.Routes != nil {
-		cfg.Routes(srv.Mux, e)
+		cfg.Routes(srv.Mux.Apps, e)
 	}
-	listener.Serve(srv)
+	if err := listener.Serve(srv); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
 	return e, nil
 }
 

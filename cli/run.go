@@ -19,6 +19,8 @@ type runCmd struct {
 	Data          string   `group:"Node" type:"path" placeholder:"DIR" help:"Directory for this node's data. Required."`
 	Listen        string   `group:"Node" default:"${listen}" placeholder:"ADDR" help:"HTTP address (default ${default}). Beyond loopback it needs a password."`
 	Password      string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
+	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics and reads, but no change, backup or feed. Prefer the variable."`
+	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads or an app's under these paths to anyone, with CORS, like /xrpc/."`
 	Cache         byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
 	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default 384MiB)."`
 	LogLevel      string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
@@ -91,7 +93,8 @@ func unlessRemoved(err error, logger *slog.Logger) error {
 // plain returns the settings that need no checking here.
 func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
-		Dir: c.Data, Listen: c.Listen, Password: c.Password, CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
+		Dir: c.Data, Listen: c.Listen, Password: c.Password, ReadPassword: c.ReadPassword, Public: trimmed(c.Public),
+		CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
 		IgnoreBans: c.IgnoreBans, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,

@@ -177,7 +177,10 @@ func TestGreedyClientsShareABudget(t *testing.T) {
 	var front frontPage
 	require.Equal(t, http.StatusOK, g.get("/larkfeed/top", &front))
 	require.NotEmpty(t, front.Latest)
-	mirrortest.Eventually(t, func(c *assert.CollectT) { assert.Zero(c, memory.Clients.Stats().Held) })
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		http.DefaultClient.CloseIdleConnections() // They are charged too.
+		assert.Zero(c, memory.Clients.Stats().Held)
+	})
 
 	var history []struct {
 		Lag float64 `json:"lag_p99_s"`

@@ -16,7 +16,7 @@ var web embed.FS
 func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
 	s := service{reader: engine.Reader(Config.Name), shards: engine.Shards()}
 	mux.Handle("GET /larkfeed/counts", httpjson.Handler(s.counts))
-	mux.Handle("POST /larkfeed/counts", httpjson.Handler(s.counts))
+	mux.Handle("POST /larkfeed/counts", atmirror.ReadOnly(httpjson.Handler(s.counts)))
 	mux.Handle("GET /larkfeed/search", httpjson.Handler(s.search))
 	mux.Handle("GET /larkfeed/top", httpjson.Handler(s.top))
 	mux.Handle("GET /larkfeed/accounts/{did}", httpjson.Handler(s.account))

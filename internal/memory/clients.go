@@ -65,6 +65,8 @@ func (p *Pool) Stats() PoolStats {
 // claim, which is what the program's own reads have, is never refused.
 type Claim struct {
 	pool *Pool
+	// spare is how much of the pool it leaves to others, beyond the usual.
+	spare int64
 	// These are guarded by the pool's lock.
 	held, kept int64
 	closed     bool
@@ -72,6 +74,9 @@ type Claim struct {
 
 // Open returns an empty claim, which must be closed.
 func (p *Pool) Open() *Claim { return &Claim{pool: p} }
+
+// OpenForStranger is Open for a client without a password. It leaves a quarter more of the pool to the others.
+func (p *Pool) OpenForStranger() *Claim { return &Claim{pool: p, spare: p.size / 4} }
 
 type claimKey struct{}
 
@@ -117,7 +122,7 @@ func (c *Claim) try(n int64, last bool) (freed <-chan struct{}, err error) {
 	p := c.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	limit := p.size
+	limit := p.size - c.spare
 	if c.held+n > smallClaim {
 		limit -= p.size / 4
 	}

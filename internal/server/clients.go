@@ -28,11 +28,11 @@ const (
 // neverRefused are the routes by which an operator sees that the node is short of memory.
 var neverRefused = []string{"/healthz", "/readyz", "/metrics", "/v1/status", "/v1/history"}
 
-// budgeted charges each request to a pool, and puts deadlines on its body and its answer.
+// budgeted charges each request to a claim of its own, and puts deadlines on its body and its answer.
 // A handler that takes the connection over sets its own.
-func budgeted(pool *memory.Pool, next http.Handler) http.Handler {
+func budgeted(open func() *memory.Claim, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: pool.Open(), spared: r.URL.Path == backupPath}
+		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: open(), spared: r.URL.Path == backupPath}
 		defer c.claim.Close()
 		defer c.extendWrite() // for what is still buffered when the handler returns
 		r = r.WithContext(memory.WithClaim(r.Context(), c.claim))
@@ -40,9 +40,10 @@ func budgeted(pool *memory.Pool, next http.Handler) http.Handler {
 			c.extendRead() // The http package reads what a handler leaves of a body.
 			r.Body = clientBody{r.Body, c}
 		}
-		if slices.Contains(neverRefused, r.URL.Path) {
+		// A head larger than any probe's gets no favour, since strangers can probe too.
+		if head := headBytes(r); slices.Contains(neverRefused, r.URL.Path) && head <= requestBytes {
 			c.claim.Add(requestBytes)
-		} else if err := c.claim.Take(r.Context(), requestBytes); err != nil {
+		} else if err := c.claim.Take(r.Context(), requestBytes+head); err != nil {
 			refuseForNow(c, r, err)
 			return
 		}

@@ -36,7 +36,7 @@ func send(t *testing.T, pool *memory.Pool, request string, handler http.HandlerF
 	near, far := net.Pipe()
 	conns := make(chan net.Conn, 1)
 	conns <- far
-	server := &http.Server{Handler: budgeted(pool, handler)}
+	server := &http.Server{Handler: budgeted(pool.Open, handler)}
 	go func() { _ = server.Serve(oneConn{conns: conns, close: sync.OnceFunc(func() { close(conns) })}) }()
 	t.Cleanup(func() { server.Close() })
 	_, err := io.WriteString(near, request)

@@ -1,58 +1,81 @@
 package server
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
 
 	"github.com/larkfeed/atmirror/httpjson"
-	"github.com/larkfeed/atmirror/internal/nodeapi"
 )
 
-// guard stands before every route. It stops three kinds of stranger:
+// guard stands before every route. Unless that is public, it stops three kinds of stranger:
 //
 //   - A page on another origin, which a browser lets send any request, and read a
 //     WebSocket. The browser says where a request comes from, and it is refused.
 //   - A page whose own name has been pointed at 127.0.0.1, and so is the same
 //     origin. Without a password, only loopback names are served. With one, the
 //     browser has no credentials for that name.
-//   - Anyone who lacks the password. Only the two probes are open.
-func guard(password string, next http.Handler) http.Handler {
-	want := sha256.Sum256([]byte(nodeapi.AdminUser + ":" + password))
-	origins := http.NewCrossOriginProtection()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		h := w.Header()
-		h.Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'")
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Cache-Control", "no-store")
+//   - Anyone who lacks the password that the route needs. Only the two probes are open.
+type guard struct {
+	access Access
+	needs  func(Access, *http.Request) level
+	// strangers serves those who come to a public route without a password, and known all others.
+	strangers, known http.Handler
+}
 
-		// The library lets every GET pass, but reads are private here too.
-		asWrite := *r
-		asWrite.Method = http.MethodPost
-		if !followsLink(r) && origins.Check(&asWrite) != nil {
-			httpjson.WriteError(w, httpjson.Errorf(http.StatusForbidden, "Forbidden", "requests from a page on another origin are refused"))
-			return
-		}
-		switch {
-		case password == "":
-			if !loopbackName(r.Host) {
-				httpjson.WriteError(w, httpjson.Errorf(http.StatusForbidden, "Forbidden",
-					"without a password this node answers only to localhost; set ATMIRROR_PASSWORD to reach it by another name"))
-				return
-			}
-		case r.URL.Path != "/healthz" && r.URL.Path != "/readyz":
-			user, pass, _ := r.BasicAuth()
-			if got := sha256.Sum256([]byte(user + ":" + pass)); subtle.ConstantTimeCompare(got[:], want[:]) != 1 {
-				h.Set("WWW-Authenticate", `Basic realm="atmirror", charset="UTF-8"`)
-				httpjson.WriteError(w, httpjson.Errorf(http.StatusUnauthorized, "Unauthorized", "this node needs Basic authentication as user admin"))
-				return
-			}
-		}
-		next.ServeHTTP(w, r)
-	})
+var origins = http.NewCrossOriginProtection()
+
+func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	h := w.Header()
+	h.Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Cache-Control", "no-store")
+
+	if method := r.Header.Get("Access-Control-Request-Method"); r.Method == http.MethodOptions && method != "" && g.needs(g.access, withMethod(r, method)) == anyone {
+		h.Set("Access-Control-Allow-Origin", "*")
+		h.Set("Access-Control-Allow-Methods", "*")
+		h.Set("Access-Control-Allow-Headers", "*, Authorization") // The wildcard leaves that one out.
+		h.Set("Access-Control-Max-Age", "600")
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	needed, granted := g.needs(g.access, r), g.access.granted(r)
+	if needed == anyone {
+		h.Set("Access-Control-Allow-Origin", "*")
+		h.Set("Access-Control-Expose-Headers", "*")
+	}
+	switch {
+	case needed == anyone && granted == anyone:
+		g.strangers.ServeHTTP(w, r)
+	// The library lets every GET pass, but reads are private here too.
+	case needed != anyone && !followsLink(r) && origins.Check(withMethod(r, http.MethodPost)) != nil:
+		forbid(w, "requests from a page on another origin are refused")
+	case g.access.Password == "" && !loopbackName(r.Host):
+		forbid(w, "without a password this node answers only to localhost; set ATMIRROR_PASSWORD to reach it by another name")
+	case granted >= needed || isProbe(r):
+		g.known.ServeHTTP(w, r)
+	case granted == reader:
+		forbid(w, "the read password does not allow this; it needs the password of the user admin")
+	default:
+		h.Set("WWW-Authenticate", `Basic realm="atmirror", charset="UTF-8"`)
+		httpjson.WriteError(w, httpjson.Errorf(http.StatusUnauthorized, "Unauthorized", "this node needs Basic authentication as user admin"))
+	}
+}
+
+func forbid(w http.ResponseWriter, why string) {
+	httpjson.WriteError(w, httpjson.Errorf(http.StatusForbidden, "Forbidden", "%s", why))
+}
+
+func withMethod(r *http.Request, method string) *http.Request {
+	other := *r
+	other.Method = method
+	return &other
+}
+
+func isProbe(r *http.Request) bool {
+	p := r.URL.EscapedPath()
+	return p == "/healthz" || p == "/readyz" && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
 // followsLink reports whether a person is opening one of the pages, all of which

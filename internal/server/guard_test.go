@@ -45,7 +45,8 @@ func TestGuard(t *testing.T) {
 			r.Header.Set(name, value)
 		}
 		reached := false
-		guard(c.password, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true })).ServeHTTP(w, r)
+		route := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true })
+		guard{access: Access{Password: c.password}, needs: func(Access, *http.Request) level { return admin }, known: route}.ServeHTTP(w, r)
 		require.Equal(t, c.want, w.Code, c.name)
 		require.Equal(t, c.want == 200, reached, c.name)
 	}
@@ -54,16 +55,16 @@ func TestGuard(t *testing.T) {
 func TestListen(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	for _, addr := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		_, err := Listen(machine.TCP, addr, "", logger)
+		_, err := Listen(machine.TCP, addr, Access{}, logger)
 		require.ErrorContains(t, err, "ATMIRROR_PASSWORD", addr)
 	}
-	_, err := Listen(machine.TCP, "2480", "", logger)
+	_, err := Listen(machine.TCP, "2480", Access{}, logger)
 	require.ErrorContains(t, err, "HOST:PORT")
 
-	l, err := Listen(machine.TCP, "127.0.0.1:0", "", logger)
+	l, err := Listen(machine.TCP, "127.0.0.1:0", Access{}, logger)
 	require.NoError(t, err)
 	defer l.Close()
-	_, err = Listen(machine.TCP, l.Addr().String(), "", logger)
+	_, err = Listen(machine.TCP, l.Addr().String(), Access{}, logger)
 	require.ErrorContains(t, err, "--listen")
 
 	for path, want := range map[string]int{"/healthz": 200, "/readyz": 503} {

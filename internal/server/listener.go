@@ -23,22 +23,24 @@ const stopPatience = 2 * time.Second
 // Listener is a node's HTTP port. It opens before the engine starts, so that a
 // busy port is reported at once and probes are answered during a long start.
 type Listener struct {
-	addr    net.Addr
-	http    *http.Server
-	handler atomic.Pointer[http.Handler]
-	cancel  context.CancelFunc
+	addr   net.Addr
+	http   *http.Server
+	access Access
+	conns  *connections
+	guard  atomic.Pointer[guard]
+	cancel context.CancelFunc
 	// running holds every request. The http package stops tracking a
 	// WebSocket at its upgrade, but the engine must outlive those too.
 	running syncx.Gate
 }
 
 // Listen binds addr. An address beyond loopback needs a password.
-func Listen(network machine.Network, addr, password string, logger *slog.Logger) (*Listener, error) {
+func Listen(network machine.Network, addr string, access Access, logger *slog.Logger) (*Listener, error) {
 	tcp, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("the listen address must be HOST:PORT, like 127.0.0.1:2480: %w", err)
 	}
-	if password == "" && !tcp.IP.IsLoopback() {
+	if access.Password == "" && !tcp.IP.IsLoopback() {
 		return nil, fmt.Errorf("listening on %s would open this node to other machines: set ATMIRROR_PASSWORD, or listen on 127.0.0.1:%d", addr, tcp.Port)
 	}
 	socket, err := network.Listen(tcp.String())
@@ -50,18 +52,19 @@ func Listen(network machine.Network, addr, password string, logger *slog.Logger)
 	}
 
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Listener{addr: socket.Addr(), cancel: cancel}
-	conns := newConnections(files.Clients)
+	l := &Listener{addr: socket.Addr(), cancel: cancel, access: access, conns: newConnections(files.Clients, memory.Clients)}
+	l.route(needsWhileStarting, http.HandlerFunc(notServing))
 	l.http = &http.Server{
-		Handler:           conns.bounded(guard(password, budgeted(memory.Clients, http.HandlerFunc(l.serve)))),
-		ConnState:         conns.track,
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { l.guard.Load().ServeHTTP(w, r) }),
+		ConnContext:       withConn,
+		ConnState:         noteTakeover,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := l.http.Serve(socket); !errors.Is(err, http.ErrServerClosed) {
+		if err := l.http.Serve(l.conns.accepting(socket)); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("the HTTP listener failed", "err", err)
 		}
 	}()
@@ -71,23 +74,45 @@ func Listen(network machine.Network, addr, password string, logger *slog.Logger)
 // Addr returns the address that was bound.
 func (l *Listener) Addr() net.Addr { return l.addr }
 
-// Serve hands requests to h from now on.
-func (l *Listener) Serve(h http.Handler) { l.handler.Store(&h) }
+// Serve hands requests to s from now on. It fails if a public path names routes that cannot be public.
+func (l *Listener) Serve(s *Server) error {
+	err := s.Mux.checkPublic(l.access)
+	if err == nil {
+		l.route(s.Mux.needs, s)
+	}
+	return err
+}
 
-func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
-	var h *http.Handler
-	if l.running.Enter() {
-		defer l.running.Leave()
-		h = l.handler.Load()
+// route replaces the routes together with the rules for them.
+func (l *Listener) route(needs func(Access, *http.Request) level, routes http.Handler) {
+	serve := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/healthz":
+			httpjson.Write(w, http.StatusOK, okReply)
+		case l.running.Enter():
+			defer l.running.Leave()
+			routes.ServeHTTP(w, r)
+		default:
+			notServing(w, r)
+		}
+	})
+	l.guard.Store(&guard{
+		access: l.access, needs: needs,
+		known:     l.conns.bounded(knownQuarters, budgeted(memory.Clients.Open, serve)),
+		strangers: l.conns.bounded(strangerQuarters, budgeted(memory.Clients.OpenForStranger, serve)),
+	})
+}
+
+// needsWhileStarting lets every client that may have a route learn that it should try again.
+func needsWhileStarting(a Access, r *http.Request) level {
+	if a.publishes(r) {
+		return anyone
 	}
-	switch {
-	case r.URL.Path == "/healthz":
-		httpjson.Write(w, http.StatusOK, okReply)
-	case h == nil:
-		refuseForNow(w, r, errors.New("this node is starting or stopping; if that lasts, its log says what it waits for"))
-	default:
-		(*h).ServeHTTP(w, r)
-	}
+	return reader
+}
+
+func notServing(w http.ResponseWriter, r *http.Request) {
+	refuseForNow(w, r, errors.New("this node is starting or stopping; if that lasts, its log says what it waits for"))
 }
 
 // Close lets short requests finish, ends the rest, and waits for their handlers.

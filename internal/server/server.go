@@ -29,7 +29,7 @@ var okReply = map[string]string{"status": "ok"}
 // Server routes requests to one node.
 type Server struct {
 	// Mux takes further routes until the server is in use.
-	Mux *http.ServeMux
+	Mux *Mux
 	// Feed reads the change log for all of them.
 	Feed *feed.Service
 
@@ -43,7 +43,7 @@ type Server struct {
 
 // New returns a node's routes. Close it before the node.
 func New(node *engine.Node, logger *slog.Logger) *Server {
-	s := &Server{Mux: http.NewServeMux(), Feed: feed.NewService(node), node: node, log: logger}
+	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, log: logger}
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
 	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Service: s.Feed, Kept: node.Collections(), Logger: logger})
 	s.xrpcRoutes()
@@ -52,7 +52,7 @@ func New(node *engine.Node, logger *slog.Logger) *Server {
 
 	pages, _ := fs.Sub(web, "web") // The name is valid.
 	s.Mux.Handle("GET /status/", http.FileServerFS(pages))
-	s.Mux.Handle("GET /ui/", http.FileServerFS(pages))
+	s.Mux.Handle(sharedFiles, http.FileServerFS(pages))
 
 	s.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	s.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -69,12 +69,12 @@ func (s *Server) json(pattern string, fn httpjson.Handler) { s.Mux.Handle(patter
 // ServeHTTP sends the root to the status page, unless an app has claimed it.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/" {
-		if _, pattern := s.Mux.Handler(r); pattern == "" {
+		if _, pattern := s.Mux.Apps.Handler(r); pattern == "" {
 			http.Redirect(w, r, "/status/", http.StatusFound)
 			return
 		}
 	}
-	s.Mux.ServeHTTP(w, r)
+	s.Mux.Apps.ServeHTTP(w, r)
 }
 
 // Close stops the server's background work.

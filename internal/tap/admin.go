@@ -12,7 +12,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/identity"
 )
 
-func (s *Service) adminRoutes(mux *http.ServeMux) {
+// Mux takes routes, as [http.ServeMux] does.
+type Mux interface {
+	Handle(pattern string, h http.Handler)
+	HandleFunc(pattern string, h func(http.ResponseWriter, *http.Request))
+}
+
+func (s *Service) adminRoutes(mux Mux) {
 	mux.Handle("POST /repos/add", order(s.node.Track))
 	mux.Handle("POST /repos/remove", order(s.node.Untrack))
 	mux.Handle("GET /resolve/{did}", httpjson.WithDID(s.resolve))

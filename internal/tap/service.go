@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -65,7 +64,7 @@ func (s *Service) Register(node *engine.Node) {
 }
 
 // Routes adds Tap's routes. Their caller checks the origin and the password.
-func (s *Service) Routes(mux *http.ServeMux) {
+func (s *Service) Routes(mux Mux) {
 	mux.HandleFunc("GET "+ChannelPath, s.serveChannel)
 	s.adminRoutes(mux)
 }

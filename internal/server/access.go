@@ -1,0 +1,137 @@
+package server
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/nodeapi"
+)
+
+// level is what a client may do, and what a route asks of it.
+type level uint8
+
+const (
+	anyone level = iota
+	reader
+	admin
+)
+
+// watchRoutes are open to the reader, beside the protocol's reads and the pages' shared files. Any other route of the
+// engine needs the admin. A feed is not here, since reading one creates a consumer and moves its cursor.
+var watchRoutes = []string{
+	"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps",
+	"GET /v1/repos", "GET /v1/repos/{did}", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
+}
+
+const (
+	protocolPath = "/xrpc/"
+	sharedFiles  = "GET /ui/"
+)
+
+// Access says who may use a node's routes. Its zero value lets loopback do everything, and nobody else anything.
+type Access struct {
+	Password, ReadPassword string
+	// Public holds the paths under which the protocol's reads and an app's need no password.
+	Public []string
+}
+
+// Validate reports the settings that could not do what was meant.
+func (a Access) Validate() error {
+	switch {
+	case a.Password == "" && (a.ReadPassword != "" || len(a.Public) > 0):
+		return errors.New("a read password or public paths need a password for everything else: set ATMIRROR_PASSWORD")
+	case a.Password != "" && a.Password == a.ReadPassword:
+		return errors.New("the read password must differ from the password")
+	}
+	for _, p := range a.Public {
+		if !strings.HasPrefix(p, "/") || strings.ContainsAny(p, "*?{} ") {
+			return fmt.Errorf("the public path %q must be the start of a path, like /xrpc/ or /myapp/, with no wildcard", p)
+		}
+	}
+	return nil
+}
+
+// granted returns the level of a request's credentials. The read password goes with any
+// user name, so that it works in every client that logs in as the admin.
+func (a Access) granted(r *http.Request) level {
+	switch user, password, _ := r.BasicAuth(); {
+	case a.Password == "" || equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.Password):
+		return admin
+	case a.ReadPassword != "" && equalSecrets(password, a.ReadPassword):
+		return reader
+	}
+	return anyone
+}
+
+func equalSecrets(a, b string) bool {
+	x, y := sha256.Sum256([]byte(a)), sha256.Sum256([]byte(b))
+	return subtle.ConstantTimeCompare(x[:], y[:]) == 1
+}
+
+// publishes reports whether a request is under a public path, both as the router reads it and as a handler might.
+func (a Access) publishes(r *http.Request) bool {
+	return slices.ContainsFunc(a.Public, func(p string) bool { return under(p, r.URL.EscapedPath()) && under(p, path.Clean(r.URL.Path)) })
+}
+
+func under(prefix, p string) bool {
+	return strings.HasPrefix(p+"/", strings.TrimSuffix(prefix, "/")+"/")
+}
+
+// ReadOnly marks an app's handler as one that changes nothing, whatever the method.
+type ReadOnly struct{ http.Handler }
+
+// Mux holds a node's routes, and knows which are the engine's own.
+type Mux struct {
+	// Apps is the same routes. Those that are added through it are an app's.
+	Apps *http.ServeMux
+	own  []string
+}
+
+// Handle adds a route of the engine.
+func (m *Mux) Handle(pattern string, h http.Handler) {
+	m.Apps.Handle(pattern, h)
+	m.own = append(m.own, pattern)
+}
+
+// HandleFunc is Handle for a function.
+func (m *Mux) HandleFunc(pattern string, h func(http.ResponseWriter, *http.Request)) {
+	m.Handle(pattern, http.HandlerFunc(h))
+}
+
+// needs returns the level that a request's route asks for.
+func (m *Mux) needs(a Access, r *http.Request) level {
+	h, pattern := m.Apps.Handler(r)
+	_, marked := h.(ReadOnly)
+	switch {
+	case pattern == sharedFiles && len(a.Public) > 0:
+		return anyone
+	case pattern == sharedFiles || slices.Contains(watchRoutes, pattern):
+		return reader
+	case slices.Contains(m.own, pattern) && !strings.Contains(pattern, protocolPath):
+		return admin
+	case r.Method != http.MethodGet && r.Method != http.MethodHead && !marked:
+		return admin
+	case a.publishes(r):
+		return anyone
+	}
+	return reader
+}
+
+// checkPublic refuses a path that is meant to open routes which never can be.
+func (m *Mux) checkPublic(a Access) error {
+	for _, p := range a.Public {
+		for _, pattern := range m.own {
+			route := pattern[strings.Index(pattern, "/"):]
+			if p != "/" && under(p, route) && pattern != sharedFiles && !under(protocolPath, route) {
+				return fmt.Errorf("%s cannot be public: only the protocol's reads under %s and an app's can. For watching, use the read password", route, protocolPath)
+			}
+		}
+	}
+	return nil
+}
