@@ -28,7 +28,7 @@ type Browser struct {
 func StartBrowser(t testing.TB) *Browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		missing(t, "chromium")
+		Missing(t, "chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WSURLReadTimeout(Patience),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true),

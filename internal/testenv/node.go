@@ -67,7 +67,7 @@ func findNode(t testing.TB, candidates ...string) string {
 			return strings.TrimSpace(path)
 		}
 	}
-	missing(t, "Node "+nodeMajor+" on PATH")
+	Missing(t, "Node "+nodeMajor+" on PATH")
 	return ""
 }
 

@@ -34,7 +34,7 @@ func StartPostgres(t testing.TB) *Postgres {
 	if err != nil {
 		debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb") // The pattern is well formed.
 		if len(debian) == 0 {
-			missing(t, "PostgreSQL's initdb on PATH")
+			Missing(t, "PostgreSQL's initdb on PATH")
 		}
 		initdb = debian[len(debian)-1]
 	}

@@ -26,7 +26,8 @@ import (
 // catches hangs and not slow machines.
 const Patience = 2 * time.Minute
 
-func missing(t testing.TB, what string) {
+// Missing skips a test for lack of a program, or fails it in CI.
+func Missing(t testing.TB, what string) {
 	t.Helper()
 	if os.Getenv("ATMIRROR_TEST_STRICT") != "" {
 		t.Fatalf("this test needs %s", what)

@@ -1,5 +1,3 @@
-//go:build !libsecp256k1
-
 package verify
 
 import (
@@ -8,9 +6,6 @@ import (
 
 	"gitlab.com/yawning/secp256k1-voi/secec"
 )
-
-// K256Library names the code that checks K-256 signatures in this build.
-const K256Library = "secp256k1-voi"
 
 var k256Options = &secec.ECDSAOptions{Encoding: secec.EncodingCompact, RejectMalleable: true}
 
@@ -26,7 +21,7 @@ type k256Key struct {
 	public *secec.PublicKey
 }
 
-func verifyK256(point [keyBytes]byte, digest [32]byte, sig []byte) bool {
+func verifyK256InGo(point [keyBytes]byte, digest [32]byte, sig []byte) bool {
 	slot := &k256Keys[maphash.Bytes(k256Seed, point[:])%uint64(len(k256Keys))]
 	key := slot.Load()
 	if key == nil || key.point != point {

@@ -121,7 +121,7 @@ func (k Key) verify(digest [32]byte, sig []byte) error {
 	}
 	point := [keyBytes]byte{uncompressedTag}
 	copy(point[1:], k[1:])
-	if k[0] == curveK256 && verifyK256(point, digest, sig) || k[0] == curveP256 && verifyP256(point, digest, sig) {
+	if k[0] == curveK256 && k256().verify(point, digest, sig) || k[0] == curveP256 && verifyP256(point, digest, sig) {
 		return nil
 	}
 	return ErrSignature

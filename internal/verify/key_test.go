@@ -12,9 +12,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp/atptest"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
-func TestSignatureVectors(t *testing.T) {
+// withEachK256 runs fn with each library that checks K-256 signatures. The caller must not be parallel.
+func withEachK256[T interface {
+	testing.TB
+	Run(string, func(T)) bool
+}](t T, fn func(T)) {
+	usual := k256
+	defer func() { k256 = usual }()
+	t.Run(goK256.library, func(t T) {
+		k256 = func() k256Checker { return goK256 }
+		fn(t)
+	})
+	t.Run("libsecp256k1", func(t T) {
+		k256 = usual
+		if _, err := loadLibsecp256k1(); err != nil {
+			testenv.Missing(t, "libsecp256k1")
+		}
+		require.Equal(t, "libsecp256k1", K256Library())
+		fn(t)
+	})
+}
+
+func TestSignatureVectors(t *testing.T) { withEachK256(t, checkSignatureVectors) }
+
+func checkSignatureVectors(t *testing.T) {
 	for _, v := range atptest.Vectors[struct {
 		Comment, MessageBase64, SignatureBase64, DIDDocSuite, PublicKeyDID, PublicKeyMultibase string
 		ValidSignature                                                                         bool
@@ -81,7 +105,9 @@ func nthSigned(t testing.TB, curve string, n int) (Key, [32]byte, []byte) {
 	return signed(t, private)
 }
 
-func TestAnyChangeBreaksASignature(t *testing.T) {
+func TestAnyChangeBreaksASignature(t *testing.T) { withEachK256(t, breakSignatures) }
+
+func breakSignatures(t *testing.T) {
 	for curve := range curves {
 		key, digest, sig := nthSigned(t, curve, 0)
 		other, _, _ := nthSigned(t, curve, 1)
@@ -126,7 +152,9 @@ func FuzzKey(f *testing.F) {
 	})
 }
 
-func BenchmarkSignature(b *testing.B) {
+func BenchmarkSignature(b *testing.B) { withEachK256(b, checkSignatures) }
+
+func checkSignatures(b *testing.B) {
 	for curve := range curves {
 		b.Run(curve, func(b *testing.B) {
 			var keys [256]Key

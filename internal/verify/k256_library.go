@@ -1,0 +1,77 @@
+//go:build (linux || darwin) && (amd64 || arm64) && !static
+
+package verify
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"unsafe"
+
+	"github.com/ebitengine/purego"
+)
+
+// libraryFiles lists each ABI of libsecp256k1, newest first. The four functions used are the same in all.
+func libraryFiles() (files []string) {
+	if runtime.GOOS == "darwin" {
+		return []string{"/opt/homebrew/lib/libsecp256k1.dylib", "/usr/local/lib/libsecp256k1.dylib"}
+	}
+	for _, abi := range []string{"6", "5", "2", "1", "0"} {
+		files = append(files, "libsecp256k1.so."+abi)
+	}
+	return files
+}
+
+// contextVerify is SECP256K1_CONTEXT_VERIFY. Versions before 0.2 need it, and later ones ignore it.
+const contextVerify = 1 | 1<<8
+
+// libsecp256k1 has the addresses of the library's functions, and a context that threads may share.
+type libsecp256k1 struct {
+	context, parseKey, parseSignature, check uintptr
+}
+
+// libraryArgs is what the library reads and writes. It must be on the heap, since stacks move.
+type libraryArgs struct {
+	parsedKey, parsedSig, sig [64]byte
+	digest                    [32]byte
+	point                     [keyBytes]byte
+}
+
+var spareLibraryArgs = sync.Pool{New: func() any { return new(libraryArgs) }}
+
+func loadLibsecp256k1() (_ k256Checker, err error) {
+	for _, file := range libraryFiles() {
+		var handle uintptr
+		if handle, err = purego.Dlopen(file, purego.RTLD_NOW|purego.RTLD_LOCAL); err == nil {
+			return bindLibsecp256k1(handle)
+		}
+	}
+	return k256Checker{}, err
+}
+
+func bindLibsecp256k1(handle uintptr) (_ k256Checker, err error) {
+	function := func(name string) uintptr {
+		address, missing := purego.Dlsym(handle, "secp256k1_"+name)
+		err = errors.Join(err, missing)
+		return address
+	}
+	create := function("context_create")
+	lib := libsecp256k1{0, function("ec_pubkey_parse"), function("ecdsa_signature_parse_compact"), function("ecdsa_verify")}
+	if err != nil {
+		return k256Checker{}, err
+	}
+	lib.context, _, _ = purego.SyscallN(create, contextVerify) // This runs the library's self-test.
+	return k256Checker{"libsecp256k1", lib.verify}, nil
+}
+
+func (l libsecp256k1) verify(point [keyBytes]byte, digest [32]byte, sig []byte) bool {
+	a := spareLibraryArgs.Get().(*libraryArgs)
+	defer spareLibraryArgs.Put(a)
+	a.point, a.digest, a.sig = point, digest, [signatureBytes]byte(sig)
+	return succeeded(purego.SyscallN(l.parseKey, l.context, uintptr(unsafe.Pointer(&a.parsedKey)), uintptr(unsafe.Pointer(&a.point)), keyBytes)) &&
+		succeeded(purego.SyscallN(l.parseSignature, l.context, uintptr(unsafe.Pointer(&a.parsedSig)), uintptr(unsafe.Pointer(&a.sig)))) &&
+		succeeded(purego.SyscallN(l.check, l.context, uintptr(unsafe.Pointer(&a.parsedSig)), uintptr(unsafe.Pointer(&a.digest)), uintptr(unsafe.Pointer(&a.parsedKey))))
+}
+
+// succeeded reads a C int from the low half of the result register.
+func succeeded(result, _, _ uintptr) bool { return int32(result) == 1 }
