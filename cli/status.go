@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -44,6 +45,7 @@ func printStatus(t *table, s server.Status) {
 		lag = "unknown: " + s.LagUnknown
 	}
 	t.row("Stream", fmt.Sprintf("%s commits/s, lag %s", humanize.Comma(int64(s.Now.CommitsPerS)), lag))
+	t.row("Signatures", signatureLibraries(s.Nodes))
 	t.row("Backfill", humanize.Comma(int64(s.Now.RecordsPerS))+" records/s")
 	for _, name := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[name]
@@ -71,6 +73,15 @@ func printStatus(t *table, s server.Status) {
 		t.row()
 		printConsumers(t, s.Consumers)
 	}
+}
+
+// signatureLibraries names each library that some node uses.
+func signatureLibraries(nodes map[string]server.NodeStats) string {
+	libraries := map[string]bool{}
+	for _, n := range nodes {
+		libraries[n.Signatures] = true
+	}
+	return strings.Join(slices.Sorted(maps.Keys(libraries)), ", ")
 }
 
 func printHosts(t *table, all server.Hosts) {

@@ -1,4 +1,4 @@
-# Signatures: secp256k1-voi by default, libsecp256k1 behind a tag
+# Signatures: libsecp256k1 where it is installed, secp256k1-voi elsewhere
 
 Checking a 5.4 KB commit costs 114-130 µs, of which 17-21 µs is everything but the signature. Nearly all real keys are
 K-256, which the standard library lacks, and we write no cryptography. So the choice of library is the cost of a commit.
@@ -51,3 +51,18 @@ Signatures were still over half of a commit, so we looked again. With all 8 virt
 On one core gnark-crypto v0.21.0 and v0.22.0 took 129 to 138 µs and decred v4.4.1 took 119 to 146. decred has merged a 64-bit field but not released it; its main branch was not available to us, nor was islishude/secp256k1.
 
 Wrong guess: that profile-guided optimisation would inline the field arithmetic and win. A whole node built with its own profile took 238 and 240 µs a commit, against 219 twice without. So there is no `default.pgo`.
+
+## Loading the C library at run time
+
+The tag meant that nobody got the fast path unless they read this far. The ordinary build now opens the library if the system has it.
+
+| Way | For | Against |
+|---|---|---|
+| cgo and `dlopen` | One call out of Go for a signature. A build without cgo stays static. | The README asks only for Go. On a machine with no C compiler cgo is off, and the library would be ignored in silence. |
+| **purego** | Works with and without cgo. | Three calls out of Go for a signature. A build without cgo now needs the dynamic linker, so the tag `static` gives that up again. |
+
+Only purego was built. `BenchmarkSignature` on one core of a machine with all 32 busy, three runs each: voi 155 to 171 µs, and the library 64 to 69 µs with cgo
+and 63 to 71 without. That is 0.41 of the time, the same ratio as the linked library had (43 to 45 against 105 to 110), so the two extra calls are lost in the noise
+and there was nothing for the other way to win.
+
+The context comes from `secp256k1_context_create`, not from the static one, which versions before 0.2 lack. The tests run every vector through both libraries.

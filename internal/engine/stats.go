@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 type statusReads struct {
@@ -44,6 +45,8 @@ var LagBounds = shard.LagBounds[:]
 type Stats struct {
 	Started time.Time `json:"started"`
 	Leads   int       `json:"leads"`
+	// Signatures names the library that checks K-256 signatures.
+	Signatures string `json:"signatures"`
 	// Scope is what the node was told to mirror.
 	Scope string `json:"scope"`
 
@@ -83,7 +86,8 @@ func (n *Node) Stats() Stats {
 	c := &n.env.Stats
 	s := Stats{
 		Scope: n.describeScope(), Clients: memory.Clients.Stats(),
-		Started: n.started, Commits: c.Commits.Load(), Rejected: c.Rejected.Load(), Buffered: c.Buffered.Load(),
+		Started: n.started, Signatures: verify.K256Library(),
+		Commits: c.Commits.Load(), Rejected: c.Rejected.Load(), Buffered: c.Buffered.Load(),
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
