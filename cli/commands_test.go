@@ -85,7 +85,7 @@ func TestCommands(t *testing.T) {
 	for message.Cursor == "" {
 		require.NoError(t, feed.ReadJSON(&message))
 	}
-	require.Regexp(t, "mine .* heads all", must(t, "consumers"))
+	require.Regexp(t, `mine +(loading, \d+ repos left|following) +local +.* never +heads +all +all`, must(t, "consumers"))
 	fails(t, "none named", "consumers", "drop", "mien")
 	must(t, "consumers", "drop", "mine")
 	for message.Error == "" {

@@ -3,9 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -16,7 +19,7 @@ import (
 
 type consumersCmd struct {
 	List   listConsumersCmd  `cmd:"" default:"withargs" help:"List the consumers."`
-	Drop   dropConsumerCmd   `cmd:"" help:"Remove a consumer and its backlog."`
+	Drop   dropConsumerCmd   `cmd:"" help:"Remove a consumer."`
 	Resume resumeConsumerCmd `cmd:"" help:"After a restore, let a consumer go on from its last ack in the backup."`
 }
 
@@ -27,10 +30,26 @@ func (c *listConsumersCmd) Run(ctx context.Context, out io.Writer) error {
 }
 
 func printConsumers(t *table, all []server.Consumer) {
-	t.row("CONSUMER", "STATE", "BACKLOG", "DETAIL", "COLLECTIONS")
+	t.row("CONSUMER", "STATE", "CONNECTED TO", "BEHIND", "BACKLOG", "LAST ACK", "DETAIL", "COLLECTIONS", "REPOS")
 	for _, c := range all {
-		t.row(c.Name, progressOf(c.Consumer), humanize.Bytes(c.Backlog), c.Detail, cmp.Or(strings.Join(c.Collections, ","), "all"))
+		repos := "all"
+		if len(c.DIDs) > 0 {
+			repos = fmt.Sprint(len(c.DIDs), " chosen")
+		}
+		t.row(c.Name, progressOf(c.Consumer), connectionsOf(c.Consumer), seconds(c.Behind), humanize.Bytes(c.Backlog), ago(c.AckedAt),
+			c.Detail, cmp.Or(strings.Join(c.Collections, ","), "all"), repos)
 	}
+}
+
+func connectionsOf(c engine.Consumer) string {
+	var nodes []string
+	for _, node := range slices.Sorted(maps.Keys(c.Connections)) {
+		if n := c.Connections[node]; n > 1 {
+			node = fmt.Sprintf("%s (%d)", node, n)
+		}
+		nodes = append(nodes, node)
+	}
+	return cmp.Or(strings.Join(nodes, ", "), "nothing")
 }
 
 func progressOf(c engine.Consumer) string {
@@ -40,7 +59,7 @@ func progressOf(c engine.Consumer) string {
 	case c.Restored:
 		return "restored"
 	case c.Loading:
-		return "loading"
+		return fmt.Sprintf("loading, %s repos left", humanize.Comma(int64(c.ReposLeft)))
 	}
 	return "following"
 }

@@ -28,7 +28,7 @@ func (c *sinkPostgresCmd) Run(ctx context.Context, p *Program, logs logOutput) e
 	}
 	return postgres.Sink{
 		Database: c.Database, Nodes: trimmed(c.Node),
-		Feed:  feedclient.Feed{Name: c.Consumer, Collections: trimmed(c.Only), Password: c.Password},
+		Feed:  feedclient.Feed{Name: c.Consumer, Collections: trimmed(c.Only), Replace: true, Password: c.Password},
 		Setup: postgres.CreateRecords, Apply: postgres.WriteRecords,
 		Logger: slog.New(slog.NewTextHandler(logs, nil)),
 	}.Run(ctx)

@@ -15,6 +15,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,13 +30,23 @@ import (
 // patience is the longest wait for a node. A healthy one sends something every second.
 const patience = 10 * time.Second
 
-// Feed names a consumer. Its Detail and Collections are fixed by its first connection.
+// Feed names a consumer. Its Detail, Collections and DIDs are fixed by its first connection.
 type Feed struct {
 	Name string
 	// Detail is "full" (the default), "new" for no old records, "ops" for no records, or "heads" for no ops.
 	Detail string
 	// Collections are names, or prefixes that end in "*". Empty means all.
 	Collections []string
+	// DIDs limits the feed to these repos. Empty means all.
+	DIDs []string
+	// FromNow has a new consumer do without the repos that the mirror holds already.
+	FromNow bool
+	// Replace accepts changes of the kind "replace". With it, a consumer that has fallen behind
+	// the mirror's log, or whose mirror was restored, is sent the repos that may differ, and goes on.
+	Replace bool
+	// Part and Parts make this connection one of Parts workers, counted from 1. Each
+	// gets its own share of the repos, and has its own cursor. Zero means the whole.
+	Part, Parts int
 	// Password is the nodes' own, if they have one.
 	Password string
 }
@@ -49,7 +60,8 @@ type Message struct {
 
 // Change is one step of one repo, or a part of a large one.
 type Change struct {
-	// Kind is "commit", "snapshot", "status", "identity" or "purge".
+	// Kind is "commit", "snapshot", "status", "identity" or "purge". With [Feed.Replace] it
+	// can be "replace": forget the repo's records, and then apply the ops.
 	Kind string `json:"kind"`
 	DID  string `json:"did"`
 	// Since is the revision before, or empty if the change starts from nothing.
@@ -64,6 +76,8 @@ type Change struct {
 	Ops    []Op   `json:"ops"`
 	// More says that the next Change carries this one on.
 	More bool `json:"more"`
+	// Continues says that this Change carries the one before on.
+	Continues bool `json:"-"`
 }
 
 // Op is a change to one record.
@@ -100,6 +114,7 @@ func (r *Refusal) Error() string { return r.Name + ": " + r.Message }
 type Conn struct {
 	socket *websocket.Conn
 	stop   func() bool
+	inside bool // the last change had More
 }
 
 // Dial connects to a node, given as HOST:PORT or as a URL. An empty cursor means
@@ -110,7 +125,7 @@ func (f Feed) Dial(ctx context.Context, node, cursor string) (*Conn, error) {
 		return nil, err
 	}
 	req.URL.Scheme = strings.Replace(req.URL.Scheme, "http", "ws", 1)
-	req.URL.RawQuery = url.Values{"cursor": {cursor}, "detail": {f.Detail}, "collections": {strings.Join(f.Collections, ",")}}.Encode()
+	req.URL.RawQuery = f.query(cursor).Encode()
 	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment, HandshakeTimeout: patience, ReadBufferSize: 64 << 10}
 	socket, resp, err := dialer.DialContext(ctx, req.URL.String(), req.Header)
 	if errors.Is(err, websocket.ErrBadHandshake) {
@@ -119,7 +134,24 @@ func (f Feed) Dial(ctx context.Context, node, cursor string) (*Conn, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &Conn{socket, context.AfterFunc(ctx, func() { socket.Close() })}, nil
+	return &Conn{socket: socket, stop: context.AfterFunc(ctx, func() { socket.Close() })}, nil
+}
+
+func (f Feed) query(cursor string) url.Values {
+	q := url.Values{"cursor": {cursor}, "detail": {f.Detail}, "collections": {strings.Join(f.Collections, ",")}}
+	if len(f.DIDs) > 0 {
+		q.Set("dids", strings.Join(f.DIDs, ","))
+	}
+	if f.FromNow {
+		q.Set("from", "now")
+	}
+	if f.Replace {
+		q.Set("replace", "true")
+	}
+	if f.Part != 0 || f.Parts != 0 {
+		q.Set("part", fmt.Sprintf("%d/%d", f.Part, f.Parts))
+	}
+	return q
 }
 
 // Exists asks a node whether the consumer has been created.
@@ -179,10 +211,13 @@ func (c *Conn) Next() (Message, error) {
 	case msg.Error != "":
 		return Message{}, &Refusal{msg.Error, msg.Reason}
 	}
+	for i := range msg.Changes {
+		msg.Changes[i].Continues, c.inside = c.inside, msg.Changes[i].More
+	}
 	return msg.Message, nil
 }
 
-// Ack lets the mirror discard everything up to a cursor.
+// Ack tells the mirror that everything up to a cursor is done with.
 func (c *Conn) Ack(cursor string) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(patience)); err != nil {
 		return err

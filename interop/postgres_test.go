@@ -175,7 +175,7 @@ func TestSinkIsExactThroughEveryKill(t *testing.T) {
 	for _, proof := range []string{"exact_json IS NOT NULL", "cbor IS NOT NULL", "did NOT IN (SELECT did FROM visible_records)"} {
 		require.NoError(t, s.is("SELECT count(*) > 0 FROM records WHERE "+proof, true)())
 	}
-	s.awaitReply(s.nodes[0], "/v1/consumers", `"backlog_bytes":0`)
+	s.awaitReply(s.nodes[0], "/v1/consumers", allAcked)
 	for _, sink := range sinks {
 		require.NoError(t, sink.Stop(syscall.SIGTERM))
 	}
@@ -228,7 +228,7 @@ func TestUsersFunctionCommitsOnceEvenWithoutTheLock(t *testing.T) {
 		}
 	}
 	s.await("the count", s.is("SELECT n FROM tally", total))
-	s.awaitReply(s.nodes[0], "/v1/consumers", `"backlog_bytes":0`)
+	s.awaitReply(s.nodes[0], "/v1/consumers", allAcked)
 	cancel()
 	require.NoError(t, errors.Join(<-ended, <-ended, s.is("SELECT n FROM tally", total)()))
 

@@ -138,7 +138,7 @@ func TestTapClientAcrossRestarts(t *testing.T) {
 	c.awaitMore(300)
 	stop()
 	a.converge()
-	a.awaitReply(a.nodes[0], "/v1/consumers", `"backlog_bytes":0`)
+	a.awaitReply(a.nodes[0], "/v1/consumers", allAcked)
 	require.Positive(t, a.count(`"live":true`))
 	require.Positive(t, a.count(`"live":false`, `"action":"delete"`), "a resync must delete")
 	require.Zero(t, a.count(a.net.Repo(4).DID()+`","rev`, `"live":false`, `"action":"delete"`), "an account's deletion is one event")
@@ -219,7 +219,7 @@ func TestTapAdminRoutesAndFilter(t *testing.T) {
 			}
 			return nil
 		})
-		a.awaitReply(n, "/v1/consumers", `"backlog_bytes":0`)
+		a.awaitReply(n, "/v1/consumers", allAcked)
 		require.Equal(t, want, a.count())
 	}
 	awaitEvents(wanted)

@@ -36,6 +36,7 @@ const (
 
 	createVisible = `CREATE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
 
+	deleteRepos   = `DELETE FROM records WHERE did = ANY($1::text[])`
 	deleteRecords = `
 		DELETE FROM records r USING unnest($1::text[], $2::text[], $3::text[]) AS gone (did, collection, rkey)
 		WHERE (r.did, r.collection, r.rkey) = (gone.did, gone.collection, gone.rkey)`
@@ -77,13 +78,14 @@ func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
-// WriteRecords is the [Sink.Apply] that keeps the tables repos and records.
+// WriteRecords is the [Sink.Apply] that keeps the tables repos and records. It takes replacements.
 //
 // Each change comes once, so a created record is known to be absent, and COPY
 // can load it. Only updates and deletes need to find a row.
 func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error {
 	var created, updated, deleted [][]any
-	for _, w := range netWrites(changes) {
+	writes, replaced := netWrites(changes)
+	for _, w := range writes {
 		collection, rkey := w.last.Split()
 		switch present := w.last.Action != "delete"; {
 		case present && w.existed:
@@ -97,7 +99,7 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 	for _, step := range []struct {
 		sql  string
 		rows [][]any
-	}{{updateRepos, repoRows(changes)}, {deleteRecords, deleted}, {updateRecords, updated}} {
+	}{{updateRepos, repoRows(changes)}, {deleteRepos, replaced}, {deleteRecords, deleted}, {updateRecords, updated}} {
 		if err := execRows(ctx, tx, step.sql, step.rows); err != nil {
 			return err
 		}
@@ -119,9 +121,19 @@ type write struct {
 	last    *client.Op
 }
 
-func netWrites(changes []client.Change) (writes []write) {
+// netWrites also returns the repos whose records must be deleted first.
+func netWrites(changes []client.Change) (writes []write, replaced [][]any) {
+	lastReplace := map[string]int{}
+	for at, c := range changes {
+		if c.Kind == "replace" && !c.Continues {
+			lastReplace[c.DID], replaced = at, append(replaced, []any{c.DID})
+		}
+	}
 	index := map[[2]string]int{}
-	for _, c := range changes {
+	for at, c := range changes {
+		if at < lastReplace[c.DID] {
+			continue
+		}
 		for i := range c.Ops {
 			op := &c.Ops[i]
 			if at, ok := index[[2]string{c.DID, op.Path}]; ok {
@@ -132,7 +144,7 @@ func netWrites(changes []client.Change) (writes []write) {
 			}
 		}
 	}
-	return writes
+	return writes, replaced
 }
 
 func recordRow(did, collection, rkey string, op *client.Op) []any {

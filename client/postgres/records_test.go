@@ -27,5 +27,19 @@ func TestNetWritesKeepTheFirstStateAndTheLast(t *testing.T) {
 		{DID: "b", Ops: []client.Op{{Action: "update", Path: "c/1"}}},
 		{DID: "a", Ops: []client.Op{{Action: "delete", Path: "c/1"}, {Action: "create", Path: "c/2"}}},
 	}
-	require.Equal(t, []write{{"a", false, &changes[2].Ops[0]}, {"a", true, &changes[2].Ops[1]}, {"b", true, &changes[1].Ops[0]}}, netWrites(changes))
+	writes, replaced := netWrites(changes)
+	require.Equal(t, []write{{"a", false, &changes[2].Ops[0]}, {"a", true, &changes[2].Ops[1]}, {"b", true, &changes[1].Ops[0]}}, writes)
+	require.Empty(t, replaced)
+}
+
+func TestAReplacementVoidsTheWritesBeforeIt(t *testing.T) {
+	changes := []client.Change{
+		{DID: "b", Kind: "replace", Continues: true, Ops: []client.Op{{Action: "create", Path: "c/1"}}},
+		{DID: "a", Ops: []client.Op{{Action: "update", Path: "c/1"}, {Action: "create", Path: "c/2"}}},
+		{DID: "a", Kind: "replace", More: true, Ops: []client.Op{{Action: "create", Path: "c/1"}}},
+		{DID: "a", Kind: "replace", Continues: true, Ops: []client.Op{{Action: "create", Path: "c/3"}}},
+	}
+	writes, replaced := netWrites(changes)
+	require.Equal(t, []write{{"b", false, &changes[0].Ops[0]}, {"a", false, &changes[2].Ops[0]}, {"a", false, &changes[3].Ops[0]}}, writes)
+	require.Equal(t, [][]any{{"a"}}, replaced)
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // The server is told to notice a sink whose machine has died, and so free its
-// lock. A commit must be on disk before its ack lets the mirror discard the log.
+// lock. A commit must be on disk before its ack lets the mirror erase what it needed.
 const prepareSession = `
 	SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
 	SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'`

@@ -8,6 +8,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -43,6 +45,8 @@ type Update struct {
 type Consumers struct {
 	era    Era
 	byName map[string]*consumer
+	// anyRestored is set if some consumer has been through a restore.
+	anyRestored bool
 }
 
 type consumer struct {
@@ -100,6 +104,17 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 			c.Restored, c.Backup = true, &store.BackupEnd{Head: log.Head, Acked: acked.Stale, Loads: min(log.Loads, acked.StaleLoads)}
 			u.PutConsumer(c.Consumer)
 		}
+		cs.anyRestored = cs.anyRestored || c.Backup != nil
+	}
+}
+
+// NeverLoaded is told of an account that is hidden or deleted before its first load. A consumer
+// may have had it from the mirror before a restore. So then it is logged as a load of nothing.
+func (cs *Consumers) NeverLoaded(u Update, did string, s *actor.State) {
+	if cs.anyRestored {
+		part := Part{Kind: app.Snapshot, DID: did, Status: s.Status, HasOps: true}
+		draft := Draft{entry: Entry{form: formLoad, part: part}, item: part.appendHead(nil)}
+		draft.Append(u, &s.InLog)
 	}
 }
 

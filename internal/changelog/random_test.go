@@ -526,7 +526,15 @@ func TestAConsumerEndsExactAfterARestore(t *testing.T) {
 		}
 		m.run(100, nil)
 		for _, did := range slices.Sorted(maps.Keys(lost)) {
-			if s := m.State(did); !s.Active() {
+			if s := m.State(did); s.Rev == 0 && m.chance(2) {
+				m.Update(func(u changelog.Update, cs *changelog.Consumers) {
+					gone := s
+					gone.Status = actor.Deleted
+					cs.NeverLoaded(u, did, &gone)
+					u.PutState(did, &s, &gone)
+				})
+				continue
+			} else if !s.Active() {
 				m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = "" })
 				m.Change(app.Status, did, nil)
 			}

@@ -218,9 +218,9 @@ func (r *reader) takeChange(e *Entry) error {
 		return err
 	case doubted, e.form == formErased && !withheld && r.Replace:
 		return r.give(load, e.At, true)
-	case withheld && !e.part.Active:
+	case withheld && !e.part.Active && !r.Replace:
 		return nil
-	case withheld: // It may have been sent as an empty replacement, which no filter must leave standing.
+	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
 		return r.give(load, e.At, r.Replace)
 	case e.form == formLoad:
 		return r.give(load, e.At, r.Next.Doubt != 0)

@@ -68,12 +68,12 @@ var rules = []struct {
 	})},
 	{"ConsumerLapsed", Critical, func(s *Status, raise raiser) {
 		for _, c := range s.Consumers {
-			raise(c.Lapsed, "consumer %s fell too far behind, and must start again", c.Name)
+			raise(c.Lapsed, "consumer %s has fallen behind the log, and must take replacements or start again", c.Name)
 		}
 	}},
 	{"ConsumerRestored", Critical, func(s *Status, raise raiser) {
 		for _, c := range s.Consumers {
-			raise(c.Restored && !c.Lapsed, "consumer %s is from before a restore, and gets nothing until it is dropped or resumed", c.Name)
+			raise(c.Restored && !c.Lapsed, "consumer %s is from before a restore, and gets nothing until it takes replacements, or is dropped or resumed", c.Name)
 		}
 	}},
 	{"ClusterDegraded", Warning, func(s *Status, raise raiser) {

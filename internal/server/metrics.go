@@ -96,6 +96,9 @@ func (out metricSink) cluster(s *Status) {
 	for _, c := range s.Consumers {
 		out.gauge("cluster_consumer_backlog_bytes", "Log that a consumer has not acknowledged.", float64(c.Backlog), "consumer", c.Name)
 	}
+	for _, c := range s.Consumers {
+		out.gauge("cluster_consumer_behind_seconds", "Age of the oldest change that a consumer has not acknowledged.", c.Behind, "consumer", c.Name)
+	}
 }
 
 // The labels of counter, gauge and describe are names and values in turn.

@@ -267,6 +267,9 @@ func (r *repo) save(p *prepared) error {
 		if p != nil {
 			p.appendTo(e, &r.State)
 		}
+		if r.Rev == 0 && !r.Active() && r.Status != r.saved.Status {
+			l.consumers.NeverLoaded(e.update(), r.DID, &r.State)
+		}
 		if changed {
 			l.stored.add(r.DID)
 			e.putState(r)

@@ -12,7 +12,7 @@ import { chart } from "./chart.js";
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
  * @typedef {{backfill_paused?: string, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
- * @typedef {{name: string, backlog_bytes: number, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
+ * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
  * @typedef {{name: string, severity: string, message: string}} Alert
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
@@ -146,8 +146,9 @@ function hostsView(all) {
  */
 function consumersView(all) {
   if (!all?.length) return all ? el("p.muted", "None. Connecting to /v1/feed/NAME creates one.") : unknown();
-  return table(["Name", "State", "Backlog", "Detail", "Collections"], all.map((c) => [
-    c.name, pill(c.lapsed ? "lapsed" : c.restored ? "restored" : c.loading ? "loading" : "following", !c.lapsed && !c.restored, "bad"), bytes(c.backlog_bytes), c.detail, c.collections?.join(", ") ?? "all",
+  return table(["Name", "State", "Connected to", "Behind", "Backlog", "Detail", "Collections"], all.map((c) => [
+    c.name, pill(c.lapsed ? "lapsed" : c.restored ? "restored" : c.loading ? "loading" : "following", !c.lapsed && !c.restored, "bad"),
+    Object.keys(c.connections ?? {}).join(", ") || "nothing", duration(c.behind_seconds), bytes(c.backlog_bytes), c.detail, c.collections?.join(", ") ?? "all",
   ]));
 }
 
