@@ -64,6 +64,7 @@ func (g *group) beginFetch() {
 			g.fetchFailures = 0
 			return true
 		}
+		g.need.Store(nil) // The voters keep the log for as long as the snapshot can be resumed.
 		// A failure or two is normal when a leader changes. One that goes on needs an operator.
 		if g.fetchFailures++; g.fetchFailures%warnFailures == 0 {
 			g.logger.Warn("fetching a snapshot keeps failing", "from", leader, "err", err)
@@ -126,6 +127,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		h.wipe(g.id, applied{Condition: hollow, Members: members})
 	}
 	progress.Session = dump.Session
+	g.need.Store(&need{dump.State.Index, dump.State.Members.allVoters()})
 	in := installer{host: h, group: g.id, progress: progress}
 	pace := pacer{host: h, limiter: h.snapshots.receiving, heedsStrain: true}
 	err = dump.each(func(repr []byte) error {

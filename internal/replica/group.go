@@ -40,7 +40,8 @@ type group struct {
 	replicated atomic.Uint64 // the last entry that every replica has
 	term       atomic.Uint64 // 0 while hearing. It and committed are stored before any message reveals them
 	committed  atomic.Uint64
-	strained   atomic.Bool // another replica asks backfill to yield
+	strained   atomic.Bool          // another replica asks backfill to yield
+	need       atomic.Pointer[need] // set from the start of a snapshot until the replica has caught up
 
 	flushed uint64 // the last entry that is on disk in the data store; it belongs to tidy
 

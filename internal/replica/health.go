@@ -106,7 +106,7 @@ func compactionIsBehind(m *pebble.Metrics) bool {
 
 // tidy tells the log what it may forget, and keeps the data store's disk from falling far behind.
 func (h *Host) tidy() {
-	h.prolongHandovers()
+	h.tellNeeds()
 	h.checkCopies()
 	h.snapshots.expire(h.now())
 	appliedTo := map[*group]uint64{} // read first, so that the iterator below is not older

@@ -203,6 +203,8 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 			h.answerProbe(m.Message)
 		} else if m.GetType() == msgTerms {
 			p.noteTerms(m.Message)
+		} else if m.GetType() == msgNeed {
+			h.snapshots.noteNeed(needer{m.group, from}, m.GetIndex(), h.now())
 		} else if g := h.group(m.group); g != nil {
 			g.post(m.Message)
 		} else if err := h.receiveForAbsent(m); err != nil {

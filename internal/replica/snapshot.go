@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,10 +19,8 @@ import (
 const (
 	// sessionTicks is how long a snapshot whose stream broke can still be resumed.
 	sessionTicks = 600
-	// handoverTicks is how long its log is kept after it was sent whole, for the receiver to go on from.
+	// handoverTicks is how long it can still be resumed after it was sent whole.
 	handoverTicks = 100
-	// catchUpTicks bounds how long a receiver that is live but gets no further may prolong that.
-	catchUpTicks = 6000
 )
 
 // snapshots is a Host's account of the snapshots that it sends and receives.
@@ -34,6 +32,7 @@ type snapshots struct {
 
 	mu       sync.Mutex
 	sessions map[uint64]*session
+	needs    map[needer]pin
 }
 
 // session is a snapshot being sent to one node. It outlives a broken stream.
@@ -46,9 +45,7 @@ type session struct {
 
 	// Guarded by snapshots.mu.
 	streams   int
-	needed    uint64 // the entry after which the receiver needs the log
 	expiresAt int64
-	catchUpBy int64 // 0 until it has been sent whole
 }
 
 // fetchRequest asks for the rest of a session, or for a new one if that has expired.
@@ -62,7 +59,7 @@ func (s *snapshots) init(cfg Config) {
 	burst := max(chunkBytes, cfg.SnapshotBytes/10) // A pause between runs or shards is made up.
 	s.sending = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), burst)
 	s.receiving = rate.NewLimiter(rate.Limit(cfg.SnapshotBytes), burst)
-	s.sessions = map[uint64]*session{}
+	s.sessions, s.needs = map[uint64]*session{}, map[needer]pin{}
 }
 
 // ServeStream answers a peer's Transport.Stream. It does not keep what it passes to w.
@@ -88,7 +85,7 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		defer h.snapshots.mu.Unlock()
 		s.streams--
 		if s.expiresAt = h.now() + sessionTicks; err == nil {
-			s.expiresAt, s.catchUpBy = h.now()+handoverTicks, h.now()+catchUpTicks
+			s.expiresAt = h.now() + handoverTicks
 		}
 		return err
 	})
@@ -116,10 +113,10 @@ func (h *Host) openSession(node uint64, req fetchRequest) (*session, error) {
 		}
 		for _, old := range h.snapshots.sessions {
 			if old.group == req.Group && old.node == node {
-				old.expiresAt, old.catchUpBy = 0, 0
+				old.expiresAt = 0
 			}
 		}
-		s = &session{id: rand.Uint64() | 1, group: req.Group, node: node, view: view, state: state, needed: state.Index}
+		s = &session{id: rand.Uint64() | 1, group: req.Group, node: node, view: view, state: state}
 		h.snapshots.sessions[s.id] = s
 	}
 	s.streams++
@@ -143,43 +140,11 @@ func (h *Host) viewWithState(group uint16) (*pebble.Snapshot, applied, error) {
 	return view, state, nil
 }
 
-// pins returns, for each group, the earliest entry from which a snapshot's receiver has to go on.
-func (s *snapshots) pins() map[uint16]uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	pins := map[uint16]uint64{}
-	for _, session := range s.sessions {
-		if pin, ok := pins[session.group]; !ok || session.needed < pin {
-			pins[session.group] = session.needed
-		}
-	}
-	return pins
-}
-
-// prolongHandovers keeps the log for receivers that are still storing their snapshot or
-// reading the entries after it. Without it they would need another snapshot.
-func (h *Host) prolongHandovers() {
-	h.snapshots.mu.Lock()
-	defer h.snapshots.mu.Unlock()
-	for _, s := range h.snapshots.sessions {
-		status, _ := h.Status(s.group)
-		i := slices.IndexFunc(status.Peers, func(p Progress) bool { return p.Node == s.node && !p.CaughtUp })
-		if i < 0 || s.catchUpBy == 0 {
-			continue
-		}
-		if match := status.Peers[i].Match; match > s.needed {
-			s.needed, s.catchUpBy = match, h.now()+catchUpTicks
-		}
-		if h.now() < s.catchUpBy && h.Live(s.node) {
-			s.expiresAt = max(s.expiresAt, h.now()+handoverTicks)
-		}
-	}
-}
-
-// expire ends the sessions that are unused and were due before now.
+// expire ends the pins and the unused sessions that were due before now.
 func (s *snapshots) expire(now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	maps.DeleteFunc(s.needs, func(_ needer, p pin) bool { return p.expiresAt < now })
 	for id, session := range s.sessions {
 		if session.streams == 0 && session.expiresAt < now {
 			session.view.Close()

@@ -147,6 +147,32 @@ func TestSnapshotKeepsItsLog(t *testing.T) {
 	net.eventually("the log is let go", func() bool { return len(source.snapshots.pins()) == 0 })
 }
 
+func TestASnapshotOutlivesItsSourcesLead(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t)
+	machines := net.add(3)
+	joiner := machines[2]
+	found(t, 1, machines[:2]...)
+	net.fill()
+	held, release := net.holdStream()
+	source, _ := net.leader(0)
+	heir := others(machines[:2], source)[0]
+	require.NoError(t, source.up().AddLearner(t.Context(), 0, joiner.up().ID()))
+	<-held
+	net.eventually("the other voter keeps the log too", func() bool { return len(heir.up().snapshots.pins()) > 0 })
+	net.onLeader(0, transferTo(heir))
+	for range 48 { // Three times the log's limit.
+		net.set(0, "later", make([]byte, bulkBytes))
+	}
+	net.set(0, "later", []byte("1"))
+	require.NoError(t, heir.up().db.Flush())
+	heir.up().wait(20)
+	release()
+	joiner.shows(0, "later", "1")
+	require.EqualValues(t, 1, joiner.up().Health().Snapshots)
+	net.eventually("the log is let go", func() bool { return heir.up().Health().LogBytes <= 1<<20 })
+}
+
 func TestLogIsKeptForAnAbsentReplicaUpToTheLimit(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t)

@@ -43,6 +43,7 @@ const (
 	msgForgot                             // to the leader of Term: I lack entries that I acknowledged
 	msgProbe                              // to a node: in which terms are your replicas? Term and Index name the probe
 	msgTerms                              // the answer: Context has pairs of group and term
+	msgNeed                               // to a voter: keep the entries after Index for me, or none if that is 0
 )
 
 // message is a Raft message of one group. In a heartbeat, Index is the last entry that all replicas
