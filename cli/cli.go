@@ -54,6 +54,7 @@ type commands struct {
 	Run       runCmd       `cmd:"" help:"Run a node."`
 	Status    statusCmd    `cmd:"" help:"Show lag, progress, nodes, hosts and alerts."`
 	Repo      repoCmd      `cmd:"" help:"Show one repo, and why it is behind."`
+	List      listCmd      `cmd:"" help:"List the repos that are behind, parked or failing, or the unreachable hosts."`
 	Resync    resyncCmd    `cmd:"" help:"Fetch a repo again, or all of a host's."`
 	Track     trackCmd     `cmd:"" help:"Start mirroring repos."`
 	Untrack   untrackCmd   `cmd:"" help:"Delete repos from the mirror, and stop following them."`

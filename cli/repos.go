@@ -19,11 +19,19 @@ const trackChunk = 10_000
 
 type repoCmd struct {
 	query
-	DID string `arg:"" name:"did" help:"The repo."`
+	DID string `arg:"" name:"did" help:"The repo, as its DID or an at:// URI."`
+}
+
+// repoPath returns the route of the repo that a DID or an at:// URI names.
+func repoPath(name string) string {
+	if rest, ok := strings.CutPrefix(name, "at://"); ok {
+		name, _, _ = strings.Cut(rest, "/")
+	}
+	return "/v1/repos/" + url.PathEscape(name)
 }
 
 func (c *repoCmd) Run(ctx context.Context, out io.Writer) error {
-	return show(ctx, c.query, "/v1/repos/"+url.PathEscape(c.DID), out, func(t *table, r engine.RepoInfo) {
+	return show(ctx, c.query, repoPath(c.DID), out, func(t *table, r engine.RepoInfo) {
 		if !r.NextAt.IsZero() {
 			r.Next += ", " + ago(r.NextAt)
 		}
@@ -51,8 +59,8 @@ type resyncCmd struct {
 }
 
 func (c *resyncCmd) Run(ctx context.Context, out io.Writer) error {
-	if strings.HasPrefix(c.Target, "did:") {
-		return c.order(ctx, out, http.MethodPost, "/v1/repos/"+url.PathEscape(c.Target)+"/resync", "The repo will be fetched again.")
+	if strings.HasPrefix(c.Target, "did:") || strings.HasPrefix(c.Target, "at://") {
+		return c.order(ctx, out, http.MethodPost, repoPath(c.Target)+"/resync", "The repo will be fetched again.")
 	}
 	return c.order(ctx, out, http.MethodPost, "/v1/hosts/resync?host="+url.QueryEscape(c.Target), "The host's repos will be fetched again, within its rate limit.")
 }

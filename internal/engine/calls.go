@@ -22,6 +22,7 @@ type calls struct {
 	changeCalls
 	appCalls
 	statusReads
+	troubleReads
 }
 
 type none = struct{}
@@ -33,7 +34,7 @@ func (n *Node) register() {
 	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),
-		n.registerAppReads(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerStatusReads(),
+		n.registerAppReads(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerStatusReads(), n.registerTroubleReads(),
 	}
 }
 

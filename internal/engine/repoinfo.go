@@ -49,6 +49,8 @@ type RepoInfo struct {
 	Newest   atp.Rev `json:"newest,omitzero"`
 	Buffered int64   `json:"buffered"` // commits that wait
 	Retries  int     `json:"retries"`
+	// Resyncing is set on a loaded repo from an operator's order until the host has answered or failed to. Why tells which.
+	Resyncing bool `json:"resyncing,omitempty"`
 	// VerifiedAt is a time since which the answering replica's records have been
 	// shown to give the signed root.
 	VerifiedAt time.Time `json:"verified_at,omitzero"`
@@ -87,6 +89,7 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 	if s.Loaded() {
 		info.Head = atp.SumCID(atp.CodecCBOR, []byte(s.Commit))
 	}
+	info.Resyncing = s.Forced && s.Active()
 	if newest := s.Newest(); newest > s.Rev {
 		info.Newest = newest
 	}

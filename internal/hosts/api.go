@@ -143,6 +143,9 @@ type HostStatus struct {
 type Query struct {
 	Host  string // only this one, if set
 	Limit int    // at most this many, the largest first; zero means all
+	// Unreachable selects only those hosts, and in order of name, starting after After.
+	Unreachable bool
+	After       string
 }
 
 // Summary answers a Query. Its totals cover every host, listed or not.

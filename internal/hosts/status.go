@@ -31,16 +31,23 @@ func (s *Service) Hosts(ctx context.Context, q Query) (sum Summary, err error) {
 		sum.Repos += part.Repos
 		sum.Hosts = append(sum.Hosts, part.Hosts...)
 	}
-	sum.Hosts = largest(sum.Hosts, q.Limit)
+	sum.Hosts = q.first(sum.Hosts)
 	return sum, nil
 }
 
-func largest(hosts []HostStatus, limit int) []HostStatus {
+func (q Query) selects(h HostStatus) bool {
+	return (q.Host == "" || q.Host == h.Host) && (!q.Unreachable || h.State == "unreachable" && h.Host > q.After)
+}
+
+func (q Query) first(hosts []HostStatus) []HostStatus {
 	slices.SortFunc(hosts, func(a, b HostStatus) int {
+		if q.Unreachable {
+			return cmp.Compare(a.Host, b.Host)
+		}
 		return cmp.Or(cmp.Compare(b.Repos, a.Repos), cmp.Compare(a.Host, b.Host))
 	})
-	if limit > 0 && len(hosts) > limit {
-		return hosts[:limit]
+	if q.Limit > 0 && len(hosts) > q.Limit {
+		return hosts[:q.Limit]
 	}
 	return hosts
 }
@@ -71,11 +78,11 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 		if h.Warning != "" {
 			sum.TooSlow++
 		}
-		if q.Host == "" || q.Host == name {
+		if q.selects(h) {
 			sum.Hosts = append(sum.Hosts, h)
 		}
 	}
-	sum.Hosts = largest(sum.Hosts, q.Limit)
+	sum.Hosts = q.first(sum.Hosts)
 	return sum, nil
 }
 

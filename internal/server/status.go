@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
@@ -54,6 +53,10 @@ type NodeStats struct {
 type Hosts struct {
 	hosts.Summary
 	Hosts []Host `json:"hosts"`
+	// Cursor leads to the next page of unreachable hosts, if there is one.
+	Cursor string `json:"cursor,omitempty"`
+	// Repairing says, of one host that was asked for, that some of its repos wait to be fetched again.
+	Repairing bool `json:"repairing,omitempty"`
 }
 
 // Host is a host's allowance and listing, and the mirror's progress with its repos.
@@ -72,18 +75,8 @@ func (s *Server) statusRoutes() {
 	s.json("GET /v1/status", func(r *http.Request) (any, error) { return s.status(r.Context()), nil })
 	s.json("GET /v1/history", func(*http.Request) (any, error) { return s.history.points(), nil })
 	s.json("GET /v1/consumers", func(r *http.Request) (any, error) { return s.consumers(r.Context()) })
-	s.json("GET /v1/hosts", func(r *http.Request) (_ any, err error) {
-		var q hosts.Query
-		if q.Limit, err = httpjson.Limit(r, statusHosts, 1000); err != nil {
-			return nil, err
-		}
-		if host := r.URL.Query().Get("host"); host != "" {
-			if q.Host, err = s.hostName(host); err != nil {
-				return nil, err
-			}
-		}
-		return s.hosts(r.Context(), q)
-	})
+	s.json("GET /v1/hosts", s.listHosts)
+	s.json("GET /v1/repos", s.listTroubled)
 	s.Mux.Handle("GET /metrics", s.metrics())
 }
 
@@ -163,7 +156,7 @@ func (s *Server) hosts(ctx context.Context, q hosts.Query) (*Hosts, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply := &Hosts{summary, []Host{}}
+	reply := &Hosts{Summary: summary, Hosts: []Host{}}
 	for _, h := range summary.Hosts {
 		reply.Hosts = append(reply.Hosts, Host{h, progress.Hosts[h.Host]})
 	}

@@ -89,6 +89,7 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	}
 	l.clock = startClock(env.Wall.Now(), header)
 	header.Clock = l.clock.now()
+	header.TroubledIndexed = header.TroubledIndexed || header.Repos.Troubled() == 0
 	if header.Cursors == nil {
 		header.Cursors = map[string]atp.Seq{}
 	}
@@ -161,6 +162,7 @@ func (l *Leader) start() error {
 	l.spawn(l.replayApps)
 	l.spawn(l.foldRepos)
 	l.spawn(l.countUnkept)
+	l.spawn(l.indexTroubled)
 	l.spawn(l.hideBanned)
 	l.spawn(l.reviewRelays)
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.

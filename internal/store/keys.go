@@ -27,6 +27,7 @@ const (
 	tagStage     = 'r' // ID, last key -> a batch of app rows
 	tagState     = 's' // DID -> actor.State
 	tagTimer     = 't' // time, DID
+	tagTroubled  = 'u' // Tally, DID: the repos that are behind, parked or failing
 	tagWanted    = 'w' // host, 0, class, DID
 )
 

@@ -117,6 +117,7 @@ func (w *Writes) PutState(did string, old, now *actor.State) {
 	if was, is := tallyOf(old), tallyOf(now); was != is || old.Host != now.Host {
 		w.tally(old.Host, was, -1)
 		w.tally(now.Host, is, 1)
+		w.moveTroubled(did, was, is)
 	}
 }
 

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// Troubled reports whether the repos in a condition are indexed, for an operator to list.
+func (t Tally) Troubled() bool { return t == Failing || t == Behind || t == Parked }
+
+// Holds reports whether a repo is in the condition.
+func (t Tally) Holds(s *actor.State) bool { return tallyOf(s) == t }
+
+// Troubled counts the repos that are indexed.
+func (t *Tallies) Troubled() int64 { return t[Failing] + t[Behind] + t[Parked] }
+
+func (s Shard) troubled(t Tally) key { return s.key(tagTroubled).tag(byte(t)) }
+
+func (w *Writes) moveTroubled(did string, was, is Tally) {
+	if was != is && (was.Troubled() || is.Troubled()) {
+		w.move(was.Troubled(), w.Shard.troubled(was).str(did), is.Troubled(), w.Shard.troubled(is).str(did))
+	}
+}
+
+// IndexTroubled adds the row, if any, that a state of format 1 lacks. Should the
+// state have changed since it was read, the row stays although it no longer holds.
+func (w *Writes) IndexTroubled(did string, s *actor.State) {
+	w.moveTroubled(did, uncounted, tallyOf(s))
+}
+
+// Troubled returns up to n DIDs that are indexed under a condition, after a DID.
+func (v View) Troubled(t Tally, afterDID string, n int) (dids []string, err error) {
+	err = v.scan(v.Shard.troubled(t), after(afterDID), func(did []byte, _ *pebble.Iterator) error {
+		dids = append(dids, string(did))
+		return stopUnless(len(dids) < n)
+	})
+	return dids, err
+}
