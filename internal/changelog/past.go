@@ -59,9 +59,7 @@ func pastOf(v store.View, load store.Load, at uint64) (*past, error) {
 		if !loaded {
 			continue
 		}
-		if p.head.Rev = e.part.Since; p.head.Host == "" || p.head.Handle == "" {
-			p.head.Handle, p.head.Host = cmp.Or(p.head.Handle, e.part.Handle), cmp.Or(p.head.Host, e.part.Host)
-		}
+		p.head.Rev = e.part.Since
 		if err := p.takeBack(&e); err != nil {
 			return nil, err
 		}
@@ -69,13 +67,10 @@ func pastOf(v store.View, load store.Load, at uint64) (*past, error) {
 	shown := loaded && p.place.Hidden == 0
 	p.untold = shown && !damaged && s.InLog.Last <= at && !s.Active()
 	p.readable = shown && !damaged && !p.untold
-	switch {
-	case p.readable:
+	if p.place.Hidden != 0 {
+		p.head.Status = cmp.Or(s.Status, actor.Deactivated) // If it is back since, the reason is lost.
+	} else if !p.untold {
 		p.head.Status = ""
-	case !loaded:
-		p.head.Status = cmp.Or(s.Status, actor.Deleted)
-	case !shown:
-		p.head.Status = cmp.Or(s.Status, actor.Deactivated)
 	}
 	p.head.Active = p.head.Status == ""
 	return p, nil
