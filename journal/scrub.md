@@ -41,6 +41,18 @@ bound, and the same for all hosts.
 The scrub first yielded in the middle of a repo. That keeps a snapshot open for as long as the strain lasts, and one cause of strain is a full disk that
 the snapshot keeps full. It now yields only between steps of 200 ms.
 
+## Two passes
+
+One pass did both jobs, and at 70 billion records its roots take 3.2 days (0.85 to 1.3 µs a record, on a quarter of a core). A failing disk could go unread for that
+long, and the apps' rows came only afterwards. The checksums now have a pass and a quarter core of their own. One shared quarter would not do, by arithmetic: a week has
+151,000 such core-seconds, the roots need 77,000, and seven readings of 9 TB at 500 MB/s need 126,000.
+
+Checking roots only weekly would have been a loss for small mirrors, where that pass takes minutes and also folds quiet repos. So its period follows its length.
+
+Wrong guess: that reading a damaged block is enough, since Pebble reports corruption to a listener. In the test a flipped bit in a blob file gave the reader an error
+and led to no repair, so the pass reports what it meets itself. A benchmark of the pass gave 2 to 4 ns a record, and was thrown away: everything came from the block cache,
+where no checksum is computed. The pass has not been timed on a cold disk.
+
 ## Flipping bytes
 
 One bit was flipped at each of 16 evenly spaced places in one node's only table, in a cluster of three. In 13 runs the node answered every read rightly and rebuilt

@@ -284,8 +284,7 @@ func (n *Node) probeFiles() {
 	}
 }
 
-// probe reads a whole shard. A lone replica cannot be rebuilt, so there the
-// scrub starts again, to find the repos that have suffered.
+// probe reads a whole shard.
 func (n *Node) probe(s int) {
 	for from, more := []byte(nil), true; more && n.yield() == nil; more = from != nil {
 		var failure error
@@ -293,14 +292,21 @@ func (n *Node) probe(s int) {
 			from, failure = v.ReadThrough(from, true)
 			return nil
 		})
-		switch {
-		case store.IsBadFile(failure) && n.hasPeers(s):
-			n.doctor.report(s, "", failure)
-		case store.IsBadFile(failure):
-			n.scrubber.hurry.Store(s, none{})
-		case err == nil && failure == nil:
-			continue
+		if store.IsBadFile(failure) {
+			n.foundBadFile(s, failure)
 		}
-		return
+		if err != nil || failure != nil {
+			return
+		}
+	}
+}
+
+// foundBadFile has a shard rebuilt. A lone replica cannot be, so there the
+// check of the roots starts again, to find the repos that have suffered.
+func (n *Node) foundBadFile(s int, failure error) {
+	if n.hasPeers(s) {
+		n.doctor.report(s, "", failure)
+	} else {
+		n.scrubber.hurry.Store(s, none{})
 	}
 }

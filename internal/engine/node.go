@@ -165,7 +165,8 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if !cfg.Chosen {
 		n.wg.Go(n.followDirectory)
 	}
-	n.wg.Go(n.scrub)
+	n.wg.Go(func() { n.scrub((*scrubPass).checkRoots) })
+	n.wg.Go(func() { n.scrub((*scrubPass).checkSums) })
 	n.wg.Go(n.watchClock)
 	n.wg.Go(n.treatReports)
 	n.wg.Go(n.probeFiles)

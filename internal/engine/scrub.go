@@ -15,21 +15,33 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
+// The scrub is two passes that run side by side on each node's own replicas. One reads
+// every row for the sake of the files' checksums, which is what finds a failing disk
+// (checksums.go). The other rebuilds each repo's root, which costs far more
+// and finds what was written wrong.
 const (
 	// DefaultScrubEvery is the time from the start of one pass to the next.
 	DefaultScrubEvery = 24 * time.Hour
-	// The scrub rests scrubRest times as long as it has worked or waited for the
+	// A check of the roots that takes long is spaced rootsSpacing times its length apart, up to maxRootsSpacing periods.
+	rootsSpacing, maxRootsSpacing = 8, 7
+	// A pass rests scrubRest times as long as it has worked or waited for the
 	// disk, so it takes at most a quarter of one core.
 	scrubRest = 3
 	// scrubStep is about how long one snapshot is kept, large repos aside.
 	scrubStep = 200 * time.Millisecond
 )
 
-// scrubber checks each replica on this node's disk, a step at a time.
+// scrubber is the state that the passes share with the rest of the node.
 type scrubber struct {
-	hurry   sync.Map // shard -> none: begin a new pass now
+	hurry   sync.Map // shard -> none: begin a new check of the roots now
 	records atomic.Int64
-	rested  time.Time
+}
+
+// scrubPass is one goroutine's way through the shards.
+type scrubPass struct {
+	n      *Node
+	every  time.Duration
+	rested time.Time
 }
 
 // ScrubStats is what a node has done about the soundness of its disk since it started.
@@ -55,13 +67,14 @@ func (n *Node) scrubStats() ScrubStats {
 	return stats
 }
 
-// scrub takes the shards in turn, so that all advance together.
-func (n *Node) scrub() {
-	every := cmp.Or(n.cfg.ScrubEvery, DefaultScrubEvery)
-	for idle := false; !idle || syncx.Sleep(n.ctx, min(every, time.Second)); {
+// scrub takes the shards in turn, so that all advance together. step makes one
+// step if one is due, and fails while the replica is not ready.
+func (n *Node) scrub(step func(p *scrubPass, shard int) (worked bool, err error)) {
+	p := &scrubPass{n: n, every: cmp.Or(n.cfg.ScrubEvery, DefaultScrubEvery)}
+	for idle := false; !idle || syncx.Sleep(n.ctx, min(p.every, time.Second)); {
 		idle = true
 		for s := range n.Shards() {
-			if worked, err := n.scrubShard(s, every); n.ctx.Err() != nil {
+			if worked, err := step(p, s); n.ctx.Err() != nil {
 				return
 			} else if err == nil && worked {
 				idle = false
@@ -70,8 +83,27 @@ func (n *Node) scrub() {
 	}
 }
 
-// scrubShard makes one step if one is due. It fails while the replica is not ready.
-func (n *Node) scrubShard(s int, every time.Duration) (worked bool, err error) {
+// read shows fn the shard once live work allows it.
+func (pass *scrubPass) read(s int, fn func(store.View) error) error {
+	if err := pass.n.yield(); err != nil {
+		return err
+	}
+	pass.rested = time.Now()
+	return pass.n.committed(s, fn)
+}
+
+// due reports whether a pass that began at a time is to be made again. A time in the future is a wrong clock's.
+func due(began, now actor.Time, every time.Duration) bool {
+	return began.Add(every) <= now || began > now
+}
+
+// rootsEvery spaces the checks of the roots, given how long the last one took.
+func rootsEvery(every, took time.Duration) time.Duration {
+	return min(max(every, rootsSpacing*took), maxRootsSpacing*every)
+}
+
+func (pass *scrubPass) checkRoots(s int) (worked bool, err error) {
+	n := pass.n
 	p, err := n.local(s).Scrub()
 	if err != nil {
 		p = store.Scrub{} // Saving it again is the cure.
@@ -81,26 +113,21 @@ func (n *Node) scrubShard(s int, every time.Duration) (worked bool, err error) {
 	switch {
 	case !n.cluster.Holds(s) && p.Began != 0:
 		return false, store.Shard(s).SaveScrub(n.db, store.Scrub{})
-	case hurried || !p.Running && (p.Began.Add(every) <= now || p.Began > now):
+	case hurried || !p.Running && due(p.Began, now, rootsEvery(pass.every, p.Took)):
 		p = store.Scrub{Whole: min(p.Whole, now), Began: now, Running: true}
 	case !p.Running:
 		return false, nil
 	}
-	if err := n.yield(); err != nil {
-		return false, err
-	}
-	n.scrubber.rested = time.Now()
 	var quiet []string
-	err = n.committed(s, func(v store.View) (err error) {
-		if !p.ReposDone {
-			quiet, err = n.scrubRepos(v, &p)
-		} else if p.From, err = v.ReadThrough(p.From, false); p.From == nil && err == nil {
-			p = store.Scrub{Whole: p.Began, Began: p.Began}
-		}
+	err = pass.read(s, func(v store.View) (err error) {
+		var whole bool
+		quiet, whole, err = pass.scrubRepos(v, &p)
 		if store.IsDamage(err) {
 			// What lies behind it cannot be reached. The pass ends, and vouches for nothing.
 			n.doctor.report(s, "", err)
 			p, err = store.Scrub{Whole: p.Whole, Began: p.Began}, nil
+		} else if whole && err == nil {
+			p = store.Scrub{Whole: p.Began, Began: p.Began, Took: time.Since(p.Began.Std())}
 		}
 		return err
 	})
@@ -112,40 +139,38 @@ func (n *Node) scrubShard(s int, every time.Duration) (worked bool, err error) {
 			l.(*shard.Leader).FoldLater(n.ctx, did)
 		}
 	}
-	return true, errors.Join(store.Shard(s).SaveScrub(n.db, p), n.rest())
+	return true, errors.Join(store.Shard(s).SaveScrub(n.db, p), pass.rest())
 }
 
-// scrubRepos checks the next repos, and returns those with rows to fold.
-func (n *Node) scrubRepos(v store.View, p *store.Scrub) (quiet []string, err error) {
+// scrubRepos checks the next repos. It returns those with rows to fold, and whether it has come to the end.
+func (pass *scrubPass) scrubRepos(v store.View, p *store.Scrub) (quiet []string, whole bool, err error) {
+	n := pass.n
 	began, whole := time.Now(), true
 	var stopped error
 	err = v.States(p.After, func(did string, s *actor.State) bool {
 		if s.Loaded() && !s.Damaged {
-			if failure := v.Check(did, s, n.rest); store.IsDamage(failure) {
+			if failure := v.Check(did, s, pass.rest); store.IsDamage(failure) {
 				n.doctor.report(int(v.Shard), did, failure)
 			} else if stopped = failure; stopped == nil && s.Rows >= shard.FoldQuiet {
 				quiet = append(quiet, did)
 			}
 			n.scrubber.records.Add(s.Records)
 		}
-		p.After, stopped = did, cmp.Or(stopped, n.rest())
+		p.After, stopped = did, cmp.Or(stopped, pass.rest())
 		whole = stopped == nil && time.Since(began) < scrubStep
 		return whole
 	})
-	p.ReposDone = whole
-	return quiet, errors.Join(err, stopped)
+	return quiet, whole, errors.Join(err, stopped)
 }
 
 // rest pays for the work done since the last rest, once there is enough of it.
 // It does not yield, since the snapshot in hand keeps deleted data on the disk.
-func (n *Node) rest() error {
-	worked := time.Since(n.scrubber.rested)
-	if worked < 5*time.Millisecond {
-		return n.ctx.Err()
+func (pass *scrubPass) rest() error {
+	if worked := time.Since(pass.rested); worked >= 5*time.Millisecond {
+		syncx.Sleep(pass.n.ctx, min(scrubRest*worked, time.Second))
+		pass.rested = time.Now()
 	}
-	syncx.Sleep(n.ctx, min(scrubRest*worked, time.Second))
-	n.scrubber.rested = time.Now()
-	return n.ctx.Err()
+	return pass.n.ctx.Err()
 }
 
 // yield waits while live work or this node's disk is under strain.

@@ -1,25 +1,32 @@
 package store
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 )
 
-// Scrub is how far a node has checked its own replica of a shard. A pass goes
-// through the repos in order, and then through all other rows.
+// Scrub is how far a node has checked the roots in its own replica of a shard.
 //
-// It is the one row that is not replicated, and lies outside every shard's keys.
+// It and Checksums are not replicated, and lie outside every shard's keys.
 type Scrub struct {
 	// Whole is when the last complete pass began, and Began the latest one.
-	Whole   actor.Time `cbor:"1,keyasint,omitempty"`
-	Began   actor.Time `cbor:"2,keyasint,omitempty"`
-	Running bool       `cbor:"6,keyasint,omitempty"`
-	// After is the last DID checked. Once ReposDone is set, From is the next key.
-	After     string `cbor:"3,keyasint,omitempty"`
-	ReposDone bool   `cbor:"4,keyasint,omitempty"`
-	From      []byte `cbor:"5,keyasint,omitempty"`
+	Whole   actor.Time    `cbor:"1,keyasint,omitempty"`
+	Began   actor.Time    `cbor:"2,keyasint,omitempty"`
+	Running bool          `cbor:"6,keyasint,omitempty"`
+	After   string        `cbor:"3,keyasint,omitempty"` // the last DID checked
+	Took    time.Duration `cbor:"7,keyasint,omitempty"` // by the last complete pass; format 1 used the keys 4 and 5
+}
+
+// Checksums is how far a node has read through its own replica of a shard.
+type Checksums struct {
+	Began actor.Time `cbor:"1,keyasint,omitempty"`
+	From  []byte     `cbor:"2,keyasint,omitempty"` // the next key; nil between passes
+	// SkipsRecords is set once this pass has met damage.
+	SkipsRecords bool `cbor:"3,keyasint,omitempty"`
 }
 
 // VerifiedAt returns a time since which a repo's copy has been shown to give
@@ -28,25 +35,44 @@ func (p *Scrub) VerifiedAt(did string, s *actor.State) actor.Time {
 	switch {
 	case !s.Loaded() || s.Damaged:
 		return s.VerifiedAt
-	case p.ReposDone || did <= p.After:
+	case did <= p.After:
 		return max(s.VerifiedAt, p.Began)
 	}
 	return max(s.VerifiedAt, p.Whole)
 }
 
-func (s Shard) scrubKey() key { return key{0xff, 0xfe, 's'}.u32(uint32(s)) }
+// The kinds of a node's own rows about a shard.
+const (
+	localScrub     = 's'
+	localChecksums = 'c'
+)
 
-// Scrub returns this node's progress with the shard.
-func (v View) Scrub() (p Scrub, err error) {
-	_, err = v.get(v.Shard.scrubKey(), func(value []byte) error { return cbor.Unmarshal(value, &p) })
+func (s Shard) localKey(kind byte) key { return key{0xff, 0xfe, kind}.u32(uint32(s)) }
+
+func readLocal[T any](v View, kind byte) (p T, err error) {
+	_, err = v.get(v.Shard.localKey(kind), func(value []byte) error { return cbor.Unmarshal(value, &p) })
 	return p, err
 }
 
-// SaveScrub stores it. A crash may lose the last steps, which are then repeated.
-func (s Shard) SaveScrub(db *pebble.DB, p Scrub) error {
+// saveLocal stores a pass's progress. A crash may lose the last steps, which are then repeated.
+func (s Shard) saveLocal(db *pebble.DB, kind byte, p any) error {
 	value, err := cbor.Marshal(p)
 	if err != nil {
 		return err
 	}
-	return db.Set(s.scrubKey(), value, pebble.NoSync)
+	return db.Set(s.localKey(kind), value, pebble.NoSync)
+}
+
+// Scrub returns this node's progress with the shard's roots.
+func (v View) Scrub() (Scrub, error) { return readLocal[Scrub](v, localScrub) }
+
+// SaveScrub stores it.
+func (s Shard) SaveScrub(db *pebble.DB, p Scrub) error { return s.saveLocal(db, localScrub, p) }
+
+// Checksums returns this node's progress with the shard's checksums.
+func (v View) Checksums() (Checksums, error) { return readLocal[Checksums](v, localChecksums) }
+
+// SaveChecksums stores it.
+func (s Shard) SaveChecksums(db *pebble.DB, p Checksums) error {
+	return s.saveLocal(db, localChecksums, p)
 }

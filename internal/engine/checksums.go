@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// checkSums reads on through a shard's rows, which tests the checksums of the files that hold them.
+func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
+	n := pass.n
+	p, err := n.local(s).Checksums()
+	if err != nil {
+		p = store.Checksums{} // Saving it again is the cure.
+	}
+	now := actor.At(time.Now())
+	if p.From == nil && !due(p.Began, now, pass.every) {
+		return false, nil
+	} else if p.From == nil {
+		p = store.Checksums{Began: now}
+	}
+	err = pass.read(s, func(v store.View) error {
+		for began := time.Now(); time.Since(began) < scrubStep; {
+			next, err := v.ReadThrough(p.From, !p.SkipsRecords)
+			switch {
+			case store.IsDamage(err) && !p.SkipsRecords:
+				// Damaged records can be fetched again. Go on to see if more is wrong.
+				n.foundBadFile(s, err)
+				p.SkipsRecords = true
+				continue
+			case store.IsDamage(err):
+				n.doctor.report(s, "", err)
+				next = nil // What lies behind it cannot be reached.
+			case err != nil:
+				return err
+			}
+			if p.From = next; next == nil {
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	return true, errors.Join(store.Shard(s).SaveChecksums(n.db, p), pass.rest())
+}
