@@ -57,7 +57,7 @@ type Host struct {
 	snapshots snapshots
 
 	// adminMu is held while a group comes or goes.
-	adminMu sync.Mutex
+	adminMu syncx.LongMutex
 	cluster string
 
 	workers syncx.Gate

@@ -10,10 +10,22 @@ type LongMutex struct {
 	held chan struct{}
 }
 
-// Lock waits until the mutex is free, and takes it.
-func (m *LongMutex) Lock() {
+func (m *LongMutex) slot() chan struct{} {
 	m.once.Do(func() { m.held = make(chan struct{}, 1) })
-	m.held <- struct{}{}
+	return m.held
+}
+
+// Lock waits until the mutex is free, and takes it.
+func (m *LongMutex) Lock() { m.slot() <- struct{}{} }
+
+// TryLock takes the mutex if it is free, and reports whether it was.
+func (m *LongMutex) TryLock() bool {
+	select {
+	case m.slot() <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // Unlock frees the mutex.
