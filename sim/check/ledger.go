@@ -75,6 +75,11 @@ func NewLedger(net *sim.Network, name string, detail Detail, verdict *Verdict) *
 	return l
 }
 
+// Consumer returns a consumer of the ledger's feed that delivers to it.
+func (l *Ledger) Consumer(client *Client) *Consumer {
+	return &Consumer{Name: "atsim-" + l.name, Detail: l.detail, Client: client, Deliver: l.Deliver, Fail: l.verdict.Fail}
+}
+
 // Deliver queues changes, in feed order, for judging.
 func (l *Ledger) Deliver(changes []Change) {
 	var batches [ledgerParts][]delivery

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 const (
 	// readPatience ends a read that a paused or cut-off node will not answer.
 	readPatience = 3 * time.Second
-	// readPause spaces one client's reads.
+	// readPause spaces one client's reads, unless Readers.Pause does.
 	readPause = 20 * time.Millisecond
 	// liveExportRecords is the largest repo that is exported while the run is timed.
 	liveExportRecords = 2000
@@ -36,6 +37,7 @@ type Readers struct {
 	Verdict *Verdict
 	Counts  bool  // the nodes run Larkfeed
 	Watch   []int // repos that get half of the reads
+	Pause   time.Duration
 
 	answered, failed atomic.Int64
 	probes           sync.Map // by repo; see probesOf
@@ -53,7 +55,7 @@ func wrongf(format string, args ...any) error { return wrongAnswer{fmt.Errorf(fo
 // Run is one client. It reads until ctx ends.
 func (r *Readers) Run(ctx context.Context, rng *rand.Rand) {
 	var changed []sim.Repo
-	for turn := 0; syncx.Sleep(ctx, readPause); turn++ {
+	for turn := 0; syncx.Sleep(ctx, cmp.Or(r.Pause, readPause)); turn++ {
 		if turn%100 == 0 {
 			changed = r.Net.Changed()
 		}

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
 
 const (
@@ -40,7 +38,7 @@ func (r *run) await(ctx context.Context, patience time.Duration, pending func() 
 		if time.Since(began) > patience {
 			return fmt.Errorf("after %s, %w", time.Since(began).Round(time.Second), err)
 		}
-		if !syncx.Sleep(ctx, min(time.Second, 20*time.Millisecond+2*time.Since(polled))) {
+		if !syncx.Sleep(ctx, min(time.Second, 20*time.Millisecond+2*time.Since(polled)+time.Since(began)/100)) {
 			return context.Cause(ctx)
 		}
 	}
@@ -51,7 +49,7 @@ func probe[T any](ctx context.Context, r *run, path string, judge func(T) error)
 	return r.await(ctx, startPatience, func() error {
 		ctx, cancel := context.WithTimeout(ctx, probePatience)
 		defer cancel()
-		return r.nodes.Each(ctx, func(ctx context.Context, n *nodes.Node) (err error) {
+		return r.each(ctx, func(ctx context.Context, n member) (err error) {
 			var reply T
 			switch {
 			case !n.Running():
@@ -106,11 +104,16 @@ func (r *run) awaitFault(ctx context.Context, s Step) error {
 	}
 }
 
-// converge waits until both consumers hold every repo as the network has it. With
+// converge waits until all consumers hold every repo as the network has it. With
 // the big repo named, it waits for that one alone, and so can be used under traffic.
 func (r *run) converge(ctx context.Context, s Step) error {
 	behind := func(repo int) string {
-		return cmp.Or(r.lag.Behind(r.net.Repo(repo)), r.detail.Behind(r.net.Repo(repo)))
+		for _, ledger := range r.ledgers {
+			if differs := ledger.Behind(r.net.Repo(repo)); differs != "" {
+				return differs
+			}
+		}
+		return ""
 	}
 	began := time.Now()
 	var pending []int

@@ -65,7 +65,7 @@ func buildSkewable(ctx context.Context, app, dir string) (string, error) {
 // build makes the nodes' program, unless the caller has one.
 func (r *run) build(ctx context.Context) (err error) {
 	skews := anyStep(r.Steps, "skew")
-	if len(r.opts.Attach) > 0 || r.opts.Bin != "" && !skews {
+	if len(r.opts.Attach) > 0 || r.opts.Nodes != nil || r.opts.Bin != "" && !skews {
 		return nil
 	}
 	if r.opts.Bin != "" {

@@ -18,26 +18,27 @@ import (
 
 // nodeFault is something done to nodes, and how it is undone.
 type nodeFault struct {
-	do, undo func(*run, context.Context, Step, *nodes.Node) error
+	do, undo func(*run, context.Context, Step, member) error
 	lasting  bool // without a length it is left in place
 }
 
 var nodeFaults = map[string]nodeFault{
-	"kill":      {do: plainly((*nodes.Node).Kill), undo: (*run).revive, lasting: true},
-	"stop":      {do: plainly((*nodes.Node).Stop), undo: (*run).revive, lasting: true},
+	"kill":      {do: plainly(Node.Kill), undo: (*run).revive, lasting: true},
+	"power-cut": {do: (*run).cutPower, undo: (*run).revive, lasting: true},
+	"stop":      {do: plainly(Node.Stop), undo: (*run).revive, lasting: true},
 	"start":     {do: (*run).revive},
 	"join":      {do: (*run).revive},
-	"pause":     {do: plainly((*nodes.Node).Pause), undo: plainly((*nodes.Node).Resume)},
+	"pause":     {do: plainly(Node.Pause), undo: plainly(Node.Resume)},
 	"partition": {do: (*run).cutOff, undo: (*run).heal},
-	"wipe":      {do: plainly((*nodes.Node).Kill, (*nodes.Node).WipeDisk), undo: (*run).revive},
-	"old-disk":  {do: plainly((*nodes.Node).SaveDisk), undo: (*run).revertDisk},
+	"wipe":      {do: plainly(Node.Kill, Node.WipeDisk), undo: (*run).revive},
+	"old-disk":  {do: plainly(Node.SaveDisk), undo: (*run).revertDisk},
 	"skew":      {do: (*run).skew},
-	"crash":     {do: (*run).crash, undo: func(r *run, ctx context.Context, _ Step, n *nodes.Node) error { return r.revive(ctx, Step{}, n) }},
+	"crash":     {do: (*run).crash, undo: func(r *run, ctx context.Context, _ Step, n member) error { return r.revive(ctx, Step{}, n) }},
 }
 
 // plainly adapts methods that need nothing but the node.
-func plainly(methods ...func(*nodes.Node) error) func(*run, context.Context, Step, *nodes.Node) error {
-	return func(_ *run, _ context.Context, _ Step, n *nodes.Node) error {
+func plainly(methods ...func(Node) error) func(*run, context.Context, Step, member) error {
+	return func(_ *run, _ context.Context, _ Step, n member) error {
 		for _, method := range methods {
 			if err := method(n); err != nil {
 				return err
@@ -67,7 +68,7 @@ func (r *run) harm(ctx context.Context, s Step) error {
 	if err != nil {
 		return err
 	}
-	onTargets := func(fn func(*run, context.Context, Step, *nodes.Node) error) error {
+	onTargets := func(fn func(*run, context.Context, Step, member) error) error {
 		var g errgroup.Group
 		for _, n := range targets {
 			g.Go(func() error { return fn(r, ctx, s, n) })
@@ -96,13 +97,13 @@ func (r *run) harm(ctx context.Context, s Step) error {
 	return nil
 }
 
-func (r *run) targets(s Step) ([]*nodes.Node, error) {
-	all := r.nodes.Nodes()
+func (r *run) targets(s Step) ([]member, error) {
+	all := r.members()
 	if s.Do == "join" {
-		n, err := r.nodes.Add()
-		return []*nodes.Node{n}, err
+		err := r.nodes.Grow()
+		return r.members()[len(all):], err
 	}
-	eligible := slices.DeleteFunc(slices.Clone(all), func(n *nodes.Node) bool { return n.Running() == (s.Do == "start") })
+	eligible := slices.DeleteFunc(slices.Clone(all), func(n member) bool { return n.Running() == (s.Do == "start") })
 	number, err := strconv.Atoi(s.Node)
 	switch {
 	case len(eligible) == 0:
@@ -112,31 +113,50 @@ func (r *run) targets(s Step) ([]*nodes.Node, error) {
 	case err == nil:
 		return all[number : number+1], nil
 	case s.Node == "any":
-		return []*nodes.Node{eligible[r.rng.IntN(len(eligible))]}, nil
+		return []member{eligible[r.rng.IntN(len(eligible))]}, nil
+	case s.Node == "majority":
+		r.rng.Shuffle(len(eligible), func(i, j int) { eligible[i], eligible[j] = eligible[j], eligible[i] })
+		return eligible[:len(eligible)/2+1], nil
 	case s.Node == "all" || s.Do == "start":
 		return eligible, nil
 	}
-	return []*nodes.Node{all[r.lagFeed.Node()]}, nil
+	return []member{all[r.lagFeed.Node()]}, nil
 }
 
-func (r *run) revive(_ context.Context, s Step, n *nodes.Node) error {
+func (r *run) revive(_ context.Context, s Step, n member) error {
 	if s.Cold {
-		if err := n.DropCache(); err != nil {
+		process, err := able[*nodes.Node](n, "a cold start")
+		if err == nil {
+			err = process.DropCache()
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return n.Start(s.Env...)
 }
 
-func (r *run) revertDisk(ctx context.Context, s Step, n *nodes.Node) error {
-	if err := plainly((*nodes.Node).Kill, (*nodes.Node).RestoreDisk)(r, ctx, s, n); err != nil {
+func (r *run) cutPower(_ context.Context, _ Step, n member) error {
+	machine, err := able[interface{ CutPower() error }](n, "a power cut")
+	if err != nil {
+		return err
+	}
+	return machine.CutPower()
+}
+
+func (r *run) revertDisk(ctx context.Context, s Step, n member) error {
+	if err := plainly(Node.Kill, Node.RestoreDisk)(r, ctx, s, n); err != nil {
 		return err
 	}
 	return r.revive(ctx, s, n)
 }
 
 // crash restarts a node with an environment that makes it end, and waits until it has.
-func (r *run) crash(ctx context.Context, s Step, n *nodes.Node) error {
+func (r *run) crash(ctx context.Context, s Step, n member) error {
+	process, err := able[*nodes.Node](n, "a crash point")
+	if err != nil {
+		return err
+	}
 	if err := n.Stop(); err != nil {
 		return err
 	}
@@ -145,7 +165,7 @@ func (r *run) crash(ctx context.Context, s Step, n *nodes.Node) error {
 			return err
 		}
 	}
-	ended, err := n.StartDoomed(s.Env...)
+	ended, err := process.StartDoomed(s.Env...)
 	if err != nil {
 		return err
 	}
@@ -163,7 +183,7 @@ func (r *run) crash(ctx context.Context, s Step, n *nodes.Node) error {
 const minSkew = 10 * time.Second
 
 // skew restarts a node with its wall clock wrong, until its next restart.
-func (r *run) skew(ctx context.Context, s Step, n *nodes.Node) error {
+func (r *run) skew(ctx context.Context, s Step, n member) error {
 	if err := n.Stop(); err != nil {
 		return err
 	}
@@ -179,20 +199,20 @@ func (r *run) skew(ctx context.Context, s Step, n *nodes.Node) error {
 	})
 }
 
-func (r *run) cutOff(_ context.Context, s Step, n *nodes.Node) (err error) {
-	for _, other := range r.nodes.Nodes() {
-		if other != n && s.Direction != "in" {
+func (r *run) cutOff(_ context.Context, s Step, n member) (err error) {
+	for _, other := range r.members() {
+		if other.Index != n.Index && s.Direction != "in" {
 			err = errors.Join(err, r.nodes.Cut(n.Index, other.Index))
 		}
-		if other != n && s.Direction != "out" {
+		if other.Index != n.Index && s.Direction != "out" {
 			err = errors.Join(err, r.nodes.Cut(other.Index, n.Index))
 		}
 	}
 	return err
 }
 
-func (r *run) heal(_ context.Context, _ Step, n *nodes.Node) error {
-	if r.nodes.Heal(n.Index) == 0 {
+func (r *run) heal(_ context.Context, _ Step, n member) error {
+	if r.nodes.Heal(n.Index) == 0 && !r.Check.Unfired {
 		return fmt.Errorf("never fired: no traffic of %s met the partition", n)
 	}
 	return nil

@@ -29,7 +29,7 @@ const (
 // readBack compares the quiet mirror's answers with the truth.
 func (r *run) readBack(ctx context.Context) error {
 	final := &check.Final{Net: r.net, Client: r.client, Feed: r.detail, Rand: rand.New(rand.NewPCG(r.Seed, 1<<32))}
-	for _, n := range r.nodes.Nodes() {
+	for _, n := range r.members() {
 		if n.Running() {
 			final.URLs = append(final.URLs, n.URL)
 		}
@@ -57,7 +57,7 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	r.networkFigures(log)
 	r.costFigures()
 	for _, f := range r.net.Faults() {
-		if r.fired[f.Fault.Kind] += f.Fired; f.Fired == 0 && complete {
+		if r.fired[f.Fault.Kind] += f.Fired; f.Fired == 0 && complete && !r.Check.Unfired {
 			r.verdict.Failf("the planned fault %s at %s never fired", f.Fault.Kind, f.Fault.At.D())
 		}
 	}
@@ -134,7 +134,7 @@ func (r *run) allUpsets() check.Upsets {
 // costFigures gives CPU, memory and disk. Where backfill and traffic overlap, each
 // is charged with the CPU time of both.
 func (r *run) costFigures() {
-	usage := r.nodes.Usage()
+	usage := r.processes.Usage()
 	if usage.PeakRSS == 0 {
 		return // Someone else runs the nodes, or there is no /proc.
 	}
@@ -155,7 +155,7 @@ func (r *run) costFigures() {
 	r.figures.Ratio("cpu_per_commit_us", float64(cpu.Microseconds()), float64(commits))
 
 	var disk int64
-	for _, n := range r.nodes.Nodes() {
+	for _, n := range r.processes.Nodes() {
 		size, err := n.DiskBytes()
 		if err != nil {
 			return
@@ -170,7 +170,7 @@ func (r *run) costFigures() {
 			}
 		}
 	}
-	r.figures.Ratio("disk_bytes_per_record", float64(disk)/float64(min(replicas, len(r.nodes.Nodes()))), records)
+	r.figures.Ratio("disk_bytes_per_record", float64(disk)/float64(min(replicas, len(r.processes.Nodes()))), records)
 }
 
 // saveEvidence writes, beside the nodes' logs, the report, what each node says of

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
 
 const (
@@ -26,9 +24,9 @@ const (
 func (r *run) lookups(ctx context.Context, s Step) error {
 	end := time.Now().Add(s.For.D())
 	measured := s.For.D() / 5
-	answered := make([]atomic.Int64, len(r.nodes.Nodes()))
+	answered := make([]atomic.Int64, len(r.members()))
 	batch := min(lookupBatch, r.net.NumRepos())
-	client := func(ctx context.Context, n *nodes.Node, rng *rand.Rand) error {
+	client := func(ctx context.Context, n member, rng *rand.Rand) error {
 		// Judging a reply costs more than giving it, and this one machine asks all the nodes.
 		// So the replies that count are judged when the step is over.
 		var replies [][]byte
@@ -52,7 +50,7 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 		}
 		return nil
 	}
-	err := r.nodes.Each(ctx, func(ctx context.Context, n *nodes.Node) error {
+	err := r.each(ctx, func(ctx context.Context, n member) error {
 		g, ctx := errgroup.WithContext(ctx)
 		for i := range lookupClients {
 			g.Go(func() error { return client(ctx, n, rand.New(rand.NewPCG(r.Seed, uint64(n.Index*lookupClients+i)))) })
@@ -65,7 +63,7 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 	return err
 }
 
-func (r *run) askIdentities(ctx context.Context, n *nodes.Node, start, count int) ([]byte, error) {
+func (r *run) askIdentities(ctx context.Context, n member, start, count int) ([]byte, error) {
 	dids := make([]string, count)
 	for i := range dids {
 		dids[i] = r.net.Repo((start + i*lookupStride) % r.net.NumRepos()).DID()

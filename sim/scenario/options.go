@@ -3,6 +3,9 @@ package scenario
 import (
 	"context"
 	"time"
+
+	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/check"
 )
 
 // Options are the parts of a run that belong to the machine and the caller
@@ -24,6 +27,11 @@ type Options struct {
 	Attach []string
 	// Password is the admin password of attached nodes.
 	Password string
+
+	// Nodes, if set, makes the cluster in place of processes. It calls crashed when a node ends by itself.
+	Nodes func(network *sim.Network, crashed func(error)) Nodes
+	// Dial, if set, is how those nodes are reached.
+	Dial check.Dial
 
 	// Untimed skips the scenario's [speed] limits, for a machine that is busy with other work.
 	Untimed bool

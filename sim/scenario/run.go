@@ -4,9 +4,10 @@
 // A run has four phases. Starting brings up the network, the nodes and two feed
 // consumers: a light one that times arrivals and a heavy one that judges
 // content, so that the checker's own work is not counted as lag. Running plays
-// the traffic and the steps. Converging waits until both consumers hold every
+// the traffic and the steps. Converging waits until all consumers hold every
 // repo's latest revision. Judging reads the quiet mirror back and works out the
-// figures. The nodes are separate processes, known only from outside.
+// figures. The nodes are known only from outside. They are separate processes,
+// unless Options.Nodes makes them.
 package scenario
 
 import (
@@ -40,14 +41,17 @@ type run struct {
 	abort   context.CancelCauseFunc
 
 	net         *sim.Network
-	nodes       *nodes.Cluster
+	nodes       Nodes
+	processes   *nodes.Cluster // the same, or an empty cluster if the nodes are not processes
 	client      *check.Client
 	lag, detail *check.Ledger
 	lagFeed     *check.Consumer
 	readers     *check.Readers
 	meter       meter
+	background  sync.WaitGroup
 
 	// The steps' goroutine owns these.
+	ledgers     []*check.Ledger // lag, detail and any more
 	figures     check.Figures
 	started     time.Time // of the first nodes
 	restarted   time.Time // of the latest node
@@ -92,11 +96,15 @@ func Run(ctx context.Context, s *Scenario, opts Options) (report *Report, err er
 		return nil, err
 	}
 	defer r.net.Close()
-	if err := r.prepareNodes(); err != nil {
+	if opts.Nodes != nil {
+		r.nodes, r.processes = opts.Nodes(r.net, func(err error) { r.abort(err) }), nodes.Attach(nil)
+	} else if err := r.prepareProcesses(); err != nil {
 		return nil, err
+	} else {
+		r.nodes = processes{r.processes}
 	}
 	defer r.nodes.Close()
-	r.client = check.NewClient(r.nodes.URLs, opts.Password)
+	r.client = check.NewClientOn(opts.Dial, r.nodes.URLs, opts.Password)
 	defer r.client.Close()
 	return r.conduct(ctx)
 }
@@ -112,7 +120,7 @@ func tidy(dir string, keepLogs bool) {
 	_ = os.Remove(dir) // Fails if logs are left.
 }
 
-func (r *run) prepareNodes() (err error) {
+func (r *run) prepareProcesses() (err error) {
 	c := r.Cluster
 	var args []string
 	for _, url := range r.net.RelayURLs()[1:] {
@@ -124,11 +132,11 @@ func (r *run) prepareNodes() (err error) {
 	}
 	args = append(args, c.Args...)
 	if len(r.opts.Attach) > 0 {
-		r.nodes = nodes.Attach(r.opts.Attach)
+		r.processes = nodes.Attach(r.opts.Attach)
 		r.eventf("start the nodes with: --relay %s %s", r.net.RelayURL(), strings.Join(args, " "))
 		return nil
 	}
-	r.nodes, err = nodes.New(nodes.Config{
+	r.processes, err = nodes.New(nodes.Config{
 		Bin: r.opts.Bin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: slices.Concat(c.Env, r.opts.Env),
 		Listen: r.opts.Listen, Proxies: c.Proxies, Cores: c.Cores, FirstCore: c.FirstCore, GoMaxProcs: c.GoMaxProcs,
 		OnCrash: func(_ *nodes.Node, err error) { r.abort(err) },
@@ -140,18 +148,19 @@ func (r *run) prepareNodes() (err error) {
 func (r *run) conduct(outer context.Context) (*Report, error) {
 	ctx, abort := context.WithCancelCause(outer)
 	r.abort = abort
-	r.lag = check.NewLedger(r.net, "lag", check.Heads, &r.verdict)
-	r.detail = check.NewLedger(r.net, "content", r.Check.Detail, &r.verdict)
+	r.lag, r.detail = r.newLedger("lag", check.Heads), r.newLedger("content", r.Check.Detail)
 	r.readers = &check.Readers{Net: r.net, Client: r.client, Feed: r.lag, Verdict: &r.verdict, Counts: r.Cluster.App == "larkfeed"}
+	r.readers.Pause = r.Check.ReadPause.D()
 	if r.Network.Repos.BigRecords > 0 {
 		r.readers.Watch = []int{bigRepo}
 	}
-	var background, reading sync.WaitGroup
+	var reading sync.WaitGroup
 	defer func() {
 		abort(nil)
-		background.Wait()
-		r.lag.Close()
-		r.detail.Close()
+		r.background.Wait()
+		for _, ledger := range r.ledgers {
+			ledger.Close()
+		}
 		if r.played != nil {
 			<-r.played
 		}
@@ -159,10 +168,10 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 	watchCtx, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	r.enter("starting")
-	background.Go(func() { r.watch(watchCtx) })
+	r.background.Go(func() { r.watch(watchCtx) })
 
 	readCtx, stopReading := context.WithCancel(ctx)
-	err := r.start(ctx, &background)
+	err := r.start(ctx)
 	if err == nil {
 		for i := range r.Check.Readers {
 			reading.Go(func() { r.readers.Run(readCtx, rand.New(rand.NewPCG(r.Seed, uint64(i)+1))) })
@@ -191,7 +200,7 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 	report := r.report(outer, ended, err == nil)
 	if report.OK && r.opts.Serve != nil {
 		stopWatching()
-		background.Go(func() { r.keepTraffic(ctx) })
+		r.background.Go(func() { r.keepTraffic(ctx) })
 		r.opts.Serve(ctx, report, r.nodes.URLs())
 		if outer.Err() == nil && ctx.Err() != nil {
 			return report, context.Cause(ctx)
@@ -201,11 +210,11 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 }
 
 // start brings up the nodes and the consumers.
-func (r *run) start(ctx context.Context, background *sync.WaitGroup) error {
+func (r *run) start(ctx context.Context) error {
 	r.started = time.Now()
 	r.restarted = r.started
 	if len(r.opts.Attach) == 0 {
-		if err := r.nodes.Each(ctx, func(_ context.Context, n *nodes.Node) error { return n.Start() }); err != nil {
+		if err := r.each(ctx, func(_ context.Context, n member) error { return n.Start() }); err != nil {
 			return err
 		}
 	}
@@ -216,12 +225,8 @@ func (r *run) start(ctx context.Context, background *sync.WaitGroup) error {
 	if len(r.opts.Attach) > 0 {
 		r.started = time.Now()
 	}
-	r.lagFeed = &check.Consumer{Name: "atsim-lag", Detail: check.Heads, Deliver: r.lag.Deliver}
-	detailFeed := &check.Consumer{Name: "atsim-content", Detail: r.Check.Detail, Deliver: r.detail.Deliver}
-	for i, c := range []*check.Consumer{r.lagFeed, detailFeed} {
-		c.Client, c.Fail = r.client, r.verdict.Fail
-		background.Go(func() { c.Run(ctx, i) })
-	}
+	r.lagFeed = r.follow(ctx, r.lag)
+	detailFeed := r.follow(ctx, r.detail)
 	return r.await(ctx, startPatience, func() error {
 		for _, c := range []*check.Consumer{r.lagFeed, detailFeed} {
 			if c.Connections() == 0 {
@@ -233,6 +238,19 @@ func (r *run) start(ctx context.Context, background *sync.WaitGroup) error {
 		}
 		return nil
 	})
+}
+
+func (r *run) newLedger(name string, detail check.Detail) *check.Ledger {
+	ledger := check.NewLedger(r.net, name, detail, &r.verdict)
+	r.ledgers = append(r.ledgers, ledger)
+	return ledger
+}
+
+// follow starts a ledger's consumer. Each begins on the next node.
+func (r *run) follow(ctx context.Context, ledger *check.Ledger) *check.Consumer {
+	c, first := ledger.Consumer(r.client), slices.Index(r.ledgers, ledger)
+	r.background.Go(func() { c.Run(ctx, first) })
+	return c
 }
 
 // keepTraffic goes on at the rate of the scenario's last phase, until ctx ends.
@@ -265,13 +283,13 @@ func (r *run) eventf(format string, args ...any) {
 func (r *run) watch(ctx context.Context) {
 	for syncx.Sleep(ctx, 250*time.Millisecond) {
 		stats, totals := r.net.Stats(), r.lag.Totals()
-		r.meter.sample(r.nodes, stats.Commits)
+		r.meter.sample(r.processes, stats.Commits)
 		p := Progress{
 			Elapsed: time.Since(r.began), Repos: r.net.NumRepos(), ReposLoaded: totals.Loaded,
 			Records: stats.ExportRecords, Commits: totals.Commits, Repairs: totals.Repairs, Lag: r.lag.RecentLag(),
 		}
 		_, p.Violations = r.verdict.Violations()
-		for _, n := range r.nodes.Nodes() {
+		for _, n := range r.members() {
 			p.Nodes = append(p.Nodes, NodeProgress{URL: n.URL, Running: n.Running()})
 		}
 		r.reporting.Lock()

@@ -60,10 +60,12 @@ type Cluster struct {
 
 // Check says how closely the run is watched.
 type Check struct {
-	Detail   check.Detail `toml:"detail"`   // of the consumer that judges content: "full" or "ops"
-	Readers  int          `toml:"readers"`  // clients that read during the run
-	Converge sim.Duration `toml:"converge"` // how long each wait for the mirror to match the network may take
-	Settle   sim.Duration `toml:"settle"`
+	Detail    check.Detail `toml:"detail"`     // of the consumer that judges content: "full" or "ops"
+	Readers   int          `toml:"readers"`    // clients that read during the run
+	ReadPause sim.Duration `toml:"read_pause"` // between one client's reads
+	Converge  sim.Duration `toml:"converge"`   // how long each wait for the mirror to match the network may take
+	Settle    sim.Duration `toml:"settle"`
+	Unfired   bool         `toml:"unfired"` // a planned fault need not fire
 }
 
 // Limits bound a report's figures by name. A figure that was not measured fails its limit.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/check"
 )
 
 // Step is one thing that the runner does or waits for. Steps run one after
@@ -23,7 +24,7 @@ type Step struct {
 	After sim.Duration `toml:"after"` // not before this long after the previous step ended
 	For   sim.Duration `toml:"for"`   // until a fault is undone; zero leaves a node down
 
-	Node      string       `toml:"node"`      // a number, "all", "any", or by default the one that feeds the timing consumer
+	Node      string       `toml:"node"`      // a number, "all", "any", "majority", or by default the one that feeds the timing consumer
 	Env       []string     `toml:"env"`       // for the node's next life
 	Cold      bool         `toml:"cold"`      // drop the node's files from the page cache before it starts
 	Empty     bool         `toml:"empty"`     // for crash: wipe the disk first
@@ -31,6 +32,8 @@ type Step struct {
 	Relay     string       `toml:"relay"`     // "spare" starts nodes on the other relay from now on
 	Direction string       `toml:"direction"` // of a partition: "in", "out", or by default both
 
+	Detail  check.Detail `toml:"detail"`  // for follow
+	Count   int          `toml:"count"`   // for follow: how many consumers; default 1
 	Repo    string       `toml:"repo"`    // for converge: "big"
 	Name    string       `toml:"name"`    // for await-fault
 	Fault   *sim.Fault   `toml:"fault"`   // for inject
@@ -50,6 +53,7 @@ var actions = map[string]action{
 	"await-fault":    (*run).awaitFault,
 	"stop-traffic":   (*run).stopTraffic,
 	"converge":       (*run).converge,
+	"follow":         (*run).followMore,
 	"lookups":        (*run).lookups,
 	"inject":         func(r *run, _ context.Context, s Step) error { return r.net.Inject(*s.Fault) },
 }
@@ -65,14 +69,16 @@ func (s Step) validate(c Cluster) error {
 		return fmt.Errorf("do is %q, want one of %s", s.Do, strings.Join(known, ", "))
 	case min(s.At, s.After, s.For, s.Gap) < 0:
 		return errors.New("no time may be negative")
-	case (err != nil || node < 0) && !slices.Contains([]string{"", "all", "any"}, s.Node):
-		return fmt.Errorf(`node is %q, want a number, "all" or "any"`, s.Node)
+	case (err != nil || node < 0) && !slices.Contains([]string{"", "all", "any", "majority"}, s.Node):
+		return fmt.Errorf(`node is %q, want a number, "all", "any" or "majority"`, s.Node)
 	case !slices.Contains([]string{"", "in", "out"}, s.Direction):
 		return fmt.Errorf("direction is %q, want in or out, or none for both", s.Direction)
 	case s.Relay != "" && s.Relay != "spare", s.Repo != "" && s.Repo != "big":
 		return errors.New(`relay can only be "spare", and repo only "big"`)
 	case s.Do == "inject" && s.Fault == nil:
 		return errors.New(`inject needs a fault, such as fault = { kind = "drop" }`)
+	case s.Do == "follow" && !slices.Contains([]check.Detail{check.Heads, check.Ops, check.Full}, s.Detail):
+		return fmt.Errorf("detail is %q, want heads, ops or full", s.Detail)
 	case s.Do == "partition" && !c.Proxies:
 		return errors.New("a partition needs proxies = true under [cluster]")
 	case s.Do == "crash" && len(s.Env) == 0:
@@ -138,7 +144,7 @@ func (r *run) play(ctx context.Context, _ Step) error {
 	for _, phase := range r.Network.Traffic {
 		r.traffic.To = r.traffic.To.Add(phase.For.D())
 	}
-	r.meter.markMemory(r.nodes)
+	r.meter.markMemory(r.processes)
 	ctx, r.stopPlaying = context.WithCancel(ctx)
 	go func() {
 		defer close(r.played)
@@ -146,6 +152,14 @@ func (r *run) play(ctx context.Context, _ Step) error {
 			r.abort(fmt.Errorf("the simulator failed: %w", err))
 		}
 	}()
+	return nil
+}
+
+// followMore starts further consumers, each of which is judged like the first two.
+func (r *run) followMore(ctx context.Context, s Step) error {
+	for range max(s.Count, 1) {
+		r.follow(ctx, r.newLedger("more-"+strconv.Itoa(len(r.ledgers)), s.Detail))
+	}
 	return nil
 }
 
