@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -83,6 +84,7 @@ type message struct {
 type Consumer struct {
 	Name    string
 	Detail  Detail
+	Query   url.Values // further parameters
 	Client  *Client
 	Deliver func([]Change) // called in feed order
 	Fail    func(error)    // told when the feed breaks its format
@@ -126,6 +128,7 @@ func (c *Consumer) Run(ctx context.Context, next int) {
 
 func (c *Consumer) follow(ctx context.Context, node string, patience time.Duration) error {
 	query := url.Values{"detail": {string(c.Detail)}}
+	maps.Copy(query, c.Query)
 	if c.cursor != "" {
 		query.Set("cursor", c.cursor)
 	}

@@ -1,0 +1,120 @@
+package atmirror_test
+
+import (
+	"encoding/json"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+)
+
+// heldRepo is a repo with its records as a sum of checksums.
+type heldRepo struct {
+	Rev, Status string
+	Digest      uint32
+}
+
+func digest(path, cid string) uint32 {
+	if cid == "" {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(path + cid))
+}
+
+func shown(repos map[string]heldRepo) map[string]heldRepo {
+	repos = maps.Clone(repos)
+	maps.DeleteFunc(repos, func(_ string, r heldRepo) bool { return r.Status != "active" })
+	return repos
+}
+
+// The first release wrote testdata/consumers-1. Its consumer "following" had all repos, and has an unread backlog
+// with commits, a hidden account and a purge. "loading" and "tap" had been given some of the repos, and
+// the first of them has a saved cursor that it never acked. One account was hidden before any of them began.
+func TestConsumersOfFormat1GoOnFromTheirCursors(t *testing.T) {
+	t.Parallel()
+	var fixture struct {
+		Repos     map[string]heldRepo
+		Consumers map[string]struct {
+			Cursor string
+			Held   map[string]heldRepo
+		}
+	}
+	text, err := os.ReadFile("testdata/consumers-1/contents.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &fixture))
+	want := shown(fixture.Repos)
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer down.Close()
+	cfg := atmirror.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Relays: []string{down.URL}, PLC: down.URL, Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, os.CopyFS(cfg.Dir, os.DirFS("testdata/consumers-1/node")))
+	var engine *atmirror.Engine
+	restart := func() {
+		if engine != nil {
+			require.NoError(t, engine.Close())
+		}
+		engine, err = atmirror.Start(t.Context(), cfg)
+		require.NoError(t, err)
+		mirrortest.Eventually(t, func(c *assert.CollectT) { require.NoError(c, engine.Ready()) })
+	}
+	restart()
+	defer func() { engine.Close() }()
+
+	for name, saved := range fixture.Consumers {
+		// It connects again at every cursor that follows a change.
+		for held, cursor, deadline := saved.Held, saved.Cursor, time.Now().Add(testenv.Patience); !maps.Equal(want, shown(held)); {
+			conn, err := client.Feed{Name: name}.Dial(t.Context(), engine.Addr(), cursor)
+			require.NoError(t, err)
+			for msg, changed := (client.Message{}), false; !changed || msg.Cursor == ""; cursor = msg.Cursor {
+				require.True(t, time.Now().Before(deadline), "%s has %v, not %v", name, shown(held), want)
+				msg, err = conn.Next()
+				require.NoError(t, err)
+				for _, c := range msg.Changes {
+					h := held[c.DID]
+					require.True(t, c.Continues || c.Since == h.Rev, "%s: %s of %s from %q, but it has %q", name, c.Kind, c.DID, c.Since, h.Rev)
+					for _, op := range c.Ops {
+						h.Digest += digest(op.Path, op.CID) - digest(op.Path, op.Prev)
+					}
+					held[c.DID], changed = heldRepo{c.Rev, c.Status, h.Digest}, true
+				}
+			}
+			require.NoError(t, conn.Ack(cursor))
+			conn.Close()
+		}
+		restart()
+	}
+
+	conn, resp, err := websocket.DefaultDialer.DialContext(t.Context(), "ws://"+engine.Addr()+"/channel", nil)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	defer conn.Close()
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	ids, cids, sums := map[uint64]bool{}, map[string]string{}, map[string]uint32{}
+	for behind := true; behind; {
+		var event struct {
+			ID     uint64
+			Record struct{ DID, Collection, RKey, CID string }
+		}
+		require.NoError(t, conn.ReadJSON(&event))
+		require.NoError(t, conn.WriteJSON(map[string]any{"type": "ack", "id": event.ID}))
+		require.False(t, ids[event.ID], "an id came twice")
+		r, path := event.Record, event.Record.Collection+"/"+event.Record.RKey
+		sums[r.DID] += digest(path, r.CID) - digest(path, cids[r.DID+path])
+		ids[event.ID], cids[r.DID+path], behind = true, r.CID, false
+		for did, repo := range want {
+			behind = behind || sums[did] != repo.Digest
+		}
+	}
+}
