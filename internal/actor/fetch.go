@@ -22,6 +22,9 @@ type Attempt struct {
 	Hint  atp.Rev
 }
 
+// errUnchanged is the ErrNotNewer of an export that is just what we hold, which needs no explaining.
+var errUnchanged = fmt.Errorf("%w", ErrNotNewer)
+
 // BeginFetch makes the repo keep its stream events from now on.
 func (r *Repo) BeginFetch() Attempt {
 	r.Fetching = true
@@ -50,7 +53,7 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 	case c.Rev == r.Rev && r.Loaded() && c.Data != r.Root:
 		return fmt.Errorf("%w: it has other contents under the same revision %s", ErrNotNewer, c.Rev)
 	case c.Rev == r.Rev && r.Loaded():
-		return ErrNotNewer
+		return errUnchanged
 	}
 	return r.Signed(w, c)
 }
@@ -87,7 +90,7 @@ func (r *Repo) NotNewer(w World, a Attempt, err error) {
 		r.FetchFailed(w, err, false)
 	default:
 		r.strike(w)
-		if err != ErrNotNewer { //nolint:errorlint // A wrapped one has more to say.
+		if !errors.Is(err, errUnchanged) {
 			r.explain(err.Error())
 		}
 	}
