@@ -42,7 +42,7 @@ func TestPage(t *testing.T) {
 	word := strings.TrimPrefix(b.Eval("query.value"), "#")
 	require.Empty(t, b.Eval("[...document.querySelectorAll('.post .text')].map(p => p.innerText).filter(text => !text.toLowerCase().includes(query.value)).join()"))
 	b.Enter("#query", strings.ToUpper(word))
-	b.Await(fmt.Sprintf("view.querySelector('h2').innerText.includes(%q)", strings.ToUpper(word)))
+	b.Await(fmt.Sprintf("view.querySelector('h2')?.innerText.includes(%q)", strings.ToUpper(word)))
 	for text := range strings.Lines(b.Eval("[...document.querySelectorAll('.post .text')].map(p => p.innerText.replaceAll('\\n', ' ')).join('\\n')")) {
 		require.True(t, hasAll(text, []string{word}), text)
 	}

@@ -29,6 +29,8 @@ const (
 type results struct {
 	Posts  []*post `json:"posts"`
 	Cursor string  `json:"cursor,omitempty"`
+	// Start, if asked for, is a cursor that gives this page again, without the posts that have come since.
+	Start string `json:"start,omitempty"`
 }
 
 // query is the words that a post must hold, and those of them that must be its hashtags.
@@ -57,17 +59,25 @@ func (s service) search(r *http.Request) (any, error) {
 		return nil, err
 	}
 	cursor, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
-	switch {
-	case err != nil || len(cursor) > 0 && int(cursor[0]) >= len(q.words):
+	if err != nil || len(cursor) > 0 && int(cursor[0]) >= len(q.words) {
 		return nil, httpjson.BadRequest("the cursor does not belong to this query")
-	case len(cursor) > 0:
-		return s.walk(r.Context(), q, int(cursor[0]), cursor[1:], limit)
 	}
-	rarest, err := s.rarest(r.Context(), q.words)
-	if err != nil {
-		return nil, err
+	if len(cursor) == 0 {
+		rarest, err := s.rarest(r.Context(), q.words)
+		if err != nil {
+			return nil, err
+		}
+		cursor = []byte{byte(rarest)}
 	}
-	return s.walk(r.Context(), q, rarest, nil, limit)
+	found, err := s.walk(r.Context(), q, int(cursor[0]), cursor[1:], limit)
+	if !r.URL.Query().Has("start") {
+		found.Start = ""
+	}
+	return found, err
+}
+
+func encodeCursor(word int, after []byte) string {
+	return base64.RawURLEncoding.EncodeToString(append([]byte{byte(word)}, after...))
 }
 
 func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
@@ -88,6 +98,9 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 		}
 		err = s.each(ctx, uris, func(i int, p *post) bool {
 			if read += len(p.Text); q.matches(p.Text) {
+				if found.Start == "" { // The place just above the entry's own.
+					found.Start = encodeCursor(word, append(slices.Clone(entries[i].Cursor), 0))
+				}
 				found.Posts, held = append(found.Posts, p), held+len(p.Text)
 			}
 			if full = len(found.Posts) == limit || held >= pageBytes || read >= maxReadBytes; full && i < len(entries)-1 {
@@ -99,7 +112,7 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 			return found, err
 		}
 	}
-	found.Cursor = base64.RawURLEncoding.EncodeToString(append([]byte{byte(word)}, after...))
+	found.Cursor = encodeCursor(word, after)
 	return found, nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -38,8 +37,8 @@ func TestStatusPage(t *testing.T) {
 	b.Await(shows("detail", "synchronized"))
 	exports := m.Net.Stats().Exports
 	b.Click("#detail button")
-	b.Await(shows("detail", "Resync ordered"))
-	mirrortest.Eventually(t, func(c *assert.CollectT) { assert.Greater(c, m.Net.Stats().Exports, exports) })
+	b.Await(shows("detail", "Resync done"))
+	require.Greater(t, m.Net.Stats().Exports, exports)
 	b.Screenshot("status")
 
 	b.Click("#detail dd a")

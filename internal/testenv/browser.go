@@ -69,6 +69,9 @@ func run[T any](b *Browser, action chromedp.Action[T], what string) T {
 // Open goes to a URL.
 func (b *Browser) Open(url string) { b.t.Helper(); run(b, chromedp.Navigate(url), url) }
 
+// Reload loads the page again.
+func (b *Browser) Reload() { b.t.Helper(); run(b, chromedp.Reload(), "reload") }
+
 // Resize sets the size of the window, in pixels.
 func (b *Browser) Resize(width, height int64) {
 	b.t.Helper()

@@ -1,5 +1,5 @@
 // @ts-check
-import { api, button, byID, el, fill, keepFresh, link, meter, number, onSearch } from "../ui/dom.js";
+import { api, button, byID, el, fill, keepFresh, keyed, link, meter, number, onSearch, repoOf, revisit, unlessLate } from "../ui/dom.js";
 
 /**
  * @typedef {import("../ui/dom.js").Child} Child
@@ -14,7 +14,16 @@ const pageSize = 25;
 const maxResults = 1000;
 /** How many short pages of a search are fetched to fill the list. */
 const maxPages = 5;
-let shown = pageSize;
+
+/**
+ * The reader's place, which is kept in the browser's history for Back and reload: the cursor
+ * at which the results start, how many are shown, and how far down the reader is.
+ * @typedef {{hash: string, start: string, shown: number, y: number}} Visit
+ * @type {Visit}
+ */
+let visit;
+/** Whether the visit's view has been shown yet. */
+let arrived = false;
 
 /** @type {(key: string, value: string) => string} */
 const place = (key, value) => `#${new URLSearchParams({ [key]: value })}`;
@@ -71,12 +80,12 @@ async function postList(posts, empty, marked = []) {
   return posts.map((post) => {
     const did = post.uri.split("/")[2];
     const { likes, reposts } = counts.posts[post.uri];
-    return el("article.post",
+    return keyed(post.uri, el("article.post",
       link(place("account", did), avatar(did)),
       el("div",
         el("div.byline", link(place("account", did), el("span.mono", did)), el("span.muted", when(post.createdAt))),
         el("p.text", ...richText(post.text, marked)),
-        el("div.reactions.muted", tally("likes", likes), tally("reposts", reposts))));
+        el("div.reactions.muted", tally("likes", likes), tally("reposts", reposts)))));
   });
 }
 
@@ -96,21 +105,28 @@ async function frontView(front, latest) {
 
 /**
  * @param {string} q
+ * @param {Visit} at gets its start from the first answer
  * @returns {Promise<Child[]>}
  */
-async function searchView(q) {
+async function searchView(q, at) {
   /** @type {{posts: Post[], cursor?: string}} */
-  let found = { posts: [], cursor: "" };
-  for (let i = 0; i < maxPages && found.cursor !== undefined && found.posts.length < shown; i++) {
-    const page = await api(`/larkfeed/search?${new URLSearchParams({ q, limit: String(shown - found.posts.length), cursor: found.cursor })}`);
+  let found = { posts: [], cursor: at.start };
+  for (let i = 0; i < maxPages && found.cursor !== undefined && found.posts.length < at.shown; i++) {
+    const page = await api(`/larkfeed/search?${new URLSearchParams({ q, limit: String(at.shown - found.posts.length), cursor: found.cursor, start: "1" })}`);
+    at.start ||= page.start ?? "";
     found = { posts: [...found.posts, ...page.posts], cursor: page.cursor };
   }
   const empty = found.cursor ? "No recent post has all of this." : "No post has all of this.";
-  const more = Boolean(found.cursor) && found.posts.length === shown && shown < maxResults;
+  const more = Boolean(found.cursor) && found.posts.length === at.shown && at.shown < maxResults;
+  const showMore = () => {
+    visit = { ...at, shown: at.shown + pageSize };
+    showView();
+  };
   return [
     el("h2", `Posts with “${q}”`),
+    found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
     ...(await postList(found.posts, empty, q.toLowerCase().match(/[\p{L}\p{Nd}]+/gu) ?? [])),
-    more && el("div", button("Show more", () => { shown += pageSize; refresh(); })),
+    more && el("div.more", button("Show more", showMore)),
   ];
 }
 
@@ -138,35 +154,62 @@ async function showSidebar(front) {
   const { collections } = await api("/larkfeed/counts", { collections: Object.values(totals) });
   fill("totals", ...Object.entries(totals).map(([name, nsid]) => el("div", el("div.figure", number(collections[nsid])), el("div.muted", name))));
   fill("hashtags",
-    ...front.hashtags.map(({ tag, posts }) => el("div",
+    ...front.hashtags.map(({ tag, posts }) => keyed(tag, el("div",
       el("div.tag", link(place("q", `#${tag}`), `#${tag}`), el("span.muted", number(posts))),
-      meter(posts / front.hashtags[0].posts))),
+      meter(posts / front.hashtags[0].posts)))),
     note(front.hashtags.length ? `In the latest ${number(front.sampled)} posts.` : "None in the latest posts."));
+}
+
+/** @returns {void} */
+function savePlace() {
+  if (arrived && visit.hash === location.hash) history.replaceState({ ...visit, y: scrollY }, "");
+}
+
+/**
+ * Shows what the address names. What is on show stays through an outage, and the page fades.
+ * @param {Promise<FrontPage>} [front] if it has been asked for already
+ * @returns {Promise<void>}
+ */
+async function showView(front) {
+  const mine = visit;
+  const at = new URLSearchParams(location.hash.slice(1));
+  const [q, account] = [at.get("q"), at.get("account")];
+  /** @type {(text: string, always?: boolean) => void} */
+  const say = (text, always) => { if (mine === visit && (always || !arrived)) fill("view", note(text)); };
+  const view = q ? searchView(q, mine) : account ? accountView(account) : (front ?? api("/larkfeed/top")).then((top) => frontView(top, at.has("latest")));
+  const children = await unlessLate(view, () => say("No answer yet. Still trying."))
+    .catch((error) => say(error.refused ? error.message : `No answer: ${error.message}. Still trying.`, error.refused));
+  if (!children || mine !== visit) return;
+  fill("view", ...children);
+  if (!arrived) scrollTo(0, mine.y);
+  arrived = true;
+  savePlace();
 }
 
 /** @returns {Promise<void>} */
 async function refresh() {
-  const hash = location.hash;
-  const at = new URLSearchParams(hash.slice(1));
-  const [q, account] = [at.get("q"), at.get("account")];
-  /** @type {FrontPage} */
-  const front = await api("/larkfeed/top");
-  const view = q ? searchView(q) : account ? accountView(account) : frontView(front, at.has("latest"));
-  const [children] = await Promise.all([view.catch((error) => [note(error.message)]), showSidebar(front)]);
-  if (hash === location.hash) fill("view", ...children);
+  const front = api("/larkfeed/top");
+  await Promise.all([showView(front), front.then(showSidebar)]);
 }
 
 /** @returns {void} */
 function arrive() {
-  shown = pageSize;
-  /** @type {HTMLInputElement} */ (byID("query")).value = new URLSearchParams(location.hash.slice(1)).get("q") ?? "";
+  [visit, arrived] = [{ start: "", shown: pageSize, y: 0, ...history.state, hash: location.hash }, false];
+  const q = new URLSearchParams(location.hash.slice(1)).get("q") ?? "";
+  /** @type {HTMLInputElement} */ (byID("query")).value = q;
+  fill("view", note(q ? `Searching for “${q}”…` : "Loading…"));
   scrollTo(0, 0);
 }
 
-onSearch((text) => (text ? place(text.startsWith("did:") ? "account" : "q", text) : ""));
+onSearch((text) => {
+  const repo = repoOf(text);
+  return repo ? place("account", repo) : text && place("q", text);
+});
 onhashchange = () => {
   arrive();
-  refresh();
+  showView();
 };
+history.scrollRestoration = "manual";
+for (const event of ["scrollend", "click", "submit", "beforeunload"]) addEventListener(event, savePlace, { capture: true });
 arrive();
 keepFresh(1500, refresh);

@@ -1,5 +1,5 @@
 // @ts-check
-import { api, button, duration, el, fill, keepFresh, link, meter, number, onSearch, unlessLate } from "../ui/dom.js";
+import { api, button, duration, el, fill, keepFresh, keyed, link, meter, number, onSearch, repoOf, unlessLate } from "../ui/dom.js";
 import { chart } from "./chart.js";
 
 /**
@@ -8,7 +8,7 @@ import { chart } from "./chart.js";
  * @typedef {{t: number, commits_per_s: number, records_per_s: number, lag_p99_s?: number}} Point
  * @typedef {{known: number, pending: number, failing: number, synchronized: number, behind: number, parked: number, inactive: number, verified_at?: string}} Counts
  * @typedef {{host: string, state: string, error?: string, warning?: string, fetch_rate: number, finish_s?: number, last_sweep?: string, mirrored: Counts}} Host
- * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[]}} Hosts
+ * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[], cursor?: string, repairing?: boolean}} Hosts
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
  * @typedef {{backfill_paused?: string, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
@@ -17,8 +17,15 @@ import { chart } from "./chart.js";
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
  * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
- *   rev?: string, newest?: string, records: number, buffered: number, verified_at?: string}} Repo
+ *   rev?: string, newest?: string, records: number, buffered: number, retries: number, resyncing?: boolean, verified_at?: string}} Repo
  */
+
+/**
+ * The repos that can be listed: each one's label on the page, and its state in the API.
+ * @type {Record<string, string | undefined>}
+ */
+const listable = { "failing to load": "failing", behind: "behind", parked: "parked" };
+const listPage = "50";
 
 const unknown = () => el("p.muted", "Not known just now.");
 
@@ -49,11 +56,12 @@ function when(time) {
 
 /**
  * @param {string[]} heads
- * @param {Child[][]} rows
+ * @param {Child[][]} rows each named by its first cell
  * @returns {HTMLElement}
  */
 function table(heads, rows) {
-  return el("table", el("tr", ...heads.map((h) => el("th", h))), ...rows.map((row) => el("tr", ...row.map((cell) => el("td", cell)))));
+  const lines = rows.map((row) => el("tr", ...row.map((cell) => el("td", cell))));
+  return el("table", el("tr", ...heads.map((h) => el("th", h))), ...lines.map((line) => keyed(line.firstChild?.textContent ?? "", line)));
 }
 
 /** @type {(c: Counts) => number} */
@@ -86,10 +94,12 @@ function showActivity(s, history) {
 function reposView(r) {
   if (!r) return [unknown()];
   const figures = { "in step": r.synchronized, "to load": r.pending, "failing to load": r.failing, behind: r.behind, parked: r.parked, inactive: r.inactive, records: r.records };
+  /** @type {(name: string, state?: string) => Child} */
+  const label = (name, state) => (state ? link(place("list", state), name) : name);
   return [
     el("div.muted", `${percent(loaded(r))} of ${number(r.known)} known repos loaded`),
     meter(loaded(r)),
-    el("div.figures", ...Object.entries(figures).map(([name, n]) => el("div", el("div.figure", number(n)), el("div.muted", name)))),
+    el("div.figures", ...Object.entries(figures).map(([name, n]) => el("div", el("div.figure", number(n)), el("div.muted", label(name, listable[name]))))),
   ];
 }
 
@@ -136,8 +146,9 @@ const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Allowan
  */
 function hostsView(all) {
   if (!all) return [unknown()];
-  const summary = `The largest ${all.hosts.length} of ${number(all.total)}. Being listed: ${number(all.listing)}. Unreachable: ${number(all.unreachable)}.`;
-  return all.total ? [el("p.muted", summary), hostTable(all.hosts)] : [el("p.muted", "None found yet.")];
+  const summary = `The largest ${all.hosts.length} of ${number(all.total)}. Being listed: ${number(all.listing)}. `;
+  const unreachable = link(place("list", "unreachable"), `Unreachable: ${number(all.unreachable)}.`);
+  return all.total ? [el("p.muted", summary, unreachable), hostTable(all.hosts)] : [el("p.muted", "None found yet.")];
 }
 
 /**
@@ -152,8 +163,11 @@ function consumersView(all) {
   ]));
 }
 
-/** The outcome of the last resync asked for here. */
-let ordered = "";
+/**
+ * The resync that was last asked for here. A reply counts only if it was asked for after the order.
+ * @type {{text: string, running?: boolean}}
+ */
+let order = { text: "" };
 
 /**
  * @param {string} title
@@ -164,10 +178,36 @@ let ordered = "";
 function resyncBar(title, path, question) {
   const resync = button("Resync", async () => {
     if (question && !confirm(question)) return;
-    ordered = await api(path, {}).then(() => "Resync ordered. ", (error) => `${error.message} `);
+    const hash = location.hash;
+    const outcome = await api(path, {}).then(() => ({ text: "Resync ordered. ", running: true }), (error) => ({ text: `${error.message} ` }));
+    if (hash === location.hash) order = outcome;
     showDetail();
   });
-  return el("div.spread", el("h2", title), el("span", el("span.muted", ordered), resync));
+  return el("div.spread", el("h2", title), el("span", Object.assign(el("span.muted", order.text), { role: "status" }), resync));
+}
+
+/**
+ * Calls the API, and ends the running order if the reply tells its outcome.
+ * @template T
+ * @param {string} path
+ * @param {(reply: T) => string | false} outcomeOf
+ * @returns {Promise<T>}
+ */
+async function followOrder(path, outcomeOf) {
+  const before = order;
+  const reply = await api(path);
+  const text = before.running && outcomeOf(reply);
+  if (text && order === before) order = { text };
+  return reply;
+}
+
+/**
+ * @param {Repo} r
+ * @returns {string | false}
+ */
+function resyncOutcome(r) {
+  if (r.resyncing || (r.state === "pending" && !r.retries)) return false;
+  return r.state === "synchronized" && !r.why ? "Resync done. " : "Resync did not bring it in step. ";
 }
 
 /**
@@ -177,7 +217,7 @@ function resyncBar(title, path, question) {
 async function repoView(did) {
   const path = `/v1/repos/${encodeURIComponent(did)}`;
   /** @type {Repo} */
-  const r = await api(path);
+  const r = await followOrder(path, resyncOutcome);
   /** @type {Record<string, Child>} */
   const facts = {
     State: pill(r.state, r.state === "synchronized"), Why: r.why, Next: r.next && (r.next_at ? `${r.next}, ${when(r.next_at)}` : r.next),
@@ -194,20 +234,40 @@ async function repoView(did) {
 async function hostView(host) {
   const query = new URLSearchParams({ host });
   /** @type {Hosts} */
-  const { hosts } = await api(`/v1/hosts?${query}`);
-  if (!hosts.length) return [el("p", `The mirror does not know the host ${host}.`)];
+  const { hosts } = await followOrder(`/v1/hosts?${query}`, (/** @type {Hosts} */ h) => !h.repairing && "Resync done: each repo has had its turn. ");
+  if (!hosts.length) return [el("p", `The mirror does not know the host ${host}. If that is a handle, give its DID instead.`)];
   return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), el("div.scroll", hostTable(hosts))];
+}
+
+/**
+ * @param {string} state
+ * @param {string} cursor
+ * @returns {Promise<Child[]>}
+ */
+async function listView(state, cursor) {
+  const kind = state === "unreachable" ? "hosts" : "repos";
+  /** @type {{hosts?: Host[], repos?: Repo[], cursor?: string, incomplete?: boolean}} */
+  const page = await api(`/v1/${kind}?${new URLSearchParams({ state, cursor, limit: listPage })}`);
+  const rows = page.hosts ? hostTable(page.hosts) : table(["Repo", "Host", "Retries", "Why"], (page.repos ?? []).map((r) => [
+    link(place("repo", r.did), r.did), r.host && link(place("host", r.host), r.host), number(r.retries), el("span.muted", r.why),
+  ]));
+  return [
+    el("h2", `The ${kind} that are ${state}`),
+    page[kind]?.length ? el("div.scroll", rows) : el("p.muted", cursor ? "No more." : "None."),
+    page.incomplete && el("p.muted", "Some may be missing: the list is still being built after an upgrade."),
+    page.cursor && link(`#${new URLSearchParams({ list: state, cursor: page.cursor })}`, "Next page"),
+  ];
 }
 
 /** @returns {Promise<void>} */
 async function showDetail() {
   const hash = location.hash;
   const at = new URLSearchParams(hash.slice(1));
-  const [repo, host] = [at.get("repo"), at.get("host")];
+  const [repo, host, list] = [at.get("repo"), at.get("host"), at.get("list")];
   /** @type {(...children: Child[]) => void} */
   const show = (...children) => { if (hash === location.hash) fill("detail", ...children); };
-  const view = repo ? repoView(repo) : host ? hostView(host) : Promise.resolve([]);
-  const late = () => show(el("p", `No answer about ${repo ?? host} just now.`));
+  const view = repo ? repoView(repo) : host ? hostView(host) : list ? listView(list, at.get("cursor") ?? "") : Promise.resolve([]);
+  const late = () => show(el("p", `No answer about ${repo ?? host ?? "the list"} just now.`));
   show(...(await unlessLate(view, late).catch((error) => [el("p", error.message)])));
 }
 
@@ -229,9 +289,13 @@ async function refresh() {
   fill("consumers", consumersView(s.consumers));
 }
 
-onSearch((text) => (text ? place(text.includes("://") ? "host" : "repo", text) : ""));
+onSearch((text) => {
+  const repo = repoOf(text);
+  return text && (repo || !/[.:]/.test(text) ? place("repo", repo ?? text) : place("host", text));
+});
 onhashchange = () => {
-  ordered = "";
+  order = { text: "" };
+  fill("detail", location.hash && el("p.muted", "Looking it up…"));
   scrollTo(0, 0);
   showDetail();
 };

@@ -59,21 +59,65 @@ export function byID(id) {
 }
 
 /**
- * Replaces an element's children, leaving alone those that are unchanged, so that
- * a refresh does not take away a selection or a click.
+ * Names an item of a list, so that a refresh finds it again wherever it has moved.
+ * @param {string} key
+ * @param {HTMLElement} node
+ * @returns {HTMLElement}
+ */
+export function keyed(key, node) {
+  node.dataset.key = key;
+  return node;
+}
+
+/**
+ * Makes an element's children like the given ones. It keeps the nodes that are there where it can,
+ * so that a refresh takes away no focus, selection, click or scrolling.
  * @param {string} id
  * @param {...Child} children
  * @returns {void}
  */
 export function fill(id, ...children) {
-  const parent = byID(id);
-  const fresh = [...el("div", ...children).childNodes];
-  const old = [...parent.childNodes];
-  fresh.forEach((node, i) => {
-    if (!old[i]) parent.append(node);
-    else if (!old[i].isEqualNode(node)) old[i].replaceWith(node);
+  const focused = /** @type {HTMLElement | null} */ (document.activeElement);
+  updateChildren(byID(id), el("div", ...children));
+  if (focused !== document.activeElement) focused?.focus({ preventScroll: true }); // Moving a node blurs it.
+}
+
+/** @type {(node: Node) => string} */
+const kindOf = (node) => (node instanceof Element ? [node.nodeName, ...["class", "href", "data-key"].map((name) => node.getAttribute(name))].join(" ") : "text");
+
+/**
+ * @param {Node} parent
+ * @param {Node} model
+ * @returns {void}
+ */
+function updateChildren(parent, model) {
+  const unused = Map.groupBy([...parent.childNodes], kindOf);
+  const wanted = [...model.childNodes].map((node) => {
+    const old = unused.get(kindOf(node))?.shift();
+    if (old) update(old, node);
+    return old ?? node;
   });
-  old.slice(fresh.length).forEach((node) => node.remove());
+  unused.forEach((nodes) => nodes.forEach((node) => node.remove()));
+  wanted.forEach((node, i) => { if (parent.childNodes[i] !== node) parent.insertBefore(node, parent.childNodes[i] ?? null); });
+}
+
+/**
+ * @param {Node} node
+ * @param {Node} model of the same kind
+ * @returns {void}
+ */
+function update(node, model) {
+  if (node.nodeValue !== model.nodeValue) node.nodeValue = model.nodeValue;
+  if (node instanceof Text) return;
+  const [element, fresh] = /** @type {HTMLElement[]} */ ([node, model]);
+  for (const name of new Set([...element.getAttributeNames(), ...fresh.getAttributeNames()])) {
+    const value = fresh.getAttribute(name);
+    if (value === null) element.removeAttribute(name);
+    else if (name === "style") element.style.cssText = value; // The page's policy forbids setting the attribute.
+    else if (value !== element.getAttribute(name)) element.setAttribute(name, value);
+  }
+  element.onclick = fresh.onclick;
+  updateChildren(element, fresh);
 }
 
 /**
@@ -117,7 +161,7 @@ export async function api(path, body) {
     signal: AbortSignal.timeout(requestMS), ...(body && { method: "POST", body: JSON.stringify(body) }),
   });
   const json = await reply.json();
-  if (!reply.ok) throw Object.assign(new Error(json.message), { name: json.error });
+  if (!reply.ok) throw Object.assign(new Error(json.message), { name: json.error, refused: reply.status < 500 });
   return json;
 }
 
@@ -163,13 +207,33 @@ export async function keepFresh(pauseMS, refresh, onStale) {
 }
 
 /**
- * Sends the form "search" to a place in the page.
+ * Returns the repo that a DID or an at:// URI names, if the text is either.
+ * @param {string} text
+ * @returns {string | undefined}
+ */
+export function repoOf(text) {
+  return text.startsWith("did:") ? text : text.match(/^at:\/\/([^/?#]+)/)?.[1];
+}
+
+/**
+ * Sends the form "search" to a place in the page. Asking for the same place again is a new visit to it.
  * @param {(text: string) => string} hashOf
  * @returns {void}
  */
 export function onSearch(hashOf) {
   byID("search").onsubmit = (event) => {
     event.preventDefault();
-    location.hash = hashOf(/** @type {HTMLInputElement} */ (byID("query")).value.trim());
+    const hash = hashOf(/** @type {HTMLInputElement} */ (byID("query")).value.trim());
+    if (hash === location.hash) revisit();
+    else location.hash = hash;
   };
+}
+
+/**
+ * Comes to the present place afresh.
+ * @returns {void}
+ */
+export function revisit() {
+  history.replaceState(null, "");
+  dispatchEvent(new HashChangeEvent("hashchange"));
 }
