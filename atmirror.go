@@ -40,6 +40,9 @@ type Config struct {
 	Relays []string
 	// PLC is the URL of the identity directory.
 	PLC string
+	// PLCExport, if set, is the URL of the directory whose export is followed. PLC then
+	// answers only lookups. Either may be a replica.
+	PLCExport string
 	// Contact says how other servers' operators can reach you: an email address or a URL.
 	// It is sent in the User-Agent of every request, and some hosts require it.
 	Contact string
@@ -136,6 +139,9 @@ func (c Config) Validate() error {
 		errs = append(errs, checkURL("relay", relay, "https", "http", "wss", "ws"))
 	}
 	errs = append(errs, checkURL("PLC directory", c.PLC, "https", "http"))
+	if c.PLCExport != "" {
+		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
+	}
 	errs = append(errs, hosts.CheckContact(c.Contact), c.access().Validate())
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
@@ -157,7 +163,7 @@ func (c Config) engine() engine.Config {
 		seedLogin = url.UserPassword(nodeapi.AdminUser, c.SeedPassword)
 	}
 	return engine.Config{
-		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
+		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,

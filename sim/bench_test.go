@@ -140,10 +140,10 @@ func TestShapeIsRealistic(t *testing.T) {
 
 // BenchmarkDirectoryExport reads pages of 1,000 operations one after another, as a follower does.
 func BenchmarkDirectoryExport(b *testing.B) {
-	n := mustStart(b, Config{Repos: ReposConfig{Count: exportPage}})
+	n := mustStart(b, Config{Repos: ReposConfig{Count: 1000}})
 	for b.Loop() {
 		_, err := fetch(b.Context(), n.DirectoryURL()+"/export?after=0")
 		require.NoError(b, err)
 	}
-	b.ReportMetric(float64(b.N*exportPage)/b.Elapsed().Seconds(), "operations/s")
+	b.ReportMetric(float64(b.N*n.cfg.Directory.Page)/b.Elapsed().Seconds(), "operations/s")
 }

@@ -132,6 +132,16 @@ type RelayConfig struct {
 type DirectoryConfig struct {
 	Limits
 	Latency Duration `toml:"latency"`
+	// Page is the most lines in a page of the export; default 1,000.
+	Page int `toml:"page"`
+	// Stream serves the export's WebSocket too.
+	Stream bool `toml:"stream"`
+	// Junk is a number of DIDs, spread through the export, that name host 0 and have no account there.
+	Junk int `toml:"junk"`
+	// Rotated starts the export with an operation for each repo, under a key that it has since given up.
+	Rotated bool `toml:"rotated"`
+	// HostByHost has the hosts filled one after another. By default their repos are spread evenly through the export.
+	HostByHost bool `toml:"host_by_host"`
 	// PadBytes adds a field of this length to each line of the export, as spam has done to real ones.
 	PadBytes int `toml:"pad_bytes"`
 	// Handles puts a handle in each document. It is off by default because some clients look handles up in DNS.
@@ -168,6 +178,7 @@ func (c Config) withDefaults() Config {
 	for i := range c.Hosts {
 		c.Hosts[i].Count = cmp.Or(c.Hosts[i].Count, 1)
 	}
+	c.Directory.Page = cmp.Or(c.Directory.Page, 1000)
 	c.Relay.Parts = cmp.Or(c.Relay.Parts, len(c.RemoteRelays), 1)
 	c.Relay.ReplayBytes = cmp.Or(c.Relay.ReplayBytes, 2<<30)
 	c.Relay.QueueFrames = cmp.Or(c.Relay.QueueFrames, 16384)
@@ -213,7 +224,7 @@ func (c Config) Validate() error {
 		return errRemoteFault
 	case c.BasePort < 0 || c.BasePort+hosts+2+c.Relay.Parts > 1<<16:
 		return fmt.Errorf("base_port %d leaves no room for %d ports", c.BasePort, hosts+2+c.Relay.Parts)
-	case c.Relay.ReplayBytes < 0 || c.Relay.QueueFrames < 0 || c.Relay.ListedShare < 0 || c.Directory.PadBytes < 0 || c.Directory.negative():
+	case c.Relay.ReplayBytes < 0 || c.Relay.QueueFrames < 0 || c.Relay.ListedShare < 0 || min(c.Directory.PadBytes, c.Directory.Page, c.Directory.Junk) < 0 || c.Directory.negative():
 		return errors.New("relay and directory: no setting may be negative")
 	}
 	for i, p := range c.Traffic {

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
-	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -73,12 +70,17 @@ func (n *Network) document(index int, id identity) object {
 	}
 }
 
-// genesis returns the first operation of a repo that existed at the start, or nil.
+// genesis returns the operation that a repo had at the start, or nil if it came later.
 func (d *directory) genesis(index int) *operation {
 	if index >= len(d.net.slots) {
 		return nil
 	}
-	return &operation{identity: identity{host: d.net.firstHostOf(index)}, repo: index, at: time.UnixMicro(repo.Epoch)}
+	op := &operation{identity: identity{host: d.net.firstHostOf(index)}, repo: index, at: time.UnixMicro(repo.Epoch)}
+	if d.net.cfg.Directory.Rotated {
+		op.prev = new(*op)
+		op.prev.keyNumber = -1
+	}
+	return op
 }
 
 // directoryLag is how far behind a lagging directory is by default.
@@ -126,7 +128,7 @@ func (d *directory) current(index int) *operation {
 func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n, did := d.net, strings.TrimPrefix(r.URL.Path, "/")
 	endpoint, index := "lookup", -1
-	if did == "export" {
+	if did == "export" || did == "export/stream" {
 		endpoint = did
 	} else if found, ok := n.Lookup(did); ok && strings.HasPrefix(did, "did:plc:") {
 		index = found.Index
@@ -146,6 +148,8 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case !x.admit(n, n.cfg.Directory.Latency):
 	case endpoint == "export":
 		d.export(x)
+	case endpoint == "export/stream":
+		d.stream(x)
 	default:
 		d.lookup(x, did, index)
 	}
@@ -168,47 +172,6 @@ func (d *directory) lookup(x *exchange, did string, index int) {
 		x.Header().Set("Content-Type", "application/did+ld+json; charset=utf-8")
 		writeJSON(x, http.StatusOK, d.net.document(index, op.identity))
 	}
-}
-
-const (
-	exportPage   = 1000
-	linesPerTask = 125
-)
-
-// export serves the sequenced form of the log. Seq 1 is the first operation.
-func (d *directory) export(x *exchange) {
-	after, ok := x.intParam("after", 0, 0, math.MaxInt64)
-	if !ok {
-		return
-	}
-	count, ok := x.intParam("count", exportPage, 1, math.MaxInt64)
-	if !ok {
-		return
-	}
-	d.mu.Lock()
-	log, now := d.log, time.Now()
-	d.mu.Unlock()
-	first := int64(len(d.net.slots))
-	end := first + int64(sort.Search(len(log), func(i int) bool { return log[i].at.After(now) }))
-
-	// A follower reads one page at a time, and each line needs a public key, so the cores share a page.
-	lines := make([][]byte, max(0, min(end-after, count, exportPage)))
-	var group sync.WaitGroup
-	for from := 0; from < len(lines); from += linesPerTask {
-		group.Go(func() {
-			for i := from; i < min(from+linesPerTask, len(lines)); i++ {
-				if pos := after + int64(i); pos < first {
-					lines[i] = d.line(pos+1, d.genesis(d.net.scatter(int(pos))))
-				} else {
-					lines[i] = d.line(pos+1, log[pos-first])
-				}
-			}
-		})
-	}
-	group.Wait()
-	x.line.records = int32(len(lines))
-	x.Header().Set("Content-Type", "application/jsonlines")
-	_, _ = x.Write(bytes.Join(lines, []byte("\n")))
 }
 
 func (d *directory) line(seq int64, op *operation) []byte {

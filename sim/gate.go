@@ -15,6 +15,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
+const defaultWindow = 5 * time.Minute
+
 // LimitChange is the limits that a server had from some moment.
 type LimitChange struct {
 	At time.Time
@@ -58,7 +60,7 @@ type logLine struct {
 }
 
 func (g *gate) setLimits(l Limits) {
-	l.Window = cmp.Or(l.Window, Duration(5*time.Minute))
+	l.Window = cmp.Or(l.Window, Duration(defaultWindow))
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.limits = append(g.limits, LimitChange{At: time.Now(), Limits: l})

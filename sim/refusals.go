@@ -21,7 +21,7 @@ func markAccount(n *Network, f *fault, a *account) { a.armed.hold(n, f) }
 
 // markOf returns the fault of one of the kinds that is on a repo, or nil. index may be -1.
 func (n *Network) markOf(index int, kinds ...string) *fault {
-	if index < 0 || n.existing(index) == nil {
+	if index < 0 || index >= firstJunk || n.existing(index) == nil {
 		return nil
 	}
 	return n.account(index).armed.of(kinds...)

@@ -201,7 +201,7 @@ func (r *Repo) hintBusy(w World, rev atp.Rev) {
 		r.doubtHost(w)
 	}
 	if r.Class > Hot {
-		r.Class--
+		r.Class = min(r.Class, Backfill) - 1
 	}
 	if r.Strikes > 0 && rev != r.Tried {
 		r.Tried = rev

@@ -11,7 +11,8 @@ import (
 // the newest wins. When a piece of evidence arrives says nothing, since the
 // export and the documents can each lag behind the other.
 //
-//  1. Export entries come in the log's order. Each retires what it replaces.
+//  1. Export entries have their place in the log. Each retires what it replaces, and one
+//     that comes after a later one, as when the log is read backwards, is itself retired.
 //  2. A document has no date, so its values place it. One with a retired key or
 //     host is outdated. Any other is the newest evidence, and the entries that come
 //     before the export shows it are older.
@@ -27,30 +28,38 @@ const maxLag = 5 * time.Minute
 // ErrOutdated is an answer to a lookup that cannot be placed yet.
 var ErrOutdated = errors.New("its document still has a key or a host that has been replaced")
 
+// errUnplaced is an answer whose key may be new, or one of an older entry that has yet to be read.
+var errUnplaced = errors.New("its document has a key that the directory's export has yet to show")
+
 // Entry is a DID's state after one operation in the directory's export.
 type Entry struct {
 	Identity
 	Seq      int64
 	First    bool // the operation made the DID
 	Repeated bool // the export is being read again from its start
+	Earlier  bool // the log is being read backwards, so every later entry has come
 }
 
 // Exported takes an entry.
 func (r *Repo) Exported(w World, e Entry) {
 	id := e.Identity
+	if e.Seq < r.DirectorySeq && e.Earlier {
+		r.retireEarlier(w, id.marks())
+	}
 	if e.Seq <= r.DirectorySeq || w.Chosen && r.ID == 0 {
 		return
 	}
 	held, entry := r.held(), id.marks()
 	differs := entry != held.marks() || !id.Gone && id.Handle != held.Handle || id.Gone && r.Status != Deleted
-	if !differs && r.Logged == "" && r.Origin != Unresolved && !r.Retired.has(mark(id.Handle)) {
+	// While older entries are still to come, even one that brings no news must leave its place.
+	if !differs && r.Logged == "" && r.Origin != Unresolved && !r.Retired.has(mark(id.Handle)) && !w.DirectoryPartial {
 		return
 	}
 	newest := r.entryIsNewest(w, e)
 	switch {
 	case e.Repeated:
 	// An export that has left out the DID's beginning may have left out the held identity.
-	case entry != held.marks() && r.aheadOfExport(w) && (e.First || r.DirectorySeq != 0):
+	case entry != held.marks() && r.aheadOfExport(w) && (e.First || r.DirectorySeq != 0 || w.DirectoryPartial):
 		r.retire(w, entry, held.marks())
 	default:
 		r.retire(w, r.logged(), entry)
@@ -78,15 +87,34 @@ func (r *Repo) Exported(w World, e Entry) {
 	r.setLogged(entry)
 }
 
+// retireEarlier takes an entry that is older than the newest one taken. Its values have been
+// retired for longest, so they are the first to go when there is no room.
+func (r *Repo) retireEarlier(w World, entry Marks) {
+	held, logged := r.held().marks(), r.logged()
+	for _, was := range []Marks{entry.key(), entry.host()} {
+		if was != blank && !held.has(was) && !logged.has(was) && !r.Retired.has(was) {
+			r.Retired, r.ChangedAt = (was + r.Retired).newest(), w.Now
+		}
+	}
+	if held != logged && (entry == held || entry.key() == held.key() && held.key() != logged.key()) {
+		// This places the document that is held before the newest entry.
+		r.retire(w, held, logged)
+		r.LookupFailures = 0
+		r.Announced(w)
+	}
+}
+
 // entryIsNewest reports whether an entry can be taken without a lookup.
 func (r *Repo) entryIsNewest(w World, e Entry) bool {
 	switch {
 	case r.ignores(w), e.Gone && r.Rev != 0: // A recovery may follow, and a purge cannot be undone.
 		return false
+	case e.Repeated && w.DirectoryRead: // It would count at once, and may be long out of date.
+		return false
 	case r.Origin == Unresolved, r.Origin == Exported && !w.DirectoryRead:
 		return true // HasKey waits for the export's end.
 	}
-	return w.DirectoryRead && !e.Repeated && r.Logged == ""
+	return w.DirectoryRead && r.Logged == ""
 }
 
 // aheadOfExport reports whether the held identity is from a document that the
@@ -137,6 +165,10 @@ func (r *Repo) takeDocument(w World, id Identity) (overruled bool, err error) {
 	r.Origin = Resolved
 	r.adopt(id)
 	r.setLogged(logged)
+	if w.DirectoryPartial && r.DirectorySeq != 0 && logged.key() != id.marks().key() && recent(w, r.ChangedAt) {
+		r.Distrusted = r.Asked
+		return false, errUnplaced
+	}
 	return false, nil
 }
 
@@ -211,8 +243,10 @@ func (m Marks) index(one Marks) int {
 
 func (m Marks) has(one Marks) bool { return m.index(one) >= 0 }
 
-// with drops the oldest mark if there is no room.
-func (m Marks) with(one Marks) Marks { return m[max(0, len(m)-(maxMarks-1)*markBytes):] + one }
+func (m Marks) with(one Marks) Marks { return (m + one).newest() }
+
+// newest drops the oldest marks if there is no room.
+func (m Marks) newest() Marks { return m[max(0, len(m)-maxMarks*markBytes):] }
 
 func (m Marks) without(one Marks) Marks {
 	if i := m.index(one); i >= 0 {

@@ -25,6 +25,7 @@ type directoryRig struct {
 	*rig
 	log       []operation
 	exported  int  // entries delivered
+	unread    int  // of those, the oldest, which are still to come backwards
 	follows   bool // there is an export
 	strangers int
 
@@ -87,6 +88,21 @@ func (d *directoryRig) nextEntry() {
 	}
 }
 
+// split has the log read from here on, and what it has so far backwards.
+func (d *directoryRig) split() {
+	d.exported, d.unread, d.w.DirectoryPartial = len(d.log), len(d.log), true
+}
+
+func (d *directoryRig) earlierEntry() {
+	if d.unread > 0 && d.w.DirectoryRead {
+		d.unread--
+		i := d.unread
+		d.proven, d.placed[d.log[i].id.Key] = max(d.proven, i), true
+		d.do(func() { d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1), First: i == 0, Earlier: true}) })
+		d.w.DirectoryPartial = i > 0
+	}
+}
+
 func (d *directoryRig) catchUp() {
 	for d.follows && d.exported < len(d.log) {
 		d.nextEntry()
@@ -106,7 +122,7 @@ func (d *directoryRig) forgery(op int) []byte {
 // At no step may a key be in use that the evidence has shown to be retired. Once the
 // directory has caught up, the repo is in step under its newest identity within ten minutes.
 func TestARetiredKeySignsNothingInAnyOrderOfEvidence(t *testing.T) {
-	for _, mode := range []string{"followed", "first reading", "old format", "chosen", "did:web"} {
+	for _, mode := range []string{"followed", "first reading", "newest first", "old format", "chosen", "did:web"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(*seeds) / 2 {
@@ -142,6 +158,12 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 				stream = append(stream, d.change(edit)...)
 			}
 		}
+	}
+	if mode == "newest first" {
+		for range rng.IntN(4) {
+			change(d.rotate)()
+		}
+		d.split()
 	}
 	stolen := map[verify.Key]bool{}
 	moves := []struct {
@@ -203,6 +225,9 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		{1, func() { d.failOver(); d.w.ExportCurrent = false }},
 	}
 	var deck []func()
+	if d.unread > 0 {
+		deck = slices.Repeat([]func(){d.earlierEntry, d.earlierEntry, d.catchUp}, 3)
+	}
 	for _, m := range moves {
 		deck = append(deck, slices.Repeat([]func(){m.do}, m.weight)...)
 	}
@@ -219,6 +244,9 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 	}
 	if mode != "old format" {
 		d.catchUp()
+	}
+	for range d.log {
+		d.earlierEntry()
 	}
 	d.deliver(a.repo.IdentityFrame(1, ""), d.setStatus(""))
 	d.deliver(d.frames(1)...)

@@ -133,6 +133,7 @@ func loadedRig(t *testing.T) *rig {
 func (g *rig) do(step func()) {
 	before := g.State
 	step()
+	g.AwaitKey(g.w)
 	for spins := 0; ; spins++ {
 		require.Less(g.t, spins, 10, "Next never says Idle: %+v", g.State)
 		task := g.Next(g.w)
@@ -284,6 +285,7 @@ func (g *rig) list() {
 
 // begin starts the request that the repo wants, and reports whether there is one in flight.
 func (g *rig) begin() bool {
+	// A keyless repo gets its lookup too, in its turn at the directory.
 	if _, wanted := g.Wanted(); !wanted || g.request != nil {
 		return g.request != nil
 	}

@@ -175,7 +175,9 @@ type World struct {
 	LastApp       uint32
 
 	ExportCurrent bool // the directory's export was at its end a moment ago
-	LookupQueued  bool // the repo's lookup is waiting for its turn
+	// DirectoryPartial says that the log's older entries are still to come, newest first.
+	DirectoryPartial bool
+	LookupQueued     bool // the repo's lookup is waiting for its turn
 }
 
 // Wall is the true time, for comparing with other people's dates.

@@ -34,7 +34,7 @@ func (r *Repo) Vouched(w World) {
 	if r.Known = true; r.Host == "" && r.Asked == r.Answered {
 		r.Asked++
 		r.LookupAt = w.Now.Add(vouchGrace)
-		if w.DirectoryRead || strings.HasPrefix(r.DID, "did:web:") {
+		if w.DirectoryRead && !w.DirectoryPartial || strings.HasPrefix(r.DID, "did:web:") {
 			r.LookupAt = w.Now.Add(discoverGrace)
 		}
 	}

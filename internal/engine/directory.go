@@ -6,16 +6,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
-	// exportPages is how many pages of the export may go to the shards as one.
-	exportPages = 16
+	// exportPages pages of the export may wait, and go to the shards as one until they have exportEntries.
+	exportPages, exportEntries = 16, 16000
 	// followerPoll is how often a node checks whether it should read the export.
 	followerPoll = 100 * time.Millisecond
 )
@@ -37,6 +39,13 @@ func (n *Node) followDirectory() {
 			return
 		}
 	}
+}
+
+// dialDirectory opens the export's stream.
+func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, error) {
+	dialer := machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: time.Minute}, Net: n.cfg.Net, UserAgent: n.env.Hosts.UserAgent()}
+	conn, _, err := dialer.Open(ctx, url) //nolint:bodyclose // Open has closed it.
+	return conn, err
 }
 
 // firstLeader returns the leader of the first shard that has one, if it is on this node, and the shards before it.
@@ -77,24 +86,26 @@ func (n *Node) readExport(l *shard.Leader, absent []int) error {
 func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut []int) error {
 	var announced time.Time // when the shards were last told of the export's end
 	var saved, dealt string // cursors
+	var partial bool        // as the shards were last told
 	for page := range pages {
 		entries := page.Entries
-		for range len(pages) {
+		for len(pages) > 0 && len(entries) < exportEntries && page.Partial == partial {
 			page = <-pages
 			entries = append(slices.Clip(entries), page.Entries...)
 		}
 		reqs := map[int]exportedRequest{}
-		if read := page.CaughtUp && time.Since(announced) >= shard.ExportNoticeEvery; read || dealt != saved {
-			reqs = forAll(n, exportedRequest{Read: read, Cursor: dealt})
-			if saved = dealt; read {
+		if read := page.CaughtUp && time.Since(announced) >= shard.ExportNoticeEvery; read || dealt != saved || page.Partial != partial {
+			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Cursor: dealt})
+			if saved, partial = dealt, page.Partial; read {
 				announced = time.Now()
 			}
 		}
 		for _, e := range entries {
 			s := n.cluster.ShardOf(e.DID)
 			req := reqs[s]
+			req.Partial = page.Partial
 			req.Entries = append(req.Entries, shard.Exported{
-				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, First: e.First, Repeated: e.Repeated,
+				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier,
 			})
 			reqs[s] = req
 		}

@@ -35,8 +35,8 @@ type relayedRequest struct {
 }
 
 type exportedRequest struct {
-	Entries []shard.Exported
-	Read    bool
+	Entries       []shard.Exported
+	Read, Partial bool
 	// Cursor, unless empty, is a place before which every shard has the export.
 	Cursor string
 }
@@ -59,7 +59,7 @@ func (n *Node) registerFeeding() feeding {
 			if r.Cursor != "" {
 				l.SaveDirectoryCursor(r.Cursor)
 			}
-			return l.Export(ctx, r.Entries, r.Read)
+			return l.Export(ctx, r.Entries, r.Read, r.Partial)
 		}),
 		present: onLeader(n, "shard.present", func(_ context.Context, l *shard.Leader, missedPages bool) error {
 			return l.Present(missedPages)

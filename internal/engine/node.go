@@ -44,6 +44,7 @@ type Config struct {
 
 	Relays     []string
 	PLC        string
+	PLCExport  string
 	Contact    string
 	IgnoreBans bool
 	AllowNet   []netip.Prefix
@@ -194,7 +195,7 @@ func (n *Node) wire() {
 	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
 	n.cluster = cluster.New(member)
-	trusted := []string{cfg.PLC}
+	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)
 	}
@@ -215,7 +216,7 @@ func (n *Node) wire() {
 		}
 		return env.Hosts.Get(ctx, url, hosts.Backfill)
 	})
-	env.Resolver.Logger = cfg.Logger
+	env.Resolver.Logger, env.Resolver.Export, env.Resolver.Dial = cfg.Logger, cfg.PLCExport, n.dialDirectory
 	n.register()
 	n.frames = cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
 	if cfg.Register != nil {

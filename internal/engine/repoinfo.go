@@ -120,6 +120,9 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 
 func nextStep(s *actor.State) (string, actor.Time) {
 	class, _ := s.Wanted()
+	if class == actor.Keyless {
+		return "wait for its key, from the directory's export or a lookup", 0
+	}
 	queue := [...]string{actor.Repair: "repairs", actor.Hot: "very busy repos", actor.Busy: "busy repos", actor.Backfill: "the backfill"}[class]
 	switch {
 	case s.Parked():

@@ -2,7 +2,6 @@ package firehose
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,25 +138,11 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 		return nil, nil, err
 	}
 	sock := &socket{time: &s.time}
-	unwatch := func() bool { return false }
-	dialer := websocket.Dialer{
-		ReadBufferSize:   readBufferBytes,
-		HandshakeTimeout: s.time.dead,
-		NetDialContext: func(dialCtx context.Context, _, addr string) (net.Conn, error) {
-			conn, err := cmp.Or(s.cfg.Net, machine.TCP).Dial(dialCtx, new(net.Dialer), addr)
-			if err != nil {
-				return nil, err
-			}
-			sock.Conn = conn
-			unwatch = context.AfterFunc(ctx, func() { conn.Close() }) // The handshake heeds only deadlines.
-			return sock, nil
-		},
-	}
-	ws, resp, err := dialer.DialContext(ctx, target, http.Header{"User-Agent": {s.cfg.UserAgent}})
-	unwatch()
-	if resp != nil {
-		resp.Body.Close()
-	}
+	ws, resp, err := machine.WebSocket{ //nolint:bodyclose // Open has closed it.
+		Dialer: websocket.Dialer{ReadBufferSize: readBufferBytes, HandshakeTimeout: s.time.dead},
+		Net:    s.cfg.Net, UserAgent: s.cfg.UserAgent,
+		Wrap: func(conn net.Conn) net.Conn { sock.Conn = conn; return sock },
+	}.Open(ctx, target)
 	if err != nil && resp != nil {
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16)
 		err = &refusal{resp.StatusCode, min(time.Duration(seconds)*time.Second, maxRetryAfter)}

@@ -30,13 +30,13 @@ type exportLine struct {
 // is cheap, so the next can be fetched while this one's keys are decompressed.
 type rawPage struct {
 	Page
-	operations []gjson.Result // one for each entry
+	operations []gjson.Result // one for each entry, unless they have been decoded
 }
 
 func (p rawPage) decode() Page {
 	var g errgroup.Group
 	g.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // The rest are the stream's.
-	for start := 0; start < len(p.Entries); start += linesPerTask {
+	for start := 0; start < len(p.operations); start += linesPerTask {
 		g.Go(func() error {
 			for i := start; i < min(start+linesPerTask, len(p.Entries)); i++ {
 				p.Entries[i].Doc = parseOperation(p.operations[i])

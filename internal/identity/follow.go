@@ -5,16 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -30,7 +24,7 @@ const (
 // Entry is a DID's state after one operation.
 type Entry struct {
 	DID string
-	// Seq rises from entry to entry, also across a saved cursor and a change of
+	// Seq rises with the log, also across a saved cursor and a change of
 	// directory. The highest for a DID is its state.
 	Seq int64
 	// First says that the operation made the DID.
@@ -38,6 +32,8 @@ type Entry struct {
 	// Repeated says that the export is being read again from its start, so the
 	// entry may be older than those before it.
 	Repeated bool
+	// Earlier says that the log is being read backwards, so every later entry has been delivered.
+	Earlier bool
 	Doc
 }
 
@@ -46,8 +42,10 @@ type Page struct {
 	Entries []Entry
 	// Cursor resumes Follow after these entries.
 	Cursor string
-	// CaughtUp says that every operation that the directory had a moment ago
-	// has now been delivered. Without it, an entry may be long out of date. It
+	// Partial says that the log's older entries are still to come.
+	Partial bool
+	// CaughtUp says that, those aside, every operation that the directory had a moment
+	// ago has now been delivered. Without it, an entry may be long out of date. It
 	// is never set for an export that is empty, or in the old format without
 	// seq, which can skip operations. It can go back to false.
 	CaughtUp bool
@@ -63,6 +61,19 @@ type position struct {
 	Count int64 `json:"count,omitempty"`
 	// Repeated holds from a fresh start until the export's end.
 	Repeated bool `json:"repeated,omitempty"`
+
+	// Split is the entry from which a long log is read in both directions. Entries are
+	// then numbered Base plus their seq, so that readers who split it elsewhere agree.
+	Split int64 `json:"split,omitempty"`
+	Base  int64 `json:"base,omitempty"`
+	// Until Below is 0, the entries from Oldest up to it are still to come.
+	Oldest int64 `json:"oldest,omitempty"`
+	Below  int64 `json:"below,omitempty"`
+}
+
+// undecided reports whether the log may yet be split.
+func (p *position) undecided() bool {
+	return p.Seq == 0 && p.Time.IsZero() && (p.Count == 0 || p.Below > 0)
 }
 
 // follower decides what to ask for and what a reply proves. It does no I/O.
@@ -76,12 +87,11 @@ type follower struct {
 	emptyPolls int
 }
 
-func (f *follower) query() string {
-	after := strconv.FormatInt(max(f.Seq-1, 0), 10)
+func (f *follower) after() string {
 	if !f.Time.IsZero() {
-		after = f.Time.UTC().Format("2006-01-02T15:04:05.000Z")
+		return f.Time.UTC().Format("2006-01-02T15:04:05.000Z")
 	}
-	return url.Values{"after": {after}, "count": {strconv.Itoa(pageLines)}}.Encode()
+	return strconv.FormatInt(max(f.Seq-1, 0), 10)
 }
 
 // advance takes a reply, and reports whether to ask for more at once.
@@ -106,7 +116,9 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 			at.Seq, at.DID, at.Time = l.Seq, l.DID, time.Time{}
 		}
 		// A nullified operation counts too. It was once the state, and what voided it follows.
-		at.Count++
+		if at.Count++; at.Split > 0 {
+			at.Count = at.Base + at.Seq
+		}
 		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated})
 		page.operations = append(page.operations, l.operation)
 	}
@@ -120,26 +132,27 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 	page.CaughtUp = at.Seq > 0 && (moved && short || echoed && !moved && !cut)
 	at.Repeated = at.Repeated && !page.CaughtUp
 	f.position, f.longest = at, max(f.longest, len(lines))
-	page.Cursor = f.cursor()
-	return page, moved && !short, nil
+	return f.mark(page), moved && !short, nil
 }
 
 func (f *follower) startOver() rawPage {
-	*f = follower{position: position{Count: f.Count, Repeated: true}}
-	return rawPage{Page: Page{Cursor: f.cursor()}}
+	*f = follower{position: position{Count: f.Count, Repeated: true, Below: f.Below}}
+	return f.mark(rawPage{})
 }
 
-func (f *follower) cursor() string {
+// mark notes on a page where the reading stands after it.
+func (f *follower) mark(page rawPage) rawPage {
 	text, _ := json.Marshal(f.position) // Times that were parsed as RFC 3339 always marshal.
-	return string(text)
+	page.Cursor, page.Partial = string(text), f.Below > 0
+	return page
 }
 
 // Follow passes the directory's export to sink, from cursor ("" is the start)
 // until ctx ends or sink fails, and returns that error. It rides out outages,
-// and fetches the next page while sink works. At the end of the export it polls
-// once a second, and passes on each reply, empty or not.
+// and fetches the next page while sink works. At the end of the export it follows
+// the stream or polls, and passes on each reply, empty or not.
 func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.Context, Page) error) error {
-	var f follower
+	f := reader{Resolver: r}
 	if cursor != "" {
 		if err := json.Unmarshal([]byte(cursor), &f.position); err != nil {
 			return fmt.Errorf("the saved export cursor %.100q is damaged: %w", cursor, err)
@@ -149,7 +162,7 @@ func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
 		defer close(pages)
-		return r.fetchPages(ctx, &f, pages)
+		return f.run(ctx, pages)
 	})
 	g.Go(func() error {
 		for page := range pages {
@@ -163,44 +176,4 @@ func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.
 		return nil
 	})
 	return g.Wait()
-}
-
-func (r *Resolver) fetchPages(ctx context.Context, f *follower, pages chan<- rawPage) error {
-	retry := backoff.NewExponentialBackOff()
-	retry.InitialInterval, retry.MaxInterval = r.poll, 15*r.poll
-	for {
-		var delay time.Duration
-		page, more, err := r.fetchPage(ctx, f)
-		if err == nil {
-			retry.Reset()
-			if !more {
-				delay = r.poll
-			}
-			select {
-			case pages <- page:
-			case <-ctx.Done():
-			}
-		} else if delay = retry.NextBackOff(); r.Logger != nil && ctx.Err() == nil {
-			r.Logger.Warn("reading the directory's export failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
-		}
-		if !syncx.Sleep(ctx, delay) {
-			return ctx.Err()
-		}
-	}
-}
-
-func (r *Resolver) fetchPage(ctx context.Context, f *follower) (page rawPage, more bool, err error) {
-	var lines []exportLine
-	var cut bool
-	err = r.fetch(ctx, r.directory+"/export?"+f.query(), false, func(status int, body io.Reader) (err error) {
-		if status != http.StatusOK {
-			return fmt.Errorf("/export answered HTTP %d; is --plc a PLC directory?", status)
-		}
-		lines, cut, err = readExport(body)
-		return err
-	})
-	if err != nil {
-		return rawPage{}, false, err
-	}
-	return f.advance(lines, cut)
 }

@@ -114,7 +114,7 @@ func TestFollowIsCaughtUpOnlyAtTheEnd(t *testing.T) {
 				require.True(t, !p.CaughtUp || len(didsOf(t, pages[:i+1])) == c.total)
 			}
 			require.True(t, last(pages).CaughtUp)
-			require.LessOrEqual(t, d.requests, 10+2+c.total/c.maxCount, "one poll a second")
+			require.LessOrEqual(t, d.requests, 10+3+c.total/c.maxCount, "one search for the end, and one poll a second")
 
 			d.add("a", 5)
 			pages = append(pages, follow(t, d.get, last(pages).Cursor, time.Second)...)
@@ -190,7 +190,7 @@ func TestNextPageIsFetchedWhileTheSinkWorks(t *testing.T) {
 		full := errors.New("disk full")
 		err := NewResolver(directory, d.get).Follow(t.Context(), "", func(context.Context, Page) error {
 			synctest.Wait()
-			d.do(func() { require.Equal(t, 3, d.requests, "two pages ahead, and no more") })
+			d.do(func() { require.Equal(t, 1+3, d.requests, "one search for the end, two pages ahead, and no more") })
 			return full
 		})
 		require.ErrorIs(t, err, full)

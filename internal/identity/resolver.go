@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -41,12 +42,15 @@ type Get = func(ctx context.Context, url string, urgent bool) (*http.Response, e
 
 // Resolver looks DIDs up. It is safe for concurrent use.
 type Resolver struct {
-	// Logger hears of export outages. Set it before Follow; nil discards.
-	Logger *slog.Logger
+	// These may be set before Follow.
+	Logger *slog.Logger // hears of export outages; nil discards
+	Export string       // the URL of the directory whose export is read, if it is another
+	Dial   Dial         // for the export's stream; without it the export is only polled
 
 	directory string
 	get       Get
 	poll      time.Duration // between requests for the export once it has no more
+	progress  atomic.Pointer[Progress]
 
 	mu    sync.Mutex
 	lines map[lineKey]*line

@@ -23,12 +23,19 @@ type Exported struct {
 	Gone         bool
 	First        bool
 	Repeated     bool
+	Earlier      bool
 }
 
 // Export takes this shard's entries from a run of the directory's export. read
-// says that the export has no more after them.
-func (l *Leader) Export(ctx context.Context, entries []Exported, read bool) error {
-	err := l.takeExport(ctx, entries, read)
+// says that the export has no more after them, and partial that older ones are still to come.
+func (l *Leader) Export(ctx context.Context, entries []Exported, read, partial bool) error {
+	err := l.noteDirectory(ctx, l.directoryRead.Load(), partial || l.directoryPartial.Load())
+	if err == nil {
+		err = l.takeExport(ctx, entries)
+	}
+	if err == nil {
+		err = l.noteDirectory(ctx, read || l.directoryRead.Load(), partial)
+	}
 	if err == nil && read {
 		l.exportEndedAt.Store(new(time.Now()))
 	}
@@ -40,7 +47,7 @@ func (l *Leader) exportCurrent() bool {
 	return at != nil && time.Since(*at) < 4*ExportNoticeEvery
 }
 
-func (l *Leader) takeExport(ctx context.Context, entries []Exported, read bool) error {
+func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	dids := make([]string, len(entries))
 	for i, e := range entries {
 		dids[i] = e.DID
@@ -48,9 +55,9 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported, read bool) 
 	take := func(i int, r *actor.Repo) {
 		e := entries[i]
 		id := actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone}
-		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, First: e.First, Repeated: e.Repeated})
+		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier})
 	}
-	if l.directoryRead.Load() {
+	if !l.world().AwaitsExport() {
 		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)
 	}
 	// On the first reading nearly every entry is news, and trying each in turn
@@ -58,12 +65,19 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported, read bool) 
 	if err := l.env.Pacer.wait(ctx, actor.Backfill, l.strain); err != nil {
 		return err
 	}
-	if err := l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) }); err != nil || !read {
-		return err
+	return l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) })
+}
+
+// noteDirectory records how much of the export the shard has had.
+func (l *Leader) noteDirectory(ctx context.Context, read, partial bool) error {
+	if read == l.directoryRead.Load() && partial == l.directoryPartial.Load() {
+		return nil
 	}
 	return l.log.commit(ctx, func(e *entry) error {
-		e.header.DirectoryRead = true
-		l.directoryRead.Store(true)
+		e.header.DirectoryRead, e.header.DirectoryPartial = e.header.DirectoryRead || read, partial
+		l.directoryPartial.Store(partial)
+		l.directoryRead.Store(e.header.DirectoryRead)
+		l.directoryNews.Raise()
 		return nil
 	})
 }

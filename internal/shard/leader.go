@@ -43,22 +43,24 @@ type Leader struct {
 	// begin before, or a successor could start later than the export ends.
 	placed chan struct{}
 
-	apps          atomic.Pointer[appSet]
-	appUsers      appUsers
-	missing       atomic.Pointer[[]string] // see MissingApps
-	directoryRead atomic.Bool
-	exportEndedAt atomic.Pointer[time.Time]
-	confirmedAt   atomic.Pointer[time.Time]
-	streams       []*stream
-	timers        timers
-	passes        passes
-	expected      expected
-	review        review
-	stored        *stored
-	consumers     *changelog.Consumers // guarded by the proposer's lock
-	acked         ackedPast
-	folds         chan foldRequest
-	lookups       lookups
+	apps             atomic.Pointer[appSet]
+	appUsers         appUsers
+	missing          atomic.Pointer[[]string] // see MissingApps
+	directoryRead    atomic.Bool
+	directoryPartial atomic.Bool
+	directoryNews    syncx.Signal // raised when one of those two changes
+	exportEndedAt    atomic.Pointer[time.Time]
+	confirmedAt      atomic.Pointer[time.Time]
+	streams          []*stream
+	timers           timers
+	passes           passes
+	expected         expected
+	review           review
+	stored           *stored
+	consumers        *changelog.Consumers // guarded by the proposer's lock
+	acked            ackedPast
+	folds            chan foldRequest
+	lookups          lookups
 
 	mu      sync.Mutex
 	repos   map[string]*repo                    // those with work in hand
@@ -109,6 +111,8 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	l.apps.Store(apps)
 	l.appUsers.counts = map[uint64]int{}
 	l.directoryRead.Store(header.DirectoryRead)
+	l.directoryPartial.Store(header.DirectoryPartial)
+	l.directoryNews = syncx.NewSignal()
 	l.retired, _ = simplelru.NewLRU[string, actor.State](retiredStates, nil) // It refuses only a size below 1.
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
@@ -180,6 +184,7 @@ func (l *Leader) start() error {
 	l.spawn(l.fireTimers)
 	if !l.Chosen() {
 		l.spawn(l.searchUnlisted)
+		l.spawn(l.tendKeyless)
 	}
 	return nil
 }
@@ -207,7 +212,7 @@ func (l *Leader) Context() context.Context { return l.ctx }
 func (l *Leader) world() actor.World {
 	now := l.clock.now()
 	return actor.World{
-		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(),
+		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(), DirectoryPartial: l.directoryPartial.Load(),
 		Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Load().last, ExportCurrent: l.exportCurrent(),
 	}
 }

@@ -74,7 +74,7 @@ func (r *repo) queueLookup() {
 	case start:
 		l.spawn(func() error {
 			for did, ok := q.next(); ok; did, ok = q.next() {
-				if err := l.lookUp(did, urgent); err != nil {
+				if _, err := l.lookUp(did, urgent, (*repo).LookupDue); err != nil {
 					return err
 				}
 			}
@@ -84,16 +84,16 @@ func (r *repo) queueLookup() {
 }
 
 // lookUp resolves a DID, if its repo still needs that.
-func (l *Leader) lookUp(did string, urgent bool) error {
+func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed bool, err error) {
 	var asked uint32
-	_, err := l.call(did, func(r *repo) {
-		if r.LookupDue() {
+	_, err = l.call(did, func(r *repo) {
+		if due(r) {
 			asked, r.LookingUp = r.BeginLookup(), true
 			r.holds++
 		}
 	})
 	if err != nil || asked == 0 {
-		return err
+		return false, err
 	}
 	id, failure := l.resolve(l.ctx, did, urgent)
 	_, err = l.call(did, func(r *repo) {
@@ -105,7 +105,7 @@ func (l *Leader) lookUp(did string, urgent bool) error {
 			r.LookupFailed(l.world(), failure)
 		}
 	})
-	return err
+	return failure != nil, err
 }
 
 // refresh resolves a DID for a caller beside the queue, and waits for the answer.

@@ -167,8 +167,10 @@ func (r *repo) handle(step func(*repo)) {
 	host := r.Host
 	wasGone := r.Gone()
 	r.heedBans()
+	r.AwaitKey(l.world())
 	step(r)
 	r.heedBans()
+	r.AwaitKey(l.world())
 	r.Forget(l.world(), wasGone)
 	l.fail(r.clearVoidInbox())
 	r.advance()
@@ -321,7 +323,7 @@ func (r *repo) afterSave() func() {
 }
 
 func (l *Leader) notify(q store.Queue) {
-	if host := l.hostOf(q); host != "" {
+	if host := l.hostOf(q); host != "" && q.Class != actor.Keyless {
 		l.env.Hosts.Notify(int(l.shard), host, q.Class)
 	}
 }

@@ -27,10 +27,11 @@ func (p hostPort) Save(ctx context.Context, rows map[string][]byte) error {
 
 func (p hostPort) WantedHosts(fn func(string, hosts.Class)) error {
 	return p.l.view.Queues(func(q store.Queue) {
-		if host := p.l.hostOf(q); host != "" {
+		if host := p.l.hostOf(q); host == "" {
+			// These were waiting for a seed, and go to their own hosts.
+			p.l.spawn(func() error { return p.l.eachWanted(q, func(r *repo) { r.Unseed(p.l.world()) }) })
+		} else if q.Class != actor.Keyless {
 			fn(host, q.Class)
-		} else {
-			p.l.spawn(func() error { return p.l.unseed(q) })
 		}
 	})
 }
@@ -68,14 +69,14 @@ func (l *Leader) hostOf(q store.Queue) string {
 	return q.Host
 }
 
-// unseed sends the repos that were waiting for a seed to their own hosts.
-func (l *Leader) unseed(q store.Queue) error {
+// eachWanted runs step for the repos of a queue.
+func (l *Leader) eachWanted(q store.Queue, step func(*repo)) error {
 	for after := ""; ; {
 		dids, err := l.view.Wanted(q, after, 1000)
 		if len(dids) == 0 || err != nil {
 			return err
 		}
-		if err := l.each(l.ctx, dids, func(_ int, r *repo) { r.Unseed(l.world()) }); err != nil {
+		if err := l.each(l.ctx, dids, func(_ int, r *repo) { step(r) }); err != nil {
 			return err
 		}
 		after = dids[len(dids)-1]
@@ -170,7 +171,7 @@ func (j *job) work() {
 func (j *job) plan(r *repo) step {
 	q, wanted := store.QueueOf(&r.State)
 	switch {
-	case !wanted || j.l.hostOf(q) != j.host:
+	case !wanted || q.Class == actor.Keyless || j.l.hostOf(q) != j.host:
 		return stop
 	case j.class == actor.Repair && q.Class != actor.Repair:
 		return stop // Only its check was urgent.

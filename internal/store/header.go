@@ -29,7 +29,9 @@ type Header struct {
 	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`
 	Directory     string   `cbor:"9,keyasint,omitempty"` // a place before which every shard has the export
 	Collections   []string `cbor:"10,keyasint,omitempty"`
-	Repos         Tallies  `cbor:"14,keyasint"`
+	// DirectoryPartial is set while the export's older entries are still to come.
+	DirectoryPartial bool    `cbor:"50,keyasint,omitempty"`
+	Repos            Tallies `cbor:"14,keyasint"`
 	// SweepOwed names the latest suspected loss of events, until every host's owner has noted it.
 	SweepOwed uint64 `cbor:"11,keyasint,omitempty"`
 	// Clock is a recent reading of the clock that the repos' deadlines are set by,

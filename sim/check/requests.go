@@ -145,6 +145,9 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 		}
 	}
 	longest := slices.Max(floors)
+	if floor := max(longest, log.net.ExportFloor().Seconds()); floor > 0 {
+		fig["load_floor_s"], fig["load_floor_ratio"] = floor, slices.MaxFunc(finished, time.Time.Compare).Sub(started).Seconds()/floor
+	}
 	for i, host := range hosts {
 		switch {
 		case floors[i] == 0 || finished[i].IsZero():

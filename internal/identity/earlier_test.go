@@ -1,0 +1,186 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// longDirectory takes a second for each page, and can grow meanwhile.
+type longDirectory struct {
+	mu       sync.Mutex
+	log      []exportLine
+	newest   map[string]int64
+	page     int
+	requests int
+	failing  func() bool
+}
+
+func newLongDirectory(page int) *longDirectory {
+	return &longDirectory{page: page, newest: map[string]int64{}, failing: func() bool { return false }}
+}
+
+// add logs operations for 2,000 DIDs. Each has its seq in its handle.
+func (d *longDirectory) add(n int, rng *rand.Rand, step func() int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for range n {
+		l := exportLine{DID: fmt.Sprint("did:plc:a", rng.IntN(2000)), Seq: step()}
+		if len(d.log) > 0 {
+			l.Seq += d.log[len(d.log)-1].Seq
+		}
+		d.log, d.newest[l.DID] = append(d.log, l), l.Seq
+	}
+}
+
+func (l exportLine) text() string {
+	return fmt.Sprintf(`{"seq":%d,"did":%q,"operation":{"type":"plc_operation","alsoKnownAs":["at://n%d.test"]}}`, l.Seq, l.DID, l.Seq)
+}
+
+func seqOf(e Entry) int64 {
+	seq, _ := strconv.ParseInt(strings.Trim(e.Handle, "n.test"), 10, 64)
+	return seq
+}
+
+func (d *longDirectory) get(_ context.Context, target string, _ bool) (*http.Response, error) {
+	time.Sleep(time.Second)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	u, _ := url.Parse(target)
+	after, err := strconv.ParseInt(u.Query().Get("after"), 10, 64)
+	if d.requests++; err != nil || d.failing() {
+		return nil, errors.New("refused")
+	}
+	var lines []string
+	for _, l := range d.log[sort.Search(len(d.log), func(i int) bool { return d.log[i].Seq > after }):] {
+		if lines = append(lines, l.text()); len(lines) == d.page {
+			break
+		}
+	}
+	return reply(http.StatusOK, strings.Join(lines, "\n"))
+}
+
+func dense() int64 { return 1 }
+
+// mirror keeps each DID's highest entry, as the shards do.
+type mirror struct {
+	held   map[string]Entry
+	cursor string
+	read   bool
+}
+
+// follow takes up to so many pages, and reports whether the log is whole.
+func (m *mirror) follow(t *testing.T, d *longDirectory, pages int, each func(Page)) (whole bool) {
+	err := NewResolver(directory, d.get).Follow(t.Context(), m.cursor, func(_ context.Context, p Page) error {
+		for _, e := range p.Entries {
+			if e.Seq > m.held[e.DID].Seq {
+				m.held[e.DID] = e
+			}
+		}
+		m.cursor, m.read = p.Cursor, m.read || p.CaughtUp
+		each(p)
+		if pages, whole = pages-1, p.CaughtUp && !p.Partial; whole || pages == 0 {
+			return io.EOF
+		}
+		return nil
+	})
+	require.Equal(t, io.EOF, err)
+	return whole
+}
+
+func TestALongLogGivesOnlyCurrentEntriesFromItsFirstPagesOn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 1))
+			d, m := newLongDirectory([]int{1000, 130}[seed%2]), &mirror{held: map[string]Entry{}}
+			for range 3 {
+				// Numbers may be left out, here and there or by the billion.
+				d.add(1, rng, func() int64 { return 1 + rng.Int64N(1<<rng.IntN(34)) })
+				gap := 1 + rng.Int64N(3)
+				d.add(4000+rng.IntN(3000), rng, func() int64 { return 1 + rng.Int64N(gap) })
+			}
+			d.failing = func() bool { return rng.IntN(10) == 0 }
+			var early int
+			for whole := false; !whole; {
+				// Each reader is cut short, and some of them lose their cursor.
+				if rng.IntN(8) == 0 {
+					m.cursor = ""
+				}
+				d.add(50, rng, dense)
+				caughtUp := false
+				whole = m.follow(t, d, 1+rng.IntN(40), func(p Page) {
+					if caughtUp = caughtUp || p.CaughtUp; caughtUp && len(p.Entries) > 0 {
+						for did, e := range m.held {
+							if seqOf(e) != d.newest[did] {
+								t.Errorf("seed %d: %s is held at %d, not at %d", seed, did, seqOf(e), d.newest[did])
+							}
+						}
+					}
+					if m.read && p.Partial {
+						early = len(m.held)
+					}
+				})
+			}
+			require.Len(t, m.held, len(d.newest))
+			require.Positive(t, early)
+		})
+	}
+}
+
+func TestReadingBackwardsCostsFewMoreRequests(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]func() int64{"dense": dense, "with gaps": func() int64 { return 1 + rand.Int64N(2) }} {
+		synctest.Test(t, func(t *testing.T) {
+			d, m := newLongDirectory(200), &mirror{held: map[string]Entry{}}
+			d.add(100_000, rand.New(rand.NewPCG(1, 1)), step)
+			r := NewResolver(directory, d.get)
+			r.poll = time.Minute // The polls of the end take a tenth of this allowance, and 6% of the real one.
+			var half Progress
+			require.Equal(t, io.EOF, r.Follow(t.Context(), m.cursor, func(_ context.Context, p Page) error {
+				if now := r.Progress(); now.Unread > now.Entries/2 {
+					half = *now
+				}
+				if p.CaughtUp && !p.Partial {
+					return io.EOF
+				}
+				return nil
+			}))
+			require.Less(t, d.requests, 550, name)
+			require.InEpsilon(t, 250, half.FinishSeconds, 0.1, name)
+			require.Nil(t, r.Progress())
+		})
+	}
+}
+
+func TestALogThatIsRenumberedWhileItIsReadIsSplitAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rng := rand.New(rand.NewPCG(2, 1))
+		d, m := newLongDirectory(200), &mirror{held: map[string]Entry{}}
+		d.add(12_000, rng, dense)
+		require.False(t, m.follow(t, d, 10, func(Page) {}))
+		d = newLongDirectory(200)
+		d.add(30_000, rng, dense)
+		require.True(t, m.follow(t, d, -1, func(p Page) {
+			for _, e := range p.Entries {
+				require.True(t, e.Repeated || seqOf(m.held[e.DID]) == d.newest[e.DID])
+			}
+		}))
+		for did, seq := range d.newest {
+			require.Equal(t, seq, seqOf(m.held[did]))
+		}
+	})
+}

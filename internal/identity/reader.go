@@ -1,0 +1,161 @@
+package identity
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// While the stream is open or older entries need the allowance, the end of the export is
+// polled after quietPolls intervals without news, and after busyPolls in any case.
+const quietPolls, busyPolls = 10, 60
+
+// Progress is how the reading of the export stands.
+type Progress struct {
+	// State is "starting", "reading" or "following", or "old format" for an export whose entries never count.
+	State string `json:"state"`
+	// Entries and Unread measure, in sequence numbers, a log that is read newest first.
+	Entries int64 `json:"entries,omitempty"`
+	Unread  int64 `json:"unread,omitempty"`
+	// FinishSeconds is how long those take, at the mean rate so far.
+	FinishSeconds float64 `json:"finish_s,omitempty"`
+	Streaming     bool    `json:"streaming"`
+	// Error is why the last request failed.
+	Error string `json:"error,omitempty"`
+}
+
+// Progress returns nil unless Follow is running.
+func (r *Resolver) Progress() *Progress { return r.progress.Load() }
+
+func (r *Resolver) exportURL() string {
+	return cmp.Or(strings.TrimRight(r.Export, "/"), r.directory) + "/export"
+}
+
+// reader makes the requests of one call of Follow.
+type reader struct {
+	*Resolver
+	follower
+	stream stream
+	earlier
+
+	more, atEnd       bool // as the last poll showed
+	polledAt, heardAt time.Time
+}
+
+func (rd *reader) run(ctx context.Context, pages chan<- rawPage) error {
+	defer rd.progress.Store(nil)
+	defer rd.stream.close()
+	retry := backoff.NewExponentialBackOff()
+	retry.InitialInterval, retry.MaxInterval = rd.poll, 15*rd.poll
+	rd.report(nil)
+	for ctx.Err() == nil {
+		page, err := rd.next(ctx)
+		if rd.report(err); err == nil {
+			retry.Reset()
+			select {
+			case pages <- page:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		delay := retry.NextBackOff()
+		if rd.Logger != nil && ctx.Err() == nil {
+			rd.Logger.Warn("reading the directory's export failed; retrying", "err", err, "in", delay.Round(time.Millisecond))
+		}
+		syncx.Sleep(ctx, delay)
+	}
+	return ctx.Err()
+}
+
+// next waits for a page. New entries come first, since older ones count only once the end has been seen.
+func (rd *reader) next(ctx context.Context) (rawPage, error) {
+	for {
+		if rd.atEnd {
+			rd.openStream(ctx)
+			if page, ok := rd.streamed(); ok {
+				return page, nil
+			}
+		}
+		wait := time.Until(rd.pollAt())
+		switch {
+		case wait <= 0:
+			return rd.pollEnd(ctx)
+		case rd.atEnd && rd.Below > 0:
+			return rd.readEarlier(ctx)
+		case !syncx.Sleep(ctx, min(wait, rd.poll/5)):
+			return rawPage{}, ctx.Err()
+		}
+	}
+}
+
+func (rd *reader) pollAt() time.Time {
+	switch {
+	case rd.more:
+		return time.Time{}
+	case !rd.atEnd || rd.Below == 0 && !rd.stream.isOpen():
+		return rd.polledAt.Add(rd.poll)
+	}
+	return rd.polledAt.Add(min(rd.heardAt.Sub(rd.polledAt)+quietPolls*rd.poll, busyPolls*rd.poll))
+}
+
+func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
+	lines, cut, err := rd.fetchLines(ctx, rd.after())
+	if err != nil {
+		return page, err
+	}
+	if rd.undecided() && len(lines) > 0 && rd.split(ctx, lines) {
+		rd.more = true
+		return rd.mark(page), ctx.Err()
+	}
+	if page, rd.more, err = rd.advance(lines, cut); err != nil {
+		return page, err
+	}
+	rd.atEnd, rd.polledAt, rd.heardAt = page.CaughtUp, time.Now(), time.Now()
+	if rd.Seq == 0 {
+		rd.stream.close() // It has the old numbering.
+	}
+	return page, nil
+}
+
+func (rd *reader) fetchLines(ctx context.Context, after string) (lines []exportLine, cut bool, err error) {
+	query := url.Values{"after": {after}, "count": {strconv.Itoa(pageLines)}}
+	err = rd.fetch(ctx, rd.exportURL()+"?"+query.Encode(), false, func(status int, body io.Reader) (err error) {
+		if status != http.StatusOK {
+			return fmt.Errorf("/export answered HTTP %d; is this a PLC directory?", status)
+		}
+		lines, cut, err = readExport(body)
+		return err
+	})
+	return lines, cut, err
+}
+
+func (rd *reader) report(err error) {
+	p := Progress{State: "reading", Streaming: rd.stream.isOpen()}
+	switch {
+	case rd.undecided():
+		p.State = "starting"
+	case !rd.Time.IsZero():
+		p.State = "old format"
+	case rd.Below > 0:
+		p.Entries, p.Unread = rd.Split-rd.Oldest+1, rd.Below-rd.Oldest+1
+		if rd.covered > 0 && err == nil {
+			p.FinishSeconds = time.Since(rd.began).Seconds() * float64(p.Unread) / float64(rd.covered)
+		}
+	case !rd.more:
+		p.State = "following"
+	}
+	if err != nil {
+		p.Error = err.Error()
+	}
+	rd.progress.Store(&p)
+}
