@@ -78,7 +78,7 @@ type (
 	Reader = engine.Reader
 	// Key names a value that an app Put for one repo.
 	Key = engine.Key
-	// Range selects index entries by Prefix, from After a cursor, up to a Limit.
+	// Range selects index entries by Prefix, from After a cursor, up to a Limit. With intersects them with those under other prefixes.
 	Range = engine.Range
 	// IndexEntry is a Key and Value, the DID that owns it, and a Cursor to go on from.
 	IndexEntry = engine.IndexEntry

@@ -36,7 +36,7 @@ const (
 
 // BenchmarkScaleModel loads simulated repos into the real store, with Larkfeed's rows and without Raft.
 //
-// It has only some of a node's shards, and that share of the node's memtables, cache and file sizes. Repos and
+// It has only some of a node's shards, and that share of the node's memtables, levels and cache. Repos, files and
 // shards are as large as real ones. So one shard of 250M records stands for a node with 16 billion. At each
 // doubling it prints what a record has cost since the last, and what reads would cost in all 64 shards.
 func BenchmarkScaleModel(b *testing.B) {
@@ -144,7 +144,7 @@ func (w *workload) firstLoad(i int) firstLoad {
 func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	trial, before := &workload{world: w.world}, measure(b)
 	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
-		draft, packer, packs := store.NewDraft(), store.NewPacker(1), store.Shard(0).NewWrites()
+		draft, packer, packs := store.NewDraft(0, 1, nil), store.NewPacker(1), store.Shard(0).NewWrites()
 		defer draft.Close()
 		defer packer.Close()
 		return load(store.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
@@ -185,36 +185,24 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	return fmt.Sprintf("%9.2f %10.1f", count, search)
 }
 
-// modelSearch is one shard's part in a search that has to go through maxCandidates posts.
+// modelSearch is one shard's part in the first page of a search, without reading its 25 posts.
 func modelSearch(b *testing.B, v store.View, wanted []string) {
-	newest := func(word string, after []byte, limit int) (page []store.IndexEntry) {
-		r := store.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true}
-		require.NoError(b, v.Scan(modelApp, r, func(e store.IndexEntry) bool { page = append(page, e); return len(page) < limit }))
-		require.Len(b, page, limit)
-		return page
+	newest := func(word string, others []string) {
+		r, found, unmatched := store.Range{Prefix: wordPrefix(nil, wordHash(word)), Reverse: true}, 0, 0
+		for _, other := range others {
+			r.With = append(r.With, wordPrefix(nil, wordHash(other)))
+		}
+		require.NoError(b, v.Scan(modelApp, r, func(e store.IndexEntry) bool {
+			if e.DID == "" {
+				unmatched++
+			} else {
+				found++
+			}
+			return found < 4 && unmatched < 250 // what the engine asks of one shard in 64
+		}))
 	}
 	for _, word := range wanted {
-		newest(word, nil, 3)
+		newest(word, nil)
 	}
-	var after []byte
-	for step, read := 25, 0; read < maxCandidates; step, read = min(4*step, maxResults), read+step {
-		page := newest(wanted[0], after, 2*step/nodeShards+3)[:step/nodeShards+1]
-		after = page[len(page)-1].Cursor
-		for _, word := range wanted[1:] {
-			var kept []store.IndexEntry
-			for _, e := range page {
-				state, err := v.State(e.DID)
-				if err != nil {
-					b.Fatal(err)
-				}
-				found, err := v.Indexed(store.Space{Shard: v.Shard, App: modelApp, Repo: state.ID}, indexKey(nil, wordHash(word), indexedRKey(e.Key)), state.Stage)
-				if err != nil {
-					b.Fatal(err)
-				} else if found != nil {
-					kept = append(kept, e)
-				}
-			}
-			page = kept
-		}
-	}
+	newest(wanted[0], wanted[1:])
 }

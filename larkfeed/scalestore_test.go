@@ -1,14 +1,17 @@
 package larkfeed
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -17,20 +20,49 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// modelStore does to the store what a shard's leader and its replica do between them.
+// modelStore does to the store what the shards' leaders and their replicas do between them.
 type modelStore struct {
 	db     *pebble.DB
+	merger *store.Merger
 	shards int
-	tables string
 	ids    atomic.Uint64
 	logged atomic.Int64 // bytes that would have gone through the Raft log
+
+	mu     sync.Mutex
+	stacks []*store.Stack
 }
 
 func openModelStore(b *testing.B, shards int) *modelStore {
-	db, err := store.Open(store.Options{Dir: b.TempDir(), Logger: slog.Default(), Divide: int64(nodeShards / shards)})
+	cache := store.NewScaledCache(int64(nodeShards / shards))
+	db, err := store.Open(store.Options{Dir: b.TempDir(), Logger: slog.Default(), Cache: cache})
 	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, db.Close()) })
-	return &modelStore{db: db, shards: shards, tables: b.TempDir()}
+	s := &modelStore{db: db, shards: shards}
+	for shard := range store.Shard(shards) {
+		w := shard.NewWrites()
+		stack, err := store.Restack(db, w, actor.At(time.Now()))
+		require.NoError(b, err)
+		w.PutApp(store.App{ID: modelApp})
+		s.stacks = append(s.stacks, stack)
+		s.apply(w)
+	}
+	var installing sync.Mutex
+	guard := func(fn func() error) error {
+		installing.Lock()
+		defer installing.Unlock()
+		return fn()
+	}
+	s.merger = &store.Merger{
+		DB: db, FS: vfs.Default, Dir: b.TempDir(), Overloaded: func() bool { return false },
+		Hold: func(store.Shard) (store.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
+	}
+	var background sync.WaitGroup
+	background.Go(func() { s.merger.Run(b.Context(), shards) })
+	background.Go(func() { cache.Keep(b.Context(), db) })
+	b.Cleanup(func() {
+		background.Wait()
+		require.NoError(b, db.Close())
+	})
+	return s
 }
 
 func (s *modelStore) apply(w *store.Writes) {
@@ -46,7 +78,25 @@ func (s *modelStore) apply(w *store.Writes) {
 // strained is when a replica makes backfill wait.
 func (s *modelStore) strained() bool {
 	m := s.db.Metrics()
-	return m.Levels[0].Sublevels >= 24 && m.Compact.NumInProgress > 0
+	return s.merger.Behind() || m.Levels[0].Sublevels >= 24 && m.Compact.NumInProgress > 0
+}
+
+// modelChange sends its writes ahead as a leader does.
+type modelChange struct {
+	*modelStore
+	writes *store.Writes
+}
+
+func (c *modelChange) NewID() uint64 { return c.ids.Add(1) }
+
+func (c *modelChange) Earlier([]byte, []store.Layer) ([]byte, error) { return nil, nil }
+
+func (c *modelChange) Writes() (*store.Writes, error) {
+	if c.writes.Len() >= 256<<10 {
+		c.apply(c.writes)
+		c.writes = c.writes.Shard.NewWrites()
+	}
+	return c.writes, nil
 }
 
 func (s *modelStore) change(number int, did string, load firstLoad) error {
@@ -55,44 +105,25 @@ func (s *modelStore) change(number int, did string, load firstLoad) error {
 	}
 	shard := store.Shard(number % s.shards)
 	state := actor.State{ID: uint32(number/s.shards + 1), Copy: s.ids.Add(1), Rev: 1, Root: verify.EmptyRoot, Commit: strings.Repeat(did, 6)}
-	w := shard.NewWrites()
-	spill := func() (*store.Writes, error) {
-		if w.Len() >= 256<<10 {
-			s.apply(w)
-			w = shard.NewWrites()
-		}
-		return w, nil
-	}
-	draft, packer := store.NewDraft(), store.NewPacker(state.Copy)
+	c := &modelChange{s, shard.NewWrites()}
+	draft, packer := store.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy)
 	defer draft.Close()
 	defer packer.Close()
-	err := load(store.Space{Shard: shard, App: modelApp, Repo: state.ID}, draft, func(e atp.Entry) {
-		w, _ := spill()
+	err := load(store.Space{App: modelApp, Repo: state.ID}, draft, func(e atp.Entry) {
+		w, _ := c.Writes()
 		packer.Add(w, e)
 	})
-	if err != nil {
-		return err
-	}
-	packer.Flush(w)
-	w.PutState(did, &actor.State{}, &state)
-	if draft.Direct() {
-		err = draft.WriteTo(w)
-		s.apply(w)
-		return err
-	}
-	if *scaleIngest {
-		s.apply(w)
-		return s.ingest(shard, draft)
-	}
-	drain := store.Drain{Stage: s.ids.Add(1)}
-	err = draft.Stage(shard, drain.Stage, spill)
-	w.Publish(drain.Stage)
-	s.apply(w)
-	for done := false; !done && err == nil; s.apply(w) {
-		w = shard.NewWrites()
-		done, err = drain.Next(store.View{Shard: shard, Reader: s.db}, w, 3000)
-	}
-	return err
+	packer.Flush(c.writes)
+	stages, failure := draft.Finish(false)
+	c.writes.PutState(did, &actor.State{}, &state)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry, now := shard.NewWrites(), actor.At(time.Now())
+	s.stacks[shard].Add(entry, c.writes, state.ID, now)
+	s.stacks[shard].Publish(entry, stages, now)
+	s.apply(entry)
+	return errors.Join(err, failure)
 }
 
 func (s *modelStore) view(shard store.Shard, fn func(store.View)) {
@@ -107,6 +138,6 @@ func (s *modelStore) bytes() uint64 { return store.DiskBytes(s.db) }
 func (s *modelStore) settle(b *testing.B) {
 	require.NoError(b, s.db.Flush())
 	for busy := []bool{true}; slices.Contains(busy[max(0, len(busy)-10):], true); time.Sleep(100 * time.Millisecond) {
-		busy = append(busy, s.db.Metrics().Compact.NumInProgress > 0)
+		busy = append(busy, s.db.Metrics().Compact.NumInProgress > 0 || s.merger.Status().Merges > 0)
 	}
 }

@@ -18,8 +18,8 @@ const (
 	maxResults    = 1000
 	// probePosts is how many of each word's posts are sampled to find the rarest.
 	probePosts = 16
-	// maxCandidates bounds the posts read for one page. A query for common words
-	// that seldom meet gets a short page, with a cursor to go on from.
+	// maxCandidates bounds the posts read for one page. A query that would need more, or for
+	// common words that seldom meet, gets a short page with a cursor to go on from.
 	maxCandidates = 10_000
 	// A page also ends once it holds pageBytes of text, or maxReadBytes have been read for it.
 	pageBytes    = 4 << 20
@@ -83,12 +83,10 @@ func encodeCursor(word int, after []byte) string {
 func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
 	found := results{Posts: []*post{}}
 	held, read, full := 0, 0, false // the first two are bytes of text
+	others := slices.Delete(slices.Clone(q.words), word, word+1)
 	// Start with what one word needs, and widen if too many posts are discarded.
 	for step, tried := limit, 0; !full && tried < maxCandidates; step, tried = min(4*step, maxResults), tried+step {
-		entries, next, err := s.newest(ctx, q.words[word], after, step)
-		if err == nil {
-			entries, err = s.candidates(ctx, entries, slices.Delete(slices.Clone(q.words), word, word+1))
-		}
+		entries, next, err := s.newest(ctx, q.words[word], others, after, step)
 		if err != nil {
 			return results{}, err
 		}
@@ -111,36 +109,19 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 		if after = next; err != nil || next == nil {
 			return found, err
 		}
+		full = full || len(others) > 0 && len(entries) < step // The engine has been through enough posts.
 	}
 	found.Cursor = encodeCursor(word, after)
 	return found, nil
 }
 
-// candidates keeps the entries that are indexed under the other words too.
-// Asking the index costs a tenth of reading a post.
-func (s service) candidates(ctx context.Context, entries []atmirror.IndexEntry, others []string) ([]atmirror.IndexEntry, error) {
-	for _, word := range others {
-		keys := make([]atmirror.Key, len(entries))
-		for i, e := range entries {
-			keys[i] = atmirror.Key{DID: e.DID, Key: indexKey(nil, wordHash(word), indexedRKey(e.Key))}
-		}
-		found, err := s.reader.Lookup(ctx, keys)
-		if err != nil {
-			return nil, err
-		}
-		kept := entries[:0]
-		for i, e := range entries {
-			if found[i] != nil {
-				kept = append(kept, e)
-			}
-		}
-		entries = kept
+// newest returns a page of the posts that are indexed under a word, and under the others too.
+func (s service) newest(ctx context.Context, word string, others []string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
+	r := atmirror.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true, Limit: limit}
+	for _, other := range others {
+		r.With = append(r.With, wordPrefix(nil, wordHash(other)))
 	}
-	return entries, nil
-}
-
-func (s service) newest(ctx context.Context, word string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
-	return s.reader.ScanPage(ctx, atmirror.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true, Limit: limit})
+	return s.reader.ScanPage(ctx, r)
 }
 
 // rarest returns the word whose newest posts are fewest, or reach furthest back.
@@ -152,7 +133,7 @@ func (s service) rarest(ctx context.Context, wanted []string) (int, error) {
 	g, ctx := errgroup.WithContext(ctx)
 	for i, word := range wanted {
 		g.Go(func() error {
-			entries, next, err := s.newest(ctx, word, nil, probePosts)
+			entries, next, err := s.newest(ctx, word, nil, nil, probePosts)
 			if n := len(entries); n < probePosts && next != nil {
 				scores[i] = []byte{probePosts + 1} // Hidden accounts have used it a lot.
 			} else if n > 0 {

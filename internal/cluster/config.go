@@ -58,9 +58,10 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// OnWrite and Overloaded are as in package replica.
+	// OnWrite, Overloaded and Strain are as in package replica.
 	OnWrite    func(shard uint16, batch []byte)
 	Overloaded func() bool
+	Strain     func() string
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 

@@ -112,8 +112,13 @@ func usualValueBytes(keys []Key) int { return (4 + len(keys)) * 2 * entryBytes }
 func usualRecentBytes(size int) int { return min(size, 64<<10) + entryBytes }
 
 // readKeys reads one kind of row that belongs to a repo.
-func readKeys(read func(store.View, store.Space, []byte, uint64) ([]byte, error)) func(store.View, store.App, []Key, *room) ([][]byte, error) {
+func readKeys(read func(*store.AppRows, store.Space, []byte) ([]byte, error)) func(store.View, store.App, []Key, *room) ([][]byte, error) {
 	return func(v store.View, a store.App, keys []Key, room *room) ([][]byte, error) {
+		rows, err := v.OpenAppRows()
+		if err != nil {
+			return nil, err
+		}
+		defer rows.Close() // Each read returns its errors.
 		states := map[string]actor.State{}
 		return mapErr(keys, func(k Key) (_ []byte, err error) {
 			s, known := states[k.DID]
@@ -124,7 +129,7 @@ func readKeys(read func(store.View, store.Space, []byte, uint64) ([]byte, error)
 			if err != nil || !s.Served() {
 				return nil, err
 			}
-			value, err := read(v, store.Space{Shard: v.Shard, App: a.ID, Repo: s.ID}, k.Key, s.Stage)
+			value, err := read(rows, store.Space{App: a.ID, Repo: s.ID}, k.Key)
 			if err != nil {
 				return nil, err
 			}
@@ -150,8 +155,8 @@ func (n *Node) registerAppReads() appReads {
 			})
 		}),
 		sum:    cluster.Register(n.cluster, "app.sum", cluster.AnyReplica, n.readSums),
-		get:    onApp(n, "app.get", usualValueBytes, readKeys(store.View.Private)),
-		lookup: onApp(n, "app.lookup", usualValueBytes, readKeys(store.View.Indexed)),
+		get:    onApp(n, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
+		lookup: onApp(n, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
 		scan:   onApp(n, "app.scan", usualScanBytes, scanShard),
 		recent: onApp(n, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
 			head, err := v.LogHead(a)

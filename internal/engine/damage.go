@@ -135,7 +135,9 @@ func (n *Node) readCopy(v store.View, did string, read func(*actor.State) error)
 // readFailed reports damage outside the repos' copies, and sends the read to
 // another replica if there is one.
 func (n *Node) readFailed(s int, err error) error {
-	if !store.IsDamage(err) || errors.Is(err, errRepairing) {
+	if errors.Is(err, store.ErrUpgrading) {
+		return fmt.Errorf("%w: %s", cluster.ErrRetry, err.Error())
+	} else if !store.IsDamage(err) || errors.Is(err, errRepairing) {
 		return err
 	}
 	if n.doctor.report(s, "", err); store.IsBadFile(err) && n.hasPeers(s) {

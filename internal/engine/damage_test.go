@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,20 +109,36 @@ var falsehood = verifytest.Encode(map[string]any{"text": "never written"})
 func (w *world) flip(suffix string) {
 	w.t.Helper()
 	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
-	require.NoError(w.t, w.node.Close())
 	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
-	require.NoError(w.t, err)
+	if require.NoError(w.t, err); suffix == ".blob" {
+		files = w.packFiles()
+	}
+	require.NoError(w.t, w.node.Close())
 	var largest []byte
 	var name string
 	for _, file := range files {
 		data, err := os.ReadFile(file)
-		if require.NoError(w.t, err); len(data) > len(largest) {
+		if errors.Is(err, os.ErrNotExist) {
+			continue // It was obsolete.
+		} else if require.NoError(w.t, err); len(data) > len(largest) {
 			largest, name = data, file
 		}
 	}
 	// The very middle of four shards is where one ends, among the few rows without which no node starts.
 	largest[len(largest)*3/8] ^= 0x10
 	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
+}
+
+// packFiles leaves out the blob files of stages, whose keys come after those of all shards.
+func (w *world) packFiles() (files []string) {
+	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{1}))
+	require.NoError(w.t, err)
+	for _, table := range slices.Concat(levels...) {
+		for _, id := range table.GetBlobReferenceFiles() {
+			files = append(files, filepath.Join(w.cfg.Dir, "data", fmt.Sprintf("%06d.blob", uint64(id))))
+		}
+	}
+	return files
 }
 
 // exported returns the records of the node's export of a repo, if that verifies.

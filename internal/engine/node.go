@@ -68,6 +68,7 @@ type Config struct {
 	Apps       []app.Config
 	LogLimits  shard.LogLimits // each has a default if zero
 	ScrubEvery time.Duration   // DefaultScrubEvery if zero
+	EraseEvery time.Duration   // store.EraseEvery if zero
 
 	// Clock, if set, stands in for the machine's.
 	Clock func() time.Time
@@ -88,6 +89,8 @@ type Node struct {
 
 	doctor   *doctor
 	scrubber scrubber
+	eraser   store.Eraser
+	merger   *store.Merger
 	absent   sync.Map // the shards that deal leaves out
 	stalls   stalls
 
@@ -123,7 +126,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk,
-		Cache: cache, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
+		Cache: cache, Eraser: &n.eraser, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
 	})
 	if err != nil {
 		return nil, err
@@ -168,6 +171,8 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	}
 	n.wg.Go(func() { n.scrub((*scrubPass).checkRoots) })
 	n.wg.Go(func() { n.scrub((*scrubPass).checkSums) })
+	n.wg.Go(n.erase)
+	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
 	n.wg.Go(n.treatReports)
 	n.wg.Go(n.probeFiles)
@@ -194,6 +199,7 @@ func (n *Node) wire() {
 	member := cfg.member(n.db)
 	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
+	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	n.cluster = cluster.New(member)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {

@@ -99,6 +99,14 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 	require.Len(t, entries, 1, "an index entry from before the purge is back")
 }
 
+// plainWrites takes a draft that is small and reads nothing.
+type plainWrites struct {
+	w *store.Writes
+	store.Ahead
+}
+
+func (p plainWrites) Writes() (*store.Writes, error) { return p.w, nil }
+
 func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	w := newWorld(t, small(91, 2), func(c *Config) { c.Shards = 1 })
 	w.converge()
@@ -116,11 +124,18 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	require.NoError(t, err)
 	old := purged
 	old.Handle, header.PurgesComplete = "left.behind.test", false
-	writes, draft, batch := v.Shard.NewWrites(), store.NewDraft(), db.NewBatch()
-	writes.PutState(did, &purged, &old)
-	writes.PutHeader(&header)
+	writes, batch := plainWrites{w: v.Shard.NewWrites()}, db.NewBatch()
+	draft := store.NewDraft(v.Shard, old.ID, writes)
+	writes.w.PutState(did, &purged, &old)
+	writes.w.PutHeader(&header)
 	draft.Put(store.Space{App: header.LastApp, Repo: old.ID}, []byte("note"), []byte("a key left behind"))
-	require.NoError(t, errors.Join(draft.WriteTo(writes), batch.SetRepr(writes.Repr()), batch.Commit(pebble.NoSync), db.Flush(), db.Close()))
+	_, err = draft.Finish(true)
+	require.NoError(t, err)
+	entry := v.Shard.NewWrites()
+	stack, err := store.Restack(db, entry, 0)
+	require.NoError(t, err)
+	stack.Add(entry, writes.w, old.ID, 0)
+	require.NoError(t, errors.Join(batch.SetRepr(entry.Repr()), batch.Commit(pebble.NoSync), db.Flush(), db.Close()))
 
 	w.start()
 	w.eventually(func() error {

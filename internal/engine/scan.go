@@ -12,6 +12,9 @@ import (
 // maxHidden is how many hidden entries one shard passes over for a page of ScanPage.
 const maxHidden = 2000
 
+// unmatchedInAll replaces it with Range.With, which leaves out entries evenly in all shards. Each has leastUnmatched or more.
+const unmatchedInAll, leastUnmatched = 16_000, 64
+
 type scanRequest struct {
 	Range
 	MaxHidden int // 0 for no bound
@@ -49,9 +52,12 @@ func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
 	return entries, err
 }
 
-// ScanPage is Scan with bounded work: among many entries of hidden accounts it returns
+// ScanPage is Scan with bounded work: among many entries of hidden accounts, or that With leaves out, it returns
 // a short or empty page. Give next as After to go on; it is nil after the last page.
 func (r *Reader) ScanPage(ctx context.Context, rg Range) (entries []IndexEntry, next []byte, err error) {
+	if len(rg.With) > 0 {
+		return r.scan(ctx, scanRequest{rg, max(leastUnmatched, unmatchedInAll/r.n.Shards())})
+	}
 	return r.scan(ctx, scanRequest{rg, maxHidden})
 }
 

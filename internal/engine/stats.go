@@ -79,6 +79,7 @@ type Stats struct {
 	Disk      replica.Health    `json:"disk"`
 	DataBytes uint64            `json:"data_bytes"`
 	Clients   memory.PoolStats  `json:"client_memory"`
+	Layers    store.LayerStatus `json:"app_layers"`
 }
 
 // Stats describes this node.
@@ -91,7 +92,7 @@ func (n *Node) Stats() Stats {
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
-		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrubStats(),
+		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrubStats(), Layers: n.merger.Status(),
 	}
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	for i := range c.Lag {

@@ -67,6 +67,8 @@ type Config struct {
 	OnOutdated func()
 	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
 	Overloaded func() bool
+	// Strain, if set, gives a reason of the caller's own why backfill must yield to this node, or "".
+	Strain func() string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

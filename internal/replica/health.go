@@ -85,6 +85,8 @@ func (h *Host) checkHealth() {
 		health.Strain = "compaction is behind"
 	case h.log.Bytes() > room/2 && len(h.snapshots.pins()) > 0:
 		health.Strain = "the log that a snapshot needs has half of the free disk"
+	case h.cfg.Strain != nil:
+		health.Strain = h.cfg.Strain()
 	}
 	if before := h.gauges.health.Swap(&health); before == nil && health.DiskFull || before != nil && before.DiskFull != health.DiskFull {
 		if health.DiskFull {

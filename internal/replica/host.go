@@ -50,6 +50,7 @@ type Host struct {
 	groups  sync.Map // uint16 to *group
 	peers   sync.Map // uint64 to *peer
 	changes sync.Map // uint16 to *broadcast
+	wipes   sync.Map // group -> *wipes
 
 	probed    broadcast // fires when a probe is answered, and at every tick
 	roster    roster

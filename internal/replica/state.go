@@ -175,6 +175,10 @@ func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 
 // wipe deletes a group's data, and stores the state that remains.
 func (h *Host) wipe(group uint16, remains applied) {
+	wipes := h.wipesOf(group)
+	wipes.mu.Lock()
+	defer wipes.mu.Unlock()
+	wipes.count++
 	b := h.cfg.DB.NewBatch()
 	var all pebble.Batch
 	for _, s := range dataSpans(group) {

@@ -9,21 +9,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// drainRows is how many staged rows go into one log entry.
-const drainRows = 3000
-
-var (
-	// Parts of a large change may be in the log: the next leader must delete
-	// them, and make the change again.
-	beforePublish = crashpoint.New("change-before-publish")
-	// The change is visible with its stage partly in place: the next leader must
-	// drain the rest, and nothing twice.
-	midDrain = crashpoint.New("change-mid-drain")
-)
+// Parts of a large change may be in the log: the next leader must delete them, and make the change again.
+var beforePublish = crashpoint.New("change-before-publish")
 
 var errFrozen = errors.New("another large change to the repo is being prepared")
 
@@ -82,19 +72,12 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 		class = actor.Repair
 	}
 	p := l.prepare(ctx, class, true)
-	defer func() { p.drained() }()
 	var update func(*repo, actor.World)
 	failure := func() (err error) {
 		if freezeFirst {
 			if err = takeCore(); err != nil {
 				return err
 			}
-		}
-		if base.Stage != 0 {
-			if err = l.drainStage(ctx, b.did, class); err != nil {
-				return err
-			}
-			base.Stage = 0
 		}
 		if update, err = b.build(p, &base); err != nil {
 			return err
@@ -119,17 +102,11 @@ func (l *Leader) tryBulk(ctx context.Context, b bulk) error {
 			failure = r.publish(p, func(_ *prepared, w actor.World) { update(r, w) })
 		}
 		published = failure == nil
-		if published && p.stage != 0 {
-			r.drain = &store.Drain{Stage: p.stage} // It is drained below, at this change's pace.
-		}
 	})
 	if !published {
 		p.abandon()
 	}
-	if err = errors.Join(err, failure); err != nil || p.stage == 0 {
-		return err
-	}
-	return l.drainStage(l.ctx, b.did, class)
+	return errors.Join(err, failure)
 }
 
 // freeze makes the repo's commits wait, and returns its state once the store shows it.
@@ -146,51 +123,6 @@ func (l *Leader) freeze(b bulk) (base actor.State, err error) {
 		return base, err // A repo that was never loaded has nothing to read.
 	}
 	return base, l.log.wait(l.ctx, t)
-}
-
-// adoptStage has a published stage drained if nobody is doing that.
-func (r *repo) adoptStage() {
-	if r.Stage != 0 && r.drain == nil {
-		r.drain = &store.Drain{Stage: r.Stage}
-		r.background(func() error { return r.l.drainStage(r.l.ctx, r.DID, actor.Repair) })
-	}
-}
-
-// drainStage moves a repo's published stage into place. Each step runs on the
-// queue, between the repo's commits.
-func (l *Leader) drainStage(ctx context.Context, did string, class actor.Class) error {
-	var last *ticket
-	for more := true; more; {
-		release, err := l.admit(ctx, class, drainRows, 0)
-		if err != nil {
-			return err
-		}
-		last, err = l.call(did, func(r *repo) {
-			l.fail(r.drainSome(drainRows))
-			more = r.Stage != 0
-		})
-		if l.log.when(last, release); err != nil {
-			return err
-		}
-		if more {
-			midDrain.Hit()
-		}
-	}
-	return l.log.wait(ctx, last)
-}
-
-func (r *repo) drainSome(rows int) error {
-	if r.Stage == 0 {
-		return nil
-	}
-	if err := r.l.log.wait(r.l.ctx, r.barrier); err != nil {
-		return err
-	}
-	done, err := r.drain.Next(r.l.view, r.writes(), rows)
-	if done && err == nil {
-		r.Stage, r.drain = 0, nil
-	}
-	return err
 }
 
 // startBulk begins the purge or replay that the state calls for.

@@ -33,10 +33,10 @@ type prepared struct {
 	writes  *store.Writes
 	logged  *changelog.Draft // nil if consumers are not to hear of it
 	logs    []logOutput
-	stage   uint64
+	repo    uint32 // whose rows these are
+	stages  []store.Layer
 	arrived time.Time // of the frame, for a live commit
 	release []func()  // once it is applied or abandoned
-	drained func()    // once its stage is in place or abandoned
 
 	ids    []uint64
 	marked int     // so many of ids have an intent row
@@ -52,7 +52,7 @@ type logOutput struct {
 
 // prepare begins a change, which must be published or abandoned.
 func (l *Leader) prepare(ctx context.Context, class actor.Class, paced bool) *prepared {
-	return &prepared{l: l, ctx: ctx, class: class, paced: paced, apps: l.useApps(), writes: l.shard.NewWrites(), drained: func() {}}
+	return &prepared{l: l, ctx: ctx, class: class, paced: paced, apps: l.useApps(), writes: l.shard.NewWrites()}
 }
 
 // newID names a copy, a stage or a run.
@@ -63,10 +63,14 @@ func (p *prepared) newID() uint64 {
 
 // spill sends the writes ahead if there are enough of them. Until the last
 // call, they must all be under IDs from newID.
-func (p *prepared) spill() (err error) {
+func (p *prepared) spill() error {
 	if p.writes.Len() < aheadBytes {
 		return nil
 	}
+	return p.sendAhead()
+}
+
+func (p *prepared) sendAhead() (err error) {
 	release := func() {}
 	if p.paced {
 		if release, err = p.l.admit(p.ctx, p.class, p.writes.Rows(), p.writes.Len()); err != nil {
@@ -97,12 +101,11 @@ func (p *prepared) abandon() {
 
 // appendTo publishes the change.
 func (p *prepared) appendTo(e *entry, s *actor.State) {
-	e.Add(p.writes)
+	stack, now := p.l.log.stack, actor.At(time.Now())
+	stack.Add(e.Writes, p.writes, p.repo, now)
+	stack.Publish(e.Writes, p.stages, now)
 	for _, id := range p.ids[:p.marked] {
 		e.Fulfil(id)
-	}
-	if p.stage != 0 {
-		e.Publish(p.stage)
 	}
 	if p.logged != nil {
 		p.logged.Append(e.update(), &s.InLog)
@@ -118,12 +121,11 @@ func (p *prepared) appendTo(e *entry, s *actor.State) {
 
 // runApps gives the change to each app that wants says is to have it. base is
 // the repo before the change, and pending its writes that may not be applied.
-func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.Change, ops opSource, wants func(*appEntry) bool) error {
+func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.Change, ops opSource, wants func(*appEntry) bool) (err error) {
 	l := p.l
-	draft := store.NewDraft()
+	p.repo = base.ID
+	draft := store.NewDraft(l.shard, base.ID, &draftAhead{prepared: p, base: base, pending: pending})
 	defer draft.Close()
-	draft.TempDir = l.env.TempDir
-	draft.Earlier = func(k []byte) ([]byte, error) { return l.view.Earlier(k, base.Stage, pending) }
 	var failure error // of the engine's own, while an app was running
 	change.Ops = p.iterate(ops, &failure)
 	inline := 0 // bytes of items that are to go into the entry that publishes
@@ -133,7 +135,7 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 		}
 		out := logOutput{app: a}
 		out.items.Repo = base.ID
-		batch := app.NewBatch(draft, store.Space{Shard: l.shard, App: a.id, Repo: base.ID}, func(item []byte) {
+		batch := app.NewBatch(draft, store.Space{App: a.id, Repo: base.ID}, func(item []byte) {
 			if failure == nil {
 				failure = p.appendItem(&out, item)
 			}
@@ -160,25 +162,10 @@ func (p *prepared) runApps(base *actor.State, pending store.Pending, change app.
 		}
 	}
 	if change.Kind == app.Purge {
-		if err := p.dropPrivateKeys(draft, base.ID); err != nil {
-			return err
-		}
+		draft.Purge()
 	}
-	if draft.Direct() {
-		return draft.WriteTo(p.writes)
-	}
-	if p.paced && p.class != actor.Repair {
-		drained, err := hold(p.ctx, l.env.Pacer.stages, 1)
-		if err != nil {
-			return err
-		}
-		p.drained = drained
-	}
-	p.stage = p.newID()
-	return draft.Stage(l.shard, p.stage, func() (*store.Writes, error) {
-		err := p.spill()
-		return p.writes, err
-	})
+	p.stages, err = draft.Finish(!p.paced)
+	return err
 }
 
 // appError is a failure of an app, as against one of the engine.

@@ -66,6 +66,7 @@ func (r *repo) tell(task actor.Task) {
 // change runs the apps on the queue, and publishes their writes with what
 // update makes of the state.
 func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, update func(*prepared, actor.World)) error {
+	r.forgetApplied() // An applied write must not hide a later stage.
 	for {
 		p := r.l.prepare(r.l.ctx, actor.Repair, false)
 		err := r.findOld(ops)
@@ -90,43 +91,19 @@ func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, up
 // publish makes a prepared change visible, atomically with the new state. If it
 // fails, the repo is as before, and so still keeps its commits if it was being fetched.
 func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
-	if err := r.clearStage(p); err != nil {
-		r.l.fail(err)
-		return err
-	}
 	before := r.Repo
 	w := r.l.world()
 	w.LastApp = p.apps.last
 	update(p, w)
-	if p.stage != 0 {
-		r.Stage = p.stage
-	}
 	if err := r.save(p); err != nil {
 		r.Repo = before
 		return err
 	}
 	r.l.releaseApps(p.apps)
-	// Packs and chunks are found by seeking, which the pending writes cannot
+	// Packs and stages are found by seeking, which the pending writes cannot
 	// stand in for.
 	if len(p.ids) > 0 {
 		r.barrier = r.last
-	}
-	return nil
-}
-
-// clearStage drains as much of an earlier stage as is in the way of p.
-func (r *repo) clearStage(p *prepared) error {
-	if r.Stage == 0 {
-		return nil
-	}
-	r.adoptStage()
-	if p.stage == 0 {
-		return r.drain.MakeWay(r.l.view, r.writes(), p.writes)
-	}
-	for r.Stage != 0 {
-		if err := errors.Join(r.drainSome(drainRows), r.settle()); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -149,6 +149,9 @@ func (l *Leader) Run() error {
 }
 
 func (l *Leader) start() error {
+	if err := l.restack(); err != nil {
+		return err
+	}
 	if err := l.abandonIntents(); err != nil {
 		return err
 	}
@@ -245,6 +248,7 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
+		l.closeStaleLayer()
 		l.log.flushHeader()
 		err := l.tendApps()
 		if err == nil {

@@ -46,8 +46,7 @@ const (
 type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
 	hurriedCores, queryCores   *semaphore.Weighted
-	hurried                    atomic.Int32        // loads whose patience has ended
-	stages                     *semaphore.Weighted // published stages slow readers down
+	hurried                    atomic.Int32 // loads whose patience has ended
 	window                     *semaphore.Weighted
 	checks                     chan func() // see checkAhead
 	turns                      *turns
@@ -73,7 +72,6 @@ func NewPacer() *Pacer {
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
 		queryCores:    semaphore.NewWeighted(max(1, cores/8)),
-		stages:        semaphore.NewWeighted(max(8, 2*cores)),
 		checks:        make(chan func(), 4096),
 		turns:         newTurns(int(cores)),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),

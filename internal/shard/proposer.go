@@ -72,6 +72,7 @@ type proposer struct {
 	mu       sync.Mutex
 	header   store.Header
 	apps     *appSet
+	stack    *store.Stack
 	open     *entry
 	inFlight []*ticket // closed but not applied, oldest first
 	dirty    bool      // the header has changed since the last entry

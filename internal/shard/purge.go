@@ -58,17 +58,6 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) bulk {
 	}
 }
 
-// dropPrivateKeys deletes what the apps had stored for a repo before its purge.
-func (p *prepared) dropPrivateKeys(draft *store.Draft, repo uint32) error {
-	for _, a := range p.apps.list {
-		space := store.Space{Shard: p.l.shard, App: a.id, Repo: repo}
-		if err := p.l.view.PrivateKeys(space, func(name []byte) { draft.Put(space, name, nil) }); err != nil {
-			return err
-		}
-	}
-	return draft.Err()
-}
-
 // clearVoidInbox removes the frames that arrived for an account after it was gone.
 func (r *repo) clearVoidInbox() error {
 	if !r.InboxIsVoid() {

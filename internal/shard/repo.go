@@ -42,7 +42,6 @@ type repo struct {
 	holds   int           // goroutines that will come back to this repo
 	job     *job
 	tasked  bool // a purge or replay has been started
-	drain   *store.Drain
 
 	rewritten map[string]bool // paths written during a fold; nil without one
 }
@@ -183,7 +182,7 @@ func (r *repo) handle(step func(*repo)) {
 
 // advance does what the state calls for.
 func (r *repo) advance() {
-	r.adoptStage()
+	r.Stage = 0 // The leader has drained those of format 1.
 	for queued := false; r.l.ctx.Err() == nil; {
 		w := r.l.world()
 		w.LookupQueued = queued
@@ -282,9 +281,7 @@ func (r *repo) save(p *prepared) error {
 	if err != nil {
 		return err
 	}
-	for len(r.tickets) > 0 && r.tickets[0].done() {
-		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
-	}
+	r.forgetApplied()
 	if r.out != nil {
 		r.tickets, r.pending = append(r.tickets, t), append(r.pending, r.out)
 	}
@@ -294,6 +291,13 @@ func (r *repo) save(p *prepared) error {
 	l.expected.saved(&r.Repo)
 	r.last, r.out = t, nil
 	return nil
+}
+
+// forgetApplied drops the pending writes that the store shows.
+func (r *repo) forgetApplied() {
+	for len(r.tickets) > 0 && r.tickets[0].done() {
+		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
+	}
 }
 
 // afterSave returns what to do once the present state is in the store.

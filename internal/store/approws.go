@@ -2,152 +2,192 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// Earlier returns a repo's private key as its pending writes, its stage (0 for
-// none) and the store show it. The order matters while the stage drains: a
-// chunk that has gone is in place.
-func (v View) Earlier(k []byte, stage uint64, pending Pending) ([]byte, error) {
-	r, found, err := pending.find(k)
-	if !found && err == nil && stage != 0 {
-		var s staged
-		s, err = v.staged(stage, k)
-		r, found = s.row, s.found
+// AppRows reads a shard's app rows as they were when it was opened. It is for one goroutine. Close it soon.
+type AppRows struct {
+	view  View
+	list  layerList
+	it    *pebble.Iterator // all layers share it
+	block blockReader
+	met   *roaring.Bitmap // if set, it collects the repos in layers that have no summary
+	err   error           // the first; nothing read is of use after one
+}
+
+// OpenAppRows needs no snapshot.
+func (v View) OpenAppRows() (*AppRows, error) {
+	r := &AppRows{view: v}
+	if r.fail(r.readList()); r.err == nil && r.list.open == 0 && r.bounded(v.Shard.key(tagOldPublished)).First() {
+		r.fail(ErrUpgrading)
 	}
-	switch {
-	case err != nil || r.deleted:
-		return nil, err
-	case found:
-		return append([]byte{}, r.value...), nil
+	if r.err != nil {
+		return nil, r.Close()
 	}
-	return v.copyOf(k)
+	return r, nil
+}
+
+// Close returns the first failure.
+func (r *AppRows) Close() error {
+	r.release()
+	return r.err
+}
+
+// release lets go of the moment, with its files and memtables. Only a merge may read on: its layers never change.
+func (r *AppRows) release() {
+	if r.it != nil {
+		r.fail(r.it.Close())
+		r.it = nil
+	}
+}
+
+func (r *AppRows) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// between returns the iterator, with new bounds and no position.
+func (r *AppRows) between(lo, hi []byte) *pebble.Iterator {
+	if r.it == nil {
+		var err error
+		r.it, err = r.view.Reader.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+		must(err) // It has no cause to fail, and panics itself on a closed store.
+	} else {
+		r.fail(r.it.Error())
+		r.it.SetBounds(lo, hi)
+	}
+	return r.it
+}
+
+func (r *AppRows) bounded(prefix key) *pebble.Iterator { return r.between(prefix, prefix.end()) }
+
+func (r *AppRows) value() []byte {
+	value, err := r.it.ValueAndErr()
+	r.fail(err)
+	return value
+}
+
+// layersOf returns those that may have rows of an app, oldest first.
+func (r *AppRows) layersOf(app uint32) []Layer {
+	all := append(slices.Clip(r.list.closed), r.list.openLayer())
+	return slices.DeleteFunc(all, func(l Layer) bool { return l.inBlocks() && l.apps&appBit(app) == 0 })
+}
+
+// find passes fn the row, if l has one, for each of some sorted keys. The row is valid during the call.
+func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found row)) {
+	var it *pebble.Iterator
+	var at key
+	prefix, inBlock := 0, false
+	for i, k := range keys {
+		if l.inBlocks() && appKind(k) != kindIndex && !r.summary(l).mayHave(k) {
+			continue
+		}
+		if it == nil {
+			if at = l.prefix(make(key, 0, 64), r.view.Shard); l.inBlocks() {
+				at = at.tag(partBlock)
+			}
+			it, prefix = r.bounded(at), len(at)
+		}
+		if at = append(at[:prefix], k...); !l.inBlocks() {
+			if it.SeekPrefixGE(at) && bytes.Equal(it.Key(), at) {
+				fn(i, l.storedRow(k, r.value()))
+			}
+			r.fail(it.Error())
+			continue
+		}
+		if !inBlock || bytes.Compare(at, it.Key()) > 0 {
+			if inBlock = it.SeekGE(at); !inBlock {
+				r.fail(it.Error())
+				return
+			}
+			r.block.reset(r.value())
+		}
+		for bytes.Compare(r.block.key, k) < 0 && r.block.next() {
+		}
+		if r.fail(r.block.err()); bytes.Equal(r.block.key, k) {
+			fn(i, r.block.row)
+		}
+	}
+}
+
+// mayHold reports whether a layer may have private keys or index entries of a repo.
+func (r *AppRows) mayHold(l *Layer, repo uint32) bool {
+	return l.repo == repo || l.repo == 0 && (!l.inBlocks() || r.summary(l).repos.Contains(repo))
+}
+
+// newest returns a repo's private key or index entry from the last of layers that has it.
+func (r *AppRows) newest(layers []Layer, k []byte) (value []byte, found bool) {
+	repo, keys := repoOf(k), [][]byte{k}
+	for i := len(layers) - 1; i >= 0 && !found && r.err == nil; i-- {
+		if l := &layers[i]; r.mayHold(l, repo) {
+			r.find(l, keys, func(_ int, row row) { value, found = row.copy(), true })
+		}
+	}
+	return value, found
+}
+
+// copy returns the value, or nil for a deletion.
+func (r row) copy() []byte {
+	if r.deleted {
+		return nil
+	}
+	return append([]byte{}, r.value...)
+}
+
+func (r *AppRows) get(k []byte) ([]byte, error) {
+	value, found := r.newest([]Layer{r.list.openLayer()}, k)
+	if !found {
+		value, _ = r.newest(r.list.closed, k)
+	}
+	return value, r.err
 }
 
 // Private returns the value of a repo's private key, or nil.
-func (v View) Private(s Space, name []byte, stage uint64) ([]byte, error) {
-	return v.Earlier(s.private(nil, name), stage, nil)
-}
+func (r *AppRows) Private(s Space, name []byte) ([]byte, error) { return r.get(s.private(nil, name)) }
 
 // Indexed returns the value of a repo's index entry, or nil.
-func (v View) Indexed(s Space, name []byte, stage uint64) ([]byte, error) {
-	return v.Earlier(s.index(nil, name), stage, nil)
-}
+func (r *AppRows) Indexed(s Space, name []byte) ([]byte, error) { return r.get(s.index(nil, name)) }
 
-// Sums returns this shard's share of an app's counters. v must be a snapshot.
-func (v View) Sums(app uint32, names [][]byte) ([]int64, error) {
-	stages, err := v.ids(tagPublished)
+// Earlier returns a repo's private key as the unpublished stages of its change, then its pending writes, and
+// then the store show it. The store must show those stages, and any that the repo has published.
+func (v View) Earlier(k []byte, stages []Layer, pending Pending) ([]byte, error) {
+	r, err := v.OpenAppRows()
 	if err != nil {
 		return nil, err
 	}
-	space := Space{Shard: v.Shard, App: app}
-	sums := make([]int64, len(names))
-	// In key order, one iterator mostly moves within blocks that it has open.
-	order := make([]int, len(names))
+	value, found := r.newest(stages, k)
+	if !found {
+		var written row
+		written, found, err = pending.find(v.Shard.unplacedKey(nil, k))
+		if r.fail(err); found {
+			value = layerID{tag: tagOpened}.storedRow(k, written.value).copy()
+		} else {
+			value, _ = r.get(k)
+		}
+	}
+	return value, r.Close()
+}
+
+// Sums returns this shard's share of an app's counters.
+func (v View) Sums(app uint32, names [][]byte) ([]int64, error) {
+	r, err := v.OpenAppRows()
+	if err != nil {
+		return nil, err
+	}
+	sums, order, keys := make([]int64, len(names)), make([]int, len(names)), make([][]byte, len(names))
 	for i := range order {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(names[a], names[b]) })
-	prefix := space.counter(nil, nil)
-	rd := reading{view: v}
-	it := rd.open(prefix, prefix.end())
-	var k key
-	for _, i := range order {
-		if rd.err != nil {
-			break
-		}
-		if k = space.counter(k[:0], names[i]); it.SeekPrefixGE(k) {
-			sums[i] = varint(it.Value())
-		}
-		rd.err = it.Error()
-		for _, stage := range stages {
-			s, err := v.staged(stage, k)
-			if sums[i] += varint(s.value); err != nil {
-				rd.err = err
-			}
-		}
+	for n, i := range order {
+		keys[n] = Space{App: app}.counter(make(key, 0, 2+len(names[i])), names[i])
 	}
-	return sums, rd.close()
-}
-
-// Range selects index entries.
-type Range struct {
-	// Prefix is what their keys start with.
-	Prefix []byte
-	// After is the Cursor of the last entry of the previous page.
-	After []byte
-	// Reverse reads from the highest key down.
-	Reverse bool
-	// Limit is the size of the page.
-	Limit int
-}
-
-// IndexEntry is an entry of an app's index.
-type IndexEntry struct {
-	Key, Value []byte
-	// DID is the repo that wrote it.
-	DID string
-	// Cursor is the entry's place among those of all shards; it orders as Key does.
-	Cursor []byte
-}
-
-// Scan visits the entries in a range, whatever its Limit, until fn returns false. One that is
-// deleted or whose repo is not served has only its Cursor: the caller decides how many of those
-// to pass over. v must be a snapshot.
-func (v View) Scan(app uint32, r Range, fn func(IndexEntry) bool) error {
-	stages, err := v.ids(tagPublished)
-	if err != nil {
-		return err
+	for _, l := range r.layersOf(app) {
+		r.find(&l, keys, func(n int, found row) { sums[order[n]] += varint(found.value) })
 	}
-	prefix := Space{Shard: v.Shard, App: app}.start(nil, kindIndex).clip()
-	s := span{lo: prefix.escaped(r.Prefix), reverse: r.Reverse}
-	s.hi = key(s.lo).end()
-	// A cursor is an entry's key in its shard, then the shard. Seek to the key,
-	// and leave the shard to the comparison below.
-	if len(r.After) > 2 {
-		at := append(prefix, r.After[:len(r.After)-2]...)
-		if r.Reverse && bytes.Compare(at, s.hi) < 0 {
-			s.hi = after([]byte(at))
-		} else if !r.Reverse && bytes.Compare(at, s.lo) > 0 {
-			s.lo = at
-		}
-	}
-	if bytes.Compare(s.lo, s.hi) >= 0 {
-		return nil
-	}
-	rd := reading{view: v}
-	next := rd.rows(nil, s)
-	for _, stage := range stages {
-		next = overlay(next, rd.chunks(v.Shard.key(tagStage).u64(stage), s, decodeChunk), r.Reverse)
-	}
-	owners := map[uint32]string{}
-	for found, ok := next(); ok; found, ok = next() {
-		place := found.key[len(prefix):]
-		e := IndexEntry{Cursor: binary.BigEndian.AppendUint16(slices.Clone(place), uint16(v.Shard))}
-		order := bytes.Compare(e.Cursor, r.After)
-		if len(r.After) > 0 && (r.Reverse && order >= 0 || !r.Reverse && order <= 0) {
-			continue
-		}
-		repo := binary.BigEndian.Uint32(place[len(place)-4:])
-		owner, known := owners[repo]
-		if !known {
-			did, served, err := v.Owner(repo)
-			if rd.err == nil {
-				rd.err = err
-			}
-			if served {
-				owner = did
-			}
-			owners[repo] = owner
-		}
-		if owner != "" && !found.deleted {
-			e.DID, e.Value = owner, found.value
-			e.Key = bytes.ReplaceAll(place[:len(place)-indexSuffix], []byte{0, 0xff}, []byte{0})
-		}
-		if !fn(e) {
-			break
-		}
-	}
-	return rd.close()
+	return sums, r.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +30,12 @@ type appModel struct {
 	*disk
 	private, index map[place]string
 	sums           map[place]int64
-	stages         map[uint32]*Drain // by repo
+
+	stack   *Stack
+	merger  *Merger
+	lastID  uint64
+	entries []*Writes // not applied yet
+	pending map[uint32]Pending
 }
 
 func newAppModel(d *disk) *appModel {
@@ -37,8 +43,98 @@ func newAppModel(d *disk) *appModel {
 		for repo, status := range map[uint32]string{1: "", 2: "", 3: "takendown"} {
 			w.PutState(fmt.Sprint("did:test:", repo), &actor.State{}, &actor.State{ID: repo, Root: verify.EmptyRoot, Status: status})
 		}
+		for _, id := range testApps {
+			w.PutApp(App{ID: id})
+		}
 	})
-	return &appModel{d, map[place]string{}, map[place]string{}, map[place]int64{}, map[uint32]*Drain{}}
+	m := &appModel{disk: d, private: map[place]string{}, index: map[place]string{}, sums: map[place]int64{}, pending: map[uint32]Pending{}}
+	m.merger = &Merger{
+		DB: d.db, FS: d.fs, Dir: "merges", Overloaded: func() bool { return false },
+		Hold: func(s Shard) (Guard, error) {
+			if s != d.Shard {
+				return nil, os.ErrNotExist
+			}
+			return unguarded, nil
+		},
+		OnFailure: func(_ Shard, err error) { d.t.Error(err) },
+	}
+	require.NoError(d.t, d.fs.MkdirAll("merges", 0o700))
+	return m
+}
+
+func unguarded(fn func() error) error { return fn() }
+
+// lead starts a new leader.
+func (m *appModel) lead() *appModel {
+	m.settle()
+	require.NoError(m.t, m.DrainOldStages(func(w *Writes) error { m.apply(w); return nil }))
+	m.write(func(w *Writes) {
+		var err error
+		m.stack, err = Restack(m.db, w, actor.At(time.Now()))
+		require.NoError(m.t, err)
+	})
+	return m
+}
+
+func (m *appModel) settle() {
+	m.apply(m.entries...)
+	m.entries = nil
+	clear(m.pending)
+}
+
+func (m *appModel) layers() []Layer {
+	r, err := m.OpenAppRows()
+	require.NoError(m.t, err)
+	require.NoError(m.t, r.Close())
+	return r.list.closed
+}
+
+// mergeOf prepares a merge of the layers from one up to another.
+func (m *appModel) mergeOf(from, to int) *merge {
+	c := &candidate{planner: planner{layers: m.layers(), busy: map[layerID]bool{}}, shard: m.Shard}
+	return m.merger.newMerge(c, planOf(c.layers[from:to]))
+}
+
+func (m *appModel) mergeAll() {
+	require.NoError(m.t, m.mergeOf(0, len(m.layers())).run(m.t.Context(), unguarded))
+}
+
+// testChange is one repo's change.
+type testChange struct {
+	*Draft
+	m      *appModel
+	writes *Writes
+}
+
+func (m *appModel) begin(repo uint32) *testChange {
+	c := &testChange{m: m, writes: m.Shard.NewWrites()}
+	c.Draft = NewDraft(m.Shard, repo, c)
+	return c
+}
+
+func (c *testChange) NewID() uint64            { c.m.lastID++; return c.m.lastID }
+func (c *testChange) Writes() (*Writes, error) { return c.writes, nil }
+
+func (c *testChange) Earlier(k []byte, stages []Layer) ([]byte, error) {
+	c.sendAhead()
+	return c.m.Earlier(k, stages, c.m.pending[c.repo])
+}
+
+func (c *testChange) sendAhead() {
+	c.m.apply(c.writes)
+	c.writes = c.m.Shard.NewWrites()
+}
+
+func (c *testChange) publish() {
+	defer c.Close()
+	m, entry, now := c.m, c.m.Shard.NewWrites(), actor.At(time.Now())
+	stages, err := c.Finish(false)
+	require.NoError(m.t, err)
+	m.stack.Add(entry, c.writes, c.repo, now)
+	m.stack.Publish(entry, stages, now)
+	if m.entries, m.pending[c.repo] = append(m.entries, entry), append(m.pending[c.repo], c.writes); stages != nil {
+		m.settle()
+	}
 }
 
 // name has the bytes that an index key must escape, and a long shared start.
@@ -46,21 +142,12 @@ func (m *appModel) name() []byte {
 	return m.text(5, "\x00", "\x01", "\xff", "a", "sixteen bytes...")
 }
 
-func (m *appModel) stage(repo uint32) uint64 {
-	if d := m.stages[repo]; d != nil {
-		return d.Stage
-	}
-	return 0
-}
-
-// draft makes n writes of a repo, reading its own as it goes. It spills so many times.
-func (m *appModel) draft(repo uint32, n, spills int, pending Pending) *Draft {
-	d := NewDraft()
-	d.TempDir = m.t.TempDir()
-	d.Earlier = func(k []byte) ([]byte, error) { return m.Earlier(k, m.stage(repo), pending) }
+// draft makes n writes of a repo, reading its own as it goes. It fills so many stages on the way.
+func (m *appModel) draft(repo uint32, n, spills int) *testChange {
+	d := m.begin(repo)
 	for i := range n {
-		s, name := Space{m.Shard, testApps[m.rng.IntN(2)], repo}, m.name()
-		at, value := place{s.App, repo, string(name)}, m.text(3, "v", "\x00", strings.Repeat("long", 50))
+		s, name := Space{testApps[m.rng.IntN(2)], repo}, m.name()
+		at, value := place{s.App, repo, string(name)}, m.text(3, "v", "\x00", strings.Repeat("long", 130))
 		if m.rng.IntN(4) == 0 {
 			value = nil
 		}
@@ -83,81 +170,61 @@ func (m *appModel) draft(repo uint32, n, spills int, pending Pending) *Draft {
 				m.sums[place{s.App, 0, at.name}] += delta
 			}
 		default:
-			m.samePrivate(at, d.Get(s, name))
+			m.same(m.private, at, d.Get(s, name))
 		}
 		if spills > 0 && i%(n/spills) == n/spills/2 {
-			require.NoError(m.t, d.spill())
+			d.stage()
 		}
 	}
 	return d
 }
 
-func (m *appModel) samePrivate(at place, have []byte) {
-	if want, ok := m.private[at]; ok != (have != nil) || want != string(have) {
-		require.Failf(m.t, "wrong private key", "%+v: want %q (%v), have %q", at, want, ok, have)
+func (m *appModel) same(rows map[place]string, at place, have []byte) {
+	if want, ok := rows[at]; ok != (have != nil) || want != string(have) {
+		require.Failf(m.t, "wrong value", "%+v: want %q (%v), have %q", at, want, ok, have)
 	}
-}
-
-// publish makes a large change. Until its last write, readers must see none of it.
-func (m *appModel) publish(repo uint32, stage uint64) {
-	before := &appModel{m.disk, maps.Clone(m.private), maps.Clone(m.index), maps.Clone(m.sums), m.stages}
-	d := m.draft(repo, 6000, m.rng.IntN(3), nil)
-	defer d.Close()
-	w := m.Shard.NewWrites()
-	require.NoError(m.t, d.Stage(m.Shard, stage, func() (*Writes, error) { return w, nil }))
-	require.Greater(m.t, w.Rows(), 2, "too few chunks to test")
-	m.apply(w)
-	before.compare()
-	m.write(func(w *Writes) { w.Publish(stage) })
-	m.stages[repo] = &Drain{Stage: stage}
-}
-
-// step adds to pending a small change or a piece of the drain.
-func (m *appModel) step(repo uint32, pending Pending) Pending {
-	own, drain := m.Shard.NewWrites(), m.stages[repo]
-	if drain != nil && m.rng.IntN(2) == 0 {
-		done, err := drain.Next(m.View, own, 1)
-		if require.NoError(m.t, err); done {
-			delete(m.stages, repo)
-		}
-		return append(pending, own)
-	}
-	d, later := m.draft(repo, m.rng.IntN(8), 0, pending), m.Shard.NewWrites()
-	defer d.Close()
-	require.True(m.t, d.Direct())
-	require.NoError(m.t, d.WriteTo(later))
-	if drain != nil {
-		require.NoError(m.t, drain.MakeWay(m.View, own, later))
-	}
-	return append(pending, own, later)
 }
 
 func (m *appModel) compare() {
 	app := testApps[m.rng.IntN(2)]
 	var names [][]byte
 	var want []int64
+	rows, err := m.OpenAppRows()
+	require.NoError(m.t, err)
 	for range 20 {
 		name, repo := m.name(), 1+m.rng.Uint32N(3)
 		names, want = append(names, name), append(want, m.sums[place{app, 0, string(name)}])
-		have, err := m.Private(Space{m.Shard, app, repo}, name, m.stage(repo))
+		at := place{app, repo, string(name)}
+		have, err := rows.Private(Space{app, repo}, name)
 		require.NoError(m.t, err)
-		m.samePrivate(place{app, repo, string(name)}, have)
+		m.same(m.private, at, have)
+		have, err = rows.Indexed(Space{app, repo}, name)
+		require.NoError(m.t, err)
+		m.same(m.index, at, have)
 	}
+	require.NoError(m.t, rows.Close())
 	sums, err := m.Sums(app, names)
 	require.NoError(m.t, err)
 	require.Equal(m.t, want, sums)
 
 	prefix := m.text(2, "\x00", "\xff", "a")
+	var with [][]byte
+	for range m.rng.IntN(3) {
+		with = append(with, m.text(1, "\x00", "\xff", "a"))
+	}
 	var places []place
 	for at := range m.index {
-		if at.app == app && at.repo != 3 && strings.HasPrefix(at.name, string(prefix)) {
+		if at.app == app && at.repo != 3 && strings.HasPrefix(at.name, string(prefix)) && !slices.ContainsFunc(with, func(other []byte) bool {
+			_, ok := m.index[place{app, at.repo, string(other) + at.name[len(prefix):]}]
+			return !ok
+		}) {
 			places = append(places, at)
 		}
 	}
 	slices.SortFunc(places, func(a, b place) int { return cmp.Or(strings.Compare(a.name, b.name), cmp.Compare(a.repo, b.repo)) })
 	for _, reverse := range []bool{false, true} {
 		rest := places
-		for r := (Range{Prefix: prefix, Reverse: reverse, Limit: 1 + len(places)/3}); ; {
+		for r := (Range{Prefix: prefix, With: with, Reverse: reverse, Limit: 1 + len(places)/3}); ; {
 			var page []IndexEntry
 			require.NoError(m.t, m.Scan(app, r, func(e IndexEntry) bool {
 				if e.DID != "" {
@@ -180,61 +247,76 @@ func (m *appModel) compare() {
 	}
 }
 
-// Three repos, one of them hidden, publish stages and commit on top while these
-// drain. Leaders change, which forgets how far each drain was.
-func TestAppRowsAgreeWithMapsWhileStagesDrain(t *testing.T) {
-	eachSeed(t, 6, func(t *testing.T, d *disk) {
-		m := newAppModel(d)
-		for stage := uint64(1); stage <= 5 || len(m.stages) > 0; {
-			repo := 1 + d.rng.Uint32N(3)
-			switch drain := m.stages[repo]; {
-			case drain == nil && stage <= 5:
-				m.publish(repo, stage)
-				stage++
-			case drain != nil && d.rng.IntN(5) == 0:
-				*drain = Drain{Stage: drain.Stage}
-			default:
-				var pending Pending
-				for range 1 + d.rng.IntN(4) {
-					pending = m.step(repo, pending)
+// Three repos, one of them hidden, make small and large changes. Leaders change, and any adjacent layers are
+// merged, with changes and other merges in between their start and their end.
+func TestAppRowsAgreeWithMapsWhileLayersMerge(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, d *disk) {
+		m := newAppModel(d).lead()
+		var slow *merge
+		for range 60 {
+			repo, layers := 1+d.rng.Uint32N(3), len(m.layers())
+			switch n := d.rng.IntN(10); {
+			case n < 2:
+				before := *m
+				before.private, before.index, before.sums = maps.Clone(m.private), maps.Clone(m.index), maps.Clone(m.sums)
+				c := m.draft(repo, 1500, d.rng.IntN(3))
+				c.sendAhead()
+				before.compare() // Until its last write, readers must see none of it.
+				c.publish()
+			case n < 3:
+				m.lead()
+			case n < 6 && layers > 0:
+				from := d.rng.IntN(layers)
+				job := m.mergeOf(from, from+1+d.rng.IntN(layers-from))
+				if slow != nil && slices.ContainsFunc(job.inputs, func(l Layer) bool { return slices.Contains(slow.inputs, l) }) {
+					job, slow = slow, nil
+				} else if slow == nil && d.rng.IntN(2) == 0 {
+					slow = job
+					continue
 				}
-				d.apply(pending...)
+				require.NoError(t, job.run(t.Context(), unguarded))
+			default:
+				for range 1 + d.rng.IntN(6) {
+					m.draft(1+d.rng.Uint32N(3), d.rng.IntN(60), 0).publish()
+				}
+				m.settle()
 			}
 			m.compare()
 		}
-		require.Zero(t, d.count(tagStage)+d.count(tagPublished))
+		m.lead().mergeAll()
+		m.compare()
+		require.Zero(t, d.count(tagStage)+d.count(tagOpened))
+		rows := len(m.private) + len(m.index) + len(slices.DeleteFunc(slices.Collect(maps.Values(m.sums)), func(n int64) bool { return n == 0 }))
+		require.EqualValues(t, rows, m.layers()[0].rows, "deletions and sums of zero are left out")
 	})
 }
 
-func TestALargeDraftSpillsByItselfAndCleansUp(t *testing.T) {
-	m := newAppModel(newDisk(t, 1))
-	d, s := NewDraft(), Space{m.Shard, 1, 1}
-	dir, value := t.TempDir(), bytes.Repeat([]byte("x"), 64<<10)
-	d.TempDir = dir
-	const n = 2 * draftBytes / (64 << 10)
+func TestALargeDraftMakesStagesByItself(t *testing.T) {
+	m := newAppModel(newDisk(t, 1)).lead()
+	c, s, value := m.begin(1), Space{1, 1}, bytes.Repeat([]byte("x"), 64<<10)
+	const n = 2*draftBytes/(64<<10) + 1
 	for i := range n {
-		d.Put(s, fmt.Append(nil, i), value)
-		d.Add(s, nil, 1)
+		c.Put(s, fmt.Append(nil, i), value)
+		c.Add(s, nil, 1)
 	}
-	require.NotNil(t, d.scratch)
-	require.Equal(t, value, d.Get(s, []byte("0")))
-	m.write(func(w *Writes) { require.NoError(t, d.WriteTo(w)) })
-	d.Close()
+	require.Equal(t, value, c.Get(s, []byte("0")))
+	c.publish()
+	require.Len(t, m.layers(), 3)
 	sums, err := m.Sums(1, [][]byte{nil})
 	require.NoError(t, err)
 	require.Equal(t, []int64{n}, sums)
-	require.Equal(t, n+1, m.count(tagApp))
-	left, err := os.ReadDir(dir)
-	require.NoError(t, err)
-	require.Empty(t, left)
 }
 
-func TestADraftThatCannotSpillFails(t *testing.T) {
-	d := NewDraft()
+type failingChange struct{ testChange }
+
+func (*failingChange) Writes() (*Writes, error) { return nil, os.ErrClosed }
+
+func TestADraftThatCannotWriteAStageFails(t *testing.T) {
+	d := NewDraft(0, 1, &failingChange{testChange{m: &appModel{}}})
 	defer d.Close()
-	d.TempDir = t.TempDir() + "/missing"
-	d.Put(Space{App: 1}, nil, make([]byte, draftBytes))
-	require.Error(t, d.WriteTo(Shard(0).NewWrites()))
+	d.Put(Space{1, 1}, nil, make([]byte, draftBytes))
+	_, err := d.Finish(false)
+	require.ErrorIs(t, err, os.ErrClosed)
 }
 
 func TestAbandonLeavesOtherIDsAlone(t *testing.T) {

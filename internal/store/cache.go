@@ -11,11 +11,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// The sizes on a node with memory to spare. The system's page cache, which needs
-// no setting, does the rest.
+// The sizes on a node with memory to spare. The system's page cache, which needs no setting, does the rest.
+// The block cache is for the tables' indexes and filters above all, so by default it grows with the data.
 const (
-	usualCacheBytes    = 128 << 20
-	usualMemTableBytes = 64 << 20
+	leastCacheBytes    = 128 << 20
+	mostCacheBytes     = 8 << 30
+	dataPerCacheByte   = 100
+	usualMemTableBytes = 128 << 20
 )
 
 const (
@@ -30,21 +32,28 @@ const (
 type Cache struct {
 	blocks        *pebble.Cache
 	memTableBytes int64
+	least, most   int64 // for blocks
+	divide        int64
 
-	added    int64 // for memtables beyond the usual
+	added    int64 // for the data's size, and for memtables beyond the usual
 	takeBack func()
 }
 
 // NewCache returns a cache for one Open, which takes it over. Zero picks the default size.
-func NewCache(bytes int64) *Cache { return newCache(bytes, 1) }
-
-func newCache(bytes, divide int64) *Cache {
-	c := &Cache{memTableBytes: memory.Share(usualMemTableBytes, 20) / divide, takeBack: func() {}}
-	c.blocks = pebble.NewCache(cmp.Or(bytes, memory.Share(usualCacheBytes, 10)/divide) + usualMemTables*c.memTableBytes)
-	return c
+func NewCache(bytes int64) *Cache {
+	return newCache(cmp.Or(bytes, memory.Share(leastCacheBytes, 10)), cmp.Or(bytes, memory.Share(mostCacheBytes, 10)), memory.Share(usualMemTableBytes, 20), 1)
 }
 
-// Keep makes up for db's extra memtables until ctx ends.
+// NewScaledCache is for a scale model of a node with 32 GiB. It divides the sizes of the cache, the memtables and the levels.
+func NewScaledCache(divide int64) *Cache {
+	return newCache(leastCacheBytes/divide, 32<<30/10/divide, usualMemTableBytes/divide, divide)
+}
+
+func newCache(least, most, memTable, divide int64) *Cache {
+	return &Cache{blocks: pebble.NewCache(least + usualMemTables*memTable), memTableBytes: memTable, least: least, most: most, divide: divide, takeBack: func() {}}
+}
+
+// Keep follows db's size, and makes up for its extra memtables, until ctx ends.
 func (c *Cache) Keep(ctx context.Context, db *pebble.DB) {
 	for syncx.Sleep(ctx, keepEvery) {
 		c.makeUp(db)
@@ -52,8 +61,10 @@ func (c *Cache) Keep(ctx context.Context, db *pebble.DB) {
 }
 
 func (c *Cache) makeUp(db *pebble.DB) {
-	m := db.Metrics().MemTable
+	all := db.Metrics()
+	m := all.MemTable
 	extra := max(0, (int64(m.Size+m.ZombieSize)+c.memTableBytes/2)/c.memTableBytes-usualMemTables) * c.memTableBytes
+	extra += min(int64(diskBytes(all))/dataPerCacheByte/c.least*c.least, c.most-c.least)
 	if extra == c.added {
 		return
 	}

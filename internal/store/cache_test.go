@@ -12,7 +12,7 @@ import (
 
 func TestExtraMemtablesLeaveTheCacheItsRoom(t *testing.T) {
 	const memTableBytes, rows = 1 << 20, 2000
-	cache := &Cache{blocks: pebble.NewCache((1 + usualMemTables) * memTableBytes), memTableBytes: memTableBytes, takeBack: func() {}}
+	cache := newCache(memTableBytes, memTableBytes, memTableBytes, 1)
 	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), Cache: cache, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer db.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -130,7 +131,11 @@ func (w *Writes) DeleteDamagedCopy(copyID uint64) {
 // of the files' checksums, and returns the key to go on from, or nil at the end.
 // Unless records is set, it leaves out the repos' copies.
 func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
-	prefix := v.Shard.key(0)[:2]
+	span := 0
+	for span+1 < len(spanStarts) && bytes.Compare(from, spanStarts[span+1:][:1]) >= 0 {
+		span++
+	}
+	prefix := v.Shard.key(spanStarts[span])[:2]
 	size := 0
 	err = v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
 		if !records && (rest[0] == tagPack || rest[0] == tagRow) {
@@ -144,12 +149,16 @@ func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 		size += len(rest) + len(value)
 		return err
 	})
+	if next == nil && err == nil && span+1 < len(spanStarts) {
+		next = []byte{spanStarts[span+1]}
+	}
 	return next, err
 }
 
 // Overlaps reports whether a damaged file may hold keys of the shard.
 func (s Shard) Overlaps(info pebble.DataCorruptionInfo) bool {
-	prefix := s.key(0)[:2]
-	return info.Bounds.Start == nil ||
-		bytes.Compare(info.Bounds.Start, prefix.end()) < 0 && bytes.Compare(info.Bounds.End.Key, prefix) >= 0
+	return info.Bounds.Start == nil || slices.ContainsFunc(spanStarts, func(tag byte) bool {
+		prefix := s.key(tag)[:2]
+		return bytes.Compare(info.Bounds.Start, prefix.end()) < 0 && bytes.Compare(info.Bounds.End.Key, prefix) >= 0
+	})
 }

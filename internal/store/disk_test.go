@@ -16,14 +16,19 @@ type disk struct {
 	View
 	t   testing.TB
 	db  *pebble.DB
+	fs  *vfs.MemFS
 	rng *rand.Rand
 }
 
 func newDisk(t testing.TB, seed uint64) *disk {
-	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), Cache: NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
+	return openDisk(t, seed, vfs.NewCrashableMem())
+}
+
+func openDisk(t testing.TB, seed uint64, fs *vfs.MemFS) *disk {
+	db, err := Open(Options{Dir: "data", FS: fs, Cache: NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	return &disk{View{0x01ff, db}, t, db, rand.New(rand.NewPCG(seed, 0))}
+	return &disk{View{0x01ff, db}, t, db, fs, rand.New(rand.NewPCG(seed, 0))}
 }
 
 func eachSeed(t *testing.T, seeds uint64, fn func(*testing.T, *disk)) {

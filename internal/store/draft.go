@@ -2,41 +2,51 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"errors"
-	"log/slog"
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// draftBytes is how much of a draft stays in memory before it goes to a
-// scratch database, which sorts it.
-const draftBytes = 8 << 20
+const (
+	// draftBytes is how much of a draft is sorted at once. A larger change has several stages.
+	draftBytes = 8 << 20
+	// A draft within these limits may go into the open layer. Applying it holds up
+	// the store's other writers for a few milliseconds.
+	directRows, directBytes = 8192, 1 << 20
+	// From stagedRows on a stage is cheaper, though every read must consider it until it is merged.
+	stagedRows = 256
+)
 
-// Draft collects the rows that apps write during one change. It hands them
-// back sorted, with the last write to each key and the sum for each counter.
+// Ahead is the change that a draft belongs to.
+type Ahead interface {
+	// NewID names a stage.
+	NewID() uint64
+	// Writes returns where a stage's next block is to go.
+	Writes() (*Writes, error)
+	// Earlier returns a private key's value from the draft's stages so far, or else from before the change.
+	Earlier(k []byte, stages []Layer) ([]byte, error)
+}
+
+// Draft collects the rows that apps write for one repo during one change. It hands them
+// on sorted, with the last write to each key and the sum for each counter.
 type Draft struct {
-	// Earlier returns a private key's value from before this change.
-	Earlier func(k []byte) ([]byte, error)
-	// TempDir holds the scratch database.
-	TempDir string
+	shard Shard
+	repo  uint32
+	ahead Ahead
 
 	arena   key
 	rows    []draftRow
+	spare   []draftRow     // for sorting
 	private map[string]int // the latest of rows for each private key
-
-	scratch    *pebble.DB
-	scratchDir string
-	err        error
+	stages  []Layer
+	err     error
 }
 
 // draftRow points into the arena, where a value follows its key.
 type draftRow struct {
-	lead                 [2]uint64 // the first bytes in which keys can differ, to sort by
+	lead                 [2]uint64 // the first bytes of the key, to sort by
 	at, keyLen, valueLen uint32
 	kind                 pebble.InternalKeyKind
 }
@@ -44,24 +54,29 @@ type draftRow struct {
 var drafts = sync.Pool{New: func() any { return new(Draft) }}
 
 // NewDraft returns an empty draft. Close it.
-func NewDraft() *Draft { return drafts.Get().(*Draft) }
+func NewDraft(s Shard, repo uint32, ahead Ahead) *Draft {
+	d := drafts.Get().(*Draft)
+	d.shard, d.repo, d.ahead = s, repo, ahead
+	return d
+}
 
 // Close releases the draft.
 func (d *Draft) Close() {
-	if d.scratch != nil {
-		d.scratch.Close()
-	}
-	if d.scratchDir != "" {
-		os.RemoveAll(d.scratchDir)
-	}
-	if cap(d.arena) <= 4<<20 {
-		*d = Draft{arena: d.arena[:0], rows: d.rows[:0]}
+	if cap(d.arena) <= 6<<20 {
+		*d = Draft{arena: d.arena[:0], rows: d.rows[:0], spare: d.spare}
 		drafts.Put(d)
 	}
 }
 
-// Err returns the first failure of the disk behind the draft.
+// Err returns the first failure to read an earlier value or to write a stage.
 func (d *Draft) Err() error { return d.err }
+
+// Purge has all the repo's private keys and index entries deleted as layers are merged. Its ID must not be used again.
+func (d *Draft) Purge() {
+	at := len(d.arena)
+	d.arena = Space{}.start(d.arena, kindPurged).u32(d.repo)
+	d.add(at, pebble.InternalKeyKindDelete, nil)
+}
 
 // Put writes a private key; a nil value deletes it.
 func (d *Draft) Put(s Space, name, value []byte) {
@@ -108,13 +123,7 @@ func (d *Draft) Get(s Space, name []byte) []byte {
 		}
 		return append([]byte{}, d.valueOf(d.rows[i])...)
 	}
-	if d.scratch != nil {
-		value, err := View{Reader: d.scratch}.copyOf(k)
-		if d.fail(err); value != nil {
-			return fromScratch(k, value).value
-		}
-	}
-	value, err := d.Earlier(k)
+	value, err := d.ahead.Earlier(k, d.stages)
 	d.fail(err)
 	return value
 }
@@ -137,34 +146,27 @@ func (d *Draft) valueOf(r draftRow) []byte { return d.arena[r.at+r.keyLen:][:r.v
 
 func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
 	var lead [16]byte
-	copy(lead[:], d.arena[at+3:])
+	copy(lead[:], d.arena[at:])
 	d.rows = append(d.rows, draftRow{[2]uint64{binary.BigEndian.Uint64(lead[:]), binary.BigEndian.Uint64(lead[8:])}, uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
 	if d.arena = append(d.arena, value...); len(d.arena) >= draftBytes {
-		d.fail(d.spill())
+		d.stage()
 	}
 }
 
-// takeMemory empties the arena into fn, in key order.
-func (d *Draft) takeMemory(fn func(row) error) error {
+// take empties the arena into fn, in key order.
+func (d *Draft) take(fn func(*row) error) error {
 	defer func() { d.arena, d.rows, d.private = d.arena[:0], d.rows[:0], nil }()
-	slices.SortFunc(d.rows, func(a, b draftRow) int {
-		if a.lead[0] != b.lead[0] {
-			return cmp.Compare(a.lead[0], b.lead[0])
-		} else if a.lead[1] != b.lead[1] {
-			return cmp.Compare(a.lead[1], b.lead[1])
-		} else if order := bytes.Compare(d.keyOf(a), d.keyOf(b)); order != 0 {
-			return order
-		}
-		return int(a.at) - int(b.at)
-	})
+	d.spare = slices.Grow(d.spare, len(d.rows))
+	d.sort(d.rows, d.spare[:len(d.rows)])
 	var total int64
+	var out row
 	buf := make([]byte, 0, binary.MaxVarintLen64)
 	for i, r := range d.rows {
-		out := row{d.keyOf(r), d.valueOf(r), r.kind == pebble.InternalKeyKindDelete}
+		out = row{d.keyOf(r), d.valueOf(r), r.kind == pebble.InternalKeyKindDelete}
 		if r.kind == pebble.InternalKeyKindMerge {
 			total += int64(binary.LittleEndian.Uint64(out.value))
 		}
-		if i+1 < len(d.rows) && bytes.Equal(out.key, d.keyOf(d.rows[i+1])) {
+		if i+1 < len(d.rows) && r.lead == d.rows[i+1].lead && bytes.Equal(out.key, d.keyOf(d.rows[i+1])) {
 			continue
 		}
 		if r.kind == pebble.InternalKeyKindMerge {
@@ -173,72 +175,49 @@ func (d *Draft) takeMemory(fn func(row) error) error {
 			}
 			out.value, total = binary.AppendVarint(buf, total), 0
 		}
-		if err := fn(out); err != nil {
+		if err := fn(&out); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// spill moves the arena to the scratch database. There a deletion must stay a
-// row, so each value but a counter's starts with a byte that tells which it is.
-func (d *Draft) spill() (err error) {
-	if d.scratch == nil {
-		if d.scratchDir, err = os.MkdirTemp(d.TempDir, "draft"); err == nil {
-			d.scratch, err = pebble.Open(d.scratchDir, &pebble.Options{
-				DisableWAL: true, Merger: sumMerger, MemTableSize: 16 << 20, Logger: pebbleLogger{slog.Default()},
-				DisableAutomaticCompactions: true, L0StopWritesThreshold: 1 << 30,
-			})
+// stage empties the arena into a new stage.
+func (d *Draft) stage() {
+	w := newLayerWriter(d.shard, Layer{layerID: layerID{tagStage, d.ahead.NewID()}, repo: d.repo}, func(k, value []byte) error {
+		if d.err != nil {
+			return d.err
 		}
-	}
-	var w Writes
-	taken := d.takeMemory(func(r row) error {
-		switch {
-		case appKind(r.key) == kindCounter:
-			w.merge(r.key, r.value)
-		case r.deleted:
-			w.set(r.key, []byte{0})
-		default:
-			w.set(r.key, append([]byte{1}, r.value...))
+		next, err := d.ahead.Writes()
+		if err == nil {
+			next.set(k, value)
 		}
-		return nil
-	})
-	if err = errors.Join(err, taken); err != nil {
 		return err
-	}
-	return d.scratch.Apply(&w.batch, pebble.NoSync)
-}
-
-func fromScratch(k, value []byte) row {
-	switch {
-	case appKind(k) == kindCounter:
-		return row{key: k, value: value}
-	case value[0] == 0:
-		return row{key: k, deleted: true}
-	}
-	return row{key: k, value: value[1:]}
-}
-
-// take passes every row to fn, in key order. They are valid during the call.
-func (d *Draft) take(s Shard, fn func(row) error) error {
-	if d.scratch == nil || d.err != nil {
-		return errors.Join(d.err, d.takeMemory(fn))
-	}
-	if err := d.spill(); err != nil {
-		return err
-	}
-	return View{s, d.scratch}.scan(s.key(tagApp), nil, func(_ []byte, it *pebble.Iterator) error {
-		return fn(fromScratch(it.Key(), it.Value()))
 	})
+	w.repos.Add(d.repo)
+	d.fail(d.take(w.add))
+	if d.fail(w.finish()); w.rows > 0 {
+		d.stages = append(d.stages, w.Layer)
+	}
 }
 
-func (w *Writes) putAppRow(r row) {
+// Finish empties the draft. It returns the stages to publish, or else writes rows for the open layer.
+// A repo's next change must wait for its stages to be applied, so a commit has them only if it must.
+func (d *Draft) Finish(isCommit bool) ([]Layer, error) {
 	switch {
-	case appKind(r.key) == kindCounter:
-		w.merge(r.key, r.value)
-	case r.deleted:
-		w.delete(r.key)
+	case len(d.rows) == 0 || d.err != nil:
+	case d.stages != nil || len(d.arena) > directBytes || len(d.rows) > directRows || !isCommit && len(d.rows) >= stagedRows:
+		d.stage()
 	default:
-		w.set(r.key, r.value)
+		w, err := d.ahead.Writes()
+		if err != nil {
+			return nil, err
+		}
+		buf := make(key, 0, 96)
+		d.fail(d.take(func(r *row) error {
+			buf = w.putOpenRow(buf, r)
+			return nil
+		}))
 	}
+	return d.stages, d.err
 }

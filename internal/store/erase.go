@@ -3,8 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // A purge retires the repo's ID, so that nothing which an app left under it can be
@@ -82,12 +80,4 @@ func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err err
 		}
 	}
 	return items, err
-}
-
-// PrivateKeys visits the names of a repo's private keys. The repo must have no stage.
-func (v View) PrivateKeys(s Space, fn func(name []byte)) error {
-	return v.scan(s.private(nil, nil), nil, func(name []byte, _ *pebble.Iterator) error {
-		fn(name)
-		return nil
-	})
 }

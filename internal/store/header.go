@@ -124,7 +124,7 @@ func (v View) App(id uint32) (a App, err error) {
 // PutApp adds or updates an app.
 func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.key(tagAppInfo).u32(a.ID), a) }
 
-// DeleteApp removes an app with its rows. Trim its log first.
+// DeleteApp removes an app. Trim its log first. Each replica drops its rows as it merges their layers.
 func (w *Writes) DeleteApp(id uint32) {
 	w.delete(w.Shard.key(tagAppInfo).u32(id))
 	for _, tag := range []byte{tagApp, tagLog} {
@@ -161,7 +161,7 @@ func (v View) Intents() ([]uint64, error) { return v.ids(tagIntent) }
 
 // Abandon removes all that v shows under a marked ID.
 func (w *Writes) Abandon(v View, id uint64) error {
-	for _, tag := range []byte{tagPack, tagStage, tagRun} {
+	for _, tag := range []byte{tagPack, tagStage, tagOldStage, tagRun} {
 		if err := w.deletePrefix(v, w.Shard.key(tag).u64(id)); err != nil {
 			return err
 		}

@@ -8,27 +8,31 @@ import (
 // Every key starts with the shard's two bytes and one of these tags. Numbers
 // are big-endian, except app IDs, which need no order and are varints.
 const (
-	tagApp       = 'a' // app, then one of the kinds below
-	tagAppInfo   = 'b' // app -> App
-	tagTally     = 'c' // host, 0, Tally -> sum
-	tagIdentity  = 'd' // DID -> multikey, 0, host
-	tagHeader    = 'e' // -> Header
-	tagRetired   = 'f' // the ID of a purged repo whose items are still in the apps' logs
-	tagIntent    = 'g' // ID of a copy, stage or run that is not published yet
-	tagHostRepo  = 'h' // host, 0, repo: the loaded repos of a host
-	tagInbox     = 'i' // repo, rev, kind, hash -> lookup number, frame
-	tagLog       = 'j' // app, end position -> items, or the ID of a run
-	tagRun       = 'k' // ID, end offset -> items
-	tagRow       = 'l' // copy, path -> record, or nothing for a deleted one
-	tagOwner     = 'n' // repo -> served or not, DID
-	tagHosts     = 'o' // rows of the hosts that this shard owns
-	tagPack      = 'p' // copy, last path -> compressed records
-	tagPublished = 'q' // ID of a stage that readers must merge
-	tagStage     = 'r' // ID, last key -> a batch of app rows
-	tagState     = 's' // DID -> actor.State
-	tagTimer     = 't' // time, DID
-	tagTroubled  = 'u' // Tally, DID: the repos that are behind, parked or failing
-	tagWanted    = 'w' // host, 0, class, DID
+	tagApp          = 'a' // an app row's key, in format 1
+	tagAppInfo      = 'b' // app -> App
+	tagTally        = 'c' // host, 0, Tally -> sum
+	tagIdentity     = 'd' // DID -> multikey, 0, host
+	tagHeader       = 'e' // -> Header
+	tagRetired      = 'f' // the ID of a purged repo whose items are still in the apps' logs
+	tagIntent       = 'g' // ID of a copy, stage or run that is not published yet
+	tagHostRepo     = 'h' // host, 0, repo: the loaded repos of a host
+	tagInbox        = 'i' // repo, rev, kind, hash -> lookup number, frame
+	tagLog          = 'j' // app, end position -> items, or the ID of a run
+	tagRun          = 'k' // ID, end offset -> items
+	tagRow          = 'l' // copy, path -> record, or nothing for a deleted one
+	tagOwner        = 'n' // repo -> served or not, DID
+	tagHosts        = 'o' // rows of the hosts that this shard owns
+	tagPack         = 'p' // copy, last path -> compressed records
+	tagOldPublished = 'q' // ID of a stage of format 1
+	tagOldStage     = 'r' // ID, last key -> a batch of app rows
+	tagState        = 's' // DID -> actor.State
+	tagTimer        = 't' // time, DID
+	tagTroubled     = 'u' // Tally, DID: the repos that are behind, parked or failing
+	tagWanted       = 'w' // host, 0, class, DID
+	tagOpened       = 'x' // ID of a layer that is or was open, an app row's key
+	tagLayers       = 'v' // the list of layers
+	tagStage        = 'y' // ID, then a block or the summary
+	tagMerged       = 'z' // the same
 )
 
 // The change log and its consumers.
@@ -42,11 +46,12 @@ const (
 	tagChangeRun = 'R' // position -> ID of the run with the entry's ops, whose keys end in last paths
 )
 
-// The kinds of an app's rows.
+// An app row's key is its app, then one of these kinds.
 const (
 	kindCounter = 'c' // key -> sum
 	kindIndex   = 'i' // escaped key, 0, 1, repo -> value
 	kindPrivate = 'k' // repo, key -> value
+	kindPurged  = 'p' // repo, under app 0: a deletion of all its private keys and index entries
 )
 
 // Shard is a shard's number, and the source of its keys.
@@ -56,7 +61,24 @@ type Shard uint16
 // extended twice must be clipped first.
 type key []byte
 
-func (s Shard) key(tag byte) key { return append(make(key, 0, 96), byte(s>>8), byte(s), tag) }
+// Stages and merged layers lie in spans of their own, with these bits set in the shard's number. Tables then
+// hold one kind of data: what is soon deleted, what never changes, or the rest.
+const stageSpan, mergedSpan, spansEnd = 0x4000, 0x8000, 0xc000
+
+// spanStarts has the lowest tag of each of a shard's spans.
+var spanStarts = []byte{0, tagStage, tagMerged}
+
+func (s Shard) key(tag byte) key { return s.appendKey(make(key, 0, 96), tag) }
+
+func (s Shard) appendKey(dst key, tag byte) key {
+	switch tag {
+	case tagStage:
+		s |= stageSpan
+	case tagMerged:
+		s |= mergedSpan
+	}
+	return append(dst, byte(s>>8), byte(s), tag)
+}
 
 func (k key) u32(n uint32) key  { return binary.BigEndian.AppendUint32(k, n) }
 func (k key) u64(n uint64) key  { return binary.BigEndian.AppendUint64(k, n) }
@@ -89,13 +111,10 @@ func (k key) end() key {
 
 // Space is one app's keys as one repo sees them.
 type Space struct {
-	Shard     Shard
 	App, Repo uint32
 }
 
-func (s Space) start(dst key, kind byte) key {
-	return append(dst, byte(s.Shard>>8), byte(s.Shard), tagApp).app(s.App).tag(kind)
-}
+func (s Space) start(dst key, kind byte) key { return dst.app(s.App).tag(kind) }
 
 func (s Space) counter(dst key, name []byte) key { return append(s.start(dst, kindCounter), name...) }
 
@@ -110,8 +129,32 @@ func (s Space) index(dst key, name []byte) key {
 // indexSuffix is the length of what follows the escaped name in an index key.
 const indexSuffix = 6
 
-// appKind returns the kind of an app's row.
+// splitApp returns the app of a row's key, and the rest from its kind on.
+func splitApp(k []byte) (app uint32, rest []byte) {
+	if len(k) > 0 && k[0] < 0x80 {
+		return uint32(k[0]), k[1:]
+	}
+	id, n := binary.Uvarint(k)
+	return uint32(id), k[max(n, 0):]
+}
+
+func appOf(k []byte) uint32 {
+	app, _ := splitApp(k)
+	return app
+}
+
 func appKind(k []byte) byte {
-	_, n := binary.Uvarint(k[3:])
-	return k[3+n]
+	if _, rest := splitApp(k); len(rest) > 0 {
+		return rest[0]
+	}
+	return 0
+}
+
+// repoOf returns the repo in the key of any app row but a counter.
+func repoOf(k []byte) uint32 {
+	_, rest := splitApp(k)
+	if rest[0] == kindIndex {
+		return binary.BigEndian.Uint32(rest[len(rest)-4:])
+	}
+	return binary.BigEndian.Uint32(rest[1:])
 }

@@ -1,16 +1,15 @@
 // Package store lays a shard's data out in Pebble.
 //
-// Nothing here writes to the database. A [View] reads, and a [Writes] collects
-// a batch that the shard's leader sends through its Raft log.
+// A [View] reads, and a [Writes] collects a batch that the shard's leader sends
+// through its Raft log. A [Merger] rearranges one replica's app rows by itself.
 //
 // Three things are too large for one batch, and each becomes visible through
 // one small write instead:
 //
 //   - A repo's records go into the packs of a new copy, which nobody reads
 //     until the repo's state names it.
-//   - An app's rows go into the sorted chunks of a stage. Readers merge the
-//     published stages over the rows in place, while the leader drains them
-//     there a chunk at a time.
+//   - An app's rows go into the sorted blocks of a stage, which becomes one of
+//     the layers that readers merge. See layer.go.
 //   - An app's log items go into a run, which one row of the log points to.
 //
 // All three are named by a number that is never reused. Until publication an
@@ -19,12 +18,14 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"syscall"
@@ -40,6 +41,9 @@ import (
 // ErrCorrupt reports stored bytes that do not decode.
 var ErrCorrupt = errors.New("stored data is damaged")
 
+// mostTableBytes bounds a table's filter, which a read that misses the cache must load whole.
+const mostTableBytes = 64 << 20
+
 // Options describes a node's data store.
 type Options struct {
 	Dir    string
@@ -48,15 +52,14 @@ type Options struct {
 	Logger *slog.Logger
 	// OnCorruption is told of a file that fails its checksum. The read fails too.
 	OnCorruption func(pebble.DataCorruptionInfo)
-	// Divide, in a scale model, divides the sizes of memtables, levels and the default cache.
-	Divide int64
+	Eraser       *Eraser // optional
 }
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
 func Open(o Options) (*pebble.DB, error) {
-	divide := max(o.Divide, 1)
+	eraser := cmp.Or(o.Eraser, new(Eraser))
 	if o.Cache == nil {
-		o.Cache = newCache(0, divide)
+		o.Cache = NewCache(0)
 	}
 	defer o.Cache.blocks.Unref()
 	damaged := func(info pebble.DataCorruptionInfo) {
@@ -76,22 +79,27 @@ func Open(o Options) (*pebble.DB, error) {
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
-		LBaseMaxBytes:               512 << 20 / divide,
-		MaxOpenFiles:                min(files.Store, 8192),
+		LBaseMaxBytes:               512 << 20 / o.Cache.divide,
+		MaxOpenFiles:                files.Store,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener:               &pebble.EventListener{DataCorruption: damaged},
 	}
-	opts.TargetFileSizes[0] = 8 << 20
 	for i := range opts.Levels {
+		opts.TargetFileSizes[i] = min(int64(8<<20)<<i, mostTableBytes)
 		opts.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		opts.Levels[i].BlockSize = 8 << 10
 	}
 	opts.Levels[len(opts.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // No read consults the last level's.
 	opts.Experimental.L0CompactionConcurrency = 5
+	opts.Experimental.SpanPolicyFunc = spanPolicy
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		depth := math.MaxInt32 // A repo's packs lie together anyway, so copying them for locality gains nothing.
+		if eraser.rewriting.Load() {
+			depth = 0
+		}
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 100,
+			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: depth,
 			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
 		}
 	}
@@ -107,9 +115,25 @@ func Open(o Options) (*pebble.DB, error) {
 	return db, nil
 }
 
+// spanPolicy ends tables with each span, and with each merged layer. A table that reached across one of those
+// would take it along in its compactions.
+func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	const layerPrefix = 3 + 8
+	for _, next := range []uint16{stageSpan, mergedSpan, spansEnd} {
+		if end = binary.BigEndian.AppendUint16(nil, next); bytes.Compare(first, end) >= 0 {
+			continue
+		} else if next != spansEnd {
+			return pebble.SpanPolicy{}, end, nil
+		}
+		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, key(first[:min(len(first), layerPrefix)]).end(), nil
+	}
+	return pebble.SpanPolicy{}, nil, nil
+}
+
 // DiskBytes is the size of the store's files.
-func DiskBytes(db *pebble.DB) uint64 {
-	m := db.Metrics()
+func DiskBytes(db *pebble.DB) uint64 { return diskBytes(db.Metrics()) }
+
+func diskBytes(m *pebble.Metrics) uint64 {
 	// Pebble 2.1 starts its count of local blob files from zero at every Open.
 	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize
 	return m.DiskSpaceUsage()

@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+func (n *Node) newMerger() *store.Merger {
+	return &store.Merger{
+		DB: n.db, FS: cmp.Or(n.cfg.FS, vfs.Default), Dir: filepath.Join(n.env.TempDir, "merges"), Overloaded: n.env.Pacer.Overloaded,
+		Hold: func(s store.Shard) (store.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
+		OnFailure: func(s store.Shard, err error) {
+			if store.IsDamage(err) {
+				n.doctor.report(int(s), "", err)
+			} else if !errors.Is(err, replica.ErrNotReady) {
+				n.cfg.Logger.Warn("a merge of app rows failed, and will be tried again", "shard", s, "err", err)
+			}
+		},
+	}
+}
+
+func (n *Node) mergeStrain() string {
+	if n.merger.Behind() {
+		return "merging app rows is behind"
+	}
+	return ""
+}

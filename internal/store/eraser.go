@@ -1,0 +1,99 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+const (
+	// EraseEvery is the time from the start of one pass to the next. With RewriteAfter and two days for
+	// the pass itself, it keeps the time that a purged record stays on a disk under 30 days.
+	EraseEvery = 21 * 24 * time.Hour
+	// eraseTables is how many tables of the last level make one step.
+	eraseTables = 16
+)
+
+// Eraser takes deleted rows off the disk. Left to itself, Pebble may keep one for good: it compacts only where
+// much is written, and rewrites only the blob files with much garbage. A pass writes every table and blob file
+// anew, which also gathers the many small blob files that flushes leave. The zero value is ready for Open.
+type Eraser struct {
+	rewriting atomic.Bool // compactions copy the values in blob files
+}
+
+// erasure is how far a node's pass has come. Like Scrub, it is not replicated.
+type erasure struct {
+	Began actor.Time `cbor:"1,keyasint"`
+	From  []byte     `cbor:"2,keyasint,omitempty"` // nil between passes
+}
+
+var erasureKey = []byte{0xff, 0xfe, 'e'}
+
+// endOfKeys is above every key in the store.
+var endOfKeys = bytes.Repeat([]byte{0xff}, 32)
+
+// Step rewrites about a gigabyte if a pass is due or under way, and reports whether one was. It goes on after a
+// step that failed, so that a damaged file does not keep the rest from being erased.
+func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every time.Duration) (worked bool, err error) {
+	var p erasure
+	if _, err := (View{Reader: db}).get(erasureKey, func(value []byte) error { return cbor.Unmarshal(value, &p) }); err != nil {
+		p = erasure{} // Saving it again is the cure.
+	}
+	switch {
+	case p.From != nil:
+		worked = true
+		if p.From, err = e.rewrite(ctx, db, p.From); ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+	case p.Began == 0 || p.Began > now:
+		p.Began = now
+	case p.Began.Add(every) <= now:
+		p, worked = erasure{now, []byte{0}}, true
+	default:
+		return false, nil
+	}
+	value, failure := cbor.Marshal(p)
+	must(failure)
+	return worked, errors.Join(err, db.Set(erasureKey, value, pebble.NoSync))
+}
+
+// rewrite returns the key to go on from, or nil at the end.
+func (e *Eraser) rewrite(ctx context.Context, db *pebble.DB, from []byte) (next []byte, err error) {
+	levels, err := db.SSTables(pebble.WithKeyRangeFilter(from, endOfKeys))
+	if err != nil {
+		return from, err
+	}
+	to := endOfKeys
+	if last := levels[len(levels)-1]; len(last) > eraseTables {
+		next = bytes.Clone(last[eraseTables].Smallest.UserKey)
+		to = next
+	}
+	// This brings the deletions to their rows.
+	if err := db.Compact(ctx, from, to, false); err != nil {
+		return next, err
+	}
+	if levels, err = db.SSTables(pebble.WithKeyRangeFilter(from, to)); err != nil {
+		return next, err
+	}
+	// A compaction passes over a table that nothing lies on, so each gets the deletion of a key that no row has.
+	// Merged layers are deleted whole, and have no blob files.
+	for _, table := range slices.Concat(levels...) {
+		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != tagMerged {
+			if err := db.Delete(append(bytes.Clone(k), "\x00"+rand.Text()...), pebble.NoSync); err != nil {
+				return next, err
+			}
+		}
+	}
+	e.rewriting.Store(true)
+	defer e.rewriting.Store(false)
+	return next, db.Compact(ctx, from, to, false)
+}

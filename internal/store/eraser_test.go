@@ -1,0 +1,84 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+func TestAPassTakesDeletedValuesOffTheDisk(t *testing.T) {
+	t.Parallel()
+	fs, eraser := vfs.NewMem(), new(Eraser)
+	db, err := Open(Options{Dir: "data", FS: fs, Eraser: eraser, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer db.Close()
+	filesWith := func(value []byte) (n int) {
+		names, err := fs.List("data")
+		require.NoError(t, err)
+		for _, name := range names {
+			if f, err := fs.Open("data/" + name); err == nil {
+				if content, _ := io.ReadAll(f); bytes.Contains(content, value) {
+					n++
+				}
+				require.NoError(t, f.Close())
+			}
+		}
+		return n
+	}
+	// Each shard has its own tables, so there are several steps. One value in fifty goes, which is too little
+	// for Pebble to act on. Small ones are in tables and large ones in blob files.
+	values := map[string][]byte{}
+	var gone []key
+	for s := range Shard(2*eraseTables + 1) {
+		for i := range uint64(100) {
+			k, value := s.key(tagPack).u64(i), make([]byte, 100+i%2*2000)
+			rand.Read(value)
+			require.NoError(t, db.Set(k, value, pebble.NoSync))
+			if values[string(k)] = value; i == 50 || i == 51 {
+				gone = append(gone, k)
+			}
+		}
+		compact := func() { require.NoError(t, db.Compact(t.Context(), s.key(0), s.key(0xff), false)) }
+		compact()
+		backup := db.NewSnapshot()
+		for _, k := range gone[len(gone)-2:] {
+			require.NoError(t, db.Delete(k, pebble.NoSync))
+		}
+		compact()
+		require.NoError(t, backup.Close())
+		compact()
+	}
+	require.Positive(t, filesWith(values[string(gone[0])]))
+	require.Positive(t, filesWith(values[string(gone[1])]))
+
+	pass := func(now actor.Time) (steps int) {
+		for ; ; steps++ {
+			worked, err := eraser.Step(t.Context(), db, now, EraseEvery)
+			if require.NoError(t, err); !worked {
+				return steps
+			}
+		}
+	}
+	now := actor.At(time.Now())
+	require.Zero(t, pass(now))
+	require.Zero(t, pass(now.Add(EraseEvery-time.Hour)))
+	require.Greater(t, pass(now.Add(EraseEvery)), 3)
+	for _, k := range gone {
+		require.Eventually(t, func() bool { return filesWith(values[string(k)]) == 0 }, time.Minute, time.Millisecond)
+		delete(values, string(k))
+	}
+	for k, want := range values {
+		have, err := View{Reader: db}.copyOf([]byte(k))
+		require.NoError(t, err)
+		require.Equal(t, want, have)
+	}
+}

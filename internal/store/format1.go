@@ -1,0 +1,48 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Format 1 published a large change's app rows as sorted Pebble batches, and then drained them into place.
+
+// ErrUpgrading means that a shard's first leader of this format has yet to drain those.
+var ErrUpgrading = errors.New("the shard's app rows are being upgraded")
+
+// DrainOldStages moves what format 1 left of its stages into place. It passes each step to commit, which waits for it.
+func (v View) DrainOldStages(commit func(*Writes) error) error {
+	stages, err := v.ids(tagOldPublished)
+	for i := 0; i < len(stages) && err == nil; i++ {
+		err = v.drainOldStage(stages[i], commit)
+	}
+	return err
+}
+
+func (v View) drainOldStage(id uint64, commit func(*Writes) error) error {
+	prefix := v.Shard.key(tagOldStage).u64(id).clip()
+	for from, done := []byte(nil), false; !done; {
+		w := v.Shard.NewWrites()
+		done = true
+		err := v.scanValues(prefix, from, func(label, chunk []byte) error {
+			if w.Len() >= 256<<10 {
+				from, done = bytes.Clone(label), false
+				return errStop
+			}
+			var rows pebble.Batch
+			w.delete(append(prefix, label...))
+			return errors.Join(rows.SetRepr(chunk), w.batch.Apply(&rows, nil))
+		})
+		if err != nil {
+			return err
+		} else if done {
+			w.delete(v.Shard.key(tagOldPublished).u64(id))
+		}
+		if err := commit(w); err != nil {
+			return err
+		}
+	}
+	return nil
+}

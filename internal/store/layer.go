@@ -1,0 +1,144 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// A shard's app rows lie in layers. The newest layer that has a private key or an index entry decides it, and
+// a counter is the sum over all layers.
+//
+//   - The open layer is on top. It takes the rows of small changes, as ordinary rows of the store. The leader
+//     closes it when it is large or old enough, and from then on it never changes.
+//   - A stage is the rows of one large change, in blocks. The leader writes it ahead and publishes it.
+//   - A merged layer is what a replica has made of adjacent layers by itself, with no log entry. So replicas
+//     differ in their layers and agree in their rows, and the shard's keys are whole at any moment.
+//   - Format 1 kept all rows in place. They are the oldest layer, until it is merged.
+
+type layerID struct {
+	tag byte // tagApp, tagOpened, tagStage or tagMerged
+	id  uint64
+}
+
+// Layer describes a layer that no longer changes.
+type Layer struct {
+	layerID
+	bytes int64
+	since actor.Time // of its oldest write
+	apps  uint64     // appBit of each app with rows in it; only purgeBit unless it is in blocks
+
+	// The rest is known of layers in blocks only.
+	rows    int64
+	repo    uint32   // the only repo with rows in it, or 0
+	summary uint64   // the checksum of its summary
+	loaded  *summary // once a read has needed it
+}
+
+// purgeBit is app 0's, which has the marks of purged repos.
+const purgeBit = 1
+
+func appBit(app uint32) uint64 {
+	if app == 0 {
+		return purgeBit
+	}
+	return 2 << (app % 63)
+}
+
+func (c *codec) layer(l *Layer) {
+	numbers(c, &l.tag)
+	numbers(c, &l.id, &l.apps, &l.summary)
+	numbers(c, &l.bytes, &l.rows)
+	numbers(c, &l.since)
+	numbers(c, &l.repo)
+}
+
+func (l layerID) inBlocks() bool { return l.tag == tagStage || l.tag == tagMerged }
+
+func (l layerID) is(other Layer) bool { return l == other.layerID }
+
+// prefix starts all the layer's keys in the store.
+func (l layerID) prefix(dst key, s Shard) key {
+	if dst = s.appendKey(dst, l.tag); l.tag == tagApp {
+		return dst
+	}
+	return dst.u64(l.id)
+}
+
+// What follows the prefix of a layer in blocks.
+const (
+	partBlock   = 'b' // last key -> block
+	partSummary = 's'
+)
+
+// What follows tagLayers.
+const (
+	listHead      = 'h' // -> the open layer's ID, and how many layers were ever published
+	listOwn       = 'o' // -> how many of those this replica has taken over, and the layers it has made of them
+	listPublished = 'p' // number -> Layer
+)
+
+// layerList is a shard's layers as one replica has them.
+type layerList struct {
+	closed    []Layer // oldest first
+	open      uint64  // the open layer's ID, or 0 until a leader of this format has run
+	published uint64
+	taken     uint64
+}
+
+func (s Shard) listKey(part byte) key { return s.key(tagLayers).tag(part) }
+
+func (list *layerList) openLayer() Layer {
+	if list.open == 0 {
+		return Layer{layerID: layerID{tag: tagApp}}
+	}
+	return Layer{layerID: layerID{tagOpened, list.open}}
+}
+
+func (r *AppRows) readList() error {
+	list, it := &r.list, r.bounded(r.view.Shard.key(tagLayers))
+	c := codec{}
+	// Seeking skips the old versions of a row, which stepping would visit.
+	at := func(k key) (found bool) {
+		if found = it.SeekGE(k) && string(it.Key()) == string(k); found {
+			c.in = r.value()
+		}
+		return found
+	}
+	more := func() {
+		list.closed = append(list.closed, Layer{})
+		c.layer(&list.closed[len(list.closed)-1])
+	}
+	if at(r.view.Shard.listKey(listHead)) {
+		numbers(&c, &list.open, &list.published)
+	}
+	if list.published > 0 && at(r.view.Shard.listKey(listOwn)) {
+		for numbers(&c, &list.taken); len(c.in) > 0; {
+			more()
+		}
+	}
+	n := list.taken
+	if n < list.published {
+		for ok := it.SeekGE(r.view.Shard.listKey(listPublished).u64(n + 1)); ok; ok = n < list.published && it.Next() {
+			c.in, n = r.value(), n+1
+			more()
+		}
+	}
+	if r.fail(it.Error()); r.err == nil && (c.failed || n != list.published) {
+		return fmt.Errorf("%w: the list of layers", ErrCorrupt)
+	}
+	return r.err
+}
+
+// putOwnList replaces old with layers, on this replica alone.
+func (w *Writes) putOwnList(old *layerList, layers []Layer) {
+	c := codec{writing: true, out: binary.AppendUvarint(nil, old.published)}
+	for i := range layers {
+		c.layer(&layers[i])
+	}
+	w.set(w.Shard.listKey(listOwn), c.out)
+	for n := old.taken + 1; n <= old.published; n++ {
+		w.delete(w.Shard.listKey(listPublished).u64(n))
+	}
+}

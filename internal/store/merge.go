@@ -1,0 +1,209 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+)
+
+// The merged layer is on the disk, and the list still names its inputs: they must go on serving reads, and a
+// later merge must delete it.
+var beforeListing = crashpoint.New("merge-before-listing")
+
+const (
+	mergedTableBytes = 64 << 20
+	// A merge pauses after about a millisecond's rows.
+	pauseRows = 8192
+)
+
+var errInputsGone = errors.New("the layers of a merge have been replaced")
+
+// merge makes one layer of adjacent ones. It writes tables that the store takes as they are. No other keys
+// fall between theirs, so they go to its last level and are never compacted.
+type merge struct {
+	*Merger
+	shard  Shard
+	inputs []Layer
+	bottom bool // no layer is older
+	output Layer
+
+	paths []string
+	table *sstable.Writer
+	size  int // of table
+}
+
+func (m *merge) run(ctx context.Context, guard Guard) (err error) {
+	defer func() {
+		for _, path := range m.paths {
+			_ = m.FS.Remove(path) // Ingest has removed it, as a rule.
+		}
+	}()
+	err = errors.Join(m.write(ctx), m.closeTable())
+	// What looks like damage is none if the replica has been replaced meanwhile.
+	return guard(func() error {
+		if err != nil {
+			return err
+		}
+		return m.install()
+	})
+}
+
+func (m *merge) write(ctx context.Context) error {
+	view := View{m.shard, m.DB}
+	apps, err := view.Apps()
+	if err != nil {
+		return err
+	}
+	r := &AppRows{view: view}
+	defer r.Close() // Its errors are in r.err, and are returned below.
+	w := newLayerWriter(m.shard, m.output, m.put)
+	for _, l := range m.inputs {
+		if l.repo != 0 {
+			w.repos.Add(l.repo)
+		} else if l.inBlocks() {
+			w.repos.Or(r.summary(&l).repos)
+		}
+	}
+	purged := roaring.New() // Their marks sort first.
+	app, exists := uint32(0), true
+	r.met = w.repos
+	rows := r.merged(m.inputs, span{}, mostAhead/8)
+	for n := 1; rows.next(); n++ {
+		if n%pauseRows == 0 {
+			r.release()
+			if err := m.pause(ctx); err != nil {
+				return err
+			}
+		}
+		if id := appOf(rows.key); id != app {
+			app, exists = id, slices.ContainsFunc(apps, func(a App) bool { return a.ID == id })
+		}
+		keep := exists && (!rows.deleted || !m.bottom)
+		switch appKind(rows.key) {
+		case kindPurged:
+			purged.Add(repoOf(rows.key))
+		case kindCounter:
+			keep = keep && varint(rows.value) != 0
+		default:
+			keep = keep && (purged.IsEmpty() || !purged.Contains(repoOf(rows.key)))
+		}
+		if keep {
+			r.fail(w.add(&rows.row))
+		}
+	}
+	for _, c := range rows.all {
+		if r.err == nil && c.layer.inBlocks() && c.read != c.layer.rows {
+			r.fail(fmt.Errorf("%w: a layer has %d of its %d rows", ErrCorrupt, c.read, c.layer.rows))
+		}
+	}
+	if r.err == nil {
+		r.fail(w.finish())
+	}
+	m.output = w.Layer
+	return r.err
+}
+
+func (m *merge) put(k, value []byte) error {
+	if m.size >= mergedTableBytes {
+		if err := m.closeTable(); err != nil {
+			return err
+		}
+	}
+	if m.table == nil {
+		path := m.FS.PathJoin(m.Dir, fmt.Sprintf("%d-%d.sst", m.output.id, len(m.paths)))
+		f, err := bufferedFS{m.FS}.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		m.paths = append(m.paths, path)
+		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+		m.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
+			TableFormat: m.DB.TableFormat(), MergerName: sumMerger.Name, BlockSize: 4 << 10, Compression: sstable.FastestCompression,
+		})
+	}
+	m.size += len(k) + len(value)
+	return m.table.Set(k, value)
+}
+
+func (m *merge) closeTable() error {
+	table := m.table
+	if m.table, m.size = nil, 0; table == nil {
+		return nil
+	}
+	return table.Close()
+}
+
+// install puts the output in the inputs' place. The tables are durable at once. The list and the deletions
+// are one batch, which a crash may lose like any other that has not been flushed.
+func (m *merge) install() error {
+	view := View{m.shard, m.DB}
+	r, err := view.OpenAppRows()
+	if err != nil {
+		return err
+	}
+	list, strays := r.list, m.shard.NewWrites()
+	r.deleteUnlisted(strays)
+	if err := r.Close(); err != nil {
+		return err
+	}
+	at := slices.IndexFunc(list.closed, m.inputs[0].is)
+	if at < 0 || len(list.closed)-at < len(m.inputs) || !slices.EqualFunc(list.closed[at:][:len(m.inputs)], m.inputs, Layer.is) {
+		return errInputsGone
+	}
+	if err := m.commit(strays); err != nil {
+		return err
+	}
+	var outputs []Layer
+	if len(m.paths) > 0 {
+		if err := m.DB.Ingest(context.Background(), m.paths); err != nil {
+			return err
+		}
+		outputs = append(outputs, m.output)
+		beforeListing.Hit()
+	}
+	w := m.shard.NewWrites()
+	w.putOwnList(&list, slices.Replace(list.closed, at, at+len(m.inputs), outputs...))
+	for _, l := range m.inputs {
+		prefix := l.prefix(nil, m.shard)
+		w.deleteRange(prefix, prefix.end())
+		summaries.forget(l.summary)
+	}
+	return m.commit(w)
+}
+
+func (m *merge) commit(w *Writes) error {
+	if w.Rows() == 0 {
+		return nil
+	}
+	b := m.DB.NewBatch()
+	defer b.Close()
+	if err := b.Apply(&w.batch, nil); err != nil {
+		return err
+	}
+	return b.Commit(pebble.NoSync)
+}
+
+// deleteUnlisted removes the merged layers that a crash, here or on the sender of a snapshot, left out of the list.
+func (r *AppRows) deleteUnlisted(w *Writes) {
+	all := r.view.Shard.key(tagMerged)
+	it := r.bounded(all)
+	for ok := it.First(); ok; {
+		l := layerID{tagMerged, binary.BigEndian.Uint64(it.Key()[len(all):])}
+		prefix := l.prefix(nil, r.view.Shard)
+		if !slices.ContainsFunc(r.list.closed, l.is) {
+			w.deleteRange(prefix, prefix.end())
+		}
+		ok = it.SeekGE(prefix.end())
+	}
+	r.fail(it.Error())
+}

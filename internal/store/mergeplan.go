@@ -1,0 +1,126 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// A merge is due when it makes a layer mergeGrowth times as large as its largest input, so each row is written
+// again once for each such factor of growth, and a shard has about two layers of each such size. Small layers
+// have filters, so they wait until they are mergeLayers or come to mergeBytes.
+const (
+	mergeGrowth = 4.5
+	mergeLayers = 32
+	mergeBytes  = 8 << 20
+	// A spare merge needs to grow its largest input only this much.
+	spareGrowth = 1.4
+	// mostInputs bounds the memory of one merge.
+	mostInputs = 96
+	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.
+	crowdedLayers  = 56
+	strainedLayers = 112
+)
+
+// RewriteAfter is how long a deleted app row may stay in a layer before all the shard's layers are merged.
+const RewriteAfter = 7 * 24 * time.Hour
+
+// urgency is why layers should be merged.
+type urgency int
+
+const (
+	due     urgency = iota // to bound what reads cost, with few writes
+	rewrite                // to take deleted rows off the disk, or rows out of format 1
+	spare                  // to make reads cheaper still, with the writes that can be spared
+)
+
+// leastMergeBytes is what a merge is taken to cost beside its bytes.
+const leastMergeBytes = 512 << 10
+
+// plan is adjacent layers to merge.
+type plan struct {
+	inputs []Layer
+	bytes  int64
+}
+
+func planOf(inputs []Layer) plan {
+	p := plan{inputs: inputs}
+	for _, l := range inputs {
+		p.bytes += l.bytes
+	}
+	return p
+}
+
+// worth is how many layers it saves for each byte.
+func (p plan) worth() float64 { return float64(len(p.inputs)-1) / float64(p.bytes+leastMergeBytes) }
+
+// planner chooses among one shard's layers.
+type planner struct {
+	layers []Layer
+	busy   map[layerID]bool
+	apps   uint64 // appBit of each app that exists
+	now    actor.Time
+	shards int
+}
+
+// choose returns a plan of at most room bytes, or one without inputs.
+func (p *planner) choose(u urgency, room int64) plan {
+	if u == rewrite {
+		whole := planOf(p.toRewrite())
+		if whole.bytes > room || slices.ContainsFunc(whole.inputs, func(l Layer) bool { return p.busy[l.layerID] }) {
+			return plan{}
+		}
+		return whole
+	}
+	var widest, cheapest plan
+	idle := 0
+	for rest := p.layers; len(rest) > 0; rest = rest[1:] {
+		if idle == 0 {
+			idle = p.idle(rest)
+		}
+		var this plan
+		var largest int64
+		for i, l := range rest[:min(idle, mostInputs)] {
+			if this = (plan{rest[:i+1], this.bytes + l.bytes}); this.bytes > room {
+				break
+			}
+			largest = max(largest, l.bytes)
+			growth := float64(this.bytes) / float64(largest)
+			if growth >= mergeGrowth && (i+1 >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
+				widest = this
+			}
+			if i > 0 && (growth >= spareGrowth || this.bytes <= leastMergeBytes) && this.worth() > cheapest.worth() {
+				cheapest = this
+			}
+		}
+		idle = max(idle-1, 0)
+	}
+	if u == spare || widest.inputs == nil && len(p.layers)-len(p.busy) >= crowdedLayers {
+		return cheapest
+	}
+	return widest
+}
+
+// idle counts the first layers that may be merged. Format 1's are rewritten by themselves.
+func (p *planner) idle(layers []Layer) int {
+	if i := slices.IndexFunc(layers, func(l Layer) bool { return p.busy[l.layerID] || l.tag == tagApp }); i >= 0 {
+		return i
+	}
+	return len(layers)
+}
+
+func (p *planner) toRewrite() []Layer {
+	// A purge waits no longer than it takes to earn the rewrite as a spare merge.
+	earned := time.Duration(planOf(p.layers).bytes*int64(p.shards)/spareRate) * time.Second
+	for i, l := range p.layers {
+		switch {
+		case l.tag == tagApp || l.apps&^p.apps != 0:
+			return p.layers[i : i+1]
+		// A merged layer at the bottom holds no deletions.
+		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now, l.apps&purgeBit != 0 && l.since.Add(earned) <= p.now:
+			return p.layers[:min(mostInputs, len(p.layers))]
+		}
+	}
+	return nil
+}

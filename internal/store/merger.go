@@ -1,0 +1,267 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	planEvery = 500 * time.Millisecond
+	// retryMergeAfter spaces the attempts in a shard after a failure.
+	retryMergeAfter = 10 * time.Second
+	// Merges of up to quickBytes have workers of their own, so that they never wait behind those that take minutes.
+	quickBytes = 64 << 20
+	// Spare merges may write spareRate a second, and save up spareBytes.
+	spareRate  = 4 << 20
+	spareBytes = 256 << 20
+)
+
+// Guard runs fn, by itself, unless the replica's data has been replaced since the Guard was made.
+type Guard func(fn func() error) error
+
+// Merger merges the layers of a node's replicas.
+type Merger struct {
+	DB *pebble.DB
+	// Dir is for unfinished tables, on the store's FS. It must be empty or absent.
+	FS  vfs.FS
+	Dir string
+	// Hold fails while the node has no whole replica of the shard.
+	Hold func(Shard) (Guard, error)
+	// Overloaded reports whether live work is late. Merges then wait, unless backfill waits for them.
+	Overloaded func() bool
+	// OnFailure is told of a merge that failed. It is tried again.
+	OnFailure func(Shard, error)
+
+	status atomic.Pointer[LayerStatus]
+
+	// The rest belongs to Run.
+	shards  []*candidate
+	lastID  uint64
+	running map[*merge]*lane
+	retryAt map[Shard]time.Time
+	credit  int64 // for spare merges
+}
+
+// LayerStatus describes the layers of app rows on a node.
+type LayerStatus struct {
+	// Layers counts them all, and Most those of the shard that has the most.
+	Layers int `json:"count"`
+	Most   int `json:"most_in_a_shard"`
+	// Merges counts those that are under way.
+	Merges int `json:"merges"`
+	// Format1 counts the shards whose app rows have yet to be rewritten from format 1.
+	Format1 int `json:"shards_in_format_1"`
+}
+
+// Status is as of a moment ago.
+func (m *Merger) Status() LayerStatus { return *cmp.Or(m.status.Load(), &LayerStatus{}) }
+
+// Behind reports whether backfill must wait for merges.
+func (m *Merger) Behind() bool { return m.Status().Most >= strainedLayers }
+
+// lane is workers for one kind of merge.
+type lane struct {
+	urgency urgency
+	largest int64
+	free    int
+}
+
+type mergeResult struct {
+	*merge
+	err error
+}
+
+// Run merges until ctx ends.
+func (m *Merger) Run(ctx context.Context, shards int) {
+	m.shards = make([]*candidate, shards)
+	_ = m.FS.MkdirAll(m.Dir, 0o700) // Merges will report what is wrong with it.
+	m.running, m.retryAt, m.credit = map[*merge]*lane{}, map[Shard]time.Time{}, spareBytes
+	cores := runtime.GOMAXPROCS(0)
+	lanes := []*lane{
+		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(1, cores/4)},
+		{rewrite, math.MaxInt64, 1}, {spare, math.MaxInt64, 1},
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	results, tick := make(chan mergeResult), time.NewTicker(planEvery)
+	defer tick.Stop()
+	m.surveyAll()
+	for {
+		m.plan(lanes, func(job *merge, guard Guard) {
+			workers.Go(func() {
+				select {
+				case results <- mergeResult{job, job.run(ctx, guard)}:
+				case <-ctx.Done():
+				}
+			})
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			m.credit = min(m.credit+int64(spareRate*planEvery/time.Second), spareBytes)
+			m.surveyAll()
+		case r := <-results:
+			m.running[r.merge].free++
+			delete(m.running, r.merge)
+			if r.err != nil && ctx.Err() == nil {
+				m.failed(r.shard, r.err)
+			}
+			m.shards[r.shard] = m.survey(r.shard)
+		}
+	}
+}
+
+func (m *Merger) failed(s Shard, err error) {
+	m.retryAt[s] = time.Now().Add(retryMergeAfter)
+	m.OnFailure(s, err)
+}
+
+// candidate is a shard that may be merged.
+type candidate struct {
+	planner
+	shard Shard
+	guard Guard
+}
+
+func (m *Merger) surveyAll() {
+	for s := range m.shards {
+		m.shards[s] = m.survey(Shard(s))
+	}
+}
+
+// survey finds no layers in a shard that cannot be merged.
+func (m *Merger) survey(s Shard) *candidate {
+	c := &candidate{planner: planner{busy: m.busyIn(s), now: actor.At(time.Now()), shards: len(m.shards)}, shard: s}
+	var err error
+	if c.guard, err = m.Hold(s); err != nil {
+		return c
+	}
+	if err := c.read(View{s, m.DB}); err != nil {
+		if c.layers = nil; time.Now().After(m.retryAt[s]) {
+			m.failed(s, c.guard(func() error { return err }))
+		}
+	}
+	return c
+}
+
+func (c *candidate) read(v View) error {
+	r, err := v.OpenAppRows()
+	if errors.Is(err, ErrUpgrading) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.layers = r.list.closed
+	if err := r.Close(); err != nil || len(c.layers) == 0 {
+		return err
+	}
+	apps, err := v.Apps() // An app in a layer was added before, so it is here unless it has been dropped.
+	c.apps = purgeBit
+	for _, a := range apps {
+		c.apps |= appBit(a.ID)
+	}
+	return err
+}
+
+func (m *Merger) busyIn(s Shard) map[layerID]bool {
+	busy := map[layerID]bool{}
+	for job := range m.running {
+		for i := 0; job.shard == s && i < len(job.inputs); i++ {
+			busy[job.inputs[i].layerID] = true
+		}
+	}
+	return busy
+}
+
+// plan starts a merge for each free worker that has one to make, first in the shards with the most layers.
+func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
+	status := LayerStatus{}
+	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
+		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
+		if len(c.layers) > 0 && c.layers[0].tag == tagApp {
+			status.Format1++
+		}
+		return len(c.layers) == 0 || time.Now().Before(m.retryAt[c.shard])
+	})
+	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
+	room := m.room()
+	for _, lane := range lanes {
+		for lane.free > 0 && (lane.urgency != spare || m.credit > 0) {
+			c, p := choose(candidates, lane.urgency, min(room, lane.largest))
+			if c == nil {
+				break
+			}
+			job := m.newMerge(c, p)
+			if m.running[job] = lane; lane.urgency == spare {
+				m.credit -= p.bytes + leastMergeBytes
+			}
+			lane.free--
+			room -= p.bytes
+			start(job, c.guard)
+		}
+	}
+	status.Merges = len(m.running)
+	m.status.Store(&status)
+}
+
+// room returns how much more may be merged at once: half the free space.
+func (m *Merger) room() int64 {
+	usage, err := m.FS.GetDiskUsage(m.Dir)
+	if err != nil {
+		return math.MaxInt64
+	}
+	room := int64(usage.AvailBytes / 2)
+	for job := range m.running {
+		room -= planOf(job.inputs).bytes
+	}
+	return room
+}
+
+// choose returns the first candidate's plan, or for spare merges the best of all.
+func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, best plan) {
+	for _, c := range candidates {
+		if p := c.choose(u, room); p.inputs != nil && (chosen == nil || p.worth() > best.worth()) {
+			if chosen, best = c, p; u != spare {
+				break
+			}
+		}
+	}
+	return chosen, best
+}
+
+func (m *Merger) newMerge(c *candidate, p plan) *merge {
+	for _, l := range c.layers {
+		if l.tag == tagMerged {
+			m.lastID = max(m.lastID, l.id)
+		}
+	}
+	m.lastID++
+	job := &merge{Merger: m, shard: c.shard, inputs: p.inputs, bottom: p.inputs[0].is(c.layers[0])}
+	job.output = Layer{layerID: layerID{tagMerged, m.lastID}, since: p.inputs[0].since}
+	for _, l := range p.inputs {
+		c.busy[l.layerID], job.output.since = true, min(job.output.since, l.since)
+	}
+	return job
+}
+
+// pause lets live work have the core, which Go would take away only after ten milliseconds.
+func (m *Merger) pause(ctx context.Context) error {
+	runtime.Gosched()
+	for m.Overloaded() && !m.Behind() && syncx.Sleep(ctx, planEvery) {
+	}
+	return ctx.Err()
+}
