@@ -48,6 +48,8 @@ type Page struct {
 	// AtEnd is set if nothing follows yet, and Loads is then the shard's last load number.
 	AtEnd bool
 	Loads uint32
+
+	buffers []*buffer
 }
 
 // Check says why a consumer cannot go on from a position, if it cannot.

@@ -3,9 +3,23 @@ package changelog
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
+
+// buffer holds a page's items, if they are many.
+type buffer [2*partBytes + partBytes/4]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// Recycle lets later pages use the memory of this one's items.
+func (p *Page) Recycle() {
+	for _, b := range p.buffers {
+		buffers.Put(b)
+	}
+	p.Items, p.buffers = nil, nil
+}
 
 func (r *reader) sendEntry(e *Entry) error {
 	if e.run != 0 && r.view.Reader == nil {
@@ -73,9 +87,10 @@ func (r *reader) send(head Part, at uint64, ops opSeq, matched bool) error {
 
 // openItem begins an item at the end of buf, and returns where it and its ops start.
 func (r *reader) openItem(head *Part) (start, opsStart int) {
-	// Earlier items keep their memory, and growing would copy them.
-	if r.size >= partBytes/8 && cap(r.buf)-len(r.buf) < partBytes+partBytes/8 {
-		r.buf = make([]byte, 0, 2*partBytes+partBytes/4)
+	// Earlier items keep their memory, and growing would copy them. Small pages grow as they need.
+	if r.view.Reader != nil && cap(r.buf)-len(r.buf) < partBytes+partBytes/8 && r.MaxBytes >= partBytes {
+		b := buffers.Get().(*buffer)
+		r.buf, r.buffers = b[:0], append(r.buffers, b)
 	}
 	start = len(r.buf)
 	r.buf = head.appendHead(r.buf)

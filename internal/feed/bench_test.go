@@ -18,7 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
-// BenchmarkHistory gives a new consumer all that one node holds, about 20M records in repos of real
+// BenchmarkHistory gives a new consumer all that one node holds, about 14M records in repos of real
 // sizes, as full JSON. The clients only count ops and ack, and share the node's cores.
 func BenchmarkHistory(b *testing.B) {
 	seed := uint64(time.Now().Unix())
@@ -61,7 +61,11 @@ func drain(url string, parts int, records int64) error {
 	defer hangUp()
 	for part := range parts {
 		dialer := websocket.Dialer{ReadBufferSize: 256 << 10}
-		conn, resp, err := dialer.Dial(fmt.Sprintf("%s&part=%d/%d", url, part+1, parts), nil)
+		own := url
+		if parts > 1 {
+			own += fmt.Sprintf("&part=%d/%d", part+1, parts)
+		}
+		conn, resp, err := dialer.Dial(own, nil)
 		if err != nil {
 			return err
 		}

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 // These are the rows of the shard's change log. Package changelog gives them their meaning.
@@ -145,32 +142,6 @@ func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err
 	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Number, b.Number) })
 	loads = slices.Compact(loads)
 	return loads[:min(n, len(loads))], err
-}
-
-// Stored is a record whose CID has not been computed.
-type Stored struct {
-	Path   []byte
-	Codec  byte
-	Record atp.Record
-}
-
-// StoredRecords is Records for a reader that passes records on. It leaves out
-// those that are not mirrored.
-func (v View) StoredRecords(copyID uint64, lo, hi string) iter.Seq2[Stored, error] {
-	return func(yield func(Stored, error) bool) {
-		for r, err := range v.recordRows(copyID, lo, hi, false) {
-			if err == nil {
-				err = r.check()
-			}
-			if err != nil {
-				yield(Stored{}, err)
-				return
-			}
-			if r.value[0] != 0 && !yield(Stored{r.key, r.value[0], r.value[1:]}, nil) {
-				return
-			}
-		}
-	}
 }
 
 // ChangeBefore returns the last entry at or before a position, or none.
