@@ -56,7 +56,7 @@ func (c *demoCmd) Run(ctx context.Context, out io.Writer) error {
 	report, err := scenario.Run(ctx, demo, options)
 	d.say("")
 	switch {
-	case served:
+	case served && err == nil:
 		return nil
 	case ctx.Err() != nil:
 		return errors.New("interrupted before the verdict")

@@ -42,7 +42,8 @@ type Options struct {
 	// It is never called at the same time as Progress or itself.
 	Event func(at time.Duration, text string)
 	// Serve, if set, is called with the verdict of a run that passed. Until it
-	// returns, the nodes keep serving and the network keeps up its traffic.
+	// returns, the nodes keep serving and the network keeps up its traffic. A node
+	// that ends meanwhile is only an Event; ctx ends with the last one.
 	Serve func(ctx context.Context, report *Report, nodeURLs []string)
 }
 

@@ -139,7 +139,7 @@ func (r *run) prepareProcesses() (err error) {
 	r.processes, err = nodes.New(nodes.Config{
 		Bin: r.opts.Bin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: slices.Concat(c.Env, r.opts.Env),
 		Listen: r.opts.Listen, Proxies: c.Proxies, Cores: c.Cores, FirstCore: c.FirstCore, GoMaxProcs: c.GoMaxProcs,
-		OnCrash: func(_ *nodes.Node, err error) { r.abort(err) },
+		OnCrash: r.nodeEnded,
 	}, c.Nodes)
 	return err
 }
@@ -200,6 +200,7 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 	report := r.report(outer, ended, err == nil)
 	if report.OK && r.opts.Serve != nil {
 		stopWatching()
+		r.enter(serving)
 		r.background.Go(func() { r.keepTraffic(ctx) })
 		r.opts.Serve(ctx, report, r.nodes.URLs())
 		if outer.Err() == nil && ctx.Err() != nil {
