@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,7 +46,7 @@ func BenchmarkScaleModel(b *testing.B) {
 	making := w.cpuWithoutAStore(b)
 	s := openModelStore(b, *scaleShards)
 	fmt.Printf("seed %d; making and packing a record and its rows takes %.2f µs, which is left out\n", seed, making)
-	fmt.Println("stands for  records/s  CPU µs  log B  files B  kept B  count ms  search ms")
+	fmt.Println("stands for  records/s  CPU µs  log B  files B  kept B  count ms  search ms  layers")
 	for _, share := range []int64{16, 8, 4, 2, 1} {
 		before, records, logged := measure(b), w.loaded.Load(), s.logged.Load()
 		require.NoError(b, w.load(w.total/share, s.change))
@@ -152,7 +153,7 @@ func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	return (measure(b).cpu - before.cpu) * 1e6 / float64(trial.loaded.Load())
 }
 
-// timeReads returns the milliseconds of one count and of one search, for all of a node's shards. It waits for
+// timeReads returns the median milliseconds of one count and of one search, for all of a node's shards. It waits for
 // no compaction or merge, and the page cache is warm.
 func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	r := repo.NewRand(uint64(w.loaded.Load()))
@@ -160,15 +161,16 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 		return w.world.Base(0).Record(nil, repo.NewKey(c, 1), 1024*wire.TID(r.Uint64()>>20))
 	}
 	each := func(times int, prepare func() func(store.View)) float64 {
-		var spent time.Duration
+		var took []time.Duration
 		for range times {
 			read, began := prepare(), time.Now()
 			for shard := range s.shards {
 				s.view(store.Shard(shard), read)
 			}
-			spent += time.Since(began)
+			took = append(took, time.Since(began))
 		}
-		return spent.Seconds() * 1e3 / float64(times) * nodeShards / float64(s.shards)
+		slices.Sort(took)
+		return took[times/2].Seconds() * 1e3 * nodeShards / float64(s.shards)
 	}
 	count := each(2000/s.shards, func() func(store.View) {
 		uri := string(sample(repo.Like).Subject)
@@ -182,7 +184,7 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 		first := r.Intn(len(common) - 2)
 		return func(v store.View) { modelSearch(b, v, common[first:][:3]) }
 	})
-	return fmt.Sprintf("%9.2f %10.1f", count, search)
+	return fmt.Sprintf("%9.2f %10.1f %7d", count, search, s.merger.Status().Most)
 }
 
 // modelSearch is one shard's part in the first page of a search, without reading its 25 posts.

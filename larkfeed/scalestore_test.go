@@ -1,8 +1,10 @@
 package larkfeed
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +29,8 @@ type modelStore struct {
 	shards int
 	ids    atomic.Uint64
 	logged atomic.Int64 // bytes that would have gone through the Raft log
+
+	stopMerging func()
 
 	mu     sync.Mutex
 	stacks []*store.Stack
@@ -55,14 +59,24 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 		DB: db, FS: vfs.Default, Dir: b.TempDir(), Overloaded: func() bool { return false },
 		Hold: func(store.Shard) (store.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
-	var background sync.WaitGroup
-	background.Go(func() { s.merger.Run(b.Context(), shards) })
-	background.Go(func() { cache.Keep(b.Context(), db) })
+	s.stopMerging = inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })
+	stopKeeping := inBackground(func(ctx context.Context) { cache.Keep(ctx, db) })
 	b.Cleanup(func() {
-		background.Wait()
+		s.stopMerging()
+		stopKeeping()
 		require.NoError(b, db.Close())
 	})
 	return s
+}
+
+func inBackground(run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 func (s *modelStore) apply(w *store.Writes) {
@@ -134,10 +148,13 @@ func (s *modelStore) view(shard store.Shard, fn func(store.View)) {
 
 func (s *modelStore) bytes() uint64 { return store.DiskBytes(s.db) }
 
-// settle returns once the store has had nothing to do for a second.
+// settle returns once the store has had nothing to do for a second. A node takes days over these spare merges.
 func (s *modelStore) settle(b *testing.B) {
-	require.NoError(b, s.db.Flush())
+	s.stopMerging()
+	s.merger.SpareRate = math.MaxInt64 / 2
+	s.stopMerging = inBackground(func(ctx context.Context) { s.merger.Run(ctx, s.shards) })
 	for busy := []bool{true}; slices.Contains(busy[max(0, len(busy)-10):], true); time.Sleep(100 * time.Millisecond) {
 		busy = append(busy, s.db.Metrics().Compact.NumInProgress > 0 || s.merger.Status().Merges > 0)
+		require.NoError(b, s.db.Flush())
 	}
 }

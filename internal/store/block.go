@@ -40,9 +40,9 @@ type blockWriter struct {
 
 func (w *blockWriter) reset() { *w = blockWriter{out: w.out[:0], last: w.last[:0]} }
 
-func (w *blockWriter) add(r *row) {
+func (w *blockWriter) add(r *row, isIndex bool) {
 	name, repo := r.key, w.repo
-	if appKind(name) == kindIndex {
+	if isIndex {
 		name, repo = name[:len(name)-indexSuffix], binary.BigEndian.Uint32(name[len(name)-4:])
 	}
 	shared := atp.SharedPrefix(w.last[:w.name], name)

@@ -46,7 +46,7 @@ type Draft struct {
 
 // draftRow points into the arena, where a value follows its key.
 type draftRow struct {
-	lead                 [2]uint64 // the first bytes of the key, to sort by
+	lead                 lead
 	at, keyLen, valueLen uint32
 	kind                 pebble.InternalKeyKind
 }
@@ -145,9 +145,7 @@ func (d *Draft) keyOf(r draftRow) []byte   { return d.arena[r.at:][:r.keyLen] }
 func (d *Draft) valueOf(r draftRow) []byte { return d.arena[r.at+r.keyLen:][:r.valueLen] }
 
 func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
-	var lead [16]byte
-	copy(lead[:], d.arena[at:])
-	d.rows = append(d.rows, draftRow{[2]uint64{binary.BigEndian.Uint64(lead[:]), binary.BigEndian.Uint64(lead[8:])}, uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
+	d.rows = append(d.rows, draftRow{leadOf(d.arena[at:]), uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
 	if d.arena = append(d.arena, value...); len(d.arena) >= draftBytes {
 		d.stage()
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 )
 
@@ -10,15 +9,14 @@ import (
 // for more, so that many cursors can share one.
 type layerCursor struct {
 	layer Layer
-	age   int  // newer layers have lower ones
 	span  span // what is left to fetch
 	ahead int  // bytes to fetch next time
 	begun bool
 	ended bool // there is nothing left to fetch
 
 	rows   []row
+	older  []row    // the rows before those
 	at     int      // the current one of rows
-	lead   uint64   // the start of its key
 	read   int64    // rows so far
 	blocks [][]byte // fetched, and not decoded yet
 	wanted span
@@ -44,7 +42,10 @@ func keep(buffer *[]byte, b []byte) []byte {
 // next reports false at the end, and after a failure, which it leaves in r.
 func (c *layerCursor) next(r *AppRows) bool {
 	for c.at++; c.at >= len(c.rows); c.at = 0 {
-		switch c.rows = c.rows[:0]; {
+		if len(c.rows) > 0 {
+			c.rows, c.older = c.older[:0], c.rows
+		}
+		switch {
 		case r.err != nil || c.ended && len(c.blocks) == 0:
 			return false
 		case !c.layer.inBlocks():
@@ -55,7 +56,6 @@ func (c *layerCursor) next(r *AppRows) bool {
 			c.decode(r)
 		}
 	}
-	c.lead = leadOf(c.rows[c.at].key)
 	c.read++
 	return true
 }
@@ -85,18 +85,8 @@ func (c *layerCursor) skipTo(r *AppRows, k []byte, s span) *row {
 
 // start moves to the first row of a span. In reverse, that needs an upper limit.
 func (c *layerCursor) start(r *AppRows, s span, ahead int) bool {
-	*c = layerCursor{layer: c.layer, age: c.age, span: s, wanted: s, ahead: ahead, rows: c.rows[:0], fetched: c.fetched, keys: c.keys}
+	*c = layerCursor{layer: c.layer, span: s, wanted: s, ahead: ahead, rows: c.rows[:0], fetched: c.fetched, keys: c.keys}
 	return c.next(r)
-}
-
-// leadOf returns a number that orders keys as far as their first 8 bytes do.
-func leadOf(k []byte) uint64 {
-	if len(k) >= 8 {
-		return binary.BigEndian.Uint64(k)
-	}
-	var lead [8]byte
-	copy(lead[:], k)
-	return binary.BigEndian.Uint64(lead[:])
 }
 
 // fetch passes copies of keys, without so many bytes of prefix, and of their values to fn, which reports
@@ -179,83 +169,4 @@ func (c *layerCursor) decode(r *AppRows) {
 	if c.blocks = c.blocks[1:]; c.span.reverse {
 		slices.Reverse(c.rows)
 	}
-}
-
-// mergedCursor reads layers as one: the newest row of each key, and the sum of each counter.
-type mergedCursor struct {
-	row  // valid until the next step
-	r    *AppRows
-	all  []layerCursor
-	heap []*layerCursor
-	sign int // -1 in reverse
-	sum  [binary.MaxVarintLen64]byte
-}
-
-// merged takes layers oldest first.
-func (r *AppRows) merged(layers []Layer, s span, ahead int) *mergedCursor {
-	m := &mergedCursor{r: r, all: make([]layerCursor, len(layers)), heap: make([]*layerCursor, 0, len(layers)), sign: 1}
-	if s.reverse {
-		m.sign = -1
-	}
-	for i, l := range layers {
-		c := &m.all[i]
-		if c.layer, c.age = l, -i; c.start(r, s, ahead) {
-			m.heap = append(m.heap, c)
-		}
-	}
-	for i := len(m.heap)/2 - 1; i >= 0; i-- {
-		m.sink(i)
-	}
-	return m
-}
-
-func (m *mergedCursor) before(a, b *layerCursor) bool {
-	if a.lead != b.lead {
-		return (a.lead < b.lead) == (m.sign > 0)
-	}
-	order := bytes.Compare(a.rows[a.at].key, b.rows[b.at].key) * m.sign
-	return order < 0 || order == 0 && a.age < b.age
-}
-
-// sink restores the heap below i. It is container/heap without an indirect call for each comparison.
-func (m *mergedCursor) sink(i int) {
-	heap, c := m.heap, m.heap[i]
-	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
-		if child+1 < len(heap) && m.before(heap[child+1], heap[child]) {
-			child++
-		}
-		if !m.before(heap[child], c) {
-			break
-		}
-		heap[i] = heap[child]
-	}
-	heap[i] = c
-}
-
-// pop returns the first row of all, and moves its cursor on.
-func (m *mergedCursor) pop() (first row, lead uint64) {
-	c := m.heap[0]
-	first, lead = c.rows[c.at], c.lead
-	if !c.next(m.r) {
-		last := len(m.heap) - 1
-		m.heap[0], m.heap = m.heap[last], m.heap[:last]
-	}
-	if len(m.heap) > 1 {
-		m.sink(0)
-	}
-	return first, lead
-}
-
-func (m *mergedCursor) next() bool {
-	if len(m.heap) == 0 {
-		return false
-	}
-	var lead uint64
-	m.row, lead = m.pop()
-	for len(m.heap) > 0 && m.heap[0].lead == lead && bytes.Equal(m.heap[0].rows[m.heap[0].at].key, m.key) {
-		if older, _ := m.pop(); appKind(m.key) == kindCounter {
-			m.value = binary.AppendVarint(m.sum[:0], varint(m.value)+varint(older.value))
-		}
-	}
-	return m.r.err == nil
 }

@@ -37,9 +37,10 @@ type merge struct {
 	bottom bool // no layer is older
 	output Layer
 
-	paths []string
-	table *sstable.Writer
-	size  int // of table
+	writer *layerWriter
+	paths  []string
+	table  *sstable.Writer
+	size   int // of table
 }
 
 func (m *merge) run(ctx context.Context, guard Guard) (err error) {
@@ -67,6 +68,7 @@ func (m *merge) write(ctx context.Context) error {
 	r := &AppRows{view: view}
 	defer r.Close() // Its errors are in r.err, and are returned below.
 	w := newLayerWriter(m.shard, m.output, m.put)
+	m.writer = w
 	for _, l := range m.inputs {
 		if l.repo != 0 {
 			w.repos.Add(l.repo)
@@ -98,10 +100,10 @@ func (m *merge) write(ctx context.Context) error {
 			keep = keep && (purged.IsEmpty() || !purged.Contains(repoOf(rows.key)))
 		}
 		if keep {
-			r.fail(w.add(&rows.row))
+			r.fail(w.add(rows.row))
 		}
 	}
-	for _, c := range rows.all {
+	for _, c := range rows.cursors {
 		if r.err == nil && c.layer.inBlocks() && c.read != c.layer.rows {
 			r.fail(fmt.Errorf("%w: a layer has %d of its %d rows", ErrCorrupt, c.read, c.layer.rows))
 		}
@@ -128,11 +130,19 @@ func (m *merge) put(k, value []byte) error {
 		m.paths = append(m.paths, path)
 		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 		m.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
-			TableFormat: m.DB.TableFormat(), MergerName: sumMerger.Name, BlockSize: 4 << 10, Compression: sstable.FastestCompression,
+			TableFormat: m.DB.TableFormat(), MergerName: sumMerger.Name, BlockSize: 8 << 10, Compression: compression(m.writer.rows, m.writer.bytes),
 		})
 	}
 	m.size += len(k) + len(value)
 	return m.table.Set(k, value)
+}
+
+// compression is worth trying only on long rows. Blocks of short ones have nothing left to remove.
+func compression(rows, bytes int64) *sstable.CompressionProfile {
+	if bytes > 32*rows {
+		return sstable.FastestCompression
+	}
+	return sstable.NoCompression
 }
 
 func (m *merge) closeTable() error {

@@ -15,7 +15,7 @@ const (
 	mergeLayers = 32
 	mergeBytes  = 8 << 20
 	// A spare merge needs to grow its largest input only this much.
-	spareGrowth = 1.4
+	spareGrowth = 1.15
 	// mostInputs bounds the memory of one merge.
 	mostInputs = 96
 	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.

@@ -44,6 +44,8 @@ type Merger struct {
 	Overloaded func() bool
 	// OnFailure is told of a merge that failed. It is tried again.
 	OnFailure func(Shard, error)
+	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours.
+	SpareRate int64
 
 	status atomic.Pointer[LayerStatus]
 
@@ -112,7 +114,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-			m.credit = min(m.credit+int64(spareRate*planEvery/time.Second), spareBytes)
+			m.credit = min(m.credit+cmp.Or(m.SpareRate, spareRate)/int64(time.Second/planEvery), spareBytes)
 			m.surveyAll()
 		case r := <-results:
 			m.running[r.merge].free++

@@ -41,6 +41,7 @@ type layerWriter struct {
 	label  key
 	filter pebble.FilterWriter
 	keys   int
+	app    uint32 // of the last row
 }
 
 func newLayerWriter(s Shard, l Layer, put func(k, value []byte) error) *layerWriter {
@@ -48,14 +49,17 @@ func newLayerWriter(s Shard, l Layer, put func(k, value []byte) error) *layerWri
 }
 
 func (w *layerWriter) add(r *row) error {
-	if appKind(r.key) != kindIndex {
+	app, rest := splitApp(r.key)
+	if rest[0] != kindIndex {
 		if w.keys++; w.keys <= filteredKeys {
 			w.filter.AddKey(r.key)
 		}
 	}
 	w.rows++
-	w.apps |= appBit(appOf(r.key))
-	if w.block.add(r); len(w.block.out) < mergedBlockBytes || w.tag == tagStage && len(w.block.out) < stageBlockBytes {
+	if w.rows == 1 || app != w.app {
+		w.app, w.apps = app, w.apps|appBit(app)
+	}
+	if w.block.add(r, rest[0] == kindIndex); len(w.block.out) < mergedBlockBytes || w.tag == tagStage && len(w.block.out) < stageBlockBytes {
 		return nil
 	}
 	return w.closeBlock()
