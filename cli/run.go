@@ -22,7 +22,7 @@ type runCmd struct {
 	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics and reads, but no change, backup or feed. Prefer the variable."`
 	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads or an app's under these paths to anyone, with CORS, like /xrpc/."`
 	Cache         byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
-	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default 384MiB)."`
+	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default a ninth of memory, up to 4GiB)."`
 	LogLevel      string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
 	LogJSON       bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
 

@@ -87,7 +87,7 @@ type State struct {
 	Unkept     int64  // of Records, those of which a partial mirror has only the CID
 	Counted    bool   // Unkept counts the whole copy, and not only the commits since format 1
 	Rows       int64  // ops written since the last fold; the copy has no more rows on its packs
-	Stage      uint64 // published app rows that are still draining into place
+	Stage      uint64 // in format 1, app rows that were still draining into place
 	VerifiedAt Time   // when the stored records were last shown to give Root
 	Damaged    bool   // they did not; nothing is served or applied until a repair
 

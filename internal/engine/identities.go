@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	usualIdentityCacheBytes = 384 << 20 // 4.8 million identities
+	usualIdentityCacheBytes = 4 << 30 // 51 million identities. It takes only what they need.
 	identitiesHeadStart     = 4 * time.Second
 )
 

@@ -115,7 +115,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 			err = fmt.Errorf("a file in %s is damaged: if other nodes have the data, empty the directory and start again, else restore a backup: %w", cfg.Dir, err)
 		}
 	}()
-	cfg.IdentityCacheBytes = cmp.Or(cfg.IdentityCacheBytes, memory.Share(usualIdentityCacheBytes, 12))
+	cfg.IdentityCacheBytes = cmp.Or(cfg.IdentityCacheBytes, memory.Share(usualIdentityCacheBytes, 9))
 	env, err := cfg.env()
 	if err = errors.Join(err, crashpoint.Check(), files.Check()); err != nil {
 		return nil, err
