@@ -68,3 +68,12 @@ accounts a ban hid. When it ends the host is listed again, its rows dispute the 
 
 The reference relay also bans a host by itself, when the host answers its cursor with `FutureCursor`. So a ban is not always a judgement, and `--ignore-bans`
 exists. It is off because the other bans are for abuse. There is no such switch for takedowns.
+
+## Two purges that the independent check still got
+
+Both had the host's own word behind them, so the table allowed them.
+
+- An account migrated, with `#identity`. The documents were 8 s stale and the export 20 s late, and the old host answered `RepoNotFound`. The lookup before the purge
+  found the old host unchanged, and 20 of 20 accounts were purged and then loaded again. Commits already waited out that doubt; purges now do too.
+- `getRepo` alone answered `RepoNotFound` for 40 s, while `getRepoStatus` said active. 20 of 20 were purged, and the rule of two refusals then kept them away for six hours.
+  A missing export of a loaded account now costs one more request, for its status, and is a failed fetch unless that agrees.

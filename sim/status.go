@@ -13,6 +13,7 @@ var statusKinds = map[string]kind{
 	"redirect-repo":  {repo: markAccount, defaultRepo: "idle"},
 	"redirect-all":   {repo: markAccount, defaultRepo: "idle"},
 	"refuse-export":  {repo: markAccount, defaultRepo: "idle"},
+	"export-missing": {repo: markAccount, defaultRepo: "idle"},
 	"store-gone":     {repo: markAccount, defaultRepo: "idle"},
 	"host-banned":    {host: markHost},
 	"host-no-status": {host: markHost},
@@ -121,7 +122,7 @@ func (h *Host) misanswers(x *exchange, endpoint string, index int) bool {
 	case endpoint == "listRepos":
 		f = h.faults.of("host-redirect-list")
 	case endpoint == "getRepo":
-		f = n.markOf(index, "redirect-repo", "redirect-all", "refuse-export", "store-gone")
+		f = n.markOf(index, "redirect-repo", "redirect-all", "refuse-export", "export-missing", "store-gone")
 	case asksStatus:
 		if f = n.markOf(index, "redirect-all", "store-gone"); f == nil {
 			f = h.faults.of("host-no-status")
@@ -133,6 +134,8 @@ func (h *Host) misanswers(x *exchange, endpoint string, index int) bool {
 	switch f.Kind {
 	case "refuse-export":
 		x.active(standing{status: StatusDeactivated})
+	case "export-missing":
+		x.fail(http.StatusBadRequest, "RepoNotFound", "Could not find repo")
 	case "store-gone":
 		x.fail(http.StatusBadRequest, "NotFound", "Repo not found")
 	case "host-no-status":

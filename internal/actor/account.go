@@ -167,6 +167,11 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 		r.noteRelay(c)
 		r.decide(by, c.status())
 		r.explain(aboutHiding + "a relay has taken it down")
+	case c.status() == Deleted && r.Loaded() && r.mayHaveMoved(w):
+		// The old home of a migrated account says the same, and a purge cannot be undone.
+		r.decide(by, Deactivated)
+		r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag)
+		r.explain(aboutHiding + "its host does not have it, and it may have moved")
 	case !c.Active:
 		r.denied(w, c, by)
 	case r.Refused(w, c.Rev):
@@ -193,6 +198,9 @@ func (r *Repo) denied(w World, c Claim, by Party) {
 }
 
 func (r *Repo) confirmed(w World, c Claim, by Party) {
+	if r.Refusals == 1 && r.Status == Deleted {
+		r.FetchAt = r.FetchedAt.Add(RetryCap) // The host is failing, and the last try must not meet the same outage.
+	}
 	r.decide(by, "")
 	if r.Upstream {
 		r.Upstream, r.Explained, r.Relay = false, false, ""

@@ -9,7 +9,7 @@ func (r *Repo) Forget(w World, wasGone bool) {
 	if r.Gone() {
 		r.Handle = ""
 	} else if wasGone {
-		r.Announced(w)
+		r.distrust(w)
 	}
 }
 

@@ -183,6 +183,9 @@ func (r *Repo) lookAgain(w World) {
 	}
 }
 
+// mayHaveMoved reports whether an announced change may have yet to show in the directory.
+func (r *Repo) mayHaveMoved(w World) bool { return recent(w, r.AnnouncedAt) }
+
 // mayBeReplaced reports whether an announced change can have reached the documents since the last lookup.
 func (r *Repo) mayBeReplaced(w World) bool {
 	return recent(w, r.AnnouncedAt) && r.ResolvedAt.Add(doubtEvery) < w.Now

@@ -112,3 +112,38 @@ func TestALastingTakedownOfARelaysIsAskedAfterRarely(t *testing.T) {
 	require.Zero(t, fetches)
 	require.True(t, g.Loaded() && !g.Active())
 }
+
+func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		g := loadedRig(t)
+		g.do(func() { g.Announced(g.w) })
+		g.do(func() { g.Decided(g.w, Claim{Status: Deleted}, ByHost) })
+		require.True(t, g.Loaded() && !g.Active())
+		if moved {
+			g.do(func() {
+				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Identity{Key: g.Key, Host: "https://new.test"}))
+			})
+		} else {
+			g.w.Now = g.CheckAt
+			g.Wake(g.w)
+		}
+		_, wanted := g.Wanted()
+		require.True(t, wanted && g.Check, "the host is asked again")
+		g.Decided(g.w, Claim{Status: Deleted}, ByHost)
+		require.True(t, g.NeedsPurge())
+	}
+}
+
+func TestAFirstLoadOutlastsAShortTimeWithoutExports(t *testing.T) {
+	g := newRig(t)
+	_, fetches := listAlwaysActive(g, 3*time.Minute, func(checking bool) {
+		if checking {
+			g.Decided(g.w, g.truth.claim(g.Host), ByHost)
+		} else {
+			g.Decided(g.w, Claim{Status: Deleted}, ByExport)
+		}
+	})
+	require.Equal(t, 1, fetches)
+	g.sweep(2)
+	g.inStep()
+}

@@ -295,3 +295,19 @@ func TestAFalseDeletionOfARepoThatIsNotLoadedIsCheckedAtOnce(t *testing.T) {
 	require.Zero(t, w.awaitState(last, func(s actor.State) bool { return s.Active() }).Rev)
 	require.Less(t, w.node.Stats().Loads, int64(300))
 }
+
+func TestAMissingExportPurgesNothingWhileTheHostHasTheAccount(t *testing.T) {
+	w := newWorld(t, disputed())
+	w.converge()
+	w.listening()
+	w.cause("export-missing", 1)
+	w.cause("lose-last", 1)
+	w.listAgain(1)
+	w.awaitState(1, func(s actor.State) bool {
+		require.True(t, s.Served())
+		return s.Behind && strings.Contains(s.Problem, "RepoNotFound")
+	})
+	w.end("export-missing")
+	w.converge()
+	w.audit()
+}

@@ -41,6 +41,13 @@ func (j *job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	return state.Hearsay(other), actor.ByHearsay, nil
 }
 
+// confirmsLoss reports whether a host that has no export of an account says nothing else of it either.
+// One that still has a status for it is failing, and its word purges nothing.
+func (j *job) confirmsLoss() bool {
+	status, err := j.turn.Status(j.ctx, j.did, false)
+	return errors.Is(err, hosts.ErrNoAnswer) || err == nil && claimOf(status).Status == actor.Deleted
+}
+
 // verdict takes the word of the host, or of what stands in for it, unless the repo
 // has changed since epoch.
 func (j *job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by actor.Party, err error) func(*repo) {

@@ -58,7 +58,10 @@ func (j *job) fetch(state *actor.State) func(*repo) {
 		err = j.fetchFrom(x, 0, state)
 	}
 	if verdict, ok := errors.AsType[*hosts.RepoError](err); ok && j.host != l.env.Seed {
-		return j.verdict(state, j.attempt.Epoch, claimOf(verdict.Status()), actor.ByExport, nil)
+		claim := claimOf(verdict.Status())
+		if claim.Status != actor.Deleted || !state.Loaded() || j.confirmsLoss() {
+			return j.verdict(state, j.attempt.Epoch, claim, actor.ByExport, nil)
+		}
 	}
 	stats := &l.env.Stats
 	switch {
