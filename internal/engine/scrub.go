@@ -110,9 +110,11 @@ func (pass *scrubPass) checkRoots(s int) (worked bool, err error) {
 	}
 	now := actor.At(time.Now())
 	_, hurried := n.scrubber.hurry.LoadAndDelete(s)
-	switch {
-	case !n.cluster.Holds(s) && p.Began != 0:
+	switch held := n.cluster.Holds(s); {
+	case !held && p.Began != 0:
 		return false, store.Shard(s).SaveScrub(n.db, store.Scrub{})
+	case !held: // A copy that waits to be dropped can still be read.
+		return false, nil
 	case hurried || !p.Running && due(p.Began, now, rootsEvery(pass.every, p.Took)):
 		p = store.Scrub{Whole: min(p.Whole, now), Began: now, Running: true}
 	case !p.Running:
