@@ -56,12 +56,20 @@ func (p *pipe) resendLocked() {
 	}
 }
 
+func (s segment) arrived() bool { return !s.due.IsZero() && !s.due.After(time.Now()) }
+
+// arrivedLocked reports whether all that was sent has arrived.
+func (p *pipe) arrivedLocked() bool {
+	p.resendLocked()
+	return !slices.ContainsFunc(p.queue, func(s segment) bool { return !s.arrived() })
+}
+
 // takeLocked moves the bytes that have arrived into b.
 func (p *pipe) takeLocked(b []byte) (n int, err error) {
 	p.resendLocked()
-	for now := time.Now(); len(p.queue) > 0 && n < len(b) && err == nil; {
+	for len(p.queue) > 0 && n < len(b) && err == nil {
 		switch s := &p.queue[0]; {
-		case s.due.IsZero() || s.due.After(now), s.data == nil && n > 0:
+		case !s.arrived(), s.data == nil && n > 0:
 			return n, nil
 		case s.data == nil:
 			err = io.EOF
@@ -118,7 +126,7 @@ func (c *conn) problemLocked(op string, deadline time.Time) error {
 		err = syscall.ECONNRESET
 	case !deadline.IsZero() && !time.Now().Before(deadline):
 		err = os.ErrDeadlineExceeded
-	case op == "write" && c.out.refused && !c.owner.net.meetsCutLocked(c.in.from, c.in.to):
+	case op == "write" && c.out.refused && c.in.arrivedLocked():
 		err = syscall.EPIPE
 	default:
 		return nil
@@ -150,6 +158,9 @@ func (c *conn) Write(b []byte) (n int, err error) {
 	for n < len(b) {
 		if err := c.problemLocked("write", c.writeBy); err != nil {
 			return n, err
+		}
+		if c.out.refused {
+			return len(b), nil // The news of that is still on its way.
 		}
 		if fits := min(len(b)-n, window-c.out.unread); fits > 0 {
 			c.out.sendLocked(bytes.Clone(b[n : n+fits]))
