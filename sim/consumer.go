@@ -107,7 +107,20 @@ func (r *relay) attach(c *consumer, cursor int64) (outdated, future bool) {
 	if after < r.floor && r.forgetter != nil {
 		r.forgetter.fire(-1)
 	}
+	if dropped {
+		r.expiries = append(r.expiries, time.Now())
+	}
 	return dropped || after < r.floor, after > w.number
+}
+
+// CursorExpiries returns the times at which a relay was asked for frames that had left its replay window.
+func (n *Network) CursorExpiries() (times []time.Time) {
+	for _, r := range append([]*relay{n.spare}, n.relays...) {
+		r.mu.Lock()
+		times = append(times, r.expiries...)
+		r.mu.Unlock()
+	}
+	return times
 }
 
 func (r *relay) detach(c *consumer) {

@@ -51,12 +51,13 @@ type Fault struct {
 
 // FaultReport is the proof that a fault fired: that a damaged frame was published, or a request met it.
 type FaultReport struct {
-	Fault Fault     `json:"fault"`
-	Fired int64     `json:"fired"`
-	First time.Time `json:"first,omitzero"`
-	Last  time.Time `json:"last,omitzero"`
-	Repos []int     `json:"-"` // the first 1,000 repos hit
-	Hosts []int     `json:"-"` // the hosts that a host fault was put on
+	Fault   Fault       `json:"fault"`
+	Fired   int64       `json:"fired"`
+	First   time.Time   `json:"first,omitzero"`
+	Last    time.Time   `json:"last,omitzero"`
+	Applied []time.Time `json:"-"` // each time that it was put in force
+	Repos   []int       `json:"-"` // the first 1,000 repos hit
+	Hosts   []int       `json:"-"` // the hosts that a host fault was put on
 }
 
 // fault is a Fault in play.
@@ -212,6 +213,7 @@ func (n *Network) Faults() []FaultReport {
 	for i, f := range n.faults {
 		f.mu.Lock()
 		reports[i] = f.report
+		reports[i].Applied = slices.Clone(f.report.Applied)
 		reports[i].Repos, reports[i].Hosts = slices.Clone(f.report.Repos), slices.Clone(f.report.Hosts)
 		f.mu.Unlock()
 	}
@@ -285,6 +287,9 @@ func (n *Network) undo(f *fault, step func()) {
 }
 
 func (n *Network) apply(f *fault) error {
+	f.mu.Lock()
+	f.report.Applied = append(f.report.Applied, time.Now())
+	f.mu.Unlock()
 	switch {
 	case f.Share > 0:
 		n.ambient.hold(n, f)

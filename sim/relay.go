@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/atmirror/sim/repo"
 )
@@ -24,6 +25,7 @@ type relay struct {
 	floor     int64  // frames with numbers up to this are forgotten
 	forgetter *fault // the fault that set floor
 	consumers map[*consumer]struct{}
+	expiries  []time.Time // when it was given a cursor from before its window
 }
 
 // addRelays makes a relay for each part of the hosts, and a spare for the first.

@@ -118,15 +118,21 @@ var streamFaults = []string{"relay-down", "relay-expire", "relay-renumber", "rel
 
 func (r *run) allUpsets() check.Upsets {
 	upsets := r.upsets
-	for i, f := range r.net.Faults() {
-		if !slices.Contains(streamFaults, f.Fault.Kind) {
-			continue
+	lose := func(at time.Time, length time.Duration) {
+		upsets.Stream = append(upsets.Stream, check.Span{From: at, To: at.Add(length + r.Check.Settle.D())})
+	}
+	for _, f := range r.net.Faults() {
+		if slices.Contains(streamFaults, f.Fault.Kind) {
+			for _, at := range f.Applied {
+				lose(at, f.Fault.For.D())
+			}
 		}
-		began := f.First
-		if i < len(r.Network.Faults) && f.Fault.After == "" { // Some fire only at their end.
-			began = r.traffic.From.Add(f.Fault.At.D())
+	}
+	// A mirror that falls out of the relay's window has an excuse only if its nodes were harmed.
+	for _, at := range r.net.CursorExpiries() {
+		if slices.ContainsFunc(upsets.Nodes, func(s check.Span) bool { return at.After(s.From) && at.Before(s.To) }) {
+			lose(at, 0)
 		}
-		upsets.Stream = append(upsets.Stream, check.Span{From: began, To: began.Add(f.Fault.For.D() + r.Check.Settle.D())})
 	}
 	return upsets
 }
