@@ -1,0 +1,122 @@
+package virtual
+
+import (
+	"context"
+	"strings"
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+var (
+	seeds    = flag.Int("seeds", 0, "how many seeds to run; by default three for each core, up to 100")
+	from     = flag.Uint64("from", 1, "the first seed")
+	repeat   = flag.Int("repeat", 1, "how often to run each seed")
+	patience = flag.Int("patience", 60, "for how many real seconds the virtual clock may stand still")
+	childDir = flag.String("child", "", "play the first seed in this process, with its files in this directory")
+)
+
+func defaultSeeds() int {
+	cores := runtime.GOMAXPROCS(0)
+	info, _ := debug.ReadBuildInfo()
+	if testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return (cores + 3) / 4
+	}
+	return min(100, (25*cores+7)/8)
+}
+
+// Each seed has a process to itself. So a panic or a deadlock fails that seed alone, and no channel
+// in a library's pool is passed from one bubble to another, which would end the process.
+func TestSeeds(t *testing.T) {
+	count := *seeds
+	if count == 0 {
+		count = defaultSeeds()
+	}
+	for i := range count * *repeat {
+		seed := strconv.FormatUint(*from+uint64(i%count), 10)
+		t.Run(seed, func(t *testing.T) {
+			t.Parallel()
+			dir, err := os.MkdirTemp("", "virtual-"+seed+"-") //nolint:usetesting // It is kept if the seed fails.
+			require.NoError(t, err)
+			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestChild$", "-child="+dir, "-from="+seed, fmt.Sprint("-patience=", *patience))
+			child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300")
+			out, err := child.CombinedOutput()
+			if err == nil {
+				t.Logf("%s", out)
+				require.NoError(t, os.RemoveAll(dir))
+				return
+			}
+			require.NoError(t, os.WriteFile(filepath.Join(dir, "output.txt"), out, 0o644))
+			lines := bytes.SplitAfter(out, []byte("\n"))
+			t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -from %s -seeds 1 -repeat 10",
+				err, bytes.Join(lines[:min(len(lines), 60)], nil), dir, seed)
+		})
+	}
+}
+
+func TestChild(t *testing.T) {
+	if *childDir == "" {
+		t.Skip("TestSeeds runs this")
+	}
+	plan := Draw(*from)
+	text, err := toml.Marshal(plan)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(*childDir, 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(*childDir, "plan.toml"), text, 0o644))
+	var ticks atomic.Int64
+	go watchClock(&ticks)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000.
+		go func() {
+			for syncx.Sleep(t.Context(), 100*time.Millisecond) {
+				ticks.Add(1)
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Minute)
+		defer cancel()
+		report, err := Run(ctx, plan, filepath.Join(*childDir, "logs"), func(at time.Duration, text string) {
+			fmt.Printf("%8.3f s  %s\n", at.Seconds(), text)
+		})
+		require.NoError(t, err)
+		fmt.Printf("%s\n%.0f s of virtual time\n", report.Summary(), report.Figures["run_s"])
+		require.True(t, report.OK)
+		time.Sleep(5 * time.Minute) // Whatever outlasts this was leaked, and the bubble reports it.
+	})
+}
+
+// watchClock ends the process if the virtual clock stands still.
+func watchClock(ticks *atomic.Int64) {
+	for last, still := int64(0), 0; still < *patience; still++ {
+		time.Sleep(time.Second)
+		if now := ticks.Load(); now != last {
+			last, still = now, 0
+		}
+	}
+	fmt.Println("The virtual clock stands still: a goroutine spins, or waits for a sync.Mutex whose holder waits for time to pass.")
+	var dump strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&dump, 2)
+	for stack := range strings.SplitSeq(dump.String(), "\n\n") {
+		if state, _, _ := strings.Cut(stack, "\n"); strings.Contains(state, "bubble") && !strings.Contains(state, "durable") {
+			fmt.Printf("%s\n\n", stack)
+		}
+	}
+	fmt.Printf("All goroutines:\n%s", &dump)
+	os.Exit(1)
+}
