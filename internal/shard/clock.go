@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // shardClock is what the repos' stored deadlines are set by. It starts at the date,
@@ -21,6 +23,18 @@ func startClock(date time.Time, h store.Header) shardClock {
 }
 
 func (c shardClock) now() actor.Time { return c.start.Add(time.Since(c.at)) }
+
+// awaitDate waits, early in a lead, if rev seems to be from the future and no server has given
+// the date yet. On a node that has just started with a slow clock, every sound commit seems so.
+func (l *Leader) awaitDate(rev atp.Rev) {
+	const patience, poll = 20 * time.Second, 100 * time.Millisecond
+	wall := &l.env.Wall
+	for wall.Heard().IsZero() && rev.Time().Sub(wall.Now()) > actor.MaxFuture && time.Since(l.clock.at) < patience {
+		if !syncx.Sleep(l.ctx, poll) {
+			return
+		}
+	}
+}
 
 // noteClock keeps the header's reading fresh. That costs a write only if the date has been set.
 func (l *Leader) noteClock() {

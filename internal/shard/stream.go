@@ -86,6 +86,7 @@ func (s *stream) pump(placed func()) error {
 				s.finish(b)
 				continue
 			}
+			l.awaitDate(ev.Rev)
 			if i == 0 && ev.Kind == verify.KindCommit {
 				l.env.Pacer.arrived(clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 			}
