@@ -25,4 +25,7 @@ of which a quorum is damaged waits for `trust-disk`.
 **Found on the way.** The property test failed where nothing was damaged twice. A torn write can leave an entry without the state record that follows it.
 The first start kept that entry, and wrote a summary with all states last, which dropped it again. The second start then found a gap and refused.
 
-**Left.** Two faults in different files can hide each other: the second file is gone *and* the log is cut, or a sealed segment is cut *and* its summary is gone.
+**A wrong guess.** I took the loss of the second file for harmless, since it holds no data. An independent check removed it, flipped a bit, and 54 to 188 of 200 repos
+went back again. The data store now remembers that the file should exist, and its absence is damage. A log of format 1 has none, and is searched for sound records past the bad one.
+
+**Left.** A sealed segment that is cut *and* has lost its summary is noticed only by the gaps that it leaves.

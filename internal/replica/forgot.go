@@ -20,13 +20,28 @@ import (
 // forgotFile exists from the damage until every replica has caught up.
 const forgotFile = "damage.json"
 
-func (h *Host) loadForgot() error {
-	_, err := h.cfg.FS.Stat(h.cfg.FS.PathJoin(h.cfg.Dir, forgotFile))
-	h.forgot.Store(err == nil)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// openLog opens the log. The data store remembers that it has an extent, which the log could lose with the rest.
+func (h *Host) openLog() error {
+	cfg := &h.cfg
+	_, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, forgotFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	h.forgot.Store(err == nil)
+	opts := raftlog.Options{
+		FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: min(maxSegmentBytes, cfg.LogBytes/16), MaxEntries: int(cfg.LogBytes / logBytesPerEntry),
+		Pause: h.pause(), OnDamage: h.onLogDamage,
+	}
+	if err := readKey(cfg.DB, ownKey(MetaGroup, keyExtent), &opts.HasExtent); err != nil {
+		return err
+	}
+	if h.log, err = raftlog.Open(opts); err != nil || opts.HasExtent {
+		return err
+	}
+	if err := cfg.DB.Set(ownKey(MetaGroup, keyExtent), encode(true), pebble.NoSync); err != nil {
+		return err
+	}
+	return h.flush(h.ctx)
 }
 
 // onLogDamage decides whether the node can do without the damaged part of its log.

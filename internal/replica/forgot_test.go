@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,6 +44,13 @@ var logDamages = map[string]func(*machine){
 	"a flipped bit": func(m *machine) { m.flip(lastWrite) },
 	"the newest file is missing": func(m *machine) {
 		require.NoError(m.net.t, m.fs.Remove(slices.Max(m.logFiles())))
+	},
+	"a flipped bit and no extent": func(m *machine) {
+		m.flip(lastWrite)
+		require.NoError(m.net.t, m.fs.Remove("/node/log/synced"))
+	},
+	"neither the newest file nor the extent": func(m *machine) {
+		require.NoError(m.net.t, errors.Join(m.fs.Remove(slices.Max(m.logFiles())), m.fs.Remove("/node/log/synced")))
 	},
 	"all files are missing": func(m *machine) {
 		for _, path := range append(m.logFiles(), "/node/log/synced") {

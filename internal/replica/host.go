@@ -105,14 +105,7 @@ func (h *Host) load() error {
 	if err := h.loadRoster(); err != nil {
 		return err
 	}
-	if err := h.loadForgot(); err != nil {
-		return err
-	}
-	h.log, err = raftlog.Open(raftlog.Options{
-		FS: h.cfg.FS, Dir: h.cfg.Dir, SegmentBytes: min(maxSegmentBytes, h.cfg.LogBytes/16), MaxEntries: int(h.cfg.LogBytes / logBytesPerEntry), Pause: h.pause(),
-		OnDamage: h.onLogDamage,
-	})
-	if err != nil {
+	if err := h.openLog(); err != nil {
 		return err
 	}
 	if unclaimed {

@@ -20,6 +20,7 @@ const (
 	keyState    = 's' // applied
 	keyProgress = 'p' // fetchProgress
 	keyNode     = 'n' // the node's id; in MetaGroup only
+	keyExtent   = 'x' // true once the log has an extent; in MetaGroup only
 )
 
 func ownKey(group uint16, name byte) []byte { return []byte{byte(group >> 8), byte(group), 0, name} }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -46,7 +47,7 @@ func spoil(t *testing.T, fs *vfs.MemFS, rng *rand.Rand) (what string) {
 
 // openVerified opens a log as a node does whose data store has what the models have flushed.
 func openVerified(t *testing.T, fs vfs.FS, models []model, onDamage func(error) error) (*Log, error) {
-	l, err := Open(Options{FS: fs, Dir: "/", SegmentBytes: testSegmentBytes, OnDamage: onDamage})
+	l, err := Open(Options{FS: fs, Dir: "/", SegmentBytes: testSegmentBytes, HasExtent: true, OnDamage: onDamage})
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +60,7 @@ func openVerified(t *testing.T, fs vfs.FS, models []model, onDamage func(error) 
 	return l, nil
 }
 
-// Whatever happens to one file after a crash, the log has all that was acknowledged and not flushed, or
+// Whatever happens to one file, and to the extent, after a crash, the log has all that was acknowledged and not flushed, or
 // says that it does not. A crash alone is never taken for damage, and going back leaves a sound log.
 func TestDamageIsToldFromATear(t *testing.T) {
 	reported, harmless := 0, 0
@@ -90,6 +91,13 @@ func TestDamageIsToldFromATear(t *testing.T) {
 			}
 			fs = tear(fs, rng)
 			what := spoil(t, fs, rng)
+			if rng.IntN(8) == 0 {
+				what += ", and emptied the extent"
+				f, err := fs.Create(extentName, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				dir, err := fs.OpenDir("/")
+				require.NoError(t, errors.Join(err, f.Sync(), dir.Sync()))
+			}
 
 			// holdsAll checks the entries that the data store lacks, and reports whether nothing is missing.
 			holdsAll := func(l *Log) bool {
@@ -130,4 +138,25 @@ func TestDamageIsToldFromATear(t *testing.T) {
 		})
 	}
 	require.Greater(t, min(reported, harmless), 50)
+}
+
+func TestFormat1ShowsDamageByWhatFollowsIt(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := mustOpen(t, fs)
+	appendN(l.Group(0), 8)
+	open := func(change func(data []byte)) error {
+		old := fs.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, old.Remove(extentName))
+		data, err := old.UnsafeGetFileDataBuffer(l.path(1, segmentSuffix))
+		require.NoError(t, err)
+		change(data)
+		l, err := Open(Options{FS: old, Dir: "/", SegmentBytes: testSegmentBytes})
+		if err == nil {
+			l.Close()
+		}
+		return err
+	}
+	require.NoError(t, open(func([]byte) {}))
+	require.NoError(t, open(func(data []byte) { clear(data[len(data)-70:]) }), "a torn write")
+	require.ErrorIs(t, open(func(data []byte) { data[len(data)/2] ^= 1 }), ErrDamaged)
 }

@@ -22,12 +22,14 @@ func (l *Log) load() error {
 	var cut *segment // the one whose records end early
 	next := want.first
 	for len(numbers) > 0 && damage == nil && (numbers[0] <= next || next > want.last || want.writes == 0) {
-		s, sealed, err := l.loadSegment(numbers[0])
+		s, sealed, holed, err := l.loadSegment(numbers[0])
 		if err != nil {
 			return err
 		}
 		numbers, next = numbers[1:], max(next, s.number+1)
-		if s.number == want.last && s.size < want.size {
+		if holed {
+			damage = fmt.Errorf("%s has a bad record at offset %d, and sound ones after it: %w", l.path(s.number, segmentSuffix), s.size, ErrDamaged)
+		} else if s.number == want.last && s.size < want.size {
 			damage = fmt.Errorf("%s is readable for %d of the %d bytes that were synced: %w", l.path(s.number, segmentSuffix), s.size, want.size, ErrDamaged)
 		}
 		if sealed {
@@ -40,6 +42,9 @@ func (l *Log) load() error {
 	}
 	if damage == nil && next <= want.last && want.writes > 0 {
 		damage = fmt.Errorf("%s is missing: %w", l.path(next, segmentSuffix), ErrDamaged)
+	}
+	if damage == nil && want.writes == 0 && l.opts.HasExtent {
+		damage = fmt.Errorf("%s is missing or unreadable, so the log's end cannot be checked: %w", l.extentPath(), ErrDamaged)
 	}
 	for _, id := range l.Groups() {
 		damage = cmp.Or(damage, l.Group(id).finishReplay())
@@ -78,27 +83,28 @@ func (l *Log) listSegments() (numbers []uint32, err error) {
 	return numbers, nil
 }
 
-// loadSegment replays a segment, and reports whether it had a summary.
-func (l *Log) loadSegment(number uint32) (s *segment, sealed bool, err error) {
+// loadSegment replays a segment, and reports whether it had a summary. Where no extent tells, it
+// also reports whether sound records follow a bad one.
+func (l *Log) loadSegment(number uint32) (s *segment, sealed, holed bool, err error) {
 	f, err := l.opts.FS.Open(l.path(number, segmentSuffix))
 	if err != nil {
-		return nil, false, err
+		return nil, false, false, err
 	}
 	defer f.Close()
 	s = newSegment(number)
 	if l.replaySummary(s) {
 		l.bytes.Add(s.size)
-		return s, true, nil
+		return s, true, false, nil
 	}
 	b, err := readAll(f)
 	if err != nil {
-		return nil, false, err
+		return nil, false, false, err
 	}
 	for {
 		h, payload, ok := parseRecord(b[s.size:], number)
 		if !ok {
 			l.bytes.Add(s.size)
-			return s, false, nil
+			return s, false, l.extent.writes == 0 && holdsState(b[s.size:], number), nil
 		}
 		if h.kind == kindState {
 			// It keeps its place in the summary: at the end it would undo the entries of a torn write.
@@ -109,6 +115,19 @@ func (l *Log) loadSegment(number uint32) (s *segment, sealed bool, err error) {
 		l.Group(h.group).replay(h, payload, number, uint32(s.size))
 		s.size += headerBytes + int64(h.size)
 	}
+}
+
+// holdsState reports whether b has a sound state record anywhere, as each write ends with one. Without an
+// extent that is the only sign of damage, though a power cut that reordered the last write looks the same.
+func holdsState(b []byte, segment uint32) bool {
+	for ; len(b) >= headerBytes+stateBytes; b = b[1:] {
+		if h := parseHeader(b); h.kind == kindState && h.size == stateBytes {
+			if _, _, ok := parseRecord(b, segment); ok {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // syncAndSeal is for a segment of an earlier run. After a kill, its end may be in the page cache

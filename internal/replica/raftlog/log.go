@@ -49,6 +49,8 @@ type Options struct {
 	MaxEntries int
 	// Pause is the least time from the start of one sync to the next, which lets small writes gather.
 	Pause time.Duration
+	// HasExtent says that Open has succeeded here since format 2, so that a missing extent is damage.
+	HasExtent bool
 	// OnDamage is told if Open finds that acknowledged records are gone. If it returns nil, the log
 	// goes back to the time before the first of them. Otherwise, or if it is nil, Open fails.
 	OnDamage func(error) error
