@@ -18,6 +18,8 @@ import (
 const (
 	runBytes  = 4 << 20
 	runsAhead = 6
+	// smallRowBytes is the mean row up to which a run counts as one of small rows.
+	smallRowBytes = 1 << 10
 )
 
 // run is some consecutive rows, as batches of Sets.

@@ -141,7 +141,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		defer fed()
 		return cmp.Or(pace.wait(ctx, len(repr)), h.awaitTurn(ctx, turn, members, fed))
 	})
-	if err := errors.Join(err, in.ingest()); err != nil {
+	if err := errors.Join(err, in.finish()); err != nil {
 		return err
 	}
 	turn.leave()

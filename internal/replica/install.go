@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -9,90 +10,84 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	// maxTableBytes is where a snapshot's table is cut. Each holds up the store's writes for a sync.
-	maxTableBytes  = 64 << 20
-	tableSyncBytes = 1 << 20
-	// smallRowBytes is the mean row up to which a chunk may go into a table.
-	smallRowBytes = 1 << 10
+	maxTableBytes = 64 << 20
+	// tableSyncBytes keeps a table from piling up in the page cache, in front of the log's syncs.
+	tableSyncBytes   = 1 << 20
+	tableBufferBytes = 256 << 10
+	// tableFiles are written in turn: one fills while the data store takes the other.
+	tableFiles = 2
 )
 
-// installer writes a snapshot's chunks to the data store, in one of two ways.
-//
-// Long runs of small rows become tables that the store takes as they are: through memtables they would
-// wait for its one flusher, and be compacted several times. Large values do go through memtables,
-// because only a flush moves them to blob files, out of the way of all later compactions.
+// installer writes a snapshot's chunks to the data store, as tables that it takes as they are. Through
+// memtables they would wait for its one flusher, crowd out live writes, and be compacted several times.
+// Only the first chunk goes that way, which spares a tiny group the syncs.
 type installer struct {
 	host     *Host
 	group    uint16
 	progress fetchProgress // including the open table
 
-	run     int64           // bytes of small rows since the last large ones
-	flushed bool            // the mark that the replica is hollow is on disk
-	table   *sstable.Writer // nil between tables
-	size    int64           // of table
+	chunks, tables int             // so far
+	table          *sstable.Writer // nil between tables
+	size           int64           // of table
+	ingesting      chan error      // the outcome for the table before; nil if there is none
 }
 
-func (h *Host) tablePath(group uint16) string {
-	return h.cfg.FS.PathJoin(h.cfg.Dir, fmt.Sprintf("snapshot-%d.sst", group))
+func (h *Host) tablePath(group uint16, table int) string {
+	return h.cfg.FS.PathJoin(h.cfg.Dir, fmt.Sprintf("snapshot-%d-%d.sst", group, table%tableFiles))
 }
 
 // add takes a chunk whose keys follow all before it.
-func (in *installer) add(ctx context.Context, repr []byte) (err error) {
-	tableBytes := min(maxTableBytes, in.host.cfg.LogBytes/4)
-	header, _ := batchrepr.ReadHeader(repr)
-	if in.run += int64(len(repr)); len(repr) > int(header.Count)*smallRowBytes {
-		in.run = 0
-	}
-	asTable := in.run > tableBytes/32
-	last := lastKey(repr)
-	// No chunk reaches from one of the group's spans into the next, and no table may: other groups lie between.
-	if !asTable || in.size >= tableBytes || !bytes.HasPrefix(in.progress.After, last[:2]) {
-		if err := in.ingest(); err != nil {
-			return err
-		}
-	}
-	if asTable {
-		if err := in.addToTable(ctx, repr); err != nil {
-			return err
-		}
-	}
-	in.progress.After = bytes.Clone(last)
-	if !asTable {
-		b := in.host.cfg.DB.NewBatch()
+func (in *installer) add(ctx context.Context, repr []byte) error {
+	h, last := in.host, bytes.Clone(lastKey(repr))
+	in.chunks++
+	switch in.chunks {
+	case 1:
+		b := h.cfg.DB.NewBatch()
 		addRepr(b, repr)
-		in.commit(b)
+		in.progress.After = last
+		in.commit(b, in.progress)
+		return nil
+	case 2:
+		// A table is on disk at once, and must not get there before the mark that the
+		// replica is hollow, or the wiping of older data.
+		if err := h.flush(ctx); err != nil {
+			return err
+		}
 	}
+	// No chunk reaches from one of the group's spans into the next, and no table may: other groups lie between.
+	if in.size >= min(maxTableBytes, h.cfg.LogBytes/4) || !bytes.HasPrefix(in.progress.After, last[:2]) {
+		if err := in.cut(); err != nil {
+			return err
+		}
+	}
+	if err := in.addToTable(repr); err != nil {
+		return err
+	}
+	in.progress.After = last
 	return nil
 }
 
-func (in *installer) commit(b *pebble.Batch) {
-	must(b.Set(ownKey(in.group, keyProgress), encode(in.progress), nil))
+func (in *installer) commit(b *pebble.Batch, progress fetchProgress) {
+	must(b.Set(ownKey(in.group, keyProgress), encode(progress), nil))
 	must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
 	midInstall.Hit()
 }
 
-func (in *installer) addToTable(ctx context.Context, repr []byte) error {
+func (in *installer) addToTable(repr []byte) error {
 	h := in.host
-	// A table is on disk at once, and must not get there before the mark, or the wiping of older data.
-	if !in.flushed {
-		if err := h.flush(ctx); err != nil {
-			return err
-		}
-		in.flushed = true
-	}
 	if in.table == nil {
-		f, err := h.cfg.FS.Create(h.tablePath(in.group), vfs.WriteCategoryUnspecified)
+		f, err := h.cfg.FS.Create(h.tablePath(in.group, in.tables), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: tableSyncBytes})
-		in.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
+		in.table = sstable.NewWriter(tableFile{f, bufio.NewWriterSize(f, tableBufferBytes)}, sstable.WriterOptions{
 			TableFormat: h.cfg.DB.TableFormat(), MergerName: "nullptr", // There are only Sets.
 			FilterPolicy: bloom.FilterPolicy(10), BlockSize: 8 << 10, Compression: sstable.FastestCompression,
 		})
@@ -107,19 +102,56 @@ func (in *installer) addToTable(ctx context.Context, repr []byte) error {
 	return nil
 }
 
-// ingest adds the open table, if there is one, to the data store.
-func (in *installer) ingest() error {
-	table, cfg, path := in.table, &in.host.cfg, in.host.tablePath(in.group)
-	if in.table, in.size = nil, 0; table == nil {
-		return nil
+// cut hands the open table, if there is one, to the data store, once that has taken the one before.
+// After a failure it drops the table, as the progress must not pass a hole.
+func (in *installer) cut() error {
+	earlier := in.await()
+	table, cfg, path, progress := in.table, &in.host.cfg, in.host.tablePath(in.group, in.tables), in.progress
+	if table == nil {
+		return earlier
 	}
-	err := table.Close() // It also reports a failed Set.
-	if err == nil {
-		err = cfg.DB.Ingest(context.Background(), []string{path})
+	in.table, in.size, in.tables = nil, 0, in.tables+1
+	if earlier != nil {
+		return errors.Join(earlier, table.Close(), cfg.FS.Remove(path))
 	}
-	if err != nil {
-		return errors.Join(err, cfg.FS.Remove(path))
-	}
-	in.commit(cfg.DB.NewBatch())
+	done := make(chan error, 1)
+	in.ingesting = done
+	go func() {
+		err := table.Close() // It also reports a failed Set.
+		if err == nil {
+			err = cfg.DB.Ingest(context.Background(), []string{path})
+		}
+		if err == nil {
+			in.commit(cfg.DB.NewBatch(), progress)
+		} else {
+			err = errors.Join(err, cfg.FS.Remove(path))
+		}
+		done <- err
+	}()
 	return nil
 }
+
+func (in *installer) await() (err error) {
+	if in.ingesting != nil {
+		err, in.ingesting = <-in.ingesting, nil
+	}
+	return err
+}
+
+// finish returns once the data store has all that was added.
+func (in *installer) finish() error { return errors.Join(in.cut(), in.await()) }
+
+// tableFile gathers a table's blocks. Pebble's own buffer makes a system call of each.
+type tableFile struct {
+	file vfs.File
+	buf  *bufio.Writer
+}
+
+func (t tableFile) Write(p []byte) error {
+	_, err := t.buf.Write(p)
+	return err
+}
+
+func (t tableFile) Finish() error { return errors.Join(t.buf.Flush(), t.file.Sync(), t.file.Close()) }
+
+func (t tableFile) Abort() { t.file.Close() }

@@ -59,7 +59,9 @@ func TestASnapshotOfSmallRowsSurvivesAnInterruption(t *testing.T) {
 				m.shows(0, name, value)
 			}
 		}
-		_, err := m.fs.Stat(m.up().tablePath(0))
-		require.Error(t, err)
+		for table := range tableFiles {
+			_, err := m.fs.Stat(m.up().tablePath(0, table))
+			require.Error(t, err)
+		}
 	}
 }

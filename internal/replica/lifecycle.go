@@ -23,7 +23,9 @@ func (h *Host) restore(id uint16) error {
 		return err
 	}
 	if state.Condition == hollow {
-		_ = h.cfg.FS.Remove(h.tablePath(id)) // Only a crash leaves one.
+		for table := range tableFiles {
+			_ = h.cfg.FS.Remove(h.tablePath(id, table)) // Only a crash leaves one.
+		}
 	}
 	_, _, last := h.log.Group(id).State()
 	if state.Condition == importing {
