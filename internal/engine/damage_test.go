@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,7 +107,10 @@ func (w *world) falsify(did, path string, record atp.Record) {
 var falsehood = verifytest.Encode(map[string]any{"text": "never written"})
 
 // flip stops the node and changes a byte in the middle of its largest data file of a kind.
-func (w *world) flip(suffix string) {
+func (w *world) flip(suffix string) { w.flipAt(suffix, 4) }
+
+// flipAt is flip so many eighths into the file.
+func (w *world) flipAt(suffix string, eighths int) {
 	w.t.Helper()
 	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
 	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
@@ -124,8 +128,7 @@ func (w *world) flip(suffix string) {
 			largest, name = data, file
 		}
 	}
-	// The very middle of four shards is where one ends, among the few rows without which no node starts.
-	largest[len(largest)*3/8] ^= 0x10
+	largest[len(largest)*eighths/8] ^= 0x10
 	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
 }
 
@@ -344,11 +347,31 @@ func TestALoneNodeRepairsAFlippedByte(t *testing.T) {
 }
 
 // An app's rows cannot be fetched again.
+// Wherever the damage is, it reports it and answers rightly, or else says why it does not start.
 func TestALoneNodeSaysWhatItCannotRepair(t *testing.T) {
-	w := newWorld(t, sized(29, 8, 1000), quiet)
-	w.converge()
-	w.flip(".sst")
-	w.start(scrubbing)
+	t.Parallel()
+	var started atomic.Int32
+	t.Cleanup(func() { require.GreaterOrEqual(t, started.Load(), int32(4), "few rows are needed to start") })
+	for eighths := 1; eighths < 8; eighths++ {
+		t.Run(fmt.Sprint(eighths, " eighths"), func(t *testing.T) {
+			w := newWorld(t, sized(29, 8, 1000), quiet)
+			w.converge()
+			w.flipAt(".sst", eighths)
+			scrubbing(&w.cfg)
+			node, err := Start(t.Context(), w.cfg)
+			if err != nil {
+				require.ErrorContains(t, err, "is damaged: if other nodes have the data")
+				return
+			}
+			w.node = node
+			started.Add(1)
+			w.reportsDamageAndAnswersRightly()
+		})
+	}
+}
+
+func (w *world) reportsDamageAndAnswersRightly() {
+	t := w.t
 	w.eventually(func() error {
 		if len(w.node.Stats().Scrub.Damage) == 0 {
 			return errors.New("no damage is reported")
