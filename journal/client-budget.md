@@ -49,5 +49,5 @@ that runs of one build differed up to fourfold:
 | Search for one word | 3.5, 3.2, 4.5 | 3.9, 9.4, 2.5 |
 | `getRepo` of 1M records | 979, 1,038, 2,304 | 1,075, 2,391, 988 |
 
-**Left open.** Idle connections and request headers are not charged. Larkfeed's index has words and not tags, so a rare tag of a common word
+**Left open.** Idle connections and request headers were not charged at first; [access.md](access.md#connections-that-wait) adds them. Larkfeed's index has words and not tags, so a rare tag of a common word
 gives short pages; indexing tags would need a new version of the app.

@@ -42,6 +42,7 @@ type Pool struct {
 type sending struct {
 	since time.Time
 	cut   func()
+	claim *Claim
 }
 
 // NewPool returns a pool of size bytes.
@@ -75,7 +76,8 @@ type Claim struct {
 // Open returns an empty claim, which must be closed.
 func (p *Pool) Open() *Claim { return &Claim{pool: p} }
 
-// OpenForStranger is Open for a client without a password. It leaves a quarter more of the pool to the others.
+// OpenForStranger is Open for a client without a password. It leaves a quarter more of
+// the pool to the others, and none of them is cut off for its sake.
 func (p *Pool) OpenForStranger() *Claim { return &Claim{pool: p, spare: p.size / 4} }
 
 type claimKey struct{}
@@ -135,7 +137,7 @@ func (c *Claim) try(n int64, last bool) (freed <-chan struct{}, err error) {
 		return nil, ErrTooLarge
 	}
 	for s := range p.sending {
-		if time.Since(s.since) > stalledAfter {
+		if time.Since(s.since) > stalledAfter && s.claim.spare >= c.spare {
 			s.cut()
 			delete(p.sending, s)
 		}
@@ -186,7 +188,7 @@ func (c *Claim) Keep(n int64) {
 // is called. If that lasts while others lack room, cut is called. It must end the wait,
 // and may neither block nor use the pool.
 func (c *Claim) Sending(cut func()) (done func()) {
-	s := &sending{time.Now(), cut}
+	s := &sending{time.Now(), cut, c}
 	c.locked(func() { c.pool.sending[s] = struct{}{} })
 	return func() { c.locked(func() { delete(c.pool.sending, s) }) }
 }

@@ -53,3 +53,18 @@ func TestOnlyStalledClientsAreCutOffAndOnlyForOthers(t *testing.T) {
 		require.EqualValues(t, 5*mib, p.Stats().Held)
 	})
 }
+
+func TestOnlyStrangersAreCutOffForAStranger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(8 << 20)
+		var cut []string
+		for name, c := range map[string]*Claim{"known": p.Open(), "stranger": p.OpenForStranger()} {
+			c.Add(2 << 20)
+			c.Sending(func() { cut = append(cut, name) })
+		}
+		time.Sleep(2 * stalledAfter)
+		require.ErrorIs(t, p.OpenForStranger().Take(t.Context(), 1<<20), ErrBusy)
+		require.Equal(t, []string{"stranger"}, cut)
+		require.NoError(t, p.Open().Take(t.Context(), 1<<20))
+	})
+}
