@@ -100,6 +100,7 @@ func (r *run) networkFigures(log *check.RequestLog) {
 	r.figures["relay_slow_drops"] = float64(stats.SlowDrops)
 	r.figures["repairs"] = float64(r.lag.Totals().Repairs)
 	if r.lagFeed != nil {
+		r.crowd.addFigures(r.figures)
 		r.figures["feed_connections"] = float64(r.lagFeed.Connections())
 	}
 

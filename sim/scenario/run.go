@@ -46,6 +46,7 @@ type run struct {
 	client      *check.Client
 	lag, detail *check.Ledger
 	lagFeed     *check.Consumer
+	crowd       crowd
 	readers     *check.Readers
 	meter       meter
 	background  sync.WaitGroup
@@ -228,8 +229,9 @@ func (r *run) start(ctx context.Context) error {
 	}
 	r.lagFeed = r.follow(ctx, r.lag)
 	detailFeed := r.follow(ctx, r.detail)
+	r.startCrowd(ctx)
 	return r.await(ctx, startPatience, func() error {
-		for _, c := range []*check.Consumer{r.lagFeed, detailFeed} {
+		for _, c := range append(r.crowd.members, r.lagFeed, detailFeed) {
 			if c.Connections() == 0 {
 				return fmt.Errorf("feed %s has sent nothing: %s", c.Name, c.LastError())
 			}

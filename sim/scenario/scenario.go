@@ -63,6 +63,7 @@ type Check struct {
 	Detail    check.Detail `toml:"detail"`     // of the consumer that judges content: "full" or "ops"
 	Readers   int          `toml:"readers"`    // clients that read during the run
 	ReadPause sim.Duration `toml:"read_pause"` // between one client's reads
+	Crowd     int          `toml:"crowd"`      // further consumers, each of a hundredth of the active repos
 	Converge  sim.Duration `toml:"converge"`   // how long each wait for the mirror to match the network may take
 	Settle    sim.Duration `toml:"settle"`
 	Unfired   bool         `toml:"unfired"` // a planned fault need not fire
