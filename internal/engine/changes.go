@@ -47,6 +47,7 @@ type changeCalls struct {
 	readChanges *cluster.Method[changelog.Request, changelog.Page]
 	tailChanges *cluster.Method[tailRequest, changelog.Tail]
 	putMarks    *cluster.Method[marksRequest, uint64]
+	tickLog     *cluster.Method[none, uint64]
 }
 
 type tailRequest struct {
@@ -65,6 +66,9 @@ func (n *Node) registerChangeCalls() changeCalls {
 		tailChanges: cluster.Register(n.cluster, "changes.tail", cluster.AnyReplica, n.tailChanges),
 		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, r marksRequest) (uint64, error) {
 			return cs.Mark(u, r.Consumer, r.Marks)
+		}),
+		tickLog: onConsumers(n, "changes.tick", func(u changelog.Update, _ *changelog.Consumers, _ none) (uint64, error) {
+			return changelog.Tick(&u.Header.Changes, u.Now), nil
 		}),
 	}
 }
@@ -116,6 +120,16 @@ func (n *Node) tailChanges(ctx context.Context, s int, r tailRequest) (tail chan
 		return tail.Log.Head != r.After, err
 	})
 	return tail, err
+}
+
+// AdvanceLog moves the head of a shard's log to its leader's clock, unless the head has passed a time
+// already. Readers then know that an idle shard will have no earlier entry.
+func (n *Node) AdvanceLog(ctx context.Context, shard int, past time.Time) error {
+	tail, err := n.TailChanges(ctx, shard, 0, 0)
+	if err == nil && tail.Log.Head < changelog.PositionAt(past) {
+		_, err = n.calls.tickLog.Call(ctx, shard, none{})
+	}
+	return err
 }
 
 // await runs read whenever a shard changes, until it finds something or time is up. What a replica

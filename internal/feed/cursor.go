@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 )
@@ -51,25 +52,66 @@ func (s Scope) AppendCursor(dst []byte, c Cursor) []byte {
 }
 
 // ParseCursor reads what AppendCursor wrote for a part that has all of this one's shards, or a cursor of format 1.
+//
+// It also reads the cursors of several parts, joined by commas, and takes each shard's furthest
+// position. An empty one among them stands for the last ack, in the shards that the others lack.
 func (s Scope) ParseCursor(text string) (Cursor, error) {
-	raw, err := base64.RawURLEncoding.DecodeString(text)
-	var c Cursor
-	if n := len(raw) - crc32.Size; err == nil && n > crc32.Size && binary.BigEndian.Uint32(raw[n:]) == sum(s.Consumer, raw[:n]) {
-		c = s.parse(raw[:n])
-	} else if err == nil && n >= 0 && binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]) {
-		c = s.parseFormat1(raw[:n])
+	merged, covered := make(Cursor, s.Shards), make([]bool, s.Shards)
+	for piece := range strings.SplitSeq(text, ",") {
+		c, part := s.parsePiece(piece)
+		if c == nil || text == "" {
+			return nil, s.badCursor()
+		}
+		for shard, p := range c {
+			if s.Part.Has(shard) && part.Has(shard) {
+				covered[shard], merged[shard] = true, further(merged[shard], p)
+			}
+		}
 	}
-	if c == nil {
-		return nil, fmt.Errorf("%w: it is damaged, or is not for consumer %q or this part of it, or comes from another cluster or from before a restore", ErrBadCursor, s.Consumer)
+	for shard := range covered {
+		if s.Part.Has(shard) && !covered[shard] {
+			return nil, s.badCursor()
+		}
 	}
-	return c, nil
+	return merged, nil
 }
 
-func (s Scope) parse(raw []byte) Cursor {
+func (s Scope) badCursor() error {
+	return fmt.Errorf("%w: it is damaged, or is not for consumer %q or this part of it, or comes from another cluster or from before a restore", ErrBadCursor, s.Consumer)
+}
+
+// further prefers this cluster's position to one from before a restore, whatever the clocks said.
+func further(p, q changelog.Position) changelog.Position {
+	if p.IsZero() || q.IsZero() || (p.Cluster == 0) == (q.Cluster == 0) {
+		if q.After(p) {
+			return q
+		}
+	} else if q.Cluster == 0 {
+		return q
+	}
+	return p
+}
+
+// parsePiece returns one cursor and the part that it is for, or nil.
+func (s Scope) parsePiece(text string) (Cursor, Part) {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	switch n := len(raw) - crc32.Size; {
+	case text == "":
+		return make(Cursor, s.Shards), Part{}
+	case err != nil || n < 0:
+	case n > crc32.Size && binary.BigEndian.Uint32(raw[n:]) == sum(s.Consumer, raw[:n]):
+		return s.parse(raw[:n])
+	case binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]):
+		return s.parseFormat1(raw[:n]), Part{}
+	}
+	return nil, Part{}
+}
+
+func (s Scope) parse(raw []byte) (Cursor, Part) {
 	cluster := binary.BigEndian.Uint32(raw)
 	head, raw := uvarints(raw[4:], 3)
 	if len(head) < 3 || head[0] > head[1] || head[1] > uint64(s.Shards) {
-		return nil
+		return nil, Part{}
 	}
 	part, c := Part{int(head[0]), int(head[1])}, make(Cursor, s.Shards)
 	for shard := range c {
@@ -77,19 +119,16 @@ func (s Scope) parse(raw []byte) Cursor {
 		if part.Has(shard) {
 			c[shard], raw, err = changelog.DecodePosition(raw, head[2])
 		}
-		switch p := &c[shard]; {
-		case err != nil || s.Part.Has(shard) && !part.Has(shard):
-			return nil
-		case !s.Part.Has(shard):
-			*p = changelog.Position{}
-		case p.Cluster == 0 && !p.IsZero() && cluster != changelog.ClusterMark(s.Cluster):
+		if p := &c[shard]; err != nil {
+			return nil, Part{}
+		} else if p.Cluster == 0 && !p.IsZero() && cluster != changelog.ClusterMark(s.Cluster) {
 			p.Cluster = cluster
 		}
 	}
 	if len(raw) > 0 {
-		return nil
+		return nil, Part{}
 	}
-	return c
+	return c, part
 }
 
 // parseFormat1 reads the places in the consumer's own logs.
@@ -102,9 +141,8 @@ func (s Scope) parseFormat1(raw []byte) Cursor {
 	for shard, place := range places {
 		if place <= s.Shift {
 			return nil
-		} else if s.Part.Has(shard) {
-			c[shard].Own = place - s.Shift
 		}
+		c[shard].Own = place - s.Shift
 	}
 	return c
 }

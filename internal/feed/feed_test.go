@@ -430,7 +430,7 @@ func TestDetailAndFilter(t *testing.T) {
 		buf, err := renderChunk(0, page.Items)
 		require.NoError(t, err)
 		from = page.Next
-		_, out, _ := strings.Cut(string(*buf), `"did":"did:web:a","rev":"2222222222223","status":"deleted"`)
+		_, out, _ := strings.Cut(string(*buf), fmt.Sprintf(`"did":"did:web:a","time_us":%d,"rev":"2222222222223","status":"deleted"`, from.Log))
 		return out
 	}
 	create := fmt.Sprintf(`{"action":"create","path":"a.b.c/1","cid":"%s"`, rawCID)

@@ -3,15 +3,19 @@ package feed
 import (
 	"encoding/base64"
 	"encoding/json"
+	"strconv"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
 // appendChange appends a part as one element of a message's "changes".
-func appendChange(dst []byte, p *changelog.Part, more bool) ([]byte, error) {
+func appendChange(dst []byte, p *changelog.Part, item *changelog.Item) ([]byte, error) {
 	dst = append(append(dst, `{"kind":"`...), p.KindName()...)
 	dst = AppendString(append(dst, `","did":`...), p.DID)
+	if item.At != 0 {
+		dst = strconv.AppendUint(append(dst, `,"time_us":`...), item.At, 10)
+	}
 	dst = appendRev(dst, `,"since":"`, p.Since)
 	dst = appendRev(dst, `,"rev":"`, p.Rev)
 	dst = AppendString(append(dst, `,"status":`...), p.StatusName())
@@ -35,7 +39,7 @@ func appendChange(dst []byte, p *changelog.Part, more bool) ([]byte, error) {
 		}
 		dst = append(dst, ']')
 	}
-	if more {
+	if item.More {
 		dst = append(dst, `,"more":true`...)
 	}
 	return append(dst, '}'), nil
@@ -46,8 +50,8 @@ func appendOpJSON(dst []byte, op *atp.Op) []byte {
 	dst = AppendString(append(dst, `","path":`...), op.Path)
 	dst = appendCID(dst, `,"cid":"`, &op.CID)
 	dst = appendCID(dst, `,"prev":"`, &op.Prev)
-	dst = appendRecord(dst, `,"record`, op.Record)
-	dst = appendRecord(dst, `,"old`, op.Old)
+	dst = AppendRecord(dst, `,"record`, op.Record)
+	dst = AppendRecord(dst, `,"old`, op.Old)
 	return append(dst, '}')
 }
 
@@ -67,9 +71,9 @@ func appendCID(dst []byte, opening string, cid *atp.CID) []byte {
 	return append(dst, '"')
 }
 
-// appendRecord gives a record that has no JSON form as base64, under the same
+// AppendRecord gives a record that has no JSON form as base64, under the same
 // name with "_cbor" added. Such records exist, and must not stop the feed.
-func appendRecord(dst []byte, name string, record atp.Record) []byte {
+func AppendRecord(dst []byte, name string, record atp.Record) []byte {
 	if len(record) == 0 {
 		return dst
 	}

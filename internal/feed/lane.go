@@ -80,7 +80,7 @@ func (r *Reader[T]) readPages(l *lane) error {
 
 // readPage returns with a turn held, unless it carries a change on.
 func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
-	ctx, claim := r.sub.ctx, r.sub.claim
+	ctx := r.sub.ctx
 	takeTurn := func() error {
 		select {
 		case r.turns <- struct{}{}:
@@ -95,7 +95,7 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 		err = takeTurn()
 	}
 	if err == nil {
-		err = claim.Take(ctx, c.cost)
+		err = r.sub.reserve(ctx, c.cost)
 	}
 	if err != nil {
 		return c, err
@@ -115,7 +115,7 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 	for _, item := range page.Items {
 		c.cost += memoryPerByte * int64(len(item.Data))
 	}
-	claim.Add(c.cost - reserved)
+	r.sub.charge(c.cost - reserved)
 	if c.last = page.AtEnd || r.historyRead(l); c.value == nil {
 		return c, nil
 	} else if c.More {

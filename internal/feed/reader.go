@@ -92,7 +92,7 @@ func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err err
 		if c, ok, err = r.receive(timeout); !ok {
 			return Chunk[T]{}, false, err
 		}
-		r.sub.claim.Add(-c.cost)
+		r.sub.charge(-c.cost)
 		if r.inside = c.More; !c.More {
 			r.cursor[c.Shard] = c.Next
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -50,6 +51,7 @@ type Subscription struct {
 	lanes   []*lane
 	acks    acks
 	claim   *memory.Claim
+	held    atomic.Int64 // of the claim, which may outlive the subscription
 
 	ctx          context.Context
 	stop         context.CancelCauseFunc
@@ -65,7 +67,7 @@ func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 		return nil, fmt.Errorf("%w: this mirror has %d shards, so a consumer can have no more parts than that", ErrBadRequest, shards)
 	}
 	sub := &Subscription{service: s, name: o.Name, history: o.HistoryOnly, claim: memory.ClaimOf(ctx), disconnected: func() {}}
-	if err := sub.claim.Take(ctx, int64(shards)*laneBytes); err != nil {
+	if err := sub.reserve(ctx, int64(shards)*laneBytes); err != nil {
 		return nil, err
 	}
 	sub.acks.acked, sub.acks.saved = make(Cursor, shards), make(Cursor, shards)
@@ -160,6 +162,19 @@ func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, nee
 	}
 }
 
+func (sub *Subscription) reserve(ctx context.Context, n int64) error {
+	err := sub.claim.Take(ctx, n)
+	if err == nil {
+		sub.held.Add(n)
+	}
+	return err
+}
+
+func (sub *Subscription) charge(n int64) {
+	sub.claim.Add(n)
+	sub.held.Add(n)
+}
+
 // Context ends with the subscription, and its cause says why.
 func (sub *Subscription) Context() context.Context { return sub.ctx }
 
@@ -170,5 +185,5 @@ func (sub *Subscription) Close() {
 	sub.saveLastAcks()
 	sub.disconnected()
 	sub.service.leave(sub)
-	sub.claim.Add(-int64(len(sub.acks.acked)) * laneBytes)
+	sub.charge(-sub.held.Load())
 }

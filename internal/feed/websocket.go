@@ -139,9 +139,18 @@ func (s *session) open(ctx context.Context, query url.Values) error {
 	return err
 }
 
+// CheckName refuses what cannot be a consumer's name.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return errors.New("a consumer's name is up to 64 letters, digits, dots, dashes and underscores")
+	}
+	return nil
+}
+
 func parseOptions(name string, query url.Values) (o Options, err error) {
-	if o.Name = name; !validName.MatchString(name) {
-		return o, errors.New("a consumer's name is up to 64 letters, digits, dots, dashes and underscores")
+	o.Name = name
+	if err := CheckName(name); err != nil {
+		return o, err
 	}
 	for key := range query {
 		if !slices.Contains(parameters, key) {
@@ -174,7 +183,7 @@ func renderChunk(_ int, items []changelog.Item) (*[]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if *buf, err = appendChange(append(*buf, ','), &part, item.More); err != nil {
+		if *buf, err = appendChange(append(*buf, ','), &part, &item); err != nil {
 			return nil, err
 		}
 	}

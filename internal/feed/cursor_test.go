@@ -1,0 +1,40 @@
+package feed
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestJoinedCursorsGiveEachShardsFurthestPosition(t *testing.T) {
+	text := func(cluster string, part Part, logs ...uint64) string {
+		c := make(Cursor, len(logs))
+		for shard, log := range logs {
+			c[shard].Log = log
+		}
+		return string(Scope{Cluster: cluster, Consumer: "app", Shards: 4, Part: part}.AppendCursor(nil, c))
+	}
+	whole, odd, even := text("id", Part{}, 5, 6, 7, 8), text("id", Part{1, 2}, 15, 0, 17, 0), text("id", Part{2, 2}, 0, 16, 0, 18)
+	for name, c := range map[string]struct {
+		pieces []string
+		part   Part
+		want   []uint64 // nil if they are refused
+	}{
+		"parts become a whole":          {[]string{odd, even}, Part{}, []uint64{15, 16, 17, 18}},
+		"parts become other parts":      {[]string{even, odd}, Part{1, 3}, []uint64{15, 0, 0, 18}},
+		"one part has moved on":         {[]string{odd, whole}, Part{}, []uint64{15, 6, 17, 8}},
+		"one part has never committed":  {[]string{"", odd}, Part{}, []uint64{15, 0, 17, 0}},
+		"one part is from a lost clock": {[]string{text("old", Part{}, 90, 91, 92, 93), odd}, Part{}, []uint64{15, 91, 17, 93}},
+		"a part is missing":             {[]string{odd, odd}, Part{}, nil},
+		"a part is damaged":             {[]string{whole, even[1:]}, Part{}, nil},
+		"nothing":                       {nil, Part{}, nil},
+	} {
+		got, err := Scope{Cluster: "id", Consumer: "app", Shards: 4, Part: c.part}.ParseCursor(strings.Join(c.pieces, ","))
+		require.Equal(t, c.want == nil, err != nil, "%s: %v", name, err)
+		for shard, log := range c.want {
+			require.Equal(t, log, got[shard].Log, name)
+			require.Equal(t, log > 90, got[shard].Cluster != 0, name)
+		}
+	}
+}
