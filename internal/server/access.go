@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larkfeed/atmirror/internal/jetstream"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
 )
 
@@ -113,7 +114,7 @@ func (m *Mux) needs(a Access, r *http.Request) level {
 		return anyone
 	case pattern == sharedFiles || slices.Contains(watchRoutes, pattern):
 		return reader
-	case slices.Contains(m.own, pattern) && !strings.Contains(pattern, protocolPath):
+	case slices.Contains(m.own, pattern) && !publishable(pattern):
 		return admin
 	case r.Method != http.MethodGet && r.Method != http.MethodHead && !marked:
 		return admin
@@ -123,13 +124,18 @@ func (m *Mux) needs(a Access, r *http.Request) level {
 	return reader
 }
 
+// publishable reports whether a route of the engine gives only the network's data, and stores nothing.
+func publishable(pattern string) bool {
+	return strings.Contains(pattern, protocolPath) || pattern == "GET "+jetstream.Path
+}
+
 // checkPublic refuses a path that is meant to open routes which never can be.
 func (m *Mux) checkPublic(a Access) error {
 	for _, p := range a.Public {
 		for _, pattern := range m.own {
 			route := pattern[strings.Index(pattern, "/"):]
-			if p != "/" && under(p, route) && pattern != sharedFiles && !under(protocolPath, route) {
-				return fmt.Errorf("%s cannot be public: only the protocol's reads under %s and an app's can. For watching, use the read password", route, protocolPath)
+			if p != "/" && under(p, route) && pattern != sharedFiles && !publishable(pattern) {
+				return fmt.Errorf("%s cannot be public: only the protocol's reads under %s, %s and an app's can. For watching, use the read password", route, protocolPath, jetstream.Path)
 			}
 		}
 	}

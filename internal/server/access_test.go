@@ -78,7 +78,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"GET /xrpc/com.atproto.sync.getRepoStatus", "GET /xrpc/com.atproto.repo.getRecord", "GET /xrpc/com.atproto.repo.listRecords", "/xrpc/{method}",
 	}
 	app, otherApp, files := []string{"GET /app/", "POST /app/read"}, []string{"GET /apple", "GET /{name}"}, []string{"GET /ui/"}
-	reads := slices.Concat(protocol, app, otherApp, files, []string{
+	stream := []string{"GET /subscribe"}
+	reads := slices.Concat(protocol, stream, app, otherApp, files, []string{
 		"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps",
 		"GET /v1/repos", "GET /v1/repos/{did}", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
 	})
@@ -86,7 +87,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"closed":       {},
 		"the protocol": {[]string{"/xrpc/"}, slices.Concat(protocol, files)},
 		"an app":       {[]string{"/app"}, slices.Concat(app, files)},
-		"the root":     {[]string{"/"}, slices.Concat(protocol, app, otherApp, files)},
+		"the root":     {[]string{"/"}, slices.Concat(protocol, stream, app, otherApp, files)},
+		"Jetstream":    {[]string{"/subscribe"}, slices.Concat(stream, files)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,7 +18,9 @@ import (
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/jetstream"
 )
 
 //go:embed web
@@ -46,6 +48,8 @@ func New(node *engine.Node, logger *slog.Logger) *Server {
 	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, log: logger}
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
 	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Service: s.Feed, Kept: node.Collections(), Logger: logger})
+	s.Mux.Handle("GET "+jetstream.Path, &jetstream.Handler{Feed: s.Feed, Node: node, Logger: logger})
+	s.Mux.HandleFunc("POST "+export.Path+"{name}", s.export)
 	s.xrpcRoutes()
 	s.adminRoutes()
 	s.statusRoutes()

@@ -1,0 +1,240 @@
+package jetstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// Path is where clients connect.
+const Path = "/subscribe"
+
+const (
+	// pingEvery keeps proxies from closing a quiet stream, and finds the clients that have gone.
+	pingEvery = 30 * time.Second
+	// maxUpdateBytes holds all the DIDs that a client may want. An update takes a few times its size while it is read.
+	maxUpdateBytes      = 1 << 20
+	memoryPerUpdateByte = 4
+	// maxReasonBytes is what a close frame holds.
+	maxReasonBytes = 123
+)
+
+var (
+	errHungUp    = errors.New("the client hung up")
+	errBadUpdate = errors.New("bad options_update")
+)
+
+// Node is the part of the engine that the handler needs beside the feed.
+type Node interface {
+	Shards() int
+	AdvanceLog(ctx context.Context, shard int, past time.Time) error
+}
+
+// Handler serves [Path]. Its caller checks the origin and the password. A
+// connection ends with its request's context.
+type Handler struct {
+	Feed   *feed.Service
+	Node   Node
+	Logger *slog.Logger
+
+	clock clock
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	req, err := parseRequest(r)
+	if err != nil {
+		httpjson.WriteError(w, httpjson.Errorf(http.StatusBadRequest, "InvalidRequest", "%v", err))
+		return
+	}
+	s := &session{feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection)}
+	s.unsent, s.stamp = req.start(time.Now())
+	upgrader := websocket.Upgrader{EnableCompression: true, CheckOrigin: func(*http.Request) bool { return true }}
+	if s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, nil); err != nil {
+		return // Upgrade has replied.
+	}
+	defer h.clock.use(h.Node)()
+	ctx, cancel := context.WithCancelCause(r.Context())
+	// Break a write that is blocked on a client who does not read.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, func() { s.conn.Close() }) })
+	hungUp := make(chan struct{})
+	go func() {
+		defer close(hungUp)
+		cancel(s.readUpdates(ctx, req))
+	}()
+	go s.ping(ctx)
+
+	cancel(s.run(ctx))
+	if err := context.Cause(ctx); !errors.Is(err, errHungUp) {
+		h.Logger.Debug("Jetstream connection ended", "reason", err)
+		s.sayWhy(err)
+	}
+	<-hungUp
+	s.conn.Close()
+}
+
+// selection is a filter, and a context that ends when it is replaced.
+type selection struct {
+	filter
+	ctx context.Context
+}
+
+type session struct {
+	feed    *feed.Service
+	claim   *memory.Claim
+	socket  *batchedConn
+	conn    *websocket.Conn
+	updates chan selection
+
+	// Everything up to cursor has been sent, and so has everything before the position unsent.
+	cursor  feed.Cursor
+	unsent  uint64
+	stamp   uint64 // the last time_us
+	message []byte
+}
+
+// readUpdates hands run the first filter and each that replaces it. It returns why it stopped.
+func (s *session) readUpdates(ctx context.Context, req request) error {
+	endLast := func() {} // The last one ends with ctx.
+	replace := func(f filter) {
+		endLast()
+		next := selection{filter: f}
+		next.ctx, endLast = context.WithCancel(ctx)
+		select {
+		case s.updates <- next:
+		case <-ctx.Done():
+		}
+	}
+	if !req.requireHello {
+		replace(req.filter)
+	}
+	for {
+		data, err := s.readMessage(ctx)
+		if err != nil {
+			return err
+		}
+		if f, err := parseUpdate(data); err != nil {
+			return fmt.Errorf("%w: %w", errBadUpdate, err)
+		} else if f != nil {
+			replace(*f)
+		}
+	}
+}
+
+// readMessage bounds a message after it is inflated, which the library's own limit does not.
+func (s *session) readMessage(ctx context.Context) ([]byte, error) {
+	_, r, err := s.conn.NextReader()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errHungUp, err)
+	}
+	if err := s.claim.Take(ctx, maxUpdateBytes); err != nil {
+		return nil, err
+	}
+	defer s.claim.Add(-maxUpdateBytes)
+	defer s.claim.Sending(func() { go s.conn.Close() })()
+	data, err := io.ReadAll(io.LimitReader(r, maxUpdateBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errHungUp, err)
+	} else if len(data) > maxUpdateBytes {
+		return nil, fmt.Errorf("%w: it has over %d bytes", errBadUpdate, maxUpdateBytes)
+	}
+	s.claim.Keep(memoryPerUpdateByte * int64(len(data)))
+	return data, nil
+}
+
+func (s *session) ping(ctx context.Context) {
+	for syncx.Sleep(ctx, pingEvery) {
+		_ = s.conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // The reader learns why a connection has ended.
+	}
+}
+
+func (s *session) run(ctx context.Context) error {
+	for {
+		select {
+		case sel := <-s.updates:
+			if err := s.deliver(sel); sel.ctx.Err() == nil || errors.Is(err, errHungUp) {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// deliver goes on from where the last filter stopped, until this one is replaced or something fails.
+func (s *session) deliver(sel selection) error {
+	sub, err := s.feed.Open(sel.ctx, feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Spec: sel.spec})
+	if err != nil {
+		return err
+	}
+	defer sub.Close()
+	reader := feed.Read(sub, render)
+	for sel.ctx.Err() == nil {
+		chunk, _, err := reader.Next(nil)
+		if err != nil && sel.ctx.Err() == nil {
+			return err
+		}
+		// The reader is past the chunk already, so each event is also bounded by its own position.
+		if cursor := reader.Cursor(); cursor != nil {
+			s.cursor, s.unsent = append(s.cursor[:0], cursor...), lowest(cursor)+1
+		}
+		if err := s.write(chunk.Value, sel.maxBytes); err != nil {
+			return fmt.Errorf("%w: %w", errHungUp, err)
+		}
+	}
+	return nil
+}
+
+func lowest(c feed.Cursor) uint64 {
+	position := uint64(math.MaxUint64)
+	for _, p := range c {
+		position = min(position, p.Log)
+	}
+	return position
+}
+
+func (s *session) write(events []event, maxBytes int) error {
+	writeAll := func() error {
+		for _, e := range events {
+			s.stamp = nextStamp(s.stamp, min(s.unsent, e.at))
+			if s.message = e.appendJSON(s.message[:0], s.stamp); maxBytes > 0 && len(s.message) > maxBytes {
+				continue
+			}
+			if err := s.conn.WriteMessage(websocket.TextMessage, s.message); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	size := cap(s.message) + batchBytes
+	for _, e := range events {
+		size += len(e.rest)
+	}
+	s.claim.Add(int64(size))
+	defer s.claim.Add(-int64(size))
+	return feed.Send(s.conn, s.claim, func() error { return s.socket.batch(writeAll) })
+}
+
+func (s *session) sayWhy(err error) {
+	code, reason := websocket.CloseTryAgainLater, err.Error()
+	if errors.Is(err, errBadUpdate) {
+		code = websocket.ClosePolicyViolation
+	} else if errors.Is(err, context.Canceled) {
+		reason = "this node is stopping"
+	}
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
+	_ = s.conn.WriteMessage(websocket.CloseMessage, websocket.FormatCloseMessage(code, reason)) // It is closed either way.
+}

@@ -1,0 +1,92 @@
+package jetstream
+
+import (
+	"strconv"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/feed"
+)
+
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
+// event is a message but for its time_us, which is known only when it is sent.
+type event struct {
+	at   uint64 // its entry's position
+	did  string
+	rest []byte // from "kind" on
+}
+
+func (e *event) appendJSON(dst []byte, stamp uint64) []byte {
+	dst = feed.AppendString(append(dst, `{"did":`...), e.did)
+	dst = strconv.AppendUint(append(dst, `,"time_us":`...), stamp, 10)
+	return append(dst, e.rest...)
+}
+
+func render(_ int, items []changelog.Item) (events []event, err error) {
+	size := 0
+	for _, item := range items {
+		size += len(item.Data)
+	}
+	buf := make([]byte, 0, 3*size)
+	for _, item := range items {
+		part, err := changelog.DecodePart(item.Data)
+		if err != nil {
+			return nil, err
+		}
+		add := func(longer []byte) {
+			events, buf = append(events, event{item.At, part.DID, longer[len(buf):]}), longer
+		}
+		switch {
+		case part.Kind == app.Commit || part.Kind == app.Snapshot:
+			if err := part.EachOp(func(op *atp.Op) { add(appendCommit(buf, part.Rev, op)) }); err != nil {
+				return nil, err
+			}
+		case item.More: // A purge is one event, however many records it deletes.
+		case part.Kind == app.Identity:
+			add(appendIdentity(buf, &part, item.At))
+		default:
+			add(appendAccount(buf, &part, item.At))
+		}
+	}
+	return events, nil
+}
+
+func appendCommit(dst []byte, rev atp.Rev, op *atp.Op) []byte {
+	collection, rkey := atp.SplitPath(op.Path)
+	dst, _ = rev.AppendText(append(dst, `,"kind":"commit","commit":{"rev":"`...))
+	dst = append(append(dst, `","operation":"`...), op.Action.String()...)
+	dst = feed.AppendString(append(dst, `","collection":`...), collection)
+	dst = feed.AppendString(append(dst, `,"rkey":`...), rkey)
+	if op.Action != atp.Delete {
+		dst = feed.AppendRecord(dst, `,"record`, op.Record)
+		dst, _ = op.CID.AppendText(append(dst, `,"cid":"`...))
+		dst = append(dst, '"')
+	}
+	return append(dst, "}}"...)
+}
+
+func appendIdentity(dst []byte, p *changelog.Part, at uint64) []byte {
+	dst = appendStreamFields(append(dst, `,"kind":"identity","identity":{`...), p, at)
+	if p.Handle != "" {
+		dst = feed.AppendString(append(dst, `,"handle":`...), p.Handle)
+	}
+	return append(dst, "}}"...)
+}
+
+func appendAccount(dst []byte, p *changelog.Part, at uint64) []byte {
+	dst = appendStreamFields(append(dst, `,"kind":"account","account":{`...), p, at)
+	dst = strconv.AppendBool(append(dst, `,"active":`...), p.Active)
+	if !p.Active {
+		dst = feed.AppendString(append(dst, `,"status":`...), p.StatusName())
+	}
+	return append(dst, "}}"...)
+}
+
+// appendStreamFields stands in for the relay's seq and time with the entry's position.
+func appendStreamFields(dst []byte, p *changelog.Part, at uint64) []byte {
+	dst = feed.AppendString(append(dst, `"did":`...), p.DID)
+	dst = strconv.AppendUint(append(dst, `,"seq":`...), at, 10)
+	return append(changelog.TimeOf(at).UTC().AppendFormat(append(dst, `,"time":"`...), timeLayout), '"')
+}
