@@ -25,6 +25,9 @@ import (
 // maxLag is how far a document is taken to be behind its directory at worst.
 const maxLag = 5 * time.Minute
 
+// dateMargin allows for a difference between the directory's clock and ours.
+const dateMargin = 5 * time.Second
+
 // ErrOutdated is an answer to a lookup that cannot be placed yet.
 var ErrOutdated = errors.New("its document still has a key or a host that has been replaced")
 
@@ -38,6 +41,7 @@ type Entry struct {
 	First    bool // the operation made the DID
 	Repeated bool // the export is being read again from its start
 	Earlier  bool // the log is being read backwards, so every later entry has come
+	Made     Time // by the directory's clock, if known
 }
 
 // Exported takes an entry.
@@ -58,8 +62,8 @@ func (r *Repo) Exported(w World, e Entry) {
 	newest := r.entryIsNewest(w, e)
 	switch {
 	case e.Repeated:
-	// An export that has left out the DID's beginning may have left out the held identity.
-	case entry != held.marks() && r.aheadOfExport(w) && (e.First || r.DirectorySeq != 0 || w.DirectoryPartial):
+	// An export that has left out the DID's beginning may have left out the held identity. One that has yet to reach it will tell.
+	case entry != held.marks() && r.aheadOfExport(w) && (e.First || r.DirectorySeq != 0 || w.DirectoryPartial && !r.heldBefore(w, e)):
 		r.retire(w, entry, held.marks())
 	default:
 		r.retire(w, r.logged(), entry)
@@ -124,6 +128,9 @@ func (r *Repo) aheadOfExport(w World) bool {
 	return r.Logged != "" && !r.Retired.has(held.key()) && !r.Retired.has(held.host()) &&
 		(recent(w, r.ChangedAt) || !w.DirectoryRead)
 }
+
+// heldBefore reports whether a document showed the held identity before an entry was made.
+func (r *Repo) heldBefore(w World, e Entry) bool { return e.Made+w.Ahead > r.ChangedAt.Add(dateMargin) }
 
 // vouched reports whether the export is being followed, and ends at the held identity.
 func (r *Repo) vouched(w World) bool {

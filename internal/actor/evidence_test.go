@@ -84,7 +84,9 @@ func (d *directoryRig) nextEntry() {
 	if i := d.exported; d.follows && i < len(d.log) {
 		d.exported++
 		d.proven, d.placed[d.log[i].id.Key] = max(d.proven, i), true
-		d.do(func() { d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1), First: i == 0}) })
+		d.do(func() {
+			d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1), First: i == 0, Made: d.log[i].at})
+		})
 	}
 }
 
@@ -316,6 +318,46 @@ func TestARevisionThatOnlyARetiredKeyVouchedForIsForgotten(t *testing.T) {
 	require.True(t, d.Behind)
 	d.catchUp()
 	d.run(time.Minute)
+	d.inStep()
+}
+
+func TestWhileOlderEntriesAreUnreadADocumentsKeyWaitsForTheExport(t *testing.T) {
+	for _, stale := range []bool{false, true} {
+		d := newDirectoryRig(t, true)
+		events := d.change(d.rotate)
+		d.split()
+		d.catchUp()
+		d.earlierEntry()
+		d.sweep(1)
+		require.Zero(t, d.lookups)
+		d.changes = nil
+		if stale {
+			d.document = &d.log[0].id
+		} else {
+			events = d.change(d.rotate)
+		}
+		d.deliver(events[0], d.forgery(0))
+		d.run(time.Second)
+		require.False(t, d.HasKey(d.w))
+		d.document = nil
+		d.catchUp()
+		d.earlierEntry()
+		d.deliver(events[1])
+		d.run(5 * time.Second)
+		d.inStep()
+	}
+}
+
+func TestARotationSoonAfterALookupDoesNotWaitForOlderEntries(t *testing.T) {
+	d := newDirectoryRig(t, true)
+	d.split()
+	d.catchUp()
+	d.list()
+	d.run(10 * time.Second)
+	d.inStep()
+	d.deliver(d.change(d.rotate)...)
+	d.catchUp()
+	d.run(5 * time.Second)
 	d.inStep()
 }
 

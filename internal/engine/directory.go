@@ -9,6 +9,7 @@ import (
 	"github.com/gorilla/websocket"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -106,6 +107,7 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 			req.Partial = page.Partial
 			req.Entries = append(req.Entries, shard.Exported{
 				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier,
+				Made: max(actor.At(e.Made), 0),
 			})
 			reqs[s] = req
 		}

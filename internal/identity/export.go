@@ -23,7 +23,7 @@ type exportLine struct {
 	DID       string
 	Seq       int64 // 0 in the old format
 	operation gjson.Result
-	createdAt time.Time // only in the old format
+	createdAt string
 }
 
 // rawPage is a Page whose entries have no Doc yet. Finding where a page ends
@@ -83,7 +83,6 @@ func parseLine(text string) (l exportLine, err error) {
 	if !validJSON(text) {
 		return l, errors.New("not JSON")
 	}
-	var createdAt string
 	gjson.Parse(text).ForEach(func(name, value gjson.Result) bool {
 		switch name.Str {
 		case "did":
@@ -93,7 +92,7 @@ func parseLine(text string) (l exportLine, err error) {
 		case "operation":
 			l.operation = value
 		case "createdAt":
-			createdAt = value.Str
+			l.createdAt = value.Str
 		}
 		return true
 	})
@@ -102,10 +101,14 @@ func parseLine(text string) (l exportLine, err error) {
 		return l, errors.New("no valid did:plc")
 	case l.Seq < 0 || l.Seq >= 1<<53:
 		return l, errors.New("seq is out of range")
-	case l.Seq == 0:
-		if l.createdAt, err = time.Parse(time.RFC3339, createdAt); err != nil {
-			return l, errors.New("neither seq nor createdAt")
-		}
+	case l.Seq == 0 && l.made().IsZero():
+		return l, errors.New("neither seq nor createdAt")
 	}
 	return l, nil
+}
+
+// made returns the zero time for a line without a usable date.
+func (l exportLine) made() time.Time {
+	at, _ := time.Parse(time.RFC3339, l.createdAt)
+	return at
 }

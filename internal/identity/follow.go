@@ -34,6 +34,8 @@ type Entry struct {
 	Repeated bool
 	// Earlier says that the log is being read backwards, so every later entry has been delivered.
 	Earlier bool
+	// Made is the directory's date for an operation that is newer than a split, or else zero.
+	Made time.Time
 	Doc
 }
 
@@ -101,10 +103,10 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 	for _, l := range lines {
 		switch {
 		case l.Seq == 0 && f.Seq == 0:
-			if !l.createdAt.After(f.Time) {
+			if !l.made().After(f.Time) {
 				continue
 			}
-			at.Time = l.createdAt
+			at.Time = l.made()
 		case l.Seq == 0, l.Seq == f.Seq && l.DID != f.DID:
 			return f.startOver(), false, nil
 		case l.Seq <= f.Seq:
@@ -116,10 +118,11 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 			at.Seq, at.DID, at.Time = l.Seq, l.DID, time.Time{}
 		}
 		// A nullified operation counts too. It was once the state, and what voided it follows.
+		var made time.Time
 		if at.Count++; at.Split > 0 {
-			at.Count = at.Base + at.Seq
+			at.Count, made = at.Base+at.Seq, l.made()
 		}
-		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated})
+		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated, Made: made})
 		page.operations = append(page.operations, l.operation)
 	}
 	moved := at != f.position

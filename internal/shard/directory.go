@@ -24,6 +24,7 @@ type Exported struct {
 	First        bool
 	Repeated     bool
 	Earlier      bool
+	Made         actor.Time
 }
 
 // Export takes this shard's entries from a run of the directory's export. read
@@ -55,7 +56,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	take := func(i int, r *actor.Repo) {
 		e := entries[i]
 		id := actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone}
-		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier})
+		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier, Made: e.Made})
 	}
 	if !l.world().AwaitsExport() {
 		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)
