@@ -47,6 +47,14 @@ func printStatus(t *table, s server.Status) {
 	t.row("Stream", fmt.Sprintf("%s commits/s, lag %s", humanize.Comma(int64(s.Now.CommitsPerS)), lag))
 	t.row("Signatures", signatureLibraries(s.Nodes))
 	t.row("Backfill", humanize.Comma(int64(s.Now.RecordsPerS))+" records/s")
+	if l := s.Load; l != nil && l.FinishSeconds > 0 {
+		t.row("First load", fmt.Sprintf("ends in %s: %s", seconds(l.FinishSeconds), l.Why))
+	} else if l != nil {
+		t.row("First load", "no finish time: "+l.Why)
+	}
+	if s.Directory != nil {
+		t.row("Directory", s.Directory.Summary)
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[name]
 		if n.Paused != "" {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -52,7 +53,7 @@ func TestReposLoadUnderTheirCurrentKeysWhileTheExportIsStillRead(t *testing.T) {
 	}
 	w := newWorld(t, network, func(c *Config) { c.PLC, c.PLCExport = gated(t, c.PLC, lookups), gated(t, c.PLC, export) })
 	w.converge()
-	require.Equal(t, "reading", w.node.Resolver().Progress().State)
+	require.Equal(t, identity.Reading, w.node.Resolver().Progress().State)
 	keys := map[string]actor.State{}
 	for _, repo := range w.repos() {
 		keys[repo.DID()] = w.storedState(repo.DID())
@@ -66,7 +67,7 @@ func TestReposLoadUnderTheirCurrentKeysWhileTheExportIsStillRead(t *testing.T) {
 				return fmt.Errorf("the older key of %s has not been seen", did)
 			}
 		}
-		if p := w.node.Resolver().Progress(); p.State != "following" || !p.Streaming {
+		if p := w.node.Resolver().Progress(); p.State != identity.Following || !p.Streaming {
 			return fmt.Errorf("the export stands at %+v", p)
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -74,6 +75,9 @@ type Stats struct {
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 
+	// Directory is set on the node that reads the directory's export.
+	Directory *identity.Progress `json:"directory,omitempty"`
+
 	Scrub     ScrubStats        `json:"scrub"`
 	Streams   []firehose.Status `json:"streams"`
 	Disk      replica.Health    `json:"disk"`
@@ -94,6 +98,7 @@ func (n *Node) Stats() Stats {
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
 		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrubStats(), Layers: n.merger.Status(),
 	}
+	s.Directory = n.env.Resolver.Progress()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())

@@ -110,7 +110,7 @@ type HostStatus struct {
 	Host string `json:"host"`
 	// State is "listing", "loading", "sweeping", "idle", "paused", "unreachable" or "banned".
 	State string `json:"state"`
-	// Error is why the last listing failed.
+	// Error is why the host is unreachable.
 	Error string `json:"error,omitempty"`
 
 	// Repos is the length of the listing, as far as it has been read.
@@ -126,7 +126,7 @@ type HostStatus struct {
 	SharedLimit bool    `json:"shared_limit"`
 	// PausedSeconds is how much longer the host will be left alone.
 	PausedSeconds float64 `json:"paused_s,omitempty"`
-	// FinishSeconds is the least time that the rest of the first load needs.
+	// FinishSeconds is the least time that the rest of the first load needs. An unreachable host has none.
 	FinishSeconds float64 `json:"finish_s,omitempty"`
 
 	// LastSweep is when the latest complete listing began.
@@ -154,6 +154,11 @@ type Summary struct {
 	Listing     int `json:"listing"` // first listing not finished, and not failing
 	Unreachable int `json:"unreachable"`
 	TooSlow     int `json:"too_slow"` // hosts with a Warning
+
+	// Stranded is about how many listed repos of the unreachable hosts have not been fetched.
+	Stranded int64 `json:"stranded"`
+	// Slowest is the host with the latest finish, if any has one.
+	Slowest *HostStatus `json:"slowest,omitempty"`
 
 	Repos int64        `json:"repos"`
 	Hosts []HostStatus `json:"hosts"`

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
@@ -29,10 +30,18 @@ func (s *Service) Hosts(ctx context.Context, q Query) (sum Summary, err error) {
 		sum.Unreachable += part.Unreachable
 		sum.TooSlow += part.TooSlow
 		sum.Repos += part.Repos
+		sum.Stranded += part.Stranded
+		sum.noteFinish(part.Slowest)
 		sum.Hosts = append(sum.Hosts, part.Hosts...)
 	}
 	sum.Hosts = q.first(sum.Hosts)
 	return sum, nil
+}
+
+func (sum *Summary) noteFinish(h *HostStatus) {
+	if h != nil && h.FinishSeconds > 0 && (sum.Slowest == nil || h.FinishSeconds > sum.Slowest.FinishSeconds) {
+		sum.Slowest = h
+	}
 }
 
 func (q Query) selects(h HostStatus) bool {
@@ -69,13 +78,14 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 		sum.Total++
 		sum.Repos += h.Repos
 		if o.s.Banned(name) {
-			h.State, h.Error, h.Warning = "banned", "", ""
+			h.State, h.Error, h.Warning, h.FinishSeconds = "banned", "", "", 0
 		} else if h.State == "unreachable" {
 			sum.Unreachable++
+			sum.Stranded += standings[name].Unfetched
 		} else if listing != nil && (listing.LastBegan.IsZero() || listing.Partial) && listing.Err == nil {
 			sum.Listing++
 		}
-		if h.Warning != "" {
+		if sum.noteFinish(&h); h.Warning != "" {
 			sum.TooSlow++
 		}
 		if q.selects(h) {
@@ -84,6 +94,13 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 	}
 	sum.Hosts = q.first(sum.Hosts)
 	return sum, nil
+}
+
+func whyDown(failure budget.Outcome) string {
+	if failure == budget.Unavailable {
+		return "it answers with HTTP 502, 503 or 504"
+	}
+	return "requests fail to connect, are cut off or get no answer"
 }
 
 // describe reports on one host. l is nil if the host is fetched from but not listed.
@@ -106,7 +123,7 @@ func describe(name string, b permit.Standing, l *sweep.Status) HostStatus {
 	}
 	switch {
 	case b.Down || h.Error != "":
-		h.State = "unreachable"
+		h.State, h.FinishSeconds, h.Error = "unreachable", 0, cmp.Or(h.Error, whyDown(b.Failure))
 	case b.Paused > time.Second:
 		h.State = "paused"
 	case l != nil && l.LastBegan.IsZero():

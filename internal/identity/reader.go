@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -20,10 +21,18 @@ import (
 // polled after quietPolls intervals without news, and after busyPolls in any case.
 const quietPolls, busyPolls = 10, 60
 
+// The values of Progress.State.
+const (
+	Starting  = "starting"
+	Reading   = "reading"
+	Following = "following"
+	OldFormat = "old format" // whose entries never count
+)
+
 // Progress is how the reading of the export stands.
 type Progress struct {
-	// State is "starting", "reading" or "following", or "old format" for an export whose entries never count.
-	State string `json:"state"`
+	State   string `json:"state"`
+	Summary string `json:"summary"` // all this in words
 	// Entries and Unread measure, in sequence numbers, a log that is read newest first.
 	Entries int64 `json:"entries,omitempty"`
 	Unread  int64 `json:"unread,omitempty"`
@@ -32,6 +41,22 @@ type Progress struct {
 	Streaming     bool    `json:"streaming"`
 	// Error is why the last request failed.
 	Error string `json:"error,omitempty"`
+}
+
+func (p *Progress) describe() string {
+	text := map[string]string{
+		Starting: "finding the end of the export", Reading: "reading the export", Following: "polling the export",
+		OldFormat: "the export has the old format, so each key takes a lookup",
+	}[p.State]
+	if p.Unread > 0 {
+		text += fmt.Sprintf(", newest first: %d%% of %s entries", 100*(p.Entries-p.Unread)/p.Entries, humanize.Comma(p.Entries))
+	} else if p.State == Following && p.Streaming {
+		text = "following the export's stream"
+	}
+	if p.Error != "" {
+		text += "; " + p.Error
+	}
+	return text
 }
 
 // Progress returns nil unless Follow is running.
@@ -140,22 +165,23 @@ func (rd *reader) fetchLines(ctx context.Context, after string) (lines []exportL
 }
 
 func (rd *reader) report(err error) {
-	p := Progress{State: "reading", Streaming: rd.stream.isOpen()}
+	p := Progress{State: Reading, Streaming: rd.stream.isOpen()}
 	switch {
 	case rd.undecided():
-		p.State = "starting"
+		p.State = Starting
 	case !rd.Time.IsZero():
-		p.State = "old format"
+		p.State = OldFormat
 	case rd.Below > 0:
 		p.Entries, p.Unread = rd.Split-rd.Oldest+1, rd.Below-rd.Oldest+1
 		if rd.covered > 0 && err == nil {
 			p.FinishSeconds = time.Since(rd.began).Seconds() * float64(p.Unread) / float64(rd.covered)
 		}
 	case !rd.more:
-		p.State = "following"
+		p.State = Following
 	}
 	if err != nil {
 		p.Error = err.Error()
 	}
+	p.Summary = p.describe()
 	rd.progress.Store(&p)
 }

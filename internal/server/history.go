@@ -16,6 +16,7 @@ const (
 	historyPoints = 600
 	// recentWindow is what "now" means for a rate or a percentile.
 	recentWindow = 10 * time.Second
+	paceWindow   = time.Minute
 )
 
 // Point is the whole cluster's activity over a stretch of time.
@@ -34,6 +35,7 @@ type span struct {
 	end              time.Time
 	length           time.Duration
 	commits, records int64
+	loads            int64
 	lag              []int64
 }
 
@@ -123,6 +125,7 @@ func (h *history) record(now time.Time, all map[string]cluster.Result[engine.Sta
 		if sample.answered && before.answered && stats.Started.Equal(before.Started) {
 			s.add(stats.Commits, stats.Records, stats.Lag, +1)
 			s.add(before.Commits, before.Records, before.Lag, -1)
+			s.loads += stats.Loads - before.Loads
 		}
 		nodes[name] = sample
 	}
@@ -140,6 +143,20 @@ func (h *history) points() []Point {
 		points[i] = h.spans[i].point()
 	}
 	return points
+}
+
+// loadPace returns the first loads a second in the last minute, counted from the first of them.
+func (h *history) loadPace() (pace float64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var sum span
+	for i := len(h.spans) - 1; i >= 0 && sum.length < paceWindow; i-- {
+		s := h.spans[i]
+		if sum.loads, sum.length = sum.loads+s.loads, sum.length+s.length; s.loads > 0 {
+			pace = float64(sum.loads) / sum.length.Seconds()
+		}
+	}
+	return pace
 }
 
 // recent returns the activity of the last few seconds, and the nodes that answered.

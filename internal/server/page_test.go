@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+	"github.com/larkfeed/atmirror/sim"
 )
 
 func shows(id, text string) string {
@@ -49,6 +50,18 @@ func TestStatusPage(t *testing.T) {
 	b.Await(shows("detail", `"<b>alice</b>" is not a DID`))
 	require.NoError(t, m.Close())
 	b.Await(shows("live", "no answer") + " && " + shows("health", "unknown"))
+}
+
+func TestThePageSaysWhenTheLoadEnds(t *testing.T) {
+	t.Parallel()
+	b := testenv.StartBrowser(t)
+	m := mirrortest.Launch(t, slowHost(12), atmirror.Config{})
+	b.Open(m.URL + "/status/")
+	b.Await(shows("repos", "The first load ends in") + " && " + shows("repos", m.Net.Hosts()[0].URL+" allows") + " && " + shows("repos", "Directory: polling"))
+	b.Screenshot("load")
+	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "host-down", Host: "0"}))
+	b.Await(shows("repos", "no finish time") + " && " + shows("hosts", "503"))
+	require.Empty(t, b.Console())
 }
 
 func TestAnotherOriginGetsNothing(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/identity"
 )
 
 const (
@@ -30,6 +31,10 @@ type Status struct {
 	Now      Point   `json:"now"`
 	// LagUnknown says why Now has no lag, or none that tells how far behind the mirror is.
 	LagUnknown string `json:"lag_unknown,omitempty"`
+
+	// Load is set while repos wait for their first load, and Directory in a mirror of the whole network.
+	Load      *Load              `json:"load,omitempty"`
+	Directory *identity.Progress `json:"directory,omitempty"`
 
 	Repos     *engine.Progress     `json:"repos,omitempty"`
 	Hosts     *Hosts               `json:"hosts,omitempty"`
@@ -120,6 +125,8 @@ func (s *Server) status(ctx context.Context) *Status {
 		}
 	}
 	st.Now, st.Nodes = s.history.recent()
+	st.Directory = directoryOf(st.Nodes)
+	st.Load = outlook(st, s.history.loadPace())
 	st.LagUnknown = whyLagIsUnknown(st)
 	st.Balanced, st.Alerts = st.Cluster.Balanced, alerts(st)
 	return st

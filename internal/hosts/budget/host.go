@@ -119,7 +119,8 @@ type Host struct {
 	forgivenAt, waryUntil Time
 
 	failures  int
-	downSince Time // when the latest pause began
+	failure   Outcome // the latest
+	downSince Time    // when the latest pause began
 	downUntil Time
 	essential bool
 
@@ -301,6 +302,7 @@ func (h *Host) Observe(now Time, r Report) {
 	switch r.Outcome {
 	case Abandoned:
 	case Failed, Unavailable:
+		h.failure = r.Outcome
 		h.failed(now, granted)
 	default:
 		h.failures, h.downUntil = 0, 0
@@ -332,6 +334,9 @@ func (h *Host) failed(now, granted Time) {
 
 // Down says whether the host has stopped answering.
 func (h *Host) Down() bool { return h.failures >= downAfter }
+
+// Failure is how the host last failed.
+func (h *Host) Failure() Outcome { return h.failure }
 
 // Paused is how much longer r's bucket is shut by a refusal or by failures.
 func (h *Host) Paused(now Time, r Route) time.Duration {

@@ -91,8 +91,10 @@ func (a *account) noteLoad(now budget.Time) {
 	a.loadingUntil = min(max(a.loadingUntil, now)+worth, now+max(worth, 2*time.Second))
 }
 
+func (a *account) unfetched() int64 { return max(0, a.repos-a.fetches) }
+
 func (a *account) backlog() time.Duration {
-	seconds := float64(max(0, a.repos-a.fetches)) / cmp.Or(a.budget.Rate(budget.Repo), unlimitedRate)
+	seconds := float64(a.unfetched()) / cmp.Or(a.budget.Rate(budget.Repo), unlimitedRate)
 	return time.Duration(min(seconds, 1e9) * float64(time.Second))
 }
 
@@ -145,7 +147,9 @@ type Standing struct {
 	Shared              bool
 	Paused              time.Duration
 	Down                bool
-	Loading             bool // backfill is taking much of the allowance
+	Failure             budget.Outcome // the latest
+	Unfetched           int64          // of the listed repos
+	Loading             bool           // backfill is taking much of the allowance
 	Fetches, Refusals   int64
 	Backlog             time.Duration
 }
@@ -175,7 +179,7 @@ func (a *account) standing(now budget.Time) Standing {
 	b := a.budget
 	return Standing{
 		FetchRate: b.Rate(budget.Repo), ListRate: b.Rate(budget.General), Shared: b.Queue(budget.Repo) == budget.General,
-		Paused: max(b.Paused(now, budget.Repo), b.Paused(now, budget.General)), Down: b.Down(),
-		Loading: a.loadingUntil > now, Fetches: a.fetches, Refusals: b.Refusals, Backlog: a.backlog(),
+		Paused: max(b.Paused(now, budget.Repo), b.Paused(now, budget.General)), Down: b.Down(), Failure: b.Failure(),
+		Loading: a.loadingUntil > now, Fetches: a.fetches, Refusals: b.Refusals, Unfetched: a.unfetched(), Backlog: a.backlog(),
 	}
 }

@@ -38,9 +38,17 @@ func Small(seed uint64, traffic time.Duration) sim.Config {
 	return cfg
 }
 
-// Start returns once the node has loaded the network. It fills in cfg's
-// addresses, and its directory and shards if unset. No traffic flows before Net.Play.
+// Start is Launch, but returns once the node has loaded the network.
 func Start(t testing.TB, network sim.Config, cfg atmirror.Config) *Mirror {
+	t.Helper()
+	m := Launch(t, network, cfg)
+	m.Converge()
+	return m
+}
+
+// Launch starts a network and a node. It fills in cfg's addresses, and its
+// directory and shards if unset. No traffic flows before Net.Play.
+func Launch(t testing.TB, network sim.Config, cfg atmirror.Config) *Mirror {
 	t.Helper()
 	net, err := sim.Start(t.Context(), network)
 	require.NoError(t, err)
@@ -54,9 +62,7 @@ func Start(t testing.TB, network sim.Config, cfg atmirror.Config) *Mirror {
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, engine.Close()) })
 
-	m := &Mirror{engine, net, "http://" + engine.Addr(), t}
-	m.Converge()
-	return m
+	return &Mirror{engine, net, "http://" + engine.Addr(), t}
 }
 
 // Converge waits until every repo has the network's revision and status.

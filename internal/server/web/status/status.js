@@ -15,6 +15,7 @@ import { chart } from "./chart.js";
  * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
  * @typedef {{name: string, severity: string, message: string}} Alert
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
+ *   load?: {finish_s?: number, why: string}, directory?: {summary: string},
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
  * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
  *   rev?: string, newest?: string, records: number, buffered: number, retries: number, resyncing?: boolean, verified_at?: string}} Repo
@@ -100,6 +101,17 @@ function reposView(r) {
     el("div.muted", `${percent(loaded(r))} of ${number(r.known)} known repos loaded`),
     meter(loaded(r)),
     el("div.figures", ...Object.entries(figures).map(([name, n]) => el("div", el("div.figure", number(n)), el("div.muted", label(name, listable[name]))))),
+  ];
+}
+
+/**
+ * @param {Status} s
+ * @returns {Child[]}
+ */
+function loadView({ load, directory }) {
+  return [
+    load && el("p", el("b", load.finish_s ? `The first load ends in ${duration(load.finish_s)}` : "The first load has no finish time"), `: ${load.why}.`),
+    directory && el("p.muted", `Directory: ${directory.summary}.`),
   ];
 }
 
@@ -283,7 +295,7 @@ async function refresh() {
   /** @type {[Status, Point[]]} */
   const [s, history] = await Promise.all([api("/v1/status"), api("/v1/history")]);
   showActivity(s, history);
-  fill("repos", ...reposView(s.repos));
+  fill("repos", ...reposView(s.repos), ...loadView(s));
   showCluster(s);
   fill("hosts", ...hostsView(s.hosts));
   fill("consumers", consumersView(s.consumers));
