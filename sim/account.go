@@ -2,6 +2,7 @@ package sim
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -29,9 +30,11 @@ type identity struct {
 
 // formerHost is what an account left behind when it migrated.
 type formerHost struct {
-	host   int
-	status string
-	head   head
+	// disowned is set once a host has called the account inactive or unknown, after this move or an earlier one.
+	disowned *atomic.Bool
+	host     int
+	status   string
+	head     head
 }
 
 // retiredKey is a former key, with the last version that it signed.

@@ -108,6 +108,9 @@ func (h *Host) admit(index int) {
 // view returns what this host believes of an account, and whether it knows the account at all.
 func (h *Host) view(s standing) (standing, bool) {
 	if s.host != h.Index {
+		if f := s.former; f != nil && (f.host != h.Index || f.status != StatusActive) {
+			f.disowned.Store(true)
+		}
 		if s.former == nil || s.former.host != h.Index {
 			return s, false
 		}

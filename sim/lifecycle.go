@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
@@ -175,7 +176,11 @@ const defaultFirstWrite = Duration(time.Second)
 // migrate moves an account as the reference PDS does. The new host keeps the old commit, signed by the old
 // key, but files it under a fresh revision, until the first write.
 func (n *Network) migrate(f *fault, a *account) {
-	a.former = &formerHost{host: a.host, status: StatusDeactivated, head: a.keepHead()}
+	disowned := new(atomic.Bool)
+	if a.former != nil {
+		disowned = a.former.disowned
+	}
+	a.former = &formerHost{disowned: disowned, host: a.host, status: StatusDeactivated, head: a.keepHead()}
 	if f.Kind == "migrate-stay-active" {
 		a.former.status = StatusActive
 	}

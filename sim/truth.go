@@ -73,6 +73,12 @@ func (r Repo) State() State {
 	return State{Rev: s.rev, Status: s.status, Host: s.host, Unverifiable: s.unverifiable}
 }
 
+// Disowned reports whether a host that the account has left has told anyone that it is not active there.
+func (r Repo) Disowned() bool {
+	former := r.net.standing(r.Index).former
+	return former != nil && former.disowned.Load()
+}
+
 // OmitsSince reports whether the repo's first or present host leaves since out of its commits.
 func (r Repo) OmitsSince() bool {
 	hosts := r.net.hosts

@@ -281,9 +281,10 @@ func validCommit(repo sim.Repo, rev sim.Rev) (sim.Event, bool) {
 
 // everClaimed reports whether a status was ever the account's, or said to be: a
 // mirror hides an account on a rumor. Until the host confirms a deletion, it may
-// call the account deactivated, so that no consumer erases it.
+// call the account deactivated, so that no consumer erases it. It may do the same
+// on the word of a host that the account has left, until it has learnt of the move.
 func everClaimed(repo sim.Repo, status string) bool {
-	return slices.ContainsFunc(repo.History(0), func(e sim.Event) bool {
+	return status == sim.StatusDeactivated && repo.Disowned() || slices.ContainsFunc(repo.History(0), func(e sim.Event) bool {
 		return e.Status == status || e.Status == sim.StatusDeleted && status == sim.StatusDeactivated
 	})
 }

@@ -126,7 +126,7 @@ func (r *Readers) observe(repo sim.Repo, read func() (sim.Rev, error)) (sim.Rev,
 }
 
 func everHidden(repo sim.Repo) bool {
-	return slices.ContainsFunc(repo.History(0), func(e sim.Event) bool { return e.Status != sim.StatusActive })
+	return repo.Disowned() || slices.ContainsFunc(repo.History(0), func(e sim.Event) bool { return e.Status != sim.StatusActive })
 }
 
 func (r *Readers) latest(ctx context.Context, node string, repo sim.Repo) (sim.Rev, error) {
