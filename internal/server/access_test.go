@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -15,6 +17,7 @@ import (
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+	"github.com/larkfeed/atmirror/sim"
 )
 
 // patternsIn finds a router's patterns, which it has no method for. So the test sees a route however it was added.
@@ -147,4 +150,26 @@ func TestAccessThatCannotWorkIsRefused(t *testing.T) {
 		_, err := atmirror.Start(t.Context(), cfg)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestTheReadPasswordSeedsAMirror(t *testing.T) {
+	t.Parallel()
+	seed, _ := startGuarded(t)
+	exports := seed.Net.Stats().Exports
+	for i := range seed.Net.Hosts() { // So that nothing can come from them.
+		require.NoError(t, seed.Net.Inject(sim.Fault{Kind: "host-down", Host: strconv.Itoa(i)}))
+	}
+	node, err := atmirror.Start(t.Context(), atmirror.Config{
+		Dir: t.TempDir(), Listen: "127.0.0.1:0", Shards: 2, Relays: []string{seed.Net.RelayURL()}, PLC: seed.Net.DirectoryURL(),
+		AllowNet: []netip.Prefix{netip.MustParsePrefix(seed.Net.AllowNet())}, Logger: slog.New(slog.DiscardHandler),
+		SeedFrom: seed.URL, SeedPassword: "look",
+	})
+	require.NoError(t, err)
+	defer node.Close()
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		repo, err := node.Reader("").Repo(t.Context(), seed.Net.Repo(0).DID())
+		require.NoError(c, err)
+		require.True(c, repo.Loaded)
+	})
+	require.Equal(t, exports, seed.Net.Stats().Exports)
 }
