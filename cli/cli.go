@@ -61,6 +61,7 @@ type commands struct {
 	Consumers consumersCmd `cmd:"" help:"List or drop the feed's consumers."`
 	Apps      appsCmd      `cmd:"" help:"List or drop the state of Go apps."`
 	Sink      sinkCmd      `cmd:"" help:"Copy the mirror into a database, and keep it current."`
+	Export    exportCmd    `cmd:"" help:"Write the records as Parquet files."`
 	Cluster   clusterCmd   `cmd:"" help:"List, drain or remove nodes."`
 	Backup    backupCmd    `cmd:"" help:"Save a running cluster to a file."`
 	Restore   restoreCmd   `cmd:"" help:"Found a new cluster from a backup."`

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/larkfeed/atmirror/internal/export"
+	"github.com/larkfeed/atmirror/internal/export/files"
+)
+
+const (
+	manifestName = "export.json"
+	// exportPatience is the longest wait for a node's next frame.
+	exportPatience   = 60 * export.Heartbeat
+	maxExportWorkers = 256
+)
+
+type exportCmd struct {
+	client
+	Dir      string   `arg:"" help:"The directory to create."`
+	Only     []string `placeholder:"NSID" help:"Write only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
+	Consumer string   `placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export."`
+	Detail   string   `default:"full" enum:"full,new" help:"That consumer's detail: full (default) or new."`
+	Workers  int      `placeholder:"N" help:"How many files to write at once (default: one for each core)."`
+}
+
+// manifest says what an export holds. With a consumer, it has the parameters with which to go on.
+type manifest struct {
+	Repos       int64    `json:"repos"`
+	Records     int64    `json:"records"`
+	Collections []string `json:"collections,omitempty"`
+	Consumer    string   `json:"consumer,omitempty"`
+	Detail      string   `json:"detail,omitempty"`
+	Cursor      string   `json:"cursor,omitempty"`
+}
+
+// Run gives the directory its name only once it is whole and on disk.
+func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
+	dir, began := filepath.Clean(c.Dir), time.Now()
+	if _, err := os.Lstat(dir); err == nil {
+		return usageError{fmt.Errorf("%s exists; name a new directory", dir)}
+	} else if c.Workers < 0 || c.Workers > maxExportWorkers {
+		return usageError{fmt.Errorf("--workers must be from 1 to %d", maxExportWorkers)}
+	}
+	suffix := rand.Text()[:8]
+	partial, consumer := dir+".partial-"+suffix, cmp.Or(c.Consumer, "export-"+suffix)
+	if err := os.Mkdir(partial, 0o777); err != nil {
+		return err
+	}
+	defer os.RemoveAll(partial)
+
+	m, created, err := c.download(ctx, partial, consumer)
+	if err == nil {
+		err = publish(partial, dir, m)
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(out, "Wrote %s records of %s repos to %s in %v.\n", humanize.Comma(m.Records), humanize.Comma(m.Repos), dir, time.Since(began).Round(time.Millisecond))
+	}
+	if err == nil && c.Consumer != "" {
+		query := url.Values{"cursor": {m.Cursor}, "detail": {m.Detail}, "collections": m.Collections}
+		_, err = fmt.Fprintf(out, "The feed goes on from there at /v1/feed/%s?%s\n", consumer, query.Encode())
+	} else if created {
+		if dropErr := c.call(context.WithoutCancel(ctx), http.MethodDelete, "/v1/consumers/"+consumer, nil, nil); dropErr != nil {
+			err = errors.Join(err, fmt.Errorf("the export's consumer is left over, so run `consumers drop %s`: %w", consumer, dropErr))
+		}
+	}
+	return err
+}
+
+// download also reports whether the node has created the consumer.
+func (c *exportCmd) download(ctx context.Context, dir, consumer string) (m manifest, created bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(exportPatience, func() { cancel(errors.New("the node has fallen silent")) })
+	defer silence.Stop()
+	m.Collections = trimmed(c.Only)
+	frames, err := c.open(ctx, http.MethodPost, export.Path+url.PathEscape(consumer), export.Request{Version: export.Version, Detail: c.Detail, Collections: m.Collections})
+	if err != nil {
+		return m, false, err
+	}
+	defer frames.Close()
+	sum, err := files.Write(dir, frames, cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), func() { silence.Reset(exportPatience) })
+	if m.Repos, m.Records = sum.Repos, sum.Records; c.Consumer != "" {
+		m.Consumer, m.Detail, m.Cursor = consumer, c.Detail, sum.Cursor
+	}
+	return m, true, err
+}
+
+func publish(partial, dir string, m manifest) error {
+	text, _ := json.MarshalIndent(m, "", "  ") // Strings and numbers always marshal.
+	if err := os.WriteFile(filepath.Join(partial, manifestName), append(text, '\n'), 0o666); err != nil {
+		return err
+	}
+	for _, name := range []string{manifestName, files.RecordsDir, files.ReposDir, "."} {
+		if err := syncPath(filepath.Join(partial, name)); err != nil {
+			return err
+		}
+	}
+	if err := os.Rename(partial, dir); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(dir))
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

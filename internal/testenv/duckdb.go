@@ -1,0 +1,36 @@
+package testenv
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// DuckDB is that database's command line.
+type DuckDB struct{ bin string }
+
+// FindDuckDB looks where .ci/run installs it, and then on PATH.
+func FindDuckDB(t testing.TB) DuckDB {
+	t.Helper()
+	cache, err := os.UserCacheDir()
+	require.NoError(t, err)
+	for _, name := range []string{filepath.Join(cache, "atmirror", "duckdb", "bin", "duckdb"), "duckdb"} {
+		if bin, err := exec.LookPath(name); err == nil {
+			return DuckDB{bin}
+		}
+	}
+	Missing(t, "duckdb on PATH")
+	return DuckDB{}
+}
+
+// Query runs a statement in a directory, and decodes its rows into a slice. It downloads no extension.
+func (d DuckDB) Query(t testing.TB, dir, sql string, rows any) {
+	t.Helper()
+	cmd := exec.Command(d.bin, "-json", "-bail", "-c", "SET autoinstall_known_extensions = false; "+sql)
+	cmd.Dir = dir
+	require.NoError(t, json.Unmarshal([]byte(output(t, cmd)), rows))
+}
