@@ -56,8 +56,8 @@ func (r *Reader[T]) readPages(l *lane) error {
 	case <-r.sub.ctx.Done():
 		return nil
 	}
-	out := r.starts
-	for l.req.MaxBytes = firstPageBytes; ; l.req.MaxBytes = min(4*l.req.MaxBytes, pageBytes) {
+	l.req.MaxBytes = firstPageBytes
+	for out := r.starts; ; {
 		c, err := r.readPage(l)
 		if err != nil {
 			return err
@@ -90,17 +90,10 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 		}
 	}
 	keptTurn := func() bool { return true }
-	c.cost = memoryPerByte * int64(l.req.MaxBytes)
 	if l.req.Path == "" {
-		err = takeTurn()
-	}
-	if err == nil {
-		err = r.sub.reserve(ctx, c.cost)
-	}
-	if err != nil {
-		return c, err
-	}
-	if l.req.Path == "" {
+		if err := takeTurn(); err != nil {
+			return c, err
+		}
 		keptTurn = time.AfterFunc(turnPatience, func() { <-r.turns }).Stop
 	}
 	page, err := r.sub.service.node.ReadChanges(ctx, l.shard, l.req)
@@ -110,12 +103,20 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 	if err != nil {
 		return c, err
 	}
-	reserved := c.cost
 	c = r.chunkOf(l, page)
+	size := 0
 	for _, item := range page.Items {
-		c.cost += memoryPerByte * int64(len(item.Data))
+		size += len(item.Data)
 	}
-	r.sub.charge(c.cost - reserved)
+	if size >= l.req.MaxBytes {
+		l.req.MaxBytes = min(4*l.req.MaxBytes, pageBytes)
+	}
+	// Most pages of a filtered reader are empty, so memory is asked for only now, before rendering.
+	if c.cost = memoryPerByte * int64(size); size > 0 {
+		if err := r.sub.reserve(ctx, c.cost); err != nil {
+			return c, err
+		}
+	}
 	if c.last = page.AtEnd || r.historyRead(l); c.value == nil {
 		return c, nil
 	} else if c.More {
@@ -132,7 +133,12 @@ func (r *Reader[T]) chunkOf(l *lane, page changelog.Page) Chunk[T] {
 	l.loads = max(l.loads, page.Loads)
 	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, lane: l}
 	if len(page.Items) > 0 {
-		c.value = sync.OnceValues(func() (T, error) { return r.render(l.shard, page.Items) })
+		c.value = sync.OnceValues(func() (T, error) {
+			if r.sub.recycle {
+				defer page.Recycle()
+			}
+			return r.render(l.shard, page.Items)
+		})
 	}
 	return c
 }
@@ -159,6 +165,9 @@ func (r *Reader[T]) askForRepos(l *lane) {
 	}
 	l.grant, l.grantedAt = min(max(l.grant, minGrant), maxGrant), time.Now()
 	upTo := min(has, l.loads) + l.grant
+	if len(l.req.Filter.DIDs) > 0 {
+		upTo = math.MaxInt32 // Only a few of them can be its own.
+	}
 	if r.sub.history {
 		if upTo, l.end = l.loads, l.loads; has >= upTo {
 			return

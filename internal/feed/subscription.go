@@ -40,6 +40,8 @@ type Options struct {
 	// HistoryOnly, for a new consumer, ends each shard after the repos that it holds now: one
 	// snapshot of each, all as of one position. The last cursor goes on exactly from there.
 	HistoryOnly bool
+	// Recycle promises that rendering keeps nothing of the items, so that their memory can be used again.
+	Recycle bool
 }
 
 // Subscription is one connection's hold on a consumer. Close it.
@@ -48,6 +50,7 @@ type Subscription struct {
 	shared  *shared
 	name    string
 	history bool
+	recycle bool
 	lanes   []*lane
 	acks    acks
 	claim   *memory.Claim
@@ -66,7 +69,7 @@ func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 	if o.Part.Of > shards {
 		return nil, fmt.Errorf("%w: this mirror has %d shards, so a consumer can have no more parts than that", ErrBadRequest, shards)
 	}
-	sub := &Subscription{service: s, name: o.Name, history: o.HistoryOnly, claim: memory.ClaimOf(ctx), disconnected: func() {}}
+	sub := &Subscription{service: s, name: o.Name, history: o.HistoryOnly, recycle: o.Recycle, claim: memory.ClaimOf(ctx), disconnected: func() {}}
 	if err := sub.reserve(ctx, int64(shards)*laneBytes); err != nil {
 		return nil, err
 	}

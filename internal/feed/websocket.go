@@ -132,7 +132,7 @@ func (s *session) open(ctx context.Context, query url.Values) error {
 	}
 	// A consumer that exists goes on, since it cannot change what it asks for.
 	empty := s.Kept.CheckOverlap(o.Spec.Collections)
-	o.Existing = empty != nil && o.From == nil
+	o.Recycle, o.Existing = true, empty != nil && o.From == nil
 	if s.sub, err = s.Service.Open(ctx, o); o.Existing && errors.Is(err, changelog.ErrUnknownConsumer) {
 		return fmt.Errorf("%w: %w", ErrBadRequest, empty)
 	}
