@@ -32,3 +32,20 @@ followers.
 
 **Left alone.** Each commit sends followers an empty append, which about doubles the messages. Dropping it
 under load would delay a follower's apply by up to a tick, and feeds read from followers.
+
+## A refused connection is not a silence
+
+A killed process was waited for like a lost machine: 0.8 s of silence, 0.2 s for the other follower to notice, and then the election. But its kernel closes its
+connections and refuses new ones, which a live node's never does. Now a broken Raft stream prompts a ping, a refusal of that counts as the whole silence, and the first follower
+in turn campaigns at its next tick. A voter looks at the refusal when the request comes, since its own tick may be later.
+
+Three nodes on three shared cores, 1,000 commits/s, the timing consumer's node killed, alternating on three seeds:
+
+| | p99 in the fault's window | Greatest lag |
+|---|---|---|
+| Before | 0.92, 0.86, 0.85 s | 1.21, 1.08, 1.03 s |
+| After | 0.19, 0.17, 0.29 s | 0.24, 0.22, 0.36 s |
+
+A broken stream alone was not taken for a death, since a link that is replaced breaks its streams too. A false refusal, from a firewall or from the 250 ms in which
+gRPC remembers its last failure, costs only a pre-vote that the other voter turns down. A machine that falls silent is waited for as before: shortening that
+would bring back the false elections described above.

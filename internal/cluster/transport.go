@@ -181,6 +181,7 @@ func (t *transport) Stream(ctx context.Context, to uint64, request []byte) (io.R
 }
 
 func (c *Cluster) serveRaft(_ context.Context, from NodeID, s *peer.Stream) error {
+	defer c.host.Ping(uint64(from))
 	for {
 		batch, err := s.Recv()
 		if err != nil {

@@ -98,6 +98,7 @@ type Transport interface {
 	// queues and coalesces, and calls Send from one goroutine for each peer and lane, so Send may
 	// block for flow control; it must return when ctx ends, and should fail within seconds when the
 	// peer is gone. It need not wait for delivery. Batches may be lost, but should keep their order.
+	// An error that wraps ECONNREFUSED has the peer taken for dead at once.
 	Send(ctx context.Context, to uint64, lane Lane, batch []byte) error
 	// Stream passes request to the peer's Host.ServeStream and returns what that writes. Reads fail
 	// once ctx ends, and with ServeStream's error if it returns one.

@@ -134,9 +134,18 @@ func (g *group) heardLeader(m *pb.Message) {
 
 // forgetLeader lets the replica vote for another, and starts the wait for its own turn.
 func (g *group) forgetLeader() {
+	// The other followers need time to notice a silence, but they all meet a refusal at once.
+	wait := int64(staggerTicks)
+	if g.leaderRefuses() {
+		wait = 0
+	}
 	must(g.node.ForgetLeader())
 	g.advance()
-	g.scheduleCampaign(staggerTicks)
+	g.scheduleCampaign(wait)
+}
+
+func (g *group) leaderRefuses() bool {
+	return g.leader != 0 && !g.leading() && g.host.peer(g.leader).refusing.Load()
 }
 
 func (g *group) leaderChanged() {

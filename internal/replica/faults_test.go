@@ -360,6 +360,7 @@ func TestFaults(t *testing.T) {
 func runTrial(t *testing.T, seed uint64) {
 	tr := &trial{network: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), copies: map[*machine]*vfs.MemFS{}}
 	tr.onLead, tr.replicas = tr.write, []int{3, 3, 3, 5}[tr.rng.IntN(4)]
+	tr.refuses.Store(seed%2 == 0)
 	logBytes := int64(256<<10) << tr.rng.IntN(4)
 	tr.configure = func(cfg *Config) { cfg.LogBytes = logBytes }
 	for g := range tr.histories {

@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -33,6 +35,8 @@ type network struct {
 	machines []*machine
 	cut      map[[2]*machine]bool
 	loss     float64
+	// refuses makes a batch for a node that is down fail as a closed port does. Otherwise it is lost.
+	refuses atomic.Bool
 	// intercept, if set, may replace the writer of a snapshot's stream.
 	intercept func(w io.Writer) io.Writer
 	// sending, if set before any machine starts, sees each batch on its way out, and may hold it up.
@@ -257,10 +261,19 @@ func (n *node) reach(id uint64) *node {
 	return nil
 }
 
+func (net *network) runs(id uint64) bool {
+	return slices.ContainsFunc(net.all(), func(m *machine) bool {
+		n := m.up()
+		return n != nil && n.ID() == id && !n.dead.Load()
+	})
+}
+
 func (n *node) Send(ctx context.Context, id uint64, lane Lane, batch []byte) error {
 	n.unpaused()
 	to := n.reach(id)
-	if to == nil {
+	if to == nil && n.machine.net.refuses.Load() && !n.machine.net.runs(id) {
+		return syscall.ECONNREFUSED
+	} else if to == nil {
 		return nil
 	}
 	if sending := n.machine.net.sending; sending != nil {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -26,12 +28,13 @@ type peer struct {
 	host *Host
 	id   uint64
 
-	heardAt atomic.Int64  // the tick of its last batch, or of our first interest in it
-	usedAt  atomic.Int64  // the tick at which a group last had business with it
-	boot    atomic.Uint64 // 0 until it is heard
-	deaf    atomic.Int64  // how many ticks it had not heard us for, when it last spoke
-	flags   atomic.Uint64
-	digest  atomic.Uint64 // of its pins
+	heardAt  atomic.Int64  // the tick of its last batch, or of our first interest in it
+	usedAt   atomic.Int64  // the tick at which a group last had business with it
+	boot     atomic.Uint64 // 0 until it is heard
+	deaf     atomic.Int64  // how many ticks it had not heard us for, when it last spoke
+	refusing atomic.Bool   // its machine turned our last connection away, so its process has ended
+	flags    atomic.Uint64
+	digest   atomic.Uint64 // of its pins
 
 	lanes  [NumLanes]outbox
 	probes probes
@@ -67,8 +70,22 @@ func (h *Host) peer(id uint64) *peer {
 	return p
 }
 
-// silence is how many ticks ago the two nodes last both heard each other.
-func (p *peer) silence() int64 { return max(p.host.now()-p.heardAt.Load(), p.deaf.Load()) }
+// silence is how many ticks ago the two nodes last both heard each other. A node that refuses
+// connections is not waited for.
+func (p *peer) silence() int64 {
+	silence := max(p.host.now()-p.heardAt.Load(), p.deaf.Load())
+	if p.refusing.Load() {
+		return max(silence, silentTicks)
+	}
+	return silence
+}
+
+// Ping has a node contacted at once. Call it when a connection from that node has broken.
+func (h *Host) Ping(node uint64) {
+	if p, known := h.peers.Load(node); known {
+		p.(*peer).lanes[LaneControl].wake.Raise()
+	}
+}
 
 func (p *peer) live() bool { return p.boot.Load() != 0 && p.silence() < silentTicks }
 
@@ -140,7 +157,11 @@ func (p *peer) run(lane Lane) {
 			return
 		}
 		clear(messages)
-		switch err := h.cfg.Transport.Send(h.ctx, p.id, lane, batch); {
+		err := h.cfg.Transport.Send(h.ctx, p.id, lane, batch)
+		if lane == LaneControl {
+			p.refusing.Store(errors.Is(err, syscall.ECONNREFUSED) && p.boot.Load() != 0)
+		}
+		switch {
 		case err != nil:
 			syncx.Sleep(h.ctx, h.cfg.Tick/2)
 			box.discard()

@@ -43,8 +43,8 @@ func (g *group) receive(m *pb.Message) {
 		if !g.doubt.mayVoteFor(m) {
 			return
 		}
-		if m.GetFrom() == g.leader {
-			g.forgetLeader() // It has stepped down.
+		if m.GetFrom() == g.leader || g.leaderRefuses() {
+			g.forgetLeader() // It has stepped down, or ended.
 		}
 	case pb.MsgTimeoutNow:
 		if !g.mayLead() {
