@@ -64,6 +64,9 @@ type Change struct {
 	// can be "replace": forget the repo's records, and then apply the ops.
 	Kind string `json:"kind"`
 	DID  string `json:"did"`
+	// TimeUS is when the mirror took the change in, in Unix microseconds. For a repo that it held
+	// already, it is when this consumer's turn for it came. It is 0 in a backlog of format 1.
+	TimeUS int64 `json:"time_us"`
 	// Since is the revision before, or empty if the change starts from nothing.
 	Since string `json:"since"`
 	Rev   string `json:"rev"`

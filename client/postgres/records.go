@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -27,6 +28,8 @@ const createRecords = `
 		record     jsonb,
 		exact_json text,
 		cbor       bytea,
+		rev        text COLLATE "C",
+		arrived_at timestamptz,
 		PRIMARY KEY (did, collection, rkey))`
 
 const (
@@ -34,17 +37,22 @@ const (
 		SELECT did, rev, status, handle, host FROM repos LIMIT 0;
 		SELECT did, collection, rkey, cid, record, exact_json, cbor FROM records LIMIT 0`
 
-	createVisible = `CREATE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
+	// Adding a column with no default rewrites nothing, so earlier rows have nulls.
+	addColumns = `ALTER TABLE records ADD IF NOT EXISTS rev text COLLATE "C", ADD IF NOT EXISTS arrived_at timestamptz`
+	hasColumns = `SELECT count(*) = 2 FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname IN ('rev', 'arrived_at')`
+
+	createVisible = `CREATE OR REPLACE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
 
 	deleteRepos   = `DELETE FROM records WHERE did = ANY($1::text[])`
 	deleteRecords = `
 		DELETE FROM records r USING unnest($1::text[], $2::text[], $3::text[]) AS gone (did, collection, rkey)
 		WHERE (r.did, r.collection, r.rkey) = (gone.did, gone.collection, gone.rkey)`
 	updateRecords = `
-		INSERT INTO records (did, collection, rkey, cid, record, exact_json, cbor)
-		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::jsonb[], $6::text[], $7::bytea[])
+		INSERT INTO records (did, collection, rkey, cid, record, exact_json, cbor, rev, arrived_at)
+		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::jsonb[], $6::text[], $7::bytea[], $8::text[], $9::timestamptz[])
 		ON CONFLICT (did, collection, rkey) DO UPDATE
-		SET cid = excluded.cid, record = excluded.record, exact_json = excluded.exact_json, cbor = excluded.cbor`
+		SET cid = excluded.cid, record = excluded.record, exact_json = excluded.exact_json, cbor = excluded.cbor,
+			rev = excluded.rev, arrived_at = excluded.arrived_at`
 	updateRepos = `
 		INSERT INTO repos AS r (did, rev, status, handle, host)
 		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::text[])
@@ -54,9 +62,9 @@ const (
 
 const ownSchema = "give the sink a database of its own, or a schema with ?search_path=NAME"
 
-var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor"}
+var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor", "rev", "arrived_at"}
 
-// CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords].
+// CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords], or adds the columns that they lack.
 func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
 		return fmt.Errorf("records need a database whose encoding is UTF8, not %s", encoding)
@@ -69,13 +77,18 @@ func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 	} else if err != nil {
 		return err
 	}
-	// Replacing the view would wait for its readers at every reconnection.
-	var missing bool
-	err := tx.QueryRow(ctx, `SELECT to_regclass('visible_records') IS NULL`).Scan(&missing)
-	if missing {
-		_, err = tx.Exec(ctx, createVisible)
+	// These statements wait for all readers, so they are not run at every reconnection.
+	for _, step := range []struct{ relation, sql string }{{"records", addColumns}, {"visible_records", createVisible}} {
+		var current bool
+		err := tx.QueryRow(ctx, hasColumns, step.relation).Scan(&current)
+		if err == nil && !current {
+			_, err = tx.Exec(ctx, step.sql)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // WriteRecords is the [Sink.Apply] that keeps the tables repos and records. It takes replacements.
@@ -86,14 +99,14 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 	var created, updated, deleted [][]any
 	writes, replaced := netWrites(changes)
 	for _, w := range writes {
-		collection, rkey := w.last.Split()
 		switch present := w.last.Action != "delete"; {
 		case present && w.existed:
-			updated = append(updated, recordRow(w.did, collection, rkey, w.last))
+			updated = append(updated, w.row())
 		case present:
-			created = append(created, recordRow(w.did, collection, rkey, w.last))
+			created = append(created, w.row())
 		case w.existed:
-			deleted = append(deleted, []any{w.did, collection, rkey})
+			collection, rkey := w.last.Split()
+			deleted = append(deleted, []any{w.change.DID, collection, rkey})
 		}
 	}
 	for _, step := range []struct {
@@ -116,7 +129,7 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 
 // write is what a run of changes does to one record.
 type write struct {
-	did     string
+	change  *client.Change // that of last
 	existed bool
 	last    *client.Op
 }
@@ -130,30 +143,36 @@ func netWrites(changes []client.Change) (writes []write, replaced [][]any) {
 		}
 	}
 	index := map[[2]string]int{}
-	for at, c := range changes {
+	for at := range changes {
+		c := &changes[at]
 		if at < lastReplace[c.DID] {
 			continue
 		}
 		for i := range c.Ops {
 			op := &c.Ops[i]
 			if at, ok := index[[2]string{c.DID, op.Path}]; ok {
-				writes[at].last = op
+				writes[at].change, writes[at].last = c, op
 			} else {
 				index[[2]string{c.DID, op.Path}] = len(writes)
-				writes = append(writes, write{c.DID, op.Action != "create", op})
+				writes = append(writes, write{c, op.Action != "create", op})
 			}
 		}
 	}
 	return writes, replaced
 }
 
-func recordRow(did, collection, rkey string, op *client.Op) []any {
+func (w write) row() []any {
+	op, arrived := w.last, time.UnixMicro(w.change.TimeUS)
+	if w.change.TimeUS == 0 {
+		arrived = time.Now()
+	}
+	collection, rkey := op.Split()
 	record, changed := JSONB(op.Record)
 	var exact any
 	if changed {
 		exact = string(op.Record)
 	}
-	return []any{did, collection, rkey, op.CID, record, exact, op.RecordCBOR}
+	return []any{w.change.DID, collection, rkey, op.CID, record, exact, op.RecordCBOR, w.change.Rev, arrived}
 }
 
 func repoRows(changes []client.Change) (rows [][]any) {

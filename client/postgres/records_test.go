@@ -28,7 +28,7 @@ func TestNetWritesKeepTheFirstStateAndTheLast(t *testing.T) {
 		{DID: "a", Ops: []client.Op{{Action: "delete", Path: "c/1"}, {Action: "create", Path: "c/2"}}},
 	}
 	writes, replaced := netWrites(changes)
-	require.Equal(t, []write{{"a", false, &changes[2].Ops[0]}, {"a", true, &changes[2].Ops[1]}, {"b", true, &changes[1].Ops[0]}}, writes)
+	require.Equal(t, []write{{&changes[2], false, &changes[2].Ops[0]}, {&changes[2], true, &changes[2].Ops[1]}, {&changes[1], true, &changes[1].Ops[0]}}, writes)
 	require.Empty(t, replaced)
 }
 
@@ -40,6 +40,6 @@ func TestAReplacementVoidsTheWritesBeforeIt(t *testing.T) {
 		{DID: "a", Kind: "replace", Continues: true, Ops: []client.Op{{Action: "create", Path: "c/3"}}},
 	}
 	writes, replaced := netWrites(changes)
-	require.Equal(t, []write{{"b", false, &changes[0].Ops[0]}, {"a", false, &changes[2].Ops[0]}, {"a", false, &changes[3].Ops[0]}}, writes)
+	require.Equal(t, []write{{&changes[0], false, &changes[0].Ops[0]}, {&changes[2], false, &changes[2].Ops[0]}, {&changes[3], false, &changes[3].Ops[0]}}, writes)
 	require.Equal(t, [][]any{{"a"}}, replaced)
 }

@@ -3,10 +3,11 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/client"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -31,19 +32,12 @@ const prepareSession = `
 	SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
 	SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'`
 
-// Two sinks that create one table at once would collide, hence the lock.
-const createCursors = `
-	SELECT pg_advisory_xact_lock(hashtextextended('atmirror_cursors', 0));
-	CREATE TABLE IF NOT EXISTS atmirror_cursors (
-		consumer text PRIMARY KEY,
-		cursor   text NOT NULL,
-		saved_at timestamptz NOT NULL DEFAULT now())`
-
 var errOvertaken = passing{errors.New("another sink has moved the cursor, so this one's writes were rolled back")}
 
-// session is one connection to the database, and one to a node.
+// session is one worker's connection to the database, and its connection to a node.
 type session struct {
 	*Sink
+	worker    int
 	node      string
 	db        *pgx.Conn
 	cursor    string // as stored
@@ -53,27 +47,75 @@ type session struct {
 	readErr  error // set before messages is closed
 }
 
-// run always returns an error.
-func (s *session) run(ctx context.Context, cfg *pgx.ConnConfig) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// runWorkers runs a session for each worker until one of them fails, and always returns an
+// error. The first session's connection holds the lock for all.
+func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string) (committed bool, err error) {
+	sessions := make([]*session, s.Workers)
+	for i := range sessions {
+		sessions[i] = &session{Sink: s, worker: i, node: node}
+	}
+	first := sessions[0]
+	if err := first.connect(ctx, cfg); err != nil {
+		return false, err
+	}
+	defer first.db.Close(ctx)
+	cursors, err := first.prepare(ctx)
+	if err != nil {
+		return false, databaseError(first.db, err)
+	}
+	// A sink that cannot have all its connections writes nothing, and so waits longer each time.
+	for _, other := range sessions[1:] {
+		if err := other.connect(ctx, cfg); err != nil {
+			return false, err
+		}
+		defer other.db.Close(ctx)
+	}
+	group, running := errgroup.WithContext(ctx)
+	for i, session := range sessions {
+		session.cursor = cursors[i]
+		group.Go(func() error { return databaseError(session.db, session.follow(running)) })
+	}
+	err = group.Wait()
+	return slices.ContainsFunc(sessions, func(s *session) bool { return s.committed }), err
+}
+
+func (s *session) connect(ctx context.Context, cfg *pgx.ConnConfig) (err error) {
 	if s.db, err = pgx.ConnectConfig(ctx, cfg); err != nil {
 		return databaseError(nil, err)
 	}
-	defer s.db.Close(ctx)
-	defer func() { err = databaseError(s.db, err) }()
+	if _, err = s.db.Exec(ctx, prepareSession); err != nil {
+		defer s.db.Close(ctx)
+		return databaseError(s.db, err)
+	}
+	return nil
+}
+
+// prepare takes the lock, runs Setup, and returns each worker's cursor.
+func (s *session) prepare(ctx context.Context) (cursors []string, err error) {
 	if err := s.lock(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	if err := pgx.BeginFunc(ctx, s.db, func(tx pgx.Tx) error { return s.open(ctx, tx) }); err != nil {
-		return err
+	err = pgx.BeginFunc(ctx, s.db, func(tx pgx.Tx) (err error) {
+		if cursors, err = s.loadCursors(ctx, tx, s.node); err != nil || s.Setup == nil {
+			return err
+		}
+		return s.Setup(ctx, tx)
+	})
+	return cursors, err
+}
+
+// follow always returns an error.
+func (s *session) follow(ctx context.Context) error {
+	feed := s.Feed
+	if s.Workers > 1 {
+		feed.Part, feed.Parts = s.worker+1, s.Workers
 	}
-	conn, err := s.Feed.Dial(ctx, s.node, s.cursor)
+	conn, err := feed.Dial(ctx, s.node, s.cursor)
 	if err != nil {
 		return feedError(s.node, err)
 	}
 	defer conn.Close()
-	s.Logger.Info("the sink is following the feed", "consumer", s.Feed.Name, "node", s.node)
+	s.Logger.Info("the sink is following the feed", "consumer", s.rowName(s.worker), "node", s.node)
 	s.messages = make(chan client.Message, readAhead)
 	go s.read(ctx, conn)
 	// The stored cursor is acked first, since the last session may have died before it could.
@@ -88,9 +130,6 @@ func (s *session) run(ctx context.Context, cfg *pgx.ConnConfig) (err error) {
 }
 
 func (s *session) lock(ctx context.Context) error {
-	if _, err := s.db.Exec(ctx, prepareSession); err != nil {
-		return err
-	}
 	for said := false; ; said = true {
 		var locked bool
 		err := s.db.QueryRow(ctx, `SELECT pg_try_advisory_lock(hashtextextended('atmirror/' || $1, 0))`, s.Feed.Name).Scan(&locked)
@@ -104,31 +143,6 @@ func (s *session) lock(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// open finds the cursor. A database without one must get the feed from its
-// start, which a consumer that exists already cannot give.
-func (s *session) open(ctx context.Context, tx pgx.Tx) error {
-	if _, err := tx.Exec(ctx, createCursors); sqlState(err) == invalidSchemaName {
-		return fmt.Errorf("no schema in the search_path exists, so run CREATE SCHEMA first: %w", err)
-	} else if err != nil {
-		return err
-	}
-	err := tx.QueryRow(ctx, `SELECT cursor FROM atmirror_cursors WHERE consumer = $1`, s.Feed.Name).Scan(&s.cursor)
-	if errors.Is(err, pgx.ErrNoRows) {
-		var exists bool
-		if exists, err = s.Feed.Exists(ctx, s.node); err != nil {
-			return feedError(s.node, err)
-		} else if exists {
-			return fmt.Errorf("the mirror already has a consumer %q, but this database has no cursor for it, and would miss what that one has acked: "+
-				"choose another name, or if nothing else uses it run `atmirror consumers drop %[1]s`", s.Feed.Name)
-		}
-		_, err = tx.Exec(ctx, `INSERT INTO atmirror_cursors (consumer, cursor) VALUES ($1, '')`, s.Feed.Name)
-	}
-	if err != nil || s.Setup == nil {
-		return err
-	}
-	return s.Setup(ctx, tx)
 }
 
 func (s *session) read(ctx context.Context, conn *client.Conn) {
@@ -173,7 +187,7 @@ func (s *session) transact(ctx context.Context) error {
 	}
 	err = pgx.BeginFunc(ctx, s.db, func(tx pgx.Tx) (err error) {
 		// This comes first, so that a rival waits here and not in the app's tables.
-		fence, err := tx.Exec(ctx, `SELECT FROM atmirror_cursors WHERE consumer = $1 AND cursor = $2 FOR UPDATE`, s.Feed.Name, s.cursor)
+		fence, err := tx.Exec(ctx, `SELECT FROM atmirror_cursors WHERE consumer = $1 AND cursor = $2 FOR UPDATE`, s.rowName(s.worker), s.cursor)
 		if err != nil {
 			return err
 		} else if fence.RowsAffected() == 0 {
@@ -192,7 +206,7 @@ func (s *session) transact(ctx context.Context) error {
 				return err
 			}
 		}
-		_, err = tx.Exec(ctx, `UPDATE atmirror_cursors SET cursor = $2, saved_at = now() WHERE consumer = $1`, s.Feed.Name, cursor)
+		_, err = tx.Exec(ctx, `UPDATE atmirror_cursors SET cursor = $2, saved_at = now() WHERE consumer = $1`, s.rowName(s.worker), cursor)
 		return err
 	})
 	if err == nil {

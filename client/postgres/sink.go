@@ -4,6 +4,8 @@
 // failure the database itself says where to go on. That also settles a commit
 // whose reply was lost: the sink reconnects and reads the cursor.
 //
+// Several workers each do that for their own repos, with a cursor of their own.
+//
 // Two things keep a second sink out. A session lock makes it stand by until the
 // first has gone. And a transaction commits only if the stored cursor is still
 // the one that it began from, which holds even where the lock does not, as
@@ -31,6 +33,7 @@ const (
 	firstRetry     = 100 * time.Millisecond
 	slowestRetry   = 5 * time.Second
 	connectTimeout = 10 * time.Second
+	maxWorkers     = 256
 )
 
 // Sink follows a feed into one database.
@@ -40,7 +43,12 @@ type Sink struct {
 	// Nodes are tried in turn, each as HOST:PORT or as a URL.
 	Nodes []string
 	// Feed is the consumer, which must be this database's alone.
+	// It has no Part: see Workers.
 	Feed client.Feed
+	// Workers is how many connections write side by side, each with its own share of the repos
+	// and its own cursor. They call Apply concurrently. It defaults to 1, can be at most the
+	// mirror's number of shards, and can be changed from one run to the next.
+	Workers int
 
 	// Setup, if set, runs each time the sink has connected and taken the lock.
 	Setup func(context.Context, pgx.Tx) error
@@ -66,6 +74,9 @@ func (s Sink) Run(ctx context.Context) error {
 	if len(s.Nodes) == 0 || s.Feed.Name == "" || s.Apply == nil {
 		return errors.New("a sink needs Nodes, a Feed with a Name, and Apply")
 	}
+	if s.Workers = cmp.Or(s.Workers, 1); s.Workers < 1 || s.Workers > maxWorkers || s.Feed.Parts != 0 {
+		return fmt.Errorf("a sink has from 1 to %d workers, and divides the feed among them itself", maxWorkers)
+	}
 	cfg, err := pgx.ParseConfig(s.Database)
 	if err != nil {
 		// The library's message quotes the string, which may hold a password.
@@ -74,15 +85,14 @@ func (s Sink) Run(ctx context.Context) error {
 	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
 	s.Logger = cmp.Or(s.Logger, slog.Default())
 	for try, wait := 0, firstRetry; ; try++ {
-		session := &session{Sink: &s, node: s.Nodes[try%len(s.Nodes)]}
-		err := session.run(ctx, cfg)
+		committed, err := s.runWorkers(ctx, cfg, s.Nodes[try%len(s.Nodes)])
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The error is only that of being stopped.
 		}
 		if _, ok := errors.AsType[passing](err); !ok {
 			return err
 		}
-		if wait = min(2*wait, slowestRetry); session.committed {
+		if wait = min(2*wait, slowestRetry); committed {
 			wait = firstRetry
 		}
 		s.Logger.Warn("the sink will try again", "in", wait, "err", err)
@@ -98,7 +108,7 @@ var placeLost = []string{"InvalidCursor", "Restored", "CursorLapsed", "UnknownCo
 // feedError classifies an error of the client.
 func feedError(node string, err error) error {
 	if refusal, refused := errors.AsType[*client.Refusal](err); refused && slices.Contains(placeLost, refusal.Name) {
-		return fmt.Errorf("%w. This database cannot go on exactly: to start again, drop the consumer, empty the tables, and delete its row in atmirror_cursors", err)
+		return fmt.Errorf("%w. This database cannot go on exactly: to start again, drop the consumer, empty the tables, and delete its rows in atmirror_cursors", err)
 	} else if refused || err == nil {
 		return err
 	}

@@ -18,18 +18,23 @@ import (
 // nodeMajor is the version that the reference PDS and its SQLite binding are built for.
 const nodeMajor = "22"
 
-// Node is Node.js with the packages of the reference network, among them
-// @atproto/tap, @atproto/repo and pg.
+// Node is Node.js with some packages.
 type Node struct {
 	Bin     string
 	Modules string // the node_modules directory
 }
 
-// InstallNode installs the packages into the user's cache directory, once for
-// each lock file. The first time takes about half a minute, to compile SQLite.
+// InstallNode installs the packages of the reference network, among them @atproto/tap,
+// @atproto/repo and pg. The first time takes about half a minute, to compile SQLite.
 func InstallNode(t testing.TB) Node {
 	t.Helper()
-	source := atptest.Path(t, "refnet")
+	return InstallPackages(t, atptest.Path(t, "refnet"), "better-sqlite3")
+}
+
+// InstallPackages installs what a directory's lock file names into the user's cache
+// directory, once. Only the packages to compile have their scripts run.
+func InstallPackages(t testing.TB, source string, compile ...string) Node {
+	t.Helper()
 	cache, err := os.UserCacheDir()
 	require.NoError(t, err)
 	cache = filepath.Join(cache, "atmirror")
@@ -52,7 +57,9 @@ func InstallNode(t testing.TB) Node {
 		CopyInto(t, dir, filepath.Join(source, "package.json"))
 		CopyInto(t, dir, filepath.Join(source, "package-lock.json"))
 		n.npm(t, dir, "ci", "--ignore-scripts", "--no-audit", "--no-fund")
-		n.npm(t, dir, "rebuild", "better-sqlite3")
+		for _, name := range compile {
+			n.npm(t, dir, "rebuild", name)
+		}
 		_, err = stamp.WriteString("yes\n")
 		require.NoError(t, err)
 	}
