@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror"
@@ -23,6 +24,9 @@ const (
 	worldMachine  = 1000 // hosts, relays and the directory
 	clientMachine = 1001 // the checker
 )
+
+// upgradeEnv gives a node, and all that start after it, a second version of Larkfeed to build.
+const upgradeEnv = "UPGRADE=1"
 
 // Run plays a plan, and must be called inside a bubble whose date has passed the repos'. The nodes' logs go to dir.
 func Run(ctx context.Context, p Plan, dir string, event func(time.Duration, string)) (*scenario.Report, error) {
@@ -58,11 +62,12 @@ func Run(ctx context.Context, p Plan, dir string, event func(time.Duration, stri
 
 // cluster is scenario.Nodes in memory.
 type cluster struct {
-	plan    Plan
-	net     *memnet.Network
-	world   *sim.Network
-	logDir  string
-	crashed func(error)
+	plan     Plan
+	net      *memnet.Network
+	world    *sim.Network
+	logDir   string
+	crashed  func(error)
+	upgraded atomic.Bool
 
 	mu     sync.Mutex
 	nodes  []*node
@@ -89,6 +94,11 @@ func (c *cluster) config(index int) atmirror.Config {
 	}
 	if founders.App == "larkfeed" {
 		cfg.Apps, cfg.Routes = []atmirror.AppConfig{larkfeed.Config}, larkfeed.Routes
+		if c.upgraded.Load() {
+			next := larkfeed.Config
+			next.Version++
+			cfg.Apps = append(cfg.Apps, next)
+		}
 	}
 	return cfg
 }

@@ -34,6 +34,9 @@ const (
 	milli  = sim.Duration(time.Millisecond)
 	second = sim.Duration(time.Second)
 	minute = sim.Duration(time.Minute)
+
+	// settle is how long after a fault the stream may still be disturbed.
+	settle = 10 * second
 )
 
 // dice makes a plan's choices.
@@ -59,7 +62,7 @@ func Draw(seed uint64) Plan {
 		},
 		Check: scenario.Check{
 			Detail: oneOf(d, check.Full, check.Ops), Readers: 2, ReadPause: 250 * milli,
-			Converge: 10 * minute, Settle: 10 * second, Unfired: true,
+			Converge: 10 * minute, Settle: settle, Unfired: true,
 		},
 	}}
 	s := &p.Scenario
@@ -69,6 +72,9 @@ func Draw(seed uint64) Plan {
 	var length sim.Duration
 	s.Steps, length = d.steps(s.Cluster.Nodes)
 	s.Network = d.network(length)
+	if !mayBeRefused(s) {
+		s.AtMost = map[string]float64{"refused": 0}
+	}
 	return p
 }
 
@@ -85,7 +91,7 @@ func (d dice) machines() Machines {
 func (d dice) network(length sim.Duration) sim.Config {
 	c := sim.Config{
 		Repos: sim.ReposConfig{
-			Count: oneOf(d, 40, 80, 150), MedianRecords: 5, MaxRecords: oneOf(d, 20, 100), Active: oneOf(d, 5, 15, 40),
+			Count: oneOf(d, 50, 80, 150), MedianRecords: 5, MaxRecords: oneOf(d, 20, 100), Active: oneOf(d, 5, 15, 40),
 			ActiveRecords: oneOf(d, 5, 30),
 		},
 		Relay: sim.RelayConfig{
@@ -98,7 +104,7 @@ func (d dice) network(length sim.Duration) sim.Config {
 	for range 2 + d.IntN(2) {
 		c.Hosts = append(c.Hosts, sim.HostGroup{
 			Count: 1 + d.IntN(2), Latency: oneOf(d, 0, 20*milli, 300*milli), Bandwidth: oneOf[int64](d, 0, 0, 500<<10),
-			Limits: oneOf(d, sim.Limits{}, sim.Limits{Limit: 50, Window: 5 * second}, sim.Limits{Limit: 3000, RepoLimit: 6000}),
+			Limits: oneOf(d, sim.Limits{}, sim.Limits{Limit: oneOf(d, 10, 50), Window: 5 * second}, sim.Limits{Limit: 3000, RepoLimit: 6000}),
 			Tear:   d.oneIn(2), NullSince: d.oneIn(8),
 		})
 	}
@@ -106,12 +112,13 @@ func (d dice) network(length sim.Duration) sim.Config {
 		c.Hosts[0].Lax = oneOf(d, "no-prev-data", "no-proofs", "too-big")
 	}
 	c.Relay.Parts = oneOf(d, 1, 1, 2)
-	switch d.IntN(8) {
-	case 0: // A first load that is too large for one entry.
-		c.Repos.BigRecords = 6000
-	case 1: // Large records.
-		c.Repos.PostBytes, c.Repos.MaxRecords, c.Repos.ActiveRecords = oneOf(d, 5_000, 9_000), 5, 5
+	if d.oneIn(8) {
+		c.Repos.PostBytes, c.Repos.MaxRecords, c.Repos.ActiveRecords = oneOf(d, 5_000, 50_000), 5, 5
+		c.Relay.ReplayBytes *= 16 // A burst must fit, or the relay loses frames that no fault accounts for.
 	}
 	c.Faults = d.networkFaults(length)
+	if c.Repos.PostBytes == 0 { // A story's big repo would be too large.
+		d.story(&c, length)
+	}
 	return c
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,8 +57,11 @@ type life struct {
 func (n *node) String() string { return fmt.Sprint("node ", n.index) }
 func (n *node) Running() bool  { return n.life.Load() != nil }
 
-// Start ignores env: there is no process to give it to.
-func (n *node) Start(...string) error {
+// Start knows one env, upgradeEnv.
+func (n *node) Start(env ...string) error {
+	if slices.Contains(env, upgradeEnv) {
+		n.cluster.upgraded.Store(true)
+	}
 	if n.Running() {
 		return fmt.Errorf("%s is already running", n)
 	}

@@ -12,7 +12,6 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -42,22 +41,26 @@ func defaultSeeds() int {
 	return min(100, (25*cores+7)/8)
 }
 
-// Each seed has a process to itself. So a panic or a deadlock fails that seed alone, and no channel
-// in a library's pool is passed from one bubble to another, which would end the process.
+// play gives a seed a process to itself. So a panic or a deadlock fails that seed alone, and no
+// channel in a library's pool is passed from one bubble to another, which would end the process.
+func play(ctx context.Context, program string, seed uint64, dir string) (output []byte, err error) {
+	child := exec.CommandContext(ctx, program, "-test.run=^TestChild$", "-child="+dir, fmt.Sprint("-from=", seed), fmt.Sprint("-patience=", *patience))
+	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300")
+	return child.CombinedOutput()
+}
+
 func TestSeeds(t *testing.T) {
 	count := *seeds
 	if count == 0 {
 		count = defaultSeeds()
 	}
 	for i := range count * *repeat {
-		seed := strconv.FormatUint(*from+uint64(i%count), 10)
-		t.Run(seed, func(t *testing.T) {
+		seed := *from + uint64(i%count)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			dir, err := os.MkdirTemp("", "virtual-"+seed+"-") //nolint:usetesting // It is kept if the seed fails.
+			dir, err := os.MkdirTemp("", fmt.Sprint("virtual-", seed, "-")) //nolint:usetesting // It is kept if the seed fails.
 			require.NoError(t, err)
-			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestChild$", "-child="+dir, "-from="+seed, fmt.Sprint("-patience=", *patience))
-			child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300")
-			out, err := child.CombinedOutput()
+			out, err := play(t.Context(), os.Args[0], seed, dir)
 			if err == nil {
 				t.Logf("%s", out)
 				require.NoError(t, os.RemoveAll(dir))
@@ -65,7 +68,7 @@ func TestSeeds(t *testing.T) {
 			}
 			require.NoError(t, os.WriteFile(filepath.Join(dir, "output.txt"), out, 0o644))
 			lines := bytes.SplitAfter(out, []byte("\n"))
-			t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -from %s -seeds 1 -repeat 10",
+			t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -from %d -seeds 1 -repeat 10",
 				err, bytes.Join(lines[:min(len(lines), 60)], nil), dir, seed)
 		})
 	}
@@ -89,6 +92,7 @@ func TestChild(t *testing.T) {
 				ticks.Add(1)
 			}
 		}()
+		defer time.Sleep(5 * time.Minute) // Whatever outlasts this was leaked, and the bubble reports it.
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Minute)
 		defer cancel()
 		report, err := Run(ctx, plan, filepath.Join(*childDir, "logs"), func(at time.Duration, text string) {
@@ -97,7 +101,6 @@ func TestChild(t *testing.T) {
 		require.NoError(t, err)
 		fmt.Printf("%s\n%.0f s of virtual time\n", report.Summary(), report.Figures["run_s"])
 		require.True(t, report.OK)
-		time.Sleep(5 * time.Minute) // Whatever outlasts this was leaked, and the bubble reports it.
 	})
 }
 

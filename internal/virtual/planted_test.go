@@ -1,0 +1,99 @@
+package virtual
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv/plant"
+	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/scenario"
+)
+
+var planting = flag.Bool("plant", false, "build each planted bug, and check that one of the first hundred seeds catches it")
+
+func hasFault(kinds ...string) func(Plan) bool {
+	return func(p Plan) bool {
+		return slices.ContainsFunc(p.Scenario.Network.Faults, func(f sim.Fault) bool { return slices.Contains(kinds, f.Kind) })
+	}
+}
+
+func hasStep(do string) func(Plan) bool {
+	return func(p Plan) bool {
+		return slices.ContainsFunc(p.Scenario.Steps, func(s scenario.Step) bool { return s.Do == do })
+	}
+}
+
+// Each was once a bug of the mirror, except the last. exposed only saves time: it skips the seeds that could not meet the bug.
+var plantedBugs = map[string]struct {
+	exposed func(Plan) bool
+	edits   []plant.Edit
+}{
+	"a stale document brings back a retired key": {hasFault("forge-retired"), []plant.Edit{
+		{File: "../actor/evidence.go", From: "if r.showsRetired(id) {", To: "if false {"},
+	}},
+	"a null since is a gap": {func(p Plan) bool {
+		return slices.ContainsFunc(p.Scenario.Network.Hosts, func(g sim.HostGroup) bool { return g.NullSince })
+	}, []plant.Edit{
+		{File: "../actor/commit.go", From: " && ev.Since != 0) ||", To: ") ||"},
+	}},
+	"a row without a revision reveals nothing": {hasFault("lose-last"), []plant.Edit{
+		{File: "../actor/hint.go", From: "case !c.Active:", To: "case !c.Active || c.Rev == 0:"},
+	}},
+	"a redirect's target can hide accounts": {hasFault("host-redirect-list"), []plant.Edit{
+		{File: "../actor/account.go", From: "by = ByStranger", To: "by = ByListing"},
+	}},
+	"a refused cursor is tried for ever": {func(p Plan) bool {
+		return p.Scenario.Network.Relay.Refuses != "" && (p.Scenario.Network.Relay.ReplayBytes > 0 || hasFault("relay-expire")(p))
+	}, []plant.Edit{
+		{File: "../firehose/live.go", From: "case refused:", To: "case refused && false:"},
+		{File: "../firehose/catchup.go", From: "time.Since(c.fruitlessSince) >= patience", To: "patience < 0"},
+	}},
+	"a suspected loss waits for every shard, under a lock": {hasFault("relay-expire", "relay-renumber", "seq-gap", "garbage-frame"), []plant.Edit{
+		{File: "../shard/env.go", From: "type Env struct {", To: "type Env struct {\nsuspectMu syncx.LongMutex"},
+		{File: "../shard/env.go", From: "import (", To: "import (\n\"github.com/larkfeed/atmirror/internal/syncx\""},
+		{File: "../shard/loss.go", From: "noted := ", To: "l.env.suspectMu.Lock()\ndefer l.env.suspectMu.Unlock()\nnoted := "},
+		{File: "../shard/loss.go", From: "l.spawn(func", To: "func(wait func() error) { _ = wait() }(func"},
+	}},
+	"a slow clock rejects commits after a start": {func(p Plan) bool { return p.Machines.Skew > 5*minute }, []plant.Edit{
+		{File: "../shard/stream.go", From: "l.awaitDate(ev.Rev)", To: ""},
+	}},
+	"a copy that waits to be dropped is scrubbed without end": {hasStep("join"), []plant.Edit{
+		{File: "../engine/scrub.go", From: "case !held:", To: "case false:"},
+	}},
+	"the Raft log is not synced": {hasStep("power-cut"), []plant.Edit{
+		{File: "../replica/raftlog/log.go", From: "must(l.out.SyncData())", To: ""},
+	}},
+}
+
+// TestPlantedBugs measures TestSeeds.
+func TestPlantedBugs(t *testing.T) {
+	if !*planting {
+		t.Skip("-plant runs this")
+	}
+	for name, bug := range plantedBugs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			program := filepath.Join(t.TempDir(), "planted")
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-o", program, "-overlay", plant.Overlay(t, bug.edits)).CombinedOutput()
+			require.NoError(t, err, "%s", out)
+			tried := 0
+			for seed := *from; seed < *from+100; seed++ {
+				if !bug.exposed(Draw(seed)) {
+					continue
+				}
+				tried++
+				if out, err := play(t.Context(), program, seed, t.TempDir()); err != nil {
+					t.Logf("caught by seed %d, try %d: %s", seed, tried, regexp.MustCompile(`(BROKEN|panic:|The virtual clock|Error:).*`).Find(out))
+					return
+				}
+			}
+			t.Errorf("the bug survived %d seeds", tried)
+		})
+	}
+}
