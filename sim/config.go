@@ -60,6 +60,9 @@ type ReposConfig struct {
 	// ActiveRecords is their median size, which decides the frame size. Default: RealActiveRecords, or
 	// MaxRecords if that is less.
 	ActiveRecords int `toml:"active_records"`
+	// ActiveLarge, if set, is how many of the busiest have that size. The others shrink in
+	// proportion to their rank, as their traffic does.
+	ActiveLarge int `toml:"active_large"`
 
 	// BigRecords, if set, is the size of repo 0, which faults name "big". It is on host 0 and gets no
 	// traffic of its own. 6,000,000 records export as 2 GB.
@@ -195,7 +198,7 @@ func (c Config) Validate() error {
 		}
 	}
 	r := c.Repos
-	if min(r.Count, r.MedianRecords, r.MaxRecords, r.Active, r.ActiveRecords, r.BigRecords) < 0 ||
+	if min(r.Count, r.MedianRecords, r.MaxRecords, r.Active, r.ActiveRecords, r.ActiveLarge, r.BigRecords) < 0 ||
 		max(r.Count, r.MaxRecords, r.ActiveRecords, r.BigRecords) > maxRepos {
 		return fmt.Errorf("repos: counts and sizes must be between 0 and %d", maxRepos)
 	}

@@ -172,7 +172,11 @@ func (n *Network) drawSizes() {
 	for rank := 0; rank < c.Count && len(n.active) < c.Active; rank++ {
 		if i := n.scatter(rank); !n.isBig(i) || c.Count == 1 {
 			n.active = append(n.active, i)
-			sizes[i] = logNormal(c.ActiveRecords, activeSigma, min(maxRepos, max(c.MaxRecords, 2*c.ActiveRecords)))
+			median := c.ActiveRecords
+			if c.ActiveLarge > 0 && len(n.active) > c.ActiveLarge {
+				median = median * c.ActiveLarge / len(n.active)
+			}
+			sizes[i] = logNormal(median, activeSigma, min(maxRepos, max(c.MaxRecords, 2*c.ActiveRecords)))
 		}
 	}
 	if n.isBig(0) {
