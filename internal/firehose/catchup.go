@@ -164,7 +164,7 @@ func (c *catchUp) end(err error) time.Duration {
 		}
 	case c.stuck >= maxStuck:
 		c.giveUpLocked("the replay breaks at the same frame every time")
-	case s.status.Error != "" || !s.ring.placed && !(refused && s.status.Connected): // Connected would also miss its routine reconnects, which keep step with ours.
+	case s.status.Error != "" || !s.ring.placed && (!refused || !s.status.Connected): // Connected would also miss its routine reconnects, which keep step with ours.
 		c.fruitlessSince = time.Time{}
 	case !c.fruitlessSince.IsZero() && time.Since(c.fruitlessSince) >= patience:
 		c.giveUpLocked("the relay does not replay from a shard's cursor")

@@ -138,11 +138,11 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 		return nil, nil, err
 	}
 	sock := &socket{time: &s.time}
-	ws, resp, err := machine.WebSocket{ //nolint:bodyclose // Open has closed it.
+	ws, resp, err := machine.WebSocket{
 		Dialer: websocket.Dialer{ReadBufferSize: readBufferBytes, HandshakeTimeout: s.time.dead},
 		Net:    s.cfg.Net, UserAgent: s.cfg.UserAgent,
 		Wrap: func(conn net.Conn) net.Conn { sock.Conn = conn; return sock },
-	}.Open(ctx, target)
+	}.Open(ctx, target) //nolint:bodyclose // Open has closed it.
 	if err != nil && resp != nil {
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16)
 		err = &refusal{resp.StatusCode, min(time.Duration(seconds)*time.Second, maxRetryAfter)}

@@ -115,7 +115,7 @@ func scanRun(view *pebble.Snapshot, lower, upper []byte, visit func(*pebble.Iter
 		if err := visit(it); err != nil {
 			return nil, 0, err
 		}
-		value := it.LazyValue() //nolint:staticcheck // There is no other way to a value's size without reading it.
+		value := it.LazyValue()
 		size, rows = size+len(it.Key())+value.Len(), rows+1
 	}
 	return nil, rows, nil
