@@ -141,6 +141,17 @@ func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
 	return r.Page, true
 }
 
+// Concerns reports whether a consumer with this filter may have more to do than pass over some entries.
+func (f *Filter) Concerns(consumer uint32, entries []Entry) bool {
+	for i := range entries {
+		if e := &entries[i]; e.form == formNotice && e.consumer == consumer ||
+			e.form != formNotice && f.wantsRepo(e.part.DID) && (!e.plain() || e.only == "" || f.Collections.Match(e.only)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *reader) finish() {
 	if !r.full {
 		r.Next.Log, r.AtEnd, r.Loads = max(r.Next.Log, r.log.Head), true, r.log.Loads

@@ -108,7 +108,7 @@ func (s Scope) parsePiece(text string) (Cursor, Part) {
 }
 
 func (s Scope) parse(raw []byte) (Cursor, Part) {
-	cluster := binary.BigEndian.Uint32(raw)
+	cluster, own := binary.BigEndian.Uint32(raw), changelog.ClusterMark(s.Cluster)
 	head, raw := uvarints(raw[4:], 3)
 	if len(head) < 3 || head[0] > head[1] || head[1] > uint64(s.Shards) {
 		return nil, Part{}
@@ -121,7 +121,7 @@ func (s Scope) parse(raw []byte) (Cursor, Part) {
 		}
 		if p := &c[shard]; err != nil {
 			return nil, Part{}
-		} else if p.Cluster == 0 && !p.IsZero() && cluster != changelog.ClusterMark(s.Cluster) {
+		} else if p.Cluster == 0 && !p.IsZero() && cluster != own {
 			p.Cluster = cluster
 		}
 	}

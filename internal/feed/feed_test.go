@@ -359,9 +359,9 @@ func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 		t.Cleanup(sub.Close)
 		return sub, Read(sub, passOn)
 	}
-	roomy, tight := memory.NewPool(1<<30), memory.NewPool(128<<10)
+	roomy, tight := memory.NewPool(1<<30), memory.NewPool(65*laneBytes)
 	stall(roomy)
-	refused, _ := stall(tight)
+	refused, _ := stall(tight) // It has room for no page.
 	<-refused.Context().Done()
 	require.Positive(t, tight.Stats().Refused)
 	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*laneBytes }, time.Minute, time.Millisecond)

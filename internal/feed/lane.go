@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -39,14 +40,26 @@ type lane struct {
 	opened chan struct{}      // closed once req is set
 
 	// req belongs to the lane's goroutine while away is set, and otherwise to the reader, like the rest.
-	req  changelog.Request
-	away bool
+	req      changelog.Request
+	away     bool
+	finished bool // reading history
+	watching bool // its tail
 	// loads is the shard's last load number, as far as is known. end is the same when history was granted.
 	loads, end uint32
 
 	grant     uint32 // the size of the last one
 	grantedAt time.Time
 	granted   atomic.Uint64 // its position, which is above all others until that is known
+
+	// These are the reader's, and may be used by anyone.
+	due  *atomic.Bool
+	wake syncx.Signal
+}
+
+// makeDue has the reader look at the lane.
+func (l *lane) makeDue() {
+	l.due.Store(true)
+	l.wake.Raise()
 }
 
 // readPages takes a lane from its replica's pages until it is at the end of the log.
@@ -180,6 +193,6 @@ func (r *Reader[T]) askForRepos(l *lane) {
 			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
 		}
 		l.granted.Store(position)
-		r.wake.Raise()
+		l.makeDue()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -12,10 +13,8 @@ import (
 )
 
 const (
-	// A reader that has caught up looks at the tails no more often than this, so that a busy
-	// stream does not wake a thousand readers for every commit.
-	sweepPause     = time.Millisecond
-	pausePerReader = 50 * time.Microsecond
+	// A tail wakes only the readers that its new entries concern. The others move past them this often.
+	passOverEvery = 400 * time.Millisecond
 	// tailPageBytes is a shard's turn when it is read from its tail.
 	tailPageBytes = 32 << 10
 )
@@ -48,13 +47,12 @@ type Reader[T any] struct {
 	inside       bool
 	turns        chan struct{}
 
-	// A sweep takes each lane that is not away through its tail.
-	swept    int             // lanes so far
-	finished int             // of those, with all their history read
-	grown    <-chan struct{} // closed if a tail has grown since the sweep began
-	pause    *time.Timer
-	paused   bool
+	// A sweep takes each lane that is due, and not away, through its tail. Whoever sets due raises wake.
+	due      []atomic.Bool // by lane
 	wake     syncx.Signal
+	swept    int // lanes so far
+	finished int // lanes with all their history read
+	passOver *time.Ticker
 }
 
 // Read starts reading a subscription's shards, or only those given. No shard may have two readers.
@@ -63,16 +61,15 @@ func Read[T any](sub *Subscription, render func(shard int, items []changelog.Ite
 	r := &Reader[T]{
 		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.acked)),
 		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: make(chan struct{}, turns),
-		pause: time.NewTimer(sweepPause), wake: syncx.NewSignal(),
+		due: make([]atomic.Bool, len(sub.lanes)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
 	}
 	for _, l := range sub.lanes {
 		if len(shards) == 0 || slices.Contains(shards, l.shard) {
+			l.due, l.wake = &r.due[len(r.lanes)], r.wake
 			r.lanes, r.cursor[l.shard] = append(r.lanes, l), l.from
 			r.sendAway(l)
 		}
 	}
-	sub.shared.readers.Add(1)
-	context.AfterFunc(sub.ctx, func() { sub.shared.readers.Add(-1) })
 	return r
 }
 
@@ -98,7 +95,8 @@ func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err err
 		}
 		if c.last {
 			c.lane.away = false
-			r.wake.Raise()
+			r.sub.shared.tails[c.Shard].watch(c.lane)
+			c.lane.makeDue()
 		}
 	}
 	if c.Value, err = c.value(); err != nil {
@@ -109,28 +107,24 @@ func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err err
 
 func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
 	for {
-		source, paused, grown, woken := r.rest, (<-chan time.Time)(nil), (<-chan struct{})(nil), syncx.Signal(nil)
+		source, woken := r.rest, syncx.Signal(nil)
 		if !r.inside {
 			if c, ok := r.sweep(); ok {
 				return c, true, nil
 			} else if r.finished == len(r.lanes) {
 				return c, false, io.EOF
 			}
-			if source = r.starts; r.paused {
-				paused = r.pause.C
-			} else {
-				grown, woken = r.grown, r.wake
-			}
+			source, woken = r.starts, r.wake
 		}
 		select {
 		case c := <-source:
 			return c, true, nil
-		case <-paused:
-			r.paused = false
-		case <-grown:
-			r.swept = 0
 		case <-woken:
 			r.swept = 0
+		case <-r.passOver.C:
+			for _, l := range r.lanes {
+				l.makeDue()
+			}
 		case <-timeout:
 			return Chunk[T]{}, false, nil
 		case <-r.sub.ctx.Done():
@@ -141,15 +135,18 @@ func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
 
 // sweep goes on through the lanes until one has items.
 func (r *Reader[T]) sweep() (Chunk[T], bool) {
-	sh := r.sub.shared
-	if r.swept == 0 {
-		r.grown, r.finished, r.paused = sh.grown.Wait(), 0, true
-		r.pause.Reset(sweepPause + time.Duration(sh.readers.Load())*pausePerReader)
-	}
 	for r.swept < len(r.lanes) {
-		l := r.lanes[r.swept]
-		r.swept++
-		if c := r.readTail(l, sh.tails[l.shard].Load()); c.value != nil {
+		due, l := &r.due[r.swept], r.lanes[r.swept]
+		if r.swept++; !due.Load() || l.away || l.finished {
+			continue
+		}
+		due.Store(false)
+		c := r.readTail(l, r.sub.shared.tails[l.shard].now.Load())
+		if !l.away && r.historyRead(l) {
+			l.finished = true
+			r.finished++
+		}
+		if c.value != nil {
 			return c, true
 		}
 	}
@@ -159,13 +156,9 @@ func (r *Reader[T]) sweep() (Chunk[T], bool) {
 // readTail moves a lane on as far as it can without the store.
 func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
 	switch {
-	case l.away:
 	case r.historyRead(l):
-		r.finished++
 	case t == nil || t.log.Head <= l.req.From.Log:
-		if r.askForRepos(l); r.historyRead(l) {
-			r.finished++
-		}
+		r.askForRepos(l)
 	case l.req.From.Log < t.after:
 		r.sendAway(l)
 	default:
@@ -181,7 +174,7 @@ func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
 		case page.AtEnd:
 			r.askForRepos(l)
 		default:
-			r.wake.Raise()
+			l.makeDue()
 		}
 	}
 	return c

@@ -62,10 +62,8 @@ type shared struct {
 	stop context.CancelCauseFunc
 	done sync.WaitGroup
 
-	tails   []atomic.Pointer[tail]
-	grown   syncx.Broadcast // by a tail
-	answers atomic.Int64    // to the tails' requests
-	readers atomic.Int32
+	tails   []watchedTail
+	answers atomic.Int64 // to the tails' requests
 
 	mu   sync.Mutex
 	subs map[*Subscription]struct{}
@@ -85,6 +83,9 @@ func (s *Service) join(sub *Subscription) *shared {
 
 func (s *Service) leave(sub *Subscription) {
 	sh := sub.shared
+	for _, l := range sub.lanes {
+		sh.tails[l.shard].forget(l)
+	}
 	s.mu.Lock()
 	sh.mu.Lock()
 	delete(sh.subs, sub)
@@ -100,7 +101,7 @@ func (s *Service) leave(sub *Subscription) {
 }
 
 func startShared(node Node) *shared {
-	sh := &shared{node: node, tails: make([]atomic.Pointer[tail], node.Shards()), subs: map[*Subscription]struct{}{}}
+	sh := &shared{node: node, tails: make([]watchedTail, node.Shards()), subs: map[*Subscription]struct{}{}}
 	sh.ctx, sh.stop = context.WithCancelCause(context.Background())
 	for shard := range sh.tails {
 		sh.done.Go(func() { sh.stop(fmt.Errorf("shard %d: %w", shard, sh.follow(shard))) })

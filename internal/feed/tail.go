@@ -3,6 +3,8 @@ package feed
 import (
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -13,8 +15,8 @@ const (
 	// pollWait bounds one wait for an idle shard, so that a replica that has been
 	// cut off is not waited on for ever.
 	pollWait = time.Second
-	// tailBytes is the most that a tail keeps: at 15,000 commits a second, about two seconds.
-	tailBytes = 256 << 10
+	// tailBytes is the most that a tail keeps: at 15,000 commits a second, about three seconds.
+	tailBytes = 512 << 10
 	// entryOverhead is what a decoded entry takes beside its row.
 	entryOverhead = 300
 )
@@ -31,6 +33,48 @@ func (t *tail) from(position uint64) []changelog.Entry {
 	return t.entries[sort.Search(len(t.entries), func(i int) bool { return t.entries[i].At > position }):]
 }
 
+// watchedTail is a shard's tail, and the lanes that wait for it to grow.
+type watchedTail struct {
+	now atomic.Pointer[tail]
+
+	mu       sync.Mutex
+	watchers []watcher
+}
+
+// watcher keeps what is needed to pass an entry over side by side in memory.
+type watcher struct {
+	filter   changelog.Filter
+	consumer uint32
+	lane     *lane
+}
+
+// watch adds a lane that is open and not away, unless that has been done.
+func (w *watchedTail) watch(l *lane) {
+	if !l.watching {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		l.watching, w.watchers = true, append(w.watchers, watcher{l.req.Filter, l.req.Consumer.ID, l})
+	}
+}
+
+func (w *watchedTail) forget(l *lane) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.watchers = slices.DeleteFunc(w.watchers, func(other watcher) bool { return other.lane == l })
+}
+
+// publish wakes the lanes that some of the new entries concern, or all after a gap.
+func (w *watchedTail) publish(t tail, added int, gap bool) {
+	w.now.Store(&t)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range w.watchers {
+		if watcher := &w.watchers[i]; gap || watcher.filter.Concerns(watcher.consumer, t.entries[len(t.entries)-added:]) {
+			watcher.lane.makeDue()
+		}
+	}
+}
+
 // follow keeps a shard's tail up to date until it fails.
 func (sh *shared) follow(shard int) error {
 	var t tail
@@ -44,7 +88,8 @@ func (sh *shared) follow(shard int) error {
 		if more.Log.Head == t.log.Head {
 			continue
 		}
-		if more.After != t.log.Head {
+		gap := more.After != t.log.Head
+		if gap {
 			t, size = tail{after: more.After}, 0
 		} else if size > tailBytes {
 			older := (len(t.entries) + 1) / 2
@@ -62,7 +107,6 @@ func (sh *shared) follow(shard int) error {
 			t.entries, size = append(t.entries, e), size+e.Size()+entryOverhead
 		}
 		t.log = more.Log
-		sh.tails[shard].Store(new(t))
-		sh.grown.Fire()
+		sh.tails[shard].publish(t, len(more.Rows), gap)
 	}
 }
