@@ -38,6 +38,7 @@ func printReport(out io.Writer, rec *record.Record, report *judge.Report) {
 			float64(w.Backfilled)/max(w.Length.Seconds(), 1), w.Refetches, w.Folded, w.Answers)
 	}
 	table.Flush()
+	printDelays(out, rec, report)
 
 	for _, rule := range slices.Sorted(maps.Keys(report.Violations)) {
 		v := report.Violations[rule]
@@ -46,6 +47,23 @@ func printReport(out io.Writer, rec *record.Record, report *judge.Report) {
 			fmt.Fprintf(out, "  %s\n", example)
 		}
 	}
+}
+
+// printDelays gives how far each consumer was behind the first client.
+func printDelays(out io.Writer, rec *record.Record, report *judge.Report) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "\nbehind the first client: p99, max")
+	for _, feed := range rec.Feeds {
+		fmt.Fprintf(table, "\t%s", feed.Name)
+	}
+	for _, w := range report.Windows {
+		fmt.Fprintf(table, "\n%s", w.Name)
+		for _, delay := range w.Delays {
+			fmt.Fprintf(table, "\t%.2f, %.2f", delay.P99.Seconds(), delay.Max.Seconds())
+		}
+	}
+	fmt.Fprintln(table)
+	table.Flush()
 }
 
 // printTimeline gives each second's lag, and each node's megabytes with R if it was ready and B if it called the cluster balanced.

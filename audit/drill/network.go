@@ -17,11 +17,11 @@ import (
 // The drill's own namespace holds the recorder, and routes between the nodes, each of which is on a link of its own.
 // So a packet is lost on its way, and its sender is told nothing.
 const (
-	hubAddress = "10.77.0.1"
+	hubAddress = "10.42.0.1"
 	mtu        = 60000 // few packets, so that the far link costs little CPU
 )
 
-func address(node int) string     { return fmt.Sprintf("10.77.0.%d", 10+node) }
+func address(node int) string     { return fmt.Sprintf("10.42.0.%d", 10+node) }
 func httpAddress(node int) string { return address(node) + ":2480" }
 func peerAddress(node int) string { return address(node) + ":2481" }
 

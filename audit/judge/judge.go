@@ -30,6 +30,7 @@ const (
 	NotRefused   Rule = "P2 a consumer that goes on across a restore"
 	Unsettled    Rule = "P3 a quiet network that is not matched"
 	Late         Rule = "P4 a commit later than its window allows"
+	FeedLate     Rule = "P4 a consumer that is far behind the first client"
 	StillHidden  Rule = "P4 an account that is shown again later than its window allows"
 	Unready      Rule = "P5 a running node that is not ready in the end"
 	WentBack     Rule = "P5 an answer older than one already seen"
@@ -102,6 +103,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 	}
 	for i := range rec.Feeds {
 		j.checkFeed(&rec.Feeds[i], epochs)
+		j.checkDelays(&rec.Feeds[i], epochs)
 	}
 	j.checkLag(epochs)
 	j.checkChannel()

@@ -281,6 +281,29 @@ func TestWhatIsAllowed(t *testing.T) {
 	})
 }
 
+func TestEachConsumerIsTimed(t *testing.T) {
+	// The filtered consumer gets repo 0's second commit at 21 s. The other gets it, and the third, at the time given.
+	delayed := func(detail string, seconds float64) *record.Record {
+		r := full()
+		r.Feeds[0].Detail = detail
+		for i := 3; i <= 5; i++ {
+			r.Feeds[0].Changes[i].At = max(r.Feeds[0].Changes[i].At, at(seconds))
+		}
+		return r
+	}
+	require.Empty(t, broken(delayed("heads", 25.9)))
+	require.Equal(t, []Rule{FeedLate}, broken(delayed("heads", 26.1)))
+	require.Empty(t, broken(delayed("heads", 26.1), Mark{At: at(25)}), "no lag is promised")
+
+	report := Judge(delayed("ops", 28), nil)
+	require.Empty(t, report.Violations)
+	require.Equal(t, 7*time.Second, report.Windows[0].Delays[0].Max)
+
+	r := delayed("heads", 28)
+	r.Feeds[0].Changes[0].At, r.Feeds[0].Changes[2].At = at(27), at(27)
+	require.NotContains(t, broken(r), FeedLate, "its snapshot came after the commits")
+}
+
 func TestARestoreMustStopEveryConsumer(t *testing.T) {
 	restore := Mark{At: at(24), Restore: true}
 	r := full()

@@ -22,6 +22,7 @@ type Window struct {
 	Refetches      int // fetches of repos that had been seen, and that the network had not damaged
 	Folded         int // sound commits that came as part of a snapshot
 	Answers        int
+	Delays         []Delay // of each of the record's feeds
 
 	lags []time.Duration
 }
