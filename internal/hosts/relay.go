@@ -135,29 +135,71 @@ func (r *relay) readRepos(ctx context.Context) error {
 	if err := s.cfg.Relayed(ctx, r.name, nil, false); err != nil {
 		return err
 	}
-	for seen := map[string]bool{"": true, at.Cursor: true}; !at.Done; {
-		page, err := s.listRepos(ctx, r.name, at.Cursor, Hot)
-		switch {
-		case errors.Is(err, sweep.ErrHopeless), errors.Is(err, sweep.ErrBadCursor):
-			// Starting again could fail at the same page for ever, so the relay is asked instead.
-			at.Done, at.ListsInactive = true, false
-			return nil
-		case err != nil:
-			return err
+	// Pages are fetched ahead and delivered together, since each account that is loaded before its row costs the relay a request.
+	pages := make(chan relayPage, pagesPerSave)
+	ctx, stop := context.WithCancel(ctx)
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	defer stop()
+	from := at
+	fetching.Go(func() { r.fetchPages(ctx, from, pages) })
+	for page := range pages {
+		rows, covers := page.rows, page.covers
+		for n := len(pages); n > 0 && page.err == nil; n-- {
+			page = <-pages
+			rows = append(rows, page.rows...)
 		}
-		news := !at.ListsInactive && slices.ContainsFunc(page.Repos, func(row Listed) bool { return !row.Active })
-		if err := s.cfg.Relayed(ctx, r.name, page.Repos, at.ListsInactive || news); err != nil {
-			return err
+		if len(rows) > 0 {
+			if err := s.cfg.Relayed(ctx, r.name, rows, covers); err != nil {
+				return err
+			}
 		}
-		at.Pages++
-		at.Cursor, at.Done, at.Failing = page.Cursor, seen[page.Cursor] || at.Pages >= sweep.MaxPages, false
-		// A list that was cut short, or goes in circles, covers nothing.
-		at.ListsInactive = (at.ListsInactive || news) && (!at.Done || at.Cursor == "" || len(page.Repos) == 0)
-		if seen[page.Cursor] = true; news || at.Pages%pagesPerSave == 0 {
+		before := at
+		if at = page.after; page.err != nil {
+			return page.err
+		} else if at.ListsInactive != before.ListsInactive || at.Pages/pagesPerSave > before.Pages/pagesPerSave {
 			save()
 		}
 	}
-	return nil
+	return ctx.Err()
+}
+
+// relayPage is a page of the list or a failure, and how the reading stands after it.
+type relayPage struct {
+	rows   []Listed
+	covers bool
+	after  RelayState
+	err    error
+}
+
+func (r *relay) fetchPages(ctx context.Context, at RelayState, pages chan<- relayPage) {
+	defer close(pages)
+	for seen := map[string]bool{"": true, at.Cursor: true}; !at.Done; {
+		var next relayPage
+		switch page, err := r.o.s.listRepos(ctx, r.name, at.Cursor, Hot); {
+		case errors.Is(err, sweep.ErrHopeless), errors.Is(err, sweep.ErrBadCursor):
+			// Starting again could fail at the same page for ever, so the relay is asked instead.
+			at.Done, at.ListsInactive = true, false
+		case err != nil:
+			next.err = err
+		default:
+			next.rows, next.covers = page.Repos, at.ListsInactive || slices.ContainsFunc(page.Repos, func(row Listed) bool { return !row.Active })
+			at.Pages++
+			at.Cursor, at.Done, at.Failing = page.Cursor, seen[page.Cursor] || at.Pages >= sweep.MaxPages, false
+			// A list that was cut short, or goes in circles, covers nothing.
+			at.ListsInactive = next.covers && (!at.Done || at.Cursor == "" || len(page.Repos) == 0)
+			seen[page.Cursor] = true
+		}
+		next.after = at
+		select {
+		case pages <- next:
+		case <-ctx.Done():
+			return
+		}
+		if next.err != nil {
+			return
+		}
+	}
 }
 
 func (o *owner) relayState(_ context.Context, name string) (RelayState, error) {
