@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -48,12 +49,20 @@ type repo struct {
 
 // send queues a message.
 func (l *Leader) send(did string, m message) {
+	if r := l.enqueue(did, m); r != nil {
+		go r.run()
+	}
+}
+
+// enqueue returns the repo if its queue was idle, and the caller must then run it.
+func (l *Leader) enqueue(did string, m message) *repo {
 	l.mu.Lock()
 	if l.stopped {
 		l.mu.Unlock()
 		m.done(nil)
-		return
+		return nil
 	}
+	defer l.mu.Unlock()
 	r := l.repos[did]
 	if r == nil {
 		r = &repo{l: l}
@@ -62,13 +71,12 @@ func (l *Leader) send(did string, m message) {
 		r.State = r.saved
 		l.repos[did] = r
 	}
-	r.queue = append(r.queue, m)
-	if !r.running {
-		r.running = true
-		l.wg.Add(1)
-		go r.run()
+	if r.queue = append(r.queue, m); r.running {
+		return nil
 	}
-	l.mu.Unlock()
+	r.running = true
+	l.wg.Add(1)
+	return r
 }
 
 // isRunning reports whether a repo's queue is at work, and if so how to check its next commits.
@@ -85,7 +93,10 @@ func (l *Leader) isRunning(did string) (bool, outlook) {
 // shows the outcome.
 func (l *Leader) call(did string, step func(*repo)) (*ticket, error) {
 	done := make(chan *ticket, 1)
-	l.send(did, message{step, func(t *ticket) { done <- t }})
+	// An idle queue is run by the caller, who would only wait. A first load makes five calls.
+	if r := l.enqueue(did, message{step, func(t *ticket) { done <- t }}); r != nil {
+		r.runFirst()
+	}
 	t := <-done
 	if l.ctx.Err() != nil {
 		return nil, ErrStopped
@@ -129,26 +140,45 @@ func growStack(never bool) byte {
 }
 
 func (r *repo) run() {
-	l := r.l
-	defer l.wg.Done()
 	growStack(false)
-	for {
-		l.mu.Lock()
-		if r.Loaded() || r.Fetching {
-			r.outlook = r.look()
-		}
-		queue := r.queue
-		if r.queue = nil; len(queue) == 0 {
-			r.running = false
-			r.retireLocked()
-			l.mu.Unlock()
-			return
-		}
-		l.mu.Unlock()
-		for _, m := range queue {
-			r.handle(m.step)
-			m.done(r.last)
-		}
+	for messages := r.dequeue(math.MaxInt); len(messages) > 0; messages = r.dequeue(math.MaxInt) {
+		r.handleAll(messages)
+	}
+}
+
+// runFirst handles one message, and leaves any others to a goroutine.
+func (r *repo) runFirst() {
+	r.handleAll(r.dequeue(1))
+	if more := r.dequeue(math.MaxInt); len(more) > 0 {
+		go func() {
+			r.handleAll(more)
+			r.run()
+		}()
+	}
+}
+
+// dequeue returns the next messages, up to n. If there are none, the queue is idle again.
+func (r *repo) dequeue(n int) (messages []message) {
+	l := r.l
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.Loaded() || r.Fetching {
+		r.outlook = r.look()
+	}
+	if n < len(r.queue) {
+		messages, r.queue = r.queue[:n], r.queue[n:]
+	} else if messages, r.queue = r.queue, nil; len(messages) == 0 {
+		r.running = false
+		r.retireLocked()
+		l.wg.Done()
+	}
+	return messages
+}
+
+func (r *repo) handleAll(messages []message) {
+	for _, m := range messages {
+		r.handle(m.step)
+		m.done(r.last)
 	}
 }
 
@@ -226,6 +256,15 @@ func (r *repo) retireLocked() {
 		if delete(r.l.repos, r.DID); r.read {
 			r.l.retired.Add(r.DID, r.saved)
 		}
+	}
+}
+
+// keepRead spares the queue a second read of a state that was read after mark, while the repo was not busy.
+func (l *Leader) keepRead(did string, s *actor.State, mark uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.repos[did] == nil && l.expected.mark() == mark {
+		l.retired.Add(did, *s)
 	}
 }
 

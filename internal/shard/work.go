@@ -57,6 +57,7 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	j := &job{l: p.l, did: did, host: host, turn: turn, class: class, done: make(chan struct{}), awaited: syncx.NewSignal()}
 	j.ctx, j.cancel = context.WithCancel(ctx)
 	defer j.cancel()
+	growStack(false)
 	j.work()
 }
 
