@@ -13,14 +13,15 @@ import (
 )
 
 type channelCmd struct {
-	Cores   string        `default:"0-7" help:"Cores for the program, as taskset takes them. Run atsim itself on others."`
-	Seed    uint64        `help:"Seed of the network (default: a random one)."`
-	Repos   int           `default:"3000" help:"Repos in the network, with the real spread of sizes."`
-	Active  int           `default:"1000" help:"How many of them the traffic goes to."`
-	Records int           `default:"8000" help:"Median size of those. The default gives frames of the real size."`
-	Rates   []float64     `default:"2000,3500,5000,7000,10000,14000,20000,28000,35000,42000,50000,60000" help:"Commits a second, to try in turn."`
-	Each    time.Duration `default:"30s" help:"Time at each rate."`
-	Command []string      `arg:"" passthrough:"partial" help:"Like: atmirror run, or: tap run. Variables tell it its addresses."`
+	Cores      string        `default:"0-7" help:"Cores for the program, as taskset takes them. Run atsim itself on others."`
+	Seed       uint64        `help:"Seed of the network (default: a random one)."`
+	Repos      int           `default:"3000" help:"Repos in the network, with the real spread of sizes."`
+	MaxRecords int           `help:"Cap their size."`
+	Active     int           `default:"1000" help:"How many of them the traffic goes to."`
+	Records    int           `default:"8000" help:"Median size of those. The default gives frames of the real size."`
+	Rates      []float64     `default:"2000,3500,5000,7000,10000,14000,20000,28000,35000,42000,50000,60000" help:"Commits a second, to try in turn."`
+	Each       time.Duration `default:"30s" help:"Time at each rate."`
+	Command    []string      `arg:"" passthrough:"partial" help:"Like: atmirror run, or: tap run. Variables tell it its addresses."`
 }
 
 func (c *channelCmd) Run(ctx context.Context) error {
@@ -33,7 +34,7 @@ func (c *channelCmd) Run(ctx context.Context) error {
 	}
 	report, err := channel.Run(ctx, channel.Options{
 		Command: c.Command, Cores: c.Cores, Dir: dir, Seed: c.Seed, Rates: c.Rates, Each: c.Each, Log: os.Stderr,
-		Repos: sim.ReposConfig{Count: c.Repos, Active: c.Active, ActiveRecords: c.Records},
+		Repos: sim.ReposConfig{Count: c.Repos, MaxRecords: c.MaxRecords, Active: c.Active, ActiveRecords: c.Records},
 	})
 	if err == nil {
 		err = json.NewEncoder(os.Stdout).Encode(report)
