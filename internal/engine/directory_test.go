@@ -228,7 +228,11 @@ func TestLookupsWaitForTheirTurnAndDoNotFail(t *testing.T) {
 		}
 		return err
 	})
+	// A fetch that a listing has started may look its DID up beside the queued lookup.
+	require.LessOrEqual(t, w.node.Stats().Lookups, int64(400+routineLookupsAtOnce))
 }
+
+const routineLookupsAtOnce = 16
 
 func TestAPageOfTheExportOver16MiBIsRead(t *testing.T) {
 	network := sim.Config{Seed: 87, Repos: sim.ReposConfig{Count: 20, MaxRecords: 1}}
