@@ -85,7 +85,7 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	switch underWay := r.Page.Path != ""; {
 	case p.readable && !decided, p.untold && underWay:
 		p.head.Active, p.head.Status = true, ""
-		if err := r.send(p.head, at, p.records(r.view, r.Filter.ranges(r.Page.Path)), true); err != nil {
+		if err := r.send(p.head, at, p.records(r.view, r.Filter.ranges(r.Page.Path)), fromCopy); err != nil {
 			return fmt.Errorf("%s: %w", p.head.DID, err)
 		}
 		if mark.Withheld && r.Page.Path == "" {
@@ -101,5 +101,5 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 		return nil
 	}
 	p.head.Rev, p.head.Handle, p.head.Host = 0, "", "" // The consumer is left with nothing.
-	return r.send(p.head, at, decodeOps(nil), true)
+	return r.send(p.head, at, decodeOps(nil), fromCopy)
 }

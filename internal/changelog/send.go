@@ -29,12 +29,26 @@ func (r *reader) sendEntry(e *Entry) error {
 	} else if e.only != "" && r.Filter.needsOp(e.part.Kind) && !r.Filter.Collections.Match(e.only) {
 		return nil
 	}
-	return r.send(e.part, e.At, e.ops(r.view, r.Page.Path), false)
+	from := fromRun
+	if e.run == 0 {
+		from = fromRow
+	}
+	return r.send(e.part, e.At, e.ops(r.view, r.Page.Path), from)
 }
 
+// source is where a change's ops come from.
+type source int
+
+const (
+	fromCopy source = iota // They have passed the filter already.
+	fromRun
+	// fromRow is an entry's own few ops, in which no page may end. They can outgrow
+	// an item, where CIDs take the place of smaller records.
+	fromRow
+)
+
 // send adds a change to the page, from Path on. If the page fills first, it sets Path again.
-// matched says that the ops have passed the filter already.
-func (r *reader) send(head Part, at uint64, ops opSeq, matched bool) error {
+func (r *reader) send(head Part, at uint64, ops opSeq, from source) error {
 	f, resumed := &r.Filter, r.Page.Path != ""
 	head.HasOps, r.Page.Path = f.Detail != Heads, ""
 	wanted := !f.needsOp(head.Kind)
@@ -58,14 +72,14 @@ func (r *reader) send(head Part, at uint64, ops opSeq, matched bool) error {
 		if err != nil {
 			return err
 		}
-		if !matched && len(f.Collections) > 0 && !f.Collections.Match(string(op.collection())) {
+		if from != fromCopy && len(f.Collections) > 0 && !f.Collections.Match(string(op.collection())) {
 			continue
 		}
 		if wanted = true; !head.HasOps {
 			break
 		}
 		if len(r.buf)-opsStart >= partBytes {
-			if closeItem(true); r.size >= 2*r.MaxBytes {
+			if closeItem(true); r.size >= 2*r.MaxBytes && from != fromRow {
 				r.Page.Path, r.full = string(op.path), true
 				return nil
 			}
