@@ -165,7 +165,11 @@ func (s *session) run(ctx context.Context) error {
 	for {
 		select {
 		case sel := <-s.updates:
-			if err := s.deliver(sel); sel.ctx.Err() == nil || errors.Is(err, errHungUp) {
+			err := s.deliver(sel)
+			for errors.Is(err, changelog.ErrInterrupted) {
+				err = s.deliver(sel)
+			}
+			if sel.ctx.Err() == nil || errors.Is(err, errHungUp) {
 				return err
 			}
 		case <-ctx.Done():
