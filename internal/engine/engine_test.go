@@ -61,7 +61,7 @@ func TestAccountLife(t *testing.T) {
 }
 
 // A change too large for one entry is seen whole or not at all, while its
-// stage drains and commits land on top.
+// stage is merged and commits land on top.
 func TestLargeChangeIsAtomic(t *testing.T) {
 	network := sim.Config{Seed: 3, Repos: sim.ReposConfig{Count: 1, MedianRecords: 60000, MaxRecords: 60000, Active: 1, ActiveRecords: 60000}}
 	network.Traffic = traffic(100, 4*time.Second)

@@ -130,17 +130,6 @@ func (p *proposer) write(w *store.Writes, release func()) (*ticket, error) {
 	return t, err
 }
 
-// when calls release once t, which may be nil, is over.
-func (p *proposer) when(t *ticket, release func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.open != nil && p.open.ticket == t || slices.Contains(p.inFlight, t) {
-		t.finally = append(t.finally, release)
-	} else {
-		release()
-	}
-}
-
 // wait returns once t, which may be nil, is applied.
 func (p *proposer) wait(ctx context.Context, t *ticket) error {
 	if t == nil || t.done() {

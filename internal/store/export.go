@@ -7,8 +7,12 @@ import (
 	"io"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
+
+// readAheadRecords is the size from which a copy is worth a second core: 15 ms of work.
+const readAheadRecords = 10_000
 
 // Export writes a repo's copy as a CAR, its tree rebuilt. It fails with
 // ErrCorrupt rather than end one whose records do not give the signed root.
@@ -19,7 +23,7 @@ func (v View) Export(w io.Writer, did string, s *actor.State) error {
 	buffered := bufio.NewWriterSize(w, int(min(4096+400*s.Records, 256<<10)))
 	rows := v.recordRows(s.Copy, "", "", false)
 	if s.Records >= readAheadRecords {
-		rows = readAhead(rows) // Unpacking is half the work.
+		rows = syncx.Ahead(rows, func(r row) int { return len(r.key) + len(r.value) }) // Unpacking is half the work.
 	}
 	err := verify.WriteExport(buffered, []byte(s.Commit), entries(rows))
 	if errors.Is(err, verify.ErrMalformed) {

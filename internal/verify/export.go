@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"iter"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 	"github.com/larkfeed/atmirror/internal/verify/flaw"
 	"github.com/larkfeed/atmirror/internal/verify/spool"
@@ -105,7 +108,40 @@ func (x *Export) Block(cid atp.CID) ([]byte, error) {
 // Paths may be kept. Records are valid until Close if InMemory, and otherwise until fn returns.
 // Walking the same root again costs almost nothing if InMemory.
 func (x *Export) Walk(root atp.CID, fn func(atp.Entry) error) error {
-	return x.walker().entries(root, fn)
+	if x.InMemory() {
+		return x.walker().entries(root, fn)
+	}
+	// Finding the blocks in the file is about as much work as most callers have with them.
+	for e, err := range syncx.Ahead(x.copiedEntries(root), func(e atp.Entry) int { return len(e.Path) + len(e.Record) }) {
+		if err == nil {
+			err = fn(e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errStopped = errors.New("the caller has stopped")
+
+func (x *Export) copiedEntries(root atp.CID) iter.Seq2[atp.Entry, error] {
+	return func(yield func(atp.Entry, error) bool) {
+		var slab []byte
+		err := x.walker().entries(root, func(e atp.Entry) error {
+			if cap(slab)-len(slab) <= len(e.Record) {
+				slab = make([]byte, 0, max(64<<10, len(e.Record)))
+			}
+			slab = append(slab, e.Record...)
+			if e.Record = slices.Clip(slab[len(slab)-len(e.Record):]); !yield(e, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(atp.Entry{}, err)
+		}
+	}
 }
 
 // Complete reports whether every block under root is at hand. It remembers complete subtrees, so

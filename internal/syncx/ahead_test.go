@@ -1,4 +1,4 @@
-package store
+package syncx
 
 import (
 	"errors"
@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadAheadKeepsOrderAndErrorsAndLeavesNothingRunning(t *testing.T) {
-	value, errLast := make([]byte, readAheadBytes/3), errors.New("last")
+func TestAheadKeepsOrderAndErrorsAndLeavesNothingRunning(t *testing.T) {
+	type row struct{ key, value []byte }
+	value, errLast := make([]byte, aheadBytes/3), errors.New("last")
 	for rows := range 20 {
 		for wanted := 1; wanted <= rows+2; wanted++ {
 			running := true
@@ -23,7 +24,7 @@ func TestReadAheadKeepsOrderAndErrorsAndLeavesNothingRunning(t *testing.T) {
 				yield(row{}, errLast)
 			}
 			got := 0
-			for r, err := range readAhead(source) {
+			for r, err := range Ahead(source, func(r row) int { return len(r.value) }) {
 				if got == rows {
 					require.ErrorIs(t, err, errLast)
 				} else {
