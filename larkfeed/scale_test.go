@@ -40,6 +40,8 @@ const (
 // It has only some of a node's shards, and that share of the node's memtables, levels and cache. Repos, files and
 // shards are as large as real ones. So one shard of 250M records stands for a node with 16 billion. At each
 // doubling it prints what a record has cost since the last, and what reads would cost in all 64 shards.
+// It first lets the merges end that are due: its few shards take a whole node's load, and fall further behind than a node's.
+// The last line comes after all spare merges, for which a node of that size needs days.
 func BenchmarkScaleModel(b *testing.B) {
 	seed := uint64(time.Now().Unix())
 	w := newWorkload(seed, int64(*scaleRecords))
@@ -49,14 +51,17 @@ func BenchmarkScaleModel(b *testing.B) {
 	fmt.Println("stands for  records/s  CPU µs  log B  files B  kept B  count ms  search ms  layers")
 	for _, share := range []int64{16, 8, 4, 2, 1} {
 		before, records, logged := measure(b), w.loaded.Load(), s.logged.Load()
+		s.merger.SpareRate.Store(0)
 		require.NoError(b, w.load(w.total/share, s.change))
+		took := time.Since(before.at)
+		s.settle(b, -1)
 		after, n := measure(b), float64(w.loaded.Load()-records)
 		fmt.Printf("%9.2fB %10.0f %7.2f %6.0f %8.0f %7.0f %s\n", float64(w.loaded.Load())*nodeShards/float64(*scaleShards)/1e9,
-			n/after.at.Sub(before.at).Seconds(), (after.cpu-before.cpu)*1e6/n-making, float64(s.logged.Load()-logged)/n,
+			n/took.Seconds(), (after.cpu-before.cpu)*1e6/n-making, float64(s.logged.Load()-logged)/n,
 			float64(after.written-before.written)/n, float64(s.bytes())/float64(w.loaded.Load()), w.timeReads(b, s))
 	}
 	before := measure(b)
-	s.settle(b)
+	s.settle(b, math.MaxInt64/2)
 	n := float64(w.loaded.Load())
 	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.timeReads(b, s))
 }
@@ -153,8 +158,8 @@ func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	return (measure(b).cpu - before.cpu) * 1e6 / float64(trial.loaded.Load())
 }
 
-// timeReads returns the median milliseconds of one count and of one search, for all of a node's shards. It waits for
-// no compaction or merge, and the page cache is warm.
+// timeReads returns the median milliseconds of one count and of one search, for all of a node's shards. The page
+// cache is warm.
 func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	r := repo.NewRand(uint64(w.loaded.Load()))
 	sample := func(c repo.Collection) repo.Record {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -29,8 +28,6 @@ type modelStore struct {
 	shards int
 	ids    atomic.Uint64
 	logged atomic.Int64 // bytes that would have gone through the Raft log
-
-	stopMerging func()
 
 	mu     sync.Mutex
 	stacks []*store.Stack
@@ -59,10 +56,10 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 		DB: db, FS: vfs.Default, Dir: b.TempDir(), Overloaded: func() bool { return false },
 		Hold: func(store.Shard) (store.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
-	s.stopMerging = inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })
+	stopMerging := inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })
 	stopKeeping := inBackground(func(ctx context.Context) { cache.Keep(ctx, db) })
 	b.Cleanup(func() {
-		s.stopMerging()
+		stopMerging()
 		stopKeeping()
 		require.NoError(b, db.Close())
 	})
@@ -148,12 +145,10 @@ func (s *modelStore) view(shard store.Shard, fn func(store.View)) {
 
 func (s *modelStore) bytes() uint64 { return store.DiskBytes(s.db) }
 
-// settle returns once the store has had nothing to do for a second. A node takes days over these spare merges.
-func (s *modelStore) settle(b *testing.B) {
-	s.stopMerging()
-	s.merger.SpareRate = math.MaxInt64 / 2
-	s.stopMerging = inBackground(func(ctx context.Context) { s.merger.Run(ctx, s.shards) })
-	for busy := []bool{true}; slices.Contains(busy[max(0, len(busy)-10):], true); time.Sleep(100 * time.Millisecond) {
+// settle returns once the store has had nothing to do for half a second, given so many bytes a second for spare merges.
+func (s *modelStore) settle(b *testing.B, spareRate int64) {
+	s.merger.SpareRate.Store(spareRate)
+	for busy := []bool{true}; slices.Contains(busy[max(0, len(busy)-7):], true); time.Sleep(100 * time.Millisecond) {
 		busy = append(busy, s.db.Metrics().Compact.NumInProgress > 0 || s.merger.Status().Merges > 0)
 		require.NoError(b, s.db.Flush())
 	}

@@ -190,8 +190,8 @@ func TestDueMergesBoundLayersAndWrites(t *testing.T) {
 			p.layers, written = slices.Replace(p.layers, at, at+len(next.inputs), Layer{bytes: next.bytes}), written+next.bytes
 		}
 		most = max(most, len(p.layers))
+		require.False(t, p.strained(), "backfill would wait for a merge that is not due")
 	}
-	t.Log(most, float64(written)/float64(stored))
 	require.LessOrEqual(t, most, crowdedLayers)
 	require.Less(t, float64(written)/float64(stored), 5.5)
 }

@@ -21,6 +21,8 @@ const (
 	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.
 	crowdedLayers  = 56
 	strainedLayers = 112
+	// It also waits at so many layers of over quickBytes, each of which every count must read.
+	strainedLargeLayers = 24
 )
 
 // RewriteAfter is how long a deleted app row may stay in a layer before all the shard's layers are merged.
@@ -100,6 +102,16 @@ func (p *planner) choose(u urgency, room int64) plan {
 		return cheapest
 	}
 	return widest
+}
+
+func (p *planner) strained() bool {
+	large := 0
+	for _, l := range p.layers {
+		if l.bytes > quickBytes {
+			large++
+		}
+	}
+	return len(p.layers) >= strainedLayers || large >= strainedLargeLayers
 }
 
 // idle counts the first layers that may be merged. Format 1's are rewritten by themselves.

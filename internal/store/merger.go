@@ -44,8 +44,8 @@ type Merger struct {
 	Overloaded func() bool
 	// OnFailure is told of a merge that failed. It is tried again.
 	OnFailure func(Shard, error)
-	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours.
-	SpareRate int64
+	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
+	SpareRate atomic.Int64
 
 	status atomic.Pointer[LayerStatus]
 
@@ -62,6 +62,8 @@ type LayerStatus struct {
 	// Layers counts them all, and Most those of the shard that has the most.
 	Layers int `json:"count"`
 	Most   int `json:"most_in_a_shard"`
+	// Behind is set while backfill must wait for merges.
+	Behind bool `json:"behind,omitempty"`
 	// Merges counts those that are under way.
 	Merges int `json:"merges"`
 	// Format1 counts the shards whose app rows have yet to be rewritten from format 1.
@@ -72,7 +74,7 @@ type LayerStatus struct {
 func (m *Merger) Status() LayerStatus { return *cmp.Or(m.status.Load(), &LayerStatus{}) }
 
 // Behind reports whether backfill must wait for merges.
-func (m *Merger) Behind() bool { return m.Status().Most >= strainedLayers }
+func (m *Merger) Behind() bool { return m.Status().Behind }
 
 // lane is workers for one kind of merge.
 type lane struct {
@@ -93,7 +95,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 	m.running, m.retryAt, m.credit = map[*merge]*lane{}, map[Shard]time.Time{}, spareBytes
 	cores := runtime.GOMAXPROCS(0)
 	lanes := []*lane{
-		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(1, cores/4)},
+		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(2, cores*3/8)},
 		{rewrite, math.MaxInt64, 1}, {spare, math.MaxInt64, 1},
 	}
 	var workers sync.WaitGroup
@@ -114,7 +116,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-			m.credit = min(m.credit+cmp.Or(m.SpareRate, spareRate)/int64(time.Second/planEvery), spareBytes)
+			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), spareRate)/int64(time.Second/planEvery), spareBytes)
 			m.surveyAll()
 		case r := <-results:
 			m.running[r.merge].free++
@@ -194,6 +196,7 @@ func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
 	status := LayerStatus{}
 	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
 		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
+		status.Behind = status.Behind || c.strained()
 		if len(c.layers) > 0 && c.layers[0].tag == tagApp {
 			status.Format1++
 		}
@@ -202,7 +205,7 @@ func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
 	room := m.room()
 	for _, lane := range lanes {
-		for lane.free > 0 && (lane.urgency != spare || m.credit > 0) {
+		for lane.free > 0 && (lane.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
 			c, p := choose(candidates, lane.urgency, min(room, lane.largest))
 			if c == nil {
 				break
