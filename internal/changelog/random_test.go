@@ -159,7 +159,7 @@ func (m *mirror) settle() {
 		for _, did := range m.dids {
 			s, h := m.State(did), c.held.repos[did]
 			switch {
-			case len(c.Filter.DIDs) > 0 && !slices.Contains(c.Filter.DIDs, did):
+			case len(c.DIDs) > 0 && !slices.Contains(c.DIDs, did):
 				require.Zero(m.t, h, "%s was sent %s", c.name, did)
 			case s.Served():
 				require.Equal(m.t, c.wanted(m.Records(did)), c.wanted(h.records), "%s of %s", c.name, did)
@@ -204,7 +204,7 @@ type consumer struct {
 	replaced map[string]int
 }
 
-func (m *mirror) addConsumer(replace bool) *consumer {
+func (m *mirror) addConsumer(replace bool) {
 	c := &consumer{m: m, name: fmt.Sprint("c", len(m.consumers)), replace: replace, replaced: map[string]int{}}
 	c.Detail = []changelog.Detail{changelog.Full, changelog.Full, changelog.New, changelog.Ops}[m.rng.IntN(4)]
 	c.Collections = []collections.Filter{nil, nil, {"a.b.c"}, {"a.b.*", "a.b.cc"}, {"a.b.cc", "x.*"}}[m.rng.IntN(5)]
@@ -214,7 +214,6 @@ func (m *mirror) addConsumer(replace bool) *consumer {
 	c.saved.repos = map[string]repo{}
 	m.consumers = append(m.consumers, c)
 	require.NoError(m.t, c.connect())
-	return c
 }
 
 // connect goes back to the last ack.

@@ -370,6 +370,15 @@ func TestALoneNodeSaysWhatItCannotRepair(t *testing.T) {
 	}
 }
 
+// The middle of a table of one shard is among the app's rows, which a node does not need to start.
+func TestALoneNodeStartsWithDamageAmongAnAppsRows(t *testing.T) {
+	w := newWorld(t, sized(29, 8, 1000), quiet, func(c *Config) { c.Shards = 1 })
+	w.converge()
+	w.flip(".sst")
+	w.start(scrubbing)
+	w.reportsDamageAndAnswersRightly()
+}
+
 func (w *world) reportsDamageAndAnswersRightly() {
 	t := w.t
 	w.eventually(func() error {

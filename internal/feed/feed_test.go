@@ -98,7 +98,7 @@ func hear(t *testing.T, conn *websocket.Conn, n int) (dids []string, cursor stri
 func didOf(i int) string { return fmt.Sprintf("did:web:h%03d.test", i) }
 
 // write gives a repo a change of some records, of about 250 bytes each.
-func (n *memNode) write(r *rand.Rand, kind app.Kind, did string, size int) changelogtest.Records {
+func (n *memNode) write(r *rand.Rand, kind app.Kind, did string, size int) {
 	records := n.of(did).Records(did)
 	for range size {
 		path := "app.bsky.feed.like/" + atp.Rev(1+r.IntN(2*size)).String()
@@ -107,7 +107,6 @@ func (n *memNode) write(r *rand.Rand, kind app.Kind, did string, size int) chang
 		}
 	}
 	n.of(did).Change(kind, did, records)
-	return records
 }
 
 func (n *memNode) load(repos, size int) (dids []string) {
@@ -126,7 +125,7 @@ func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
 	seed := rand.Uint64()
 	t.Log("seed", seed)
 	r, node := rand.New(rand.NewPCG(seed, 0)), newMemNode(t, 5)
-	dids := node.load(8, 3000)[:4]
+	node.load(8, 3000)
 	finals := make(chan map[string]atp.Rev, 1)
 	go func() {
 		r, revs := rand.New(rand.NewPCG(seed, 1)), map[string]atp.Rev{}
@@ -142,7 +141,7 @@ func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
 	}()
 
 	dial, cursor, parts := serve(t, node), "", 0
-	revs, records := map[string]atp.Rev{}, map[string]map[string]string{}
+	revs, records := map[string]atp.Rev{}, map[string]map[string]wireOp{}
 	var final map[string]atp.Rev
 	done := func() bool {
 		if len(finals) > 0 {
@@ -167,13 +166,19 @@ func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
 			if m.Cursor != "" {
 				for _, c := range held {
 					require.False(t, c.More)
+					require.Equal(t, "active", c.Status)
+					require.True(t, c.Kind == "commit" || c.Kind == "snapshot" && c.Since == 0, c.Kind)
 					require.Equal(t, revs[c.DID], c.Since)
 					if revs[c.DID] = c.Rev; records[c.DID] == nil {
-						records[c.DID] = map[string]string{}
+						records[c.DID] = map[string]wireOp{}
 					}
 					for _, op := range c.Ops {
-						require.Equal(t, records[c.DID][op.Path], string(op.Old))
-						records[c.DID][op.Path] = string(op.Record)
+						was, had := records[c.DID][op.Path]
+						action := map[[2]bool]string{{false, true}: "create", {true, true}: "update", {true, false}: "delete"}[[2]bool{had, op.Record != nil}]
+						require.Equal(t, []any{action, was.CID, was.Record, op.Record == nil}, []any{op.Action, op.Prev, op.Old, op.CID.IsZero()})
+						if records[c.DID][op.Path] = (wireOp{CID: op.CID, Record: op.Record}); op.Action == "delete" {
+							delete(records[c.DID], op.Path)
+						}
 					}
 				}
 				held, cursor = nil, m.Cursor
@@ -183,12 +188,11 @@ func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
 		conn.Close()
 	}
 	require.Positive(t, parts)
-	for _, did := range dids {
-		maps.DeleteFunc(records[did], func(_, record string) bool { return record == "" })
-		want := map[string]string{}
+	for did := range final {
+		want := map[string]wireOp{}
 		for path, record := range node.of(did).Records(did) {
 			text, _ := atp.Record(record).AppendJSON(nil)
-			want[path] = string(text)
+			want[path] = wireOp{CID: atp.SumCID(atp.CodecCBOR, []byte(record)), Record: text}
 		}
 		require.Equal(t, want, records[did])
 	}
@@ -353,15 +357,16 @@ func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 	for i := range 64 {
 		node.write(r, app.Commit, didOf(i), 600)
 	}
-	stall := func(pool *memory.Pool) (*Subscription, *Reader[[]changelog.Item]) {
+	stall := func(pool *memory.Pool) *Subscription {
 		sub, err := NewService(node).Open(memory.WithClaim(t.Context(), pool.Open()), Options{Spec: Spec{Detail: changelog.Full}})
 		require.NoError(t, err)
 		t.Cleanup(sub.Close)
-		return sub, Read(sub, passOn)
+		Read(sub, passOn)
+		return sub
 	}
 	roomy, tight := memory.NewPool(1<<30), memory.NewPool(65*laneBytes)
 	stall(roomy)
-	refused, _ := stall(tight) // It has room for no page.
+	refused := stall(tight) // It has room for no page.
 	<-refused.Context().Done()
 	require.Positive(t, tight.Stats().Refused)
 	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*laneBytes }, time.Minute, time.Millisecond)
