@@ -35,6 +35,7 @@ type exportCmd struct {
 	Consumer string   `placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export."`
 	Detail   string   `default:"full" enum:"full,new" help:"That consumer's detail: full (default) or new."`
 	Workers  int      `placeholder:"N" help:"How many files to write at once (default: one for each core)."`
+	Zstd     bool     `help:"Compress with zstd and not Snappy, for smaller files that take longer."`
 }
 
 // manifest says what an export holds. With a consumer, it has the parameters with which to go on.
@@ -92,7 +93,8 @@ func (c *exportCmd) download(ctx context.Context, dir, consumer string) (m manif
 		return m, false, err
 	}
 	defer frames.Close()
-	sum, err := files.Write(dir, frames, cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), func() { silence.Reset(exportPatience) })
+	options := files.Options{Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), Zstd: c.Zstd}
+	sum, err := files.Write(dir, frames, options, func() { silence.Reset(exportPatience) })
 	if m.Repos, m.Records = sum.Repos, sum.Records; c.Consumer != "" {
 		m.Consumer, m.Detail, m.Cursor = consumer, c.Detail, sum.Cursor
 	}

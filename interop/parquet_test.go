@@ -167,7 +167,7 @@ func TestExportOfChosenCollectionsAndItsRefusals(t *testing.T) {
 	}
 	var got []struct{ Counts map[string]int }
 	const byType = `SELECT histogram(record->>'$."$type"')::json AS counts FROM 'records/*.parquet'`
-	duck.Query(t, s.export("--only", "app.bsky.feed.post,app.bsky.graph.*"), byType, &got)
+	duck.Query(t, s.export("--zstd", "--only", "app.bsky.feed.post,app.bsky.graph.*"), byType, &got)
 	require.Equal(t, want, got[0].Counts)
 	_, consumers := s.call(s.nodes[0], "GET", "/v1/consumers", "")
 	require.Equal(t, "[]", consumers, "an export that names no consumer leaves none")
@@ -197,10 +197,11 @@ func TestExportOfChosenCollectionsAndItsRefusals(t *testing.T) {
 // BenchmarkExport times the command, from one node on the same machine.
 func BenchmarkExport(b *testing.B) {
 	duck := testenv.FindDuckDB(b)
-	s := startSimulated(b, sim.Config{Seed: uint64(time.Now().Unix()), Repos: sim.ReposConfig{Count: 4000}}, 1, "--shards", "64")
+	s := startSimulated(b, sim.Config{Seed: uint64(time.Now().Unix()), Repos: sim.ReposConfig{Count: 2000}}, 1, "--shards", "64")
 	s.awaitLoad()
 	var cpu time.Duration
 	var size int64
+	before := s.nodes[0].Usage().CPU
 	for b.Loop() {
 		dir := filepath.Join(b.TempDir(), "out")
 		cmd := s.exportCommand(dir)
@@ -224,5 +225,6 @@ func BenchmarkExport(b *testing.B) {
 	records := float64(s.net.Records()) * float64(b.N)
 	b.ReportMetric(records/b.Elapsed().Seconds(), "records/s")
 	b.ReportMetric(float64(cpu)/records, "command-cpu-ns/record")
+	b.ReportMetric(float64(s.nodes[0].Usage().CPU-before)/records, "node-cpu-ns/record")
 	b.ReportMetric(float64(size)/records, "bytes/record")
 }

@@ -1,13 +1,14 @@
 // Package export is how a node hands its history to `atmirror export`: a sequence
-// of CBOR [Frame]s that hold the change log's own items. They are a third of the
-// size of the feed's JSON, and leave the hashing, rendering and compressing to the
-// machine that writes the files.
+// of CBOR [Frame]s that hold the change log's own items. That leaves the hashing,
+// rendering and compressing to the machine that writes the files.
 package export
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -39,9 +40,15 @@ type Frame struct {
 	Error  string           `cbor:"3,keyasint,omitempty"`
 }
 
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // Send gives write the frames of a subscription that reads only history. Its error is write's.
 func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) error {
-	reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]byte, error) { return cbor.Marshal(Frame{Items: items}) })
+	reader := feed.Read(sub, func(_ int, items []changelog.Item) (*bytes.Buffer, error) {
+		buffer := buffers.Get().(*bytes.Buffer)
+		buffer.Reset()
+		return buffer, cbor.MarshalToBuffer(Frame{Items: items}, buffer)
+	})
 	writeFrame := func(f Frame) error {
 		data, _ := cbor.Marshal(f) // Strings always marshal.
 		return write(data)
@@ -57,7 +64,8 @@ func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) er
 		case failure != nil:
 			return writeFrame(Frame{Error: strings.ToValidUTF8(failure.Error(), "?")})
 		case ok:
-			err = write(chunk.Value)
+			err = write(chunk.Value.Bytes())
+			buffers.Put(chunk.Value)
 		default:
 			err = writeFrame(Frame{})
 		}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
+	"github.com/parquet-go/parquet-go/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/app"
@@ -45,6 +47,14 @@ type (
 	}
 )
 
+// Options say how the files are written.
+type Options struct {
+	Workers int
+	// Zstd takes the place of Snappy. The files are a fifth smaller, for about 40% more of the command's
+	// CPU time, so choose it where the disk or the network is the limit. See journal/export.md.
+	Zstd bool
+}
+
 // Summary is what an export holds, and where the feed goes on from it.
 type Summary struct {
 	Repos, Records int64
@@ -53,16 +63,20 @@ type Summary struct {
 
 // Write reads a node's frames to their end, into an empty directory. It calls
 // arrived for each. It returns once the files are on disk.
-func Write(dir string, frames io.Reader, workers int, arrived func()) (sum Summary, err error) {
+func Write(dir string, frames io.Reader, o Options, arrived func()) (sum Summary, err error) {
 	for _, name := range []string{RecordsDir, ReposDir} {
 		if err := os.Mkdir(filepath.Join(dir, name), 0o777); err != nil {
 			return sum, err
 		}
 	}
+	var codec compress.Codec = &parquet.Snappy
+	if o.Zstd {
+		codec = &zstd.Codec{Level: zstd.SpeedFastest}
+	}
 	group, ctx := errgroup.WithContext(context.Background())
-	pages, all := make(chan []changelog.Item, 2*workers), make([]*worker, workers)
+	pages, all := make(chan []changelog.Item, 2*o.Workers), make([]*worker, o.Workers)
 	for i := range all {
-		all[i] = newWorker(dir, i)
+		all[i] = newWorker(dir, i, parquet.Compression(codec))
 		group.Go(func() error { return all[i].run(pages, i == 0) })
 	}
 	sum.Cursor, err = readFrames(ctx, frames, pages, arrived)
@@ -99,14 +113,14 @@ type worker struct {
 	text           []byte // holds the values of the rows in hand
 }
 
-func newWorker(dir string, number int) *worker {
+func newWorker(dir string, number int, compression parquet.WriterOption) *worker {
 	name := fmt.Sprintf("part-%03d", number)
 	return &worker{
 		// Nobody looks for a range of these, and their bounds would be slow to find and large to keep.
-		records: newTable(filepath.Join(dir, RecordsDir, name), recordRow{},
+		records: newTable(filepath.Join(dir, RecordsDir, name), recordRow{}, compression,
 			parquet.SkipPageBounds("cid"), parquet.SkipPageBounds("record"), parquet.SkipPageBounds("cbor"),
 			parquet.SkipPageStatistics("cid"), parquet.SkipPageStatistics("record"), parquet.SkipPageStatistics("cbor")),
-		repos: newTable(filepath.Join(dir, ReposDir, name), repoRow{}),
+		repos: newTable(filepath.Join(dir, ReposDir, name), repoRow{}, compression),
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress/zstd"
 )
 
 const (
@@ -14,9 +13,8 @@ const (
 	groupRows  = 500_000
 	groupBytes = 128 << 20 // before compression
 	fileBytes  = 512 << 20
+	writeBytes = 1 << 20
 )
-
-var codec = &zstd.Codec{Level: zstd.SpeedFastest}
 
 // table is one worker's series of files in one directory. Rows are given column by column.
 type table struct {
@@ -33,7 +31,7 @@ type table struct {
 
 func newTable(prefix string, row any, options ...parquet.WriterOption) *table {
 	schema := parquet.SchemaOf(row)
-	return &table{prefix: prefix, options: append(options, schema, parquet.Compression(codec)), columns: make([][]parquet.Value, len(schema.Fields()))}
+	return &table{prefix: prefix, options: append(options, schema, parquet.WriteBufferSize(writeBytes)), columns: make([][]parquet.Value, len(schema.Fields()))}
 }
 
 // add gives a column its next value, which must stay unchanged until flush.
