@@ -2,9 +2,9 @@ package cluster
 
 import "slices"
 
-// maxIncoming bounds the replicas that one node is being given at a time. Each
-// holds a snapshot open and a log back on its leader.
-const maxIncoming = 8
+// maxIncoming bounds the replicas that one node is being given at a time. It copies two at once, and the rest
+// wait their turn. Adding and promoting one takes most of a second, which a shorter queue would leave idle.
+const maxIncoming = 32
 
 // planner decides where replicas should move next. It does no I/O.
 type planner struct {
