@@ -40,3 +40,5 @@ The first idea was a marker row for each overwritten key, which every reader wou
 None of it was the change itself, which is sorted on disk. It was a 1 GB block cache filling, and the collector
 doubling a heap that held the export's index. With a 128 MB cache the growth was 1,043 MB, and with the
 heap allowed a quarter instead of double, 928 to 958 MB.
+
+**Later.** Stages are no longer drained, and a large draft makes several stages in place of a scratch database: see [layers](layers.md).
