@@ -2,7 +2,9 @@ package virtual
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim"
@@ -72,6 +74,10 @@ func Draw(seed uint64) Plan {
 	var length sim.Duration
 	s.Steps, length = d.steps(s.Cluster.Nodes)
 	s.Network = d.network(length)
+	harmsDirectory := func(f sim.Fault) bool { return strings.HasPrefix(f.Kind, "directory-") }
+	if d.oneIn(6) && !slices.ContainsFunc(s.Network.Faults, harmsDirectory) {
+		s.Steps = append(s.Steps, forgerySteps()...)
+	}
 	if !mayBeRefused(s) {
 		s.AtMost = map[string]float64{"refused": 0}
 	}

@@ -117,6 +117,21 @@ func (d dice) story(c *sim.Config, length sim.Duration) {
 	}
 }
 
+// forgerySteps retire a key in the directory's export alone, prompt a lookup of the stale document, and then forge
+// a commit. They need a calm cluster and directory: a mirror that could not read the export may believe the old key.
+func forgerySteps() []scenario.Step {
+	inject := func(after sim.Duration, f sim.Fault) scenario.Step {
+		return scenario.Step{Do: "inject", After: after, Fault: &f}
+	}
+	return []scenario.Step{
+		inject(0, sim.Fault{Kind: "directory-lag-documents", Delay: 15 * second, For: 15 * second}),
+		inject(second, sim.Fault{Kind: "rotate-key", Repo: "idle", Silent: true, Name: "unannounced"}),
+		inject(8*second, sim.Fault{Kind: "change-handle", Repo: "same", After: "unannounced"}),
+		inject(2*second, sim.Fault{Kind: "forge-retired", Repo: "same", After: "unannounced"}),
+		inject(2*second, sim.Fault{Kind: "commits", Repo: "same", After: "unannounced"}),
+	}
+}
+
 // mayBeRefused reports whether a scenario can bring a 429 upon a mirror that keeps within every limit.
 func mayBeRefused(s *scenario.Scenario) bool {
 	// A paused node's requests arrive late, in a window that they were not counted in.

@@ -34,7 +34,9 @@ var plantedBugs = map[string]struct {
 	exposed func(Plan) bool
 	edits   []plant.Edit
 }{
-	"a stale document brings back a retired key": {hasFault("forge-retired"), []plant.Edit{
+	"a stale document brings back a retired key": {func(p Plan) bool {
+		return slices.ContainsFunc(p.Scenario.Steps, func(s scenario.Step) bool { return s.Fault != nil && s.Fault.Kind == "forge-retired" })
+	}, []plant.Edit{
 		{File: "../actor/evidence.go", From: "if r.showsRetired(id) {", To: "if false {"},
 	}},
 	"a null since is a gap": {func(p Plan) bool {
