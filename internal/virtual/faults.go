@@ -114,6 +114,8 @@ func (d dice) story(c *sim.Config, length sim.Duration) {
 			sim.Fault{Kind: "lose-last", At: at, Count: 3})
 	case 3: // A repo goes on committing while it is fetched.
 		add(sim.Fault{Kind: "resync-race", At: at, Count: 20, For: d.upTo(2 * second)})
+	case 4: // A loss is suspected during every change of leaders.
+		add(sim.Fault{Kind: "seq-gap", Every: 500 * milli})
 	}
 }
 

@@ -56,7 +56,7 @@ var plantedBugs = map[string]struct {
 		{File: "../firehose/live.go", From: "case refused:", To: "case refused && false:"},
 		{File: "../firehose/catchup.go", From: "time.Since(c.fruitlessSince) >= patience", To: "patience < 0"},
 	}},
-	"a suspected loss waits for every shard, under a lock": {hasFault("relay-expire", "relay-renumber", "seq-gap", "garbage-frame"), []plant.Edit{
+	"a suspected loss waits for every shard, under a lock": {hasFault("seq-gap"), []plant.Edit{
 		{File: "../shard/env.go", From: "type Env struct {", To: "type Env struct {\nsuspectMu syncx.LongMutex"},
 		{File: "../shard/env.go", From: "import (", To: "import (\n\"github.com/larkfeed/atmirror/internal/syncx\""},
 		{File: "../shard/loss.go", From: "noted := ", To: "l.env.suspectMu.Lock()\ndefer l.env.suspectMu.Unlock()\nnoted := "},
