@@ -29,7 +29,7 @@ type Request struct {
 	Replace bool
 
 	From Position
-	// Seen is a position that the replica must have reached, so that it has the consumer's marks.
+	// Seen is a position that the replica must have reached, so that it has the consumer's marks and what the reader knows of.
 	Seen uint64
 	// Path is set if the change after From has been read up to it.
 	Path string

@@ -94,7 +94,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		h, err := v.Header()
 		if err != nil {
 			return err
-		} else if req.Consumer.ID != 0 && h.Changes.Head < max(req.Seen, req.From.Log) {
+		} else if h.Changes.Head < req.Seen || req.Consumer.ID != 0 && h.Changes.Head < req.From.Log {
 			return errReplicaBehind
 		}
 		page, err = changelog.Read(v, req)

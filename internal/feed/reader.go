@@ -82,6 +82,13 @@ func (r *Reader[T]) sendAway(l *lane) {
 	})
 }
 
+// leaveTail sends a lane to a replica that has all that the tail has. From one that is
+// behind it would come back at once, no further on, for as long as that lasts.
+func (r *Reader[T]) leaveTail(l *lane, t *tail) {
+	l.req.Seen = max(l.req.Seen, t.log.Head)
+	r.sendAway(l)
+}
+
 // Next returns the next chunk, or false if timeout fires first. A nil timeout never
 // fires. After an error the reader is over; io.EOF is the end of [Options.HistoryOnly].
 func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err error) {
@@ -160,7 +167,7 @@ func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
 	case t == nil || t.log.Head <= l.req.From.Log:
 		r.askForRepos(l)
 	case l.req.From.Log < t.after:
-		r.sendAway(l)
+		r.leaveTail(l, t)
 	default:
 		l.req.MaxBytes = tailPageBytes
 		page, ok := changelog.Follow(t.from(l.req.From.Log), t.log, l.req)
@@ -170,7 +177,7 @@ func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
 		l.req.From, l.loads, r.cursor[l.shard] = page.Next, max(l.loads, page.Loads), page.Next
 		switch {
 		case !ok:
-			r.sendAway(l)
+			r.leaveTail(l, t)
 		case page.AtEnd:
 			r.askForRepos(l)
 		default:
