@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/tap"
 )
@@ -32,7 +34,8 @@ var neverRefused = []string{"/healthz", "/readyz", "/metrics", "/v1/status", "/v
 // A handler that takes the connection over sets its own.
 func budgeted(open func() *memory.Claim, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: open(), spared: r.URL.Path == backupPath}
+		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: open()}
+		c.spared = r.URL.Path == backupPath || r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, export.Path)
 		defer c.claim.Close()
 		defer c.extendWrite() // for what is still buffered when the handler returns
 		r = r.WithContext(memory.WithClaim(r.Context(), c.claim))

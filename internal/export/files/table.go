@@ -24,7 +24,7 @@ type table struct {
 	bytes   int               // of those, and of the open row group
 
 	file        *os.File
-	writer      *parquet.Writer
+	writer      *parquet.GenericWriter[any]
 	files       int
 	rows, group int64
 }
@@ -79,7 +79,7 @@ func (t *table) open() (err error) {
 		return nil
 	}
 	if t.file, err = os.Create(fmt.Sprintf("%s-%05d.parquet", t.prefix, t.files)); err == nil {
-		t.writer = parquet.NewWriter(t.file, t.options...)
+		t.writer = parquet.NewGenericWriter[any](t.file, t.options...)
 		t.files++
 	}
 	return err
