@@ -69,7 +69,13 @@ func (l *Leader) unlisted() (dids []string, err error) {
 		}
 		return l.ctx.Err() == nil
 	})
-	for _, p := range byHost {
+	for host, p := range byHost {
+		// The accounts that the host lists get its allowance first.
+		if tallies, err := l.view.Tallies(host); err != nil {
+			return nil, err
+		} else if tallies[store.Waiting] > 0 {
+			continue
+		}
 		allowed := max(free+probesPerFind*p.found-p.vain, 0)
 		dids = append(dids, p.next[:min(allowed, len(p.next))]...)
 	}
