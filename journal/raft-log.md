@@ -37,3 +37,5 @@ flushes and remember what they covered, the index is read back with an iterator 
 **A wrong guess.** Three memtables were taken to mean that flushing is behind. A new Pebble starts with
 256 KB ones and flushes none until they add up to half the full size, so an almost empty store held
 backfill for 13 s in the demo. Strain now needs a flush to be running.
+
+The limits on a snapshot's log, its pace and the way of large values have changed since: see [rebuilds](rebuilds.md).

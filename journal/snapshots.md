@@ -43,3 +43,5 @@ groups, and a full shard takes an hour when eight are sent at once. Now each rea
 **A wrong guess about backups.** I took 145-168 MB/s for one core's limit and read four spans at once: 148-164. The limiter's burst was
 one chunk, so every pause lost its allowance. With a tenth of a second it is 201-209, the cap. The four readers stay for
 busy nodes and slow disks, where their worth is not measured.
+
+The limits on a snapshot's log, its pace and the way of large values have changed since: see [rebuilds](rebuilds.md).
