@@ -71,6 +71,11 @@ The real stream never goes quiet, so the gentle listing is the one that counts. 
 
 Raising both constants would make every small host's listing three times as dear for no gain. Instead a listing is measured against an even
 schedule of 20 minutes, and only a page that is late by it may use 9.5% of the allowance and pass the node's limit. The largest real host, 1,140 pages
-at 10 requests/s, needs exactly that. On the made-up clock, with the node's shared rows all taken by others, no page of it went unread for over
-29 minutes in twelve runs; that wait follows a quick listing, and two gentle ones are 20.5 minutes apart. A page can wait longer, once, when the ranges
-are cut again: after the first listing, which is one range, it was 30 min 1 s. For 46M repos this is 38,000 rows/s over the cluster (arithmetic); what that costs in CPU beside a burst was not measured.
+at 10 requests/s, needs exactly that.
+
+On the made-up clock, with the node's shared rows all taken by others, twelve runs gave at most 29 minutes between two readings of a page, and we took the margin for real.
+Forty runs gave 25 to 31, four of them over the half hour. The first guess was the five minutes that a due listing may wait; without them it was still 25 to 32. The cause
+was that the ranges raced for each turn, so a page could come early in one listing and late in the next. Each turn now goes to the first range that waits, which also
+keeps the order when the ranges are cut again. Thirty runs then gave 21 minutes each, also after the first listing.
+
+For 46M repos this is 38,000 rows/s over the cluster (arithmetic); what that costs in CPU beside a burst was not measured.

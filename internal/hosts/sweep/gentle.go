@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
@@ -33,11 +34,22 @@ const (
 
 // admit waits until the listing's speed allows another page. shared says that
 // the page counts towards gentleRows.
-func (h *Host) admit(ctx context.Context) (class priority.Class, shared bool, err error) {
+//
+// A gentle listing gives each turn to the first range that waits. So each page comes at about
+// the same moment of every listing, and none is read early in one and late in the next.
+func (h *Host) admit(ctx context.Context, rangeIndex int) (class priority.Class, shared bool, err error) {
+	h.mu.Lock()
+	h.waiting = append(h.waiting, rangeIndex)
+	h.mu.Unlock()
+	defer func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.waiting = slices.DeleteFunc(h.waiting, func(i int) bool { return i == rangeIndex })
+	}()
 	for {
 		h.mu.Lock()
 		first, dear, admitted := h.saved.Began.IsZero(), h.pollsAreCheaperLocked(), h.facts.full()
-		if !first && !admitted {
+		if !first && !admitted && slices.Min(h.waiting) == rangeIndex {
 			admitted, shared = h.admitGentlyLocked(time.Now())
 		}
 		h.mu.Unlock()

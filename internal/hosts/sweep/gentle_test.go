@@ -69,3 +69,15 @@ func TestAHostOfChosenReposIsListedOnlyIfThatIsCheaperThanPolls(t *testing.T) {
 		r.with(func() { require.Less(t, r.longest, cycle) })
 	})
 }
+
+func TestNoPageWaitsHalfAnHourAfterTheFirstListing(t *testing.T) {
+	withRig(t, 1140, 1, 10, func(t *testing.T, r *rig) {
+		r.host.node.gentle.SetLimit(0)
+		r.with(func() { r.busy = true })
+		r.until(t, 2*time.Hour, func() bool { return r.passes == 4 })
+		r.with(func() {
+			t.Log("longest unread:", r.longest)
+			assert.Less(t, r.longest, 30*time.Minute)
+		})
+	})
+}

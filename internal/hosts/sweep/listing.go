@@ -111,7 +111,7 @@ func (h *Host) open(ctx context.Context, ranges []Range, firsts []*Page) error {
 	g, ctx := errgroup.WithContext(ctx)
 	for i := range ranges {
 		g.Go(func() (err error) {
-			firsts[i], err = h.readPage(ctx, ranges[i].Start)
+			firsts[i], err = h.readPage(ctx, i, ranges[i].Start)
 			return err
 		})
 	}
@@ -135,7 +135,7 @@ func (h *Host) readRange(ctx context.Context, r *Range, i int, b borders, page *
 	seen := map[string]int{r.Cursor: 1}
 	for empty := 0; !r.Done; page = nil {
 		if page == nil {
-			if page, err = h.readPage(ctx, r.Cursor); err != nil {
+			if page, err = h.readPage(ctx, i, r.Cursor); err != nil {
 				return err
 			}
 		}
@@ -182,11 +182,11 @@ func (h *Host) advance(r *Range, repos []Listed, cursor string, done bool) {
 }
 
 // readPage fetches a page and hands it to the mirror.
-func (h *Host) readPage(ctx context.Context, cursor string) (*Page, error) {
+func (h *Host) readPage(ctx context.Context, rangeIndex int, cursor string) (*Page, error) {
 	n := h.node
 	var page Page
 	for try := 1; ; try++ {
-		class, shared, err := h.admit(ctx)
+		class, shared, err := h.admit(ctx, rangeIndex)
 		if err != nil {
 			return nil, err
 		}

@@ -166,6 +166,7 @@ type Host struct {
 	abandon    bool
 	skipped    bool // some shard since the last Relist
 	lastGentle time.Time
+	waiting    []int // the ranges that are in admit
 	chosen     int64 // as last counted
 
 	err     error
