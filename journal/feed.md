@@ -1,5 +1,7 @@
 # The feed: binary in the log, JSON at read time
 
+Consumers no longer have logs of their own: see [change-log.md](change-log.md). The item format and the merge described here remain.
+
 ## The problem
 
 A consumer outside the process must get every change once, at backfill speed (400,000 records a second

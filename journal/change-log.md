@@ -1,0 +1,79 @@
+# One change log, and consumers as positions
+
+## The problem
+
+Each consumer was an app with a replicated log of its own. A new one had every record written again on every replica (230 bytes each, 16 TB at
+the customer's size), each cost every commit 46 µs, and the only way to bound a log was to stop the backfill until its consumer caught up. One
+client that connected once and left did that for good.
+
+## Joining a scan to a log
+
+A consumer that gets history from the stored copies has some repos and not others, and a cursor must say which. Numbering first loads makes that
+one number: it has loads 1 to n. That also keeps loads out of the log, so a slow consumer falls behind in load numbers, which cost nothing to keep.
+
+What remained was to decide at which revision each repo is sent. Three ways were thought through, and only the last was built.
+
+| Way | Why not, or what it costs |
+|---|---|
+| As of the replica's present state, when the reader is at the end of the log. It writes nothing. | What follows a cursor differs each time. A consumer that is at least once gets a snapshot, crashes before its ack, and gets a later snapshot: a record deleted in between stays for ever. Tap's ids would change too. And the repos skipped while hidden would have to be listed in the cursor, without bound. |
+| As of the consumer's creation, by undoing the log. | The log must reach back over the whole scan, five days for the PostgreSQL sink. |
+| As of a grant: an entry in the log that names the consumer and a load number, as DBLog's watermarks do. | One small write for about a second of reading in each shard. |
+
+With grants the stream is fixed, which paid in ways that were not planned. A large repo is read in pages from any replica with no snapshot held, so a
+stalled client pins nothing. A withheld repo can be remembered in a row that all connections agree on. An export is one grant. And a grant may run
+ahead of the loads, so a consumer that has caught up gets new accounts in place, as commits, without a write for each.
+
+Reading a repo as of a position follows its entries backwards through a link in each. The same links remove a deleted person, which is why an entry
+is a row and not a part of a segment. Positions are microseconds, so age, "seconds behind" and Jetstream's cursor need no index.
+
+The price is that a new consumer no longer gets the busiest repos first. Any order but one fixed for all needs a set for each consumer.
+
+## Replacing
+
+Recovery is the same scan from load 0, which passes over repos whose last entry is no later than the lost position. After a restore that is not enough,
+because the consumer may be ahead of a repo that the mirror has yet to catch up on. So each repo's first entry after the backup is sent as a replacement,
+unless it is a commit dated so late that the old mirror would have refused it.
+
+The random test found three mistakes, all in recovery:
+
+- A cursor from before the backup's end was trusted as it was. But marks are written when they are read, so the backup can lack those of earlier positions. Recovery now starts from the ack in the backup.
+- A filtered consumer was told "hidden, no records", and the later snapshot had no matching op and was left out, so the account stayed hidden.
+- An empty replacement said "deleted" of an account that had come back and was not loaded yet.
+
+The test with PostgreSQL found a fourth: an account that was replaced while hidden never heard that it was then deleted.
+
+## Speed
+
+The first three rows are from four cores of a machine with a load average of 20 to 40, one run each. Clients and the simulator share the process.
+
+| History of 14M records as full JSON | One connection | Eight parts |
+|---|---|---|
+| As first built | 0.78M/s | 1.28M/s |
+| Packs decoded in place, and pages' memory used again | 1.11M/s | 1.97M/s |
+| The same on eight quiet cores, three runs | 1.18-1.21M/s | 3.06-3.60M/s |
+| The first release on those | 1.06-1.13M/s | It has no parts |
+
+The aim was 5M. A record costs about 2 µs: 0.8 to read, 0.85 to render (a third of that is hashing it for its CID), and 0.4 in the two ends of the socket.
+Opening iterators and blob files for each page is about an eighth, and larger pages would trade it for memory. One connection is bound by reading a large repo on one core.
+
+A collection of 6% of the records took 0.41-0.45 s, and one of one record a repo 0.22-0.23 s, against 4.0-4.6 s for all. Between those, 1% is 16 times faster than all, where
+the aim was 20. Most of the floor was grants doubling from 2, a round trip each. They now grow fourfold while they are quick, which has not been measured on quiet cores.
+
+## A thousand consumers
+
+Two first attempts collapsed on one node of four busy cores. Each page reserved its largest possible memory before it was read, though nearly all were empty, so
+connections were refused and came back in a storm. And every reader looked at all 64 tails whenever any grew. Now memory is reserved for what a page holds, a filter
+of DIDs is granted everything at once, and a tail wakes only the readers that its new entries concern. With 500 consumers the last of these took the node from 2.5 cores to 1.5.
+
+`scenarios/crowd.toml` with 25 s of traffic, on three nodes of eight quiet cores, three runs of each in turn:
+
+| | No crowd | 1,000 consumers |
+|---|---|---|
+| Median lag | 26-27 ms | 28-33 ms |
+| p99 lag in the worst window | 0.11, 0.15, 0.26 s | 0.27, 0.35, 0.53 s |
+| CPU of all nodes for a commit, backfill included | 1.9-2.2 ms | 4.1-4.3 ms |
+| Backfill under traffic, records/s | 172,000-194,000 | 215,000-235,000 |
+
+So they are served, but the tail of the lag doubles; the aim was no change. The backfill figure counts what reached the checker in a short window, and why it rose is not known.
+What is left is a message, a cursor and an ack for nearly every commit, 64,000 ack rows a second, and each reader passing over the entries that its tail has passed over already.
+Saving acks less often in shards that sent nothing, and letting the tail move idle readers on, are the next things to try.
