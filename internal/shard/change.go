@@ -70,6 +70,14 @@ func (p *prepared) spill() error {
 	return p.sendAhead()
 }
 
+// storeAhead returns once the store shows all the writes so far.
+func (p *prepared) storeAhead() error {
+	if err := p.sendAhead(); err != nil {
+		return err
+	}
+	return p.l.log.wait(p.ctx, p.ahead)
+}
+
 func (p *prepared) sendAhead() (err error) {
 	release := func() {}
 	if p.paced {

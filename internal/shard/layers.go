@@ -53,9 +53,7 @@ func (d *draftAhead) Earlier(k []byte, stages []store.Layer) ([]byte, error) {
 		return nil, nil // No app has seen the repo.
 	}
 	if d.shown < len(stages) {
-		if err := d.sendAhead(); err != nil {
-			return nil, err
-		} else if err := d.l.log.wait(d.ctx, d.ahead); err != nil {
+		if err := d.storeAhead(); err != nil {
 			return nil, err
 		}
 		d.shown = len(stages)

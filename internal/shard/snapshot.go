@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -52,6 +53,9 @@ func (j *job) snapshot(x *verify.Export, c verify.Commit) bulk {
 			} else if errors.Is(err, errLarge) {
 				copyID, fresh = p.newID(), true
 				packed, err = p.pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(c.Data, fn) })
+			}
+			if err == nil && !base.Loaded() && !x.InMemory() {
+				ops, err = p.packedOps(copyID)
 			}
 			if err != nil {
 				return nil, err
@@ -98,6 +102,21 @@ func (p *prepared) pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 	})
 	packer.Flush(p.writes)
 	return packed, err
+}
+
+// packedOps shows a copy that has just been packed as creates. Reading it back is quicker than walking an export on the disk again.
+func (p *prepared) packedOps(copyID uint64) (opSource, error) {
+	return func(fn func(atp.Op) error) error {
+		for e, err := range syncx.Ahead(p.l.view.Records(copyID, "", "", false), func(e atp.Entry) int { return len(e.Path) + len(e.Record) }) {
+			if err == nil {
+				err = fn(created(e))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}, p.storeAhead()
 }
 
 // collect returns a source's ops if they are few, and errLarge if not.

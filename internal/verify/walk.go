@@ -136,7 +136,7 @@ func (w *walk) Entry(key []byte, value *atp.CID) error {
 		return err
 	}
 	w.duePaths, w.dueCIDs = append(w.duePaths, path), append(w.dueCIDs, *value)
-	if w.fn != nil && w.x.InMemory() && len(w.dueCIDs) < spool.Batch {
+	if w.fn != nil && len(w.dueCIDs) < spool.Batch {
 		return nil
 	}
 	return w.yieldDue()

@@ -143,7 +143,7 @@ func hashOf(cid *atp.CID) slot { return slot(maphash.Bytes(seed, cid[:])) & hash
 // Batch is the most CIDs that Warm takes.
 const Batch = 32
 
-// Warm brings blocks that are in memory into the processor's cache. Finding one
+// Warm brings slots, and blocks that are in memory, into the processor's cache. Finding one
 // block waits for memory three times in a row. Here no load depends on the one
 // before, so the waits overlap.
 func (s *Set) Warm(cids []atp.CID) {
