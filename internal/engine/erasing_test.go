@@ -1,0 +1,48 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha512"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/app"
+)
+
+func TestAPurgedPersonLeavesTheStoresFiles(t *testing.T) {
+	secret := func(did string) []byte { // No compression would hide it.
+		sum := sha512.Sum512([]byte(did))
+		return sum[:]
+	}
+	keeper := func(_ context.Context, c *app.Change, b *app.Batch) error {
+		for op := range c.Ops {
+			b.Index([]byte(op.Path), secret(c.DID))
+		}
+		b.Put(nil, secret(c.DID))
+		return nil
+	}
+	w := newWorld(t, sized(92, 4, 400), func(c *Config) {
+		c.Shards, c.EraseEvery = 1, 200*time.Millisecond
+		c.Apps = append(c.Apps, app.Config{Name: "keeper", App: app.Func(keeper)})
+	})
+	w.converge()
+	onDisk := func(did string) bool {
+		paths, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"))
+		require.NoError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			content, _ := os.ReadFile(path) // It may have been deleted since.
+			return bytes.Contains(content, secret(did))
+		})
+	}
+	gone, kept := w.net.Repo(0).DID(), w.net.Repo(1).DID()
+	w.eventually(func() error { return unless(onDisk(gone), "it has not been flushed") })
+	require.NoError(t, w.node.Untrack(t.Context(), []string{gone}))
+	w.eventually(func() error { return unless(!onDisk(gone) && onDisk(kept), "it is still in a file") })
+	w.audit()
+}
