@@ -44,7 +44,8 @@ and all passed through one flusher. Now a rebuilt node has its packs inline, and
 at most ten times what folding writes, some 5 MB/s. It was not measured.
 
 With eight cores a node and 24.6M records, that gave 8.3 to 8.4 s against the first release's 20.0 to 20.3, from a warm page cache, and 8.4 to 8.7 s from a cold one. Runs so alike pointed at a timer.
-The controller gave a node eight replicas at a time, and each took most of a second to add and promote, so the receiver stood idle between them. The queue is now 32 long; what that gains was not measured.
+The controller gave a node eight replicas at a time, and each took most of a second to add and promote, so the receiver stood idle between them. The queue is now 32 long; on three cores, with 2.2M records,
+that took 6.2 to 6.7 s down to 3.1 to 3.8 (three runs each, in turn). The run with eight cores a node was not repeated, so 2.4 times is the measured gain, against a goal of three.
 
 A young store still writes about a third more than it receives: until it has a second level, each flush of the groups' small states is compacted with all the tables.
 
