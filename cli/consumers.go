@@ -33,8 +33,8 @@ func printConsumers(t *table, all []server.Consumer) {
 	t.row("CONSUMER", "STATE", "CONNECTED TO", "BEHIND", "BACKLOG", "LAST ACK", "DETAIL", "COLLECTIONS", "REPOS")
 	for _, c := range all {
 		repos := "all"
-		if len(c.DIDs) > 0 {
-			repos = fmt.Sprint(len(c.DIDs), " chosen")
+		if c.DIDs > 0 {
+			repos = fmt.Sprint(c.DIDs, " chosen")
 		}
 		t.row(c.Name, progressOf(c.Consumer), connectionsOf(c.Consumer), seconds(c.Behind), humanize.Bytes(c.Backlog), ago(c.AckedAt),
 			c.Detail, cmp.Or(strings.Join(c.Collections, ","), "all"), repos)

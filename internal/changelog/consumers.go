@@ -13,13 +13,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// MaxConsumers bounds what a shard's leader keeps in memory, and the list of consumers.
-const MaxConsumers = 10_000
+// These bound what a shard's leader keeps in memory. After a restore, all consumers' rows are written in one entry.
+const (
+	MaxConsumers = 10_000
+	MaxSpecBytes = 4 << 10
+)
 
 // Refusals of [Consumers.Open], besides those of reading.
 var (
 	ErrConsumerDiffers  = errors.New("a consumer of this name exists with another filter or detail")
 	ErrTooManyConsumers = fmt.Errorf("the mirror has %d consumers already; drop one that you no longer run", MaxConsumers)
+	ErrSpecTooLarge     = fmt.Errorf("a new consumer's collections may take %d bytes at most; use prefixes", MaxSpecBytes)
 	ErrRestored         = errors.New("the mirror was restored from a backup, and this consumer may have had changes that it no longer has")
 	ErrOtherCluster     = errors.New("the cursor comes from another cluster, or from before a restore")
 )
@@ -168,6 +172,8 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		return Opened{}, ErrUnknownConsumer
 	case c == nil && len(cs.byName) >= MaxConsumers:
 		return Opened{}, ErrTooManyConsumers
+	case c == nil && len(o.Spec) > MaxSpecBytes:
+		return Opened{}, ErrSpecTooLarge
 	case c == nil:
 		c = cs.add(u, o.Name, o.Spec)
 		if c.Numbered = o.Numbered; o.FromNow {

@@ -30,7 +30,7 @@ type none = struct{}
 func (n *Node) register() {
 	n.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading, memory.ErrBusy, memory.ErrTooLarge,
 		ErrLogGone, changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
-		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, store.ErrCorrupt)
+		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge, store.ErrCorrupt)
 	n.registerDoctor()
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerMirrorReads(),

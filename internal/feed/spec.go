@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/collections"
 )
 
-// maxDIDs bounds a consumer's filter, which every shard stores.
+// maxDIDs bounds a consumer's filter, which must fit a URL.
 const maxDIDs = 1000
 
 // Spec is what a consumer asked for. It is fixed for the consumer's life.
@@ -44,16 +45,28 @@ func NewSpec(detail string, patterns, dids []string) (Spec, error) {
 	return s, err
 }
 
+// StoredSpec is what every shard keeps of a [Spec]. Each connection brings the DIDs, so a digest of them will do.
+type StoredSpec struct {
+	Detail      changelog.Detail   `json:"detail"`
+	Collections collections.Filter `json:"collections,omitempty"`
+	DIDs        int                `json:"dids,omitempty"`
+	DIDsDigest  string             `json:"dids_digest,omitempty"`
+}
+
 // encodeSpec returns the stored form. Equal specs give equal bytes.
 func encodeSpec(s Spec) []byte {
-	b, _ := json.Marshal(s) // Strings always marshal.
+	stored := StoredSpec{Detail: s.Detail, Collections: s.Collections, DIDs: len(s.DIDs)}
+	if stored.DIDs > 0 {
+		stored.DIDsDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(strings.Join(s.DIDs, ","))))
+	}
+	b, _ := json.Marshal(stored) // Strings always marshal.
 	return b
 }
 
 // DecodeSpec reads the stored form.
-func DecodeSpec(b []byte) (s Spec, err error) {
+func DecodeSpec(b []byte) (s StoredSpec, err error) {
 	if err := json.Unmarshal(b, &s); err != nil {
-		return Spec{}, fmt.Errorf("consumer spec: %w", err)
+		return StoredSpec{}, fmt.Errorf("consumer spec: %w", err)
 	}
 	return s, nil
 }

@@ -269,7 +269,7 @@ func AfterRestore(consumer string) string {
 func (s *session) sayWhy(err error) {
 	name, code, message := "Unavailable", websocket.ClosePolicyViolation, err.Error()
 	switch {
-	case errors.Is(err, ErrBadRequest), errors.Is(err, changelog.ErrTooManyConsumers):
+	case errors.Is(err, ErrBadRequest), errors.Is(err, changelog.ErrTooManyConsumers), errors.Is(err, changelog.ErrSpecTooLarge):
 		name = "InvalidRequest"
 	case errors.Is(err, ErrBadCursor), errors.Is(err, changelog.ErrOtherCluster):
 		name = "InvalidCursor"

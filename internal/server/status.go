@@ -73,7 +73,7 @@ type Host struct {
 // Consumer is a consumer of the feed.
 type Consumer struct {
 	engine.Consumer
-	feed.Spec
+	feed.StoredSpec
 }
 
 func (s *Server) statusRoutes() {
