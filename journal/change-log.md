@@ -57,7 +57,7 @@ The aim was 5M. A record costs about 2 µs: 0.8 to read, 0.85 to render (a third
 Opening iterators and blob files for each page is about an eighth, and larger pages would trade it for memory. One connection is bound by reading a large repo on one core.
 
 A collection of 6% of the records took 0.41-0.45 s, and one of one record a repo 0.22-0.23 s, against 4.0-4.6 s for all. Between those, 1% is 16 times faster than all, where
-the aim was 20. Most of the floor was grants doubling from 2, a round trip each. They now grow fourfold while they are quick, which has not been measured on quiet cores.
+the aim was 20. My guess was that the floor is grants doubling from 2, a round trip each. Growing them fourfold gained nothing in one run on busy cores, and was dropped.
 
 ## A thousand consumers
 
