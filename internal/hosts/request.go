@@ -185,6 +185,9 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	switch {
 	case errors.Is(err, ErrRefused), errors.Is(err, guard.ErrNoSocket):
 		p.Return()
+	case errors.Is(err, guard.ErrReusedConnection):
+		p.Report(budget.Abandoned, budget.Headers{}, took)
+		return s.send(ctx, c, u, host, trusted) // With another permit.
 	case err != nil && ctx.Err() != nil && took < slowReply:
 		p.Report(budget.Abandoned, budget.Headers{}, took)
 	case err != nil:

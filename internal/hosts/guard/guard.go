@@ -107,6 +107,7 @@ func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport 
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return c.dial(ctx, dialer, address)
 		},
+		Proxy:                  refuseRepeat,
 		ForceAttemptHTTP2:      true,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: headerTimeout},
 		TLSHandshakeTimeout:    dialTimeout,
@@ -143,7 +144,7 @@ func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Resp
 	} else if req.URL.Scheme == "https" {
 		transport = c.secure
 	}
-	return watch(transport, req, maxBytes)
+	return watch(transport, sendOnce(req), maxBytes)
 }
 
 // Close drops the idle connections.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,7 +66,7 @@ func TestANameIsJudgedByWhatItResolvesTo(t *testing.T) {
 		require.ErrorIs(t, err, ErrRefused)
 	}
 	assert.EqualValues(t, 1, requests.Load())
-	assert.Nil(t, c.plain.Proxy)
+	assert.Equal(t, reflect.ValueOf(refuseRepeat).Pointer(), reflect.ValueOf(c.plain.Proxy).Pointer(), "no proxy may be used")
 }
 
 func TestTheSizeCapCountsDecompressedBytes(t *testing.T) {
