@@ -126,5 +126,6 @@ func (d dice) network(length sim.Duration) sim.Config {
 	if c.Repos.PostBytes == 0 { // A story's big repo would be too large.
 		d.story(&c, length)
 	}
+	c.Faults = withoutFairForgeries(c.Faults)
 	return c
 }

@@ -119,6 +119,25 @@ func (d dice) story(c *sim.Config, length sim.Duration) {
 	}
 }
 
+// withoutFairForgeries leaves out the forgeries that a right mirror may believe, because no view of the
+// directory that it has had time to read shows the key as retired.
+func withoutFairForgeries(faults []sim.Fault) []sim.Fault {
+	has := func(kind string) bool { return hasKind(faults, kind) }
+	documentsLag := has("directory-lag") || has("directory-lag-documents")
+	bothLag := documentsLag && (has("directory-lag") || has("directory-lag-export"))
+	return slices.DeleteFunc(faults, func(f sim.Fault) bool {
+		return f.Kind == "retired-key" && documentsLag || f.Kind == "forge-retired" && bothLag
+	})
+}
+
+func hasKind(faults []sim.Fault, kinds ...string) bool {
+	return slices.ContainsFunc(faults, func(f sim.Fault) bool { return slices.Contains(kinds, f.Kind) })
+}
+
+func hasDo(steps []scenario.Step, do string) bool {
+	return slices.ContainsFunc(steps, func(s scenario.Step) bool { return s.Do == do })
+}
+
 // forgerySteps retire a key in the directory's export alone, prompt a lookup of the stale document, and then forge
 // a commit. They need a calm cluster and directory: a mirror that could not read the export may believe the old key.
 func forgerySteps() []scenario.Step {
@@ -137,6 +156,5 @@ func forgerySteps() []scenario.Step {
 // mayBeRefused reports whether a scenario can bring a 429 upon a mirror that keeps within every limit.
 func mayBeRefused(s *scenario.Scenario) bool {
 	// A paused node's requests arrive late, in a window that they were not counted in.
-	return slices.ContainsFunc(s.Steps, func(s scenario.Step) bool { return s.Do == "pause" }) ||
-		slices.ContainsFunc(s.Network.Faults, func(f sim.Fault) bool { return f.Kind == "host-retry-after" || f.Kind == "account-429" })
+	return hasDo(s.Steps, "pause") || hasKind(s.Network.Faults, "host-retry-after", "account-429")
 }

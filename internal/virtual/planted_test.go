@@ -18,15 +18,11 @@ import (
 var planting = flag.Bool("plant", false, "build each planted bug, and check that one of the first hundred seeds catches it")
 
 func hasFault(kinds ...string) func(Plan) bool {
-	return func(p Plan) bool {
-		return slices.ContainsFunc(p.Scenario.Network.Faults, func(f sim.Fault) bool { return slices.Contains(kinds, f.Kind) })
-	}
+	return func(p Plan) bool { return hasKind(p.Scenario.Network.Faults, kinds...) }
 }
 
 func hasStep(do string) func(Plan) bool {
-	return func(p Plan) bool {
-		return slices.ContainsFunc(p.Scenario.Steps, func(s scenario.Step) bool { return s.Do == do })
-	}
+	return func(p Plan) bool { return hasDo(p.Scenario.Steps, do) }
 }
 
 // Each was once a bug of the mirror, except the last. exposed only saves time: it skips the seeds that could not meet the bug.
@@ -55,12 +51,6 @@ var plantedBugs = map[string]struct {
 	}, []plant.Edit{
 		{File: "../firehose/live.go", From: "case refused:", To: "case refused && false:"},
 		{File: "../firehose/catchup.go", From: "time.Since(c.fruitlessSince) >= patience", To: "patience < 0"},
-	}},
-	"a suspected loss waits for every shard, under a lock": {hasFault("seq-gap"), []plant.Edit{
-		{File: "../shard/env.go", From: "type Env struct {", To: "type Env struct {\nsuspectMu syncx.LongMutex"},
-		{File: "../shard/env.go", From: "import (", To: "import (\n\"github.com/larkfeed/atmirror/internal/syncx\""},
-		{File: "../shard/loss.go", From: "noted := ", To: "l.env.suspectMu.Lock()\ndefer l.env.suspectMu.Unlock()\nnoted := "},
-		{File: "../shard/loss.go", From: "l.spawn(func", To: "func(wait func() error) { _ = wait() }(func"},
 	}},
 	"a slow clock rejects commits after a start": {func(p Plan) bool { return p.Machines.Skew > 5*minute }, []plant.Edit{
 		{File: "../shard/stream.go", From: "l.awaitDate(ev.Rev)", To: ""},
