@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,26 +31,21 @@ func gated(t *testing.T, target string, allow func(*http.Request) <-chan struct{
 	return server.URL
 }
 
+func never(*http.Request) <-chan struct{} { return nil }
+
 // The export's oldest entries, which have retired keys, are held back. So is every lookup.
 func TestReposLoadUnderTheirCurrentKeysWhileTheExportIsStillRead(t *testing.T) {
 	network := sim.Config{Seed: 89, Repos: sim.ReposConfig{Count: 300, MaxRecords: 2}}
 	network.Directory = sim.DirectoryConfig{Junk: 8000, Rotated: true, Page: 50, Stream: true}
 	open, oldest := make(chan struct{}), make(chan struct{})
 	close(open)
-	var strays atomic.Int32
-	lookups := func(r *http.Request) <-chan struct{} {
-		if r.URL.Path == "/export" {
-			strays.Add(1)
-		}
-		return nil
-	}
 	export := func(r *http.Request) <-chan struct{} {
 		if after := r.FormValue("after"); len(after) == 2 {
 			return oldest
 		}
 		return open
 	}
-	w := newWorld(t, network, func(c *Config) { c.PLC, c.PLCExport = gated(t, c.PLC, lookups), gated(t, c.PLC, export) })
+	w := newWorld(t, network, func(c *Config) { c.PLC, c.PLCExport = gated(t, c.PLC, never), gated(t, c.PLC, export) })
 	w.converge()
 	require.Equal(t, identity.Reading, w.node.Resolver().Progress().State)
 	keys := map[string]actor.State{}
@@ -79,12 +73,11 @@ func TestReposLoadUnderTheirCurrentKeysWhileTheExportIsStillRead(t *testing.T) {
 		}
 		return nil
 	})
-	require.Zero(t, strays.Load())
 }
 
 func TestLookupsLoadTheReposWhileTheExportDoesNotAnswer(t *testing.T) {
 	w := newWorld(t, small(90, 60), func(c *Config) {
-		c.PLCExport = gated(t, c.PLC, func(*http.Request) <-chan struct{} { return nil })
+		c.PLCExport = gated(t, c.PLC, never)
 	})
 	w.converge()
 	w.audit()

@@ -51,7 +51,7 @@ func (l exportLine) text() string {
 }
 
 func seqOf(e Entry) int64 {
-	seq, _ := strconv.ParseInt(strings.Trim(e.Handle, "n.test"), 10, 64)
+	seq, _ := strconv.ParseInt(strings.TrimSuffix(strings.TrimPrefix(e.Handle, "n"), ".test"), 10, 64)
 	return seq
 }
 

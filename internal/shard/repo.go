@@ -131,7 +131,7 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 // moves two frames once, where growing it on the way moves dozens, three times.
 //
 //go:noinline
-func growStack(never bool) byte {
+func growStack(never bool) byte { //nolint:unparam // The result keeps the frame from being optimized away.
 	if never {
 		var frame [12 << 10]byte
 		return frame[time.Now().Second()]
