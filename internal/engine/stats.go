@@ -72,6 +72,8 @@ type Stats struct {
 	OldestSeconds float64 `json:"oldest_s"`
 	// ClockSeconds is how far the machine's clock is ahead of the relays' and the directory's.
 	ClockSeconds float64 `json:"clock_ahead_s"`
+	// StreamLateSeconds is how much later than usual commits reach this node, which Lag does not count.
+	StreamLateSeconds float64 `json:"stream_late_s"`
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 
@@ -100,6 +102,7 @@ func (n *Node) Stats() Stats {
 	}
 	s.Directory = n.env.Resolver.Progress()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
+	s.StreamLateSeconds = n.env.Pacer.StreamLate(time.Now()).Seconds()
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}

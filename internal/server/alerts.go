@@ -47,6 +47,9 @@ var rules = []struct {
 	{"Lagging", Critical, func(s *Status, raise raiser) {
 		raise(s.Now.LagP99 > promisedLag, "the slowest 1%% of commits take about %.0f s", s.Now.LagP99)
 	}},
+	{"StreamLate", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.StreamLateSeconds > promisedLag, "commits reach node %s about %.0f s later than usual", name, n.StreamLateSeconds)
+	})},
 	{"StreamDown", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		var why []string
 		for _, stream := range n.Streams {

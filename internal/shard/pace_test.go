@@ -52,6 +52,8 @@ func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
 	}
 	require.Zero(t, pausedShare(p, &now, 5*time.Second, age(0)))
 	require.InDelta(t, 0.96, pausedShare(p, &now, 20*time.Second, age(time.Second)), 0.02)
+	require.InDelta(t, time.Second, p.StreamLate(now), float64(50*ms))
+	require.Zero(t, p.StreamLate(now.Add(time.Minute)), "a quiet stream is not late")
 	require.Less(t, pausedShare(p, &now, 20*time.Second, age(0)), 0.03)
 }
 

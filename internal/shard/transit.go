@@ -35,10 +35,11 @@ func (r *recentLow) add(d time.Duration, at time.Time, period time.Duration) (lo
 
 // transit samples the age of arriving commits.
 type transit struct {
-	ages  []time.Duration
-	since time.Time
-	low   recentLow
-	late  int // samples that were
+	ages   []time.Duration
+	since  time.Time
+	low    recentLow
+	late   int           // samples that were
+	lateBy time.Duration // as of since
 }
 
 // add returns, every so often, how much later than usual commits are arriving.
@@ -52,7 +53,7 @@ func (t *transit) add(age time.Duration, now time.Time) (late time.Duration) {
 		median := t.ages[len(t.ages)/2]
 		late = median - t.low.add(median, now, transitMemory)
 	}
-	t.ages, t.since = t.ages[:0], now
+	t.ages, t.since, t.lateBy = t.ages[:0], now, late
 	return late
 }
 
@@ -67,4 +68,14 @@ func (p *Pacer) arrived(age time.Duration, now time.Time) {
 			p.pauseLocked(now.Add(transitEvery*5/4), "the stream is arriving late")
 		}
 	}
+}
+
+// StreamLate says how much later than usual commits are reaching this node, or 0 if too few are to tell.
+func (p *Pacer) StreamLate(now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now.Sub(p.transit.since) > 5*transitEvery {
+		return 0
+	}
+	return p.transit.lateBy
 }
