@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // maxFetches is how many snapshots a node receives at a time, and as many again that are urgent.
@@ -17,7 +19,7 @@ const maxFetches = 2
 type admission struct {
 	mu      sync.Mutex
 	tickets []*ticket // in order of arrival
-	changed broadcast
+	changed syncx.Broadcast
 }
 
 // ticket is one snapshot's place. Its flags are guarded by admission.mu.
@@ -41,7 +43,7 @@ func (t *ticket) leave() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.tickets = slices.DeleteFunc(a.tickets, func(other *ticket) bool { return other == t })
-	a.changed.fire()
+	a.changed.Fire()
 }
 
 // proceeds reports whether the snapshot may begin, or take its next chunk.
@@ -63,7 +65,7 @@ func (t *ticket) proceeds(urgent bool) bool {
 		return !other.running && other.urgent == urgent && from[other.source] < from[t.source]
 	}) {
 		t.running = true
-		a.changed.fire()
+		a.changed.Fire()
 	}
 	return t.running
 }
@@ -71,7 +73,7 @@ func (t *ticket) proceeds(urgent bool) bool {
 // awaitTurn returns once t proceeds. It calls waiting at least every tick.
 func (h *Host) awaitTurn(ctx context.Context, t *ticket, voters members, waiting func()) error {
 	for {
-		changed, ticked := t.a.changed.wait(), h.probed.wait()
+		changed, ticked := t.a.changed.Wait(), h.probed.Wait()
 		if t.proceeds(h.indispensable(voters)) {
 			return nil
 		}

@@ -142,7 +142,7 @@ func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 	g.host.store(b, g.id, a.state)
 	afterApply.Hit()
 	a.index.Store(a.state.Index)
-	g.changed.fire()
+	g.changed.Fire()
 	if own > 0 {
 		task.lead.noteApplied(own)
 	}

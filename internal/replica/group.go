@@ -24,7 +24,7 @@ type group struct {
 	id      uint16
 	log     *raftlog.Group
 	logger  *slog.Logger
-	changed *broadcast
+	changed *syncx.Broadcast
 	applier applier
 
 	ctx     context.Context // ends when the replica is dropped or the Host closes
@@ -414,5 +414,5 @@ func (g *group) setReady(ready bool) {
 	g.ready = ready
 	g.viewMu.Unlock()
 	g.publish()
-	g.changed.fire()
+	g.changed.Fire()
 }

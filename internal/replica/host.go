@@ -49,10 +49,10 @@ type Host struct {
 
 	groups  sync.Map // uint16 to *group
 	peers   sync.Map // uint64 to *peer
-	changes sync.Map // uint16 to *broadcast
+	changes sync.Map // uint16 to *syncx.Broadcast
 	wipes   sync.Map // group -> *wipes
 
-	probed    broadcast // fires when a probe is answered, and at every tick
+	probed    syncx.Broadcast // fires when a probe is answered, and at every tick
 	roster    roster
 	gauges    gauges
 	snapshots snapshots
@@ -220,7 +220,7 @@ func (h *Host) tick() {
 		}
 	}
 	now := h.ticks.Add(1)
-	h.probed.fire()
+	h.probed.Fire()
 	all := h.alarm.Swap(false) || now%idleTicks == 0
 	h.eachPeer(func(p *peer) {
 		silence := p.silence()
@@ -277,32 +277,8 @@ func (h *Host) View(group uint16) (*pebble.Snapshot, error) {
 
 // Changed returns a channel that is closed at the group's next local apply, or when its replica
 // comes, goes or becomes ready. Take it before View.
-func (h *Host) Changed(group uint16) <-chan struct{} { return h.broadcast(group).wait() }
+func (h *Host) Changed(group uint16) <-chan struct{} { return h.broadcast(group).Wait() }
 
-func (h *Host) broadcast(group uint16) *broadcast {
-	return syncx.LoadOrNew[broadcast](&h.changes, group)
-}
-
-// broadcast wakes all who wait, and allocates only when someone does.
-type broadcast struct {
-	mu   sync.Mutex
-	next chan struct{}
-}
-
-func (b *broadcast) wait() <-chan struct{} {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.next == nil {
-		b.next = make(chan struct{})
-	}
-	return b.next
-}
-
-func (b *broadcast) fire() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.next != nil {
-		close(b.next)
-		b.next = nil
-	}
+func (h *Host) broadcast(group uint16) *syncx.Broadcast {
+	return syncx.LoadOrNew[syncx.Broadcast](&h.changes, group)
 }

@@ -45,7 +45,7 @@ func (h *Host) add(id uint16) (*group, error) {
 		return nil, err
 	}
 	h.groups.Store(id, g)
-	h.broadcast(id).fire()
+	h.broadcast(id).Fire()
 	return g, nil
 }
 
@@ -149,7 +149,7 @@ func (h *Host) Drop(group uint16) error {
 	g.cancel()
 	<-g.stopped
 	h.groups.Delete(group)
-	h.broadcast(group).fire()
+	h.broadcast(group).Fire()
 	// The members stay, to point a replica with a very old disk to those who know more.
 	return h.erase(group, applied{Condition: dropped, Members: g.members})
 }

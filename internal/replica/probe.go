@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // probes confirms leads without waking any group. A read that sums over all shards would otherwise
@@ -68,7 +70,7 @@ func (p *peer) noteTerms(m *pb.Message) {
 	if p.probes.wanted.Load() {
 		p.lanes[LaneControl].wake.Raise()
 	}
-	p.host.probed.fire()
+	p.host.probed.Fire()
 }
 
 // Confirm is a linearizable barrier: when it returns nil, this Lead was current at some moment
@@ -103,9 +105,9 @@ func (l *Lead) Confirm(ctx context.Context) error {
 }
 
 // until waits for something that changes only before b fires, and fails if the Lead has ended.
-func (l *Lead) until(ctx context.Context, b *broadcast, holds func() bool) error {
+func (l *Lead) until(ctx context.Context, b *syncx.Broadcast, holds func() bool) error {
 	for !holds() && l.ctx.Err() == nil {
-		if fired := b.wait(); !holds() {
+		if fired := b.Wait(); !holds() {
 			select {
 			case <-fired:
 			case <-l.ctx.Done():
