@@ -20,7 +20,7 @@ func TestAPurgedPersonLeavesTheStoresFiles(t *testing.T) {
 		sum := sha512.Sum512([]byte(did))
 		return sum[:]
 	}
-	keeper := func(_ context.Context, c *app.Change, b *app.Batch) error {
+	keeper := func(_ context.Context, c *app.Change, b *app.Batch) error { //nolint:unparam // It is an app.Func.
 		for op := range c.Ops {
 			b.Index([]byte(op.Path), secret(c.DID))
 		}

@@ -54,7 +54,7 @@ func (d *longDirectory) dialer(send func(exportLine) string) Dial {
 				}
 			}
 		})}
-		_ = server.Serve(&oneConn{conn: far}) // It ends after that connection.
+		_ = server.Serve(&oneConn{conn: far})                                                                                                // It ends after that connection.
 		conn, _, err := (&websocket.Dialer{NetDial: func(string, string) (net.Conn, error) { return near, nil }}).DialContext(ctx, url, nil) //nolint:bodyclose // A handshake has no body.
 		return conn, err
 	}
