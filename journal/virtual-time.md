@@ -30,12 +30,15 @@ The first hundred seeds took 544 s of one core in all, and the longest 30 s, on 
 
 ## What it found
 
+About 1,200 runs were made in all, while the plan and the mirror both changed. After the last fix, seeds 1 to 100 passed, and so did
+216 fresh ones between 7000 and 7999. Ten thousand have not been run: by arithmetic they take 15 hours of one core.
+
 | Fault | How it showed | Fix |
 |---|---|---|
-| A node that started with a slow clock rejected sound commits until a server had given it the date, some seconds later. | Snapshots in place of commits, in 5 of about 300 seeds | A commit that seems to be from the future waits for the date, for 20 s at most. A first fix trusted the last leader's date, and failed on a new cluster, which has none. |
-| A feed's lane whose replica was behind the tail was sent away and came back without rest. | The clock stood still in 7 of 40 seeds, ten minutes after the change that took a pause out of that loop. | The lane asks for a replica that has reached the tail. |
+| A node that started with a slow clock rejected sound commits until a server had given it the date, some seconds later. | Snapshots in place of commits, in 5 of about 320 runs | A commit that seems to be from the future waits for the date, for 20 s at most. A first fix trusted the last leader's date, and failed on a new cluster, which has none. |
+| A feed's lane whose replica was behind the tail was sent away and came back without rest. | The clock stood still in 7 of 43 seeds, ten minutes after the change that took a pause out of that loop. | The lane asks for a replica that has reached the tail. |
 | The scrub began again and again on a copy that waited to be dropped. | The clock stood still in 3 of 89 seeds. | Such a copy is skipped. |
-| When a reused connection broke, `net/http` sent the request again by itself, without a permit. | One 429, in about 600 seeds that had the rule | The repeat is refused, and the request takes another permit. |
+| When a reused connection broke, `net/http` sent the request again by itself, without a permit. | One 429, in about 530 runs | The repeat is refused, and the request takes another permit. |
 
 Other failures were faults of the test. The checker excused only the first of a repeated relay fault, and no cursor that expired while the
 nodes were down. It did not know that the host which an account has left calls it deactivated. The memory network failed a write before
