@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -8,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -103,6 +106,22 @@ func (w *world) readRelay() {
 			return fmt.Errorf("the relay is at %+v", state)
 		}
 		return nil
+	})
+}
+
+// awaitSavedReading waits until the store shows the relay's list as read since a gap. A restart before that rightly reads it again.
+func (w *world) awaitSavedReading() {
+	w.t.Helper()
+	relay := w.net.RelayURL()
+	w.eventually(func() error {
+		var read bool
+		err := w.node.local(w.node.cluster.ShardOf(relay)).HostRows(func(name string, row []byte) {
+			var s hosts.RelayState
+			if name != relay && strings.HasSuffix(name, relay) && cbor.Unmarshal(row, &s) == nil {
+				read = read || s.Done && s.Gaps > 0 && s.Round > s.Gaps
+			}
+		})
+		return cmp.Or(err, unless(read, "the reading has not been saved"))
 	})
 }
 
@@ -232,6 +251,7 @@ func TestTakedownsThatAGapHidAreFoundAndTheRelayIsThenLeftAlone(t *testing.T) {
 			require.True(t, held.Loaded())
 			w.converge(w.net.Repo(0), w.net.Repo(1))
 
+			w.awaitSavedReading()
 			w.start()
 			w.listAgain(3)
 			require.Equal(t, 2, requestsFor(w.net.RelayRequests(), "listRepos", -1))
