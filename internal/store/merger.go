@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	planEvery = 500 * time.Millisecond
+	planEvery    = 500 * time.Millisecond
+	reclaimEvery = 20 * time.Second
 	// retryMergeAfter spaces the attempts in a shard after a failure.
 	retryMergeAfter = 10 * time.Second
 	// Merges of up to quickBytes have workers of their own, so that they never wait behind those that take minutes.
@@ -48,6 +49,7 @@ type Merger struct {
 	SpareRate atomic.Int64
 
 	status atomic.Pointer[LayerStatus]
+	merged atomic.Bool // since the last reclaiming
 
 	// The rest belongs to Run.
 	shards  []*candidate
@@ -100,6 +102,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { m.reclaim(ctx) })
 	results, tick := make(chan mergeResult), time.NewTicker(planEvery)
 	defer tick.Stop()
 	m.surveyAll()
@@ -121,10 +124,21 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 		case r := <-results:
 			m.running[r.merge].free++
 			delete(m.running, r.merge)
+			m.merged.Store(true)
 			if r.err != nil && ctx.Err() == nil {
 				m.failed(r.shard, r.err)
 			}
 			m.shards[r.shard] = m.survey(r.shard)
+		}
+	}
+}
+
+// reclaim frees the blob files of the stages that have been merged. Their deletions are so few bytes that Pebble would
+// leave them above their rows. Compacting their span copies only keys. That of merged layers would copy them all.
+func (m *Merger) reclaim(ctx context.Context) {
+	for syncx.Sleep(ctx, reclaimEvery) {
+		if m.merged.Swap(false) {
+			_ = m.DB.Compact(ctx, []byte{stageSpan >> 8}, []byte{mergedSpan >> 8}, false) // Pebble reports its failures itself.
 		}
 	}
 }
