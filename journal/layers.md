@@ -77,6 +77,16 @@ Pebble may keep a deleted value for good, in a table that nothing overlaps or a 
 rewrite every blob file with any garbage gives no moment at which that is done, and misses the tables. So a pass compacts everything, and lowers the limit
 on blob files meanwhile so that values are copied. A purge leaves one mark among the app rows. It sorts first, so a merge knows the repo before it meets its rows.
 
+## Stages that have been merged
+
+Their blob files stayed: a node kept 137 B a record at rest after a load of 21M. The deletions are a few bytes, and never filled a level. Compacting both
+layers' spans every 20 s gave 119 B, but 403 B of writes for 317, since a manual compaction takes in the live layers between two deletions. The stages' span alone gives 122 B for 317.
+
+## A 2 GB repo
+
+It took about 60 s after its download, on busy cores, once the scratch database was gone. Walking the export on a goroutine of its own gave 45 to 49 s. That walk
+was then the bottleneck, and ran twice. Feeding the apps from the new packs, and looking for blocks 32 at a time, gave 39 to 40 s. No run had quiet cores.
+
 ## What is left
 
 - While a load runs, a count reads 10 to 30 layers in each shard, and misses the target of 5 ms. Filters for large layers would be 14 GB at 16 billion.
