@@ -29,3 +29,9 @@ Clearing it in the purge was the first attempt, and wrong: lookups and export en
 account is gone, in one place, and an account that returns is looked up again.
 
 Format 1's purges are completed once, when a shard is first led, before it takes any event.
+
+## Backups, once app rows were in layers
+
+With layers, a purge became a mark that merges apply, and at full size that can take a week. A backup copies blocks as they are, so it held the person's private keys and
+index entries again. Filtering while copying would mean decoding and rewriting every block, which is a merge whose result is thrown away. So a backup has the real merge
+made first, shard by shard. At full size nearly every shard has had a purge since yesterday, so each backup rewrites all app rows on the leaders. That cost has not been measured.

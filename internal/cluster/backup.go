@@ -106,6 +106,14 @@ func (c *Cluster) serveExport(ctx context.Context, shard int, _ struct{}, w io.W
 	if err := lead.Confirm(ctx); err != nil {
 		return err
 	}
+	if c.cfg.BeforeBackup != nil {
+		// The empty write ends the caller's wait for a leader.
+		if _, err := w.Write(nil); err != nil {
+			return err
+		} else if err := c.cfg.BeforeBackup(ctx, shard); err != nil {
+			return err
+		}
+	}
 	return c.serveSalvage(ctx, shard, struct{}{}, w)
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
+	// BeforeBackup, if set, readies the leader's replica of a shard to be copied. It may take long.
+	BeforeBackup func(ctx context.Context, shard int) error
 	// OnWrite, Overloaded and Strain are as in package replica.
 	OnWrite    func(shard uint16, batch []byte)
 	Overloaded func() bool

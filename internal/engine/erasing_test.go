@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha512"
 	"os"
 	"path/filepath"
@@ -45,4 +46,31 @@ func TestAPurgedPersonLeavesTheStoresFiles(t *testing.T) {
 	require.NoError(t, w.node.Untrack(t.Context(), []string{gone}))
 	w.eventually(func() error { return unless(!onDisk(gone) && onDisk(kept), "it is still in a file") })
 	w.audit()
+}
+
+// With so many shards' worth of rows, the purge would not earn its merge for some time.
+func TestABackupHoldsNoAppRowOfAPurgedPerson(t *testing.T) {
+	secret := func(did string) []byte { return []byte("the secret of " + did) }
+	keeper := app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+		if c.Kind == app.Snapshot {
+			for i := range byte(8) {
+				noise := make([]byte, 1<<20)
+				_, _ = rand.Read(noise)
+				b.Put([]byte{i}, append(noise, secret(c.DID)...))
+			}
+		}
+		return nil
+	})
+	w := newWorld(t, small(93, 2), func(c *Config) {
+		c.Shards, c.Apps = 64, append(c.Apps, app.Config{Name: "keeper", App: keeper})
+	})
+	w.node.merger.SpareRate.Store(-1)
+	w.converge()
+	gone, kept := w.net.Repo(0).DID(), w.net.Repo(1).DID()
+	require.NoError(t, w.node.Untrack(t.Context(), []string{gone}))
+	w.awaitRepo(gone, func(info RepoInfo) bool { return !info.Loaded })
+	var backup bytes.Buffer
+	require.NoError(t, w.node.Cluster().Backup(t.Context(), &backup))
+	require.False(t, bytes.Contains(backup.Bytes(), secret(gone)))
+	require.True(t, bytes.Contains(backup.Bytes(), secret(kept)))
 }

@@ -200,6 +200,7 @@ func (n *Node) wire() {
 	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
+	member.BeforeBackup = n.dropPurged
 	n.cluster = cluster.New(member)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {

@@ -59,11 +59,12 @@ func (p plan) worth() float64 { return float64(len(p.inputs)-1) / float64(p.byte
 
 // planner chooses among one shard's layers.
 type planner struct {
-	layers []Layer
-	busy   map[layerID]bool
-	apps   uint64 // appBit of each app that exists
-	now    actor.Time
-	shards int
+	layers  []Layer
+	busy    map[layerID]bool
+	apps    uint64 // appBit of each app that exists
+	now     actor.Time
+	shards  int
+	pressed bool // a backup waits for the purges
 }
 
 // choose returns a plan of at most room bytes, or one without inputs.
@@ -74,6 +75,9 @@ func (p *planner) choose(u urgency, room int64) plan {
 			return plan{}
 		}
 		return whole
+	}
+	if p.pressed && len(p.toRewrite()) > 0 && !p.busy[p.layers[0].layerID] {
+		return plan{} // The rewrite cannot begin while any of its layers is in another merge.
 	}
 	var widest, cheapest plan
 	idle := 0
@@ -130,7 +134,7 @@ func (p *planner) toRewrite() []Layer {
 		case l.tag == tagApp || l.apps&^p.apps != 0:
 			return p.layers[i : i+1]
 		// A merged layer at the bottom holds no deletions.
-		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now, l.apps&purgeBit != 0 && l.since.Add(earned) <= p.now:
+		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now, l.apps&purgeBit != 0 && (p.pressed || l.since.Add(earned) <= p.now):
 			return p.layers[:min(mostInputs, len(p.layers))]
 		}
 	}

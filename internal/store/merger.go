@@ -48,8 +48,10 @@ type Merger struct {
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
 	SpareRate atomic.Int64
 
-	status atomic.Pointer[LayerStatus]
-	merged atomic.Bool // since the last reclaiming
+	status   atomic.Pointer[LayerStatus]
+	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
+	failures atomic.Int64
+	merged   atomic.Bool // since the last reclaiming
 
 	// The rest belongs to Run.
 	shards  []*candidate
@@ -145,6 +147,7 @@ func (m *Merger) reclaim(ctx context.Context) {
 
 func (m *Merger) failed(s Shard, err error) {
 	m.retryAt[s] = time.Now().Add(retryMergeAfter)
+	m.failures.Add(1)
 	m.OnFailure(s, err)
 }
 
@@ -163,7 +166,7 @@ func (m *Merger) surveyAll() {
 
 // survey finds no layers in a shard that cannot be merged.
 func (m *Merger) survey(s Shard) *candidate {
-	c := &candidate{planner: planner{busy: m.busyIn(s), now: actor.At(time.Now()), shards: len(m.shards)}, shard: s}
+	c := &candidate{planner: planner{busy: m.busyIn(s), now: actor.At(time.Now()), shards: len(m.shards), pressed: m.isPressed(s)}, shard: s}
 	var err error
 	if c.guard, err = m.Hold(s); err != nil {
 		return c
@@ -237,13 +240,18 @@ func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
 	m.status.Store(&status)
 }
 
-// room returns how much more may be merged at once: half the free space.
-func (m *Merger) room() int64 {
+// mostRoom returns how much may be merged at once: half the free space.
+func (m *Merger) mostRoom() int64 {
 	usage, err := m.FS.GetDiskUsage(m.Dir)
 	if err != nil {
 		return math.MaxInt64
 	}
-	room := int64(usage.AvailBytes / 2)
+	return int64(usage.AvailBytes / 2)
+}
+
+// room returns what the running merges leave of that.
+func (m *Merger) room() int64 {
+	room := m.mostRoom()
 	for job := range m.running {
 		room -= planOf(job.inputs).bytes
 	}
