@@ -86,7 +86,7 @@ var errReplicaBehind = errors.New("this replica has yet to reach the position")
 
 // readChanges needs no barrier unless the replica is behind the reader: what it has applied is committed.
 func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (page changelog.Page, err error) {
-	release, err := n.env.Pacer.Query(ctx)
+	release, err := n.env.Pacer.Page(ctx)
 	if err != nil {
 		return page, err
 	}

@@ -46,6 +46,7 @@ const (
 type Pacer struct {
 	repairCores, backfillCores *semaphore.Weighted
 	hurriedCores, queryCores   *semaphore.Weighted
+	pageCores                  *semaphore.Weighted
 	hurried                    atomic.Int32 // loads whose patience has ended
 	window                     *semaphore.Weighted
 	checks                     chan func() // see checkAhead
@@ -72,6 +73,7 @@ func NewPacer() *Pacer {
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
 		queryCores:    semaphore.NewWeighted(max(1, cores/8)),
+		pageCores:     semaphore.NewWeighted(max(2, cores/4)),
 		checks:        make(chan func(), 4096),
 		turns:         newTurns(int(cores)),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
@@ -133,10 +135,20 @@ func (p *Pacer) Overloaded() bool {
 // Query admits a read of an app's state. They cost whatever their callers choose,
 // so an overloaded node gives them only an eighth of its cores.
 func (p *Pacer) Query(ctx context.Context) (release func(), err error) {
+	return p.ration(ctx, p.queryCores)
+}
+
+// Page admits a read of one page of a change log. Live changes reach consumers this way too, and a
+// page's work is bounded, so pages never queue behind queries. An overloaded node gives them a quarter of its cores.
+func (p *Pacer) Page(ctx context.Context) (release func(), err error) {
+	return p.ration(ctx, p.pageCores)
+}
+
+func (p *Pacer) ration(ctx context.Context, cores *semaphore.Weighted) (release func(), err error) {
 	if !p.Overloaded() {
 		return func() {}, nil
 	}
-	return hold(ctx, p.queryCores, 1)
+	return hold(ctx, cores, 1)
 }
 
 // behind says that a shard is working through old frames, which the lag since their arrival does not show.
