@@ -63,6 +63,28 @@ and each read loads every table's index and filter. `TestExtraMemtablesLeaveTheC
 | A larger nominal size, and a reservation that we release as memtables come | Not built: Pebble picks its number of cache shards by the nominal size, and on 32 cores each would hold 1 MB, less than some filters |
 | A negative reservation for each extra memtable, checked every 50 ms | Built. Pebble does not document it, so the test guards it. |
 
+## Feeds that queued behind searches
+
+Seed 81301, on five machines at 15,000 commits/s, had 14.8 s of lag while one node grew to five. We guessed that shards whose lead had moved were waiting for the catch-up connection. The nodes' status
+refutes that: the reader opened no replay during the growth, no shard was behind the ring, and no node timed a commit at over 5 s from arrival to apply. The first node was overloaded, though. It fell from about 13,000 commits/s to 7,300,
+with an oldest event of 4.9 s. The check times a commit until a client sees it, so we looked at the feeds: one consumer that had just connected to that node got nothing for 5 s and more.
+
+Since all consumers read one log, its pages had shared the ration for reads of apps, which is one place on eight cores, in order of arrival. Every lane starts with pages, and returns to them when it leaves the tail.
+So live changes waited behind the searches and counts that four new nodes passed on. Pages now have a queue of their own, with a quarter of the cores. `TestAnOverloadedNodeServesItsLogWhileQueriesWait` shows the wait,
+and fails without the change. That this was the cause on the five machines is inferred, since we have no profile from there.
+
+We ran `drill --seed 81301 --steps healthy --far none --cores 2` at 4,000 commits/s, with everything on ten shared cores, which is a worse shortage than the check's. These are the greatest delays of the growth step, in seconds:
+
+| Repos | Build | Any client | `audit-heads` behind the first | `audit-filtered` | `audit-moving` | Late commits |
+|---|---|---|---|---|---|---|
+| 12,000 | One queue | 33.8 | 8.9 | 13.0 | 36.4 | 73,417 |
+| 12,000 | Two queues | 18.7 | 3.8 | 3.5 | 18.5 | 7,359 |
+| 20,000, beside builds | One queue | 32.2 | 11.3 | 14.0 | 29.9 | 4,202 |
+| 20,000, beside the tests | Two queues | 31.0 | 3.7 | 4.3 | 21.2 | 53,704 |
+
+Feeds keep up better in both pairs. The count of late commits went both ways, and **every run still broke the promise of 5 s**; with two queues and 12,000 repos the nodes themselves applied commits later than that.
+A lone node near its limit still has no room for the work of growing, and we did not find what that work mostly is. Its snapshots were 550 MB in 7 s, too small each to yield.
+
 ## A second fault during a rebuild
 
 With all of that in, the drill's seed 7107 still had 24 s of lag, in the wiped disk's step. The distant node that had come back on an old disk 33 s earlier was still rebuilding 15 replicas, so some shards had lost

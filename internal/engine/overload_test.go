@@ -43,9 +43,10 @@ func TestAnOverloadedNodeServesItsLogWhileQueriesWait(t *testing.T) {
 		for range runtime.GOMAXPROCS(0) + 1 {
 			brief, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 			release, err := pacer.Query(brief)
-			if cancel(); err != nil {
+			if cancel(); errors.Is(err, context.DeadlineExceeded) {
 				return nil
 			}
+			require.NoError(t, err)
 			t.Cleanup(release)
 		}
 		return errors.New("queries are not rationed")
