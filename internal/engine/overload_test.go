@@ -43,8 +43,9 @@ func TestAnOverloadedNodeServesItsLogWhileQueriesWait(t *testing.T) {
 		for range runtime.GOMAXPROCS(0) + 1 {
 			brief, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 			release, err := pacer.Query(brief)
-			if cancel(); errors.Is(err, context.DeadlineExceeded) {
-				return nil
+			cancel()
+			if errors.Is(err, context.DeadlineExceeded) {
+				return nil //nolint:nilerr // The wait shows that the share is taken.
 			}
 			require.NoError(t, err)
 			t.Cleanup(release)
