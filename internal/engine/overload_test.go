@@ -45,7 +45,7 @@ func TestAnOverloadedNodeServesItsLogWhileQueriesWait(t *testing.T) {
 			release, err := pacer.Query(brief)
 			cancel()
 			if errors.Is(err, context.DeadlineExceeded) {
-				return nil //nolint:nilerr // The wait shows that the share is taken.
+				return nil
 			}
 			require.NoError(t, err)
 			t.Cleanup(release)
