@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,13 +49,18 @@ func newAppModel(d *disk) *appModel {
 		}
 	})
 	m := &appModel{disk: d, private: map[place]string{}, index: map[place]string{}, sums: map[place]int64{}, pending: map[uint32]Pending{}}
+	var installing sync.Mutex
 	m.merger = &Merger{
 		DB: d.db, FS: d.fs, Dir: "merges", Overloaded: func() bool { return false },
 		Hold: func(s Shard) (Guard, error) {
 			if s != d.Shard {
 				return nil, os.ErrNotExist
 			}
-			return unguarded, nil
+			return func(fn func() error) error {
+				installing.Lock()
+				defer installing.Unlock()
+				return fn()
+			}, nil
 		},
 		OnFailure: func(_ Shard, err error) { d.t.Error(err) },
 	}
