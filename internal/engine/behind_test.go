@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/sim"
@@ -209,14 +210,20 @@ func TestLostCommitsOfManyChosenReposAreFoundByAListing(t *testing.T) {
 	w.hit(0, sim.Fault{Kind: "unlisted"})
 	require.NoError(t, w.node.Track(t.Context(), dids))
 	w.converge(w.repos()[:chosen]...)
+	// A listing that passes a repo before its host is known rightly asks about it once.
+	w.awaitListing()
+	for repo := range chosen {
+		w.awaitState(repo, func(s actor.State) bool { return repo == 0 || !s.Check })
+	}
+	loading := len(w.net.Hosts()[0].Requests())
 	for repo := range 5 {
 		w.hit(repo, sim.Fault{Kind: "lose-last"})
 	}
 	w.awaitListing()
 	w.converge(w.repos()[:chosen]...)
-	for _, r := range w.net.Hosts()[0].Requests() {
+	for i, r := range w.net.Hosts()[0].Requests() {
 		require.Less(t, r.Repo, chosen, "a repo that is not chosen was asked about")
-		require.False(t, r.Endpoint == "getRepoStatus" && r.Repo != 0, "a listed repo was polled")
+		require.False(t, i >= loading && r.Endpoint == "getRepoStatus" && r.Repo != 0, "a listed repo was polled")
 	}
 	progress, err := w.node.Progress(t.Context())
 	require.NoError(t, err)

@@ -113,7 +113,7 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	did := w.net.Repo(0).DID()
 	require.NoError(t, w.node.Untrack(t.Context(), []string{did}))
 	w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded })
-	require.NoError(t, w.node.Close())
+	w.closeSettled()
 
 	db, err := store.Open(store.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger})
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -18,7 +19,7 @@ import (
 func (w *world) rewrite(change func(store.View, *store.Header, *store.Writes)) {
 	w.t.Helper()
 	shards := w.node.Shards()
-	require.NoError(w.t, w.node.Close())
+	w.closeSettled()
 	db, err := store.Open(store.Options{Dir: w.cfg.Dir + "/data", Cache: store.NewCache(1 << 20), Logger: w.cfg.Logger})
 	require.NoError(w.t, err)
 	for s := range store.Shard(shards) {
@@ -163,4 +164,15 @@ func TestAPartialMirrorCountsAndAnswersOnlyForWhatItKeeps(t *testing.T) {
 	})
 	w.start()
 	w.eventually(counted)
+}
+
+// closeSettled stops the node with every entry of its log applied, so that no replay undoes an edit of its store.
+// A shard that lacks its app writes nothing of its own accord.
+func (w *world) closeSettled() {
+	w.t.Helper()
+	apps := w.cfg.Apps
+	w.start(versions())
+	_, err := w.node.calls.promote.CallAll(w.t.Context(), appRef{})
+	require.NoError(w.t, errors.Join(err, w.node.Close()))
+	w.cfg.Apps = apps
 }
