@@ -210,12 +210,15 @@ func TestLostCommitsOfManyChosenReposAreFoundByAListing(t *testing.T) {
 	w.hit(0, sim.Fault{Kind: "unlisted"})
 	require.NoError(t, w.node.Track(t.Context(), dids))
 	w.converge(w.repos()[:chosen]...)
-	// A listing that passes a repo before its host is known rightly asks about it once.
+	// A listing that passes a repo before its host is known takes it for missing, and asks about it once.
 	w.awaitListing()
 	for repo := range chosen {
 		w.awaitState(repo, func(s actor.State) bool { return repo == 0 || !s.Check })
 	}
 	loading := len(w.net.Hosts()[0].Requests())
+	for repo := 1; repo < chosen; repo++ {
+		require.LessOrEqual(t, requestsFor(w.net.Hosts()[0].Requests(), "getRepoStatus", repo), 1)
+	}
 	for repo := range 5 {
 		w.hit(repo, sim.Fault{Kind: "lose-last"})
 	}
