@@ -433,3 +433,108 @@ Each test that was changed or removed from 6b42b4f to 03bfc11 was read as a diff
 | 2390cc8, 0ca1b6d, ed01744 | Overload, seats, the cost of snapshots | Each went or changed with its mechanism. What replaced it is tested as closely. |
 | d1927d9, 97aaf35, 6d92928 | A snapshot's log, errors between nodes, the slow disk | Stricter |
 | 9532a73, a3ab305, 0140a10, 16d773a, e3d0be3, 70b0d13 | Renamed calls, rigs, the runner's polling, the restore | As strict |
+
+# The fifth round: separate machines, after the rewrite
+
+The store, the feed, snapshots, the log's recovery, identities, account status and failover had all been rewritten. A fifth model, which wrote none of that and read none
+of its code, listed the promises from the docs and ran both timelines on separate machines. The recorder needed no change for the new feed. No mark or rule was loosened.
+
+## The promises, listed a fifth time
+
+| Source | New or changed promise | Rule |
+|---|---|---|
+| feed.md | One log for all consumers: a slow or absent one holds up nothing | New: each consumer is timed against the first client, and the `heads` consumer is held to the window's lag. The rule was written before any record had been judged. |
+| feed.md | A new consumer gets snapshots from the stored copies, with no gap or repeat; a cursor brings the same changes again | The chain rule, with a consumer that joins late and one that moves every 4 s |
+| tap.md | An id is a place in what the consumer is sent, and the same on every node | The rule on ids |
+| apps.md | Counters and indexes are exact, now that each replica merges its own layers | Counts and searches under load, and final counts on every node |
+| replication.md | A node replays its log after a power loss; a snapshot is taken in as tables; a dead process's leads move at once | Nothing seen goes back, and the final reads cover the rebuilt node |
+| feed.md | Workers, `dids`, `from`, `replace`, lapsing, and a purge leaving the log | None |
+| replication.md | A damaged log heals from its peers | None; no step damages a file |
+| accounts.md | A relay's takedowns, bans and redirecting hosts | None; the recorder's network has only the hosts' own statuses |
+| jetstream.md, export.md, postgres.md | The other outlets | None |
+
+The `faults` timeline lost its clone and its wipe. It gained a power loss on three of five, and a machine that is destroyed and replaced, and so lasts 640 s.
+In `procedures` the lost machine was a kill and an emptied directory.
+
+## Runs
+
+| Run | Commit | Timeline and seed | Result |
+|---|---|---|---|
+| Trial, one node at 200 commits/s | 38c37d6 | None, 1 | Every rule held. |
+| 21 | 38c37d6 | `faults`, 81301 | **Failed P4** from 173 s on: 2.5M commits, up to 56 s. Five searches broke P5. |
+| 22 | 38c37d6 | `procedures`, 81302 | **Failed P4** from 194 s on: 1.8M commits, up to 20 s, and the `heads` consumer 17 s behind. Eight searches broke P5. |
+| 23 | 0913fd7 | `faults`, 81301 | **Failed P4** while growing: 27,007 commits, up to 15 s. The `heads` consumer was over 5 s behind then, during the rebuild and on the slow disk. |
+| 24, final | 1fd7ea3 | `faults`, 94017 | **Failed P4** after a machine was destroyed: 364,171 commits, up to 16 s, and 29 late showings of accounts. Two searches broke P5. |
+| 25, final | 1fd7ea3 | `procedures`, 94018 | Every rule held. |
+
+## Runs 21 and 22: a link no faster than the stream
+
+The machines fell into two zones, with about 60 MB/s a connection between them and 200 within. In run 21 the relay was in the other zone from all five nodes, and in run 22 from at least four.
+**The check's mistake** was not to measure that first. Frames grow with the repos, so the stream passed 60 MB/s after about three minutes, and whatever lag a fault had caused then stayed.
+Run 23 kept the load, the timeline and the seed, on the same machines but one and a newer commit. It put the relay in the zone of three nodes, and that lag was gone.
+
+Each of the 13 searches left out an account that had come back over 5 s before, and was still hidden for the lag. The `heads` feed showed each of them again only after that search.
+So no record was lost, but the rule counts such a search under P5, and it was left so.
+
+Run 21 also showed a fault of the product's. With commits 20 s late, the status gave a p99 of 0.19 s and no alert about it, since lag there starts at a commit's arrival. The alert `StreamLate` came of that.
+
+## Run 23: growing
+
+The first node was short of CPU, by its own lag of up to 5 s, and feeds stood still for up to 15 s. The checker guessed at turns on the catch-up connection, and was wrong: no replay had been opened.
+[catch-up-flow.md](catch-up-flow.md) has the cause that was found.
+
+## Runs 24 and 25: the final code
+
+The links were measured first. Run 24 had run 23's layout, with two nodes in the other zone, and run 25 had one zone. Neither was repeated.
+
+Growing cost 1.7 s in run 24. That does not prove the fix: its first node happened to be the fastest of 14 machines, and run 23's was the busiest of its five.
+
+The machine was destroyed at 532 s, and lag was normal until 543 s. From 545 to 558 s all four nodes in turn gave up the relay as too slow, while they used 55 to 72% of their CPU.
+The relay's machine had 32% of its time stolen from 530 to 570 s, which is the likely cause. Handing the relay to a far node, whose link is slower than the stream, may have added to it. Run 23 had 3.0 s in the same window.
+`StreamLate` was raised. Both searches were for accounts that had returned over 5 s before. A read found one still hidden 1.1 s after its search, and the other 0.3 s before; the record was not searched further.
+
+## The first release's results, as the manual gave them
+
+### One machine
+
+One run of each timeline at 8cda9c6, with the default load and the commands above, on all 32 cores of an AMD EPYC virtual machine.
+No revision, record or count was wrong, no server refused a request, no action failed, and every node ended ready.
+
+| Timeline | What was done | Longest lag |
+|---|---|---|
+| `faults`, seed 7107: **passed** | One node from empty, and growing to five | 2.6 s |
+| | One is killed, paused, cut off either way, or loses power | 2.5 s |
+| | One disk is slow or full | 1.5 s |
+| | One disk is an old copy, wiped or cloned | 3.6 s |
+| | A split into two and three for 8 s; no lag is promised | 8.8 s |
+| | All lose power for 16 s; no lag is promised | 30 s |
+| `procedures`, seed 11495: **failed** | A rolling restart, a replaced machine, backup, drain, remove and rejoin | 2.1 s |
+| | All stop, and a backup from outside the relay's window is restored in 57 s; no lag is promised | 135 s |
+| | From 63 s after the restored cluster's start | 3.1 s |
+
+**`procedures` fails the limit on showing an account again.** One whose deletion was falsely announced during the restore was still called deactivated 109 s after the cluster's start.
+It was not in the backup, and waited for its first load. The host is now asked at once, which `TestAFalseDeletionOfARepoThatIsNotLoadedIsCheckedAtOnce` guards; this timeline has not been run since.
+
+**`faults` passes narrowly.** The node with the old disk caught up within 2 s of the next node's wiping. Had it been later, some shards would have lacked a majority until their copies arrived.
+A run one commit earlier passed too, with 4.2 s on the slow disk. Both seeds had failed on earlier builds and were used to find the faults, so neither is fresh.
+[The journal](#runs) has every run.
+
+### Separate machines, on earlier builds
+
+These runs are of builds up to 9dcf901, and have not been repeated on the current one. They used the default load, on virtual machines of 8 cores whose processors differ by up to a factor of two, with one more for the recorder.
+They are the latest of each kind there. In all four no answer was wrong, no server refused a request, and no node panicked.
+
+| Nodes | Seed | What was done | Longest lag |
+|---|---|---|---|
+| 3 | 7101 | One is killed, cut off, or loses power | 3.4 s |
+| 5 | 7105; 7107 | Growing from one node | 1.7 s; **12 s** |
+| | | One is killed, paused, cut off either way, or loses power | 4.3 s; 2.2 s |
+| | | One disk is slow or wiped | 4.3 s; 3.0 s |
+| | | One disk is full, an old copy, or cloned | 2.1 s; **15 to 24 s** |
+| | | A split into two and three for 8 s; no lag is promised | 6.7 s; 2.6 s |
+| | | All lose power for 15 s; no lag is promised. Seed 7105 caught up within 30 s of their start. | 35 s; 42 s |
+| 5, two relays | 7106 | A rolling restart, a replaced machine, backup, drain, remove and rejoin | 2.9 s |
+| | | Restore from outside the relay's window. The run fails a mark of 5 s set 75 s after it. | 221 s |
+
+**Seed 7107 failed the limit of 5 s there.** Two of its nodes were in a distant zone, and one of 7105's. In both runs one such node was not ready
+again in time for the final reads, which covered the other four. Today's rules fail both for that.
