@@ -217,6 +217,7 @@ func TestARepairUndoesEveryKindOfOp(t *testing.T) {
 // Each commit rewrites rows that a fold has just read, and needs the last one's.
 func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
 	o, w := newOwner(t)
+	began := time.Now()
 	for n := 0; n < 100 || w.node.Stats().Scrub.Folds < 5 && n < 2000; n++ {
 		var writes []verifytest.Write
 		for i := range 40 {
@@ -224,6 +225,10 @@ func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
 		}
 		o.write(writes...)
 		time.Sleep(5 * time.Millisecond)
+		// A writer that outruns the node pauses the folds that it waits for.
+		for w.node.Stats().Parks == 0 && int64(n)-w.node.Stats().Commits > 8 && time.Since(began) < 2*time.Minute {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Rev == o.Head().Rev || w.node.Stats().Parks > 0 })
 	require.Zero(t, w.node.Stats().Parks)
