@@ -186,7 +186,7 @@ func (r *Repo) Reviewed(w World) {
 
 // blocked reports whether even a perfect commit must wait.
 func (r *Repo) blocked() bool {
-	return !r.Active() || r.Frozen || r.Parked() || r.Damaged || r.TellStatus || r.Forced && r.Fetching
+	return !r.Active() || r.Frozen || r.Parked() || r.Damaged || r.TellStatus || (r.Forced || r.Lacks()) && r.Fetching
 }
 
 // ignores reports whether the operator has ruled the repo out.

@@ -52,8 +52,10 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 		return fmt.Errorf("%w: it is at %s, before %s", ErrNotNewer, c.Rev, r.Rev)
 	case c.Rev == r.Rev && r.Loaded() && c.Data != r.Root:
 		return fmt.Errorf("%w: it has other contents under the same revision %s", ErrNotNewer, c.Rev)
-	case c.Rev == r.Rev && r.Loaded():
+	case c.Rev == r.Rev && r.Loaded() && !r.Lacks():
 		return errUnchanged
+	case string(c.Block) == r.Commit && r.Lacks():
+		return nil // Its key may have been retired since it was verified.
 	}
 	return r.Signed(w, c)
 }

@@ -121,8 +121,10 @@ func (r *Repo) catchUp() {
 	}
 	// A hint that is still within its grace calls for no fetch yet.
 	if r.Seen <= r.Rev && (r.Hint == 0 || r.HintAt != 0) && !r.Damaged {
-		r.Behind, r.Problem = false, ""
-		if !r.Forced {
+		if r.Behind || !r.Lacks() {
+			r.Problem = ""
+		}
+		if r.Behind = false; !r.Forced && !r.Lacks() {
 			r.FetchAt = 0
 			r.endFailures()
 		}

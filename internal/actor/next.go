@@ -14,6 +14,7 @@ const (
 	Purge             // freeze, give the apps a delete for each record, then Purged
 	ReviewInbox       // offer each stored frame to Judge in order, then Reviewed
 	Replay            // freeze, give the whole repo to the apps that lack it, then Replayed
+	Withdraw          // freeze, give a delete for each record to the apps that want only active accounts, then Withdrawn
 )
 
 // Next says what to do now.
@@ -33,6 +34,8 @@ func (r *Repo) Next(w World) Task {
 		return ReviewInbox
 	case r.Served() && r.Skipped != "" && !r.Damaged:
 		return Replay
+	case r.NeedsWithdrawal():
+		return Withdraw
 	}
 	return Idle
 }

@@ -83,7 +83,7 @@ func (s *State) endFailures() { s.FailingSince, s.RestUntil, s.Relapses = 0, 0, 
 
 // fallBehind schedules a fetch on evidence that we lack a revision.
 func (r *Repo) fallBehind(w World, why string) {
-	if !r.NeedsFetch() {
+	if !r.outOfStep() {
 		r.FetchAt = min(r.nextFetch(w), r.quietAt(w))
 	}
 	if r.Seen > max(r.Rev, r.Tried) {

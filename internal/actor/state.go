@@ -84,8 +84,9 @@ type State struct {
 	Commit     string  // the signed block
 	Copy       uint64  // names the records in the store
 	Records    int64
-	Unkept     int64  // of Records, those of which a partial mirror has only the CID
-	Counted    bool   // Unkept counts the whole copy, and not only the commits since format 1
+	Unkept     int64 // of Records, those of which a partial mirror has only the CID
+	Counted    bool  // Unkept counts the whole copy, and not only the commits since format 1
+	Filters    Filters
 	Rows       int64  // ops written since the last fold; the copy has no more rows on its packs
 	Stage      uint64 // in format 1, app rows that were still draining into place
 	VerifiedAt Time   // when the stored records were last shown to give Root
@@ -93,7 +94,9 @@ type State struct {
 
 	Apps    uint32 // every app with an ID up to this one has seen the repo...
 	Skipped AppSet // ...but for these, which wait until the account is active
-	InLog   InLog
+	// Withdraw is set while the account is hidden and an app that wants only active ones still has its records.
+	Withdraw bool
+	InLog    InLog
 
 	Key          verify.Key
 	Host, Handle string
@@ -196,13 +199,19 @@ func (s *State) Served() bool { return s.Loaded() && s.Active() }
 func (s *State) Parked() bool { return s.RetryAt != 0 }
 
 // NeedsFetch reports whether only an export can bring the repo up to date.
-func (s *State) NeedsFetch() bool {
+func (s *State) NeedsFetch() bool { return s.outOfStep() || s.Lacks() }
+
+// outOfStep is NeedsFetch for any reason but a change of the mirror's collections.
+func (s *State) outOfStep() bool {
 	return s.Active() && (s.Loaded() && (s.Behind || s.Forced || s.Damaged) || !s.Loaded() && s.Known)
 }
 
 // Wanted says whether there is a request to make now, and how urgent it is.
 func (s *State) Wanted() (Class, bool) {
 	due := s.Check && s.CheckAt == 0 || s.NeedsFetch() && s.FetchAt == 0
+	if s.Lacks() && !s.outOfStep() && (!s.Check || s.CheckAt != 0) {
+		return Backfill, due && s.Host != ""
+	}
 	if s.Rev != 0 || s.Urgent && s.Check && s.CheckAt == 0 {
 		return Repair, due && s.Host != ""
 	}
@@ -216,7 +225,7 @@ const Immediately Time = 1
 // WakeAt is when the repo next needs attention without any event, or 0.
 func (s *State) WakeAt() Time {
 	if s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
-		!s.Parked() && (s.NeedsPurge() || s.TellStatus || s.TellIdentity || s.Active() && !s.Damaged && (s.Review || s.Skipped != "")) {
+		!s.Parked() && (s.NeedsPurge() || s.NeedsWithdrawal() || s.TellStatus || s.TellIdentity || s.Active() && !s.Damaged && (s.Review || s.Skipped != "")) {
 		return Immediately
 	}
 	var first Time

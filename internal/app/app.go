@@ -31,6 +31,13 @@ type Config struct {
 	Name    string
 	Version int
 	App     App
+	// ActiveOnly takes an account's records from the app while the account is hidden, so that
+	// counters leave them out. The app gets a [Withdraw], and on the account's return a [Snapshot]
+	// from nothing. Raise Version to change it.
+	ActiveOnly bool
+	// Previous is an earlier version that a mirror may still have. Such a mirror feeds it, and
+	// readers use it, until this one is complete. It is then dropped. No mirror builds it anew.
+	Previous *Config
 }
 
 // Kind says what a Change is.
@@ -49,6 +56,9 @@ const (
 	// Purge deletes every record of an account that is gone. Should it return,
 	// the next change starts from nothing.
 	Purge
+	// Withdraw deletes every record of a hidden account, for an app that is ActiveOnly. The app
+	// hears no more of the account unless it returns, and the next change then starts from nothing.
+	Withdraw
 )
 
 func (k Kind) String() string {
@@ -63,6 +73,8 @@ func (k Kind) String() string {
 		return "identity"
 	case Purge:
 		return "purge"
+	case Withdraw:
+		return "withdraw"
 	}
 	return "unknown"
 }

@@ -118,4 +118,6 @@ func (c *codec) state(s *actor.State) {
 	texts(c, &s.InLog.HadNot)
 	flags(c, &s.Counted)
 	numbers(c, &s.Unkept)
+	flags(c, &s.Withdraw)
+	texts(c, &s.Filters)
 }

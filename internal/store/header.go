@@ -48,6 +48,8 @@ type Header struct {
 	// Counted is set in a partial mirror once every repo's state is Counted. Unkept is their sum.
 	Counted bool  `cbor:"31,keyasint,omitempty"`
 	Unkept  int64 `cbor:"32,keyasint,omitempty"`
+	// Fitting is the latest change of Collections.
+	Fitting Fitting `cbor:"70,keyasint,omitempty"`
 }
 
 // Scope is which repos a mirror holds. Format 1 did not record it.
@@ -104,6 +106,8 @@ type App struct {
 	Scanned  uint32 `cbor:"13,keyasint,omitempty"`
 	Problem  string `cbor:"14,keyasint,omitempty"`
 	Failures int    `cbor:"15,keyasint,omitempty"`
+	// ActiveOnly is set if it has no records of hidden accounts.
+	ActiveOnly bool `cbor:"16,keyasint,omitempty"`
 }
 
 // Apps returns the shard's apps in order of ID.

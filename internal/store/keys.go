@@ -20,6 +20,7 @@ const (
 	tagLog          = 'j' // app, end position -> items, or the ID of a run
 	tagRun          = 'k' // ID, end offset -> items
 	tagRow          = 'l' // copy, path -> record, or nothing for a deleted one
+	tagFilters      = 'm' // -> every filter of collections that the shard has had
 	tagOwner        = 'n' // repo -> served or not, DID
 	tagHosts        = 'o' // rows of the hosts that this shard owns
 	tagPack         = 'p' // copy, last path -> compressed records
