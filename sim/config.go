@@ -37,6 +37,8 @@ type Config struct {
 	BasePort int `toml:"base_port"`
 	// RemoteRelays are the origins of a [RelayServer] for each of Relay.Parts, which then make the frames.
 	RemoteRelays []string `toml:"remote_relays"`
+	// RemoteHosts has each of those serve its hosts too, at its own IP address.
+	RemoteHosts bool `toml:"remote_hosts"`
 	// Listen, if set, opens the servers' ports in place of the real network.
 	Listen func(address string) (net.Listener, error) `toml:"-" json:"-"`
 
@@ -183,6 +185,7 @@ func (c Config) withDefaults() Config {
 	}
 	c.Directory.Page = cmp.Or(c.Directory.Page, 1000)
 	c.Relay.Parts = cmp.Or(c.Relay.Parts, len(c.RemoteRelays), 1)
+	c.RemoteHosts = c.RemoteHosts && len(c.RemoteRelays) > 0
 	c.Relay.ReplayBytes = cmp.Or(c.Relay.ReplayBytes, 2<<30)
 	c.Relay.QueueFrames = cmp.Or(c.Relay.QueueFrames, 16384)
 	c.Relay.ListedShare = cmp.Or(c.Relay.ListedShare, 1)
@@ -201,6 +204,11 @@ func (c Config) Validate() error {
 	if min(r.Count, r.MedianRecords, r.MaxRecords, r.Active, r.ActiveRecords, r.ActiveLarge, r.BigRecords) < 0 ||
 		max(r.Count, r.MaxRecords, r.ActiveRecords, r.BigRecords) > maxRepos {
 		return fmt.Errorf("repos: counts and sizes must be between 0 and %d", maxRepos)
+	}
+	for _, origin := range c.RemoteRelays {
+		if _, err := addressOf(origin); c.RemoteHosts && err != nil {
+			return err
+		}
 	}
 	hosts, share := 0, 0.0
 	for i, g := range c.Hosts {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,7 @@ type Host struct {
 	gate      gate
 	bandwidth *rate.Limiter // nil if unlimited
 	faults    faultSet
+	collected atomic.Pointer[[]Request] // the log of a remote host
 
 	mu       sync.Mutex
 	arrivals []listing // accounts that have come since the start
@@ -42,7 +44,12 @@ type listing struct {
 }
 
 // Requests returns the host's requests in order of arrival. One that is still being answered has no Took.
-func (h *Host) Requests() []Request { return h.gate.requests() }
+func (h *Host) Requests() []Request {
+	if log := h.collected.Load(); log != nil {
+		return *log
+	}
+	return h.gate.requests()
+}
 
 // LimitHistory returns the limits that the host has had, in order, with the Window filled in.
 func (h *Host) LimitHistory() []LimitChange {

@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,10 +103,7 @@ func Start(ctx context.Context, cfg Config) (_ *Network, err error) {
 	if err := n.buildTrees(ctx); err != nil {
 		return nil, err
 	}
-	if err := n.startServers(); err != nil {
-		return nil, err
-	}
-	if err := n.loadRemotes(ctx); err != nil {
+	if err := n.startServers(ctx); err != nil {
 		return nil, err
 	}
 	for _, spec := range n.cfg.Faults {
@@ -211,39 +209,61 @@ func (n *Network) buildTrees(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (n *Network) startServers() (err error) {
+// server is something to serve. Its place decides its port, and its origin is written to url.
+type server struct {
+	place   int
+	url     *string
+	handler http.Handler
+}
+
+// firstHost is the place of host 0, after the relay, the spare relay and the directory.
+const firstHost = 3
+
+func (n *Network) startServers(ctx context.Context) error {
 	n.directory = &directory{net: n, latest: map[int]*operation{}}
 	n.directory.gate.setLimits(n.cfg.Directory.Limits)
+	servers := []server{{0, &n.relays[0].url, n.relays[0]}, {1, &n.spare.url, n.spare}, {2, &n.directory.url, n.directory}}
+	servers = append(servers, n.hostServers()...)
+	for i, r := range n.relays[1:] {
+		servers = append(servers, server{firstHost + len(n.hosts) + i, &r.url, r})
+	}
+	return n.open(servers, func() error { return n.loadRemotes(ctx) })
+}
 
-	// Every address is known before the first request is served, because documents and redirects name them.
-	urls := []*string{&n.relays[0].url, &n.spare.url, &n.directory.url}
-	handlers := []http.Handler{n.relays[0], n.spare, n.directory}
+func (n *Network) hostServers() (servers []server) {
 	for _, h := range n.hosts {
-		urls, handlers = append(urls, &h.URL), append(handlers, http.HandlerFunc(h.serve))
+		if n.servesHost(h) {
+			servers = append(servers, server{firstHost + h.Index, &h.URL, http.HandlerFunc(h.serve)})
+		}
 	}
-	for _, r := range n.relays[1:] {
-		urls, handlers = append(urls, &r.url), append(handlers, r)
-	}
+	return servers
+}
+
+// open listens for all the servers, calls prepare, and only then serves them. So every address is
+// known before the first request is answered, as documents and redirects name them.
+func (n *Network) open(servers []server, prepare func() error) (err error) {
 	var listeners []net.Listener
-	for i, url := range urls {
-		listener, err := n.listen(i)
-		if err != nil {
-			for _, l := range listeners {
-				l.Close()
+	defer func() {
+		for i, listener := range listeners {
+			if err == nil {
+				n.serve(listener, servers[i].handler)
+			} else {
+				listener.Close()
 			}
+		}
+	}()
+	for _, s := range servers {
+		listener, err := n.listen(s.place)
+		if err != nil {
 			return err
 		}
-		*url, listeners = "http://"+listener.Addr().String(), append(listeners, listener)
+		*s.url, listeners = "http://"+listener.Addr().String(), append(listeners, listener)
 	}
-	for i, listener := range listeners {
-		n.serve(listener, handlers[i])
-	}
-	return nil
+	return prepare()
 }
 
 // listen opens the listener of server i. Hosts get 127.1.0.1 and so on, where the system has those addresses.
 func (n *Network) listen(i int) (net.Listener, error) {
-	const firstHost = 3
 	port := "0"
 	if n.cfg.BasePort > 0 {
 		port = strconv.Itoa(n.cfg.BasePort + i)
@@ -296,12 +316,19 @@ func (n *Network) DirectoryURL() string { return n.directory.url }
 // DirectoryRequests returns the directory's log.
 func (n *Network) DirectoryRequests() []Request { return n.directory.gate.requests() }
 
-// AllowNet returns the CIDR that covers every host.
+// AllowNet returns the CIDR that covers every host, or with remote hosts several, joined by commas.
 func (n *Network) AllowNet() string {
+	alone := func(addr netip.Addr) string { return netip.PrefixFrom(addr, addr.BitLen()).String() }
+	nets := []string{"127.0.0.0/8"}
 	if addr, err := netip.ParseAddr(n.cfg.Address); err == nil {
-		return netip.PrefixFrom(addr, addr.BitLen()).String()
+		nets[0] = alone(addr)
 	}
-	return "127.0.0.0/8"
+	for _, origin := range n.cfg.RemoteRelays {
+		if addr, err := addressOf(origin); n.cfg.RemoteHosts && err == nil && !slices.Contains(nets, alone(addr)) {
+			nets = append(nets, alone(addr))
+		}
+	}
+	return strings.Join(nets, ",")
 }
 
 // Hosts returns every host.

@@ -11,11 +11,12 @@ import (
 	"time"
 )
 
-// What a Network asks of a RelayServer. Each is answered with its Stats.
+// What a Network asks of a RelayServer.
 const (
-	loadPath  = "/sim/load"
-	playPath  = "/sim/play" // answered when the traffic has ended
-	statsPath = "/sim/stats"
+	loadPath     = "/sim/load" // answered with the origins of the hosts that it serves, by number
+	playPath     = "/sim/play" // answered with its Stats when the traffic has ended
+	statsPath    = "/sim/stats"
+	requestsPath = "/sim/requests" // answered with its hosts' logs
 
 	maxRequestBytes = 1 << 20
 )
@@ -51,7 +52,11 @@ func (s *RelayServer) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	l, body := s.loaded.Load(), json.NewDecoder(http.MaxBytesReader(w, req.Body, maxRequestBytes))
 	switch path := req.URL.Path; {
 	case path == loadPath:
-		l, err = s.load(req, body)
+		var hostURLs map[int]string
+		if hostURLs, err = s.load(req, body); err == nil {
+			writeJSON(w, http.StatusOK, hostURLs)
+			return
+		}
 	case l == nil:
 		http.Error(w, "no run has begun", http.StatusServiceUnavailable)
 		return
@@ -59,6 +64,12 @@ func (s *RelayServer) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		var start time.Time
 		if err = body.Decode(&start); err == nil {
 			err = l.play(req.Context(), start)
+		}
+	case path == requestsPath:
+		var now time.Time
+		if err = body.Decode(&now); err == nil {
+			_ = l.sendRequests(w, now) // fails only when the client has gone
+			return
 		}
 	case path == syncPrefix+"subscribeRepos":
 		l.only.ServeHTTP(w, req)
@@ -74,7 +85,7 @@ func (s *RelayServer) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	writeJSON(w, http.StatusOK, l.Stats())
 }
 
-func (s *RelayServer) load(req *http.Request, body *json.Decoder) (*loadedRelay, error) {
+func (s *RelayServer) load(req *http.Request, body *json.Decoder) (hostURLs map[int]string, err error) {
 	var asked loadRequest
 	if err := body.Decode(&asked); err != nil {
 		return nil, err
@@ -84,7 +95,7 @@ func (s *RelayServer) load(req *http.Request, body *json.Decoder) (*loadedRelay,
 	if err := errors.Join(urlErr, err); err != nil {
 		return nil, err
 	}
-	if asked.Part < 0 || asked.Part >= len(n.relays) {
+	if asked.Part < 0 || asked.Part >= len(n.cfg.RemoteRelays) {
 		return nil, fmt.Errorf("the network has no relay %d", asked.Part)
 	}
 	s.Close()
@@ -92,7 +103,11 @@ func (s *RelayServer) load(req *http.Request, body *json.Decoder) (*loadedRelay,
 	if err := n.buildTrees(req.Context()); err != nil {
 		return nil, err
 	}
-	l := &loadedRelay{n, httputil.NewSingleHostReverseProxy(lists)}
-	s.replace(l)
-	return l, nil
+	if n.cfg.RemoteHosts {
+		if hostURLs, err = n.startHosts(); err != nil {
+			return nil, err
+		}
+	}
+	s.replace(&loadedRelay{n, httputil.NewSingleHostReverseProxy(lists)})
+	return hostURLs, nil
 }

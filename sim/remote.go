@@ -31,8 +31,8 @@ type remote struct {
 	stats atomic.Pointer[Stats]
 }
 
-// call posts a request, and keeps the totals that answer it.
-func (r *remote) call(ctx context.Context, path string, request any) error {
+// post sends a request, and hands the body of a good answer to read.
+func (r *remote) post(ctx context.Context, path string, request any, read func(io.Reader) error) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -46,12 +46,28 @@ func (r *remote) call(ctx context.Context, path string, request any) error {
 		return fmt.Errorf("is atsim relay running at %s? %w", r.url, err)
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		body, _ = io.ReadAll(resp.Body)
+		return fmt.Errorf("remote relay %s: %s: %.200s", r.url, resp.Status, body)
+	}
+	if err := read(resp.Body); err != nil {
+		return fmt.Errorf("remote relay %s: %w", r.url, err)
+	}
+	return nil
+}
+
+func decodeInto(v any) func(io.Reader) error {
+	return func(body io.Reader) error { return json.NewDecoder(body).Decode(v) }
+}
+
+// call posts a request, and keeps the totals that answer it.
+func (r *remote) call(ctx context.Context, path string, request any) error {
 	var stats Stats
-	if body, err = io.ReadAll(resp.Body); err != nil || resp.StatusCode != http.StatusOK || json.Unmarshal(body, &stats) != nil {
-		return errors.Join(fmt.Errorf("remote relay %s: %s: %.200s", r.url, resp.Status, body), err)
+	if err := r.post(ctx, path, request, decodeInto(&stats)); err != nil {
+		return err
 	}
 	// An answer may have been overtaken.
-	for old := r.stats.Load(); old.Frames <= stats.Frames && !r.stats.CompareAndSwap(old, &stats); {
+	for old := r.stats.Load(); old.Frames+old.Requests <= stats.Frames+stats.Requests && !r.stats.CompareAndSwap(old, &stats); {
 		old = r.stats.Load()
 	}
 	return nil
@@ -64,6 +80,21 @@ func (r *remote) addTo(s *Stats) {
 	s.Consumers += its.Consumers
 	s.SlowDrops += its.SlowDrops
 	s.MaxLate = max(s.MaxLate, its.MaxLate)
+	s.Requests += its.Requests
+	s.Refused += its.Refused
+	s.Exports += its.Exports
+	s.ExportRecords += its.ExportRecords
+	s.ExportBytes += its.ExportBytes
+	s.LoadedRepos += its.LoadedRepos
+}
+
+// eachRemote runs fn for all the remote relays at once.
+func (n *Network) eachRemote(ctx context.Context, fn func(ctx context.Context, part int, r *remote) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for part, r := range n.remotes {
+		group.Go(func() error { return fn(ctx, part, r) })
+	}
+	return group.Wait()
 }
 
 // loadRemotes has each remote relay build its part, and gives the active repos their scripts.
@@ -76,20 +107,6 @@ func (n *Network) loadRemotes(ctx context.Context) error {
 		r.stats.Store(&Stats{})
 		n.remotes = append(n.remotes, r)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for part, r := range n.remotes {
-		group.Go(func() error {
-			if err := r.call(ctx, loadPath, loadRequest{n.cfg, part, n.relays[part].url}); err != nil {
-				return err
-			}
-			go func() {
-				for syncx.Sleep(n.ctx, remotePoll) {
-					_ = r.call(n.ctx, statsPath, nil) // Play reports a relay that has gone.
-				}
-			}()
-			return nil
-		})
-	}
 	times := make([][]time.Duration, len(n.active))
 	for next := range n.traffic {
 		times[next.rank] = append(times[next.rank], next.after)
@@ -98,17 +115,29 @@ func (n *Network) loadRemotes(ctx context.Context) error {
 		a := n.account(i)
 		a.locked(func() { a.script = &script{net: n, times: times[rank]} })
 	}
-	return group.Wait()
+	return n.eachRemote(ctx, func(ctx context.Context, part int, r *remote) error {
+		var hostURLs map[int]string
+		if err := r.post(ctx, loadPath, loadRequest{n.cfg, part, n.relays[part].url}, decodeInto(&hostURLs)); err != nil {
+			return err
+		}
+		for _, h := range n.hosts {
+			if n.cfg.RemoteHosts && n.relays[part].carries(h.Index) {
+				h.URL = hostURLs[h.Index]
+			}
+		}
+		go func() {
+			for syncx.Sleep(n.ctx, remotePoll) {
+				_ = r.call(n.ctx, statsPath, nil) // Play reports a relay that has gone.
+			}
+		}()
+		return nil
+	})
 }
 
 // playRemotely starts the scripts before any relay hears of the start, so no frame is ever ahead of the truth.
 func (n *Network) playRemotely(ctx context.Context, start time.Time) error {
 	n.started.Store(&start)
-	group, ctx := errgroup.WithContext(ctx)
-	for _, r := range n.remotes {
-		group.Go(func() error { return r.call(ctx, playPath, start) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := n.eachRemote(ctx, func(ctx context.Context, _ int, r *remote) error { return r.call(ctx, playPath, start) }); err != nil {
 		return err
 	}
 	for _, i := range n.active {

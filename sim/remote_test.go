@@ -3,6 +3,7 @@ package sim
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 // requireRelaysCarryTheTruth plays a network of three relays. Each commit of the history must be on
 // its host's relay and no other, and the last must be the head that the host serves.
-func requireRelaysCarryTheTruth(t *testing.T, cfg Config) {
+func requireRelaysCarryTheTruth(t *testing.T, cfg Config) *Network {
 	cfg.Hosts, cfg.Relay.Parts = []HostGroup{{Count: 5}}, 3
 	cfg.Traffic = []Phase{{Rate: 2000, For: Duration(100 * time.Millisecond)}, {Rate: 3000, For: Duration(100 * time.Millisecond)}}
 	cfg.Repos.Active = cfg.Repos.Count
@@ -53,6 +54,7 @@ func requireRelaysCarryTheTruth(t *testing.T, cfg Config) {
 		hosts := decode[struct{ Hosts []object }](t, get(t, url+syncPrefix+"listHosts")).Hosts
 		require.Len(t, hosts, []int{2, 2, 1}[part])
 	}
+	return n
 }
 
 // requireExportIsSound is for a repo under traffic.
@@ -79,7 +81,15 @@ func TestRemoteRelaysMakeTheCommitsThatTheTruthHas(t *testing.T) {
 	}
 	requireRelaysCarryTheTruth(t, cfg)
 	cfg.Repos.MaxRecords = 200 // The same servers take another network.
-	requireRelaysCarryTheTruth(t, cfg)
+	cfg.RemoteHosts = true
+	n := requireRelaysCarryTheTruth(t, cfg)
+	require.Empty(t, n.hosts[0].Requests(), "the hosts are served elsewhere")
+	require.NoError(t, n.CollectRequests(t.Context()))
+	for _, r := range n.Changed() {
+		require.True(t, slices.ContainsFunc(n.hosts[r.State().Host].Requests(), func(q Request) bool {
+			return q.Repo == r.Index && q.Whole && q.Rev == r.State().Rev && q.At.Before(time.Now())
+		}), "the last export of repo %d is in its host's log", r.Index)
+	}
 
 	cfg.Hosts, cfg.Faults = []HostGroup{{Count: 3}}, []Fault{{Kind: "drop"}}
 	require.ErrorIs(t, cfg.Validate(), errRemoteFault)

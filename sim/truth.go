@@ -52,7 +52,7 @@ func (n *Network) Active() []Repo {
 // Changed returns, in order, the accounts that have a history.
 func (n *Network) Changed() (repos []Repo) {
 	for i := range n.NumRepos() {
-		if r := n.Repo(i); len(r.history().events) > 0 {
+		if r := n.Repo(i); n.existing(i) != nil && len(r.history().events) > 0 {
 			repos = append(repos, r)
 		}
 	}
@@ -92,6 +92,15 @@ func (r Repo) Base() (Rev, int) {
 	}
 	base := r.net.world.Base(r.Index)
 	return base.Rev(), base.Len()
+}
+
+// BaseCollections iterates over the collections of the records at the start, one for each. It makes no record.
+func (r Repo) BaseCollections(yield func(string) bool) {
+	for key := range (history{base: r.net.world.Base(r.Index)}).keys(0) {
+		if !yield(key.Collection().String()) {
+			return
+		}
+	}
 }
 
 // Head returns the CIDs of the current commit and of its tree.

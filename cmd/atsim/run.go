@@ -92,8 +92,8 @@ func progressLines() func(scenario.Progress) {
 	return func(p scenario.Progress) {
 		lag = max(lag, p.Lag)
 		if seconds := (p.Elapsed - last.Elapsed).Seconds(); seconds >= progressEvery.Seconds() {
-			say(p.Elapsed, fmt.Sprintf("%s: %d/%d repos, %.0f records/s, %.0f commits/s, %d repairs, slowest commit %s",
-				p.Phase, p.ReposLoaded, p.Repos, float64(p.Records-last.Records)/seconds, float64(p.Commits-last.Commits)/seconds,
+			say(p.Elapsed, fmt.Sprintf("%s: %d/%d repos, %d judged, %.0f records/s, %.0f commits/s, %d repairs, slowest commit %s",
+				p.Phase, p.ReposLoaded, p.Repos, p.ReposJudged, float64(p.Records-last.Records)/seconds, float64(p.Commits-last.Commits)/seconds,
 				p.Repairs, lag.Round(time.Millisecond)))
 			last, lag = p, 0
 		}

@@ -59,8 +59,8 @@ type step struct {
 func stepsOf(repo sim.Repo) []step {
 	base, _ := repo.Base()
 	now := step{rev: base}
-	for record := range recordsAt(repo, base) {
-		now.share.add(record.Collection, 1)
+	for collection := range repo.BaseCollections {
+		now.share.add(collection, 1)
 	}
 	steps := []step{now}
 	for _, e := range repo.History(0) {

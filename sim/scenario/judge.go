@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim/check"
@@ -34,12 +35,14 @@ func (r *run) readBack(ctx context.Context) error {
 			final.URLs = append(final.URLs, n.URL)
 		}
 	}
-	r.verdict.Fail(final.Listing(ctx))
+	var listing sync.WaitGroup // Its pages come one after another, and leave the cores idle in between.
+	listing.Go(func() { r.verdict.Fail(final.Listing(ctx)) })
 	r.verdict.Fail(final.Records(ctx, r.figures))
 	if r.Cluster.App == "larkfeed" {
 		r.verdict.Fail(final.Larkfeed(ctx, r.figures))
 		r.verdict.Fail(r.readers.JudgeCounts(ctx, r.figures))
 	}
+	listing.Wait()
 	return context.Cause(ctx)
 }
 
@@ -47,6 +50,7 @@ func (r *run) readBack(ctx context.Context) error {
 // also blamed for the faults and limits that it never reached.
 func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Report {
 	report := &Report{Scenario: r.Name, Seed: r.Seed, Figures: r.figures, Fired: r.fired}
+	r.verdict.Fail(r.net.CollectRequests(ctx))
 	log := check.ReadRequests(r.net)
 	if r.played != nil {
 		report.Timing = r.lag.Timing(check.Span{From: r.traffic.From, To: ended}, r.allUpsets(), log, r.figures)

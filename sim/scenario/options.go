@@ -54,6 +54,7 @@ type Progress struct {
 	Nodes   []NodeProgress
 
 	Repos, ReposLoaded int           // in the network, and seen on the feed
+	ReposJudged        int           // seen by the consumer that judges content
 	Records            int64         // sent by the hosts in exports
 	Commits            int64         // delivered one by one
 	Repairs            int64         // gaps closed by a snapshot

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -124,8 +125,8 @@ func tidy(dir string, keepLogs bool) {
 func (r *run) prepareProcesses() (err error) {
 	c := r.Cluster
 	var args []string
-	for _, url := range r.net.RelayURLs()[1:] {
-		args = append(args, "--relay", url)
+	for _, relay := range r.net.RelayURLs()[1:] {
+		args = append(args, "--relay", relay)
 	}
 	args = append(args, "--plc", r.net.DirectoryURL(), "--allow-net", r.net.AllowNet())
 	if c.Shards > 0 {
@@ -227,11 +228,11 @@ func (r *run) start(ctx context.Context) error {
 	if len(r.opts.Attach) > 0 {
 		r.started = time.Now()
 	}
-	r.lagFeed = r.follow(ctx, r.lag)
-	detailFeed := r.follow(ctx, r.detail)
+	r.lagFeed = r.follow(ctx, r.lag, 1)[0]
+	detailFeeds := r.follow(ctx, r.detail, r.Check.Parts)
 	r.startCrowd(ctx)
 	return r.await(ctx, startPatience, func() error {
-		for _, c := range append(r.crowd.members, r.lagFeed, detailFeed) {
+		for _, c := range slices.Concat(r.crowd.members, []*check.Consumer{r.lagFeed}, detailFeeds) {
 			if c.Connections() == 0 {
 				return fmt.Errorf("feed %s has sent nothing: %s", c.Name, c.LastError())
 			}
@@ -249,11 +250,17 @@ func (r *run) newLedger(name string, detail check.Detail) *check.Ledger {
 	return ledger
 }
 
-// follow starts a ledger's consumer. Each begins on the next node.
-func (r *run) follow(ctx context.Context, ledger *check.Ledger) *check.Consumer {
-	c, first := ledger.Consumer(r.client), slices.Index(r.ledgers, ledger)
-	r.background.Go(func() { c.Run(ctx, first) })
-	return c
+// follow starts a ledger's consumer, as one connection or as several parts. Each begins on the next node.
+func (r *run) follow(ctx context.Context, ledger *check.Ledger, parts int) (all []*check.Consumer) {
+	for part := range max(parts, 1) {
+		c, first := ledger.Consumer(r.client), slices.Index(r.ledgers, ledger)+part
+		if parts > 1 {
+			c.Query = url.Values{"part": {fmt.Sprintf("%d/%d", part+1, parts)}}
+		}
+		r.background.Go(func() { c.Run(ctx, first) })
+		all = append(all, c)
+	}
+	return all
 }
 
 // keepTraffic goes on at the rate of the scenario's last phase, until ctx ends.
@@ -288,7 +295,7 @@ func (r *run) watch(ctx context.Context) {
 		stats, totals := r.net.Stats(), r.lag.Totals()
 		r.meter.sample(r.processes, stats.Commits)
 		p := Progress{
-			Elapsed: time.Since(r.began), Repos: r.net.NumRepos(), ReposLoaded: totals.Loaded,
+			Elapsed: time.Since(r.began), Repos: r.net.NumRepos(), ReposLoaded: totals.Loaded, ReposJudged: r.detail.Totals().Loaded,
 			Records: stats.ExportRecords, Commits: totals.Commits, Repairs: totals.Repairs, Lag: r.lag.RecentLag(),
 		}
 		_, p.Violations = r.verdict.Violations()

@@ -61,6 +61,7 @@ type Cluster struct {
 // Check says how closely the run is watched.
 type Check struct {
 	Detail    check.Detail `toml:"detail"`     // of the consumer that judges content: "full" or "ops"
+	Parts     int          `toml:"parts"`      // that consumer's connections, each for its share of the shards
 	Readers   int          `toml:"readers"`    // clients that read during the run
 	ReadPause sim.Duration `toml:"read_pause"` // between one client's reads
 	Crowd     int          `toml:"crowd"`      // further consumers, each of a hundredth of the active repos
@@ -169,7 +170,7 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("cluster.app is %q, want larkfeed or atmirror", c.App)
 	case c.Nodes < 1:
 		return fmt.Errorf("cluster.nodes is %d, want 1 or more", c.Nodes)
-	case min(c.Shards, c.Cores, c.FirstCore, c.GoMaxProcs, s.Check.Readers) < 0 || s.Check.Converge <= 0 || s.Check.Settle < 0:
+	case min(c.Shards, c.Cores, c.FirstCore, c.GoMaxProcs, s.Check.Readers, s.Check.Parts) < 0 || s.Check.Converge <= 0 || s.Check.Settle < 0:
 		return errors.New("no setting of [cluster] or [check] may be negative")
 	case s.Check.Detail != check.Full && s.Check.Detail != check.Ops:
 		return fmt.Errorf("check.detail is %q, want full or ops", s.Check.Detail)
