@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -11,6 +13,9 @@ type wipes struct {
 }
 
 func (h *Host) wipesOf(group uint16) *wipes { return syncx.LoadOrNew[wipes](&h.wipes, group) }
+
+// ShredLog has the Raft log's present files deleted, and closes the channel then. It keeps them for absent replicas until the deadline.
+func (h *Host) ShredLog(deadline time.Time) <-chan struct{} { return h.log.Shred(deadline) }
 
 // Hold is for writes to a whole replica's keys that bypass the log, and so must change nothing that a reader or a
 // later entry could notice. The guard runs fn by itself, or fails if the data has been replaced since this call.

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -28,12 +30,31 @@ const (
 // anew, which also gathers the many small blob files that flushes leave. The zero value is ready for Open.
 type Eraser struct {
 	rewriting atomic.Bool // compactions copy the values in blob files
+	fs        vfs.FS
+	dir       string
+	mu        syncx.LongMutex // is held to change the erasure
 }
 
 // erasure is how far a node's pass has come. Like Scrub, it is not replicated.
 type erasure struct {
 	Began actor.Time `cbor:"1,keyasint"`
 	From  []byte     `cbor:"2,keyasint,omitempty"` // nil between passes
+	// Failed is set if a step of the pass did.
+	Failed bool `cbor:"3,keyasint,omitempty"`
+}
+
+// readOwn decodes one of the node's own rows. It leaves a zero value if that fails, since saving it again is the cure.
+func readOwn[T any](db *pebble.DB, k []byte) (row T) {
+	if _, err := (View{Reader: db}).get(k, func(value []byte) error { return cbor.Unmarshal(value, &row) }); err != nil {
+		return *new(T)
+	}
+	return row
+}
+
+func saveOwn(db *pebble.DB, k []byte, row any) error {
+	value, err := cbor.Marshal(row)
+	must(err)
+	return db.Set(k, value, pebble.NoSync)
 }
 
 var erasureKey = []byte{0xff, 0xfe, 'e'}
@@ -44,26 +65,24 @@ var endOfKeys = bytes.Repeat([]byte{0xff}, 32)
 // Step rewrites about a gigabyte if a pass is due or under way, and reports whether one was. It goes on after a
 // step that failed, so that a damaged file does not keep the rest from being erased.
 func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every time.Duration) (worked bool, err error) {
-	var p erasure
-	if _, err := (View{Reader: db}).get(erasureKey, func(value []byte) error { return cbor.Unmarshal(value, &p) }); err != nil {
-		p = erasure{} // Saving it again is the cure.
-	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	p := readOwn[erasure](db, erasureKey)
 	switch {
 	case p.From != nil:
 		worked = true
 		if p.From, err = e.rewrite(ctx, db, p.From); ctx.Err() != nil {
 			return false, ctx.Err()
 		}
+		p.Failed = p.Failed || err != nil
 	case p.Began == 0 || p.Began > now:
 		p.Began = now
 	case p.Began.Add(every) <= now:
-		p, worked = erasure{now, []byte{0}}, true
+		p, worked = erasure{Began: now, From: []byte{0}}, true
 	default:
 		return false, nil
 	}
-	value, failure := cbor.Marshal(p)
-	must(failure)
-	return worked, errors.Join(err, db.Set(erasureKey, value, pebble.NoSync))
+	return worked, errors.Join(err, saveOwn(db, erasureKey, p))
 }
 
 // rewrite returns the key to go on from, or nil at the end.
@@ -84,16 +103,16 @@ func (e *Eraser) rewrite(ctx context.Context, db *pebble.DB, from []byte) (next 
 	if levels, err = db.SSTables(pebble.WithKeyRangeFilter(from, to)); err != nil {
 		return next, err
 	}
+	e.rewriting.Store(true)
+	defer e.rewriting.Store(false)
 	// A compaction passes over a table that nothing lies on, so each gets the deletion of a key that no row has.
-	// Merged layers are deleted whole, and have no blob files.
+	// Merged layers are deleted whole, and have no blob files. A virtual table is what is left of a file with several.
 	for _, table := range slices.Concat(levels...) {
-		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != tagMerged {
+		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != tagMerged || table.Virtual {
 			if err := db.Delete(append(bytes.Clone(k), "\x00"+rand.Text()...), pebble.NoSync); err != nil {
 				return next, err
 			}
 		}
 	}
-	e.rewriting.Store(true)
-	defer e.rewriting.Store(false)
 	return next, db.Compact(ctx, from, to, false)
 }

@@ -58,6 +58,7 @@ type Options struct {
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
 func Open(o Options) (*pebble.DB, error) {
 	eraser := cmp.Or(o.Eraser, new(Eraser))
+	eraser.fs, eraser.dir = cmp.Or(o.FS, vfs.Default), o.Dir
 	if o.Cache == nil {
 		o.Cache = NewCache(0)
 	}
@@ -80,6 +81,7 @@ func Open(o Options) (*pebble.DB, error) {
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
 		LBaseMaxBytes:               512 << 20 / o.Cache.divide,
+		MaxManifestFileSize:         1, // It is written anew once its edits outnumber the tables, so that it forgets old tables' keys.
 		MaxOpenFiles:                files.Store,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener:               &pebble.EventListener{DataCorruption: damaged},

@@ -92,7 +92,8 @@ type Log struct {
 	mu      sync.Mutex
 	groups  map[uint16]*Group
 	queue   []write
-	trimTo  *Limits // of a requested trim
+	trimTo  *Limits    // of a requested trim
+	toShred *shredding // requested
 	closing bool
 
 	// filesMu is held to read from a segment, so that its file is not reused meanwhile.
@@ -105,6 +106,7 @@ type Log struct {
 	buf    []byte
 	spares []string
 	extent extentFile
+	shred  shredding // the last one begun
 }
 
 // Open reads the log in a directory that exists.
@@ -195,8 +197,8 @@ func (l *Log) run() {
 	for range l.wake {
 		l.mu.Lock()
 		writes, l.queue = l.queue, writes[:0]
-		trimTo, closing := l.trimTo, l.closing
-		l.trimTo = nil
+		trimTo, toShred, closing := l.trimTo, l.toShred, l.closing
+		l.trimTo, l.toShred = nil, nil
 		l.mu.Unlock()
 
 		began := time.Now()
@@ -206,8 +208,12 @@ func (l *Log) run() {
 		if closing {
 			return
 		}
+		if toShred != nil {
+			l.beginShredding(*toShred)
+		}
 		if trimTo != nil {
 			l.trim(*trimTo)
+			l.endShredding()
 		}
 		l.busy.Store(0)
 		time.Sleep(l.opts.Pause - time.Since(began))

@@ -53,7 +53,7 @@ func (l *Log) trim(limits Limits) {
 	// entries, so that however long a snapshot takes, memory holds only its group's.
 	n := 0
 	for i, s := range l.sealed {
-		over := size > limits.Kept || l.opts.MaxEntries > 0 && count > l.opts.MaxEntries
+		over := size > limits.Kept || l.opts.MaxEntries > 0 && count > l.opts.MaxEntries || l.shred.overdue(s)
 		if i == n || !s.passed {
 			released, pinned := l.release(s, over, i > n || size <= limits.Pinned)
 			if !released {
@@ -168,7 +168,7 @@ func (l *Log) retire(s *segment) error {
 	if err := l.opts.FS.Remove(l.path(s.number, summarySuffix)); err != nil {
 		return err
 	}
-	if len(l.spares) == maxSpares {
+	if len(l.spares) == maxSpares || s.number <= l.shred.last {
 		return l.opts.FS.Remove(l.path(s.number, segmentSuffix))
 	}
 	l.spares = append(l.spares, l.path(s.number, spareSuffix))
