@@ -47,6 +47,13 @@ const (
 	tagChangeRun = 'R' // position -> ID of the run with the entry's ops, whose keys end in last paths
 )
 
+// Backups.
+const (
+	tagBackupNote = 1   // -> BackupNote; only in a backup, and left over by its restore
+	tagBackup     = 'B' // the hash of a backup's note
+	tagFolded     = 'F' // copy, last path -> how many backups had begun when a fold last wrote or deleted that pack
+)
+
 // An app row's key is its app, then one of these kinds.
 const (
 	kindCounter = 'c' // key -> sum
