@@ -24,7 +24,7 @@ func (c Claim) status() string {
 	switch {
 	case c.Active:
 		return ""
-	case c.Status == "" || c.Status == Untracked || len(c.Status) > 32:
+	case c.Status == "" || isOperators(c.Status) || len(c.Status) > 32:
 		return Deactivated
 	}
 	return strings.ToValidUTF8(c.Status, "?")
@@ -67,10 +67,10 @@ const (
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
 	switch {
-	case r.Status == Untracked:
+	case r.Removed():
 		r.noteRelay(c) // It may be tracked again.
 	case r.ignores(w):
-	case c.Active && r.Active():
+	case c.Active && r.saidActive():
 		if r.Rev == 0 {
 			r.discover(w)
 		}
@@ -84,7 +84,7 @@ func (r *Repo) Account(w World, c Claim) {
 // suspect hides the account at once if the claim says so, and has the host
 // confirm. Showing it again, and deleting it, both wait for that answer.
 func (r *Repo) suspect(w World, by Party, c Claim) {
-	if r.Active() {
+	if r.saidActive() {
 		r.decide(by, c.status())
 	}
 	if r.Heard = c.status(); c.Active {
@@ -110,10 +110,10 @@ func (r *Repo) listedAs(w World, c Claim) {
 		r.Explained = r.Explained || r.Upstream && c.TakenDown() && by == ByListing
 	}
 	switch {
-	case c.status() == r.Status, r.Check && !r.Polled && (!r.Active() || by == ByStranger):
+	case c.status() == r.said(), r.Check && !r.Polled && (!r.saidActive() || by == ByStranger):
 	case c.Active:
 		r.dispute(w, by, c)
-	case by == ByListing && r.Rev == 0 && r.Active() && !r.Fetching && r.Inbox == 0 && c.status() != Deleted:
+	case by == ByListing && r.Rev == 0 && r.saidActive() && !r.Fetching && r.Inbox == 0 && c.status() != Deleted:
 		r.decide(by, c.status()) // Nothing is shown or waiting, so the listing will do.
 	default:
 		r.suspect(w, by, c)
@@ -124,7 +124,7 @@ func (r *Repo) listedAs(w World, c Claim) {
 // account so, and all list those so that only a relay has taken down.
 func (r *Repo) dispute(w World, by Party, c Claim) {
 	wait := backoff(min(4*r.Disputes, maxStrikes), disputeEvery)
-	if r.Disputes == maxStrikes && r.Upstream && !r.Explained && (Claim{Status: r.Status}).TakenDown() {
+	if r.Disputes == maxStrikes && r.Upstream && !r.Explained && (Claim{Status: r.said()}).TakenDown() {
 		wait = GiveUpCap // It has lasted. The relay's stream, or its list after a gap, will tell when it is over.
 	}
 	if r.Disputes > 0 && w.Now < r.DisputedAt.Add(wait) {
@@ -137,7 +137,7 @@ func (r *Repo) dispute(w World, by Party, c Claim) {
 // Refused reports whether the host's refusals to export outweigh its claim that
 // the account is active at rev.
 func (s *State) Refused(w World, rev atp.Rev) bool {
-	return s.Refusals >= maxRefusals && !s.Active() && rev <= s.RefusedRev && w.Now < s.FetchedAt.Add(GiveUpCap)
+	return s.Refusals >= maxRefusals && !s.saidActive() && rev <= s.RefusedRev && w.Now < s.FetchedAt.Add(GiveUpCap)
 }
 
 // Hearsay stands in for the answer of a host that gives none of its own. other is
@@ -150,7 +150,7 @@ func (s *State) Hearsay(other Claim) Claim {
 	case status == heardUnlisted && other.Redirected && !other.Active:
 		status = other.status()
 	case status == heardUnlisted, status == "":
-		status = s.Status
+		status = s.said()
 	}
 	return Claim{Active: status == "", Status: status, Rev: other.Rev, Head: other.Head}
 }

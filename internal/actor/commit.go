@@ -84,7 +84,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	r.Seen, r.Known = max(r.Seen, c.Rev), true
 	if r.blocked() {
 		r.Review = true
-		if !r.Active() {
+		if !r.saidActive() {
 			r.Check = true // A fresh commit suggests that the account is back.
 		}
 		return Verdict{Outcome: Wait}
@@ -191,7 +191,7 @@ func (r *Repo) blocked() bool {
 
 // ignores reports whether the operator has ruled the repo out.
 func (r *Repo) ignores(w World) bool {
-	return r.Status == Untracked || w.Chosen && r.ID == 0
+	return r.Removed() || r.unchosen(w)
 }
 
 // hintBusy notes an event for a repo that awaits its first fetch. The event is

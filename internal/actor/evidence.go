@@ -50,7 +50,7 @@ func (r *Repo) Exported(w World, e Entry) {
 	if e.Seq < r.DirectorySeq && e.Earlier {
 		r.retireEarlier(w, id.marks())
 	}
-	if e.Seq <= r.DirectorySeq || w.Chosen && r.ID == 0 {
+	if e.Seq <= r.DirectorySeq || r.Status == Erased || w.Chosen && r.ID == 0 {
 		return
 	}
 	held, entry := r.held(), id.marks()

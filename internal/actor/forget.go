@@ -1,16 +1,28 @@
 package actor
 
-// Gone reports whether the account is deleted or untracked, and none of its records is held.
-func (s *State) Gone() bool { return !s.Loaded() && (s.Status == Deleted || s.Status == Untracked) }
+// Gone reports whether the account is deleted or removed, and none of its records is held.
+func (s *State) Gone() bool { return !s.Loaded() && isGone(s.Status) }
+
+func isGone(status string) bool { return status == Deleted || isRemoval(status) }
 
 // Forget follows each event. It keeps the handle out of a gone account's state, and
 // has it looked up again when the account returns. wasGone is Gone before the event.
 func (r *Repo) Forget(w World, wasGone bool) {
 	if r.Gone() {
 		r.Handle = ""
+		if r.Status == Erased {
+			r.forgetIdentity()
+		}
 	} else if wasGone {
 		r.distrust(w)
 	}
+}
+
+// forgetIdentity also drops what a lookup or a request that was under way has brought.
+func (r *Repo) forgetIdentity() {
+	r.Key, r.Host, r.Origin, r.DirectorySeq, r.Logged, r.Retired = "", "", Unresolved, 0, "", ""
+	r.Known, r.Seeded, r.Check, r.Heard, r.Problem = false, false, false, "", ""
+	r.FetchAt, r.CheckAt, r.LookupAt, r.HintAt, r.PollAt = 0, 0, 0, 0, 0
 }
 
 // InboxIsVoid reports whether frames are kept for an account that is confirmed to be gone.

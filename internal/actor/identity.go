@@ -36,7 +36,7 @@ func (s *State) HasKey(w World) bool {
 // needsLookup leaves out the repos that nothing is waiting for: their first
 // fetch resolves them. One that may have moved cannot wait for a turn at its old host.
 func (s *State) needsLookup() bool {
-	return s.Asked > s.Answered && s.Status != Untracked && (s.Rev != 0 || s.Inbox > 0 || s.Known && (s.Host == "" || s.AnnouncedAt != 0))
+	return s.Asked > s.Answered && !s.Removed() && (s.Rev != 0 || s.Inbox > 0 || s.Known && (s.Host == "" || s.AnnouncedAt != 0))
 }
 
 // NeedKey asks for a lookup because there is no key to rely on.

@@ -18,6 +18,9 @@ func (p InLog) HadBy(app uint32) bool { return app <= p.Had && !p.HadNot.Has(app
 
 // AdoptFormat1 places a repo that was last written before there was a change log.
 func (s *State) AdoptFormat1() {
+	if s.Status == Erased || s.Status == Blocked {
+		s.Status = Deactivated // It was a host's word then.
+	}
 	if s.Rev == 0 {
 		return
 	}

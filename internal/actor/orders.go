@@ -1,7 +1,34 @@
 package actor
 
-// Track adds a repo on the operator's word.
+// Orders is what is kept of the operator's word, besides the status.
+type Orders struct {
+	// The account, or its host, has been hidden. The status is then Blocked unless the
+	// account is gone, and Beneath is the one that others' words give it meanwhile.
+	Hidden, HostHidden bool
+	Beneath            string
+	// Unchosen is set if a mirror of chosen repos has the state only to keep Hidden.
+	Unchosen bool
+	// ErasedAs numbers an erasure within its shard, once no row holds anything of the account.
+	ErasedAs uint32
+}
+
+func isRemoval(status string) bool   { return status == Untracked || status == Erased }
+func isOperators(status string) bool { return isRemoval(status) || status == Blocked }
+
+// Removed reports whether the operator has untracked or erased the account.
+func (s *State) Removed() bool { return isRemoval(s.Status) }
+
+// Erasing reports whether rows may still hold something of an erased account.
+func (s *State) Erasing() bool { return s.Status == Erased && s.ErasedAs == 0 }
+
+func (r *Repo) unchosen(w World) bool { return w.Chosen && (r.ID == 0 || r.Unchosen) }
+
+// Track adds a repo on the operator's word, unless it is erased.
 func (r *Repo) Track(w World) {
+	if r.Status == Erased {
+		return
+	}
+	r.Unchosen = false
 	if r.Status == Untracked {
 		r.decide(ByOperator, "")
 		r.Check, r.Behind = r.Loaded() || r.Upstream, r.Loaded()
@@ -16,14 +43,52 @@ func (r *Repo) Track(w World) {
 }
 
 // Untrack removes a repo on the operator's word, until Track.
-func (r *Repo) Untrack() {
-	r.decide(ByOperator, Untracked)
-	r.Known, r.Check, r.CheckAt, r.PollAt, r.FetchAt = false, false, 0, 0, 0
+func (r *Repo) Untrack() { r.remove(Untracked) }
+
+// Erase is Untrack that also forgets the identity, and that Track does not undo. It
+// is always made as a purge, so that consumers hear of it even if the records are gone.
+func (r *Repo) Erase() {
+	if r.Status != Erased {
+		r.remove(Erased)
+		r.TellStatus, r.RetryAt = r.Rev != 0, 0
+	}
+}
+
+func (r *Repo) remove(status string) {
+	if r.Status != Erased {
+		r.decide(ByOperator, status)
+		r.Known, r.Check, r.CheckAt, r.PollAt, r.FetchAt = false, false, 0, 0, 0
+	}
+}
+
+// Unerase leaves an account untracked, once its erasure has been carried out.
+func (r *Repo) Unerase() {
+	if r.ErasedAs != 0 {
+		r.decide(ByOperator, Untracked)
+		r.ErasedAs = 0
+	}
+}
+
+// Hide hides the account on the operator's word, or takes that word back.
+func (r *Repo) Hide(w World, hidden bool) {
+	if r.Hidden != hidden {
+		r.Hidden, r.Unchosen = hidden, r.unchosen(w)
+		r.setStatus(r.said())
+	}
+}
+
+// HideHost says whether the operator has hidden the repo's host. Call it around every event.
+func (r *Repo) HideHost(hidden bool) {
+	// Until the DID is resolved, Host is only who listed it.
+	if hidden = hidden && (r.Loaded() || r.Origin != Unresolved); r.HostHidden != hidden {
+		r.HostHidden = hidden
+		r.setStatus(r.said())
+	}
 }
 
 // Resync asks for a fetch and a status check whatever we believe.
 func (r *Repo) Resync(w World) {
-	if r.Status == Untracked {
+	if r.Removed() || r.Unchosen && w.Chosen {
 		return
 	}
 	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair

@@ -2,9 +2,9 @@ package actor
 
 import "github.com/larkfeed/atmirror/internal/atp"
 
-// NeedsPurge reports whether records are held that must go.
+// NeedsPurge reports whether records are held that must go, or consumers have yet to hear of an erasure.
 func (s *State) NeedsPurge() bool {
-	return s.Loaded() && (s.Status == Deleted || s.Status == Untracked)
+	return s.Loaded() && isGone(s.Status) || s.Status == Erased && s.TellStatus
 }
 
 // Purged leaves a tombstone with the last revision.

@@ -21,20 +21,20 @@ func (s *State) HeldBy(relay string) bool {
 // copy of what the host once said.
 func (r *Repo) Relayed(w World, c Claim) {
 	switch {
-	case r.Status == Untracked && c.TakenDown():
+	case r.Removed() && c.TakenDown():
 		r.noteRelay(c)
 	case r.ignores(w):
 	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
 		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
 	case !c.TakenDown(), r.Upstream:
-	case r.Active() && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
+	case r.saidActive() && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
 		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
 	default:
 		// A host that calls it active will cause a check.
 		r.noteRelay(c)
-		if r.Active() {
+		if r.saidActive() {
 			r.decide(ByRelay, c.status())
 			r.poll(w)
 		}
@@ -52,7 +52,7 @@ func (r *Repo) Cleared(w World, relay string) {
 // Banned says that a relay bans the repo's host, which is then asked nothing. Once
 // the ban is over, a listing or a poll brings the account back.
 func (r *Repo) Banned(w World) {
-	if r.Status == Untracked || !r.Loaded() && !r.HasKey(w) {
+	if r.Removed() || !r.Loaded() && !r.HasKey(w) {
 		return // Its DID may yet name another host.
 	}
 	if r.Active() {

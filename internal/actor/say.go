@@ -21,7 +21,7 @@ const (
 	ByExport
 	// ByDirectory is a tombstone.
 	ByDirectory
-	// ByOperator is Track or Untrack.
+	// ByOperator is one of the orders.
 	ByOperator
 )
 
@@ -39,18 +39,39 @@ var powers = [...]struct{ hide, show, purge, track bool }{
 // decide takes as much of a party's word as it has the power to give. A
 // deletion by one that cannot purge only hides.
 func (r *Repo) decide(by Party, status string) {
-	may := powers[by]
-	if status == Deleted && !may.purge && r.Status != Deleted {
+	may, said := powers[by], r.said()
+	if status == Deleted && !may.purge && said != Deleted {
 		status = Deactivated
 	}
 	switch {
-	case status == r.Status:
-	case (status == Untracked || r.Status == Untracked) && !may.track:
+	case status == said:
+	case (isRemoval(status) || isRemoval(said)) && !may.track:
 	case status == "" && !may.show, status != "" && !may.hide:
 	default:
-		r.TellStatus = r.TellStatus || r.Rev != 0 && r.Status != Untracked // Its next load tells of a repo that is tracked again.
-		r.Status = status
-		r.Review = r.Inbox > 0
-		r.Epoch++
+		r.setStatus(status)
 	}
 }
+
+// setStatus puts the operator's hiding on top of what has been said. That never keeps a purge away.
+func (r *Repo) setStatus(said string) {
+	status := said
+	if r.Beneath = ""; (r.Hidden || r.HostHidden) && !isGone(said) {
+		status, r.Beneath = Blocked, said
+	}
+	if status != r.Status {
+		r.TellStatus = r.TellStatus || r.Rev != 0 && !r.Removed() // Its next load tells of a repo that is tracked again.
+		r.Status = status
+		r.Review = r.Inbox > 0
+	}
+	r.Epoch++
+}
+
+// said is the status that the account would have if the operator had not hidden it.
+func (s *State) said() string {
+	if s.Status == Blocked {
+		return s.Beneath
+	}
+	return s.Status
+}
+
+func (s *State) saidActive() bool { return s.said() == "" }

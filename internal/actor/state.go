@@ -122,6 +122,7 @@ type State struct {
 	TellStatus   bool   // the apps have yet to hear of the status
 	TellIdentity bool
 	Testimony
+	Orders
 
 	Known     bool    // a host or the stream says that the repo exists
 	Seeded    bool    // the first fetch goes to another mirror

@@ -18,7 +18,7 @@ const (
 
 // Vanished notes that a whole listing of the repo's host left it out.
 func (r *Repo) Vanished() {
-	if r.Loaded() && r.Status != Untracked {
+	if r.Loaded() && !r.Removed() {
 		r.Check, r.Heard = true, cmp.Or(r.Heard, heardUnlisted)
 	}
 }

@@ -120,4 +120,7 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Unkept)
 	flags(c, &s.Withdraw)
 	texts(c, &s.Filters)
+	flags(c, &s.Hidden, &s.HostHidden, &s.Unchosen)
+	texts(c, &s.Beneath)
+	numbers(c, &s.ErasedAs)
 }

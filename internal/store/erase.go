@@ -67,17 +67,26 @@ func blankItems(items []byte, repos map[uint32]bool) (found bool) {
 	return found
 }
 
-// Recent returns about size bytes of an app's items after any position, without those of purged repos.
+// Recent returns about size bytes of an app's items after any position, without those of purged and hidden repos.
 func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err error) {
 	retired, err := v.Retired()
 	if err != nil {
 		return nil, err
 	}
 	page, err := v.ReadLog(app, from, size, false)
+	if err != nil {
+		return nil, err
+	}
+	served := map[uint32]bool{0: len(retired) == 0} // Items of format 1 name no repo.
 	for _, item := range page {
-		if !retired[item.repo] && (item.repo != 0 || len(retired) == 0) {
+		if _, asked := served[item.repo]; !asked {
+			if _, served[item.repo], err = v.Owner(item.repo); err != nil {
+				return nil, err
+			}
+		}
+		if served[item.repo] {
 			items = append(items, item.Data)
 		}
 	}
-	return items, err
+	return items, nil
 }

@@ -48,6 +48,10 @@ type Header struct {
 	// Counted is set in a partial mirror once every repo's state is Counted. Unkept is their sum.
 	Counted bool  `cbor:"31,keyasint,omitempty"`
 	Unkept  int64 `cbor:"32,keyasint,omitempty"`
+	// Erasures counts the erasures that have left nothing in the shard's rows.
+	Erasures uint32 `cbor:"81,keyasint,omitempty"`
+	// Excluded identifies the last list of exclusions that a node was started with, once all shards have taken it.
+	Excluded uint64 `cbor:"82,keyasint,omitempty"`
 	// Fitting is the latest change of Collections.
 	Fitting Fitting `cbor:"70,keyasint,omitempty"`
 }
@@ -106,6 +110,8 @@ type App struct {
 	Scanned  uint32 `cbor:"13,keyasint,omitempty"`
 	Problem  string `cbor:"14,keyasint,omitempty"`
 	Failures int    `cbor:"15,keyasint,omitempty"`
+	// Inexact counts the changes that it was given from a damaged copy, which may have lacked ops.
+	Inexact int `cbor:"81,keyasint,omitempty"`
 	// ActiveOnly is set if it has no records of hidden accounts.
 	ActiveOnly bool `cbor:"16,keyasint,omitempty"`
 }

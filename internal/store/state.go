@@ -119,6 +119,9 @@ func (w *Writes) PutState(did string, old, now *actor.State) {
 		w.tally(now.Host, is, 1)
 		w.moveTroubled(did, was, is)
 	}
+	if old.Status != now.Status || old.Orders != now.Orders {
+		w.moveExclusions(did, old, now)
+	}
 }
 
 func (w *Writes) move(had bool, from key, has bool, to key) {

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+const (
+	tagExclusion = 'O' // Exclusion, DID or host
+	tagDropped   = 'W' // -> how many of the shard's erasures this replica's layers are rid of
+)
+
+// Exclusion is a list of what the operator has ruled out. Those of accounts are derived from
+// the states. Every shard has those of hosts whole.
+type Exclusion byte
+
+// The lists. Those from Erasing on are work that the leader has in hand.
+const (
+	Erased Exclusion = iota + 1
+	Untracked
+	Hidden
+	HiddenHost
+	Erasing
+	UnhidingHost
+)
+
+// Excluded is an entry of a list: a DID or a host.
+type Excluded struct {
+	In   Exclusion
+	Name string
+}
+
+func (s Shard) excluded(e Excluded) key { return s.key(tagExclusion).tag(byte(e.In)).str(e.Name) }
+
+// SetExcluded adds or removes an entry.
+func (w *Writes) SetExcluded(e Excluded, present bool) {
+	k := w.Shard.excluded(e)
+	w.move(!present, k, present, k)
+}
+
+func (w *Writes) moveExclusions(did string, old, now *actor.State) {
+	lists := func(s *actor.State) [Erasing + 1]bool {
+		return [...]bool{Erased: s.Status == actor.Erased, Untracked: s.Status == actor.Untracked, Hidden: s.Hidden, Erasing: s.Erasing()}
+	}
+	was := lists(old)
+	for list, is := range lists(now) {
+		if is != was[list] {
+			w.SetExcluded(Excluded{Exclusion(list), did}, is)
+		}
+	}
+}
+
+// Exclusions returns up to n entries after one, in order, from the lists up to last.
+func (v View) Exclusions(from Excluded, last Exclusion, n int) (entries []Excluded, err error) {
+	err = v.scan(v.Shard.key(tagExclusion), after([]byte(key{byte(from.In)}.str(from.Name))), func(rest []byte, _ *pebble.Iterator) error {
+		if Exclusion(rest[0]) > last {
+			return errStop
+		}
+		entries = append(entries, Excluded{Exclusion(rest[0]), string(rest[1:])})
+		return stopUnless(len(entries) < n)
+	})
+	return entries, err
+}
+
+// IsExcluded reports whether a list has an entry.
+func (v View) IsExcluded(e Excluded) (bool, error) {
+	return v.get(v.Shard.excluded(e), func([]byte) error { return nil })
+}
+
+// ErasuresDropped returns how many of the shard's erasures have no app rows in this replica's layers.
+// Each replica writes that for itself, and a snapshot carries it along with the layers.
+func (v View) ErasuresDropped() (n uint32, err error) {
+	_, err = v.get(v.Shard.key(tagDropped), func(value []byte) error {
+		n = binary.BigEndian.Uint32(value)
+		return nil
+	})
+	return n, err
+}
+
+// SetErasuresDropped writes that number.
+func SetErasuresDropped(db *pebble.DB, s Shard, n uint32) error {
+	return db.Set(s.key(tagDropped), key(nil).u32(n), pebble.NoSync)
+}
