@@ -3,8 +3,8 @@ package atmirror
 import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // What an app is made of.
@@ -75,27 +75,27 @@ type (
 	// Reader reads what an app wrote (Sum, Get, Scan, ScanPage, Recent) and the mirror itself
 	// (Records, EachRecord, ListRecords, Repo). Each call takes many keys, and makes one request
 	// to each node. It is linearizable within a shard, but not a snapshot across shards.
-	Reader = engine.Reader
+	Reader = query.Reader
 	// Key names a value that an app Put for one repo.
-	Key = engine.Key
+	Key = query.Key
 	// Range selects index entries by Prefix, from After a cursor, up to a Limit. With intersects them with those under other prefixes.
-	Range = engine.Range
+	Range = query.Range
 	// IndexEntry is a Key and Value, the DID that owns it, and a Cursor to go on from.
-	IndexEntry = engine.IndexEntry
+	IndexEntry = query.IndexEntry
 	// LogPage is a run of one shard's log, from Reader.Log.
-	LogPage = engine.LogPage
+	LogPage = query.LogPage
 	// RecordRef names a record by DID and Path.
-	RecordRef = engine.RecordRef
+	RecordRef = query.RecordRef
 	// RepoInfo is a repo's revision, status and sync state.
-	RepoInfo = engine.RepoInfo
+	RepoInfo = query.RepoInfo
 )
 
 // Errors of a Reader that are answers. After any other, try again.
 var (
-	ErrUnknownRepo = engine.ErrUnknownRepo // the mirror has never heard of the DID
-	ErrNotLoaded   = engine.ErrNotLoaded   // it has no verified copy yet
-	ErrInactive    = engine.ErrInactive    // the account is hidden
-	ErrLoading     = engine.ErrLoading     // the app is still being given the existing data
-	ErrNotKept     = engine.ErrNotKept     // Config.Collections leaves the collection out
-	ErrTooLarge    = memory.ErrTooLarge    // a route asked for more at once than the node gives to all its clients
+	ErrUnknownRepo = query.ErrUnknownRepo // the mirror has never heard of the DID
+	ErrNotLoaded   = query.ErrNotLoaded   // it has no verified copy yet
+	ErrInactive    = query.ErrInactive    // the account is hidden
+	ErrLoading     = query.ErrLoading     // the app is still being given the existing data
+	ErrNotKept     = query.ErrNotKept     // Config.Collections leaves the collection out
+	ErrTooLarge    = memory.ErrTooLarge   // a route asked for more at once than the node gives to all its clients
 )

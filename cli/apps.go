@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 type appsCmd struct {
@@ -15,10 +15,10 @@ type appsCmd struct {
 	Drop dropAppCmd  `cmd:"" help:"Remove the state of an app, or of one version, that the program no longer has."`
 }
 
-type listAppsCmd struct{ query }
+type listAppsCmd struct{ showFlags }
 
 func (c *listAppsCmd) Run(ctx context.Context, out io.Writer) error {
-	return show(ctx, c.query, "/v1/apps", out, func(t *table, all []engine.AppVersion) {
+	return show(ctx, c.showFlags, "/v1/apps", out, func(t *table, all []query.AppVersion) {
 		t.row("APP", "VERSION", "STATE", "NOTE")
 		for _, a := range all {
 			t.row(a.Name, a.Version, stateOf(a), a.WaitingFor)
@@ -26,7 +26,7 @@ func (c *listAppsCmd) Run(ctx context.Context, out io.Writer) error {
 	})
 }
 
-func stateOf(a engine.AppVersion) string {
+func stateOf(a query.AppVersion) string {
 	switch {
 	case a.Loading:
 		return fmt.Sprintf("loading, %d%%", int(100*a.Progress))

@@ -71,14 +71,14 @@ func (c client) order(ctx context.Context, out io.Writer, method, path, outcome 
 	return err
 }
 
-// query holds the flags of a command that shows one reply.
-type query struct {
+// showFlags holds the flags of a command that shows one reply.
+type showFlags struct {
 	client
 	JSON bool `name:"json" help:"Print the node's reply as it is."`
 }
 
 // show prints the reply to a GET: as JSON if so asked, and otherwise by print.
-func show[T any](ctx context.Context, q query, path string, out io.Writer, print func(*table, T)) error {
+func show[T any](ctx context.Context, q showFlags, path string, out io.Writer, print func(*table, T)) error {
 	var raw json.RawMessage
 	if err := q.call(ctx, http.MethodGet, path, nil, &raw); err != nil {
 		return err

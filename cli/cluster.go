@@ -20,10 +20,10 @@ type clusterCmd struct {
 	TrustDisk trustDiskCmd     `cmd:"" help:"Let the node at --node vote without hearing from its peers. If its disk is an old copy, writes are lost."`
 }
 
-type clusterStatusCmd struct{ query }
+type clusterStatusCmd struct{ showFlags }
 
 func (c *clusterStatusCmd) Run(ctx context.Context, out io.Writer) error {
-	return show(ctx, c.query, "/v1/cluster", out, func(t *table, s cluster.Status) {
+	return show(ctx, c.showFlags, "/v1/cluster", out, func(t *table, s cluster.Status) {
 		printNodes(t, s)
 		for _, problem := range s.Problems {
 			t.row("Problem: " + problem)

@@ -23,10 +23,10 @@ type consumersCmd struct {
 	Resume resumeConsumerCmd `cmd:"" help:"After a restore, let a consumer go on from its last ack in the backup."`
 }
 
-type listConsumersCmd struct{ query }
+type listConsumersCmd struct{ showFlags }
 
 func (c *listConsumersCmd) Run(ctx context.Context, out io.Writer) error {
-	return show(ctx, c.query, "/v1/consumers", out, printConsumers)
+	return show(ctx, c.showFlags, "/v1/consumers", out, printConsumers)
 }
 
 func printConsumers(t *table, all []server.Consumer) {

@@ -6,12 +6,12 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/server"
 )
 
 type listCmd struct {
-	query
+	showFlags
 	State  string `arg:"" enum:"behind,parked,failing,unreachable" help:"The repos that are behind, parked or failing, or the hosts that are unreachable."`
 	Limit  int    `default:"100" placeholder:"N" help:"Most to show, up to 1000 (default ${default})."`
 	Cursor string `placeholder:"TEXT" help:"Go on after this repo or host."`
@@ -20,7 +20,7 @@ type listCmd struct {
 func (c *listCmd) Run(ctx context.Context, out io.Writer) error {
 	params := url.Values{"state": {c.State}, "limit": {strconv.Itoa(c.Limit)}, "cursor": {c.Cursor}}.Encode()
 	if c.State == "unreachable" {
-		return show(ctx, c.query, "/v1/hosts?"+params, out, func(t *table, page server.Hosts) {
+		return show(ctx, c.showFlags, "/v1/hosts?"+params, out, func(t *table, page server.Hosts) {
 			t.row("HOST", "REPOS", "LAST SWEEP", "WHY")
 			for _, h := range page.Hosts {
 				t.row(h.Host, h.Mirrored.Known, ago(h.LastSweep), h.Error)
@@ -28,7 +28,7 @@ func (c *listCmd) Run(ctx context.Context, out io.Writer) error {
 			printEnd(t, len(page.Hosts), page.Cursor)
 		})
 	}
-	return show(ctx, c.query, "/v1/repos?"+params, out, func(t *table, page engine.RepoPage) {
+	return show(ctx, c.showFlags, "/v1/repos?"+params, out, func(t *table, page query.RepoPage) {
 		t.row("REPO", "HOST", "RETRIES", "WHY")
 		for _, r := range page.Repos {
 			t.row(r.DID, r.Host, r.Retries, r.Why)

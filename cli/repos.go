@@ -11,14 +11,14 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // trackChunk keeps each request well inside the node's deadline.
 const trackChunk = 10_000
 
 type repoCmd struct {
-	query
+	showFlags
 	DID string `arg:"" name:"did" help:"The repo, as its DID or an at:// URI."`
 }
 
@@ -31,7 +31,7 @@ func repoPath(name string) string {
 }
 
 func (c *repoCmd) Run(ctx context.Context, out io.Writer) error {
-	return show(ctx, c.query, repoPath(c.DID), out, func(t *table, r engine.RepoInfo) {
+	return show(ctx, c.showFlags, repoPath(c.DID), out, func(t *table, r query.RepoInfo) {
 		if !r.NextAt.IsZero() {
 			r.Next += ", " + ago(r.NextAt)
 		}
@@ -45,7 +45,7 @@ func (c *repoCmd) Run(ctx context.Context, out io.Writer) error {
 			}
 		}
 		t.row("Records", r.Records)
-		if r.State != engine.StateSynchronized {
+		if r.State != query.StateSynchronized {
 			t.row("Commits waiting", r.Buffered)
 			t.row("Retries", r.Retries)
 		}

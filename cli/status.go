@@ -15,13 +15,13 @@ import (
 )
 
 type statusCmd struct {
-	query
+	showFlags
 	Host string `placeholder:"URL" help:"Show only this host."`
 }
 
 func (c *statusCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.Host != "" {
-		return show(ctx, c.query, "/v1/hosts?host="+url.QueryEscape(c.Host), out, func(t *table, found server.Hosts) {
+		return show(ctx, c.showFlags, "/v1/hosts?host="+url.QueryEscape(c.Host), out, func(t *table, found server.Hosts) {
 			if len(found.Hosts) == 0 {
 				t.row("The mirror knows no host " + c.Host + ".")
 				return
@@ -29,7 +29,7 @@ func (c *statusCmd) Run(ctx context.Context, out io.Writer) error {
 			printHosts(t, found)
 		})
 	}
-	return show(ctx, c.query, "/v1/status", out, printStatus)
+	return show(ctx, c.showFlags, "/v1/status", out, printStatus)
 }
 
 func printStatus(t *table, s server.Status) {

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -80,11 +81,11 @@ func TestARepoIsBehindUntilALateExportCatchesUpWithTheListing(t *testing.T) {
 	w.hit(3, sim.Fault{Kind: "lose-last"})
 	w.awaitListing()
 	reasons := map[string]bool{}
-	w.awaitRepo(repo.DID(), func(info RepoInfo) bool {
+	w.awaitRepo(repo.DID(), func(info query.RepoInfo) bool {
 		if info.Rev == atp.Rev(repo.State().Rev) {
 			return true
 		}
-		require.Equal(t, StateDesynchronized, info.State)
+		require.Equal(t, query.StateDesynchronized, info.State)
 		require.EqualValues(t, repo.State().Rev, info.Newest)
 		reasons[info.Why] = true
 		return false
@@ -167,7 +168,7 @@ func TestNoRepairWaitsForAClockThatWasFast(t *testing.T) {
 			if machine.set(0); restart {
 				w.start()
 			}
-			w.awaitRepo(w.net.Repo(1).DID(), func(info RepoInfo) bool { return time.Until(info.NextAt) < time.Minute })
+			w.awaitRepo(w.net.Repo(1).DID(), func(info query.RepoInfo) bool { return time.Until(info.NextAt) < time.Minute })
 			w.converge()
 			w.awaitSkew(0)
 		})
@@ -193,7 +194,7 @@ func TestABrokenExportStartsTheLongBackoffAndAHostThatIsDownDoesNot(t *testing.T
 		w.hit(repo, sim.Fault{Kind: kind, For: sim.Duration(time.Hour), Silent: true})
 		w.hit(repo, sim.Fault{Kind: "sync-reset"})
 		did := w.net.Repo(repo).DID()
-		w.awaitRepo(did, func(info RepoInfo) bool { return info.Retries > 0 })
+		w.awaitRepo(did, func(info query.RepoInfo) bool { return info.Retries > 0 })
 		s, err := w.node.local(w.node.cluster.ShardOf(did)).State(did)
 		require.NoError(t, err)
 		require.Equal(t, kind != "account-503", s.FailingSince != 0, kind)

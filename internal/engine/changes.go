@@ -90,7 +90,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 	if err != nil {
 		return page, err
 	}
-	err = n.committed(s, func(v store.View) error {
+	err = n.scrub.Committed(s, func(v store.View) error {
 		h, err := v.Header()
 		if err != nil {
 			return err
@@ -101,7 +101,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		return err
 	})
 	if release(); errors.Is(err, errReplicaBehind) {
-		err = n.current(ctx, s, func(v store.View) (err error) {
+		err = n.views.Current(ctx, s, func(v store.View) (err error) {
 			page, err = changelog.Read(v, req)
 			return err
 		})
@@ -115,7 +115,7 @@ func (n *Node) TailChanges(ctx context.Context, shard int, after uint64, wait ti
 }
 
 func (n *Node) tailChanges(ctx context.Context, s int, r tailRequest) (tail changelog.Tail, err error) {
-	err = n.await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
+	err = n.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
 		tail, err = changelog.ReadTail(v, r.After)
 		return tail.Log.Head != r.After, err
 	})
@@ -130,37 +130,6 @@ func (n *Node) AdvanceLog(ctx context.Context, shard int, past time.Time) error 
 		_, err = n.calls.tickLog.Call(ctx, shard, none{})
 	}
 	return err
-}
-
-// await runs read whenever a shard changes, until it finds something or time is up. What a replica
-// has applied is committed, so finding needs no barrier. Saying that there is nothing, or failing,
-// does: a node that is cut off must fall silent.
-func (n *Node) await(ctx context.Context, s int, wait time.Duration, read func(store.View) (found bool, err error)) error {
-	var found bool
-	look := func(v store.View) (err error) {
-		found, err = read(v)
-		return err
-	}
-	if err := n.keepUp(ctx, s); err != nil {
-		return err
-	}
-	timeout := time.NewTimer(wait)
-	defer timeout.Stop()
-	for {
-		changed := n.cluster.Replicas().Changed(uint16(s))
-		if err := n.committed(s, look); err != nil {
-			return n.current(ctx, s, look)
-		} else if found {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-timeout.C:
-			return n.current(ctx, s, look)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }
 
 // ShardOf returns the shard that a repo belongs to.

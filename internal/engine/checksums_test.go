@@ -8,19 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-func TestRootsAreCheckedDailyUnlessThatTakesLong(t *testing.T) {
-	const day = 24 * time.Hour
-	for took, want := range map[time.Duration]time.Duration{0: day, 3 * time.Hour: day, 6 * time.Hour: 2 * day, 3 * day: 7 * day} {
-		require.Equal(t, want, rootsEvery(day, took), took)
-	}
-}
-
 // Nobody reads the damaged records, and no check of the roots is due.
 func TestChecksumsAloneFindAFlippedByte(t *testing.T) {
-	w := newWorld(t, sized(24, 8, 1500), quiet, func(c *Config) { c.ScrubEvery = 2 * DefaultScrubEvery })
+	w := newWorld(t, sized(24, 8, 1500), quiet, func(c *Config) { c.ScrubEvery = 2 * scrub.DefaultEvery })
 	w.converge()
 	for s := range w.node.Shards() {
 		w.eventually(func() error {
@@ -28,7 +22,7 @@ func TestChecksumsAloneFindAFlippedByte(t *testing.T) {
 			sums, _ := w.node.local(s).Checksums()
 			return cmp.Or(err, unless(roots.Whole != 0 && sums.Began != 0 && sums.From == nil, "the first passes are running"))
 		})
-		require.NoError(t, store.Shard(s).SaveChecksums(w.node.db, store.Checksums{Began: actor.At(time.Now().Add(-DefaultScrubEvery))}))
+		require.NoError(t, store.Shard(s).SaveChecksums(w.node.db, store.Checksums{Began: actor.At(time.Now().Add(-scrub.DefaultEvery))}))
 	}
 	w.flip(".blob")
 	w.start(func(c *Config) { c.ScrubEvery = 0 })

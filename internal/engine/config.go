@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
@@ -20,7 +21,7 @@ const tempDirName = "atmirror-tmp"
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // ErrInvalid reports an argument that could never be right.
-var ErrInvalid = errors.New("invalid")
+var ErrInvalid = query.ErrInvalid
 
 func checkName(what, name string) error {
 	if !namePattern.MatchString(name) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -77,7 +78,7 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		deleteConsumer: onLeader(n, "consumer.delete", func(ctx context.Context, l *shard.Leader, name string) error {
 			return l.DeleteConsumer(ctx, name)
 		}),
-		consumers: onReplica(n, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
+		consumers: query.OnReplica(n.views, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
 		connections: cluster.RegisterNode(n.cluster, "consumer.connections", func(context.Context, none) (map[string]int, error) {
 			n.connected.mu.Lock()
 			defer n.connected.mu.Unlock()

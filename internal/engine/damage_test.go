@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -73,7 +74,7 @@ func (w *world) awaitBalance() {
 // onDisk shows fn this node's own replica of a repo's shard, once that is up to date.
 func (w *world) onDisk(did string, fn func(store.View) error) {
 	w.t.Helper()
-	w.eventually(func() error { return w.node.confirmed(w.t.Context(), w.node.cluster.ShardOf(did), fn) })
+	w.eventually(func() error { return w.node.scrub.Confirmed(w.t.Context(), w.node.cluster.ShardOf(did), fn) })
 }
 
 func (w *world) entries(did string) (entries []atp.Entry) {
@@ -187,7 +188,7 @@ func (w *world) sound() {
 	w.audit()
 }
 
-func (w *world) awaitRepo(did string, check func(RepoInfo) bool) (info RepoInfo) {
+func (w *world) awaitRepo(did string, check func(query.RepoInfo) bool) (info query.RepoInfo) {
 	w.t.Helper()
 	w.eventually(func() (err error) {
 		if info, err = w.node.Repo(w.t.Context(), did); err == nil && !check(info) {
@@ -304,10 +305,12 @@ func TestALoneNodeRepairsWrongRowsFromTheHost(t *testing.T) {
 	w.falsify(did, w.entries(did)[0].Path, nil)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: sim.Duration(2 * time.Second)}))
 	w.start(scrubbing)
-	w.awaitRepo(did, func(info RepoInfo) bool { return info.State == StateDamaged || w.node.Stats().Scrub.Marked > 0 })
+	w.awaitRepo(did, func(info query.RepoInfo) bool {
+		return info.State == query.StateDamaged || w.node.Stats().Scrub.Marked > 0
+	})
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: "0", Count: 150, For: sim.Duration(300 * time.Millisecond)}))
 	w.eventually(func() error {
-		got, err := w.node.Records(t.Context(), []RecordRef{{did, "app.bsky.feed.post/never"}})
+		got, err := w.node.Records(t.Context(), []query.RecordRef{{DID: did, Path: "app.bsky.feed.post/never"}})
 		if err != nil {
 			require.ErrorIs(t, err, store.ErrCorrupt)
 			return err
@@ -390,9 +393,9 @@ func (w *world) reportsDamageAndAnswersRightly() {
 	answered := 0
 	for _, repo := range w.repos() {
 		want := truth(t, repo, atp.Rev(repo.State().Rev))
-		var keys []Key
+		var keys []query.Key
 		for path := range want {
-			keys = append(keys, Key{repo.DID(), []byte(path)})
+			keys = append(keys, query.Key{DID: repo.DID(), Key: []byte(path)})
 		}
 		values, err := w.node.Reader("ledger").Get(t.Context(), keys)
 		if err != nil {
@@ -413,11 +416,11 @@ func TestDamageBehindAGapWaitsForTheOperator(t *testing.T) {
 	w := newWorld(t, sized(24, 2, 100), quiet)
 	w.converge()
 	repo := w.net.Repo(0)
-	before := w.awaitRepo(repo.DID(), func(RepoInfo) bool { return true })
+	before := w.awaitRepo(repo.DID(), func(query.RepoInfo) bool { return true })
 	w.falsify(repo.DID(), w.entries(repo.DID())[0].Path, nil)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "sync-reset", Repo: "0"}))
-	info := w.awaitRepo(repo.DID(), func(info RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
-	require.Equal(t, StateDamaged, info.State)
+	info := w.awaitRepo(repo.DID(), func(info query.RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
+	require.Equal(t, query.StateDamaged, info.State)
 	require.Equal(t, before.Rev, info.Rev)
 	w.audit()
 
@@ -444,7 +447,7 @@ func TestADeletedAccountIsPurgedEvenIfDamaged(t *testing.T) {
 	did := w.net.Repo(0).DID()
 	w.falsify(did, w.entries(did)[0].Path, nil)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}))
-	info := w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded })
+	info := w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
 	require.Contains(t, info.Why, "damaged when it was purged")
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -180,7 +181,7 @@ func TestARepoThatLeavesADeadHostBeforeItsFirstLoadIsLoaded(t *testing.T) {
 				}
 				for _, repo := range stranded {
 					require.NoError(t, w.node.Track(t.Context(), []string{repo.DID()}))
-					w.awaitRepo(repo.DID(), func(info RepoInfo) bool { return info.Host == w.net.Hosts()[0].URL })
+					w.awaitRepo(repo.DID(), func(info query.RepoInfo) bool { return info.Host == w.net.Hosts()[0].URL })
 				}
 				w.awaitStream()
 				require.NoError(t, w.net.Inject(sim.Fault{Kind: "directory-lag-documents", Delay: sim.Duration(time.Second)}))

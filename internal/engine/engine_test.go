@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -57,7 +58,7 @@ func TestAccountLife(t *testing.T) {
 	w.converge()
 	w.audit()
 	_, err := w.node.Export(t.Context(), w.net.Repo(1).DID())
-	require.ErrorIs(t, err, ErrInactive)
+	require.ErrorIs(t, err, query.ErrInactive)
 }
 
 // A change too large for one entry is seen whole or not at all, while its
@@ -81,7 +82,7 @@ func TestLargeChangeIsAtomic(t *testing.T) {
 	go func() { played <- w.net.Play(t.Context()) }()
 	for last := int64(0); last == 0 || len(played) == 0; time.Sleep(time.Millisecond) {
 		sums, err := w.node.Reader("ends").Sum(t.Context(), [][]byte{{0}, {0xff}})
-		if !errors.Is(err, ErrLoading) {
+		if !errors.Is(err, query.ErrLoading) {
 			require.NoError(t, err)
 			require.Equal(t, sums[0], sums[1])
 			require.GreaterOrEqual(t, sums[0], last)
@@ -237,7 +238,7 @@ func TestChosenReposAndCollections(t *testing.T) {
 	require.Equal(t, want, count())
 	require.EqualValues(t, 1, w.net.Stats().Exports)
 	_, err := w.node.Export(t.Context(), chosen.DID())
-	require.ErrorIs(t, err, ErrPartial)
+	require.ErrorIs(t, err, query.ErrPartial)
 
 	require.NoError(t, w.node.Untrack(t.Context(), []string{chosen.DID()}))
 	w.eventually(func() error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -15,7 +16,7 @@ func (n *Node) erase() {
 	for rest := time.Duration(0); syncx.Sleep(n.ctx, rest) && n.yield() == nil; {
 		began := time.Now()
 		worked, err := n.eraser.Step(n.ctx, n.db, actor.At(began), every)
-		if rest = scrubRest * time.Since(began); !worked || err != nil {
+		if rest = scrub.Rest * time.Since(began); !worked || err != nil {
 			rest = min(every, time.Minute)
 		}
 		if err != nil && n.ctx.Err() == nil {

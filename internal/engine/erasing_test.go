@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 func TestAPurgedPersonLeavesTheStoresFiles(t *testing.T) {
@@ -68,7 +69,7 @@ func TestABackupHoldsNoAppRowOfAPurgedPerson(t *testing.T) {
 	w.converge()
 	gone, kept := w.net.Repo(0).DID(), w.net.Repo(1).DID()
 	require.NoError(t, w.node.Untrack(t.Context(), []string{gone}))
-	w.awaitRepo(gone, func(info RepoInfo) bool { return !info.Loaded })
+	w.awaitRepo(gone, func(info query.RepoInfo) bool { return !info.Loaded })
 	var backup bytes.Buffer
 	require.NoError(t, w.node.Cluster().Backup(t.Context(), &backup))
 	require.False(t, bytes.Contains(backup.Bytes(), secret(gone)))

@@ -81,7 +81,7 @@ func (m listings) EndPass(ctx context.Context, host string, pass uint64) error {
 
 func (m listings) Listed(ctx context.Context, host string, rows []hosts.Listed) error {
 	reqs := map[int]listedRequest{}
-	for s, part := range byShard(m.n, rows, func(row hosts.Listed) string { return row.DID }) {
+	for s, part := range cluster.ByShard(m.n.cluster, rows, func(row hosts.Listed) string { return row.DID }) {
 		reqs[s] = listedRequest{host, part}
 	}
 	return skippedAsError(deal(ctx, m.n, m.n.calls.listed, reqs))
@@ -94,7 +94,7 @@ func (m listings) relayed(ctx context.Context, relay string, rows []hosts.Listed
 	if len(rows) == 0 {
 		reqs = forAll(m.n, relayedRequest{Relay: relay})
 	}
-	for s, part := range byShard(m.n, rows, func(row hosts.Listed) string { return row.DID }) {
+	for s, part := range cluster.ByShard(m.n.cluster, rows, func(row hosts.Listed) string { return row.DID }) {
 		reqs[s] = relayedRequest{relay, part, covers}
 	}
 	_, err := m.n.calls.relayed.CallEach(ctx, reqs)

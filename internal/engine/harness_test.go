@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -133,7 +134,7 @@ func truth(t *testing.T, repo sim.Repo, rev atp.Rev) map[string]string {
 // indexed returns the same of the ledger's index.
 func (w *world) indexed(did string) map[string]string {
 	have := map[string]string{}
-	for rg := (Range{Prefix: []byte(did + " "), Limit: 1000}); ; {
+	for rg := (query.Range{Prefix: []byte(did + " "), Limit: 1000}); ; {
 		page, err := w.node.Reader("ledger").Scan(w.t.Context(), rg)
 		require.NoError(w.t, err)
 		for _, e := range page {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -15,9 +17,9 @@ func TestIdentitiesFollowRotationsMigrationsAndRestarts(t *testing.T) {
 	for _, repo := range w.repos() {
 		dids = append(dids, repo.DID())
 	}
-	agree := func() []Identity {
+	agree := func() []query.Identity {
 		w.converge()
-		var ids []Identity
+		var ids []query.Identity
 		w.eventually(func() (err error) {
 			if ids, err = w.node.Identities(t.Context(), dids); err != nil {
 				return err
@@ -26,7 +28,7 @@ func TestIdentitiesFollowRotationsMigrationsAndRestarts(t *testing.T) {
 			for i, repo := range w.repos() {
 				s, err := w.node.local(w.node.cluster.ShardOf(repo.DID())).State(repo.DID())
 				require.NoError(t, err)
-				if want := (Identity{repo.DID(), s.Key.String(), w.net.Hosts()[repo.State().Host].URL}); ids[i+1] != want {
+				if want := (query.Identity{DID: repo.DID(), Key: s.Key.String(), Host: w.net.Hosts()[repo.State().Host].URL}); ids[i+1] != want {
 					return fmt.Errorf("have %v, want %v", ids[i+1], want)
 				}
 			}
@@ -44,7 +46,7 @@ func TestIdentitiesFollowRotationsMigrationsAndRestarts(t *testing.T) {
 	w.start()
 	w.eventually(func() error {
 		for s := range w.node.Shards() {
-			for _, did := range byShard(w.node, dids[1:], same)[s] {
+			for _, did := range cluster.ByShard(w.node.cluster, dids[1:], func(did string) string { return did })[s] {
 				if _, ok := w.node.identitiesOf(s).Get(did); !ok {
 					return fmt.Errorf("%s has not been read ahead", did)
 				}

@@ -18,7 +18,7 @@ func (n *Node) newMerger() *store.Merger {
 		Hold: func(s store.Shard) (store.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
 		OnFailure: func(s store.Shard, err error) {
 			if store.IsDamage(err) {
-				n.doctor.report(int(s), "", err)
+				n.damage.Add(int(s), "", err)
 			} else if !errors.Is(err, replica.ErrNotReady) {
 				n.cfg.Logger.Warn("a merge of app rows failed, and will be tried again", "shard", s, "err", err)
 			}

@@ -1,6 +1,6 @@
 // Package engine is one node of the mirror. It opens the store, joins the
 // cluster, starts a shard.Leader for each shard that the node comes to lead,
-// and routes each read and order to a node that can answer it.
+// and routes each order to the shards' leaders. Reads are in package query.
 package engine
 
 import (
@@ -29,7 +29,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -67,7 +69,7 @@ type Config struct {
 
 	Apps       []app.Config
 	LogLimits  shard.LogLimits // each has a default if zero
-	ScrubEvery time.Duration   // DefaultScrubEvery if zero
+	ScrubEvery time.Duration   // scrub.DefaultEvery if zero
 	EraseEvery time.Duration   // store.EraseEvery if zero
 
 	// Clock, if set, stands in for the machine's.
@@ -79,6 +81,8 @@ type Config struct {
 
 // Node is a running node.
 type Node struct {
+	*query.Service
+
 	cfg     Config
 	db      *pebble.DB
 	cluster *cluster.Cluster
@@ -87,12 +91,13 @@ type Node struct {
 	frames  *cluster.Duties[streamRequest]
 	started time.Time
 
-	doctor   *doctor
-	scrubber scrubber
-	eraser   store.Eraser
-	merger   *store.Merger
-	absent   sync.Map // the shards that deal leaves out
-	stalls   stalls
+	views  *query.Views
+	damage *scrub.Reports
+	scrub  *scrub.Service
+	eraser store.Eraser
+	merger *store.Merger
+	absent sync.Map // the shards that deal leaves out
+	stalls stalls
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -102,11 +107,8 @@ type Node struct {
 
 	identities sync.Map // shard -> *store.IdentityCache
 	leaders    sync.Map // shard -> *shard.Leader
-	appIDs     sync.Map // appKey -> the app's ID
 	drops      sync.Map // the names of the consumers whose drops this node is finishing
 	connected  connected
-	barriers   sync.Map // shard -> *barriers
-	versions   sync.Map // app name -> chosenVersion
 }
 
 func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, err error) {
@@ -120,13 +122,13 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if err = errors.Join(err, crashpoint.Check(), files.Check()); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), doctor: newDoctor()}
-	env.OnDamage, env.Wall.Machine = n.doctor.report, cfg.Clock
+	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), damage: scrub.NewReports()}
+	env.OnDamage, env.Wall.Machine = n.damage.Add, cfg.Clock
 	env.Era, env.FinishDrop = n.era, n.finishDrop
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk,
-		Cache: cache, Eraser: &n.eraser, Logger: cfg.Logger, OnCorruption: n.doctor.reportFile,
+		Cache: cache, Eraser: &n.eraser, Logger: cfg.Logger, OnCorruption: n.damage.AddFile,
 	})
 	if err != nil {
 		return nil, err
@@ -169,13 +171,10 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if !cfg.Chosen {
 		n.wg.Go(n.followDirectory)
 	}
-	n.wg.Go(func() { n.scrub((*scrubPass).checkRoots) })
-	n.wg.Go(func() { n.scrub((*scrubPass).checkSums) })
+	n.wg.Go(n.scrub.Run)
 	n.wg.Go(n.erase)
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
-	n.wg.Go(n.treatReports)
-	n.wg.Go(n.probeFiles)
 	return n, nil
 }
 
@@ -224,6 +223,8 @@ func (n *Node) wire() {
 		return env.Hosts.Get(ctx, url, hosts.Backfill)
 	})
 	env.Resolver.Logger, env.Resolver.Export, env.Resolver.Dial = cfg.Logger, cfg.PLCExport, n.dialDirectory
+	n.wireScrub()
+	n.wireReads()
 	n.register()
 	n.frames = cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
 	if cfg.Register != nil {
@@ -235,7 +236,7 @@ func (n *Node) wire() {
 func (n *Node) checkShards() error {
 	for s := range n.Shards() {
 		header, err := n.local(s).Header()
-		if store.IsBadFile(err) && n.hasPeers(s) {
+		if store.IsBadFile(err) && n.scrub.HasPeers(s) {
 			continue // It will be rebuilt.
 		}
 		if err = errors.Join(err, shard.CheckCollections(header, n.env.Collections)); err != nil {
@@ -282,7 +283,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	}
 	n.cfg.Logger.Error("this node cannot lead a shard, and steps down", "shard", s, "err", err)
 	if store.IsDamage(err) {
-		n.doctor.report(s, "", err)
+		n.damage.Add(s, "", err)
 	}
 	if n.cluster.Replicas().Transfer(ctx, uint16(s), 0) != nil {
 		select {

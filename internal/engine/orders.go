@@ -76,7 +76,7 @@ func (n *Node) order(ctx context.Context, order shard.Order, dids []string) erro
 	}
 	// Each shard goes at its own pace, so that one without a leader holds up only its own repos.
 	g, ctx := errgroup.WithContext(ctx)
-	for s, part := range byShard(n, dids, same) {
+	for s, part := range cluster.ByShard(n.cluster, dids, func(did string) string { return did }) {
 		g.Go(func() error {
 			for chunk := range slices.Chunk(part, max(1, orderedAtOnce/n.Shards())) {
 				if _, err := n.calls.order.Call(ctx, s, orderRequest{order, chunk}); err != nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 	"github.com/larkfeed/atmirror/internal/verify/mst"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -56,7 +57,7 @@ func newOwner(t *testing.T, paths ...string) (*owner, *world) {
 	}}
 	w.start(quiet)
 	t.Cleanup(func() { require.NoError(t, w.node.Close()) })
-	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Loaded })
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Loaded })
 	return o, w
 }
 
@@ -156,20 +157,22 @@ func TestAnIllegalTreeCausesNoRebuildAndNoLoop(t *testing.T) {
 	export = append(car.AppendHeader(nil, c.CID), export[len(car.AppendHeader(nil, c.CID)):]...)
 	o.publish(&verifytest.Commit{Commit: c, Since: held.Rev, PrevData: held.Data, Blocks: blocks, Ops: []atp.Op{{Action: atp.Create, Path: twice, CID: record}}}, export)
 
-	info := w.awaitRepo(o.DID, func(info RepoInfo) bool { return strings.Contains(info.Why, "a resync takes the host's") })
-	require.Equal(t, StateDamaged, info.State)
+	info := w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "a resync takes the host's") })
+	require.Equal(t, query.StateDamaged, info.State)
 	for _, node := range nodes {
 		node.awaitPass()
 		node.awaitPass()
 	}
 	require.Zero(t, rebuilds(nodes))
-	info = w.awaitRepo(o.DID, func(info RepoInfo) bool { return !info.NextAt.IsZero() })
+	info = w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return !info.NextAt.IsZero() })
 	require.LessOrEqual(t, o.fetched(), 2+info.Retries, "each fetch lengthens the wait")
 
 	// Once the tree is legal again, the operator can bring the repo back.
 	o.write(verifytest.Put(notes+"/new", map[string]any{}))
 	require.NoError(t, w.node.Resync(t.Context(), o.DID))
-	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Rev == o.Head().Rev && info.State == StateSynchronized })
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool {
+		return info.Rev == o.Head().Rev && info.State == query.StateSynchronized
+	})
 	have, err := w.exported(o.DID)
 	require.NoError(t, err)
 	require.Len(t, have, 51)
@@ -184,13 +187,13 @@ func TestALostRecordStopsItsRepoUntilAResync(t *testing.T) {
 	w.falsify(o.DID, notes+"/a", falsehood)
 	o.write(verifytest.Delete(notes + "/a"))
 	o.write(verifytest.Delete(notes + "/b"))
-	info := w.awaitRepo(o.DID, func(info RepoInfo) bool { return strings.Contains(info.Why, "that we cannot read: "+notes+"/a") })
+	info := w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "that we cannot read: "+notes+"/a") })
 	require.Equal(t, held, info.Rev)
 	require.Greater(t, time.Until(info.NextAt), time.Hour)
 	require.Equal(t, []int64{3, 0}, w.sums(notes, "broken"))
 
 	require.NoError(t, w.node.Resync(t.Context(), o.DID))
-	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Rev == o.Head().Rev && info.Records == 1 })
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev && info.Records == 1 })
 	require.Equal(t, []int64{2, 0}, w.sums(notes, "broken"), "only the lost record's delete comes without its body")
 }
 
@@ -206,7 +209,7 @@ func TestARepairUndoesEveryKindOfOp(t *testing.T) {
 	second := o.Commit(text("/c", notes+"/c"), text("/b", "changed"), verifytest.Delete(notes+"/z"), text("/a", "again"), text("/d", notes+"/d"))
 	o.publish(first, o.Export())
 	o.publish(second, o.Export())
-	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Rev == second.Rev })
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == second.Rev })
 	require.Equal(t, []int64{5, 0}, w.sums(notes, "broken"))
 	require.EqualValues(t, 2, w.node.Stats().Commits)
 	have, err := w.exported(o.DID)
@@ -230,7 +233,7 @@ func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	w.awaitRepo(o.DID, func(info RepoInfo) bool { return info.Rev == o.Head().Rev || w.node.Stats().Parks > 0 })
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev || w.node.Stats().Parks > 0 })
 	require.Zero(t, w.node.Stats().Parks)
 	require.Positive(t, w.node.Stats().Scrub.Folds)
 	require.Equal(t, o.Entries(), w.entries(o.DID))

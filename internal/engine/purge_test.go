@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -67,7 +68,7 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 	}
 	handles := map[string]string{}
 	for _, did := range []string{deleted, untracked} {
-		handles[did] = w.awaitRepo(did, func(info RepoInfo) bool { return info.Handle != "" }).Handle
+		handles[did] = w.awaitRepo(did, func(info query.RepoInfo) bool { return info.Handle != "" }).Handle
 		require.Positive(t, recent(did))
 	}
 	keptItems := recent(kept)
@@ -76,7 +77,7 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}))
 	require.NoError(t, w.node.Untrack(ctx, []string{untracked}))
 	for did := range handles {
-		require.Empty(t, w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded }).Handle)
+		require.Empty(t, w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded }).Handle)
 		require.Zero(t, recent(did))
 	}
 	w.start() // A new leader erases at once.
@@ -88,13 +89,13 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 	require.Equal(t, keptItems, recent(kept))
 
 	require.NoError(t, w.node.Track(ctx, []string{untracked}))
-	require.Equal(t, handles[untracked], w.awaitRepo(untracked, func(info RepoInfo) bool { return info.Loaded }).Handle)
+	require.Equal(t, handles[untracked], w.awaitRepo(untracked, func(info query.RepoInfo) bool { return info.Loaded }).Handle)
 	w.converge()
 	w.audit()
-	values, err := w.node.Reader("hoarder").Get(ctx, []Key{{untracked, []byte("last commit")}, {untracked, []byte("last purge")}, {untracked, []byte("last snapshot")}})
+	values, err := w.node.Reader("hoarder").Get(ctx, []query.Key{{DID: untracked, Key: []byte("last commit")}, {DID: untracked, Key: []byte("last purge")}, {DID: untracked, Key: []byte("last snapshot")}})
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{nil, nil, []byte("hoard " + untracked)}, values)
-	entries, err := w.node.Reader("hoarder").Scan(ctx, Range{Prefix: []byte(untracked)})
+	entries, err := w.node.Reader("hoarder").Scan(ctx, query.Range{Prefix: []byte(untracked)})
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "an index entry from before the purge is back")
 }
@@ -112,7 +113,7 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	w.converge()
 	did := w.net.Repo(0).DID()
 	require.NoError(t, w.node.Untrack(t.Context(), []string{did}))
-	w.awaitRepo(did, func(info RepoInfo) bool { return !info.Loaded })
+	w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
 	w.closeSettled()
 
 	db, err := store.Open(store.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger})

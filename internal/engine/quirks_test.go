@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/car"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -143,10 +144,12 @@ func (n *oddNet) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (n *oddNet) await(cond func(RepoInfo) bool) RepoInfo { return n.awaitRepo(n.repo.DID, cond) }
+func (n *oddNet) await(cond func(query.RepoInfo) bool) query.RepoInfo {
+	return n.awaitRepo(n.repo.DID, cond)
+}
 
 func (n *oddNet) awaitHead() {
-	n.await(func(info RepoInfo) bool { return info.Active && info.Loaded && info.Rev == n.repo.Head().Rev })
+	n.await(func(info query.RepoInfo) bool { return info.Active && info.Loaded && info.Rev == n.repo.Head().Rev })
 }
 
 // sweep returns once the host has been listed from start to end.
@@ -214,13 +217,13 @@ func TestDeactivatingAndReturningDoesNotLiftARelaysTakedown(t *testing.T) {
 	n.awaitHead()
 	n.with(func() { n.relayStatus = "takendown" })
 	n.announce("takendown")
-	n.await(func(info RepoInfo) bool { return !info.Active })
+	n.await(func(info query.RepoInfo) bool { return !info.Active })
 	n.with(func() { n.hostStatus = "deactivated" })
 	n.sweep()
-	n.await(func(info RepoInfo) bool { return info.Status == "deactivated" })
+	n.await(func(info query.RepoInfo) bool { return info.Status == "deactivated" })
 	n.with(func() { n.hostStatus = "" })
 	n.sweep()
-	require.Equal(t, "takendown", n.await(func(info RepoInfo) bool { return info.Status != "deactivated" }).Status)
+	require.Equal(t, "takendown", n.await(func(info query.RepoInfo) bool { return info.Status != "deactivated" }).Status)
 }
 
 func TestAnAccountReturnsOnAHostWithoutGetRepoStatus(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/memory"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -27,7 +27,7 @@ func paths(_ context.Context, c *app.Change, b *app.Batch) error {
 }
 
 func TestLargePagesAndHiddenEntries(t *testing.T) {
-	const likes, bigRecords = "app.bsky.feed.like", 4 * maxHidden
+	const likes, bigRecords = "app.bsky.feed.like", 4 * query.MaxHidden
 	network := small(51, 8)
 	network.Repos.BigRecords = bigRecords
 	w := newWorld(t, network, func(c *Config) { c.Apps = []app.Config{{Name: "paths", App: app.Func(paths)}} })
@@ -37,19 +37,19 @@ func TestLargePagesAndHiddenEntries(t *testing.T) {
 	pool := memory.NewPool(256 << 20)
 	client := func() context.Context { return memory.WithClaim(t.Context(), pool.Open()) }
 
-	all, err := reader.Scan(t.Context(), Range{Limit: math.MaxInt})
+	all, err := reader.Scan(t.Context(), query.Range{Limit: math.MaxInt})
 	require.NoError(t, err)
 	progress, err := w.node.Progress(t.Context())
 	require.NoError(t, err)
 	require.Len(t, all, int(progress.Records))
-	page, err := reader.Scan(client(), Range{Limit: 5000})
+	page, err := reader.Scan(client(), query.Range{Limit: 5000})
 	require.NoError(t, err)
 	require.Equal(t, all[:5000], page)
 
-	var refs []RecordRef
+	var refs []query.RecordRef
 	for _, e := range all {
 		if e.DID == big.DID() && strings.HasPrefix(string(e.Key), likes) {
-			refs = append(refs, RecordRef{e.DID, string(e.Key)})
+			refs = append(refs, query.RecordRef{DID: e.DID, Path: string(e.Key)})
 		}
 	}
 	require.Greater(t, len(refs), 2000)
@@ -63,39 +63,29 @@ func TestLargePagesAndHiddenEntries(t *testing.T) {
 	require.Len(t, listed, len(refs))
 	require.Equal(t, listed, each)
 
-	_, err = reader.Scan(memory.WithClaim(t.Context(), memory.NewPool(4<<20).Open()), Range{Limit: 5000})
+	_, err = reader.Scan(memory.WithClaim(t.Context(), memory.NewPool(4<<20).Open()), query.Range{Limit: 5000})
 	require.ErrorIs(t, err, memory.ErrTooLarge)
 
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "takedown", Repo: "big"}))
 	w.converge(big)
-	shown := slices.DeleteFunc(all, func(e IndexEntry) bool { return e.DID == big.DID() })
+	shown := slices.DeleteFunc(all, func(e query.IndexEntry) bool { return e.DID == big.DID() })
 	for _, reverse := range []bool{false, true} {
-		page, err = reader.Scan(client(), Range{Limit: 5000, Reverse: reverse})
+		page, err = reader.Scan(client(), query.Range{Limit: 5000, Reverse: reverse})
 		require.NoError(t, err)
 		require.Equal(t, shown, page)
 		for _, limit := range []int{70, 5000} {
-			var got []IndexEntry
+			var got []query.IndexEntry
 			pages := 0
-			for rg := (Range{Limit: limit, Reverse: reverse}); pages == 0 || rg.After != nil; pages++ {
+			for rg := (query.Range{Limit: limit, Reverse: reverse}); pages == 0 || rg.After != nil; pages++ {
 				page, rg.After, err = reader.ScanPage(t.Context(), rg)
 				require.NoError(t, err)
 				got = append(got, page...)
 			}
 			require.Equal(t, shown, got, fmt.Sprint(limit, reverse))
-			require.GreaterOrEqual(t, pages, bigRecords/maxHidden)
+			require.GreaterOrEqual(t, pages, bigRecords/query.MaxHidden)
 		}
 		slices.Reverse(shown)
 	}
-
-	// A shard stops among hidden entries once its client has left.
-	gone, leave := context.WithCancel(t.Context())
-	err = w.node.readApp(gone, w.node.cluster.ShardOf(big.DID()), appRef{Name: "paths"}, func(v store.View, a store.App) error {
-		leave()
-		page, err := scanShard(v, a, scanRequest{Range: Range{Limit: 5000}}, &room{ctx: gone, size: anyRoom})
-		require.LessOrEqual(t, len(page.Entries), 1)
-		return err
-	})
-	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestAClientsBudgetHoldsForShardsOnOtherNodes(t *testing.T) {
@@ -103,10 +93,10 @@ func TestAClientsBudgetHoldsForShardsOnOtherNodes(t *testing.T) {
 	network.Repos.PostBytes = 50_000
 	w := newWorld(t, network, joinable(t), func(c *Config) { c.Replicas = 1 })
 	w.converge()
-	var refs []RecordRef
+	var refs []query.RecordRef
 	for _, repo := range w.repos() {
 		for path := range truth(t, repo, atp.Rev(repo.State().Rev)) {
-			refs = append(refs, RecordRef{repo.DID(), path})
+			refs = append(refs, query.RecordRef{DID: repo.DID(), Path: path})
 		}
 	}
 	want, err := w.node.Records(t.Context(), refs)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -145,12 +146,12 @@ func TestAPartialMirrorCountsAndAnswersOnlyForWhatItKeeps(t *testing.T) {
 	require.NoError(t, counted())
 
 	did := w.net.Repo(0).DID()
-	_, err := w.node.Record(t.Context(), RecordRef{did, likes + "/3jzfcijpj2z2a"})
-	require.ErrorIs(t, err, ErrNotKept)
-	_, err = w.node.Records(t.Context(), []RecordRef{{did, posts + "/3jzfcijpj2z2a"}, {did, likes + "/3jzfcijpj2z2a"}})
-	require.ErrorIs(t, err, ErrNotKept)
+	_, err := w.node.Record(t.Context(), query.RecordRef{DID: did, Path: likes + "/3jzfcijpj2z2a"})
+	require.ErrorIs(t, err, query.ErrNotKept)
+	_, err = w.node.Records(t.Context(), []query.RecordRef{{DID: did, Path: posts + "/3jzfcijpj2z2a"}, {DID: did, Path: likes + "/3jzfcijpj2z2a"}})
+	require.ErrorIs(t, err, query.ErrNotKept)
 	_, err = w.node.ListRecords(t.Context(), did, likes, "", 10, false)
-	require.ErrorIs(t, err, ErrNotKept)
+	require.ErrorIs(t, err, query.ErrNotKept)
 
 	// Format 1 had no such count.
 	w.rewrite(func(v store.View, h *store.Header, writes *store.Writes) {
@@ -172,7 +173,7 @@ func (w *world) closeSettled() {
 	w.t.Helper()
 	apps := w.cfg.Apps
 	w.start(versions())
-	_, err := w.node.calls.promote.CallAll(w.t.Context(), appRef{})
+	_, err := w.node.calls.promote.CallAll(w.t.Context(), query.AppRef{})
 	require.NoError(w.t, errors.Join(err, w.node.Close()))
 	w.cfg.Apps = apps
 }

@@ -9,25 +9,20 @@ import (
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 type statusReads struct {
-	repo       *cluster.Method[string, RepoInfo]
-	identities *cluster.Method[[]string, []Identity]
-	progress   *cluster.Method[[]string, shardProgress]
-	stats      *cluster.NodeMethod[none, Stats]
-	scope      *cluster.NodeMethod[none, scopeEvidence]
+	stats *cluster.NodeMethod[none, Stats]
+	scope *cluster.NodeMethod[none, scopeEvidence]
 }
 
 func (n *Node) registerStatusReads() statusReads {
 	return statusReads{
-		repo:       onReplica(n, "repo.info", readRepo),
-		identities: cluster.Register(n.cluster, "repo.identities", cluster.AnyReplica, n.readIdentities),
-		progress:   onReplica(n, "progress", readProgress),
-		scope:      cluster.RegisterNode(n.cluster, "scope", n.localScope),
+		scope: cluster.RegisterNode(n.cluster, "scope", n.localScope),
 		stats: cluster.RegisterNode(n.cluster, "stats", func(context.Context, none) (Stats, error) {
 			select {
 			case <-n.wired:
@@ -80,7 +75,7 @@ type Stats struct {
 	// Directory is set on the node that reads the directory's export.
 	Directory *identity.Progress `json:"directory,omitempty"`
 
-	Scrub     ScrubStats        `json:"scrub"`
+	Scrub     scrub.Stats       `json:"scrub"`
 	Streams   []firehose.Status `json:"streams"`
 	Disk      replica.Health    `json:"disk"`
 	DataBytes uint64            `json:"data_bytes"`
@@ -98,8 +93,9 @@ func (n *Node) Stats() Stats {
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
-		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrubStats(), Layers: n.merger.Status(),
+		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrub.Stats(), Layers: n.merger.Status(),
 	}
+	s.Scrub.Folds = c.Folds.Load()
 	s.Directory = n.env.Resolver.Progress()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.StreamLateSeconds = n.env.Pacer.StreamLate(time.Now()).Seconds()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -41,11 +42,11 @@ func TestARelaysOwnTakedownLastsUntilTheRelayLiftsIt(t *testing.T) {
 
 	reply.Store(http.StatusInternalServerError)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "relay-takedown", Repo: "1"}))
-	info := w.awaitRepo(did, func(info RepoInfo) bool { return strings.Contains(info.Why, "could not be confirmed") })
+	info := w.awaitRepo(did, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "could not be confirmed") })
 	require.Equal(t, "takendown", info.Status)
 
 	reply.Store(http.StatusOK)
-	info = w.awaitRepo(did, func(info RepoInfo) bool { return !strings.Contains(info.Why, "could not be confirmed") })
+	info = w.awaitRepo(did, func(info query.RepoInfo) bool { return !strings.Contains(info.Why, "could not be confirmed") })
 	require.Equal(t, "takendown", info.Status)
 
 	reply.Store(0)

@@ -1,14 +1,13 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -16,56 +15,20 @@ import (
 // AllVersions makes DropApp take every version.
 const AllVersions = shard.AllVersions
 
-// AppVersion describes a version of a Go app over all shards.
-type AppVersion struct {
-	Name    string `json:"name"`
-	Version int    `json:"version,omitempty"`
-	// Loading is set until it has been given all that preceded it.
-	Loading bool `json:"loading"`
-	// Live is set on the newest version that is complete. Only its failures hold a repo back.
-	Live bool `json:"live"`
-	// Progress is the share of the build that is done, from 0 to 1.
-	Progress float64 `json:"progress"`
-	// WaitingFor says what keeps it from being complete, if anything but time does.
-	WaitingFor string `json:"waiting_for,omitempty"`
-
-	complete, building int // shards
+// appCalls drop and promote the versions of Go apps.
+type appCalls struct {
+	drop, promote *cluster.Method[query.AppRef, none]
 }
 
-// Apps lists the versions of the Go apps that the cluster feeds, oldest first.
-func (n *Node) Apps(ctx context.Context) ([]AppVersion, error) {
-	shards, err := n.calls.apps.CallAll(ctx, none{})
-	all := map[appRef]AppVersion{}
-	for _, s := range slices.Concat(shards...) {
-		a := s.App
-		if a.Consumer || a.Dropping {
-			continue
-		}
-		v := all[refOf(a)]
-		v.Name, v.Version = a.Name, a.Version
-		if a.Complete {
-			v.complete++
-			v.Progress++
-		} else {
-			v.WaitingFor = cmp.Or(v.WaitingFor, a.Problem)
-			v.Progress += min(float64(a.Scanned)/float64(max(s.Repos, 1)), 0.99)
-		}
-		if a.Building {
-			v.building++
-		}
-		all[refOf(a)] = v
+func (n *Node) registerAppCalls() appCalls {
+	return appCalls{
+		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r query.AppRef) error {
+			return l.Drop(ctx, r.Name, r.Version)
+		}),
+		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r query.AppRef) error {
+			return l.Promote(ctx, r.Name, r.Version)
+		}),
 	}
-	versions := slices.SortedFunc(maps.Values(all), func(a, b AppVersion) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Version-b.Version)
-	})
-	live := map[string]bool{}
-	for i := range slices.Backward(versions) {
-		v := &versions[i]
-		v.Loading, v.Progress = v.complete < len(shards), v.Progress/float64(len(shards))
-		v.Live = !v.Loading && v.building == 0 && !live[v.Name]
-		live[v.Name] = live[v.Name] || v.Live
-	}
-	return versions, err
 }
 
 // promoteApps tells the shards when a version is complete in all of them. It runs on one node.
@@ -73,8 +36,8 @@ func (n *Node) promoteApps(ctx context.Context) {
 	for len(n.cfg.Apps) > 0 && syncx.Sleep(ctx, time.Second) {
 		versions, err := n.Apps(ctx)
 		for _, v := range versions {
-			if err == nil && !v.Loading && v.building > 0 {
-				_, err = n.calls.promote.CallAll(ctx, appRef{Name: v.Name, Version: v.Version})
+			if err == nil && v.AwaitsPromotion() {
+				_, err = n.calls.promote.CallAll(ctx, query.AppRef{Name: v.Name, Version: v.Version})
 			}
 		}
 	}
@@ -89,7 +52,7 @@ func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 		}
 	}
 	return n.outlast(ctx, func() error {
-		_, err := n.calls.drop.CallAll(n.ctx, appRef{Name: name, Version: version})
+		_, err := n.calls.drop.CallAll(n.ctx, query.AppRef{Name: name, Version: version})
 		return err
 	})
 }

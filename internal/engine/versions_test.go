@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -24,7 +25,7 @@ func unless(holds bool, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
-func describeApps(apps []AppVersion) (lines []string) {
+func describeApps(apps []query.AppVersion) (lines []string) {
 	for _, a := range apps {
 		lines = append(lines, fmt.Sprintf("%s %d %s", a.Name, a.Version, map[bool]string{true: "loading", false: "complete"}[a.Loading]))
 	}
@@ -36,7 +37,7 @@ func (w *world) awaitApps(live int, want ...string) {
 	w.t.Helper()
 	w.eventually(func() error {
 		apps, err := w.node.Apps(w.t.Context())
-		isLive := slices.ContainsFunc(apps, func(a AppVersion) bool { return a.Version == live && a.Live })
+		isLive := slices.ContainsFunc(apps, func(a query.AppVersion) bool { return a.Version == live && a.Live })
 		return cmp.Or(err, unless(isLive && slices.Equal(want, describeApps(apps)), "have %+v", apps))
 	})
 }
@@ -113,7 +114,7 @@ func TestAVersionThatIsNotLiveHoldsUpOnlyItself(t *testing.T) {
 
 	mended.Store(true)
 	w.awaitApps(2, "ledger 1 complete", "ledger 2 complete")
-	w.node.versions.Clear()
+	time.Sleep(query.ChosenFor) // Reads then go to version 2.
 	w.audit()
 }
 
@@ -121,7 +122,7 @@ func TestANewVersionFreesARepoThatTheLiveOneParked(t *testing.T) {
 	w := newWorld(t, small(83, 10), quiet, versions(faultyLedger(1, func(c *app.Change) bool { return c.Kind == app.Commit })))
 	w.converge()
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "commits", Repo: "0"}))
-	w.awaitRepo(w.net.Repo(0).DID(), func(info RepoInfo) bool { return strings.Contains(info.Why, "not today") })
+	w.awaitRepo(w.net.Repo(0).DID(), func(info query.RepoInfo) bool { return strings.Contains(info.Why, "not today") })
 	w.start(versions(w.cfg.Apps[0], ledgerAt(2)))
 	w.converge()
 	w.audit()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 const (
@@ -125,7 +126,7 @@ func (s *Server) identities(r *http.Request) (any, error) {
 		return nil, httpjson.BadRequest("ask for at most %d identities at once", maxIdentities)
 	}
 	all, err := s.node.Identities(r.Context(), body.DIDs)
-	known := slices.DeleteFunc(all, func(id engine.Identity) bool { return id.DID == "" })
+	known := slices.DeleteFunc(all, func(id query.Identity) bool { return id.DID == "" })
 	return map[string]any{"identities": known}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // verdicts are the engine's errors that are answers. Any other stays a 503.
@@ -16,10 +17,10 @@ var verdicts = []struct {
 	name string
 }{
 	{engine.ErrInvalid, http.StatusBadRequest, "InvalidRequest"},
-	{engine.ErrUnknownRepo, http.StatusNotFound, "RepoNotFound"},
-	{engine.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
-	{engine.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
-	{engine.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
+	{query.ErrUnknownRepo, http.StatusNotFound, "RepoNotFound"},
+	{query.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
+	{query.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
+	{query.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 }
 
@@ -34,7 +35,7 @@ func refuseHidden(status string) error {
 }
 
 func explain(err error) error {
-	if status, ok := engine.InactiveStatus(err); ok {
+	if status, ok := query.InactiveStatus(err); ok {
 		return refuseHidden(status)
 	}
 	for _, v := range verdicts {

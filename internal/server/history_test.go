@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 type results = map[string]cluster.Result[engine.Stats]
@@ -75,7 +76,7 @@ func TestOneRelayOfSeveralIsMissed(t *testing.T) {
 
 func TestFailingReposAreAnAlertOnlyWhenMostFail(t *testing.T) {
 	raised := func(failing int64) []Alert {
-		return alerts(&Status{Repos: &engine.Progress{Counts: engine.Counts{Known: 10, Failing: failing}}})
+		return alerts(&Status{Repos: &query.Progress{Counts: query.Counts{Known: 10, Failing: failing}}})
 	}
 	require.Empty(t, raised(5))
 	require.Equal(t, "NotLoading", raised(6)[0].Name)

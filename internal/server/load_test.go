@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 func TestTheLoadEndsWithWhatTakesLongest(t *testing.T) {
@@ -32,7 +32,7 @@ func TestTheLoadEndsWithWhatTakesLongest(t *testing.T) {
 		{hosts.Summary{Stranded: 1200}, nil, 2, "unreachable", "unreachable hosts", 0},
 		{hosts.Summary{}, nil, 0, "pace", "no repo has been loaded", 0},
 	} {
-		s := &Status{Repos: &engine.Progress{Counts: engine.Counts{Pending: 1000}}, Hosts: &Hosts{Summary: c.hosts}, Directory: c.directory}
+		s := &Status{Repos: &query.Progress{Counts: query.Counts{Pending: 1000}}, Hosts: &Hosts{Summary: c.hosts}, Directory: c.directory}
 		load := outlook(s, c.pace)
 		require.Equal(t, c.by, load.DecidedBy, load.Why)
 		require.Contains(t, load.Why, c.why)

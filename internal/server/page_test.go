@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
@@ -73,7 +73,7 @@ func TestAnotherOriginGetsNothing(t *testing.T) {
 	did := m.Net.Repo(0).DID()
 	connect := fmt.Sprintf(`new Promise(done => Object.assign(new WebSocket("ws://%s/v1/feed/page"), {onerror: () => done("refused"), onmessage: () => done("read")}))`, m.Addr())
 	untrack := fmt.Sprintf(`fetch("%s/v1/repos/untrack", {method: "POST", mode: "no-cors", body: '{"dids":[%q]}'}).then(() => "sent", () => "failed")`, m.URL, did)
-	status := func() string { return mirrortest.JSON[engine.RepoInfo](m, "/v1/repos/"+did).Status }
+	status := func() string { return mirrortest.JSON[query.RepoInfo](m, "/v1/repos/"+did).Status }
 
 	b.Open(other.URL)
 	require.Equal(t, "refused", b.Eval(connect))

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 const (
@@ -36,7 +37,7 @@ type Status struct {
 	Load      *Load              `json:"load,omitempty"`
 	Directory *identity.Progress `json:"directory,omitempty"`
 
-	Repos     *engine.Progress     `json:"repos,omitempty"`
+	Repos     *query.Progress      `json:"repos,omitempty"`
 	Hosts     *Hosts               `json:"hosts,omitempty"`
 	Consumers []Consumer           `json:"consumers,omitzero"`
 	Cluster   cluster.Status       `json:"cluster"`
@@ -67,7 +68,7 @@ type Hosts struct {
 // Host is a host's allowance and listing, and the mirror's progress with its repos.
 type Host struct {
 	hosts.HostStatus
-	Mirrored engine.Counts `json:"mirrored"`
+	Mirrored query.Counts `json:"mirrored"`
 }
 
 // Consumer is a consumer of the feed.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // xrpcRoutes are the protocol's own reads. Like a PDS, they refuse with status
@@ -40,9 +40,9 @@ func readRepo[T any](r *http.Request, parameter string, read func(ctx context.Co
 		return answer, err
 	}
 	switch answer, err = read(r.Context(), did); {
-	case errors.Is(err, engine.ErrUnknownRepo):
+	case errors.Is(err, query.ErrUnknownRepo):
 		err = refuse("RepoNotFound", "the mirror does not know "+did)
-	case errors.Is(err, engine.ErrNotLoaded):
+	case errors.Is(err, query.ErrNotLoaded):
 		err = errNotLoaded
 	}
 	return answer, err
@@ -120,7 +120,7 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 		return nil, httpjson.BadRequest("collection and rkey must be like app.bsky.feed.post and 3jzfcijpj2z2a")
 	}
 	entry, err := readRepo(r, "repo", func(ctx context.Context, did string) (atp.Entry, error) {
-		return s.node.Record(ctx, engine.RecordRef{DID: did, Path: path})
+		return s.node.Record(ctx, query.RecordRef{DID: did, Path: path})
 	})
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // Mux takes routes, as [http.ServeMux] does.
@@ -61,17 +62,17 @@ func (s *Service) resolve(ctx context.Context, did string) (any, error) {
 
 // tapStates names the engine's states as Tap would. There "active" means in step.
 var tapStates = map[string]string{
-	engine.StatePending:        "pending",
-	engine.StateSynchronized:   "active",
-	engine.StateInactive:       "active",
-	engine.StateDesynchronized: "desynchronized",
-	engine.StateDamaged:        "resyncing",
-	engine.StateParked:         "error",
+	query.StatePending:        "pending",
+	query.StateSynchronized:   "active",
+	query.StateInactive:       "active",
+	query.StateDesynchronized: "desynchronized",
+	query.StateDamaged:        "resyncing",
+	query.StateParked:         "error",
 }
 
 func (s *Service) info(ctx context.Context, did string) (any, error) {
 	repo, err := s.node.Repo(ctx, did)
-	if errors.Is(err, engine.ErrUnknownRepo) || repo.Status == untracked {
+	if errors.Is(err, query.ErrUnknownRepo) || repo.Status == untracked {
 		return nil, httpjson.Errorf(http.StatusNotFound, "RepoNotFound", "this repo is not tracked")
 	} else if err != nil {
 		return nil, err

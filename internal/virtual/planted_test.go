@@ -56,7 +56,7 @@ var plantedBugs = map[string]struct {
 		{File: "../shard/stream.go", From: "l.awaitDate(ev.Rev)", To: ""},
 	}},
 	"a copy that waits to be dropped is scrubbed without end": {hasStep("join"), []plant.Edit{
-		{File: "../engine/scrub.go", From: "case !held:", To: "case false:"},
+		{File: "../scrub/scrub.go", From: "case !held:", To: "case false:"},
 	}},
 	"the Raft log is not synced": {hasStep("power-cut"), []plant.Edit{
 		{File: "../replica/raftlog/log.go", From: "must(l.out.SyncData())", To: ""},

@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"context"
@@ -45,11 +45,11 @@ type describeRequest struct {
 	DIDs  []string
 }
 
-func (n *Node) registerTroubleReads() troubleReads {
+func (q *Service) registerTroubleReads() troubleReads {
 	return troubleReads{
-		troubled:         onReplica(n, "troubled", readTroubled),
-		describeTroubled: onReplica(n, "troubled.describe", describeTroubled),
-		repairing: onReplica(n, "host.repairing", func(v store.View, host string) (bool, error) {
+		troubled:         OnReplica(q.views, "troubled", readTroubled),
+		describeTroubled: OnReplica(q.views, "troubled.describe", describeTroubled),
+		repairing: OnReplica(q.views, "host.repairing", func(v store.View, host string) (bool, error) {
 			dids, err := v.Wanted(store.Queue{Host: host, Class: actor.Repair}, "", 1)
 			return len(dids) > 0, err
 		}),
@@ -76,14 +76,14 @@ func describeTroubled(v store.View, r describeRequest) ([]RepoInfo, error) {
 
 // Troubled lists the repos that are "behind", "parked" or "failing", after a cursor.
 // It reads the states of one page, whatever the size of the mirror.
-func (n *Node) Troubled(ctx context.Context, condition, cursor string, limit int) (page RepoPage, err error) {
+func (q *Service) Troubled(ctx context.Context, condition, cursor string, limit int) (page RepoPage, err error) {
 	tally, ok := troubles[condition]
 	if !ok {
 		return page, fmt.Errorf("%w state %.40q: list those that are behind, parked or failing", ErrInvalid, condition)
 	} else if cursor != "" && !strings.HasPrefix(cursor, "did:") {
 		return page, fmt.Errorf("%w cursor", ErrInvalid)
 	}
-	shards, err := n.calls.troubled.CallAll(ctx, troubledRequest{tally, cursor, limit + 1})
+	shards, err := q.calls.troubled.CallAll(ctx, troubledRequest{tally, cursor, limit + 1})
 	if err != nil {
 		return page, err
 	}
@@ -95,13 +95,13 @@ func (n *Node) Troubled(ctx context.Context, condition, cursor string, limit int
 	if len(dids) > limit {
 		dids, page.Cursor = dids[:limit], dids[limit-1]
 	}
-	repos, err := gather(ctx, n, n.calls.describeTroubled.CallEach, dids, same, func(part []string) describeRequest { return describeRequest{tally, part} })
+	repos, err := gather(ctx, q, q.calls.describeTroubled.CallEach, dids, same, func(part []string) describeRequest { return describeRequest{tally, part} })
 	page.Repos = slices.DeleteFunc(repos, func(r RepoInfo) bool { return r.DID == "" })
 	return page, err
 }
 
 // Repairing reports whether any repo waits for its turn to be fetched again from a host, as after ResyncHost.
-func (n *Node) Repairing(ctx context.Context, host string) (bool, error) {
-	shards, err := n.calls.repairing.CallAll(ctx, host)
+func (q *Service) Repairing(ctx context.Context, host string) (bool, error) {
+	shards, err := q.calls.repairing.CallAll(ctx, host)
 	return slices.Contains(shards, true), err
 }

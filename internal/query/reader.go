@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"context"
@@ -33,50 +33,51 @@ type Key struct {
 // and shows each repo at one revision. Different shards are read at slightly
 // different moments. The data of hidden accounts is left out, except from sums.
 type Reader struct {
-	n    *Node
+	q    *Service
 	name string
 }
 
 // Reader returns the reader for one of this node's apps.
-func (n *Node) Reader(app string) *Reader { return &Reader{n, app} }
+func (q *Service) Reader(app string) *Reader { return &Reader{q, app} }
 
 // chosenVersion is the version of an app that reads go to. It is chosen again
-// after chosenFor, since a newer one may be complete by then, or this one stopped.
+// after ChosenFor, since a newer one may be complete by then, or this one stopped.
 type chosenVersion struct {
-	ref appRef
+	ref AppRef
 	at  time.Time
 }
 
-const chosenFor = time.Second
+// ChosenFor is how long reads may go to a version after a newer one is complete.
+const ChosenFor = time.Second
 
 // app picks the newest version that this node has and every shard has completed.
-func (r *Reader) app(ctx context.Context) (appRef, error) {
-	var own []appRef
-	for _, c := range r.n.cfg.Apps {
+func (r *Reader) app(ctx context.Context) (AppRef, error) {
+	var own []AppRef
+	for _, c := range r.q.cfg.Apps {
 		if c.Name == r.name {
-			own = append(own, appRef{Name: c.Name, Version: c.Version})
+			own = append(own, c)
 		}
 	}
 	if len(own) == 0 {
-		return appRef{}, fmt.Errorf("%w app %q: this program does not have it", ErrInvalid, r.name)
+		return AppRef{}, fmt.Errorf("%w app %q: this program does not have it", ErrInvalid, r.name)
 	} else if len(own) == 1 {
 		return own[0], nil // Each shard says if it is loading.
 	}
-	last, known := r.n.versions.Load(r.name)
-	if known && time.Since(last.(chosenVersion).at) < chosenFor {
+	last, known := r.q.versions.Load(r.name)
+	if known && time.Since(last.(chosenVersion).at) < ChosenFor {
 		return last.(chosenVersion).ref, nil
 	}
-	versions, err := r.n.Apps(ctx)
+	versions, err := r.q.Apps(ctx)
 	if err != nil {
-		return appRef{}, err
+		return AppRef{}, err
 	}
 	for _, v := range slices.Backward(versions) {
-		if ref := (appRef{Name: v.Name, Version: v.Version}); !v.Loading && slices.Contains(own, ref) {
-			r.n.versions.Store(r.name, chosenVersion{ref, time.Now()})
+		if ref := (AppRef{Name: v.Name, Version: v.Version}); !v.Loading && slices.Contains(own, ref) {
+			r.q.versions.Store(r.name, chosenVersion{ref, time.Now()})
 			return ref, nil
 		}
 	}
-	return appRef{}, ErrLoading
+	return AppRef{}, ErrLoading
 }
 
 // Sum returns the value of each counter.
@@ -85,12 +86,12 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	claim, size := memory.ClaimOf(ctx), int64(8*len(keys)*r.n.Shards())
+	claim, size := memory.ClaimOf(ctx), int64(8*len(keys)*r.q.cluster.Shards())
 	if err := claim.Take(ctx, size); err != nil {
 		return nil, err
 	}
 	defer claim.Add(-size)
-	shares, err := r.n.calls.sum.CallAll(ctx, appRequest[[][]byte]{ref, keys})
+	shares, err := r.q.calls.sum.CallAll(ctx, appRequest[[][]byte]{ref, keys})
 	if err != nil {
 		return nil, err
 	}
@@ -105,12 +106,12 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 
 // Get returns the value of each private key, or nil.
 func (r *Reader) Get(ctx context.Context, keys []Key) ([][]byte, error) {
-	return r.values(ctx, r.n.calls.get, keys)
+	return r.values(ctx, r.q.calls.get, keys)
 }
 
 // Lookup returns the value of each repo's index entry under a key, or nil if it has none.
 func (r *Reader) Lookup(ctx context.Context, keys []Key) ([][]byte, error) {
-	return r.values(ctx, r.n.calls.lookup, keys)
+	return r.values(ctx, r.q.calls.lookup, keys)
 }
 
 func (r *Reader) values(ctx context.Context, m sizedMethod[appRequest[[]Key], [][]byte], keys []Key) ([][]byte, error) {
@@ -118,7 +119,7 @@ func (r *Reader) values(ctx context.Context, m sizedMethod[appRequest[[]Key], []
 	if err != nil {
 		return nil, err
 	}
-	return gather(ctx, r.n, m.CallEach, keys, func(k Key) string { return k.DID },
+	return gather(ctx, r.q, m.CallEach, keys, func(k Key) string { return k.DID },
 		func(part []Key) appRequest[[]Key] { return appRequest[[]Key]{ref, part} })
 }
 
@@ -130,12 +131,12 @@ func (r *Reader) Recent(ctx context.Context, bytesPerShard int) ([][]byte, error
 		return nil, err
 	}
 	reqs := map[int]appRequest[int]{}
-	for s := range r.n.Shards() {
+	for s := range r.q.cluster.Shards() {
 		reqs[s] = appRequest[int]{ref, max(bytesPerShard, 1)}
 	}
-	shards, err := r.n.calls.recent.CallEach(ctx, reqs)
+	shards, err := r.q.calls.recent.CallEach(ctx, reqs)
 	var items [][]byte
-	for s := range r.n.Shards() {
+	for s := range r.q.cluster.Shards() {
 		items = append(items, shards[s]...)
 	}
 	return items, err
@@ -144,14 +145,14 @@ func (r *Reader) Recent(ctx context.Context, bytesPerShard int) ([][]byte, error
 // Records returns an entry for each reference: the zero one where the record
 // does not exist or is hidden. It refuses a collection that is not kept with ErrNotKept.
 func (r *Reader) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, error) {
-	return r.n.Records(ctx, refs)
+	return r.q.Records(ctx, refs)
 }
 
 // ListRecords returns a collection's records after a record key, in ascending
 // order of keys unless reverse is set. Only an empty page is the end.
 func (r *Reader) ListRecords(ctx context.Context, did, collection, afterRKey string, limit int, reverse bool) ([]atp.Entry, error) {
-	return r.n.ListRecords(ctx, did, collection, afterRKey, limit, reverse)
+	return r.q.ListRecords(ctx, did, collection, afterRKey, limit, reverse)
 }
 
 // Repo describes a repo.
-func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) { return r.n.Repo(ctx, did) }
+func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) { return r.q.Repo(ctx, did) }

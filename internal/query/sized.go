@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"context"
@@ -53,7 +53,7 @@ type sizedMethod[Req, Resp any] struct {
 	usual  func(Req) int // the bytes that an answer seldom exceeds
 }
 
-func registerSized[Req, Resp any](n *Node, name string, usual func(Req) int, read func(ctx context.Context, s int, req Req, room *room) (Resp, error)) sizedMethod[Req, Resp] {
+func registerSized[Req, Resp any](c *cluster.Cluster, name string, usual func(Req) int, read func(ctx context.Context, s int, req Req, room *room) (Resp, error)) sizedMethod[Req, Resp] {
 	handler := func(ctx context.Context, s int, r sizedRequest[Req]) (answer sizedAnswer[Resp], _ error) {
 		if r.Room != anyRoom && memory.ClaimOf(ctx) == nil { // The client is another node's.
 			claim := memory.Clients.Open()
@@ -70,7 +70,7 @@ func registerSized[Req, Resp any](n *Node, name string, usual func(Req) int, rea
 		answer.Resp = resp
 		return answer, err
 	}
-	return sizedMethod[Req, Resp]{cluster.Register(n.cluster, name, cluster.AnyReplica, handler), usual}
+	return sizedMethod[Req, Resp]{cluster.Register(c, name, cluster.AnyReplica, handler), usual}
 }
 
 // Call asks one shard.

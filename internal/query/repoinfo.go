@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"cmp"
@@ -57,8 +57,8 @@ type RepoInfo struct {
 }
 
 // Repo describes a repo.
-func (n *Node) Repo(ctx context.Context, did string) (RepoInfo, error) {
-	return n.calls.repo.Call(ctx, n.cluster.ShardOf(did), did)
+func (q *Service) Repo(ctx context.Context, did string) (RepoInfo, error) {
+	return q.calls.repo.Call(ctx, q.cluster.ShardOf(did), did)
 }
 
 func readRepo(v store.View, did string) (RepoInfo, error) {

@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -69,19 +70,19 @@ type listReposRequest struct {
 	Limit int
 }
 
-func (n *Node) registerMirrorReads() mirrorReads {
+func (q *Service) registerMirrorReads() mirrorReads {
 	return mirrorReads{
-		record:  onRecords(n, "repo.record", func(RecordRef) int { return 1 }, n.readServedRecord),
-		records: onRecords(n, "repo.records", func(refs []RecordRef) int { return len(refs) }, n.readRecords),
-		listRecords: onRecords(n, "repo.listRecords", func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
+		record:  onRecords(q, "repo.record", func(RecordRef) int { return 1 }, q.readServedRecord),
+		records: onRecords(q, "repo.records", func(refs []RecordRef) int { return len(refs) }, q.readRecords),
+		listRecords: onRecords(q, "repo.listRecords", func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
 			func(v store.View, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
-				err = n.readCopy(v, r.DID, func(s *actor.State) (err error) {
+				err = q.readCopy(v, r.DID, func(s *actor.State) (err error) {
 					entries, err = listRecords(v, s, r, room)
 					return err
 				})
 				return entries, err
 			}),
-		listRepos: onReplica(n, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {
+		listRepos: OnReplica(q.views, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {
 			err = v.States(r.After, func(did string, s *actor.State) bool {
 				if s.Loaded() {
 					repos = append(repos, describeRepo(did, s))
@@ -90,15 +91,15 @@ func (n *Node) registerMirrorReads() mirrorReads {
 			})
 			return repos, err
 		}),
-		export: cluster.RegisterStream(n.cluster, "repo.export", cluster.AnyReplica, n.serveExport),
+		export: cluster.RegisterStream(q.cluster, "repo.export", cluster.AnyReplica, q.serveExport),
 	}
 }
 
 // onRecords registers a linearizable read of about count records.
-func onRecords[Req, Resp any](n *Node, name string, count func(Req) int, fn func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
+func onRecords[Req, Resp any](q *Service, name string, count func(Req) int, fn func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
 	usual := func(req Req) int { return (4 + count(req)) * usualRecordBytes }
-	return registerSized(n, name, usual, func(ctx context.Context, s int, req Req, room *room) (resp Resp, err error) {
-		err = n.current(ctx, s, func(v store.View) (err error) {
+	return registerSized(q.cluster, name, usual, func(ctx context.Context, s int, req Req, room *room) (resp Resp, err error) {
+		err = q.views.Current(ctx, s, func(v store.View) (err error) {
 			resp, err = fn(v, req, room)
 			return err
 		})
@@ -119,9 +120,18 @@ func served(v store.View, did string) (actor.State, error) {
 	case !s.Loaded():
 		return s, ErrNotLoaded
 	case s.Damaged:
-		return s, errRepairing
+		return s, scrub.ErrRepairing
 	}
 	return s, nil
+}
+
+// readCopy runs a read of the records of a repo that is served.
+func (q *Service) readCopy(v store.View, did string, read func(*actor.State) error) error {
+	s, err := served(v, did)
+	if err != nil {
+		return err
+	}
+	return q.scrub.ReadCopy(int(v.Shard), did, func() error { return read(&s) })
 }
 
 func known(s *actor.State) bool { return s.Known || s.Rev != 0 }
@@ -131,8 +141,8 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func (n *Node) readServedRecord(v store.View, ref RecordRef, room *room) (e atp.Entry, err error) {
-	err = n.readCopy(v, ref.DID, func(s *actor.State) (err error) {
+func (q *Service) readServedRecord(v store.View, ref RecordRef, room *room) (e atp.Entry, err error) {
+	err = q.readCopy(v, ref.DID, func(s *actor.State) (err error) {
 		e, err = v.Record(s.Copy, ref.Path, nil)
 		return err
 	})
@@ -142,12 +152,12 @@ func (n *Node) readServedRecord(v store.View, ref RecordRef, room *room) (e atp.
 	return e, room.use(len(e.Record))
 }
 
-func (n *Node) readRecords(v store.View, refs []RecordRef, room *room) ([]atp.Entry, error) {
+func (q *Service) readRecords(v store.View, refs []RecordRef, room *room) ([]atp.Entry, error) {
 	return mapErr(refs, func(ref RecordRef) (e atp.Entry, err error) {
 		if ref.Path == "" {
 			return e, nil
 		}
-		if e, err = n.readServedRecord(v, ref, room); absent(err) {
+		if e, err = q.readServedRecord(v, ref, room); absent(err) {
 			return atp.Entry{}, nil
 		}
 		return e, err
@@ -155,8 +165,8 @@ func (n *Node) readRecords(v store.View, refs []RecordRef, room *room) ([]atp.En
 }
 
 // checkKept refuses a collection of which a partial mirror cannot say what records it has.
-func (n *Node) checkKept(collection string) error {
-	if kept := n.env.Collections; !kept.Match(collection) {
+func (q *Service) checkKept(collection string) error {
+	if kept := q.cfg.Collections(); !kept.Match(collection) {
 		return fmt.Errorf("%w: it has %s, and not %.100q", ErrNotKept, strings.Join(kept, ", "), collection)
 	}
 	return nil
@@ -164,31 +174,31 @@ func (n *Node) checkKept(collection string) error {
 
 // Record returns the zero entry only if the account is served and lacks the
 // record, at one and the same moment.
-func (n *Node) Record(ctx context.Context, ref RecordRef) (atp.Entry, error) {
+func (q *Service) Record(ctx context.Context, ref RecordRef) (atp.Entry, error) {
 	collection, _ := atp.SplitPath(ref.Path)
-	if err := n.checkKept(collection); err != nil {
+	if err := q.checkKept(collection); err != nil {
 		return atp.Entry{}, err
 	}
-	return n.calls.record.Call(ctx, n.cluster.ShardOf(ref.DID), ref)
+	return q.calls.record.Call(ctx, q.cluster.ShardOf(ref.DID), ref)
 }
 
 // Records returns an entry for each reference: the zero one where the record
 // does not exist or is hidden.
-func (n *Node) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, error) {
-	return n.recordsWithin(ctx, refs, anyRoom)
+func (q *Service) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, error) {
+	return q.recordsWithin(ctx, refs, anyRoom)
 }
 
-func (n *Node) recordsWithin(ctx context.Context, refs []RecordRef, most int) ([]atp.Entry, error) {
+func (q *Service) recordsWithin(ctx context.Context, refs []RecordRef, most int) ([]atp.Entry, error) {
 	for _, ref := range refs {
 		collection, _ := atp.SplitPath(ref.Path)
-		if err := n.checkKept(collection); ref.Path != "" && err != nil {
+		if err := q.checkKept(collection); ref.Path != "" && err != nil {
 			return nil, err
 		}
 	}
 	callEach := func(ctx context.Context, reqs map[int][]RecordRef) (map[int][]atp.Entry, error) {
-		return n.calls.records.callWithin(ctx, reqs, most)
+		return q.calls.records.callWithin(ctx, reqs, most)
 	}
-	return gather(ctx, n, callEach, refs, func(r RecordRef) string { return r.DID }, same)
+	return gather(ctx, q, callEach, refs, func(r RecordRef) string { return r.DID }, same)
 }
 
 // EachRecord yields what Records would return, but reads a few megabytes at a time, however
@@ -197,7 +207,7 @@ func (r *Reader) EachRecord(ctx context.Context, refs []RecordRef) iter.Seq2[atp
 	return func(yield func(atp.Entry, error) bool) {
 		for rest, count := refs, batchRecords; len(rest) > 0; {
 			count = min(count, len(rest))
-			entries, err := r.n.recordsWithin(ctx, rest[:count], batchBytes)
+			entries, err := r.q.recordsWithin(ctx, rest[:count], batchBytes)
 			if errors.Is(err, memory.ErrTooLarge) && count > 1 {
 				count = max(count/4, 1)
 				continue
@@ -242,27 +252,27 @@ func listRecords(v store.View, s *actor.State, r listRecordsRequest, room *room)
 
 // ListRecords returns a collection's records after a record key, in ascending
 // order of keys unless reverse is set. Only an empty page is the end.
-func (n *Node) ListRecords(ctx context.Context, did, collection, afterRKey string, limit int, reverse bool) ([]atp.Entry, error) {
-	if err := n.checkKept(collection); err != nil {
+func (q *Service) ListRecords(ctx context.Context, did, collection, afterRKey string, limit int, reverse bool) ([]atp.Entry, error) {
+	if err := q.checkKept(collection); err != nil {
 		return nil, err
 	}
-	return n.calls.listRecords.Call(ctx, n.cluster.ShardOf(did), listRecordsRequest{did, collection, afterRKey, pageSize(limit), reverse})
+	return q.calls.listRecords.Call(ctx, q.cluster.ShardOf(did), listRecordsRequest{did, collection, afterRKey, pageSize(limit), reverse})
 }
 
 func pageSize(limit int) int { return cmp.Or(max(limit, 0), usualPage) }
 
 // ListRepos returns the loaded repos after a cursor, hidden ones included, and
 // the next cursor, which is "" at the end.
-func (n *Node) ListRepos(ctx context.Context, cursor string, limit int) (repos []RepoInfo, next string, err error) {
+func (q *Service) ListRepos(ctx context.Context, cursor string, limit int) (repos []RepoInfo, next string, err error) {
 	s := 0
 	if cursor != "" {
 		if !strings.HasPrefix(cursor, "did:") {
 			return nil, "", fmt.Errorf("%w cursor", ErrInvalid)
 		}
-		s = n.cluster.ShardOf(cursor)
+		s = q.cluster.ShardOf(cursor)
 	}
-	for limit = pageSize(limit); s < n.Shards(); s, cursor = s+1, "" {
-		page, err := n.calls.listRepos.Call(ctx, s, listReposRequest{cursor, limit - len(repos)})
+	for limit = pageSize(limit); s < q.cluster.Shards(); s, cursor = s+1, "" {
+		page, err := q.calls.listRepos.Call(ctx, s, listReposRequest{cursor, limit - len(repos)})
 		if err != nil {
 			return nil, "", err
 		}

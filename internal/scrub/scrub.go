@@ -1,16 +1,13 @@
-package engine
+package scrub
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -20,32 +17,26 @@ import (
 // (checksums.go). The other rebuilds each repo's root, which costs far more
 // and finds what was written wrong.
 const (
-	// DefaultScrubEvery is the time from the start of one pass to the next.
-	DefaultScrubEvery = 24 * time.Hour
+	// DefaultEvery is the time from the start of one pass to the next.
+	DefaultEvery = 24 * time.Hour
 	// A check of the roots that takes long is spaced rootsSpacing times its length apart, up to maxRootsSpacing periods.
 	rootsSpacing, maxRootsSpacing = 8, 7
-	// A pass rests scrubRest times as long as it has worked or waited for the
+	// A pass rests Rest times as long as it has worked or waited for the
 	// disk, so it takes at most a quarter of one core.
-	scrubRest = 3
+	Rest = 3
 	// scrubStep is about how long one snapshot is kept, large repos aside.
 	scrubStep = 200 * time.Millisecond
 )
 
-// scrubber is the state that the passes share with the rest of the node.
-type scrubber struct {
-	hurry   sync.Map // shard -> none: begin a new check of the roots now
-	records atomic.Int64
-}
-
 // scrubPass is one goroutine's way through the shards.
 type scrubPass struct {
-	n      *Node
+	sv     *Service
 	every  time.Duration
 	rested time.Time
 }
 
-// ScrubStats is what a node has done about the soundness of its disk since it started.
-type ScrubStats struct {
+// Stats is what a node has done about the soundness of its disk since it started.
+type Stats struct {
 	Records int64 `json:"records"` // checked
 	Folds   int64 `json:"folds"`
 	// Rebuilds counts the replicas discarded as damaged, and Marked the repos
@@ -56,10 +47,10 @@ type ScrubStats struct {
 	Damage []string `json:"damage,omitempty"`
 }
 
-func (n *Node) scrubStats() ScrubStats {
-	d := n.doctor
-	stats := ScrubStats{Records: n.scrubber.records.Load(), Folds: n.env.Stats.Folds.Load(), Rebuilds: d.rebuilds.Load(), Marked: d.marked.Load()}
-	d.badRows.Range(func(s, err any) bool {
+// Stats leaves Folds to the caller.
+func (sv *Service) Stats() Stats {
+	stats := Stats{Records: sv.records.Load(), Rebuilds: sv.rebuilds.Load(), Marked: sv.marked.Load()}
+	sv.cfg.Reports.badRows.Range(func(s, err any) bool {
 		stats.Damage = append(stats.Damage, fmt.Sprintf("shard %d: %.200v", s, err))
 		return true
 	})
@@ -69,12 +60,12 @@ func (n *Node) scrubStats() ScrubStats {
 
 // scrub takes the shards in turn, so that all advance together. step makes one
 // step if one is due, and fails while the replica is not ready.
-func (n *Node) scrub(step func(p *scrubPass, shard int) (worked bool, err error)) {
-	p := &scrubPass{n: n, every: cmp.Or(n.cfg.ScrubEvery, DefaultScrubEvery)}
-	for idle := false; !idle || syncx.Sleep(n.ctx, min(p.every, time.Second)); {
+func (sv *Service) scrub(step func(p *scrubPass, shard int) (worked bool, err error)) {
+	p := &scrubPass{sv: sv, every: cmp.Or(sv.cfg.Every, DefaultEvery)}
+	for idle := false; !idle || syncx.Sleep(sv.ctx, min(p.every, time.Second)); {
 		idle = true
-		for s := range n.Shards() {
-			if worked, err := step(p, s); n.ctx.Err() != nil {
+		for s := range sv.cfg.Cluster.Shards() {
+			if worked, err := step(p, s); sv.ctx.Err() != nil {
 				return
 			} else if err == nil && worked {
 				idle = false
@@ -85,11 +76,11 @@ func (n *Node) scrub(step func(p *scrubPass, shard int) (worked bool, err error)
 
 // read shows fn the shard once live work allows it.
 func (pass *scrubPass) read(s int, fn func(store.View) error) error {
-	if err := pass.n.yield(); err != nil {
+	if err := pass.sv.cfg.Yield(); err != nil {
 		return err
 	}
 	pass.rested = time.Now()
-	return pass.n.committed(s, fn)
+	return pass.sv.Committed(s, fn)
 }
 
 // due reports whether a pass that began at a time is to be made again. A time in the future is a wrong clock's.
@@ -103,16 +94,16 @@ func rootsEvery(every, took time.Duration) time.Duration {
 }
 
 func (pass *scrubPass) checkRoots(s int) (worked bool, err error) {
-	n := pass.n
-	p, err := n.local(s).Scrub()
+	sv := pass.sv
+	p, err := sv.local(s).Scrub()
 	if err != nil {
 		p = store.Scrub{} // Saving it again is the cure.
 	}
 	now := actor.At(time.Now())
-	_, hurried := n.scrubber.hurry.LoadAndDelete(s)
-	switch held := n.cluster.Holds(s); {
+	_, hurried := sv.hurry.LoadAndDelete(s)
+	switch held := sv.cfg.Cluster.Holds(s); {
 	case !held && p.Began != 0:
-		return false, store.Shard(s).SaveScrub(n.db, store.Scrub{})
+		return false, store.Shard(s).SaveScrub(sv.cfg.DB, store.Scrub{})
 	case !held: // A copy that waits to be dropped can still be read.
 		return false, nil
 	case hurried || !p.Running && due(p.Began, now, rootsEvery(pass.every, p.Took)):
@@ -126,7 +117,7 @@ func (pass *scrubPass) checkRoots(s int) (worked bool, err error) {
 		quiet, whole, err = pass.scrubRepos(v, &p)
 		if store.IsDamage(err) {
 			// What lies behind it cannot be reached. The pass ends, and vouches for nothing.
-			n.doctor.report(s, "", err)
+			sv.cfg.Reports.Add(s, "", err)
 			p, err = store.Scrub{Whole: p.Whole, Began: p.Began}, nil
 		} else if whole && err == nil {
 			p = store.Scrub{Whole: p.Began, Began: p.Began, Took: time.Since(p.Began.Std())}
@@ -136,27 +127,25 @@ func (pass *scrubPass) checkRoots(s int) (worked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if l, leading := n.leaders.Load(s); leading {
-		for _, did := range quiet {
-			l.(*shard.Leader).FoldLater(n.ctx, did)
-		}
+	for _, did := range quiet {
+		sv.cfg.Fold(s, did)
 	}
-	return true, errors.Join(store.Shard(s).SaveScrub(n.db, p), pass.rest())
+	return true, errors.Join(store.Shard(s).SaveScrub(sv.cfg.DB, p), pass.rest())
 }
 
 // scrubRepos checks the next repos. It returns those with rows to fold, and whether it has come to the end.
 func (pass *scrubPass) scrubRepos(v store.View, p *store.Scrub) (quiet []string, whole bool, err error) {
-	n := pass.n
+	sv := pass.sv
 	began, whole := time.Now(), true
 	var stopped error
 	err = v.States(p.After, func(did string, s *actor.State) bool {
 		if s.Loaded() && !s.Damaged {
 			if failure := v.Check(did, s, pass.rest); store.IsDamage(failure) {
-				n.doctor.report(int(v.Shard), did, failure)
-			} else if stopped = failure; stopped == nil && s.Rows >= shard.FoldQuiet {
+				sv.cfg.Reports.Add(int(v.Shard), did, failure)
+			} else if stopped = failure; stopped == nil && int64(s.Rows) >= sv.cfg.FoldRows {
 				quiet = append(quiet, did)
 			}
-			n.scrubber.records.Add(s.Records)
+			sv.records.Add(s.Records)
 		}
 		p.After, stopped = did, cmp.Or(stopped, pass.rest())
 		whole = stopped == nil && time.Since(began) < scrubStep
@@ -169,13 +158,8 @@ func (pass *scrubPass) scrubRepos(v store.View, p *store.Scrub) (quiet []string,
 // It does not yield, since the snapshot in hand keeps deleted data on the disk.
 func (pass *scrubPass) rest() error {
 	if worked := time.Since(pass.rested); worked >= 5*time.Millisecond {
-		syncx.Sleep(pass.n.ctx, min(scrubRest*worked, time.Second))
+		syncx.Sleep(pass.sv.ctx, min(Rest*worked, time.Second))
 		pass.rested = time.Now()
 	}
-	return pass.n.ctx.Err()
-}
-
-// yield waits while live work or this node's disk is under strain.
-func (n *Node) yield() error {
-	return n.env.Pacer.Yield(n.ctx, func() string { return n.cluster.Replicas().Health().Strain })
+	return pass.sv.ctx.Err()
 }

@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"bytes"
@@ -9,8 +9,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// maxHidden is how many hidden entries one shard passes over for a page of ScanPage.
-const maxHidden = 2000
+// MaxHidden is how many hidden entries one shard passes over for a page of ScanPage.
+const MaxHidden = 2000
 
 // unmatchedInAll replaces it with Range.With, which leaves out entries evenly in all shards. Each has leastUnmatched or more.
 const unmatchedInAll, leastUnmatched = 16_000, 64
@@ -56,9 +56,9 @@ func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
 // a short or empty page. Give next as After to go on; it is nil after the last page.
 func (r *Reader) ScanPage(ctx context.Context, rg Range) (entries []IndexEntry, next []byte, err error) {
 	if len(rg.With) > 0 {
-		return r.scan(ctx, scanRequest{rg, max(leastUnmatched, unmatchedInAll/r.n.Shards())})
+		return r.scan(ctx, scanRequest{rg, max(leastUnmatched, unmatchedInAll/r.q.cluster.Shards())})
 	}
-	return r.scan(ctx, scanRequest{rg, maxHidden})
+	return r.scan(ctx, scanRequest{rg, MaxHidden})
 }
 
 func (r *Reader) scan(ctx context.Context, req scanRequest) (entries []IndexEntry, next []byte, err error) {
@@ -74,18 +74,18 @@ func (r *Reader) scan(ctx context.Context, req scanRequest) (entries []IndexEntr
 	// Entries are spread evenly as a rule, so first ask each shard for a little
 	// more than its share. Those that may have more for this page are asked again.
 	share := limit
-	if shards := r.n.Shards(); shards > 2 {
+	if shards := r.q.cluster.Shards(); shards > 2 {
 		share = min(limit, limit/shards*2+4)
 	}
 	req.Limit = share
 	reqs := map[int]appRequest[scanRequest]{}
-	for s := range r.n.Shards() {
+	for s := range r.q.cluster.Shards() {
 		reqs[s] = appRequest[scanRequest]{ref, req}
 	}
 	req.Limit = limit
 	pages, again := map[int]scanPage{}, map[int]bool{}
 	for len(reqs) > 0 {
-		answers, err := r.n.calls.scan.CallEach(ctx, reqs)
+		answers, err := r.q.calls.scan.CallEach(ctx, reqs)
 		if err != nil {
 			return nil, nil, err
 		}

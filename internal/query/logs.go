@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"cmp"
@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -25,34 +23,16 @@ type LogPage struct {
 	After, Head uint64
 }
 
-// appCalls drop and promote the versions of Go apps, and read their logs.
-type appCalls struct {
-	drop, promote *cluster.Method[appRef, none]
-	readLog       *cluster.Method[logRequest, LogPage]
-}
-
 type logRequest struct {
-	App      appRef
+	App      AppRef
 	After    uint64
 	MaxBytes int
 	Wait     time.Duration
 }
 
-func (n *Node) registerAppCalls() appCalls {
-	return appCalls{
-		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r appRef) error {
-			return l.Drop(ctx, r.Name, r.Version)
-		}),
-		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r appRef) error {
-			return l.Promote(ctx, r.Name, r.Version)
-		}),
-		readLog: cluster.Register(n.cluster, "log.read", cluster.AnyReplica, n.tailLog),
-	}
-}
-
 // tailLog waits for items, and gives them the positions that readers see.
-func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
-	shift := n.LogShift()
+func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
+	shift := q.cfg.LogShift()
 	if r.After != 0 && r.After <= shift {
 		return LogPage{}, fmt.Errorf("%w: it is from before a restore", ErrLogGone)
 	}
@@ -60,8 +40,8 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 	if r.After == 0 {
 		r.Wait = 0
 	}
-	err = n.await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
-		page, err = n.readLog(v, r)
+	err = q.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
+		page, err = q.readLog(v, r)
 		return len(page.Items) > 0, err
 	})
 	page.After, page.Head = page.After+shift, page.Head+shift
@@ -71,8 +51,8 @@ func (n *Node) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, 
 	return page, err
 }
 
-func (n *Node) readLog(v store.View, r logRequest) (LogPage, error) {
-	a, err := n.findApp(v, r.App)
+func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
+	a, err := q.findApp(v, r.App)
 	if err != nil {
 		return LogPage{}, err
 	}
@@ -103,8 +83,8 @@ func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int,
 	ref, err := r.app(ctx)
 	if err != nil {
 		return LogPage{}, err
-	} else if shard < 0 || shard >= r.n.Shards() {
+	} else if shard < 0 || shard >= r.q.cluster.Shards() {
 		return LogPage{}, fmt.Errorf("%w shard %d", ErrInvalid, shard)
 	}
-	return r.n.calls.readLog.Call(ctx, shard, logRequest{ref, after, maxBytes, wait})
+	return r.q.calls.readLog.Call(ctx, shard, logRequest{ref, after, maxBytes, wait})
 }

@@ -1,4 +1,4 @@
-package engine
+package scrub
 
 import (
 	"errors"
@@ -10,8 +10,8 @@ import (
 
 // checkSums reads on through a shard's rows, which tests the checksums of the files that hold them.
 func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
-	n := pass.n
-	p, err := n.local(s).Checksums()
+	sv := pass.sv
+	p, err := sv.local(s).Checksums()
 	if err != nil {
 		p = store.Checksums{} // Saving it again is the cure.
 	}
@@ -27,11 +27,11 @@ func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
 			switch {
 			case store.IsDamage(err) && !p.SkipsRecords:
 				// Damaged records can be fetched again. Go on to see if more is wrong.
-				n.foundBadFile(s, err)
+				sv.foundBadFile(s, err)
 				p.SkipsRecords = true
 				continue
 			case store.IsDamage(err):
-				n.doctor.report(s, "", err)
+				sv.cfg.Reports.Add(s, "", err)
 				next = nil // What lies behind it cannot be reached.
 			case err != nil:
 				return err
@@ -45,5 +45,5 @@ func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return true, errors.Join(store.Shard(s).SaveChecksums(n.db, p), pass.rest())
+	return true, errors.Join(store.Shard(s).SaveChecksums(sv.cfg.DB, p), pass.rest())
 }

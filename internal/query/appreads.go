@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"context"
@@ -8,15 +8,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// appRef names an app at one version.
-type appRef struct {
+// AppRef names an app at one version.
+type AppRef struct {
 	Name    string
 	Version int
 }
 
 // appRequest is a read of one app's state.
 type appRequest[T any] struct {
-	App appRef
+	App AppRef
 	Arg T
 }
 
@@ -26,6 +26,7 @@ type appReads struct {
 	get, lookup sizedMethod[appRequest[[]Key], [][]byte]
 	scan        sizedMethod[appRequest[scanRequest], scanPage]
 	recent      sizedMethod[appRequest[int], [][]byte]
+	readLog     *cluster.Method[logRequest, LogPage]
 }
 
 // appStatus is an app in one shard.
@@ -35,28 +36,28 @@ type appStatus struct {
 	Repos uint32 // about how many the shard has
 }
 
-func refOf(a store.App) appRef { return appRef{a.Name, a.Version} }
+func refOf(a store.App) AppRef { return AppRef{a.Name, a.Version} }
 
 // appKey finds an app's ID in one shard. IDs are never reused, so one that is
 // out of date only finds nothing.
 type appKey struct {
-	app   appRef
+	app   AppRef
 	shard store.Shard
 }
 
-func (n *Node) findApp(v store.View, ref appRef) (store.App, error) {
+func (q *Service) findApp(v store.View, ref AppRef) (store.App, error) {
 	// One row is found in the newest table that has it, while a scan opens them all.
 	key := appKey{ref, v.Shard}
-	if id, known := n.appIDs.Load(key); known {
+	if id, known := q.appIDs.Load(key); known {
 		if a, err := v.App(id.(uint32)); err != nil || refOf(a) == ref {
 			return a, err
 		}
-		n.appIDs.Delete(key)
+		q.appIDs.Delete(key)
 	}
 	apps, err := v.Apps()
 	for _, a := range apps {
 		if refOf(a) == ref && !a.Consumer {
-			n.appIDs.Store(key, a.ID)
+			q.appIDs.Store(key, a.ID)
 			return a, err
 		}
 	}
@@ -67,17 +68,17 @@ func (n *Node) findApp(v store.View, ref appRef) (store.App, error) {
 }
 
 // readApp is a linearizable read of an app's state, which yields to the stream.
-func (n *Node) readApp(ctx context.Context, s int, ref appRef, fn func(store.View, store.App) error) error {
-	if err := n.barrier(ctx, s); err != nil {
+func (q *Service) readApp(ctx context.Context, s int, ref AppRef, fn func(store.View, store.App) error) error {
+	if err := q.views.barrier(ctx, s); err != nil {
 		return err
 	}
-	release, err := n.env.Pacer.Query(ctx)
+	release, err := q.cfg.Admit(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return n.committed(s, func(v store.View) error {
-		a, err := n.findApp(v, ref)
+	return q.scrub.Committed(s, func(v store.View) error {
+		a, err := q.findApp(v, ref)
 		if err != nil {
 			return err
 		} else if !a.Complete {
@@ -88,10 +89,10 @@ func (n *Node) readApp(ctx context.Context, s int, ref appRef, fn func(store.Vie
 }
 
 // onApp registers such a read, whose answer seldom exceeds usual bytes.
-func onApp[T, Resp any](n *Node, name string, usual func(T) int, fn func(store.View, store.App, T, *room) (Resp, error)) sizedMethod[appRequest[T], Resp] {
-	return registerSized(n, name, func(r appRequest[T]) int { return usual(r.Arg) },
+func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(store.View, store.App, T, *room) (Resp, error)) sizedMethod[appRequest[T], Resp] {
+	return registerSized(q.cluster, name, func(r appRequest[T]) int { return usual(r.Arg) },
 		func(ctx context.Context, s int, r appRequest[T], room *room) (resp Resp, err error) {
-			err = n.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
+			err = q.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
 				resp, err = fn(v, a, r.Arg, room)
 				return err
 			})
@@ -99,8 +100,8 @@ func onApp[T, Resp any](n *Node, name string, usual func(T) int, fn func(store.V
 		})
 }
 
-func (n *Node) readSums(ctx context.Context, s int, r appRequest[[][]byte]) (sums []int64, err error) {
-	err = n.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
+func (q *Service) readSums(ctx context.Context, s int, r appRequest[[][]byte]) (sums []int64, err error) {
+	err = q.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
 		sums, err = v.Sums(a.ID, r.Arg)
 		return err
 	})
@@ -138,9 +139,9 @@ func readKeys(read func(*store.AppRows, store.Space, []byte) ([]byte, error)) fu
 	}
 }
 
-func (n *Node) registerAppReads() appReads {
+func (q *Service) registerAppReads() appReads {
 	return appReads{
-		apps: onReplica(n, "app.list", func(v store.View, _ none) ([]appStatus, error) {
+		apps: OnReplica(q.views, "app.list", func(v store.View, _ none) ([]appStatus, error) {
 			apps, err := v.Apps()
 			if err != nil {
 				return nil, err
@@ -154,11 +155,12 @@ func (n *Node) registerAppReads() appReads {
 				return appStatus{a, head, header.LastRepo}, err
 			})
 		}),
-		sum:    cluster.Register(n.cluster, "app.sum", cluster.AnyReplica, n.readSums),
-		get:    onApp(n, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
-		lookup: onApp(n, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
-		scan:   onApp(n, "app.scan", usualScanBytes, scanShard),
-		recent: onApp(n, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
+		readLog: cluster.Register(q.cluster, "log.read", cluster.AnyReplica, q.tailLog),
+		sum:     cluster.Register(q.cluster, "app.sum", cluster.AnyReplica, q.readSums),
+		get:     onApp(q, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
+		lookup:  onApp(q, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
+		scan:    onApp(q, "app.scan", usualScanBytes, scanShard),
+		recent: onApp(q, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
 			head, err := v.LogHead(a)
 			if err != nil {
 				return nil, err

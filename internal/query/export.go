@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/memory"
-	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -19,26 +18,26 @@ const (
 
 // Export streams a repo as a CAR file, at one revision. A read fails rather
 // than end an export whose records do not give the signed root.
-func (n *Node) Export(ctx context.Context, did string) (io.ReadCloser, error) {
-	if len(n.env.Collections) > 0 {
+func (q *Service) Export(ctx context.Context, did string) (io.ReadCloser, error) {
+	if len(q.cfg.Collections()) > 0 {
 		return nil, ErrPartial
 	}
-	car, err := n.calls.export.Open(ctx, n.cluster.ShardOf(did), did)
+	car, err := q.calls.export.Open(ctx, q.cluster.ShardOf(did), did)
 	if err == nil {
 		memory.ClaimOf(ctx).Add(downloadBytes)
 	}
 	return car, err
 }
 
-func (n *Node) serveExport(ctx context.Context, s int, did string, w io.Writer) error {
+func (q *Service) serveExport(ctx context.Context, s int, did string, w io.Writer) error {
 	claim := memory.Clients.Open()
 	defer claim.Close()
 	if err := claim.Take(ctx, exportBytes); err != nil {
 		return err
 	}
-	return n.current(ctx, s, func(v store.View) error {
-		return n.readCopy(v, did, func(s *actor.State) error {
-			out := &pacedWriter{ctx: ctx, pacer: n.env.Pacer, w: w, release: func() {}}
+	return q.views.Current(ctx, s, func(v store.View) error {
+		return q.readCopy(v, did, func(s *actor.State) error {
+			out := &pacedWriter{ctx: ctx, admit: q.cfg.Admit, w: w, release: func() {}}
 			defer func() { out.release() }()
 			return v.Export(out, did, s)
 		})
@@ -48,7 +47,7 @@ func (n *Node) serveExport(ctx context.Context, s int, did string, w io.Writer) 
 // pacedWriter makes the work between two writes yield to the stream, as a query does.
 type pacedWriter struct {
 	ctx     context.Context
-	pacer   *shard.Pacer
+	admit   func(context.Context) (release func(), err error)
 	w       io.Writer
 	release func()
 }
@@ -59,7 +58,7 @@ func (p *pacedWriter) Write(b []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	release, err := p.pacer.Query(p.ctx)
+	release, err := p.admit(p.ctx)
 	if err == nil {
 		p.release = release
 	}

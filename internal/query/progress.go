@@ -1,4 +1,4 @@
-package engine
+package query
 
 import (
 	"context"
@@ -66,8 +66,8 @@ func readProgress(v store.View, hosts []string) (p shardProgress, err error) {
 
 // Progress counts all repos, and those of some hosts. Its cost follows the
 // hosts that are named, not the size of the mirror.
-func (n *Node) Progress(ctx context.Context, hosts ...string) (Progress, error) {
-	shards, err := n.calls.progress.CallAll(ctx, hosts)
+func (q *Service) Progress(ctx context.Context, hosts ...string) (Progress, error) {
+	shards, err := q.calls.progress.CallAll(ctx, hosts)
 	p := Progress{Hosts: map[string]Counts{}}
 	if err != nil {
 		return p, err
@@ -82,15 +82,4 @@ func (n *Node) Progress(ctx context.Context, hosts ...string) (Progress, error) 
 		}
 	}
 	return p, nil
-}
-
-// chosenCounter returns a way to count a host's repos, or nil in a mirror of the whole network.
-func (n *Node) chosenCounter() func(context.Context, string) (int64, error) {
-	if !n.cfg.Chosen {
-		return nil
-	}
-	return func(ctx context.Context, host string) (int64, error) {
-		p, err := n.Progress(ctx, host)
-		return p.Hosts[host].Known, err
-	}
 }

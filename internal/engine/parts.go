@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/scrub"
+	"github.com/larkfeed/atmirror/internal/shard"
+)
+
+// wireScrub gives the scrub its way to the shards' leaders.
+func (n *Node) wireScrub() {
+	mark := onLeader(n, "damage.mark", func(ctx context.Context, l *shard.Leader, m scrub.Mark) error {
+		return l.MarkDamaged(ctx, m.DID, m.Copy, m.Why)
+	})
+	n.scrub = scrub.New(n.ctx, scrub.Config{
+		Cluster: n.cluster, DB: n.db, Reports: n.damage, Logger: n.cfg.Logger, Every: n.cfg.ScrubEvery, Yield: n.yield,
+		MarkDamaged: func(ctx context.Context, s int, m scrub.Mark) error {
+			_, err := mark.Call(ctx, s, m)
+			return err
+		},
+		FoldRows: shard.FoldQuiet,
+		Fold: func(s int, did string) {
+			if l, leading := n.leaders.Load(s); leading {
+				l.(*shard.Leader).FoldLater(n.ctx, did)
+			}
+		},
+	})
+}
+
+func (n *Node) wireReads() {
+	var apps []query.AppRef
+	for _, a := range n.cfg.Apps {
+		apps = append(apps, query.AppRef{Name: a.Name, Version: a.Version})
+	}
+	n.views = query.NewViews(n.cluster, n.scrub)
+	n.Service = query.New(query.Config{
+		Views: n.views, Apps: apps, Collections: n.Collections, LogShift: n.LogShift, Identities: n.identitiesOf,
+		Admit: n.env.Pacer.Query, FavourReaders: n.env.Pacer.FavourReaders,
+	})
+}
+
+// yield waits while live work or this node's disk is under strain.
+func (n *Node) yield() error {
+	return n.env.Pacer.Yield(n.ctx, func() string { return n.cluster.Replicas().Health().Strain })
+}

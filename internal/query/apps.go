@@ -1,0 +1,63 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+)
+
+// AppVersion describes a version of a Go app over all shards.
+type AppVersion struct {
+	Name    string `json:"name"`
+	Version int    `json:"version,omitempty"`
+	// Loading is set until it has been given all that preceded it.
+	Loading bool `json:"loading"`
+	// Live is set on the newest version that is complete. Only its failures hold a repo back.
+	Live bool `json:"live"`
+	// Progress is the share of the build that is done, from 0 to 1.
+	Progress float64 `json:"progress"`
+	// WaitingFor says what keeps it from being complete, if anything but time does.
+	WaitingFor string `json:"waiting_for,omitempty"`
+
+	complete, building int // shards
+}
+
+// Apps lists the versions of the Go apps that the cluster feeds, oldest first.
+func (q *Service) Apps(ctx context.Context) ([]AppVersion, error) {
+	shards, err := q.calls.apps.CallAll(ctx, none{})
+	all := map[AppRef]AppVersion{}
+	for _, s := range slices.Concat(shards...) {
+		a := s.App
+		if a.Consumer || a.Dropping {
+			continue
+		}
+		v := all[refOf(a)]
+		v.Name, v.Version = a.Name, a.Version
+		if a.Complete {
+			v.complete++
+			v.Progress++
+		} else {
+			v.WaitingFor = cmp.Or(v.WaitingFor, a.Problem)
+			v.Progress += min(float64(a.Scanned)/float64(max(s.Repos, 1)), 0.99)
+		}
+		if a.Building {
+			v.building++
+		}
+		all[refOf(a)] = v
+	}
+	versions := slices.SortedFunc(maps.Values(all), func(a, b AppVersion) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Version-b.Version)
+	})
+	live := map[string]bool{}
+	for i := range slices.Backward(versions) {
+		v := &versions[i]
+		v.Loading, v.Progress = v.complete < len(shards), v.Progress/float64(len(shards))
+		v.Live = !v.Loading && v.building == 0 && !live[v.Name]
+		live[v.Name] = live[v.Name] || v.Live
+	}
+	return versions, err
+}
+
+// AwaitsPromotion reports whether the version is complete in all shards, and some have yet to be told.
+func (v AppVersion) AwaitsPromotion() bool { return !v.Loading && v.building > 0 }

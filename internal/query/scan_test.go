@@ -1,0 +1,73 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+func TestMergeFirstAgreesWithSorting(t *testing.T) {
+	for seed := range uint64(500) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		runs := make([][]int, rng.IntN(9))
+		for i := range runs {
+			for range rng.IntN(8) {
+				runs[i] = append(runs[i], rng.IntN(30))
+			}
+			slices.Sort(runs[i])
+		}
+		want, limit := slices.Sorted(slices.Values(slices.Concat(runs...))), 1+rng.IntN(40)
+		require.Equal(t, want[:min(len(want), limit)], mergeFirst(runs, limit, cmp.Compare[int]), "seed %d", seed)
+	}
+}
+
+// direct takes the rows of a draft that is too small to have stages.
+type direct struct {
+	store.Ahead
+	writes *store.Writes
+}
+
+func (d direct) Writes() (*store.Writes, error) { return d.writes, nil }
+
+func TestAShardStopsAmongHiddenEntriesOnceItsClientHasLeft(t *testing.T) {
+	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Cache: store.NewCache(1 << 20), Logger: slog.Default()})
+	require.NoError(t, err)
+	defer db.Close()
+	v, app := store.View{Reader: db}, store.App{ID: 1}
+	entry, change := v.Shard.NewWrites(), v.Shard.NewWrites()
+	stack, err := store.Restack(db, entry, 1)
+	require.NoError(t, err)
+	entry.PutState("did:test:hidden", &actor.State{}, &actor.State{ID: 1, Root: verify.EmptyRoot, Status: "takendown"})
+	draft := store.NewDraft(v.Shard, 1, direct{writes: change})
+	defer draft.Close()
+	for i := range byte(10) {
+		draft.Index(store.Space{App: app.ID, Repo: 1}, []byte{i}, []byte{i})
+	}
+	_, err = draft.Finish(true)
+	require.NoError(t, err)
+	stack.Add(entry, change, 1, 1)
+	batch := db.NewBatch()
+	require.NoError(t, errors.Join(batch.SetRepr(entry.Repr()), batch.Commit(pebble.NoSync)))
+
+	ctx, leave := context.WithCancel(t.Context())
+	req := scanRequest{Range: Range{Limit: 5000}, MaxHidden: 10}
+	page, err := scanShard(v, app, req, &room{ctx: ctx, size: anyRoom})
+	require.NoError(t, err)
+	require.NotNil(t, page.Stopped, "it passes over all ten")
+	leave()
+	page, err = scanShard(v, app, req, &room{ctx: ctx, size: anyRoom})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Zero(t, page)
+}

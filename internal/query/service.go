@@ -1,0 +1,73 @@
+// Package query answers reads of the mirror and of the apps' state, for the whole cluster from any node.
+// It sends each part of a read to a replica of the shard that has it, and joins the answers.
+package query
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/scrub"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// ErrInvalid reports an argument that could never be right.
+var ErrInvalid = errors.New("invalid")
+
+// Config is what reads need of their node.
+type Config struct {
+	Views *Views
+	// Apps are the versions that this program has.
+	Apps []AppRef
+	// Collections returns those that the mirror keeps.
+	Collections func() collections.Filter
+	// Admit makes a costly read yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
+	Admit         func(context.Context) (release func(), err error)
+	FavourReaders func(count int)
+	// LogShift is added to the positions of the apps' logs.
+	LogShift func() uint64
+	// Identities returns a shard's identities in memory.
+	Identities func(shard int) *store.IdentityCache
+}
+
+type none = struct{}
+
+// Service is one node's part in reads.
+type Service struct {
+	cfg     Config
+	cluster *cluster.Cluster
+	scrub   *scrub.Service
+	views   *Views
+	calls   calls
+
+	appIDs   sync.Map // appKey -> the app's ID
+	versions sync.Map // app name -> chosenVersion
+}
+
+// calls are the reads that nodes make of each other's shards.
+type calls struct {
+	mirrorReads
+	appReads
+	troubleReads
+	repo       *cluster.Method[string, RepoInfo]
+	identities *cluster.Method[[]string, []Identity]
+	progress   *cluster.Method[[]string, shardProgress]
+}
+
+// New must be called before the cluster starts.
+func New(cfg Config) *Service {
+	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views}
+	q.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
+	q.calls = calls{
+		mirrorReads:  q.registerMirrorReads(),
+		appReads:     q.registerAppReads(),
+		troubleReads: q.registerTroubleReads(),
+		repo:         OnReplica(q.views, "repo.info", readRepo),
+		identities:   cluster.Register(q.cluster, "repo.identities", cluster.AnyReplica, q.readIdentities),
+		progress:     OnReplica(q.views, "progress", readProgress),
+	}
+	return q
+}

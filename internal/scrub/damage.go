@@ -1,0 +1,199 @@
+package scrub
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// Whoever meets damage (a read, a commit, a compaction, the scrub) only reports
+// it, and the node stops answering for that repo until it knows more. Then every
+// replica checks its own copy:
+//
+//   - If another's is sound where ours is not, the fault is this node's. It
+//     hands the lead over, discards the shard and rebuilds it from the others.
+//   - If none is sound, or there is no other, the repo is marked as damaged and
+//     repaired from its host (shard/repair.go).
+//
+// An owner can sign a tree that no records give. Every replica then has the same
+// wrong copy at the same revision, so that never causes a rebuild.
+
+// finding is a replica's word on a suspect.
+type finding struct {
+	Sound   bool
+	BadFile bool
+	Why     string // empty if Sound, or if there is nothing to judge
+	Copy    uint64
+	Rev     atp.Rev
+}
+
+// rebuild spaces a shard's rebuilds, so that a dying disk cannot keep its peers busy.
+type rebuild struct {
+	at  time.Time
+	gap time.Duration
+}
+
+// examine checks this node's replica.
+func (sv *Service) examine(ctx context.Context, who suspect) (f finding, err error) {
+	if err := sv.Committed(who.Shard, func(store.View) error { return nil }); err != nil {
+		return f, err // Waiting for a replica that is being rebuilt would hold the verdict up.
+	}
+	err = sv.Confirmed(ctx, who.Shard, func(v store.View) error {
+		damage, _ := sv.cfg.Reports.badRows.Load(who.Shard)
+		failure, _ := damage.(error)
+		if who.DID != "" {
+			s, err := v.State(who.DID)
+			if err != nil || !s.Loaded() || s.Damaged {
+				return err
+			}
+			f.Copy, f.Rev = s.Copy, s.Rev
+			if failure = v.Check(who.DID, &s, ctx.Err); failure != nil && !store.IsDamage(failure) {
+				return failure
+			}
+		}
+		if f.Sound = failure == nil; !f.Sound {
+			f.BadFile, f.Why = store.IsBadFile(failure), failure.Error()
+		}
+		return nil
+	})
+	return f, err
+}
+
+// treatReports runs until the node stops.
+func (sv *Service) treatReports() {
+	d := sv.cfg.Reports
+	for {
+		select {
+		case <-sv.ctx.Done():
+			return
+		case who := <-d.queue:
+			err := errUnsettled
+			for try := 0; try < 4 && err != nil && syncx.Sleep(sv.ctx, time.Duration(try)*100*time.Millisecond); try++ {
+				err = sv.treat(who, try == 3)
+			}
+			if err == nil || !sv.cfg.Cluster.Holds(who.Shard) {
+				if d.suspects.Delete(who); err != nil {
+					d.badRows.Delete(who.Shard)
+				}
+				continue
+			}
+			sv.cfg.Logger.Warn("damage could not be dealt with yet", "shard", who.Shard, "did", who.DID, "err", err)
+			sv.wg.Go(func() {
+				if syncx.Sleep(sv.ctx, 2*time.Second) {
+					select {
+					case d.queue <- who:
+					default:
+						d.suspects.Delete(who)
+					}
+				}
+			})
+		}
+	}
+}
+
+var errUnsettled = errors.New("the replicas checked different revisions")
+
+// treat settles one report. On the last try it stops waiting for the replicas
+// to catch a busy repo at the same revision.
+func (sv *Service) treat(who suspect, last bool) error {
+	ctx, cancel := context.WithTimeout(sv.ctx, 10*time.Minute)
+	defer cancel()
+	if status, _ := sv.cfg.Cluster.Replicas().Status(uint16(who.Shard)); status.Installing {
+		sv.cfg.Reports.badRows.Delete(who.Shard)
+		return nil // The report is about data that has since been discarded.
+	}
+	findings := sv.examined.CallNodes(ctx, who)
+	own := findings[sv.cfg.Cluster.Name()]
+	if errors.Is(own.Err, store.ErrCorrupt) {
+		return nil // Even the repo's state is unreadable, which is a report of its own.
+	} else if own.Err != nil || own.Resp.Why == "" {
+		return own.Err
+	}
+	mine, soundElsewhere := own.Resp, false
+	for _, other := range findings {
+		if f := other.Resp; other.Err == nil && f.Sound {
+			if soundElsewhere = true; mine.BadFile || f.Copy == mine.Copy && f.Rev == mine.Rev {
+				return sv.rebuild(ctx, who.Shard, mine.Why)
+			}
+		}
+	}
+	switch {
+	case soundElsewhere && !last:
+		return errUnsettled
+	case who.DID == "" && sv.HasPeers(who.Shard):
+		return errors.New("no other replica is known to be sound")
+	case who.DID == "":
+		return nil // Stats keeps saying so.
+	}
+	sv.cfg.Logger.Error("no replica has a sound copy of a repo, so it will be repaired from its host", "did", who.DID, "err", mine.Why)
+	err := sv.cfg.MarkDamaged(ctx, who.Shard, Mark{who.DID, mine.Why, mine.Copy})
+	if err == nil {
+		sv.marked.Add(1)
+	}
+	return err
+}
+
+func (sv *Service) rebuild(ctx context.Context, s int, why string) error {
+	last := sv.rebuilt[s]
+	if since := time.Since(last.at); since < last.gap {
+		return errors.New("the shard was rebuilt a short while ago, and is damaged again: check this node's disk")
+	} else if since > 24*time.Hour {
+		last.gap = 0
+	}
+	sv.cfg.Logger.Error("this node's replica of a shard is damaged, and will be rebuilt from the others", "shard", s, "err", why)
+	if err := sv.cfg.Cluster.Replicas().Discard(ctx, uint16(s)); err != nil {
+		return err
+	}
+	sv.rebuilt[s] = rebuild{time.Now(), min(max(4*last.gap, 5*time.Second), 6*time.Hour)}
+	sv.rebuilds.Add(1)
+	sv.cfg.Reports.badRows.Delete(s)
+	sv.hurry.Store(s, none{})
+	return nil
+}
+
+// probeFiles finds the shards whose rows lie in the damaged part of a file.
+func (sv *Service) probeFiles() {
+	for {
+		select {
+		case <-sv.ctx.Done():
+			return
+		case info := <-sv.cfg.Reports.files:
+			for s := range sv.cfg.Cluster.Shards() {
+				if store.Shard(s).Overlaps(info) {
+					sv.probe(s)
+				}
+			}
+		}
+	}
+}
+
+// probe reads a whole shard.
+func (sv *Service) probe(s int) {
+	for from, more := []byte(nil), true; more && sv.cfg.Yield() == nil; more = from != nil {
+		var failure error
+		err := sv.Committed(s, func(v store.View) error {
+			from, failure = v.ReadThrough(from, true)
+			return nil
+		})
+		if store.IsBadFile(failure) {
+			sv.foundBadFile(s, failure)
+		}
+		if err != nil || failure != nil {
+			return
+		}
+	}
+}
+
+// foundBadFile has a shard rebuilt. A lone replica cannot be, so there the
+// check of the roots starts again, to find the repos that have suffered.
+func (sv *Service) foundBadFile(s int, failure error) {
+	if sv.HasPeers(s) {
+		sv.cfg.Reports.Add(s, "", failure)
+	} else {
+		sv.hurry.Store(s, none{})
+	}
+}

@@ -1,0 +1,75 @@
+// Package scrub keeps a node's own replicas sound. It checks them in the background (scrub.go,
+// checksums.go), notices the damage that reads meet (reads.go), and has it repaired (damage.go).
+package scrub
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Config is what the scrub needs of its node.
+type Config struct {
+	Cluster *cluster.Cluster
+	DB      *pebble.DB
+	Reports *Reports
+	Logger  *slog.Logger
+	Every   time.Duration // DefaultEvery if zero
+
+	// Yield waits while live work or the disk is under strain.
+	Yield func() error
+	// MarkDamaged has a shard's leader repair a repo from its host.
+	MarkDamaged func(ctx context.Context, shard int, m Mark) error
+	// Fold is offered each sound repo that has FoldRows rows or more on top of its copy.
+	Fold     func(shard int, did string)
+	FoldRows int64
+}
+
+// Mark names a copy of a repo that no replica has whole.
+type Mark struct {
+	DID, Why string
+	Copy     uint64
+}
+
+type none = struct{}
+
+// Service is one node's scrub.
+type Service struct {
+	cfg      Config
+	ctx      context.Context
+	wg       sync.WaitGroup
+	examined *cluster.NodeMethod[suspect, finding]
+
+	hurry   sync.Map        // shard -> none: begin a new check of the roots now
+	rebuilt map[int]rebuild // belongs to treatReports
+
+	records, rebuilds, marked atomic.Int64
+}
+
+// New must be called before the cluster starts. The service lasts as long as ctx.
+func New(ctx context.Context, cfg Config) *Service {
+	sv := &Service{cfg: cfg, ctx: ctx, rebuilt: map[int]rebuild{}}
+	sv.examined = cluster.RegisterNode(cfg.Cluster, "damage.examine", sv.examine)
+	return sv
+}
+
+// Run makes the passes and deals with reports, until the service's context ends.
+func (sv *Service) Run() {
+	sv.wg.Go(func() { sv.scrub((*scrubPass).checkRoots) })
+	sv.wg.Go(func() { sv.scrub((*scrubPass).checkSums) })
+	sv.wg.Go(sv.treatReports)
+	sv.wg.Go(sv.probeFiles)
+	sv.wg.Wait()
+}
+
+// local reads a shard as this node's disk has it, however far behind that is.
+func (sv *Service) local(s int) store.View {
+	return store.View{Shard: store.Shard(s), Reader: sv.cfg.DB}
+}
