@@ -79,6 +79,9 @@ func (r *Repo) Park(w World, err error) {
 }
 
 // explain keeps a bounded, valid copy of text that may come from outside.
-func (s *State) explain(problem string) {
-	s.Problem = strings.ToValidUTF8(problem[:min(len(problem), 300)], "?")
+func (s *State) explain(problem string) { s.Problem = Shorten(problem) }
+
+// Shorten bounds text that may quote a stranger's record.
+func Shorten(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), 300)], "?")
 }

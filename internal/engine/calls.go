@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -49,7 +50,7 @@ func (n *Node) withLeader(ctx context.Context, s int, fn func(context.Context, *
 	ctx, cancel := syncx.Within(ctx, l.Context())
 	defer cancel()
 	err := fn(ctx, l)
-	if err != nil && (errors.Is(err, shard.ErrStopped) || l.Context().Err() != nil) {
+	if err != nil && (errors.Is(err, entry.ErrStopped) || l.Context().Err() != nil) {
 		return cluster.ErrRetry
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -35,7 +36,7 @@ func (n *Node) registerStatusReads() statusReads {
 }
 
 // LagBounds are the upper bounds of Stats.Lag's buckets but the last.
-var LagBounds = shard.LagBounds[:]
+var LagBounds = entry.LagBounds[:]
 
 // Stats is what one node has done since it started, and how it is faring.
 type Stats struct {

@@ -9,11 +9,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // AllVersions makes DropApp take every version.
-const AllVersions = shard.AllVersions
+const AllVersions = apps.AllVersions
 
 // appCalls drop and promote the versions of Go apps.
 type appCalls struct {
@@ -23,10 +24,10 @@ type appCalls struct {
 func (n *Node) registerAppCalls() appCalls {
 	return appCalls{
 		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r query.AppRef) error {
-			return l.Drop(ctx, r.Name, r.Version)
+			return l.Apps().Drop(ctx, r.Name, r.Version)
 		}),
 		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r query.AppRef) error {
-			return l.Promote(ctx, r.Name, r.Version)
+			return l.Apps().Promote(ctx, r.Name, r.Version)
 		}),
 	}
 }
@@ -60,7 +61,7 @@ func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 // missingApps says why a shard that this node leads stands still, or returns nil.
 func (n *Node) missingApps() (err error) {
 	n.leaders.Range(func(_, l any) bool {
-		if missing := l.(*shard.Leader).MissingApps(); missing != nil {
+		if missing := l.(*shard.Leader).Apps().Missing(); missing != nil {
 			err = fmt.Errorf("shards stand still because this program lacks %s: run one that has it, or use \"apps drop\"", strings.Join(missing, " and "))
 		}
 		return err == nil

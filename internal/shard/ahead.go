@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -55,13 +54,7 @@ func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time)
 	if key == "" || ev.Kind != verify.KindCommit {
 		return func() {}
 	}
-	// Whoever comes first does the work, so a queue never waits for a helper.
-	wait = sync.OnceFunc(func() { l.env.Pacer.turns.take(arrived, func() { ev.Prepare(key) }) })
-	select {
-	case l.env.Pacer.checks <- wait:
-	default:
-	}
-	return wait
+	return l.env.Pacer.CheckAhead(arrived, func() { ev.Prepare(key) })
 }
 
 // judge waits for a turn if the checks are still to be done.
@@ -69,18 +62,6 @@ func (r *repo) judge(ev *verify.Event, from *actor.Stored, arrived time.Time) (v
 	if from != nil || r.skipsChecks(ev) || ev.Prepared() || r.Key == "" {
 		return r.Judge(r.l.world(), ev, from)
 	}
-	r.l.env.Pacer.turns.take(arrived.Add(-r.headStart()), func() { v = r.Judge(r.l.world(), ev, from) })
+	r.l.env.Pacer.Turn(arrived.Add(-r.headStart()), func() { v = r.Judge(r.l.world(), ev, from) })
 	return v
-}
-
-// Check lends this goroutine to checkAhead until done is closed.
-func (p *Pacer) Check(done <-chan struct{}) {
-	for {
-		select {
-		case check := <-p.checks:
-			check()
-		case <-done:
-			return
-		}
-	}
 }

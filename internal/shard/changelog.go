@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -24,30 +24,6 @@ type LogLimits struct {
 	// Grace is how long a purged repo's entries stay after the last consumer has acked
 	// the purge, for another connection of that consumer which is a little behind.
 	Grace time.Duration
-}
-
-// logChange prepares the change's entry in the shard's log. It must come before
-// anything is written under other IDs than those from newID.
-func (p *prepared) logChange(change app.Change, ops opSource) (err error) {
-	var failure error
-	change.Ops = p.iterate(ops, &failure)
-	if p.logged, err = changelog.NewDraft(&change, p); failure != nil {
-		return failure
-	}
-	return err
-}
-
-// NewRun is part of [changelog.Ahead].
-func (p *prepared) NewRun() uint64 { return p.newID() }
-
-// WriteAhead is part of [changelog.Ahead].
-func (p *prepared) WriteAhead(fn func(*store.Writes)) error {
-	fn(p.writes)
-	return p.spill()
-}
-
-func (e *entry) update() changelog.Update {
-	return changelog.Update{Writes: e.Writes, Header: e.header, Now: time.Now()}
 }
 
 // loadConsumers also sorts those of format 1 out of the shard's apps.
@@ -75,9 +51,8 @@ func (l *Leader) loadConsumers() (apps []store.App, old []changelog.Format1Consu
 // A refusal waits too, since only a leader that can still commit may give one.
 func (l *Leader) UpdateConsumers(ctx context.Context, fn func(changelog.Update, *changelog.Consumers) error) error {
 	var refusal error
-	err := l.log.commit(ctx, func(e *entry) error {
-		refusal = fn(e.update(), l.consumers)
-		return nil
+	err := l.log.Commit(ctx, func(e *entry.Entry) {
+		refusal = fn(e.Changes(), l.consumers)
 	})
 	if err != nil {
 		return err
@@ -118,7 +93,7 @@ func (l *Leader) tendLog() error {
 	var needed bool
 	var ownLog string
 	var dropping map[string]uint64
-	l.log.locked(func(*store.Header, *appSet) {
+	l.log.Locked(func(*store.Header) {
 		acked, needed = l.consumers.Acked(log)
 		ownLog, dropping = l.consumers.OwnLogDue(max(log.Start, changelog.PositionAt(now.Add(-limits.Age)))), l.consumers.Dropping()
 	})
@@ -144,10 +119,9 @@ func (l *Leader) tendLog() error {
 	if log, err = changelog.Trim(l.view, w, log, keep, now); err != nil || w.Rows() == 0 {
 		return err
 	}
-	return l.log.commit(l.ctx, func(e *entry) error {
+	return l.log.Commit(l.ctx, func(e *entry.Entry) {
 		e.Take(w)
-		e.header.Changes.Start, e.header.Changes.Trimmed = log.Start, log.Trimmed
-		return nil
+		e.Header.Changes.Start, e.Header.Changes.Trimmed = log.Start, log.Trimmed
 	})
 }
 
@@ -162,11 +136,11 @@ func (l *Leader) erasePurged(upTo uint64) error {
 		for _, erasure := range due {
 			if err := changelog.Erase(l.view, w, erasure); err != nil {
 				return err
-			} else if w.Len() >= aheadBytes {
+			} else if w.Len() >= entry.PartBytes {
 				break
 			}
 		}
-		if err := l.log.commit(l.ctx, func(e *entry) error { e.Take(w); return nil }); err != nil {
+		if err := l.log.CommitWrites(w); err != nil {
 			return err
 		}
 	}

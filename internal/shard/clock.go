@@ -40,10 +40,10 @@ func (l *Leader) awaitDate(rev atp.Rev) {
 func (l *Leader) noteClock() {
 	const noticeable = 1000 // ms
 	w, set := l.world(), false
-	l.log.locked(func(h *store.Header, _ *appSet) {
+	l.log.Locked(func(h *store.Header) {
 		h.Clock, set = w.Now, max(h.Ahead-w.Ahead, w.Ahead-h.Ahead) > noticeable
 	})
 	if set {
-		l.log.note(func(h *store.Header) { h.Ahead = w.Ahead })
+		l.log.Note(func(h *store.Header) { h.Ahead = w.Ahead })
 	}
 }

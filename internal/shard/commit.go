@@ -8,24 +8,25 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
+	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // commit applies a commit that the actor has accepted.
 func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
-	if err := r.l.log.wait(r.l.ctx, r.barrier); err != nil {
+	if err := r.l.log.Wait(r.l.ctx, r.barrier); err != nil {
 		return err
 	}
 	r.needID()
-	change := describe(app.Commit, r.DID, &r.State)
-	change.Rev, change.Root = v.Commit.Rev, v.Commit.Data
-	return r.change(change, v.Ops, followers(&r.State), func(p *prepared, w actor.World) {
+	c := change.Describe(app.Commit, r.DID, &r.State)
+	c.Rev, c.Root = v.Commit.Rev, v.Commit.Data
+	return r.apply(c, v.Ops, change.Followers(&r.State), func(p *change.Prepared, w actor.World) {
 		if !r.Loaded() {
-			r.Copy = r.l.log.newID()
+			r.Copy = r.l.log.NewID()
 		}
-		p.arrived = arrived
-		p.putOps(r.Copy, v.Ops).addTo(&r.State)
-		r.wrote(v.Ops)
+		p.Arrived = arrived
+		p.PutOps(r.Copy, v.Ops).AddTo(&r.State)
 		r.Applied(w, v.Commit)
 	})
 }
@@ -53,36 +54,36 @@ func (r *repo) tell(task actor.Task) {
 	if task == actor.TellIdentity {
 		kind, flag = app.Identity, &r.TellIdentity
 	}
-	err := r.l.log.wait(r.l.ctx, r.barrier)
+	err := r.l.log.Wait(r.l.ctx, r.barrier)
 	if err == nil {
-		err = r.change(describe(kind, r.DID, &r.State), nil, func(a *appEntry) bool { return r.HasSeen(a.id) },
-			func(*prepared, actor.World) { *flag = false })
+		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.HasSeen(app) },
+			func(*change.Prepared, actor.World) { *flag = false })
 	}
 	if err != nil {
-		r.park(err)
+		r.l.park(&r.Repo, err)
 	}
 }
 
-// change runs the apps on the queue, and publishes their writes with what
+// apply runs the apps on the queue, and publishes their writes with what
 // update makes of the state.
-func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, update func(*prepared, actor.World)) error {
+func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, update func(*change.Prepared, actor.World)) error {
 	r.forgetApplied() // An applied write must not hide a later stage.
 	for {
-		p := r.l.prepare(r.l.ctx, actor.Repair, false)
+		p := r.l.changes.Prepare(r.l.ctx, actor.Repair, false)
 		err := r.findOld(ops)
 		if err == nil {
-			err = p.logChange(c, opsOf(ops))
+			err = p.LogChange(c, change.OpsOf(ops))
 		}
 		if err == nil {
-			err = p.runApps(&r.State, r.pending, c, opsOf(ops), wants)
+			err = p.RunApps(&r.State, r.pending, c, change.OpsOf(ops), wants)
 		}
 		if err == nil {
 			err = r.publish(p, update)
 		}
 		if err != nil {
-			p.abandon()
+			p.Abandon()
 		}
-		if !errors.Is(err, errVersionStopped) {
+		if !errors.Is(err, apps.ErrVersionStopped) {
 			return err
 		}
 	}
@@ -90,19 +91,20 @@ func (r *repo) change(c app.Change, ops []atp.Op, wants func(*appEntry) bool, up
 
 // publish makes a prepared change visible, atomically with the new state. If it
 // fails, the repo is as before, and so still keeps its commits if it was being fetched.
-func (r *repo) publish(p *prepared, update func(*prepared, actor.World)) error {
+func (r *repo) publish(p *change.Prepared, update func(*change.Prepared, actor.World)) error {
 	before := r.Repo
 	w := r.l.world()
-	w.LastApp = p.apps.last
+	w.LastApp = p.LastApp()
 	update(p, w)
+	r.wrote(p.Rows())
 	if err := r.save(p); err != nil {
 		r.Repo = before
 		return err
 	}
-	r.l.releaseApps(p.apps)
+	p.Published()
 	// Packs and stages are found by seeking, which the pending writes cannot
 	// stand in for.
-	if len(p.ids) > 0 {
+	if p.HasParts() {
 		r.barrier = r.last
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -63,7 +64,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	}
 	// On the first reading nearly every entry is news, and trying each in turn
 	// would leave the export slower than the lookups that it is to spare.
-	if err := l.env.Pacer.wait(ctx, actor.Backfill, l.strain); err != nil {
+	if err := l.env.Pacer.Wait(ctx, actor.Backfill, l.log.Strain); err != nil {
 		return err
 	}
 	return l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) })
@@ -74,22 +75,21 @@ func (l *Leader) noteDirectory(ctx context.Context, read, partial bool) error {
 	if read == l.directoryRead.Load() && partial == l.directoryPartial.Load() {
 		return nil
 	}
-	return l.log.commit(ctx, func(e *entry) error {
-		e.header.DirectoryRead, e.header.DirectoryPartial = e.header.DirectoryRead || read, partial
+	return l.log.Commit(ctx, func(e *entry.Entry) {
+		e.Header.DirectoryRead, e.Header.DirectoryPartial = e.Header.DirectoryRead || read, partial
 		l.directoryPartial.Store(partial)
-		l.directoryRead.Store(e.header.DirectoryRead)
+		l.directoryRead.Store(e.Header.DirectoryRead)
 		l.directoryNews.Raise()
-		return nil
 	})
 }
 
 // DirectoryCursor returns the place in the export that SaveDirectoryCursor left.
 func (l *Leader) DirectoryCursor() (cursor string) {
-	l.log.locked(func(h *store.Header, _ *appSet) { cursor = h.Directory })
+	l.log.Locked(func(h *store.Header) { cursor = h.Directory })
 	return cursor
 }
 
 // SaveDirectoryCursor notes a place before which every shard has the export.
 func (l *Leader) SaveDirectoryCursor(cursor string) {
-	l.log.note(func(h *store.Header) { h.Directory = cursor })
+	l.log.Note(func(h *store.Header) { h.Directory = cursor })
 }

@@ -1,10 +1,10 @@
 // Package shard runs the repos of a shard on its leader.
 //
 // A frame from the stream (stream.go), a row of a listing (listing.go), a timer
-// (timers.go) and each step of a fetch (work.go) all become messages to the
+// (timers.go) and each step of a fetch (package resync) all become messages to the
 // repo's queue (repo.go). There the actor judges them, the apps run on what it
-// accepts (change.go), and the new state and the apps' rows are appended
-// together to the shard's open log entry (proposer.go).
+// accepts (package change), and the new state and the apps' rows are appended
+// together to the shard's open log entry (package entry).
 //
 // Nothing waits for that entry to commit. What commits is always a prefix of
 // what was appended, so a repo's next event can be judged on top of its last,
@@ -13,7 +13,7 @@
 //
 // A change too large for one entry (bulk.go) is prepared beside the queue while
 // the repo is frozen, written ahead where no reader looks, and published by the
-// queue in one small write. Such work is admitted by the pacer (pace.go), so
+// queue in one small write. Such work is admitted by package pace, so
 // that it yields to the stream.
 package shard
 
@@ -31,6 +31,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 )
 
 // Env is what all the shards of a node share.
@@ -62,11 +64,11 @@ type Env struct {
 	// OnDamage is told of a repo whose copy seems to be wrong. It must not block.
 	OnDamage func(shard int, did string, err error)
 
-	Pacer *Pacer
+	Pacer *pace.Pacer
 	Stats Stats
 	Wall  clock.Wall
 
-	spacing    spacing
+	spacing    entry.Spacing
 	listed     listedHosts
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit

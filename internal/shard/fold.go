@@ -3,8 +3,8 @@ package shard
 import (
 	"context"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -71,7 +71,7 @@ func (l *Leader) foldRepos() error {
 // meanwhile and keeps their rows. Freezing the repo calls the fold off, since a
 // large change reads packs and rows at different moments.
 func (l *Leader) fold(did string, minRows int) error {
-	if err := l.env.Pacer.Yield(l.ctx, l.strain); err != nil {
+	if err := l.env.Pacer.Yield(l.ctx, l.log.Strain); err != nil {
 		return err
 	}
 	var copyID uint64
@@ -85,9 +85,9 @@ func (l *Leader) fold(did string, minRows int) error {
 	if copyID == 0 || err != nil {
 		return err
 	}
-	defer l.send(did, message{func(r *repo) { r.rewritten = nil; r.holds-- }, func(*ticket) {}})
+	defer l.send(did, message{func(r *repo) { r.rewritten = nil; r.holds-- }, func(*entry.Ticket) {}})
 	for from, more := "", true; more; {
-		if err := l.log.wait(l.ctx, last); err != nil {
+		if err := l.log.Wait(l.ctx, last); err != nil {
 			return err
 		}
 		step, err := l.view.Fold(copyID, from, minRows)
@@ -109,10 +109,5 @@ func (l *Leader) fold(did string, minRows int) error {
 			return err
 		}
 	}
-	return l.log.wait(l.ctx, last)
-}
-
-// Yield blocks background work while live lag is high, or while held gives a reason.
-func (p *Pacer) Yield(ctx context.Context, held func() string) error {
-	return p.wait(ctx, actor.Backfill, held)
+	return l.log.Wait(l.ctx, last)
 }

@@ -146,7 +146,7 @@ func (k *keyless) take(turns []store.Queue) (dids []string, rest []store.Queue, 
 // lookUp resolves some DIDs at once.
 func (k *keyless) lookUp(dids []string) error {
 	l := k.l
-	if err := l.env.Pacer.wait(l.ctx, actor.Backfill, l.strain); err != nil {
+	if err := l.env.Pacer.Wait(l.ctx, actor.Backfill, l.log.Strain); err != nil {
 		return err
 	}
 	began := time.Now()

@@ -17,22 +17,27 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
+	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // Leader runs one shard for as long as one Lead lasts.
 type Leader struct {
-	env    *Env
-	scope  store.Scope
-	shard  store.Shard
-	lead   Lead
-	view   store.View // the store as it is now, not a snapshot
-	log    *proposer
-	logger *slog.Logger
-	clock  shardClock
-	// overtaken reports whether another node is known to have newer apps.
-	overtaken func() bool
+	env     *Env
+	scope   store.Scope
+	shard   store.Shard
+	view    store.View // the store as it is now, not a snapshot
+	log     *entry.Log
+	apps    *apps.Registry
+	changes *change.Shard
+	jobs    *resync.Shard
+	logger  *slog.Logger
+	clock   shardClock
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -43,21 +48,17 @@ type Leader struct {
 	// begin before, or a successor could start later than the export ends.
 	placed chan struct{}
 
-	apps             atomic.Pointer[appSet]
-	appUsers         appUsers
-	missing          atomic.Pointer[[]string] // see MissingApps
 	directoryRead    atomic.Bool
 	directoryPartial atomic.Bool
 	directoryNews    syncx.Signal // raised when one of those two changes
 	exportEndedAt    atomic.Pointer[time.Time]
-	confirmedAt      atomic.Pointer[time.Time]
 	streams          []*stream
 	timers           timers
 	passes           passes
 	expected         expected
 	review           review
 	stored           *stored
-	consumers        *changelog.Consumers // guarded by the proposer's lock
+	consumers        *changelog.Consumers // guarded by the log's lock
 	acked            ackedPast
 	folds            chan foldRequest
 	lookups          lookups
@@ -69,11 +70,11 @@ type Leader struct {
 	wg      sync.WaitGroup
 }
 
-// New reads the shard's state. The store must show every earlier entry.
-func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
+// New reads the shard's state. The store must show every earlier entry. overtaken is as in [apps.Config].
+func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, error) {
 	s := store.Shard(id)
 	l := &Leader{
-		env: env, shard: s, lead: lead, overtaken: overtaken, view: store.View{Shard: s, Reader: env.DB},
+		env: env, shard: s, view: store.View{Shard: s, Reader: env.DB},
 		logger: env.Logger.With("shard", id), repos: map[string]*repo{}, running: make(chan struct{}), placed: make(chan struct{}),
 	}
 	header, err := l.view.Header()
@@ -84,7 +85,6 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 		header.Collections = env.Collections
 	}
 	l.scope = env.scopeFor(header.Scope)
-	rescoped := header.Scope != l.scope
 	header.Format, header.Scope = store.Format, l.scope
 	if err := CheckCollections(header, env.Collections); err != nil {
 		return nil, err
@@ -99,17 +99,21 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 	if err != nil {
 		return nil, err
 	}
-	apps, err := l.loadApps(rows, header.LastApp)
-	if err != nil {
-		return nil, err
-	}
 	if err := l.scanStored(header.LastRepo); err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
-	l.log = &proposer{ctx: l.ctx, lead: lead, env: env, shard: s, header: header, apps: apps, dirty: rescoped}
-	l.apps.Store(apps)
-	l.appUsers.counts = map[uint64]int{}
+	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.spacing, OnLag: env.Pacer.Observe}, header)
+	l.apps, err = apps.Load(l.log, l.view, apps.Config{Program: env.Apps, Overtaken: overtaken, Logger: l.logger}, rows, header.LastApp)
+	if err != nil {
+		l.cancel(err)
+		return nil, err
+	}
+	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Collections: env.Collections, Pacer: env.Pacer, Spawn: l.spawn}
+	l.jobs = &resync.Shard{
+		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
+		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
+	}
 	l.directoryRead.Store(header.DirectoryRead)
 	l.directoryPartial.Store(header.DirectoryPartial)
 	l.directoryNews = syncx.NewSignal()
@@ -120,7 +124,7 @@ func New(env *Env, id int, lead Lead, overtaken func() bool) (*Leader, error) {
 		l.streams = append(l.streams, &stream{l: l, source: src})
 	}
 	// It fails only once the lead is over, which Run then finds.
-	_, _ = l.log.submit(func(e *entry) error { l.consumers.Start(e.update(), format1); return nil })
+	_, _ = l.log.Submit(func(e *entry.Entry) { l.consumers.Start(e.Changes(), format1) })
 	return l, nil
 }
 
@@ -141,21 +145,21 @@ func (l *Leader) Run() error {
 	l.stopped = true
 	l.mu.Unlock()
 	l.wg.Wait()
-	l.log.stop()
-	if err := context.Cause(l.ctx); l.lead.Context().Err() == nil {
+	l.log.Stop()
+	if err := context.Cause(l.ctx); l.log.Lead.Context().Err() == nil {
 		return err
 	}
 	return nil
 }
 
 func (l *Leader) start() error {
-	if err := l.restack(); err != nil {
+	if err := l.log.Restack(l.env.DB); err != nil {
 		return err
 	}
-	if err := l.abandonIntents(); err != nil {
+	if err := l.changes.AbandonIntents(); err != nil {
 		return err
 	}
-	if err := l.adoptApps(); err != nil {
+	if err := l.apps.Adopt(); err != nil {
 		return err
 	}
 	if err := l.completePurges(); err != nil {
@@ -166,7 +170,7 @@ func (l *Leader) start() error {
 	}
 	close(l.running)
 	l.spawn(l.housekeep)
-	l.spawn(l.replayApps)
+	l.spawn(func() error { return l.apps.Build(port{l}) })
 	l.spawn(l.foldRepos)
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)
@@ -216,31 +220,8 @@ func (l *Leader) world() actor.World {
 	now := l.clock.now()
 	return actor.World{
 		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(), DirectoryPartial: l.directoryPartial.Load(),
-		Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Load().last, ExportCurrent: l.exportCurrent(),
+		Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Last(), ExportCurrent: l.exportCurrent(),
 	}
-}
-
-// abandonIntents deletes what earlier leaders wrote ahead and never published.
-func (l *Leader) abandonIntents() error {
-	ids, err := l.view.Intents()
-	if err != nil {
-		return err
-	}
-	return l.abandon(ids)
-}
-
-// abandon deletes the writes under ids, which must all have been applied.
-func (l *Leader) abandon(ids []uint64) error {
-	for _, id := range ids {
-		w := l.shard.NewWrites()
-		if err := w.Abandon(l.view, id); err != nil {
-			return err
-		}
-		if _, err := l.log.write(w, func() {}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (l *Leader) housekeep() error {
@@ -248,14 +229,14 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
-		l.closeStaleLayer()
-		l.log.flushHeader()
-		err := l.tendApps()
+		l.log.CloseStaleLayer()
+		l.log.FlushHeader()
+		err := l.apps.Tend()
 		if err == nil {
 			err = l.tendLog()
 		}
 		if err == nil {
-			erasing.Do(func() { err = l.eraseLogs() })
+			erasing.Do(func() { err = l.apps.EraseLogs() })
 		}
 		if err != nil {
 			return err
@@ -266,7 +247,7 @@ func (l *Leader) housekeep() error {
 
 // Oldest returns when the oldest event arrived that is not durable yet, or zero.
 func (l *Leader) Oldest() time.Time {
-	oldest := l.log.oldest()
+	oldest := l.log.Oldest()
 	for _, s := range l.streams {
 		if at := s.oldest(); oldest.IsZero() || !at.IsZero() && at.Before(oldest) {
 			oldest = at

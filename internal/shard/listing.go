@@ -48,7 +48,7 @@ func (p *passes) take(repo uint32) bool {
 // BeginPass notes the start of a whole listing of a host.
 func (l *Leader) BeginPass(host string, number uint64) error {
 	next := pass{number: number}
-	l.log.locked(func(h *store.Header, _ *appSet) { next.lastRepo = h.LastRepo })
+	l.log.Locked(func(h *store.Header) { next.lastRepo = h.LastRepo })
 	p := &l.passes
 	p.mu.Lock()
 	last, abandoned := p.open[host]
@@ -162,7 +162,7 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 		}
 	}
 	if len(dids) > 0 {
-		if err := l.env.Pacer.wait(ctx, class, l.strain); err != nil {
+		if err := l.env.Pacer.Wait(ctx, class, l.log.Strain); err != nil {
 			return err
 		}
 	}

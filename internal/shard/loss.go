@@ -1,12 +1,15 @@
 package shard
 
-import "github.com/larkfeed/atmirror/internal/store"
+import (
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+)
 
 // suspectLoss has every host swept, without waiting for the hosts' owners. The debt is in the
 // header before the cursor passes the loss, so a successor orders the sweep again if need be.
 func (l *Leader) suspectLoss() {
 	var loss uint64
-	l.log.note(func(h *store.Header) {
+	l.log.Note(func(h *store.Header) {
 		h.LastID++
 		loss, h.SweepOwed = h.LastID, h.LastID
 	})
@@ -14,7 +17,7 @@ func (l *Leader) suspectLoss() {
 	l.spawn(func() error {
 		select {
 		case <-noted:
-			l.log.note(func(h *store.Header) {
+			l.log.Note(func(h *store.Header) {
 				if h.SweepOwed == loss {
 					h.SweepOwed = 0
 				}
@@ -31,7 +34,7 @@ func (l *Leader) Present(missedPages bool) error {
 	select {
 	case <-l.running:
 	default:
-		return ErrStopped
+		return entry.ErrStopped
 	}
 	if missedPages {
 		l.passes.mu.Lock()

@@ -1,6 +1,8 @@
 package shard
 
-import "context"
+import (
+	"context"
+)
 
 // Order is an operator's instruction about a repo.
 type Order uint8

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -21,34 +22,33 @@ const (
 
 // purge deletes what is held of an account that is gone: its records, its inbox, and
 // the apps' private keys. Only its revision, status, key and host remain, under a new ID.
-func (l *Leader) purge(did string, due func(*actor.State) bool) bulk {
-	return bulk{
-		did: did, class: actor.Repair,
-		check: func(r *repo, publishing bool) error {
+func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
+	return change.Bulk{
+		DID: did, Class: actor.Repair,
+		Settled: true, // The inbox is cleared as the store shows it.
+		Check: func(r *actor.Repo, _ bool) error {
 			if !due(&r.State) {
 				return actor.ErrVoid
-			} else if publishing {
-				return r.settle() // The inbox is cleared as the store shows it.
 			}
 			return nil
 		},
-		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
-			change := describe(app.Purge, did, base)
-			change.Root, change.Handle = atp.CID{}, ""
+		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
+			c := change.Describe(app.Purge, did, base)
+			c.Root, c.Handle = atp.CID{}, ""
 			if base.Loaded() {
-				if err := p.logChange(change, l.storedOps(base, atp.Delete)); err != nil {
+				if err := p.LogChange(c, l.changes.StoredOps(base, atp.Delete)); err != nil {
 					return nil, err
 				}
 			}
-			err := p.runApps(base, nil, change, l.storedOps(base, atp.Delete), func(a *appEntry) bool { return base.Loaded() && base.HasSeen(a.id) })
+			err := p.RunApps(base, nil, c, l.changes.StoredOps(base, atp.Delete), func(app uint32) bool { return base.Loaded() && base.HasSeen(app) })
 			if err == nil {
-				err = p.deleteCopy(base)
+				err = p.DeleteCopy(base)
 			}
-			return func(r *repo, w actor.World) {
-				l.fail(p.writes.ClearInbox(l.view, r.ID))
+			return func(r *actor.Repo, w actor.World) {
+				l.fail(p.Writes.ClearInbox(l.view, r.ID))
 				r.ClearedInbox()
-				p.writes.Retire(r.ID)
-				r.ID, r.Copy, r.Records, r.Unkept, r.Rows = l.log.newRepo(), 0, 0, 0, 0
+				p.Writes.Retire(r.ID)
+				r.ID, r.Copy, r.Records, r.Unkept, r.Rows = l.log.NewRepo(), 0, 0, 0, 0
 				if r.Loaded() {
 					r.Purged()
 				}
@@ -70,39 +70,10 @@ func (r *repo) clearVoidInbox() error {
 	return r.writes().ClearInbox(r.l.view, r.ID)
 }
 
-// eraseLogs overwrites the items that the apps logged for purged repos. It must not run beside a trim.
-func (l *Leader) eraseLogs() error {
-	repos, err := l.view.Retired()
-	if len(repos) == 0 || err != nil {
-		return err
-	}
-	w := l.shard.NewWrites()
-	next := func() (*store.Writes, error) {
-		if w.Len() < aheadBytes {
-			return w, nil
-		}
-		full := w
-		w = l.shard.NewWrites()
-		return w, l.log.commit(l.ctx, func(e *entry) error { e.Take(full); return nil })
-	}
-	for _, a := range l.apps.Load().list {
-		if err := l.view.EraseItems(l.rowOf(a), repos, next); err != nil {
-			return err
-		}
-	}
-	for repo := range repos {
-		if _, err := next(); err != nil {
-			return err
-		}
-		w.Erased(repo)
-	}
-	return l.log.commit(l.ctx, func(e *entry) error { e.Take(w); return nil })
-}
-
 // completePurges brings the purges of format 1, which kept the handle, the ID and the private keys, up to today's.
 func (l *Leader) completePurges() error {
 	var complete bool
-	l.log.locked(func(h *store.Header, _ *appSet) { complete = h.PurgesComplete || h.LastRepo == 0 })
+	l.log.Locked(func(h *store.Header) { complete = h.PurgesComplete || h.LastRepo == 0 })
 	var purges errgroup.Group
 	purges.SetLimit(forgetAtOnce)
 	purged := func(s *actor.State) bool { return s.Rev != 0 && !s.Loaded() }
@@ -116,7 +87,7 @@ func (l *Leader) completePurges() error {
 		})
 	}
 	if err = errors.Join(err, purges.Wait(), l.ctx.Err()); err == nil {
-		l.log.note(func(h *store.Header) { h.PurgesComplete = true })
+		l.log.Note(func(h *store.Header) { h.PurgesComplete = true })
 	}
 	return err
 }

@@ -32,13 +32,6 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 	}, nil)
 }
 
-func (l *Leader) askRelay(ctx context.Context, relay, did string, class actor.Class) (actor.Claim, error) {
-	status, err := l.env.Hosts.AskRelay(ctx, relay, did, class)
-	claim := claimOf(status)
-	claim.Relay = relay
-	return claim, err
-}
-
 // heedBans runs around each step of a repo, so that no way to an account on a banned host is left open.
 func (r *repo) heedBans() {
 	if r.l.env.Hosts.Banned(r.Host) {

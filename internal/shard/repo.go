@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -14,7 +16,7 @@ import (
 // its writes; done is called once those are in the log, or never will be.
 type message struct {
 	step func(*repo)
-	done func(last *ticket)
+	done func(last *entry.Ticket)
 }
 
 // repo is a repo's queue, and its state while that differs from the store's.
@@ -28,20 +30,16 @@ type repo struct {
 	running bool
 	outlook outlook
 
-	// Guarded by l.log.mu.
-	inEntry bool        // the open entry is to write saved when it closes
-	before  actor.State // as of that entry's start
-
 	// The rest belongs to the goroutine, or to l.mu while there is none.
 	read    bool
-	saved   actor.State   // as of the last write to the log; changing it takes l.log.mu too
-	last    *ticket       // of that write
-	out     *store.Writes // not in the log yet
-	pending store.Pending // in the log, perhaps not in the store
-	tickets []*ticket     // of pending
-	barrier *ticket       // wait for it before reading the repo's records or stage
-	holds   int           // goroutines that will come back to this repo
-	job     *job
+	saved   entry.State
+	last    *entry.Ticket   // of the last write to the log
+	out     *store.Writes   // not in the log yet
+	pending store.Pending   // in the log, perhaps not in the store
+	tickets []*entry.Ticket // of pending
+	barrier *entry.Ticket   // wait for it before reading the repo's records or stage
+	holds   int             // goroutines that will come back to this repo
+	job     job
 	tasked  bool // a purge or replay has been started
 
 	rewritten map[string]bool // paths written during a fold; nil without one
@@ -67,8 +65,8 @@ func (l *Leader) enqueue(did string, m message) *repo {
 	if r == nil {
 		r = &repo{l: l}
 		r.DID = did
-		r.saved, r.read = l.retired.Get(did)
-		r.State = r.saved
+		r.saved.State, r.read = l.retired.Get(did)
+		r.State = r.saved.State
 		l.repos[did] = r
 	}
 	if r.queue = append(r.queue, m); r.running {
@@ -91,15 +89,15 @@ func (l *Leader) isRunning(did string) (bool, outlook) {
 
 // call runs step on a repo's queue. It returns the entry after which the store
 // shows the outcome.
-func (l *Leader) call(did string, step func(*repo)) (*ticket, error) {
-	done := make(chan *ticket, 1)
+func (l *Leader) call(did string, step func(*repo)) (*entry.Ticket, error) {
+	done := make(chan *entry.Ticket, 1)
 	// An idle queue is run by the caller, who would only wait. A first load makes five calls.
-	if r := l.enqueue(did, message{step, func(t *ticket) { done <- t }}); r != nil {
+	if r := l.enqueue(did, message{step, func(t *entry.Ticket) { done <- t }}); r != nil {
 		r.runFirst()
 	}
 	t := <-done
 	if l.ctx.Err() != nil {
-		return nil, ErrStopped
+		return nil, entry.ErrStopped
 	}
 	return t, nil
 }
@@ -109,22 +107,22 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 	select {
 	case <-l.running:
 	default:
-		return ErrStopped
+		return entry.ErrStopped
 	}
 	if len(dids) == 0 {
 		return nil
 	}
 	var wg sync.WaitGroup
 	wg.Add(len(dids))
-	done := func(*ticket) { wg.Done() }
+	done := func(*entry.Ticket) { wg.Done() }
 	for i, did := range dids {
 		l.send(did, message{func(r *repo) { step(i, r) }, done})
 	}
 	wg.Wait()
 	if l.ctx.Err() != nil {
-		return ErrStopped
+		return entry.ErrStopped
 	}
-	return l.log.settle(ctx)
+	return l.log.Settle(ctx)
 }
 
 // growStack gives a new goroutine the stack that a commit needs. Growing it now
@@ -187,7 +185,7 @@ func (r *repo) handle(step func(*repo)) {
 	if !r.read && l.ctx.Err() == nil {
 		var err error
 		r.State, err = l.state(r.DID)
-		r.saved, r.read = r.State, true
+		r.saved.State, r.read = r.State, true
 		l.fail(err)
 	}
 	if l.ctx.Err() != nil {
@@ -203,9 +201,8 @@ func (r *repo) handle(step func(*repo)) {
 	r.Forget(l.world(), wasGone)
 	l.fail(r.clearVoidInbox())
 	r.advance()
-	// A request to a host that the repo has left would keep the new host's turn waiting.
-	if r.job != nil && (r.Fetching && r.Void(r.job.attempt) || r.job.host == host && r.Host != host) {
-		r.job.cancel()
+	if r.job.Job != nil {
+		r.job.CancelIfVoid(&r.Repo, host)
 	}
 	l.fail(r.save(nil))
 }
@@ -238,7 +235,7 @@ func (r *repo) background(fn func() error) {
 	r.holds++
 	r.l.spawn(func() error {
 		err := fn()
-		r.l.send(r.DID, message{func(r *repo) { r.holds-- }, func(*ticket) {}})
+		r.l.send(r.DID, message{func(r *repo) { r.holds-- }, func(*entry.Ticket) {}})
 		return err
 	})
 }
@@ -252,9 +249,9 @@ func (r *repo) retireLocked() {
 	if r.running || r.holds > 0 || r.l.repos[r.DID] != r {
 		return
 	}
-	if r.last == nil || r.last.done() {
+	if r.last == nil || r.last.Done() {
 		if delete(r.l.repos, r.DID); r.read {
-			r.l.retired.Add(r.DID, r.saved)
+			r.l.retired.Add(r.DID, r.saved.State)
 		}
 	}
 }
@@ -278,7 +275,7 @@ func (r *repo) writes() *store.Writes {
 
 func (r *repo) needID() {
 	if r.ID == 0 {
-		r.ID = r.l.log.newRepo()
+		r.ID = r.l.log.NewRepo()
 	}
 }
 
@@ -287,35 +284,34 @@ func (r *repo) settle() error {
 	if err := r.save(nil); err != nil {
 		return err
 	}
-	return r.l.log.wait(r.l.ctx, r.last)
+	return r.l.log.Wait(r.l.ctx, r.last)
 }
 
 // save appends the state, the repo's writes and p, which may be nil, to the log
 // as one. If it fails, it has appended nothing.
-func (r *repo) save(p *prepared) error {
-	changed := r.State != r.saved || p != nil && p.logged != nil
+func (r *repo) save(p *change.Prepared) error {
+	changed := r.State != r.saved.State || p != nil && p.Logged != nil
 	if !changed && r.out == nil && p == nil {
 		return nil
 	}
 	l := r.l
 	r.needID()
 	after := r.afterSave()
-	t, err := l.log.submit(func(e *entry) error {
+	t, err := l.log.Submit(func(e *entry.Entry) {
 		if r.out != nil {
 			e.Add(r.out)
 		}
 		if p != nil {
-			p.appendTo(e, &r.State)
+			p.AppendTo(e, &r.State)
 		}
 		if r.Rev == 0 && !r.Active() && r.Status != r.saved.Status {
-			l.consumers.NeverLoaded(e.update(), r.DID, &r.State)
+			l.consumers.NeverLoaded(e.Changes(), r.DID, &r.State)
 		}
 		if changed {
 			l.stored.add(r.DID)
-			e.putState(r)
+			e.SetState(&r.saved, &r.Repo)
 		}
-		e.after = append(e.after, after)
-		return nil
+		e.After(after)
 	})
 	if err != nil {
 		return err
@@ -325,7 +321,7 @@ func (r *repo) save(p *prepared) error {
 		r.tickets, r.pending = append(r.tickets, t), append(r.pending, r.out)
 	}
 	if p != nil {
-		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.writes)
+		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.Writes)
 	}
 	l.expected.saved(&r.Repo)
 	r.last, r.out = t, nil
@@ -334,7 +330,7 @@ func (r *repo) save(p *prepared) error {
 
 // forgetApplied drops the pending writes that the store shows.
 func (r *repo) forgetApplied() {
-	for len(r.tickets) > 0 && r.tickets[0].done() {
+	for len(r.tickets) > 0 && r.tickets[0].Done() {
 		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
 	}
 }
@@ -342,7 +338,7 @@ func (r *repo) forgetApplied() {
 // afterSave returns what to do once the present state is in the store.
 func (r *repo) afterSave() func() {
 	l := r.l
-	was, wasWanted := store.QueueOf(&r.saved)
+	was, wasWanted := store.QueueOf(&r.saved.State)
 	queue, wanted := store.QueueOf(&r.State)
 	wanted = wanted && (!wasWanted || was != queue)
 	wake := r.WakeAt()
@@ -366,19 +362,19 @@ func (r *repo) afterSave() func() {
 }
 
 func (l *Leader) notify(q store.Queue) {
-	if host := l.hostOf(q); host != "" && q.Class != actor.Keyless {
+	if host := l.jobs.HostOf(q); host != "" && q.Class != actor.Keyless {
 		l.env.Hosts.Notify(int(l.shard), host, q.Class)
 	}
 }
 
 // park holds the repo back after its change failed.
-func (r *repo) park(err error) {
-	if r.l.ctx.Err() != nil {
+func (l *Leader) park(r *actor.Repo, err error) {
+	if l.ctx.Err() != nil {
 		return
 	}
-	r.l.reportDamage(r.DID, err)
-	r.Park(r.l.world(), err)
-	r.l.env.Stats.Parks.Add(1)
-	r.l.logger.Warn("a repo is parked and will be tried again", "did", r.DID,
-		"in", r.RetryAt.Std().Sub(r.l.clock.now().Std()).Round(time.Second), "err", err)
+	l.reportDamage(r.DID, err)
+	r.Park(l.world(), err)
+	l.env.Stats.Parks.Add(1)
+	l.logger.Warn("a repo is parked and will be tried again", "did", r.DID,
+		"in", r.RetryAt.Std().Sub(l.clock.now().Std()).Round(time.Second), "err", err)
 }

@@ -31,7 +31,7 @@ func (l *Leader) loadReview() (err error) {
 		return err
 	}
 	var empty bool
-	l.log.locked(func(h *store.Header, _ *appSet) { empty = h.Records == 0 })
+	l.log.Locked(func(h *store.Header) { empty = h.Records == 0 })
 	l.updateReview(func(r *store.Review) {
 		if r.Gaps == 0 && empty {
 			r.Gaps = 1 // All that the shard loads will have been vetted.
@@ -48,7 +48,7 @@ func (l *Leader) updateReview(fn func(*store.Review)) store.Review {
 	if fn(&l.review.state); l.review.state != before {
 		w := l.shard.NewWrites()
 		w.PutReview(l.review.state)
-		_, _ = l.log.write(w, func() {}) // It fails only once the leader has stopped.
+		_, _ = l.log.Write(w) // It fails only once the leader has stopped.
 	}
 	return l.review.state
 }
@@ -129,7 +129,7 @@ func (l *Leader) reviewAfter(after string, relays []string) (done bool, err erro
 func (l *Leader) reviewRepo(relays []string, did string) bool {
 	heard := true
 	for _, relay := range relays {
-		claim, err := l.askRelay(l.ctx, relay, did, actor.Backfill)
+		claim, err := l.jobs.AskRelay(l.ctx, relay, did, actor.Backfill)
 		if err == nil {
 			_, err = l.call(did, func(r *repo) { r.Relayed(l.world(), claim) })
 		}

@@ -1,6 +1,8 @@
 package shard
 
-import "github.com/larkfeed/atmirror/internal/store"
+import (
+	"github.com/larkfeed/atmirror/internal/store"
+)
 
 // scopeFor returns what a shard mirrors under this node. Only a setting that says so
 // widens it, so a node that disagrees with its cluster does no harm.

@@ -1,38 +1,22 @@
 package shard
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/clock"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// LagBounds are the upper bounds of the lag histogram's buckets.
-var LagBounds = [...]time.Duration{
-	10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond,
-	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond,
-	5 * time.Second, 15 * time.Second, time.Minute,
-}
-
 // Stats counts what a node's leaders have done since it started.
 type Stats struct {
-	Commits, Rejected, Buffered atomic.Int64
-	Loads, Repairs, Failures    atomic.Int64 // fetches by outcome
-	Records, FetchedBytes       atomic.Int64 // in those that landed
-	Lookups, Parks, Folds       atomic.Int64
-
-	// Lag runs from a commit's arrival to its apply here. The last bucket has no bound.
-	Lag      [len(LagBounds) + 1]atomic.Int64
-	LagNanos atomic.Int64
-}
-
-func (s *Stats) observe(lag time.Duration) {
-	i, _ := slices.BinarySearch(LagBounds[:], lag)
-	s.Lag[i].Add(1)
-	s.LagNanos.Add(int64(lag))
+	entry.Stats
+	resync.Fetches
+	Rejected, Buffered    atomic.Int64
+	Lookups, Parks, Folds atomic.Int64
 }
 
 // lastCommit is the latest commit to have arrived from somewhere.

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -50,7 +51,7 @@ func (s *stream) pump(placed func()) error {
 	var cursor atp.Seq
 	var others int
 	var owed bool
-	l.log.locked(func(h *store.Header, _ *appSet) {
+	l.log.Locked(func(h *store.Header) {
 		cursor, others, owed = h.Cursors[s.source.Origin], len(h.Cursors), h.SweepOwed != 0
 	})
 	if owed {
@@ -76,7 +77,7 @@ func (s *stream) pump(placed func()) error {
 			lost = false
 		}
 		if len(batch.Frames) > 0 && sub.Behind() {
-			l.env.Pacer.behind(time.Now())
+			l.env.Pacer.Behind(time.Now())
 		}
 		b := s.begin(batch)
 		for i, f := range batch.Frames {
@@ -88,7 +89,7 @@ func (s *stream) pump(placed func()) error {
 			}
 			l.awaitDate(ev.Rev)
 			if i == 0 && ev.Kind == verify.KindCommit {
-				l.env.Pacer.arrived(clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
+				l.env.Pacer.Arrived(clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
 			running, outlook := l.isRunning(ev.DID)
@@ -104,7 +105,7 @@ func (s *stream) pump(placed func()) error {
 					checked()
 				}
 				r.take(s.source.Origin, ev, f)
-			}, func(*ticket) {
+			}, func(*entry.Ticket) {
 				room.Release(weight)
 				s.finish(b)
 			}})
@@ -119,7 +120,7 @@ func (s *stream) pump(placed func()) error {
 			cursor = batch.Through
 			placed()
 		}
-		if err := l.log.wait(l.ctx, l.log.backlog()); err != nil {
+		if err := l.log.Wait(l.ctx, l.log.Backlog()); err != nil {
 			return err
 		}
 	}
@@ -147,15 +148,7 @@ func (s *stream) finish(b *frameBatch) {
 		through, s.batches = s.batches[0].through, s.batches[1:]
 	}
 	if through != 0 {
-		s.l.log.moveCursor(s.source.Origin, through)
-	}
-}
-
-func (p *proposer) moveCursor(source string, to atp.Seq) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.header.Cursors[source] != to {
-		p.header.Cursors[source], p.dirty = to, true
+		s.l.log.MoveCursor(s.source.Origin, through)
 	}
 }
 
@@ -204,7 +197,7 @@ func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) ac
 		r.l.env.Stats.Rejected.Add(1)
 	case actor.Apply:
 		if err := r.commit(v, arrived); err != nil {
-			r.park(err)
+			r.l.park(&r.Repo, err)
 			return actor.Wait
 		}
 		r.l.env.Stats.Commits.Add(1)
@@ -223,8 +216,8 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 	if r.Buffer(r.l.world(), ev, len(frame)) {
 		r.writes().PutInbox(r.ID, store.InboxRow{Key: key, Stored: actor.Stored{Asked: r.Asked}, Frame: frame})
 		r.l.env.Stats.Buffered.Add(1)
-		if r.job != nil {
-			r.job.awaited.Raise()
+		if r.job.Job != nil {
+			r.job.Awaited()
 		}
 	}
 	return nil

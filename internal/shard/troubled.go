@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -12,7 +13,7 @@ const indexAtOnce = 4096
 // format 1, which had no index of them. It goes through the shard once.
 func (l *Leader) indexTroubled() error {
 	var done bool
-	l.log.locked(func(h *store.Header, _ *appSet) { done = h.TroubledIndexed })
+	l.log.Locked(func(h *store.Header) { done = h.TroubledIndexed })
 	for after := ""; !done; {
 		w, read := l.shard.NewWrites(), 0
 		err := l.view.States(after, func(did string, s *actor.State) bool {
@@ -24,10 +25,9 @@ func (l *Leader) indexTroubled() error {
 			return err
 		}
 		done = read < indexAtOnce
-		err = l.log.commit(l.ctx, func(e *entry) error {
+		err = l.log.Commit(l.ctx, func(e *entry.Entry) {
 			e.Take(w)
-			e.header.TroubledIndexed = done
-			return nil
+			e.Header.TroubledIndexed = done
 		})
 		if err != nil {
 			return err

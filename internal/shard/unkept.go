@@ -4,42 +4,21 @@ import (
 	"errors"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
-
-// counts is some records, and those of them that the mirror does not keep.
-type counts struct{ records, unkept int64 }
-
-func (c *counts) note(kept bool, n int64) {
-	if c.records += n; !kept {
-		c.unkept += n
-	}
-}
-
-func (c counts) addTo(s *actor.State) { s.Records, s.Unkept = s.Records+c.records, s.Unkept+c.unkept }
-
-// setCopy gives a repo the new copy whose counts these are.
-func (c counts) setCopy(s *actor.State, copyID uint64) {
-	s.Copy, s.Rows, s.Records, s.Unkept, s.Counted = copyID, 0, c.records, c.unkept, true
-}
-
-// keeps reports whether the mirror keeps the record at a path.
-func (l *Leader) keeps(path string) bool {
-	collection, _ := atp.SplitPath(path)
-	return l.env.Collections.Match(collection)
-}
 
 // countUnkept gives each repo of a partial mirror from format 1 the count that it lacks.
 // It runs until it has been through the shard once.
 func (l *Leader) countUnkept() error {
 	var done bool
-	l.log.locked(func(h *store.Header, _ *appSet) { done = h.Counted })
+	l.log.Locked(func(h *store.Header) { done = h.Counted })
 	if done || len(l.env.Collections) == 0 {
 		return nil
 	}
 	for after, more := "", true; more; {
-		if err := l.env.Pacer.Yield(l.ctx, l.strain); err != nil {
+		if err := l.env.Pacer.Yield(l.ctx, l.log.Strain); err != nil {
 			return err
 		}
 		did, was, unkept, err := l.nextUncounted(after)
@@ -61,9 +40,8 @@ func (l *Leader) countUnkept() error {
 			return err
 		}
 	}
-	return l.log.commit(l.ctx, func(e *entry) error {
-		e.header.Counted = true
-		return nil
+	return l.log.Commit(l.ctx, func(e *entry.Entry) {
+		e.Header.Counted = true
 	})
 }
 
@@ -84,11 +62,11 @@ func (l *Leader) nextUncounted(after string) (did string, state actor.State, unk
 	seen := 0
 	for e, err := range v.Records(state.Copy, "", "", false) {
 		if seen++; err == nil {
-			err = breathe(l.ctx, seen)
+			err = pace.Breathe(l.ctx, seen)
 		}
 		if err != nil {
 			return did, state, 0, err
-		} else if !l.keeps(e.Path) {
+		} else if !l.changes.Keeps(e.Path) {
 			unkept++
 		}
 	}

@@ -33,7 +33,7 @@ type probes struct {
 func (l *Leader) searchUnlisted() error {
 	for {
 		var repos uint32
-		l.log.locked(func(h *store.Header, _ *appSet) { repos = h.LastRepo })
+		l.log.Locked(func(h *store.Header) { repos = h.LastRepo })
 		if !syncx.Sleep(l.ctx, searchRest+time.Duration(repos)*searchRestEach) {
 			return nil
 		}

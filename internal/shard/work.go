@@ -5,29 +5,29 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // hostPort is the shard as the hosts service sees it.
 type hostPort struct{ l *Leader }
 
-func (p hostPort) Confirm(ctx context.Context) error { return p.l.lead.Confirm(ctx) }
+func (p hostPort) Confirm(ctx context.Context) error { return p.l.log.Lead.Confirm(ctx) }
 
 func (p hostPort) Rows(fn func(string, []byte)) error { return p.l.view.HostRows(fn) }
 
 func (p hostPort) Save(ctx context.Context, rows map[string][]byte) error {
-	return p.l.log.commit(ctx, func(e *entry) error {
+	return p.l.log.Commit(ctx, func(e *entry.Entry) {
 		for name, value := range rows {
 			e.PutHostRow(name, value)
 		}
-		return nil
 	})
 }
 
 func (p hostPort) WantedHosts(fn func(string, hosts.Class)) error {
 	return p.l.view.Queues(func(q store.Queue) {
-		if host := p.l.hostOf(q); host == "" {
+		if host := p.l.jobs.HostOf(q); host == "" {
 			// These were waiting for a seed, and go to their own hosts.
 			p.l.spawn(func() error { return p.l.eachWanted(q, func(r *repo) { r.Unseed(p.l.world()) }) })
 		} else if q.Class != actor.Keyless {
@@ -51,23 +51,13 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
 	class := turn.Class()
-	if turn.Yield(func() error { return p.l.env.Pacer.wait(ctx, class, p.l.strain) }) != nil {
+	if turn.Yield(func() error { return p.l.env.Pacer.Wait(ctx, class, p.l.log.Strain) }) != nil {
 		return
 	}
-	j := &job{l: p.l, did: did, host: host, turn: turn, class: class, done: make(chan struct{}), awaited: syncx.NewSignal()}
-	j.ctx, j.cancel = context.WithCancel(ctx)
-	defer j.cancel()
+	j := p.l.jobs.NewJob(ctx, host, did, turn)
+	defer j.Cancel()
 	growStack(false)
-	j.work()
-}
-
-// hostOf returns the host that serves a queue, or "" for a seed that is no
-// longer configured.
-func (l *Leader) hostOf(q store.Queue) string {
-	if q.Host == store.SeedHost {
-		return l.env.Seed
-	}
-	return q.Host
+	p.l.work(did, job{j, make(chan struct{})})
 }
 
 // eachWanted runs step for the repos of a queue.
@@ -84,118 +74,48 @@ func (l *Leader) eachWanted(q store.Queue, step func(*repo)) error {
 	}
 }
 
-// job is one repo's turn at its host. It runs beside the repo's queue.
+// job is a repo's turn at its host. A repo has one at a time.
 type job struct {
-	l         *Leader
-	did, host string
-	turn      *hosts.Turn
-	class     actor.Class
-	ctx       context.Context
-	cancel    context.CancelFunc // called by the queue when the attempt is void
-	done      chan struct{}
-	awaited   syncx.Signal // raised while the repo has commits in its inbox
-
-	vetted   bool
-	unheard  bool // a relay failed to answer then
-	attempt  actor.Attempt
-	received bool // the host has begun to send an export
-	first    bool // the rest describe a fetch that has landed
-	records  int64
+	*resync.Job
+	done chan struct{}
 }
 
-// step is what a job must do next.
-type step uint8
-
-const (
-	stop step = iota
-	resolve
-	vet
-	check
-	fetch
-)
-
-func (j *job) work() {
-	l := j.l
+func (l *Leader) work(did string, j job) {
 	defer close(j.done)
-	var other *job
-	var next step
-	var state actor.State
-	plan := func(r *repo) { next, state = j.plan(r), r.State }
-	_, err := l.call(j.did, func(r *repo) {
-		if other = r.job; other == nil {
+	var other job
+	var more bool
+	_, err := l.call(did, func(r *repo) {
+		other = r.job
+		if other.Job == nil {
 			r.job = j
 			r.holds++
-			plan(r)
+			more = j.Plan(&r.Repo)
 		}
 	})
-	if other != nil {
+	if other.Job != nil {
 		<-other.done // The repo has changed hosts in mid-fetch. That job will notify.
 		return
 	}
-	// Each kind of step comes once, so that a turn is bounded.
-	for last := stop; err == nil && next > last; {
-		last = next
-		var outcome func(*repo)
-		switch next {
-		case resolve:
-			outcome = j.resolve()
-		case vet:
-			outcome = j.vet(&state)
-		case check:
-			outcome = j.check(&state)
-		case fetch:
-			outcome = j.fetch(&state)
-		}
-		_, err = l.call(j.did, func(r *repo) {
-			outcome(r)
-			if r.heedBans(); last != fetch {
-				plan(r)
-			}
+	for err == nil && more {
+		outcome := j.Do()
+		_, err = l.call(did, func(r *repo) {
+			outcome(&r.Repo)
+			r.heedBans()
+			more = j.Plan(&r.Repo)
 		})
 	}
 	var queue store.Queue
 	var wanted bool
-	t, err := l.call(j.did, func(r *repo) {
-		if j.unheard && r.Loaded() {
+	t, err := l.call(did, func(r *repo) {
+		if j.Unheard() && r.Loaded() {
 			l.oweReview()
 		}
 		r.EndFetch()
-		r.job = nil
+		r.job = job{}
 		r.holds--
 		queue, wanted = store.QueueOf(&r.State)
 	})
-	if err == nil && l.log.wait(l.ctx, t) == nil && wanted {
+	if err == nil && l.log.Wait(l.ctx, t) == nil && wanted {
 		l.notify(queue)
-	}
-}
-
-func (j *job) plan(r *repo) step {
-	q, wanted := store.QueueOf(&r.State)
-	switch {
-	case !wanted || q.Class == actor.Keyless || j.l.hostOf(q) != j.host:
-		return stop
-	case j.class == actor.Repair && q.Class != actor.Repair:
-		return stop // Only its check was urgent.
-	case !r.HasKey(j.l.world()):
-		return resolve
-	case j.needsVetting(&r.State):
-		return vet
-	case r.Check && r.CheckAt == 0:
-		return check
-	}
-	if j.attempt = r.BeginFetch(); r.Inbox > 0 {
-		j.awaited.Raise()
-	}
-	return fetch
-}
-
-func (j *job) resolve() func(*repo) {
-	err := j.l.refresh(j.ctx, j.did, j.class == actor.Repair)
-	return func(r *repo) {
-		if w := j.l.world(); err != nil && r.Check && r.CheckAt == 0 {
-			r.CheckFailed(w, err)
-		} else if err != nil {
-			r.FetchFailed(w, err, true)
-		}
 	}
 }

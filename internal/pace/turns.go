@@ -1,4 +1,4 @@
-package shard
+package pace
 
 import (
 	"container/heap"
@@ -106,4 +106,30 @@ func (w *waiters) Pop() any {
 	last := (*w)[len(*w)-1]
 	*w = (*w)[:len(*w)-1]
 	return last
+}
+
+// Turn runs check, which must not block, when a frame that arrived at a time is due.
+func (p *Pacer) Turn(arrived time.Time, check func()) { p.turns.take(arrived, check) }
+
+// CheckAhead offers a check to an idle core. Call wait before using its outcome.
+func (p *Pacer) CheckAhead(arrived time.Time, check func()) (wait func()) {
+	// Whoever comes first does the work, so a queue never waits for a helper.
+	wait = sync.OnceFunc(func() { p.turns.take(arrived, check) })
+	select {
+	case p.checks <- wait:
+	default:
+	}
+	return wait
+}
+
+// Check lends this goroutine to CheckAhead until done is closed.
+func (p *Pacer) Check(done <-chan struct{}) {
+	for {
+		select {
+		case check := <-p.checks:
+			check()
+		case <-done:
+			return
+		}
+	}
 }

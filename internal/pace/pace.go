@@ -1,4 +1,5 @@
-package shard
+// Package pace shares a node's CPU and log among the stream, repairs, backfill and reads.
+package pace
 
 import (
 	"context"
@@ -29,9 +30,9 @@ const (
 	// behindPause stops backfill after a frame from the stream's backlog.
 	behindPause = 500 * time.Millisecond
 	// A downloaded repo whose commits are waiting yields for hurryAfter at most,
-	// unless it is over hurryBytes, and would be late anyway.
+	// unless it is over HurryBytes, and would be late anyway.
 	hurryAfter = time.Second
-	hurryBytes = 64 << 20
+	HurryBytes = 64 << 20
 )
 
 // Pacer admits a node's bulk work so that the stream does not feel it.
@@ -49,7 +50,7 @@ type Pacer struct {
 	pageCores                  *semaphore.Weighted
 	hurried                    atomic.Int32 // loads whose patience has ended
 	window                     *semaphore.Weighted
-	checks                     chan func() // see checkAhead
+	checks                     chan func() // see CheckAhead
 	turns                      *turns
 	windowSize                 int64
 
@@ -65,8 +66,8 @@ type Pacer struct {
 	reasonAt    time.Time
 }
 
-// NewPacer returns a pacer sized for this process.
-func NewPacer() *Pacer {
+// New returns a pacer sized for this process.
+func New() *Pacer {
 	cores := int64(runtime.GOMAXPROCS(0))
 	p := &Pacer{
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
@@ -107,8 +108,8 @@ func (p *Pacer) pauseLocked(until time.Time, why string) {
 	}
 }
 
-// observe takes the lag of the newest commit in an entry.
-func (p *Pacer) observe(lag time.Duration, now time.Time) {
+// Observe takes the lag of the newest commit in an entry.
+func (p *Pacer) Observe(lag time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// A slow disk or a distant replica raises even the lowest lag, and holding
@@ -151,8 +152,8 @@ func (p *Pacer) ration(ctx context.Context, cores *semaphore.Weighted) (release 
 	return hold(ctx, cores, 1)
 }
 
-// behind says that a shard is working through old frames, which the lag since their arrival does not show.
-func (p *Pacer) behind(now time.Time) {
+// Behind says that a shard is working through old frames, which the lag since their arrival does not show.
+func (p *Pacer) Behind(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pauseLocked(now.Add(behindPause), "the stream is being caught up with")
@@ -168,12 +169,12 @@ func (p *Pacer) Paused() string {
 	return p.reason
 }
 
-// wait blocks backfill while live lag is high, or while held returns a reason.
-func (p *Pacer) wait(ctx context.Context, class actor.Class, held func() string) error {
+// Wait blocks backfill while live lag is high, or while held returns a reason.
+func (p *Pacer) Wait(ctx context.Context, class actor.Class, held func() string) error {
 	return p.waitWhile(ctx, func() bool { return class != actor.Repair }, held)
 }
 
-// carryOn is wait for work that has begun. A hurried load may be that work, or need what it holds.
+// carryOn is Wait for work that has begun. A hurried load may be that work, or need what it holds.
 func (p *Pacer) carryOn(ctx context.Context, class actor.Class, held func() string) error {
 	return p.waitWhile(ctx, func() bool { return class != actor.Repair && p.hurried.Load() == 0 }, held)
 }
@@ -197,19 +198,19 @@ func (p *Pacer) waitWhile(ctx context.Context, yielding func() bool, held func()
 	return ctx.Err()
 }
 
-// core waits for a share of the CPU. The function that gives it back may be
+// Core waits for a share of the CPU. The function that gives it back may be
 // called more than once.
-func (p *Pacer) core(ctx context.Context, class actor.Class) (release func(), err error) {
+func (p *Pacer) Core(ctx context.Context, class actor.Class) (release func(), err error) {
 	if class == actor.Repair {
 		return hold(ctx, p.repairCores, 1)
 	}
 	return hold(ctx, p.backfillCores, 1)
 }
 
-// begin waits until a change may start, and for a core. Once patience ends it goes ahead of the rest.
-func (p *Pacer) begin(ctx, patience context.Context, class actor.Class, held func() string) (release func(), err error) {
-	if err = p.wait(patience, class, held); err == nil {
-		release, err = p.core(patience, class)
+// Begin waits until a change may start, and for a core. Once patience ends it goes ahead of the rest.
+func (p *Pacer) Begin(ctx, patience context.Context, class actor.Class, held func() string) (release func(), err error) {
+	if err = p.Wait(patience, class, held); err == nil {
+		release, err = p.Core(patience, class)
 	}
 	if err != nil {
 		return hold(ctx, p.hurriedCores, 1)
@@ -217,9 +218,9 @@ func (p *Pacer) begin(ctx, patience context.Context, class actor.Class, held fun
 	return release, nil
 }
 
-// patience returns a context for begin, which ends once hurryAfter has passed
+// Patience returns a context for Begin, which ends once hurryAfter has passed
 // and awaited has been raised. Call done when the load is over.
-func (p *Pacer) patience(ctx context.Context, awaited syncx.Signal) (patience context.Context, done func()) {
+func (p *Pacer) Patience(ctx context.Context, awaited syncx.Signal) (patience context.Context, done func()) {
 	ctx, end := context.WithCancel(ctx)
 	patience, hurry := context.WithCancel(ctx)
 	timer := time.AfterFunc(hurryAfter, func() {
@@ -232,9 +233,9 @@ func (p *Pacer) patience(ctx context.Context, awaited syncx.Signal) (patience co
 	return patience, func() { timer.Stop(); end() }
 }
 
-// breathe is for the nth turn of a loop over records. About once a millisecond
+// Breathe is for the nth turn of a loop over records. About once a millisecond
 // it lets live work have the core, which Go would take away only after ten.
-func breathe(ctx context.Context, n int) error {
+func Breathe(ctx context.Context, n int) error {
 	if n%512 != 0 {
 		return nil
 	}
@@ -249,20 +250,16 @@ func hold(ctx context.Context, s *semaphore.Weighted, n int64) (release func(), 
 	return sync.OnceFunc(func() { s.Release(n) }), nil
 }
 
-// strain says why this shard's replicas cannot take backfill now.
-func (l *Leader) strain() string {
-	if l.lead.Strained() {
-		return "a replica's store is busy or nearly full"
-	}
-	return ""
-}
-
-// admit waits until so many rows and bytes may be proposed. The caller gives the
+// Admit waits until so many rows and bytes may be proposed. The caller gives the
 // room back once they have been applied, or will never be.
-func (l *Leader) admit(ctx context.Context, class actor.Class, rows, bytes int) (release func(), err error) {
-	p := l.env.Pacer
-	if err := p.carryOn(ctx, class, l.strain); err != nil {
+func (p *Pacer) Admit(ctx context.Context, class actor.Class, held func() string, rows, bytes int) (release func(), err error) {
+	if err := p.carryOn(ctx, class, held); err != nil {
 		return nil, err
 	}
 	return hold(ctx, p.window, p.cost(rows, bytes))
+}
+
+// Yield blocks background work while live lag is high, or while held gives a reason.
+func (p *Pacer) Yield(ctx context.Context, held func() string) error {
+	return p.Wait(ctx, actor.Backfill, held)
 }

@@ -1,8 +1,9 @@
-package shard
+package entry
 
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,50 +27,51 @@ func (l instantLead) Propose(repr []byte, applied func()) {
 	go applied()
 }
 
-func newTestProposer(ctx context.Context) (*proposer, chan []byte) {
+func newTestLog(ctx context.Context) (*Log, chan []byte) {
 	lead := instantLead{entries: make(chan []byte, 100)}
-	return &proposer{
-		ctx: ctx, lead: lead, env: &Env{Pacer: NewPacer()}, apps: &appSet{},
-	}, lead.entries
+	c := Config{Lead: lead, Stats: new(Stats), Spacing: new(Spacing), OnLag: func(time.Duration, time.Time) {}}
+	return NewLog(ctx, c, store.Header{}), lead.entries
 }
 
 func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
-	const longest = maxStretch * entryEvery
-	liveCommit := func(e *entry) error { e.arrivals = append(e.arrivals, time.Now()); return nil }
+	const longest = maxStretch * Every
+	liveCommit := func(e *Entry) { e.Arrived(time.Now()) }
 	for name, c := range map[string]struct {
 		perCore int
-		then    func(*proposer, *ticket)
+		then    func(*Log, *Ticket)
 		want    time.Duration
 	}{
-		"quiet":      {perCore: stretchRate - 1, want: entryEvery},
-		"busy":       {perCore: stretchRate, want: 2 * entryEvery},
+		"quiet":      {perCore: stretchRate - 1, want: Every},
+		"busy":       {perCore: stretchRate, want: 2 * Every},
 		"very busy":  {perCore: 100 * stretchRate, want: longest},
-		"more of it": {100 * stretchRate, func(p *proposer, _ *ticket) { _, _ = p.submit(liveCommit) }, longest},
-		"other work": {100 * stretchRate, func(p *proposer, _ *ticket) { _, _ = p.write(p.shard.NewWrites(), func() {}) }, entryEvery},
-		"waited for": {100 * stretchRate, func(p *proposer, t *ticket) { _ = p.wait(p.ctx, t) }, entryEvery},
+		"more of it": {100 * stretchRate, func(l *Log, _ *Ticket) { _, _ = l.Submit(liveCommit) }, longest},
+		"other work": {100 * stretchRate, func(l *Log, _ *Ticket) { _, _ = l.Write(l.Shard.NewWrites(), func() {}) }, Every},
+		"waited for": {100 * stretchRate, func(l *Log, t *Ticket) { _ = l.Wait(l.ctx, t) }, Every},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				p, _ := newTestProposer(t.Context())
-				took := func(then func(*proposer, *ticket)) time.Duration {
+				l, _ := newTestLog(t.Context())
+				var worst atomic.Int64
+				l.OnLag = func(lag time.Duration, _ time.Time) { worst.Store(max(worst.Load(), int64(lag))) }
+				took := func(then func(*Log, *Ticket)) time.Duration {
 					began := time.Now()
-					ticket, err := p.submit(liveCommit)
+					ticket, err := l.Submit(liveCommit)
 					require.NoError(t, err)
 					if then != nil {
-						then(p, ticket)
+						then(l, ticket)
 					}
 					<-ticket.applied
 					return time.Since(began)
 				}
 				nextSecond := func() { time.Sleep(time.Second - time.Duration(time.Now().Nanosecond())) }
-				require.Equal(t, entryEvery, took(nil))
-				p.env.Stats.Commits.Add(int64(c.perCore * runtime.GOMAXPROCS(0)))
+				require.Equal(t, Every, took(nil))
+				l.Stats.Commits.Add(int64(c.perCore * runtime.GOMAXPROCS(0)))
 				nextSecond()
 				require.Equal(t, c.want, took(c.then))
 				synctest.Wait()
-				require.Zero(t, p.env.Pacer.narrowing, "a wait that was chosen must not slow backfill")
+				require.EqualValues(t, Every, worst.Load(), "a wait that was chosen must not slow backfill")
 				nextSecond()
-				require.Equal(t, entryEvery, took(nil), "the burst is over")
+				require.Equal(t, Every, took(nil), "the burst is over")
 			})
 		})
 	}
@@ -80,16 +82,16 @@ func TestAnEntryWritesEachReposLastState(t *testing.T) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer db.Close()
-	p, entries := newTestProposer(t.Context())
+	l, entries := newTestLog(t.Context())
 	view := store.View{Reader: db}
-	r := &repo{}
+	var r actor.Repo
+	var saved State
 	r.DID, r.ID = "did:plc:a", 1
 	for _, wakes := range [][]actor.Time{{10}, {20, 30, 40}, {0, 50}} {
-		_, err := p.submit(func(e *entry) error {
+		_, err := l.Submit(func(e *Entry) {
 			for _, r.RetryAt = range wakes {
-				e.putState(r)
+				e.SetState(&saved, &r)
 			}
-			return nil
 		})
 		require.NoError(t, err)
 		batch := db.NewBatch()

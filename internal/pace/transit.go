@@ -1,4 +1,4 @@
-package shard
+package pace
 
 import (
 	"slices"
@@ -57,9 +57,9 @@ func (t *transit) add(age time.Duration, now time.Time) (late time.Duration) {
 	return late
 }
 
-// arrived takes the age of a commit that has just come in. The relay itself may
+// Arrived takes the age of a commit that has just come in. The relay itself may
 // be what is late, so backfill gets a moment every five seconds whatever happens.
-func (p *Pacer) arrived(age time.Duration, now time.Time) {
+func (p *Pacer) Arrived(age time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.transit.add(age, now) > transitTarget {

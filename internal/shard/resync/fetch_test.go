@@ -1,4 +1,4 @@
-package shard
+package resync
 
 import (
 	"context"
@@ -10,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 func TestAnUnsoundExportIsNotDownloadedEveryFewMinutesForEver(t *testing.T) {
-	plc, web := &job{did: "did:plc:a"}, &job{did: "did:web:example.com"}
+	plc, web := &Job{did: "did:plc:a"}, &Job{did: "did:web:example.com"}
 	require.False(t, plc.transient(fmt.Errorf("%w: an invalid path", verify.ErrMalformed)))
 	require.False(t, plc.transient(verify.ErrSignature))
 	require.True(t, web.transient(verify.ErrSignature), "only a fetch finds out that its document was mended")
@@ -22,7 +24,7 @@ func TestAnUnsoundExportIsNotDownloadedEveryFewMinutesForEver(t *testing.T) {
 }
 
 type deposableLead struct {
-	Lead
+	entry.Lead
 	asked   int
 	verdict error
 }
@@ -35,14 +37,14 @@ func (d *deposableLead) Confirm(context.Context) error {
 func TestALeaderThatWasPausedProvesItselfBeforeItFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lead := new(deposableLead)
-		l := &Leader{lead: lead}
+		s := &Shard{Shard: &change.Shard{Log: &entry.Log{Config: entry.Config{Lead: lead}}}}
 		for range 3 {
-			require.NoError(t, l.confirmLately(t.Context()))
+			require.NoError(t, s.confirmLately(t.Context()))
 		}
 		require.Equal(t, 1, lead.asked)
 		time.Sleep(confirmedFor)
 		lead.verdict = errors.New("deposed")
-		(&job{l: l, ctx: t.Context()}).fetch(nil)(nil) // With no host and no repo, a request would panic.
+		(&Job{shard: s, ctx: t.Context()}).fetch(nil)(nil) // With no host and no repo, a request would panic.
 		require.Equal(t, 2, lead.asked)
 	})
 }

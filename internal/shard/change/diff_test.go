@@ -1,4 +1,4 @@
-package shard
+package change
 
 import (
 	"errors"

@@ -1,4 +1,4 @@
-package shard
+package pace
 
 import (
 	"context"
@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -31,8 +30,8 @@ func pausedShare(p *Pacer, now *time.Time, d time.Duration, sample func(i int, n
 }
 
 func TestBackfillYieldsToLagButNotToASlowDisk(t *testing.T) {
-	p, now := NewPacer(), time.Unix(1e9, 0)
-	lag := func(d time.Duration) func(int, time.Time) { return func(_ int, now time.Time) { p.observe(d, now) } }
+	p, now := New(), time.Unix(1e9, 0)
+	lag := func(d time.Duration) func(int, time.Time) { return func(_ int, now time.Time) { p.Observe(d, now) } }
 	require.Zero(t, pausedShare(p, &now, time.Second, lag(10*ms)))
 	require.Zero(t, pausedShare(p, &now, 3*time.Second, lag(70*ms)))
 	require.InDelta(t, maxNarrowing, p.narrowingLocked(now), 0.5)
@@ -43,11 +42,11 @@ func TestBackfillYieldsToLagButNotToASlowDisk(t *testing.T) {
 }
 
 func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
-	p, now := NewPacer(), time.Unix(1e9, 0)
+	p, now := New(), time.Unix(1e9, 0)
 	age := func(late time.Duration) func(int, time.Time) {
 		return func(i int, now time.Time) {
 			// Our clock is an hour fast, and a fifth of the hosts' are far off.
-			p.arrived(time.Hour+late+[]time.Duration{0, 5 * ms, 20 * ms, 40 * ms, time.Duration(i%3-1) * 24 * time.Hour}[i%5], now)
+			p.Arrived(time.Hour+late+[]time.Duration{0, 5 * ms, 20 * ms, 40 * ms, time.Duration(i%3-1) * 24 * time.Hour}[i%5], now)
 		}
 	}
 	require.Zero(t, pausedShare(p, &now, 5*time.Second, age(0)))
@@ -59,13 +58,13 @@ func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
 
 func TestADownloadYieldsOnlyUntilCommitsHaveWaitedForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, strained := NewPacer(), func() string { return "a disk is full" }
+		p, strained := New(), func() string { return "a disk is full" }
 		// load runs a first load, and counts its steps: beginning, and one write.
 		var steps atomic.Int32
 		load := func(awaited syncx.Signal) {
-			patience, done := p.patience(t.Context(), awaited)
+			patience, done := p.Patience(t.Context(), awaited)
 			defer done()
-			release, err := p.begin(t.Context(), patience, actor.Backfill, strained)
+			release, err := p.Begin(t.Context(), patience, actor.Backfill, strained)
 			if err == nil {
 				defer release()
 				if steps.Add(1); p.carryOn(t.Context(), actor.Backfill, strained) == nil {
@@ -91,36 +90,13 @@ func TestADownloadYieldsOnlyUntilCommitsHaveWaitedForIt(t *testing.T) {
 	})
 }
 
-func TestAListingWaitsForAStreamHoweverFarBehind(t *testing.T) {
-	var e Env
-	now := time.Now()
-	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
-	e.sawEvent("", rev(time.Hour), now)
-	require.True(t, e.streamBefore("", rev(30*time.Minute)))
-	require.False(t, e.streamBefore("", rev(2*time.Hour)), "the stream has passed it")
-	require.False(t, e.streamBefore("", rev(-time.Hour)), "its host's clock is wrong")
-	e.sawEvent("", rev(time.Hour), now.Add(-time.Minute))
-	require.False(t, e.streamBefore("", rev(30*time.Minute)), "the stream is quiet")
-}
-
-func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
-	e, now := Env{Sources: make([]Source, 2)}, time.Now()
-	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
-	e.sawEvent("late", rev(time.Hour), now)
-	e.sawEvent("timely", rev(0), now)
-	require.False(t, e.streamBefore("", rev(time.Minute)))
-	require.True(t, e.streamBefore("late", rev(time.Minute)))
-	require.False(t, e.streamBefore("timely", rev(time.Minute)))
-	require.False(t, e.streamBefore("unheard", rev(time.Minute)))
-}
-
 func TestOnlyLagThatBackfillCannotCauseIsOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer()
-		p.observe(10*ms, time.Now())
-		p.observe(2*pauseLag, time.Now())
+		p := New()
+		p.Observe(10*ms, time.Now())
+		p.Observe(2*pauseLag, time.Now())
 		require.False(t, p.Overloaded())
-		p.observe(time.Second, time.Now())
+		p.Observe(time.Second, time.Now())
 		require.True(t, p.Overloaded())
 		time.Sleep(overloadFor)
 		require.False(t, p.Overloaded())
@@ -129,7 +105,7 @@ func TestOnlyLagThatBackfillCannotCauseIsOverload(t *testing.T) {
 
 func TestQueriesAreRationedOnlyInOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer()
+		p := New()
 		admitted := func() (n int) {
 			ctx, cancel := context.WithTimeout(t.Context(), ms)
 			defer cancel()
@@ -142,9 +118,9 @@ func TestQueriesAreRationedOnlyInOverload(t *testing.T) {
 			}
 			return n
 		}
-		p.observe(10*ms, time.Now())
+		p.Observe(10*ms, time.Now())
 		require.Equal(t, 1000, admitted())
-		p.observe(time.Second, time.Now())
+		p.Observe(time.Second, time.Now())
 		require.Equal(t, max(1, runtime.GOMAXPROCS(0)/8), admitted())
 	})
 }

@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // fickleLead commits what is proposed, or else ends.
 type fickleLead struct {
-	Lead
+	entry.Lead
 	commits bool
 	end     context.CancelFunc
 }
@@ -26,13 +28,10 @@ func (f fickleLead) Propose(_ []byte, applied func()) {
 
 // The caller of an ack that succeeds never sends it again.
 func TestAnAckSucceedsOnlyIfItCommits(t *testing.T) {
-	for commits, want := range map[bool]error{true: nil, false: ErrStopped} {
+	for commits, want := range map[bool]error{true: nil, false: entry.ErrStopped} {
 		ctx, end := context.WithCancel(t.Context())
 		defer end()
-		l := &Leader{log: &proposer{
-			ctx: ctx, lead: fickleLead{commits: commits, end: end}, env: &Env{Pacer: NewPacer()},
-			apps: &appSet{},
-		}}
+		l := &Leader{log: entry.NewLog(ctx, entry.Config{Lead: fickleLead{commits: commits, end: end}}, store.Header{})}
 		require.ErrorIs(t, l.UpdateConsumers(t.Context(), func(changelog.Update, *changelog.Consumers) error { return nil }), want)
 	}
 }

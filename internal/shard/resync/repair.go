@@ -1,10 +1,8 @@
-package shard
+package resync
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -32,41 +31,6 @@ var (
 	errRecordLost = errors.New("the host has since replaced a record that we cannot read")
 )
 
-// reportDamage has the node find out whose copy is wrong, if err speaks of damage.
-func (l *Leader) reportDamage(did string, err error) {
-	if store.IsDamage(err) && l.env.OnDamage != nil {
-		l.env.OnDamage(int(l.shard), did, err)
-	}
-}
-
-// MarkDamaged takes a repo's copy out of use until it is repaired from its host.
-func (l *Leader) MarkDamaged(ctx context.Context, did string, copyID uint64, why string) error {
-	return l.each(ctx, []string{did}, func(_ int, r *repo) {
-		if r.Copy == copyID {
-			r.FoundDamaged(why)
-		}
-	})
-}
-
-// held reads the whole copy that a change starts from. A damaged one gets here
-// only when nothing better is to be had: its account is gone, or the operator
-// has accepted the loss.
-func (l *Leader) held(base *actor.State) iter.Seq2[atp.Entry, error] {
-	if base.Damaged {
-		return l.view.Salvage(base.Copy)
-	}
-	return l.view.Checked(base)
-}
-
-// deleteCopy removes the copy that a change starts from.
-func (p *prepared) deleteCopy(base *actor.State) error {
-	if !base.Damaged {
-		return p.writes.DeleteCopy(p.l.view, base.Copy)
-	}
-	p.writes.DeleteDamagedCopy(base.Copy)
-	return nil
-}
-
 // link is one proven step between two trees. Its ops have no records.
 type link struct {
 	from, to atp.CID
@@ -75,7 +39,7 @@ type link struct {
 
 // repair replaces a damaged copy. On the operator's order, what cannot be
 // restored gives way to the export, as a difference from what can be read.
-func (j *job) repair(x *verify.Export, head verify.Commit, state *actor.State) error {
+func (j *Job) repair(x *verify.Export, head verify.Commit, state *actor.State) error {
 	err := j.goBack(x, head, state)
 	if stuck, _ := irreparable(err); stuck && state.Forced && head.Rev > state.Rev {
 		return j.land(x, head)
@@ -84,7 +48,7 @@ func (j *job) repair(x *verify.Export, head verify.Commit, state *actor.State) e
 }
 
 // goBack rewrites the held revision from an export.
-func (j *job) goBack(x *verify.Export, head verify.Commit, state *actor.State) error {
+func (j *Job) goBack(x *verify.Export, head verify.Commit, state *actor.State) error {
 	j.borrowFrom(x, state)
 	var after store.InboxKey
 	onward := map[atp.CID][]link{}
@@ -102,7 +66,7 @@ func (j *job) goBack(x *verify.Export, head verify.Commit, state *actor.State) e
 		}
 		root, undo, err := wayBack(x, state.Root, onward)
 		if err == nil {
-			return j.l.runBulk(j.ctx, j.restore(x, head, root, undo, state))
+			return j.shard.RunBulk(j.ctx, j.restore(x, head, root, undo, state))
 		}
 		if !errors.Is(err, errNoWayBack) || time.Now().After(deadline) || !syncx.Sleep(j.ctx, 200*time.Millisecond) {
 			return err
@@ -137,17 +101,17 @@ func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]link) (root at
 }
 
 // restore writes the held revision as a new copy, with no change for the apps.
-func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo map[string]atp.CID, state *actor.State) bulk {
-	l := j.l
-	return bulk{
-		did: j.did, class: actor.Repair,
-		check: func(r *repo, _ bool) error {
+func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo map[string]atp.CID, state *actor.State) change.Bulk {
+	s := j.shard
+	return change.Bulk{
+		DID: j.did, Class: actor.Repair,
+		Check: func(r *actor.Repo, _ bool) error {
 			if r.Void(j.attempt) || !r.Damaged || r.Root != state.Root {
 				return actor.ErrVoid
 			}
 			return nil
 		},
-		build: func(p *prepared, base *actor.State) (func(*repo, actor.World), error) {
+		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
 			commit := base.Commit
 			// A waiting commit would replace a bad block too, but it might never apply.
 			if store.CheckCommit(j.did, base) != nil {
@@ -157,31 +121,31 @@ func (j *job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 				commit = string(head.Block)
 			}
 			var tree verify.RootBuilder
-			copyID := p.newID()
-			packed, err := p.pack(copyID, func(fn func(atp.Entry) error) error {
-				return l.undone(x, root, undo, base, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
+			copyID := p.NewID()
+			packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
+				return s.undone(x, root, undo, base, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
 			})
 			if err != nil {
 				return nil, err
 			} else if tree.Root() != base.Root {
 				return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
 			}
-			p.logged = changelog.Repaired(new(describe(app.Status, j.did, base)))
-			return func(r *repo, w actor.World) {
-				packed.setCopy(&r.State, copyID)
+			p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
+			return func(r *actor.Repo, w actor.World) {
+				packed.SetCopy(&r.State, copyID)
 				r.Commit = commit
 				r.Repaired(w)
 				r.EndFetch()
-			}, p.deleteCopy(base)
+			}, p.DeleteCopy(base)
 		},
 	}
 }
 
 // undone passes fn the entries under root with undo applied. A record that the
 // host has replaced comes from our own copy, or with luck from among x's blocks.
-func (l *Leader) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, fn func(atp.Entry) error) error {
+func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, fn func(atp.Entry) error) error {
 	own := func(path string) atp.Entry {
-		e, _ := l.view.Record(base.Copy, path, nil) // Its CID is computed from its bytes.
+		e, _ := s.View.Record(base.Copy, path, nil) // Its CID is computed from its bytes.
 		return e
 	}
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(undo)), func(path string) bool { return undo[path].IsZero() })
@@ -191,7 +155,7 @@ func (l *Leader) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID,
 			continue
 		}
 		record, err := x.Block(undo[path])
-		if mirrored := l.kept(path, atp.Record{}) != nil; err != nil && mirrored && !base.Forced {
+		if mirrored := s.Kept(path, atp.Record{}) != nil; err != nil && mirrored && !base.Forced {
 			return fmt.Errorf("%w: %s", errRecordLost, path)
 		}
 		notOurs[path] = atp.Entry{Path: path, CID: undo[path], Record: record}

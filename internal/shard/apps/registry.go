@@ -1,0 +1,255 @@
+// Package apps keeps a shard's versions of the Go apps: which there are, which is
+// live, how each is built and dropped, and the log that each may append to.
+package apps
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Set is a shard's apps at one moment.
+//
+// A change is prepared and published under the set that it began with, so adding
+// or dropping an app never makes a large load start again. Instead the app waits:
+// a new one is not replayed to, and an old one's data is not deleted, until the
+// changes that began before have ended.
+type Set struct {
+	list       []*Version
+	last       uint32 // the highest ID ever given
+	generation uint64 // rises with each new set
+}
+
+// Last returns the highest ID that had been given.
+func (s *Set) Last() uint32 { return s.last }
+
+// Fed yields the versions that are still given changes.
+func (s *Set) Fed(yield func(*Version) bool) {
+	for _, a := range s.list {
+		if !a.lapsed.Load() && !yield(a) {
+			return
+		}
+	}
+}
+
+// Registry is a shard's apps, for one leader.
+type Registry struct {
+	log    *entry.Log
+	ctx    context.Context
+	view   store.View
+	config Config
+
+	set     atomic.Pointer[Set] // changing it takes the log's lock
+	users   users
+	missing atomic.Pointer[[]string] // see Missing
+}
+
+// Config is the node's side of a Registry.
+type Config struct {
+	// Program is the versions that this node can run.
+	Program []app.Config
+	// Overtaken reports whether another node is known to have newer ones.
+	Overtaken func() bool
+	Logger    *slog.Logger
+}
+
+// Load takes the apps' stored rows, and the highest ID ever given.
+func Load(log *entry.Log, view store.View, c Config, rows []store.App, last uint32) (*Registry, error) {
+	r := &Registry{log: log, ctx: log.Context(), view: view, config: c, users: users{counts: map[uint64]int{}}}
+	set := &Set{last: last}
+	for _, row := range rows {
+		head, err := view.LogHead(row)
+		if err != nil {
+			return nil, err
+		}
+		a := r.newVersion(row)
+		a.head, set.list = head, append(set.list, a)
+	}
+	r.set.Store(set)
+	return r, nil
+}
+
+// Last returns the highest ID that an app has been given.
+func (r *Registry) Last() uint32 { return r.set.Load().last }
+
+// list returns the present versions. Under the log's lock, they stay so.
+func (r *Registry) list() []*Version { return r.set.Load().list }
+
+// replace makes list the shard's apps, and returns their generation.
+func (r *Registry) replace(e *entry.Entry, list []*Version) uint64 {
+	set := &Set{list: list, last: e.Header.LastApp, generation: r.set.Load().generation + 1}
+	r.set.Store(set)
+	return set.generation
+}
+
+// users counts the changes in hand, by the generation of their set.
+type users struct {
+	mu     sync.Mutex
+	counts map[uint64]int
+}
+
+// Use returns the present set, for one change. Call Release when that is published or abandoned.
+func (r *Registry) Use() *Set {
+	u := &r.users
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	set := r.set.Load()
+	u.counts[set.generation]++
+	return set
+}
+
+// Release ends the use of a set.
+func (r *Registry) Release(set *Set) {
+	u := &r.users
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.counts[set.generation]--; u.counts[set.generation] == 0 {
+		delete(u.counts, set.generation)
+	}
+}
+
+// predated reports whether a change is in hand that began before a was added or stopped.
+func (r *Registry) predated(a *Version) bool {
+	var since uint64
+	r.log.Locked(func(*store.Header) { since = a.since })
+	u := &r.users
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for generation := range u.counts {
+		if generation < since {
+			return true
+		}
+	}
+	return false
+}
+
+// Version is one version of an app.
+type Version struct {
+	id      uint32
+	name    string
+	version int
+	handler app.App // nil if this node lacks it
+	lapsed  atomic.Bool
+	stacks  rate.Sometimes // a bug that panics on every repo must not fill the disk with them
+
+	// Guarded by the log's lock.
+	row       store.App
+	head      uint64    // of its log, segment included
+	segment   []byte    // items of the open entry
+	since     uint64    // the generation in which it was added or stopped
+	stoppedAt time.Time // by this leader
+}
+
+// is needs the log's lock.
+func (a *Version) is(name string) bool { return a.name == name && !a.row.Dropping }
+
+func (r *Registry) newVersion(row store.App) *Version {
+	a := &Version{id: row.ID, name: row.Name, version: row.Version, row: row, head: row.Start}
+	a.lapsed.Store(row.Lapsed)
+	a.stacks.Interval = time.Minute
+	for _, c := range r.config.Program {
+		if c.Name == row.Name && c.Version == row.Version {
+			a.handler = c.App
+		}
+	}
+	return a
+}
+
+func (r *Registry) add(e *entry.Entry, row store.App) {
+	e.Header.LastApp++
+	row.ID, row.Start, row.Acked = e.Header.LastApp, e.Header.LogFloor+1, e.Header.LogFloor+1
+	row.Complete = e.Header.LastRepo == 0
+	// An app's first version in an empty shard has nothing to be built from, and nothing to fall back on.
+	row.Building = !row.Complete || slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) })
+	e.PutApp(row)
+	a := r.newVersion(row)
+	a.since = r.replace(e, append(slices.Clone(r.list()), a))
+}
+
+// AllVersions makes Drop take every version of an app.
+const AllVersions = -1
+
+// Drop removes an app, in one write. Its data is deleted afterwards.
+func (r *Registry) Drop(ctx context.Context, name string, version int) error {
+	return r.log.Commit(ctx, func(e *entry.Entry) {
+		for _, a := range r.list() {
+			if a.is(name) && (version == AllVersions || version == a.version) {
+				r.drop(e, a)
+			}
+		}
+	})
+}
+
+// drop frees the app's name, and leaves its data to finishDrop.
+func (r *Registry) drop(e *entry.Entry, a *Version) {
+	r.stop(e, a)
+	r.update(e, a, func(row *store.App) { row.Dropping, row.Name = true, "" })
+	e.Header.LogFloor = max(e.Header.LogFloor, a.head)
+}
+
+// stop gives the app no more changes, and has its readers refused.
+func (r *Registry) stop(e *entry.Entry, a *Version) {
+	r.update(e, a, func(row *store.App) { row.Lapsed, row.Complete = true, false })
+	a.lapsed.Store(true)
+	a.since, a.stoppedAt = r.replace(e, r.list()), time.Now()
+}
+
+// finishDrop deletes a dropped app's data, once no change in hand can add to it.
+func (r *Registry) finishDrop(a *Version) error {
+	if r.predated(a) {
+		return nil
+	}
+	// The log's runs are found through the store.
+	if err := r.log.Settle(r.ctx); err != nil {
+		return err
+	}
+	if err := r.trim(r.ctx, a, math.MaxUint64); err != nil {
+		return err
+	}
+	return r.log.Commit(r.ctx, func(e *entry.Entry) {
+		e.DeleteApp(a.id)
+		r.replace(e, slices.DeleteFunc(slices.Clone(r.list()), func(b *Version) bool { return a == b }))
+	})
+}
+
+// rowOf returns the app's row as of the open entry.
+func (r *Registry) rowOf(a *Version) (row store.App) {
+	r.log.Locked(func(*store.Header) { row = a.row })
+	return row
+}
+
+// update changes an app's row, unless the app has been dropped.
+func (r *Registry) update(e *entry.Entry, a *Version, fn func(*store.App)) {
+	if slices.Contains(r.list(), a) {
+		fn(&a.row)
+		e.PutApp(a.row)
+	}
+}
+
+// ID names the version's rows, and is never given again.
+func (a *Version) ID() uint32 { return a.id }
+
+// Apply gives a version a change. A panic becomes an error.
+func (r *Registry) Apply(ctx context.Context, a *Version, c *app.Change, b *app.Batch) (err error) {
+	defer func() {
+		if v := recover(); v != nil {
+			err = fmt.Errorf("panic: %v", v)
+			a.stacks.Do(func() {
+				r.config.Logger.Error("an app panicked", "app", a.name, "did", c.DID, "panic", v, "stack", string(debug.Stack()))
+			})
+		}
+	}()
+	return a.handler.Apply(ctx, c, b)
+}

@@ -1,0 +1,171 @@
+package apps
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// Of a Go app's versions, only the live one may hold anything up: the newest that
+// has been complete in every shard. Its failure parks the repo, and without it
+// the shard stands still. Any other version is stopped when it fails or when the
+// leader's program lacks it, and is built again later from the local copy.
+
+// maxRebuildWait bounds the wait before a version that keeps failing is built again.
+const maxRebuildWait = time.Hour
+
+// ErrVersionStopped means that a change must be prepared again, without the version that failed.
+var ErrVersionStopped = errors.New("a version of an app was stopped")
+
+// built reports whether a version has been complete in every shard, and is still fed.
+func (a *Version) built() bool { return a.row.Complete && !a.row.Building && !a.row.Lapsed }
+
+// isLive needs the log's lock.
+func (s *Set) isLive(a *Version) bool {
+	return a.built() && !slices.ContainsFunc(s.list, func(b *Version) bool {
+		return b.is(a.name) && b.version > a.version && b.built()
+	})
+}
+
+// Promote records that a version is complete in every shard.
+func (r *Registry) Promote(ctx context.Context, name string, version int) error {
+	return r.log.Commit(ctx, func(e *entry.Entry) {
+		for _, a := range r.list() {
+			if a.is(name) && a.version == version && a.row.Complete {
+				r.update(e, a, func(row *store.App) { row.Building, row.Failures = false, 0 })
+			}
+		}
+	})
+}
+
+// Failed returns an Error if the repo must wait for the app, and otherwise stops the app.
+func (r *Registry) Failed(a *Version, did string, cause error) error {
+	var outcome error = &Error{a.name, cause}
+	err := r.log.Commit(r.ctx, func(e *entry.Entry) {
+		if r.set.Load().isLive(a) {
+			return
+		}
+		outcome = ErrVersionStopped
+		if a.row.Lapsed {
+			return
+		}
+		r.stop(e, a)
+		r.update(e, a, func(row *store.App) {
+			row.Failures++
+			row.Problem = actor.Shorten(fmt.Sprintf("it failed on %s, and will be built again: %v", did, cause))
+		})
+		r.config.Logger.Warn("a version of an app that is not live has failed; this shard will build it again",
+			"app", a.name, "version", a.version, "did", did, "in", rebuildWait(a.row.Failures), "err", cause)
+	})
+	return cmp.Or(err, outcome)
+}
+
+func rebuildWait(failures int) time.Duration {
+	return min(time.Second/2<<min(failures, 16), maxRebuildWait)
+}
+
+// rebuild starts a stopped version afresh once its wait is over. A new leader
+// does not wait, since its program may have been mended.
+func (r *Registry) rebuild(a *Version) error {
+	var due bool
+	r.log.Locked(func(*store.Header) { due = time.Since(a.stoppedAt) >= rebuildWait(a.row.Failures) })
+	if !due {
+		return nil
+	}
+	return r.log.Commit(r.ctx, func(e *entry.Entry) {
+		if a.row.Dropping {
+			return
+		}
+		r.add(e, store.App{Name: a.name, Version: a.version, Failures: a.row.Failures, Problem: a.row.Problem})
+		r.drop(e, a)
+	})
+}
+
+// Adopt makes the shard's Go apps those of this node's program. It waits
+// while that would lose a live app's state by mistake.
+func (r *Registry) Adopt() error {
+	defer r.missing.Store(nil)
+	for {
+		var missing []string
+		var differs bool
+		r.log.Locked(func(h *store.Header) { missing, differs = r.compare(h, r.set.Load()) })
+		if len(missing) == 0 && !differs {
+			return nil
+		} else if len(missing) == 0 {
+			return r.log.Commit(r.ctx, r.matchProgram)
+		}
+		if r.missing.Swap(&missing) == nil {
+			r.config.Logger.Error("this program lacks an app that the mirror feeds, so the shard stands still: run a program that has the app, or drop it", "apps", missing)
+		}
+		if !syncx.Sleep(r.ctx, 200*time.Millisecond) {
+			return entry.ErrStopped
+		}
+	}
+}
+
+// Missing names the apps for lack of which the shard stands still.
+func (r *Registry) Missing() []string {
+	if missing := r.missing.Load(); missing != nil {
+		return *missing
+	}
+	return nil
+}
+
+// compare names the apps to wait for, and reports whether there are others to add or drop.
+func (r *Registry) compare(h *store.Header, apps *Set) (missing []string, differs bool) {
+	for _, a := range apps.list {
+		if a.handler != nil || a.row.Dropping {
+			continue
+		}
+		differs = true
+		if h.LastRepo > 0 && apps.isLive(a) && !r.replaces(apps, a) {
+			missing = append(missing, fmt.Sprintf("%s version %d", a.name, a.version))
+		}
+	}
+	return missing, differs || len(r.unregistered(apps)) > 0
+}
+
+// replaces reports whether this node's program takes the place of a live version that it lacks.
+// With only older versions that have yet to be built, it does so once no other node is known to have a newer program.
+func (r *Registry) replaces(apps *Set, a *Version) bool {
+	fallback := func(b *Version) bool { return b.is(a.name) && b.handler != nil && b.built() }
+	return slices.ContainsFunc(r.config.Program, func(c app.Config) bool {
+		return c.Name == a.name && (c.Version > a.version || slices.ContainsFunc(apps.list, fallback) || !r.config.Overtaken())
+	})
+}
+
+// unregistered returns the program's apps that the shard lacks.
+func (r *Registry) unregistered(apps *Set) []app.Config {
+	return slices.DeleteFunc(slices.Clone(r.config.Program), func(c app.Config) bool {
+		return slices.ContainsFunc(apps.list, func(a *Version) bool { return a.is(c.Name) && a.version == c.Version })
+	})
+}
+
+func (r *Registry) matchProgram(e *entry.Entry) {
+	for _, a := range r.list() {
+		if a.handler == nil && !a.row.Dropping {
+			r.config.Logger.Info("this program lacks a version of an app, so the shard drops it", "app", a.name, "version", a.version)
+			r.drop(e, a)
+		}
+	}
+	for _, c := range r.unregistered(r.set.Load()) {
+		r.add(e, store.App{Name: c.Name, Version: c.Version})
+	}
+}
+
+// Error is a failure of an app, as against one of the engine.
+type Error struct {
+	app string
+	err error
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("app %s: %v", e.app, e.err) }

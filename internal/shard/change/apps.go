@@ -1,0 +1,139 @@
+package change
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// RunApps gives the change to each app that wants says is to have it. base is
+// the repo before the change, and pending its writes that may not be applied.
+func (p *Prepared) RunApps(base *actor.State, pending store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) (err error) {
+	s := p.shard
+	p.repo = base.ID
+	draft := store.NewDraft(s.View.Shard, base.ID, &draftAhead{Prepared: p, base: base, pending: pending})
+	defer draft.Close()
+	var failure error // of the engine's own, while an app was running
+	change.Ops = p.iterate(ops, &failure)
+	inline := 0 // bytes of items that are to go into the entry that publishes
+	for a := range p.apps.Fed {
+		if !wants(a.ID()) {
+			continue
+		}
+		out := apps.Output{To: a}
+		out.Items.Repo = base.ID
+		batch := app.NewBatch(draft, store.Space{App: a.ID(), Repo: base.ID}, func(item []byte) {
+			if failure == nil {
+				failure = p.appendItem(&out, item)
+			}
+		})
+		own := change
+		end := app.Begin(batch, change.Kind)
+		err := s.Apps.Apply(p.ctx, a, &own, batch)
+		end()
+		if own := errors.Join(failure, draft.Err()); own != nil {
+			return own
+		}
+		if err = errors.Join(err, app.Failure(batch)); err != nil && p.ctx.Err() != nil {
+			return p.ctx.Err()
+		} else if err != nil {
+			return s.Apps.Failed(a, change.DID, err)
+		}
+		if inline+len(out.Items.Bytes) > entry.PartBytes {
+			if err := p.writeAhead(&out); err != nil {
+				return err
+			}
+		}
+		if inline += len(out.Items.Bytes); len(out.Items.Bytes) > 0 || out.Run != 0 {
+			p.logs = append(p.logs, out)
+		}
+	}
+	if change.Kind == app.Purge {
+		draft.Purge()
+	}
+	p.stages, err = draft.Finish(!p.paced)
+	return err
+}
+
+var errEnough = errors.New("the app has read enough")
+
+// iterate shows an app the ops of the mirrored collections.
+func (p *Prepared) iterate(ops Ops, failure *error) iter.Seq[atp.Op] {
+	filter := p.shard.Collections
+	return func(yield func(atp.Op) bool) {
+		n := 0
+		err := ops(func(op atp.Op) error {
+			if n++; *failure != nil || (len(filter) == 0 || filter.Match(op.Collection())) && !yield(op) {
+				return errEnough
+			}
+			return pace.Breathe(p.ctx, n)
+		})
+		if err != nil && !errors.Is(err, errEnough) {
+			*failure = err
+		}
+	}
+}
+
+func (p *Prepared) appendItem(out *apps.Output, item []byte) error {
+	out.Items.Continue()
+	if len(out.Items.Bytes) >= entry.PartBytes/2 {
+		if err := p.writeAhead(out); err != nil {
+			return err
+		}
+	}
+	out.Items.Append(item)
+	return nil
+}
+
+// writeAhead moves an app's items so far into its run.
+func (p *Prepared) writeAhead(out *apps.Output) error {
+	if out.Run == 0 {
+		out.Run = p.NewID()
+	}
+	out.Length += uint64(len(out.Items.Bytes))
+	p.Writes.PutRunPart(out.Run, out.Length, out.Items.Bytes)
+	out.Items.Bytes = nil
+	return p.spill()
+}
+
+// Describe starts a change that leaves the repo's revision as it is.
+func Describe(kind app.Kind, did string, s *actor.State) app.Change {
+	c := app.Change{Kind: kind, DID: did, Rev: s.Rev, Root: s.Root, Active: s.Active(), Status: s.Status, Handle: s.Handle, Host: s.Host}
+	if s.Loaded() {
+		c.Since = s.Rev
+	}
+	return c
+}
+
+// Followers chooses the apps that get a repo's next change.
+func Followers(s *actor.State) func(app uint32) bool {
+	return func(app uint32) bool { return !s.Loaded() || s.HasSeen(app) }
+}
+
+// LogChange prepares the change's entry in the shard's log. It must come before
+// anything is written under other IDs than those from NewID.
+func (p *Prepared) LogChange(change app.Change, ops Ops) (err error) {
+	var failure error
+	change.Ops = p.iterate(ops, &failure)
+	if p.Logged, err = changelog.NewDraft(&change, p); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// NewRun is part of [changelog.Ahead].
+func (p *Prepared) NewRun() uint64 { return p.NewID() }
+
+// WriteAhead is part of [changelog.Ahead].
+func (p *Prepared) WriteAhead(fn func(*store.Writes)) error {
+	fn(p.Writes)
+	return p.spill()
+}

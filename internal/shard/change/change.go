@@ -1,0 +1,188 @@
+// Package change prepares one change to a repo: its records, the apps' rows and its entry in
+// the change log. The repo's queue then publishes all of it in one write, or abandons it.
+package change
+
+import (
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Shard is where changes are made.
+type Shard struct {
+	Log         *entry.Log
+	View        store.View // the store as it is now, not a snapshot
+	Apps        *apps.Registry
+	Collections collections.Filter
+	Pacer       *pace.Pacer
+	// Spawn runs a function in the background. Its error ends the leader.
+	Spawn func(func() error) bool
+}
+
+// Prepared is a change on its way to publication. Whatever would make it too
+// large for one log entry is written ahead, under IDs that no reader knows.
+type Prepared struct {
+	// Writes go into the entry that publishes.
+	Writes *store.Writes
+	// Logged is nil if consumers are not to hear of the change.
+	Logged *changelog.Draft
+	// Arrived is when the frame came, for a live commit.
+	Arrived time.Time
+
+	shard *Shard
+	ctx   context.Context
+	class actor.Class
+	paced bool // false on a repo's queue, which must not wait for backfill
+	apps  *apps.Set
+
+	logs    []apps.Output
+	repo    uint32 // whose rows these are
+	rows    []atp.Op
+	stages  []store.Layer
+	release []func() // once it is applied or abandoned
+
+	ids    []uint64
+	marked int           // so many of ids have an intent row
+	ahead  *entry.Ticket // of the last write ahead
+}
+
+// Prepare begins a change, which must be published or abandoned.
+func (s *Shard) Prepare(ctx context.Context, class actor.Class, paced bool) *Prepared {
+	return &Prepared{shard: s, ctx: ctx, class: class, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites()}
+}
+
+// Context ends when the change is called off.
+func (p *Prepared) Context() context.Context { return p.ctx }
+
+// LastApp returns the highest ID among the apps that the change began with.
+func (p *Prepared) LastApp() uint32 { return p.apps.Last() }
+
+// Rows returns the ops that PutOps has written.
+func (p *Prepared) Rows() []atp.Op { return p.rows }
+
+// SentAhead reports whether a part of the change is in the log already.
+func (p *Prepared) SentAhead() bool { return p.marked > 0 }
+
+// HasParts reports whether the change has packs, stages or runs.
+func (p *Prepared) HasParts() bool { return len(p.ids) > 0 }
+
+// Admit waits until the write that publishes may go into the log.
+func (p *Prepared) Admit() error {
+	release, err := p.admit()
+	if err == nil {
+		p.release = append(p.release, release)
+	}
+	return err
+}
+
+func (p *Prepared) admit() (release func(), err error) {
+	return p.shard.Pacer.Admit(p.ctx, p.class, p.shard.Log.Strain, p.Writes.Rows(), p.Writes.Len())
+}
+
+// NewID names a copy, a stage or a run.
+func (p *Prepared) NewID() uint64 {
+	p.ids = append(p.ids, p.shard.Log.NewID())
+	return p.ids[len(p.ids)-1]
+}
+
+// spill sends the writes ahead if there are enough of them. Until the last
+// call, they must all be under IDs from NewID.
+func (p *Prepared) spill() error {
+	if p.Writes.Len() < entry.PartBytes {
+		return nil
+	}
+	return p.sendAhead()
+}
+
+// storeAhead returns once the store shows all the writes so far.
+func (p *Prepared) storeAhead() error {
+	if err := p.sendAhead(); err != nil {
+		return err
+	}
+	return p.shard.Log.Wait(p.ctx, p.ahead)
+}
+
+func (p *Prepared) sendAhead() (err error) {
+	release := func() {}
+	if p.paced {
+		if release, err = p.admit(); err != nil {
+			return err
+		}
+	}
+	for ; p.marked < len(p.ids); p.marked++ {
+		p.Writes.Intend(p.ids[p.marked])
+	}
+	p.ahead, err = p.shard.Log.Write(p.Writes, release)
+	p.Writes = p.shard.View.Shard.NewWrites().Reserve(entry.PartBytes + entry.PartBytes/4)
+	return err
+}
+
+// Abandon deletes what was written ahead.
+func (p *Prepared) Abandon() {
+	for _, release := range p.release {
+		release()
+	}
+	p.shard.Apps.Release(p.apps)
+	if s := p.shard; p.marked > 0 {
+		s.Spawn(func() error {
+			if err := s.Log.Wait(s.Log.Context(), p.ahead); err != nil {
+				return err
+			}
+			return s.abandon(p.ids[:p.marked])
+		})
+	}
+}
+
+// AppendTo publishes the change.
+func (p *Prepared) AppendTo(e *entry.Entry, s *actor.State) {
+	stack, now := e.Stack, actor.At(time.Now())
+	stack.Add(e.Writes, p.Writes, p.repo, now)
+	stack.Publish(e.Writes, p.stages, now)
+	for _, id := range p.ids[:p.marked] {
+		e.Fulfil(id)
+	}
+	if p.Logged != nil {
+		p.Logged.Append(e.Changes(), &s.InLog)
+	}
+	for _, out := range p.logs {
+		out.Append(e)
+	}
+	if !p.Arrived.IsZero() {
+		e.Arrived(p.Arrived)
+	}
+	e.Finally(p.release...)
+}
+
+// Published follows an AppendTo whose entry the log has taken.
+func (p *Prepared) Published() { p.shard.Apps.Release(p.apps) }
+
+// AbandonIntents deletes what earlier leaders wrote ahead and never published.
+func (s *Shard) AbandonIntents() error {
+	ids, err := s.View.Intents()
+	if err != nil {
+		return err
+	}
+	return s.abandon(ids)
+}
+
+// abandon deletes the writes under ids, which must all have been applied.
+func (s *Shard) abandon(ids []uint64) error {
+	for _, id := range ids {
+		w := s.View.Shard.NewWrites()
+		if err := w.Abandon(s.View, id); err != nil {
+			return err
+		}
+		if _, err := s.Log.Write(w); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,28 @@
+package entry
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// LagBounds are the upper bounds of the lag histogram's buckets.
+var LagBounds = [...]time.Duration{
+	10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond,
+	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond,
+	5 * time.Second, 15 * time.Second, time.Minute,
+}
+
+// Stats counts the commits of a node's leaders.
+type Stats struct {
+	Commits atomic.Int64
+	// Lag runs from a commit's arrival to its apply here. The last bucket has no bound.
+	Lag      [len(LagBounds) + 1]atomic.Int64
+	LagNanos atomic.Int64
+}
+
+func (s *Stats) observe(lag time.Duration) {
+	i, _ := slices.BinarySearch(LagBounds[:], lag)
+	s.Lag[i].Add(1)
+	s.LagNanos.Add(int64(lag))
+}

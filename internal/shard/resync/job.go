@@ -1,0 +1,195 @@
+// Package resync brings one repo up to date with its host: it asks about the account,
+// downloads and verifies the export, and turns that into a change or a repair.
+package resync
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Leader is what a job needs of its shard's leader.
+type Leader interface {
+	World() actor.World
+	// Call runs step on a repo's queue.
+	Call(did string, step func(*actor.Repo)) error
+	RunBulk(context.Context, change.Bulk) error
+	// Refresh looks a DID up, and gives its repo the answer.
+	Refresh(ctx context.Context, did string, urgent bool) error
+	// Park holds a repo back after its change failed. It runs on the repo's queue.
+	Park(*actor.Repo, error)
+	// ReportDamage has the node find out whose copy is wrong, if err speaks of damage.
+	ReportDamage(did string, err error)
+}
+
+// Turn is the right to make some requests to one host. See hosts.Turn.
+type Turn interface {
+	Class() actor.Class
+	Status(ctx context.Context, did string, needHead bool) (hosts.RepoStatus, error)
+	Exports(ctx context.Context, did string, since atp.Rev) (hosts.RepoStatus, error)
+	GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error)
+}
+
+// Relays is what is known of the relays, and the way to ask them. See hosts.Service.
+type Relays interface {
+	Relays() []string
+	Relay(name string) hosts.RelayState
+	BansKnown() <-chan struct{}
+	AwaitReading(ctx context.Context, relay string)
+	AskRelay(ctx context.Context, relay, did string, class actor.Class) (hosts.RepoStatus, error)
+}
+
+// Fetches counts a node's fetches.
+type Fetches struct {
+	Loads, Repairs, Failures atomic.Int64 // by outcome
+	Records, FetchedBytes    atomic.Int64 // in those that landed
+}
+
+// Shard is what the jobs of one leader share.
+type Shard struct {
+	Leader
+	*change.Shard
+	Hosts Relays
+	DB    *pebble.DB
+	Spool verify.Spool
+	// Seed is the host name of the mirror that first fetches go to, or "".
+	Seed   string
+	Stats  *Fetches
+	Logger *slog.Logger
+
+	confirmedAt atomic.Pointer[time.Time]
+}
+
+// HostOf returns the host that serves a queue, or "" for a seed that is no
+// longer configured.
+func (s *Shard) HostOf(q store.Queue) string {
+	if q.Host == store.SeedHost {
+		return s.Seed
+	}
+	return q.Host
+}
+
+// Job is one repo's turn at its host. It runs beside the repo's queue.
+type Job struct {
+	shard     *Shard
+	did, host string
+	turn      Turn
+	class     actor.Class
+	ctx       context.Context
+	cancel    context.CancelFunc
+	awaited   syncx.Signal // raised while the repo has commits in its inbox
+
+	step     step
+	state    actor.State // as of when step was planned
+	vetted   bool
+	unheard  bool // a relay failed to answer then
+	attempt  actor.Attempt
+	received bool // the host has begun to send an export
+	first    bool // the rest change.Describe a fetch that has landed
+	records  int64
+}
+
+// step is what a job must do next.
+type step uint8
+
+const (
+	stop step = iota
+	resolve
+	vet
+	check
+	fetch
+)
+
+// NewJob returns a job, which the caller must end with Cancel.
+func (s *Shard) NewJob(ctx context.Context, host, did string, turn Turn) *Job {
+	j := &Job{shard: s, did: did, host: host, turn: turn, class: turn.Class(), awaited: syncx.NewSignal()}
+	j.ctx, j.cancel = context.WithCancel(ctx)
+	return j
+}
+
+// Cancel ends the job's requests.
+func (j *Job) Cancel() { j.cancel() }
+
+// CancelIfVoid runs on the queue, after a step that began with the repo at oldHost.
+// A request to a host that the repo has left would keep the new host's turn waiting.
+func (j *Job) CancelIfVoid(r *actor.Repo, oldHost string) {
+	if r.Fetching && r.Void(j.attempt) || j.host == oldHost && r.Host != oldHost {
+		j.cancel()
+	}
+}
+
+// Awaited says that a commit is waiting for the job.
+func (j *Job) Awaited() { j.awaited.Raise() }
+
+// Unheard reports whether a relay failed to say if it has taken the account down.
+func (j *Job) Unheard() bool { return j.unheard }
+
+// Plan runs on the queue, and reports whether there is a step for Do.
+// Each kind of step comes once, so that a turn is bounded.
+func (j *Job) Plan(r *actor.Repo) bool {
+	last := j.step
+	if last == fetch {
+		return false
+	}
+	j.step = j.next(r)
+	j.state = r.State
+	return j.step > last
+}
+
+func (j *Job) next(r *actor.Repo) step {
+	q, wanted := store.QueueOf(&r.State)
+	switch {
+	case !wanted || q.Class == actor.Keyless || j.shard.HostOf(q) != j.host:
+		return stop
+	case j.class == actor.Repair && q.Class != actor.Repair:
+		return stop // Only its check was urgent.
+	case !r.HasKey(j.shard.World()):
+		return resolve
+	case j.needsVetting(&r.State):
+		return vet
+	case r.Check && r.CheckAt == 0:
+		return check
+	}
+	j.attempt = r.BeginFetch()
+	if r.Inbox > 0 {
+		j.awaited.Raise()
+	}
+	return fetch
+}
+
+// Do takes the planned step, and returns its outcome for the queue to run.
+func (j *Job) Do() func(*actor.Repo) {
+	switch j.step {
+	case resolve:
+		return j.resolve()
+	case vet:
+		return j.vet(&j.state)
+	case check:
+		return j.check(&j.state)
+	default:
+		return j.fetch(&j.state)
+	}
+}
+
+func (j *Job) resolve() func(*actor.Repo) {
+	err := j.shard.Refresh(j.ctx, j.did, j.class == actor.Repair)
+	return func(r *actor.Repo) {
+		if w := j.shard.World(); err != nil && r.Check && r.CheckAt == 0 {
+			r.CheckFailed(w, err)
+		} else if err != nil {
+			r.FetchFailed(w, err, true)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package resync
+
+import (
+	"errors"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// snapshot brings a repo to a commit in an export, as one change. The tree is
+// verified in full before any app sees a record of it.
+func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
+	s := j.shard
+	var admitted verify.Key
+	return change.Bulk{
+		DID: j.did, Class: j.class, Downloaded: true,
+		Check: func(r *actor.Repo, publishing bool) error {
+			switch w := s.World(); {
+			case !publishing:
+				admitted = r.Key
+				return r.Admit(w, j.attempt, head)
+			case r.Void(j.attempt):
+				return actor.ErrVoid
+			case r.Key != admitted || !r.HasKey(w):
+				return r.Signed(w, head) // The key may have been retired meanwhile.
+			}
+			return nil
+		},
+		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
+			ops := s.Difference(p.Context(), base, x, head.Data)
+			copyID, fresh := base.Copy, false
+			var packed change.Counts
+			var small []atp.Op
+			err := change.ErrLarge
+			if base.Loaded() && !base.Damaged {
+				small, err = change.Collect(ops)
+			}
+			if err == nil {
+				ops = change.OpsOf(small)
+			} else if errors.Is(err, change.ErrLarge) {
+				copyID, fresh = p.NewID(), true
+				packed, err = p.Pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(head.Data, fn) })
+			}
+			if err == nil && !base.Loaded() && !x.InMemory() {
+				ops, err = p.PackedOps(copyID)
+			}
+			if err != nil {
+				return nil, err
+			}
+			c := change.Describe(app.Snapshot, j.did, base)
+			c.Rev, c.Root = head.Rev, head.Data
+			if err := p.LogChange(c, ops); err != nil {
+				return nil, err
+			}
+			if err := p.RunApps(base, nil, c, ops, change.Followers(base)); err != nil {
+				return nil, err
+			}
+			added := p.PutOps(copyID, small)
+			if base.Loaded() && copyID != base.Copy {
+				err = p.DeleteCopy(base)
+			}
+			return func(r *actor.Repo, w actor.World) {
+				if fresh {
+					packed.SetCopy(&r.State, copyID)
+				}
+				added.AddTo(&r.State)
+				j.first, j.records = r.Rev == 0, r.Records
+				r.Fetched(w, j.attempt, head)
+				r.TellIdentity = r.TellIdentity || r.Handle != base.Handle || r.Key != base.Key // It changed meanwhile.
+				r.EndFetch()
+			}, err
+		},
+	}
+}

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+func TestAListingWaitsForAStreamHoweverFarBehind(t *testing.T) {
+	var e Env
+	now := time.Now()
+	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
+	e.sawEvent("", rev(time.Hour), now)
+	require.True(t, e.streamBefore("", rev(30*time.Minute)))
+	require.False(t, e.streamBefore("", rev(2*time.Hour)), "the stream has passed it")
+	require.False(t, e.streamBefore("", rev(-time.Hour)), "its host's clock is wrong")
+	e.sawEvent("", rev(time.Hour), now.Add(-time.Minute))
+	require.False(t, e.streamBefore("", rev(30*time.Minute)), "the stream is quiet")
+}
+
+func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
+	e, now := Env{Sources: make([]Source, 2)}, time.Now()
+	rev := func(ago time.Duration) atp.Rev { return atp.Rev(now.Add(-ago).UnixMicro() << 10) }
+	e.sawEvent("late", rev(time.Hour), now)
+	e.sawEvent("timely", rev(0), now)
+	require.False(t, e.streamBefore("", rev(time.Minute)))
+	require.True(t, e.streamBefore("late", rev(time.Minute)))
+	require.False(t, e.streamBefore("timely", rev(time.Minute)))
+	require.False(t, e.streamBefore("unheard", rev(time.Minute)))
+}
