@@ -84,6 +84,7 @@ type event struct {
 	at         int64
 	labels     unique.Handle[labels]
 	opsEnd     uint32 // its ops follow the previous event's, up to here
+	late       uint16 // see noteLate
 	kind       EventKind
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/sim/repo"
+	"github.com/larkfeed/atmirror/sim/spare"
 	"github.com/larkfeed/atmirror/sim/wire"
 )
 
@@ -48,6 +49,7 @@ type download struct {
 
 	bandwidth *rate.Limiter
 	chunk     []byte
+	core      spare.Core // held while it is being made, and not while it is being sent
 }
 
 var chunks = sync.Pool{New: func() any { return new([2 * chunkBytes]byte) }}
@@ -95,6 +97,8 @@ func (h *Host) getRepo(x *exchange, index int) {
 	if a := d.account; a != nil && a.armed.of("resync-race") != nil {
 		since = 0 // The race needs a download that lasts.
 	}
+	d.core.Take()
+	defer d.core.Give()
 	d.snapshot(h)
 	defer d.stopWatching()
 	exporting := &n.Repo(index).downloads().exporting
@@ -212,8 +216,11 @@ func (d *download) send(since Rev) {
 		if block.Record {
 			records++
 		}
-		if len(d.chunk) >= chunkBytes && !d.flush(&records) {
-			return
+		if len(d.chunk) >= chunkBytes {
+			if !d.flush(&records) {
+				return
+			}
+			d.core.Take()
 		}
 	}
 	if d.flush(&records) {
@@ -255,8 +262,9 @@ func (d *download) addDeadBlocks(live repo.Block) {
 	}
 }
 
-// flush sends the chunk, at the pace of the bandwidth, and counts its records.
+// flush gives the core back, sends the chunk at the pace of the bandwidth, and counts its records.
 func (d *download) flush(records *int) bool {
+	d.core.Give()
 	for rest := d.chunk; len(rest) > 0; {
 		size := len(rest)
 		if d.bandwidth != nil {

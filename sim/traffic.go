@@ -124,15 +124,9 @@ func (n *Network) playTraffic(ctx context.Context, began, start time.Time, playe
 		a.locked(func() {
 			if a.writable() {
 				n.commit(a, start.Add(next.after), n.ambient.draw(commits, a.host, &next.luck))
+				n.noteLate(a, time.Since(began)-next.after)
 			}
 		})
-		n.noteLate(time.Since(began) - next.after)
 	}
 	return nil
-}
-
-func (n *Network) noteLate(late time.Duration) {
-	for most := n.stats.maxLate.Load(); int64(late) > most; most = n.stats.maxLate.Load() {
-		n.stats.maxLate.CompareAndSwap(most, int64(late))
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/sim/spare"
 )
 
 const (
@@ -43,6 +44,16 @@ const (
 	Ops   Detail = "ops"   // paths and CIDs
 	Full  Detail = "full"  // records too
 )
+
+// work runs fn for a feed of this detail. Only heads are timed, so the others make do with spare cores.
+func (d Detail) work(fn func()) {
+	if d != Heads {
+		var core spare.Core
+		core.Take()
+		defer core.Give()
+	}
+	fn()
+}
 
 // Change is one whole change, its parts joined.
 type Change struct {
@@ -150,7 +161,7 @@ func (c *Consumer) follow(ctx context.Context, node string, patience time.Durati
 	messages := make(chan *message, feedDecoders)
 	go func() {
 		defer close(messages)
-		err = receive(conn, patience, messages)
+		err = c.receive(conn, patience, messages)
 	}()
 	var held []Change // awaiting a cursor; the next connection sends them again
 	first, broken := true, false
@@ -179,7 +190,7 @@ func (c *Consumer) follow(ctx context.Context, node string, patience time.Durati
 }
 
 // receive stamps each message as it arrives and has it decoded on the side.
-func receive(conn *websocket.Conn, patience time.Duration, out chan<- *message) error {
+func (c *Consumer) receive(conn *websocket.Conn, patience time.Duration, out chan<- *message) error {
 	for ; ; patience = feedSilence {
 		_ = conn.SetReadDeadline(time.Now().Add(patience))
 		_, data, err := conn.ReadMessage()
@@ -190,7 +201,7 @@ func receive(conn *websocket.Conn, patience time.Duration, out chan<- *message) 
 		out <- m
 		go func() {
 			defer close(m.decoded)
-			m.err = json.Unmarshal(data, m)
+			c.Detail.work(func() { m.err = json.Unmarshal(data, m) })
 		}()
 	}
 }

@@ -110,6 +110,7 @@ func Round(v float64) float64 { return math.Round(v*1e4) / 1e4 }
 // and reports snapshots that were not owed.
 func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) Timing {
 	healthy, faulty := series{}, series{}
+	unsent, sent := series{}, series{} // the healthy commits' lag, before and after the relay had them
 	var all, repairs []float64
 	var commits, timedCommits, replayed float64
 	var total, loaded, listed []float64 // by window
@@ -145,6 +146,11 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 			case f.excuse == timed:
 				timedCommits++
 				healthy.add(index, repo, f)
+				before, after := f, f
+				before.seen = f.sent.Add(repo.SentLate(f.rev))
+				after.sent = before.seen
+				unsent.add(index, repo, before)
+				sent.add(index, repo, after)
 				all = append(all, f.seen.Sub(f.sent).Seconds())
 			case f.excuse != damaged && f.via == KindCommit:
 				replayed++
@@ -163,6 +169,11 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 	}
 	if len(repairs) > 0 {
 		fig["repair_p50_s"], fig["repair_max_s"] = percentile(repairs, 0.5), slices.Max(repairs)
+	}
+	for name, part := range map[string]series{"simulator_late_p99_s": unsent, "lag_p99_from_sending_s": sent} {
+		for _, w := range part.windows(false) {
+			fig.Raise(name, w.P99)
+		}
 	}
 	var t Timing
 	t.Windows = append(

@@ -67,7 +67,7 @@ func NewLedger(net *sim.Network, name string, detail Detail, verdict *Verdict) *
 		l.workers.Go(func() {
 			for batch := range p.queue {
 				for _, d := range batch {
-					l.take(p, d.repo, d.change)
+					detail.work(func() { l.take(p, d.repo, d.change) })
 				}
 			}
 		})

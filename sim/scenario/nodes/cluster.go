@@ -48,6 +48,7 @@ type Cluster struct {
 	ip     string
 	join   []string
 	links  *links
+	unpin  func() // lets this process back on the nodes' cores; may be nil
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -68,6 +69,9 @@ func New(cfg Config, count int) (*Cluster, error) {
 	}
 	c := &Cluster{cfg: cfg, secret: rand.Text(), ip: ownLoopback(), relay: cfg.Relay}
 	c.links = newLinks(c.pids)
+	if cfg.Cores > 0 {
+		c.unpin = keepOff(cfg.FirstCore, cfg.FirstCore+count*cfg.Cores)
+	}
 	for range count {
 		n, err := c.Add()
 		if err != nil {
@@ -187,6 +191,9 @@ func (c *Cluster) Close() {
 		_ = n.Kill() // Not running is the state we want.
 	}
 	c.links.close()
+	if c.unpin != nil {
+		c.unpin()
+	}
 }
 
 // pids maps the running nodes' process ids to their numbers.

@@ -4,18 +4,51 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/atmirror/sim/spare"
 )
 
 // childAttr keeps the terminal's Ctrl-C from the nodes, which the runner ends
 // itself, and ends them if the runner dies first.
 func childAttr() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// keepOff moves this process off the cores from first to end, if that leaves it minOwnCores.
+// It would otherwise take them from the nodes whenever exports or its garbage collector could use them.
+func keepOff(first, end int) (undo func()) {
+	const minOwnCores = 4
+	var all unix.CPUSet
+	if unix.SchedGetaffinity(0, &all) != nil {
+		return nil
+	}
+	own := all
+	for core := first; core < end; core++ {
+		own.Clear(core)
+	}
+	if own.Count() < minOwnCores {
+		return nil
+	}
+	runOn(&own)
+	return func() { runOn(&all) }
+}
+
+func runOn(cores *unix.CPUSet) {
+	for range 2 { // A thread that starts meanwhile has its parent's cores.
+		threads, _ := procfs.AllThreads(os.Getpid())
+		for _, t := range threads {
+			_ = unix.SchedSetaffinity(t.PID, cores) // It may have ended.
+		}
+	}
+	runtime.SetDefaultGOMAXPROCS()
+	spare.Resize()
 }
 
 // procUsage returns zeros for a process that has just ended.

@@ -9,6 +9,8 @@ import (
 
 func childAttr() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+func keepOff(_, _ int) func() { return nil }
+
 func procUsage(int) Usage { return Usage{} }
 
 func frozen(int) bool { return true }

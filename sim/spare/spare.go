@@ -1,0 +1,42 @@
+// Package spare keeps the simulator's bulk work to the cores that its timed work does not need.
+//
+// One process stands in for a thousand hosts, a relay and the consumers. Go has no priorities, so hundreds
+// of exports being made, or being checked on the feed, would stand in the run queues in front of the commits
+// that are due and of the clock that stamps their arrival. That delay would count as the mirror's lag.
+package spare
+
+import (
+	"runtime"
+	"sync/atomic"
+)
+
+// timedCores are left for making, sending and timing 15,000 commits a second.
+const timedCores = 3
+
+// cores holds a token for each core in use. It is one for the process, as the cores are.
+var cores atomic.Pointer[chan struct{}]
+
+func init() { Resize() }
+
+// Resize must be called when GOMAXPROCS has changed.
+func Resize() {
+	tokens := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)-timedCores))
+	cores.Store(&tokens)
+}
+
+// Core is one goroutine's use of a spare core. The zero value holds none.
+type Core struct{ tokens chan struct{} }
+
+// Take waits for a core. The caller must give it back before it waits for anything else but a mutex.
+func (c *Core) Take() {
+	c.tokens = *cores.Load()
+	c.tokens <- struct{}{}
+}
+
+// Give returns the core, if one is held.
+func (c *Core) Give() {
+	if c.tokens != nil {
+		<-c.tokens
+		c.tokens = nil
+	}
+}
