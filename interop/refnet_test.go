@@ -269,3 +269,19 @@ func TestRefnetBackfillUnderWrites(t *testing.T) {
 	}
 	m.converge("the writes")
 }
+
+// A mirror that restarts before it has seen any event reads the whole window,
+// with the #identity events that told of the accounts' creation.
+func TestRefnetDeletionAfterAReplayedCreation(t *testing.T) {
+	t.Parallel()
+	m := newMirrored(t, 1, "--accounts=2", "--records=5")
+	m.start()
+	m.follow("app")
+	m.converge("backfill")
+	m.eachNode((*nodes.Node).Kill)
+	m.start()
+	m.act(1, "create")
+	m.converge("the restart")
+	m.act(1, "remove")
+	m.converge("the deletion")
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -126,7 +127,8 @@ func (d *directory) current(index int) *operation {
 }
 
 func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	n, did := d.net, strings.TrimPrefix(r.URL.Path, "/")
+	n := d.net
+	did, wantsLog := strings.CutSuffix(strings.TrimPrefix(r.URL.Path, "/"), "/log/audit")
 	endpoint, index := "lookup", -1
 	if did == "export" || did == "export/stream" {
 		endpoint = did
@@ -151,11 +153,11 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case endpoint == "export/stream":
 		d.stream(x)
 	default:
-		d.lookup(x, did, index)
+		d.lookup(x, did, index, wantsLog)
 	}
 }
 
-func (d *directory) lookup(x *exchange, did string, index int) {
+func (d *directory) lookup(x *exchange, did string, index int, wantsLog bool) {
 	var op *operation
 	if index >= 0 {
 		op = d.current(index)
@@ -166,6 +168,12 @@ func (d *directory) lookup(x *exchange, did string, index int) {
 		writeJSON(x, http.StatusInternalServerError, object{"message": "Internal Server Error"})
 	case op == nil:
 		writeJSON(x, http.StatusNotFound, object{"message": "DID not registered: " + did})
+	case wantsLog:
+		var log []json.RawMessage
+		for ; op != nil; op = op.prev {
+			log = slices.Insert(log, 0, d.line(0, op))
+		}
+		writeJSON(x, http.StatusOK, log)
 	case op.tombstoned:
 		writeJSON(x, http.StatusNotFound, object{"message": "DID not available: " + did})
 	default:
@@ -186,7 +194,7 @@ func (d *directory) line(seq int64, op *operation) []byte {
 
 type sequencedOp struct {
 	Type      string   `json:"type"`
-	Seq       int64    `json:"seq"`
+	Seq       int64    `json:"seq,omitempty"`
 	DID       string   `json:"did"`
 	CID       string   `json:"cid"`
 	CreatedAt string   `json:"createdAt"`

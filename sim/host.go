@@ -184,7 +184,7 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 			f.fire(index)
 			x.WriteHeader(http.StatusInternalServerError)
 		} else if s, ok := h.find(x, index); ok && x.active(s) {
-			writeJSON(x, http.StatusOK, object{"cid": n.headOf(index, s, true).String(), "rev": h.statedRev(index, s)})
+			writeJSON(x, http.StatusOK, object{"cid": n.headOf(index, s).String(), "rev": h.statedRev(index, s)})
 		}
 	default:
 		x.fail(http.StatusNotImplemented, "MethodNotImplemented", "Method Not Implemented")
@@ -222,15 +222,10 @@ func (x *exchange) active(s standing) bool {
 	return s.status == StatusActive
 }
 
-// headOf returns a repo's commit CID. That of an idle repo takes hashing all its records, so unless it
-// must be exact, a stand-in is returned that is the same each time.
-func (n *Network) headOf(index int, s standing, exact bool) CID {
-	switch {
-	case !s.commit.IsZero():
+// headOf returns a repo's commit CID. That of an idle repo takes hashing all its records.
+func (n *Network) headOf(index int, s standing) CID {
+	if !s.commit.IsZero() {
 		return s.commit
-	case !exact:
-		r := repo.NewRand(n.cfg.Seed, saltListed, uint64(index))
-		return r.CID()
 	}
 	slot := &n.slots[index]
 	if slot.head.Load() == nil {
@@ -256,9 +251,9 @@ type repoPage struct {
 func (p *repoPage) add(n *Network, index int, s standing) { p.Repos = append(p.Repos, n.row(index, s)) }
 
 func (n *Network) row(index int, s standing) listedRepo {
-	entry := listedRepo{
-		DID: n.Repo(index).DID(), Head: n.headOf(index, s, n.exactHeads).String(),
-		Rev: s.claimedRev(), Active: s.status == StatusActive,
+	entry := listedRepo{DID: n.Repo(index).DID(), Rev: s.claimedRev(), Active: s.status == StatusActive}
+	if n.exactHeads || !s.commit.IsZero() {
+		entry.Head = n.headOf(index, s).String()
 	}
 	if !entry.Active {
 		entry.Status = s.status

@@ -95,7 +95,7 @@ func init() {
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}
 	}
-	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "bare-rows"} {
+	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "first-rev", "bare-rows"} {
 		kinds["host-"+name] = kind{host: markHost}
 	}
 	for _, name := range []string{"down", "lag", "lag-documents", "lag-export", "lookup-500"} {

@@ -20,12 +20,16 @@ func (h *Host) omits(index int) bool {
 
 // statedRev is what the host gives for a repo's revision, in any reply.
 func (h *Host) statedRev(index int, s standing) any {
-	f := h.faults.of("host-empty-rev", "host-number-rev")
+	f := h.faults.of("host-empty-rev", "host-number-rev", "host-first-rev")
 	if f == nil {
 		return s.claimedRev()
 	}
-	if f.fire(index); f.Kind == "host-number-rev" {
+	f.fire(index)
+	switch f.Kind {
+	case "host-number-rev":
 		return s.rev.Micros()
+	case "host-first-rev":
+		return h.net.world.Base(index).Rev().String()
 	}
 	return ""
 }
@@ -34,7 +38,7 @@ func (h *Host) statedRev(index int, s standing) any {
 func (h *Host) row(index int, s standing) listedRepo {
 	row := h.net.row(index, s)
 	if row.Rev = h.statedRev(index, s); row.Rev != s.claimedRev() {
-		row.Head = h.net.headOf(index, s, true).String() // It is all that a mirror has to go by.
+		row.Head = h.net.headOf(index, s).String() // It is all that a mirror has to go by.
 	}
 	if f := h.faults.of("host-bare-rows"); f != nil {
 		f.fire(index)

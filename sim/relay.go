@@ -90,7 +90,7 @@ func (r *relay) serveRepo(x *exchange, endpoint string, index int) {
 	case endpoint == "getRepoStatus":
 		writeJSON(x, http.StatusOK, statusReply(x.param("did"), s))
 	case x.active(s):
-		writeJSON(x, http.StatusOK, object{"cid": r.net.headOf(index, s, true).String(), "rev": s.rev.String()})
+		writeJSON(x, http.StatusOK, object{"cid": r.net.headOf(index, s).String(), "rev": s.rev.String()})
 	}
 }
 

@@ -31,15 +31,18 @@ func (g *rig) runBroken(minutes int) {
 }
 
 func TestALostCommitIsFoundHoweverPoorTheRow(t *testing.T) {
+	var held *State
 	for name, spoil := range map[string]func(*Claim){
-		"no rev":      func(c *Claim) { c.Rev = 0 },
-		"no head":     func(c *Claim) { c.Head = 0 },
-		"neither":     func(c *Claim) { c.Rev, c.Head = 0, 0 },
-		"an old rev":  func(c *Claim) { c.Rev = 1 },
-		"a wrong rev": func(c *Claim) { c.Rev += 1 << 30 },
+		"no rev":       func(c *Claim) { c.Rev = 0 },
+		"no head":      func(c *Claim) { c.Head = 0 },
+		"neither":      func(c *Claim) { c.Rev, c.Head = 0, 0 },
+		"an old rev":   func(c *Claim) { c.Rev = 1 },
+		"the held rev": func(c *Claim) { c.Rev = held.Rev },
+		"a wrong rev":  func(c *Claim) { c.Rev += 1 << 30 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := loadedRig(t)
+			held = &g.State
 			for lost := range 3 {
 				for range 20 {
 					g.listAs(spoil)
@@ -221,4 +224,17 @@ func TestAProbeThatKeepsFailingIsGivenUp(t *testing.T) {
 	g.do(func() { g.Vouched(g.w) })
 	g.run(time.Minute)
 	g.inStep()
+}
+
+func TestACommitThatIsOnlySignedAnewIsTakenAndEndsTheHint(t *testing.T) {
+	g := loadedRig(t)
+	head := g.truth.head().head
+	g.Commit = "the same revision and tree, under an earlier key"
+	g.w.Now = g.w.Now.Add(time.Minute)
+	g.list()
+	require.True(t, g.Claimed)
+	g.run(time.Hour)
+	g.list()
+	require.False(t, g.Claimed || g.Behind)
+	require.Equal(t, []any{1, string(head.Block)}, []any{g.fetches, g.Commit})
 }

@@ -16,8 +16,8 @@ import (
 //  2. A document has no date, so its values place it. One with a retired key or
 //     host is outdated. Any other is the newest evidence, and the entries that come
 //     before the export shows it are older.
-//  3. Only an entry brings a retired value back. If the export cannot say, a
-//     document does once the value has been retired for maxLag.
+//  3. Only an entry brings a retired value back. If the export cannot say, the DID's own
+//     log does, once the value has been retired for maxLag. A DID with no log has only its document.
 //  4. Events and listings are no evidence. They only prompt a lookup.
 //
 // While the order is open, no key is used.
@@ -148,13 +148,13 @@ func (r *Repo) showsRetired(id Identity) bool {
 }
 
 // takeDocument adopts a document if it is the newest evidence. overruled says
-// that the export is ahead of the documents.
-func (r *Repo) takeDocument(w World, id Identity) (overruled bool, err error) {
+// that other evidence is ahead of it.
+func (r *Repo) takeDocument(w World, id Identity, log *Log) (overruled bool, err error) {
 	if r.showsRetired(id) {
 		switch {
-		case r.vouched(w) && r.Origin == Exported:
+		case r.vouched(w) && r.Origin == Exported, log.endsBefore(r.held()):
 			return true, nil
-		case r.vouched(w) || recent(w, r.ChangedAt):
+		case r.vouched(w) || recent(w, r.ChangedAt) || log == nil && !r.isWeb():
 			// Either the document is behind, or the change has been undone.
 			r.Distrusted = r.Asked
 			return false, ErrOutdated

@@ -37,6 +37,16 @@ type directoryRig struct {
 func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 	d := &directoryRig{rig: newRig(t), follows: follows, placed: map[verify.Key]bool{}}
 	d.log = []operation{{d.truth.id, d.w.Now, d.truth.repo.Clone()}}
+	d.logUpTo = func(Identity) *Log {
+		log := new(Log)
+		for i := range d.log {
+			log.Ops, log.Made = append(log.Ops, d.log[i].id), d.log[i].at
+			if d.document == &d.log[i].id {
+				break
+			}
+		}
+		return log
+	}
 	d.onAnswer = func(id Identity) {
 		// A document proves only the first operation with its key. One with a key that has never
 		// been seen cannot be told from the newest, whatever earlier documents showed.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // A host says which commit a repo is at, in its listing and when asked. If that
@@ -51,7 +52,7 @@ func (r *Repo) answeredAt(w World, c Claim) {
 // compare reports false if the claim names no commit, or an earlier one than is held.
 func (r *Repo) compare(w World, c Claim) bool {
 	switch {
-	case c.Rev == r.Rev || r.holds(c.Head):
+	case c.Rev == r.Rev && c.Head == 0 || r.holds(c.Head):
 		if r.Claimed {
 			r.dropHint()
 			r.catchUp()
@@ -59,7 +60,7 @@ func (r *Repo) compare(w World, c Claim) bool {
 	case c.Rev > r.Rev:
 		r.expect(w, c.Rev, c.Head)
 	case w.Wall() < At(r.Rev.Time()).Add(overtakenFor):
-	case c.Rev == 0 && c.Head != 0:
+	case (c.Rev == 0 || c.Rev == r.Rev) && c.Head != 0:
 		r.expect(w, r.Rev+1, c.Head)
 	default:
 		return false
@@ -69,7 +70,17 @@ func (r *Repo) compare(w World, c Claim) bool {
 
 // holds reports whether head names the held commit or, as some hosts have it, its tree.
 func (s *State) holds(head atp.ShortCID) bool {
-	return head != 0 && (head == s.Root.Short() || head == atp.SumCID(atp.CodecCBOR, []byte(s.Commit)).Short())
+	return head != 0 && (head == s.Root.Short() || head == s.Head())
+}
+
+// Head names the held commit.
+func (s *State) Head() atp.ShortCID { return atp.SumCID(atp.CodecCBOR, []byte(s.Commit)).Short() }
+
+// Resigned takes the commit that the host has named, if it is only the held one signed anew.
+func (r *Repo) Resigned(w World, c verify.Commit) {
+	if c.CID.Short() == r.HintHead && c.DID == r.DID && c.Rev == r.Rev && c.Data == r.Root && r.Signed(w, c) == nil {
+		r.Commit = string(c.Block)
+	}
 }
 
 // expect notes the host's claim to a commit, unless the stream is being given time for another.

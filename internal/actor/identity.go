@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -49,13 +50,16 @@ func (r *Repo) NeedKey(w World) {
 	}
 }
 
-// Announced takes an #identity event. Nothing more is accepted under the held
-// key until a lookup that began after it has answered.
-func (r *Repo) Announced(w World) {
+// Announced takes a sign that the identity has just changed.
+func (r *Repo) Announced(w World) { r.AnnouncedOn(w, 0) }
+
+// AnnouncedOn takes an #identity event with its date, if it has one. Nothing more is
+// accepted under the held key until a lookup that began after it has answered.
+func (r *Repo) AnnouncedOn(w World, date Time) {
 	if r.ID == 0 || r.ignores(w) {
 		return
 	}
-	r.AnnouncedAt = w.Now
+	r.AnnouncedAt, r.AnnouncedFor = w.Now, max(r.AnnouncedFor, cmp.Or(date, w.Wall()))
 	if r.distrust(w); r.Rev == 0 {
 		r.retrySooner(w)
 	}
@@ -133,8 +137,9 @@ func (r *Repo) BeginLookup() uint32 {
 	return r.Asked
 }
 
-// Resolved takes the answer to a lookup. An error is to be treated as the lookup's failure.
-func (r *Repo) Resolved(w World, asked uint32, id Identity) error {
+// Resolved takes the answer to a lookup, with the DID's log if NeedsLog asked for it and
+// it could be read. An error is to be treated as the lookup's failure.
+func (r *Repo) Resolved(w World, asked uint32, id Identity, log *Log) error {
 	if asked <= r.Answered {
 		// A lookup that began later has answered first, though perhaps from a replica that lags.
 		if id.marks() != r.held().marks() && !r.showsRetired(id) {
@@ -143,7 +148,7 @@ func (r *Repo) Resolved(w World, asked uint32, id Identity) error {
 		return nil
 	}
 	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
-	overruled, err := r.takeDocument(w, id)
+	overruled, err := r.takeDocument(w, id, log)
 	if err != nil {
 		return err
 	}
@@ -156,8 +161,8 @@ func (r *Repo) Resolved(w World, asked uint32, id Identity) error {
 	shown := !overruled && (confirms || held != r.held())
 	switch {
 	case r.Distrusted > r.Answered:
-	case shown || !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w):
-		r.AnnouncedAt = 0
+	case shown || !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w) || log.onlyCreatedAt(r.AnnouncedFor):
+		r.AnnouncedAt, r.AnnouncedFor = 0, 0
 	case overruled || !r.vouched(w):
 		r.lookAgain(w)
 	}

@@ -100,7 +100,8 @@ type rig struct {
 	// export, if set, is served in place of the head, and document in place of the DID's.
 	export   *version
 	document *Identity
-	onAnswer func(Identity) // if set, hears each document that the repo takes
+	logUpTo  func(Identity) *Log // as the replica that gave a document has it
+	onAnswer func(Identity)      // if set, hears each document that the repo takes
 
 	shown   version // to the apps
 	hidden  bool
@@ -116,7 +117,10 @@ func newRig(t *testing.T) *rig {
 	a := &account{repo: verifytest.NewRepo(verifytest.DID(1))}
 	a.id = Identity{Key: a.repo.Key(), Host: "https://one.test", Handle: "one.test"}
 	a.commit()
-	return &rig{Repo: Repo{DID: a.repo.DID, State: State{Class: Backfill}}, t: t, truth: a, w: World{Now: At(time.Date(2025, 6, 1, 0, 0, 0, 0, time.UTC))}}
+	return &rig{
+		Repo: Repo{DID: a.repo.DID, State: State{Class: Backfill}}, t: t, truth: a, w: World{Now: At(time.Date(2025, 6, 1, 0, 0, 0, 0, time.UTC))},
+		logUpTo: func(Identity) *Log { return new(Log) },
+	}
 }
 
 // loadedRig returns one that is in step, with nothing on record.
@@ -188,6 +192,10 @@ func (g *rig) perform(task Task) {
 
 func (g *rig) resolve(then func(error)) func(failed bool) {
 	asked, id := g.BeginLookup(), *cmp.Or(g.document, &g.truth.id)
+	var log *Log
+	if g.NeedsLog(g.w, id) {
+		log = g.logUpTo(id)
+	}
 	g.LookingUp = true
 	g.lookups++
 	return func(failed bool) {
@@ -198,7 +206,7 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 		if g.onAnswer != nil && asked > g.Answered {
 			g.onAnswer(id)
 		}
-		then(g.Resolved(g.w, asked, id))
+		then(g.Resolved(g.w, asked, id, log))
 	}
 }
 
@@ -210,7 +218,7 @@ func (g *rig) deliver(frames ...[]byte) {
 		g.do(func() {
 			switch ev.Kind {
 			case verify.KindIdentity:
-				g.Announced(g.w)
+				g.AnnouncedOn(g.w, Time(ev.Date))
 			case verify.KindAccount:
 				g.Account(g.w, Claim{Active: ev.Active, Status: ev.Status})
 			default:
@@ -322,6 +330,7 @@ func (g *rig) fetch(claim Claim) func(bool) {
 	g.fetches++
 	return func(failed bool) {
 		defer g.EndFetch()
+		g.Resigned(g.w, export.head)
 		err := g.Admit(g.w, attempt, export.head)
 		if errors.Is(err, verify.ErrSignature) || errors.Is(err, ErrNoKey) {
 			looking := g.LookingUp

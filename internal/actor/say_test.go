@@ -121,7 +121,7 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 		require.True(t, g.Loaded() && !g.Active())
 		if moved {
 			g.do(func() {
-				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Identity{Key: g.Key, Host: "https://new.test"}))
+				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Identity{Key: g.Key, Host: "https://new.test"}, nil))
 			})
 		} else {
 			g.w.Now = g.CheckAt

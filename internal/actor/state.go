@@ -107,6 +107,7 @@ type State struct {
 	Retired      Marks // keys, hosts and handles that have been seen replaced
 	ChangedAt    Time  // when one was last retired, or a document last brought news
 	AnnouncedAt  Time  // of a change that no document has shown yet
+	AnnouncedFor Time  // the date that its announcer gave it
 
 	// Lookups are numbered. One that began when Asked was n answers every ask
 	// up to n. The key may not be used while Distrusted is above Answered.

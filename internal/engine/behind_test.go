@@ -54,7 +54,7 @@ func (w *world) awaitListing() {
 }
 
 func TestALostCommitIsFoundByItsHeadAlone(t *testing.T) {
-	for _, kind := range []string{"host-empty-rev", "host-number-rev"} {
+	for _, kind := range []string{"host-empty-rev", "host-number-rev", "host-first-rev"} {
 		t.Run(kind, func(t *testing.T) {
 			w := newWorld(t, oneHost(1, 10, sim.Fault{Kind: kind, Host: "0", Early: true}))
 			w.converge()

@@ -12,7 +12,7 @@ import (
 // Every repo is listed every few minutes, nearly always unchanged, and a read of
 // its state costs tens of microseconds, or a seek once the states outgrow memory.
 //
-// It takes about 30 bytes a repo and dies with the leader. Its word counts only
+// It takes about 35 bytes a repo and dies with the leader. Its word counts only
 // for a repo that is not busy, since a write is noted before it is applied.
 type expected struct {
 	mu    sync.Mutex
@@ -22,6 +22,7 @@ type expected struct {
 
 type expectedRow struct {
 	repo   uint32
+	head   uint32    // 0 if none is held
 	digest [2]uint32 // a uint64 would pad the map's slots
 }
 
@@ -44,7 +45,8 @@ func (e *expected) match(did, host string, c actor.Claim) (repo uint32, ok bool)
 	e.mu.Lock()
 	row, ok := e.rows[slotOf(did)]
 	e.mu.Unlock()
-	return row.repo, ok && c.Active && (row.digest == digestOf(did, host, c.Rev) || row.digest == digestOf(did, host, 0))
+	sameHead := row.head == 0 || c.Head == 0 || row.head == uint32(c.Head)
+	return row.repo, ok && c.Active && sameHead && (row.digest == digestOf(did, host, c.Rev) || row.digest == digestOf(did, host, 0))
 }
 
 // saved takes every state that is written.
@@ -79,5 +81,9 @@ func (e *expected) putLocked(r *actor.Repo) {
 	if e.rows == nil {
 		e.rows = map[uint32]expectedRow{}
 	}
-	e.rows[slotOf(r.DID)] = expectedRow{r.ID, digestOf(r.DID, r.Host, r.Rev)}
+	row := expectedRow{repo: r.ID, digest: digestOf(r.DID, r.Host, r.Rev)}
+	if r.Loaded() {
+		row.head = uint32(r.Head())
+	}
+	e.rows[slotOf(r.DID)] = row
 }

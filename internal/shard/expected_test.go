@@ -23,6 +23,8 @@ func TestOnlyAnUnchangedRowIsExpected(t *testing.T) {
 	require.True(t, ok)
 	require.EqualValues(t, 7, id)
 	require.False(t, matches(did, host, actor.Claim{Active: true, Rev: 6}))
+	require.True(t, matches(did, host, actor.Claim{Active: true, Rev: 5, Head: held.Head()}))
+	require.False(t, matches(did, host, actor.Claim{Active: true, Rev: 5, Head: held.Head() + 1}))
 	require.False(t, matches(did, host, actor.Claim{Rev: 5}))
 	require.False(t, matches(did, "https://two.test", same))
 	require.False(t, matches("did:plc:two", host, same))

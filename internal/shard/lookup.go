@@ -86,20 +86,22 @@ func (r *repo) queueLookup() {
 // lookUp resolves a DID, if its repo still needs that.
 func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed bool, err error) {
 	var asked uint32
+	var before actor.Repo
 	_, err = l.call(did, func(r *repo) {
 		if due(r) {
-			asked, r.LookingUp = r.BeginLookup(), true
+			asked, r.LookingUp, before = r.BeginLookup(), true, r.Repo
 			r.holds++
 		}
 	})
 	if err != nil || asked == 0 {
 		return false, err
 	}
-	id, failure := l.resolve(l.ctx, did, urgent)
+	id, log, failure := l.resolve(l.ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.holds--
-		if r.LookingUp = false; failure == nil {
-			failure = r.Resolved(l.world(), asked, id)
+		r.LookingUp = false
+		if failure == nil {
+			failure = r.Resolved(l.world(), asked, id, log)
 		}
 		if failure != nil {
 			r.LookupFailed(l.world(), failure)
@@ -111,27 +113,47 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 // refresh resolves a DID for a caller beside the queue, and waits for the answer.
 func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	var asked uint32
-	var looking bool
-	_, err := l.call(did, func(r *repo) { asked, looking, r.LookingUp = r.BeginLookup(), r.LookingUp, true })
+	var before actor.Repo
+	_, err := l.call(did, func(r *repo) {
+		before = r.Repo
+		asked, r.LookingUp = r.BeginLookup(), true
+	})
 	if err != nil {
 		return err
 	}
-	id, failure := l.resolve(ctx, did, urgent)
+	id, log, failure := l.resolve(ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
-		if r.LookingUp = r.LookingUp && looking; failure == nil {
-			failure = r.Resolved(l.world(), asked, id)
+		r.LookingUp = r.LookingUp && before.LookingUp
+		if failure == nil {
+			failure = r.Resolved(l.world(), asked, id, log)
 		}
 	})
 	return errors.Join(failure, err)
 }
 
-func (l *Leader) resolve(ctx context.Context, did string, urgent bool) (actor.Identity, error) {
+// resolve reads a DID's document, and its log too if the repo, as it was, needs that.
+func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor.Identity, *actor.Log, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	l.env.Stats.Lookups.Add(1)
-	doc, err := l.env.Resolver.Resolve(ctx, did, urgent)
-	if errors.Is(err, identity.ErrNotFound) {
-		return actor.Identity{}, nil
+	doc, err := l.env.Resolver.Resolve(ctx, r.DID, urgent)
+	if err != nil && !errors.Is(err, identity.ErrNotFound) {
+		return actor.Identity{}, nil, err
 	}
-	return actor.Identity(doc), err
+	id := actor.Identity(doc)
+	if !r.NeedsLog(l.world(), id) {
+		return id, nil, nil
+	}
+	states, made, err := l.env.Resolver.Log(ctx, r.DID, urgent)
+	if err != nil {
+		l.logger.Debug("a DID's log could not be read", "did", r.DID, "err", err)
+		return id, nil, nil
+	}
+	// The log may come from another replica than the document did, so its own end is the answer.
+	log := &actor.Log{Made: actor.At(made)}
+	for _, state := range states {
+		id = actor.Identity(state)
+		log.Ops = append(log.Ops, id)
+	}
+	return id, log, nil
 }

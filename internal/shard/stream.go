@@ -178,7 +178,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	l := r.l
 	switch w := l.world(); ev.Kind {
 	case verify.KindIdentity:
-		r.Announced(w)
+		r.AnnouncedOn(w, actor.Time(ev.Date))
 	case verify.KindAccount:
 		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay})
 	case verify.KindCommit, verify.KindSync:

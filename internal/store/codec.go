@@ -118,6 +118,7 @@ func (c *codec) state(s *actor.State) {
 	texts(c, &s.InLog.HadNot)
 	flags(c, &s.Counted)
 	numbers(c, &s.Unkept)
+	numbers(c, &s.AnnouncedFor)
 	flags(c, &s.Withdraw)
 	texts(c, &s.Filters)
 	flags(c, &s.Hidden, &s.HostHidden, &s.Unchosen)

@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"io"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/atp/dagcbor"
@@ -23,6 +24,7 @@ type Event struct {
 	Active   bool    // #account
 	Status   string  // #account; may be empty, and is "unknown" if it is not a short word
 	Handle   string  // #identity; empty unless valid
+	Date     int64   // #identity: its time in Unix milliseconds, or 0
 
 	ops       []byte   // still encoded, so that bad ops cannot hide a signed commit
 	commitCID *atp.CID // #commit
@@ -46,13 +48,14 @@ const (
 	fieldActive
 	fieldStatus
 	fieldHandle
+	fieldTime
 )
 
 // fieldsOf says which fields each kind has. Any other is skipped.
 var fieldsOf = [...]struct{ required, optional field }{
 	KindCommit:   {fieldSeq | fieldDID | fieldRev | fieldBlocks | fieldCommit, fieldOps | fieldSince | fieldPrevData},
 	KindSync:     {fieldSeq | fieldDID | fieldRev | fieldBlocks, 0},
-	KindIdentity: {fieldSeq | fieldDID, fieldHandle},
+	KindIdentity: {fieldSeq | fieldDID, fieldHandle | fieldTime},
 	KindAccount:  {fieldSeq | fieldDID | fieldActive, fieldStatus},
 }
 
@@ -78,6 +81,8 @@ func (k Kind) field(name []byte) (f field) {
 		f = fieldStatus
 	case "handle":
 		f = fieldHandle
+	case "time":
+		f = fieldTime
 	case k.didField():
 		f = fieldDID
 	}
@@ -162,6 +167,11 @@ func (e *Event) read(f field, in *dagcbor.Reader) {
 	case fieldHandle:
 		if handle, _ := atp.Record(in.Skip()).Text(); atp.ValidHandle(handle) {
 			e.Handle = handle
+		}
+	case fieldTime:
+		text, _ := atp.Record(in.Skip()).Text()
+		if date, err := time.Parse(time.RFC3339, text); err == nil {
+			e.Date = date.UnixMilli()
 		}
 	default:
 		in.Skip()
