@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 // A pack is records in path order. It starts with the bits that were lifted out
-// of them, after their length, and the rest is a zstd frame. There each record
-// is the length of the prefix that its path shares with the one before, the rest
-// of the path after its length, and its stored form as lift leaves it.
+// of them, after their length. The rest is a zstd frame, or smallMark and an S2
+// block. There each record is the length of the prefix that its path shares with
+// the one before, the rest of the path after its length, and its stored form as lift leaves it.
 //
 // The stored form is the CID's codec and the record, from which the CID is
 // computed again on reading. A record of a collection that is not mirrored is
@@ -23,6 +25,10 @@ import (
 // packBytes is a pack's size before compression. Reading one old record costs
 // the decompression of one pack.
 const packBytes = 32 << 10
+
+// Up to smallPackBytes a pack is compressed with S2, whose table is as small as its input.
+// zstd would spend 30 µs of cache misses on saving a hundred bytes. No zstd frame starts with smallMark.
+const smallPackBytes, smallMark = 4 << 10, 0
 
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(64<<20))
 
@@ -112,9 +118,29 @@ func (p *Packer) Flush(w *Writes) {
 	if len(p.raw) == 0 {
 		return
 	}
-	p.scratch = p.encoder.EncodeAll(p.raw, append(binary.AppendUvarint(p.scratch[:0], uint64(len(p.bits))), p.bits...))
+	p.scratch = p.compress(append(binary.AppendUvarint(p.scratch[:0], uint64(len(p.bits))), p.bits...))
 	w.set(append(w.Shard.key(tagPack).u64(p.copy), p.last...), p.scratch)
 	p.reset()
+}
+
+// compress appends the unfinished pack's records to dst.
+func (p *Packer) compress(dst []byte) []byte {
+	if len(p.raw) > smallPackBytes {
+		return p.encoder.EncodeAll(p.raw, dst)
+	}
+	dst = slices.Grow(append(dst, smallMark), s2.MaxEncodedLen(len(p.raw)))
+	return append(dst, s2.Encode(dst[len(dst):], p.raw)...)
+}
+
+// decompress undoes compress, into buf if that is large enough.
+func decompress(buf, compressed []byte) ([]byte, error) {
+	block, small := bytes.CutPrefix(compressed, []byte{smallMark})
+	if !small {
+		return decoder.DecodeAll(compressed, buf[:0])
+	} else if n, err := s2.DecodedLen(block); err == nil && n > smallPackBytes {
+		return buf, s2.ErrTooLarge
+	}
+	return s2.Decode(buf, block)
 }
 
 func (p *Packer) reset() { p.raw, p.bits, p.last, p.size = p.raw[:0], p.bits[:0], p.last[:0], 0 }
@@ -133,7 +159,7 @@ func readPack(pack []byte, fn func(*packReader)) (err error) {
 	defer packReaders.Put(r)
 	frame := codec{in: pack}
 	bits := frame.readBytes()
-	if r.raw, err = decoder.DecodeAll(frame.in, r.raw[:0]); err != nil {
+	if r.raw, err = decompress(r.raw, frame.in); err != nil {
 		return fmt.Errorf("%w: pack: %w", ErrCorrupt, err)
 	}
 	r.rest, r.bits, r.path = codec{in: r.raw}, codec{in: bits}, r.path[:0]

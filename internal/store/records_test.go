@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -154,6 +156,12 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 		d.write(func(w *Writes) { require.NoError(t, w.DeleteCopy(d.View, testCopy)) })
 		require.Equal(t, []int{2, 0}, []int{d.count(tagPack), d.count(tagRow)})
 	})
+}
+
+func TestASmallPackThatClaimsToBeLargeIsDamage(t *testing.T) {
+	_, err := decodePack(binary.AppendUvarint([]byte{0, smallMark}, 1<<30))
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorIs(t, err, s2.ErrTooLarge)
 }
 
 func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
