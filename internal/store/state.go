@@ -52,6 +52,12 @@ func stopUnless(more bool) error {
 	return errStop
 }
 
+func encodeState(s *actor.State) []byte {
+	c := codec{writing: true, out: make([]byte, 0, 512)}
+	c.state(s)
+	return c.out
+}
+
 func decodeState(value []byte, s *actor.State) error {
 	c := codec{in: value}
 	if c.state(s); c.failed {
@@ -85,11 +91,11 @@ func (s Shard) queue(q Queue) key { return s.key(tagWanted).host(q.Host).tag(byt
 
 // PutState writes a repo's state. The rows that index repos are all derived
 // from it here, so they cannot disagree with it. old is what was stored before.
-func (w *Writes) PutState(did string, old, now *actor.State) {
+// It returns the state's own row.
+func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 	s := w.Shard
-	c := codec{writing: true, out: make([]byte, 0, 512)}
-	c.state(now)
-	w.set(s.key(tagState).str(did), c.out)
+	row = encodeState(now)
+	w.set(s.key(tagState).str(did), row)
 
 	if old.Key != now.Key || now.Key != "" && old.Host != now.Host {
 		w.putIdentity(did, now)
@@ -122,6 +128,7 @@ func (w *Writes) PutState(did string, old, now *actor.State) {
 	if old.Status != now.Status || old.Orders != now.Orders {
 		w.moveExclusions(did, old, now)
 	}
+	return row
 }
 
 func (w *Writes) move(had bool, from key, has bool, to key) {

@@ -15,12 +15,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-func encodeState(s actor.State) []byte {
-	c := codec{writing: true}
-	c.state(&s)
-	return c.out
-}
-
 // A field that is added to actor.State but not to the codec fails here.
 func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 	var whole actor.State
@@ -44,12 +38,12 @@ func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 		default:
 			v.Set(reflect.ValueOf(verify.EmptyRoot))
 		}
-		require.NoError(t, decodeState(encodeState(s), &back))
+		require.NoError(t, decodeState(encodeState(&s), &back))
 		require.Equal(t, s, back, field.Name)
 		reflect.ValueOf(&whole).Elem().FieldByIndex(field.Index).Set(v)
 	}
 	var back actor.State
-	row := encodeState(whole)
+	row := encodeState(&whole)
 	require.NoError(t, decodeState(append(row, "a later version's field"...), &back))
 	require.Equal(t, whole, back)
 	require.ErrorIs(t, decodeState(row[:len(row)-1], &back), ErrCorrupt)
