@@ -59,6 +59,9 @@ func (t *Turn) Class() Class { return t.job.Class }
 // Yield runs wait before the turn's first request. Few other turns begin meanwhile.
 func (t *Turn) Yield(wait func() error) error { return t.job.Yield(wait) }
 
+// Stored says that what the turn fetched is in the log, so that another may begin.
+func (t *Turn) Stored() { t.job.Stored() }
+
 func (t *Turn) begin() *call {
 	t.job.Fetching()
 	return &call{class: t.job.Class, permit: t.permit.Swap(nil)}

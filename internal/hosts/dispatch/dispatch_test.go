@@ -204,6 +204,24 @@ func TestDownloadsAreNoFurtherAheadThanTheNodeCanStore(t *testing.T) {
 	})
 }
 
+func TestJobsThatOnlyWaitForTheLogHoldNoSlots(t *testing.T) {
+	withRows(t, func(ctx context.Context, j *Job) bool {
+		admitted := fetch(ctx, j, 0, 10*ms, 5*ms, 5*ms)
+		j.Stored()
+		syncx.Sleep(ctx, 40*ms)
+		return admitted
+	}, func(t *testing.T, r *rows) {
+		for i := range 20 {
+			r.want(fmt.Sprint(i), priority.Backfill, 0, 1000)
+		}
+		done := r.doneAfter(time.Second, "0")
+		for i := 1; i < 20; i++ {
+			done += r.doneAfter(0, fmt.Sprint(i))
+		}
+		assert.Greater(t, done, 10_000, "with their slots it would be 4,300")
+	})
+}
+
 func TestFewJobsStartWhileBackfillYields(t *testing.T) {
 	var started atomic.Int32
 	withRows(t, func(ctx context.Context, j *Job) bool {

@@ -166,6 +166,17 @@ func (j *Job) Returned(ok bool, bytes int64) {
 	})
 }
 
+// Stored says that the job only waits for the log now, which has bounds of its own. It gives up its slots.
+func (j *Job) Stored() { j.change(func(*queue) { j.releaseLocked() }) }
+
+// releaseLocked may be repeated, since a job without slots has no say in the pool's size.
+func (j *Job) releaseLocked() {
+	if j.phase == working && j.Class != priority.Repair {
+		j.resizeLocked()
+	}
+	j.holdLocked(false)
+}
+
 // resize moves the window after a download that took so long.
 func (q *queue) resize(ok bool, took time.Duration) {
 	if !ok {
@@ -195,10 +206,7 @@ func (j *Job) finish() {
 	j.change(func(q *queue) {
 		d := j.d
 		j.timer.Stop()
-		if j.phase == working && j.Class != priority.Repair {
-			j.resizeLocked()
-		}
-		j.holdLocked(false)
+		j.releaseLocked()
 		delete(d.claims, claim{j.Host, j.DID})
 		if j.phase != working {
 			q.out--
