@@ -235,8 +235,13 @@ func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp,
 		})
 	}
 	var wg sync.WaitGroup
+	var runner syncx.Runner
+	wg.Add(len(b.Slots) - 1)
 	for i := 1; i < len(b.Slots); i++ {
-		wg.Go(func() { run(i) })
+		runner.Go(func() {
+			defer wg.Done()
+			run(i)
+		})
 	}
 	run(0)
 	wg.Wait()
