@@ -35,6 +35,13 @@ type libraryArgs struct {
 	parsedKey, parsedSig, sig [64]byte
 	digest                    [32]byte
 	point                     [keyBytes]byte
+	words                     [4]uintptr // A call's arguments go to the heap too.
+}
+
+// call reports whether a function gives 1, as a C int in the low half of the result register.
+func (a *libraryArgs) call(function uintptr, args ...uintptr) bool {
+	result, _, _ := purego.SyscallN(function, a.words[:copy(a.words[:], args)]...)
+	return int32(result) == 1
 }
 
 var spareLibraryArgs = sync.Pool{New: func() any { return new(libraryArgs) }}
@@ -68,10 +75,8 @@ func (l libsecp256k1) verify(point [keyBytes]byte, digest [32]byte, sig []byte) 
 	a := spareLibraryArgs.Get().(*libraryArgs)
 	defer spareLibraryArgs.Put(a)
 	a.point, a.digest, a.sig = point, digest, [signatureBytes]byte(sig)
-	return succeeded(purego.SyscallN(l.parseKey, l.context, uintptr(unsafe.Pointer(&a.parsedKey)), uintptr(unsafe.Pointer(&a.point)), keyBytes)) &&
-		succeeded(purego.SyscallN(l.parseSignature, l.context, uintptr(unsafe.Pointer(&a.parsedSig)), uintptr(unsafe.Pointer(&a.sig)))) &&
-		succeeded(purego.SyscallN(l.check, l.context, uintptr(unsafe.Pointer(&a.parsedSig)), uintptr(unsafe.Pointer(&a.digest)), uintptr(unsafe.Pointer(&a.parsedKey))))
+	parsedKey, parsedSig := uintptr(unsafe.Pointer(&a.parsedKey)), uintptr(unsafe.Pointer(&a.parsedSig))
+	return a.call(l.parseKey, l.context, parsedKey, uintptr(unsafe.Pointer(&a.point)), keyBytes) &&
+		a.call(l.parseSignature, l.context, parsedSig, uintptr(unsafe.Pointer(&a.sig))) &&
+		a.call(l.check, l.context, parsedSig, uintptr(unsafe.Pointer(&a.digest)), parsedKey)
 }
-
-// succeeded reads a C int from the low half of the result register.
-func succeeded(result, _, _ uintptr) bool { return int32(result) == 1 }
