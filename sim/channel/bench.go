@@ -30,7 +30,8 @@ type Options struct {
 	Dir     string // for the program's data and log
 	Seed    uint64
 	Repos   sim.ReposConfig
-	Rates   []float64 // commits a second, rising
+	Limits  sim.Limits // of each host
+	Rates   []float64  // commits a second, rising
 	Each    time.Duration
 	Log     io.Writer
 }
@@ -72,7 +73,7 @@ type bench struct {
 // Run starts a network and the program, times the backfill, and then plays the
 // rates in turn until one is too much.
 func Run(ctx context.Context, opts Options) (_ Report, err error) {
-	cfg := sim.Config{Seed: opts.Seed, Repos: opts.Repos, Hosts: []sim.HostGroup{{Count: 16}}}
+	cfg := sim.Config{Seed: opts.Seed, Repos: opts.Repos, Hosts: []sim.HostGroup{{Count: 16, Limits: opts.Limits}}}
 	for _, rate := range opts.Rates {
 		cfg.Traffic = append(cfg.Traffic, sim.Phase{Rate: rate, For: sim.Duration(opts.Each)}, sim.Phase{For: sim.Duration(rest)})
 	}
