@@ -1,12 +1,29 @@
 package actor
 
+import "encoding/binary"
+
 // An app may ask for active accounts only. It then loses a hidden account's records, and
 // counts among State.Skipped, so that a replay gives them back when the account returns.
 
 // NeedsWithdrawal reports whether such an app is to lose the records now. Deletes from a damaged copy would be partly false.
 func (s *State) NeedsWithdrawal() bool { return s.Withdraw && !s.Active() && !s.Damaged }
 
-// Withdrawn records that these apps have lost the records.
-func (r *Repo) Withdrawn(apps AppSet) {
-	r.Skipped, r.Withdraw, r.ParkFailures = r.Skipped+apps, false, 0
+// Told follows each time that the apps hear of the account. activeOnly are the apps of that kind.
+func (r *Repo) Told(activeOnly AppSet) {
+	r.Withdraw = r.Loaded() && !r.Active() && r.holders(activeOnly) != ""
+}
+
+// Withdrawn records that they have lost the records.
+func (r *Repo) Withdrawn(activeOnly AppSet) {
+	r.Skipped, r.Withdraw, r.ParkFailures = r.Skipped+r.holders(activeOnly), false, 0
+}
+
+// holders returns those of some apps that have the records.
+func (s *State) holders(apps AppSet) (have AppSet) {
+	for ; apps != ""; apps = apps[4:] {
+		if id := binary.BigEndian.Uint32([]byte(apps[:4])); s.HasSeen(id) {
+			have = have.With(id)
+		}
+	}
+	return have
 }

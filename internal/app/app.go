@@ -5,6 +5,7 @@ package app
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -38,6 +39,17 @@ type Config struct {
 	// Previous is an earlier version that a mirror may still have. Such a mirror feeds it, and
 	// readers use it, until this one is complete. It is then dropped. No mirror builds it anew.
 	Previous *Config
+}
+
+// WithPrevious returns the configs, and then each of their Previous versions that they do not list.
+func WithPrevious(configs []Config) []Config {
+	all := slices.Clone(configs)
+	for i := 0; i < len(all); i++ {
+		if p := all[i].Previous; p != nil && !slices.ContainsFunc(all, func(c Config) bool { return c.Name == p.Name && c.Version == p.Version }) {
+			all = append(all, *p)
+		}
+	}
+	return all
 }
 
 // Kind says what a Change is.

@@ -18,6 +18,7 @@ type calls struct {
 	consumerCalls
 	changeCalls
 	appCalls
+	collectionCalls
 	statusReads
 }
 
@@ -27,7 +28,7 @@ func (n *Node) register() {
 	n.cluster.KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
 		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge)
 	n.calls = calls{
-		n.registerFeeding(), n.registerOrdering(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerStatusReads(),
+		n.registerFeeding(), n.registerOrdering(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerCollectionCalls(), n.registerStatusReads(),
 	}
 }
 

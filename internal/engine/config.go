@@ -74,6 +74,7 @@ func (c *Config) env() (*shard.Env, error) {
 }
 
 func checkApps(apps []app.Config) error {
+	apps = app.WithPrevious(apps)
 	for i, a := range apps {
 		twin := func(b app.Config) bool { return a.Name == b.Name && a.Version == b.Version }
 		switch err := checkName("app", a.Name); {
@@ -81,6 +82,8 @@ func checkApps(apps []app.Config) error {
 			return err
 		case a.App == nil || a.Version < 0:
 			return fmt.Errorf("app %s needs a handler, and a version of 0 or more", a.Name)
+		case a.Previous != nil && (a.Previous.Name != a.Name || a.Previous.Version >= a.Version):
+			return fmt.Errorf("the Previous of app %s version %d needs the same name and a lower version", a.Name, a.Version)
 		case slices.ContainsFunc(apps[:i], twin):
 			return fmt.Errorf("app %s version %d is listed twice", a.Name, a.Version)
 		}

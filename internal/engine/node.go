@@ -156,7 +156,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if env.Shards = n.cluster.Shards(); stored == 0 {
 		n.loadIdentities(ctx, env.Shards)
 	}
-	if err := errors.Join(n.checkShards(), n.checkScope(ctx)); err != nil {
+	if err := errors.Join(n.checkShards(), n.checkScope(ctx), n.checkCollections(ctx)); err != nil {
 		return nil, err
 	}
 	n.openStreams()
@@ -235,11 +235,11 @@ func (n *Node) wire() {
 // checkShards refuses local data that this configuration would misread.
 func (n *Node) checkShards() error {
 	for s := range n.Shards() {
-		header, err := n.local(s).Header()
+		_, err := n.local(s).Header()
 		if store.IsBadFile(err) && n.scrub.HasPeers(s) {
 			continue // It will be rebuilt.
 		}
-		if err = errors.Join(err, shard.CheckCollections(header, n.env.Collections)); err != nil {
+		if err = errors.Join(err, n.checkVersions(s)); err != nil {
 			return err
 		}
 	}
@@ -273,6 +273,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		var wg sync.WaitGroup
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
+			wg.Go(func() { n.keepCollectionsAgreed(l.Context()) })
 		}
 		err = l.Run()
 		n.leaders.Delete(s)

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -30,12 +31,12 @@ func (n *Node) wireScrub() {
 
 func (n *Node) wireReads() {
 	var apps []query.AppRef
-	for _, a := range n.cfg.Apps {
+	for _, a := range app.WithPrevious(n.cfg.Apps) {
 		apps = append(apps, query.AppRef{Name: a.Name, Version: a.Version})
 	}
 	n.views = query.NewViews(n.cluster, n.scrub)
 	n.Service = query.New(query.Config{
-		Views: n.views, Apps: apps, Collections: n.Collections, LogShift: n.LogShift, Identities: n.identitiesOf,
+		Views: n.views, Apps: apps, LogShift: n.LogShift, Identities: n.identitiesOf,
 		Admit: n.env.Pacer.Query, FavourReaders: n.env.Pacer.FavourReaders,
 	})
 }

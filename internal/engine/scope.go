@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -71,17 +70,14 @@ func (n *Node) checkScope(ctx context.Context) error {
 	return nil
 }
 
-// Collections returns those that the mirror keeps.
-func (n *Node) Collections() collections.Filter { return n.env.Collections }
-
 // describeScope says what this node was told to mirror.
 func (n *Node) describeScope() string {
 	scope := "the whole network"
 	if n.cfg.Chosen {
 		scope = "chosen repos"
 	}
-	if len(n.env.Collections) > 0 {
-		scope += " (" + strings.Join(n.env.Collections, ", ") + ")"
+	if kept := n.localCollections(); len(kept) > 0 {
+		scope += " (" + strings.Join(kept, ", ") + ")"
 	}
 	return scope
 }

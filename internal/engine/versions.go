@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -56,6 +57,19 @@ func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 		_, err := n.calls.drop.CallAll(n.ctx, query.AppRef{Name: name, Version: version})
 		return err
 	})
+}
+
+// checkVersions refuses a version whose rows in a shard were made under another ActiveOnly.
+func (n *Node) checkVersions(s int) error {
+	rows, _ := n.local(s).Apps() // Its leader deals with a shard that cannot be read.
+	for _, c := range app.WithPrevious(n.cfg.Apps) {
+		for _, row := range rows {
+			if !row.Consumer && row.Name == c.Name && row.Version == c.Version && row.ActiveOnly != c.ActiveOnly {
+				return fmt.Errorf("version %d of app %s was built with ActiveOnly set to %t: raise its Version to change that", c.Version, c.Name, row.ActiveOnly)
+			}
+		}
+	}
+	return nil
 }
 
 // missingApps says why a shard that this node leads stands still, or returns nil.

@@ -19,9 +19,6 @@ const (
 // Export streams a repo as a CAR file, at one revision. A read fails rather
 // than end an export whose records do not give the signed root.
 func (q *Service) Export(ctx context.Context, did string) (io.ReadCloser, error) {
-	if len(q.cfg.Collections()) > 0 {
-		return nil, ErrPartial
-	}
 	car, err := q.calls.export.Open(ctx, q.cluster.ShardOf(did), did)
 	if err == nil {
 		memory.ClaimOf(ctx).Add(downloadBytes)
@@ -36,7 +33,16 @@ func (q *Service) serveExport(ctx context.Context, s int, did string, w io.Write
 		return err
 	}
 	return q.views.Current(ctx, s, func(v store.View) error {
+		header, err := v.Header()
+		if err != nil {
+			return err
+		} else if len(header.Collections) > 0 {
+			return ErrPartial
+		}
 		return q.readCopy(v, did, func(s *actor.State) error {
+			if s.Filters != actor.Only(header.Fitting.Filter) {
+				return ErrNotFetched
+			}
 			out := &pacedWriter{ctx: ctx, admit: q.cfg.Admit, w: w, release: func() {}}
 			defer func() { out.release() }()
 			return v.Export(out, did, s)

@@ -23,6 +23,7 @@ var (
 	ErrNotLoaded   = errors.New("the mirror has no verified copy of this repo yet")
 	ErrPartial     = errors.New("the mirror keeps only some collections, so it has no exports")
 	ErrNotKept     = errors.New("the mirror does not keep this collection")
+	ErrNotFetched  = errors.New("the mirror has begun to keep more collections, and has yet to fetch this repo's records of them")
 )
 
 // InactiveStatus returns the account's status, if err is an ErrInactive.
@@ -72,10 +73,15 @@ type listReposRequest struct {
 
 func (q *Service) registerMirrorReads() mirrorReads {
 	return mirrorReads{
-		record:  onRecords(q, "repo.record", func(RecordRef) int { return 1 }, q.readServedRecord),
+		record: onRecords(q, "repo.record", func(RecordRef) int { return 1 }, func(v store.View, ref RecordRef, room *room) (atp.Entry, error) {
+			return q.readServedRecord(v, ref, keptCheck(v), room)
+		}),
 		records: onRecords(q, "repo.records", func(refs []RecordRef) int { return len(refs) }, q.readRecords),
 		listRecords: onRecords(q, "repo.listRecords", func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
 			func(v store.View, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
+				if err := keptCheck(v)(r.Collection); err != nil {
+					return nil, err
+				}
 				err = q.readCopy(v, r.DID, func(s *actor.State) (err error) {
 					entries, err = listRecords(v, s, r, room)
 					return err
@@ -141,44 +147,37 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func (q *Service) readServedRecord(v store.View, ref RecordRef, room *room) (e atp.Entry, err error) {
+func (q *Service) readServedRecord(v store.View, ref RecordRef, checkKept func(collection string) error, room *room) (e atp.Entry, err error) {
 	err = q.readCopy(v, ref.DID, func(s *actor.State) (err error) {
 		e, err = v.Record(s.Copy, ref.Path, nil)
 		return err
 	})
+	if err == nil && e.Record == nil && !e.CID.IsZero() {
+		err = ErrNotFetched
+	}
 	if err != nil || e.Record == nil {
-		return atp.Entry{}, err
+		collection, _ := atp.SplitPath(ref.Path)
+		return atp.Entry{}, cmp.Or(checkKept(collection), err)
 	}
 	return e, room.use(len(e.Record))
 }
 
 func (q *Service) readRecords(v store.View, refs []RecordRef, room *room) ([]atp.Entry, error) {
+	checkKept := keptCheck(v)
 	return mapErr(refs, func(ref RecordRef) (e atp.Entry, err error) {
 		if ref.Path == "" {
 			return e, nil
 		}
-		if e, err = q.readServedRecord(v, ref, room); absent(err) {
+		if e, err = q.readServedRecord(v, ref, checkKept, room); absent(err) {
 			return atp.Entry{}, nil
 		}
 		return e, err
 	})
 }
 
-// checkKept refuses a collection of which a partial mirror cannot say what records it has.
-func (q *Service) checkKept(collection string) error {
-	if kept := q.cfg.Collections(); !kept.Match(collection) {
-		return fmt.Errorf("%w: it has %s, and not %.100q", ErrNotKept, strings.Join(kept, ", "), collection)
-	}
-	return nil
-}
-
 // Record returns the zero entry only if the account is served and lacks the
 // record, at one and the same moment.
 func (q *Service) Record(ctx context.Context, ref RecordRef) (atp.Entry, error) {
-	collection, _ := atp.SplitPath(ref.Path)
-	if err := q.checkKept(collection); err != nil {
-		return atp.Entry{}, err
-	}
 	return q.calls.record.Call(ctx, q.cluster.ShardOf(ref.DID), ref)
 }
 
@@ -189,12 +188,6 @@ func (q *Service) Records(ctx context.Context, refs []RecordRef) ([]atp.Entry, e
 }
 
 func (q *Service) recordsWithin(ctx context.Context, refs []RecordRef, most int) ([]atp.Entry, error) {
-	for _, ref := range refs {
-		collection, _ := atp.SplitPath(ref.Path)
-		if err := q.checkKept(collection); ref.Path != "" && err != nil {
-			return nil, err
-		}
-	}
 	callEach := func(ctx context.Context, reqs map[int][]RecordRef) (map[int][]atp.Entry, error) {
 		return q.calls.records.callWithin(ctx, reqs, most)
 	}
@@ -237,7 +230,9 @@ func listRecords(v store.View, s *actor.State, r listRecordsRequest, room *room)
 		lo += r.After + "\x00"
 	}
 	for e, err := range v.Records(s.Copy, lo, hi, r.Reverse) {
-		if err == nil {
+		if err == nil && e.Record == nil {
+			err = ErrNotFetched
+		} else if err == nil {
 			err = room.use(len(e.Record))
 		}
 		if err != nil {
@@ -253,9 +248,6 @@ func listRecords(v store.View, s *actor.State, r listRecordsRequest, room *room)
 // ListRecords returns a collection's records after a record key, in ascending
 // order of keys unless reverse is set. Only an empty page is the end.
 func (q *Service) ListRecords(ctx context.Context, did, collection, afterRKey string, limit int, reverse bool) ([]atp.Entry, error) {
-	if err := q.checkKept(collection); err != nil {
-		return nil, err
-	}
 	return q.calls.listRecords.Call(ctx, q.cluster.ShardOf(did), listRecordsRequest{did, collection, afterRKey, pageSize(limit), reverse})
 }
 

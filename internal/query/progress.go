@@ -44,6 +44,7 @@ func (c *Counts) add(t store.Tallies, scrubbed actor.Time) {
 type Progress struct {
 	Counts
 	Records int64 `json:"records"`
+	Kept    Kept  `json:"kept"`
 	// Hosts has the counts of the hosts that were asked for.
 	Hosts map[string]Counts `json:"hosts,omitempty"`
 }
@@ -72,6 +73,7 @@ func (q *Service) Progress(ctx context.Context, hosts ...string) (Progress, erro
 	if err != nil {
 		return p, err
 	}
+	p.Kept = keptBy(shards)
 	for _, s := range shards {
 		p.add(s.Header.Repos, s.Scrub.Whole)
 		p.Records += s.Header.Records - s.Header.Unkept

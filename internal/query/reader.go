@@ -45,6 +45,8 @@ func (q *Service) Reader(app string) *Reader { return &Reader{q, app} }
 type chosenVersion struct {
 	ref AppRef
 	at  time.Time
+	// final is set if it is live, and this node has no newer one.
+	final bool
 }
 
 // ChosenFor is how long reads may go to a version after a newer one is complete.
@@ -64,7 +66,7 @@ func (r *Reader) app(ctx context.Context) (AppRef, error) {
 		return own[0], nil // Each shard says if it is loading.
 	}
 	last, known := r.q.versions.Load(r.name)
-	if known && time.Since(last.(chosenVersion).at) < ChosenFor {
+	if known && (last.(chosenVersion).final || time.Since(last.(chosenVersion).at) < ChosenFor) {
 		return last.(chosenVersion).ref, nil
 	}
 	versions, err := r.q.Apps(ctx)
@@ -73,11 +75,18 @@ func (r *Reader) app(ctx context.Context) (AppRef, error) {
 	}
 	for _, v := range slices.Backward(versions) {
 		if ref := (AppRef{Name: v.Name, Version: v.Version}); !v.Loading && slices.Contains(own, ref) {
-			r.q.versions.Store(r.name, chosenVersion{ref, time.Now()})
+			newest := !slices.ContainsFunc(own, func(other AppRef) bool { return other.Version > ref.Version })
+			r.q.versions.Store(r.name, chosenVersion{ref, time.Now(), v.Live && newest})
 			return ref, nil
 		}
 	}
 	return AppRef{}, ErrLoading
+}
+
+// Version returns the version of the app that reads go to now.
+func (r *Reader) Version(ctx context.Context) (int, error) {
+	ref, err := r.app(ctx)
+	return ref.Version, err
 }
 
 // Sum returns the value of each counter.

@@ -40,7 +40,7 @@ type RepoInfo struct {
 	Host   string `json:"host,omitempty"`
 
 	State string `json:"state"`
-	// Why explains any state but synchronized, and Next what will be done.
+	// Why explains any state but synchronized, or a fetch for newly kept collections, and Next what will be done.
 	Why  string `json:"why,omitempty"`
 	Next string `json:"next,omitempty"`
 	// NextAt is when, unless it only waits for its turn.
@@ -111,6 +111,9 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.State, info.Why = StateDesynchronized, s.DescribeHint()
 	default:
 		info.State = StateSynchronized
+	}
+	if s.Lacks() {
+		info.Why = cmp.Or(info.Why, "its records of newly kept collections have yet to be fetched")
 	}
 	if info.State != StateSynchronized {
 		info.Retries = int(max(s.Strikes, s.ParkFailures, s.LookupFailures))

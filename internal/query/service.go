@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -22,8 +21,6 @@ type Config struct {
 	Views *Views
 	// Apps are the versions that this program has.
 	Apps []AppRef
-	// Collections returns those that the mirror keeps.
-	Collections func() collections.Filter
 	// Admit makes a costly read yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
 	Admit         func(context.Context) (release func(), err error)
 	FavourReaders func(count int)
@@ -60,7 +57,7 @@ type calls struct {
 // New must be called before the cluster starts.
 func New(cfg Config) *Service {
 	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views}
-	q.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
+	q.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),

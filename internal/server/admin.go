@@ -27,6 +27,12 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/repos/untrack", withDIDs(s.node.Untrack))
 	s.json("POST /v1/hosts/resync", s.resyncHost)
 
+	s.json("GET /v1/collections", func(r *http.Request) (any, error) {
+		progress, err := s.node.Progress(r.Context())
+		return progress.Kept, err
+	})
+	s.json("POST /v1/collections", s.setCollections)
+
 	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
 	s.json("DELETE /v1/apps/{name}", s.dropApp)
 	s.json("DELETE /v1/apps/{name}/{version}", s.dropApp)
@@ -78,6 +84,16 @@ func (s *Server) hostName(text string) (string, error) {
 		return "", httpjson.BadRequest("a host is like https://pds.example.com: %v", err)
 	}
 	return host, nil
+}
+
+func (s *Server) setCollections(r *http.Request) (any, error) {
+	var body struct {
+		Collections []string `json:"collections"`
+	}
+	if err := httpjson.Read(r, &body); err != nil {
+		return nil, err
+	}
+	return okReply, s.node.SetCollections(r.Context(), body.Collections)
 }
 
 // dropApp, like byName, refuses what does not exist.

@@ -21,6 +21,7 @@ var verdicts = []struct {
 	{query.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
 	{query.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
 	{query.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
+	{query.ErrNotFetched, http.StatusServiceUnavailable, "NotFetchedYet"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 }
 

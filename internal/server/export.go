@@ -41,7 +41,7 @@ func (s *Server) exportOptions(r *http.Request) (o feed.Options, err error) {
 	}
 	o = feed.Options{Name: r.PathValue("name"), HistoryOnly: true}
 	o.Spec, err = feed.NewSpec(req.Detail, req.Collections, nil)
-	switch err = errors.Join(err, feed.CheckName(o.Name), s.node.Collections().CheckOverlap(o.Spec.Collections)); {
+	switch err = errors.Join(err, feed.CheckName(o.Name), s.node.Collections(r.Context()).CheckOverlap(o.Spec.Collections)); {
 	case req.Version != export.Version:
 		return o, refuse("InvalidRequest", "this node's exports have another version; use the program that the node runs")
 	case err != nil:

@@ -47,7 +47,9 @@ type Server struct {
 func New(node *engine.Node, logger *slog.Logger) *Server {
 	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, log: logger}
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
-	s.Mux.Handle("GET /v1/feed/{name}", feed.Handler{Service: s.Feed, Kept: node.Collections(), Logger: logger})
+	s.Mux.HandleFunc("GET /v1/feed/{name}", func(w http.ResponseWriter, r *http.Request) {
+		feed.Handler{Service: s.Feed, Kept: node.Collections(r.Context()), Logger: logger}.ServeHTTP(w, r)
+	})
 	s.Mux.Handle("GET "+jetstream.Path, &jetstream.Handler{Feed: s.Feed, Node: node, Logger: logger})
 	s.Mux.HandleFunc("POST "+export.Path+"{name}", s.export)
 	s.xrpcRoutes()

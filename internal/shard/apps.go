@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"fmt"
-
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -14,7 +12,8 @@ import (
 func (l *Leader) Apps() *apps.Registry { return l.apps }
 
 // replay gives a repo's records to the apps that lack them.
-// All apps wait for a damaged repo, which must not keep them from being complete.
+// All apps wait for a damaged repo, which must not keep them from being complete. Those
+// that want only active accounts wait for a hidden one in the same way.
 func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 	return change.Bulk{
 		DID: did, Class: class, Urgent: true,
@@ -26,10 +25,11 @@ func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 		},
 		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
 			var skipped actor.AppSet
+			activeOnly := p.ActiveOnly()
 			c := change.Describe(app.Snapshot, did, base)
 			c.Since = 0
 			err := p.RunApps(base, nil, c, l.changes.StoredOps(base, atp.Create), func(app uint32) bool {
-				if !base.HasSeen(app) && base.Damaged {
+				if !base.HasSeen(app) && (base.Damaged || !base.Active() && activeOnly.Has(app)) {
 					skipped = skipped.With(app)
 					return false
 				}
@@ -44,23 +44,25 @@ func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 // replayed too: a new version may be the cure for the failure of the live one.
 func (l *Leader) replayOne(did string) (problem string) {
 	w := l.world()
-	var due bool
-	if _, err := l.call(did, func(r *repo) { r.holds++; due = r.NeedsReplay(w) }); err != nil {
-		return err.Error()
+	return l.runIfDue(l.replay(did, actor.Backfill), func(s *actor.State) bool { return s.NeedsReplay(w) })
+}
+
+// withdraw takes a hidden account's records from the apps that want only active ones.
+func (l *Leader) withdraw(did string) change.Bulk {
+	return change.Bulk{
+		DID: did, Class: actor.Repair,
+		Check: func(r *actor.Repo, _ bool) error {
+			if !r.NeedsWithdrawal() {
+				return actor.ErrVoid
+			}
+			return nil
+		},
+		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
+			activeOnly := p.ActiveOnly()
+			err := p.RunApps(base, nil, change.Describe(app.Withdraw, did, base), l.changes.StoredOps(base, atp.Delete), func(app uint32) bool {
+				return activeOnly.Has(app) && base.HasSeen(app)
+			})
+			return func(r *actor.Repo, _ actor.World) { r.Withdrawn(activeOnly) }, err
+		},
 	}
-	var failure error
-	if due {
-		failure = l.runBulk(l.ctx, l.replay(did, actor.Backfill))
-	}
-	_, err := l.call(did, func(r *repo) {
-		r.holds--
-		r.parkOn(failure)
-		if r.NeedsReplay(w) {
-			problem = actor.Shorten(fmt.Sprintf("it waits for %s: %v", did, failure))
-		}
-	})
-	if err != nil {
-		return err.Error()
-	}
-	return problem
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
@@ -54,7 +55,7 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 	if b.Urgent {
 		class = actor.Repair
 	}
-	p := l.changes.Prepare(ctx, class, true)
+	p := l.changes.Prepare(ctx, &base, class, true)
 	var update change.Update
 	failure := func() (err error) {
 		if freezeFirst {
@@ -107,25 +108,46 @@ func (l *Leader) freeze(b change.Bulk) (base actor.State, err error) {
 	return base, l.log.Wait(l.ctx, t)
 }
 
-// startBulk begins the purge or replay that the state calls for.
-func (r *repo) startBulk(task actor.Task) {
+// startPurge begins the purge that the state calls for.
+func (r *repo) startPurge() {
 	if r.tasked {
 		return
 	}
-	l := r.l
-	b := l.replay(r.DID, actor.Repair)
-	if task == actor.Purge {
-		b = l.purge(r.DID, (*actor.State).NeedsPurge)
-	}
 	r.tasked = true
-	r.background(func() error {
-		failure := l.runBulk(l.ctx, b)
-		_, err := l.call(r.DID, func(r *repo) {
-			r.tasked = false
-			r.parkOn(failure)
-		})
-		return err
+	r.background(func() error { return r.l.runTask(r.l.purge(r.DID, (*actor.State).NeedsPurge)) })
+}
+
+// runTask makes the change for which a repo was marked as tasked.
+func (l *Leader) runTask(b change.Bulk) error {
+	failure := l.runBulk(l.ctx, b)
+	_, err := l.call(b.DID, func(r *repo) {
+		r.tasked = false
+		r.parkOn(failure)
 	})
+	return err
+}
+
+// runIfDue is one repo's part in a pass. It says why the change is still to be made, or returns "".
+func (l *Leader) runIfDue(b change.Bulk, isDue func(*actor.State) bool) (problem string) {
+	var due bool
+	if _, err := l.call(b.DID, func(r *repo) { r.holds++; due = isDue(&r.State) }); err != nil {
+		return err.Error()
+	}
+	var failure error
+	if due {
+		failure = l.runBulk(l.ctx, b)
+	}
+	_, err := l.call(b.DID, func(r *repo) {
+		r.holds--
+		r.parkOn(failure)
+		if isDue(&r.State) {
+			problem = actor.Shorten(fmt.Sprintf("it waits for %s: %v", b.DID, failure))
+		}
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return problem
 }
 
 // parkOn parks the repo if a bulk change failed for more than a race.

@@ -23,7 +23,7 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	c.Rev, c.Root = v.Commit.Rev, v.Commit.Data
 	return r.apply(c, v.Ops, change.Followers(&r.State), func(p *change.Prepared, w actor.World) {
 		if !r.Loaded() {
-			r.Copy = r.l.log.NewID()
+			r.Copy, r.Filters = r.l.log.NewID(), p.Filters()
 		}
 		p.Arrived = arrived
 		p.PutOps(r.Copy, v.Ops).AddTo(&r.State)
@@ -57,7 +57,10 @@ func (r *repo) tell(task actor.Task) {
 	err := r.l.log.Wait(r.l.ctx, r.barrier)
 	if err == nil {
 		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.HasSeen(app) },
-			func(*change.Prepared, actor.World) { *flag = false })
+			func(p *change.Prepared, _ actor.World) {
+				*flag = false
+				r.Told(p.ActiveOnly())
+			})
 	}
 	if err != nil {
 		r.l.park(&r.Repo, err)
@@ -69,7 +72,7 @@ func (r *repo) tell(task actor.Task) {
 func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, update func(*change.Prepared, actor.World)) error {
 	r.forgetApplied() // An applied write must not hide a later stage.
 	for {
-		p := r.l.changes.Prepare(r.l.ctx, actor.Repair, false)
+		p := r.l.changes.Prepare(r.l.ctx, &r.State, actor.Repair, false)
 		err := r.findOld(ops)
 		if err == nil {
 			err = p.LogChange(c, change.OpsOf(ops))

@@ -59,7 +59,8 @@ type Env struct {
 	Chosen bool
 	// WholeNetwork lifts that limit from a shard that has had it.
 	WholeNetwork bool
-	Collections  collections.Filter
+	// Collections are those of a new shard.
+	Collections collections.Filter
 
 	// OnDamage is told of a repo whose copy seems to be wrong. It must not block.
 	OnDamage func(shard int, did string, err error)

@@ -1,12 +1,8 @@
 package shard
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +53,8 @@ type Leader struct {
 	passes           passes
 	expected         expected
 	review           review
+	backlog          backlog
+	fitting          fitting
 	stored           *stored
 	consumers        *changelog.Consumers // guarded by the log's lock
 	acked            ackedPast
@@ -86,7 +84,8 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.scope = env.scopeFor(header.Scope)
 	header.Format, header.Scope = store.Format, l.scope
-	if err := CheckCollections(header, env.Collections); err != nil {
+	filters, err := l.view.Filters(&header)
+	if err != nil {
 		return nil, err
 	}
 	l.clock = startClock(env.Wall.Now(), header)
@@ -109,7 +108,9 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		l.cancel(err)
 		return nil, err
 	}
-	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Collections: env.Collections, Pacer: env.Pacer, Spawn: l.spawn}
+	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Pacer: env.Pacer, Spawn: l.spawn}
+	l.changes.SetFilters(filters, header.Fitting.Filter)
+	l.fitting.ordered = syncx.NewSignal()
 	l.jobs = &resync.Shard{
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
@@ -126,15 +127,6 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	// It fails only once the lead is over, which Run then finds.
 	_, _ = l.log.Submit(func(e *entry.Entry) { l.consumers.Start(e.Changes(), format1) })
 	return l, nil
-}
-
-// CheckCollections refuses a filter other than the one that a shard was loaded with.
-func CheckCollections(h store.Header, want []string) error {
-	if h.Format == 0 || slices.Equal(h.Collections, want) {
-		return nil
-	}
-	return fmt.Errorf("this mirror was created for the collections %q, not %q: keep that setting, or start a new mirror",
-		cmp.Or(strings.Join(h.Collections, ","), "all"), cmp.Or(strings.Join(want, ","), "all"))
 }
 
 // Run leads until the Lead ends, or until the store fails, which it reports.
@@ -171,6 +163,7 @@ func (l *Leader) start() error {
 	close(l.running)
 	l.spawn(l.housekeep)
 	l.spawn(func() error { return l.apps.Build(port{l}) })
+	l.spawn(l.fitRepos)
 	l.spawn(l.foldRepos)
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)

@@ -40,7 +40,7 @@ type repo struct {
 	barrier *entry.Ticket   // wait for it before reading the repo's records or stage
 	holds   int             // goroutines that will come back to this repo
 	job     job
-	tasked  bool // a purge or replay has been started
+	tasked  bool // a purge, replay or withdrawal has been started
 
 	rewritten map[string]bool // paths written during a fold; nil without one
 }
@@ -223,8 +223,11 @@ func (r *repo) advance() {
 			r.tell(task)
 		case actor.ReviewInbox:
 			r.l.fail(r.review())
-		case actor.Purge, actor.Replay:
-			r.startBulk(task)
+		case actor.Purge:
+			r.startPurge()
+			return
+		case actor.Replay, actor.Withdraw:
+			r.awaitWorker()
 			return
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func (l *Leader) countUnkept() error {
 	var done bool
 	l.log.Locked(func(h *store.Header) { done = h.Counted })
-	if done || len(l.env.Collections) == 0 {
+	if all, _ := l.changes.Filters(); done || len(all[0]) == 0 {
 		return nil
 	}
 	for after, more := "", true; more; {
@@ -66,7 +66,7 @@ func (l *Leader) nextUncounted(after string) (did string, state actor.State, unk
 		}
 		if err != nil {
 			return did, state, 0, err
-		} else if !l.changes.Keeps(e.Path) {
+		} else if e.Record == nil {
 			unkept++
 		}
 	}

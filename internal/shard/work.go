@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -51,13 +52,29 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
 	class := turn.Class()
-	if turn.Yield(func() error { return p.l.env.Pacer.Wait(ctx, class, p.l.log.Strain) }) != nil {
+	if turn.Yield(func() error { return p.l.yield(ctx, did, class) }) != nil {
 		return
 	}
 	j := p.l.jobs.NewJob(ctx, host, did, turn)
 	defer j.Cancel()
 	growStack(false)
 	p.l.work(did, job{j, make(chan struct{})})
+}
+
+// yield waits until work of a class may run. It gives up if the repo comes to need a repair,
+// which cannot begin while this turn lasts.
+func (l *Leader) yield(ctx context.Context, did string, class actor.Class) error {
+	for {
+		waiting, cancel := context.WithTimeout(ctx, time.Second)
+		err := l.env.Pacer.Wait(waiting, class, l.log.Strain)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		s, readErr := l.view.State(did)
+		if now, _ := s.Wanted(); readErr == nil && s.Loaded() && now == actor.Repair {
+			return err
+		}
+	}
 }
 
 // eachWanted runs step for the repos of a queue.

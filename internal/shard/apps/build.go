@@ -1,22 +1,15 @@
 package apps
 
 import (
-	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
-
-// maxPassWait bounds the wait between passes over a shard in which some repo cannot be replayed.
-const maxPassWait = time.Minute
 
 // Repos are the shard's repos, as a build sees them.
 type Repos interface {
@@ -55,7 +48,7 @@ func (r *Registry) Build(repos Repos) error {
 			return err
 		}
 		if left != "" {
-			passed, next, wait = set, time.Now().Add(wait), min(2*wait, maxPassWait)
+			passed, next, wait = set, time.Now().Add(wait), min(2*wait, visit.MaxWait)
 		}
 	}
 	return nil
@@ -74,38 +67,13 @@ func (r *Registry) updateAll(apps []*Version, fn func(*store.App)) error {
 
 // replayAll makes one pass over the repos. If any is left, it says which and why.
 func (r *Registry) replayAll(repos Repos, loading []*Version) (problem string, err error) {
-	var left atomic.Pointer[string]
-	left.Store(new(""))
-	var workers errgroup.Group
-	workers.SetLimit(8)
 	w := repos.World()
-	fed := func(a *Version) bool { return !a.lapsed.Load() }
-	var scanned uint32
-	progress := rate.Sometimes{Interval: time.Second}
-	for after, more := "", true; more && err == nil && r.ctx.Err() == nil && slices.ContainsFunc(loading, fed); {
-		var dids []string
-		seen := 0
-		more = false
-		err = r.view.States(after, func(did string, s *actor.State) bool {
-			if s.NeedsReplay(w) {
-				dids = append(dids, did)
-			}
-			seen++
-			after, more = did, seen == 1000
-			return !more
-		})
-		for _, did := range dids {
-			workers.Go(func() error {
-				if problem := repos.Replay(did); problem != "" {
-					left.Store(&problem)
-				}
-				return nil
-			})
-		}
-		if scanned += uint32(seen); more && err == nil {
-			progress.Do(func() { err = r.updateAll(loading, func(row *store.App) { row.Scanned = scanned }) })
-		}
-	}
-	err = errors.Join(err, workers.Wait(), r.ctx.Err())
-	return *left.Load(), err
+	return visit.Pass{
+		Wanted: func() bool { return slices.ContainsFunc(loading, func(a *Version) bool { return !a.lapsed.Load() }) },
+		Due:    func(s *actor.State) bool { return s.NeedsReplay(w) },
+		Do:     repos.Replay,
+		Progress: func(scanned uint32) error {
+			return r.updateAll(loading, func(row *store.App) { row.Scanned = scanned })
+		},
+	}.Run(r.ctx, r.view)
 }

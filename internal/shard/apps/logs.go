@@ -51,11 +51,14 @@ func (r *Registry) Tend() (err error) {
 		switch {
 		case row.Dropping:
 			err = r.finishDrop(a)
-		case row.Lapsed:
+		case row.Lapsed && !a.previous:
 			err = r.rebuild(a)
 		case head > row.Start+2*appLogBytes:
 			// Trimming in large steps keeps range tombstones few.
 			err = r.trim(r.ctx, a, head-appLogBytes)
+		}
+		if err == nil && a.previous && !row.Dropping {
+			err = r.retire(a)
 		}
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -42,6 +43,16 @@ func (s *Set) Fed(yield func(*Version) bool) {
 			return
 		}
 	}
+}
+
+// ActiveOnly returns the versions that want no records of hidden accounts.
+func (s *Set) ActiveOnly() (ids actor.AppSet) {
+	for a := range s.Fed {
+		if a.activeOnly {
+			ids = ids.With(a.id)
+		}
+	}
+	return ids
 }
 
 // Registry is a shard's apps, for one leader.
@@ -124,6 +135,14 @@ func (r *Registry) Release(set *Set) {
 func (r *Registry) predated(a *Version) bool {
 	var since uint64
 	r.log.Locked(func(*store.Header) { since = a.since })
+	return r.InHandBefore(since)
+}
+
+// NextGeneration divides the changes that have begun from those that have not.
+func (r *Registry) NextGeneration(e *entry.Entry) uint64 { return r.replace(e, r.list()) }
+
+// InHandBefore reports whether a change is in hand that began before a generation.
+func (r *Registry) InHandBefore(since uint64) bool {
 	u := &r.users
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -141,28 +160,31 @@ type Version struct {
 	name    string
 	version int
 	handler app.App // nil if this node lacks it
-	lapsed  atomic.Bool
-	stacks  rate.Sometimes // a bug that panics on every repo must not fill the disk with them
+	// previous is set if the program has it only as another's Previous.
+	previous, activeOnly bool
+	lapsed               atomic.Bool
+	stacks               rate.Sometimes // a bug that panics on every repo must not fill the disk with them
 
 	// Guarded by the log's lock.
-	row       store.App
-	head      uint64    // of its log, segment included
-	segment   []byte    // items of the open entry
-	since     uint64    // the generation in which it was added or stopped
-	stoppedAt time.Time // by this leader
+	row          store.App
+	head         uint64    // of its log, segment included
+	segment      []byte    // items of the open entry
+	since        uint64    // the generation in which it was added or stopped
+	stoppedAt    time.Time // by this leader
+	supersededAt time.Time // likewise
 }
 
 // is needs the log's lock.
 func (a *Version) is(name string) bool { return a.name == name && !a.row.Dropping }
 
 func (r *Registry) newVersion(row store.App) *Version {
-	a := &Version{id: row.ID, name: row.Name, version: row.Version, row: row, head: row.Start}
+	a := &Version{id: row.ID, name: row.Name, version: row.Version, activeOnly: row.ActiveOnly, row: row, head: row.Start}
 	a.lapsed.Store(row.Lapsed)
 	a.stacks.Interval = time.Minute
-	for _, c := range r.config.Program {
-		if c.Name == row.Name && c.Version == row.Version {
-			a.handler = c.App
-		}
+	is := func(c app.Config) bool { return c.Name == row.Name && c.Version == row.Version }
+	all := app.WithPrevious(r.config.Program)
+	if i := slices.IndexFunc(all, is); i >= 0 {
+		a.handler, a.previous = all[i].App, !slices.ContainsFunc(r.config.Program, is)
 	}
 	return a
 }
@@ -203,7 +225,7 @@ func (r *Registry) drop(e *entry.Entry, a *Version) {
 func (r *Registry) stop(e *entry.Entry, a *Version) {
 	r.update(e, a, func(row *store.App) { row.Lapsed, row.Complete = true, false })
 	a.lapsed.Store(true)
-	a.since, a.stoppedAt = r.replace(e, r.list()), time.Now()
+	a.since, a.stoppedAt = r.NextGeneration(e), time.Now()
 }
 
 // finishDrop deletes a dropped app's data, once no change in hand can add to it.

@@ -23,6 +23,9 @@ import (
 // maxRebuildWait bounds the wait before a version that keeps failing is built again.
 const maxRebuildWait = time.Hour
 
+// retireAfter lets every node's readers turn to the newer version first.
+const retireAfter = 3 * time.Second
+
 // ErrVersionStopped means that a change must be prepared again, without the version that failed.
 var ErrVersionStopped = errors.New("a version of an app was stopped")
 
@@ -30,10 +33,25 @@ var ErrVersionStopped = errors.New("a version of an app was stopped")
 func (a *Version) built() bool { return a.row.Complete && !a.row.Building && !a.row.Lapsed }
 
 // isLive needs the log's lock.
-func (s *Set) isLive(a *Version) bool {
-	return a.built() && !slices.ContainsFunc(s.list, func(b *Version) bool {
-		return b.is(a.name) && b.version > a.version && b.built()
+func (s *Set) isLive(a *Version) bool { return a.built() && !s.supersedes(a) }
+
+func (s *Set) supersedes(a *Version) bool {
+	return slices.ContainsFunc(s.list, func(b *Version) bool { return b.is(a.name) && b.version > a.version && b.built() })
+}
+
+// retire drops a version that the program has only as a Previous, once it is of no more use.
+func (r *Registry) retire(a *Version) error {
+	var due bool
+	r.log.Locked(func(*store.Header) {
+		if a.supersededAt.IsZero() && r.set.Load().supersedes(a) {
+			a.supersededAt = time.Now()
+		}
+		due = a.row.Lapsed || !a.supersededAt.IsZero() && time.Since(a.supersededAt) > retireAfter
 	})
+	if !due {
+		return nil
+	}
+	return r.Drop(r.ctx, a.name, a.version)
 }
 
 // Promote records that a version is complete in every shard.
@@ -85,7 +103,7 @@ func (r *Registry) rebuild(a *Version) error {
 		if a.row.Dropping {
 			return
 		}
-		r.add(e, store.App{Name: a.name, Version: a.version, Failures: a.row.Failures, Problem: a.row.Problem})
+		r.add(e, store.App{Name: a.name, Version: a.version, ActiveOnly: a.activeOnly, Failures: a.row.Failures, Problem: a.row.Problem})
 		r.drop(e, a)
 	})
 }
@@ -158,7 +176,7 @@ func (r *Registry) matchProgram(e *entry.Entry) {
 		}
 	}
 	for _, c := range r.unregistered(r.set.Load()) {
-		r.add(e, store.App{Name: c.Name, Version: c.Version})
+		r.add(e, store.App{Name: c.Name, Version: c.Version, ActiveOnly: c.ActiveOnly})
 	}
 }
 

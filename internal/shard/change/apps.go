@@ -67,11 +67,10 @@ var errEnough = errors.New("the app has read enough")
 
 // iterate shows an app the ops of the mirrored collections.
 func (p *Prepared) iterate(ops Ops, failure *error) iter.Seq[atp.Op] {
-	filter := p.shard.Collections
 	return func(yield func(atp.Op) bool) {
 		n := 0
 		err := ops(func(op atp.Op) error {
-			if n++; *failure != nil || (len(filter) == 0 || filter.Match(op.Collection())) && !yield(op) {
+			if n++; *failure != nil || (p.now.has(op.Path) || p.was.has(op.Path)) && !yield(op) {
 				return errEnough
 			}
 			return pace.Breathe(p.ctx, n)

@@ -4,12 +4,12 @@ package change
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -18,13 +18,14 @@ import (
 
 // Shard is where changes are made.
 type Shard struct {
-	Log         *entry.Log
-	View        store.View // the store as it is now, not a snapshot
-	Apps        *apps.Registry
-	Collections collections.Filter
-	Pacer       *pace.Pacer
+	Log   *entry.Log
+	View  store.View // the store as it is now, not a snapshot
+	Apps  *apps.Registry
+	Pacer *pace.Pacer
 	// Spawn runs a function in the background. Its error ends the leader.
 	Spawn func(func() error) bool
+
+	filters atomic.Pointer[filters]
 }
 
 // Prepared is a change on its way to publication. Whatever would make it too
@@ -43,6 +44,10 @@ type Prepared struct {
 	paced bool // false on a repo's queue, which must not wait for backfill
 	apps  *apps.Set
 
+	filters  *filters
+	after    actor.Filters // of the copy, once the change is published
+	was, now kept          // by the copy before the change, and after it
+
 	logs    []apps.Output
 	repo    uint32 // whose rows these are
 	rows    []atp.Op
@@ -54,10 +59,21 @@ type Prepared struct {
 	ahead  *entry.Ticket // of the last write ahead
 }
 
-// Prepare begins a change, which must be published or abandoned.
-func (s *Shard) Prepare(ctx context.Context, class actor.Class, paced bool) *Prepared {
-	return &Prepared{shard: s, ctx: ctx, class: class, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites()}
+// Prepare begins a change on top of base. It must be published or abandoned.
+func (s *Shard) Prepare(ctx context.Context, base *actor.State, class actor.Class, paced bool) *Prepared {
+	p := &Prepared{shard: s, ctx: ctx, class: class, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites()}
+	p.filters = s.filters.Load() // After the apps, whose generation rises after each change of it.
+	if base.Loaded() {
+		p.keep(base.Filters)
+	} else {
+		p.KeepWanted()
+	}
+	p.was = p.now
+	return p
 }
+
+// ActiveOnly returns those of the change's apps that want no records of hidden accounts.
+func (p *Prepared) ActiveOnly() actor.AppSet { return p.apps.ActiveOnly() }
 
 // Context ends when the change is called off.
 func (p *Prepared) Context() context.Context { return p.ctx }

@@ -51,16 +51,34 @@ func Collect(source Ops) (ops []atp.Op, err error) {
 	return ops, nil
 }
 
-// Difference compares the held copy, if any, with a tree in an export.
-func (s *Shard) Difference(ctx context.Context, base *actor.State, x *verify.Export, root atp.CID) Ops {
+// Difference compares the held copy, if any, with a tree in an export. If the change gives
+// the copy other filters, the ops are only those between the records that it had and will have.
+func (p *Prepared) Difference(base *actor.State, x *verify.Export, root atp.CID) Ops {
 	if !base.Loaded() {
 		return func(fn func(atp.Op) error) error {
 			return x.Walk(root, func(e atp.Entry) error { return fn(created(e)) })
 		}
 	}
-	return func(fn func(atp.Op) error) error {
-		return diff(ctx, s.held(base), func(fn func(atp.Entry) error) error { return x.Walk(root, fn) }, fn)
+	var was, now kept
+	if base.Filters != p.after {
+		was, now = p.was, p.now
 	}
+	from := func(yield func(atp.Entry, error) bool) {
+		for e, err := range p.shard.held(base) {
+			if (err != nil || was.has(e.Path)) && !yield(e, err) {
+				return
+			}
+		}
+	}
+	to := func(fn func(atp.Entry) error) error {
+		return x.Walk(root, func(e atp.Entry) error {
+			if !now.has(e.Path) {
+				return nil
+			}
+			return fn(e)
+		})
+	}
+	return func(fn func(atp.Op) error) error { return diff(p.ctx, from, to, fn) }
 }
 
 // diff passes to fn the ops that turn one sorted run of records into another.

@@ -25,31 +25,20 @@ func (c Counts) SetCopy(s *actor.State, copyID uint64) {
 	s.Copy, s.Rows, s.Records, s.Unkept, s.Counted = copyID, 0, c.records, c.unkept, true
 }
 
-// Keeps reports whether the mirror keeps the record at a path.
-func (s *Shard) Keeps(path string) bool {
-	collection, _ := atp.SplitPath(path)
-	return s.Collections.Match(collection)
-}
-
-// Kept returns nil for a record of a collection that is not mirrored.
-func (s *Shard) Kept(path string, record atp.Record) atp.Record {
-	if !s.Keeps(path) {
-		return nil
-	}
-	return record
-}
-
 // PutOps writes ops as rows on top of a copy. It must follow the last spill.
 func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added Counts) {
 	p.rows = ops
 	for _, op := range ops {
-		op.Record = p.shard.Kept(op.Path, op.Record)
+		kept := p.Keeps(op.Path)
+		if !kept {
+			op.Record = nil
+		}
 		p.Writes.PutOp(copyID, op)
 		switch op.Action {
 		case atp.Create:
-			added.note(p.shard.Keeps(op.Path), 1)
+			added.note(kept, 1)
 		case atp.Delete:
-			added.note(p.shard.Keeps(op.Path), -1)
+			added.note(kept, -1)
 		}
 	}
 	return added
@@ -60,8 +49,10 @@ func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 	packer := store.NewPacker(copyID)
 	defer packer.Close()
 	err = walk(func(e atp.Entry) error {
-		packed.note(p.shard.Keeps(e.Path), 1)
-		e.Record = p.shard.Kept(e.Path, e.Record)
+		kept := p.Keeps(e.Path)
+		if packed.note(kept, 1); !kept {
+			e.Record = nil
+		}
 		packer.Add(p.Writes, e)
 		if err := pace.Breathe(p.ctx, int(packed.records)); err != nil {
 			return err

@@ -49,7 +49,7 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 	x := verify.NewExport(s.Spool)
 	defer x.Close()
 	err := verify.ErrIncomplete
-	if state.Records >= sinceRecords && !state.Forced && !state.Damaged && len(s.Collections) == 0 {
+	if state.Records >= sinceRecords && !state.Forced && !state.Damaged && s.IsWhole(state) {
 		err = j.fetchFrom(x, state.Rev, state)
 	}
 	if (errors.Is(err, verify.ErrIncomplete) || refusesSince(err)) && j.ctx.Err() == nil {
@@ -195,7 +195,7 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 // one fresh lookup.
 func (j *Job) land(x *verify.Export, c verify.Commit) error {
 	b := j.snapshot(x, c)
-	if j.class != actor.Repair && x.Size() <= pace.HurryBytes {
+	if j.class != actor.Repair && (x.Size() <= pace.HurryBytes || b.Urgent) {
 		var done func()
 		b.Patience, done = j.shard.Pacer.Patience(j.ctx, j.awaited)
 		defer done()

@@ -123,7 +123,7 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			var tree verify.RootBuilder
 			copyID := p.NewID()
 			packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
-				return s.undone(x, root, undo, base, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
+				return s.undone(x, root, undo, base, p.Keeps, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
 			})
 			if err != nil {
 				return nil, err
@@ -143,7 +143,7 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 
 // undone passes fn the entries under root with undo applied. A record that the
 // host has replaced comes from our own copy, or with luck from among x's blocks.
-func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, fn func(atp.Entry) error) error {
+func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, keeps func(path string) bool, fn func(atp.Entry) error) error {
 	own := func(path string) atp.Entry {
 		e, _ := s.View.Record(base.Copy, path, nil) // Its CID is computed from its bytes.
 		return e
@@ -155,7 +155,7 @@ func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, 
 			continue
 		}
 		record, err := x.Block(undo[path])
-		if mirrored := s.Kept(path, atp.Record{}) != nil; err != nil && mirrored && !base.Forced {
+		if err != nil && keeps(path) && !base.Forced {
 			return fmt.Errorf("%w: %s", errRecordLost, path)
 		}
 		notOurs[path] = atp.Entry{Path: path, CID: undo[path], Record: record}

@@ -16,7 +16,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 	s := j.shard
 	var admitted verify.Key
 	return change.Bulk{
-		DID: j.did, Class: j.class, Downloaded: true,
+		DID: j.did, Class: j.class, Downloaded: true, Urgent: j.state.Loaded(),
 		Check: func(r *actor.Repo, publishing bool) error {
 			switch w := s.World(); {
 			case !publishing:
@@ -30,12 +30,13 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			return nil
 		},
 		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
-			ops := s.Difference(p.Context(), base, x, head.Data)
+			p.KeepWanted()
+			ops := p.Difference(base, x, head.Data)
 			copyID, fresh := base.Copy, false
 			var packed change.Counts
 			var small []atp.Op
 			err := change.ErrLarge
-			if base.Loaded() && !base.Damaged {
+			if base.Loaded() && !base.Damaged && base.Filters == p.Filters() {
 				small, err = change.Collect(ops)
 			}
 			if err == nil {
@@ -67,6 +68,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 					packed.SetCopy(&r.State, copyID)
 				}
 				added.AddTo(&r.State)
+				r.Filters = p.Filters()
 				j.first, j.records = r.Rev == 0, r.Records
 				r.Fetched(w, j.attempt, head)
 				r.TellIdentity = r.TellIdentity || r.Handle != base.Handle || r.Key != base.Key // It changed meanwhile.

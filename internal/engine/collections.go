@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A node's setting only gives a new mirror its collections. From then on the shards' headers say which it
+// keeps. An order to change them holds once the first shard has it, whose leader passes it on to the others.
+
+// maxFilterBytes bounds a list of collections, which is written with each log entry.
+const maxFilterBytes = 4 << 10
+
+type collectionCalls struct {
+	orderCollections  *cluster.Method[collections.Filter, none]
+	followCollections *cluster.Method[collectionsOrder, none]
+	collections       *cluster.Method[none, store.Header]
+	filters           *cluster.NodeMethod[none, []collections.Filter]
+}
+
+type collectionsOrder struct {
+	Filter collections.Filter
+	Order  uint64
+}
+
+func (n *Node) registerCollectionCalls() collectionCalls {
+	n.cluster.KeepErrors(shard.ErrTooManyFilters)
+	return collectionCalls{
+		orderCollections: onLeader(n, "collections.order", func(ctx context.Context, l *shard.Leader, filter collections.Filter) error {
+			return l.OrderCollections(ctx, filter)
+		}),
+		followCollections: onLeader(n, "collections.follow", func(ctx context.Context, l *shard.Leader, o collectionsOrder) error {
+			return l.FollowCollections(ctx, o.Filter, o.Order)
+		}),
+		collections: query.OnReplica(n.views, "collections", func(v store.View, _ none) (store.Header, error) { return v.Header() }),
+		filters: cluster.RegisterNode(n.cluster, "collections.filters", func(context.Context, none) ([]collections.Filter, error) {
+			return n.localFilters(), nil
+		}),
+	}
+}
+
+// SetCollections changes the collections that the mirror keeps. "*" stands for all.
+func (n *Node) SetCollections(ctx context.Context, patterns []string) error {
+	filter, err := collections.Parse(patterns)
+	switch text := strings.TrimSpace(strings.Join(patterns, "")); {
+	case err != nil:
+		return fmt.Errorf("%w collections: %w", query.ErrInvalid, err)
+	case text == "":
+		return fmt.Errorf(`%w collections: name at least one, or "*" for all`, query.ErrInvalid)
+	case len(text) > maxFilterBytes:
+		return fmt.Errorf("%w collections: the list may take %d bytes at most; use prefixes", query.ErrInvalid, maxFilterBytes)
+	}
+	if _, err := n.calls.orderCollections.Call(ctx, 0, filter); errors.Is(err, shard.ErrTooManyFilters) {
+		return fmt.Errorf("%w collections: %w", query.ErrInvalid, err)
+	} else if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, scopePatience)
+	defer cancel()
+	n.spreadCollections(ctx) // A shard that misses this hears from the first one's leader.
+	return nil
+}
+
+// spreadCollections gives every shard the latest order, and reports whether all have it.
+func (n *Node) spreadCollections(ctx context.Context) bool {
+	p, err := n.Progress(ctx)
+	if err == nil && !p.Kept.Agreed() {
+		_, err = n.calls.followCollections.CallAll(ctx, collectionsOrder{p.Kept.Collections, p.Kept.Changes})
+	}
+	return err == nil
+}
+
+// keepCollectionsAgreed runs on the first shard's leader. Shards may also disagree in
+// a restored cluster, and in one whose founders had different settings.
+func (n *Node) keepCollectionsAgreed(ctx context.Context) {
+	var spread *uint64
+	for syncx.Sleep(ctx, time.Second) {
+		h, err := n.local(0).Header()
+		if err == nil && h.Format != 0 && (spread == nil || *spread != h.Fitting.Order) && n.spreadCollections(ctx) {
+			spread = &h.Fitting.Order
+		}
+	}
+}
+
+// Collections returns those that the mirror keeps, or did a moment ago. If the first shard does not answer, this node's word stands in.
+func (n *Node) Collections(ctx context.Context) collections.Filter {
+	local := n.localCollections()
+	if len(local) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if h, err := n.calls.collections.Call(ctx, 0, none{}); err == nil && h.Format != 0 {
+		return h.Collections
+	}
+	return local
+}
+
+// localCollections returns those of the latest order that this node's shards have, or else its setting.
+func (n *Node) localCollections() collections.Filter {
+	kept, order := n.env.Collections, uint64(0)
+	for s := range n.Shards() {
+		if h, err := n.local(s).Header(); err == nil && h.Fitting.Order > order {
+			kept, order = h.Collections, h.Fitting.Order
+		}
+	}
+	return kept
+}
+
+// localFilters returns every list of collections that this node's shards have had.
+func (n *Node) localFilters() (all []collections.Filter) {
+	for s := range n.Shards() {
+		if h, err := n.local(s).Header(); err == nil && h.Format != 0 {
+			filters, _ := n.local(s).Filters(&h) // A row that cannot be read says nothing.
+			all = append(all, slices.DeleteFunc(filters, func(f collections.Filter) bool { return hasFilter(all, f) })...)
+		}
+	}
+	return all
+}
+
+func hasFilter(all []collections.Filter, filter collections.Filter) bool {
+	return slices.ContainsFunc(all, func(f collections.Filter) bool { return slices.Equal(f, filter) })
+}
+
+// checkCollections refuses a setting that the mirror has never had, since whoever gave it expects a change.
+// An earlier one will do, so that a node can restart unattended.
+func (n *Node) checkCollections(ctx context.Context) error {
+	had, setting := n.localFilters(), n.env.Collections
+	if len(had) == 0 || hasFilter(had, setting) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, scopePatience)
+	defer cancel()
+	for _, peer := range n.calls.filters.CallNodes(ctx, none{}) {
+		if hasFilter(peer.Resp, setting) {
+			return nil
+		}
+	}
+	name := func(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
+	return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
+		name(had[0]), name(setting))
+}

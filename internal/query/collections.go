@@ -1,0 +1,70 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Kept is the collections that the mirror keeps, and how far a change of them is.
+type Kept struct {
+	// Collections is empty if the mirror keeps all.
+	Collections collections.Filter `json:"collections,omitempty"`
+	// Changes counts the orders to change them.
+	Changes uint64 `json:"changes"`
+	// Changing is set until every repo has dropped what it should, and every active one has the rest.
+	Changing bool `json:"changing"`
+	// Checked is the share of the repos that have dropped their records, and been found to need a fetch or not.
+	Checked float64 `json:"checked"`
+	// ToFetch counts the active repos among those that have yet to be fetched.
+	ToFetch int64 `json:"to_fetch"`
+	// WaitingFor says what keeps the check from ending, if anything but time does.
+	WaitingFor string `json:"waiting_for,omitempty"`
+
+	agreed bool
+}
+
+// Agreed reports whether every shard has the latest order.
+func (k Kept) Agreed() bool { return k.agreed }
+
+// keptBy takes the latest order of any shard. It is not Agreed if no shard has had a leader yet.
+func keptBy(shards []shardProgress) Kept {
+	k, found := Kept{agreed: true}, false
+	for _, s := range shards {
+		if h := &s.Header; h.Format != 0 && (!found || h.Fitting.Order > k.Changes) {
+			k.Collections, k.Changes, found = h.Collections, h.Fitting.Order, true
+		}
+	}
+	for _, s := range shards {
+		switch h, f := &s.Header, s.Header.Fitting; {
+		case h.Format == 0 || f.Order != k.Changes || !slices.Equal(h.Collections, k.Collections):
+			k.agreed = false
+		case f.Scanning:
+			k.Checked += min(float64(f.Scanned)/float64(max(h.LastRepo, 1)), 0.99)
+			k.WaitingFor = cmp.Or(k.WaitingFor, f.Problem)
+		default:
+			k.Checked++
+		}
+		k.ToFetch += s.Header.Fitting.Lacking
+	}
+	k.Checked /= float64(len(shards))
+	k.Changing = k.Changes > 0 && (k.Checked < 1 || k.ToFetch > 0)
+	return k
+}
+
+// keptCheck returns a function that refuses a collection which the mirror does not keep. It reads the shard's header once at most.
+func keptCheck(v store.View) func(collection string) error {
+	header := sync.OnceValues(v.Header)
+	return func(collection string) error {
+		h, err := header()
+		if err == nil && !collections.Filter(h.Collections).Match(collection) {
+			return fmt.Errorf("%w: it has %s, and not %.100q", ErrNotKept, strings.Join(h.Collections, ", "), collection)
+		}
+		return err
+	}
+}

@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// When the mirror's collections change, a pass fits each copy to the new filter. A copy that
+// lacks records then joins its host's queue, and keeps to its old collections until it is fetched.
+
+// ErrTooManyFilters refuses a change that the repos' states could not name.
+var ErrTooManyFilters = errors.New("a mirror can have 256 different lists of collections in its life; go back to an earlier one")
+
+var errDamaged = fmt.Errorf("its copy is damaged, and awaits a repair%.0w", actor.ErrVoid)
+
+// fitting is the leader's part in a change of collections.
+type fitting struct {
+	ordered syncx.Signal
+	since   uint64 // the apps' generation at the last change; guarded by the log's lock
+}
+
+// OrderCollections makes a new change of the mirror's collections. Only the first shard takes these.
+func (l *Leader) OrderCollections(ctx context.Context, filter collections.Filter) error {
+	var refusal error
+	err := l.log.Commit(ctx, func(e *entry.Entry) { refusal = l.setCollections(e, filter, e.Header.Fitting.Order+1) })
+	return cmp.Or(err, refusal)
+}
+
+// FollowCollections takes another shard's collections, unless this one has had a later order.
+func (l *Leader) FollowCollections(ctx context.Context, filter collections.Filter, order uint64) error {
+	var refusal error
+	err := l.log.Commit(ctx, func(e *entry.Entry) {
+		if order >= e.Header.Fitting.Order {
+			refusal = l.setCollections(e, filter, order)
+		}
+	})
+	return cmp.Or(err, refusal)
+}
+
+func (l *Leader) setCollections(e *entry.Entry, filter collections.Filter, order uint64) error {
+	all, was := l.changes.Filters()
+	n := slices.IndexFunc(all, func(f collections.Filter) bool { return slices.Equal(f, filter) })
+	if n < 0 {
+		if n, all = len(all), append(slices.Clone(all), filter); n > math.MaxUint8 {
+			return ErrTooManyFilters
+		}
+		e.PutFilters(all)
+	}
+	h := e.Header
+	if h.Fitting.Order = order; uint8(n) != was {
+		h.Collections, h.Fitting = filter, store.Fitting{Order: order, Filter: uint8(n), Scanning: true, Lacking: h.Fitting.Lacking}
+		l.changes.SetFilters(all, uint8(n))
+		l.fitting.since = l.apps.NextGeneration(e)
+		l.fitting.ordered.Raise()
+	}
+	return nil
+}
+
+// fitRepos makes passes over the shard until every copy has been fitted.
+func (l *Leader) fitRepos() error {
+	for wait := time.Second; l.ctx.Err() == nil; {
+		var state store.Fitting
+		var since uint64
+		l.log.Locked(func(h *store.Header) { state, since = h.Fitting, l.fitting.since })
+		var again <-chan time.Time
+		if state.Scanning && l.apps.InHandBefore(since) {
+			again = time.After(100 * time.Millisecond) // A load may yet be published under the old filter.
+		} else if state.Scanning {
+			if err := l.fitAll(state.Filter, since); err != nil {
+				return err
+			}
+			again, wait = time.After(wait), min(2*wait, visit.MaxWait)
+		}
+		select {
+		case <-again:
+		case <-l.fitting.ordered:
+			wait = time.Second
+		case <-l.ctx.Done():
+		}
+	}
+	return nil
+}
+
+// fitAll makes one pass, which counts for nothing if the collections change again meanwhile.
+func (l *Leader) fitAll(filter uint8, since uint64) error {
+	if err := l.log.Settle(l.ctx); err != nil {
+		return err
+	}
+	note := func(fn func(*store.Fitting)) error {
+		return l.log.Commit(l.ctx, func(e *entry.Entry) {
+			if l.fitting.since == since {
+				fn(&e.Header.Fitting)
+			}
+		})
+	}
+	due := func(s *actor.State) bool { return s.NeedsFitting(filter) }
+	left, err := visit.Pass{
+		Wanted: func() (same bool) {
+			l.log.Locked(func(*store.Header) { same = l.fitting.since == since })
+			return same
+		},
+		Due: due,
+		Do:  func(did string) string { return l.runIfDue(l.fit(did), due) },
+		Progress: func(scanned uint32) error {
+			return note(func(f *store.Fitting) { f.Scanned = max(f.Scanned, scanned) })
+		},
+	}.Run(l.ctx, l.view)
+	if err != nil {
+		return err
+	}
+	return note(func(f *store.Fitting) { f.Scanning, f.Problem = left != "", left })
+}
+
+func (l *Leader) fit(did string) change.Bulk {
+	return change.Bulk{
+		DID: did, Class: actor.Backfill, Urgent: true,
+		Check: func(r *actor.Repo, _ bool) error {
+			if r.Damaged {
+				return errDamaged
+			} else if !r.Loaded() || r.NeedsPurge() {
+				return actor.ErrVoid
+			}
+			return nil
+		},
+		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) { return p.Fit(did, base) },
+	}
+}
