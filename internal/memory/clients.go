@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A claim above smallClaim may not use the last quarter of its pool, so
-	// that large answers cannot shut out probes and reads of one record.
+	// A quarter of a pool is for claims up to smallClaim, so that large answers cannot shut out
+	// probes and reads of one record. That holds even if they have run over the rest by [Claim.Add].
 	smallClaim = 256 << 10
 	// takePatience is how long a client waits for room before it is refused.
 	takePatience = time.Second
@@ -33,6 +33,7 @@ type Pool struct {
 
 	mu      sync.Mutex
 	held    int64
+	small   int64 // of held, in small claims
 	refused int64
 	freed   chan struct{} // closed when memory is given back; nil while nobody waits
 	sending map[*sending]struct{}
@@ -129,7 +130,7 @@ func (c *Claim) try(n int64, last bool) (freed <-chan struct{}, err error) {
 		limit -= p.size / 4
 	}
 	switch {
-	case p.held+n <= limit:
+	case p.held+n <= limit, c.held+n <= smallClaim && c.spare == 0 && p.small+n <= p.size/4:
 		c.addLocked(n)
 		return nil, nil
 	case c.held+n > limit:
@@ -157,11 +158,19 @@ func (c *Claim) addLocked(n int64) {
 		return
 	}
 	p := c.pool
+	p.small += ifSmall(c.held+n) - ifSmall(c.held)
 	c.held, p.held = c.held+n, p.held+n
 	if n < 0 && p.freed != nil {
 		close(p.freed)
 		p.freed = nil
 	}
+}
+
+func ifSmall(held int64) int64 {
+	if held > smallClaim {
+		return 0
+	}
+	return held
 }
 
 func (c *Claim) locked(fn func()) {

@@ -68,3 +68,14 @@ func TestOnlyStrangersAreCutOffForAStranger(t *testing.T) {
 		require.NoError(t, p.Open().Take(t.Context(), 1<<20))
 	})
 }
+
+func TestSmallClaimsHaveTheirQuarterHoweverFarLargeOnesRunOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(8 * mib)
+		p.Open().Add(9 * mib)
+		for range 2 * mib / smallClaim {
+			require.NoError(t, p.Open().Take(t.Context(), smallClaim))
+		}
+		require.ErrorIs(t, p.Open().Take(t.Context(), 1), ErrBusy)
+	})
+}

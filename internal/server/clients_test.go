@@ -88,7 +88,9 @@ func TestAClientIsCutOffOnlyOnceItStalls(t *testing.T) {
 func TestAFullBudgetRefusesAllButTheOperatorsRoutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := memory.NewPool(1 << 20)
-		pool.Open().Add(1 << 20)
+		for range 8 { // One large claim would leave the small ones their quarter.
+			pool.Open().Add(128 << 10)
+		}
 		for path, want := range map[string]string{"/readyz": "200 OK", "/v1/status": "200 OK", "/v1/hosts": "Retry-After: 1"} {
 			reply, err := io.ReadAll(send(t, pool, "GET "+path+" HTTP/1.0\r\n\r\n", func(http.ResponseWriter, *http.Request) {}))
 			require.NoError(t, err)
