@@ -19,7 +19,25 @@ an earlier version has zero in both places.
 
 A saved cursor stays refused after `resume`. Only the cursor could show that its holder saw nothing past the backup, and acks are not exact.
 
-**Left.** A consumer that was created after the backup, and resumes by its ack, looks like a new one. Telling them apart needs the client's help.
+A consumer that was created after the backup, and resumes by its ack, looks like a new one. Telling them apart needs the client's help, which is `from=ack`.
+With `replace=true` there is no need to tell: every new consumer of a restored mirror is sent replacements, which costs a really new one nothing but a row for each deleted account.
+
+## What the network does not repeat
+
+Recovery replaced a repo when the restored mirror changed it. That finds every lost commit, but not a status that has since changed back, nor an operator's order. A consumer that
+had been sent an `untrack` kept an empty repo, and was later sent commits on top of records that it lacked. The mirror has nothing to go by, so the knowledge must come from the consumer.
+
+| Option | |
+|---|---|
+| Replace everything after any restore | It is the full reload that recovery was built to avoid. It is kept for a consumer without a cursor, which can say nothing. |
+| The client lists the repos that it has heard of since the backup | Exact in every case, and the least traffic. But each consumer must keep a time for each repo and speak a second protocol, and one that does not is silently wrong. Not built. |
+| The cursor lists them | It does not know which backup will be restored, so the list has no bound. |
+| **The cursor has the time of the last such entry** (kept) | Statuses are frequent but cheap to send again: one head a repo. Orders are rare but need the records, so the cursor also has 32 bits for which repos they hit. It grows by two or three bytes a shard. |
+
+The random test had modelled the network by changing every lost repo again, which hid the fault. Even once it did not, it passed without the fix: its consumers acked so
+seldom that all twelve repos counted as changed. Now they mostly catch up before the backup, and taking out either half of the fix fails it in 3 to 6 seeds of 30.
+
+**Left.** A deletion is taken to be one that the network repeats. Deletions are so frequent that treating them as orders would replace everything. A `track` after the backup leaves a repo that the mirror cannot name.
 
 ## Ids
 

@@ -42,6 +42,19 @@ The random test found three mistakes, all in recovery:
 
 The test with PostgreSQL found a fourth: an account that was replaced while hidden never heard that it was then deleted.
 
+## Two connections, one ack
+
+Two programs under one name shared an ack, so the slower one lost changes whenever it reconnected without a cursor, and nothing said so.
+
+| Way | |
+|---|---|
+| Save the lower of the two acks | It holds only while both are connected, and the loss happens when one is not. |
+| Refuse the second while the first lives | After a node dies, the real successor waits for a lease to run out. |
+| The newest to open wins | A node that was paused can open a connection late, for a client that has left, and so end the live one for good. |
+| **The newest to ack wins** | Chosen. A client that has left acks nothing. Connections are ordered by a position in the log, so no clocks are compared. |
+
+Two connections that each bring a cursor never read the ack, and the first release promised that they work. They are left alone.
+
 ## Speed
 
 The first three rows are from four cores of a machine with a load average of 20 to 40, one run each. Clients and the simulator share the process.

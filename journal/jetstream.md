@@ -39,3 +39,13 @@ No page now ends inside an entry's own ops.
 
 Each `options_update` opens a new subscription on the same connection. A closed one kept the pages that it had in flight charged to the
 connection, so it now gives back all that it holds.
+
+## Saying that events are lost
+
+The protocol clamps an old cursor and has only three kinds of message. A fourth kind would be ignored by the npm client, but would stop a client that decodes strictly or reads `did`
+from every message. So a clamp is told in a header of the handshake. A client that lapsed while connected used to be moved up in silence; it is now closed with a reason, and its reconnection gets the header.
+
+## New accounts
+
+A new account's first commits reach the log only if they beat its download. No event says reliably that an account is new: its first commit may be in a gap, and an account that moves host announces itself like a new one.
+Record keys are dated, so the leader looks at them as it logs a first load, and stops at the first old one, which is nearly always the first. Doing that as the log is read would have cost each client a pack for each repo of a backfill.

@@ -109,7 +109,7 @@ var placeLost = []string{"InvalidCursor", "Restored", "CursorLapsed", "UnknownCo
 func feedError(node string, err error) error {
 	if refusal, refused := errors.AsType[*client.Refusal](err); refused && slices.Contains(placeLost, refusal.Name) {
 		return fmt.Errorf("%w. This database cannot go on exactly: to start again, drop the consumer, empty the tables, and delete its rows in atmirror_cursors", err)
-	} else if refused || err == nil {
+	} else if refused && refusal.Name != "TakenOver" || err == nil { // The database settles which of two sinks goes on.
 		return err
 	}
 	return passing{fmt.Errorf("node %s: %w", node, err)}

@@ -49,13 +49,13 @@ type Update struct {
 type Consumers struct {
 	era    Era
 	byName map[string]*consumer
-	// anyRestored is set if some consumer has been through a restore.
-	anyRestored bool
 }
 
 type consumer struct {
 	store.Consumer
 	ack Ack
+	// opens counts its connections, and is above 1 if it is older than this leader.
+	opens int
 }
 
 // LoadConsumers reads the shard's consumers. Call Start next.
@@ -67,7 +67,7 @@ func LoadConsumers(v store.View, era Era) (*Consumers, error) {
 	acks, err := Acks(v)
 	cs := &Consumers{era: era, byName: map[string]*consumer{}}
 	for _, row := range rows {
-		cs.byName[row.Name] = &consumer{row, acks[row.ID]}
+		cs.byName[row.Name] = &consumer{row, acks[row.ID], 2}
 	}
 	return cs, err
 }
@@ -84,8 +84,12 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
 	if log.Head == 0 {
 		log.Loads, log.Format1Loads = u.Header.LastRepo, u.Header.LastRepo
-		Tick(log, u.Now)
+		log.Began = Tick(log, u.Now)
 	}
+	if log.Rewound != cs.era.Rewound {
+		log.Former, log.Backup = log.Cluster, log.Head
+	}
+	log.Cluster, log.Rewound = cs.era.Cluster, cs.era.Rewound
 	for _, o := range old {
 		c := cs.add(u, o.App.Name, o.App.Spec)
 		c.Own, c.HiddenBy, c.Rewound = &store.OwnLog{App: o.App.ID, Start: o.App.Start, Head: o.Head}, 0, o.App.Rewound
@@ -108,14 +112,13 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 			c.Restored, c.Backup = true, &store.BackupEnd{Head: log.Head, Acked: acked.Stale, Loads: min(log.Loads, acked.StaleLoads)}
 			u.PutConsumer(c.Consumer)
 		}
-		cs.anyRestored = cs.anyRestored || c.Backup != nil
 	}
 }
 
 // NeverLoaded is told of an account that is hidden or deleted before its first load. A consumer
 // may have had it from the mirror before a restore. So then it is logged as a load of nothing.
 func (cs *Consumers) NeverLoaded(u Update, did string, s *actor.State) {
-	if cs.anyRestored {
+	if u.Header.Changes.Backup != 0 {
 		part := Part{Kind: app.Snapshot, DID: did, Status: s.Status, HasOps: true}
 		draft := Draft{entry: Entry{form: formLoad, part: part}, item: part.appendHead(nil)}
 		draft.Append(u, &s.InLog)
@@ -128,7 +131,7 @@ func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {
 	began := Tick(log, u.Now)
 	c := &consumer{
 		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began, Rewound: cs.era.Rewound, Cluster: cs.era.Cluster},
-		Ack{Position: Position{Log: began, Slot: u.Header.LogFloor + 1}},
+		Ack{Position: Position{Log: began, Slot: u.Header.LogFloor + 1}}, 0,
 	}
 	cs.byName[name] = c
 	return c
@@ -143,7 +146,7 @@ func (c *consumer) put(u Update) {
 type Opening struct {
 	Name string
 	Spec []byte
-	// From is where to go on. Only the zero Position may create the consumer.
+	// From is where to go on. Only the zero Position may create the consumer, or with Replace one from before a restore.
 	From Position
 	// Existing keeps even that from creating it.
 	Existing bool
@@ -152,6 +155,8 @@ type Opening struct {
 	Replace bool // see [Request]
 	// Numbered keeps a new consumer's slots from being used again after it is dropped.
 	Numbered bool
+	// Sole lets the connection take the consumer over from others that have it, and lose it to them.
+	Sole bool
 }
 
 // Opened is what a consumer's requests start from.
@@ -159,16 +164,18 @@ type Opened struct {
 	Consumer store.Consumer // without its Spec
 	From     Position
 	// Head is the log's. A replica that has it has all of the consumer's marks.
-	Head uint64
+	Head       uint64
+	Connection store.Connection // zero unless it is Sole
 }
 
 // Open creates the consumer if need be, and checks that it can go on.
 func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	log, c := &u.Header.Changes, cs.byName[o.Name]
+	returning := o.Replace && o.From.Cluster != 0 && o.From.Cluster == log.Former
 	switch {
-	case c == nil && o.From.Cluster != 0:
+	case c == nil && o.From.Cluster != 0 && !returning:
 		return Opened{}, ErrOtherCluster
-	case c == nil && (o.Existing || !o.From.IsZero()):
+	case c == nil && (o.Existing || !o.From.IsZero() && !returning):
 		return Opened{}, ErrUnknownConsumer
 	case c == nil && len(cs.byName) >= MaxConsumers:
 		return Opened{}, ErrTooManyConsumers
@@ -179,6 +186,9 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		if c.Numbered = o.Numbered; o.FromNow {
 			c.HiddenBy, c.ack.Position.Loads = 0, log.Loads
 		}
+		if returning || o.Replace && !o.FromNow && log.Backup != 0 {
+			c.mayPrecedeRestore(u)
+		}
 		c.put(u)
 	case c.Dropped != 0:
 		return Opened{}, fmt.Errorf("%w: it is being dropped", ErrUnknownConsumer)
@@ -186,9 +196,13 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		return Opened{}, ErrConsumerDiffers
 	}
 	from, err := cs.resolve(u, c, o)
-	row := c.Consumer
-	row.Spec = nil
-	return Opened{row, from, log.Head}, err
+	opened := Opened{Consumer: c.Consumer, From: from}
+	if o.Sole && err == nil {
+		opened.Connection = store.Connection{Opened: Tick(log, u.Now), FromAck: o.From.IsZero()}
+		c.opens++
+	}
+	opened.Consumer.Spec, opened.Head = nil, log.Head
+	return opened, err
 }
 
 // resolve lets a consumer that accepts replacements go on after a restore by itself.
@@ -202,13 +216,13 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (Position, error)
 		return from, ErrOtherCluster
 	case c.Restored && !o.Replace:
 		return from, ErrRestored
-	case from.Cluster != 0 && from.Own == 0 && from.Log < c.Began:
+	case from.Cluster != 0 && from.Log != 0 && from.Log < c.Began && c.Began <= c.Backup.Head:
 		return from, ErrOtherCluster
-	case from.Cluster != 0:
+	case from.Cluster != 0 && !from.IsZero():
 		from = from.afterRestore(log, *c.Backup, u.Now)
 	}
 	if c.Restored {
-		c.ack.Position = c.ack.Position.afterRestore(log, *c.Backup, u.Now)
+		c.ack.Position = c.ackAfterRestore(u)
 		cs.resume(u, c)
 	}
 	if from.IsZero() {
@@ -228,17 +242,6 @@ func (cs *Consumers) Resume(u Update, name string) {
 func (cs *Consumers) resume(u Update, c *consumer) {
 	c.Restored, c.Former, c.Cluster, c.Rewound = false, c.Cluster, cs.era.Cluster, cs.era.Rewound
 	c.put(u)
-}
-
-// Ack records that a consumer has all up to a position. One that is no further on, or not the consumer's, is ignored.
-func (cs *Consumers) Ack(u Update, name string, p Position) {
-	c := cs.byName[name]
-	if c == nil || c.Restored || p.Cluster != 0 || !p.After(c.ack.Position) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
-		return
-	}
-	p.Slot = max(p.Slot, c.ack.Position.Slot)
-	c.ack = Ack{p, PositionAt(u.Now)}
-	c.ack.Put(u.Writes, c.ID)
 }
 
 // Grant gives a consumer the loads up to a number, at the end of the log, and returns that position.

@@ -17,13 +17,19 @@ const (
 	formLoad                 // a first load, whose records are in the stored copy
 	formRepaired             // a damaged copy can be read again, and nothing has changed
 	formErased               // a purge, after the repo's entries were removed
-	formNotice               // word for one consumer: a grant, or that it is being dropped
+	formNotice               // word for one consumer: a grant, or that its row has changed
+	formUnsure               // a change from a damaged copy, whose ops may be too few or wrong
 )
+
+// youngBit is stored with the form.
+const youngBit = 0x80
 
 // Entry is one row of the log.
 type Entry struct {
 	At   uint64 // its position
 	form form
+	// young marks the first load of an account that is newer than the log.
+	young bool
 	// end is the size of the log up to and with this entry.
 	end uint64
 
@@ -41,7 +47,11 @@ type Entry struct {
 
 // append encodes all but the head and the ops.
 func (e *Entry) append(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, byte(e.form)), e.end)
+	first := byte(e.form)
+	if e.young {
+		first |= youngBit
+	}
+	dst = binary.AppendUvarint(append(dst, first), e.end)
 	if e.form == formNotice {
 		return appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads))
 	}
@@ -68,7 +78,8 @@ func appendUvarints(dst []byte, numbers ...uint64) []byte {
 // DecodeEntry reads a row of the log. The result aliases it.
 func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	d := decoder{rest: row}
-	e.At, e.form, e.end = position, form(d.take(1)[0]), d.uvarint()
+	first := d.take(1)[0]
+	e.At, e.form, e.young, e.end = position, form(first&^youngBit), first&youngBit != 0, d.uvarint()
 	if e.form == formNotice {
 		e.consumer, e.upTo, e.loads = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
 		return e, d.err

@@ -52,7 +52,7 @@ func pastOf(v store.View, load store.Load, at uint64) (*past, error) {
 		} else if !found {
 			return nil, fmt.Errorf("%w: the change log lacks an entry of %s", store.ErrCorrupt, load.DID)
 		}
-		loaded = e.before.Load == load.Number && e.part.Since != 0 && e.form != formErased
+		loaded = e.before.Load == load.Number && e.part.Since != 0 && e.form != formErased && e.form != formUnsure
 		if p.place = e.before; e.form == formErased {
 			p.place.Last = at // What came before is unknown, so it counts as changed.
 		}

@@ -3,7 +3,6 @@ package changelog
 import (
 	"cmp"
 	"encoding/binary"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -23,6 +22,10 @@ type Position struct {
 	Doubt uint64
 	// Cluster is set in a position that another cluster gave out, and identifies that one.
 	Cluster uint32
+	// Passed sums up the entries that a restored mirror would not make again. Recheck is
+	// set while it recovers from a restore that has lost some of them.
+	Passed  Passed
+	Recheck Recheck
 
 	// Own is its place in the log that it had in format 1, until it has read that to the end.
 	Own uint64
@@ -38,60 +41,56 @@ func (p Position) After(q Position) bool {
 	return cmp.Or(cmp.Compare(p.Log, q.Log), cmp.Compare(p.Own, q.Own), cmp.Compare(p.Loads, q.Loads)) > 0
 }
 
-// recovering returns the position from which a consumer at p is sent the repos that may differ.
-func (p Position) recovering(log store.ChangeLog) Position {
-	next := Position{Log: log.Head, Stale: cmp.Or(p.Stale, p.Log), StaleLoads: max(p.StaleLoads, p.Loads), Doubt: p.Doubt, Slot: p.Slot}
-	if p.Own != 0 {
-		next.Stale = allStale
-	}
-	return next
-}
-
-// allStale is the Stale of a consumer that has missed changes from before the log began.
-const allStale = 1
-
-// afterRestore returns where a consumer goes on that was at p when the mirror went back
-// to a backup. Past its ack in the backup, nothing is known of what it was sent.
-func (p Position) afterRestore(log store.ChangeLog, backup store.BackupEnd, now time.Time) Position {
-	next := p.recovering(log)
-	next.Stale, next.StaleLoads = max(min(next.Stale, backup.Acked), allStale), min(next.StaleLoads, backup.Loads)
-	next.Doubt = max(p.Log, PositionAt(now))
-	return next
-}
-
-// Append encodes p with Log as its distance from base, which is no lower.
+// Append encodes p with Log as its distance from base, which is no lower. The positions in Passed are rounded up.
 func (p Position) Append(dst []byte, base uint64) []byte {
-	fields := [...]uint64{0, uint64(p.Loads), p.Stale, uint64(p.StaleLoads), p.Doubt, uint64(p.Cluster), p.Own, p.Slot}
-	if p.Log != 0 {
-		fields[0] = base - p.Log + 1
+	before := func(position, unit uint64) uint64 {
+		if position == 0 {
+			return 0
+		}
+		return (base-min(position, base))/unit + 1
 	}
-	present := len(dst)
-	dst = append(dst, 0)
+	fields := [positionFields]uint64{
+		before(p.Log, 1), uint64(p.Loads), before(p.Passed.Told, passedUnit), before(p.Passed.Ordered, passedUnit), uint64(p.Passed.Repos),
+		p.Doubt, p.Slot, p.Stale, uint64(p.StaleLoads), uint64(p.Recheck), uint64(p.Cluster), p.Own,
+	}
+	var present uint64
 	for i, n := range fields {
+		present |= min(n, 1) << i
+	}
+	dst = binary.AppendUvarint(dst, present)
+	for _, n := range fields {
 		if n != 0 {
 			dst = binary.AppendUvarint(dst, n)
-			dst[present] |= 1 << i
 		}
 	}
 	return dst
 }
 
+const (
+	positionFields = 12
+	// passedUnit, a second, keeps cursors short.
+	passedUnit = 1_000_000
+)
+
 // DecodePosition reads what Append wrote, and returns the bytes after it.
 func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) {
 	d := decoder{rest: b}
-	var fields [8]uint64
-	present := d.take(1)[0]
-	for i := range fields {
-		if present&(1<<i) != 0 {
-			fields[i] = d.uvarint()
+	var f [positionFields]uint64
+	for i, present := 0, d.uvarint(); present != 0 && i < len(f); i, present = i+1, present>>1 {
+		if present&1 != 0 {
+			f[i] = d.uvarint()
 		}
 	}
-	if fields[0] != 0 {
-		p.Log = base - fields[0] + 1
+	position := func(before, unit uint64) uint64 {
+		if before == 0 {
+			return 0
+		}
+		return base - (before-1)*unit
 	}
-	p.Loads, p.Stale, p.StaleLoads, p.Doubt = uint32(fields[1]), fields[2], uint32(fields[3]), fields[4]
-	p.Cluster, p.Own, p.Slot = uint32(fields[5]), fields[6], fields[7]
-	return p, d.rest, d.err
+	return Position{
+		Log: position(f[0], 1), Loads: uint32(f[1]), Passed: Passed{Told: position(f[2], passedUnit), Ordered: position(f[3], passedUnit), Repos: RepoGroups(f[4])},
+		Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]), Recheck: Recheck(f[9]), Cluster: uint32(f[10]), Own: f[11],
+	}, d.rest, d.err
 }
 
 // Ack is a consumer's last acknowledgement in one shard.

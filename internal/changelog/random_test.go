@@ -154,8 +154,7 @@ func (m *mirror) settle() {
 		m.Edit(did, func(_ changelog.Update, s *actor.State) { s.TellStatus = false })
 	}
 	for _, c := range m.consumers {
-		for page := c.read(); !page.AtEnd || c.req.From.Loads < page.Loads; page = c.read() {
-		}
+		c.readToEnd()
 		for _, did := range m.dids {
 			s, h := m.State(did), c.held.repos[did]
 			switch {
@@ -237,7 +236,9 @@ func (c *consumer) step() {
 
 func (c *consumer) ack() {
 	c.saved = holding{c.held.at, maps.Clone(c.held.repos), c.held.sent}
-	c.m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Ack(u, c.name, c.saved.at) })
+	c.m.Update(func(u changelog.Update, cs *changelog.Consumers) {
+		cs.Ack(u, changelog.Acked{Name: c.name, Position: c.saved.at})
+	})
 }
 
 // read takes a page, from the tail if it can, and asks for more repos at the end.
@@ -284,6 +285,11 @@ func (c *consumer) read() (page changelog.Page) {
 		})
 	}
 	return page
+}
+
+func (c *consumer) readToEnd() {
+	for page := c.read(); !page.AtEnd || c.req.From.Loads < page.Loads; page = c.read() {
+	}
 }
 
 // wanted returns the CIDs of those records that pass the filter.
@@ -486,16 +492,36 @@ func TestAConsumerThatTheLogHasLeftIsSentOnlyTheReposThatChanged(t *testing.T) {
 	})
 }
 
-// The network is modelled by having each repo that changed after the backup change again after the restore.
+// The network is modelled by having each repo that was written to or deleted after the backup change again
+// after the restore. Nothing brings back the other changes of status, or an untracking.
 func TestAConsumerEndsExactAfterARestore(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
 		for range 3 {
 			m.addConsumer(true)
 			m.run(60, nil)
 		}
+		catchUp := func() {
+			for _, c := range m.consumers {
+				if !m.chance(4) {
+					c.readToEnd()
+					c.ack()
+				}
+			}
+		}
+		catchUp()
 		backup := m.db.NewSnapshot()
 		defer backup.Close()
-		m.run(m.rng.IntN(100), nil)
+		m.addConsumer(true)
+		m.run(1<<m.rng.IntN(8), nil)
+		if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.chance(2) {
+			m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = actor.Untracked })
+			m.Change(app.Purge, did, nil)
+		}
+		if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.State(did).Status == "" {
+			m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = actor.Deactivated })
+			m.Change(app.Status, did, nil)
+		}
+		catchUp()
 		lost := map[string]actor.State{}
 		for _, did := range m.dids {
 			lost[did] = m.State(did)
@@ -510,20 +536,26 @@ func TestAConsumerEndsExactAfterARestore(t *testing.T) {
 		require.NoError(m.t, errors.Join(it.Close(), batch.Commit(pebble.NoSync)))
 		m.Shard = changelogtest.Lead(m.t, m.db, 0, changelog.Era{Cluster: 3, Rewound: time.Minute})
 
-		maps.DeleteFunc(lost, func(did string, s actor.State) bool { return m.State(did).InLog == s.InLog })
+		maps.DeleteFunc(lost, func(did string, s actor.State) bool {
+			was := m.State(did)
+			return was.Rev == s.Rev && (was.Loaded() == s.Loaded() || s.Status == actor.Untracked)
+		})
 		for _, c := range m.consumers {
 			if c.saved.at.Cluster = m.era.Cluster; c.saved.at.IsZero() {
 				c.saved.at.Cluster = 0
+			} else {
+				c.replace = false
+				require.Error(m.t, c.connect())
 			}
-			c.replace = false
-			require.Error(m.t, c.connect())
-			c.replace = true
+			if c.replace = true; m.chance(4) {
+				c.saved.at = changelog.Position{} // It goes on from its ack.
+			}
 			require.NoError(m.t, c.connect())
 			if m.chance(2) {
 				c.step()
 			}
 		}
-		m.run(100, nil)
+		m.run(1<<m.rng.IntN(8), nil)
 		for _, did := range slices.Sorted(maps.Keys(lost)) {
 			if s := m.State(did); s.Rev == 0 && m.chance(2) {
 				m.Update(func(u changelog.Update, cs *changelog.Consumers) {

@@ -22,11 +22,14 @@ var (
 // Request asks for what follows a position.
 type Request struct {
 	// Consumer needs no Spec. If it has no ID, the reader gets every entry as it is,
-	// and no first loads. It cannot lapse, and passes over what the log has lost.
-	Consumer store.Consumer
-	Filter   Filter
+	// and the first loads only of new accounts.
+	Consumer   store.Consumer
+	Connection store.Connection
+	Filter     Filter
 	// Replace lets a consumer that the log no longer reaches be sent the repos that may differ.
 	Replace bool
+	// NoDeletes says that a purge means as much to the reader without its ops.
+	NoDeletes bool
 
 	From Position
 	// Seen is a position that the replica must have reached, so that it has the consumer's marks and what the reader knows of.
@@ -160,16 +163,17 @@ func (r *reader) finish() {
 
 func (r *reader) begin() (err error) {
 	if r.Consumer.ID == 0 {
-		if r.Next.Log < r.log.Start && r.Page.Path != "" {
-			return ErrInterrupted
+		if r.Next.Log < r.log.Start {
+			return ErrLapsed
 		}
-		r.Next.Log = max(r.Next.Log, r.log.Start)
 		return nil
 	}
 	if r.Consumer, err = r.view.Consumer(r.Consumer.ID); err != nil {
 		return err
 	} else if r.Consumer.ID == 0 || r.Consumer.Dropped != 0 {
 		return ErrUnknownConsumer
+	} else if ousts(r.Consumer.Holder, r.Connection) {
+		return ErrTakenOver
 	}
 	if err := Check(r.log, r.Consumer, r.Next, r.Replace); err != nil {
 		return err
@@ -186,21 +190,24 @@ func (r *reader) begin() (err error) {
 
 // take deals with the entry after Next, and moves past it unless the page fills first.
 func (r *reader) take(e *Entry) (err error) {
+	wanted := e.form != formNotice && r.Filter.wantsRepo(e.part.DID)
 	switch {
-	case e.form == formNotice:
-		if e.consumer == r.Consumer.ID {
-			return r.takeGrant(e)
-		}
-	case !r.Filter.wantsRepo(e.part.DID):
+	case e.form == formNotice && e.consumer == r.Consumer.ID:
+		return r.takeGrant(e)
+	case !wanted:
 	case r.Consumer.ID == 0:
-		if e.form == formChange || e.form == formErased {
+		if e.form != formLoad && e.form != formRepaired {
 			err = r.sendEntry(e)
+		} else if e.young {
+			err = r.sendYoung(e)
 		}
 	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):
 		err = r.takeChange(e)
 	}
 	if err == nil && r.Page.Path == "" {
-		r.Next.Log = e.At
+		if r.Next.Log = e.At; wanted {
+			r.Next.Passed.note(e)
+		}
 		r.spend(entryWork)
 	}
 	return err
@@ -229,35 +236,36 @@ func (r *reader) takeChange(e *Entry) error {
 	switch withheld := mark.Withheld || r.neverShown(e.before); {
 	case err != nil:
 		return err
-	case doubted, e.form == formErased && !withheld && r.Replace:
+	case doubted, (e.form == formErased || e.form == formUnsure) && !withheld && r.Replace:
 		return r.give(load, e.At, true)
+	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
+		// An earlier reading may have sent the repo.
 	case withheld && !e.part.Active && !r.Replace:
 		return nil
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
 		return r.give(load, e.At, r.Replace)
 	case e.form == formLoad:
 		return r.give(load, e.At, r.Next.Doubt != 0)
-	case e.form == formErased:
-		return fmt.Errorf("%w: it is from before an account's deletion that the consumer has acknowledged since", ErrLapsed)
 	case e.form == formRepaired:
 		return nil
+	case e.form != formChange && e.part.Kind == app.Purge && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
+		return lacksDeletes(e)
 	}
 	return r.sendEntry(e)
+}
+
+// lacksDeletes says why a purge cannot be sent with all its ops.
+func lacksDeletes(e *Entry) error {
+	why := "was erased, or the consumer has acknowledged its deletion since"
+	if e.form == formUnsure {
+		why = "was deleted while its copy was damaged"
+	}
+	return fmt.Errorf("%w: it lacks the deletes of %s, which %s", ErrLapsed, e.part.DID, why)
 }
 
 // neverShown reports whether the repo has been hidden since before the consumer began.
 func (r *reader) neverShown(place actor.InLog) bool {
 	return place.Hidden != 0 && place.Hidden <= r.Consumer.HiddenBy
-}
-
-// doubts reports whether the entry is its repo's first since a restore, and the
-// consumer may hold a later revision than it starts from. It cannot if the next
-// commit is dated so late that the mirror would have refused it before the restore.
-func (r *reader) doubts(e *Entry) bool {
-	if r.Next.Doubt == 0 || r.Consumer.Backup == nil || e.before.Last > r.Consumer.Backup.Head {
-		return false
-	}
-	return e.part.Kind != app.Commit || !e.part.Rev.Time().After(TimeOf(r.Next.Doubt).Add(actor.MaxFuture))
 }
 
 // lastMark also knows the marks of this page.

@@ -35,14 +35,16 @@ type Draft struct {
 	entry Entry
 	item  []byte // the head, with the ops unless they are in a run
 	bytes uint64 // in the run
+	// oldest is the date of a first load's oldest record, as a position, or 0.
+	oldest uint64
 }
 
-// NewDraft encodes a change. The ops of a first load are not read.
+// NewDraft encodes a change. Of a first load it reads only enough ops to tell its age.
 func NewDraft(c *app.Change, ahead Ahead) (*Draft, error) {
 	d := &Draft{entry: Entry{part: headOf(c)}}
 	d.item = d.entry.part.appendHead(make([]byte, 0, 384))
 	if c.Kind == app.Snapshot && c.Since == 0 {
-		d.entry.form = formLoad
+		d.entry.form, d.oldest = formLoad, oldest(c)
 		return d, nil
 	}
 	head := len(d.item)
@@ -72,6 +74,9 @@ func NewDraft(c *app.Change, ahead Ahead) (*Draft, error) {
 	return d, nil
 }
 
+// Unsure marks a change whose ops come from what could be read of a damaged copy.
+func (d *Draft) Unsure() { d.entry.form = formUnsure }
+
 func (raw *rawOp) set(op *atp.Op) {
 	raw.action, raw.path = op.Action, append(raw.path[:0], op.Path...)
 	raw.now, raw.old = sideOf(&op.CID, op.Record), sideOf(&op.Prev, op.Old)
@@ -91,7 +96,7 @@ func headOf(c *app.Change) Part {
 func (d *Draft) Append(u Update, repo *actor.InLog) {
 	w, log := u.Writes, &u.Header.Changes
 	e, p := d.entry, &d.entry.part
-	e.At = Tick(log, u.Now)
+	e.At, e.young = Tick(log, u.Now), d.oldest > max(log.Began, log.Start)
 	if p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot) {
 		log.Loads++
 		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}

@@ -20,7 +20,7 @@ import (
 type consumerCalls struct {
 	openConsumer   *cluster.Method[changelog.Opening, changelog.Opened]
 	grant          *cluster.Method[grantRequest, uint64]
-	ack            *cluster.Method[map[string]changelog.Position, none]
+	ack            *cluster.Method[[]changelog.Acked, none]
 	resume         *cluster.Method[string, none]
 	dropConsumer   *cluster.Method[dropRequest, none]
 	deleteConsumer *cluster.Method[string, none]
@@ -54,6 +54,7 @@ func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, 
 func (n *Node) registerConsumerCalls() consumerCalls {
 	type update = changelog.Update
 	type consumers = *changelog.Consumers
+	n.cluster.KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted)
 	return consumerCalls{
 		openConsumer: onConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
 			return cs.Open(u, o)
@@ -61,9 +62,9 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		grant: onConsumers(n, "consumer.grant", func(u update, cs consumers, r grantRequest) (uint64, error) {
 			return cs.Grant(u, r.Name, r.UpTo)
 		}),
-		ack: onConsumers(n, "consumer.ack", func(u update, cs consumers, positions map[string]changelog.Position) (none, error) {
-			for name, position := range positions {
-				cs.Ack(u, name, position)
+		ack: onConsumers(n, "consumer.ack", func(u update, cs consumers, acks []changelog.Acked) (none, error) {
+			for _, a := range acks {
+				cs.Ack(u, a)
 			}
 			return none{}, nil
 		}),
@@ -101,8 +102,8 @@ func (n *Node) Grant(ctx context.Context, shard int, name string, upTo uint32) (
 }
 
 // Ack records consumers' positions in one shard.
-func (n *Node) Ack(ctx context.Context, shard int, positions map[string]changelog.Position) error {
-	_, err := n.calls.ack.Call(ctx, shard, positions)
+func (n *Node) Ack(ctx context.Context, shard int, acks []changelog.Acked) error {
+	_, err := n.calls.ack.Call(ctx, shard, acks)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -21,8 +22,14 @@ const (
 
 // acks is what a subscription's consumer has acknowledged, and how much of that is saved.
 type acks struct {
-	mu           sync.Mutex
-	acked, saved Cursor
+	mu     sync.Mutex
+	shards []shardAcks
+}
+
+type shardAcks struct {
+	open         bool
+	connection   store.Connection
+	acked, saved changelog.Position
 }
 
 // Ack notes that everything up to c is done with. No position moves back.
@@ -31,16 +38,24 @@ func (sub *Subscription) Ack(c Cursor) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for shard, p := range c {
-		if p.Cluster == 0 && p.After(a.acked[shard]) {
-			a.acked[shard] = p
+		if p.Cluster == 0 && p.After(a.shards[shard].acked) {
+			a.shards[shard].acked = p
 		}
 	}
 }
 
-func (a *acks) unsaved(shard int) (changelog.Position, bool) {
+// opened lets a shard's acks be saved.
+func (a *acks) opened(shard int, c store.Connection) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.acked[shard], a.acked[shard] != a.saved[shard]
+	a.shards[shard].open, a.shards[shard].connection = true, c
+}
+
+func (sub *Subscription) unsaved(shard int) (changelog.Acked, bool) {
+	sub.acks.mu.Lock()
+	defer sub.acks.mu.Unlock()
+	s := &sub.acks.shards[shard]
+	return changelog.Acked{Name: sub.name, Connection: s.connection, Position: s.acked}, s.open && s.acked != s.saved
 }
 
 // saveAcks leaves a failure to the next turn.
@@ -58,27 +73,25 @@ func (sh *shared) saveAcks(shard int) {
 }
 
 func (sh *shared) save(ctx context.Context, timeout time.Duration, shard int, subs ...*Subscription) {
-	positions := map[string]changelog.Position{}
+	var acks []changelog.Acked
+	var owners []*Subscription
 	for _, sub := range subs {
-		if p, due := sub.acks.unsaved(shard); due && p.After(positions[sub.name]) {
-			positions[sub.name] = p
+		if a, due := sub.unsaved(shard); due {
+			acks, owners = append(acks, a), append(owners, sub)
 		}
 	}
-	if len(positions) == 0 {
+	if len(acks) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if sh.node.Ack(ctx, shard, positions) != nil {
+	if sh.node.Ack(ctx, shard, acks) != nil {
 		return
 	}
-	for _, sub := range subs {
-		a := &sub.acks
-		a.mu.Lock()
-		if p, sent := positions[sub.name]; sent && !a.acked[shard].After(p) {
-			a.saved[shard] = a.acked[shard]
-		}
-		a.mu.Unlock()
+	for i, sub := range owners {
+		sub.acks.mu.Lock()
+		sub.acks.shards[shard].saved = acks[i].Position
+		sub.acks.mu.Unlock()
 	}
 }
 
@@ -86,7 +99,7 @@ func (sh *shared) save(ctx context.Context, timeout time.Duration, shard int, su
 func (sub *Subscription) saveLastAcks() {
 	var saving sync.WaitGroup
 	for _, l := range sub.lanes {
-		if _, due := sub.acks.unsaved(l.shard); due {
+		if _, due := sub.unsaved(l.shard); due {
 			saving.Go(func() { sub.shared.save(context.Background(), lastAckTimeout, l.shard, sub) })
 		}
 	}

@@ -82,11 +82,9 @@ func (s Scope) badCursor() error {
 
 // further prefers this cluster's position to one from before a restore, whatever the clocks said.
 func further(p, q changelog.Position) changelog.Position {
-	if p.IsZero() || q.IsZero() || (p.Cluster == 0) == (q.Cluster == 0) {
-		if q.After(p) {
-			return q
-		}
-	} else if q.Cluster == 0 {
+	switch none := (changelog.Position{}); {
+	case q == none:
+	case p == none, p.Cluster != 0 && q.Cluster == 0, (p.Cluster == 0) == (q.Cluster == 0) && q.After(p):
 		return q
 	}
 	return p
@@ -121,7 +119,7 @@ func (s Scope) parse(raw []byte) (Cursor, Part) {
 		}
 		if p := &c[shard]; err != nil {
 			return nil, Part{}
-		} else if p.Cluster == 0 && !p.IsZero() && cluster != own {
+		} else if p.Cluster == 0 && cluster != own {
 			p.Cluster = cluster
 		}
 	}

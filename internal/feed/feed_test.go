@@ -354,8 +354,12 @@ func TestHistoryAloneEndsWithTheCursorThatGoesOn(t *testing.T) {
 func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 	t.Parallel()
 	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 64)
-	for i := range 64 {
-		node.write(r, app.Commit, didOf(i), 600)
+	// Every shard has a page to send, since an empty page holds its turn too, and no memory.
+	for i, written := 0, map[int]bool{}; len(written) < node.Shards(); i++ {
+		if shard := node.ShardOf(didOf(i)); !written[shard] {
+			written[shard] = true
+			node.write(r, app.Commit, didOf(i), 600)
+		}
 	}
 	stall := func(pool *memory.Pool) *Subscription {
 		sub, err := NewService(node).Open(memory.WithClaim(t.Context(), pool.Open()), Options{Spec: Spec{Detail: changelog.Full}})
@@ -396,6 +400,7 @@ func TestErrorsAreExplicit(t *testing.T) {
 		"c?part=0/2":             "InvalidRequest",
 		"c?part=1/3":             "InvalidRequest",
 		"c?from=then":            "InvalidRequest",
+		"other?from=ack":         "UnknownConsumer",
 		"c?replace=yes":          "InvalidRequest",
 		"a%20b":                  "InvalidRequest",
 		"other?cursor=" + cursor: "InvalidCursor",
@@ -409,7 +414,10 @@ func TestErrorsAreExplicit(t *testing.T) {
 		require.Equal(t, want, until(t, dial(request), hasError).Error, request)
 	}
 
-	conn := dial("c")
+	blank := string(other.AppendCursor(nil, make(Cursor, 2))) // It was given out before any shard had answered.
+	require.Equal(t, "InvalidCursor", until(t, dial("c?cursor="+blank), hasError).Error)
+
+	conn := dial("c?from=ack")
 	require.NoError(t, conn.WriteJSON(map[string]string{"ack": "x"}))
 	require.Equal(t, "InvalidCursor", until(t, conn, hasError).Error)
 

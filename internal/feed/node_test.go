@@ -82,11 +82,11 @@ func (n *memNode) Grant(ctx context.Context, shard int, name string, upTo uint32
 	return position, err
 }
 
-func (n *memNode) Ack(ctx context.Context, shard int, positions map[string]changelog.Position) (err error) {
+func (n *memNode) Ack(ctx context.Context, shard int, acks []changelog.Acked) (err error) {
 	if err = n.reach(ctx, shard); err == nil {
 		n.shards[shard].Update(func(u changelog.Update, cs *changelog.Consumers) {
-			for name, p := range positions {
-				cs.Ack(u, name, p)
+			for _, a := range acks {
+				cs.Ack(u, a)
 			}
 		})
 	}

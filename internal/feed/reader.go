@@ -59,7 +59,7 @@ type Reader[T any] struct {
 // It calls render concurrently, even for one shard, and ahead of Next; render may keep the items.
 func Read[T any](sub *Subscription, render func(shard int, items []changelog.Item) (T, error), shards ...int) *Reader[T] {
 	r := &Reader[T]{
-		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.acked)),
+		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.shards)),
 		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: make(chan struct{}, turns),
 		due: make([]atomic.Bool, len(sub.lanes)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
 	}

@@ -33,7 +33,7 @@ type Node interface {
 	OpenConsumer(ctx context.Context, shard int, o changelog.Opening) (changelog.Opened, error)
 	Connected(name string) (done func())
 	Grant(ctx context.Context, shard int, name string, upTo uint32) (position uint64, err error)
-	Ack(ctx context.Context, shard int, positions map[string]changelog.Position) error
+	Ack(ctx context.Context, shard int, acks []changelog.Acked) error
 	ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error)
 	TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (changelog.Tail, error)
 }

@@ -26,8 +26,7 @@ var ErrBadRequest = errors.New("bad request")
 // Options say what a subscription reads.
 type Options struct {
 	// Name is the consumer, which is created if need be. Without one, the subscription leaves
-	// nothing in the mirror. It gets every change from Since on, but no first loads, and
-	// passes over what the log no longer has.
+	// nothing in the mirror. It gets every change from Since on, but first loads only of new accounts.
 	Name  string
 	Since time.Time
 
@@ -35,8 +34,10 @@ type Options struct {
 	Part Part
 	// From is where the consumer goes on, or nil for its last ack.
 	From Cursor
-	// FromNow, Replace, Numbered and Existing are as in [changelog.Opening].
-	FromNow, Replace, Numbered, Existing bool
+	// FromNow, Replace, Numbered, Existing and Sole are as in [changelog.Opening].
+	FromNow, Replace, Numbered, Existing, Sole bool
+	// NoDeletes is as in [changelog.Request].
+	NoDeletes bool
 	// HistoryOnly, for a new consumer, ends each shard after the repos that it holds now: one
 	// snapshot of each, all as of one position. The last cursor goes on exactly from there.
 	HistoryOnly bool
@@ -73,7 +74,7 @@ func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 	if err := sub.reserve(ctx, int64(shards)*laneBytes); err != nil {
 		return nil, err
 	}
-	sub.acks.acked, sub.acks.saved = make(Cursor, shards), make(Cursor, shards)
+	sub.acks.shards = make([]shardAcks, shards)
 	sub.ctx, sub.stop = context.WithCancelCause(ctx)
 	sub.makeLanes(o)
 	sub.shared = s.join(sub)
@@ -100,7 +101,7 @@ func (sub *Subscription) makeLanes(o Options) {
 		if !o.Part.Has(shard) {
 			continue
 		}
-		l := &lane{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace}}
+		l := &lane{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace, NoDeletes: o.NoDeletes}}
 		if len(o.Spec.DIDs) > 0 {
 			// Only the shard's own need travel with its requests. An empty list would mean all.
 			l.req.Filter.DIDs = append([]string{""}, dids[shard]...)
@@ -121,7 +122,7 @@ func (sub *Subscription) makeLanes(o Options) {
 // a cursor those are the shards that it names, so that it cannot bring a dropped consumer
 // back. Without one, a single shard settles a race between two specs for one name.
 func (sub *Subscription) open(o Options) {
-	opening := changelog.Opening{Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing}
+	opening := changelog.Opening{Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole}
 	isNew := func(l *lane) bool { return l.from.IsZero() }
 	first := slices.DeleteFunc(slices.Clone(sub.lanes), isNew)
 	rest := slices.DeleteFunc(slices.Clone(sub.lanes), func(l *lane) bool { return !isNew(l) })
@@ -129,13 +130,16 @@ func (sub *Subscription) open(o Options) {
 	if !needAnswer {
 		first, rest = rest[:1], rest[1:]
 	}
-	sub.openLanes(first, opening, needAnswer)
+	if sub.openLanes(first, opening, needAnswer) {
+		opening.Existing = false // A shard that had no leader when the consumer was created has yet to add it.
+	}
 	sub.openLanes(rest, opening, false)
 }
 
-func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, needAnswer bool) {
+// openLanes reports whether any has been opened by the time that it returns.
+func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, needAnswer bool) (opened bool) {
 	if sub.ctx.Err() != nil {
-		return
+		return false
 	}
 	answered := make(chan struct{}, len(lanes))
 	for _, l := range lanes {
@@ -147,22 +151,24 @@ func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, nee
 				sub.stop(err)
 				return
 			}
-			l.req.Consumer, l.req.From, l.req.Seen = opened.Consumer, opened.From, opened.Head
+			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
+			sub.acks.opened(l.shard, opened.Connection)
 			close(l.opened)
 			answered <- struct{}{}
 		})
 	}
 	patience := time.After(openPatience)
-	for left := len(lanes); left > 0 && (patience != nil || needAnswer); {
+	for left := len(lanes); left > 0 && (patience != nil || needAnswer && !opened); {
 		select {
 		case <-answered:
-			left, needAnswer = left-1, false
+			left, opened = left-1, true
 		case <-patience:
 			patience = nil
 		case <-sub.ctx.Done():
-			return
+			return false
 		}
 	}
+	return opened
 }
 
 func (sub *Subscription) reserve(ctx context.Context, n int64) error {

@@ -132,8 +132,8 @@ func (s *session) open(ctx context.Context, query url.Values) error {
 	}
 	// A consumer that exists goes on, since it cannot change what it asks for.
 	empty := s.Kept.CheckOverlap(o.Spec.Collections)
-	o.Recycle, o.Existing = true, empty != nil && o.From == nil
-	if s.sub, err = s.Service.Open(ctx, o); o.Existing && errors.Is(err, changelog.ErrUnknownConsumer) {
+	o.Recycle, o.Sole, o.Existing = true, true, o.Existing || empty != nil && o.From == nil
+	if s.sub, err = s.Service.Open(ctx, o); empty != nil && o.From == nil && errors.Is(err, changelog.ErrUnknownConsumer) {
 		return fmt.Errorf("%w: %w", ErrBadRequest, empty)
 	}
 	return err
@@ -158,8 +158,8 @@ func parseOptions(name string, query url.Values) (o Options, err error) {
 		}
 	}
 	from, replace := query.Get("from"), query.Get("replace")
-	if o.FromNow = from == "now"; !o.FromNow && from != "" && from != "start" {
-		return o, fmt.Errorf("from must be start or now, not %q", from)
+	if o.FromNow, o.Existing = from == "now", from == "ack"; !o.FromNow && !o.Existing && from != "" && from != "start" {
+		return o, fmt.Errorf("from must be start, now or ack, not %q", from)
 	}
 	if o.Replace = replace == "true"; !o.Replace && replace != "" && replace != "false" {
 		return o, fmt.Errorf("replace must be true or false, not %q", replace)
@@ -281,6 +281,9 @@ func (s *session) sayWhy(err error) {
 	case errors.Is(err, changelog.ErrUnknownConsumer):
 		name = "UnknownConsumer"
 		message += "; connect without a cursor to start again from snapshots"
+	case errors.Is(err, changelog.ErrTakenOver):
+		name = "TakenOver"
+		message += "; give each program a name of its own, or each worker a part"
 	case errors.Is(err, changelog.ErrConsumerDiffers):
 		name = "ConsumerDiffers"
 		message += "; repeat the detail, collections and dids it was created with, or use another name"

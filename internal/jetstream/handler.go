@@ -42,6 +42,7 @@ var (
 type Node interface {
 	Shards() int
 	AdvanceLog(ctx context.Context, shard int, past time.Time) error
+	TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (changelog.Tail, error)
 }
 
 // Handler serves [Path]. Its caller checks the origin and the password. A
@@ -62,8 +63,15 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	s := &session{feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection)}
 	s.unsent, s.stamp = req.start(time.Now())
+	var header http.Header
+	if req.cursor != 0 {
+		s.cursor, header = h.clamp(r.Context(), s.unsent)
+	}
+	if header != nil {
+		h.Logger.Warn("a Jetstream client's cursor is older than the change log, so it misses events", "client", r.RemoteAddr, "cursor", req.cursor)
+	}
 	upgrader := websocket.Upgrader{EnableCompression: true, CheckOrigin: func(*http.Request) bool { return true }}
-	if s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, nil); err != nil {
+	if s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, header); err != nil {
 		return // Upgrade has replied.
 	}
 	defer h.clock.use(h.Node)()
@@ -78,7 +86,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	go s.ping(ctx)
 
 	cancel(s.run(ctx))
-	if err := context.Cause(ctx); !errors.Is(err, errHungUp) {
+	if err := context.Cause(ctx); errors.Is(err, changelog.ErrLapsed) {
+		h.Logger.Warn("a Jetstream client has fallen behind the change log, so it misses events", "client", r.RemoteAddr)
+		s.sayWhy(errLapsed)
+	} else if !errors.Is(err, errHungUp) {
 		h.Logger.Debug("Jetstream connection ended", "reason", err)
 		s.sayWhy(err)
 	}
@@ -234,7 +245,7 @@ func (s *session) write(events []event, maxBytes int) error {
 
 func (s *session) sayWhy(err error) {
 	code, reason := websocket.CloseTryAgainLater, err.Error()
-	if errors.Is(err, errBadUpdate) {
+	if errors.Is(err, errBadUpdate) || errors.Is(err, errLapsed) {
 		code = websocket.ClosePolicyViolation
 	} else if errors.Is(err, context.Canceled) {
 		reason = "this node is stopping"

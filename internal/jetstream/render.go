@@ -3,6 +3,7 @@ package jetstream
 import (
 	"strconv"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -79,7 +80,7 @@ func appendAccount(dst []byte, p *changelog.Part, at uint64) []byte {
 	dst = appendStreamFields(append(dst, `,"kind":"account","account":{`...), p, at)
 	dst = strconv.AppendBool(append(dst, `,"active":`...), p.Active)
 	if !p.Active {
-		dst = feed.AppendString(append(dst, `,"status":`...), p.StatusName())
+		dst = feed.AppendString(append(dst, `,"status":`...), actor.PublicStatus(p.StatusName()))
 	}
 	return append(dst, "}}"...)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -23,6 +24,15 @@ type ChangeLog struct {
 	Loads        uint32 `cbor:"5,keyasint,omitempty"`
 	Format1Loads uint32 `cbor:"6,keyasint,omitempty"`
 	LastConsumer uint32 `cbor:"7,keyasint,omitempty"`
+	// Began is the first position.
+	Began uint64 `cbor:"8,keyasint,omitempty"`
+
+	// Cluster and Rewound are those of the cluster that writes the log. If that was restored,
+	// Former is the cluster of the backup, and Backup the head that the log had there.
+	Cluster uint32        `cbor:"9,keyasint,omitempty"`
+	Rewound time.Duration `cbor:"10,keyasint,omitempty"`
+	Former  uint32        `cbor:"11,keyasint,omitempty"`
+	Backup  uint64        `cbor:"12,keyasint,omitempty"`
 }
 
 // PutChange writes the log's entry at a position.

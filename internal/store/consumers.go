@@ -32,6 +32,17 @@ type Consumer struct {
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.
 	Numbered bool `cbor:"13,keyasint,omitempty"`
+	// Holder is the last connection that took the consumer over.
+	Holder Connection `cbor:"14,keyasint,omitzero"`
+}
+
+// Connection is one opening of a consumer in a shard.
+type Connection struct {
+	_ struct{} `cbor:",toarray"`
+	// Opened is a position of the log, which no other connection has.
+	Opened uint64
+	// FromAck is set if it brought no cursor.
+	FromAck bool
 }
 
 // BackupEnd is where a backup's log ended, and the position and the loads that the consumer had acked.

@@ -1,0 +1,46 @@
+package jetstream
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/feed"
+)
+
+const (
+	// LostHeader is in the answer to a handshake whose cursor is older than the log. Its value is the time up to which events may be missing.
+	LostHeader = "Jetstream-Lost-Until"
+	// clampPatience is how long a handshake waits for a shard. One that answers later, and has lost events, ends the connection.
+	clampPatience = 500 * time.Millisecond
+)
+
+// errLapsed is a close frame's reason.
+var errLapsed = errors.New("CursorLapsed: the log has dropped events that you had yet to get; a new connection goes on without them")
+
+// clamp returns where each shard starts so as to send a position and all after it. The protocol
+// moves a cursor that is too old up to the log, and has no message for that, so a header says it.
+func (h *Handler) clamp(ctx context.Context, unsent uint64) (feed.Cursor, http.Header) {
+	ctx, cancel := context.WithTimeout(ctx, clampPatience)
+	defer cancel()
+	starts := make(feed.Cursor, h.Node.Shards())
+	var asking sync.WaitGroup
+	for shard := range starts {
+		asking.Go(func() {
+			tail, _ := h.Node.TailChanges(ctx, shard, 0, 0)
+			starts[shard].Log = tail.Log.Start
+		})
+	}
+	asking.Wait()
+	var lost uint64
+	for _, start := range starts {
+		lost = max(lost, start.Log)
+	}
+	if lost == 0 || lost < unsent {
+		return starts, nil
+	}
+	return starts, http.Header{LostHeader: {strconv.FormatUint(lost, 10)}}
+}

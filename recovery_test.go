@@ -1,0 +1,124 @@
+package atmirror_test
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// keeper is a consumer that keeps each repo's status and records.
+type keeper struct {
+	o        *outsider
+	name     string
+	cursor   string
+	status   map[string]string
+	records  map[string]map[string]string
+	replaced int
+}
+
+func (o *outsider) keeper(name string) *keeper {
+	return &keeper{o: o, name: name, status: map[string]string{}, records: map[string]map[string]string{}}
+}
+
+// readUntil connects with its cursor, and reads until done says so.
+func (k *keeper) readUntil(done func() bool) {
+	t := k.o.t
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+	defer cancel()
+	conn, err := client.Feed{Name: k.name, Replace: true}.Dial(ctx, k.o.Addr(), k.cursor)
+	require.NoError(t, err)
+	defer conn.Close()
+	for k.cursor = ""; k.cursor == "" || !done(); {
+		msg, err := conn.Next()
+		require.NoError(t, err, k.name)
+		for _, c := range msg.Changes {
+			if c.Kind == "replace" && !c.Continues {
+				k.records[c.DID], k.replaced = nil, k.replaced+1
+			}
+			if k.status[c.DID] = c.Status; k.records[c.DID] == nil {
+				k.records[c.DID] = map[string]string{}
+			}
+			for _, op := range c.Ops {
+				if k.records[c.DID][op.Path] = op.CID; op.Action == "delete" {
+					delete(k.records[c.DID], op.Path)
+				}
+			}
+		}
+		if k.cursor = msg.Cursor; k.cursor != "" {
+			require.NoError(t, conn.Ack(k.cursor))
+		}
+	}
+}
+
+func TestAConsumerEndsExactAfterARestoreThatLostWhatTheNetworkDoesNotRepeat(t *testing.T) {
+	t.Parallel()
+	o := &outsider{Mirror: mirrortest.Start(t, mirrortest.Small(5, 0), atmirror.Config{}), t: t}
+	repos, hidden, untracked := o.Net.NumRepos(), o.Net.Repo(0).DID(), o.Net.Repo(1).DID()
+	withCursor, byAck, model := o.keeper("cursor"), o.keeper("ack"), o.keeper("model")
+	for _, k := range []*keeper{withCursor, byAck, model} {
+		k.readUntil(func() bool { return len(k.status) == repos && !o.consumer(k.name).Loading })
+	}
+	require.NotEmpty(t, model.records[untracked])
+	_, backup := o.Get("/v1/backup")
+
+	// The stream does not have it, as if the relay's window had passed.
+	require.NoError(t, o.Net.Inject(sim.Fault{Kind: "deactivate", Repo: "0", Silent: true}))
+	o.order(http.MethodPost, "/v1/repos/"+hidden+"/resync")
+	require.NoError(t, o.Untrack(t.Context(), []string{untracked}))
+	late, lateByAck := o.keeper("late"), o.keeper("late-ack")
+	for _, k := range []*keeper{withCursor, byAck} {
+		k.readUntil(func() bool { return k.status[hidden] == "deactivated" && len(k.records[untracked]) == 0 })
+	}
+	for _, k := range []*keeper{late, lateByAck} {
+		k.readUntil(func() bool { return len(k.status) == repos-2 })
+	}
+	require.NoError(t, o.Net.Inject(sim.Fault{Kind: "activate", Repo: "0", Silent: true}))
+
+	o.restore(backup)
+	_, refusal := o.first(late.name, late.cursor)
+	require.Equal(t, "InvalidCursor", refusal)
+	require.Empty(t, o.consumer(late.name).Name, "it is not made anew")
+	byAck.cursor, lateByAck.cursor = "", ""
+	for _, k := range []*keeper{withCursor, byAck, late, lateByAck} {
+		k.readUntil(func() bool {
+			return maps.Equal(k.status, model.status) && maps.EqualFunc(k.records, model.records, maps.Equal) && !o.consumer(k.name).Loading
+		})
+	}
+	require.Less(t, withCursor.replaced, repos/4)
+	require.Equal(t, repos, lateByAck.replaced, "it may have had any of them")
+}
+
+func TestJetstreamSendsANewAccountThatTheMirrorHadToFetch(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, mirrortest.Small(6, 0), atmirror.Config{})
+	conn, resp, err := websocket.DefaultDialer.Dial("ws://"+m.Addr()+"/subscribe?cursor=1", nil)
+	require.NoError(t, err)
+	resp.Body.Close()
+	defer conn.Close()
+	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "create", Silent: true}))
+	repo := m.Net.Repo(m.Net.NumRepos() - 1)
+	require.NoError(t, m.Track(t.Context(), []string{repo.DID()}))
+
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	records, _ := repo.Records(repo.State().Rev)
+	for want := range records {
+		var event struct {
+			DID    string
+			Commit struct{ Operation, Collection, RKey string }
+		}
+		require.NoError(t, conn.ReadJSON(&event))
+		require.Equal(t, []string{repo.DID(), "create", string(want.Path)}, []string{event.DID, event.Commit.Operation, event.Commit.Collection + "/" + event.Commit.RKey})
+	}
+}
