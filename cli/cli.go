@@ -51,20 +51,21 @@ type commands struct {
 	Config  string           `help:"TOML file of settings, named like the flags." placeholder:"FILE" type:"path"`
 	Version kong.VersionFlag `help:"Show the program's version."`
 
-	Run       runCmd       `cmd:"" help:"Run a node."`
-	Status    statusCmd    `cmd:"" help:"Show lag, progress, nodes, hosts and alerts."`
-	Repo      repoCmd      `cmd:"" help:"Show one repo, and why it is behind."`
-	List      listCmd      `cmd:"" help:"List the repos that are behind, parked or failing, or the unreachable hosts."`
-	Resync    resyncCmd    `cmd:"" help:"Fetch a repo again, or all of a host's."`
-	Track     trackCmd     `cmd:"" help:"Start mirroring repos."`
-	Untrack   untrackCmd   `cmd:"" help:"Delete repos from the mirror, and stop following them."`
-	Consumers consumersCmd `cmd:"" help:"List or drop the feed's consumers."`
-	Apps      appsCmd      `cmd:"" help:"List or drop the state of Go apps."`
-	Sink      sinkCmd      `cmd:"" help:"Copy the mirror into a database, and keep it current."`
-	Export    exportCmd    `cmd:"" help:"Write the records as Parquet files."`
-	Cluster   clusterCmd   `cmd:"" help:"List, drain or remove nodes."`
-	Backup    backupCmd    `cmd:"" help:"Save a running cluster to a file."`
-	Restore   restoreCmd   `cmd:"" help:"Found a new cluster from a backup."`
+	Run         runCmd         `cmd:"" help:"Run a node."`
+	Status      statusCmd      `cmd:"" help:"Show lag, progress, nodes, hosts and alerts."`
+	Repo        repoCmd        `cmd:"" help:"Show one repo, and why it is behind."`
+	List        listCmd        `cmd:"" help:"List the repos that are behind, parked or failing, or the unreachable hosts."`
+	Resync      resyncCmd      `cmd:"" help:"Fetch a repo again, or all of a host's."`
+	Track       trackCmd       `cmd:"" help:"Start mirroring repos."`
+	Untrack     untrackCmd     `cmd:"" help:"Delete repos from the mirror, and stop following them."`
+	Collections collectionsCmd `cmd:"" help:"Show or change the collections that the mirror keeps."`
+	Consumers   consumersCmd   `cmd:"" help:"List or drop the feed's consumers."`
+	Apps        appsCmd        `cmd:"" help:"List or drop the state of Go apps."`
+	Sink        sinkCmd        `cmd:"" help:"Copy the mirror into a database, and keep it current."`
+	Export      exportCmd      `cmd:"" help:"Write the records as Parquet files."`
+	Cluster     clusterCmd     `cmd:"" help:"List, drain or remove nodes."`
+	Backup      backupCmd      `cmd:"" help:"Save a running cluster to a file."`
+	Restore     restoreCmd     `cmd:"" help:"Found a new cluster from a backup."`
 }
 
 // usageError is a mistake in the command line or the settings.

@@ -37,7 +37,7 @@ type runCmd struct {
 	DIDs         string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
 	Chosen       bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
 	WholeNetwork bool     `group:"Network" help:"Turn a mirror of chosen repos into one of the whole network."`
-	Collections  []string `group:"Network" placeholder:"NSID" help:"Keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
+	Collections  []string `group:"Network" placeholder:"NSID" help:"Have a new mirror keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
 	FeedKeep time.Duration `group:"Feed" placeholder:"TIME" help:"How long the log of changes is kept (default 72h)."`
 	FeedSize byteSize      `group:"Feed" placeholder:"SIZE" help:"Most log of changes, over all shards (default a tenth of the disk, up to 400GB)."`

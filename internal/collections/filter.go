@@ -48,6 +48,12 @@ func (f Filter) Match(collection string) bool {
 	return len(f) == 0
 }
 
+// Covers reports whether f lets through all that another filter does.
+func (f Filter) Covers(other Filter) bool {
+	// A prefix matches the longer ones as it does names.
+	return len(f) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(p string) bool { return !f.Match(p) })
+}
+
 // CheckOverlap refuses a narrower filter that has a pattern of which f lets nothing through.
 func (f Filter) CheckOverlap(narrower Filter) error {
 	for _, p := range narrower {

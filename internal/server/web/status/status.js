@@ -13,8 +13,9 @@ import { chart } from "./chart.js";
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
  * @typedef {{backfill_paused?: string, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
  * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
+ * @typedef {{collections?: string[], changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
  * @typedef {{name: string, severity: string, message: string}} Alert
- * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number}, hosts?: Hosts, consumers?: Consumer[],
+ * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number, kept: Kept}, hosts?: Hosts, consumers?: Consumer[],
  *   load?: {finish_s?: number, why: string}, directory?: {summary: string},
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
  * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
@@ -108,8 +109,11 @@ function reposView(r) {
  * @param {Status} s
  * @returns {Child[]}
  */
-function loadView({ load, directory }) {
+function loadView({ load, directory, repos }) {
+  const kept = repos?.kept.changing ? repos.kept : undefined;
   return [
+    kept && el("p", el("b", `The collections are changing to ${kept.collections?.join(", ") ?? "all"}`),
+      `: ${Math.floor(100 * kept.checked)}% of the repos checked, ${kept.to_fetch.toLocaleString()} to fetch again${kept.waiting_for ? `; ${kept.waiting_for}` : ""}.`),
     load && el("p", el("b", load.finish_s ? `The first load ends in ${duration(load.finish_s)}` : "The first load has no finish time"), `: ${load.why}.`),
     directory && el("p.muted", `Directory: ${directory.summary}.`),
   ];
