@@ -33,7 +33,7 @@ func compareOps(got []FeedOp, want []sim.Op) error {
 			return fmt.Errorf("record %s: this %s did not happen", got[i].Path, got[i].Action)
 		}
 		g, w := &got[i], &want[i]
-		if g.Action != w.Action || g.CID != cidText(w.CID) || g.Prev != cidText(w.Prev) {
+		if g.Action != w.Action || !names(g.CID, w.CID) || !names(g.Prev, w.Prev) {
 			return fmt.Errorf("record %s: got %s of %q over %q, want %s of %q over %q",
 				g.Path, g.Action, g.CID, g.Prev, w.Action, cidText(w.CID), cidText(w.Prev))
 		}
@@ -73,6 +73,15 @@ func recordsAt(repo sim.Repo, rev sim.Rev) iter.Seq[sim.Record] {
 		return records
 	}
 	return func(func(sim.Record) bool) {}
+}
+
+// names is text == cidText(c), with no allocation.
+func names(text string, c sim.CID) bool {
+	if c.IsZero() {
+		return text == ""
+	}
+	var buf [64]byte
+	return text == string(c.Append(buf[:0]))
 }
 
 func cidText(c sim.CID) string {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -162,6 +163,10 @@ func overlay(base, changes map[string]any) map[string]any {
 	return merged
 }
 
+func judgesContent(d check.Detail) bool { return d == check.Full || d == check.Ops }
+
+func followsContent(s Step) bool { return s.Do == "follow" && judgesContent(s.Detail) }
+
 // Validate reports the first setting that cannot work. Load and Run call it.
 func (s *Scenario) Validate() error {
 	c := s.Cluster
@@ -172,8 +177,8 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("cluster.nodes is %d, want 1 or more", c.Nodes)
 	case min(c.Shards, c.Cores, c.FirstCore, c.GoMaxProcs, s.Check.Readers, s.Check.Parts) < 0 || s.Check.Converge <= 0 || s.Check.Settle < 0:
 		return errors.New("no setting of [cluster] or [check] may be negative")
-	case s.Check.Detail != check.Full && s.Check.Detail != check.Ops:
-		return fmt.Errorf("check.detail is %q, want full or ops", s.Check.Detail)
+	case !judgesContent(s.Check.Detail) && (s.Check.Detail != check.Heads || !slices.ContainsFunc(s.Steps, followsContent)):
+		return fmt.Errorf("check.detail is %q, want full or ops, or heads if a follow step has one of those", s.Check.Detail)
 	case len(s.Network.RemoteRelays) > 0 && anyStep(s.Steps, "stop-traffic"):
 		return errors.New("the traffic of remote relays cannot be stopped early")
 	}

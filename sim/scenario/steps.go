@@ -158,7 +158,7 @@ func (r *run) play(ctx context.Context, _ Step) error {
 // followMore starts further consumers, each of which is judged like the first two.
 func (r *run) followMore(ctx context.Context, s Step) error {
 	for range max(s.Count, 1) {
-		r.follow(ctx, r.newLedger("more-"+strconv.Itoa(len(r.ledgers)), s.Detail), 1)
+		r.follow(ctx, r.newLedger("more-"+strconv.Itoa(len(r.ledgers)), s.Detail), r.Check.Parts)
 	}
 	return nil
 }
