@@ -168,7 +168,7 @@ func (c Config) engine() engine.Config {
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
-		Apps: c.Apps, LogLimits: shard.LogLimits{Age: c.FeedAge, Bytes: uint64(c.FeedBytes)}, Logger: c.Logger,
+		Apps: convert(c.Apps, AppConfig.inner), LogLimits: shard.LogLimits{Age: c.FeedAge, Bytes: uint64(c.FeedBytes)}, Logger: c.Logger,
 	}
 }
 
@@ -247,7 +247,7 @@ func (e *Engine) Addr() string { return e.addr }
 
 // Reader returns the reader of one of [Config.Apps]. It answers for the whole
 // cluster, from any node.
-func (e *Engine) Reader(app string) *Reader { return e.node.Reader(app) }
+func (e *Engine) Reader(app string) *Reader { return &Reader{e.node.Reader(app)} }
 
 // Ready returns nil once the node can answer reads, and the replicas that it started
 // with have caught up. Otherwise it says what is missing.

@@ -130,19 +130,19 @@ func (w *workload) did(i int) string { return string(w.world.AppendDID(nil, i)) 
 func (w *workload) firstLoad(i int) firstLoad {
 	return func(space store.Space, draft *store.Draft, pack func(atp.Entry)) error {
 		base, buf, cid := w.world.Base(i), make([]byte, 0, 2048), atp.SumCID(atp.CodecCBOR, nil) // Packs keep no CIDs.
-		change := atmirror.Change{Kind: atmirror.Snapshot, DID: w.did(i), Ops: func(yield func(atp.Op) bool) {
+		change := atmirror.Change{Kind: atmirror.Snapshot, DID: w.did(i), Ops: func(yield func(atmirror.Op) bool) {
 			for pos := range base.Len() {
 				key, rev := base.At(pos)
 				e := atp.Entry{Path: key.String(), CID: cid, Record: base.Record(buf, key, rev).Bytes}
 				if *scalePacks {
 					pack(e)
 				}
-				if !yield(atp.Op{Action: atp.Create, Path: e.Path, CID: cid, Record: e.Record}) {
+				if !yield(atmirror.Op{Action: atmirror.Create, Path: e.Path, CID: atmirror.CID(cid), Record: atmirror.Record(e.Record)}) {
 					return
 				}
 			}
 		}}
-		return app{}.Apply(context.Background(), &change, engineapp.NewBatch(draft, space, nil))
+		return app{}.Apply(context.Background(), &change, (*atmirror.Batch)(engineapp.NewBatch(draft, space, nil)))
 	}
 }
 

@@ -25,6 +25,7 @@ type appReads struct {
 	sum         *cluster.Method[appRequest[[][]byte], []int64]
 	get, lookup sizedMethod[appRequest[[]Key], [][]byte]
 	scan        sizedMethod[appRequest[scanRequest], scanPage]
+	counters    sizedMethod[appRequest[Range], counterPage]
 	recent      sizedMethod[appRequest[int], [][]byte]
 	readLog     *cluster.Method[logRequest, LogPage]
 }
@@ -155,11 +156,12 @@ func (q *Service) registerAppReads() appReads {
 				return appStatus{a, head, header.LastRepo}, err
 			})
 		}),
-		readLog: cluster.Register(q.cluster, "log.read", cluster.AnyReplica, q.tailLog),
-		sum:     cluster.Register(q.cluster, "app.sum", cluster.AnyReplica, q.readSums),
-		get:     onApp(q, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
-		lookup:  onApp(q, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
-		scan:    onApp(q, "app.scan", usualScanBytes, scanShard),
+		readLog:  cluster.Register(q.cluster, "log.read", cluster.AnyReplica, q.tailLog),
+		sum:      cluster.Register(q.cluster, "app.sum", cluster.AnyReplica, q.readSums),
+		get:      onApp(q, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
+		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
+		scan:     onApp(q, "app.scan", usualScanBytes, scanShard),
+		counters: onApp(q, "app.counters", usualCounterBytes, listCounters),
 		recent: onApp(q, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
 			head, err := v.LogHead(a)
 			if err != nil {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ const unmatchedInAll, leastUnmatched = 16_000, 64
 type scanRequest struct {
 	Range
 	MaxHidden int // 0 for no bound
+	// Lists, if any, are read in the place of the range's one list.
+	Lists []list
 }
 
 // scanPage is one shard's entries. Stopped is its place if it gave up among hidden ones.
@@ -28,48 +31,69 @@ type scanPage struct {
 
 func usualScanBytes(r scanRequest) int { return min(r.Limit, batchRecords) * 2 * entryBytes }
 
-func scanShard(v store.View, a store.App, r scanRequest, room *room) (page scanPage, err error) {
+func bytesOf(e IndexEntry) int { return len(e.Key) + len(e.Value) + len(e.Cursor) }
+
+func scanShard(v store.View, a store.App, r scanRequest, room *room) (scanPage, error) {
+	if len(r.Lists) > 0 {
+		return scanLists(v, a, r, room)
+	}
+	return fillPage(r, room, func(fn func(IndexEntry) bool) error { return v.Scan(a.ID, r.Range, fn) })
+}
+
+// fillPage takes entries from scan until it has enough, or has passed over too many.
+func fillPage(r scanRequest, room *room, scan func(func(IndexEntry) bool) error) (page scanPage, err error) {
 	hidden := 0
 	var stop error
-	err = v.Scan(a.ID, r.Range, func(e IndexEntry) bool {
+	err = scan(func(e IndexEntry) bool {
 		if e.DID != "" {
-			page.Entries, stop = append(page.Entries, e), room.use(len(e.Key)+len(e.Value)+len(e.Cursor))
+			page.Entries, stop = append(page.Entries, e), room.use(bytesOf(e))
 		} else if hidden, stop = hidden+1, room.ctx.Err(); hidden == r.MaxHidden {
 			page.Stopped = e.Cursor
 		}
 		return stop == nil && page.Stopped == nil && len(page.Entries) < r.Limit
 	})
-	if err != nil {
-		return page, err
+	return page, cmp.Or(err, stop)
+}
+
+// orderOf compares cursors in a range's direction.
+func orderOf(r Range) func(a, b []byte) int {
+	if r.Reverse {
+		return func(a, b []byte) int { return bytes.Compare(b, a) }
 	}
-	return page, stop
+	return bytes.Compare
 }
 
 // Scan returns a page of index entries: as many as the Limit, or 100 without one. A shorter
 // page is the last. It passes over the entries of hidden accounts for as long as ctx lasts.
 func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
-	entries, _, err := r.scan(ctx, scanRequest{rg, 0})
+	entries, _, err := r.scan(ctx, rg, 0, nil)
 	return entries, err
 }
 
 // ScanPage is Scan with bounded work: among many entries of hidden accounts, or that With leaves out, it returns
 // a short or empty page. Give next as After to go on; it is nil after the last page.
 func (r *Reader) ScanPage(ctx context.Context, rg Range) (entries []IndexEntry, next []byte, err error) {
-	if len(rg.With) > 0 {
-		return r.scan(ctx, scanRequest{rg, max(leastUnmatched, unmatchedInAll/r.q.cluster.Shards())})
-	}
-	return r.scan(ctx, scanRequest{rg, MaxHidden})
+	return r.scan(ctx, rg, r.hiddenBound(rg), nil)
 }
 
-func (r *Reader) scan(ctx context.Context, req scanRequest) (entries []IndexEntry, next []byte, err error) {
+func (r *Reader) hiddenBound(rg Range) int {
+	if len(rg.With) > 0 {
+		return max(leastUnmatched, unmatchedInAll/r.q.cluster.Shards())
+	}
+	return MaxHidden
+}
+
+// scan reads the shards that have lists, or with nil the range's one list in all shards.
+func (r *Reader) scan(ctx context.Context, rg Range, maxHidden int, lists map[int][]list) (entries []IndexEntry, next []byte, err error) {
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	limit := pageSize(req.Limit)
-	order := bytes.Compare
-	if req.Reverse {
-		order = func(a, b []byte) int { return bytes.Compare(b, a) }
+	limit, order := pageSize(rg.Limit), orderOf(rg)
+	request := func(s, limit int) appRequest[scanRequest] {
+		req := scanRequest{rg, maxHidden, lists[s]}
+		req.Limit = limit
+		return appRequest[scanRequest]{ref, req}
 	}
 	// Entries are spread evenly as a rule, so first ask each shard for a little
 	// more than its share. Those that may have more for this page are asked again.
@@ -77,12 +101,12 @@ func (r *Reader) scan(ctx context.Context, req scanRequest) (entries []IndexEntr
 	if shards := r.q.cluster.Shards(); shards > 2 {
 		share = min(limit, limit/shards*2+4)
 	}
-	req.Limit = share
 	reqs := map[int]appRequest[scanRequest]{}
 	for s := range r.q.cluster.Shards() {
-		reqs[s] = appRequest[scanRequest]{ref, req}
+		if lists == nil || lists[s] != nil {
+			reqs[s] = request(s, share)
+		}
 	}
-	req.Limit = limit
 	pages, again := map[int]scanPage{}, map[int]bool{}
 	for len(reqs) > 0 {
 		answers, err := r.q.calls.scan.CallEach(ctx, reqs)
@@ -94,7 +118,7 @@ func (r *Reader) scan(ctx context.Context, req scanRequest) (entries []IndexEntr
 		clear(reqs)
 		for s, page := range pages {
 			if !again[s] && share < limit && len(page.Entries) == share && (next == nil || order(page.Entries[share-1].Cursor, next) < 0) {
-				reqs[s], again[s] = appRequest[scanRequest]{ref, req}, true
+				reqs[s], again[s] = request(s, limit), true
 			}
 		}
 	}

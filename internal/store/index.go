@@ -10,6 +10,8 @@ import (
 type Range struct {
 	// Prefix is what their keys start with.
 	Prefix []byte
+	// From and To, if set, bound what follows Prefix in a key: it is at least From, and less than To.
+	From, To []byte
 	// With keeps only the entries whose repo also has the same key with each of these in
 	// the place of Prefix. That intersects lists, such as those of a search's words.
 	With [][]byte
@@ -34,58 +36,121 @@ type IndexEntry struct {
 // deleted, that With leaves out or whose repo is not served has only its Cursor: the caller decides
 // how many of those to pass over. v must be a snapshot.
 func (v View) Scan(app uint32, r Range, fn func(IndexEntry) bool) error {
-	prefix := Space{App: app}.start(nil, kindIndex).clip()
-	s := span{lo: prefix.escaped(r.Prefix), reverse: r.Reverse}
-	s.hi = key(s.lo).end()
-	shared := len(s.lo)
-	// A cursor is an entry's key in its shard, then the shard. Seek to the key,
-	// and leave the shard to the comparison below.
-	if len(r.After) > 2 {
-		at := append(prefix, r.After[:len(r.After)-2]...)
-		if r.Reverse && bytes.Compare(at, s.hi) < 0 {
-			s.hi = after([]byte(at))
-		} else if !r.Reverse && bytes.Compare(at, s.lo) > 0 {
-			s.lo = at
-		}
-	}
-	if bytes.Compare(s.lo, s.hi) >= 0 {
-		return nil
-	}
-	rd, err := v.OpenAppRows()
+	s, err := v.OpenIndex(app)
 	if err != nil {
 		return err
 	}
-	layers, owners := rd.layersOf(app), map[uint32]string{}
+	// A cursor is an entry's key in its shard, then the shard.
+	s.scan(r, 0, s.start, binary.BigEndian.AppendUint16(nil, uint16(v.Shard)), fn)
+	return s.Close()
+}
+
+// Index reads one app's index. It is for one goroutine. Close it soon.
+type Index struct {
+	*AppRows
+	start  key
+	layers []Layer
+	owners map[uint32]string // "" for a repo that is not served
+}
+
+// OpenIndex needs v to be a snapshot.
+func (v View) OpenIndex(app uint32) (*Index, error) {
+	rows, err := v.OpenAppRows()
+	if err != nil {
+		return nil, err
+	}
+	return &Index{rows, Space{App: app}.start(nil, kindIndex).clip(), rows.layersOf(app), map[uint32]string{}}, nil
+}
+
+// ScanList is [View.Scan] for one of several numbered lists that the caller merges. Its cursors leave
+// the prefix out, so they order the entries of all the lists. Unless repo is 0, only its entries count.
+func (x *Index) ScanList(r Range, number uint16, repo uint32, fn func(IndexEntry) bool) error {
+	x.scan(r, repo, x.start.escaped(r.Prefix).clip(), key(nil).u32(uint32(x.view.Shard)<<16|uint32(number)), fn)
+	return x.err
+}
+
+// within returns the keys that start with prefix and go on with something from r.From up to r.To.
+func (r Range) within(prefix key, extend func(key, []byte) key) span {
+	s := span{lo: extend(prefix.clip(), r.From), hi: prefix.end(), reverse: r.Reverse}
+	if len(r.To) > 0 {
+		s.hi = extend(prefix.clip(), r.To)
+	}
+	return s
+}
+
+// startAt leaves out the keys that come before k in the span's direction.
+func (s *span) startAt(k []byte) {
+	if s.reverse && bytes.Compare(k, s.hi) < 0 {
+		s.hi = after(k)
+	} else if !s.reverse && bytes.Compare(k, s.lo) > 0 {
+		s.lo = k
+	}
+}
+
+// follows reports whether a cursor comes after r.After in the range's direction.
+func (r Range) follows(cursor []byte) bool {
+	order := bytes.Compare(cursor, r.After)
+	return len(r.After) == 0 || r.Reverse && order < 0 || !r.Reverse && order > 0
+}
+
+// scan makes each cursor of what follows base in the entry's key, and then tail.
+func (x *Index) scan(r Range, only uint32, base key, tail []byte, fn func(IndexEntry) bool) {
+	prefix := x.start.escaped(r.Prefix)
+	s := r.within(prefix, key.escaped)
+	if len(r.After) > len(tail) { // Seek to the key, and leave the tail to the comparison below.
+		s.startAt(append(base, r.After[:len(r.After)-len(tail)]...))
+	}
+	if bytes.Compare(s.lo, s.hi) >= 0 {
+		return
+	}
+	layers := x.layersWith(only)
 	var with []*companions
 	for _, other := range r.With {
-		with = append(with, rd.companions(layers, prefix.escaped(other), r.Reverse))
+		with = append(with, x.companions(layers, x.start.escaped(other), r.Reverse))
 	}
-	for found := rd.merged(layers, s, leastAhead); found.next(); {
-		place := found.key[len(prefix):]
-		e := IndexEntry{Cursor: binary.BigEndian.AppendUint16(slices.Clone(place), uint16(v.Shard))}
-		order := bytes.Compare(e.Cursor, r.After)
-		if len(r.After) > 0 && (r.Reverse && order >= 0 || !r.Reverse && order <= 0) {
+	for found := x.merged(layers, s, leastAhead); found.next(); {
+		e := IndexEntry{Cursor: slices.Concat(found.key[len(base):], tail)}
+		if !r.follows(e.Cursor) {
 			continue
 		}
 		repo := repoOf(found.key)
-		wanted := !found.deleted && !slices.ContainsFunc(with, func(w *companions) bool { return !w.has(found.key[shared:]) })
-		owner, known := owners[repo]
-		if !known && wanted {
-			did, served, err := v.Owner(repo)
-			if rd.fail(err); served {
-				owner = did
-			}
-			owners[repo] = owner
+		lacks := func(w *companions) bool { return !w.has(found.key[len(prefix):]) }
+		if !found.deleted && (only == 0 || repo == only) && !slices.ContainsFunc(with, lacks) {
+			e.DID = x.owner(repo)
 		}
-		if owner != "" && wanted {
-			e.DID, e.Value = owner, found.copy()
-			e.Key = bytes.ReplaceAll(place[:len(place)-indexSuffix], []byte{0, 0xff}, []byte{0})
+		if e.DID != "" {
+			e.Value = found.copy()
+			e.Key = bytes.ReplaceAll(found.key[len(x.start):len(found.key)-indexSuffix], []byte{0, 0xff}, []byte{0})
 		}
 		if !fn(e) {
-			break
+			return
 		}
 	}
-	return rd.Close()
+}
+
+// layersWith returns the layers that may have a repo's entries, or all for repo 0.
+func (x *Index) layersWith(repo uint32) (layers []Layer) {
+	if repo == 0 {
+		return x.layers
+	}
+	for i := range x.layers {
+		if x.mayHold(&x.layers[i], repo) {
+			layers = append(layers, x.layers[i])
+		}
+	}
+	return layers
+}
+
+func (x *Index) owner(repo uint32) string {
+	if did, known := x.owners[repo]; known {
+		return did
+	}
+	did, served, err := x.view.Owner(repo)
+	if x.fail(err); !served {
+		did = ""
+	}
+	x.owners[repo] = did
+	return did
 }
 
 // companions finds the entries under one of a Range's With prefixes. They are asked for in the scan's order, so

@@ -1,0 +1,79 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Counter is a counter's key and value.
+type Counter = store.Counter
+
+// counterPage is one shard's shares of some counters, zeros left out. Stopped is its place unless it has no more.
+type counterPage struct {
+	Counters []Counter
+	Stopped  []byte
+}
+
+func usualCounterBytes(r Range) int { return usualScanBytes(scanRequest{Range: r}) }
+
+func listCounters(v store.View, a store.App, r Range, room *room) (page counterPage, err error) {
+	zeros := 0
+	var stop error
+	err = v.Counters(a.ID, r, func(c Counter) bool {
+		if c.Value == 0 {
+			zeros++
+		} else {
+			page.Counters, stop = append(page.Counters, c), room.use(len(c.Key))
+		}
+		if len(page.Counters) == r.Limit || zeros == MaxHidden {
+			page.Stopped = c.Cursor()
+		}
+		return stop == nil && page.Stopped == nil
+	})
+	return page, cmp.Or(err, stop)
+}
+
+// Counters returns a page of the counters in a range that are not zero. The page can be short or
+// empty. Give next as After to go on; it is nil after the last page.
+func (r *Reader) Counters(ctx context.Context, rg Range) (counters []Counter, next []byte, err error) {
+	if len(rg.With) > 0 {
+		return nil, nil, fmt.Errorf("%w range: With is for index entries, not counters", ErrInvalid)
+	}
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	rg.Limit = pageSize(rg.Limit)
+	reqs := map[int]appRequest[Range]{}
+	for s := range r.q.cluster.Shards() {
+		reqs[s] = appRequest[Range]{ref, rg}
+	}
+	pages, err := r.q.calls.counters.CallEach(ctx, reqs)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A sum is whole only as far as every shard has read.
+	order, sums := orderOf(rg), map[string]int64{}
+	for _, page := range pages {
+		for _, c := range page.Counters {
+			sums[string(c.Key)] += c.Value
+		}
+		if page.Stopped != nil && (next == nil || order(page.Stopped, next) < 0) {
+			next = page.Stopped
+		}
+	}
+	for key, sum := range sums {
+		if c := (Counter{Key: []byte(key), Value: sum}); sum != 0 && (next == nil || order(c.Cursor(), next) <= 0) {
+			counters = append(counters, c)
+		}
+	}
+	slices.SortFunc(counters, func(a, b Counter) int { return order(a.Key, b.Key) })
+	if len(counters) > rg.Limit {
+		counters, next = counters[:rg.Limit], counters[rg.Limit-1].Cursor()
+	}
+	return counters, next, nil
+}

@@ -1,0 +1,144 @@
+package atmirror
+
+import (
+	"iter"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// Op is a change to one record.
+type Op struct {
+	Action Action
+	Path   string // "collection/key"
+	CID    CID    // of the new record; none on delete
+	Prev   CID    // of the old record; none on create
+	Record Record // the new record; nil on delete
+	Old    Record // the old record; nil on create
+}
+
+func opOf(o atp.Op) Op {
+	return Op{Action(o.Action), o.Path, CID(o.CID), CID(o.Prev), Record(o.Record), Record(o.Old)}
+}
+
+// Collection returns the first part of the path.
+func (o Op) Collection() string { return atp.Op{Path: o.Path}.Collection() }
+
+// RKey returns the second part of the path.
+func (o Op) RKey() string { return atp.Op{Path: o.Path}.RKey() }
+
+// Action says what an [Op] did.
+type Action uint8
+
+// The actions.
+const (
+	Create Action = Action(atp.Create)
+	Update Action = Action(atp.Update)
+	Delete Action = Action(atp.Delete)
+)
+
+// String returns "create", "update" or "delete".
+func (a Action) String() string { return atp.Action(a).String() }
+
+// Entry is a stored record.
+type Entry struct {
+	Path   string // "collection/key"
+	CID    CID
+	Record Record
+}
+
+func entryOf(e atp.Entry) Entry { return Entry{e.Path, CID(e.CID), Record(e.Record)} }
+
+// Record is a record's DAG-CBOR block, exactly as its author stored it. It may hold anything.
+//
+// The accessors find one value without decoding the rest, and report false if it is absent, has
+// another type or cannot be reached. A path names map keys from the top down, as in
+// r.Text("subject", "uri"). An empty path means r itself, which suits the results of Field and Items.
+type Record []byte
+
+// Type returns the record's $type, or "".
+func (r Record) Type() string { return atp.Record(r).Type() }
+
+// Text returns the text at path. Text that is not UTF-8 counts as absent.
+func (r Record) Text(path ...string) (string, bool) { return atp.Record(r).Text(path...) }
+
+// TextBytes is Text without the copy.
+func (r Record) TextBytes(path ...string) ([]byte, bool) { return atp.Record(r).TextBytes(path...) }
+
+// Bytes returns the byte string at path, without copying it.
+func (r Record) Bytes(path ...string) ([]byte, bool) { return atp.Record(r).Bytes(path...) }
+
+// Int returns the integer at path.
+func (r Record) Int(path ...string) (int64, bool) { return atp.Record(r).Int(path...) }
+
+// Bool returns the boolean at path.
+func (r Record) Bool(path ...string) (value, ok bool) { return atp.Record(r).Bool(path...) }
+
+// Link returns the link at path.
+func (r Record) Link(path ...string) (CID, bool) {
+	cid, ok := atp.Record(r).Link(path...)
+	return CID(cid), ok
+}
+
+// Field returns the value at path, of any type, for use with the other accessors.
+func (r Record) Field(path ...string) (Record, bool) {
+	field, ok := atp.Record(r).Field(path...)
+	return Record(field), ok
+}
+
+// Items yields the elements of the array at path, or nothing.
+func (r Record) Items(path ...string) iter.Seq[Record] {
+	return convertEach(atp.Record(r).Items(path...), func(item atp.Record) Record { return Record(item) })
+}
+
+// AppendJSON appends the record's JSON form. It refuses a record that is outside the
+// protocol's data model, and then returns dst at its old length.
+func (r Record) AppendJSON(dst []byte) ([]byte, error) { return atp.Record(r).AppendJSON(dst) }
+
+// CID is the hash that names a record or a commit. The zero value means none.
+type CID [36]byte
+
+// IsZero reports whether c is none.
+func (c CID) IsZero() bool { return atp.CID(c).IsZero() }
+
+// Valid reports whether c is a version 1 CID with a one-byte codec and a SHA-256 digest.
+func (c CID) Valid() bool { return atp.CID(c).Valid() }
+
+// Codec says what kind of block c names: 0x71 for a record or a commit, and 0x55 for a blob.
+func (c CID) Codec() byte { return atp.CID(c).Codec() }
+
+// String returns the text form, such as "bafyrei...", or "" for none.
+func (c CID) String() string { return atp.CID(c).String() }
+
+// AppendText appends what String returns. It never fails.
+func (c CID) AppendText(dst []byte) ([]byte, error) { return atp.CID(c).AppendText(dst) }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (c CID) MarshalText() ([]byte, error) { return c.AppendText(nil) }
+
+// UnmarshalText implements [encoding.TextUnmarshaler]. Empty text gives none.
+func (c *CID) UnmarshalText(text []byte) error { return (*atp.CID)(c).UnmarshalText(text) }
+
+// Rev is a repo's revision: the value of a TID. Revs order as their text does. Zero means none.
+type Rev uint64
+
+// ParseRev reads a TID, such as a revision or most record keys.
+func ParseRev(tid string) (Rev, error) {
+	rev, err := atp.ParseRev(tid)
+	return Rev(rev), err
+}
+
+// Time returns the moment that the revision claims.
+func (r Rev) Time() time.Time { return atp.Rev(r).Time() }
+
+// String returns the TID, or "" for none.
+func (r Rev) String() string { return atp.Rev(r).String() }
+
+// AppendText appends what String returns. It never fails.
+func (r Rev) AppendText(dst []byte) ([]byte, error) { return atp.Rev(r).AppendText(dst) }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (r Rev) MarshalText() ([]byte, error) { return r.AppendText(nil) }
+
+// UnmarshalText implements [encoding.TextUnmarshaler]. Empty text gives none.
+func (r *Rev) UnmarshalText(text []byte) error { return (*atp.Rev)(r).UnmarshalText(text) }
