@@ -71,6 +71,8 @@ type ReposConfig struct {
 	BigRecords int `toml:"big_records"`
 	// PostBytes, if set, pads the text of every post to this length, by repeating the word "padding".
 	PostBytes int `toml:"post_bytes"`
+	// RareFollows makes follows 1% of the records that repos start with, and not 6%.
+	RareFollows bool `toml:"rare_follows"`
 }
 
 // RealActiveRecords is the size of active repos at which frames have the real network's mean size, 5.5 KB.

@@ -181,7 +181,7 @@ func (n *Network) drawSizes() {
 		sizes[0] = uint32(c.BigRecords)
 	}
 	n.activeSorted = slices.Sorted(slices.Values(n.active))
-	n.world = repo.World{Seed: n.cfg.Seed, Sizes: sizes, PostBytes: n.cfg.Repos.PostBytes}
+	n.world = repo.World{Seed: n.cfg.Seed, Sizes: sizes, PostBytes: n.cfg.Repos.PostBytes, RareFollows: n.cfg.Repos.RareFollows}
 	n.slots = make([]slot, c.Count)
 	n.exactHeads = n.Records() <= exactHeadRecords
 	n.layOutHosts()

@@ -23,7 +23,7 @@ import (
 func BenchmarkHistory(b *testing.B) {
 	seed := uint64(time.Now().Unix())
 	b.Log("seed", seed)
-	m := mirrortest.Start(b, sim.Config{Seed: seed, Repos: sim.ReposConfig{Count: 10_000, Active: 1}}, atmirror.Config{Shards: 64})
+	m := mirrortest.Start(b, sim.Config{Seed: seed, Repos: sim.ReposConfig{Count: 10_000, Active: 1, RareFollows: true}}, atmirror.Config{Shards: 64})
 	records := map[string]int64{}
 	for i := range m.Net.NumRepos() {
 		all, _ := m.Net.Repo(i).Records(m.Net.Repo(i).State().Rev)

@@ -125,6 +125,8 @@ type World struct {
 	Sizes []uint32
 	// PostBytes is the length to which each post's text is padded.
 	PostBytes int
+	// RareFollows starts each repo with 1% follows, and more reposts in their place.
+	RareFollows bool
 }
 
 // Salts keep apart the generators that are seeded from the same numbers.
@@ -186,7 +188,13 @@ func (b Base) Rev() wire.TID { return wire.NewTID(Epoch+Span+int64(b.seed>>28), 
 func (b Base) Clock() uint64 { return b.seed & 31 }
 
 // first returns the position at which a collection other than Profile begins.
-func (b Base) first(c Collection) int { return 1 + max(b.len-1, 0)*percentBefore[c]/100 }
+func (b Base) first(c Collection) int {
+	percent := percentBefore[c]
+	if c == Follow && b.world.RareFollows {
+		percent = 99
+	}
+	return 1 + max(b.len-1, 0)*percent/100
+}
 
 // At returns the key of the record at a position, and the revision that wrote it.
 func (b Base) At(pos int) (Key, wire.TID) {
