@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -56,14 +56,15 @@ type Leader struct {
 	backlog          backlog
 	fitting          fitting
 	stored           *stored
+	states           *store.StateCache
+	runner           syncx.Runner         // of the repos' queues
 	consumers        *changelog.Consumers // guarded by the log's lock
 	acked            ackedPast
 	folds            chan foldRequest
 	lookups          lookups
 
 	mu      sync.Mutex
-	repos   map[string]*repo                    // those with work in hand
-	retired *simplelru.LRU[string, actor.State] // of no account for those in repos
+	repos   map[string]*repo // those with work in hand
 	stopped bool
 	wg      sync.WaitGroup
 }
@@ -101,6 +102,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	if err := l.scanStored(header.LastRepo); err != nil {
 		return nil, err
 	}
+	l.states = store.NewStateCache(memory.Share(stateCacheBytes, 16) / int64(max(1, env.Shards)))
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
 	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.spacing, OnLag: env.Pacer.Observe}, header)
 	l.apps, err = apps.Load(l.log, l.view, apps.Config{Program: env.Apps, Overtaken: overtaken, Logger: l.logger}, rows, header.LastApp)
@@ -118,7 +120,6 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	l.directoryRead.Store(header.DirectoryRead)
 	l.directoryPartial.Store(header.DirectoryPartial)
 	l.directoryNews = syncx.NewSignal()
-	l.retired, _ = simplelru.NewLRU[string, actor.State](retiredStates, nil) // It refuses only a size below 1.
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
 	for _, src := range env.Sources {
@@ -222,6 +223,7 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
+		l.states.Expire()
 		l.log.CloseStaleLayer()
 		l.log.FlushHeader()
 		err := l.apps.Tend()

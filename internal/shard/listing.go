@@ -153,9 +153,6 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 		}
 		if event(i, &trial); trial.State != stored || busy || l.isBusy(trial.DID) {
 			dids, indexes = append(dids, trial.DID), append(indexes, i)
-			if !busy {
-				l.keepRead(trial.DID, &stored, mark)
-			}
 			if stored.Rev != 0 {
 				class = actor.Repair
 			}

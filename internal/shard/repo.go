@@ -48,7 +48,7 @@ type repo struct {
 // send queues a message.
 func (l *Leader) send(did string, m message) {
 	if r := l.enqueue(did, m); r != nil {
-		go r.run()
+		l.runner.Go(r.run)
 	}
 }
 
@@ -64,9 +64,7 @@ func (l *Leader) enqueue(did string, m message) *repo {
 	r := l.repos[did]
 	if r == nil {
 		r = &repo{l: l}
-		r.DID = did
-		r.saved.State, r.read = l.retired.Get(did)
-		r.State = r.saved.State
+		r.DID, r.saved.Cache = did, l.states
 		l.repos[did] = r
 	}
 	if r.queue = append(r.queue, m); r.running {
@@ -125,20 +123,7 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 	return l.log.Settle(ctx)
 }
 
-// growStack gives a new goroutine the stack that a commit needs. Growing it now
-// moves two frames once, where growing it on the way moves dozens, three times.
-//
-//go:noinline
-func growStack(never bool) byte { //nolint:unparam // The result keeps the frame from being optimized away.
-	if never {
-		var frame [12 << 10]byte
-		return frame[time.Now().Second()]
-	}
-	return 0
-}
-
 func (r *repo) run() {
-	growStack(false)
 	for messages := r.dequeue(math.MaxInt); len(messages) > 0; messages = r.dequeue(math.MaxInt) {
 		r.handleAll(messages)
 	}
@@ -148,10 +133,10 @@ func (r *repo) run() {
 func (r *repo) runFirst() {
 	r.handleAll(r.dequeue(1))
 	if more := r.dequeue(math.MaxInt); len(more) > 0 {
-		go func() {
+		r.l.runner.Go(func() {
 			r.handleAll(more)
 			r.run()
-		}()
+		})
 	}
 }
 
@@ -197,8 +182,9 @@ func (r *repo) handle(step func(*repo)) {
 	r.AwaitKey(l.world())
 	step(r)
 	r.heedBans()
-	r.AwaitKey(l.world())
-	r.Forget(l.world(), wasGone)
+	w := l.world()
+	r.AwaitKey(w)
+	r.Forget(w, wasGone)
 	l.fail(r.clearVoidInbox())
 	r.advance()
 	if r.job.Job != nil {
@@ -243,28 +229,13 @@ func (r *repo) background(fn func() error) {
 	})
 }
 
-// retiredStates is how many states a shard keeps, at about 1 KB each. An account
-// that has just committed is likely to do so again, and only its queue writes its state.
-const retiredStates = 256
-
 // retireLocked forgets the repo once the store knows all that it does.
 func (r *repo) retireLocked() {
 	if r.running || r.holds > 0 || r.l.repos[r.DID] != r {
 		return
 	}
 	if r.last == nil || r.last.Done() {
-		if delete(r.l.repos, r.DID); r.read {
-			r.l.retired.Add(r.DID, r.saved.State)
-		}
-	}
-}
-
-// keepRead spares the queue a second read of a state that was read after mark, while the repo was not busy.
-func (l *Leader) keepRead(did string, s *actor.State, mark uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.repos[did] == nil && l.expected.mark() == mark {
-		l.retired.Add(did, *s)
+		delete(r.l.repos, r.DID)
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	storedWords = 1 << 15
 	// fewRepos can be scanned in a few milliseconds.
 	fewRepos = 4096
+	// stateCacheBytes, over all shards, keeps the states of at least the 500,000 repos that were last written.
+	stateCacheBytes = 512 << 20
 )
 
 // stored is a Bloom filter of the DIDs that have a state. In a first load half
@@ -54,10 +56,13 @@ func (l *Leader) scanStored(repos uint32) error {
 	return l.view.StateDIDs(l.stored.add)
 }
 
-// state returns a repo's state as the store has it.
+// state returns a repo's state as the log has it or, if the repo is busy, as it was a moment ago.
 func (l *Leader) state(did string) (actor.State, error) {
 	if l.stored.lacks(did) {
 		return store.NewState(), nil
+	}
+	if s, ok := l.states.Get(did); ok {
+		return s, nil
 	}
 	return l.view.State(did)
 }

@@ -29,7 +29,7 @@ func TestALeaderFindsTheStatesOfItsPredecessor(t *testing.T) {
 	require.NoError(t, batch.Commit(pebble.NoSync))
 
 	for _, lastRepo := range []uint32{repos, fewRepos + 1} {
-		l := &Leader{view: view}
+		l := &Leader{states: store.NewStateCache(0), view: view}
 		require.NoError(t, l.scanStored(lastRepo))
 		spared := 0
 		for i := range 2 * repos {

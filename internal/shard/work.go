@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // hostPort is the shard as the hosts service sees it.
@@ -57,8 +58,8 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	j := p.l.jobs.NewJob(ctx, host, did, turn)
 	defer j.Cancel()
-	growStack(false)
-	p.l.work(did, job{j, make(chan struct{})})
+	syncx.GrowStack()
+	p.l.work(did, job{j, make(chan struct{})}, turn)
 }
 
 // yield waits until work of a class may run. It gives up if the repo comes to need a repair,
@@ -97,7 +98,7 @@ type job struct {
 	done chan struct{}
 }
 
-func (l *Leader) work(did string, j job) {
+func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 	defer close(j.done)
 	var other job
 	var more bool
@@ -132,6 +133,7 @@ func (l *Leader) work(did string, j job) {
 		r.holds--
 		queue, wanted = store.QueueOf(&r.State)
 	})
+	turn.Stored()
 	if err == nil && l.log.Wait(l.ctx, t) == nil && wanted {
 		l.notify(queue)
 	}

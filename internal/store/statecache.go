@@ -17,7 +17,7 @@ const (
 	stateGenerationLasts = time.Hour
 )
 
-// StateCache keeps the states that a shard's leader has lately written or read, as they are stored.
+// StateCache keeps the states that a shard's leader has lately written, as they are stored.
 // Reading one from the store costs a third of a commit, and with many active repos nearly every commit would.
 //
 // Its user must give it every state that is written. It has two generations: new rows go to the young
@@ -59,9 +59,6 @@ func (c *StateCache) Get(did string) (s actor.State, ok bool) {
 	}
 	return s, ok
 }
-
-// Keep takes a state that the store shows, and that nobody can be replacing.
-func (c *StateCache) Keep(did string, s *actor.State) { c.Put(did, encodeState(s)) }
 
 // Put takes the row that PutState has written.
 func (c *StateCache) Put(did string, row []byte) {

@@ -41,9 +41,9 @@ func TestACachedStateIsTheLastOneWritten(t *testing.T) {
 func TestOnlyTheStatesOfActiveReposStayCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewStateCache(1 << 30)
-		c.Keep("did:web:idle", &actor.State{})
+		c.Put("did:web:idle", encodeState(&actor.State{}))
 		for range 2 {
-			c.Keep("did:web:active", &actor.State{})
+			c.Put("did:web:active", encodeState(&actor.State{}))
 			time.Sleep(stateGenerationLasts)
 			c.Expire()
 		}

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // stateBytes is about what one repo's state adds to an entry.
@@ -11,6 +12,8 @@ const stateBytes = 512
 // may read it, and after the first write only SetState may change it.
 type State struct {
 	actor.State
+	// Cache, if set, is given each row that is written.
+	Cache *store.StateCache
 
 	// Guarded by the log's lock.
 	did    string      // set while the open entry is to write the state
@@ -39,7 +42,10 @@ func (e *Entry) SetState(saved *State, r *actor.Repo) {
 // writeStates adds the rows of SetState, as the entry closes.
 func (e *Entry) writeStates() {
 	for _, s := range e.states {
-		e.PutState(s.did, &s.before, &s.State)
+		row := e.PutState(s.did, &s.before, &s.State)
+		if s.Cache != nil {
+			s.Cache.Put(s.did, row)
+		}
 		s.did = ""
 	}
 }
