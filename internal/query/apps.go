@@ -19,6 +19,8 @@ type AppVersion struct {
 	Progress float64 `json:"progress"`
 	// WaitingFor says what keeps it from being complete, if anything but time does.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	// Inexact counts the changes that it was given from damaged copies. A new version is exact again.
+	Inexact int `json:"inexact,omitempty"`
 
 	complete, building int // shards
 }
@@ -41,7 +43,7 @@ func (q *Service) Apps(ctx context.Context) ([]AppVersion, error) {
 			v.WaitingFor = cmp.Or(v.WaitingFor, a.Problem)
 			v.Progress += min(float64(a.Scanned)/float64(max(s.Repos, 1)), 0.99)
 		}
-		if a.Building {
+		if v.Inexact += a.Inexact; a.Building {
 			v.building++
 		}
 		all[refOf(a)] = v

@@ -140,7 +140,7 @@ func (q *Service) readCopy(v store.View, did string, read func(*actor.State) err
 	return q.scrub.ReadCopy(int(v.Shard), did, func() error { return read(&s) })
 }
 
-func known(s *actor.State) bool { return s.Known || s.Rev != 0 }
+func known(s *actor.State) bool { return s.Known || s.Rev != 0 || s.Hidden || s.Status == actor.Erased }
 
 // absent reports whether err only says that there is nothing to show.
 func absent(err error) bool {

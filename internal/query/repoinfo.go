@@ -35,6 +35,8 @@ type RepoInfo struct {
 
 	Active bool   `json:"active"`
 	Status string `json:"status,omitempty"`
+	// Hidden is set if the operator has hidden the account itself, and not just its host.
+	Hidden bool `json:"hidden,omitempty"`
 	// Handle is what the DID document claims. It is not verified.
 	Handle string `json:"handle,omitempty"`
 	Host   string `json:"host,omitempty"`
@@ -89,6 +91,7 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 	if s.Loaded() {
 		info.Head = atp.SumCID(atp.CodecCBOR, []byte(s.Commit))
 	}
+	info.Hidden = s.Hidden
 	info.Resyncing = s.Forced && s.Active()
 	if newest := s.Newest(); newest > s.Rev {
 		info.Newest = newest
@@ -99,6 +102,8 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.State = StateDamaged
 	case s.Parked():
 		info.State = StateParked
+	case s.Status == actor.Blocked:
+		info.State, info.Why = StateInactive, whyBlocked(s)
 	case !s.Active():
 		info.State, info.Why = StateInactive, cmp.Or(s.Problem, "the account is "+s.Status)
 	case !s.Loaded():
@@ -119,6 +124,19 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.Retries = int(max(s.Strikes, s.ParkFailures, s.LookupFailures))
 	}
 	return info
+}
+
+func whyBlocked(s *actor.State) string {
+	why := "the operator has hidden the account and its host"
+	if !s.HostHidden {
+		why = "the operator has hidden the account"
+	} else if !s.Hidden {
+		why = "the operator has hidden its host"
+	}
+	if s.Beneath != "" {
+		why += ", and it is also " + s.Beneath
+	}
+	return why
 }
 
 func nextStep(s *actor.State) (string, actor.Time) {

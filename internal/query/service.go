@@ -52,6 +52,7 @@ type calls struct {
 	repo       *cluster.Method[string, RepoInfo]
 	identities *cluster.Method[[]string, []Identity]
 	progress   *cluster.Method[[]string, shardProgress]
+	exclusions *cluster.Method[exclusionsRequest, []store.Excluded]
 }
 
 // New must be called before the cluster starts.
@@ -65,6 +66,7 @@ func New(cfg Config) *Service {
 		repo:         OnReplica(q.views, "repo.info", readRepo),
 		identities:   cluster.Register(q.cluster, "repo.identities", cluster.AnyReplica, q.readIdentities),
 		progress:     OnReplica(q.views, "progress", readProgress),
+		exclusions:   OnReplica(q.views, "exclusions", readExclusions),
 	}
 	return q
 }

@@ -37,10 +37,16 @@ type Wipes struct {
 }
 
 // ReadWipes returns the node's.
-func ReadWipes(db *pebble.DB) Wipes { return readOwn[Wipes](db, wipesKey) }
+func ReadWipes(db *pebble.DB) Wipes {
+	w := readOwn[Wipes](db, wipesKey)
+	if w.Done == nil {
+		w.Done = map[int]uint32{}
+	}
+	return w
+}
 
-// Save writes them.
-func (w Wipes) Save(db *pebble.DB) error { return saveOwn(db, wipesKey, w) }
+// SaveDone writes them with no wipe under way.
+func (w Wipes) SaveDone(db *pebble.DB) error { return saveOwn(db, wipesKey, Wipes{Done: w.Done}) }
 
 // BeginWipe saves w, and has Step begin a new pass. It first waits for the readers that can still see rows which
 // have been deleted, such as a backup, since compactions keep those rows.
@@ -62,7 +68,7 @@ func (e *Eraser) BeginWipe(ctx context.Context, db *pebble.DB, w Wipes) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return errors.Join(saveOwn(db, erasureKey, erasure{Began: actor.At(time.Now()), From: []byte{0}}), w.Save(db))
+	return errors.Join(saveOwn(db, erasureKey, erasure{Began: actor.At(time.Now()), From: []byte{0}}), saveOwn(db, wipesKey, w))
 }
 
 // AwaitPass returns once Step has ended the pass, and the files that it replaced are deleted. After an error, begin again.
@@ -100,7 +106,7 @@ func (e *Eraser) RenewManifest(ctx context.Context, db *pebble.DB) error {
 		if !syncx.Sleep(ctx, min(time.Duration(db.Metrics().Total().TablesCount)*time.Millisecond, slowestFlushing)) {
 			return ctx.Err()
 		}
-		if err = errors.Join(ReadWipes(db).Save(db), db.Flush()); err == nil {
+		if err = errors.Join(saveOwn(db, wipesKey, ReadWipes(db)), db.Flush()); err == nil {
 			oldest, _, err = e.numbered(prefix, "")
 		}
 	}

@@ -1,0 +1,23 @@
+package changelog
+
+import (
+	"maps"
+	"math"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// OldestErasures returns the oldest erasure that is left of each of some repos. A later one would remove its purge.
+func OldestErasures(v store.View, dids map[string]bool) (found []store.Erasure, err error) {
+	dids = maps.Clone(dids)
+	all, err := v.Erasures(math.MaxUint64, math.MaxInt)
+	for _, erasure := range all {
+		e, _, err := entryAt(v, erasure.Purge)
+		if err != nil {
+			return nil, err
+		} else if dids[e.part.DID] {
+			found, dids[e.part.DID] = append(found, erasure), false
+		}
+	}
+	return found, err
+}

@@ -1,0 +1,106 @@
+// Package erasure takes deleted data off a node's disk: every few weeks as a matter of
+// course, and at once after the operator has erased an account.
+//
+// A shard's leader first deletes all of the account's rows, and then counts the erasure in
+// the shard's header. Every node watches the counts of all shards, since it may have dead
+// rows of a shard that has moved away. When one rises, the node wipes its disk:
+//
+//  1. Its replica of the shard merges its layers, which drops the apps' rows.
+//  2. All tables and blob files are written anew. Blob files mix shards, so no less would do.
+//  3. The store's manifest and the Raft log's files are replaced.
+//
+// It then records the counts that it began with. A node that was stopped or away needs no more than that record.
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/scrub"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// Config is the node's side of a Service.
+type Config struct {
+	Cluster *cluster.Cluster
+	Views   *query.Views
+	DB      *pebble.DB
+	Eraser  *store.Eraser
+	Merger  *store.Merger
+	Logger  *slog.Logger
+	// Every spaces the routine passes. It is store.EraseEvery if zero.
+	Every time.Duration
+	// Patience is how long the Raft log is still kept for a node that is down.
+	Patience time.Duration
+	// Yield waits while live work needs the node.
+	Yield func() error
+}
+
+// Service is one node's part.
+type Service struct {
+	cfg Config
+
+	counts  *cluster.Method[struct{}, uint32]
+	account *cluster.Method[string, account]
+	node    *cluster.NodeMethod[erasure, string]
+
+	passDue, asked syncx.Signal
+	waitingFor     atomic.Value // string
+}
+
+// New registers the service's calls, so the cluster must not have started.
+func New(cfg Config) *Service {
+	s := &Service{cfg: cfg, passDue: syncx.NewSignal(), asked: syncx.NewSignal()}
+	s.waitingFor.Store(notBegun)
+	cfg.Cluster.KeepErrors(ErrNotErased)
+	s.counts = query.OnReplica(cfg.Views, "erasure.count", func(v store.View, _ struct{}) (uint32, error) {
+		header, err := v.Header()
+		return header.Erasures, err
+	})
+	s.account = query.OnReplica(cfg.Views, "erasure.account", readAccount)
+	s.node = cluster.RegisterNode(cfg.Cluster, "erasure.node", s.describeNode)
+	return s
+}
+
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { s.watch(ctx) })
+	s.makePasses(ctx)
+	wg.Wait()
+}
+
+// makePasses writes the store's files anew whenever that is due. It rests and yields as the scrub does.
+func (s *Service) makePasses(ctx context.Context) {
+	every := cmp.Or(s.cfg.Every, store.EraseEvery)
+	for rest := time.Duration(0); pause(ctx, rest, s.passDue) && s.cfg.Yield() == nil; {
+		began := time.Now()
+		worked, err := s.cfg.Eraser.Step(ctx, s.cfg.DB, actor.At(began), every)
+		if rest = scrub.Rest * time.Since(began); !worked || err != nil {
+			rest = min(every, time.Minute)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.cfg.Logger.Warn("could not take some deleted data off the disk", "err", err)
+		}
+	}
+}
+
+// pause sleeps unless it is woken, and reports false once ctx has ended.
+func pause(ctx context.Context, d time.Duration, wake syncx.Signal) bool {
+	select {
+	case <-time.After(d):
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

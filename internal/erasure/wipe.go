@@ -1,0 +1,157 @@
+package erasure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// lookEvery spaces a node's questions to the shards, unless it is asked for a report.
+	lookEvery = 30 * time.Second
+	// shardPatience keeps a shard without a leader from holding up the others' erasures.
+	shardPatience = 2 * time.Second
+	// retryAfter is the rest after a wipe that has failed.
+	retryAfter = 10 * time.Second
+
+	notBegun = "its turn"
+)
+
+// The store's files are new and the Raft log's are not: the next start must go on, and report nothing as done before.
+var midway = crashpoint.New("wipe-midway")
+
+var errBehind = errors.New("its copy of a shard to catch up")
+
+func (s *Service) watch(ctx context.Context) {
+	for rest := time.Duration(0); pause(ctx, rest, s.asked); {
+		err := s.wipe(ctx)
+		rest = lookEvery
+		switch {
+		case err == nil || ctx.Err() != nil:
+			s.waitingFor.Store(notBegun)
+		case errors.Is(err, errBehind):
+			s.waitingFor.Store(errBehind.Error())
+			rest = time.Second
+		default:
+			s.cfg.Logger.Error("could not take an erased account off the disk, and will try again", "err", err)
+			s.waitingFor.Store("another try, because " + err.Error())
+			syncx.Sleep(ctx, retryAfter)
+		}
+	}
+}
+
+// wipe carries on with the wipe in hand, or makes one for all the erasures that it can serve.
+func (s *Service) wipe(ctx context.Context) (leftOut error) {
+	w := store.ReadWipes(s.cfg.DB)
+	if len(w.Doing) == 0 {
+		if leftOut = s.plan(ctx, &w); len(w.Doing) == 0 {
+			return leftOut
+		}
+		s.waitingFor.Store("reads that began before, such as a backup")
+		if err := s.cfg.Eraser.BeginWipe(ctx, s.cfg.DB, w); err != nil {
+			return err
+		}
+		s.passDue.Raise()
+	}
+	if err := s.finish(ctx); err != nil {
+		return err
+	}
+	s.asked.Raise() // More may have been erased meanwhile.
+	return leftOut
+}
+
+// plan sets w.Doing to the erasures that the disk has yet to be rid of, once no live row holds anything of them.
+func (s *Service) plan(ctx context.Context, w *store.Wipes) (leftOut error) {
+	all := map[int]struct{}{}
+	for shard := range s.cfg.Cluster.Shards() {
+		all[shard] = struct{}{}
+	}
+	counts, _ := s.counts.CallAvailable(ctx, all, shardPatience) // Shards that do not answer are asked again.
+	w.Doing = map[int]uint32{}
+	for shard, count := range counts {
+		if err := s.dropAppRows(ctx, w, erasure{shard, count}); err != nil {
+			leftOut = errors.Join(leftOut, err)
+		} else if count > w.Done[shard] {
+			w.Doing[shard] = count
+		}
+	}
+	return leftOut
+}
+
+// erasure is a shard's erasures up to a number.
+type erasure struct {
+	Shard int
+	Count uint32
+}
+
+// holdsRows reports whether the node may have live rows from before an erasure. A snapshot can bring them back.
+func (s *Service) holdsRows(e erasure) bool {
+	local := store.View{Shard: store.Shard(e.Shard), Reader: s.cfg.DB}
+	if _, held := s.cfg.Cluster.Replicas().Status(uint16(e.Shard)); !held {
+		header, err := local.Header()
+		return e.Count > 0 && (header.Format != 0 || err != nil) // A replica that has left is being deleted.
+	}
+	dropped, _ := local.ErasuresDropped() // It is 0 if it cannot be read.
+	return dropped < e.Count
+}
+
+func (s *Service) dropAppRows(ctx context.Context, w *store.Wipes, e erasure) error {
+	if !s.holdsRows(e) {
+		return nil
+	}
+	shard := store.Shard(e.Shard)
+	guard, err := s.cfg.Merger.Hold(shard)
+	header, _ := store.View{Shard: shard, Reader: s.cfg.DB}.Header() // The scrub deals with one that cannot be read.
+	if err != nil || header.Erasures < e.Count {
+		return errBehind
+	}
+	if dropped, _ := (store.View{Shard: shard, Reader: s.cfg.DB}).ErasuresDropped(); dropped < w.Done[e.Shard] {
+		w.Done[e.Shard] = dropped
+		if err := w.SaveDone(s.cfg.DB); err != nil {
+			return err
+		}
+	}
+	s.waitingFor.Store("a merge of the apps' rows")
+	if merged, err := s.cfg.Merger.DropPurged(ctx, shard); err != nil {
+		return err
+	} else if !merged {
+		return fmt.Errorf("the apps' rows of shard %d could not be merged, as when the disk lacks room", shard)
+	}
+	if guard(func() error { return store.SetErasuresDropped(s.cfg.DB, shard, e.Count) }) != nil {
+		return errBehind
+	}
+	return nil
+}
+
+// finish sees the saved wipe through.
+func (s *Service) finish(ctx context.Context) error {
+	db := s.cfg.DB
+	w := store.ReadWipes(db)
+	s.waitingFor.Store("its data files to be written anew")
+	if err := s.cfg.Eraser.AwaitPass(ctx, db, w); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return errors.Join(err, w.SaveDone(db))
+	}
+	midway.Hit()
+	shredded := s.cfg.Cluster.Replicas().ShredLog(time.Now().Add(s.cfg.Patience))
+	s.waitingFor.Store("its store's manifest to be replaced")
+	if err := s.cfg.Eraser.RenewManifest(ctx, db); err != nil {
+		return err
+	}
+	s.waitingFor.Store("its Raft log, which a node that is down or being rebuilt may need")
+	select {
+	case <-shredded:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	maps.Copy(w.Done, w.Doing)
+	s.cfg.Logger.Info("the erased accounts have left this node's disk")
+	return w.SaveDone(db)
+}
