@@ -40,7 +40,7 @@ type Lead interface {
 type Ticket struct {
 	applied        chan struct{}
 	arrivals       []time.Time   // of the commits in it
-	held           time.Duration // how much longer its last commit waited for it to close than on an idle node
+	held           time.Duration // how long its last commit waited for it to close
 	after, finally []func()
 }
 
@@ -60,12 +60,12 @@ type Entry struct {
 	Header *store.Header
 	Stack  *store.Stack
 
-	ticket    *Ticket
-	states    []*State // that it is to write
-	closing   []func(*store.Writes)
-	lateBytes int       // that those will write
-	due       int64     // when it closes, in Unix nanoseconds
-	touched   time.Time // by the latest Submit
+	ticket     *Ticket
+	states     []*State // that it is to write
+	closing    []func(*store.Writes)
+	lateBytes  int       // that those will write
+	due        int64     // when it closes, in Unix nanoseconds
+	lastCommit time.Time // when the latest live commit was submitted
 }
 
 // After has fn run if the entry is applied. It must not block.
@@ -270,7 +270,7 @@ func (l *Log) closeLocked() {
 	}
 	e.PutHeader(&l.header)
 	t := e.ticket
-	t.held = max(0, time.Since(e.touched)-Every)
+	t.held = time.Since(e.lastCommit)
 	repr := e.Repr()
 	if &repr[0] == &l.draft[0] {
 		repr = slices.Clone(repr)

@@ -43,11 +43,13 @@ func (s *Spacing) every(commits int64, now time.Time) time.Duration {
 // scheduleLocked sets when the open entry closes. Only one that has nothing but
 // live commits is stretched, because other work waits for its entries.
 func (l *Log) scheduleLocked(liveCommit bool) {
-	e := l.open
-	if e.touched = time.Now(); !liveCommit {
-		l.closeWithinLocked(Every, e.touched)
-	} else if e.due == 0 {
-		l.closeWithinLocked(l.Spacing.every(l.Stats.Commits.Load(), e.touched), e.touched)
+	e, now := l.open, time.Now()
+	if !liveCommit {
+		l.closeWithinLocked(Every, now)
+		return
+	}
+	if e.lastCommit = now; e.due == 0 {
+		l.closeWithinLocked(l.Spacing.every(l.Stats.Commits.Load(), now), now)
 	}
 }
 

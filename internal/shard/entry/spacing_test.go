@@ -69,7 +69,7 @@ func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
 				nextSecond()
 				require.Equal(t, c.want, took(c.then))
 				synctest.Wait()
-				require.EqualValues(t, Every, worst.Load(), "a wait that was chosen must not slow backfill")
+				require.Zero(t, worst.Load(), "a wait that was chosen must not slow backfill")
 				nextSecond()
 				require.Equal(t, Every, took(nil), "the burst is over")
 			})
