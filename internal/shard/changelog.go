@@ -111,7 +111,7 @@ func (l *Leader) tendLog() error {
 	if needed {
 		acked = min(acked, l.acked.since(now.Add(-limits.Grace), ackedThen{now, acked}))
 	}
-	if err := l.erasePurged(max(acked, log.Start)); err != nil {
+	if err := l.eraseEntries(func() ([]store.Erasure, error) { return l.view.Erasures(max(acked, log.Start), erasuresAtOnce) }); err != nil {
 		return err
 	}
 	w := l.shard.NewWrites()
@@ -125,10 +125,10 @@ func (l *Leader) tendLog() error {
 	})
 }
 
-// erasePurged removes the entries of the repos that were purged up to a position.
-func (l *Leader) erasePurged(upTo uint64) error {
+// eraseEntries removes the entries of purged repos until list finds none.
+func (l *Leader) eraseEntries(list func() ([]store.Erasure, error)) error {
 	for {
-		due, err := l.view.Erasures(upTo, erasuresAtOnce)
+		due, err := list()
 		if len(due) == 0 || err != nil {
 			return err
 		}

@@ -62,6 +62,7 @@ type Leader struct {
 	acked            ackedPast
 	folds            chan foldRequest
 	lookups          lookups
+	hiddenHosts      hiddenHosts
 
 	mu      sync.Mutex
 	repos   map[string]*repo // those with work in hand
@@ -97,6 +98,9 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	rows, format1, err := l.loadConsumers()
 	if err != nil {
+		return nil, err
+	}
+	if err := l.hiddenHosts.load(l.view); err != nil {
 		return nil, err
 	}
 	if err := l.scanStored(header.LastRepo); err != nil {
@@ -169,6 +173,7 @@ func (l *Leader) start() error {
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)
 	l.spawn(l.hideBanned)
+	l.spawn(l.tendHiddenHosts)
 	l.spawn(l.reviewRelays)
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.
 	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
@@ -229,6 +234,9 @@ func (l *Leader) housekeep() error {
 		err := l.apps.Tend()
 		if err == nil {
 			err = l.tendLog()
+		}
+		if err == nil {
+			err = l.finishErasures()
 		}
 		if err == nil {
 			erasing.Do(func() { err = l.apps.EraseLogs() })

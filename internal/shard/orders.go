@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 )
 
 // Order is an operator's instruction about a repo.
@@ -12,6 +14,10 @@ const (
 	Track Order = iota
 	Untrack
 	Resync
+	Erase
+	Unerase
+	Hide
+	Unhide
 )
 
 // Order carries out an instruction.
@@ -20,6 +26,12 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string) error {
 		switch w := l.world(); {
 		case order == Track:
 			r.Track(w)
+		case order == Erase:
+			r.Erase()
+		case order == Unerase:
+			r.Unerase()
+		case order == Hide, order == Unhide:
+			r.Hide(w, order == Hide)
 		case w.Chosen && r.ID == 0:
 		case order == Untrack:
 			r.Untrack()
@@ -27,6 +39,11 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string) error {
 			r.Resync(w)
 		}
 	})
+}
+
+// NoteExcluded records the list of exclusions that every shard has taken.
+func (l *Leader) NoteExcluded(ctx context.Context, digest uint64) error {
+	return l.log.Commit(ctx, func(e *entry.Entry) { e.Header.Excluded = digest })
 }
 
 // ResyncHost fetches each of a host's loaded repos again.

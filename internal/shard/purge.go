@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -23,24 +24,33 @@ const (
 // purge deletes what is held of an account that is gone: its records, its inbox, and
 // the apps' private keys. Only its revision, status, key and host remain, under a new ID.
 func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
+	var erased bool // as it began
 	return change.Bulk{
 		DID: did, Class: actor.Repair,
 		Settled: true, // The inbox is cleared as the store shows it.
-		Check: func(r *actor.Repo, _ bool) error {
-			if !due(&r.State) {
+		Check: func(r *actor.Repo, publishing bool) error {
+			if !due(&r.State) || publishing && erased != (r.Status == actor.Erased) {
 				return actor.ErrVoid
 			}
+			erased = r.Status == actor.Erased
 			return nil
 		},
 		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
 			c := change.Describe(app.Purge, did, base)
 			c.Root, c.Handle = atp.CID{}, ""
+			ops := change.OpsOf(nil) // An erasure is told even if the records went before.
 			if base.Loaded() {
-				if err := p.LogChange(c, l.changes.StoredOps(base, atp.Delete)); err != nil {
+				ops = l.changes.StoredOps(base, atp.Delete)
+			}
+			if told := c; base.NeedsPurge() {
+				if erased {
+					told.Host = ""
+				}
+				if err := p.LogChange(told, ops); err != nil {
 					return nil, err
 				}
 			}
-			err := p.RunApps(base, nil, c, l.changes.StoredOps(base, atp.Delete), func(app uint32) bool { return base.Loaded() && base.HasSeen(app) })
+			err := p.RunApps(base, nil, c, ops, func(app uint32) bool { return base.Loaded() && base.HasSeen(app) })
 			if err == nil {
 				err = p.DeleteCopy(base)
 			}
@@ -49,7 +59,7 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
 				r.ClearedInbox()
 				p.Writes.Retire(r.ID)
 				r.ID, r.Copy, r.Records, r.Unkept, r.Rows = l.log.NewRepo(), 0, 0, 0, 0
-				if r.Loaded() {
+				if r.NeedsPurge() {
 					r.Purged()
 				}
 				r.Forget(w, false)
@@ -80,6 +90,11 @@ func (l *Leader) completePurges() error {
 	var err error
 	if !complete {
 		err = l.view.States("", func(did string, s *actor.State) bool {
+			if s.Status == actor.Untracked { // Format 1 had no list of them.
+				purges.Go(func() error {
+					return l.log.Commit(l.ctx, func(e *entry.Entry) { e.SetExcluded(store.Excluded{In: store.Untracked, Name: did}, true) })
+				})
+			}
 			if purged(s) {
 				purges.Go(func() error { return l.runBulk(l.ctx, l.purge(did, purged)) })
 			}

@@ -32,11 +32,12 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 	}, nil)
 }
 
-// heedBans runs around each step of a repo, so that no way to an account on a banned host is left open.
+// heedBans runs around each step of a repo, so that no way to an account on a banned or hidden host is left open.
 func (r *repo) heedBans() {
 	if r.l.env.Hosts.Banned(r.Host) {
 		r.Banned(r.l.world())
 	}
+	r.HideHost(r.l.hiddenHosts.has(r.Host))
 }
 
 // hideBanned hides the served repos of each host as it is banned.

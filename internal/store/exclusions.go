@@ -24,7 +24,7 @@ const (
 	Hidden
 	HiddenHost
 	Erasing
-	UnhidingHost
+	UnsettledHost
 )
 
 // Excluded is an entry of a list: a DID or a host.

@@ -50,7 +50,7 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	h := &hub{queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
-	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true})
+	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true, NoDeletes: true})
 	if abort(); err != nil {
 		h.stop(err)
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -110,11 +111,11 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 
 // status keeps to the five values that the client accepts.
 func status(part *changelog.Part) string {
-	switch {
+	switch public := actor.PublicStatus(part.Status); {
 	case part.Active:
 		return "active"
-	case part.Status == "takendown" || part.Status == "suspended" || part.Status == "deleted":
-		return part.Status
+	case public == "takendown" || public == "suspended" || public == "deleted":
+		return public
 	}
 	return "deactivated"
 }

@@ -19,6 +19,9 @@ import (
 func (p *Prepared) RunApps(base *actor.State, pending store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) (err error) {
 	s := p.shard
 	p.repo = base.ID
+	if base.Damaged && (change.Kind == app.Purge || change.Kind == app.Snapshot && change.Rev != base.Rev) {
+		p.unsure = change.DID
+	}
 	draft := store.NewDraft(s.View.Shard, base.ID, &draftAhead{Prepared: p, base: base, pending: pending})
 	defer draft.Close()
 	var failure error // of the engine's own, while an app was running
@@ -27,6 +30,9 @@ func (p *Prepared) RunApps(base *actor.State, pending store.Pending, change app.
 	for a := range p.apps.Fed {
 		if !wants(a.ID()) {
 			continue
+		}
+		if p.unsure != "" {
+			p.misled = append(p.misled, a)
 		}
 		out := apps.Output{To: a}
 		out.Items.Repo = base.ID

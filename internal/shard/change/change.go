@@ -53,6 +53,9 @@ type Prepared struct {
 	rows    []atp.Op
 	stages  []store.Layer
 	release []func() // once it is applied or abandoned
+	// unsure names the repo if the ops come from what could be read of its damaged copy, and misled the apps that got them.
+	unsure string
+	misled []*apps.Version
 
 	ids    []uint64
 	marked int           // so many of ids have an intent row
@@ -165,7 +168,13 @@ func (p *Prepared) AppendTo(e *entry.Entry, s *actor.State) {
 	for _, id := range p.ids[:p.marked] {
 		e.Fulfil(id)
 	}
+	if p.unsure != "" {
+		p.shard.Apps.NoteInexact(e, p.misled, p.unsure)
+	}
 	if p.Logged != nil {
+		if p.unsure != "" {
+			p.Logged.Unsure()
+		}
 		p.Logged.Append(e.Changes(), &s.InLog)
 	}
 	for _, out := range p.logs {
