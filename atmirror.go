@@ -85,7 +85,8 @@ type Config struct {
 	// mirror refuses to start unless Chosen. A new mirror does not need it.
 	WholeNetwork bool
 	// Collections keeps only these, given as names or as prefixes that end in "*".
-	// Empty keeps all.
+	// Empty keeps all. It counts when the mirror is created, and [Engine.SetCollections] changes them later.
+	// A node refuses to start with a list that its mirror has never had.
 	Collections []string
 	// SeedFrom is the URL of another mirror to backfill from.
 	SeedFrom string
@@ -261,6 +262,13 @@ func (e *Engine) Track(ctx context.Context, dids []string) error { return e.node
 
 // Untrack deletes repos from the mirror, and ignores them until Track. Apps get a [Purge].
 func (e *Engine) Untrack(ctx context.Context, dids []string) error { return e.node.Untrack(ctx, dids) }
+
+// SetCollections changes the collections that the whole mirror keeps. The list is as in [Config.Collections],
+// with "*" for all. It returns once the order is durable. In the background, records that the list leaves
+// out are deleted, for apps and consumers too, and repos that have records of new collections are fetched again.
+func (e *Engine) SetCollections(ctx context.Context, collections []string) error {
+	return e.node.SetCollections(ctx, collections)
+}
 
 // Done is closed once the node has stopped: after Close, or by itself, as when it
 // is removed from its cluster. It must still be closed.

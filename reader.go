@@ -15,7 +15,8 @@ var (
 	ErrNotLoaded   = query.ErrNotLoaded   // it has no verified copy yet
 	ErrInactive    = query.ErrInactive    // the account is hidden
 	ErrLoading     = query.ErrLoading     // the app is still being given the existing data
-	ErrNotKept     = query.ErrNotKept     // Config.Collections leaves the collection out
+	ErrNotKept     = query.ErrNotKept     // the mirror does not keep the collection
+	ErrNotFetched  = query.ErrNotFetched  // it has begun to, and has yet to fetch this repo again
 	ErrInvalid     = query.ErrInvalid     // an argument could never be right
 	ErrTooLarge    = memory.ErrTooLarge   // a route asked for more at once than the node gives to all its clients
 )
