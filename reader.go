@@ -69,6 +69,9 @@ type Counter struct {
 	Value int64
 }
 
+// Version returns the version of the app that reads go to now. It is an older one while a new one is being built.
+func (r *Reader) Version(ctx context.Context) (int, error) { return r.inner.Version(ctx) }
+
 // Sum returns the value of each counter.
 func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	return r.inner.Sum(ctx, keys)
