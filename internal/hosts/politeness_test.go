@@ -102,6 +102,43 @@ func TestHostsThatHangLeaveSlotsForRepairsAndTheDirectory(t *testing.T) {
 	assert.EqualValues(t, 8, hanging.Load())
 }
 
+func TestQuestionsOfFirstLoadsDoNotFloodARelay(t *testing.T) {
+	t.Parallel()
+	var asked, open, most atomic.Int64
+	release := make(chan struct{})
+	relay := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("did") == "did:web:load.test" {
+			asked.Add(1)
+			for now, seen := open.Add(1), most.Load(); now > seen && !most.CompareAndSwap(seen, now); {
+				seen = most.Load()
+			}
+			<-release
+			open.Add(-1)
+		}
+		fmt.Fprintf(w, `{"did":%q,"active":true}`, r.FormValue("did"))
+	})
+	s := startCluster(t, 1, Config{AllowNet: loopback, Relays: []string{relay}}).nodes[0]
+	allowed := s.slots.questions(1)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	letGo := sync.OnceFunc(func() { close(release) })
+	defer letGo()
+	for range 4 * maxQuestions {
+		wg.Go(func() {
+			_, err := s.AskRelay(t.Context(), s.Relays()[0], "did:web:load.test", Backfill)
+			assert.NoError(t, err)
+		})
+	}
+	require.Eventually(t, func() bool { return open.Load() >= allowed }, patience, 10*time.Millisecond)
+	status, err := s.AskRelay(t.Context(), s.Relays()[0], "did:web:repair.test", Repair)
+	require.NoError(t, err)
+	require.True(t, status.Active)
+	letGo()
+	wg.Wait()
+	assert.Equal(t, allowed, most.Load())
+	assert.EqualValues(t, 4*maxQuestions, asked.Load())
+}
+
 func TestAContactStaysInsideItsHeader(t *testing.T) {
 	require.NoError(t, CheckContact("https://example.com/about (ops)"))
 	for _, contact := range []string{"a\r\nX-Other: b", "ops@exämple.com", strings.Repeat("a", 201)} {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -26,22 +27,27 @@ const (
 	maxRelayFailures = 8
 	relaySilence     = 15 * time.Second
 	relayProbe       = 2 * time.Second
+
+	// maxQuestions is how many questions, other than a repair's, a node has at one relay at a time.
+	// Every host's first loads may want one, and thousands at once would choke its list and its stream.
+	maxQuestions = 32
 )
 
 var errRelayFailing = errors.New("the relay is failing")
 
 // relayView is what one node knows of one relay.
 type relayView struct {
-	since    time.Time
-	state    atomic.Pointer[RelayState]
-	answered atomic.Int64 // counts the replies to AskRelay
-	failures atomic.Int32 // running
-	lacks    atomic.Bool  // the latest reply said that it has no such method
-	probes   *rate.Limiter
+	since     time.Time
+	state     atomic.Pointer[RelayState]
+	answered  atomic.Int64 // counts the replies to AskRelay
+	failures  atomic.Int32 // running
+	lacks     atomic.Bool  // the latest reply said that it has no such method
+	probes    *rate.Limiter
+	questions *semaphore.Weighted
 }
 
-func newRelayView() *relayView {
-	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1)}
+func newRelayView(questions int64) *relayView {
+	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1), questions: semaphore.NewWeighted(questions)}
 	v.state.Store(&RelayState{})
 	return v
 }
@@ -133,7 +139,7 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 			}
 		}
 	}()
-	status, err := s.status(asking, &call{class: class}, relay, did)
+	status, err := s.askInTurn(asking, v, relay, did, class)
 	if err == nil {
 		v.answered.Add(1)
 		v.failures.Store(0)
@@ -146,4 +152,14 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 		return RepoStatus{Missing: status.Missing}, ErrNoAnswer
 	}
 	return status, err
+}
+
+func (s *Service) askInTurn(ctx context.Context, v *relayView, relay, did string, class Class) (RepoStatus, error) {
+	if class != Repair {
+		if v.questions.Acquire(ctx, 1) != nil {
+			return RepoStatus{}, context.Cause(ctx)
+		}
+		defer v.questions.Release(1)
+	}
+	return s.status(ctx, &call{class: class}, relay, did)
 }

@@ -97,7 +97,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.sweeps.Chosen = cfg.Chosen
 	for _, relay := range cfg.Relays {
 		if name, ok := s.trust(relay); ok {
-			s.relays, s.views[name] = append(s.relays, name), newRelayView()
+			s.relays, s.views[name] = append(s.relays, name), newRelayView(s.slots.questions(len(cfg.Relays)))
 		}
 	}
 	for _, other := range cfg.Trusted {

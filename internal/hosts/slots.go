@@ -27,6 +27,7 @@ type slots struct {
 	repairs *semaphore.Weighted
 	rest    *semaphore.Weighted
 
+	share    int64 // the size of named
 	warnings rate.Sometimes
 }
 
@@ -34,8 +35,13 @@ func newSlots(sockets int) *slots {
 	sixth := int64(max(1, sockets/guard.DialSockets/6))
 	return &slots{
 		named: semaphore.NewWeighted(sixth), repairs: semaphore.NewWeighted(sixth), rest: semaphore.NewWeighted(4 * sixth),
-		warnings: rate.Sometimes{Interval: time.Hour},
+		share: sixth, warnings: rate.Sometimes{Interval: time.Hour},
 	}
+}
+
+// questions is how many may be at each of so many relays. Half of the named slots stay for their lists and the directory.
+func (s *slots) questions(relays int) int64 {
+	return min(max(1, s.share/2/int64(relays)), maxQuestions)
 }
 
 func (s *Service) slotsFor(host string, class Class) *semaphore.Weighted {
