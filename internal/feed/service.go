@@ -69,12 +69,13 @@ type shared struct {
 	subs map[*Subscription]struct{}
 }
 
-func (s *Service) join(sub *Subscription) *shared {
+func (s *Service) join(sub *Subscription, part Part) *shared {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.shared == nil || s.shared.ctx.Err() != nil {
 		s.shared = startShared(s.node)
 	}
+	s.shared.followPart(part)
 	s.shared.mu.Lock()
 	defer s.shared.mu.Unlock()
 	s.shared.subs[sub] = struct{}{}
@@ -104,12 +105,23 @@ func startShared(node Node) *shared {
 	sh := &shared{node: node, tails: make([]watchedTail, node.Shards()), subs: map[*Subscription]struct{}{}}
 	sh.ctx, sh.stop = context.WithCancelCause(context.Background())
 	for shard := range sh.tails {
-		sh.done.Go(func() { sh.stop(fmt.Errorf("shard %d: %w", shard, sh.follow(shard))) })
 		sh.done.Go(func() { sh.saveAcks(shard) })
 	}
 	sh.done.Go(func() { sh.stop(WatchReady(sh.ctx, node)) })
 	sh.done.Go(sh.watchAnswers)
 	return sh
+}
+
+// followPart starts the tails that a part needs. Each costs a call for every entry of its shard's
+// log, so workers that are spread over the nodes must not have every node follow every shard.
+func (sh *shared) followPart(part Part) {
+	for shard := range sh.tails {
+		if part.Has(shard) {
+			sh.tails[shard].started.Do(func() {
+				sh.done.Go(func() { sh.stop(fmt.Errorf("shard %d: %w", shard, sh.follow(shard))) })
+			})
+		}
+	}
 }
 
 // watchAnswers counts ticks, not time, so a process that was paused gets a fresh start.

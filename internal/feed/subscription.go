@@ -77,7 +77,7 @@ func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 	sub.acks.shards = make([]shardAcks, shards)
 	sub.ctx, sub.stop = context.WithCancelCause(ctx)
 	sub.makeLanes(o)
-	sub.shared = s.join(sub)
+	sub.shared = s.join(sub, o.Part)
 	unwatch := context.AfterFunc(sub.shared.ctx, func() { sub.stop(context.Cause(sub.shared.ctx)) })
 	context.AfterFunc(sub.ctx, func() { unwatch() })
 	if o.Name != "" {

@@ -35,7 +35,8 @@ func (t *tail) from(position uint64) []changelog.Entry {
 
 // watchedTail is a shard's tail, and the lanes that wait for it to grow.
 type watchedTail struct {
-	now atomic.Pointer[tail]
+	now     atomic.Pointer[tail]
+	started sync.Once
 
 	mu       sync.Mutex
 	watchers []watcher
