@@ -24,7 +24,7 @@ const (
 type loadRequest struct {
 	Config Config
 	Part   int
-	Lists  string // the origin that answers all but subscribeRepos for this relay
+	Lists  string // the origin that answers all but subscribeRepos for this relay, unless the hosts are remote too
 }
 
 // RelayServer is one relay of a Network in another process, which names it in Config.RemoteRelays.
@@ -71,10 +71,11 @@ func (s *RelayServer) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 			_ = l.sendRequests(w, now) // fails only when the client has gone
 			return
 		}
-	case path == syncPrefix+"subscribeRepos":
+	case path == statsPath:
+	case path == syncPrefix+"subscribeRepos", l.cfg.RemoteHosts:
 		l.only.ServeHTTP(w, req)
 		return
-	case path != statsPath:
+	default:
 		l.lists.ServeHTTP(w, req)
 		return
 	}
