@@ -51,3 +51,13 @@ Accounts that are lost among junk, unknown to the relay and silent are not found
 12,000 polls at 10 a second take 20 minutes; the listing is 13 pages. A host's size is unknown until it is read, and the relay's
 `accountCount` can be far off. So the first listing simply stops when it has cost one round of polls, and keeps its place.
 A row also cancels a poll that is waiting, or a node that had been down would queue 12,000 of them ahead of the repairs.
+
+## A new head under the held revision
+
+A row with the held `rev` was taken as proof of being in step, whatever its `head`. A host whose `rev` column sticks then hid a lost last commit for good. The head now counts too.
+
+That had three consequences. The simulator made up heads for idle repos in large networks, to save hashing them, and would have had every repo fetched; it now gives none there.
+The table that lets a sweep skip unchanged rows gained 32 bits of the head, about 4 bytes a repo. And a host may sign the same revision and tree anew, after which no export is ever
+"newer": the mirror now takes that commit, if the row named it and the current key signed it.
+
+Giving up on a head after some fetches was considered, for hosts that list nonsense there. None is known, and no number of fetches tells nonsense from a late export, so such a repo is shown as behind.

@@ -59,3 +59,26 @@ without `--dids` were not traced. With `--dids` each repo costs a lookup, which 
 
 Bridgy Fed sends a null `since` with a correct `prevData`, and each such commit cost a fetch. The tree is now the link when there is no `since`. That loses nothing against a liar, since
 `since` was never signed. Such a commit was also taken for a repo's first, and buffered for a repo that was not loaded.
+
+## The DID's own log, after all
+
+Two things that documents cannot settle turned up later.
+
+**A replica that stays behind.** With no export, a document with a retired key was believed once the key had been retired for five minutes, since accounts do
+return to old keys. An outside check with documents that flapped for longer brought the retired key back. `/log/audit` orders this with no clock: a log that lacks the held identity is behind.
+It is read only at the moment when the old rule would have believed the document, so ordinary lookups cost what they did.
+
+Taking a log's word sooner, which would end the five minutes' wait after a real return, was rejected. After A, B, A, B a lagging log shows A, B, A, and looks like a return.
+
+**A replayed creation.** A test against the reference PDS failed once in CI: a deleted account stayed "deactivated". A node had been killed before it had seen any
+event, so its successor read the relay's whole window, with the `#identity` event of each account's creation. That announced a change which no document would ever show, and a
+purge waits five minutes for such a change, in case the account has moved. Killing a lone node straight after its backfill reproduced it every time.
+
+| Option | Verdict |
+|---|---|
+| Ignore old events by their `time` | These were seconds old. And a host with a slow clock would lose the protection. |
+| Let a later commit under the held key close the announcement | In the failing run that commit was still in the inbox when the deletion came. |
+| Match the event's `time` with the date of the log's last operation | Two operations within the margin would explain each other's events. |
+| The same, only if the log has one operation | Chosen. A DID would have to be made and moved within five seconds to be misread. |
+
+Any other announcement that changes nothing still puts a purge off for up to five minutes. The account is hidden meanwhile.
