@@ -22,7 +22,7 @@ func (r *Repo) Forget(w World, wasGone bool) {
 func (r *Repo) forgetIdentity() {
 	r.Key, r.Host, r.Origin, r.DirectorySeq, r.Logged, r.Retired = "", "", Unresolved, 0, "", ""
 	r.Known, r.Seeded, r.Check, r.Heard, r.Problem = false, false, false, "", ""
-	r.FetchAt, r.CheckAt, r.LookupAt, r.HintAt, r.PollAt = 0, 0, 0, 0, 0
+	r.FetchAt, r.CheckAt, r.LookupAt, r.HintAt, r.PollAt, r.VerifiedAt = 0, 0, 0, 0, 0, 0
 }
 
 // InboxIsVoid reports whether frames are kept for an account that is confirmed to be gone.

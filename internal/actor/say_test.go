@@ -38,7 +38,20 @@ func TestWhoMayHideShowAndPurge(t *testing.T) {
 			require.Equal(t, c.hides, !after(false, Claim{Status: Takendown}).Active())
 			require.Equal(t, c.shows, after(true, Claim{Active: true}).Active())
 			require.Equal(t, c.purges, !after(false, Claim{Status: Deleted}).Loaded())
-			require.True(t, after(false, Claim{Status: Untracked}).Loaded())
+			for _, status := range []string{Untracked, Erased, Blocked} {
+				g := after(false, Claim{Status: status})
+				require.True(t, g.Loaded() && g.Status != status, "it can pose as the operator")
+			}
+			// Under the operator's hiding each has the same effect, which shows once that is lifted.
+			for _, claim := range []Claim{{Active: true}, {Status: Takendown}, {Status: Deleted}} {
+				g := loadedRig(t)
+				g.do(func() { g.Hide(g.w, true) })
+				g.do(func() { c.say(g, claim) })
+				require.False(t, g.Active())
+				g.do(func() { g.Hide(g.w, false) })
+				want := after(false, claim)
+				require.Equal(t, []any{want.Status, want.Loaded(), want.Check}, []any{g.Status, g.Loaded(), g.Check})
+			}
 		})
 	}
 }

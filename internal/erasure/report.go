@@ -53,7 +53,7 @@ func readAccount(v store.View, did string) (account, error) {
 	case s.NeedsPurge():
 		return account{WaitingFor: "its purge"}, nil
 	case s.Erasing():
-		return account{WaitingFor: "consumers to read its deletes, for up to half a minute"}, nil
+		return account{WaitingFor: "its removal from the logs, which consumers get half a minute to read"}, nil
 	}
 	return account{Count: s.ErasedAs}, nil
 }

@@ -8,11 +8,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 )
 
-const (
-	tagExclusion = 'O' // Exclusion, DID or host
-	tagDropped   = 'W' // -> how many of the shard's erasures this replica's layers are rid of
-)
-
 // Exclusion is a list of what the operator has ruled out. Those of accounts are derived from
 // the states. Every shard has those of hosts whole.
 type Exclusion byte

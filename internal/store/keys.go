@@ -54,6 +54,12 @@ const (
 	tagFolded     = 'F' // copy, last path -> how many backups had begun when a fold last wrote or deleted that pack
 )
 
+// The operator's orders.
+const (
+	tagExclusion = 'O' // Exclusion, DID or host
+	tagDropped   = 'W' // -> how many of the shard's erasures this replica's layers are rid of
+)
+
 // An app row's key is its app, then one of these kinds.
 const (
 	kindCounter = 'c' // key -> sum
