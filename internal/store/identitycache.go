@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -136,7 +137,7 @@ func (c *IdentityCache) Read(v View, mark uint64, did string) (id Identity, err 
 		multikey, host, err := splitIdentity(value)
 		if err == nil {
 			id = Identity{string(multikey), string(host)}
-			c.keep(mark, digestDID([]byte(did)), multikey, host)
+			c.keep(mark, identityRow{digestDID([]byte(did)), multikey, host})
 		}
 		return err
 	})
@@ -146,14 +147,39 @@ func (c *IdentityCache) Read(v View, mark uint64, did string) (id Identity, err 
 // Load fills the cache by one scan of v, which must read the database itself.
 func (c *IdentityCache) Load(v View, stopped func() bool) error {
 	mark := c.Mark()
+	header, err := v.Header()
+	if err != nil {
+		return err
+	}
+	c.reserve(int(header.LastRepo))
+	var rows []identityRow
+	var values []byte
+	keepRows := func() (full bool) {
+		full = c.keep(mark, rows...)
+		rows, values = rows[:0], values[:0]
+		return full
+	}
+	defer keepRows()
 	return v.scanValues(v.Shard.key(tagIdentity), nil, func(did, value []byte) error {
-		multikey, host, err := splitIdentity(value)
+		multikey, host, err := splitIdentity(keep(&values, value))
 		if err != nil {
 			return err
+		} else if rows = append(rows, identityRow{digestDID(did), multikey, host}); len(rows) < together {
+			return nil
 		}
-		full := c.keep(mark, digestDID(did), multikey, host)
-		return stopUnless(!full && !stopped())
+		return stopUnless(!keepRows() && !stopped())
 	})
+}
+
+// reserve makes room in the index, whose growing by steps would be a third of a load.
+func (c *IdentityCache) reserve(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	index := make(map[uint32]uint32, min(n, c.limit))
+	maps.Copy(index, c.index)
+	if c.index = index; c.hostIDs == nil {
+		c.hostIDs = map[string]uint16{}
+	}
 }
 
 // Wrote takes a batch that has been committed to shard s.
@@ -196,23 +222,34 @@ func (c *IdentityCache) resetLocked() {
 	}
 }
 
-// keep takes a row that was read after mark, and reports whether every slot has been used.
-func (c *IdentityCache) keep(mark uint64, did didDigest, multikey, host []byte) (full bool) {
+type identityRow struct {
+	did            didDigest
+	multikey, host []byte
+}
+
+// keep takes rows that were read after mark, and reports whether every slot has been used.
+func (c *IdentityCache) keep(mark uint64, rows ...identityRow) (full bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.hosts) > min(c.limit, math.MaxUint16) {
+	if len(c.hosts) > min(c.limit, math.MaxUint16-together) {
 		c.resetLocked() // The names of hosts are never freed one by one.
 	}
-	if c.limit > 0 && c.written[byte(did[0])] <= mark && len(multikey) == multikeyBytes {
-		if c.index == nil {
-			c.index, c.hostIDs = map[uint32]uint32{}, map[string]uint16{}
+	if c.index == nil {
+		c.index, c.hostIDs = map[uint32]uint32{}, map[string]uint16{}
+	}
+	for _, row := range rows {
+		_ = c.index[row.did[0]] // These waits for memory overlap, and spare those below.
+	}
+	for _, row := range rows {
+		if c.limit == 0 || c.written[byte(row.did[0])] > mark || len(row.multikey) != multikeyBytes {
+			continue
 		}
-		i, ok := c.index[did[0]]
+		i, ok := c.index[row.did[0]]
 		if !ok {
 			i = c.freeSlotLocked()
-			c.index[did[0]] = i
+			c.index[row.did[0]] = i
 		}
-		*c.slot(i) = identitySlot{did: did, host: c.hostIDLocked(host), multikey: [multikeyBytes]byte(multikey)}
+		*c.slot(i) = identitySlot{did: row.did, host: c.hostIDLocked(row.host), multikey: [multikeyBytes]byte(row.multikey)}
 	}
 	return c.used == c.limit
 }

@@ -40,6 +40,7 @@ func BenchmarkColdIdentities(b *testing.B) {
 			multikey[multikeyBytes-1] = 'z'
 			w.set(s.key(tagIdentity).str(did(s, i)), key(nil).host(string(multikey)).str("https://host.example"))
 		}
+		w.PutHeader(&Header{LastRepo: each})
 		require.NoError(b, db.Apply(&w.batch, pebble.NoSync))
 	}
 	require.NoError(b, errors.Join(db.Flush(), db.Close()))

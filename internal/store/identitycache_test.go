@@ -147,7 +147,7 @@ func BenchmarkFourMillionIdentities(b *testing.B) {
 	for s := range caches {
 		caches[s].SetSize(repos * cachedIdentityBytes)
 		for _, did := range dids {
-			caches[s].keep(caches[s].Mark(), digestDID([]byte(did)), multikey, []byte("https://host"))
+			caches[s].keep(caches[s].Mark(), identityRow{digestDID([]byte(did)), multikey, []byte("https://host")})
 		}
 	}
 	for _, size := range []int{1, asked} {
