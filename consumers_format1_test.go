@@ -1,24 +1,20 @@
 package atmirror_test
 
 import (
+	"context"
 	"encoding/json"
 	"hash/crc32"
-	"log/slog"
 	"maps"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/gorilla/websocket"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/client"
 	"github.com/larkfeed/atmirror/internal/testenv"
-	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 )
 
 // heldRepo is a repo with its records as a sum of checksums.
@@ -45,6 +41,10 @@ func shown(repos map[string]heldRepo) map[string]heldRepo {
 // the first of them has a saved cursor that it never acked. One account was hidden before any of them began.
 func TestConsumersOfFormat1GoOnFromTheirCursors(t *testing.T) {
 	t.Parallel()
+	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-1"))
+}
+
+func consumersGoOn(ctx context.Context, t *testing.T, dir string) {
 	var fixture struct {
 		Repos     map[string]heldRepo
 		Consumers map[string]struct {
@@ -56,21 +56,7 @@ func TestConsumersOfFormat1GoOnFromTheirCursors(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &fixture))
 	want := shown(fixture.Repos)
-	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
-	defer down.Close()
-	cfg := atmirror.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Relays: []string{down.URL}, PLC: down.URL, Logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, os.CopyFS(cfg.Dir, os.DirFS("testdata/consumers-1/node")))
-	var engine *atmirror.Engine
-	restart := func() {
-		if engine != nil {
-			require.NoError(t, engine.Close())
-		}
-		engine, err = atmirror.Start(t.Context(), cfg)
-		require.NoError(t, err)
-		mirrortest.Eventually(t, func(c *assert.CollectT) { require.NoError(c, engine.Ready()) })
-	}
-	restart()
-	defer func() { engine.Close() }()
+	engine := startOffline(ctx, t, atmirror.Config{Dir: dir})
 
 	for name, saved := range fixture.Consumers {
 		// It connects again at every cursor that follows a change.
@@ -93,7 +79,8 @@ func TestConsumersOfFormat1GoOnFromTheirCursors(t *testing.T) {
 			require.NoError(t, conn.Ack(cursor))
 			conn.Close()
 		}
-		restart()
+		require.NoError(t, engine.Close())
+		engine = startOffline(ctx, t, atmirror.Config{Dir: dir})
 	}
 
 	conn, resp, err := websocket.DefaultDialer.DialContext(t.Context(), "ws://"+engine.Addr()+"/channel", nil)

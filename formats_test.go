@@ -1,19 +1,21 @@
 package atmirror_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +24,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/larkfeed"
 	"github.com/larkfeed/atmirror/sim"
@@ -46,27 +50,89 @@ func TestOpensReleasedData(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/formats/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, fixtures)
-	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
-	defer down.Close()
 	for _, fixture := range fixtures {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			var want contents
-			text, err := os.ReadFile(filepath.Join(fixture, "contents.json"))
-			require.NoError(t, err)
-			require.NoError(t, json.Unmarshal(text, &want))
-			cfg := withLarkfeed(t.TempDir())
-			require.NoError(t, os.CopyFS(cfg.Dir, os.DirFS(filepath.Join(fixture, "node"))))
-			cfg.Listen, cfg.Relays, cfg.PLC, cfg.Logger = "127.0.0.1:0", []string{down.URL}, down.URL, slog.New(slog.DiscardHandler)
-			engine, err := atmirror.Start(t.Context(), cfg)
-			require.NoError(t, err)
-			defer engine.Close()
-			mirrortest.Eventually(t, func(c *assert.CollectT) { require.NoError(c, engine.Ready()) })
-			for path, digest := range want.Replies {
-				require.Equal(t, digest, reply(t, engine, path), path)
-			}
-			require.Equal(t, want.Feed, backlog(t, engine))
+			t.Parallel()
+			servesContents(t.Context(), t, copyNode(t, fixture), fixture)
 		})
 	}
+}
+
+// The first release made the backup of a copy of testdata/formats/1.
+func TestRestoresAReleasedBackup(t *testing.T) {
+	t.Parallel()
+	backup, err := os.Open("testdata/backup-1/mirror.backup")
+	require.NoError(t, err)
+	defer backup.Close()
+	dir := t.TempDir()
+	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, backup))
+	engine, want := startOffline(t.Context(), t, withLarkfeed(dir)), contentsOf(t, "testdata/formats/1")
+	want.requireReplies(t, engine)
+	awaitUpgrade(t, engine)
+	want.requireReplies(t, engine)
+	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume", "", nil)
+	require.NoError(t, err)
+	resp.Body.Close()
+	require.Equal(t, want.Feed, backlog(t, engine))
+}
+
+func copyNode(t *testing.T, fixture string) (dir string) {
+	dir = t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Join(fixture, "node"))))
+	return dir
+}
+
+// offline is a network on which a node can be called, and can reach nobody.
+type offline struct{ machine.Network }
+
+func (offline) Dial(context.Context, *net.Dialer, string) (net.Conn, error) {
+	return nil, syscall.ENETUNREACH
+}
+
+// startOffline returns a node that is ready, and is closed with the test.
+func startOffline(ctx context.Context, t *testing.T, cfg atmirror.Config) *atmirror.Engine {
+	const nobody = "http://127.0.0.1:1"
+	cfg.Listen, cfg.Relays, cfg.PLC, cfg.Logger = "127.0.0.1:0", []string{nobody}, nobody, slog.New(slog.DiscardHandler)
+	engine, err := atmirror.Start(machine.With(ctx, machine.Machine{FS: machine.Of(ctx).FS, Net: offline{machine.TCP}}), cfg)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, engine.Close()) })
+	mirrortest.Eventually(t, func(c *assert.CollectT) { require.NoError(c, engine.Ready()) })
+	return engine
+}
+
+func contentsOf(t *testing.T, fixture string) (want contents) {
+	text, err := os.ReadFile(filepath.Join(fixture, "contents.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &want))
+	return want
+}
+
+func (c contents) requireReplies(t *testing.T, engine *atmirror.Engine) {
+	for path, digest := range c.Replies {
+		require.Equal(t, digest, reply(t, engine, path), path)
+	}
+}
+
+// servesContents checks a node's answers as soon as it is ready, and again once its upgrade has ended.
+func servesContents(ctx context.Context, t *testing.T, dir, fixture string) {
+	engine, want := startOffline(ctx, t, withLarkfeed(dir)), contentsOf(t, fixture)
+	want.requireReplies(t, engine)
+	require.Equal(t, want.Feed, backlog(t, engine))
+	awaitUpgrade(t, engine)
+	want.requireReplies(t, engine)
+}
+
+// awaitUpgrade waits until the node has rewritten all app rows, by its own account.
+func awaitUpgrade(t *testing.T, engine *atmirror.Engine) {
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		resp, err := http.Get("http://" + engine.Addr() + "/v1/status")
+		require.NoError(c, err)
+		defer resp.Body.Close()
+		var status server.Status
+		require.NoError(c, json.NewDecoder(resp.Body).Decode(&status))
+		require.Zero(c, status.Nodes["local"].Layers.Format1)
+		require.False(c, status.Nodes["local"].Started.IsZero())
+	})
 }
 
 func reply(t *testing.T, engine *atmirror.Engine, path string) string {

@@ -60,6 +60,9 @@ func printStatus(t *table, s server.Status) {
 		if n.Paused != "" {
 			t.row("", fmt.Sprintf("waiting on node %s: %s", name, n.Paused))
 		}
+		if left := n.Layers.Format1; left > 0 {
+			t.row("Upgrade", fmt.Sprintf("node %s has the apps' rows of %d shards left to rewrite", name, left))
+		}
 		for _, stream := range n.Streams {
 			if !stream.Connected {
 				t.row("Relay", fmt.Sprintf("node %s is not connected to %s: %s", name, stream.URL, stream.Error))
