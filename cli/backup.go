@@ -10,21 +10,33 @@ import (
 	"path/filepath"
 
 	"github.com/larkfeed/atmirror"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/backup"
 )
 
 type backupCmd struct {
 	client
 	File    string `arg:"" help:"Where to write it; - is standard output."`
-	Salvage bool   `help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
+	Base    string `placeholder:"FILE" xor:"kind" help:"Save only the changes since this backup. Keep the two, and any earlier bases, in one directory."`
+	Salvage bool   `xor:"kind" help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
 	Force   bool   `help:"Replace the file if it exists."`
 }
 
 // Run checks the backup as it arrives, and gives the file its name only once it
 // is whole and on disk.
 func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
+	var bases *backup.Chain
+	if c.Base != "" {
+		var err error
+		if bases, err = backup.OpenChain(c.Base); err != nil {
+			return err
+		}
+		defer bases.Close()
+		if bases.Has(c.File) {
+			return usageError{fmt.Errorf("%s is needed to restore the new backup, which must have another name", c.File)}
+		}
+	}
 	if c.File == "-" {
-		return c.copyTo(ctx, out)
+		return c.copyTo(ctx, out, bases)
 	}
 	if info, err := os.Lstat(c.File); err == nil && info.IsDir() {
 		return usageError{fmt.Errorf("%s is a directory; name a file, like %s", c.File, filepath.Join(c.File, "mirror.backup"))}
@@ -43,7 +55,7 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 	defer os.Remove(f.Name())
 	defer f.Close()
 	for _, step := range []func() error{
-		func() error { return c.copyTo(ctx, f) },
+		func() error { return c.copyTo(ctx, f, bases) },
 		f.Sync,
 		func() error { return os.Rename(f.Name(), c.File) },
 		dir.Sync,
@@ -56,17 +68,28 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 	return err
 }
 
-func (c *backupCmd) copyTo(ctx context.Context, w io.Writer) error {
-	path := "/v1/backup"
+// copyTo writes a whole backup if bases is nil.
+func (c *backupCmd) copyTo(ctx context.Context, w io.Writer, bases *backup.Chain) (err error) {
+	method, path, request := http.MethodGet, "/v1/backup", any(nil)
 	if c.Salvage {
 		path += "?salvage=1"
+	} else if bases != nil {
+		method = http.MethodPost
+		if request, err = bases.AsBase(); err != nil {
+			return err
+		}
 	}
-	body, err := c.open(ctx, http.MethodGet, path, nil)
+	body, err := c.open(ctx, method, path, request)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	if _, err := cluster.VerifyBackup(io.TeeReader(body, w)); err != nil {
+	if bases != nil {
+		err = bases.Extend(w, body)
+	} else {
+		_, err = backup.Verify(io.TeeReader(body, w))
+	}
+	if err != nil {
 		return fmt.Errorf("the backup failed: %w", err)
 	}
 	return nil
@@ -74,34 +97,71 @@ func (c *backupCmd) copyTo(ctx context.Context, w io.Writer) error {
 
 type restoreCmd struct {
 	runCmd
-	File string `arg:"" help:"The backup; - is standard input."`
+	File  string `arg:"" help:"The backup; - is standard input. Its bases are looked for in its directory."`
+	Check bool   `help:"Only check that the backup and its bases are whole."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs logOutput) (err error) {
-	if c.Data == "" {
+	if c.Data == "" && !c.Check {
 		return usageError{errors.New("missing --data, the empty directory to restore into")}
 	}
-	backup := os.Stdin
+	file := os.Stdin
 	if c.File != "-" {
-		if backup, err = os.Open(c.File); err != nil {
+		if file, err = os.Open(c.File); err != nil {
 			return err
 		}
-		defer backup.Close()
+		defer file.Close()
 	}
-	// A pipe can be checked only as it is restored.
-	if start, err := backup.Seek(0, io.SeekCurrent); err == nil {
-		if _, err := cluster.VerifyBackup(backup); err != nil {
-			return fmt.Errorf("%s: %w", c.File, err)
-		}
-		if _, err := backup.Seek(start, io.SeekStart); err != nil {
-			return err
-		}
+	bases, err := c.check(file)
+	if err != nil {
+		return err
+	} else if bases != nil {
+		defer bases.Close()
+	}
+	if c.Check {
+		_, err = fmt.Fprintln(out, "The backup is whole.")
+		return err
+	}
+	whole := io.Reader(file)
+	if bases != nil {
+		r, w := io.Pipe()
+		defer r.Close()
+		go func() { w.CloseWithError(bases.WriteWhole(w)) }()
+		whole = r
 	}
 	cfg := c.plain(p)
 	cfg.Logger = c.logger(logs)
-	if err := atmirror.Restore(ctx, cfg, backup); err != nil {
+	if err := atmirror.Restore(ctx, cfg, whole); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "Restored. Start the node with `%s run`.\n", p.Name)
 	return err
+}
+
+// check reads the file and its bases through. It returns their chain if there are bases, and else rewinds the file.
+func (c *restoreCmd) check(file *os.File) (*backup.Chain, error) {
+	start, seekErr := file.Seek(0, io.SeekCurrent)
+	if seekErr != nil && !c.Check {
+		return nil, nil // A pipe can be checked only as it is restored.
+	}
+	info, err := backup.Verify(file)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", c.File, err)
+	case info.Base != nil && c.File == "-":
+		return nil, backup.ErrNeedsBase
+	case info.Base == nil && c.Check:
+		return nil, nil
+	case info.Base == nil:
+		_, err = file.Seek(start, io.SeekStart)
+		return nil, err
+	}
+	chain, err := backup.OpenChain(c.File)
+	if err != nil {
+		return nil, err
+	} else if err := chain.VerifyBases(); err != nil {
+		chain.Close()
+		return nil, err
+	}
+	return chain, nil
 }

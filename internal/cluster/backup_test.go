@@ -2,7 +2,9 @@ package cluster_test
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,17 +13,39 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	rows "github.com/larkfeed/atmirror/internal/store"
 )
 
-func restoring(t *testing.T, nodes int, backup []byte) *store {
+// leaders stands in for the shards' leaders, of which this store has none.
+type leaders struct{}
+
+func (leaders) AwaitErasure(context.Context, int) error { return nil }
+
+func (leaders) Commit(context.Context, int, func(*rows.Stack, *rows.Writes)) error { return nil }
+
+// restoring is a cluster whose first node is given a backup at its first start.
+type restoring struct {
+	*store
+	from *backup.Restoring
+}
+
+func newRestoring(t *testing.T, nodes int, saved []byte) restoring {
+	from, err := backup.BeginRestore(bytes.NewReader(saved))
+	require.NoError(t, err)
 	var once sync.Once
-	return newStore(t, clustertest.Options{Nodes: nodes, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+	return restoring{newStore(t, clustertest.Options{Nodes: nodes, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		if cfg.Shards = 0; n.Index == 0 {
-			once.Do(func() { cfg.Restore = bytes.NewReader(backup) })
+			once.Do(func() { cfg.Restore = from.Config() })
 		}
-	}})
+	}}), from}
+}
+
+func (r restoring) restore() error {
+	r.StartAll()
+	return r.from.Into(r.Context(), r.Nodes[0].Cluster, slog.New(slog.DiscardHandler))
 }
 
 func TestBackupWhileWritingAndRestore(t *testing.T) {
@@ -29,17 +53,17 @@ func TestBackupWhileWritingAndRestore(t *testing.T) {
 	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 5})
 	s.write(0, 50)
 	stop := s.keepWriting(0)
-	var backup bytes.Buffer
-	require.NoError(t, s.Nodes[1].Backup(s.Context(), &backup))
+	var saved bytes.Buffer
+	require.NoError(t, s.at(1).backups.Write(s.Context(), &saved, nil))
 	stop()
-	info, err := cluster.VerifyBackup(bytes.NewReader(backup.Bytes()))
+	info, err := backup.Verify(bytes.NewReader(saved.Bytes()))
 	require.NoError(t, err)
 	require.Equal(t, []any{s.Nodes[0].ID(), 5}, []any{info.Cluster, info.Shards})
 
 	var totals []int
 	for _, nodes := range []int{1, 4} {
-		r := restoring(t, nodes, backup.Bytes())
-		r.StartAll()
+		r := newRestoring(t, nodes, saved.Bytes())
+		require.NoError(t, r.restore())
 		require.NotEqual(t, info.Cluster, r.Nodes[0].ID())
 		require.Equal(t, 5, r.Nodes[nodes-1].Shards())
 		r.Nodes[0].Stop() // as the restore command does
@@ -61,29 +85,30 @@ func TestADamagedBackupIsNeverServed(t *testing.T) {
 	s := startStore(t, clustertest.Options{Shards: 2})
 	s.write(0, 5)
 	var buf bytes.Buffer
-	require.NoError(t, s.Nodes[0].Backup(s.Context(), &buf))
-	backup := buf.Bytes()
+	require.NoError(t, s.at(0).backups.Write(s.Context(), &buf, nil))
+	saved := buf.Bytes()
 	flipped := func(i int) []byte {
-		b := slices.Clone(backup)
+		b := slices.Clone(saved)
 		b[i] ^= 1
 		return b
 	}
-	for i := range backup {
-		for _, bad := range [][]byte{backup[:i], flipped(i)} {
-			_, err := cluster.VerifyBackup(bytes.NewReader(bad))
+	for i := range saved {
+		for _, bad := range [][]byte{saved[:i], flipped(i)} {
+			_, err := backup.Verify(bytes.NewReader(bad))
 			require.Error(t, err, "at byte %d", i)
 		}
 	}
-	_, err := cluster.VerifyBackup(io.MultiReader(bytes.NewReader(backup), bytes.NewReader(backup)))
+	_, err := backup.Verify(io.MultiReader(bytes.NewReader(saved), bytes.NewReader(saved)))
 	require.ErrorContains(t, err, "follows its end")
 
 	// Every shard loads, and only the final checksum is wrong.
-	r := restoring(t, 1, flipped(len(backup)-1))
-	require.ErrorContains(t, r.Nodes[0].TryStart(r.Context()), "checksum does not match")
+	r := newRestoring(t, 1, flipped(len(saved)-1))
+	require.ErrorContains(t, r.restore(), "checksum does not match")
+	r.Nodes[0].Kill()
 	r.Nodes[0].Start()
 	require.ErrorContains(t, r.Nodes[0].Ready(), "being restored")
 
-	used := restoring(t, 1, backup)
+	used := newRestoring(t, 1, saved)
 	s.Nodes[0].Stop()
 	used.Nodes[0].FS = s.Nodes[0].FS
 	require.ErrorContains(t, used.Nodes[0].TryStart(used.Context()), "restore into an empty directory")
@@ -107,14 +132,14 @@ func TestABackupOutlivesALeader(t *testing.T) {
 		_, err := s.at(from).put.Call(s.Context(), 0, string(key))
 		require.NoError(t, err)
 	}
-	var backup bytes.Buffer
-	require.NoError(t, s.Nodes[from].Backup(s.Context(), writerFunc(func(p []byte) {
-		if backup.Write(p); backup.Len() > 1<<20 {
+	var saved bytes.Buffer
+	require.NoError(t, s.at(from).backups.Write(s.Context(), writerFunc(func(p []byte) {
+		if saved.Write(p); saved.Len() > 1<<20 {
 			leader.Kill()
 		}
-	})))
-	r := restoring(t, 2, backup.Bytes())
-	r.StartAll()
+	}), nil))
+	r := newRestoring(t, 2, saved.Bytes())
+	require.NoError(t, r.restore())
 	require.Equal(t, 8, r.total(1))
 }
 
@@ -123,12 +148,15 @@ func TestASurvivorOfTheOldClusterDoesNotStopARestoredNode(t *testing.T) {
 	var tw tweaks
 	s := startStore(t, clustertest.Options{Nodes: 2, Configure: tw.apply})
 	s.write(0, 10)
-	var backup bytes.Buffer
-	require.NoError(t, s.Nodes[0].Backup(s.Context(), &backup))
+	var saved bytes.Buffer
+	require.NoError(t, s.at(0).backups.Write(s.Context(), &saved, nil))
 	s.Nodes[1].Kill()
 	s.Nodes[0].Wipe()
-	tw.set(0, func(cfg *cluster.Config) { cfg.Restore, cfg.Join = &backup, []string{s.Nodes[0].Addr} })
+	from, err := backup.BeginRestore(&saved)
+	require.NoError(t, err)
+	tw.set(0, func(cfg *cluster.Config) { cfg.Restore, cfg.Join = from.Config(), []string{s.Nodes[0].Addr} })
 	s.Nodes[0].Start()
+	require.NoError(t, from.Into(s.Context(), s.Nodes[0].Cluster, slog.New(slog.DiscardHandler)))
 
 	tw.set(1, func(cfg *cluster.Config) { cfg.Join = nil })
 	require.ErrorContains(t, s.Nodes[1].TryStart(s.Context()), "holds data of cluster")
@@ -152,9 +180,9 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	s.Nodes[2].Wipe()
 	s.Nodes[0].Kill()
 	s.Nodes[0].Start()
-	var backup bytes.Buffer
-	require.NoError(t, s.Nodes[0].Salvage(s.Context(), &backup))
-	r := restoring(t, 1, backup.Bytes())
-	r.StartAll()
+	var saved bytes.Buffer
+	require.NoError(t, s.at(0).backups.Salvage(s.Context(), &saved))
+	r := newRestoring(t, 1, saved.Bytes())
+	require.NoError(t, r.restore())
 	require.Equal(t, 30, r.total(0))
 }

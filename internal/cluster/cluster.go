@@ -46,7 +46,6 @@ type Cluster struct {
 	boot      string     // tells this process from one that runs on a copy of its disk
 	pool      *peer.Pool // nil without a peer port
 	stopServe func()
-	restores  string // the cluster that Config.Restore is a backup of
 
 	ctx      context.Context // ends when the node stops; its cause says why
 	cancel   context.CancelCauseFunc
@@ -100,11 +99,11 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	if err := c.cfg.check(); err != nil {
 		return err
 	}
-	var backup *backupReader
 	if c.cfg.Restore != nil {
-		if backup, err = c.openBackup(); err != nil {
+		if err := c.cfg.fits(c.cfg.Restore.Shards, 0, "the backup"); err != nil {
 			return err
 		}
+		c.cfg.Shards = c.cfg.Restore.Shards
 	}
 	fresh, err := c.openDisk()
 	if err != nil {
@@ -128,9 +127,6 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	c.busy.Go(c.stayInTouch)
 	c.busy.Go(c.saveLayouts)
 	c.busy.Go(c.awaitTrust)
-	if backup != nil {
-		return c.restore(ctx, backup)
-	}
 	return nil
 }
 

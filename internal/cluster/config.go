@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -58,8 +57,6 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// BeforeBackup, if set, readies the leader's replica of a shard to be copied. It may take long.
-	BeforeBackup func(ctx context.Context, shard int) error
 	// OnWrite, Overloaded and Strain are as in package replica.
 	OnWrite    func(shard uint16, batch []byte)
 	Overloaded func() bool
@@ -67,12 +64,8 @@ type Config struct {
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 
-	// Restore, if set, is a stream that Backup wrote. The node must be empty:
-	// Start creates a new cluster, and returns once that holds the backup.
-	Restore io.Reader
-	// DataFormat is the version of the keys in DB. Backups carry it, and one
-	// with a higher version is refused.
-	DataFormat int
+	// Restore, if set, makes Start create a cluster that is to hold a backup. The node must be empty.
+	Restore *Restore
 
 	// Tick, LogBytes and SnapshotBytes are as in package replica.
 	Tick          time.Duration

@@ -42,7 +42,7 @@ type presence struct {
 func RegisterDuties[Req any](c *Cluster, name string, handler func(context.Context, Req, io.Writer) error) *Duties[Req] {
 	d := &Duties[Req]{
 		c: c, present: map[NodeID]presence{},
-		stream: RegisterStream(c, name, namedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
+		stream: RegisterStream(c, name, NamedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
 			return handler(ctx, req, w)
 		}),
 	}
@@ -135,7 +135,7 @@ func (d *Duties[Req]) Open(ctx context.Context, job int, req Req) (io.ReadCloser
 		return nil, errors.New("every node is draining or out of reach")
 	}
 	ctx, release := syncx.Within(ctx, d.presenceOf(holder))
-	body, err := d.stream.openOn(ctx, holder, 0, req)
+	body, err := d.stream.OpenOn(ctx, holder, 0, req)
 	if err != nil {
 		release()
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -40,8 +42,9 @@ type store struct {
 }
 
 type storeMethods struct {
-	put   *cluster.Method[string, struct{}]
-	count *cluster.Method[struct{}, int]
+	put     *cluster.Method[string, struct{}]
+	count   *cluster.Method[struct{}, int]
+	backups *backup.Source
 }
 
 func newStore(t testing.TB, opts clustertest.Options) *store {
@@ -104,7 +107,10 @@ func registerStore(c *cluster.Cluster) *storeMethods {
 		}
 		return n, errors.Join(it.Close(), view.Close())
 	}
-	return &storeMethods{cluster.Register(c, "put", cluster.Leader, put), cluster.Register(c, "count", cluster.Leader, count)}
+	return &storeMethods{
+		cluster.Register(c, "put", cluster.Leader, put), cluster.Register(c, "count", cluster.Leader, count),
+		backup.Register(c, leaders{}, nil, slog.New(slog.DiscardHandler)),
+	}
 }
 
 func (s *store) at(node int) *storeMethods {

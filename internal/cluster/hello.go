@@ -43,7 +43,10 @@ func (c *Cluster) hello() hello {
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
-		h.Join, h.Shards, h.Replicas, h.Restore = c.cfg.Join, c.cfg.Shards, c.cfg.Replicas, c.restores
+		h.Join, h.Shards, h.Replicas = c.cfg.Join, c.cfg.Shards, c.cfg.Replicas
+		if c.cfg.Restore != nil {
+			h.Restore = c.cfg.Restore.Cluster
+		}
 	}
 	return h
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -13,55 +15,56 @@ import (
 
 const importMethod = "cluster.import"
 
-// openBackup reads the start of the backup, which sets the shard count.
-func (c *Cluster) openBackup() (*backupReader, error) {
-	b, err := newBackupReader(c.cfg.Restore)
-	if err != nil {
-		return nil, err
-	}
-	if b.DataFormat > c.cfg.DataFormat {
-		return nil, fmt.Errorf("the backup has data format %d, and this program reads up to %d: run a newer version", b.DataFormat, c.cfg.DataFormat)
-	}
-	if err := c.cfg.fits(b.Shards, 0, "the backup"); err != nil {
-		return nil, err
-	}
-	c.cfg.Shards, c.restores = b.Shards, b.Cluster
-	return b, nil
+// Restore describes the backup that a new cluster is to hold. The cluster serves nothing until Import has been
+// called for each shard, and then EndRestore.
+type Restore struct {
+	Cluster string // that the backup is of
+	Shards  int
 }
 
-// restore loads each shard on one of its nodes, from where the usual means copy
-// it to the others, so no node needs room for more than its share. The cluster
-// serves only once the checksum has held and every shard has all its copies.
-func (c *Cluster) restore(ctx context.Context, b *backupReader) error {
+// Import loads a shard's export on one of its nodes, from where the usual means copy it to the
+// others, so no node needs room for more than its share. After a failure it may be called again.
+func (c *Cluster) Import(ctx context.Context, shard int, r io.Reader) error {
 	ctx, cancel := syncx.Within(ctx, c.ctx)
 	defer cancel()
-	err := b.shards(func(shard int, r io.Reader) error {
-		c.log.Info("restoring", "shard", shard, "of", b.Shards)
-		if node := c.view.Load().founding(shard)[0]; node != c.id {
-			return c.importAt(ctx, node, shard, r)
-		}
-		return c.host.Import(ctx, uint16(shard), r)
-	})
-	for err == nil && !c.survey(ctx, c.view.Load().layout, noBriefing).allSettled() {
-		syncx.Sleep(ctx, busySurvey)
-		err = ctx.Err()
+	if node := c.view.Load().founding(shard)[0]; node != c.id {
+		return c.importAt(ctx, node, shard, r)
 	}
-	if err == nil {
-		_, err = c.request(ctx, change{Kind: changeRestored, Rewound: b.Rewound + undone(time.Since(b.Began))})
-	}
-	if err != nil {
-		return fmt.Errorf("the restore failed, so empty every node's data directory before the next try: %w", err)
-	}
-	return nil
+	return c.host.Import(ctx, uint16(shard), r)
 }
 
-// undone is how long a backup's cluster can have run on after it. A day is added
-// for wrong clocks, and for a salvaged shard that is older than its backup. Time
-// past a month counts for less, so that old backups do not use up the range.
-func undone(age time.Duration) time.Duration {
-	const day, month = 24 * time.Hour, 30 * 24 * time.Hour
-	age = max(age, 0)
-	return day + min(age, month) + max(age-month, 0)/32
+// EndRestore waits until every shard has all its copies, and then lets the cluster serve.
+func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
+	ctx, cancel := syncx.Within(ctx, c.ctx)
+	defer cancel()
+	for !c.survey(ctx, c.view.Load().layout, noBriefing).allSettled() {
+		if !syncx.Sleep(ctx, busySurvey) {
+			return ctx.Err()
+		}
+	}
+	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound})
+	return err
+}
+
+// FurthestReplicas returns, for each shard, the node that has applied the most of it. It needs no leader.
+func (c *Cluster) FurthestReplicas(ctx context.Context) ([]NodeID, error) {
+	if err := c.await(ctx); err != nil {
+		return nil, err
+	}
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	best, applied := make([]NodeID, p.Shards), make([]uint64, p.Shards)
+	ids := slices.Collect(maps.Keys(p.reports))
+	for i, result := range c.own.replicas.callEach(ctx, ids, func(NodeID) struct{} { return struct{}{} }) {
+		for _, s := range result.Resp {
+			if int(s.Group) < p.Shards && !s.Installing && s.Applied > applied[s.Group] {
+				best[s.Group], applied[s.Group] = ids[i], s.Applied
+			}
+		}
+	}
+	if shard := slices.Index(best, 0); shard >= 0 {
+		return nil, fmt.Errorf("no node that is up has a copy of shard %d", shard)
+	}
+	return best, nil
 }
 
 // Rewound is about how much time restores have taken back from this data, in
@@ -86,7 +89,7 @@ func (c *Cluster) importAt(ctx context.Context, node NodeID, shard int, r io.Rea
 		return err
 	}
 	defer conn.Close()
-	_, copyErr := io.CopyBuffer(conn, r, make([]byte, maxFrame))
+	_, copyErr := io.CopyBuffer(conn, r, make([]byte, 1<<20))
 	_ = conn.EndWrite() // if the stream has ended, the verdict says why
 	if err := c.awaitVerdict(conn); err != nil {
 		return err

@@ -22,9 +22,10 @@ const (
 	Leader Target = iota
 	// AnyReplica prefers the local replica, and then the leader.
 	AnyReplica
+	// NamedNode is whichever node the caller picks, ready or not.
+	NamedNode
 
 	metaLeader // the controller
-	namedNode  // whichever the caller picks, ready or not
 )
 
 const (

@@ -49,7 +49,7 @@ func (s *Stream[Req]) Open(ctx context.Context, shard int, req Req) (io.ReadClos
 		return nil, err
 	}
 	for r := (route{slot: shard}); ; {
-		body, err := s.openOn(ctx, r.next(c, c.view.Load(), s.target), shard, req)
+		body, err := s.OpenOn(ctx, r.next(c, c.view.Load(), s.target), shard, req)
 		if !r.retry(c, s.target, err) {
 			return body, err
 		}
@@ -125,7 +125,8 @@ func (s *Stream[Req]) serve(ctx context.Context, _ NodeID, conn *peer.Stream) er
 	return nil
 }
 
-func (s *Stream[Req]) openOn(ctx context.Context, node NodeID, shard int, req Req) (io.ReadCloser, error) {
+// OpenOn is Open for one try at one node.
+func (s *Stream[Req]) OpenOn(ctx context.Context, node NodeID, shard int, req Req) (io.ReadCloser, error) {
 	if node == s.c.id {
 		return s.openHere(ctx, shard, req)
 	}

@@ -12,11 +12,10 @@ const surveyTimeout = 1500 * time.Millisecond
 
 // ownMethods are the calls that this package makes to itself on other nodes.
 type ownMethods struct {
-	survey          *NodeMethod[*briefing, *report]
-	order           *NodeMethod[order, struct{}]
-	change          *Method[change, *layout]
-	export, salvage *Stream[struct{}]
-	replicas        *NodeMethod[struct{}, []replica.Status]
+	survey   *NodeMethod[*briefing, *report]
+	order    *NodeMethod[order, struct{}]
+	change   *Method[change, *layout]
+	replicas *NodeMethod[struct{}, []replica.Status]
 }
 
 func (c *Cluster) registerOwn() {
@@ -29,8 +28,6 @@ func (c *Cluster) registerOwn() {
 		survey:   RegisterNode(c, "cluster.survey", c.serveSurvey),
 		order:    RegisterNode(c, "cluster.order", c.serveOrder),
 		change:   Register(c, "cluster.change", metaLeader, c.serveChange),
-		export:   RegisterStream(c, "cluster.export", Leader, c.serveExport),
-		salvage:  RegisterStream(c, "cluster.salvage", namedNode, c.serveSalvage),
 		replicas: RegisterNode(c, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
 	c.KeepErrors(ErrRefused, context.DeadlineExceeded)

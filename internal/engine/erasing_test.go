@@ -71,7 +71,7 @@ func TestABackupHoldsNoAppRowOfAPurgedPerson(t *testing.T) {
 	require.NoError(t, w.node.Untrack(t.Context(), []string{gone}))
 	w.awaitRepo(gone, func(info query.RepoInfo) bool { return !info.Loaded })
 	var backup bytes.Buffer
-	require.NoError(t, w.node.Cluster().Backup(t.Context(), &backup))
+	require.NoError(t, w.node.Backups().Write(t.Context(), &backup, nil))
 	require.False(t, bytes.Contains(backup.Bytes(), secret(gone)))
 	require.True(t, bytes.Contains(backup.Bytes(), secret(kept)))
 }

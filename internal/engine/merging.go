@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"path/filepath"
 
@@ -31,13 +30,4 @@ func (n *Node) mergeStrain() string {
 		return "merging app rows is behind"
 	}
 	return ""
-}
-
-// dropPurged keeps the apps' rows of purged accounts out of a backup. A backup that has them is better than none.
-func (n *Node) dropPurged(ctx context.Context, s int) error {
-	dropped, err := n.merger.DropPurged(ctx, store.Shard(s))
-	if !dropped && err == nil {
-		n.cfg.Logger.Warn("the shard's app rows cannot be merged, so this backup holds some of purged accounts", "shard", s)
-	}
-	return err
 }

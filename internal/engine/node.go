@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/files"
@@ -91,13 +92,14 @@ type Node struct {
 	frames  *cluster.Duties[streamRequest]
 	started time.Time
 
-	views  *query.Views
-	damage *scrub.Reports
-	scrub  *scrub.Service
-	eraser store.Eraser
-	merger *store.Merger
-	absent sync.Map // the shards that deal leaves out
-	stalls stalls
+	views   *query.Views
+	damage  *scrub.Reports
+	scrub   *scrub.Service
+	eraser  store.Eraser
+	merger  *store.Merger
+	backups *backup.Source
+	absent  sync.Map // the shards that deal leaves out
+	stalls  stalls
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -185,9 +187,9 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 		apps = append(apps, fmt.Sprintf("%s@%d", a.Name, a.Version))
 	}
 	return cluster.Config{
-		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, DataFormat: store.Format, Logger: cfg.Logger,
+		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
-		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Restore: cfg.Restore, Apps: apps,
+		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: apps,
 		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes,
 	}
 }
@@ -199,8 +201,8 @@ func (n *Node) wire() {
 	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
-	member.BeforeBackup = n.dropPurged
 	n.cluster = cluster.New(member)
+	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Logger)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)
@@ -314,7 +316,7 @@ func (n *Node) Ready() error {
 // Shards is the cluster's shard count.
 func (n *Node) Shards() int { return n.cluster.Shards() }
 
-// Cluster gives access to membership and backups.
+// Cluster gives access to membership.
 func (n *Node) Cluster() *cluster.Cluster { return n.cluster }
 
 // Hosts gives access to the hosts' budgets and sweeps.

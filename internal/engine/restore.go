@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -27,13 +28,23 @@ func (n *Node) LogShift() uint64 {
 // once every shard is in place. It contacts no relay, host or directory.
 func Restore(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	from, err := backup.BeginRestore(cfg.Restore)
+	if err != nil {
+		return err
+	}
 	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}
-	c := cluster.New(cfg.member(db))
+	member := cfg.member(db)
+	member.Restore = from.Config()
+	c := cluster.New(member)
 	if err = c.Start(ctx); err == nil {
-		err = c.Close()
+		if err = from.Into(ctx, c, cfg.Logger); err == nil {
+			err = c.Close()
+		} else {
+			err = errors.Join(err, c.Abort())
+		}
 	}
 	return errors.Join(err, db.Close())
 }

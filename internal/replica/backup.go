@@ -14,18 +14,22 @@ import (
 // Part of an export is in the data store: the group must not exist, and can be imported again.
 var midImport = crashpoint.New("import-midway")
 
-// Export writes one consistent, checksummed copy of a local replica to w, at the pace of the snapshots
-// that the node sends. The replica need not be caught up, so that a group which has lost its quorum
+// Export writes the rows that choose takes from one moment of a local replica to w, checksummed, at the pace
+// of the snapshots that the node sends. The replica need not be caught up, so that a group which has lost its quorum
 // can be salvaged: call Confirm first for a current copy.
-func (h *Host) Export(ctx context.Context, group uint16, w io.Writer) error {
+func (h *Host) Export(ctx context.Context, group uint16, w io.Writer, choose func(context.Context, *pebble.Snapshot) (Rows, error)) error {
 	return h.during(ctx, func(ctx context.Context) error {
 		view, state, err := h.viewWithState(group)
 		if err != nil {
 			return err
 		}
 		defer view.Close()
+		rows, err := choose(ctx, view)
+		if err != nil {
+			return err
+		}
 		pace := pacer{host: h, limiter: h.snapshots.sending, passed: briefBytes, heedsStrain: true} // A backup relieves nobody.
-		return writeDump(ctx, w, view, dumpHeader{Group: group, State: state}, nil, func(n int) error { return pace.wait(ctx, n) })
+		return writeDump(w, dumpHeader{Group: group, State: state}, rows.paced(ctx, func(n int) error { return pace.wait(ctx, n) }))
 	})
 }
 
@@ -37,7 +41,7 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 	if err := h.checkUnknown(group); err != nil {
 		return err
 	}
-	dump, err := readDump(r, group)
+	dump, err := ReadDump(r, group)
 	if err != nil {
 		return fmt.Errorf("importing group %d: %w", group, err)
 	}
@@ -45,7 +49,7 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 	hard, _, _ := log.State()
 	log.Write(hard) // Start-up looks only at the groups that the log names.
 	h.wipe(group, applied{Condition: importing})
-	err = dump.each(func(repr []byte) error {
+	err = dump.Each(func(repr []byte) error {
 		b := db.NewBatch()
 		addRepr(b, repr)
 		must(errors.Join(b.Commit(pebble.NoSync), b.Close()))

@@ -28,8 +28,8 @@ type run struct {
 	read   chan error
 }
 
-// readChunks passes the rows from lower to upper to write, in order. write must not keep a chunk.
-func readChunks(ctx context.Context, view *pebble.Snapshot, lower, upper []byte, write func(chunk []byte) error) error {
+// ReadChunks passes the rows from lower to upper to write, in order. write must not keep a chunk.
+func ReadChunks(ctx context.Context, view *pebble.Snapshot, lower, upper []byte, write func(chunk []byte) error) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -63,7 +63,7 @@ func crashJob(t *testing.T, dir string, acknowledged int) {
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.AddLearner(ctx, 0, learner.ID()) })
 	require.Equal(t, bulkRows, count(machines[1]))
 	var export bytes.Buffer
-	require.NoError(t, learner.Export(t.Context(), 0, &export))
+	require.NoError(t, learner.exportAll(t.Context(), 0, &export))
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.Remove(ctx, 0, learner.ID()) })
 	require.NoError(t, learner.Drop(0))
 	require.NoError(t, machines[2].up().Import(t.Context(), 0, &export))

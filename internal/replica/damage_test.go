@@ -44,7 +44,7 @@ func TestDiscardRemovesADamagedBlock(t *testing.T) {
 	data, err := m.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("/node/data/" + table.BackingSSTNum.String() + ".sst")
 	require.NoError(t, err)
 	data[len(data)/2] ^= 1
-	require.True(t, pebble.IsCorruptionError(m.up().Export(t.Context(), 1, io.Discard)))
+	require.True(t, pebble.IsCorruptionError(m.up().exportAll(t.Context(), 1, io.Discard)))
 
 	reader, err := m.up().View(1)
 	require.NoError(t, err)

@@ -16,8 +16,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// A dump is one group's data as a stream, for a snapshot or a backup: a dumpHeader, batches of Sets
-// (in key order, but for format 1's backups), and an empty frame. A frame is a length, a checksum and a payload. The checksum runs
+// A dump is one group's data as a stream, for a snapshot or a backup: a dumpHeader, batches, and an empty frame.
+// A snapshot's batches are Sets in key order. A frame is a length, a checksum and a payload. The checksum runs
 // on from frame to frame, so that one that is lost or out of place is noticed.
 const (
 	dumpMagic        = "atmirror group"
@@ -49,33 +49,51 @@ func (d *dumpWriter) frame(payload []byte) error {
 	return err
 }
 
-// writeDump writes the group's keys that follow after, which may be nil. It calls pace with the size of each chunk first.
-func writeDump(ctx context.Context, w io.Writer, view *pebble.Snapshot, header dumpHeader, after []byte, pace func(n int) error) error {
+// Rows passes batches to write, which does not keep them.
+type Rows func(write func(batch []byte) error) error
+
+// paced calls pace with the size of each batch first.
+func (rows Rows) paced(ctx context.Context, pace func(n int) error) Rows {
+	return func(write func([]byte) error) error {
+		return rows(func(batch []byte) error {
+			if err := cmp.Or(ctx.Err(), pace(len(batch))); err != nil {
+				return err
+			}
+			return write(batch)
+		})
+	}
+}
+
+// rowsAfter returns the group's rows that follow a key, which may be nil.
+func rowsAfter(ctx context.Context, view *pebble.Snapshot, group uint16, after []byte) Rows {
+	return func(write func([]byte) error) error {
+		for _, span := range dataSpans(group) {
+			if bytes.Compare(after, span.End) >= 0 {
+				continue
+			} else if bytes.Compare(after, span.Start) >= 0 {
+				span.Start = append(slices.Clip(after), 0)
+			}
+			if err := ReadChunks(ctx, view, span.Start, span.End, write); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func writeDump(w io.Writer, header dumpHeader, rows Rows) error {
 	header.Magic, header.Format = dumpMagic, formatVersion
 	d := dumpWriter{w: w}
 	if err := d.frame(encode(header)); err != nil {
 		return err
-	}
-	write := func(chunk []byte) error {
-		if err := cmp.Or(ctx.Err(), pace(len(chunk))); err != nil {
-			return err
-		}
-		return d.frame(chunk)
-	}
-	for _, span := range dataSpans(header.Group) {
-		if bytes.Compare(after, span.End) >= 0 {
-			continue
-		} else if bytes.Compare(after, span.Start) >= 0 {
-			span.Start = append(slices.Clip(after), 0)
-		}
-		if err := readChunks(ctx, view, span.Start, span.End, write); err != nil {
-			return err
-		}
+	} else if err := rows(d.frame); err != nil {
+		return err
 	}
 	return d.frame(nil)
 }
 
-type dumpReader struct {
+// DumpReader reads what Export wrote.
+type DumpReader struct {
 	dumpHeader
 	r   io.Reader
 	sum uint32
@@ -84,8 +102,9 @@ type dumpReader struct {
 
 var errDumpDamaged = errors.New("the copy of the group is damaged")
 
-func readDump(r io.Reader, group uint16) (*dumpReader, error) {
-	d := &dumpReader{r: r}
+// ReadDump reads the start of one.
+func ReadDump(r io.Reader, group uint16) (*DumpReader, error) {
+	d := &DumpReader{r: r}
 	payload, err := d.frame()
 	switch {
 	case err != nil:
@@ -100,7 +119,7 @@ func readDump(r io.Reader, group uint16) (*dumpReader, error) {
 	return d, nil
 }
 
-func (d *dumpReader) read(n int) error {
+func (d *DumpReader) read(n int) error {
 	if cap(d.buf) < n {
 		d.buf = make([]byte, n, n+n/4)
 	}
@@ -112,7 +131,7 @@ func (d *dumpReader) read(n int) error {
 	return err
 }
 
-func (d *dumpReader) frame() ([]byte, error) {
+func (d *DumpReader) frame() ([]byte, error) {
 	if err := d.read(frameHeaderBytes); err != nil {
 		return nil, err
 	}
@@ -129,21 +148,31 @@ func (d *dumpReader) frame() ([]byte, error) {
 	return d.buf, nil
 }
 
-// each passes every chunk to fn, which must not keep it.
-func (d *dumpReader) each(fn func(repr []byte) error) error {
+// Next returns a batch that is valid until the next call, or nil at the end.
+func (d *DumpReader) Next() ([]byte, error) {
+	repr, err := d.frame()
+	if err != nil || len(repr) == 0 {
+		return nil, err
+	} else if err := checkBatch(d.Group, repr); err != nil {
+		return nil, fmt.Errorf("%w: %w", errDumpDamaged, err)
+	}
+	return repr, nil
+}
+
+// Each passes every batch to fn, which must not keep it.
+func (d *DumpReader) Each(fn func(repr []byte) error) error {
 	for {
-		repr, err := d.frame()
-		if err != nil || len(repr) == 0 {
+		repr, err := d.Next()
+		if repr == nil {
 			return err
-		}
-		if err := checkBatch(d.Group, repr); err != nil {
-			return fmt.Errorf("%w: %w", errDumpDamaged, err)
-		}
-		if err := fn(repr); err != nil {
+		} else if err := fn(repr); err != nil {
 			return err
 		}
 	}
 }
+
+// Rewrite writes an export of the same group and moment, with other batches.
+func (d *DumpReader) Rewrite(w io.Writer, rows Rows) error { return writeDump(w, d.dumpHeader, rows) }
 
 // lastKey returns the last key of a batch that checkBatch has passed.
 func lastKey(repr []byte) (key []byte) {

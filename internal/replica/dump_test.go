@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -38,14 +40,14 @@ func TestADumpHasEachKeyInOrderAndPinsNoFileWhileItWaits(t *testing.T) {
 	fill(1, 2)
 
 	var out bytes.Buffer
-	require.NoError(t, writeDump(t.Context(), &out, view, dumpHeader{Group: 1}, nil, func(int) error {
+	require.NoError(t, writeDump(&out, dumpHeader{Group: 1}, rowsAfter(t.Context(), view, 1, nil).paced(t.Context(), func(int) error {
 		require.Eventually(t, func() bool { return db.Metrics().TableIters == 0 }, patience, time.Millisecond)
 		return nil
-	}))
-	dump, err := readDump(&out, 1)
+	})))
+	dump, err := ReadDump(&out, 1)
 	require.NoError(t, err)
 	seen := 0
-	require.NoError(t, dump.each(func(repr []byte) error {
+	require.NoError(t, dump.Each(func(repr []byte) error {
 		var b pebble.Batch
 		require.NoError(t, b.SetRepr(repr))
 		for r := b.Reader(); len(r) > 0; seen++ {
@@ -56,4 +58,10 @@ func TestADumpHasEachKeyInOrderAndPinsNoFileWhileItWaits(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, rows, seen)
+}
+
+func (h *Host) exportAll(ctx context.Context, group uint16, w io.Writer) error {
+	return h.Export(ctx, group, w, func(ctx context.Context, view *pebble.Snapshot) (Rows, error) {
+		return rowsAfter(ctx, view, group, nil), nil
+	})
 }

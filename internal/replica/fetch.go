@@ -113,7 +113,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 		return err
 	}
 	defer stream.Close()
-	dump, err := readDump(stream, g.id)
+	dump, err := ReadDump(stream, g.id)
 	if err == nil && dump.State.Index < atLeast {
 		err = fmt.Errorf("the snapshot at entry %d is older than the log, which is at %d", dump.State.Index, atLeast)
 		g.restartFetch = true
@@ -130,7 +130,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	g.need.Store(&need{dump.State.Index, dump.State.Members.allVoters()})
 	in := installer{host: h, group: g.id, progress: progress}
 	pace := pacer{host: h, limiter: h.snapshots.receiving, heedsStrain: true}
-	err = dump.each(func(repr []byte) error {
+	err = dump.Each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")
 		}

@@ -77,10 +77,11 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 			req.After = nil
 		}
 		pace := pacer{host: h, limiter: h.snapshots.sending}
-		err = writeDump(ctx, w, s.view, dumpHeader{Group: s.group, Session: s.id, State: s.state}, req.After, func(n int) error {
+		rows := rowsAfter(ctx, s.view, s.group, req.After).paced(ctx, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
 			return pace.wait(ctx, n)
 		})
+		err = writeDump(w, dumpHeader{Group: s.group, Session: s.id, State: s.state}, rows)
 		h.snapshots.mu.Lock()
 		defer h.snapshots.mu.Unlock()
 		s.streams--

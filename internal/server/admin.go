@@ -51,6 +51,7 @@ func (s *Server) adminRoutes() {
 		return okReply, nil
 	})
 	s.Mux.HandleFunc("GET "+backupPath, s.backup)
+	s.Mux.HandleFunc("POST "+backupPath, s.backup)
 }
 
 // resyncRepo and resyncHost refuse what the mirror does not know, or a slip of

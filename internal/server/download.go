@@ -2,13 +2,16 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	// maxBackups bounds those that one node writes at once, and backupBytes is what each holds.
 	maxBackups  = 4
 	backupBytes = 4 << 20
+	// maxBaseBytes bounds the description of a base, which takes up to three bytes a repo.
+	maxBaseBytes = 512 << 20
 	// exportPiece takes each of a large export's writes whole, so that the export goes on meanwhile.
 	exportPiece = 256 << 10
 )
@@ -42,18 +47,33 @@ func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
+// backup answers a POST with the changes since the base that it describes.
 func (s *Server) backup(w http.ResponseWriter, r *http.Request) {
-	backup := s.node.Cluster().Backup
-	if r.URL.Query().Get("salvage") == "1" {
-		backup = s.node.Cluster().Salvage
-	}
 	s.download(w, r, "application/octet-stream", func(out io.Writer) error {
 		defer s.backups.Add(-1)
 		if s.backups.Add(1) > maxBackups {
 			return errors.New("this node is writing as many backups as it can; try again when one has ended")
 		}
-		memory.ClaimOf(r.Context()).Add(backupBytes) // Readers cannot keep a backup from starting.
-		return backup(r.Context(), out)
+		claim := memory.ClaimOf(r.Context())
+		claim.Add(backupBytes) // Readers cannot keep a backup from starting.
+		var base *backup.Base
+		if r.Method == http.MethodPost {
+			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBaseBytes))
+			claim.Add(2 * int64(len(body)))
+			if base = new(backup.Base); err == nil {
+				err = json.Unmarshal(body, base)
+			}
+			if err != nil {
+				return httpjson.BadRequest("the body does not describe a backup: %v", err)
+			}
+		} else if r.URL.Query().Get("salvage") == "1" {
+			return s.node.Backups().Salvage(r.Context(), out)
+		}
+		err := s.node.Backups().Write(r.Context(), out, base)
+		if errors.Is(err, store.ErrUnknownBase) {
+			return httpjson.BadRequest("%v", err)
+		}
+		return err
 	})
 }
 

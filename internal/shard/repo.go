@@ -273,7 +273,7 @@ func (r *repo) save(p *change.Prepared) error {
 	after := r.afterSave()
 	t, err := l.log.Submit(func(e *entry.Entry) {
 		if r.out != nil {
-			e.Add(r.out)
+			e.Stack.Add(e.Writes, r.out, r.ID, actor.At(time.Now()))
 		}
 		if p != nil {
 			p.AppendTo(e, &r.State)

@@ -121,7 +121,7 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 
 // DeleteDamagedCopy removes a copy without reading it.
 func (w *Writes) DeleteDamagedCopy(copyID uint64) {
-	for _, tag := range []byte{tagPack, tagRow} {
+	for _, tag := range copyTags {
 		prefix := w.Shard.key(tag).u64(copyID)
 		w.deleteRange(prefix, prefix.end())
 	}

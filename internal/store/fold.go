@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 )
 
 // foldRows and foldBytes bound the rows in one step of folding.
@@ -92,6 +93,9 @@ func (f *Fold) rewrite(base, top []row) error {
 // which has every path written since the store last showed the whole copy.
 func (f *Fold) WriteTo(w *Writes, rewritten map[string]bool) {
 	w.Add(f.packs)
+	// A backup learns from these marks which packs have changed. Stack.Add dates them.
+	undated, marks := key(nil).u64(math.MaxUint64), w.Shard.key(tagFolded)
+	must(eachRow(f.packs.Repr(), func(pack row) { w.set(append(marks, pack.key[len(marks):]...), undated) }))
 	rows := w.Shard.key(tagRow).u64(f.copy)
 	for _, r := range f.rows {
 		if !rewritten[string(r.key)] {

@@ -28,9 +28,10 @@ type Layer struct {
 	bytes int64
 	since actor.Time // of its oldest write
 	apps  uint64     // appBit of each app with rows in it; only purgeBit unless it is in blocks
+	last  uint64     // the number of the last published layer that is part of it
 
 	// The rest is known of layers in blocks only.
-	rows    int64
+	rows    int64    // 0 if a backup has left some out
 	repo    uint32   // the only repo with rows in it, or 0
 	summary uint64   // the checksum of its summary
 	loaded  *summary // once a read has needed it
@@ -48,7 +49,7 @@ func appBit(app uint32) uint64 {
 
 func (c *codec) layer(l *Layer) {
 	numbers(c, &l.tag)
-	numbers(c, &l.id, &l.apps, &l.summary)
+	numbers(c, &l.id, &l.apps, &l.summary, &l.last)
 	numbers(c, &l.bytes, &l.rows)
 	numbers(c, &l.since)
 	numbers(c, &l.repo)
@@ -74,17 +75,38 @@ const (
 
 // What follows tagLayers.
 const (
-	listHead      = 'h' // -> the open layer's ID, and how many layers were ever published
+	listHead      = 'h' // -> layerHead
 	listOwn       = 'o' // -> how many of those this replica has taken over, and the layers it has made of them
 	listPublished = 'p' // number -> Layer
 )
 
+// layerHead is what all replicas agree on about a shard's layers.
+type layerHead struct {
+	open      uint64 // the open layer's ID, or 0 until a leader of this format has run
+	published uint64 // how many ever were
+	backups   uint64 // how many have begun
+	cuts      cuts
+}
+
+// cuts has the last layer that was published before each of two backups. No merge joins it with the next
+// unless a deletion is overdue, so that a later backup need not copy what came before.
+type cuts [2]uint64
+
+func (c *codec) layerHead(h *layerHead) {
+	numbers(c, &h.open, &h.published, &h.backups, &h.cuts[0], &h.cuts[1])
+}
+
+func (w *Writes) putHead(h layerHead) {
+	c := codec{writing: true}
+	c.layerHead(&h)
+	w.set(w.Shard.listKey(listHead), c.out)
+}
+
 // layerList is a shard's layers as one replica has them.
 type layerList struct {
-	closed    []Layer // oldest first
-	open      uint64  // the open layer's ID, or 0 until a leader of this format has run
-	published uint64
-	taken     uint64
+	layerHead
+	closed []Layer // oldest first
+	taken  uint64
 }
 
 func (s Shard) listKey(part byte) key { return s.key(tagLayers).tag(part) }
@@ -111,7 +133,7 @@ func (r *AppRows) readList() error {
 		c.layer(&list.closed[len(list.closed)-1])
 	}
 	if at(r.view.Shard.listKey(listHead)) {
-		numbers(&c, &list.open, &list.published)
+		c.layerHead(&list.layerHead)
 	}
 	if list.published > 0 && at(r.view.Shard.listKey(listOwn)) {
 		for numbers(&c, &list.taken); len(c.in) > 0; {

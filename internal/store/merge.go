@@ -16,9 +16,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 )
 
-// The merged layer is on the disk, and the list still names its inputs: they must go on serving reads, and a
-// later merge must delete it.
-var beforeListing = crashpoint.New("merge-before-listing")
+var (
+	// The tables are whole, and not in the store yet: they must be deleted, and the merge made again.
+	beforeIngest = crashpoint.New("merge-before-ingest")
+	// The merged layer is on the disk, and the list still names its inputs: they must go on serving reads, and a
+	// later merge must delete it.
+	beforeListing = crashpoint.New("merge-before-listing")
+	// The new list is in a memtable: whether or not that is flushed, each row must count once.
+	afterListing = crashpoint.New("merge-after-listing")
+	// A shard's rows of format 1 are deleted, and their space is free: the other shards must go on from there.
+	afterUpgrade = crashpoint.New("upgrade-after-shard")
+)
 
 const (
 	mergedTableBytes = 64 << 20
@@ -51,12 +59,22 @@ func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 	}()
 	err = errors.Join(m.write(ctx), m.closeTable())
 	// What looks like damage is none if the replica has been replaced meanwhile.
-	return guard(func() error {
+	failure := guard(func() error {
 		if err != nil {
 			return err
 		}
 		return m.install()
 	})
+	if failure != nil || m.inputs[0].tag != tagApp {
+		return failure
+	}
+	// Pebble would keep the old rows for long, and an upgrade is to need room for only one shard's.
+	old := m.shard.key(tagApp)
+	if err := m.DB.Compact(ctx, old, old.end(), false); err != nil {
+		return err
+	}
+	afterUpgrade.Hit()
+	return nil
 }
 
 func (m *merge) write(ctx context.Context) error {
@@ -104,7 +122,7 @@ func (m *merge) write(ctx context.Context) error {
 		}
 	}
 	for _, c := range rows.cursors {
-		if r.err == nil && c.layer.inBlocks() && c.read != c.layer.rows {
+		if r.err == nil && c.layer.rows != 0 && c.read != c.layer.rows {
 			r.fail(fmt.Errorf("%w: a layer has %d of its %d rows", ErrCorrupt, c.read, c.layer.rows))
 		}
 	}
@@ -175,6 +193,7 @@ func (m *merge) install() error {
 	}
 	var outputs []Layer
 	if len(m.paths) > 0 {
+		beforeIngest.Hit()
 		if err := m.DB.Ingest(context.Background(), m.paths); err != nil {
 			return err
 		}
@@ -188,7 +207,9 @@ func (m *merge) install() error {
 		w.deleteRange(prefix, prefix.end())
 		summaries.forget(l.summary)
 	}
-	return m.commit(w)
+	err = m.commit(w)
+	afterListing.Hit()
+	return err
 }
 
 func (m *merge) commit(w *Writes) error {

@@ -64,7 +64,8 @@ type planner struct {
 	apps    uint64 // appBit of each app that exists
 	now     actor.Time
 	shards  int
-	pressed bool // a backup waits for the purges
+	cuts    cuts
+	pressed bool // an erasure waits for the purges
 }
 
 // choose returns a plan of at most room bytes, or one without inputs.
@@ -120,22 +121,33 @@ func (p *planner) strained() bool {
 
 // idle counts the first layers that may be merged. Format 1's are rewritten by themselves.
 func (p *planner) idle(layers []Layer) int {
+	layers = layers[:p.upToCut(layers)]
 	if i := slices.IndexFunc(layers, func(l Layer) bool { return p.busy[l.layerID] || l.tag == tagApp }); i >= 0 {
 		return i
 	}
 	return len(layers)
 }
 
+// upToCut counts the layers before the first cut among them.
+func (p *planner) upToCut(layers []Layer) int {
+	if i := slices.IndexFunc(layers, func(l Layer) bool { return l.last != 0 && slices.Contains(p.cuts[:], l.last) }); i >= 0 {
+		return i + 1
+	}
+	return len(layers)
+}
+
 func (p *planner) toRewrite() []Layer {
-	// A purge waits no longer than it takes to earn the rewrite as a spare merge.
+	// Below the cuts, a purge waits no longer than it takes to earn the rewrite as a spare merge.
 	earned := time.Duration(planOf(p.layers).bytes*int64(p.shards)/spareRate) * time.Second
+	uncut := p.upToCut(p.layers)
 	for i, l := range p.layers {
 		switch {
 		case l.tag == tagApp || l.apps&^p.apps != 0:
 			return p.layers[i : i+1]
 		// A merged layer at the bottom holds no deletions.
-		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now, l.apps&purgeBit != 0 && (p.pressed || l.since.Add(earned) <= p.now):
-			return p.layers[:min(mostInputs, len(p.layers))]
+		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now,
+			l.apps&purgeBit != 0 && (p.pressed || i < uncut && l.since.Add(earned) <= p.now):
+			return p.layers[:min(mostInputs, i+p.upToCut(p.layers[i:]))]
 		}
 	}
 	return nil

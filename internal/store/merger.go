@@ -154,8 +154,9 @@ func (m *Merger) failed(s Shard, err error) {
 // candidate is a shard that may be merged.
 type candidate struct {
 	planner
-	shard Shard
-	guard Guard
+	shard   Shard
+	guard   Guard
+	format1 bool // it has app rows of that format
 }
 
 func (m *Merger) surveyAll() {
@@ -181,12 +182,17 @@ func (m *Merger) survey(s Shard) *candidate {
 
 func (c *candidate) read(v View) error {
 	r, err := v.OpenAppRows()
-	if errors.Is(err, ErrUpgrading) {
+	if c.format1 = errors.Is(err, ErrUpgrading); c.format1 {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	c.layers = r.list.closed
+	c.layers, c.cuts = r.list.closed, r.list.cuts
+	if r.list.open == 0 {
+		c.format1 = r.bounded(v.Shard.key(tagApp)).First()
+	} else {
+		c.format1 = len(c.layers) > 0 && c.layers[0].tag == tagApp
+	}
 	if err := r.Close(); err != nil || len(c.layers) == 0 {
 		return err
 	}
@@ -214,7 +220,7 @@ func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
 	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
 		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
 		status.Behind = status.Behind || c.strained()
-		if len(c.layers) > 0 && c.layers[0].tag == tagApp {
+		if c.format1 {
 			status.Format1++
 		}
 		return len(c.layers) == 0 || time.Now().Before(m.retryAt[c.shard])
@@ -278,7 +284,7 @@ func (m *Merger) newMerge(c *candidate, p plan) *merge {
 	}
 	m.lastID++
 	job := &merge{Merger: m, shard: c.shard, inputs: p.inputs, bottom: p.inputs[0].is(c.layers[0])}
-	job.output = Layer{layerID: layerID{tagMerged, m.lastID}, since: p.inputs[0].since}
+	job.output = Layer{layerID: layerID{tagMerged, m.lastID}, since: p.inputs[0].since, last: p.inputs[len(p.inputs)-1].last}
 	for _, l := range p.inputs {
 		c.busy[l.layerID], job.output.since = true, min(job.output.since, l.since)
 	}

@@ -20,12 +20,17 @@ func (w *Writes) PutOp(copyID uint64, op atp.Op) {
 	w.set(w.Shard.key(tagRow).u64(copyID).str(op.Path), value)
 }
 
+// copyTags start the keys that belong to a copy.
+var copyTags = []byte{tagPack, tagRow, tagFolded}
+
 // DeleteCopy removes a copy that v shows in full.
 func (w *Writes) DeleteCopy(v View, copyID uint64) error {
-	if err := w.deletePrefix(v, w.Shard.key(tagPack).u64(copyID)); err != nil {
-		return err
+	for _, tag := range copyTags {
+		if err := w.deletePrefix(v, w.Shard.key(tag).u64(copyID)); err != nil {
+			return err
+		}
 	}
-	return w.deletePrefix(v, w.Shard.key(tagRow).u64(copyID))
+	return nil
 }
 
 // Record returns the record at path, or the zero Entry.

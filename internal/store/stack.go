@@ -22,6 +22,8 @@ type Stack struct {
 	open      Layer
 	repos     map[uint32]bool // with rows in the open layer
 	published uint64
+	backups   uint64
+	cuts      cuts
 }
 
 // Restack returns the stack for a new leader, and closes its predecessor's open layer in w. The store must show
@@ -32,7 +34,7 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stack{open: r.list.openLayer(), published: r.list.published, repos: map[uint32]bool{}}
+	s := &Stack{open: r.list.openLayer(), published: r.list.published, backups: r.list.backups, cuts: r.list.cuts, repos: map[uint32]bool{}}
 	used := r.bounded(s.open.prefix(nil, v.Shard)).First()
 	if err := r.Close(); err != nil {
 		return nil, err
@@ -54,12 +56,15 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 	return s, nil
 }
 
-// Add appends a repo's change to w, and places the rows that its draft wrote there in the open layer.
+// Add appends a repo's change to w, and places the rows that its draft wrote there in the open layer. It also dates the marks of a fold.
 func (s *Stack) Add(w, change *Writes, repo uint32, now actor.Time) {
 	from, size := w.Len(), 0
 	w.Add(change)
 	for r := batchrepr.Reader(w.Repr()[from:]); len(r) > 0; {
-		if _, k, value, _, _ := r.Next(); k[2] == tagOpened {
+		switch kind, k, value, _, _ := r.Next(); {
+		case k[2] == tagFolded && kind == pebble.InternalKeyKindSet:
+			binary.BigEndian.PutUint64(value, s.backups)
+		case k[2] == tagOpened:
 			binary.BigEndian.PutUint64(k[3:], s.open.id)
 			size += len(k) + len(value)
 			s.open.apps |= appBit(appOf(k[3+8:])) & purgeBit
@@ -110,6 +115,7 @@ func (s *Stack) close(w *Writes) {
 
 func (s *Stack) publish(w *Writes, l Layer) {
 	s.published++
+	l.last = s.published
 	c := codec{writing: true}
 	c.layer(&l)
 	w.set(w.Shard.listKey(listPublished).u64(s.published), c.out)
@@ -117,7 +123,7 @@ func (s *Stack) publish(w *Writes, l Layer) {
 }
 
 func (s *Stack) putHead(w *Writes) {
-	w.set(w.Shard.listKey(listHead), binary.AppendUvarint(binary.AppendUvarint(nil, s.open.id), s.published))
+	w.putHead(layerHead{s.open.id, s.published, s.backups, s.cuts})
 }
 
 // unplacedKey appends the key that a row has in a change, before Add gives it the open layer's ID.

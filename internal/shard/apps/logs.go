@@ -44,6 +44,8 @@ func (a *Version) closeSegment(w *store.Writes) {
 
 // Tend does what is due for each app: deleting, building again, or trimming its log.
 func (r *Registry) Tend() (err error) {
+	r.tending.Lock()
+	defer r.tending.Unlock()
 	for _, a := range r.list() {
 		var row store.App
 		var head uint64
@@ -80,8 +82,10 @@ func (r *Registry) trim(ctx context.Context, a *Version, upTo uint64) error {
 	})
 }
 
-// EraseLogs overwrites the items that the apps logged for purged repos. It must not run beside a trim.
+// EraseLogs overwrites the items that the apps logged for purged repos.
 func (r *Registry) EraseLogs() error {
+	r.tending.Lock()
+	defer r.tending.Unlock()
 	repos, err := r.view.Retired()
 	if len(repos) == 0 || err != nil {
 		return err

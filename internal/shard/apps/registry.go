@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Set is a shard's apps at one moment.
@@ -65,6 +66,7 @@ type Registry struct {
 	set     atomic.Pointer[Set] // changing it takes the log's lock
 	users   users
 	missing atomic.Pointer[[]string] // see Missing
+	tending syncx.LongMutex          // held while logs are trimmed or erased
 }
 
 // Config is the node's side of a Registry.

@@ -1,0 +1,228 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// Chain is a backup file with its base, that one's base, and so on back to a whole backup.
+type Chain struct {
+	files []*file // the whole one first
+}
+
+// file is a backup that can be read one shard at a time.
+type file struct {
+	*os.File
+	Info
+	size   int64
+	starts []int64
+	sum    string
+}
+
+// OpenChain finds a backup's bases in its directory, whatever they are named now. It reads only their ends. Close it.
+func OpenChain(path string) (*Chain, error) {
+	f, err := openFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	c := &Chain{files: []*file{f}}
+	for f.Base != nil {
+		base, err := findFile(filepath.Dir(path), f.Base.Sum)
+		if err == nil && (base == nil || c.Has(base.Name())) {
+			err = fmt.Errorf("%s holds the changes since the backup of %s, which was named %q: that is not in its directory, or is damaged",
+				f.Name(), f.Base.Began.Format(time.RFC3339), f.Base.Name)
+		}
+		if base != nil {
+			f, c.files = base, slices.Insert(c.files, 0, base)
+		}
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// findFile returns nil if no file in dir ends in sum.
+func findFile(dir, sum string) (*file, error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if f, err := openFile(filepath.Join(dir, entry.Name())); err == nil && f.sum == sum {
+			return f, nil
+		} else if err == nil {
+			f.Close()
+		}
+	}
+	return nil, err
+}
+
+func openFile(path string) (*file, error) {
+	stat, err := os.Stat(path)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	} else if !stat.Mode().IsRegular() {
+		return nil, errors.New("this is not a regular file")
+	}
+	f := &file{size: stat.Size()}
+	if f.File, err = os.Open(path); err != nil {
+		return nil, errors.Unwrap(err)
+	} else if err := f.readEnds(); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *file) readEnds() error {
+	r, err := newReader(f.from(0))
+	if err != nil {
+		return err
+	} else if !r.indexed {
+		return errors.New("a backup from the first release cannot be a base: take a whole one")
+	}
+	starts, sum, err := readTail(f.from(max(0, f.size-tailBytes(r.Shards))), r.Shards)
+	f.Info, f.starts, f.sum = r.Info, starts, hex.EncodeToString(sum)
+	return err
+}
+
+func (f *file) from(offset int64) io.Reader { return io.NewSectionReader(f, offset, f.size-offset) }
+
+// Close closes the files.
+func (c *Chain) Close() {
+	for _, f := range c.files {
+		f.Close()
+	}
+}
+
+// Has reports whether one of the chain's files is at path.
+func (c *Chain) Has(path string) bool {
+	stat, err := os.Stat(path)
+	return err == nil && slices.ContainsFunc(c.files, func(f *file) bool {
+		own, err := f.Stat()
+		return err == nil && os.SameFile(stat, own)
+	})
+}
+
+func (c *Chain) newest() *file { return c.files[len(c.files)-1] }
+
+// VerifyBases reads every file but the newest to its end.
+func (c *Chain) VerifyBases() error {
+	for _, f := range c.files[:len(c.files)-1] {
+		if _, err := Verify(f.from(0)); err != nil {
+			return fmt.Errorf("%s: %w", f.Name(), err)
+		}
+	}
+	return nil
+}
+
+func (f *file) export(shard int) (*replica.DumpReader, error) {
+	return replica.ReadDump(newFrames(f.from(f.starts[shard])), uint16(shard))
+}
+
+func (c *Chain) exports(shard int) (dumps []*replica.DumpReader, err error) {
+	dumps = make([]*replica.DumpReader, len(c.files))
+	for i := 0; i < len(dumps) && err == nil; i++ {
+		dumps[i], err = c.files[i].export(shard)
+	}
+	return dumps, err
+}
+
+// AsBase returns the request for the changes since the newest.
+func (c *Chain) AsBase() (*Base, error) {
+	f := c.newest()
+	base := &Base{Reference: Reference{f.sum, filepath.Base(f.Name()), f.Began}, Cluster: f.Cluster}
+	for shard := range f.Shards {
+		dump, err := f.export(shard)
+		if err == nil {
+			first := nextSection(dump)
+			first.next()
+			base.Notes, err = append(base.Notes, bytes.Clone(first.value)), first.err
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: shard %d: %w", f.Name(), shard, err)
+		}
+	}
+	return base, nil
+}
+
+// Extend checks a node's answer to that request, and writes it to w without the small rows that the chain has already.
+func (c *Chain) Extend(w io.Writer, answer io.Reader) error {
+	in, err := newReader(answer)
+	if err != nil {
+		return err
+	} else if in.Base == nil || in.Base.Sum != c.newest().sum || in.Shards != c.newest().Shards {
+		return errors.New("the node did not answer with the changes since the base")
+	}
+	out := newWriter(w, in.Info)
+	err = in.shards(func(shard int, export io.Reader) error {
+		return out.shard(func() error {
+			if err := c.extendShard(out, shard, export); err != nil {
+				return err
+			}
+			_, err := io.Copy(io.Discard, export) // The node may yet take it back.
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return out.finish()
+}
+
+func (c *Chain) extendShard(w io.Writer, shard int, export io.Reader) error {
+	now, err := replica.ReadDump(export, uint16(shard))
+	if err != nil {
+		return err
+	}
+	old, err := c.exports(shard)
+	if err != nil {
+		return fmt.Errorf("reading the base: %w", err)
+	}
+	return now.Rewrite(w, func(write func([]byte) error) error {
+		oldRows := nextSection(old...)
+		if err := writeDifference(shard, oldRows, nextSection(now), write); oldRows.err != nil {
+			return fmt.Errorf("reading the base: %w", err)
+		} else if err := cmp.Or(err, endSection(write)); err != nil {
+			return err
+		}
+		return now.Each(write)
+	})
+}
+
+// WriteWhole writes the whole backup that the chain amounts to.
+func (c *Chain) WriteWhole(w io.Writer) error {
+	info := c.newest().Info
+	info.Base = nil
+	out := newWriter(w, info)
+	for shard := range info.Shards {
+		dumps, err := c.exports(shard)
+		if err == nil {
+			err = out.shard(func() error { return writeWholeShard(out, dumps) })
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return out.finish()
+}
+
+func writeWholeShard(w io.Writer, dumps []*replica.DumpReader) error {
+	return dumps[len(dumps)-1].Rewrite(w, func(write func([]byte) error) error {
+		if err := writeRows(nextSection(dumps...), write); err != nil {
+			return err
+		} else if err := endSection(write); err != nil {
+			return err
+		}
+		return writeRows(nextSection(dumps...), write)
+	})
+}

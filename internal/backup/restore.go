@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// ErrNeedsBase refuses a stream that is not a whole backup.
+var ErrNeedsBase = errors.New("this backup holds only the changes since another: give `restore` the file's name, with its bases in the same directory")
+
+// Restoring is a whole backup of which the start has been read.
+type Restoring struct{ r *reader }
+
+// BeginRestore reads the start of a whole backup, such as [Chain.WriteWhole] makes of any other.
+func BeginRestore(r io.Reader) (*Restoring, error) {
+	b, err := newReader(r)
+	switch {
+	case err != nil:
+		return nil, err
+	case b.DataFormat > store.Format:
+		return nil, fmt.Errorf("the backup has data format %d, and this program reads up to %d: run a newer version", b.DataFormat, store.Format)
+	case b.Base != nil:
+		return nil, ErrNeedsBase
+	}
+	return &Restoring{b}, nil
+}
+
+// Config is for the cluster that is to hold the backup.
+func (r *Restoring) Config() *cluster.Restore {
+	return &cluster.Restore{Cluster: r.r.Cluster, Shards: r.r.Shards}
+}
+
+// Into loads the rest into that cluster, which has started. It serves only once the checksum has held.
+func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger) error {
+	b := r.r
+	err := b.shards(func(shard int, export io.Reader) error {
+		log.Info("restoring", "shard", shard, "of", b.Shards)
+		return c.Import(ctx, shard, export)
+	})
+	if err == nil {
+		err = c.EndRestore(ctx, b.Rewound+undone(time.Since(b.Began)))
+	}
+	if err != nil {
+		return fmt.Errorf("the restore failed, so empty every node's data directory before the next try: %w", err)
+	}
+	return nil
+}
+
+// undone is how long a backup's cluster can have run on after it. A day is added
+// for wrong clocks, and for a salvaged shard that is older than its backup. Time
+// past a month counts for less, so that old backups do not use up the range.
+func undone(age time.Duration) time.Duration {
+	const day, month = 24 * time.Hour, 30 * 24 * time.Hour
+	age = max(age, 0)
+	return day + min(age, month) + max(age-month, 0)/32
+}

@@ -1,0 +1,180 @@
+// Package backup saves a running cluster to a file, and founds a new cluster from one.
+//
+// A backup is whole, or holds the changes since another, its base. Package store says which rows a shard's part has.
+// A node leaves out the records and the apps' rows that the base has. The program that saves the file has the base
+// at hand, and also takes out the small rows that have not changed. See [Chain].
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+const (
+	// tries is how often one shard is begun before a backup gives up.
+	tries = 5
+	// patience is how long a backup waits for a shard to have a leader.
+	patience = time.Minute
+)
+
+// Leaders is what a backup needs of the shards that this node leads.
+type Leaders interface {
+	// AwaitErasure returns once the shard's logs have nothing of purged repos that they need not keep.
+	AwaitErasure(ctx context.Context, shard int) error
+	// Commit puts what fn writes through the shard's log, and waits until it is applied.
+	Commit(ctx context.Context, shard int, fn func(*store.Stack, *store.Writes)) error
+}
+
+// Source is a node's part in making backups.
+type Source struct {
+	cluster *cluster.Cluster
+	leaders Leaders
+	apps    []string
+	log     *slog.Logger
+
+	export  *cluster.Stream[[]byte] // given the base's note, if there is one
+	salvage *cluster.Stream[struct{}]
+}
+
+// Register must be called on every node, before its cluster starts.
+func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logger) *Source {
+	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log}
+	s.export = cluster.RegisterStream(c, "backup.export", cluster.Leader, s.serveExport)
+	s.salvage = cluster.RegisterStream(c, "backup.salvage", cluster.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
+		return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
+	})
+	c.KeepErrors(store.ErrUnknownBase)
+	return s
+}
+
+// Base asks for the changes since a backup.
+type Base struct {
+	Reference
+	Cluster string   `json:"cluster"`
+	Notes   [][]byte `json:"notes"` // by shard
+}
+
+// Write writes every shard to w while the cluster runs, or its changes if there is a base. Each shard is copied
+// at one moment, with all that was committed to it before the call; shards are copied one after another. A shard
+// whose node fails midway is begun again. A stream that ends early lacks its final checksum, and is refused.
+func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
+	info := s.describe()
+	notes := make([][]byte, info.Shards)
+	if base != nil {
+		if base.Cluster != info.Cluster || len(base.Notes) != info.Shards {
+			return fmt.Errorf("the base is of another cluster, or from before a restore: %w", store.ErrUnknownBase)
+		}
+		info.Base, notes = &base.Reference, base.Notes
+	}
+	return s.write(ctx, w, info, func(ctx context.Context, shard int) (io.ReadCloser, error) {
+		return s.export.Open(ctx, shard, notes[shard])
+	})
+}
+
+// Salvage is a whole backup of a cluster that has lost most of some shard's disks for good. It needs no leader, and
+// takes each shard from the surviving replica that has applied the most. The last acknowledged writes may be missing.
+func (s *Source) Salvage(ctx context.Context, w io.Writer) error {
+	nodes, err := s.cluster.FurthestReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	return s.write(ctx, w, s.describe(), func(ctx context.Context, shard int) (io.ReadCloser, error) {
+		return s.salvage.OpenOn(ctx, nodes[shard], shard, struct{}{})
+	})
+}
+
+func (s *Source) describe() Info {
+	c := s.cluster
+	return Info{DataFormat: store.Format, Cluster: c.ID(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
+}
+
+type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
+
+func (s *Source) write(ctx context.Context, w io.Writer, info Info, export exporter) error {
+	out := newWriter(w, info)
+	for shard := range info.Shards {
+		for try := 1; ; try++ {
+			began, err := copyShard(ctx, shard, out, export)
+			if err == nil {
+				break
+			}
+			if !began || try == tries || out.err != nil || ctx.Err() != nil {
+				return fmt.Errorf("backing up shard %d: %w", shard, err)
+			}
+			s.log.Warn("a shard's backup begins again", "shard", shard, "err", err)
+		}
+	}
+	return out.finish()
+}
+
+func copyShard(ctx context.Context, shard int, out *writer, export exporter) (began bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	impatience := time.AfterFunc(patience, cancel)
+	r, err := export(ctx, shard)
+	impatience.Stop()
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	return true, out.shard(func() error {
+		_, err := io.CopyBuffer(out, r, make([]byte, maxFrame))
+		return err
+	})
+}
+
+func (s *Source) serveExport(ctx context.Context, shard int, note []byte, w io.Writer) (err error) {
+	host := s.cluster.Replicas()
+	lead := host.Lead(uint16(shard))
+	if lead == nil {
+		return replica.ErrNotLeader
+	} else if err := lead.Confirm(ctx); err != nil {
+		return err
+	}
+	var base *store.BackupNote
+	if len(note) > 0 {
+		if base, err = readBase(host, shard, note); err != nil {
+			return err
+		}
+	}
+	if err := s.leaders.Commit(ctx, shard, func(stack *store.Stack, w *store.Writes) { stack.BeginBackup(w, base) }); err != nil {
+		return err
+	} else if _, err := w.Write(nil); err != nil { // This ends the caller's wait for a leader.
+		return err
+	} else if err := s.leaders.AwaitErasure(ctx, shard); err != nil {
+		return err
+	}
+	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {
+		return s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) { b.Record(w) })
+	})
+}
+
+func readBase(host *replica.Host, shard int, note []byte) (*store.BackupNote, error) {
+	view, err := host.View(uint16(shard))
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return store.View{Shard: store.Shard(shard), Reader: view}.BackupBase(note)
+}
+
+// writeShard calls planned before it writes.
+func (s *Source) writeShard(ctx context.Context, shard int, base *store.BackupNote, w io.Writer, planned func(*store.Backup) error) error {
+	return s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
+		b, err := store.View{Shard: store.Shard(shard), Reader: view}.NewBackup(base)
+		if err != nil {
+			return nil, err
+		}
+		scan := func(lo, hi []byte, fn func([]byte) error) error { return replica.ReadChunks(ctx, view, lo, hi, fn) }
+		return func(write func([]byte) error) error { return b.Write(scan, write) }, planned(b)
+	})
+}

@@ -1,0 +1,259 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// A backup of a shard is two sections, each of Sets and range deletions in key order, which apply to the same section of its base.
+//
+//   - The first has the rows that change in place. They are about a hundredth of a shard, and are all read each time.
+//   - The second has the packs and the layers. What the base has of those is known from its note, and is not read.
+//
+// The note is the first row. It lists the copies and the layers in the backup, and how many backups the shard had begun.
+// A fold marks the packs that it changes with that count. Layers are matched by the number of the last published layer
+// in them, so the base may have come from another replica, which had merged differently.
+
+const (
+	backupBatchBytes = 256 << 10
+	// mostKeptLayers bounds the layers of a restored shard, which has those of every backup in the chain.
+	mostKeptLayers = 512
+)
+
+// ErrUnknownBase means that a shard's history does not lead through a backup.
+var ErrUnknownBase = errors.New("this cluster has no record of making the base, or has lost writes since: take a whole backup")
+
+// BackupNote describes a backup of one shard to the next.
+type BackupNote struct {
+	nonce   string // tells it from a like backup in a history that was lost
+	backups uint64
+	cut     uint64 // the last layer that was published before it began
+	copies  *roaring64.Bitmap
+	layers  []Layer // the open one is last
+}
+
+func (c *codec) backupNote(n *BackupNote, copies *string) {
+	texts(c, &n.nonce, copies)
+	numbers(c, &n.backups, &n.cut)
+	for i := 0; i < len(n.layers) || len(c.in) > 0; i++ {
+		if !c.writing {
+			n.layers = append(n.layers, Layer{})
+		}
+		c.layer(&n.layers[i])
+	}
+}
+
+func (s Shard) backupKey(note []byte) key {
+	sum := sha256.Sum256(note)
+	return append(s.key(tagBackup), sum[:]...)
+}
+
+// BackupBase reads the note of an earlier backup, and checks that the shard has come from the state in it.
+func (v View) BackupBase(note []byte) (*BackupNote, error) {
+	if found, err := v.get(v.Shard.backupKey(note), func([]byte) error { return nil }); err != nil {
+		return nil, err
+	} else if !found {
+		return nil, ErrUnknownBase
+	}
+	n, c, copies := &BackupNote{copies: roaring64.New()}, codec{in: note}, ""
+	if c.backupNote(n, &copies); c.failed {
+		return nil, fmt.Errorf("%w: the note of a backup", ErrCorrupt)
+	}
+	return n, n.copies.UnmarshalBinary([]byte(copies))
+}
+
+// BeginBackup must be applied before a backup's snapshot is taken. From then on no replica merges the layers so far with
+// later ones. Nor does it across the start of the base, which may be nil, in case this backup is never finished.
+func (s *Stack) BeginBackup(w *Writes, base *BackupNote) {
+	if s.open.bytes > 0 {
+		s.close(w)
+	}
+	s.backups, s.cuts = s.backups+1, cuts{s.cuts[1], s.published}
+	if base != nil {
+		s.cuts[0] = base.cut
+	}
+	s.putHead(w)
+}
+
+// Backup is a backup of one shard, ready to be written.
+type Backup struct {
+	view       View
+	base, note *BackupNote
+	noteRow    []byte
+	list       layerList // as the restored shard is to have it
+	sent       []sentLayer
+}
+
+// NewBackup plans a backup of v, which must be a snapshot. Without a base it is whole.
+func (v View) NewBackup(base *BackupNote) (*Backup, error) {
+	b := &Backup{view: v, base: base, note: &BackupNote{nonce: rand.Text(), copies: roaring64.New()}}
+	if base == nil {
+		b.base = &BackupNote{copies: roaring64.New()}
+	}
+	err := v.States("", func(_ string, s *actor.State) bool {
+		if s.Copy != 0 {
+			b.note.copies.Add(s.Copy)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	} else if err := b.planLayers(); err != nil {
+		return nil, err
+	}
+	b.note.copies.RunOptimize()
+	copies, err := b.note.copies.ToBytes()
+	c := codec{writing: true}
+	c.backupNote(b.note, new(string(copies)))
+	b.noteRow = c.out
+	return b, err
+}
+
+// Record lets the backup serve as a base. It goes through the log after the snapshot, so a shard that has it has all that the backup has.
+func (b *Backup) Record(w *Writes) { w.set(w.Shard.backupKey(b.noteRow), nil) }
+
+// ScanFunc passes the rows from lo up to hi to fn, in order, as batches of Sets.
+type ScanFunc func(lo, hi []byte, fn func(batch []byte) error) error
+
+// Write passes the backup to put, which must not keep a batch. An empty batch parts the sections.
+func (b *Backup) Write(scan ScanFunc, put func(batch []byte) error) error {
+	out := &backupWriter{scan: scan, put: put, Writes: b.view.Shard.NewWrites()}
+	b.writeSmallRows(out)
+	out.flush()
+	out.send()
+	b.writeLayers(out, tagApp)
+	b.writePacks(out)
+	for _, tag := range []byte{tagOpened, tagStage, tagMerged} {
+		b.writeLayers(out, tag)
+	}
+	out.flush()
+	return out.err
+}
+
+func (b *Backup) writeSmallRows(out *backupWriter) {
+	s := b.view.Shard
+	from, end := s.key(tagBackupNote), s.key(0)[:2].end()
+	if b.base.nonce != "" {
+		out.drop(from, end)
+	}
+	out.add(from, b.noteRow)
+	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagApp, tagPack, tagLayers, tagOpened} {
+		out.each(from, s.key(tag), out.add)
+		if from = s.key(tag).end(); tag == tagLayers && b.list.open != 0 {
+			out.putHead(b.list.layerHead)
+			out.putOwnList(&b.list, b.list.closed)
+		}
+	}
+	out.each(from, end, out.add)
+}
+
+// writePacks leaves out the copies that are not published.
+func (b *Backup) writePacks(out *backupWriter) {
+	packs := b.view.Shard.key(tagPack).clip()
+	folded := b.foldedPacks(out)
+	var first, last uint64 // of the new copies that are yet to be written; nothing of the base lies between
+	writeNew := func() {
+		if first == 0 {
+			return
+		}
+		out.each(packs.u64(first), packs.u64(last+1), func(k, value []byte) {
+			if b.note.copies.Contains(binary.BigEndian.Uint64(k[len(packs):])) {
+				out.add(k, value)
+			}
+		})
+		first = 0
+	}
+	for all := roaring64.Or(b.base.copies, b.note.copies).Iterator(); all.HasNext() && out.err == nil; {
+		id := all.Next()
+		if !b.base.copies.Contains(id) {
+			if last = id; first == 0 {
+				first = id
+			}
+			continue
+		}
+		if writeNew(); !b.note.copies.Contains(id) {
+			out.drop(packs.u64(id), packs.u64(id+1))
+			continue
+		}
+		for _, k := range folded[id] {
+			found, err := b.view.get(k, func(pack []byte) error { out.add(k, pack); return nil })
+			if out.fail(err); !found {
+				out.drop(k, after([]byte(k)))
+			}
+		}
+	}
+	writeNew()
+}
+
+// foldedPacks returns, by copy, the keys of the packs that folds have written or deleted since the base.
+func (b *Backup) foldedPacks(out *backupWriter) map[uint64][]key {
+	keys, s := map[uint64][]key{}, b.view.Shard
+	if b.base.copies.IsEmpty() {
+		return nil
+	}
+	out.fail(b.view.scanValues(s.key(tagFolded), nil, func(rest, backups []byte) error {
+		if id := binary.BigEndian.Uint64(rest); binary.BigEndian.Uint64(backups) >= b.base.backups {
+			keys[id] = append(keys[id], slices.Concat(s.key(tagPack), rest))
+		}
+		return nil
+	}))
+	return keys
+}
+
+// backupWriter gathers rows into batches. After a failure it does nothing.
+type backupWriter struct {
+	*Writes
+	scan ScanFunc
+	put  func([]byte) error
+	err  error
+}
+
+func (w *backupWriter) fail(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *backupWriter) each(lo, hi []byte, fn func(k, value []byte)) {
+	if w.err != nil || bytes.Compare(lo, hi) >= 0 {
+		return
+	}
+	w.fail(w.scan(lo, hi, func(batch []byte) error {
+		w.fail(eachRow(batch, func(r row) { fn(r.key, r.value) }))
+		return w.err
+	}))
+}
+
+func (w *backupWriter) add(k, value []byte) {
+	if w.set(k, value); w.Len() >= backupBatchBytes {
+		w.flush()
+	}
+}
+
+func (w *backupWriter) drop(lo, hi []byte) {
+	if w.deleteRange(lo, hi); w.Len() >= backupBatchBytes {
+		w.flush()
+	}
+}
+
+func (w *backupWriter) flush() {
+	if w.Rows() > 0 {
+		w.send()
+	}
+}
+
+func (w *backupWriter) send() {
+	if w.err == nil {
+		w.err = w.put(w.Repr())
+	}
+	w.batch.Reset()
+}
