@@ -8,7 +8,7 @@
 // exact although words are only hashed.
 //
 // Updates and deletes carry the old record, so every row is undone by the code
-// that made it, and backfill, live commits and repairs need no code of their own.
+// that made it, and backfill, live commits, repairs and takedowns need no code of their own.
 package larkfeed
 
 import (
@@ -26,7 +26,10 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{}}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{}, ActiveOnly: true, Previous: &version1}
+
+// version1 counted hidden accounts too. It answers while a mirror that has it builds version 2.
+var version1 = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{}}
 
 type app struct{}
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -33,7 +34,7 @@ func truthOf(net *sim.Network) truth {
 	for i := range net.NumRepos() {
 		repo := net.Repo(i)
 		state := repo.State()
-		if state.Status == sim.StatusDeleted {
+		if state.Status != sim.StatusActive {
 			continue
 		}
 		records, _ := repo.Records(state.Rev)
@@ -46,7 +47,7 @@ func truthOf(net *sim.Network) truth {
 				w.Posts[subject] = reactions{w.Posts[subject].Likes, w.Posts[subject].Reposts + 1}
 			case r.Collection == follows:
 				w.Accounts[subject] = audience{w.Accounts[subject].Followers + 1}
-			case r.Collection == posts && state.Status == sim.StatusActive:
+			case r.Collection == posts:
 				w.texts["at://"+repo.DID()+"/"+string(r.Path)] = string(r.Text)
 			}
 		}
@@ -75,7 +76,9 @@ func TestAnswersAreExactAfterDeletesAndTakedowns(t *testing.T) {
 			"post": slices.Collect(maps.Keys(want.Posts)), "account": slices.Collect(maps.Keys(want.Accounts)),
 			"collection": slices.Collect(maps.Keys(want.Collections)),
 		}
-		require.Equal(t, want.counts, mirrortest.JSON[counts](m, "/larkfeed/counts?"+q.Encode()))
+		mirrortest.Eventually(t, func(c *assert.CollectT) {
+			require.Equal(c, want.counts, mirrortest.JSON[counts](m, "/larkfeed/counts?"+q.Encode()))
+		})
 	})
 
 	t.Run("search", func(t *testing.T) {

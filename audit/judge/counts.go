@@ -32,6 +32,7 @@ func (c curve) before(t record.Time) int64 {
 
 // checkCounts bounds each count that was read under load. A sum over shards is no snapshot, so a revision that was
 // seen before the request is certainly in it, and one that was made and fetchable before the reply possibly is.
+// A hidden account must leave the counts, and rejoin them, within the promised lag of its being hidden or due to be shown.
 func (j *judge) checkCounts(e *epoch) {
 	fetched := j.firstFetches()
 	for k, nsid := range record.Collections {
@@ -46,6 +47,14 @@ func (j *judge) checkCounts(e *epoch) {
 					sureUp, maybeUp = append(sureUp, step{sure, n}), append(maybeUp, step{maybe, n})
 				} else if n < 0 {
 					sureDown, maybeDown = append(sureDown, step{sure, -n}), append(maybeDown, step{maybe, -n})
+				}
+			}
+			if span := repo.Hidden; span.Status != "" && !repo.Deleted() {
+				byCount := func(a, b record.Revision) int { return cmp.Compare(a.Counts[k], b.Counts[k]) }
+				least, most := int64(slices.MinFunc(repo.Revs, byCount).Counts[k]), int64(slices.MaxFunc(repo.Revs, byCount).Counts[k])
+				maybeDown, sureUp = append(maybeDown, step{span.From, most}), append(sureUp, step{j.deadline(j.showBy(e, int32(r))), most})
+				if gone := j.deadline(e.hiddenAt(int32(r))); gone < span.To {
+					sureDown, maybeUp = append(sureDown, step{gone, least}), append(maybeUp, step{span.To, least})
 				}
 			}
 		}

@@ -80,7 +80,7 @@ func TestPlantedBugs(t *testing.T) {
 					continue
 				}
 				tried++
-				if out, err := play(t.Context(), program, seed, t.TempDir()); err != nil {
+				if out, err := play(t.Context(), program, "TestChild", seed, t.TempDir()); err != nil {
 					t.Logf("caught by seed %d, try %d: %s", seed, tried, regexp.MustCompile(`(BROKEN|panic:|The virtual clock|Error:).*`).Find(out))
 					return
 				}

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -43,24 +44,23 @@ func defaultSeeds() int {
 
 // play gives a seed a process to itself. So a panic or a deadlock fails that seed alone, and no
 // channel in a library's pool is passed from one bubble to another, which would end the process.
-func play(ctx context.Context, program string, seed uint64, dir string) (output []byte, err error) {
-	child := exec.CommandContext(ctx, program, "-test.run=^TestChild$", "-child="+dir, fmt.Sprint("-from=", seed), fmt.Sprint("-patience=", *patience))
+func play(ctx context.Context, program, test string, seed uint64, dir string) (output []byte, err error) {
+	child := exec.CommandContext(ctx, program, "-test.run=^"+test+"$", "-child="+dir, fmt.Sprint("-from=", seed), fmt.Sprint("-patience=", *patience))
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300")
 	return child.CombinedOutput()
 }
 
-func TestSeeds(t *testing.T) {
-	count := *seeds
-	if count == 0 {
-		count = defaultSeeds()
-	}
+func TestSeeds(t *testing.T) { playSeeds(t, "TestChild", defaultSeeds()) }
+
+func playSeeds(t *testing.T, test string, usual int) {
+	count, parent := cmp.Or(*seeds, usual), t.Name()
 	for i := range count * *repeat {
 		seed := *from + uint64(i%count)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			dir, err := os.MkdirTemp("", fmt.Sprint("virtual-", seed, "-")) //nolint:usetesting // It is kept if the seed fails.
 			require.NoError(t, err)
-			out, err := play(t.Context(), os.Args[0], seed, dir)
+			out, err := play(t.Context(), os.Args[0], test, seed, dir)
 			if err == nil {
 				t.Logf("%s", out)
 				require.NoError(t, os.RemoveAll(dir))
@@ -68,21 +68,33 @@ func TestSeeds(t *testing.T) {
 			}
 			require.NoError(t, os.WriteFile(filepath.Join(dir, "output.txt"), out, 0o644))
 			lines := bytes.SplitAfter(out, []byte("\n"))
-			t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -from %d -seeds 1 -repeat 10",
-				err, bytes.Join(lines[:min(len(lines), 60)], nil), dir, seed)
+			t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -run %s -from %d -seeds 1 -repeat 10",
+				err, bytes.Join(lines[:min(len(lines), 60)], nil), dir, parent, seed)
 		})
 	}
 }
 
 func TestChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		plan := Draw(*from)
+		text, err := toml.Marshal(plan)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(*childDir, "plan.toml"), text, 0o644))
+		report, err := Run(ctx, plan, filepath.Join(*childDir, "logs"), func(at time.Duration, text string) {
+			fmt.Printf("%8.3f s  %s\n", at.Seconds(), text)
+		})
+		require.NoError(t, err)
+		fmt.Printf("%s\n%.0f s of virtual time\n", report.Summary(), report.Figures["run_s"])
+		require.True(t, report.OK)
+	})
+}
+
+// inBubble plays one seed in virtual time, if this process was started for that.
+func inBubble(t *testing.T, run func(context.Context, *testing.T)) {
 	if *childDir == "" {
-		t.Skip("TestSeeds runs this")
+		t.Skip("playSeeds runs this")
 	}
-	plan := Draw(*from)
-	text, err := toml.Marshal(plan)
-	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(*childDir, 0o755))
-	require.NoError(t, os.WriteFile(filepath.Join(*childDir, "plan.toml"), text, 0o644))
 	var ticks atomic.Int64
 	go watchClock(&ticks)
 	synctest.Test(t, func(t *testing.T) {
@@ -95,12 +107,7 @@ func TestChild(t *testing.T) {
 		defer time.Sleep(5 * time.Minute) // Whatever outlasts this was leaked, and the bubble reports it.
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Minute)
 		defer cancel()
-		report, err := Run(ctx, plan, filepath.Join(*childDir, "logs"), func(at time.Duration, text string) {
-			fmt.Printf("%8.3f s  %s\n", at.Seconds(), text)
-		})
-		require.NoError(t, err)
-		fmt.Printf("%s\n%.0f s of virtual time\n", report.Summary(), report.Figures["run_s"])
-		require.True(t, report.OK)
+		run(ctx, t)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -97,6 +98,44 @@ func possible(steps []step, h held, read Span, out []tally) []tally {
 	return out
 }
 
+// A hidden account leaves the counters, and one that returns joins them, a little after the feed tells of it.
+// That is overdue after settleTime and settleReads further answers, which show that the cluster was at work.
+const settleTime, settleReads = 20 * time.Second, 100
+
+// hiding is when a repo may, and when it must, count for nothing because its account is hidden.
+type hiding struct {
+	first   time.Time // the earliest cause; zero if the account has left a host, which may deny it at any time
+	settled time.Time // from then on the account's last status holds; zero if that never came
+	ends    bool      // it ends hidden
+}
+
+// hidingOf reports false for an account that had no cause to be hidden. all must be in order of their start.
+func hidingOf(repo sim.Repo, h held, all []countRead) (hiding, bool) {
+	if !everHidden(repo) {
+		return hiding{}, false
+	}
+	found := hiding{ends: h.status != sim.StatusActive}
+	if history := repo.History(0); !repo.Disowned() {
+		found.first = history[slices.IndexFunc(history, func(e sim.Event) bool { return e.Status != sim.StatusActive })].At
+	}
+	after := func(t time.Time) int { return sort.Search(len(all), func(i int) bool { return all[i].From.After(t) }) }
+	if i := max(after(h.since)+settleReads, after(h.since.Add(settleTime))); i < len(all) && h.status != "" {
+		found.settled = all[i].From
+	}
+	return found, true
+}
+
+// apply corrects the shares that a read may include.
+func (h hiding) apply(read Span, shares []tally) []tally {
+	switch settled := !h.settled.IsZero() && !read.From.Before(h.settled); {
+	case settled && h.ends:
+		return append(shares[:0], tally{})
+	case !settled && !read.To.Before(h.first):
+		return append(shares, tally{})
+	}
+	return shares
+}
+
 // bounds is the range that one read's counters may lie in. The repo with the
 // most leeway is kept exact, so that half of a huge change falls in no range.
 type bounds struct {
@@ -141,8 +180,9 @@ func (b *bounds) allows(c int, n int64) bool {
 }
 
 // JudgeCounts checks the counters that were read during the run. A sum across
-// shards is no snapshot, but each repo must be in it at one true revision.
+// shards is no snapshot, but each repo must be in it at one true revision, or not at all while it is hidden.
 func (r *Readers) JudgeCounts(ctx context.Context, fig Figures) error {
+	slices.SortFunc(r.counts, func(a, b countRead) int { return a.From.Compare(b.From) })
 	var reads []countRead
 	stride := len(r.counts)*r.Net.NumRepos()/boundsBudget + 1
 	for i := 0; i < len(r.counts); i += stride {
@@ -153,9 +193,12 @@ func (r *Readers) JudgeCounts(ctx context.Context, fig Figures) error {
 	}
 	parts, err := fold(ctx, r.Net.NumRepos(), func() []bounds { return make([]bounds, len(reads)) }, func(all []bounds, repo int) error {
 		steps, h := stepsOf(r.Net.Repo(repo)), r.Feed.view(repo)
+		hiding, hides := hidingOf(r.Net.Repo(repo), h, r.counts)
 		var shares []tally
 		for i, read := range reads {
-			shares = possible(steps, h, read.Span, shares[:0])
+			if shares = possible(steps, h, read.Span, shares[:0]); hides {
+				shares = hiding.apply(read.Span, shares)
+			}
 			all[i].include(shares)
 		}
 		return nil

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -57,8 +59,24 @@ func (e expectation) count(r sim.Record, n int64, oneIn uint64) {
 	}
 }
 
-// Larkfeed compares the app's counts and search results with the true records.
+// Larkfeed compares the app's counts and search results with the true records of the accounts that are shown.
+// The feed does not tell when an account has left the app or rejoined it, so after a recent change of status a mismatch is tried again.
 func (f *Final) Larkfeed(ctx context.Context, fig Figures) error {
+	var due time.Time
+	for i := range f.Net.NumRepos() {
+		if since := f.Feed.view(i).since; since.After(due) && everHidden(f.Net.Repo(i)) {
+			due = since
+		}
+	}
+	for due = due.Add(settleTime); ; {
+		late := time.Now().After(due)
+		if err := f.compareLarkfeed(ctx, fig); err == nil || late || !syncx.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 	total := 0
 	for i := range f.Net.NumRepos() {
 		_, size := f.Net.Repo(i).Base()
@@ -77,7 +95,11 @@ func (f *Final) Larkfeed(ctx context.Context, fig Figures) error {
 		}
 		did := repo.DID()
 		for r := range recordsAt(repo, rev) {
-			if e.count(r, 1, oneIn); r.Collection != posts || !visible {
+			if !visible {
+				e.count(r, 0, oneIn)
+				continue
+			}
+			if e.count(r, 1, oneIn); r.Collection != posts {
 				continue
 			}
 			has := words(r.Text)

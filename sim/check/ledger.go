@@ -46,6 +46,7 @@ type held struct {
 	rev      sim.Rev // zero before the first change and after a purge
 	top      sim.Rev // the highest ever, which outlives a purge
 	status   string
+	since    time.Time // when the account was last hidden or shown, or first heard of
 	wrong    bool      // a violation was reported; one a repo is enough
 	arrivals []arrival // only ever appended to
 }
@@ -146,6 +147,9 @@ func (l *Ledger) take(p *ledgerPart, repo sim.Repo, c *Change) {
 	case KindPurge:
 		h.rev = 0
 		h.arrivals = append(h.arrivals, arrival{c.Kind, since, h.top, c.At})
+	}
+	if h.status == "" || (h.status == sim.StatusActive) != (statusOf(c) == sim.StatusActive) {
+		h.since = c.At
 	}
 	h.status = statusOf(c)
 	p.mu.Lock()

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -123,4 +125,23 @@ func TestLarkfeedMustBeExact(t *testing.T) {
 	require.ErrorContains(t, judge(follows, 0, 1), "final count of "+follows)
 	require.ErrorContains(t, judge(posts, 0, -1), "is missing")
 	require.ErrorContains(t, judge(posts, 2, -1), "is repeated")
+}
+
+func TestAHiddenAccountMustLeaveTheCountsAndReturn(t *testing.T) {
+	net, repo := mustNetwork(t)
+	require.NoError(t, net.Inject(sim.Fault{Kind: "takedown", Repo: strconv.Itoa(repo.Index)}))
+	hidden := time.Now()
+	var reads []countRead
+	for i := -10; i < 200; i++ {
+		reads = append(reads, countRead{Span: Span{From: hidden.Add(time.Duration(i) * time.Second), To: hidden.Add(time.Duration(i) * time.Second)}})
+	}
+	allowed := func(status string, read int) []tally {
+		h, hides := hidingOf(repo, held{status: status, since: hidden}, reads)
+		require.True(t, hides)
+		return h.apply(reads[read].Span, []tally{{7}})
+	}
+	require.Equal(t, []tally{{7}}, allowed(sim.StatusTakendown, 0), "before the takedown")
+	require.Equal(t, []tally{{7}, {}}, allowed(sim.StatusTakendown, 20))
+	require.Equal(t, []tally{{}}, allowed(sim.StatusTakendown, 200))
+	require.Equal(t, []tally{{7}}, allowed(sim.StatusActive, 200), "long after its return")
 }
