@@ -16,7 +16,10 @@ const (
 // The zero value means none.
 type CID [36]byte
 
-const cidTextLen = 59
+const (
+	cidTextLen  = 59
+	cidTextRoom = cidTextLen + 7 // for [AppendBase32] to work in
+)
 
 var base32Lower = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
@@ -31,7 +34,7 @@ func SumCID(codec byte, block []byte) CID {
 func ParseCID(s string) (CID, error) {
 	var c CID
 	if len(s) == cidTextLen && s[0] == 'b' {
-		var text [cidTextLen]byte
+		var text [cidTextRoom]byte
 		n, err := base32Lower.Decode(c[:], []byte(s[1:]))
 		// The round trip refuses stray bits in the last character.
 		if err == nil && n == len(c) && c.Valid() && string(c.appendText(text[:0])) == s {
@@ -52,7 +55,7 @@ func (c CID) IsZero() bool { return c == CID{} }
 
 // String returns the text form, or "" for none.
 func (c CID) String() string {
-	var text [cidTextLen]byte
+	var text [cidTextRoom]byte
 	return string(c.appendText(text[:0]))
 }
 
@@ -63,7 +66,7 @@ func (c *CID) appendText(dst []byte) []byte {
 	if c.IsZero() {
 		return dst
 	}
-	return base32Lower.AppendEncode(append(dst, 'b'), c[:])
+	return AppendBase32(append(dst, 'b'), c[:])
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -55,7 +56,9 @@ func (r Record) AppendJSON(dst []byte) ([]byte, error) {
 
 func appendValue(dst []byte, in *dagcbor.Reader, depth int) []byte {
 	item := in.Rest()
-	if len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Tag {
+	if len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Text {
+		return appendString(dst, in, in.Text())
+	} else if len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Tag {
 		cid := (*CID)(in.Link())
 		if cid == nil || !cid.Valid() || cid.Codec() != CodecCBOR && cid.Codec() != CodecRaw {
 			in.Fail(errLink)
@@ -68,8 +71,6 @@ func appendValue(dst []byte, in *dagcbor.Reader, depth int) []byte {
 		return dst
 	}
 	switch major {
-	case dagcbor.Text:
-		return appendString(dst, in, in.Take(int(n)))
 	case dagcbor.Bytes:
 		return append(base64.RawStdEncoding.AppendEncode(append(dst, `{"$bytes":"`...), in.Take(int(n))), `"}`...)
 	case dagcbor.Uint, dagcbor.NegInt:
@@ -155,15 +156,49 @@ func (r Record) validBlob() bool {
 	return ref.Codec() == CodecRaw && sized && size >= 0 && bytes.IndexByte(mime, '/') >= 0
 }
 
-// appendString quotes text. Most text is plain ASCII, which it passes eight bytes at a time.
+// appendString quotes text. Most text is plain ASCII, which it copies and checks a word at a time.
 func appendString(dst []byte, in *dagcbor.Reader, text []byte) []byte {
+	n, start := len(text), len(dst)
+	dst = slices.Grow(dst, n+2)
+	out := dst[start : start+n+2]
+	out[0], out[n+1] = '"', '"'
+	var marks uint64 // has a high bit set if some byte is not plain
+	switch le := binary.LittleEndian; {
+	case n >= 8:
+		for i := 0; i < n-8; i += 8 {
+			word := le.Uint64(text[i:])
+			le.PutUint64(out[1+i:], word)
+			marks |= word | escapes(word)
+		}
+		word := le.Uint64(text[n-8:])
+		le.PutUint64(out[n-7:], word)
+		marks |= word | escapes(word)
+	case n >= 4:
+		first, last := le.Uint32(text), le.Uint32(text[n-4:])
+		le.PutUint32(out[1:], first)
+		le.PutUint32(out[n-3:], last)
+		word := uint64(first)<<32 | uint64(last)
+		marks = word | escapes(word)
+	case n > 0:
+		out[1], out[1+n/2], out[n] = text[0], text[n/2], text[n-1]
+		word := ' '*eachByte&^0xffffff | uint64(text[0])<<16 | uint64(text[n/2])<<8 | uint64(text[n-1])
+		marks = word | escapes(word)
+	}
+	if marks&highBits != 0 {
+		return appendEscaped(dst, in, text)
+	}
+	return dst[:start+n+2]
+}
+
+// appendEscaped quotes any text.
+func appendEscaped(dst []byte, in *dagcbor.Reader, text []byte) []byte {
 	const hex = "0123456789abcdef"
 	dst = append(dst, '"')
 	copied := 0
 	var seen uint64 // every byte so far, ORed together
 	for i := 0; i < len(text); {
 		if len(text)-i >= 8 {
-			if word := binary.LittleEndian.Uint64(text[i:]); !needsEscape(word) {
+			if word := binary.LittleEndian.Uint64(text[i:]); escapes(word)&highBits == 0 {
 				seen |= word
 				i += 8
 				continue
@@ -195,8 +230,7 @@ const (
 	highBits = 0x80 * eachByte
 )
 
-// needsEscape reports whether any byte of word is a control character, a quote or a backslash.
-func needsEscape(word uint64) bool {
-	below := func(w, limit uint64) uint64 { return (w - limit*eachByte) &^ w }
-	return (below(word, ' ')|below(word^'"'*eachByte, 1)|below(word^'\\'*eachByte, 1))&highBits != 0
+// escapes has a high bit set if any byte of word is a control character, a quote or a backslash.
+func escapes(word uint64) uint64 {
+	return ((word - ' '*eachByte) | ((word ^ '"'*eachByte) - eachByte) | ((word ^ '\\'*eachByte) - eachByte)) &^ word
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 // A third of a typical record is the base32 text of other records' CIDs and of
@@ -108,10 +110,8 @@ func (r *packReader) unlift(dst []byte, wanted bool) []byte {
 			r.rest.failed = r.rest.failed || m >= 0
 			return dst
 		}
-		for b := r.bits.read(uint64(markers[m].chars / 8 * 5)); wanted && len(b) >= 5; b = b[5:] {
-			n := uint64(b[0])<<32 | uint64(binary.BigEndian.Uint32(b[1:]))
-			dst = append(dst, base32Chars[n>>35&31], base32Chars[n>>30&31], base32Chars[n>>25&31], base32Chars[n>>20&31],
-				base32Chars[n>>15&31], base32Chars[n>>10&31], base32Chars[n>>5&31], base32Chars[n&31])
+		if bits := r.bits.read(uint64(markers[m].chars / 8 * 5)); wanted {
+			dst = atp.AppendBase32(dst, bits)
 		}
 	}
 }

@@ -132,7 +132,19 @@ func (r *Reader) Take(n int) []byte {
 }
 
 // Text reads a text string, without checking its UTF-8.
-func (r *Reader) Text() []byte { return r.Take(r.Len(Text)) }
+func (r *Reader) Text() []byte {
+	// Nearly all text is under 256 bytes, and is read here without the general head.
+	if rest := r.Rest(); len(rest) > 1 {
+		if n := int(rest[0] - byte(Text)<<5); n < 24 && n < len(rest) {
+			r.pos += 1 + n
+			return rest[1 : 1+n : 1+n]
+		} else if size := int(rest[1]); n == 24 && size >= 24 && size+2 <= len(rest) {
+			r.pos += 2 + size
+			return rest[2 : 2+size : 2+size]
+		}
+	}
+	return r.Take(r.Len(Text))
+}
 
 // Bytes reads a byte string.
 func (r *Reader) Bytes() []byte { return r.Take(r.Len(Bytes)) }
