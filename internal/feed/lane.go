@@ -13,13 +13,13 @@ import (
 
 const (
 	// pageBytes is one shard's turn. A live change waits for at most one page from each of a few
-	// other shards, and for whatever precedes it in its own. A shard begins with firstPageBytes,
-	// since most that leave the tail are back at once.
+	// other shards, and for whatever precedes it in its own. A shard asks for a few times
+	// what its last page had, and at least for leastPageBytes.
 	pageBytes      = 128 << 10
-	firstPageBytes = 8 << 10
+	leastPageBytes = 8 << 10
 	// memoryPerByte bounds the memory of a page, with its wire form, for each byte of its items.
 	memoryPerByte = 4
-	// turns is how many shards may have a page in hand. One whose replica takes longer than turnPatience makes way.
+	// turns is how many full pages the shards may have in hand, or so many more small ones. A shard whose replica takes longer than turnPatience makes way.
 	turns        = 4
 	turnPatience = 250 * time.Millisecond
 	// partsAhead is how many pages of a large change are rendered side by side, since all shards wait for it.
@@ -31,6 +31,8 @@ const (
 	futureGrantFor  = 4 * time.Second
 	minGrant        = 2
 	maxGrant        = 1024
+	// A grant that came to less than smallGrantBytes has waited for its turns, which a smaller one would too.
+	smallGrantBytes = 32 << 10
 )
 
 // lane is one shard of a subscription.
@@ -40,16 +42,18 @@ type lane struct {
 	opened chan struct{}      // closed once req is set
 
 	// req belongs to the lane's goroutine while away is set, and otherwise to the reader, like the rest.
-	req      changelog.Request
-	away     bool
-	finished bool // reading history
-	watching bool // its tail
+	req       changelog.Request
+	away      bool
+	finished  bool // reading history
+	watching  bool // its tail
+	lastBytes int  // of its last page from a replica
 	// loads is the shard's last load number, as far as is known. end is the same when history was granted.
 	loads, end uint32
 
-	grant     uint32 // the size of the last one
-	grantedAt time.Time
-	granted   atomic.Uint64 // its position, which is above all others until that is known
+	grant      uint32 // the size of the last one
+	grantedAt  time.Time
+	grantBytes int           // read since then
+	granted    atomic.Uint64 // its position, which is above all others until that is known
 
 	// These are the reader's, and may be used by anyone.
 	due  *atomic.Bool
@@ -69,8 +73,9 @@ func (r *Reader[T]) readPages(l *lane) error {
 	case <-r.sub.ctx.Done():
 		return nil
 	}
-	l.req.MaxBytes = firstPageBytes
 	for out := r.starts; ; {
+		l.req.MaxBytes = min(max(4*l.lastBytes, leastPageBytes), pageBytes)
+		turn := int64(l.req.MaxBytes)
 		c, err := r.readPage(l)
 		if err != nil {
 			return err
@@ -81,7 +86,7 @@ func (r *Reader[T]) readPages(l *lane) error {
 			return nil
 		}
 		if out == r.starts {
-			<-r.turns
+			r.turns.Release(turn)
 		}
 		if out = r.starts; c.More {
 			out = r.rest
@@ -93,25 +98,17 @@ func (r *Reader[T]) readPages(l *lane) error {
 
 // readPage returns with a turn held, unless it carries a change on.
 func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
-	ctx := r.sub.ctx
-	takeTurn := func() error {
-		select {
-		case r.turns <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	ctx, turn := r.sub.ctx, int64(l.req.MaxBytes)
 	keptTurn := func() bool { return true }
 	if l.req.Path == "" {
-		if err := takeTurn(); err != nil {
+		if err := r.turns.Acquire(ctx, turn); err != nil {
 			return c, err
 		}
-		keptTurn = time.AfterFunc(turnPatience, func() { <-r.turns }).Stop
+		keptTurn = time.AfterFunc(turnPatience, func() { r.turns.Release(turn) }).Stop
 	}
 	page, err := r.sub.service.node.ReadChanges(ctx, l.shard, l.req)
 	if !keptTurn() && err == nil {
-		err = takeTurn()
+		err = r.turns.Acquire(ctx, turn)
 	}
 	if err != nil {
 		return c, err
@@ -121,9 +118,7 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 	for _, item := range page.Items {
 		size += len(item.Data)
 	}
-	if size >= l.req.MaxBytes {
-		l.req.MaxBytes = min(4*l.req.MaxBytes, pageBytes)
-	}
+	l.lastBytes, l.grantBytes = size, l.grantBytes+size
 	// Most pages of a filtered reader are empty, so memory is asked for only now, before rendering.
 	if c.cost = memoryPerByte * int64(size); size > 0 {
 		if err := r.sub.reserve(ctx, c.cost); err != nil {
@@ -161,22 +156,30 @@ func (r *Reader[T]) historyRead(l *lane) bool {
 	return r.sub.history && !l.grantedAt.IsZero() && l.req.From.Loads >= l.end && l.req.Path == ""
 }
 
+// nextGrant sizes a grant by how the last one went.
+func (l *lane) nextGrant() uint32 {
+	history, usual := l.req.From.Loads < l.loads, futureGrantFor
+	if history {
+		usual = historyGrantFor
+	}
+	switch took := time.Since(l.grantedAt); {
+	case took < usual/8:
+		return l.grant * 4
+	case took < usual/2, history && l.grantBytes < smallGrantBytes/2:
+		return l.grant * 2
+	case took > 2*usual && (!history || l.grantBytes > smallGrantBytes):
+		return l.grant / 2
+	}
+	return l.grant
+}
+
 // askForRepos has a lane that is at the end of its log granted more, if it is running out.
 func (r *Reader[T]) askForRepos(l *lane) {
 	has := l.req.From.Loads
 	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
 		return
 	}
-	usual := futureGrantFor
-	if has < l.loads {
-		usual = historyGrantFor
-	}
-	if took := time.Since(l.grantedAt); took < usual/2 {
-		l.grant *= 2
-	} else if took > 2*usual {
-		l.grant /= 2
-	}
-	l.grant, l.grantedAt = min(max(l.grant, minGrant), maxGrant), time.Now()
+	l.grant, l.grantedAt, l.grantBytes = min(max(l.nextGrant(), minGrant), maxGrant), time.Now(), 0
 	upTo := min(has, l.loads) + l.grant
 	if len(l.req.Filter.DIDs) > 0 {
 		upTo = math.MaxInt32 // Only a few of them can be its own.

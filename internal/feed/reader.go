@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -45,7 +47,7 @@ type Reader[T any] struct {
 	// carry a change on, and is all that is read until that change ends.
 	starts, rest chan Chunk[T]
 	inside       bool
-	turns        chan struct{}
+	turns        *semaphore.Weighted
 
 	// A sweep takes each lane that is due, and not away, through its tail. Whoever sets due raises wake.
 	due      []atomic.Bool // by lane
@@ -60,12 +62,12 @@ type Reader[T any] struct {
 func Read[T any](sub *Subscription, render func(shard int, items []changelog.Item) (T, error), shards ...int) *Reader[T] {
 	r := &Reader[T]{
 		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.shards)),
-		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: make(chan struct{}, turns),
+		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: semaphore.NewWeighted(turns * pageBytes),
 		due: make([]atomic.Bool, len(sub.lanes)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
 	}
 	for _, l := range sub.lanes {
 		if len(shards) == 0 || slices.Contains(shards, l.shard) {
-			l.due, l.wake = &r.due[len(r.lanes)], r.wake
+			l.due, l.wake, l.lastBytes = &r.due[len(r.lanes)], r.wake, leastPageBytes
 			r.lanes, r.cursor[l.shard] = append(r.lanes, l), l.from
 			r.sendAway(l)
 		}
