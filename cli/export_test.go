@@ -8,27 +8,25 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/export"
 )
 
 func TestAFailedExportLeavesNoFilesAndNoConsumer(t *testing.T) {
 	t.Parallel()
-	for want, last := range map[string]export.Frame{
-		"broke off":      {},
-		"not ready":      {Error: "not ready"},
-		"the change log": {Items: []changelog.Item{{Data: []byte("damaged")}}},
+	for want, last := range map[string]string{
+		"broke off":      "\x00\x00\x00\x00\x00",
+		"not ready":      "\x02\x00\x00\x00\x09not ready",
+		"the change log": "\x00\x00\x00\x00\x0c\x03\x00\x00\x00\x07damaged",
+		"not an export":  "<html>",
 	} {
 		dropped := make(chan string, 1)
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodDelete {
 				dropped <- r.URL.Path
 			} else {
-				assert.NoError(t, cbor.NewEncoder(w).Encode(last))
+				_, err := io.WriteString(w, last)
+				assert.NoError(t, err)
 			}
 		}))
 		t.Cleanup(node.Close)

@@ -1,17 +1,16 @@
 // Package export is how a node hands its history to `atmirror export`: a sequence
-// of CBOR [Frame]s that hold the change log's own items. That leaves the hashing,
+// of [Frame]s that hold the change log's own items. That leaves the hashing,
 // rendering and compressing to the machine that writes the files.
 package export
 
 import (
-	"bytes"
 	"errors"
 	"io"
-	"strings"
+	"runtime"
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
@@ -21,9 +20,11 @@ const (
 	// Path, with a new consumer's name after it, takes a POST of a [Request].
 	Path = "/v1/export/"
 	// Version changes with the encoding of frames or of their items.
-	Version = 1
+	Version = 2
 	// Heartbeat is a node's longest silence.
 	Heartbeat = time.Second
+	// maxReaders bounds the pages in hand.
+	maxReaders = 8
 )
 
 // Request is the consumer to create.
@@ -33,41 +34,59 @@ type Request struct {
 	Collections []string `json:"collections"`
 }
 
-// Frame is some snapshots, or parts of them. The last frame has a cursor or an error.
-type Frame struct {
-	Items  []changelog.Item `cbor:"1,keyasint,omitempty"`
-	Cursor string           `cbor:"2,keyasint,omitempty"`
-	Error  string           `cbor:"3,keyasint,omitempty"`
+// Send gives write the frames of a subscription that reads only history, one at a time. Its error is write's.
+//
+// A reader sends a large repo's pages one after another, which keeps one core busy. No page
+// of an export depends on the one before, so several readers divide the shards.
+func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) error {
+	var writing sync.Mutex
+	var failure error
+	send := func(f *Frame) error {
+		defer f.Recycle()
+		writing.Lock()
+		defer writing.Unlock()
+		if failure == nil {
+			failure = write(f.sealed())
+		}
+		return failure
+	}
+	// The first frame tells the client that the consumer is its own.
+	if err := send(newFrame(kindItems, "")); err != nil {
+		return err
+	}
+	cursor, count := make(feed.Cursor, scope.Shards), min(scope.Shards, runtime.GOMAXPROCS(0), maxReaders)
+	var readers errgroup.Group
+	for first := range count {
+		var shards []int
+		for shard := first; shard < scope.Shards; shard += count {
+			shards = append(shards, shard)
+		}
+		readers.Go(func() error { return read(sub, shards, send, cursor) })
+	}
+	if err := readers.Wait(); err != nil {
+		return send(newFrame(kindError, err.Error()))
+	}
+	return send(newFrame(kindCursor, string(scope.AppendCursor(nil, cursor))))
 }
 
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// Send gives write the frames of a subscription that reads only history. Its error is write's.
-func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) error {
-	reader := feed.Read(sub, func(_ int, items []changelog.Item) (*bytes.Buffer, error) {
-		buffer := buffers.Get().(*bytes.Buffer)
-		buffer.Reset()
-		return buffer, cbor.MarshalToBuffer(Frame{Items: items}, buffer)
-	})
-	writeFrame := func(f Frame) error {
-		data, _ := cbor.Marshal(f) // Strings always marshal.
-		return write(data)
-	}
+// read sends the frames of some shards, and then sets their places in the cursor.
+func read(sub *feed.Subscription, shards []int, send func(*Frame) error, cursor feed.Cursor) (err error) {
+	reader := feed.Read(sub, func(_ int, items []changelog.Item) (*Frame, error) { return itemsFrame(items), nil }, shards...)
 	heartbeat := time.NewTicker(Heartbeat)
 	defer heartbeat.Stop()
-	// The first frame tells the client that the consumer is its own.
-	err := writeFrame(Frame{})
 	for err == nil {
 		switch chunk, ok, failure := reader.Next(heartbeat.C); {
 		case errors.Is(failure, io.EOF):
-			return writeFrame(Frame{Cursor: string(scope.AppendCursor(nil, reader.Cursor()))})
+			for _, shard := range shards {
+				cursor[shard] = reader.Cursor()[shard]
+			}
+			return nil
 		case failure != nil:
-			return writeFrame(Frame{Error: strings.ToValidUTF8(failure.Error(), "?")})
+			return failure
 		case ok:
-			err = write(chunk.Value.Bytes())
-			buffers.Put(chunk.Value)
+			err = send(chunk.Value)
 		default:
-			err = writeFrame(Frame{})
+			err = send(newFrame(kindItems, ""))
 		}
 	}
 	return err

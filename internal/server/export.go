@@ -24,7 +24,7 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer sub.Close()
-	w.Header().Set("Content-Type", "application/cbor-seq")
+	w.Header().Set("Content-Type", "application/octet-stream")
 	err = export.Send(sub, s.Feed.Scope(options.Name, feed.Part{}), func(frame []byte) error {
 		_, err := w.Write(frame)
 		return errors.Join(err, http.NewResponseController(w).Flush())
@@ -39,7 +39,7 @@ func (s *Server) exportOptions(r *http.Request) (o feed.Options, err error) {
 	if err := httpjson.Read(r, &req); err != nil {
 		return o, err
 	}
-	o = feed.Options{Name: r.PathValue("name"), HistoryOnly: true}
+	o = feed.Options{Name: r.PathValue("name"), HistoryOnly: true, Recycle: true}
 	o.Spec, err = feed.NewSpec(req.Detail, req.Collections, nil)
 	switch err = errors.Join(err, feed.CheckName(o.Name), s.node.Collections(r.Context()).CheckOverlap(o.Spec.Collections)); {
 	case req.Version != export.Version:

@@ -11,9 +11,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
+	"github.com/parquet-go/parquet-go/compress/snappy"
 	"github.com/parquet-go/parquet-go/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
@@ -69,12 +70,12 @@ func Write(dir string, frames io.Reader, o Options, arrived func()) (sum Summary
 			return sum, err
 		}
 	}
-	var codec compress.Codec = &parquet.Snappy
+	var codec compress.Codec = &quickSnappy{}
 	if o.Zstd {
 		codec = &zstd.Codec{Level: zstd.SpeedFastest}
 	}
 	group, ctx := errgroup.WithContext(context.Background())
-	pages, all := make(chan []changelog.Item, 2*o.Workers), make([]*worker, o.Workers)
+	pages, all := make(chan *export.Frame, 4*o.Workers), make([]*worker, o.Workers)
 	for i := range all {
 		all[i] = newWorker(dir, i, parquet.Compression(codec))
 		group.Go(func() error { return all[i].run(pages, i == 0) })
@@ -89,24 +90,25 @@ func Write(dir string, frames io.Reader, o Options, arrived func()) (sum Summary
 }
 
 // readFrames returns nothing if ctx ends.
-func readFrames(ctx context.Context, frames io.Reader, pages chan<- []changelog.Item, arrived func()) (cursor string, err error) {
-	for decoder := cbor.NewDecoder(frames); ; {
-		var frame export.Frame
-		if err := decoder.Decode(&frame); err != nil {
-			return "", fmt.Errorf("the node's answer broke off: %w", err)
+func readFrames(ctx context.Context, frames io.Reader, pages chan<- *export.Frame, arrived func()) (cursor string, err error) {
+	for {
+		frame, cursor, err := export.ReadFrame(frames)
+		if frame == nil {
+			return cursor, err
 		}
-		if arrived(); frame.Error != "" {
-			return "", fmt.Errorf("the node gave up: %q", frame.Error)
-		} else if frame.Cursor != "" {
-			return frame.Cursor, nil
-		}
+		arrived()
 		select {
-		case pages <- frame.Items:
+		case pages <- frame:
 		case <-ctx.Done():
 			return "", nil
 		}
 	}
 }
+
+// quickSnappy writes Snappy's format with a quicker search for matches than the library's default.
+type quickSnappy struct{ snappy.Codec }
+
+func (*quickSnappy) Encode(dst, src []byte) ([]byte, error) { return s2.EncodeSnappy(dst, src), nil }
 
 type worker struct {
 	records, repos *table
@@ -125,23 +127,22 @@ func newWorker(dir string, number int, compression parquet.WriterOption) *worker
 }
 
 // run writes pages until there are no more. The first worker always leaves files, so that an empty export can be queried.
-func (w *worker) run(pages <-chan []changelog.Item, first bool) (err error) {
+func (w *worker) run(pages <-chan *export.Frame, first bool) (err error) {
 	defer func() { err = errors.Join(err, w.records.close(), w.repos.close()) }()
 	if first {
 		if err := errors.Join(w.records.open(), w.repos.open()); err != nil {
 			return err
 		}
 	}
-	for items := range pages {
+	for frame := range pages {
 		w.text = w.text[:0]
-		for _, item := range items {
-			if err := w.take(item); err != nil {
-				return err
-			}
+		if err := frame.EachItem(w.take); err != nil {
+			return err
 		}
 		if err := errors.Join(w.records.flush(), w.repos.flush()); err != nil {
 			return err
 		}
+		frame.Recycle()
 	}
 	return nil
 }

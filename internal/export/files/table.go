@@ -6,12 +6,13 @@ import (
 	"os"
 
 	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// A row group is held in memory, compressed, and is a query's unit of work. It ends at either bound.
-	groupRows  = 500_000
-	groupBytes = 128 << 20 // before compression
+	groupRows  = 120_000
+	groupBytes = 64 << 20 // before compression
 	fileBytes  = 512 << 20
 	writeBytes = 1 << 20
 )
@@ -25,13 +26,16 @@ type table struct {
 
 	file        *os.File
 	writer      *parquet.GenericWriter[any]
+	syncing     errgroup.Group
 	files       int
 	rows, group int64
 }
 
 func newTable(prefix string, row any, options ...parquet.WriterOption) *table {
 	schema := parquet.SchemaOf(row)
-	return &table{prefix: prefix, options: append(options, schema, parquet.WriteBufferSize(writeBytes)), columns: make([][]parquet.Value, len(schema.Fields()))}
+	t := &table{prefix: prefix, options: append(options, schema, parquet.WriteBufferSize(writeBytes)), columns: make([][]parquet.Value, len(schema.Fields()))}
+	t.syncing.SetLimit(1)
+	return t
 }
 
 // add gives a column its next value, which must stay unchanged until flush.
@@ -68,10 +72,13 @@ func (t *table) flush() error {
 		return nil
 	}
 	t.group, t.bytes = 0, 0
-	if err := t.writer.Flush(); err != nil || t.writer.Size() < fileBytes {
+	if err := t.writer.Flush(); err != nil {
 		return err
+	} else if t.writer.Size() >= fileBytes {
+		return t.close()
 	}
-	return t.close()
+	t.syncing.TryGo(t.file.Sync) // The disk works meanwhile, and not only when the file is closed.
+	return nil
 }
 
 func (t *table) open() (err error) {
@@ -90,7 +97,7 @@ func (t *table) close() error {
 	if t.file == nil {
 		return nil
 	}
-	err := errors.Join(t.writer.Close(), t.file.Sync(), t.file.Close())
+	err := errors.Join(t.writer.Close(), t.syncing.Wait(), t.file.Sync(), t.file.Close())
 	t.file = nil
 	return err
 }
