@@ -258,6 +258,9 @@ func (cs *Consumers) Grant(u Update, name string, upTo uint32) (uint64, error) {
 func (cs *Consumers) Mark(u Update, of store.Consumer, marks []store.Mark) (uint64, error) {
 	if c := cs.byName[of.Name]; c == nil || c.ID != of.ID {
 		return 0, ErrUnknownConsumer
+	} else if !c.Marked {
+		c.Marked = true
+		u.PutConsumer(c.Consumer)
 	}
 	for _, m := range marks {
 		u.PutMark(of.ID, m)

@@ -46,7 +46,7 @@ func (r *reader) takeGrant(e *Entry) error {
 
 // scan sends a granted repo, unless the consumer has it as it is.
 func (r *reader) scan(load store.Load, at uint64) error {
-	p, err := pastOf(r.view, load, at)
+	p, err := r.pastOf(load, at)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (r *reader) scan(load store.Load, at uint64) error {
 
 // give sends a repo as it was at a position, or withholds it.
 func (r *reader) give(load store.Load, at uint64, replace bool) error {
-	p, err := pastOf(r.view, load, at)
+	p, err := r.pastOf(load, at)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	switch underWay := r.Page.Path != ""; {
 	case p.readable && !decided, p.untold && underWay:
 		p.head.Active, p.head.Status = true, ""
-		if err := r.send(p.head, at, p.records(r.view, r.Filter.ranges(r.Page.Path)), fromCopy); err != nil {
+		if err := r.send(p.head, at, r.records(p), fromCopy); err != nil {
 			return fmt.Errorf("%s: %w", p.head.DID, err)
 		}
 		if mark.Withheld && r.Page.Path == "" {

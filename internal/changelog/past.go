@@ -34,8 +34,8 @@ type undo struct {
 }
 
 // pastOf looks a repo up, and follows its entries back to a position.
-func pastOf(v store.View, load store.Load, at uint64) (*past, error) {
-	s, err := v.State(load.DID)
+func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
+	s, err := r.copies.State(load.DID)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func pastOf(v store.View, load store.Load, at uint64) (*past, error) {
 	}
 	damaged := loaded && s.Damaged
 	for p.place.Last > at {
-		e, found, err := entryAt(v, p.place.Last)
+		e, found, err := entryAt(r.view, p.place.Last)
 		if err != nil {
 			return nil, err
 		} else if !found {
@@ -95,13 +95,14 @@ func (p *past) takeBack(e *Entry) error {
 	return nil
 }
 
-// records yields the repo's records in some ranges of paths, as creates.
-func (p *past) records(v store.View, ranges []pathRange) opSeq {
+// records yields those of a repo's records that the page is to go on with, as creates.
+func (r *reader) records(p *past) opSeq {
+	from := r.Page.Path
 	return func(yield func(*rawOp, error) bool) {
-		for _, r := range ranges {
-			records := storedRecords(v, p.copy, r)
+		for _, paths := range r.Filter.ranges(from) {
+			records := storedRecords(r.copies, p.copy, paths)
 			for _, u := range p.undos {
-				records = undone(records, u.pull(v, r.lo), r.hi)
+				records = undone(records, u.pull(r.view, paths.lo), paths.hi)
 			}
 			for op, err := range records {
 				if !yield(op, err) || err != nil {
@@ -112,10 +113,10 @@ func (p *past) records(v store.View, ranges []pathRange) opSeq {
 	}
 }
 
-func storedRecords(v store.View, copyID uint64, r pathRange) opSeq {
+func storedRecords(copies *store.Copies, copyID uint64, r pathRange) opSeq {
 	return func(yield func(*rawOp, error) bool) {
 		op := &rawOp{action: atp.Create}
-		for s, err := range v.StoredRecords(copyID, r.lo, r.hi) {
+		for s, err := range copies.Records(copyID, r.lo, r.hi) {
 			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR {
 				cid := atp.SumCID(s.Codec, s.Record)
 				op.now.cid = cid[:]

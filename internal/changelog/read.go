@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -95,20 +96,16 @@ type reader struct {
 	Page
 	view   store.View // has no Reader in Follow
 	log    store.ChangeLog
-	marked bool // the consumer has marks in the store
+	copies *store.Copies
 	work   int
 	full   bool // the page takes no more
 	buf    []byte
 	size   int
 }
 
-// Read returns the next page. v must be a snapshot whose log has reached the request's From and Seen.
-func Read(v store.View, req Request) (Page, error) {
-	h, err := v.Header()
-	if err != nil {
-		return Page{}, err
-	}
-	r := &reader{Request: req, Page: Page{Next: req.From, Path: req.Path}, view: v, log: h.Changes}
+// Read returns the next page from a snapshot, whose log must have reached the request's From and Seen.
+func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
+	r := &reader{Request: req, Page: Page{Next: req.From, Path: req.Path}, view: v, log: log, copies: v.Copies()}
 	if err := r.begin(); err != nil {
 		return Page{}, err
 	}
@@ -123,7 +120,7 @@ func Read(v store.View, req Request) (Page, error) {
 			return !r.full, err
 		})
 	}
-	if err != nil {
+	if err = cmp.Or(err, r.copies.Close()); err != nil {
 		return Page{}, err
 	}
 	r.finish()
@@ -184,8 +181,7 @@ func (r *reader) begin() (err error) {
 		}
 		r.Next = r.Next.recovering(r.log)
 	}
-	r.marked, err = r.view.HasMarks(r.Consumer.ID)
-	return err
+	return nil
 }
 
 // take deals with the entry after Next, and moves past it unless the page fills first.
@@ -270,7 +266,7 @@ func (r *reader) neverShown(place actor.InLog) bool {
 
 // lastMark also knows the marks of this page.
 func (r *reader) lastMark(load uint32, position uint64) (m store.Mark, err error) {
-	if r.marked {
+	if r.Consumer.Marked {
 		m, err = r.view.LastMark(r.Consumer.ID, load, position)
 	}
 	for _, own := range r.Marks {

@@ -35,12 +35,12 @@ func (r *reader) sendYoung(e *Entry) error {
 	if r.view.Reader == nil {
 		return errNeedsStore
 	}
-	p, err := pastOf(r.view, store.Load{Number: e.before.Load, DID: e.part.DID}, e.At)
+	p, err := r.pastOf(store.Load{Number: e.before.Load, DID: e.part.DID}, e.At)
 	switch r.work += repoWork; {
 	case err != nil:
 		return err
 	case p.readable || p.untold:
-		return r.send(e.part, e.At, p.records(r.view, r.Filter.ranges(r.Page.Path)), fromCopy)
+		return r.send(e.part, e.At, r.records(p), fromCopy)
 	case r.Page.Path != "":
 		return ErrInterrupted
 	}

@@ -90,21 +90,21 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 	if err != nil {
 		return page, err
 	}
-	err = n.scrub.Committed(s, func(v store.View) error {
+	current := false
+	read := func(v store.View) error {
 		h, err := v.Header()
 		if err != nil {
 			return err
-		} else if h.Changes.Head < req.Seen || req.Consumer.ID != 0 && h.Changes.Head < req.From.Log {
+		} else if !current && (h.Changes.Head < req.Seen || req.Consumer.ID != 0 && h.Changes.Head < req.From.Log) {
 			return errReplicaBehind
 		}
-		page, err = changelog.Read(v, req)
+		page, err = changelog.Read(v, h.Changes, req)
 		return err
-	})
+	}
+	err = n.scrub.Committed(s, read)
 	if release(); errors.Is(err, errReplicaBehind) {
-		err = n.views.Current(ctx, s, func(v store.View) (err error) {
-			page, err = changelog.Read(v, req)
-			return err
-		})
+		current = true
+		err = n.views.Current(ctx, s, read)
 	}
 	return page, err
 }

@@ -25,7 +25,7 @@ const (
 	// heartbeat is the longest silence, with room to spare below the promised second.
 	heartbeat = 500 * time.Millisecond
 	// messageBytes is the size at which a message takes no further chunk.
-	messageBytes = 256 << 10
+	messageBytes = 128 << 10
 	// linger gathers small changes, so that a busy stream does not cost the
 	// consumer a message and a cursor for every commit.
 	linger      = 2 * time.Millisecond
@@ -174,16 +174,22 @@ func parseOptions(name string, query url.Values) (o Options, err error) {
 
 var chunkPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// renderChunk returns the items as JSON objects, each led by a comma.
+// opening begins a message.
+const opening = `{"changes":[`
+
+// renderChunk returns the start of a message with the items, which a large one can be sent in without a copy.
 func renderChunk(_ int, items []changelog.Item) (*[]byte, error) {
 	buf := chunkPool.Get().(*[]byte)
-	*buf = (*buf)[:0]
-	for _, item := range items {
+	*buf = append((*buf)[:0], opening...)
+	for i, item := range items {
 		part, err := changelog.DecodePart(item.Data)
 		if err != nil {
 			return nil, err
 		}
-		if *buf, err = appendChange(append(*buf, ','), &part, &item); err != nil {
+		if i > 0 {
+			*buf = append(*buf, ',')
+		}
+		if *buf, err = appendChange(*buf, &part, &item); err != nil {
 			return nil, err
 		}
 	}
@@ -192,42 +198,49 @@ func renderChunk(_ int, items []changelog.Item) (*[]byte, error) {
 
 // deliver writes messages until something fails.
 func (s *session) deliver(reader *Reader[*[]byte]) error {
-	const opening = `{"changes":[`
-	var msg []byte
 	timer := time.NewTimer(heartbeat)
 	defer timer.Stop()
 	for {
-		msg = append(msg[:0], opening...)
 		timer.Reset(heartbeat)
-		for len(msg) < messageBytes {
-			chunk, ok, err := reader.Next(timer.C)
-			if err != nil {
-				return err
-			}
-			if !ok {
-				break
-			}
-			changes := *chunk.Value
-			if len(msg) == len(opening) {
-				changes = changes[1:]
-				timer.Reset(linger)
-			}
-			msg = append(msg, changes...)
-			chunkPool.Put(chunk.Value)
-		}
-		msg = append(msg, ']')
-		if cursor := reader.Cursor(); cursor != nil {
-			msg = append(s.scope.AppendCursor(append(msg, `,"cursor":"`...), cursor), '"')
-		}
-		msg = append(msg, '}')
-		if err := s.write(msg); err != nil {
+		msg, err := gather(reader, timer)
+		if err != nil {
 			return err
 		}
+		*msg = append(*msg, ']')
+		if cursor := reader.Cursor(); cursor != nil {
+			*msg = append(s.scope.AppendCursor(append(*msg, `,"cursor":"`...), cursor), '"')
+		}
+		*msg = append(*msg, '}')
+		if err := s.write(*msg); err != nil {
+			return err
+		}
+		chunkPool.Put(msg)
 	}
 }
 
+// gather returns a message as far as its last change, if any comes before the timer fires.
+func gather(reader *Reader[*[]byte], timer *time.Timer) (*[]byte, error) {
+	first, ok, err := reader.Next(timer.C)
+	if err != nil {
+		return nil, err
+	} else if !ok {
+		return renderChunk(0, nil)
+	}
+	timer.Reset(linger)
+	for msg := first.Value; len(*msg) < messageBytes; {
+		next, ok, err := reader.Next(timer.C)
+		if !ok {
+			return msg, err
+		}
+		*msg = append(append(*msg, ','), (*next.Value)[len(opening):]...)
+		chunkPool.Put(next.Value)
+	}
+	return first.Value, nil
+}
+
 func (s *session) write(msg []byte) error {
-	s.claim.Keep(int64(cap(msg)))
+	s.claim.Add(int64(cap(msg)))
+	defer s.claim.Add(-int64(cap(msg)))
 	if err := Send(s.conn, s.claim, func() error { return s.conn.WriteMessage(websocket.TextMessage, msg) }); err != nil {
 		return fmt.Errorf("%w: %w", errHungUp, err)
 	}

@@ -32,6 +32,8 @@ type Consumer struct {
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.
 	Numbered bool `cbor:"13,keyasint,omitempty"`
+	// Marked is set once it has a [Mark].
+	Marked bool `cbor:"15,keyasint,omitempty"`
 	// Holder is the last connection that took the consumer over.
 	Holder Connection `cbor:"14,keyasint,omitzero"`
 }
@@ -112,12 +114,6 @@ func (w *Writes) PutMark(consumer uint32, m Mark) {
 		value = []byte{1}
 	}
 	w.set(w.Shard.key(tagMark).u32(consumer).u32(m.Load).u64(m.At), value)
-}
-
-// HasMarks reports whether a consumer has any.
-func (v View) HasMarks(consumer uint32) (bool, error) {
-	rest, _, err := v.first(v.Shard.key(tagMark).u32(consumer), nil)
-	return rest != nil, err
 }
 
 // LastMark returns a load's last mark at or before a position, or the zero Mark.

@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"iter"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
@@ -15,60 +18,120 @@ type Stored struct {
 	Record atp.Record
 }
 
-// StoredRecords is Records for a reader that passes many records on. Each is valid
-// only until the next, and those that are not mirrored are left out.
-func (v View) StoredRecords(copyID uint64, lo, hi string) iter.Seq2[Stored, error] {
-	return func(yield func(Stored, error) bool) {
-		s := span{lo: []byte(lo)}
-		if hi != "" {
-			s.hi = []byte(hi)
+// Copies reads many repos for a reader that passes their records on. It keeps its
+// iterators open, since making one costs more than reading a small repo. Close it.
+type Copies struct {
+	rd                  reading
+	states, packs, rows *pebble.Iterator
+	value               []byte
+}
+
+// Copies returns a reader, which reads one thing at a time. v must be a snapshot.
+func (v View) Copies() *Copies { return &Copies{rd: reading{view: v}} }
+
+// Close returns any error that its iterators have had.
+func (c *Copies) Close() error { return c.rd.close() }
+
+// bound opens an iterator, or gives an open one other bounds. It reports false after any error.
+func (c *Copies) bound(it **pebble.Iterator, lo, hi []byte) bool {
+	if *it == nil {
+		*it = c.rd.open(lo, hi)
+	} else {
+		(*it).SetBounds(lo, hi)
+	}
+	return c.rd.err == nil
+}
+
+// valueAt returns the value of an iterator that has just been moved, if it is at one.
+func (c *Copies) valueAt(it *pebble.Iterator, valid bool) (value []byte, ok bool) {
+	err := it.Error()
+	if valid {
+		value, err = it.ValueAndErr()
+	}
+	c.rd.err = cmp.Or(c.rd.err, err)
+	return value, valid && c.rd.err == nil
+}
+
+// State is as in [View].
+func (c *Copies) State(did string) (actor.State, error) {
+	s, prefix := NewState(), c.rd.view.Shard.key(tagState).clip()
+	if c.states != nil || c.bound(&c.states, prefix, prefix.end()) {
+		if value, ok := c.valueAt(c.states, c.states.SeekPrefixGE(prefix.str(did))); ok {
+			c.rd.err = decodeState(value, &s)
 		}
+	}
+	return s, c.rd.err
+}
+
+// Records is as in [View], but each is valid only until the next, and those that are not mirrored are left out.
+func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] {
+	return func(yield func(Stored, error) bool) {
 		if copyID == 0 || hi != "" && lo >= hi {
 			return
 		}
-		rd, stopped := reading{view: v}, false
-		// give reports whether to go on.
-		give := func(r row) bool {
-			if len(r.value) > 0 && rd.err == nil {
-				rd.err = r.check()
-				stopped = rd.err == nil && r.value[0] != 0 && !yield(Stored{r.key, r.value[0], r.value[1:]}, nil)
+		stopped := false
+		c.eachRow(copyID, lo, hi, func(r row) bool {
+			if len(r.value) > 0 {
+				c.rd.err = r.check()
+				stopped = c.rd.err == nil && r.value[0] != 0 && !yield(Stored{r.key, r.value[0], r.value[1:]}, nil)
 			}
-			return !stopped && rd.err == nil
-		}
-		next := rd.rows(v.Shard.key(tagRow).u64(copyID), s)
-		top, hasTop := next()
-		err := v.eachPacked(copyID, s, func(packed row) bool {
-			for ; hasTop && bytes.Compare(top.key, packed.key) < 0; top, hasTop = next() {
-				if !give(top) {
-					return false
-				}
-			}
-			return hasTop && bytes.Equal(top.key, packed.key) || give(packed)
+			return !stopped && c.rd.err == nil
 		})
-		for err == nil && !stopped && hasTop && give(top) {
-			top, hasTop = next()
-		}
-		if err = cmp.Or(err, rd.close()); err != nil && !stopped {
-			yield(Stored{}, err)
+		if c.rd.err != nil && !stopped {
+			yield(Stored{}, c.rd.err)
 		}
 	}
 }
 
+// eachRow visits a copy's packed records with its rows on top, while fn returns true and nothing fails.
+func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(row) bool) {
+	prefix := c.rd.view.Shard.key(tagRow).u64(copyID).clip()
+	end := prefix.end()
+	if hi != "" {
+		end = prefix.str(hi)
+	}
+	if !c.bound(&c.rows, prefix.str(lo), end) {
+		return
+	}
+	var top row
+	var hasTop bool
+	moved := func(valid bool) {
+		if top.value, hasTop = c.valueAt(c.rows, valid); hasTop {
+			top.key = c.rows.Key()[len(prefix):]
+		}
+	}
+	moved(c.rows.First())
+	more := true
+	c.eachPacked(copyID, lo, hi, func(packed row) bool {
+		for ; hasTop && more && bytes.Compare(top.key, packed.key) < 0; moved(c.rows.Next()) {
+			more = fn(top)
+		}
+		more = more && c.rd.err == nil && (hasTop && bytes.Equal(top.key, packed.key) || fn(packed))
+		return more
+	})
+	for more && hasTop && c.rd.err == nil && fn(top) {
+		moved(c.rows.Next())
+	}
+}
+
 // eachPacked visits the records in a copy's packs while fn returns true. A row is valid during the call.
-func (v View) eachPacked(copyID uint64, s span, fn func(row) bool) error {
-	value, more := make([]byte, 0, 1024), true
-	return v.scanValues(v.Shard.key(tagPack).u64(copyID), s.lo, func(_, pack []byte) error {
+func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(row) bool) {
+	prefix := c.rd.view.Shard.key(tagPack).u64(copyID).clip()
+	if !c.bound(&c.packs, prefix.str(lo), prefix.end()) {
+		return
+	}
+	wanted, more := false, true
+	for pack, ok := c.valueAt(c.packs, c.packs.First()); ok; pack, ok = c.valueAt(c.packs, more && c.packs.Next()) {
 		err := readPack(pack, func(r *packReader) {
 			for more && r.next() {
-				more = s.hi == nil || bytes.Compare(r.path, s.hi) < 0
-				wanted := more && bytes.Compare(r.path, s.lo) >= 0
-				if value = r.unlift(value[:0], wanted); r.rest.failed || r.bits.failed {
+				wanted, more = wanted || string(r.path) >= lo, hi == "" || string(r.path) < hi
+				if c.value = r.unlift(c.value[:0], wanted && more); r.rest.failed || r.bits.failed {
 					return
-				} else if wanted {
-					more = fn(row{key: r.path, value: value})
+				} else if wanted && more {
+					more = fn(row{key: r.path, value: c.value})
 				}
 			}
 		})
-		return cmp.Or(err, stopUnless(more))
-	})
+		c.rd.err = cmp.Or(c.rd.err, err)
+	}
 }

@@ -91,7 +91,12 @@ func (s *Shard) Open(o changelog.Opening) (opened changelog.Opened, err error) {
 
 // Read returns a page, with its marks stored.
 func (s *Shard) Read(req changelog.Request) (page changelog.Page, err error) {
-	s.Snapshot(func(v store.View) { page, err = changelog.Read(v, req) })
+	s.Snapshot(func(v store.View) {
+		var h store.Header
+		if h, err = v.Header(); err == nil {
+			page, err = changelog.Read(v, h.Changes, req)
+		}
+	})
 	if err == nil && len(page.Marks) > 0 {
 		s.Update(func(u changelog.Update, cs *changelog.Consumers) { _, err = cs.Mark(u, req.Consumer, page.Marks) })
 	}
