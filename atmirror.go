@@ -207,7 +207,10 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Logger: cfg.Logger})
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
-	inner.Register = channel.Register
+	inner.Register = func(n *engine.Node) {
+		n.SetEntrySpacing(on.EntrySpacing)
+		channel.Register(n)
+	}
 	node, err := engine.Start(ctx, inner)
 	if err != nil {
 		listener.Close()

@@ -56,6 +56,8 @@ type RepoInfo struct {
 	// Active says whether the account may be shown, and Status why not.
 	Active bool   `json:"active"`
 	Status string `json:"status,omitempty"`
+	// Hidden is set if the operator has hidden the account itself, and not just its host.
+	Hidden bool `json:"hidden,omitempty"`
 	// Handle is what the DID document claims. It is not verified.
 	Handle string `json:"handle,omitempty"`
 	Host   string `json:"host,omitempty"`
@@ -82,7 +84,7 @@ type RepoInfo struct {
 func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) {
 	i, err := r.inner.Repo(ctx, did)
 	return RepoInfo{
-		i.DID, Rev(i.Rev), CID(i.Head), CID(i.Root), i.Loaded, i.Records, i.Active, i.Status, i.Handle, i.Host,
+		i.DID, Rev(i.Rev), CID(i.Head), CID(i.Root), i.Loaded, i.Records, i.Active, i.Status, i.Hidden, i.Handle, i.Host,
 		i.State, i.Why, i.Next, i.NextAt, Rev(i.Newest), i.Buffered, i.Retries, i.Resyncing, i.VerifiedAt,
 	}, err
 }

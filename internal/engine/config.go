@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/collections"
@@ -72,6 +73,9 @@ func (c *Config) env() (*shard.Env, error) {
 	}
 	return env, nil
 }
+
+// SetEntrySpacing is for [Config.Register]. Zero keeps the usual time between a shard's log entries.
+func (n *Node) SetEntrySpacing(d time.Duration) { n.env.Spacing.Least = d }
 
 func checkApps(apps []app.Config) error {
 	apps = app.WithPrevious(apps)

@@ -17,6 +17,8 @@ type Machine struct {
 	Net Network
 	// Clock tells the date, rightly or not.
 	Clock func() time.Time
+	// EntrySpacing, if set, is how long writes are gathered for one sync. A disk in memory needs little.
+	EntrySpacing time.Duration
 }
 
 // Network makes TCP connections.

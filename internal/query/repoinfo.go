@@ -148,6 +148,14 @@ func nextStep(s *actor.State) (string, actor.Time) {
 	switch {
 	case s.Parked():
 		return "give the change to the apps again", s.RetryAt
+	case s.NeedsPurge():
+		return "delete its records", 0
+	case s.TellStatus || s.TellIdentity:
+		return "tell the apps of the account's change", 0
+	case s.NeedsWithdrawal():
+		return "take its records from the apps that want only active accounts", 0
+	case s.Served() && s.Skipped != "" && !s.Damaged:
+		return "give its records to the apps that lack them", 0
 	case s.Asked > s.Answered && (s.Rev != 0 || s.Host == ""):
 		return "look the DID up", s.LookupAt
 	case s.Check:

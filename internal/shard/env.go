@@ -65,11 +65,11 @@ type Env struct {
 	// OnDamage is told of a repo whose copy seems to be wrong. It must not block.
 	OnDamage func(shard int, did string, err error)
 
-	Pacer *pace.Pacer
-	Stats Stats
-	Wall  clock.Wall
+	Pacer   *pace.Pacer
+	Stats   Stats
+	Wall    clock.Wall
+	Spacing entry.Spacing
 
-	spacing    entry.Spacing
 	listed     listedHosts
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ const (
 // as a signature, however little it holds. That is free while cores are idle,
 // and later it is what makes commits queue.
 type Spacing struct {
+	// Least replaces Every, unless it is zero.
+	Least time.Duration
+
 	mu      sync.Mutex
 	since   time.Time
 	commits int64 // as of since
@@ -37,15 +41,17 @@ func (s *Spacing) every(commits int64, now time.Time) time.Duration {
 		perCore := float64(commits-s.commits) / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
 		s.since, s.commits, s.stretch = now, commits, min(time.Duration(perCore/stretchRate), maxStretch-1)
 	}
-	return Every * (1 + s.stretch)
+	return s.least() * (1 + s.stretch)
 }
+
+func (s *Spacing) least() time.Duration { return cmp.Or(s.Least, Every) }
 
 // scheduleLocked sets when the open entry closes. Only one that has nothing but
 // live commits is stretched, because other work waits for its entries.
 func (l *Log) scheduleLocked(liveCommit bool) {
 	e, now := l.open, time.Now()
 	if !liveCommit {
-		l.closeWithinLocked(Every, now)
+		l.closeWithinLocked(l.Spacing.least(), now)
 		return
 	}
 	if e.lastCommit = now; e.due == 0 {
@@ -58,7 +64,7 @@ func (l *Log) hurry(t *Ticket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.open != nil && l.open.ticket == t {
-		l.closeWithinLocked(Every, time.Now())
+		l.closeWithinLocked(l.Spacing.least(), time.Now())
 	}
 }
 
