@@ -21,6 +21,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			switch w := s.World(); {
 			case !publishing:
 				admitted = r.Key
+				r.Resigned(w, head)
 				return r.Admit(w, j.attempt, head)
 			case r.Void(j.attempt):
 				return actor.ErrVoid
