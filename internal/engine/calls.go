@@ -15,6 +15,7 @@ import (
 type calls struct {
 	feeding
 	ordering
+	excluding
 	consumerCalls
 	changeCalls
 	appCalls
@@ -28,7 +29,7 @@ func (n *Node) register() {
 	n.cluster.KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
 		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge)
 	n.calls = calls{
-		n.registerFeeding(), n.registerOrdering(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerCollectionCalls(), n.registerStatusReads(),
+		n.registerFeeding(), n.registerOrdering(), n.registerExcluding(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerCollectionCalls(), n.registerStatusReads(),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
@@ -59,6 +61,7 @@ type Config struct {
 	WholeNetwork bool
 	DIDs         []string
 	Collections  []string
+	Exclusions   query.Exclusions
 
 	PeerListen, Advertise string
 	Join                  []string
@@ -92,14 +95,15 @@ type Node struct {
 	frames  *cluster.Duties[streamRequest]
 	started time.Time
 
-	views   *query.Views
-	damage  *scrub.Reports
-	scrub   *scrub.Service
-	eraser  store.Eraser
-	merger  *store.Merger
-	backups *backup.Source
-	absent  sync.Map // the shards that deal leaves out
-	stalls  stalls
+	views    *query.Views
+	damage   *scrub.Reports
+	scrub    *scrub.Service
+	eraser   store.Eraser
+	erasures *erasure.Service
+	merger   *store.Merger
+	backups  *backup.Source
+	absent   sync.Map // the shards that deal leaves out
+	stalls   stalls
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -168,15 +172,18 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	}
 	n.wg.Go(func() { memory.Watch(n.ctx) })
 	n.wg.Go(n.releaseFrames)
-	n.wg.Go(n.introduce)
 	n.wg.Go(n.watchShards)
 	if !cfg.Chosen {
 		n.wg.Go(n.followDirectory)
 	}
 	n.wg.Go(n.scrub.Run)
-	n.wg.Go(n.erase)
+	n.wg.Go(func() { n.erasures.Run(n.ctx) })
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
+	if err := n.excludeOnce(ctx, cfg.Exclusions); err != nil {
+		return nil, err
+	}
+	n.wg.Go(n.introduce)
 	return n, nil
 }
 
@@ -227,6 +234,7 @@ func (n *Node) wire() {
 	env.Resolver.Logger, env.Resolver.Export, env.Resolver.Dial = cfg.Logger, cfg.PLCExport, n.dialDirectory
 	n.wireScrub()
 	n.wireReads()
+	n.wireErasures()
 	n.register()
 	n.frames = cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
 	if cfg.Register != nil {
@@ -256,7 +264,12 @@ func (n *Node) introduce() {
 	if n.env.Seed != "" {
 		n.env.Hosts.Add(n.env.Seed)
 	}
-	if err := n.Track(n.ctx, n.cfg.DIDs); err != nil && n.ctx.Err() == nil {
+	untracked := slices.Sorted(slices.Values(n.cfg.Exclusions.Untracked))
+	dids := slices.DeleteFunc(slices.Clone(n.cfg.DIDs), func(did string) bool {
+		_, found := slices.BinarySearch(untracked, did)
+		return found
+	})
+	if err := n.Track(n.ctx, dids); err != nil && n.ctx.Err() == nil {
 		n.cfg.Logger.Error("could not add the configured repos", "err", err)
 	}
 }

@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/erasure"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// excluding carries what the operator rules out, besides the orders about repos.
+type excluding struct {
+	hideHosts    *cluster.Method[hideRequest, none]
+	excluded     *cluster.Method[none, uint64]
+	noteExcluded *cluster.Method[uint64, none]
+}
+
+type hideRequest struct {
+	Hosts  []string
+	Hidden bool
+}
+
+func (n *Node) registerExcluding() excluding {
+	return excluding{
+		hideHosts: onLeader(n, "host.hide", func(ctx context.Context, l *shard.Leader, r hideRequest) error {
+			return l.HideHosts(ctx, r.Hosts, r.Hidden)
+		}),
+		excluded: query.OnReplica(n.views, "exclusions.taken", func(v store.View, _ none) (uint64, error) {
+			header, err := v.Header()
+			return header.Excluded, err
+		}),
+		noteExcluded: onLeader(n, "exclusions.note", func(ctx context.Context, l *shard.Leader, digest uint64) error {
+			return l.NoteExcluded(ctx, digest)
+		}),
+	}
+}
+
+func (n *Node) wireErasures() {
+	n.erasures = erasure.New(erasure.Config{
+		Cluster: n.cluster, Views: n.views, DB: n.db, Eraser: &n.eraser, Merger: n.merger, Logger: n.cfg.Logger,
+		Every: n.cfg.EraseEvery, Patience: cmp.Or(n.cfg.DeadAfter, cluster.DefaultDeadAfter), Yield: n.yield,
+	})
+}
+
+// Erasures reports how far they have come.
+func (n *Node) Erasures() *erasure.Service { return n.erasures }
+
+// Erase deletes accounts with all that is held of them, and ignores them until Unerase. Apps get a purge with the
+// status "erased". It returns once nothing of them is served; Erasures tells when they have left the disks.
+func (n *Node) Erase(ctx context.Context, dids []string) error {
+	return n.order(ctx, shard.Erase, dids)
+}
+
+// Unerase leaves erased accounts only untracked, so that Track can bring them back.
+func (n *Node) Unerase(ctx context.Context, dids []string) error {
+	for _, did := range dids {
+		if report, err := n.erasures.Report(ctx, did); err != nil {
+			return err
+		} else if report.WaitingFor != "" {
+			return fmt.Errorf("%w: the erasure of %s is under way; try again in a minute", ErrInvalid, did)
+		}
+	}
+	return n.order(ctx, shard.Unerase, dids)
+}
+
+// Hide gives accounts the status "blocked" until Unhide, whatever their hosts say.
+func (n *Node) Hide(ctx context.Context, dids []string) error { return n.order(ctx, shard.Hide, dids) }
+
+// Unhide undoes Hide.
+func (n *Node) Unhide(ctx context.Context, dids []string) error {
+	return n.order(ctx, shard.Unhide, dids)
+}
+
+// HideHosts hides every account that is or comes to be on some hosts, or takes that back.
+func (n *Node) HideHosts(ctx context.Context, hosts []string, hidden bool) error {
+	names, err := n.hostNames(hosts)
+	if len(names) > 0 && err == nil {
+		_, err = n.calls.hideHosts.CallAll(ctx, hideRequest{names, hidden})
+	}
+	return err
+}
+
+func (n *Node) hostNames(hosts []string) (names []string, err error) {
+	for _, host := range hosts {
+		name, err := n.env.Hosts.FullName(host)
+		if err != nil {
+			return nil, fmt.Errorf("%w host %.100q: %w", ErrInvalid, host, err)
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}
+
+// Exclude adds to what is ruled out. It does nothing if any entry is invalid, and repeats are harmless.
+func (n *Node) Exclude(ctx context.Context, list query.Exclusions) error {
+	_, err := n.hostNames(list.BlockedHosts)
+	if err = errors.Join(err, checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))); err != nil {
+		return err
+	}
+	return errors.Join(n.Erase(ctx, list.Erased), n.Untrack(ctx, list.Untracked), n.Hide(ctx, list.Blocked), n.HideHosts(ctx, list.BlockedHosts, true))
+}
+
+// excludeOnce takes the list that the node was started with, unless the cluster has. So a
+// restart needs no other node, and does not bring back an order that has been lifted since.
+func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions) error {
+	if list.Len() == 0 {
+		return nil
+	}
+	text, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	digest := xxhash.Sum64(text)
+	for s := range n.Shards() {
+		if header, err := n.local(s).Header(); err == nil && header.Excluded == digest {
+			return nil
+		}
+	}
+	n.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", list.Len())
+	if taken, err := n.calls.excluded.Call(ctx, 0, none{}); taken == digest || err != nil {
+		return err
+	}
+	if err := n.Exclude(ctx, list); err != nil {
+		return fmt.Errorf("the list of exclusions: %w", err)
+	}
+	_, err = n.calls.noteExcluded.CallAll(ctx, digest)
+	return err
+}
