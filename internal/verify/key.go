@@ -74,7 +74,7 @@ func decodeMultibase(s string) []byte {
 func newKey(curve byte, point []byte) (Key, error) {
 	var err error
 	if curve == curveK256 {
-		point, err = expandK256(point)
+		point, err = k256().expand(point)
 	} else {
 		point, err = expandP256(point)
 	}
@@ -84,7 +84,7 @@ func newKey(curve byte, point []byte) (Key, error) {
 	return Key(append([]byte{curve}, point[1:]...)), nil
 }
 
-func expandK256(point []byte) ([]byte, error) {
+func expandK256InGo(point []byte) ([]byte, error) {
 	public, err := secec.NewPublicKey(point)
 	if err != nil {
 		return nil, err

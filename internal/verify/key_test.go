@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -103,6 +104,27 @@ func nthSigned(t testing.TB, curve string, n int) (Key, [32]byte, []byte) {
 	private, err := curves[curve](secret[:])
 	require.NoError(t, err)
 	return signed(t, private)
+}
+
+func TestBothLibrariesReadTheSamePoints(t *testing.T) {
+	rng, valid := rand.New(rand.NewPCG(1, 2)), 0
+	for i := range 2000 {
+		point := []byte{byte(i % 8)}
+		for range compressedBytes - 1 {
+			point = append(point, byte(rng.Uint32())|byte(i%3/2*0xff)) // A third are over the field's size.
+		}
+		want, err := goK256.expand(point)
+		have, libraryErr := k256().expand(point)
+		require.Equal(t, want, have)
+		require.Equal(t, err == nil, libraryErr == nil)
+		if err == nil {
+			valid++
+			want[0] = 6 | want[keyBytes-1]&1
+			_, err = k256().expand(want)
+			require.Error(t, err, "the hybrid form")
+		}
+	}
+	require.Greater(t, valid, 100)
 }
 
 func TestAnyChangeBreaksASignature(t *testing.T) { withEachK256(t, breakSignatures) }
