@@ -74,7 +74,9 @@ func (s *State) holds(head atp.ShortCID) bool {
 }
 
 // Head names the held commit.
-func (s *State) Head() atp.ShortCID { return atp.SumCID(atp.CodecCBOR, []byte(s.Commit)).Short() }
+func (s *State) Head() atp.ShortCID {
+	return atp.SumCID(atp.CodecCBOR, append(make([]byte, 0, 256), s.Commit...)).Short() // The copy stays on the stack.
+}
 
 // Resigned takes the commit that the host has named, if it is only the held one signed anew.
 func (r *Repo) Resigned(w World, c verify.Commit) {

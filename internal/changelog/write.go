@@ -42,7 +42,7 @@ type Draft struct {
 // NewDraft encodes a change. Of a first load it reads only enough ops to tell its age.
 func NewDraft(c *app.Change, ahead Ahead) (*Draft, error) {
 	d := &Draft{entry: Entry{part: headOf(c)}}
-	d.item = d.entry.part.appendHead(make([]byte, 0, 384))
+	d.item = d.entry.part.appendHead(make([]byte, 0, 512))
 	if c.Kind == app.Snapshot && c.Since == 0 {
 		d.entry.form, d.oldest = formLoad, oldest(c)
 		return d, nil
