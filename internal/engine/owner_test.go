@@ -40,6 +40,16 @@ type owner struct {
 // newOwner returns a world whose node has loaded the owner's repo.
 func newOwner(t *testing.T, paths ...string) (*owner, *world) {
 	t.Parallel()
+	o, cfg := serveOwner(t, paths...)
+	w := &world{t: t, cfg: cfg}
+	w.start(quiet)
+	t.Cleanup(func() { require.NoError(t, w.node.Close()) })
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Loaded })
+	return o, w
+}
+
+// serveOwner also returns the settings of a node that mirrors the repo.
+func serveOwner(t testing.TB, paths ...string) (*owner, Config) {
 	o := &owner{Repo: verifytest.NewRepo(verifytest.DID(1))}
 	o.changed = sync.NewCond(&o.mu)
 	server := httptest.NewServer(o)
@@ -51,14 +61,10 @@ func newOwner(t *testing.T, paths ...string) (*owner, *world) {
 	}
 	o.Commit(writes...)
 	o.export = o.Export()
-	w := &world{t: t, cfg: Config{
+	return o, Config{
 		Dir: t.TempDir(), Relays: []string{o.url}, PLC: o.url, Shards: 2, CacheBytes: 8 << 20, Chosen: true, DIDs: []string{o.DID},
 		AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, Apps: []app.Config{{Name: "ledger", App: app.Func(ledger)}},
-	}}
-	w.start(quiet)
-	t.Cleanup(func() { require.NoError(t, w.node.Close()) })
-	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Loaded })
-	return o, w
+	}
 }
 
 func (o *owner) ServeHTTP(rw http.ResponseWriter, r *http.Request) {

@@ -36,7 +36,7 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 func (r *repo) findOld(ops []atp.Op) error {
 	for i := range ops {
 		if op := &ops[i]; op.Action != atp.Create {
-			old, err := r.l.view.Record(r.Copy, op.Path, r.pending)
+			old, err := r.l.view.Record(r.Copy, op.Path, &r.pending)
 			if err != nil {
 				return err
 			} else if old.CID != op.Prev {
@@ -78,7 +78,7 @@ func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, up
 			err = p.LogChange(c, change.OpsOf(ops))
 		}
 		if err == nil {
-			err = p.RunApps(&r.State, r.pending, c, change.OpsOf(ops), wants)
+			err = p.RunApps(&r.State, &r.pending, c, change.OpsOf(ops), wants)
 		}
 		if err == nil {
 			err = r.publish(p, update)

@@ -292,20 +292,26 @@ func (r *repo) save(p *change.Prepared) error {
 	}
 	r.forgetApplied()
 	if r.out != nil {
-		r.tickets, r.pending = append(r.tickets, t), append(r.pending, r.out)
+		r.addPending(r.out, t)
 	}
 	if p != nil {
-		r.tickets, r.pending = append(r.tickets, t), append(r.pending, p.Writes)
+		r.addPending(p.Writes, t)
 	}
 	l.expected.saved(&r.Repo)
 	r.last, r.out = t, nil
 	return nil
 }
 
+func (r *repo) addPending(w *store.Writes, t *entry.Ticket) {
+	r.tickets = append(r.tickets, t)
+	r.pending.Add(w)
+}
+
 // forgetApplied drops the pending writes that the store shows.
 func (r *repo) forgetApplied() {
 	for len(r.tickets) > 0 && r.tickets[0].Done() {
-		r.tickets, r.pending = r.tickets[1:], r.pending[1:]
+		r.tickets = r.tickets[1:]
+		r.pending.DropOldest()
 	}
 }
 

@@ -209,7 +209,7 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 	r.needID()
 	key := store.InboxKeyOf(ev, frame)
 	if r.Inbox > 0 {
-		if have, err := r.l.view.InInbox(r.ID, key, r.pending); have || err != nil {
+		if have, err := r.l.view.InInbox(r.ID, key, &r.pending); have || err != nil {
 			return err
 		}
 	}

@@ -153,23 +153,15 @@ func (r *AppRows) Private(s Space, name []byte) ([]byte, error) { return r.get(s
 func (r *AppRows) Indexed(s Space, name []byte) ([]byte, error) { return r.get(s.index(nil, name)) }
 
 // Earlier returns a repo's private key as the unpublished stages of its change, then its pending writes, and
-// then the store show it. The store must show those stages, and any that the repo has published.
-func (v View) Earlier(k []byte, stages []Layer, pending Pending) ([]byte, error) {
-	r, err := v.OpenAppRows()
-	if err != nil {
-		return nil, err
+// then the store show it. r must show those stages, and all that the repo has written but for pending.
+func (r *AppRows) Earlier(k []byte, stages []Layer, pending *Pending) ([]byte, error) {
+	if value, found := r.newest(stages, k); found {
+		return value, r.err
 	}
-	value, found := r.newest(stages, k)
-	if !found {
-		var written row
-		written, found, err = pending.find(v.Shard.unplacedKey(nil, k))
-		if r.fail(err); found {
-			value = layerID{tag: tagOpened}.storedRow(k, written.value).copy()
-		} else {
-			value, _ = r.get(k)
-		}
+	if written, found := pending.find(r.view.Shard.unplacedKey(nil, k)); found {
+		return layerID{tag: tagOpened}.storedRow(k, written.value).copy(), r.err
 	}
-	return value, r.Close()
+	return r.get(k)
 }
 
 // Sums returns this shard's share of an app's counters.

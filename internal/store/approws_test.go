@@ -36,7 +36,7 @@ type appModel struct {
 	merger  *Merger
 	lastID  uint64
 	entries []*Writes // not applied yet
-	pending map[uint32]Pending
+	pending map[uint32][]*Writes
 }
 
 func newAppModel(d *disk) *appModel {
@@ -48,7 +48,7 @@ func newAppModel(d *disk) *appModel {
 			w.PutApp(App{ID: id})
 		}
 	})
-	m := &appModel{disk: d, private: map[place]string{}, index: map[place]string{}, sums: map[place]int64{}, pending: map[uint32]Pending{}}
+	m := &appModel{disk: d, private: map[place]string{}, index: map[place]string{}, sums: map[place]int64{}, pending: map[uint32][]*Writes{}}
 	var installing sync.Mutex
 	m.merger = &Merger{
 		DB: d.db, FS: d.fs, Dir: "merges", Overloaded: func() bool { return false },
@@ -123,7 +123,10 @@ func (c *testChange) Writes() (*Writes, error) { return c.writes, nil }
 
 func (c *testChange) Earlier(k []byte, stages []Layer) ([]byte, error) {
 	c.sendAhead()
-	return c.m.Earlier(k, stages, c.m.pending[c.repo])
+	r, err := c.m.OpenAppRows()
+	require.NoError(c.m.t, err)
+	defer r.Close()
+	return r.Earlier(k, stages, pendingOf(c.m.pending[c.repo]...))
 }
 
 func (c *testChange) sendAhead() {

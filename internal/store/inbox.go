@@ -44,10 +44,10 @@ func (w *Writes) ClearInbox(v View, repo uint32) error {
 }
 
 // InInbox reports whether a frame is stored already.
-func (v View) InInbox(repo uint32, k InboxKey, pending Pending) (bool, error) {
+func (v View) InInbox(repo uint32, k InboxKey, pending *Pending) (bool, error) {
 	full := v.Shard.inbox(repo, k)
-	if r, found, err := pending.find(full); found || err != nil {
-		return !r.deleted, err
+	if r, found := pending.find(full); found {
+		return !r.deleted, nil
 	}
 	return v.get(full, func([]byte) error { return nil })
 }

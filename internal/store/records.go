@@ -34,11 +34,11 @@ func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 }
 
 // Record returns the record at path, or the zero Entry.
-func (v View) Record(copyID uint64, path string, pending Pending) (atp.Entry, error) {
+func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry, err error) {
 	k := v.Shard.key(tagRow).u64(copyID).str(path)
-	r, found, err := pending.find(k)
+	r, found := pending.find(k)
 	// Only a fold removes a row, and the store has its value before and after.
-	if (!found || r.deleted) && err == nil {
+	if !found || r.deleted {
 		r.value, err = v.copyOf(k)
 		found = r.value != nil
 	}

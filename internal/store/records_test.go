@@ -101,7 +101,7 @@ func sameEntry(a, b atp.Entry) bool {
 	return a.Path == b.Path && a.CID == b.CID && bytes.Equal(a.Record, b.Record) && (a.Record == nil) == (b.Record == nil)
 }
 
-func (d *disk) lookUp(m model, pending Pending, paths ...string) {
+func (d *disk) lookUp(m model, pending *Pending, paths ...string) {
 	for _, path := range paths {
 		e, err := d.Record(testCopy, path, pending)
 		require.NoError(d.t, err)
@@ -130,12 +130,12 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 				d.apply(d.edit(m, d.rng.IntN(busy), rewritten))
 				step, err := d.Fold(testCopy, from, 1)
 				require.NoError(t, err)
-				pending := Pending{d.edit(m, d.rng.IntN(busy), rewritten), d.Shard.NewWrites()}
+				pending := []*Writes{d.edit(m, d.rng.IntN(busy), rewritten), d.Shard.NewWrites()}
 				step.WriteTo(pending[1], rewritten)
 				pending = append(pending, d.edit(m, d.rng.IntN(busy), rewritten))
 				for _, w := range pending {
 					for _, r := range step.rows[:min(len(step.rows), 10)] {
-						d.lookUp(m, pending, string(r.key), d.path())
+						d.lookUp(m, pendingOf(pending...), string(r.key), d.path())
 					}
 					d.apply(w)
 				}

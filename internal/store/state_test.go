@@ -141,7 +141,7 @@ func TestAForgeryDoesNotReplaceTheFrameThatItImitates(t *testing.T) {
 		w.PutInbox(1, r)
 		w.PutInbox(2, r)
 	}
-	have, err := d.InInbox(1, rows[0].Key, Pending{w})
+	have, err := d.InInbox(1, rows[0].Key, pendingOf(w))
 	require.True(t, have && err == nil)
 	d.apply(w)
 	stored, err := d.Inbox(1, "", 10)

@@ -109,27 +109,3 @@ func eachRow(repr []byte, fn func(row)) error {
 		}
 	}
 }
-
-// findRow returns a batch's last write to k.
-func findRow(repr, k []byte) (last row, found bool, err error) {
-	err = eachRow(repr, func(r row) {
-		if bytes.Equal(r.key, k) {
-			last, found = r, true
-		}
-	})
-	return last, found, err
-}
-
-// Pending is one repo's writes that may not have reached the store, oldest
-// first. They are searched only when a change needs an earlier value, which is
-// rare enough to need no index.
-type Pending []*Writes
-
-func (p Pending) find(k []byte) (row, bool, error) {
-	for i := len(p) - 1; i >= 0; i-- {
-		if r, ok, err := findRow(p[i].Repr(), k); ok || err != nil {
-			return r, ok, err
-		}
-	}
-	return row{}, false, nil
-}

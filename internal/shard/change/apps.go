@@ -16,13 +16,15 @@ import (
 
 // RunApps gives the change to each app that wants says is to have it. base is
 // the repo before the change, and pending its writes that may not be applied.
-func (p *Prepared) RunApps(base *actor.State, pending store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) (err error) {
+func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) (err error) {
 	s := p.shard
 	p.repo = base.ID
 	if base.Damaged && (change.Kind == app.Purge || change.Kind == app.Snapshot && change.Rev != base.Rev) {
 		p.unsure = change.DID
 	}
-	draft := store.NewDraft(s.View.Shard, base.ID, &draftAhead{Prepared: p, base: base, pending: pending})
+	ahead := &draftAhead{Prepared: p, base: base, pending: pending}
+	defer ahead.closeRows()
+	draft := store.NewDraft(s.View.Shard, base.ID, ahead)
 	defer draft.Close()
 	var failure error // of the engine's own, while an app was running
 	change.Ops = p.iterate(ops, &failure)

@@ -16,6 +16,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
+// usualBytes holds the writes of most commits.
+const usualBytes = 512
+
 // Shard is where changes are made.
 type Shard struct {
 	Log   *entry.Log
@@ -64,7 +67,7 @@ type Prepared struct {
 
 // Prepare begins a change on top of base. It must be published or abandoned.
 func (s *Shard) Prepare(ctx context.Context, base *actor.State, class actor.Class, paced bool) *Prepared {
-	p := &Prepared{shard: s, ctx: ctx, class: class, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites()}
+	p := &Prepared{shard: s, ctx: ctx, class: class, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites().Reserve(usualBytes)}
 	p.filters = s.filters.Load() // After the apps, whose generation rises after each change of it.
 	if base.Loaded() {
 		p.keep(base.Filters)

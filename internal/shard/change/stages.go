@@ -9,8 +9,9 @@ import (
 type draftAhead struct {
 	*Prepared
 	base    *actor.State
-	pending store.Pending
-	shown   int // so many of its stages are in the store
+	pending *store.Pending
+	shown   int            // so many of its stages are in the store
+	rows    *store.AppRows // once a read has opened them
 }
 
 func (d *draftAhead) Writes() (*store.Writes, error) {
@@ -18,7 +19,7 @@ func (d *draftAhead) Writes() (*store.Writes, error) {
 	return d.Prepared.Writes, err
 }
 
-func (d *draftAhead) Earlier(k []byte, stages []store.Layer) ([]byte, error) {
+func (d *draftAhead) Earlier(k []byte, stages []store.Layer) (_ []byte, err error) {
 	if d.base.Rev == 0 && len(stages) == 0 {
 		return nil, nil // No app has seen the repo.
 	}
@@ -27,6 +28,22 @@ func (d *draftAhead) Earlier(k []byte, stages []store.Layer) ([]byte, error) {
 			return nil, err
 		}
 		d.shown = len(stages)
+		d.closeRows()
 	}
-	return d.shard.View.Earlier(k, stages, d.pending)
+	if d.rows == nil {
+		if d.rows, err = d.shard.View.OpenAppRows(); err != nil {
+			return nil, err
+		}
+	}
+	if d.paced {
+		defer d.closeRows() // A large change would hold on to the store's memtables for minutes.
+	}
+	return d.rows.Earlier(k, stages, d.pending)
+}
+
+func (d *draftAhead) closeRows() {
+	if d.rows != nil {
+		_ = d.rows.Close() // Each read has reported its own failure.
+		d.rows = nil
+	}
 }

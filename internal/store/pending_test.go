@@ -1,0 +1,42 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func pendingOf(writes ...*Writes) *Pending { return &Pending{writes: writes} }
+
+func TestPendingFindsTheLastWriteThatItStillHas(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	anyKey := func() []byte { return fmt.Append(nil, rng.IntN(30)) }
+	var p Pending
+	for i := range 20_000 {
+		switch n := rng.IntN(5); {
+		case n < 2 && len(p.writes) < 20:
+			w := Shard(0).NewWrites()
+			for range rng.IntN(4) {
+				w.set(anyKey(), fmt.Append(nil, i))
+				w.delete(anyKey())
+			}
+			p.Add(w)
+		case n < 4 && len(p.writes) > 0:
+			p.DropOldest()
+		default:
+			k, want := anyKey(), row{}
+			for _, w := range p.writes {
+				must(eachRow(w.Repr(), func(r row) {
+					if string(r.key) == string(k) {
+						want = r
+					}
+				}))
+			}
+			have, found := p.find(k)
+			require.Equal(t, want, have)
+			require.Equal(t, want.key != nil, found)
+		}
+	}
+}
