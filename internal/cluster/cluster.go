@@ -59,6 +59,7 @@ type Cluster struct {
 	briefed    atomic.Pointer[time.Time] // when the controller last called
 	untrusted  atomic.Pointer[[]int]     // slots whose replicas have not caught up since the start
 	controller atomic.Pointer[controller]
+	gauge      gauge
 	claim      atomic.Pointer[claim] // a cluster that expects one of its members at this address
 
 	viewMu   sync.Mutex // orders changes of view

@@ -34,8 +34,9 @@ type controller struct {
 	current *layout
 
 	// These belong to round.
-	last  *picture
-	nodes map[NodeID]*history
+	last   *picture
+	nodes  map[NodeID]*history
+	relief relief
 }
 
 // history is what the controller has seen of a node during its own term.
@@ -137,7 +138,13 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	if err != nil {
 		return false
 	}
-	moves := p.planLeads(func(id NodeID) bool { return now.Sub(ctl.nodes[id].steady) >= steadyAfter })
+	ready := func(id NodeID) bool { return now.Sub(ctl.nodes[id].steady) >= steadyAfter }
+	moves := p.planLeads(ready)
+	for id, relief := range ctl.relief.plan(p, ready, now) {
+		if len(moves[id]) == 0 {
+			moves[id] = relief
+		}
+	}
 	orders := map[NodeID]order{}
 	for id := range p.reports {
 		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.leftovers(id)}); len(o.Moves)+len(o.Drop) > 0 {
@@ -241,6 +248,10 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 			defer c.dropping.Unlock()
 			c.drop(o)
 		})
+	}
+	if len(o.Moves) > 0 && o.Moves[0].Relief {
+		c.log.Info("this node's cores are full, so it hands a shard's lead to a node with some to spare", "shard", o.Moves[0].Slot, "to", o.Moves[0].To)
+		c.gauge.relieved(time.Now())
 	}
 	c.moveLeads(ctx, o.Moves)
 	return struct{}{}, nil

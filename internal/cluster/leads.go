@@ -23,12 +23,13 @@ const (
 
 // leadMove asks a group's leader to step aside for To.
 type leadMove struct {
-	Slot int
-	To   NodeID
+	Slot   int
+	To     NodeID
+	Relief bool `cbor:",omitempty"` // see relief.go
 }
 
 // planLeads returns the moves for each leader to make. Leads leave a node that
-// is unfit for them at once, and otherwise go to ready nodes that have at least two fewer.
+// is unfit for them at once, and otherwise go to ready nodes that have at least two fewer and have not been relieved.
 func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
 	for _, g := range p.groups[:p.Shards] {
@@ -46,17 +47,14 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 		}
 		var to NodeID
 		for _, id := range g.Voters {
-			if id == g.Leader || !slices.Contains(g.CaughtUp, id) || !slices.Contains(p.Place[slot], id) || !p.fit(id, g) {
-				continue
-			}
-			if (forced || ready(id)) && (to == 0 || leads[id] < leads[to]) {
+			if p.canTakeOver(id, g) && (forced || ready(id) && !p.reports[id].Work.Relieved) && (to == 0 || leads[id] < leads[to]) {
 				to = id
 			}
 		}
 		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 || given[to] >= leadsPerRound) {
 			continue
 		}
-		moves[g.Leader] = append(moves[g.Leader], leadMove{slot, to})
+		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to})
 		if slot != p.metaSlot() {
 			leads[g.Leader]--
 			leads[to]++
@@ -64,6 +62,11 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 		}
 	}
 	return moves
+}
+
+// canTakeOver reports whether one of g's voters could lead it in its leader's place.
+func (p *picture) canTakeOver(id NodeID, g *ledGroup) bool {
+	return id != g.Leader && slices.Contains(g.CaughtUp, id) && slices.Contains(p.Place[g.Slot], id) && p.fit(id, g)
 }
 
 // fit reports whether a node should lead g, given the other voters.
@@ -153,7 +156,7 @@ func (c *Cluster) handOver() {
 			case s.Leader == 0:
 				electing = electing || s.Ready && len(heirs) > len(s.Voters)/2
 			case NodeID(s.Leader) == c.id && len(heirs) > 0 && !slices.ContainsFunc(moves, func(m leadMove) bool { return m.Slot == slot }):
-				moves = append(moves, leadMove{slot, NodeID(heirs[0])}) // Better a lagging or draining successor than an election.
+				moves = append(moves, leadMove{Slot: slot, To: NodeID(heirs[0])}) // Better a lagging or draining successor than an election.
 			}
 		}
 		c.moveLeads(ctx, moves)

@@ -51,6 +51,7 @@ type report struct {
 	Stopping bool
 	Rival    string // a node of another cluster that takes this address for one of its own
 	Health   replica.Health
+	Work     workload
 	Held     []int      // slots with a replica there
 	Unready  int        // replicas that are not caught up
 	Arriving int        // those of them that are being added, and do not vote yet
@@ -107,7 +108,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		c.briefed.Store(new(time.Now()))
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health()}
+	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health(), Work: c.workload()}
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}
