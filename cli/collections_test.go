@@ -27,6 +27,7 @@ func TestCollectionsAreChangedOnlyAsAsked(t *testing.T) {
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "host-down", Host: "all", Name: "down"}))
 	must(t, "collections", "set", node, "app.bsky.feed.*")
 	shows(`Changing 100% of the repos checked, [1-9]\d* to fetch again`)
+	require.Contains(t, must(t, "status", node), "Changing 100%")
 	require.Equal(t, "NotFetchedYet", m.Refusal("/xrpc/com.atproto.repo.listRecords?collection="+likes+"&repo="+m.Net.Active()[0].DID()))
 	require.NoError(t, m.Net.End("down"))
 	shows(`^Collections app.bsky.feed.\*$`)

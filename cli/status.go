@@ -52,6 +52,9 @@ func printStatus(t *table, s server.Status) {
 	} else if l != nil {
 		t.row("First load", "no finish time: "+l.Why)
 	}
+	if s.Repos != nil && s.Repos.Kept.Changing {
+		printKept(t, s.Repos.Kept)
+	}
 	if s.Directory != nil {
 		t.row("Directory", s.Directory.Summary)
 	}

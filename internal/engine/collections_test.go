@@ -128,3 +128,35 @@ func TestCollectionsWidenAndNarrowOnARunningMirror(t *testing.T) {
 	_, err = Start(ctx, other)
 	require.ErrorContains(t, err, `"collections set"`)
 }
+
+func TestADamagedCopyIsRepairedBeforeItsCollectionsChange(t *testing.T) {
+	w := newWorld(t, sized(64, 2, 200), quiet, func(c *Config) {
+		c.Collections, c.Apps = []string{postCollection}, []app.Config{activeLedger(1, wholeOps)}
+	})
+	w.converge()
+	w.falsify(w.net.Repo(0).DID(), postCollection+"/never", falsehood)
+	require.NoError(t, w.node.SetCollections(t.Context(), []string{likeCollection}))
+	w.awaitKept(settled)
+	w.awaitCounts("active", func(c string) bool { return c == likeCollection })
+	require.EqualValues(t, 1, w.node.Stats().Scrub.Marked)
+}
+
+func TestAGapIsRepairedWhileAFetchForNewCollectionsYields(t *testing.T) {
+	w := newWorld(t, sized(65, 1, 50), func(c *Config) { c.Collections = []string{postCollection} })
+	w.converge()
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "all", Name: "down"}))
+	require.NoError(t, w.node.SetCollections(t.Context(), []string{"*"}))
+	w.awaitKept(func(k query.Kept) bool { return k.Checked == 1 && k.ToFetch == 1 })
+	w.node.env.Pacer.Behind(time.Now().Add(time.Hour))
+	w.eventually(func() error {
+		if w.node.Stats().Paused == "" {
+			return errors.New("nothing is yielding")
+		}
+		return nil
+	})
+	require.NoError(t, w.net.End("down"))
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "rewrite", Repo: "0"}))
+	w.converge()
+	w.awaitKept(settled)
+	w.audit()
+}
