@@ -131,7 +131,7 @@ func awaitUpgrade(t *testing.T, engine *atmirror.Engine) {
 		var status server.Status
 		require.NoError(c, json.NewDecoder(resp.Body).Decode(&status))
 		require.Zero(c, status.Nodes["local"].Layers.Format1)
-		require.False(c, status.Nodes["local"].Started.IsZero())
+		require.Positive(c, status.Nodes["local"].Layers.Layers, "the node has not looked yet")
 	})
 }
 

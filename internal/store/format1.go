@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,6 +42,28 @@ func (v View) drainOldStage(id uint64, commit func(*Writes) error) error {
 			w.delete(v.Shard.key(tagOldPublished).u64(id))
 		}
 		if err := commit(w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// oldRows is the app rows of format 1 that have been rewritten and deleted, and may still take up the disk.
+type oldRows struct {
+	shards []Shard
+	bytes  int64
+}
+
+// free adds a shard's, and has them compacted away once they are a fiftieth of the store. Pebble would
+// keep them for long. Doing so for each shard would rewrite the upper levels each time, which takes seconds.
+func (o *oldRows) free(ctx context.Context, db *pebble.DB, s Shard, bytes int64) error {
+	if o.shards, o.bytes = append(o.shards, s), o.bytes+bytes; uint64(o.bytes) < DiskBytes(db)/50 {
+		return nil
+	}
+	shards := o.shards
+	*o = oldRows{}
+	for _, s := range shards {
+		if err := db.Compact(ctx, s.key(tagApp), s.key(tagApp).end(), false); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ var (
 	beforeListing = crashpoint.New("merge-before-listing")
 	// The new list is in a memtable: whether or not that is flushed, each row must count once.
 	afterListing = crashpoint.New("merge-after-listing")
-	// A shard's rows of format 1 are deleted, and their space is free: the other shards must go on from there.
+	// A shard's rows of format 1 are deleted, and their space may be free: the other shards must go on from there.
 	afterUpgrade = crashpoint.New("upgrade-after-shard")
 )
 
@@ -68,13 +68,9 @@ func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 	if failure != nil || m.inputs[0].tag != tagApp {
 		return failure
 	}
-	// Pebble would keep the old rows for long, and an upgrade is to need room for only one shard's.
-	old := m.shard.key(tagApp)
-	if err := m.DB.Compact(ctx, old, old.end(), false); err != nil {
-		return err
-	}
+	err = m.oldRows.free(ctx, m.DB, m.shard, m.inputs[0].bytes)
 	afterUpgrade.Hit()
-	return nil
+	return err
 }
 
 func (m *merge) write(ctx context.Context) error {

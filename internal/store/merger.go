@@ -52,6 +52,7 @@ type Merger struct {
 	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
 	failures atomic.Int64
 	merged   atomic.Bool // since the last reclaiming
+	oldRows  oldRows     // belongs to the one worker that rewrites
 
 	// The rest belongs to Run.
 	shards  []*candidate

@@ -70,7 +70,7 @@ func Open(o Options) (*pebble.DB, error) {
 		}
 	}
 	opts := &pebble.Options{
-		FS:                          &bufferedFS{blobCheckingFS{cmp.Or(o.FS, vfs.Default), damaged}}, // A pointer, as Ingest compares it.
+		FS:                          &bufferedFS{blobCheckingFS{markerSyncingFS{cmp.Or(o.FS, vfs.Default)}, damaged}}, // A pointer, as Ingest compares it.
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      sumMerger,

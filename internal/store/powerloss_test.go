@@ -1,0 +1,61 @@
+package store
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// The disk is copied before each sync of a store that opens, merges twice and flushes.
+func TestPowerLossAtEachSyncOfAMerge(t *testing.T) {
+	t.Parallel()
+	before := newAppModel(newDisk(t, 1)).lead()
+	before.fill()
+	require.NoError(t, before.db.Flush())
+
+	fs, rng := before.fs.CrashClone(vfs.CrashCloneCfg{}), rand.New(rand.NewPCG(1, 0))
+	var mu sync.Mutex
+	var left []*vfs.MemFS
+	var done atomic.Bool
+	watched := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && !done.Load() {
+			mu.Lock()
+			defer mu.Unlock()
+			copies := 3
+			if strings.Contains(op.Path, "marker") { // Several names are not synced then, of which any may be lost.
+				copies = 24
+			}
+			for i := range copies {
+				left = append(left, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * min(i, 1), RNG: rng}))
+			}
+		}
+		return nil
+	}))
+	db, err := Open(Options{Dir: "data", FS: watched, Cache: NewCache(8 << 20), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	m := newAppModel(&disk{View{before.Shard, db}, t, db, fs, before.rng})
+	require.NoError(t, m.mergeOf(1, 4).run(t.Context(), unguarded))
+	m.mergeAll()
+	require.NoError(t, db.Flush())
+	done.Store(true)
+	require.NoError(t, db.Close())
+
+	require.Greater(t, len(left), 20)
+	for _, fs := range left {
+		t.Run("", func(t *testing.T) {
+			after := newAppModel(openDisk(t, 1, fs))
+			after.private, after.index, after.sums = before.private, before.index, before.sums
+			after.compare()
+			after.lead().mergeAll()
+			after.compare()
+			require.Zero(t, after.count(tagStage)+after.count(tagOpened))
+		})
+	}
+}
