@@ -92,7 +92,7 @@ type Node struct {
 	cluster *cluster.Cluster
 	env     *shard.Env
 	calls   calls
-	frames  *cluster.Duties[streamRequest]
+	frames  streamCalls
 	started time.Time
 
 	views    *query.Views
@@ -236,7 +236,7 @@ func (n *Node) wire() {
 	n.wireReads()
 	n.wireErasures()
 	n.register()
-	n.frames = cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
+	n.frames = n.registerStreamCalls()
 	if cfg.Register != nil {
 		cfg.Register(n)
 	}

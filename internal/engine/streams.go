@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -21,6 +22,23 @@ const routeFrom = 4
 type streamRequest struct {
 	Origin string
 	firehose.Request
+}
+
+// trialRequest asks a node how fast it can read a relay from a cursor.
+type trialRequest struct {
+	Origin string
+	After  atp.Seq
+}
+
+// streamCalls share the reading of relays among the nodes.
+type streamCalls struct {
+	*cluster.Duties[streamRequest]
+	handover *cluster.Handover[streamRequest, trialRequest, float64]
+}
+
+func (n *Node) registerStreamCalls() streamCalls {
+	duties := cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
+	return streamCalls{duties, cluster.RegisterHandover(duties, "frames.try", n.tryStream)}
 }
 
 // routedStreams is how many relays have a reader.
@@ -64,38 +82,66 @@ func (n *Node) openStreams() {
 		})
 		n.env.Sources[i].Router = router
 		n.wg.Go(router.Wait)
+		n.wg.Go(func() { n.offerWhileSlow(router, src.Origin, place) })
 	}
 	n.wg.Go(func() { n.frames.Watch(n.ctx, n.routedStreams) })
-	n.wg.Go(n.giveUpSlowStreams)
 }
 
-// giveUpSlowStreams lets another node read for the cluster if this one's way to
-// a relay is too narrow. The relay itself may be what is slow, so it is not done
-// often, nor when the other nodes have relays of their own to read.
-func (n *Node) giveUpSlowStreams() {
+// offerAgainAfter spaces the trials, which are a load on a relay that may be slow itself.
+const offerAgainAfter = 30 * time.Second
+
+// offerWhileSlow lets another node read for the cluster if this one's way to a
+// relay is too narrow, unless the other nodes have relays of their own to read.
+func (n *Node) offerWhileSlow(router *firehose.Router, origin string, place int) {
 	for syncx.Sleep(n.ctx, 100*time.Millisecond) {
-		for _, src := range n.env.Sources {
-			if st := src.Status(); st.Slow && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
-				n.cfg.Logger.Warn("the stream arrives slower than it is written, so another node will read it", "stream", st.URL)
-				n.frames.Decline()
-				syncx.Sleep(n.ctx, time.Minute)
+		if st := router.Status(); st.Slow && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
+			if n.offerStream(router, origin, place) {
+				n.cfg.Logger.Warn("the stream arrives slower than it is written, so a node that gets it faster will read it", "stream", st.URL)
+			} else {
+				n.cfg.Logger.Warn("the stream is falling behind, and no other node gets it faster", "stream", st.URL)
 			}
+			syncx.Sleep(n.ctx, offerAgainAfter)
 		}
 	}
+}
+
+func (n *Node) offerStream(router *firehose.Router, origin string, place int) (taken bool) {
+	return n.frames.handover.Offer(n.ctx, place, func(try func(trialRequest) (float64, error)) bool {
+		return router.Outrun(n.ctx, func(after atp.Seq) float64 {
+			rate, _ := try(trialRequest{origin, after}) // A node that fails has no rate.
+			return rate
+		})
+	})
+}
+
+func (n *Node) tryStream(ctx context.Context, req trialRequest) (rate float64, err error) {
+	router, err := n.routerOf(req.Origin)
+	if err != nil {
+		return 0, err
+	}
+	return router.Try(ctx, req.After), nil
 }
 
 func (n *Node) serveFrames(ctx context.Context, req streamRequest, w io.Writer) error {
+	router, err := n.routerOf(req.Origin)
+	if err != nil {
+		return err
+	}
+	return router.Serve(ctx, req.Request, w)
+}
+
+func (n *Node) routerOf(origin string) (*firehose.Router, error) {
 	select {
 	case <-n.wired:
 	default:
-		return cluster.ErrRetry
+		return nil, cluster.ErrRetry
 	}
 	for _, src := range n.env.Sources {
-		if src.Origin == req.Origin {
-			return src.Serve(ctx, req.Request, w)
+		if src.Origin == origin {
+			return src.Router, nil
 		}
 	}
-	return fmt.Errorf("%s was not given this relay", n.cluster.Name())
+	return nil, fmt.Errorf("%s was not given this relay", n.cluster.Name())
 }
 
 // releaseFrames frees the frames that no leader of a shard will need again.

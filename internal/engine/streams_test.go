@@ -1,14 +1,19 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -99,6 +104,50 @@ func TestALargeClusterOutlivesItsReader(t *testing.T) {
 	for _, n := range rest {
 		require.Zero(t, n.node.Stats().Repairs, "every commit came on the stream")
 	}
+}
+
+func TestASlowReaderHandsOverOnlyToANodeThatIsFaster(t *testing.T) {
+	network := small(64, 20)
+	network.Traffic = traffic(100, 3*time.Minute)
+	w := newWorld(t, network, quiet)
+	var links []*rate.Limiter
+	nodes := w.grow(routeFrom, func(c *Config) {
+		links = append(links, rate.NewLimiter(rate.Inf, 1<<10))
+		c.Net = testenv.Narrow{Network: machine.TCP, To: w.net.RelayURL(), Limiter: links[len(links)-1]}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	defer cancel()
+	playing.Go(func() { _ = w.net.Play(ctx) })
+	reader := w.awaitReader(nodes)
+	for i, link := range links {
+		if link.SetLimit(10 << 10); nodes[i] == reader {
+			link.SetLimit(40 << 10)
+		}
+	}
+	src := reader.node.env.Sources[0]
+	require.False(t, reader.node.offerStream(src.Router, src.Origin, 0))
+	require.True(t, reader.node.frames.Mine(0))
+
+	// The last in line has the only wide link.
+	last := len(nodes) - 1
+	if nodes[last] == reader {
+		last--
+	}
+	links[last].SetLimit(rate.Inf)
+	w.eventually(func() error {
+		if !reader.node.offerStream(src.Router, src.Origin, 0) {
+			return errors.New("no node was faster")
+		}
+		return nil
+	})
+	w.eventually(func() error {
+		if !nodes[last].node.frames.Mine(0) || reader.node.frames.Mine(0) {
+			return errors.New("another node reads")
+		}
+		return nil
+	})
 }
 
 func TestAReaderThatGivesUpIsReplaced(t *testing.T) {

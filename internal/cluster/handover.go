@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+)
+
+// Handover passes a job to a member that has shown that it would do it better.
+type Handover[Job, Req, Resp any] struct {
+	duties  *Duties[Job]
+	trial   *NodeMethod[Req, Resp]
+	decline *NodeMethod[struct{}, struct{}]
+}
+
+// RegisterHandover adds the trial by which members show that. Call it before Start.
+func RegisterHandover[Job, Req, Resp any](d *Duties[Job], name string, trial func(context.Context, Req) (Resp, error)) *Handover[Job, Req, Resp] {
+	return &Handover[Job, Req, Resp]{
+		duties: d, trial: RegisterNode(d.c, name, trial),
+		decline: RegisterNode(d.c, name+".decline", func(context.Context, struct{}) (struct{}, error) {
+			d.Decline()
+			return struct{}{}, nil
+		}),
+	}
+}
+
+// Offer goes through the members that would have this node's job next, until better accepts one.
+// That one then has it, since this node and those between decline. If there is none, nothing changes.
+func (h *Handover[Job, Req, Resp]) Offer(ctx context.Context, job int, better func(try func(Req) (Resp, error)) bool) bool {
+	d := h.duties
+	for passed := []NodeID{d.c.id}; ctx.Err() == nil && d.Mine(job); {
+		heir, _ := d.c.view.Load().onDuty(job, slices.Concat(passed, *d.absent.Load()))
+		if heir == 0 {
+			break
+		}
+		if better(func(req Req) (Resp, error) {
+			result := h.trial.callEach(ctx, []NodeID{heir}, func(NodeID) Req { return req })[0]
+			return result.Resp, result.Err
+		}) {
+			h.decline.callEach(ctx, passed, func(NodeID) struct{} { return struct{}{} })
+			return true
+		}
+		passed = append(passed, heir)
+	}
+	return false
+}
