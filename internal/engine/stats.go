@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -72,6 +73,8 @@ type Stats struct {
 	StreamLateSeconds float64 `json:"stream_late_s"`
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
+	// Pace says how much of the node bulk work may have.
+	Pace pace.State `json:"pace"`
 
 	// Directory is set on the node that reads the directory's export.
 	Directory *identity.Progress `json:"directory,omitempty"`
@@ -99,7 +102,8 @@ func (n *Node) Stats() Stats {
 	s.Scrub.Folds = c.Folds.Load()
 	s.Directory = n.env.Resolver.Progress()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
-	s.StreamLateSeconds = n.env.Pacer.StreamLate(time.Now()).Seconds()
+	s.Pace = n.env.Pacer.State()
+	s.StreamLateSeconds = n.env.Pacer.Lateness().OnTheWay.Seconds()
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}

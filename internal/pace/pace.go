@@ -1,7 +1,18 @@
-// Package pace shares a node's CPU and log among the stream, repairs, backfill and reads.
+// Package pace shares a node's CPU, disk and links among the stream, repairs, backfill and reads.
+//
+// Go has no priorities, a link has none, and a log is in order. So live work is protected by never
+// letting much other work stand in front of it. One signal, the [Lateness] of live commits, steers one
+// share of the node, to which all bulk work is held in steps of about a millisecond.
+//
+//	Live commits       never wait, but take turns by age when there are too many (turns.go)
+//	Repairs            have cores of their own, and are never slowed
+//	Reads              are rationed only in an overload
+//	Loads that began   keep to the share (share.go), and end even in an overload
+//	New loads, upkeep  begin only while the share has room and the stream is on time
 package pace
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -16,60 +27,49 @@ import (
 )
 
 const (
-	// Live lag above brakeLag narrows the window by a fifth, at most once in
-	// brakeEvery. It widens again, to double in brakeEases.
-	brakeLag     = 45 * time.Millisecond
-	brakeEvery   = 100 * time.Millisecond
-	brakeEases   = 2 * time.Second
-	maxNarrowing = 8
-	// pauseLag is the live lag above which backfill stops.
-	pauseLag = 100 * time.Millisecond
-	// overloadLag is the live lag that stopping backfill has evidently not cured. It counts for overloadFor.
-	overloadLag = 250 * time.Millisecond
-	overloadFor = 500 * time.Millisecond
-	// behindPause stops backfill after a frame from the stream's backlog.
-	behindPause = 500 * time.Millisecond
-	// A downloaded repo whose commits are waiting yields for hurryAfter at most,
-	// unless it is over HurryBytes, and would be late anyway.
+	// pauseLateness stops new bulk work.
+	pauseLateness = 100 * time.Millisecond
+	// The relay itself may be what is late, so for that cause a pause has a break once in breakEvery.
+	breakEvery = 5 * time.Second
+	breakFor   = 200 * time.Millisecond
+	// overloadLateness on the node is more than bulk work can have caused.
+	overloadLateness = 250 * time.Millisecond
+	// A downloaded repo whose commits are waiting yields to a strained store for hurryAfter at most.
 	hurryAfter = time.Second
+	// HurryBytes is the largest export that is hurried so. A larger one would be late anyway.
 	HurryBytes = 64 << 20
 )
 
-// Pacer admits a node's bulk work so that the stream does not feel it.
-//
-// Go has no priorities, and Pebble makes batches visible in order, so live work
-// is protected by never letting much bulk work stand in front of it: a few
-// cores are kept free, and only a few tens of milliseconds of bulk writes may be
-// on their way through the log. That window narrows as live lag rises, and
-// backfill stops while lag is high, the stream is behind or any replica's store
-// is strained. Repairs have cores of their own and are never stopped. Nor for
-// long is a download that commits are waiting for.
+// Pacer admits one node's work.
 type Pacer struct {
+	cores                      float64
 	repairCores, backfillCores *semaphore.Weighted
 	hurriedCores, queryCores   *semaphore.Weighted
 	pageCores                  *semaphore.Weighted
 	hurried                    atomic.Int32 // loads whose patience has ended
 	window                     *semaphore.Weighted
+	windowSize                 int64
 	checks                     chan func() // see CheckAhead
 	turns                      *turns
-	windowSize                 int64
+	cpu, link                  *bucket
+	starts                     *semaphore.Weighted
+	flowingAt                  atomic.Pointer[time.Time]
 
-	mu          sync.Mutex
-	lowLag      recentLow
-	transit     transit
-	narrowing   float64 // as of brakedAt
-	brakedAt    time.Time
-	pausedUntil time.Time
-	pausedFor   string
-	overloadAt  time.Time
-	reason      string // why backfill last had to wait
-	reasonAt    time.Time
+	mu           sync.Mutex
+	lag, age     gauge
+	judgedAt     time.Time
+	behindAt     time.Time
+	overloadedAt time.Time
+	share, used  float64 // in cores
+	reason       string  // why bulk work last had to wait
+	reasonAt     time.Time
 }
 
 // New returns a pacer sized for this process.
 func New() *Pacer {
 	cores := int64(runtime.GOMAXPROCS(0))
 	p := &Pacer{
+		cores:         float64(cores),
 		repairCores:   semaphore.NewWeighted(max(2, cores/2)),
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
@@ -78,59 +78,44 @@ func New() *Pacer {
 		checks:        make(chan func(), 4096),
 		turns:         newTurns(int(cores)),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
+		cpu:           newBucket(),
+		link:          newBucket(),
+		starts:        semaphore.NewWeighted(1),
+		lag:           gauge{quantile: 0.9, least: 1, memory: lagMemory},
+		age:           gauge{quantile: 0.5, least: ageSamples, memory: ageMemory},
+		share:         float64(cores) / 4,
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)
 	return p
 }
 
-// cost estimates how long a replica takes to log and apply some writes, and so
-// how much of the window they take.
-func (p *Pacer) cost(rows, bytes int) int64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return min(int64(float64(rows*1500+bytes*4)*p.narrowingLocked(time.Now())), p.windowSize)
+// State is what the status shows of a pacer.
+type State struct {
+	// LateSeconds is how much later than usual commits are applied, from their arrival on.
+	LateSeconds float64 `json:"late_s"`
+	// Share is how many cores' worth of bulk work is allowed, and Used how many there has just been.
+	// Both are 0 while no commits come, since nothing is held back then.
+	Share      float64 `json:"share_cores"`
+	Used       float64 `json:"used_cores"`
+	Overloaded bool    `json:"overloaded,omitempty"`
 }
 
-// narrowingLocked returns how many times narrower the window is than at rest.
-func (p *Pacer) narrowingLocked(now time.Time) float64 {
-	return max(1, p.narrowing*math.Exp2(-float64(now.Sub(p.brakedAt))/float64(brakeEases)))
+// State is as of now.
+func (p *Pacer) State() State {
+	s := State{LateSeconds: p.Lateness().OnTheNode.Round(time.Millisecond).Seconds(), Overloaded: p.Overloaded()}
+	if p.flowing() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s.Share, s.Used = math.Round(100*p.share)/100, math.Round(100*p.used)/100
+	}
+	return s
 }
 
-func (p *Pacer) brakeLocked(now time.Time) {
-	if now.Sub(p.brakedAt) > brakeEvery {
-		p.narrowing, p.brakedAt = min(1.25*p.narrowingLocked(now), maxNarrowing), now
-	}
-}
-
-func (p *Pacer) pauseLocked(until time.Time, why string) {
-	if until.After(p.pausedUntil) {
-		p.pausedUntil, p.pausedFor = until, why
-	}
-}
-
-// Observe takes the lag of the newest commit in an entry.
-func (p *Pacer) Observe(lag time.Duration, now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	// A slow disk or a distant replica raises even the lowest lag, and holding
-	// backfill back would not bring that down.
-	floor := 2 * p.lowLag.add(lag, now, 10*time.Second)
-	if lag > max(brakeLag, floor) {
-		p.brakeLocked(now)
-	}
-	if over := lag - max(pauseLag, floor); over > 0 {
-		p.pauseLocked(now.Add(min(over, pauseLag)), "live lag is high")
-	}
-	if lag > max(overloadLag, floor) {
-		p.overloadAt = now
-	}
-}
-
-// Overloaded reports whether the stream is late even with backfill stopped.
+// Overloaded reports whether the stream has just been later than stopping backfill would cure.
 func (p *Pacer) Overloaded() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Since(p.overloadAt) < overloadFor
+	return time.Since(p.overloadedAt) < latenessLasts
 }
 
 // Query admits a read of an app's state. They cost whatever their callers choose,
@@ -152,13 +137,6 @@ func (p *Pacer) ration(ctx context.Context, cores *semaphore.Weighted) (release 
 	return hold(ctx, cores, 1)
 }
 
-// Behind says that a shard is working through old frames, which the lag since their arrival does not show.
-func (p *Pacer) Behind(now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.pauseLocked(now.Add(behindPause), "the stream is being caught up with")
-}
-
 // Paused says why backfill has had to wait in the last second, or returns "".
 func (p *Pacer) Paused() string {
 	p.mu.Lock()
@@ -169,29 +147,47 @@ func (p *Pacer) Paused() string {
 	return p.reason
 }
 
-// Wait blocks backfill while live lag is high, or while held returns a reason.
+// pause says why no bulk work may begin, or returns "".
+func (p *Pacer) pause() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	switch l := p.latenessLocked(now); {
+	case now.Sub(p.behindAt) < latenessLasts:
+		return "the stream is being caught up with"
+	case l.OnTheNode > pauseLateness:
+		return "live lag is high"
+	case l.total() > pauseLateness && now.Sub(now.Truncate(breakEvery)) >= breakFor:
+		return "the stream is arriving late"
+	}
+	return ""
+}
+
+// Wait blocks new bulk work while the stream is late, or while held returns a reason.
 func (p *Pacer) Wait(ctx context.Context, class actor.Class, held func() string) error {
-	return p.waitWhile(ctx, func() bool { return class != actor.Repair }, held)
+	if class == actor.Repair {
+		return ctx.Err()
+	}
+	return p.waitWhile(ctx, func() string { return cmp.Or(held(), p.pause()) })
 }
 
-// carryOn is Wait for work that has begun. A hurried load may be that work, or need what it holds.
+// carryOn is Wait for work that has begun, which only the share slows for the stream's sake.
+// A hurried load may be that work, or need what it holds.
 func (p *Pacer) carryOn(ctx context.Context, class actor.Class, held func() string) error {
-	return p.waitWhile(ctx, func() bool { return class != actor.Repair && p.hurried.Load() == 0 }, held)
+	return p.waitWhile(ctx, func() string {
+		if class == actor.Repair || p.hurried.Load() > 0 {
+			return ""
+		}
+		return held()
+	})
 }
 
-func (p *Pacer) waitWhile(ctx context.Context, yielding func() bool, held func() string) error {
-	for yielding() {
-		reason, nap := held(), 20*time.Millisecond
+func (p *Pacer) waitWhile(ctx context.Context, why func() string) error {
+	for reason := why(); reason != ""; reason = why() {
 		p.mu.Lock()
-		now := time.Now()
-		if reason == "" && p.pausedUntil.After(now) {
-			reason, nap = p.pausedFor, p.pausedUntil.Sub(now)
-		}
-		if reason != "" {
-			p.reason, p.reasonAt = reason, now
-		}
+		p.reason, p.reasonAt = reason, time.Now()
 		p.mu.Unlock()
-		if reason == "" || !syncx.Sleep(ctx, nap) {
+		if !syncx.Sleep(ctx, 20*time.Millisecond) {
 			break
 		}
 	}
@@ -209,7 +205,10 @@ func (p *Pacer) Core(ctx context.Context, class actor.Class) (release func(), er
 
 // Begin waits until a change may start, and for a core. Once patience ends it goes ahead of the rest.
 func (p *Pacer) Begin(ctx, patience context.Context, class actor.Class, held func() string) (release func(), err error) {
-	if err = p.Wait(patience, class, held); err == nil {
+	if class != actor.Repair {
+		err = p.waitWhile(patience, held)
+	}
+	if err == nil {
 		release, err = p.Core(patience, class)
 	}
 	if err != nil {
@@ -233,16 +232,6 @@ func (p *Pacer) Patience(ctx context.Context, awaited syncx.Signal) (patience co
 	return patience, func() { timer.Stop(); end() }
 }
 
-// Breathe is for the nth turn of a loop over records. About once a millisecond
-// it lets live work have the core, which Go would take away only after ten.
-func Breathe(ctx context.Context, n int) error {
-	if n%512 != 0 {
-		return nil
-	}
-	runtime.Gosched()
-	return ctx.Err()
-}
-
 func hold(ctx context.Context, s *semaphore.Weighted, n int64) (release func(), err error) {
 	if err := s.Acquire(ctx, n); err != nil {
 		return nil, err
@@ -256,7 +245,8 @@ func (p *Pacer) Admit(ctx context.Context, class actor.Class, held func() string
 	if err := p.carryOn(ctx, class, held); err != nil {
 		return nil, err
 	}
-	return hold(ctx, p.window, p.cost(rows, bytes))
+	// This is about how long a replica takes to log and apply them.
+	return hold(ctx, p.window, min(int64(rows*1500+bytes*4), p.windowSize))
 }
 
 // Yield blocks background work while live lag is high, or while held gives a reason.

@@ -18,42 +18,52 @@ const ms = time.Millisecond
 
 // pausedShare feeds a pacer a sample each millisecond, and returns the part of
 // the time that backfill was paused.
-func pausedShare(p *Pacer, now *time.Time, d time.Duration, sample func(i int, now time.Time)) float64 {
+func pausedShare(p *Pacer, d time.Duration, sample func(i int)) float64 {
 	paused, steps := 0, int(d/ms)
 	for i := range steps {
-		*now = now.Add(ms)
-		if sample(i, *now); p.pausedUntil.After(*now) {
+		time.Sleep(ms)
+		if sample(i); p.pause() != "" {
 			paused++
 		}
 	}
 	return float64(paused) / float64(steps)
 }
 
+func lagOf(p *Pacer, d time.Duration) func(int) { return func(int) { p.Observe(d, time.Now()) } }
+
 func TestBackfillYieldsToLagButNotToASlowDisk(t *testing.T) {
-	p, now := New(), time.Unix(1e9, 0)
-	lag := func(d time.Duration) func(int, time.Time) { return func(_ int, now time.Time) { p.Observe(d, now) } }
-	require.Zero(t, pausedShare(p, &now, time.Second, lag(10*ms)))
-	require.Zero(t, pausedShare(p, &now, 3*time.Second, lag(70*ms)))
-	require.InDelta(t, maxNarrowing, p.narrowingLocked(now), 0.5)
-	require.Equal(t, 1.0, pausedShare(p, &now, time.Second, lag(300*ms)))
-	pausedShare(p, &now, 30*time.Second, lag(300*ms))
-	require.Zero(t, pausedShare(p, &now, 10*time.Second, lag(300*ms)), "this is as fast as it gets")
-	require.Equal(t, 1.0, p.narrowingLocked(now))
+	synctest.Test(t, func(t *testing.T) {
+		p := New()
+		least := max(leastCores, p.cores/16)
+		require.Zero(t, pausedShare(p, time.Second, lagOf(p, 10*ms)))
+		require.Zero(t, pausedShare(p, 3*time.Second, lagOf(p, 70*ms)))
+		require.Equal(t, least, p.share)
+		pausedShare(p, period, lagOf(p, 300*ms))
+		require.Equal(t, 1.0, pausedShare(p, time.Second, lagOf(p, 300*ms)))
+		pausedShare(p, 2*lagMemory, lagOf(p, 300*ms))
+		require.Zero(t, pausedShare(p, 10*time.Second, lagOf(p, 300*ms)), "this is as fast as it gets")
+		require.Zero(t, p.Lateness())
+	})
 }
 
 func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
-	p, now := New(), time.Unix(1e9, 0)
-	age := func(late time.Duration) func(int, time.Time) {
-		return func(i int, now time.Time) {
-			// Our clock is an hour fast, and a fifth of the hosts' are far off.
-			p.Arrived(time.Hour+late+[]time.Duration{0, 5 * ms, 20 * ms, 40 * ms, time.Duration(i%3-1) * 24 * time.Hour}[i%5], now)
+	synctest.Test(t, func(t *testing.T) {
+		p := New()
+		age := func(late time.Duration) func(int) {
+			return func(i int) {
+				// Our clock is an hour fast, and a fifth of the hosts' are far off.
+				p.Arrived(time.Hour+late+[]time.Duration{0, 5 * ms, 20 * ms, 40 * ms, time.Duration(i%3-1) * 24 * time.Hour}[i%5], time.Now())
+			}
 		}
-	}
-	require.Zero(t, pausedShare(p, &now, 5*time.Second, age(0)))
-	require.InDelta(t, 0.96, pausedShare(p, &now, 20*time.Second, age(time.Second)), 0.02)
-	require.InDelta(t, time.Second, p.StreamLate(now), float64(50*ms))
-	require.Zero(t, p.StreamLate(now.Add(time.Minute)), "a quiet stream is not late")
-	require.Less(t, pausedShare(p, &now, 20*time.Second, age(0)), 0.03)
+		require.Zero(t, pausedShare(p, 5*time.Second, age(0)))
+		require.InDelta(t, 0.96, pausedShare(p, 20*time.Second, age(time.Second)), 0.02)
+		require.InDelta(t, time.Second, p.Lateness().OnTheWay, float64(50*ms))
+		require.False(t, p.Overloaded())
+		require.Less(t, pausedShare(p, 20*time.Second, age(0)), 0.03)
+		pausedShare(p, time.Second, age(time.Second))
+		time.Sleep(time.Second)
+		require.Zero(t, p.Lateness(), "a quiet stream is not late")
+	})
 }
 
 func TestADownloadYieldsOnlyUntilCommitsHaveWaitedForIt(t *testing.T) {
@@ -93,12 +103,12 @@ func TestADownloadYieldsOnlyUntilCommitsHaveWaitedForIt(t *testing.T) {
 func TestOnlyLagThatBackfillCannotCauseIsOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := New()
-		p.Observe(10*ms, time.Now())
-		p.Observe(2*pauseLag, time.Now())
+		pausedShare(p, time.Second, lagOf(p, 10*ms))
+		pausedShare(p, time.Second, lagOf(p, 2*pauseLateness))
 		require.False(t, p.Overloaded())
-		p.Observe(time.Second, time.Now())
+		pausedShare(p, 2*period, lagOf(p, time.Second))
 		require.True(t, p.Overloaded())
-		time.Sleep(overloadFor)
+		time.Sleep(latenessLasts)
 		require.False(t, p.Overloaded())
 	})
 }
@@ -118,9 +128,9 @@ func TestQueriesAreRationedOnlyInOverload(t *testing.T) {
 			}
 			return n
 		}
-		p.Observe(10*ms, time.Now())
+		pausedShare(p, time.Second, lagOf(p, 10*ms))
 		require.Equal(t, 1000, admitted())
-		p.Observe(time.Second, time.Now())
+		pausedShare(p, 2*period, lagOf(p, time.Second))
 		require.Equal(t, max(1, runtime.GOMAXPROCS(0)/8), admitted())
 	})
 }

@@ -55,7 +55,7 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 	if b.Urgent {
 		class = actor.Repair
 	}
-	p := l.changes.Prepare(ctx, &base, class, true)
+	p := l.changes.Prepare(l.env.Pacer.For(ctx, class), &base, class, true)
 	var update change.Update
 	failure := func() (err error) {
 		if freezeFirst {

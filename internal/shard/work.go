@@ -67,7 +67,7 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 func (l *Leader) yield(ctx context.Context, did string, class actor.Class) error {
 	for {
 		waiting, cancel := context.WithTimeout(ctx, time.Second)
-		err := l.env.Pacer.Wait(waiting, class, l.log.Strain)
+		err := l.env.Pacer.Start(waiting, class, l.log.Strain)
 		if cancel(); err == nil || ctx.Err() != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ var (
 const (
 	mergedTableBytes = 64 << 20
 	// A merge pauses after about a millisecond's rows.
-	pauseRows = 8192
+	pauseRows = 2048
 )
 
 var errInputsGone = errors.New("the layers of a merge have been replaced")

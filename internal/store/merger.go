@@ -43,6 +43,8 @@ type Merger struct {
 	Hold func(Shard) (Guard, error)
 	// Overloaded reports whether live work is late. Merges then wait, unless backfill waits for them.
 	Overloaded func() bool
+	// Step, if set, waits until a merge may use its core for another millisecond.
+	Step func(context.Context) error
 	// OnFailure is told of a merge that failed. It is tried again.
 	OnFailure func(Shard, error)
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
@@ -295,6 +297,9 @@ func (m *Merger) newMerge(c *candidate, p plan) *merge {
 // pause lets live work have the core, which Go would take away only after ten milliseconds.
 func (m *Merger) pause(ctx context.Context) error {
 	runtime.Gosched()
+	if m.Step != nil && !m.Behind() {
+		_ = m.Step(ctx) // It fails only with ctx.
+	}
 	for m.Overloaded() && !m.Behind() && syncx.Sleep(ctx, planEvery) {
 	}
 	return ctx.Err()

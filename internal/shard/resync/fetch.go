@@ -179,7 +179,7 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	}
 	before := x.Size()
 	j.received = true
-	root, err := x.Add(body)
+	root, err := x.Add(j.shard.Pacer.Download(j.ctx, j.class, body))
 	j.shard.Stats.FetchedBytes.Add(x.Size() - before)
 	if body.Close(); errors.Is(err, verify.ErrMalformed) {
 		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.
