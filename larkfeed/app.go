@@ -1,11 +1,11 @@
 // Package larkfeed is a small social app on the engine's public API: exact counts
-// of likes, reposts, followers and records, and word search over posts.
+// of likes, reposts, followers and records, who reacted to a post, and word search.
 //
 // Its rows are most of what a backfill writes, so it keeps few, and short ones.
-// A like, repost or follow is one addition to a counter whose key is 24 bytes or
-// less. A post is one empty index entry of 12 bytes for each distinct word. No
-// text is stored: search reads it from the mirror, which also makes its results
-// exact although words are only hashed.
+// A like, repost, reply or follow is one addition to a counter whose key is 24 bytes
+// or less, and the first three are an empty index entry of 36 bytes too. A post is one
+// of 12 bytes for each distinct word. No text is stored: search reads it from the
+// mirror, which also makes its results exact although words are only hashed.
 //
 // Updates and deletes carry the old record, so every row is undone by the code
 // that made it, and backfill, live commits, repairs and takedowns need no code of their own.
@@ -26,15 +26,16 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{}, ActiveOnly: true, Previous: &version1}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{listsReactions: true}, ActiveOnly: true, Previous: &version1}
 
-// version1 counted hidden accounts too. It answers while a mirror that has it builds version 2.
+// version1 counted hidden accounts too, and did not list who reacted to a post.
+// It answers while a mirror that has it builds version 2.
 var version1 = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{}}
 
-type app struct{}
+type app struct{ listsReactions bool }
 
-func (app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
-	w := writer{batch: batch, change: change, key: make([]byte, 0, 64)}
+func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
+	w := writer{app: a, batch: batch, change: change, key: make([]byte, 0, 64)}
 	for op := range change.Ops {
 		collection, rkey := op.Collection(), op.RKey()
 		if op.Action != atmirror.Create {
@@ -49,10 +50,11 @@ func (app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Bat
 
 // writer holds the scratch space of one change.
 type writer struct {
-	batch  *atmirror.Batch
-	change *atmirror.Change
-	key    []byte
-	hashes []uint32
+	app
+	batch      *atmirror.Batch
+	change     *atmirror.Change
+	key, entry []byte
+	hashes     []uint32
 }
 
 // record adds a record's rows (+1) or takes them away (-1).
@@ -61,9 +63,9 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 	w.batch.Add(w.key, delta)
 	switch collection {
 	case likes:
-		w.reaction(likeTag, record, delta)
+		w.reaction(likeTag, rkey, record, delta)
 	case reposts:
-		w.reaction(repostTag, record, delta)
+		w.reaction(repostTag, rkey, record, delta)
 	case follows:
 		if did, ok := record.Text("subject"); ok {
 			w.key = accountKey(w.key[:0], did)
@@ -74,13 +76,30 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 	}
 }
 
-func (w *writer) reaction(tag byte, record atmirror.Record, delta int64) {
+func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta int64) {
 	if uri, ok := record.Text("subject", "uri"); ok {
 		w.key = postKey(w.key[:0], tag, uri)
 		w.batch.Add(w.key, delta)
 		if w.isNews(delta) {
 			w.batch.Append(w.key)
 		}
+		w.list(rkey, delta)
+	}
+}
+
+// list enters a record in the list of reactions that goes with the counter in w.key.
+func (w *writer) list(rkey string, delta int64) {
+	if w.listsReactions {
+		w.entry = appendRKey(reactionPrefix(w.entry[:0], w.key), rkey)
+		w.index(w.entry, delta)
+	}
+}
+
+func (w *writer) index(key []byte, delta int64) {
+	if delta > 0 {
+		w.batch.Index(key, nil)
+	} else {
+		w.batch.Unindex(key)
 	}
 }
 
@@ -89,11 +108,12 @@ func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 	w.hashes = wordHashes(w.hashes[:0], text)
 	for _, hash := range w.hashes {
 		w.key = indexKey(w.key[:0], hash, rkey)
-		if delta > 0 {
-			w.batch.Index(w.key, nil)
-		} else {
-			w.batch.Unindex(w.key)
-		}
+		w.index(w.key, delta)
+	}
+	if uri, ok := record.Text("reply", "parent", "uri"); ok && w.listsReactions {
+		w.key = postKey(w.key[:0], replyTag, uri)
+		w.batch.Add(w.key, delta)
+		w.list(rkey, delta)
 	}
 	if w.isNews(delta) {
 		w.key = postKey(w.key[:0], postTag, postURI(w.change.DID, rkey))

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
+	"math"
 	"strings"
 
 	"github.com/larkfeed/atmirror"
@@ -16,6 +17,7 @@ import (
 const (
 	likeTag       = 'l'
 	repostTag     = 'r'
+	replyTag      = 'a'
 	postTag       = 'p'
 	followerTag   = 'f'
 	collectionTag = 'c'
@@ -86,11 +88,24 @@ func parseTID(rkey string) uint64 {
 	return uint64(tid)
 }
 
-// indexKey orders a word's posts by time. A record key that is no TID sorts as
-// the oldest, and follows in full. The engine adds whose entry it is.
+// indexKey orders a word's posts by time. The engine adds whose entry it is.
 func indexKey(dst []byte, wordHash uint32, rkey string) []byte {
+	return appendRKey(wordPrefix(dst, wordHash), rkey)
+}
+
+// reactionsHash takes the place of a word's hash in the entries of reactions. A word that has this hash
+// too does no harm: search reads each post that it finds, and its entries lack the tag that comes next.
+const reactionsHash = math.MaxUint32
+
+// reactionPrefix is followed by the record key of each reaction that a counter counts.
+func reactionPrefix(dst, counter []byte) []byte {
+	return append(wordPrefix(dst, reactionsHash), counter...)
+}
+
+// appendRKey keeps the order of time. A record key that is no TID sorts as the oldest, and follows in full.
+func appendRKey(dst []byte, rkey string) []byte {
 	tid := parseTID(rkey)
-	dst = binary.BigEndian.AppendUint64(wordPrefix(dst, wordHash), tid)
+	dst = binary.BigEndian.AppendUint64(dst, tid)
 	if tid == 0 {
 		dst = append(dst, rkey...)
 	}
@@ -101,11 +116,13 @@ func wordPrefix(dst []byte, wordHash uint32) []byte {
 	return binary.BigEndian.AppendUint32(dst, wordHash)
 }
 
-func indexedRKey(key []byte) string {
-	if tid := binary.BigEndian.Uint64(key[hashBytes:]); tid != 0 {
+func indexedRKey(key []byte) string { return unpackRKey(key[hashBytes:]) }
+
+func unpackRKey(packed []byte) string {
+	if tid := binary.BigEndian.Uint64(packed); tid != 0 {
 		return atmirror.Rev(tid).String()
 	}
-	return string(key[hashBytes+tidBytes:])
+	return string(packed[tidBytes:])
 }
 
 func postURI(did, rkey string) string { return "at://" + did + "/" + posts + "/" + rkey }

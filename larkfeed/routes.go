@@ -18,6 +18,7 @@ func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
 	mux.Handle("GET /larkfeed/counts", httpjson.Handler(s.counts))
 	mux.Handle("POST /larkfeed/counts", atmirror.ReadOnly(httpjson.Handler(s.counts)))
 	mux.Handle("GET /larkfeed/search", httpjson.Handler(s.search))
+	mux.Handle("GET /larkfeed/reactions", httpjson.Handler(s.reactions))
 	mux.Handle("GET /larkfeed/top", httpjson.Handler(s.top))
 	mux.Handle("GET /larkfeed/accounts/{did}", httpjson.Handler(s.account))
 

@@ -142,7 +142,7 @@ func (w *workload) firstLoad(i int) firstLoad {
 				}
 			}
 		}}
-		return app{}.Apply(context.Background(), &change, (*atmirror.Batch)(engineapp.NewBatch(draft, space, nil)))
+		return Config.App.Apply(context.Background(), &change, (*atmirror.Batch)(engineapp.NewBatch(draft, space, nil)))
 	}
 }
 

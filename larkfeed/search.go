@@ -96,8 +96,8 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 		}
 		err = s.each(ctx, uris, func(i int, p *post) bool {
 			if read += len(p.Text); q.matches(p.Text) {
-				if found.Start == "" { // The place just above the entry's own.
-					found.Start = encodeCursor(word, append(slices.Clone(entries[i].Cursor), 0))
+				if found.Start == "" {
+					found.Start = encodeCursor(word, justAbove(entries[i].Cursor))
 				}
 				found.Posts, held = append(found.Posts, p), held+len(p.Text)
 			}

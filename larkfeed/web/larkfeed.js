@@ -5,6 +5,7 @@ import { api, button, byID, el, fill, keepFresh, keyed, link, meter, number, onS
  * @typedef {import("../ui/dom.js").Child} Child
  * @typedef {{uri: string, text: string, createdAt?: string}} Post
  * @typedef {{likes: number, reposts: number}} Reactions
+ * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
  * @typedef {{top: Post[], latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
  * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts?: Post[]}} Account
  */
@@ -12,7 +13,7 @@ import { api, button, byID, el, fill, keepFresh, keyed, link, meter, number, onS
 const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
 const pageSize = 25;
 const maxResults = 1000;
-/** How many short pages of a search are fetched to fill the list. */
+/** How many short pages are fetched to fill the list. */
 const maxPages = 5;
 
 /**
@@ -78,16 +79,32 @@ async function postList(posts, empty, marked = []) {
   /** @type {{posts: Record<string, Reactions>}} */
   const counts = await api("/larkfeed/counts", { posts: posts.map((p) => p.uri) });
   return posts.map((post) => {
-    const did = post.uri.split("/")[2];
     const { likes, reposts } = counts.posts[post.uri];
-    return keyed(post.uri, el("article.post",
-      link(place("account", did), avatar(did)),
-      el("div",
-        el("div.byline", link(place("account", did), el("span.mono", did)), el("span.muted", when(post.createdAt))),
-        el("p.text", ...richText(post.text, marked)),
-        el("div.reactions.muted", tally("likes", likes), tally("reposts", reposts)))));
+    return card(post.uri, when(post.createdAt),
+      el("p.text", ...richText(post.text, marked)),
+      el("div.reactions.muted",
+        link(reactionsPlace(post.uri, "like"), tally("likes", likes)),
+        link(reactionsPlace(post.uri, "repost"), tally("reposts", reposts)),
+        link(reactionsPlace(post.uri, "reply"), el("span.replies", "Replies"))));
   });
 }
+
+/**
+ * Shows a record under its author.
+ * @param {string} uri
+ * @param {string} remark
+ * @param {...Child} body
+ * @returns {HTMLElement}
+ */
+function card(uri, remark, ...body) {
+  const did = uri.split("/")[2];
+  return keyed(uri, el("article.post",
+    link(place("account", did), avatar(did)),
+    el("div", el("div.byline", link(place("account", did), el("span.mono", did)), el("span.muted", remark)), ...body)));
+}
+
+/** @type {(post: string, kind?: string) => string} */
+const reactionsPlace = (post, kind) => `#${new URLSearchParams(kind ? { post, kind } : { post })}`;
 
 /** @type {(plural: string, n: number) => HTMLElement} */
 const tally = (plural, n) => el(`span.${plural}`, el("b", number(n)), ` ${n === 1 ? plural.slice(0, -1) : plural}`);
@@ -104,29 +121,74 @@ async function frontView(front, latest) {
 }
 
 /**
- * @param {string} q
+ * Fetches as much of a list as a visit shows. The reply is the last page, with the items of all.
+ * @param {string} path
+ * @param {Record<string, string>} params
+ * @param {string} field the one that has a page's items
  * @param {Visit} at gets its start from the first answer
+ * @returns {Promise<any>}
+ */
+async function fetchList(path, params, field, at) {
+  let found = { [field]: /** @type {any} */ ([]), cursor: at.start };
+  for (let i = 0; i < maxPages && found.cursor !== undefined && found[field].length < at.shown; i++) {
+    const page = await api(`${path}?${new URLSearchParams({ ...params, limit: String(at.shown - found[field].length), cursor: found.cursor, start: "1" })}`);
+    at.start ||= page.start ?? "";
+    found = { ...page, [field]: [...found[field], ...page[field]] };
+  }
+  return found;
+}
+
+/**
+ * @param {Visit} at
+ * @param {number} listed
+ * @param {string | undefined} cursor
+ * @returns {Child}
+ */
+function moreButton(at, listed, cursor) {
+  return Boolean(cursor) && listed === at.shown && at.shown < maxResults && el("div.more", button("Show more", () => {
+    visit = { ...at, shown: at.shown + pageSize };
+    showView();
+  }));
+}
+
+/**
+ * @param {string} q
+ * @param {Visit} at
  * @returns {Promise<Child[]>}
  */
 async function searchView(q, at) {
   /** @type {{posts: Post[], cursor?: string}} */
-  let found = { posts: [], cursor: at.start };
-  for (let i = 0; i < maxPages && found.cursor !== undefined && found.posts.length < at.shown; i++) {
-    const page = await api(`/larkfeed/search?${new URLSearchParams({ q, limit: String(at.shown - found.posts.length), cursor: found.cursor, start: "1" })}`);
-    at.start ||= page.start ?? "";
-    found = { posts: [...found.posts, ...page.posts], cursor: page.cursor };
-  }
+  const found = await fetchList("/larkfeed/search", { q }, "posts", at);
   const empty = found.cursor ? "No recent post has all of this." : "No post has all of this.";
-  const more = Boolean(found.cursor) && found.posts.length === at.shown && at.shown < maxResults;
-  const showMore = () => {
-    visit = { ...at, shown: at.shown + pageSize };
-    showView();
-  };
   return [
     el("h2", `Posts with “${q}”`),
     found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
     ...(await postList(found.posts, empty, q.toLowerCase().match(/[\p{L}\p{Nd}]+/gu) ?? [])),
-    more && el("div.more", button("Show more", showMore)),
+    moreButton(at, found.posts.length, found.cursor),
+  ];
+}
+
+/**
+ * Shows a post, and who liked, reposted or replied to it.
+ * @param {string} uri
+ * @param {string} kind empty for all
+ * @param {Visit} at
+ * @returns {Promise<Child[]>}
+ */
+async function reactionsView(uri, kind, at) {
+  /** @type {{post?: Post, totals: Record<string, number>, reactions: Reaction[], cursor?: string}} */
+  const found = await fetchList("/larkfeed/reactions", { post: uri, kind }, "reactions", at);
+  const tabs = Object.entries({ "": "All", like: "Likes", repost: "Reposts", reply: "Replies" }).map(([name, label]) =>
+    Object.assign(link(reactionsPlace(uri, name), name ? `${label} ${number(found.totals[name])}` : label), { ariaCurrent: name === kind ? "page" : null }));
+  const cards = found.reactions.map(({ kind, uri, reply }) => (reply
+    ? card(uri, `replied ${when(reply.createdAt)}`, el("p.text", ...richText(reply.text, [])), el("div.reactions.muted", link(reactionsPlace(uri), "Reactions")))
+    : card(uri, kind === "like" ? "liked this" : "reposted this")));
+  return [
+    ...(await postList(found.post ? [found.post] : [], "This post is deleted or hidden, or is not in the mirror.")),
+    el("nav", ...tabs),
+    cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note("Nobody yet."),
+    ...cards,
+    moreButton(at, cards.length, found.cursor),
   ];
 }
 
@@ -173,10 +235,13 @@ function savePlace() {
 async function showView(front) {
   const mine = visit;
   const at = new URLSearchParams(location.hash.slice(1));
-  const [q, account] = [at.get("q"), at.get("account")];
+  const [q, account, post] = [at.get("q"), at.get("account"), at.get("post")];
   /** @type {(text: string, always?: boolean) => void} */
   const say = (text, always) => { if (mine === visit && (always || !arrived)) fill("view", note(text)); };
-  const view = q ? searchView(q, mine) : account ? accountView(account) : (front ?? api("/larkfeed/top")).then((top) => frontView(top, at.has("latest")));
+  const view = q ? searchView(q, mine)
+    : account ? accountView(account)
+    : post ? reactionsView(post, at.get("kind") ?? "", mine)
+    : (front ?? api("/larkfeed/top")).then((top) => frontView(top, at.has("latest")));
   const children = await unlessLate(view, () => say("No answer yet. Still trying."))
     .catch((error) => say(error.refused ? error.message : `No answer: ${error.message}. Still trying.`, error.refused));
   if (!children || mine !== visit) return;
@@ -203,6 +268,7 @@ function arrive() {
 
 onSearch((text) => {
   const repo = repoOf(text);
+  if (repo && text.includes(`/${totals.posts}/`)) return reactionsPlace(text);
   return repo ? place("account", repo) : text && place("q", text);
 });
 onhashchange = () => {

@@ -1,0 +1,140 @@
+package larkfeed
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/httpjson"
+)
+
+// reactionsSince is the first version of the app that indexes reactions.
+const reactionsSince = 2
+
+type reactionKind struct {
+	name, collection string
+	tag              byte
+}
+
+var reactionKinds = []reactionKind{{"like", likes, likeTag}, {"repost", reposts, repostTag}, {"reply", posts, replyTag}}
+
+// reaction is one account's like, repost or reply.
+type reaction struct {
+	Kind string `json:"kind"`
+	DID  string `json:"did"`
+	URI  string `json:"uri"`
+	// Reply is set for that kind.
+	Reply *post `json:"reply,omitempty"`
+}
+
+type reactionPage struct {
+	// Post is absent if it is deleted or hidden, or not in the mirror.
+	Post *post `json:"post,omitempty"`
+	// Totals counts all the post's reactions by kind.
+	Totals    map[string]int64 `json:"totals"`
+	Reactions []reaction       `json:"reactions"`
+	Cursor    string           `json:"cursor,omitempty"`
+	// Start is a cursor that gives this page again, without the reactions that have come since.
+	Start string `json:"start,omitempty"`
+}
+
+// reactions says who liked, reposted or replied to a post, newest record key first.
+func (s service) reactions(r *http.Request) (any, error) {
+	ctx, uri, kinds := r.Context(), r.URL.Query().Get("post"), reactionKinds
+	if _, rkey, ok := splitPostURI(uri); !ok || rkey == "" {
+		return nil, httpjson.BadRequest("post must be a URI like at://did:plc:ewvi7nxzyoun6zhxrhs64oiz/%s/3jzfcijpj2z2a", posts)
+	}
+	if name := r.URL.Query().Get("kind"); name != "" {
+		i := slices.IndexFunc(kinds, func(k reactionKind) bool { return k.name == name })
+		if i < 0 {
+			return nil, httpjson.BadRequest("kind must be like, repost or reply")
+		}
+		kinds = kinds[i : i+1]
+	}
+	limit, err := httpjson.Limit(r, 25, maxResults)
+	if err != nil {
+		return nil, err
+	}
+	after, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
+	if err != nil {
+		return nil, httpjson.BadRequest("the cursor is not one that this route gave")
+	}
+	if version, err := s.reader.Version(ctx); err != nil {
+		return nil, err
+	} else if version < reactionsSince {
+		return nil, atmirror.ErrLoading
+	}
+	page, err := s.listReactions(ctx, uri, kinds, after, limit)
+	if err != nil {
+		return nil, err
+	}
+	if page.Totals, err = s.totalReactions(ctx, uri); err != nil {
+		return nil, err
+	}
+	err = s.each(ctx, []string{uri}, func(_ int, p *post) bool {
+		page.Post = p
+		return true
+	})
+	if errors.Is(err, atmirror.ErrNotKept) { // A mirror may keep likes and no posts.
+		err = nil
+	}
+	return page, err
+}
+
+// listReactions reads the lists of all the kinds as one.
+func (s service) listReactions(ctx context.Context, uri string, kinds []reactionKind, after []byte, limit int) (page reactionPage, err error) {
+	prefixes := make([]atmirror.Key, len(kinds))
+	for i, kind := range kinds {
+		prefixes[i].Key = reactionPrefix(nil, postKey(nil, kind.tag, uri))
+	}
+	entries, next, err := s.reader.ScanMany(ctx, prefixes, atmirror.Range{After: after, Reverse: true, Limit: limit})
+	if err != nil {
+		return page, err
+	}
+	found := make([]reaction, len(entries))
+	var replies []string
+	var places []int // of the replies in found
+	for i, e := range entries {
+		k := slices.IndexFunc(prefixes, func(p atmirror.Key) bool { return bytes.HasPrefix(e.Key, p.Key) })
+		rkey := unpackRKey(e.Key[len(prefixes[k].Key):])
+		found[i] = reaction{Kind: kinds[k].name, DID: e.DID, URI: "at://" + e.DID + "/" + kinds[k].collection + "/" + rkey}
+		if kinds[k].tag == replyTag {
+			replies, places = append(replies, found[i].URI), append(places, i)
+		}
+	}
+	held := 0
+	err = s.each(ctx, replies, func(i int, p *post) bool {
+		at := places[i]
+		found[at].Reply = p
+		if held += len(p.Text); held >= pageBytes {
+			found, next = found[:at+1], entries[at].Cursor
+		}
+		return held < pageBytes
+	})
+	// A reply without its post has been deleted since the scan.
+	page.Reactions = slices.DeleteFunc(found, func(r reaction) bool { return r.Kind == "reply" && r.Reply == nil })
+	if page.Cursor = base64.RawURLEncoding.EncodeToString(next); len(entries) > 0 {
+		page.Start = base64.RawURLEncoding.EncodeToString(justAbove(entries[0].Cursor))
+	}
+	return page, err
+}
+
+// justAbove returns the place from which a scan in reverse begins with an entry.
+func justAbove(cursor []byte) []byte { return append(slices.Clone(cursor), 0) }
+
+func (s service) totalReactions(ctx context.Context, uri string) (map[string]int64, error) {
+	var keys [][]byte
+	for _, kind := range reactionKinds {
+		keys = append(keys, postKey(nil, kind.tag, uri))
+	}
+	sums, err := s.reader.Sum(ctx, keys)
+	totals := map[string]int64{}
+	for i, sum := range sums {
+		totals[reactionKinds[i].name] = sum
+	}
+	return totals, err
+}
