@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -41,18 +42,18 @@ type Source struct {
 	apps    []string
 	log     *slog.Logger
 
-	export  *cluster.Stream[[]byte] // given the base's note, if there is one
-	salvage *cluster.Stream[struct{}]
+	export  *rpc.Stream[[]byte] // given the base's note, if there is one
+	salvage *rpc.Stream[struct{}]
 }
 
 // Register must be called on every node, before its cluster starts.
 func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logger) *Source {
 	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log}
-	s.export = cluster.RegisterStream(c, "backup.export", cluster.Leader, s.serveExport)
-	s.salvage = cluster.RegisterStream(c, "backup.salvage", cluster.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
+	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
+	s.salvage = rpc.RegisterStream(c.Calls(), "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
 		return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
 	})
-	c.KeepErrors(store.ErrUnknownBase)
+	c.Calls().KeepErrors(store.ErrUnknownBase)
 	return s
 }
 

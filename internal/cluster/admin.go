@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -47,7 +48,7 @@ func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
 func (c *Cluster) serveChange(ctx context.Context, _ int, ch change) (*layout, error) {
 	ctl := c.controller.Load()
 	if ctl == nil {
-		return nil, ErrRetry
+		return nil, rpc.ErrRetry
 	}
 	if ch.Kind == changeJoin {
 		// Finding the node at the address proves that its predecessor there is gone.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 )
 
 func cpuTime() time.Duration {
@@ -26,14 +27,14 @@ func cpuTime() time.Duration {
 func BenchmarkCallAll(b *testing.B) {
 	for _, nodes := range []int{1, 3} {
 		for _, confirm := range []bool{false, true} {
-			var m *cluster.Method[[]string, []int64]
+			var m *rpc.Method[[]string, []int64]
 			ready := sync.OnceFunc(func() {
 				clustertest.Start(b, clustertest.Options{Nodes: nodes, Shards: 64, Register: func(n *clustertest.Node) {
 					c := n.Cluster
-					sum := cluster.Register(c, "sum", cluster.Leader, func(ctx context.Context, shard int, keys []string) ([]int64, error) {
+					sum := rpc.Register(c.Calls(), "sum", rpc.Leader, func(ctx context.Context, shard int, keys []string) ([]int64, error) {
 						lead := c.Replicas().Lead(uint16(shard))
 						if lead == nil {
-							return nil, cluster.ErrRetry
+							return nil, rpc.ErrRetry
 						} else if confirm {
 							return make([]int64, len(keys)), lead.Confirm(ctx)
 						}

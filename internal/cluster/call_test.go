@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
@@ -26,24 +27,24 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		Node, Shard int
 		Echo        string
 	}
-	var leader, anyone [nodes]*cluster.Method[string, answer]
-	var each [nodes]*cluster.NodeMethod[int, int]
+	var leader, anyone [nodes]*rpc.Method[string, answer]
+	var each [nodes]*rpc.NodeMethod[int, int]
 	var refusals atomic.Int32
 	errKept := errors.New("kept")
 	net := clustertest.Start(t, clustertest.Options{Nodes: nodes, Shards: shards, Register: func(n *clustertest.Node) {
 		handler := func(_ context.Context, shard int, req string) (answer, error) {
 			switch {
 			case req == "fail":
-				return answer{}, fmt.Errorf("shard %d: %w, %w", shard, errKept, cluster.Detail("why"))
+				return answer{}, fmt.Errorf("shard %d: %w, %w", shard, errKept, rpc.Detail("why"))
 			case req == "later" && refusals.Add(1) < 25:
-				return answer{}, fmt.Errorf("wrapped: %w", cluster.ErrRetry)
+				return answer{}, fmt.Errorf("wrapped: %w", rpc.ErrRetry)
 			}
 			return answer{n.Index, shard, req}, nil
 		}
-		n.KeepErrors(errKept)
-		leader[n.Index] = cluster.Register(n.Cluster, "leader", cluster.Leader, handler)
-		anyone[n.Index] = cluster.Register(n.Cluster, "any", cluster.AnyReplica, handler)
-		each[n.Index] = cluster.RegisterNode(n.Cluster, "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
+		n.Calls().KeepErrors(errKept)
+		leader[n.Index] = rpc.Register(n.Cluster.Calls(), "leader", rpc.Leader, handler)
+		anyone[n.Index] = rpc.Register(n.Cluster.Calls(), "any", rpc.AnyReplica, handler)
+		each[n.Index] = rpc.RegisterNode(n.Cluster.Calls(), "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
 	}})
 	type reign struct {
 		node int
@@ -77,7 +78,7 @@ func TestCallsReachTheRightNode(t *testing.T) {
 			_, err = leader[i].Call(ctx, shard, "fail")
 			require.EqualError(t, err, fmt.Sprintf("shard %d: kept, why", shard))
 			require.ErrorIs(t, err, errKept)
-			require.ErrorIs(t, err, cluster.Detail("why"))
+			require.ErrorIs(t, err, rpc.Detail("why"))
 		}
 		some, err := leader[i].CallEach(ctx, map[int]string{1: "a", 4: "later", 9: "c"})
 		require.NoError(t, err)
@@ -87,7 +88,7 @@ func TestCallsReachTheRightNode(t *testing.T) {
 		results := each[i].CallNodes(ctx, 100)
 		require.Len(t, results, nodes)
 		for _, other := range net.Nodes {
-			require.Equal(t, cluster.Result[int]{Resp: 100 + other.Index}, results[other.Addr])
+			require.Equal(t, rpc.Result[int]{Resp: 100 + other.Index}, results[other.Addr])
 		}
 	}
 	ctx := net.Context()
@@ -124,11 +125,11 @@ func TestCallsOutliveASilentLeader(t *testing.T) {
 
 func TestAShardThatNeverAnswersLosesNoOtherAnswer(t *testing.T) {
 	t.Parallel()
-	var m *cluster.Method[int, int]
+	var m *rpc.Method[int, int]
 	s := startStore(t, clustertest.Options{Nodes: 1, Shards: 3, Register: func(n *clustertest.Node) {
-		m = cluster.Register(n.Cluster, "double", cluster.Leader, func(_ context.Context, shard, req int) (int, error) {
+		m = rpc.Register(n.Cluster.Calls(), "double", rpc.Leader, func(_ context.Context, shard, req int) (int, error) {
 			if shard == 1 {
-				return 0, cluster.ErrRetry
+				return 0, rpc.ErrRetry
 			}
 			return 2 * req, nil
 		})
@@ -148,11 +149,11 @@ func TestAShardThatNeverAnswersLosesNoOtherAnswer(t *testing.T) {
 func TestStreams(t *testing.T) {
 	t.Parallel()
 	data := bytes.Repeat([]byte("0123456789"), 1<<20)
-	var streams [2]*cluster.Stream[string]
+	var streams [2]*rpc.Stream[string]
 	var refusals atomic.Int32
 	var handlers sync.WaitGroup
 	net := clustertest.Start(t, clustertest.Options{Nodes: 2, Shards: 2, Register: func(n *clustertest.Node) {
-		streams[n.Index] = cluster.RegisterStream(n.Cluster, "s", cluster.Leader, func(ctx context.Context, _ int, req string, w io.Writer) error {
+		streams[n.Index] = rpc.RegisterStream(n.Cluster.Calls(), "s", rpc.Leader, func(ctx context.Context, _ int, req string, w io.Writer) error {
 			switch req {
 			case "empty":
 				return nil
@@ -165,7 +166,7 @@ func TestStreams(t *testing.T) {
 				return ctx.Err()
 			}
 			if refusals.Add(1)%3 != 0 {
-				return cluster.ErrRetry
+				return rpc.ErrRetry
 			}
 			if _, err := w.Write(data); err != nil || req == "whole" {
 				return err

@@ -14,13 +14,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
-	// ErrRetry, returned or wrapped by a handler, has the call routed again.
-	ErrRetry = errors.New("the shard is not ready on this node")
 	// ErrClosed is what calls return once the node has stopped.
 	ErrClosed = errors.New("this node has stopped")
 	// ErrRemoved is what Start and Err return for a node that an operator has removed.
@@ -37,8 +36,7 @@ type Cluster struct {
 	log *slog.Logger
 
 	// Set before Start, or early in it.
-	service   peer.Service
-	sentinels map[string]error
+	calls     *rpc.Endpoint
 	own       ownMethods
 	host      *replica.Host
 	id        NodeID
@@ -80,9 +78,10 @@ type view struct {
 // New returns a node that has not started.
 func New(cfg Config) *Cluster {
 	cfg.fillDefaults()
-	c := &Cluster{cfg: cfg, log: cfg.Logger, sentinels: map[string]error{}, boot: rand.Text(), started: make(chan struct{})}
+	c := &Cluster{cfg: cfg, log: cfg.Logger, boot: rand.Text(), started: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.halt = sync.OnceValue(c.release)
+	c.calls = rpc.New(c.ctx, directory{c}, &c.busy)
 	c.registerOwn()
 	return c
 }
@@ -191,7 +190,8 @@ func (c *Cluster) openNetwork() error {
 		return err
 	}
 	c.addr, c.pool = addr, peer.NewPool(conf, c.cfg.Dial)
-	c.stopServe = c.service.Serve(l, conf)
+	c.calls.Pool = c.pool
+	c.stopServe = c.calls.Service.Serve(l, conf)
 	return nil
 }
 
@@ -325,6 +325,9 @@ func (c *Cluster) Node() NodeID { return c.id }
 
 // Name is this node's peer address, or "local" if it has none.
 func (c *Cluster) Name() string { return member{Addr: c.addr}.name() }
+
+// Calls returns where methods are registered.
+func (c *Cluster) Calls() *rpc.Endpoint { return c.calls }
 
 // Replicas returns this node's replicas.
 func (c *Cluster) Replicas() *replica.Host { return c.host }

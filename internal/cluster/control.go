@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -79,7 +80,7 @@ func (ctl *controller) load() error {
 		return err
 	}
 	defer closer.Close()
-	if err := decoder.Unmarshal(data, &ctl.current); err != nil {
+	if err := rpc.Decode(data, &ctl.current); err != nil {
 		return err
 	}
 	ctl.c.adopt(ctl.current)
@@ -105,7 +106,7 @@ func (ctl *controller) update(edit func(*layout) error) (*layout, error) {
 func (ctl *controller) commitLocked(next *layout) error {
 	next.Version++
 	var batch pebble.Batch
-	if err := batch.Set(layoutKey, must(encoder.Marshal(next)), nil); err != nil {
+	if err := batch.Set(layoutKey, rpc.Encode(next), nil); err != nil {
 		return err
 	}
 	applied := make(chan struct{})
@@ -154,7 +155,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	// An order that fails is given again after the next survey.
-	ctl.c.own.order.callEach(ctx, slices.Collect(maps.Keys(orders)), func(id NodeID) order { return orders[id] })
+	ctl.c.own.order.CallEach(ctx, slices.Collect(maps.Keys(orders)), func(id NodeID) order { return orders[id] })
 	return next.Version != p.Version
 }
 

@@ -1,5 +1,5 @@
-// Package cluster joins nodes into one cluster, places shards on them, and
-// routes each call to a node that can answer it.
+// Package cluster joins nodes into one cluster, and places shards on them.
+// Package rpc carries the calls between them.
 //
 // # Who decides what
 //
@@ -22,6 +22,6 @@
 //
 // # Use
 //
-// Call [New], register methods, call [Cluster.Start], and at the end call
+// Call [New], register methods at [Cluster.Calls], call [Cluster.Start], and at the end call
 // [Cluster.Close] before closing the data store.
 package cluster

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -23,8 +24,8 @@ const rollCallEvery = 200 * time.Millisecond
 // a moment, or across a partition, a job can have two holders or none.
 type Duties[Req any] struct {
 	c        *Cluster
-	stream   *Stream[Req]
-	roll     *NodeMethod[struct{}, bool]
+	stream   *rpc.Stream[Req]
+	roll     *rpc.NodeMethod[struct{}, bool]
 	absent   atomic.Pointer[[]NodeID] // at the last roll call
 	declined atomic.Bool
 
@@ -42,11 +43,11 @@ type presence struct {
 func RegisterDuties[Req any](c *Cluster, name string, handler func(context.Context, Req, io.Writer) error) *Duties[Req] {
 	d := &Duties[Req]{
 		c: c, present: map[NodeID]presence{},
-		stream: RegisterStream(c, name, NamedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
+		stream: rpc.RegisterStream(c.calls, name, rpc.NamedNode, func(ctx context.Context, _ int, req Req, w io.Writer) error {
 			return handler(ctx, req, w)
 		}),
 	}
-	d.roll = RegisterNode(c, name+".roll", func(context.Context, struct{}) (bool, error) {
+	d.roll = rpc.RegisterNode(c.calls, name+".roll", func(context.Context, struct{}) (bool, error) {
 		return !c.stopping.Load() && !d.declined.Load(), nil
 	})
 	d.absent.Store(new([]NodeID))
@@ -67,7 +68,7 @@ func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
 		slices.Sort(asked)
 		asked = slices.DeleteFunc(slices.Compact(asked), func(id NodeID) bool { return id == 0 })
 		callCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
-		for i, answer := range d.roll.callEach(callCtx, asked, func(NodeID) struct{} { return struct{}{} }) {
+		for i, answer := range d.roll.CallEach(callCtx, asked, func(NodeID) struct{} { return struct{}{} }) {
 			if !answer.Resp {
 				absent = append(absent, asked[i])
 			}
@@ -127,7 +128,7 @@ func (d *Duties[Req]) Mine(job int) bool {
 	return holder == d.c.id
 }
 
-// Open is like [Stream.Open] on a job's holder, but tries only once. The stream
+// Open is like [rpc.Stream.Open] on a job's holder, but tries only once. The stream
 // breaks when the holder misses a roll call, which is sooner than the transport would notice.
 func (d *Duties[Req]) Open(ctx context.Context, job int, req Req) (io.ReadCloser, error) {
 	holder, _ := d.holder(job)

@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
@@ -42,8 +43,8 @@ type store struct {
 }
 
 type storeMethods struct {
-	put     *cluster.Method[string, struct{}]
-	count   *cluster.Method[struct{}, int]
+	put     *rpc.Method[string, struct{}]
+	count   *rpc.Method[struct{}, int]
 	backups *backup.Source
 }
 
@@ -85,7 +86,7 @@ func registerStore(c *cluster.Cluster) *storeMethods {
 		case <-applied:
 			return none, nil
 		case <-lead.Context().Done():
-			return none, cluster.ErrRetry
+			return none, rpc.ErrRetry
 		case <-ctx.Done():
 			return none, ctx.Err()
 		}
@@ -108,7 +109,7 @@ func registerStore(c *cluster.Cluster) *storeMethods {
 		return n, errors.Join(it.Close(), view.Close())
 	}
 	return &storeMethods{
-		cluster.Register(c, "put", cluster.Leader, put), cluster.Register(c, "count", cluster.Leader, count),
+		rpc.Register(c.Calls(), "put", rpc.Leader, put), rpc.Register(c.Calls(), "count", rpc.Leader, count),
 		backup.Register(c, leaders{}, nil, slog.New(slog.DiscardHandler)),
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -129,9 +130,9 @@ func (c *Cluster) greet(ctx context.Context, addrs []string) []greeting {
 			expected[m.Addr] = m.ID
 		}
 	}
-	return together(addrs, func(addr string) greeting {
+	return syncx.Together(addrs, func(addr string) greeting {
 		g := greeting{at: addr}
-		g.err = c.invokeAt(ctx, addr, c.header(expected[addr]), helloMethod, me, &g.hello)
+		g.err = c.calls.InvokeAt(ctx, addr, c.header(expected[addr]), helloMethod, me, &g.hello)
 		if g.err == nil {
 			c.notePeer(g.hello)
 		} else if errors.Is(g.err, context.DeadlineExceeded) {

@@ -164,7 +164,7 @@ func (c *Cluster) askToJoin(ctx context.Context, addr string) (*layout, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*joinTimeout)
 	defer cancel()
 	var l layout
-	if err := c.invokeAt(ctx, addr, c.header(0), joinMethod, member{ID: c.id, Addr: c.addr}, &l); err != nil {
+	if err := c.calls.InvokeAt(ctx, addr, c.header(0), joinMethod, member{ID: c.id, Addr: c.addr}, &l); err != nil {
 		return nil, err
 	}
 	return &l, nil
@@ -208,7 +208,7 @@ func (c *Cluster) createGroups(l *layout) error {
 			slots = append(slots, slot)
 		}
 	}
-	if err := errors.Join(together(slots, func(slot int) error {
+	if err := errors.Join(syncx.Together(slots, func(slot int) error {
 		var voters []uint64
 		for _, id := range l.founding(slot) {
 			voters = append(voters, uint64(id))

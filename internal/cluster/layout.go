@@ -2,28 +2,15 @@ package cluster
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
-// NodeID names one data directory for life: a wiped disk is a new node.
-type NodeID uint64
-
-func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
-
-// MarshalText gives the hexadecimal form, since JSON numbers lose 64-bit values.
-func (id NodeID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
-
-// UnmarshalText reads what MarshalText wrote.
-func (id *NodeID) UnmarshalText(text []byte) error {
-	n, err := strconv.ParseUint(string(text), 16, 64)
-	*id = NodeID(n)
-	return err
-}
+// NodeID names one data directory for life.
+type NodeID = rpc.NodeID
 
 // member is one node's row in the layout.
 type member struct {

@@ -170,7 +170,7 @@ func noBriefing(NodeID) *briefing { return nil }
 
 func (c *Cluster) moveLeads(ctx context.Context, moves []leadMove) {
 	l := c.view.Load()
-	for i, err := range together(moves, func(m leadMove) error { return c.host.Transfer(ctx, l.group(m.Slot), uint64(m.To)) }) {
+	for i, err := range syncx.Together(moves, func(m leadMove) error { return c.host.Transfer(ctx, l.group(m.Slot), uint64(m.To)) }) {
 		if err != nil {
 			c.log.Debug("a lead was not handed over", "group", l.group(moves[i].Slot), "to", moves[i].To, "err", err)
 		}

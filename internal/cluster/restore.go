@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -54,7 +55,7 @@ func (c *Cluster) FurthestReplicas(ctx context.Context) ([]NodeID, error) {
 	p := c.survey(ctx, c.view.Load().layout, noBriefing)
 	best, applied := make([]NodeID, p.Shards), make([]uint64, p.Shards)
 	ids := slices.Collect(maps.Keys(p.reports))
-	for i, result := range c.own.replicas.callEach(ctx, ids, func(NodeID) struct{} { return struct{}{} }) {
+	for i, result := range c.own.replicas.CallEach(ctx, ids, func(NodeID) struct{} { return struct{}{} }) {
 		for _, s := range result.Resp {
 			if int(s.Group) < p.Shards && !s.Installing && s.Applied > applied[s.Group] {
 				best[s.Group], applied[s.Group] = ids[i], s.Applied
@@ -91,7 +92,7 @@ func (c *Cluster) importAt(ctx context.Context, node NodeID, shard int, r io.Rea
 	defer conn.Close()
 	_, copyErr := io.CopyBuffer(conn, r, make([]byte, 1<<20))
 	_ = conn.EndWrite() // if the stream has ended, the verdict says why
-	if err := c.awaitVerdict(conn); err != nil {
+	if err := c.calls.AwaitVerdict(conn); err != nil {
 		return err
 	}
 	return copyErr
@@ -100,7 +101,7 @@ func (c *Cluster) importAt(ctx context.Context, node NodeID, shard int, r io.Rea
 // openImport waits until the node, which may be a moment behind in starting, takes the stream.
 func (c *Cluster) openImport(ctx context.Context, node NodeID, shard int) (*peer.Stream, error) {
 	for {
-		conn, err := c.offer(ctx, node, importMethod, shard)
+		conn, err := c.calls.Offer(ctx, node, importMethod, shard)
 		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, surveyEvery) {
 			return conn, err
 		}
@@ -110,21 +111,21 @@ func (c *Cluster) openImport(ctx context.Context, node NodeID, shard int) (*peer
 
 func (c *Cluster) serveImport(ctx context.Context, _ NodeID, conn *peer.Stream) error {
 	var shard int
-	if err := receive(conn, &shard); err != nil {
+	if err := rpc.Receive(conn, &shard); err != nil {
 		return err
 	}
 	v := c.view.Load()
-	if err := v.checkSlot(shard, Leader); err != nil {
+	if err := v.checkSlot(shard, rpc.Leader); err != nil {
 		return err
 	}
 	if !v.Restoring {
 		return errors.New("this cluster is not being restored")
 	}
-	c.sendVerdict(conn, nil)
+	c.calls.SendVerdict(conn, nil)
 	err := c.host.Import(ctx, uint16(shard), conn)
 	if err == nil {
 		_, err = io.Copy(io.Discard, conn)
 	}
-	c.sendVerdict(conn, err)
+	c.calls.SendVerdict(conn, err)
 	return nil
 }

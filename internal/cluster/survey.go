@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
@@ -12,25 +13,25 @@ const surveyTimeout = 1500 * time.Millisecond
 
 // ownMethods are the calls that this package makes to itself on other nodes.
 type ownMethods struct {
-	survey   *NodeMethod[*briefing, *report]
-	order    *NodeMethod[order, struct{}]
-	change   *Method[change, *layout]
-	replicas *NodeMethod[struct{}, []replica.Status]
+	survey   *rpc.NodeMethod[*briefing, *report]
+	order    *rpc.NodeMethod[order, struct{}]
+	change   *rpc.Method[change, *layout]
+	replicas *rpc.NodeMethod[struct{}, []replica.Status]
 }
 
 func (c *Cluster) registerOwn() {
-	handleAny(c, helloMethod, c.serveHello)
-	handleAny(c, joinMethod, c.serveJoin)
-	c.handleStream(raftMethod, c.serveRaft)
-	c.handleStream(snapshotMethod, c.serveSnapshot)
-	c.handleStream(importMethod, c.serveImport)
+	rpc.HandleAny(c.calls, helloMethod, c.serveHello)
+	rpc.HandleAny(c.calls, joinMethod, c.serveJoin)
+	c.calls.HandleStream(raftMethod, c.serveRaft)
+	c.calls.HandleStream(snapshotMethod, c.serveSnapshot)
+	c.calls.HandleStream(importMethod, c.serveImport)
 	c.own = ownMethods{
-		survey:   RegisterNode(c, "cluster.survey", c.serveSurvey),
-		order:    RegisterNode(c, "cluster.order", c.serveOrder),
-		change:   Register(c, "cluster.change", metaLeader, c.serveChange),
-		replicas: RegisterNode(c, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
+		survey:   rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
+		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
+		change:   rpc.Register(c.calls, "cluster.change", rpc.MetaLeader, c.serveChange),
+		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
-	c.KeepErrors(ErrRefused, context.DeadlineExceeded)
+	c.calls.KeepErrors(ErrRefused, context.DeadlineExceeded)
 }
 
 // briefing is what the controller tells a node as it surveys it.
@@ -148,7 +149,7 @@ func (c *Cluster) survey(ctx context.Context, l *layout, brief func(NodeID) *bri
 		ids = append(ids, m.ID)
 	}
 	p := newPicture(l)
-	for i, result := range c.own.survey.callEach(ctx, ids, brief) {
+	for i, result := range c.own.survey.CallEach(ctx, ids, brief) {
 		if result.Err != nil {
 			p.errs[ids[i]] = result.Err
 		} else {

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,8 +17,8 @@ const (
 	snapshotMethod = "cluster.snapshot"
 )
 
-// reach says how to call another member.
-func (c *Cluster) reach(to NodeID) (addr string, h peer.Header, err error) {
+// Reach says how to call another member.
+func (c directory) Reach(to NodeID) (addr string, h peer.Header, err error) {
 	if moved, ok := c.moved.Load(to); ok {
 		addr = moved.(string)
 	} else if m := c.view.Load().member(to); m != nil {
@@ -39,8 +38,8 @@ func (c *Cluster) header(to NodeID) peer.Header {
 	return h
 }
 
-// admit lets a call through if it is from a fellow member, and meant for this node.
-func (c *Cluster) admit(ctx context.Context, h peer.Header) error {
+// Admit lets a call through if it is from a fellow member, and meant for this node.
+func (c directory) Admit(ctx context.Context, h peer.Header) error {
 	if h.Format != format {
 		return peer.Refuse(otherFormat(h.Addr, h.Format))
 	}
@@ -68,78 +67,6 @@ func (c *Cluster) admit(ctx context.Context, h peer.Header) error {
 	return nil
 }
 
-// handle serves a call between members, in CBOR.
-func handle[Req, Resp any](c *Cluster, name string, fn func(context.Context, Req) (Resp, error)) {
-	handleAny(c, name, func(ctx context.Context, h peer.Header, req Req) (resp Resp, err error) {
-		if err := c.admit(ctx, h); err != nil {
-			return resp, err
-		}
-		return fn(ctx, req)
-	})
-}
-
-// handleAny serves a call from any node that has the secret.
-func handleAny[Req, Resp any](c *Cluster, name string, fn func(context.Context, peer.Header, Req) (Resp, error)) {
-	c.service.Handle(name, func(ctx context.Context, h peer.Header, data []byte) ([]byte, error) {
-		var req Req
-		if err := decoder.Unmarshal(data, &req); err != nil {
-			return nil, fmt.Errorf("decoding a %s request: %w", name, err)
-		}
-		resp, err := fn(ctx, h, req)
-		if err != nil {
-			return nil, err
-		}
-		return encoder.Marshal(resp)
-	})
-}
-
-func (c *Cluster) handleStream(name string, fn func(ctx context.Context, from NodeID, s *peer.Stream) error) {
-	c.service.HandleStream(name, func(ctx context.Context, h peer.Header, s *peer.Stream) error {
-		if err := c.admit(ctx, h); err != nil {
-			return err
-		}
-		return fn(ctx, NodeID(h.From), s)
-	})
-}
-
-// invoke calls another member.
-func (c *Cluster) invoke(ctx context.Context, to NodeID, name string, req, resp any) error {
-	addr, h, err := c.reach(to)
-	if err != nil {
-		return err
-	}
-	return c.invokeAt(ctx, addr, h, name, req, resp)
-}
-
-func (c *Cluster) invokeAt(ctx context.Context, addr string, h peer.Header, name string, req, resp any) error {
-	data, err := encoder.Marshal(req)
-	if err != nil {
-		return err
-	}
-	if data, err = c.pool.Call(ctx, addr, h, name, data); err != nil {
-		return err
-	}
-	return decoder.Unmarshal(data, resp)
-}
-
-// open starts a stream to another member, with its first message.
-func (c *Cluster) open(ctx context.Context, to NodeID, lane peer.Lane, name string, first []byte) (*peer.Stream, error) {
-	addr, h, err := c.reach(to)
-	if err != nil {
-		return nil, err
-	}
-	s, err := c.pool.Open(ctx, addr, lane, h, name)
-	if err != nil {
-		return nil, err
-	}
-	// EOF means that the stream has already ended, and Recv will say why.
-	if err := s.Send(first); err != nil && !errors.Is(err, io.EOF) {
-		_ = s.Close()
-		return nil, err
-	}
-	return s, nil
-}
-
 // transport is replica's way to its peers: one lasting stream for each peer and lane.
 type transport struct {
 	c       *Cluster
@@ -165,7 +92,7 @@ func (t *transport) Send(ctx context.Context, to uint64, lane replica.Lane, batc
 		_ = s.Close()
 	}
 	// Opening ends within the lane's patience, or when the node stops.
-	s, err := t.c.open(t.c.ctx, NodeID(to), raftLanes[lane], raftMethod, batch)
+	s, err := t.c.calls.Open(t.c.ctx, NodeID(to), raftLanes[lane], raftMethod, batch)
 	if err == nil {
 		t.streams.Store(key, s)
 	}
@@ -173,7 +100,7 @@ func (t *transport) Send(ctx context.Context, to uint64, lane replica.Lane, batc
 }
 
 func (t *transport) Stream(ctx context.Context, to uint64, request []byte) (io.ReadCloser, error) {
-	s, err := t.c.open(ctx, NodeID(to), peer.Bulk, snapshotMethod, request)
+	s, err := t.c.calls.Open(ctx, NodeID(to), peer.Bulk, snapshotMethod, request)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -13,7 +13,7 @@ const absentAfter = 3 * time.Second
 
 // deal is CallEach for work that can be made up for later. It leaves out the shards that have no
 // leader, and lists them. Only the first call waits for such a shard; the rest skip it until it is back.
-func deal[Req any](ctx context.Context, n *Node, m *cluster.Method[Req, none], reqs map[int]Req) (skipped []int, err error) {
+func deal[Req any](ctx context.Context, n *Node, m *rpc.Method[Req, none], reqs map[int]Req) (skipped []int, err error) {
 	for s := range reqs {
 		if n.isAbsent(s) {
 			skipped = append(skipped, s)

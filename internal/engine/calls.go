@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -26,7 +26,7 @@ type calls struct {
 type none = struct{}
 
 func (n *Node) register() {
-	n.cluster.KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
+	n.cluster.Calls().KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
 		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge)
 	n.calls = calls{
 		n.registerFeeding(), n.registerOrdering(), n.registerExcluding(), n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerCollectionCalls(), n.registerStatusReads(),
@@ -35,8 +35,8 @@ func (n *Node) register() {
 
 // onLeader registers a method that runs on a shard's leader. It may run more
 // than once.
-func onLeader[Req any](n *Node, name string, fn func(context.Context, *shard.Leader, Req) error) *cluster.Method[Req, none] {
-	return cluster.Register(n.cluster, name, cluster.Leader, func(ctx context.Context, s int, req Req) (none, error) {
+func onLeader[Req any](n *Node, name string, fn func(context.Context, *shard.Leader, Req) error) *rpc.Method[Req, none] {
+	return rpc.Register(n.cluster.Calls(), name, rpc.Leader, func(ctx context.Context, s int, req Req) (none, error) {
 		return none{}, n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return fn(ctx, l, req) })
 	})
 }
@@ -46,14 +46,14 @@ func onLeader[Req any](n *Node, name string, fn func(context.Context, *shard.Lea
 func (n *Node) withLeader(ctx context.Context, s int, fn func(context.Context, *shard.Leader) error) error {
 	found, ok := n.leaders.Load(s)
 	if !ok {
-		return cluster.ErrRetry
+		return rpc.ErrRetry
 	}
 	l := found.(*shard.Leader)
 	ctx, cancel := syncx.Within(ctx, l.Context())
 	defer cancel()
 	err := fn(ctx, l)
 	if err != nil && (errors.Is(err, entry.ErrStopped) || l.Context().Err() != nil) {
-		return cluster.ErrRetry
+		return rpc.ErrRetry
 	}
 	return err
 }

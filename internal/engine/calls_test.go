@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
@@ -24,6 +24,6 @@ func TestACallThatWaitsOnALeaderEndsWithTheLead(t *testing.T) {
 		<-ctx.Done()
 		return ctx.Err()
 	})
-	require.ErrorIs(t, err, cluster.ErrRetry)
+	require.ErrorIs(t, err, rpc.ErrRetry)
 	require.NoError(t, caller.Err(), "only the caller's own deadline ended the wait")
 }

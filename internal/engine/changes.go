@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -44,10 +44,10 @@ func (n *Node) era() changelog.Era {
 
 // changeCalls read the shards' change logs.
 type changeCalls struct {
-	readChanges *cluster.Method[changelog.Request, changelog.Page]
-	tailChanges *cluster.Method[tailRequest, changelog.Tail]
-	putMarks    *cluster.Method[marksRequest, uint64]
-	tickLog     *cluster.Method[none, uint64]
+	readChanges *rpc.Method[changelog.Request, changelog.Page]
+	tailChanges *rpc.Method[tailRequest, changelog.Tail]
+	putMarks    *rpc.Method[marksRequest, uint64]
+	tickLog     *rpc.Method[none, uint64]
 }
 
 type tailRequest struct {
@@ -62,8 +62,8 @@ type marksRequest struct {
 
 func (n *Node) registerChangeCalls() changeCalls {
 	return changeCalls{
-		readChanges: cluster.Register(n.cluster, "changes.read", cluster.AnyReplica, n.readChanges),
-		tailChanges: cluster.Register(n.cluster, "changes.tail", cluster.AnyReplica, n.tailChanges),
+		readChanges: rpc.Register(n.cluster.Calls(), "changes.read", rpc.AnyReplica, n.readChanges),
+		tailChanges: rpc.Register(n.cluster.Calls(), "changes.tail", rpc.AnyReplica, n.tailChanges),
 		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, r marksRequest) (uint64, error) {
 			return cs.Mark(u, r.Consumer, r.Marks)
 		}),

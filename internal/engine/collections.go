@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -24,10 +24,10 @@ import (
 const maxFilterBytes = 4 << 10
 
 type collectionCalls struct {
-	orderCollections  *cluster.Method[collections.Filter, none]
-	followCollections *cluster.Method[collectionsOrder, none]
-	collections       *cluster.Method[none, store.Header]
-	filters           *cluster.NodeMethod[none, []collections.Filter]
+	orderCollections  *rpc.Method[collections.Filter, none]
+	followCollections *rpc.Method[collectionsOrder, none]
+	collections       *rpc.Method[none, store.Header]
+	filters           *rpc.NodeMethod[none, []collections.Filter]
 }
 
 type collectionsOrder struct {
@@ -36,7 +36,7 @@ type collectionsOrder struct {
 }
 
 func (n *Node) registerCollectionCalls() collectionCalls {
-	n.cluster.KeepErrors(shard.ErrTooManyFilters)
+	n.cluster.Calls().KeepErrors(shard.ErrTooManyFilters)
 	return collectionCalls{
 		orderCollections: onLeader(n, "collections.order", func(ctx context.Context, l *shard.Leader, filter collections.Filter) error {
 			return l.OrderCollections(ctx, filter)
@@ -45,7 +45,7 @@ func (n *Node) registerCollectionCalls() collectionCalls {
 			return l.FollowCollections(ctx, o.Filter, o.Order)
 		}),
 		collections: query.OnReplica(n.views, "collections", func(v store.View, _ none) (store.Header, error) { return v.Header() }),
-		filters: cluster.RegisterNode(n.cluster, "collections.filters", func(context.Context, none) ([]collections.Filter, error) {
+		filters: rpc.RegisterNode(n.cluster.Calls(), "collections.filters", func(context.Context, none) ([]collections.Filter, error) {
 			return n.localFilters(), nil
 		}),
 	}

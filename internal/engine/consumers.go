@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -18,14 +18,14 @@ import (
 
 // consumerCalls keep the feed's consumers.
 type consumerCalls struct {
-	openConsumer   *cluster.Method[changelog.Opening, changelog.Opened]
-	grant          *cluster.Method[grantRequest, uint64]
-	ack            *cluster.Method[[]changelog.Acked, none]
-	resume         *cluster.Method[string, none]
-	dropConsumer   *cluster.Method[dropRequest, none]
-	deleteConsumer *cluster.Method[string, none]
-	consumers      *cluster.Method[none, []changelog.Progress]
-	connections    *cluster.NodeMethod[none, map[string]int]
+	openConsumer   *rpc.Method[changelog.Opening, changelog.Opened]
+	grant          *rpc.Method[grantRequest, uint64]
+	ack            *rpc.Method[[]changelog.Acked, none]
+	resume         *rpc.Method[string, none]
+	dropConsumer   *rpc.Method[dropRequest, none]
+	deleteConsumer *rpc.Method[string, none]
+	consumers      *rpc.Method[none, []changelog.Progress]
+	connections    *rpc.NodeMethod[none, map[string]int]
 }
 
 type grantRequest struct {
@@ -39,8 +39,8 @@ type dropRequest struct {
 }
 
 // onConsumers registers a change to a shard's consumers. It may run more than once.
-func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *cluster.Method[Req, Resp] {
-	return cluster.Register(n.cluster, name, cluster.Leader, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
+func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *rpc.Method[Req, Resp] {
+	return rpc.Register(n.cluster.Calls(), name, rpc.Leader, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
 		err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error {
 			return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
 				resp, err = fn(u, cs, req)
@@ -54,7 +54,7 @@ func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, 
 func (n *Node) registerConsumerCalls() consumerCalls {
 	type update = changelog.Update
 	type consumers = *changelog.Consumers
-	n.cluster.KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted)
+	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted)
 	return consumerCalls{
 		openConsumer: onConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
 			return cs.Open(u, o)
@@ -80,7 +80,7 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			return l.DeleteConsumer(ctx, name)
 		}),
 		consumers: query.OnReplica(n.views, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
-		connections: cluster.RegisterNode(n.cluster, "consumer.connections", func(context.Context, none) (map[string]int, error) {
+		connections: rpc.RegisterNode(n.cluster.Calls(), "consumer.connections", func(context.Context, none) (map[string]int, error) {
 			n.connected.mu.Lock()
 			defer n.connected.mu.Unlock()
 			return maps.Clone(n.connected.counts), nil

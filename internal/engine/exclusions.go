@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -19,9 +20,9 @@ import (
 
 // excluding carries what the operator rules out, besides the orders about repos.
 type excluding struct {
-	hideHosts    *cluster.Method[hideRequest, none]
-	excluded     *cluster.Method[none, uint64]
-	noteExcluded *cluster.Method[uint64, none]
+	hideHosts    *rpc.Method[hideRequest, none]
+	excluded     *rpc.Method[none, uint64]
+	noteExcluded *rpc.Method[uint64, none]
 }
 
 type hideRequest struct {

@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
 // feeding carries what hosts and the directory say to the repos' shards.
 type feeding struct {
-	beginPass, endPass *cluster.Method[passRequest, none]
-	listed             *cluster.Method[listedRequest, none]
-	relayed            *cluster.Method[relayedRequest, none]
-	exported           *cluster.Method[exportedRequest, none]
-	present            *cluster.Method[bool, none]
+	beginPass, endPass *rpc.Method[passRequest, none]
+	listed             *rpc.Method[listedRequest, none]
+	relayed            *rpc.Method[relayedRequest, none]
+	exported           *rpc.Method[exportedRequest, none]
+	present            *rpc.Method[bool, none]
 }
 
 type passRequest struct {

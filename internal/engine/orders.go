@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
@@ -19,8 +20,8 @@ const orderedAtOnce = 10_000
 
 // ordering carries the operator's instructions.
 type ordering struct {
-	order      *cluster.Method[orderRequest, none]
-	resyncHost *cluster.Method[string, none]
+	order      *rpc.Method[orderRequest, none]
+	resyncHost *rpc.Method[string, none]
 }
 
 type orderRequest struct {

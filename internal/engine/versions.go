@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/app"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
@@ -19,7 +19,7 @@ const AllVersions = apps.AllVersions
 
 // appCalls drop and promote the versions of Go apps.
 type appCalls struct {
-	drop, promote *cluster.Method[query.AppRef, none]
+	drop, promote *rpc.Method[query.AppRef, none]
 }
 
 func (n *Node) registerAppCalls() appCalls {

@@ -24,6 +24,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -50,9 +51,9 @@ type Config struct {
 type Service struct {
 	cfg Config
 
-	counts  *cluster.Method[struct{}, uint32]
-	account *cluster.Method[string, account]
-	node    *cluster.NodeMethod[erasure, string]
+	counts  *rpc.Method[struct{}, uint32]
+	account *rpc.Method[string, account]
+	node    *rpc.NodeMethod[erasure, string]
 
 	passDue, asked syncx.Signal
 	waitingFor     atomic.Value // string
@@ -62,13 +63,13 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, passDue: syncx.NewSignal(), asked: syncx.NewSignal()}
 	s.waitingFor.Store(notBegun)
-	cfg.Cluster.KeepErrors(ErrNotErased)
+	cfg.Cluster.Calls().KeepErrors(ErrNotErased)
 	s.counts = query.OnReplica(cfg.Views, "erasure.count", func(v store.View, _ struct{}) (uint32, error) {
 		header, err := v.Header()
 		return header.Erasures, err
 	})
 	s.account = query.OnReplica(cfg.Views, "erasure.account", readAccount)
-	s.node = cluster.RegisterNode(cfg.Cluster, "erasure.node", s.describeNode)
+	s.node = rpc.RegisterNode(cfg.Cluster.Calls(), "erasure.node", s.describeNode)
 	return s
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -214,7 +214,7 @@ func (m testMethod[Req, Resp]) Call(ctx context.Context, shard int, req Req) (re
 		if leader == nil {
 			continue
 		}
-		if resp, err = atOwner(leader, m.fn)(ctx, shard, overTheWire(req)); !errors.Is(err, cluster.ErrRetry) {
+		if resp, err = atOwner(leader, m.fn)(ctx, shard, overTheWire(req)); !errors.Is(err, rpc.ErrRetry) {
 			return overTheWire(resp), err
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
@@ -76,11 +77,11 @@ type method[Req, Resp any] interface {
 // New registers the service's methods, so call it before c.Start.
 func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s := newService(cfg, c, mirror)
-	s.add = cluster.Register(c, "hosts.add", cluster.Leader, atOwner(s, (*owner).add))
-	s.force = cluster.Register(c, "hosts.force", cluster.Leader, atOwner(s, (*owner).force))
-	s.report = cluster.Register(c, "hosts.report", cluster.Leader, atOwner(s, (*owner).report))
-	s.relay = cluster.Register(c, "hosts.relay", cluster.Leader, atOwner(s, (*owner).relayState))
-	s.start(cluster.Register(c, "hosts.permits", cluster.Leader, atOwner(s, (*owner).exchange)).CallEach)
+	s.add = rpc.Register(c.Calls(), "hosts.add", rpc.Leader, atOwner(s, (*owner).add))
+	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, (*owner).force))
+	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, atOwner(s, (*owner).report))
+	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, (*owner).relayState))
+	s.start(rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach)
 	return s
 }
 
@@ -146,10 +147,10 @@ func atOwner[Req, Resp any](s *Service, fn func(*owner, context.Context, Req) (R
 		o := s.owners[shard]
 		s.mu.RUnlock()
 		if o == nil || o.ctx.Err() != nil {
-			return resp, cluster.ErrRetry
+			return resp, rpc.ErrRetry
 		}
 		if resp, err = fn(o, ctx, req); err != nil && o.ctx.Err() != nil {
-			err = cluster.ErrRetry
+			err = rpc.ErrRetry
 		}
 		return resp, err
 	}

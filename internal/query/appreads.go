@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -21,13 +21,13 @@ type appRequest[T any] struct {
 }
 
 type appReads struct {
-	apps        *cluster.Method[none, []appStatus]
-	sum         *cluster.Method[appRequest[[][]byte], []int64]
+	apps        *rpc.Method[none, []appStatus]
+	sum         *rpc.Method[appRequest[[][]byte], []int64]
 	get, lookup sizedMethod[appRequest[[]Key], [][]byte]
 	scan        sizedMethod[appRequest[scanRequest], scanPage]
 	counters    sizedMethod[appRequest[Range], counterPage]
 	recent      sizedMethod[appRequest[int], [][]byte]
-	readLog     *cluster.Method[logRequest, LogPage]
+	readLog     *rpc.Method[logRequest, LogPage]
 }
 
 // appStatus is an app in one shard.
@@ -156,8 +156,8 @@ func (q *Service) registerAppReads() appReads {
 				return appStatus{a, head, header.LastRepo}, err
 			})
 		}),
-		readLog:  cluster.Register(q.cluster, "log.read", cluster.AnyReplica, q.tailLog),
-		sum:      cluster.Register(q.cluster, "app.sum", cluster.AnyReplica, q.readSums),
+		readLog:  rpc.Register(q.cluster.Calls(), "log.read", rpc.AnyReplica, q.tailLog),
+		sum:      rpc.Register(q.cluster.Calls(), "app.sum", rpc.AnyReplica, q.readSums),
 		get:      onApp(q, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
 		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
 		scan:     onApp(q, "app.scan", usualScanBytes, scanShard),

@@ -10,7 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -28,7 +28,7 @@ var (
 
 // InactiveStatus returns the account's status, if err is an ErrInactive.
 func InactiveStatus(err error) (status string, ok bool) {
-	detail, ok := errors.AsType[cluster.Detail](err)
+	detail, ok := errors.AsType[rpc.Detail](err)
 	return string(detail), ok && errors.Is(err, ErrInactive)
 }
 
@@ -50,8 +50,8 @@ type mirrorReads struct {
 	record      sizedMethod[RecordRef, atp.Entry]
 	records     sizedMethod[[]RecordRef, []atp.Entry]
 	listRecords sizedMethod[listRecordsRequest, []atp.Entry]
-	listRepos   *cluster.Method[listReposRequest, []RepoInfo]
-	export      *cluster.Stream[string]
+	listRepos   *rpc.Method[listReposRequest, []RepoInfo]
+	export      *rpc.Stream[string]
 }
 
 // RecordRef names a record.
@@ -97,7 +97,7 @@ func (q *Service) registerMirrorReads() mirrorReads {
 			})
 			return repos, err
 		}),
-		export: cluster.RegisterStream(q.cluster, "repo.export", cluster.AnyReplica, q.serveExport),
+		export: rpc.RegisterStream(q.cluster.Calls(), "repo.export", rpc.AnyReplica, q.serveExport),
 	}
 }
 
@@ -122,7 +122,7 @@ func served(v store.View, did string) (actor.State, error) {
 	case !known(&s):
 		return s, ErrUnknownRepo
 	case !s.Active():
-		return s, fmt.Errorf("%w: %w", ErrInactive, cluster.Detail(s.Status))
+		return s, fmt.Errorf("%w: %w", ErrInactive, rpc.Detail(s.Status))
 	case !s.Loaded():
 		return s, ErrNotLoaded
 	case s.Damaged:

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -49,22 +50,22 @@ type calls struct {
 	mirrorReads
 	appReads
 	troubleReads
-	repo       *cluster.Method[string, RepoInfo]
-	identities *cluster.Method[[]string, []Identity]
-	progress   *cluster.Method[[]string, shardProgress]
-	exclusions *cluster.Method[exclusionsRequest, []store.Excluded]
+	repo       *rpc.Method[string, RepoInfo]
+	identities *rpc.Method[[]string, []Identity]
+	progress   *rpc.Method[[]string, shardProgress]
+	exclusions *rpc.Method[exclusionsRequest, []store.Excluded]
 }
 
 // New must be called before the cluster starts.
 func New(cfg Config) *Service {
 	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views}
-	q.cluster.KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
+	q.cluster.Calls().KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),
 		troubleReads: q.registerTroubleReads(),
 		repo:         OnReplica(q.views, "repo.info", readRepo),
-		identities:   cluster.Register(q.cluster, "repo.identities", cluster.AnyReplica, q.readIdentities),
+		identities:   rpc.Register(q.cluster.Calls(), "repo.identities", rpc.AnyReplica, q.readIdentities),
 		progress:     OnReplica(q.views, "progress", readProgress),
 		exclusions:   OnReplica(q.views, "exclusions", readExclusions),
 	}

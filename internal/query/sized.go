@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
@@ -49,7 +50,7 @@ type sizedAnswer[Resp any] struct {
 // client's budget holds on whichever nodes they are read. A shard whose answer does not fit drops it,
 // and is asked again with more room.
 type sizedMethod[Req, Resp any] struct {
-	method *cluster.Method[sizedRequest[Req], sizedAnswer[Resp]]
+	method *rpc.Method[sizedRequest[Req], sizedAnswer[Resp]]
 	usual  func(Req) int // the bytes that an answer seldom exceeds
 }
 
@@ -70,7 +71,7 @@ func registerSized[Req, Resp any](c *cluster.Cluster, name string, usual func(Re
 		answer.Resp = resp
 		return answer, err
 	}
-	return sizedMethod[Req, Resp]{cluster.Register(c, name, cluster.AnyReplica, handler), usual}
+	return sizedMethod[Req, Resp]{rpc.Register(c.Calls(), name, rpc.AnyReplica, handler), usual}
 }
 
 // Call asks one shard.

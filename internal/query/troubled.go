@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -24,9 +24,9 @@ type RepoPage struct {
 }
 
 type troubleReads struct {
-	troubled         *cluster.Method[troubledRequest, troubledPage]
-	describeTroubled *cluster.Method[describeRequest, []RepoInfo]
-	repairing        *cluster.Method[string, bool]
+	troubled         *rpc.Method[troubledRequest, troubledPage]
+	describeTroubled *rpc.Method[describeRequest, []RepoInfo]
+	repairing        *rpc.Method[string, bool]
 }
 
 type troubledRequest struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -52,7 +53,7 @@ func (vs *Views) ledElsewhere(s int) bool {
 func (vs *Views) barrier(ctx context.Context, s int) error {
 	b, began := vs.barriersOf(s), time.Since(vs.started)
 	if int64(began) < b.lagsUntil.Load() && vs.ledElsewhere(s) {
-		return cluster.ErrRetry
+		return rpc.ErrRetry
 	}
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -69,7 +70,7 @@ func (vs *Views) barrier(ctx context.Context, s int) error {
 	if err == nil {
 		b.passed.Store(int64(began))
 	} else if waiting.Err() != nil && ctx.Err() == nil {
-		return cluster.ErrRetry
+		return rpc.ErrRetry
 	}
 	return err
 }
@@ -122,8 +123,8 @@ func (vs *Views) Await(ctx context.Context, s int, wait time.Duration, read func
 }
 
 // OnReplica registers a linearizable read, which any replica can answer.
-func OnReplica[Req, Resp any](vs *Views, name string, fn func(store.View, Req) (Resp, error)) *cluster.Method[Req, Resp] {
-	return cluster.Register(vs.cluster, name, cluster.AnyReplica, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
+func OnReplica[Req, Resp any](vs *Views, name string, fn func(store.View, Req) (Resp, error)) *rpc.Method[Req, Resp] {
+	return rpc.Register(vs.cluster.Calls(), name, rpc.AnyReplica, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
 		err = vs.Current(ctx, s, func(v store.View) (err error) {
 			resp, err = fn(v, req)
 			return err

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -34,12 +34,12 @@ func (sv *Service) Committed(s int, fn func(store.View) error) error {
 // again: to another replica, or to this one once the repo is marked.
 func (sv *Service) ReadCopy(s int, did string, read func() error) error {
 	if _, suspected := sv.cfg.Reports.suspects.Load(suspect{s, did}); suspected {
-		return fmt.Errorf("%w: its copy of the repo may be damaged", cluster.ErrRetry)
+		return fmt.Errorf("%w: its copy of the repo may be damaged", rpc.ErrRetry)
 	}
 	err := read()
 	if store.IsDamage(err) {
 		sv.cfg.Reports.Add(s, did, err)
-		return fmt.Errorf("%w: %s", cluster.ErrRetry, err.Error())
+		return fmt.Errorf("%w: %s", rpc.ErrRetry, err.Error())
 	}
 	return err
 }
@@ -48,12 +48,12 @@ func (sv *Service) ReadCopy(s int, did string, read func() error) error {
 // another replica if there is one.
 func (sv *Service) readFailed(s int, err error) error {
 	if errors.Is(err, store.ErrUpgrading) {
-		return fmt.Errorf("%w: %s", cluster.ErrRetry, err.Error())
+		return fmt.Errorf("%w: %s", rpc.ErrRetry, err.Error())
 	} else if !store.IsDamage(err) || errors.Is(err, ErrRepairing) {
 		return err
 	}
 	if sv.cfg.Reports.Add(s, "", err); store.IsBadFile(err) && sv.HasPeers(s) {
-		return fmt.Errorf("%w: %s", cluster.ErrRetry, err.Error())
+		return fmt.Errorf("%w: %s", rpc.ErrRetry, err.Error())
 	}
 	return fmt.Errorf("%w: %s", store.ErrCorrupt, err.Error())
 }

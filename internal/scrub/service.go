@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -45,7 +46,7 @@ type Service struct {
 	cfg      Config
 	ctx      context.Context
 	wg       sync.WaitGroup
-	examined *cluster.NodeMethod[suspect, finding]
+	examined *rpc.NodeMethod[suspect, finding]
 
 	hurry   sync.Map        // shard -> none: begin a new check of the roots now
 	rebuilt map[int]rebuild // belongs to treatReports
@@ -56,7 +57,7 @@ type Service struct {
 // New must be called before the cluster starts. The service lasts as long as ctx.
 func New(ctx context.Context, cfg Config) *Service {
 	sv := &Service{cfg: cfg, ctx: ctx, rebuilt: map[int]rebuild{}}
-	sv.examined = cluster.RegisterNode(cfg.Cluster, "damage.examine", sv.examine)
+	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
 	return sv
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -108,7 +108,7 @@ func (h *history) run(ctx context.Context, node *engine.Node) {
 	}
 }
 
-func (h *history) record(now time.Time, all map[string]cluster.Result[engine.Stats]) {
+func (h *history) record(now time.Time, all map[string]rpc.Result[engine.Stats]) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s, nodes := span{end: now, length: now.Sub(h.sampled)}, map[string]nodeSample{}

@@ -8,23 +8,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
-type results = map[string]cluster.Result[engine.Stats]
+type results = map[string]rpc.Result[engine.Stats]
 
-func reading(started, commits int64, connected bool) cluster.Result[engine.Stats] {
-	return cluster.Result[engine.Stats]{Resp: engine.Stats{
+func reading(started, commits int64, connected bool) rpc.Result[engine.Stats] {
+	return rpc.Result[engine.Stats]{Resp: engine.Stats{
 		Started: time.Unix(started, 0), Commits: commits, Lag: []int64{0, commits}, Streams: []firehose.Status{{Connected: connected}},
 	}}
 }
 
 func TestHistoryRidesOutRestartsAndSilence(t *testing.T) {
 	var h history
-	for i, b := range []cluster.Result[engine.Stats]{
+	for i, b := range []rpc.Result[engine.Stats]{
 		reading(0, 1000, true), reading(0, 1010, true), {Err: errors.New("silent")}, reading(0, 5000, true), reading(9, 3, true), reading(9, 13, true),
 	} {
 		h.record(time.Unix(int64(i+1), 0), results{"a": reading(0, int64(100*i), true), "b": b})
@@ -92,7 +92,7 @@ func TestEveryAlertIsInTheManual(t *testing.T) {
 
 func TestLagIsNotGivenWhereItWouldMislead(t *testing.T) {
 	var h history
-	why := func(at int64, r cluster.Result[engine.Stats]) string {
+	why := func(at int64, r rpc.Result[engine.Stats]) string {
 		h.record(time.Unix(at, 0), results{"a": r})
 		s := &Status{}
 		s.Now, s.Nodes = h.recent()

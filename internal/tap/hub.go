@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/feed"
 )
 
@@ -45,7 +45,7 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	}
 	lead := s.node.Cluster().Replicas().Lead(hubShard)
 	if lead == nil || s.closed {
-		return nil, cluster.ErrRetry
+		return nil, rpc.ErrRetry
 	}
 	h := &hub{queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
@@ -41,8 +41,8 @@ type Service struct {
 	handles *handles
 	node    *engine.Node
 	feed    *feed.Service
-	events  *cluster.Stream[uint64]
-	ack     *cluster.Method[ackRequest, ackReply]
+	events  *rpc.Stream[uint64]
+	ack     *rpc.Method[ackRequest, ackReply]
 
 	starting syncx.LongMutex
 	closed   bool
@@ -59,8 +59,8 @@ func New(cfg Config) *Service {
 func (s *Service) Register(node *engine.Node) {
 	s.node, s.handles.userAgent = node, node.Hosts().UserAgent()
 	s.feed = feed.NewService(node)
-	s.events = cluster.RegisterStream(node.Cluster(), "tap.events", cluster.Leader, s.serveEvents)
-	s.ack = cluster.Register(node.Cluster(), "tap.ack", cluster.Leader, s.serveAcks)
+	s.events = rpc.RegisterStream(node.Cluster().Calls(), "tap.events", rpc.Leader, s.serveEvents)
+	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
 }
 
 // Routes adds Tap's routes. Their caller checks the origin and the password.

@@ -1,4 +1,4 @@
-package cluster
+package rpc
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 // Between nodes a stream is the request, then a verdict (a failure or null),
 // then the bytes, and then an empty message and the final verdict.
 type Stream[Req any] struct {
-	c       *Cluster
+	c       *Endpoint
 	name    string
 	target  Target
 	handler func(context.Context, int, Req, io.Writer) error
@@ -29,12 +29,12 @@ type streamRequest[Req any] struct {
 	Req  Req
 }
 
-// RegisterStream adds a stream. Call it before Start. Each Write is sent at
+// RegisterStream adds a stream. Call it before the node starts. Each Write is sent at
 // once, so a handler that makes many small ones buffers them. The handler's
 // context ends when the reader closes.
-func RegisterStream[Req any](c *Cluster, name string, target Target, handler func(ctx context.Context, shard int, req Req, w io.Writer) error) *Stream[Req] {
+func RegisterStream[Req any](c *Endpoint, name string, target Target, handler func(ctx context.Context, shard int, req Req, w io.Writer) error) *Stream[Req] {
 	s := &Stream[Req]{c, name, target, handler}
-	c.handleStream(name, s.serve)
+	c.HandleStream(name, s.serve)
 	return s
 }
 
@@ -42,14 +42,14 @@ func RegisterStream[Req any](c *Cluster, name string, target Target, handler fun
 // end. The stream lasts until ctx ends or it is closed, as it must be.
 func (s *Stream[Req]) Open(ctx context.Context, shard int, req Req) (io.ReadCloser, error) {
 	c := s.c
-	if err := c.await(ctx); err != nil {
+	if err := c.cluster.Await(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.view.Load().checkSlot(shard, s.target); err != nil {
+	if err := c.cluster.CheckSlot(shard, s.target); err != nil {
 		return nil, err
 	}
 	for r := (route{slot: shard}); ; {
-		body, err := s.OpenOn(ctx, r.next(c, c.view.Load(), s.target), shard, req)
+		body, err := s.OpenOn(ctx, r.next(c, s.target), shard, req)
 		if !r.retry(c, s.target, err) {
 			return body, err
 		}
@@ -96,7 +96,7 @@ func (s *Stream[Req]) openHere(ctx context.Context, shard int, req Req) (io.Read
 		w.CloseWithError(s.run(ctx, shard, req, w, func(err error) { verdict <- err }))
 	}) {
 		cancel()
-		return nil, s.c.Err()
+		return nil, context.Cause(s.c.ctx)
 	}
 	if err := <-verdict; err != nil {
 		return nil, err
@@ -116,38 +116,38 @@ func (b localBody) Close() error {
 
 func (s *Stream[Req]) serve(ctx context.Context, _ NodeID, conn *peer.Stream) error {
 	var request streamRequest[Req]
-	if err := receive(conn, &request); err != nil {
+	if err := Receive(conn, &request); err != nil {
 		return err
 	}
-	err := s.run(ctx, request.Slot, request.Req, conn, func(err error) { s.c.sendVerdict(conn, err) })
+	err := s.run(ctx, request.Slot, request.Req, conn, func(err error) { s.c.SendVerdict(conn, err) })
 	_ = conn.EndWrite()
-	s.c.sendVerdict(conn, err)
+	s.c.SendVerdict(conn, err)
 	return nil
 }
 
 // OpenOn is Open for one try at one node.
 func (s *Stream[Req]) OpenOn(ctx context.Context, node NodeID, shard int, req Req) (io.ReadCloser, error) {
-	if node == s.c.id {
+	if node == s.c.cluster.Node() {
 		return s.openHere(ctx, shard, req)
 	}
-	conn, err := s.c.offer(ctx, node, s.name, streamRequest[Req]{Slot: shard, Req: req})
+	conn, err := s.c.Offer(ctx, node, s.name, streamRequest[Req]{Slot: shard, Req: req})
 	if err != nil {
 		return nil, err
 	}
 	return &remoteBody{c: s.c, conn: conn}, nil
 }
 
-// offer opens a bulk stream with a request, and waits for the first verdict.
-func (c *Cluster) offer(ctx context.Context, node NodeID, name string, request any) (*peer.Stream, error) {
+// Offer opens a bulk stream with a request, and waits for the first verdict.
+func (c *Endpoint) Offer(ctx context.Context, node NodeID, name string, request any) (*peer.Stream, error) {
 	data, err := encoder.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := c.open(ctx, node, peer.Bulk, name, data)
+	conn, err := c.Open(ctx, node, peer.Bulk, name, data)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.awaitVerdict(conn); err != nil {
+	if err := c.AwaitVerdict(conn); err != nil {
 		_ = conn.Close()
 		return nil, err
 	}
@@ -155,7 +155,7 @@ func (c *Cluster) offer(ctx context.Context, node NodeID, name string, request a
 }
 
 type remoteBody struct {
-	c    *Cluster
+	c    *Endpoint
 	conn *peer.Stream
 	end  error
 }
@@ -165,27 +165,29 @@ func (b *remoteBody) Read(p []byte) (n int, err error) {
 		return 0, b.end
 	}
 	if n, b.end = b.conn.Read(p); errors.Is(b.end, io.EOF) {
-		b.end = cmp.Or(b.c.awaitVerdict(b.conn), io.EOF)
+		b.end = cmp.Or(b.c.AwaitVerdict(b.conn), io.EOF)
 	}
 	return n, b.end
 }
 
 func (b *remoteBody) Close() error { return b.conn.Close() }
 
-// sendVerdict fails only when the other end has gone, which also ends the handler's context.
-func (c *Cluster) sendVerdict(conn *peer.Stream, err error) {
+// SendVerdict fails only when the other end has gone, which also ends the handler's context.
+func (c *Endpoint) SendVerdict(conn *peer.Stream, err error) {
 	_ = conn.Send(must(encoder.Marshal(c.pack(err))))
 }
 
-func (c *Cluster) awaitVerdict(conn *peer.Stream) error {
+// AwaitVerdict returns the error that the other end has sent, if any.
+func (c *Endpoint) AwaitVerdict(conn *peer.Stream) error {
 	var f *failure
-	if err := receive(conn, &f); err != nil {
+	if err := Receive(conn, &f); err != nil {
 		return err
 	}
 	return c.unpack(f)
 }
 
-func receive(conn *peer.Stream, v any) error {
+// Receive decodes the next message of a stream.
+func Receive(conn *peer.Stream, v any) error {
 	data, err := conn.Recv()
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF

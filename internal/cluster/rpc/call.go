@@ -1,4 +1,4 @@
-package cluster
+package rpc
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ import (
 // A call is repeated, through failovers and away from silent peers, until it is
 // answered or its context ends. So handlers must be idempotent.
 type Method[Req, Resp any] struct {
-	c       *Cluster
+	c       *Endpoint
 	name    string
 	target  Target
 	handler func(context.Context, int, Req) (Resp, error)
@@ -40,10 +40,10 @@ type batchAnswer[Resp any] struct {
 	Failures map[int]*failure // by position
 }
 
-// Register adds a method. Every node registers the same ones, before Start.
+// Register adds a method. Every node registers the same ones, before the node starts.
 // A handler returns ErrRetry, or replica's ErrNotLeader or ErrNotReady, to have
 // the call routed again. Other errors end it, and keep their text.
-func Register[Req, Resp any](c *Cluster, name string, target Target, handler func(ctx context.Context, shard int, req Req) (Resp, error)) *Method[Req, Resp] {
+func Register[Req, Resp any](c *Endpoint, name string, target Target, handler func(ctx context.Context, shard int, req Req) (Resp, error)) *Method[Req, Resp] {
 	m := &Method[Req, Resp]{c, name, target, handler}
 	handle(c, name, func(ctx context.Context, b batch[Req]) (answer batchAnswer[Resp], _ error) {
 		if len(b.Slots) == 0 || len(b.Reqs) != 1 && len(b.Reqs) != len(b.Slots) {
@@ -98,10 +98,10 @@ func (m *Method[Req, Resp]) CallAvailable(ctx context.Context, reqs map[int]Req,
 // CallAll runs the method on every shard at once, sending req once to each
 // node. The result is indexed by shard.
 func (m *Method[Req, Resp]) CallAll(ctx context.Context, req Req) ([]Resp, error) {
-	if err := m.c.await(ctx); err != nil {
+	if err := m.c.cluster.Await(ctx); err != nil {
 		return nil, err
 	}
-	b := batch[Req]{Slots: make([]int, m.c.Shards()), Reqs: []Req{req}}
+	b := batch[Req]{Slots: make([]int, m.c.cluster.Shards()), Reqs: []Req{req}}
 	for shard := range b.Slots {
 		b.Slots[shard] = shard
 	}
@@ -122,14 +122,14 @@ type fanOut[Req, Resp any] struct {
 }
 
 func (f *fanOut[Req, Resp]) run(ctx context.Context) error {
-	if err := f.c.await(ctx); err != nil {
+	if err := f.c.cluster.Await(ctx); err != nil {
 		return err
 	}
 	n := len(f.all.Slots)
 	f.routes, f.resps = make([]route, n), make([]Resp, n)
-	positions, v := make([]int, n), f.c.view.Load()
+	positions := make([]int, n)
 	for i, slot := range f.all.Slots {
-		if err := v.checkSlot(slot, f.target); err != nil {
+		if err := f.c.cluster.CheckSlot(slot, f.target); err != nil {
 			return err
 		}
 		positions[i], f.routes[i].slot = i, slot
@@ -141,9 +141,9 @@ func (f *fanOut[Req, Resp]) run(ctx context.Context) error {
 // again without waiting for the others.
 func (f *fanOut[Req, Resp]) spread(ctx context.Context, positions []int) error {
 	for len(positions) > 0 {
-		shares, v := map[NodeID][]int{}, f.c.view.Load()
+		shares := map[NodeID][]int{}
 		for _, i := range positions {
-			node := f.routes[i].next(f.c, v, f.target)
+			node := f.routes[i].next(f.c, f.target)
 			shares[node] = append(shares[node], i)
 		}
 		if len(shares) > 1 {
@@ -203,7 +203,7 @@ func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) 
 	var answer batchAnswer[Resp]
 	var err error
 	switch {
-	case node != c.id:
+	case node != c.cluster.Node():
 		err = c.invoke(ctx, node, m.name, b, &answer)
 		if err == nil && len(answer.Resps) != len(b.Slots) {
 			err = fmt.Errorf("%s: %d answers for %d shards", m.name, len(answer.Resps), len(b.Slots))
@@ -214,7 +214,7 @@ func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) 
 		defer cancel()
 		return m.runBatch(ctx, b)
 	default:
-		err = c.Err()
+		err = context.Cause(c.ctx)
 	}
 	errs := make([]error, len(b.Slots))
 	for i := range errs {

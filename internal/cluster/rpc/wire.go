@@ -1,4 +1,4 @@
-package cluster
+package rpc
 
 import (
 	"errors"
@@ -17,6 +17,12 @@ var (
 		UTF8:             cbor.UTF8DecodeInvalid,
 	}.DecMode())
 )
+
+// Encode returns a value as it travels between nodes. It panics for a type that CBOR cannot hold.
+func Encode(v any) []byte { return must(encoder.Marshal(v)) }
+
+// Decode undoes Encode.
+func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -46,14 +52,14 @@ type Detail string
 func (d Detail) Error() string { return string(d) }
 
 // KeepErrors names sentinel errors that errors.Is still matches after they
-// have crossed to another node. Call it before Start.
-func (c *Cluster) KeepErrors(sentinels ...error) {
+// have crossed to another node. Call it before the node starts.
+func (c *Endpoint) KeepErrors(sentinels ...error) {
 	for _, err := range sentinels {
 		c.sentinels[err.Error()] = err
 	}
 }
 
-func (c *Cluster) pack(err error) *failure {
+func (c *Endpoint) pack(err error) *failure {
 	if err == nil {
 		return nil
 	}
@@ -70,7 +76,7 @@ func (c *Cluster) pack(err error) *failure {
 	return f
 }
 
-func (c *Cluster) unpack(f *failure) error {
+func (c *Endpoint) unpack(f *failure) error {
 	if f == nil {
 		return nil
 	}
