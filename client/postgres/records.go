@@ -96,14 +96,15 @@ func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 // Each change comes once, so a created record is known to be absent, and COPY
 // can load it. Only updates and deletes need to find a row.
 func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error {
-	var created, updated, deleted [][]any
+	var created []write
+	var updated, deleted [][]any
 	writes, replaced := netWrites(changes)
 	for _, w := range writes {
 		switch present := w.last.Action != "delete"; {
 		case present && w.existed:
 			updated = append(updated, w.row())
 		case present:
-			created = append(created, w.row())
+			created = append(created, w)
 		case w.existed:
 			collection, rkey := w.last.Split()
 			deleted = append(deleted, []any{w.change.DID, collection, rkey})
@@ -120,7 +121,8 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 	if len(created) == 0 {
 		return nil
 	}
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromRows(created))
+	// The rows are made while the database takes the earlier ones.
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromSlice(len(created), func(i int) ([]any, error) { return created[i].row(), nil }))
 	if sqlState(err) == uniqueViolation {
 		return fmt.Errorf("the table records has rows that this consumer did not write: drop the consumer, and either empty the tables or %s: %w", ownSchema, err)
 	}
@@ -136,13 +138,13 @@ type write struct {
 
 // netWrites also returns the repos whose records must be deleted first.
 func netWrites(changes []client.Change) (writes []write, replaced [][]any) {
-	lastReplace := map[string]int{}
+	lastReplace, ops := map[string]int{}, 0
 	for at, c := range changes {
-		if c.Kind == "replace" && !c.Continues {
+		if ops += len(c.Ops); c.Kind == "replace" && !c.Continues {
 			lastReplace[c.DID], replaced = at, append(replaced, []any{c.DID})
 		}
 	}
-	index := map[[2]string]int{}
+	index, writes := make(map[[2]string]int, ops), make([]write, 0, ops)
 	for at := range changes {
 		c := &changes[at]
 		if at < lastReplace[c.DID] {
