@@ -17,11 +17,11 @@ const (
 type CID [36]byte
 
 const (
-	cidTextLen  = 59
-	cidTextRoom = cidTextLen + 7 // for [AppendBase32] to work in
+	cidTextLen     = 59
+	base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
 )
 
-var base32Lower = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+var base32Lower = base32.NewEncoding(base32Alphabet).WithPadding(base32.NoPadding)
 
 // SumCID returns the CID of block.
 func SumCID(codec byte, block []byte) CID {
@@ -34,7 +34,7 @@ func SumCID(codec byte, block []byte) CID {
 func ParseCID(s string) (CID, error) {
 	var c CID
 	if len(s) == cidTextLen && s[0] == 'b' {
-		var text [cidTextRoom]byte
+		var text [cidTextLen]byte
 		n, err := base32Lower.Decode(c[:], []byte(s[1:]))
 		// The round trip refuses stray bits in the last character.
 		if err == nil && n == len(c) && c.Valid() && string(c.appendText(text[:0])) == s {
@@ -55,7 +55,7 @@ func (c CID) IsZero() bool { return c == CID{} }
 
 // String returns the text form, or "" for none.
 func (c CID) String() string {
-	var text [cidTextRoom]byte
+	var text [cidTextLen]byte
 	return string(c.appendText(text[:0]))
 }
 
