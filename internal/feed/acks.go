@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 // consumers, and saves them once a second in each shard. Losing one is harmless
 // to a consumer that keeps its own cursor, and a repeat to any other.
 const (
-	ackEvery   = time.Second
+	ackEvery = time.Second
+	// Most acks of a narrow filter only move past what it has left out. A shard saves so many of those at a time, in rotation.
+	idleAcks   = 16
 	ackTimeout = 5 * time.Second
 	// lastAckTimeout outlasts a failover. A stopping node waits for it, also when its peers are gone.
 	lastAckTimeout = 2 * time.Second
@@ -30,6 +33,13 @@ type shardAcks struct {
 	open         bool
 	connection   store.Connection
 	acked, saved changelog.Position
+	sent         uint64 // the position after the last items
+}
+
+func (a *acks) sent(shard int, next changelog.Position) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.shards[shard].sent = next.Log
 }
 
 // Ack notes that everything up to c is done with. No position moves back.
@@ -51,32 +61,36 @@ func (a *acks) opened(shard int, c store.Connection) {
 	a.shards[shard].open, a.shards[shard].connection = true, c
 }
 
-func (sub *Subscription) unsaved(shard int) (changelog.Acked, bool) {
+// unsaved returns a shard's ack, whether it has yet to be saved, and whether the saved one covers all that was sent.
+func (sub *Subscription) unsaved(shard int) (a changelog.Acked, due, idle bool) {
 	sub.acks.mu.Lock()
 	defer sub.acks.mu.Unlock()
 	s := &sub.acks.shards[shard]
-	return changelog.Acked{Name: sub.name, Connection: s.connection, Position: s.acked}, s.open && s.acked != s.saved
+	return changelog.Acked{Name: sub.name, Connection: s.connection, Position: s.acked}, s.open && s.acked != s.saved,
+		s.sent <= s.saved.Log && !s.saved.IsZero() && s.acked.Loads == s.saved.Loads
 }
 
 // saveAcks leaves a failure to the next turn.
 func (sh *shared) saveAcks(shard int) {
-	// Waking on the second lets all shards share one sync.
-	for syncx.Sleep(sh.ctx, time.Until(time.Now().Truncate(ackEvery).Add(ackEvery))) {
+	// Waking on the second lets all shards share one sync. With many consumers that would be one long pause.
+	for turn, offset := 0, time.Duration(0); syncx.Sleep(sh.ctx, time.Until(time.Now().Add(-offset).Truncate(ackEvery).Add(ackEvery+offset))); turn++ {
 		sh.mu.Lock()
-		subs := make([]*Subscription, 0, len(sh.subs))
-		for sub := range sh.subs {
-			subs = append(subs, sub)
-		}
+		subs := slices.Clone(sh.subs)
 		sh.mu.Unlock()
-		sh.save(sh.ctx, ackTimeout, shard, subs...)
+		first := 0
+		if offset = 0; len(subs) > idleAcks {
+			first, offset = (turn+shard)*idleAcks%len(subs), ackEvery*time.Duration(shard)/time.Duration(len(sh.tails))
+		}
+		sh.save(sh.ctx, ackTimeout, shard, slices.Concat(subs[first:], subs[:first])...)
 	}
 }
 
+// save leaves out the idle acks of all but the first few subscriptions.
 func (sh *shared) save(ctx context.Context, timeout time.Duration, shard int, subs ...*Subscription) {
 	var acks []changelog.Acked
 	var owners []*Subscription
-	for _, sub := range subs {
-		if a, due := sub.unsaved(shard); due {
+	for i, sub := range subs {
+		if a, due, idle := sub.unsaved(shard); due && (!idle || i < idleAcks) {
 			acks, owners = append(acks, a), append(owners, sub)
 		}
 	}
@@ -99,7 +113,7 @@ func (sh *shared) save(ctx context.Context, timeout time.Duration, shard int, su
 func (sub *Subscription) saveLastAcks() {
 	var saving sync.WaitGroup
 	for _, l := range sub.lanes {
-		if _, due := sub.unsaved(l.shard); due {
+		if _, due, _ := sub.unsaved(l.shard); due {
 			saving.Go(func() { sub.shared.save(context.Background(), lastAckTimeout, l.shard, sub) })
 		}
 	}

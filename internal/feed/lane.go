@@ -46,7 +46,7 @@ type lane struct {
 	away      bool
 	finished  bool // reading history
 	watching  bool // its tail
-	lastBytes int  // of its last page from a replica
+	lastBytes int  // of its last page from a replica, or a fading share of a larger one before
 	// loads is the shard's last load number, as far as is known. end is the same when history was granted.
 	loads, end uint32
 
@@ -54,6 +54,9 @@ type lane struct {
 	grantedAt  time.Time
 	grantBytes int           // read since then
 	granted    atomic.Uint64 // its position, which is above all others until that is known
+
+	// concerned is a position after which nothing in the tail concerns it.
+	concerned atomic.Uint64
 
 	// These are the reader's, and may be used by anyone.
 	due  *atomic.Bool
@@ -118,7 +121,7 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 	for _, item := range page.Items {
 		size += len(item.Data)
 	}
-	l.lastBytes, l.grantBytes = size, l.grantBytes+size
+	l.lastBytes, l.grantBytes = max(size, l.lastBytes/2), l.grantBytes+size
 	// Most pages of a filtered reader are empty, so memory is asked for only now, before rendering.
 	if c.cost = memoryPerByte * int64(size); size > 0 {
 		if err := r.sub.reserve(ctx, c.cost); err != nil {
@@ -141,6 +144,7 @@ func (r *Reader[T]) chunkOf(l *lane, page changelog.Page) Chunk[T] {
 	l.loads = max(l.loads, page.Loads)
 	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, lane: l}
 	if len(page.Items) > 0 {
+		r.sub.acks.sent(l.shard, page.Next)
 		c.value = sync.OnceValues(func() (T, error) {
 			if r.sub.recycle {
 				defer page.Recycle()
@@ -163,6 +167,8 @@ func (l *lane) nextGrant() uint32 {
 		usual = historyGrantFor
 	}
 	switch took := time.Since(l.grantedAt); {
+	case took < usual/8 && history && l.grantBytes < leastPageBytes: // Each grant waits for Raft, which is most of a narrow filter's time.
+		return l.grant * 16
 	case took < usual/8:
 		return l.grant * 4
 	case took < usual/2, history && l.grantBytes < smallGrantBytes/2:

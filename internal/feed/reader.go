@@ -172,7 +172,11 @@ func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
 		r.leaveTail(l, t)
 	default:
 		l.req.MaxBytes = tailPageBytes
-		page, ok := changelog.Follow(t.from(l.req.From.Log), t.log, l.req)
+		var entries []changelog.Entry
+		if from := l.req.From; l.concerned.Load() > from.Log || from.Doubt != 0 { // After a restore, any commit may call for a replacement.
+			entries = t.from(from.Log)
+		}
+		page, ok := changelog.Follow(entries, t.log, l.req)
 		if len(page.Items) > 0 {
 			c = r.chunkOf(l, page)
 		}

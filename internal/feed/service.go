@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,7 +67,7 @@ type shared struct {
 	answers atomic.Int64 // to the tails' requests
 
 	mu   sync.Mutex
-	subs map[*Subscription]struct{}
+	subs []*Subscription
 }
 
 func (s *Service) join(sub *Subscription, part Part) *shared {
@@ -78,7 +79,7 @@ func (s *Service) join(sub *Subscription, part Part) *shared {
 	s.shared.followPart(part)
 	s.shared.mu.Lock()
 	defer s.shared.mu.Unlock()
-	s.shared.subs[sub] = struct{}{}
+	s.shared.subs = append(s.shared.subs, sub)
 	return s.shared
 }
 
@@ -89,7 +90,7 @@ func (s *Service) leave(sub *Subscription) {
 	}
 	s.mu.Lock()
 	sh.mu.Lock()
-	delete(sh.subs, sub)
+	sh.subs = slices.DeleteFunc(sh.subs, func(other *Subscription) bool { return other == sub })
 	last := len(sh.subs) == 0
 	sh.mu.Unlock()
 	if last {
@@ -102,7 +103,7 @@ func (s *Service) leave(sub *Subscription) {
 }
 
 func startShared(node Node) *shared {
-	sh := &shared{node: node, tails: make([]watchedTail, node.Shards()), subs: map[*Subscription]struct{}{}}
+	sh := &shared{node: node, tails: make([]watchedTail, node.Shards())}
 	sh.ctx, sh.stop = context.WithCancelCause(context.Background())
 	for shard := range sh.tails {
 		sh.done.Go(func() { sh.saveAcks(shard) })

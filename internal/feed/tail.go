@@ -40,6 +40,7 @@ type watchedTail struct {
 
 	mu       sync.Mutex
 	watchers []watcher
+	woken    []*lane // only to save allocations
 }
 
 // watcher keeps what is needed to pass an entry over side by side in memory.
@@ -55,6 +56,9 @@ func (w *watchedTail) watch(l *lane) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		l.watching, w.watchers = true, append(w.watchers, watcher{l.req.Filter, l.req.Consumer.ID, l})
+		if t := w.now.Load(); t != nil {
+			l.concerned.Store(t.log.Head)
+		}
 	}
 }
 
@@ -66,14 +70,20 @@ func (w *watchedTail) forget(l *lane) {
 
 // publish wakes the lanes that some of the new entries concern, or all after a gap.
 func (w *watchedTail) publish(t tail, added int, gap bool) {
-	w.now.Store(&t)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.woken = w.woken[:0]
 	for i := range w.watchers {
 		if watcher := &w.watchers[i]; gap || watcher.filter.Concerns(watcher.consumer, t.entries[len(t.entries)-added:]) {
-			watcher.lane.makeDue()
+			watcher.lane.concerned.Store(t.log.Head) // Whoever sees the tail must see this too.
+			w.woken = append(w.woken, watcher.lane)
 		}
 	}
+	w.now.Store(&t)
+	for _, l := range w.woken {
+		l.makeDue()
+	}
+	clear(w.woken)
 }
 
 // follow keeps a shard's tail up to date until it fails.

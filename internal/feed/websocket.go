@@ -25,7 +25,7 @@ const (
 	// heartbeat is the longest silence, with room to spare below the promised second.
 	heartbeat = 500 * time.Millisecond
 	// messageBytes is the size at which a message takes no further chunk.
-	messageBytes = 128 << 10
+	messageBytes = 256 << 10
 	// linger gathers small changes, so that a busy stream does not cost the
 	// consumer a message and a cursor for every commit.
 	linger      = 2 * time.Millisecond
