@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/tap"
@@ -88,6 +89,9 @@ type Config struct {
 	// Empty keeps all. It counts when the mirror is created, and [Engine.SetCollections] changes them later.
 	// A node refuses to start with a list that its mirror has never had.
 	Collections []string
+	// Exclusions are carried out before Start returns and anything is served, unless the cluster
+	// has been started with the same before. That waits for every shard to have a leader.
+	Exclusions Exclusions
 	// SeedFrom is the URL of another mirror to backfill from.
 	SeedFrom string
 	// SeedPassword is that mirror's ReadPassword or Password, if it has one.
@@ -120,6 +124,12 @@ type Config struct {
 	IdentityCacheBytes int64
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
+}
+
+// Exclusions is what an operator has ruled out: accounts by DID, and hosts by URL.
+type Exclusions struct {
+	Erased, Untracked, Blocked []string
+	BlockedHosts               []string
 }
 
 // ReadOnly marks a handler in [Config.Routes] as a read although it takes a POST, so
@@ -166,6 +176,7 @@ func (c Config) engine() engine.Config {
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
+		Exclusions: query.Exclusions(c.Exclusions),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,

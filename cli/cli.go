@@ -58,6 +58,11 @@ type commands struct {
 	Resync      resyncCmd      `cmd:"" help:"Fetch a repo again, or all of a host's."`
 	Track       trackCmd       `cmd:"" help:"Start mirroring repos."`
 	Untrack     untrackCmd     `cmd:"" help:"Delete repos from the mirror, and stop following them."`
+	Erase       eraseCmd       `cmd:"" help:"Remove people from the mirror, its consumers and its disks, and wait until that is done."`
+	Unerase     uneraseCmd     `cmd:"" help:"Let erased accounts be tracked again."`
+	Hide        hideCmd        `cmd:"" help:"Hide an account, or all of a host's."`
+	Unhide      unhideCmd      `cmd:"" help:"Take that back."`
+	Exclusions  exclusionsCmd  `cmd:"" help:"Export or import the list of what is erased, untracked or hidden."`
 	Collections collectionsCmd `cmd:"" help:"Show or change the collections that the mirror keeps."`
 	Consumers   consumersCmd   `cmd:"" help:"List or drop the feed's consumers."`
 	Apps        appsCmd        `cmd:"" help:"List or drop the state of Go apps."`

@@ -51,6 +51,11 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 func (c client) call(ctx context.Context, method, path string, in, out any) error {
 	ctx, cancel := context.WithTimeout(ctx, httpjson.Timeout+5*time.Second)
 	defer cancel()
+	return c.await(ctx, method, path, in, out)
+}
+
+// await is call with no limit of time.
+func (c client) await(ctx context.Context, method, path string, in, out any) error {
 	body, err := c.open(ctx, method, path, in)
 	if err != nil {
 		return err

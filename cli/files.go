@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"iter"
 	"os"
 	"strings"
 
@@ -21,21 +22,29 @@ func readText(path string) (string, error) {
 	return string(text), err
 }
 
-// readDIDs reads a list of one DID a line, with blank lines and # comments.
+// entryLines yields a list's lines with their numbers, without blank ones and # comments.
+func entryLines(text string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+			line, _, _ = strings.Cut(line, "#")
+			// A spreadsheet may quote the cell, and pad the row with empty ones.
+			if line = strings.TrimSpace(strings.Trim(strings.TrimSpace(line), `",;`)); line != "" && !yield(i+1, line) {
+				return
+			}
+		}
+	}
+}
+
+// readDIDs reads a list of one DID a line.
 func readDIDs(path string) ([]string, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, fmt.Errorf("DID list: %w", err)
 	}
 	var dids []string
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		// A spreadsheet may quote the cell, and pad the row with empty ones.
-		if line = strings.TrimSpace(strings.Trim(strings.TrimSpace(line), `",;`)); line == "" {
-			continue
-		}
+	for number, line := range entryLines(text) {
 		if err := checkDID(line); err != nil {
-			return nil, fmt.Errorf("%s line %d: %w; give one DID a line, and start any other line with #", path, i+1, err)
+			return nil, fmt.Errorf("%s line %d: %w; give one DID a line, and start any other line with #", path, number, err)
 		}
 		dids = append(dids, line)
 	}

@@ -23,11 +23,13 @@ type repoCmd struct {
 }
 
 // repoPath returns the route of the repo that a DID or an at:// URI names.
-func repoPath(name string) string {
+func repoPath(name string) string { return "/v1/repos/" + url.PathEscape(repoName(name)) }
+
+func repoName(name string) string {
 	if rest, ok := strings.CutPrefix(name, "at://"); ok {
 		name, _, _ = strings.Cut(rest, "/")
 	}
-	return "/v1/repos/" + url.PathEscape(name)
+	return name
 }
 
 func (c *repoCmd) Run(ctx context.Context, out io.Writer) error {
@@ -83,8 +85,15 @@ func (c *untrackCmd) Run(ctx context.Context, out io.Writer) error {
 }
 
 func (c *didList) send(ctx context.Context, out io.Writer, verb string) error {
-	var dids []string
-	var err error
+	dids, err := c.post(ctx, verb)
+	if err == nil {
+		_, err = fmt.Fprintf(out, "Repos %sed: %d.\n", verb, len(dids))
+	}
+	return err
+}
+
+// post gives an order about all the repos, and returns them.
+func (c *didList) post(ctx context.Context, verb string) (dids []string, err error) {
 	if c.File != "" {
 		dids, err = readDIDs(c.File)
 	}
@@ -95,13 +104,12 @@ func (c *didList) send(ctx context.Context, out io.Writer, verb string) error {
 		err = errors.New("name some DIDs, or a --file that holds some")
 	}
 	if err != nil {
-		return usageError{err}
+		return nil, usageError{err}
 	}
 	for chunk := range slices.Chunk(dids, trackChunk) {
 		if err := c.call(ctx, http.MethodPost, "/v1/repos/"+verb, map[string][]string{"dids": chunk}, nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, err = fmt.Fprintf(out, "Repos %sed: %d.\n", verb, len(dids))
-	return err
+	return dids, nil
 }

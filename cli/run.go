@@ -35,6 +35,7 @@ type runCmd struct {
 	SeedFrom     string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
 	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
 	DIDs         string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
+	Exclusions   string   `group:"Network" type:"path" placeholder:"FILE" help:"Erase, untrack and hide what this list names, before anything is served."`
 	Chosen       bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
 	WholeNetwork bool     `group:"Network" help:"Turn a mirror of chosen repos into one of the whole network."`
 	Collections  []string `group:"Network" placeholder:"NSID" help:"Have a new mirror keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
@@ -133,6 +134,12 @@ func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
 		}
 		if len(cfg.DIDs) == 0 && !c.Chosen {
 			return cfg, fmt.Errorf("%s holds no DIDs; to start with none, add --chosen", c.DIDs)
+		}
+	}
+	if c.Exclusions != "" {
+		list, err := readExclusions(c.Exclusions)
+		if cfg.Exclusions = atmirror.Exclusions(list); err != nil {
+			return cfg, err
 		}
 	}
 	return cfg, errors.Join(cfg.Validate(), checkTapVariables(cfg.Chosen, cfg.Password))

@@ -119,6 +119,11 @@ var rules = []struct {
 			raise(s.Repos.Parked > 0, "%d repos wait because an app failed on them or their copy is damaged", s.Repos.Parked)
 		}
 	}},
+	{"AppInexact", Warning, func(s *Status, raise raiser) {
+		for _, a := range s.apps {
+			raise(a.Inexact > 0, "version %d of app %s may count wrongly, since %d repos were deleted or resynced while damaged; raise its version", a.Version, a.Name, a.Inexact)
+		}
+	}},
 	{"HostTooSlow", Warning, func(s *Status, raise raiser) {
 		if s.Hosts != nil {
 			raise(s.Hosts.TooSlow > 0, "%d hosts cannot be listed in time to find a lost commit within 10 minutes", s.Hosts.TooSlow)

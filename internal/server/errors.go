@@ -5,8 +5,10 @@ import (
 	"net/http"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
@@ -22,17 +24,18 @@ var verdicts = []struct {
 	{query.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
 	{query.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
 	{query.ErrNotFetched, http.StatusServiceUnavailable, "NotFetchedYet"},
+	{erasure.ErrNotErased, http.StatusNotFound, "NotErased"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 }
 
 func refuseHidden(status string) error {
 	name, ok := map[string]string{
 		"takendown": "RepoTakendown", "suspended": "RepoSuspended", "deleted": "RepoNotFound", "untracked": "RepoNotFound",
-	}[status]
+	}[actor.PublicStatus(status)]
 	if !ok {
 		name = "RepoDeactivated"
 	}
-	return refuse(name, "the account is "+status)
+	return refuse(name, "the account is "+actor.PublicStatus(status))
 }
 
 func explain(err error) error {

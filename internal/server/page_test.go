@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,17 @@ func TestStatusPage(t *testing.T) {
 
 	b.Click("#detail dd a")
 	b.Await(shows("detail", "Allowance"))
+	order := func(path, body string) {
+		resp, err := http.Post("http://admin:sesame@"+m.Addr()+path, "application/json", strings.NewReader(body))
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+	}
+	order("/v1/hosts/hide?host="+m.Net.Hosts()[m.Net.Repo(0).State().Host].URL, "")
+	b.Await(shows("detail", "blocked"))
+	b.Enter("#query", m.Net.Repo(0).DID())
+	b.Await(shows("detail", "the operator has hidden its host"))
+	order("/v1/repos/erase", `{"dids": ["`+m.Net.Repo(0).DID()+`"]}`)
+	b.Await(shows("detail", "done on every node that is up"))
 	require.Empty(t, b.Console())
 
 	b.Enter("#query", "<b>alice</b>")

@@ -54,6 +54,7 @@ func New(node *engine.Node, logger *slog.Logger) *Server {
 	s.Mux.HandleFunc("POST "+export.Path+"{name}", s.export)
 	s.xrpcRoutes()
 	s.adminRoutes()
+	s.exclusionRoutes()
 	s.statusRoutes()
 
 	pages, _ := fs.Sub(web, "web") // The name is valid.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
@@ -43,6 +44,7 @@ type Status struct {
 	Cluster   cluster.Status       `json:"cluster"`
 	Nodes     map[string]NodeStats `json:"nodes"`
 
+	apps   []query.AppVersion
 	unread []string
 }
 
@@ -110,6 +112,10 @@ func (s *Server) status(ctx context.Context) *Status {
 			st.Hosts, err = s.hosts(ctx, hosts.Query{Limit: statusHosts})
 			return err
 		}},
+		{name: "apps", read: func() (err error) {
+			st.apps, err = s.node.Apps(ctx)
+			return err
+		}},
 		{name: "consumers", read: func() (err error) {
 			st.Consumers, err = s.consumers(ctx)
 			return err
@@ -164,8 +170,15 @@ func (s *Server) hosts(ctx context.Context, q hosts.Query) (*Hosts, error) {
 	if err != nil {
 		return nil, err
 	}
+	hidden, err := s.node.HiddenHosts(ctx)
+	if err != nil {
+		return nil, err
+	}
 	reply := &Hosts{Summary: summary, Hosts: []Host{}}
 	for _, h := range summary.Hosts {
+		if hidden[h.Host] {
+			h.State = actor.Blocked
+		}
 		reply.Hosts = append(reply.Hosts, Host{h, progress.Hosts[h.Host]})
 	}
 	return reply, nil

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -69,7 +70,7 @@ func (s *Server) listRepos(r *http.Request) (any, error) {
 		Repos  []repoStatus `json:"repos"`
 	}{cursor, make([]repoStatus, len(repos))}
 	for i, repo := range repos {
-		reply.Repos[i] = repoStatus{repo.DID, repo.Head, repo.Rev, repo.Active, repo.Status}
+		reply.Repos[i] = repoStatus{repo.DID, repo.Head, repo.Rev, repo.Active, actor.PublicStatus(repo.Status)}
 	}
 	return reply, err
 }
@@ -88,7 +89,7 @@ func (s *Server) getLatestCommit(r *http.Request) (any, error) {
 
 func (s *Server) getRepoStatus(r *http.Request) (any, error) {
 	repo, err := readRepo(r, "did", s.node.Repo)
-	reply := repoStatus{DID: repo.DID, Active: repo.Active, Status: repo.Status}
+	reply := repoStatus{DID: repo.DID, Active: repo.Active, Status: actor.PublicStatus(repo.Status)}
 	if repo.Active {
 		reply.Rev = repo.Rev
 	}

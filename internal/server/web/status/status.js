@@ -151,7 +151,7 @@ function showCluster(s) {
 
 /** @type {(hosts: Host[]) => HTMLElement} */
 const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Allowance", "Finish", "Last sweep", "Verified", "Note"], hosts.map((h) => [
-  link(place("host", h.host), h.host), pill(h.state, !["paused", "unreachable"].includes(h.state)), number(h.mirrored.known),
+  link(place("host", h.host), h.host), pill(h.state, !["paused", "unreachable", "blocked"].includes(h.state)), number(h.mirrored.known),
   el("span", meter(loaded(h.mirrored)), percent(loaded(h.mirrored))), h.fetch_rate ? `${Number(h.fetch_rate.toFixed(1))}/s` : "none known",
   h.finish_s ? `in ${duration(h.finish_s)}` : "", when(h.last_sweep), when(h.mirrored.verified_at), el("span.muted", h.error ?? h.warning),
 ]));
@@ -227,6 +227,15 @@ function resyncOutcome(r) {
 }
 
 /**
+ * @param {{done: boolean, waiting_for?: string, nodes?: {name: string, state: string, waiting_for?: string}[]}} report
+ * @returns {string}
+ */
+function describeErasure(report) {
+  const left = (report.nodes ?? []).filter((n) => n.state !== "erased").map((n) => `${n.name} ${n.waiting_for ? `waits for ${n.waiting_for}` : "is down"}`);
+  return [report.done ? "done on every node that is up" : report.waiting_for ? `waits for ${report.waiting_for}` : "under way", ...left].join("; ");
+}
+
+/**
  * @param {string} did
  * @returns {Promise<Child[]>}
  */
@@ -240,6 +249,7 @@ async function repoView(did) {
     Account: r.status ?? "active", Host: r.host && link(place("host", r.host), r.host), Revision: r.rev, "Newest known": r.newest,
     Records: number(r.records), "Commits waiting": r.buffered > 0 && number(r.buffered), "Last verified": when(r.verified_at),
   };
+  if (r.status === "erased") facts.Erasure = describeErasure(await api(`${path}/erasure`));
   return [resyncBar(r.did, `${path}/resync`, ""), el("dl", ...Object.entries(facts).flatMap(([name, value]) => (value ? [el("dt", name), el("dd", value)] : [])))];
 }
 

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+func listFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "exclusions.csv")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
+	t.Parallel()
+	want := query.Exclusions{Erased: []string{alice}, Blocked: []string{"did:web:b.example"}, BlockedHosts: []string{"https://pds.example"}}
+	for _, text := range []string{
+		"# mine\nerased," + alice + "\nblocked,did:web:b.example # spam\n\nblocked,https://pds.example\n",
+		"\ufeff\"Erased\";\"" + alice + "\";;\r\nBLOCKED\tdid:web:b.example\r\n;;\r\n blocked\u00a0 https://pds.example",
+		"DID,Status,Why\n" + alice + ",erased,asked by mail\ndid:web:b.example,blocked,\nhttps://pds.example,blocked,\"spam, mostly\"",
+	} {
+		got, err := readExclusions(listFile(t, text))
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+	for text, why := range map[string]string{
+		"":                                       "is empty",
+		alice:                                    "line 1: \"" + alice + "\" is not a status and one name",
+		"# mine\ndeleted," + alice:               "line 2: \"deleted\" is not erased, untracked or blocked",
+		"erased," + alice + ",did:web:b.example": "is not a status and one name",
+		"erased," + alice[:20]:                   "is mistyped",
+		"erased,https://pds.example":             "is not a did:plc",
+		"blocked,pds.example":                    "with its https://",
+		"blocked,https://pds.example/about":      "only a scheme, a name and a port",
+	} {
+		_, err := readExclusions(listFile(t, text))
+		require.ErrorContains(t, err, why)
+	}
+}
+
+// hears reads a WebSocket, and acks as Tap's clients do if asked to, until a message has all of some texts.
+func hears(t *testing.T, conn *websocket.Conn, acks bool, texts ...string) {
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	for missing := true; missing; {
+		_, message, err := conn.ReadMessage()
+		require.NoError(t, err, texts)
+		if id, _, _ := bytes.Cut(message, []byte(",")); acks {
+			require.NoError(t, conn.WriteMessage(websocket.TextMessage, []byte(string(id)+`,"type":"ack"}`)))
+		}
+		missing = false
+		for _, text := range texts {
+			missing = missing || !bytes.Contains(message, []byte(text))
+		}
+	}
+}
+
+func TestEveryKindOfConsumerHearsOfHidingAndErasure(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, sim.Config{Seed: 5, Repos: sim.ReposConfig{Count: 1, MaxRecords: 10}}, atmirror.Config{Shards: 1})
+	did := m.Net.Repo(0).DID()
+	dial := func(path string) *websocket.Conn {
+		conn, resp, err := websocket.DefaultDialer.Dial("ws://"+m.Addr()+path, nil)
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		require.NoError(t, resp.Body.Close())
+		return conn
+	}
+	feed, tap, jetstream := dial("/v1/feed/mine"), dial("/channel"), dial("/subscribe?cursor=1")
+	hears(t, feed, false, did)
+	hears(t, tap, true, did)
+
+	must(t, "hide", "at://"+did+"/app.bsky.feed.post/1", "--node", m.Addr())
+	hears(t, feed, false, did, `"status":"blocked"`)
+	hears(t, tap, true, did, `"status":"takendown"`)
+	hears(t, jetstream, false, did, `"status":"takendown"`)
+	require.Equal(t, "RepoTakendown", m.Refusal("/xrpc/com.atproto.sync.getRepo?did="+did))
+	require.Contains(t, must(t, "repo", did, "--node", m.Addr()), "Why the operator has hidden the account Account blocked")
+
+	// Tap has no word for an untracked repo, so its client still has the records.
+	must(t, "untrack", did, "--node", m.Addr())
+	hears(t, feed, false, did, `"status":"untracked"`)
+	fails(t, "has not been erased", "unerase", did, "--node", m.Addr())
+	must(t, "erase", "--no-wait", did, "--node", m.Addr())
+	hears(t, feed, false, did, `"kind":"purge"`, `"status":"erased"`)
+	hears(t, tap, true, did, `"status":"deleted"`)
+	hears(t, jetstream, false, did, `"status":"deleted"`)
+	require.Equal(t, "RepoNotFound", m.Refusal("/xrpc/com.atproto.sync.getRepo?did="+did))
+}
+
+func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {
+	t.Parallel()
+	network := sim.Config{Seed: 6, Repos: sim.ReposConfig{Count: 8, MaxRecords: 10}, Hosts: []sim.HostGroup{{Count: 2}}}
+	m := mirrortest.Start(t, network, atmirror.Config{})
+	var onHost [2][]string
+	for i := range m.Net.NumRepos() {
+		repo := m.Net.Repo(i)
+		onHost[repo.State().Host] = append(onHost[repo.State().Host], repo.DID())
+	}
+	host, dids := m.Net.Hosts()[1].URL, onHost[0]
+	_, backup := m.Get("/v1/backup")
+	start := func(cfg atmirror.Config, backup []byte) *atmirror.Engine {
+		cfg.Dir, cfg.Listen, cfg.Shards, cfg.Logger = t.TempDir(), "127.0.0.1:0", 4, slog.New(slog.DiscardHandler)
+		cfg.Relays, cfg.PLC, cfg.AllowNet = []string{m.Net.RelayURL()}, m.Net.DirectoryURL(), []netip.Prefix{netip.MustParsePrefix(m.Net.AllowNet())}
+		if backup != nil {
+			require.NoError(t, atmirror.Restore(t.Context(), cfg, bytes.NewReader(backup)))
+		}
+		engine, err := atmirror.Start(t.Context(), cfg)
+		require.NoError(t, err)
+		t.Cleanup(func() { assert.NoError(t, engine.Close()) })
+		return engine
+	}
+	export := func(node string) string {
+		var out bytes.Buffer
+		require.NoError(t, Program{}.Run(t.Context(), []string{"exclusions", "export", "--node", node}, &out, io.Discard))
+		return out.String()
+	}
+	unaware := start(atmirror.Config{}, backup)
+
+	must(t, "erase", "--no-wait", dids[0], "--node", m.Addr())
+	must(t, "untrack", dids[1], "--node", m.Addr())
+	must(t, "hide", dids[2], "--node", m.Addr())
+	fails(t, "If that is a handle", "hide", "alice.example", "--node", m.Addr())
+	require.Contains(t, must(t, "hide", host, "--node", m.Addr()), "there: 4.")
+	require.Contains(t, must(t, "status", "--host", host, "--node", m.Addr()), "blocked")
+	text := export(m.Addr())
+	require.Equal(t, exclusionsTitle+"\nerased,"+dids[0]+"\nuntracked,"+dids[1]+"\nblocked,"+dids[2]+"\nblocked,"+host+"\n", text)
+	list, err := readExclusions(listFile(t, text))
+	require.NoError(t, err)
+
+	servesNone := func(e *atmirror.Engine) {
+		for _, did := range append(dids[:3:3], onHost[1]...) {
+			info, _ := e.Reader("").Repo(t.Context(), did) // It may not know of it.
+			require.False(t, info.Loaded && info.Active, did)
+		}
+		require.Equal(t, text, export(e.Addr()))
+	}
+	servesNone(start(atmirror.Config{Exclusions: atmirror.Exclusions(list)}, backup))
+	seeded := start(atmirror.Config{Exclusions: atmirror.Exclusions(list), SeedFrom: "http://" + unaware.Addr()}, nil)
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		info, err := seeded.Reader("").Repo(t.Context(), dids[3])
+		require.True(c, err == nil && info.Loaded)
+		for _, did := range onHost[1] {
+			info, err = seeded.Reader("").Repo(t.Context(), did)
+			require.True(c, err == nil && info.Status == "blocked")
+		}
+	})
+	servesNone(seeded)
+	require.Contains(t, must(t, "exclusions", "import", listFile(t, text), "--node", unaware.Addr()), "Erased: 1. Untracked: 1. Blocked: 1 accounts and 1 hosts.")
+	servesNone(unaware)
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/query"
+)
+
+// hostOrderTimeout bounds the wait for an order that touches each repo of a host.
+const hostOrderTimeout = time.Hour
+
+// HiddenHost is the reply to hiding or unhiding a host.
+type HiddenHost struct {
+	Host string `json:"host"`
+	// Repos counts those that the mirror knows there, so that a mistyped name shows.
+	Repos int64 `json:"repos"`
+}
+
+// exclusionRoutes erase and hide, and carry the list of what is ruled out.
+func (s *Server) exclusionRoutes() {
+	s.json("POST /v1/repos/erase", withDIDs(s.node.Erase))
+	s.json("POST /v1/repos/unerase", withDIDs(s.node.Unerase))
+	s.json("GET /v1/repos/{did}/erasure", httpjson.WithDID(func(ctx context.Context, did string) (any, error) {
+		return s.node.Erasures().Report(ctx, did)
+	}))
+	s.json("POST /v1/repos/hide", withDIDs(s.node.Hide))
+	s.json("POST /v1/repos/unhide", withDIDs(s.node.Unhide))
+	s.Mux.Handle("POST /v1/hosts/hide", explained(s.hideHost(true)).Within(hostOrderTimeout))
+	s.Mux.Handle("POST /v1/hosts/unhide", explained(s.hideHost(false)).Within(hostOrderTimeout))
+	s.json("GET /v1/exclusions", s.listExclusions)
+	s.Mux.Handle("POST /v1/exclusions", explained(s.exclude).Within(hostOrderTimeout))
+}
+
+func (s *Server) hideHost(hidden bool) httpjson.Handler {
+	return func(r *http.Request) (any, error) {
+		text := r.URL.Query().Get("host")
+		host, err := s.hostName(text)
+		if err != nil {
+			return nil, err
+		}
+		progress, err := s.node.Progress(r.Context(), host)
+		if err != nil {
+			return nil, err
+		}
+		reply := HiddenHost{host, progress.Hosts[host].Known}
+		if reply.Repos == 0 && !strings.Contains(text, "://") {
+			return nil, httpjson.Errorf(http.StatusNotFound, "HostNotFound",
+				"the mirror knows no repo on %s. If that is a handle, give its DID; if it is a host, give its whole URL", text)
+		}
+		return reply, s.node.HideHosts(r.Context(), []string{host}, hidden)
+	}
+}
+
+func (s *Server) listExclusions(r *http.Request) (any, error) {
+	ctx := r.Context()
+	limit, err := httpjson.Limit(r, maxListed, maxListed)
+	if err == nil {
+		err = memory.ClaimOf(ctx).Take(ctx, int64(limit*s.node.Shards()*listedBytes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.node.Exclusions(ctx, r.URL.Query().Get("cursor"), limit)
+}
+
+func (s *Server) exclude(r *http.Request) (any, error) {
+	var list query.Exclusions
+	if err := httpjson.Read(r, &list); err != nil {
+		return nil, err
+	} else if list.Len() == 0 {
+		return nil, httpjson.BadRequest("give some of erased, untracked, blocked and blocked_hosts")
+	}
+	return okReply, s.node.Exclude(r.Context(), list)
+}
