@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -18,19 +18,19 @@ import (
 )
 
 type statusReads struct {
-	stats *cluster.NodeMethod[none, Stats]
-	scope *cluster.NodeMethod[none, scopeEvidence]
+	stats *rpc.NodeMethod[none, Stats]
+	scope *rpc.NodeMethod[none, scopeEvidence]
 }
 
 func (n *Node) registerStatusReads() statusReads {
 	return statusReads{
-		scope: cluster.RegisterNode(n.cluster, "scope", n.localScope),
-		stats: cluster.RegisterNode(n.cluster, "stats", func(context.Context, none) (Stats, error) {
+		scope: rpc.RegisterNode(n.cluster.Calls(), "scope", n.localScope),
+		stats: rpc.RegisterNode(n.cluster.Calls(), "stats", func(context.Context, none) (Stats, error) {
 			select {
 			case <-n.wired:
 				return n.Stats(), nil
 			default:
-				return Stats{}, cluster.ErrRetry
+				return Stats{}, rpc.ErrRetry
 			}
 		}),
 	}
@@ -121,6 +121,6 @@ func (n *Node) Stats() Stats {
 }
 
 // AllStats asks every node for its Stats. Keys are peer addresses.
-func (n *Node) AllStats(ctx context.Context) map[string]cluster.Result[Stats] {
+func (n *Node) AllStats(ctx context.Context) map[string]rpc.Result[Stats] {
 	return n.calls.stats.CallNodes(ctx, none{})
 }

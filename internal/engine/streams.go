@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -134,7 +135,7 @@ func (n *Node) routerOf(origin string) (*firehose.Router, error) {
 	select {
 	case <-n.wired:
 	default:
-		return nil, cluster.ErrRetry
+		return nil, rpc.ErrRetry
 	}
 	for _, src := range n.env.Sources {
 		if src.Origin == origin {
