@@ -18,5 +18,5 @@
 //	sums, err := engine.Reader("myapp").Sum(ctx, keys)
 //
 // Package cli turns the same into a whole program, with flags, a config file and
-// the operator's commands.
+// the operator's commands. Package apptest runs an app in a test.
 package atmirror

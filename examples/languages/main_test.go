@@ -17,4 +17,9 @@ func TestTheManualQuotesThisProgram(t *testing.T) {
 	_, body, _ := strings.Cut(string(source), ")\n\n")
 	require.Contains(t, string(manual), "```go\n"+body+"```")
 	require.LessOrEqual(t, strings.Count(body, "\n"), 30)
+
+	test, err := os.ReadFile("apply_test.go")
+	require.NoError(t, err)
+	_, body, _ = strings.Cut(string(test), ")\n\n")
+	require.Contains(t, string(manual), "```go\n"+body+"```")
 }
