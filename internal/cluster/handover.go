@@ -3,20 +3,22 @@ package cluster
 import (
 	"context"
 	"slices"
+
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 )
 
 // Handover passes a job to a member that has shown that it would do it better.
 type Handover[Job, Req, Resp any] struct {
 	duties  *Duties[Job]
-	trial   *NodeMethod[Req, Resp]
-	decline *NodeMethod[struct{}, struct{}]
+	trial   *rpc.NodeMethod[Req, Resp]
+	decline *rpc.NodeMethod[struct{}, struct{}]
 }
 
 // RegisterHandover adds the trial by which members show that. Call it before Start.
 func RegisterHandover[Job, Req, Resp any](d *Duties[Job], name string, trial func(context.Context, Req) (Resp, error)) *Handover[Job, Req, Resp] {
 	return &Handover[Job, Req, Resp]{
-		duties: d, trial: RegisterNode(d.c, name, trial),
-		decline: RegisterNode(d.c, name+".decline", func(context.Context, struct{}) (struct{}, error) {
+		duties: d, trial: rpc.RegisterNode(d.c.calls, name, trial),
+		decline: rpc.RegisterNode(d.c.calls, name+".decline", func(context.Context, struct{}) (struct{}, error) {
 			d.Decline()
 			return struct{}{}, nil
 		}),
@@ -33,10 +35,10 @@ func (h *Handover[Job, Req, Resp]) Offer(ctx context.Context, job int, better fu
 			break
 		}
 		if better(func(req Req) (Resp, error) {
-			result := h.trial.callEach(ctx, []NodeID{heir}, func(NodeID) Req { return req })[0]
+			result := h.trial.CallEach(ctx, []NodeID{heir}, func(NodeID) Req { return req })[0]
 			return result.Resp, result.Err
 		}) {
-			h.decline.callEach(ctx, passed, func(NodeID) struct{} { return struct{}{} })
+			h.decline.CallEach(ctx, passed, func(NodeID) struct{} { return struct{}{} })
 			return true
 		}
 		passed = append(passed, heir)
