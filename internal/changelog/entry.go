@@ -93,6 +93,9 @@ func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	return e, err
 }
 
+// DID returns the entry's repo, or "" if it has none.
+func (e *Entry) DID() string { return e.part.DID }
+
 // Size is about how much of its row the entry holds on to.
 func (e *Entry) Size() int { return len(e.part.ops) }
 

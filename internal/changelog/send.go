@@ -105,6 +105,8 @@ func (r *reader) openItem(head *Part) (start, opsStart int) {
 	if r.view.Reader != nil && cap(r.buf)-len(r.buf) < partBytes+partBytes/8 && r.MaxBytes >= partBytes {
 		b := buffers.Get().(*buffer)
 		r.buf, r.buffers = b[:0], append(r.buffers, b)
+	} else if r.buf == nil {
+		r.buf = make([]byte, 0, 512) // Enough for most commits.
 	}
 	start = len(r.buf)
 	r.buf = head.appendHead(r.buf)

@@ -56,24 +56,33 @@ func (s Scope) AppendCursor(dst []byte, c Cursor) []byte {
 // It also reads the cursors of several parts, joined by commas, and takes each shard's furthest
 // position. An empty one among them stands for the last ack, in the shards that the others lack.
 func (s Scope) ParseCursor(text string) (Cursor, error) {
-	merged, covered := make(Cursor, s.Shards), make([]bool, s.Shards)
-	for piece := range strings.SplitSeq(text, ",") {
-		c, part := s.parsePiece(piece)
-		if c == nil || text == "" {
-			return nil, s.badCursor()
+	merged := make(Cursor, s.Shards)
+	if err := s.parseInto(merged, text); err != nil {
+		return nil, err
+	}
+	return merged, nil
+}
+
+// parseInto is ParseCursor with the caller's memory, since a busy consumer acks every few commits.
+func (s Scope) parseInto(merged Cursor, text string) error {
+	clear(merged)
+	covered := make([]bool, s.Shards)
+	take := func(shard int, p changelog.Position) {
+		if s.Part.Has(shard) {
+			covered[shard], merged[shard] = true, further(merged[shard], p)
 		}
-		for shard, p := range c {
-			if s.Part.Has(shard) && part.Has(shard) {
-				covered[shard], merged[shard] = true, further(merged[shard], p)
-			}
+	}
+	for piece := range strings.SplitSeq(text, ",") {
+		if text == "" || !s.parsePiece(piece, take) {
+			return s.badCursor()
 		}
 	}
 	for shard := range covered {
 		if s.Part.Has(shard) && !covered[shard] {
-			return nil, s.badCursor()
+			return s.badCursor()
 		}
 	}
-	return merged, nil
+	return nil
 }
 
 func (s Scope) badCursor() error {
@@ -90,59 +99,56 @@ func further(p, q changelog.Position) changelog.Position {
 	return p
 }
 
-// parsePiece returns one cursor and the part that it is for, or nil.
-func (s Scope) parsePiece(text string) (Cursor, Part) {
+// parsePiece gives take each position of one cursor, and reports whether it was sound.
+func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position)) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	switch n := len(raw) - crc32.Size; {
 	case text == "":
-		return make(Cursor, s.Shards), Part{}
+		for shard := range s.Shards {
+			take(shard, changelog.Position{})
+		}
+		return true
 	case err != nil || n < 0:
 	case n > crc32.Size && binary.BigEndian.Uint32(raw[n:]) == sum(s.Consumer, raw[:n]):
-		return s.parse(raw[:n])
+		return s.parse(raw[:n], take)
 	case binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]):
-		return s.parseFormat1(raw[:n]), Part{}
+		return s.parseFormat1(raw[:n], take)
 	}
-	return nil, Part{}
+	return false
 }
 
-func (s Scope) parse(raw []byte) (Cursor, Part) {
+func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {
 	cluster, own := binary.BigEndian.Uint32(raw), changelog.ClusterMark(s.Cluster)
 	head, raw := uvarints(raw[4:], 3)
 	if len(head) < 3 || head[0] > head[1] || head[1] > uint64(s.Shards) {
-		return nil, Part{}
+		return false
 	}
-	part, c := Part{int(head[0]), int(head[1])}, make(Cursor, s.Shards)
-	for shard := range c {
-		var err error
-		if part.Has(shard) {
-			c[shard], raw, err = changelog.DecodePosition(raw, head[2])
+	part := Part{int(head[0]), int(head[1])}
+	for shard := range s.Shards {
+		if !part.Has(shard) {
+			continue
 		}
-		if p := &c[shard]; err != nil {
-			return nil, Part{}
+		p, rest, err := changelog.DecodePosition(raw, head[2])
+		if raw = rest; err != nil {
+			return false
 		} else if p.Cluster == 0 && cluster != own {
 			p.Cluster = cluster
 		}
+		take(shard, p)
 	}
-	if len(raw) > 0 {
-		return nil, Part{}
-	}
-	return c, part
+	return len(raw) == 0
 }
 
 // parseFormat1 reads the places in the consumer's own logs.
-func (s Scope) parseFormat1(raw []byte) Cursor {
+func (s Scope) parseFormat1(raw []byte, take func(int, changelog.Position)) bool {
 	places, rest := uvarints(raw, s.Shards)
-	if len(places) < s.Shards || len(rest) > 0 {
-		return nil
-	}
-	c := make(Cursor, s.Shards)
 	for shard, place := range places {
 		if place <= s.Shift {
-			return nil
+			return false
 		}
-		c[shard].Own = place - s.Shift
+		take(shard, changelog.Position{Own: place - s.Shift})
 	}
-	return c
+	return len(places) == s.Shards && len(rest) == 0
 }
 
 // uvarints reads up to n numbers.

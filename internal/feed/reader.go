@@ -164,19 +164,21 @@ func (r *Reader[T]) sweep() (Chunk[T], bool) {
 
 // readTail moves a lane on as far as it can without the store.
 func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
+	// After a restore, even a commit that the filter leaves out may call for a replacement.
+	concerned := l.concerned.Load() > l.req.From.Log || l.req.From.Doubt != 0
 	switch {
 	case r.historyRead(l):
 	case t == nil || t.log.Head <= l.req.From.Log:
+		r.askForRepos(l)
+	case !concerned:
+		l.req.From.Log, l.loads = t.log.Head, max(l.loads, t.log.Loads)
+		r.cursor[l.shard] = l.req.From
 		r.askForRepos(l)
 	case l.req.From.Log < t.after:
 		r.leaveTail(l, t)
 	default:
 		l.req.MaxBytes = tailPageBytes
-		var entries []changelog.Entry
-		if from := l.req.From; l.concerned.Load() > from.Log || from.Doubt != 0 { // After a restore, any commit may call for a replacement.
-			entries = t.from(from.Log)
-		}
-		page, ok := changelog.Follow(entries, t.log, l.req)
+		page, ok := changelog.Follow(t.from(l.req.From.Log), t.log, l.req)
 		if len(page.Items) > 0 {
 			c = r.chunkOf(l, page)
 		}

@@ -104,7 +104,7 @@ func (sub *Subscription) makeLanes(o Options) {
 		l := &lane{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace, NoDeletes: o.NoDeletes}}
 		if len(o.Spec.DIDs) > 0 {
 			// Only the shard's own need travel with its requests. An empty list would mean all.
-			l.req.Filter.DIDs = append([]string{""}, dids[shard]...)
+			l.req.Filter.DIDs = append([]string{noRepo}, dids[shard]...)
 		}
 		if o.From != nil {
 			l.from = o.From[shard]

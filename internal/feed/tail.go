@@ -38,10 +38,17 @@ type watchedTail struct {
 	now     atomic.Pointer[tail]
 	started sync.Once
 
-	mu       sync.Mutex
-	watchers []watcher
+	mu sync.Mutex
+	// watchers has each lane under each of its DIDs, or else under anyRepo.
+	watchers map[string][]watcher
 	woken    []*lane // only to save allocations
 }
+
+const (
+	anyRepo = "*"
+	// noRepo is the DID of an entry that is word for a consumer. Every lane's list of DIDs has it.
+	noRepo = ""
+)
 
 // watcher keeps what is needed to pass an entry over side by side in memory.
 type watcher struct {
@@ -50,40 +57,68 @@ type watcher struct {
 	lane     *lane
 }
 
+func (l *lane) watchedRepos() []string {
+	if len(l.req.Filter.DIDs) == 0 {
+		return []string{anyRepo}
+	}
+	return l.req.Filter.DIDs
+}
+
 // watch adds a lane that is open and not away, unless that has been done.
 func (w *watchedTail) watch(l *lane) {
-	if !l.watching {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		l.watching, w.watchers = true, append(w.watchers, watcher{l.req.Filter, l.req.Consumer.ID, l})
-		if t := w.now.Load(); t != nil {
-			l.concerned.Store(t.log.Head)
-		}
+	if l.watching {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if l.watching = true; w.watchers == nil {
+		w.watchers = map[string][]watcher{}
+	}
+	for _, did := range l.watchedRepos() {
+		w.watchers[did] = append(w.watchers[did], watcher{l.req.Filter, l.req.Consumer.ID, l})
+	}
+	if t := w.now.Load(); t != nil {
+		l.concerned.Store(t.log.Head)
 	}
 }
 
 func (w *watchedTail) forget(l *lane) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.watchers = slices.DeleteFunc(w.watchers, func(other watcher) bool { return other.lane == l })
+	for _, did := range l.watchedRepos() {
+		if others := slices.DeleteFunc(w.watchers[did], func(other watcher) bool { return other.lane == l }); len(others) > 0 {
+			w.watchers[did] = others
+		} else {
+			delete(w.watchers, did)
+		}
+	}
 }
 
 // publish wakes the lanes that some of the new entries concern, or all after a gap.
 func (w *watchedTail) publish(t tail, added int, gap bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.woken = w.woken[:0]
-	for i := range w.watchers {
-		if watcher := &w.watchers[i]; gap || watcher.filter.Concerns(watcher.consumer, t.entries[len(t.entries)-added:]) {
-			watcher.lane.concerned.Store(t.log.Head) // Whoever sees the tail must see this too.
-			w.woken = append(w.woken, watcher.lane)
+	ask := func(did string, entries []changelog.Entry) {
+		for i, all := 0, w.watchers[did]; i < len(all); i++ {
+			if watcher := &all[i]; gap || watcher.filter.Concerns(watcher.consumer, entries) {
+				watcher.lane.concerned.Store(t.log.Head) // Whoever sees the tail must see this too.
+				w.woken = append(w.woken, watcher.lane)
+			}
 		}
+	}
+	entries := t.entries[len(t.entries)-added:]
+	if ask(anyRepo, entries); gap {
+		ask(noRepo, nil)
+	}
+	for i := range entries {
+		ask(entries[i].DID(), entries[i:i+1])
 	}
 	w.now.Store(&t)
 	for _, l := range w.woken {
 		l.makeDue()
 	}
 	clear(w.woken)
+	w.woken = w.woken[:0]
 }
 
 // follow keeps a shard's tail up to date until it fails.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -250,8 +252,13 @@ func (s *session) write(msg []byte) error {
 // readAcks returns why it stopped.
 func (s *session) readAcks() error {
 	s.conn.SetReadLimit(maxAckBytes)
+	var data bytes.Buffer
+	var cursor Cursor
 	for {
-		_, data, err := s.conn.ReadMessage()
+		_, r, err := s.conn.NextReader()
+		if data.Reset(); err == nil {
+			_, err = data.ReadFrom(r)
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errHungUp, err)
 		}
@@ -259,13 +266,15 @@ func (s *session) readAcks() error {
 			continue // The connection is ending.
 		}
 		var msg struct {
-			Ack string `json:"ack"`
+			Ack string `json:"ack,case:ignore"`
 		}
-		if json.Unmarshal(data, &msg) != nil || msg.Ack == "" {
+		if jsonv2.Unmarshal(data.Bytes(), &msg) != nil || msg.Ack == "" {
 			return fmt.Errorf(`%w: the only message a consumer sends is {"ack":"CURSOR"}`, ErrBadRequest)
 		}
-		cursor, err := s.scope.ParseCursor(msg.Ack)
-		if err != nil {
+		if cursor == nil {
+			cursor = make(Cursor, s.scope.Shards)
+		}
+		if err := s.scope.parseInto(cursor, msg.Ack); err != nil {
 			return err
 		}
 		s.sub.Ack(cursor)
