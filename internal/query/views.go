@@ -17,7 +17,7 @@ import (
 // its readers waiting for what the shard committed long ago, so it passes them
 // on to the leader.
 const (
-	// A follower lags if a barrier takes it longer than barrierPatience. It then answers nothing for laggingFor.
+	// A follower lags if a barrier takes it longer than barrierPatience, or its log has stalled. It then answers nothing for laggingFor.
 	barrierPatience = 400 * time.Millisecond
 	laggingFor      = 3 * time.Second
 	// A log is read with no barrier for up to barrierEvery.
@@ -52,6 +52,9 @@ func (vs *Views) ledElsewhere(s int) bool {
 // barrier waits until this replica has all that was committed before the call, or asks for the call to go to the leader.
 func (vs *Views) barrier(ctx context.Context, s int) error {
 	b, began := vs.barriersOf(s), time.Since(vs.started)
+	if vs.cluster.Replicas().Stalled() {
+		b.lagsUntil.Store(int64(began + laggingFor))
+	}
 	if int64(began) < b.lagsUntil.Load() && vs.ledElsewhere(s) {
 		return rpc.ErrRetry
 	}
@@ -85,7 +88,7 @@ func (vs *Views) Current(ctx context.Context, s int, fn func(store.View) error) 
 
 // keepUp is a barrier unless one was passed a moment ago.
 func (vs *Views) keepUp(ctx context.Context, s int) error {
-	if time.Since(vs.started)-time.Duration(vs.barriersOf(s).passed.Load()) < barrierEvery {
+	if time.Since(vs.started)-time.Duration(vs.barriersOf(s).passed.Load()) < barrierEvery && !vs.cluster.Replicas().Stalled() {
 		return nil
 	}
 	return vs.barrier(ctx, s)

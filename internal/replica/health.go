@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
@@ -22,7 +23,10 @@ const (
 )
 
 const (
-	stalledTicks = 20  // a log write that takes this long makes the node hand over its leads
+	// A write that waits for the log so long makes the node hand over its leads, for stalledTicks.
+	// A slow disk ends each round of writes at last, and must not get them back in between.
+	stalledAfter = 500 * time.Millisecond
+	stalledTicks = 10
 	flushTicks   = 150 // the longest that applied entries stay unflushed, and so the most to replay
 )
 
@@ -32,6 +36,7 @@ type gauges struct {
 	leads        atomic.Int64
 	health       atomic.Pointer[Health]
 	logRoom      atomic.Int64 // how large the log may grow on this disk
+	stalledUntil int64        // a tick; belongs to checkHealth
 	flushedAt    int64        // the tick at which tidy last saw, or asked for, a flush
 }
 
@@ -45,6 +50,9 @@ func (h *Host) Health() (health Health) {
 	health.Snapshots = h.snapshots.installed.Load()
 	return health
 }
+
+// Stalled reports whether this node's log is so slow that its replicas are behind their groups.
+func (h *Host) Stalled() bool { return h.flags.Load()&flagStalled != 0 }
 
 // strained adds the backlogs, which can grow a lot within a tick, to what checkHealth last found.
 func (h *Host) strained() bool {
@@ -65,7 +73,10 @@ func (h *Host) checkHealth() {
 		room = h.log.Bytes() + int64(usage.AvailBytes) - 2*int64(reserve)
 	}
 	h.gauges.logRoom.Store(room)
-	stalled := h.log.Stalled() > stalledTicks*h.cfg.Tick
+	if h.log.Stalled() > stalledAfter {
+		h.gauges.stalledUntil = h.now() + stalledTicks
+	}
+	stalled := h.now() < h.gauges.stalledUntil
 	metrics := h.cfg.DB.Metrics()
 	switch {
 	case health.DiskFull:

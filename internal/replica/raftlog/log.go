@@ -86,12 +86,13 @@ type Log struct {
 
 	bytes   atomic.Int64 // in all segments
 	backlog atomic.Int64 // entry bytes queued and not yet synced
-	busy    atomic.Int64 // when the current round of writing began, in Unix nanoseconds; 0 between rounds
+	busy    atomic.Int64 // since when the current round of writing has been waited for, in Unix nanoseconds; 0 between rounds
 	backed  atomic.Bool  // see SetBackedUp
 
 	mu      sync.Mutex
 	groups  map[uint16]*Group
 	queue   []write
+	queued  time.Time  // when the first of them came
 	trimTo  *Limits    // of a requested trim
 	toShred *shredding // requested
 	closing bool
@@ -175,7 +176,7 @@ func (l *Log) Bytes() int64 { return l.bytes.Load() }
 // Backlog is the size of the entries that wait to be synced.
 func (l *Log) Backlog() int64 { return l.backlog.Load() }
 
-// Stalled is how long the current write has taken so far.
+// Stalled is how long the oldest write that is not synced has waited so far.
 func (l *Log) Stalled() time.Duration {
 	if since := l.busy.Load(); since != 0 {
 		return clock.Steady(time.Now()).Sub(time.Unix(0, since))
@@ -186,6 +187,9 @@ func (l *Log) Stalled() time.Duration {
 func (l *Log) enqueue(w write) {
 	l.backlog.Add(dataBytes(w.entries))
 	l.mu.Lock()
+	if len(l.queue) == 0 {
+		l.queued = time.Now()
+	}
 	l.queue = append(l.queue, w)
 	l.mu.Unlock()
 	l.wake.Raise()
@@ -199,10 +203,13 @@ func (l *Log) run() {
 		writes, l.queue = l.queue, writes[:0]
 		trimTo, toShred, closing := l.trimTo, l.toShred, l.closing
 		l.trimTo, l.toShred = nil, nil
+		began, waited := time.Now(), l.queued
 		l.mu.Unlock()
 
-		began := time.Now()
-		l.busy.Store(clock.Steady(began).UnixNano())
+		if len(writes) == 0 {
+			waited = began
+		}
+		l.busy.Store(clock.Steady(waited).UnixNano())
 		l.commit(writes)
 		clear(writes)
 		if closing {
