@@ -19,7 +19,7 @@ const (
 	unreadyPatience = 2 * time.Second
 	// deafAfter ends the feeds of a node that no shard answers. A node that hears its peers
 	// but cannot reach them still knows its leaders, and so calls itself ready.
-	deafAfter = pollWait + 2*time.Second
+	deafAfter = pollWait + 1500*time.Millisecond
 	watchTick = 100 * time.Millisecond
 )
 
