@@ -61,6 +61,8 @@ func (out metricSink) node(s engine.Stats) {
 	out.gauge("oldest_event_seconds", "Age of the oldest event that is not durable yet.", s.OldestSeconds)
 	out.gauge("leads", "Shards that this node leads.", float64(s.Leads))
 	out.gauge("backfill_paused", "Whether backfill is yielding.", one(s.Paused != ""))
+	out.gauge("bulk_share_cores", "Cores that bulk work may use beside the stream.", s.Pace.Share)
+	out.gauge("bulk_used_cores", "Cores of that share that it uses.", s.Pace.Used)
 	out.gauge("data_bytes", "Size of the data store.", float64(s.DataBytes))
 	out.gauge("client_memory_bytes", "Memory held for clients.", float64(s.Clients.Held))
 	out.gauge("client_memory_limit_bytes", "Memory that clients may hold.", float64(s.Clients.Size))

@@ -11,7 +11,7 @@ import { chart } from "./chart.js";
  * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[], cursor?: string, repairing?: boolean}} Hosts
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
- * @typedef {{backfill_paused?: string, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
+ * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
  * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
  * @typedef {{collections?: string[], changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
  * @typedef {{name: string, severity: string, message: string}} Alert
@@ -119,6 +119,13 @@ function loadView({ load, directory, repos }) {
   ];
 }
 
+/** @type {(n: NodeStats) => string | undefined} */
+const paceNote = ({ pace, backfill_paused: paused }) => {
+  if (pace.overloaded) return `Overloaded: commits are ${pace.late_s} s later than usual`;
+  if (paused) return `Backfill waits: ${paused}`;
+  return pace.used_cores > 0 ? `Bulk work uses ${pace.used_cores} of the ${pace.share_cores} cores that the stream can spare` : undefined;
+};
+
 /**
  * Each node has a colour, and each shard that of its leader.
  * @param {Status} s
@@ -137,7 +144,7 @@ function showCluster(s) {
     return [
       el("span.mono", square(m.name), m.name), pill(m.state, m.state === "up", m.error ? "bad" : "warn"), number(m.leads), number(m.replicas),
       n && `${n.streams.filter((r) => r.connected).length} of ${n.streams.length}`, n && bytes(n.data_bytes), n && bytes(n.disk.freeBytes),
-      el("span.muted", m.error ?? (n?.backfill_paused && `Backfill waits: ${n.backfill_paused}`)),
+      el("span.muted", m.error ?? (n && paceNote(n))),
     ];
   })));
   fill("shards", ...(s.cluster.shards ?? []).map((shard) => {
