@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -55,17 +56,22 @@ type oldRows struct {
 }
 
 // free adds a shard's, and has them compacted away once they are a fiftieth of the store. Pebble would
-// keep them for long. Doing so for each shard would rewrite the upper levels each time, which takes seconds.
+// keep them for long. Doing so for each shard would rewrite the tables around it each time, which takes seconds.
 func (o *oldRows) free(ctx context.Context, db *pebble.DB, s Shard, bytes int64) error {
 	if o.shards, o.bytes = append(o.shards, s), o.bytes+bytes; uint64(o.bytes) < DiskBytes(db)/50 {
 		return nil
 	}
-	shards := o.shards
+	shards := slices.Sorted(slices.Values(o.shards))
 	*o = oldRows{}
-	for _, s := range shards {
-		if err := db.Compact(ctx, s.key(tagApp), s.key(tagApp).end(), false); err != nil {
+	for len(shards) > 0 {
+		n := 1 // Adjacent shards may share tables.
+		for n < len(shards) && shards[n] == shards[n-1]+1 {
+			n++
+		}
+		if err := db.Compact(ctx, shards[0].key(tagApp), shards[n-1].key(tagApp).end(), false); err != nil {
 			return err
 		}
+		shards = shards[n:]
 	}
 	return nil
 }
