@@ -10,12 +10,13 @@ import (
 
 // AppRows reads a shard's app rows as they were when it was opened. It is for one goroutine. Close it soon.
 type AppRows struct {
-	view  View
-	list  layerList
-	it    *pebble.Iterator // all layers share it
-	block blockReader
-	met   *roaring.Bitmap // if set, it collects the repos in layers that have no summary
-	err   error           // the first; nothing read is of use after one
+	view    View
+	list    layerList
+	it      *pebble.Iterator // all layers share it
+	block   blockReader
+	cursors []*[]layerCursor // to give back
+	met     *roaring.Bitmap  // if set, it collects the repos in layers that have no summary
+	err     error            // the first; nothing read is of use after one
 }
 
 // OpenAppRows needs no snapshot.
@@ -33,6 +34,10 @@ func (v View) OpenAppRows() (*AppRows, error) {
 // Close returns the first failure.
 func (r *AppRows) Close() error {
 	r.release()
+	for _, spare := range r.cursors {
+		spareCursors.Put(spare)
+	}
+	r.cursors = nil
 	return r.err
 }
 

@@ -163,11 +163,7 @@ type companions struct {
 }
 
 func (r *AppRows) companions(layers []Layer, prefix key, reverse bool) *companions {
-	w := &companions{r: r, span: span{prefix, prefix.end(), reverse}, cursors: make([]layerCursor, len(layers))}
-	for i, l := range layers {
-		w.cursors[i].layer = l
-	}
-	return w
+	return &companions{r: r, span: span{prefix, prefix.end(), reverse}, cursors: r.newCursors(layers)}
 }
 
 // has reports whether there is an entry whose key ends in rest.

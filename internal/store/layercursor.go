@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sync"
 )
 
 // layerCursor reads a span of one layer. It holds no iterator: it copies a little at a time, and seeks again
@@ -26,6 +27,24 @@ type layerCursor struct {
 }
 
 const leastAhead, mostAhead = 256, 256 << 10
+
+// spareCursors keeps cursors for the sake of their buffers. Allocating those was a fifth of a short scan.
+var spareCursors = sync.Pool{New: func() any { return new([]layerCursor) }}
+
+// newCursors returns one for each layer. They and their rows are valid until r is closed.
+func (r *AppRows) newCursors(layers []Layer) []layerCursor {
+	spare := spareCursors.Get().(*[]layerCursor)
+	*spare, r.cursors = slices.Grow((*spare)[:0], len(layers))[:len(layers)], append(r.cursors, spare)
+	for i, l := range layers {
+		(*spare)[i].reset(l)
+	}
+	return *spare
+}
+
+// reset keeps only the buffers.
+func (c *layerCursor) reset(l Layer) {
+	*c = layerCursor{layer: l, rows: c.rows[:0], older: c.older[:0], fetched: c.fetched, keys: c.keys}
+}
 
 // turn empties the older of two buffers, and puts it first.
 func turn(buffers *[2][]byte) *[]byte {
@@ -85,7 +104,8 @@ func (c *layerCursor) skipTo(r *AppRows, k []byte, s span) *row {
 
 // start moves to the first row of a span. In reverse, that needs an upper limit.
 func (c *layerCursor) start(r *AppRows, s span, ahead int) bool {
-	*c = layerCursor{layer: c.layer, span: s, wanted: s, ahead: ahead, rows: c.rows[:0], fetched: c.fetched, keys: c.keys}
+	c.reset(c.layer)
+	c.span, c.wanted, c.ahead = s, s, ahead
 	return c.next(r)
 }
 

@@ -40,13 +40,13 @@ var ended = lead{math.MaxUint64, math.MaxUint64}
 // merged takes layers oldest first. There must be one.
 func (r *AppRows) merged(layers []Layer, s span, ahead int) *mergedCursor {
 	n := len(layers)
-	m := &mergedCursor{r: r, cursors: make([]layerCursor, n), leads: make([]lead, n), places: make([]int, n)}
+	m := &mergedCursor{r: r, cursors: r.newCursors(layers), leads: make([]lead, n), places: make([]int, n)}
 	if s.reverse {
 		m.invert = math.MaxUint64
 	}
 	winners := make([]int, 2*n)
 	for i := range layers {
-		m.cursors[i].layer, winners[n+i] = layers[i], i
+		winners[n+i] = i
 		m.noteLead(i, m.cursors[i].start(r, s, ahead))
 	}
 	for place := n - 1; place > 0; place-- {
