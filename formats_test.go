@@ -39,8 +39,9 @@ type contents struct {
 	Feed    []string          // the changes that its consumer has not acknowledged, sorted
 }
 
+// withLarkfeed runs the version of Larkfeed that the released data has, whose counts include hidden accounts.
 func withLarkfeed(dir string) atmirror.Config {
-	return atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{larkfeed.Config}, Routes: larkfeed.Routes}
+	return atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{*larkfeed.Config.Previous}, Routes: larkfeed.Routes}
 }
 
 func TestOpensReleasedData(t *testing.T) {

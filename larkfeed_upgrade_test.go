@@ -1,6 +1,59 @@
 package atmirror_test
 
-import "github.com/larkfeed/atmirror/larkfeed"
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
 
-// The released data has version 1 of Larkfeed, whose counts include hidden accounts.
-func init() { larkfeed.Config = *larkfeed.Config.Previous }
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+	"github.com/larkfeed/atmirror/larkfeed"
+)
+
+func TestReleasedDataLosesItsHiddenAccountFromTheCountsAndCanBeNarrowed(t *testing.T) {
+	t.Parallel()
+	const likes, posts = "app.bsky.feed.like", "app.bsky.feed.post"
+	cfg := withLarkfeed(copyNode(t, "testdata/formats/1"))
+	engine := startOffline(t.Context(), t, cfg)
+	get := func(t require.TestingT, path string, reply any) {
+		resp, err := http.Get("http://" + engine.Addr() + path)
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		require.Equal(t, http.StatusOK, resp.StatusCode, path)
+		require.NoError(t, json.NewDecoder(resp.Body).Decode(reply))
+	}
+	counted := func(t require.TestingT) map[string]int {
+		var reply struct{ Collections map[string]int }
+		get(t, "/larkfeed/counts?collection="+likes+"&collection="+posts, &reply)
+		return reply.Collections
+	}
+	var listing struct {
+		Repos []struct {
+			DID    string
+			Active bool
+		}
+	}
+	get(t, "/xrpc/com.atproto.sync.listRepos", &listing)
+	shown := map[string]int{}
+	for _, repo := range listing.Repos {
+		for _, collection := range []string{likes, posts} {
+			records, err := engine.Reader("").ListRecords(t.Context(), repo.DID, collection, "", 10_000, false)
+			require.Equal(t, repo.Active, err == nil, err)
+			shown[collection] += len(records)
+		}
+	}
+	require.Greater(t, counted(t)[likes], shown[likes])
+
+	require.NoError(t, engine.Close())
+	cfg.Apps = []atmirror.AppConfig{larkfeed.Config}
+	engine = startOffline(t.Context(), t, cfg)
+	counted(t) // One version or the other answers.
+	mirrortest.Eventually(t, func(c *assert.CollectT) { require.Equal(c, shown, counted(c)) })
+
+	require.NoError(t, engine.SetCollections(t.Context(), []string{posts}))
+	shown[likes] = 0
+	mirrortest.Eventually(t, func(c *assert.CollectT) { require.Equal(c, shown, counted(c)) })
+}
