@@ -66,7 +66,7 @@ func (w *world) setStatus(kind string, repos ...sim.Repo) {
 
 func TestAnActiveOnlyAppLosesHiddenAccountsAndGetsThemBack(t *testing.T) {
 	network := small(61, 12)
-	network.Repos.BigRecords = 6000
+	network.Repos.BigRecords = 3000 // Its rows take several log entries.
 	var stallOn atomic.Uint32
 	stalled := make(chan string, 16)
 	stall := func(ctx context.Context, c *app.Change) error {
@@ -79,11 +79,7 @@ func TestAnActiveOnlyAppLosesHiddenAccountsAndGetsThemBack(t *testing.T) {
 	}
 	w := newWorld(t, network, func(c *Config) { c.Apps = append(c.Apps, activeLedger(1, stall)) })
 	w.converge()
-	repos := w.repos()
-	slices.SortFunc(repos, func(a, b sim.Repo) int {
-		return len(truth(t, b, atp.Rev(b.State().Rev))) - len(truth(t, a, atp.Rev(a.State().Rev)))
-	})
-	big, others := repos[0], repos[1:8]
+	big, others := w.net.Repo(0), w.repos()[1:8]
 	restartDuring := func(kind app.Kind, fault string) {
 		stallOn.Store(uint32(kind))
 		w.setStatus(fault, big) // Reads do not wait for the app.
