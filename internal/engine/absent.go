@@ -46,7 +46,7 @@ func (n *Node) awaitReturn(s int) {
 	for {
 		if _, err := n.calls.present.Call(n.ctx, s, true); err == nil {
 			n.absent.Delete(s)
-			n.env.Hosts.Relist()
+			n.hosts.Relist()
 			return
 		} else if !syncx.Sleep(n.ctx, time.Second) {
 			return

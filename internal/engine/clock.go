@@ -34,7 +34,7 @@ func (n *Node) watchClock() {
 func (n *Node) askDate() {
 	ctx, cancel := context.WithTimeout(n.ctx, 30*time.Second)
 	defer cancel()
-	if resp, err := n.env.Hosts.Get(ctx, strings.TrimSuffix(n.cfg.PLC, "/")+"/_health", hosts.Repair); err == nil {
+	if resp, err := n.hosts.Get(ctx, strings.TrimSuffix(n.cfg.PLC, "/")+"/_health", hosts.Repair); err == nil {
 		resp.Body.Close()
 	}
 }

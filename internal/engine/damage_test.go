@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,6 +114,9 @@ func (w *world) flip(suffix string) { w.flipAt(suffix, 4) }
 // flipAt is flip so many eighths into the file.
 func (w *world) flipAt(suffix string, eighths int) {
 	w.t.Helper()
+	// A merge after the compaction could leave a file that the node has no use for, and so never reads.
+	require.NoError(w.t, w.node.stopWork())
+	w.node.close = sync.OnceValue(w.node.db.Close)
 	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
 	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
 	if require.NoError(w.t, err); suffix == ".blob" {

@@ -44,7 +44,7 @@ func (n *Node) followDirectory() {
 
 // dialDirectory opens the export's stream.
 func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, error) {
-	dialer := machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: time.Minute}, Net: n.cfg.Net, UserAgent: n.env.Hosts.UserAgent()}
+	dialer := machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: time.Minute}, Net: n.cfg.Net, UserAgent: n.hosts.UserAgent()}
 	conn, _, err := dialer.Open(ctx, url) //nolint:bodyclose // Open has closed it.
 	return conn, err
 }
@@ -69,7 +69,7 @@ func (n *Node) readExport(l *shard.Leader, absent []int) error {
 	g, ctx := errgroup.WithContext(l.Context())
 	g.Go(func() error {
 		defer close(pages)
-		return n.env.Resolver.Follow(ctx, l.DirectoryCursor(), func(ctx context.Context, p identity.Page) error {
+		return n.resolver.Follow(ctx, l.DirectoryCursor(), func(ctx context.Context, p identity.Page) error {
 			select {
 			case pages <- p:
 				return nil

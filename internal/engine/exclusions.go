@@ -92,7 +92,7 @@ func (n *Node) HideHosts(ctx context.Context, hosts []string, hidden bool) error
 
 func (n *Node) hostNames(hosts []string) (names []string, err error) {
 	for _, host := range hosts {
-		name, err := n.env.Hosts.FullName(host)
+		name, err := n.hosts.FullName(host)
 		if err != nil {
 			return nil, fmt.Errorf("%w host %.100q: %w", ErrInvalid, host, err)
 		}

@@ -87,13 +87,16 @@ type Config struct {
 type Node struct {
 	*query.Service
 
-	cfg     Config
-	db      *pebble.DB
-	cluster *cluster.Cluster
-	env     *shard.Env
-	calls   calls
-	frames  streamCalls
-	started time.Time
+	cfg      Config
+	db       *pebble.DB
+	cluster  *cluster.Cluster
+	env      *shard.Env
+	hosts    *hosts.Service
+	resolver *identity.Resolver
+	streams  []stream
+	calls    calls
+	frames   streamCalls
+	started  time.Time
 
 	views    *query.Views
 	damage   *scrub.Reports
@@ -218,20 +221,21 @@ func (n *Node) wire() {
 	for _, src := range env.Sources {
 		relays = append(relays, src.Origin)
 	}
-	env.Hosts = hosts.New(hosts.Config{
+	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
 		Relayed:        listings{n}.relayed,
 		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed, Net: cfg.Net,
 	}, n.cluster, listings{n})
-	env.Resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
+	n.resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
 		if urgent {
-			return env.Hosts.Get(ctx, url, hosts.Repair)
+			return n.hosts.Get(ctx, url, hosts.Repair)
 		}
-		return env.Hosts.Get(ctx, url, hosts.Backfill)
+		return n.hosts.Get(ctx, url, hosts.Backfill)
 	})
-	env.Resolver.Logger, env.Resolver.Export, env.Resolver.Dial = cfg.Logger, cfg.PLCExport, n.dialDirectory
+	n.resolver.Logger, n.resolver.Export, n.resolver.Dial = cfg.Logger, cfg.PLCExport, n.dialDirectory
+	env.Hosts, env.Resolver = n.hosts, n.resolver
 	n.wireScrub()
 	n.wireReads()
 	n.wireErasures()
@@ -262,7 +266,7 @@ func (n *Node) local(s int) store.View { return store.View{Shard: store.Shard(s)
 // introduce tells the cluster of the seed and of the repos in the configuration.
 func (n *Node) introduce() {
 	if n.env.Seed != "" {
-		n.env.Hosts.Add(n.env.Seed)
+		n.hosts.Add(n.env.Seed)
 	}
 	untracked := slices.Sorted(slices.Values(n.cfg.Exclusions.Untracked))
 	dids := slices.DeleteFunc(slices.Clone(n.cfg.DIDs), func(did string) bool {
@@ -313,12 +317,15 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 // Close hands the node's leads over and stops it.
 func (n *Node) Close() error { return n.close() }
 
-func (n *Node) stop() error {
+func (n *Node) stop() error { return errors.Join(n.stopWork(), n.db.Close()) }
+
+// stopWork leaves only the store running.
+func (n *Node) stopWork() error {
 	err := n.cluster.Close()
 	n.cancel()
-	n.env.Hosts.Close()
+	n.hosts.Close()
 	n.wg.Wait()
-	return errors.Join(err, n.db.Close())
+	return err
 }
 
 // Ready says why the node cannot answer, or returns nil.
@@ -333,7 +340,7 @@ func (n *Node) Shards() int { return n.cluster.Shards() }
 func (n *Node) Cluster() *cluster.Cluster { return n.cluster }
 
 // Hosts gives access to the hosts' budgets and sweeps.
-func (n *Node) Hosts() *hosts.Service { return n.env.Hosts }
+func (n *Node) Hosts() *hosts.Service { return n.hosts }
 
 // Resolver looks DIDs up, within the directory's budget.
-func (n *Node) Resolver() *identity.Resolver { return n.env.Resolver }
+func (n *Node) Resolver() *identity.Resolver { return n.resolver }

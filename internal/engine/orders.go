@@ -65,7 +65,7 @@ func (n *Node) ResyncHost(ctx context.Context, host string) error {
 	if _, err := n.calls.resyncHost.CallAll(ctx, name); err != nil {
 		return err
 	}
-	if err := n.env.Hosts.Sweep(ctx, name); !errors.Is(err, hosts.ErrUnknownHost) {
+	if err := n.hosts.Sweep(ctx, name); !errors.Is(err, hosts.ErrUnknownHost) {
 		return err
 	}
 	return nil // A mirror of chosen repos lists only some hosts.

@@ -157,7 +157,7 @@ func (n *oddNet) sweep() {
 	var before int
 	n.with(func() { before = n.asked["listRepos"] })
 	n.eventually(func() (err error) {
-		_ = n.node.env.Hosts.Sweep(n.t.Context(), n.host)
+		_ = n.node.hosts.Sweep(n.t.Context(), n.host)
 		n.with(func() {
 			if n.asked["listRepos"] < before+2 {
 				err = fmt.Errorf("%d listings", n.asked["listRepos"]-before)

@@ -19,7 +19,7 @@ func TestARefusedCursorCostsASweepAndNoMore(t *testing.T) {
 			w.converge()
 			w.commitTo(w.repos()...)
 			w.converge()
-			source := w.node.env.Sources[0]
+			source := w.node.streams[0]
 			w.awaitHeader(0, func(h store.Header) bool { return h.Cursors[source.Origin] > 1 })
 
 			require.NoError(t, w.net.Inject(sim.Fault{Kind: "relay-expire"}))

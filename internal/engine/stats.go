@@ -76,6 +76,8 @@ type Stats struct {
 	// Pace says how much of the node bulk work may have.
 	Pace pace.State `json:"pace"`
 
+	// UnheardRelays may have taken down accounts that are being served.
+	UnheardRelays []string `json:"unheard_relays,omitempty"`
 	// Directory is set on the node that reads the directory's export.
 	Directory *identity.Progress `json:"directory,omitempty"`
 
@@ -100,14 +102,14 @@ func (n *Node) Stats() Stats {
 		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrub.Stats(), Layers: n.merger.Status(),
 	}
 	s.Scrub.Folds = c.Folds.Load()
-	s.Directory = n.env.Resolver.Progress()
+	s.Directory, s.UnheardRelays = n.resolver.Progress(), n.hosts.Unheard()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.Pace = n.env.Pacer.State()
 	s.StreamLateSeconds = n.env.Pacer.Lateness().OnTheWay.Seconds()
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}
-	for _, src := range n.env.Sources {
+	for _, src := range n.streams {
 		s.Streams = append(s.Streams, src.Status())
 	}
 	n.leaders.Range(func(_, l any) bool {

@@ -82,7 +82,7 @@ func (w *world) listAgain(times int) {
 	want := requestsFor(h.Requests(), "listRepos", -1) + 2*times + 1 // A listing ends with an empty page.
 	w.eventually(func() error {
 		if have := requestsFor(h.Requests(), "listRepos", -1); have < want {
-			return fmt.Errorf("%d pages of %d: %w", have, want, w.node.env.Hosts.Sweep(w.t.Context(), h.URL))
+			return fmt.Errorf("%d pages of %d: %w", have, want, w.node.hosts.Sweep(w.t.Context(), h.URL))
 		}
 		return nil
 	})
@@ -102,7 +102,7 @@ func (w *world) listening() {
 func (w *world) readRelay() {
 	w.t.Helper()
 	w.eventually(func() error {
-		if state := w.node.env.Hosts.Relay(w.net.RelayURL()); !state.Done {
+		if state := w.node.hosts.Relay(w.net.RelayURL()); !state.Done {
 			return fmt.Errorf("the relay is at %+v", state)
 		}
 		return nil
@@ -226,8 +226,10 @@ func TestARelayThatAnswersNothingHoldsNothingUpAndIsHeardLater(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			w := newWorld(t, disputed(early("relay-hold", "1", ""), early("relay-list-500", "", ""), early("relay-status-500", "", "")))
 			w.converge()
+			w.eventually(func() error { return unless(len(w.node.Stats().UnheardRelays) == 1, "the relay is not reported") })
 			w.end(kind)
 			require.Positive(t, w.awaitState(1, func(s actor.State) bool { return s.Status == actor.Takendown }).Records)
+			w.eventually(func() error { return unless(len(w.node.Stats().UnheardRelays) == 0, "the relay is still reported") })
 		})
 	}
 }
@@ -246,7 +248,7 @@ func TestTakedownsThatAGapHidAreFoundAndTheRelayIsThenLeftAlone(t *testing.T) {
 
 			w.end("relay-hold")
 			w.causeSilently("relay-hold", 2)
-			w.node.env.Hosts.Suspect()
+			w.node.hosts.Suspect()
 			held := w.awaitState(2, func(s actor.State) bool { return s.Status == actor.Takendown })
 			require.True(t, held.Loaded())
 			w.converge(w.net.Repo(0), w.net.Repo(1))

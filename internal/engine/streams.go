@@ -12,12 +12,19 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // routeFrom is the size from which one node reads each relay for the whole
 // cluster. Below it that is no faster, so every node reads for itself.
 const routeFrom = 4
+
+// stream is this node's way to one relay's events.
+type stream struct {
+	*firehose.Router
+	Origin string
+}
 
 // streamRequest asks the node that reads a relay for a part of it.
 type streamRequest struct {
@@ -73,7 +80,7 @@ func (n *Node) openStreams() {
 		place := slices.Index(origins, src.Origin)
 		router := firehose.StartRouter(n.ctx, firehose.RouterConfig{
 			Config: firehose.Config{
-				URL: src.Origin, UserAgent: n.env.Hosts.UserAgent(), Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
+				URL: src.Origin, UserAgent: n.hosts.UserAgent(), Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
 				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Sources: len(origins), Logger: n.cfg.Logger, Net: n.cfg.Net,
 			},
 			Role: func() firehose.Role { return n.streamRole(place) },
@@ -81,7 +88,8 @@ func (n *Node) openStreams() {
 				return n.frames.Open(ctx, place, streamRequest{src.Origin, req})
 			},
 		})
-		n.env.Sources[i].Router = router
+		n.streams = append(n.streams, stream{router, src.Origin})
+		n.env.Sources[i].Subscribe = func(s int, after atp.Seq) shard.Tail { return router.Subscribe(s, after) }
 		n.wg.Go(router.Wait)
 		n.wg.Go(func() { n.offerWhileSlow(router, src.Origin, place) })
 	}
@@ -137,7 +145,7 @@ func (n *Node) routerOf(origin string) (*firehose.Router, error) {
 	default:
 		return nil, rpc.ErrRetry
 	}
-	for _, src := range n.env.Sources {
+	for _, src := range n.streams {
 		if src.Origin == origin {
 			return src.Router, nil
 		}
@@ -160,7 +168,7 @@ func (n *Node) releaseFrames() {
 				continue
 			}
 			header, _ := n.local(s).Header() // The shard's leader reports a failure.
-			for _, src := range n.env.Sources {
+			for _, src := range n.streams {
 				if seq := header.Cursors[src.Origin]; seq != 0 {
 					src.Release(s, seq)
 				}

@@ -126,7 +126,7 @@ func TestASlowReaderHandsOverOnlyToANodeThatIsFaster(t *testing.T) {
 			link.SetLimit(40 << 10)
 		}
 	}
-	src := reader.node.env.Sources[0]
+	src := reader.node.streams[0]
 	require.False(t, reader.node.offerStream(src.Router, src.Origin, 0))
 	require.True(t, reader.node.frames.Mine(0))
 

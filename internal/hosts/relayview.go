@@ -87,6 +87,16 @@ func (s *Service) Relays() []string { return s.relays }
 // Relay returns what had been read of one of them a moment ago.
 func (s *Service) Relay(name string) RelayState { return *s.views[name].state.Load() }
 
+// Unheard returns the relays that fail both to list their takedowns and to answer about one account.
+func (s *Service) Unheard() (relays []string) {
+	for _, name := range s.relays {
+		if v, state := s.views[name], s.Relay(name); state.Failing && !state.Covered() && v.failures.Load() > 0 && !v.lacks.Load() {
+			relays = append(relays, name)
+		}
+	}
+	return relays
+}
+
 // BansKnown is closed once Banned is as good as it will soon be.
 func (s *Service) BansKnown() <-chan struct{} { return s.bansKnown }
 

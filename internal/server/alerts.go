@@ -98,6 +98,9 @@ var rules = []struct {
 				"node %s is without %s: %s", name, stream.URL, stream.Error)
 		}
 	})},
+	{"TakedownsUnknown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(len(n.UnheardRelays) > 0, "node %s cannot learn which accounts %s has taken down", name, strings.Join(n.UnheardRelays, " or "))
+	})},
 	{"ClockWrong", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		const format = "the clock of node %s is %.0f s %s the relay's and the directory's"
 		raise(n.ClockSeconds > clock.Tolerance.Seconds(), format, name, n.ClockSeconds, "ahead of")

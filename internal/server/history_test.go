@@ -113,3 +113,9 @@ func TestNodesThatMirrorDifferentThingsRaiseAnAlert(t *testing.T) {
 	require.Empty(t, raised("chosen repos"))
 	require.Equal(t, "NodesDisagree", raised("the whole network")[0].Name)
 }
+
+func TestARelayWhoseTakedownsAreUnknownIsAnAlert(t *testing.T) {
+	var node NodeStats
+	node.UnheardRelays = []string{"relay.test"}
+	require.Equal(t, "TakedownsUnknown", alerts(&Status{Nodes: map[string]NodeStats{"a": node}})[0].Name)
+}

@@ -31,7 +31,7 @@ func TestAnAckSucceedsOnlyIfItCommits(t *testing.T) {
 	for commits, want := range map[bool]error{true: nil, false: entry.ErrStopped} {
 		ctx, end := context.WithCancel(t.Context())
 		defer end()
-		l := &Leader{log: entry.NewLog(ctx, entry.Config{Lead: fickleLead{commits: commits, end: end}}, store.Header{})}
+		l := &Leader{log: entry.NewLog(ctx, entry.Config{Lead: fickleLead{commits: commits, end: end}, Spacing: new(entry.Spacing)}, store.Header{})}
 		require.ErrorIs(t, l.UpdateConsumers(t.Context(), func(changelog.Update, *changelog.Consumers) error { return nil }), want)
 	}
 }

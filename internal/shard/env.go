@@ -18,13 +18,16 @@
 package shard
 
 import (
+	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/collections"
@@ -33,6 +36,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/resync"
 )
 
 // Env is what all the shards of a node share.
@@ -44,8 +48,8 @@ type Env struct {
 	Logger  *slog.Logger
 
 	Sources  []Source
-	Hosts    *hosts.Service
-	Resolver *identity.Resolver
+	Hosts    Hosts
+	Resolver Resolver
 	// Seed is the host name of the mirror that first fetches go to, or "".
 	Seed string
 
@@ -75,9 +79,32 @@ type Env struct {
 	lastByHost sync.Map   // host -> *lastCommit
 }
 
+// Hosts makes the requests to hosts and relays. See hosts.Service.
+type Hosts interface {
+	resync.Relays
+	Lead(ctx context.Context, id int, shard hosts.Shard) error
+	Add(host string)
+	Notify(shard int, host string, class hosts.Class)
+	Banned(host string) bool
+	Suspect() <-chan struct{}
+}
+
+// Resolver looks DIDs up. See identity.Resolver.
+type Resolver interface {
+	Resolve(ctx context.Context, did string, urgent bool) (identity.Doc, error)
+	Log(ctx context.Context, did string, urgent bool) (states []identity.Doc, last time.Time, err error)
+}
+
 // Source is one stream of events.
 type Source struct {
-	*firehose.Router
 	// Origin is its host name, under which cursors are stored.
-	Origin string
+	Origin    string
+	Subscribe func(shard int, after atp.Seq) Tail
+}
+
+// Tail is one shard's events from a source. See firehose.Tail.
+type Tail interface {
+	Next(context.Context) (firehose.Batch, error)
+	Behind() bool
+	Close()
 }

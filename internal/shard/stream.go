@@ -32,7 +32,7 @@ const reposInHand = 64
 type stream struct {
 	l      *Leader
 	source Source
-	sub    atomic.Pointer[firehose.Tail]
+	sub    atomic.Pointer[Tail]
 
 	mu      sync.Mutex
 	batches []*frameBatch // not finished, or behind one that is not
@@ -59,7 +59,7 @@ func (s *stream) pump(placed func()) error {
 	}
 	sub := s.source.Subscribe(int(l.shard), cursor)
 	defer sub.Close()
-	s.sub.Store(sub)
+	s.sub.Store(&sub)
 	// A source that is new to a shard with a past cannot vouch for the time before.
 	lost := cursor == 0 && others >= len(l.streams)
 	if cursor != 0 {
@@ -166,7 +166,7 @@ func (s *stream) oldest() time.Time {
 func (l *Leader) streamBehind() bool {
 	for _, s := range l.streams {
 		sub, oldest := s.sub.Load(), s.oldest()
-		if sub == nil || sub.Behind() || !oldest.IsZero() && time.Since(oldest) > time.Second {
+		if sub == nil || (*sub).Behind() || !oldest.IsZero() && time.Since(oldest) > time.Second {
 			return true
 		}
 	}
