@@ -13,7 +13,7 @@ import (
 )
 
 // ackNext acks a new commit, and waits until the shard has that ack.
-func ackNext(t *testing.T, node *memNode, conn *websocket.Conn) (cursor string) {
+func ackNext(t *testing.T, node *memNode, conn *websocket.Conn) {
 	t.Helper()
 	node.write(rand.New(rand.NewPCG(1, 2)), app.Commit, didOf(0), 1)
 	state := node.shards[0].State(didOf(0))
@@ -26,7 +26,6 @@ func ackNext(t *testing.T, node *memNode, conn *websocket.Conn) (cursor string) 
 		acks, _ := changelog.Acks(node.shards[0].View)
 		return acks[1].Position.Log >= state.InLog.Last
 	}, time.Minute, time.Millisecond)
-	return m.Cursor
 }
 
 func TestANewerConnectionTakesTheAckOver(t *testing.T) {
