@@ -74,7 +74,7 @@ func TestCollectionsWidenAndNarrowOnARunningMirror(t *testing.T) {
 	require.NoError(t, w.node.SetCollections(ctx, []string{likeCollection}))
 	w.awaitKept(func(k query.Kept) bool { return k.Changing && k.Checked == 1 && k.ToFetch > 0 })
 	w.start() // with the old setting
-	w.awaitCounts("active", func(string) bool { return false })
+	w.awaitCounts(func(string) bool { return false })
 	_, err := w.node.Record(ctx, like)
 	require.ErrorIs(t, err, query.ErrNotFetched)
 	_, err = w.node.Records(ctx, []query.RecordRef{like})
@@ -102,7 +102,7 @@ func TestCollectionsWidenAndNarrowOnARunningMirror(t *testing.T) {
 	require.NoError(t, err)
 	_, err = io.Copy(io.Discard, car)
 	require.NoError(t, errors.Join(err, car.Close()))
-	w.awaitCounts("active", everything)
+	w.awaitCounts(everything)
 
 	// Narrowing asks no host, and commits go on meanwhile.
 	exports := w.net.Stats().Exports
@@ -112,7 +112,7 @@ func TestCollectionsWidenAndNarrowOnARunningMirror(t *testing.T) {
 	require.NoError(t, <-played)
 	w.converge()
 	w.awaitKept(settled)
-	w.awaitCounts("active", func(c string) bool { return c == likeCollection })
+	w.awaitCounts(func(c string) bool { return c == likeCollection })
 	require.Equal(t, exports, w.net.Stats().Exports)
 	progress, err := w.node.Progress(ctx)
 	require.NoError(t, err)
@@ -137,7 +137,7 @@ func TestADamagedCopyIsRepairedBeforeItsCollectionsChange(t *testing.T) {
 	w.falsify(w.net.Repo(0).DID(), postCollection+"/never", falsehood)
 	require.NoError(t, w.node.SetCollections(t.Context(), []string{likeCollection}))
 	w.awaitKept(settled)
-	w.awaitCounts("active", func(c string) bool { return c == likeCollection })
+	w.awaitCounts(func(c string) bool { return c == likeCollection })
 	require.EqualValues(t, 1, w.node.Stats().Scrub.Marked)
 }
 

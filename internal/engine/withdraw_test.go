@@ -31,8 +31,8 @@ func activeLedger(version int, before func(context.Context, *app.Change) error) 
 	})}
 }
 
-// awaitCounts waits until an app counts just the records of active accounts in the collections that keep picks.
-func (w *world) awaitCounts(name string, keep func(collection string) bool) {
+// awaitCounts waits until activeLedger counts just the records of active accounts in the collections that keep picks.
+func (w *world) awaitCounts(keep func(collection string) bool) {
 	w.t.Helper()
 	want := map[string]int64{"broken": 0}
 	for _, repo := range w.repos() {
@@ -46,7 +46,7 @@ func (w *world) awaitCounts(name string, keep func(collection string) bool) {
 	}
 	w.eventually(func() error {
 		for _, key := range slices.Sorted(maps.Keys(want)) {
-			if sums, err := w.node.Reader(name).Sum(w.t.Context(), [][]byte{[]byte(key)}); err != nil || sums[0] != want[key] {
+			if sums, err := w.node.Reader("active").Sum(w.t.Context(), [][]byte{[]byte(key)}); err != nil || sums[0] != want[key] {
 				return fmt.Errorf("%s is %d, not %d: %w", key, sums, want[key], err)
 			}
 		}
@@ -86,20 +86,20 @@ func TestAnActiveOnlyAppLosesHiddenAccountsAndGetsThemBack(t *testing.T) {
 		require.Equal(t, big.DID(), <-stalled)
 		stallOn.Store(0)
 		w.start()
-		w.awaitCounts("active", everything)
+		w.awaitCounts(everything)
 	}
 	restartDuring(app.Withdraw, "takedown")
 	restartDuring(app.Snapshot, "activate")
 
 	w.setStatus("deactivate", others...)
-	w.awaitCounts("active", everything)
+	w.awaitCounts(everything)
 	w.audit() // The other app still has them.
 
 	w.start(func(c *Config) { c.Apps[1] = activeLedger(2, nil) })
-	w.awaitCounts("active", everything)
+	w.awaitCounts(everything)
 	w.setStatus("delete", others[0])
 	w.setStatus("activate", others[1:]...)
-	w.awaitCounts("active", everything)
+	w.awaitCounts(everything)
 	w.audit()
 
 	require.NoError(t, w.node.Close())
@@ -138,7 +138,7 @@ func TestAPreviousVersionServesUntilTheNextIsComplete(t *testing.T) {
 	}
 	w.start(func(c *Config) { c.Apps = []app.Config{next} })
 	awaitVersions(1, 1, 2)
-	w.awaitCounts("active", everything)
+	w.awaitCounts(everything)
 	close(release)
 	awaitVersions(2, 2)
 
