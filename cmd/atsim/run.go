@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/scenario"
+	"github.com/larkfeed/atmirror/sim/spare"
 )
 
 // progressEvery spaces the progress lines.
@@ -68,6 +69,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if len(c.Attach) > 0 {
 		opts.Password = c.Password
 	}
+	go spare.CollectEarly(ctx)
 	report, err := scenario.Run(ctx, s, opts)
 	if err != nil {
 		return err

@@ -1,0 +1,28 @@
+package spare
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// CollectEarly collects garbage as often as Go would, until ctx ends, but tells the collector that it has
+// time. Otherwise it makes whoever allocates help, and a commit that is due waits in line behind the
+// debts of the bulk work, often until the collection is over. It does nothing if GOGC is set.
+func CollectEarly(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for syncx.Sleep(ctx, 50*time.Millisecond) {
+		if metrics.Read(heap); heap[1].Value.Uint64() > 2*heap[0].Value.Uint64()+(256<<20) {
+			runtime.GC()
+		}
+	}
+}
