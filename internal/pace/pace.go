@@ -47,6 +47,7 @@ type Pacer struct {
 	hurriedCores, queryCores   *semaphore.Weighted
 	pageCores                  *semaphore.Weighted
 	hurried                    atomic.Int32 // loads whose patience has ended
+	overdue                    atomic.Int32 // loads that have waited longWait for a core
 	window                     *semaphore.Weighted
 	windowSize                 int64
 	checks                     chan func() // see CheckAhead
@@ -209,7 +210,9 @@ func (p *Pacer) Begin(ctx, patience context.Context, class actor.Class, held fun
 		err = p.waitWhile(patience, held)
 	}
 	if err == nil {
+		leave := p.joinQueue()
 		release, err = p.Core(patience, class)
+		leave()
 	}
 	if err != nil {
 		return hold(ctx, p.hurriedCores, 1)

@@ -31,8 +31,9 @@ const (
 	stepRecords = 512
 	stepTime    = time.Millisecond
 	startTime   = 300 * time.Microsecond
-	// No download begins while so many wait to be read.
-	crowded = 4
+	// No download begins while so many wait to be read, or one has waited so long to be loaded.
+	crowded  = 4
+	longWait = 250 * time.Millisecond
 	// A step waits for an idle core so often, and for so long each time.
 	idleTries = 2
 	idleNap   = 500 * time.Microsecond
@@ -103,7 +104,7 @@ func (p *Pacer) spend(ctx context.Context, b *bucket, cost time.Duration, last f
 	return ctx.Err()
 }
 
-// Start is Wait for a download. They begin one by one, and only while few are waiting to be read,
+// Start is Wait for a download. They begin one by one, and only while the earlier ones are not queueing,
 // since each that begins brings a socket's worth of bytes, and its repo's commits wait from then on.
 func (p *Pacer) Start(ctx context.Context, class actor.Class, held func() string) error {
 	if err := p.Wait(ctx, class, held); err != nil || class == actor.Repair {
@@ -113,12 +114,22 @@ func (p *Pacer) Start(ctx context.Context, class actor.Class, held func() string
 		return err
 	}
 	defer p.starts.Release(1)
-	for p.link.waiting.Load() >= crowded && syncx.Sleep(ctx, stepTime) {
+	for (p.link.waiting.Load() >= crowded || p.overdue.Load() > 0 && p.flowing()) && syncx.Sleep(ctx, stepTime) {
 	}
 	if err := p.waitWhile(ctx, p.pause); err != nil { // One may have begun since.
 		return err
 	}
 	return p.spend(ctx, p.cpu, startTime, func() {})
+}
+
+// joinQueue counts a load as overdue from longWait on, until leave is called.
+func (p *Pacer) joinQueue() (leave func()) {
+	timer := time.AfterFunc(longWait, func() { p.overdue.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			p.overdue.Add(-1)
+		}
+	}
 }
 
 // Step waits until bulk work may use a core for another millisecond.

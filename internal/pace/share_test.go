@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -108,5 +109,27 @@ func TestOnlyBackfillBesideLiveCommitsIsHeldToTheShare(t *testing.T) {
 		loop, download = took(actor.Backfill)
 		require.InEpsilon(t, 200*ms, loop, 0.1, "what has begun goes on, even in an overload")
 		require.InEpsilon(t, 200*ms, download, 0.1)
+	})
+}
+
+func TestNoDownloadBeginsWhileEarlierOnesQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, calm := New(), func() string { return "" }
+		starts := func(class actor.Class) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*ms)
+			defer cancel()
+			return p.Start(ctx, class, calm) == nil
+		}
+		p.backfillCores = semaphore.NewWeighted(1)
+		release, err := p.Begin(t.Context(), t.Context(), actor.Backfill, calm)
+		require.NoError(t, err)
+		go func() { _, _ = p.Begin(t.Context(), t.Context(), actor.Backfill, calm) }()
+		pausedShare(p, longWait/2, lagOf(p, 5*ms))
+		require.True(t, starts(actor.Backfill))
+		pausedShare(p, longWait, lagOf(p, 5*ms))
+		require.False(t, starts(actor.Backfill))
+		require.True(t, starts(actor.Repair))
+		release()
+		require.True(t, starts(actor.Backfill))
 	})
 }
