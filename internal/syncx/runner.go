@@ -53,7 +53,7 @@ func (r *Runner) next(justStarted bool) (fn func()) {
 func GrowStack() { largeFrame(-1) }
 
 //go:noinline
-func largeFrame(index int) byte { //nolint:unparam // The result keeps the frame from being optimized away.
+func largeFrame(index int) byte { // The result keeps the frame from being optimized away.
 	if index >= 0 {
 		var frame [12 << 10]byte
 		return frame[index]
