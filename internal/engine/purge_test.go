@@ -129,6 +129,7 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	draft := store.NewDraft(v.Shard, old.ID, writes)
 	writes.w.PutState(did, &purged, &old)
 	writes.w.PutHeader(&header)
+	writes.w.SetExcluded(store.Excluded{In: store.Untracked, Name: did}, false)
 	draft.Put(store.Space{App: header.LastApp, Repo: old.ID}, []byte("note"), []byte("a key left behind"))
 	_, err = draft.Finish(true)
 	require.NoError(t, err)
@@ -141,6 +142,10 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	w.start()
 	w.eventually(func() error {
 		return unless(!w.stored("left.behind") && !w.stored("left behind"), "it is still stored")
+	})
+	w.eventually(func() error {
+		page, err := w.node.Exclusions(t.Context(), "", 1)
+		return unless(err == nil && len(page.Untracked) == 1, "it is not among the exclusions: %v", err)
 	})
 	require.NoError(t, w.node.Track(t.Context(), []string{did}))
 	w.converge()
