@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
@@ -70,18 +70,13 @@ func TestAnUpgradeSurvivesKills(t *testing.T) {
 	}
 }
 
-// unlocked takes no file locks. Those of a MemFS can deadlock with its CrashClone.
-type unlocked struct{ vfs.FS }
-
-func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
 func TestAnUpgradeSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	for name, r := range releases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const dir = "/node"
-			disk := vfs.NewCrashableMem()
+			disk := memdisk.New()
 			_, err := vfs.Clone(vfs.Default, disk, filepath.Join(r.fixture, "node"), dir, vfs.CloneSync)
 			require.NoError(t, err)
 			root, err := disk.OpenDir("/")
@@ -89,9 +84,9 @@ func TestAnUpgradeSurvivesPowerLoss(t *testing.T) {
 			require.NoError(t, root.Sync())
 
 			var mu sync.Mutex
-			var left []*vfs.MemFS // by a power loss just before each sync
+			var left []*memdisk.Disk // by a power loss just before each sync
 			rng := rand.New(rand.NewPCG(1, 0))
-			watched := errorfs.Wrap(unlocked{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 					mu.Lock()
 					defer mu.Unlock()

@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 var (
@@ -28,7 +27,7 @@ func TestNoWriteIsLostWhateverHappensToMembers(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 0))
 			s := startStore(t, clustertest.Options{Nodes: 3 + rng.IntN(2), Shards: 6})
-			oldDisks := map[int]*vfs.MemFS{}
+			oldDisks := map[int]*memdisk.Disk{}
 			for range *chaosFaults {
 				stop := s.keepWriting(0)
 				n := s.Nodes[1+rng.IntN(len(s.Nodes)-1)]

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 // tweaks holds changes to some nodes' settings, for their next starts.
@@ -227,9 +228,8 @@ func TestMistakesAreRefusedWithTheirCause(t *testing.T) {
 	node := s.Nodes[2]
 	node.Stop()
 	own := node.FS
-	empty := func() *vfs.MemFS { return vfs.NewCrashableMem() }
-	copyOf := func(fs *vfs.MemFS) *vfs.MemFS { return fs.CrashClone(vfs.CrashCloneCfg{}) }
-	edited := func(old, replacement string) *vfs.MemFS {
+	copyOf := func(fs *memdisk.Disk) *memdisk.Disk { return fs.CrashClone(vfs.CrashCloneCfg{}) }
+	edited := func(old, replacement string) *memdisk.Disk {
 		fs := copyOf(own)
 		f, err := fs.Open("/data/cluster.json")
 		require.NoError(t, err)
@@ -239,28 +239,28 @@ func TestMistakesAreRefusedWithTheirCause(t *testing.T) {
 		_, _ = f.Write([]byte(strings.Replace(string(text), old, replacement, 1)))
 		return fs
 	}
-	without := func(path string) *vfs.MemFS {
+	without := func(path string) *memdisk.Disk {
 		fs := copyOf(own)
 		require.NoError(t, fs.RemoveAll(path))
 		return fs
 	}
 	const wrong = "this is not the right secret"
 	for i, c := range []struct {
-		fs    *vfs.MemFS
+		fs    *memdisk.Disk
 		tweak func(*cluster.Config)
 		want  string
 	}{
-		{empty(), func(c *cluster.Config) { c.Secret = wrong }, "different secret"},
+		{memdisk.New(), func(c *cluster.Config) { c.Secret = wrong }, "different secret"},
 		{copyOf(own), func(c *cluster.Config) { c.Secret = wrong }, "different secret"},
-		{empty(), func(c *cluster.Config) { c.Secret = "" }, "set ATMIRROR_SECRET"},
-		{empty(), func(c *cluster.Config) { c.Shards = 8 }, "set to 8 shards"},
+		{memdisk.New(), func(c *cluster.Config) { c.Secret = "" }, "set ATMIRROR_SECRET"},
+		{memdisk.New(), func(c *cluster.Config) { c.Shards = 8 }, "set to 8 shards"},
 		{copyOf(own), func(c *cluster.Config) { c.Shards = 8 }, "set to 8 shards"},
-		{empty(), func(c *cluster.Config) { c.Shards = -1 }, "shard count"},
-		{empty(), func(c *cluster.Config) { c.Replicas = 5 }, "set to 5 replicas"},
-		{empty(), func(c *cluster.Config) { c.Join = nil }, "needs --join"},
-		{empty(), func(c *cluster.Config) { c.Join = []string{"http://127.0.0.1:1"} }, "not a host and port"},
-		{empty(), func(c *cluster.Config) { c.Advertise = "0.0.0.0:2481" }, "set --advertise"},
-		{empty(), func(c *cluster.Config) { c.Listener.Close(); c.Listener = nil }, "need --peer-listen"},
+		{memdisk.New(), func(c *cluster.Config) { c.Shards = -1 }, "shard count"},
+		{memdisk.New(), func(c *cluster.Config) { c.Replicas = 5 }, "set to 5 replicas"},
+		{memdisk.New(), func(c *cluster.Config) { c.Join = nil }, "needs --join"},
+		{memdisk.New(), func(c *cluster.Config) { c.Join = []string{"http://127.0.0.1:1"} }, "not a host and port"},
+		{memdisk.New(), func(c *cluster.Config) { c.Advertise = "0.0.0.0:2481" }, "set --advertise"},
+		{memdisk.New(), func(c *cluster.Config) { c.Listener.Close(); c.Listener = nil }, "need --peer-listen"},
 		{copyOf(own), func(c *cluster.Config) { c.Listener.Close(); c.Listener, c.Join = nil, nil }, "belongs to a cluster of 3 nodes"},
 		{edited(`"format":2`, `"format":3`), nil, "run a newer version"},
 		{edited(`"place"`, `"pl`), nil, "is damaged"},

@@ -7,14 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
 func TestALoneNodeDoesNotGoBackInTimeOverAFlippedBit(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := memdisk.New()
 	w := newWorld(t, small(6, 20), quiet, func(c *Config) { c.FS = disk })
 	w.converge()
-	powerCut := func() *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+	powerCut := func() *memdisk.Disk { return disk.CrashClone(vfs.CrashCloneCfg{}) }
 	sound, damaged := powerCut(), powerCut()
 
 	newest, err := damaged.UnsafeGetFileDataBuffer(filepath.Join(w.cfg.Dir, "raft", "0000000001.log"))

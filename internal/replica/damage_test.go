@@ -9,8 +9,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 // A deleted key is still read by compactions, so a damaged block must be cut out of its table.
@@ -41,7 +42,7 @@ func TestDiscardRemovesADamagedBlock(t *testing.T) {
 	levels, err := db.SSTables()
 	require.NoError(t, err)
 	table := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
-	data, err := m.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("/node/data/" + table.BackingSSTNum.String() + ".sst")
+	data, err := m.fs.(*memdisk.Disk).UnsafeGetFileDataBuffer("/node/data/" + table.BackingSSTNum.String() + ".sst")
 	require.NoError(t, err)
 	data[len(data)/2] ^= 1
 	require.True(t, pebble.IsCorruptionError(m.up().exportAll(t.Context(), 1, io.Discard)))

@@ -9,10 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 func setFree(m *machine, bytes uint64) {
-	m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 1 << 40})
+	m.fs.(*memdisk.Disk).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 1 << 40})
 }
 
 func TestFillingDisk(t *testing.T) {
@@ -63,7 +65,7 @@ func TestWritesWaitForSpace(t *testing.T) {
 	var full atomic.Bool
 	var refused atomic.Int32
 	net := newNetwork(t)
-	m := net.addOn(errorfs.Wrap(newDisk(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	m := net.addOn(errorfs.Wrap(memdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpCreate) {
 			refused.Add(1)
 			return syscall.ENOSPC
@@ -146,7 +148,7 @@ func TestSmallFirstMemtablesAreNoStrain(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t)
 	net.options = func() *pebble.Options { return &pebble.Options{MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4} }
-	n, err := net.addOn(newDisk(), "/node").open()
+	n, err := net.addOn(memdisk.New(), "/node").open()
 	require.NoError(t, err)
 	defer n.close()
 	for n.db.Metrics().MemTable.Count < strainedMemtables {

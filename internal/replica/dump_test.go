@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 func TestADumpHasEachKeyInOrderAndPinsNoFileWhileItWaits(t *testing.T) {
@@ -23,7 +25,7 @@ func TestADumpHasEachKeyInOrderAndPinsNoFileWhileItWaits(t *testing.T) {
 		}
 		return bytes.Repeat([]byte{version}, 800)
 	}
-	db, err := pebble.Open("/data", &pebble.Options{FS: newDisk(), DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true, L0StopWritesThreshold: 1000, Logger: quietPebble{pebble.DefaultLogger}})
+	db, err := pebble.Open("/data", &pebble.Options{FS: memdisk.New(), DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true, L0StopWritesThreshold: 1000, Logger: quietPebble{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	defer db.Close()
 	fill := func(group uint16, version byte) {

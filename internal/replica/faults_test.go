@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -61,7 +62,7 @@ type trial struct {
 	rng       *rand.Rand
 	replicas  int
 	histories [faultGroups]*history
-	copies    map[*machine]*vfs.MemFS
+	copies    map[*machine]*memdisk.Disk
 	floors    sync.Map // *node to [faultGroups]int: what was known when it started
 	resting   atomic.Bool
 	names     atomic.Int64
@@ -323,7 +324,7 @@ var faults = []struct {
 		m := tr.pick()
 		old := m.up().ID()
 		crash(killed, m)
-		m.fs = newDisk()
+		m.fs = memdisk.New()
 		tr.boot(m)
 		tr.copies[m] = m.disk(killed)
 		for group := range uint16(faultGroups) {
@@ -358,7 +359,7 @@ func TestFaults(t *testing.T) {
 }
 
 func runTrial(t *testing.T, seed uint64) {
-	tr := &trial{network: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), copies: map[*machine]*vfs.MemFS{}}
+	tr := &trial{network: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), copies: map[*machine]*memdisk.Disk{}}
 	tr.onLead, tr.replicas = tr.write, []int{3, 3, 3, 5}[tr.rng.IntN(4)]
 	tr.refuses.Store(seed%2 == 0)
 	logBytes := int64(256<<10) << tr.rng.IntN(4)
@@ -367,7 +368,7 @@ func runTrial(t *testing.T, seed uint64) {
 		tr.histories[g] = &history{t: t, links: map[int]string{}}
 	}
 	for range tr.replicas + 1 {
-		tr.boot(tr.addOn(newDisk(), "/node"))
+		tr.boot(tr.addOn(memdisk.New(), "/node"))
 	}
 	found(t, faultGroups, tr.machines[:tr.replicas]...)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
@@ -27,7 +27,7 @@ func (m *machine) logFiles() (paths []string) {
 // flip damages the entry that holds a value.
 func (m *machine) flip(value string) {
 	for _, path := range m.logFiles() {
-		data, err := m.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+		data, err := m.fs.(*memdisk.Disk).UnsafeGetFileDataBuffer(path)
 		require.NoError(m.net.t, err)
 		if i := strings.Index(string(data), value); i >= 0 {
 			data[i] ^= 1

@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 const (
@@ -104,7 +106,7 @@ func (net *network) addOn(fs vfs.FS, dir string) *machine {
 // add starts n machines with empty disks.
 func (net *network) add(n int) (added []*machine) {
 	for range n {
-		m := net.addOn(newDisk(), "/node")
+		m := net.addOn(memdisk.New(), "/node")
 		m.start()
 		added = append(added, m)
 	}
@@ -187,8 +189,8 @@ const (
 )
 
 // disk returns what a crash would now leave of the machine's disk.
-func (m *machine) disk(unsynced int) *vfs.MemFS {
-	return m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+func (m *machine) disk(unsynced int) *memdisk.Disk {
+	return m.fs.(*memdisk.Disk).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 }
 
 // crash stops machines at the same moment. What their nodes do afterwards reaches nobody, and
@@ -389,8 +391,6 @@ func (net *network) onLeader(group uint16, fn func(context.Context, *node) error
 func transferTo(m *machine) func(context.Context, *node) error {
 	return func(ctx context.Context, n *node) error { return n.Transfer(ctx, 0, m.up().ID()) }
 }
-
-func newDisk() *vfs.MemFS { return vfs.NewCrashableMem() }
 
 func key(group uint16, name string) []byte {
 	return append([]byte{byte(group >> 8), byte(group), 1}, name...)

@@ -8,13 +8,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 func TestLoneNodeLeadsWithoutATick(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t)
 	net.configure = func(cfg *Config) { cfg.Tick, cfg.Transport = DefaultTick, nil }
-	m := net.addOn(newDisk(), "/node")
+	m := net.addOn(memdisk.New(), "/node")
 	for run := range 2 {
 		n, err := m.open()
 		require.NoError(t, err)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 // No one sync is slow enough to count, but a write waits for two.
@@ -17,7 +19,7 @@ func TestALeaderWithASlowDiskHandsOverWithinASecond(t *testing.T) {
 		net := newNetwork(t)
 		net.configure = func(c *Config) { c.Tick = 100 * time.Millisecond }
 		var syncTime atomic.Int64
-		slow := net.addOn(errorfs.Wrap(newDisk(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		slow := net.addOn(errorfs.Wrap(memdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "/log/") {
 				time.Sleep(time.Duration(syncTime.Load()))
 			}

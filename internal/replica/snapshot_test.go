@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 const (
@@ -256,7 +258,7 @@ func TestLargeSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
 	net.configure = func(cfg *Config) {
 		cfg.Overloaded, cfg.SnapshotBytes = func() bool { return overloaded }, 4*yieldingBytes
 	}
-	n, err := net.addOn(newDisk(), "/node").open()
+	n, err := net.addOn(memdisk.New(), "/node").open()
 	require.NoError(t, err)
 	defer n.close()
 	p := pacer{host: n.Host, limiter: rate.NewLimiter(0.001, 5000)}

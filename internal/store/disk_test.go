@@ -7,8 +7,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 // disk is one shard of a store in memory. Its last byte makes key.end carry.
@@ -16,15 +17,15 @@ type disk struct {
 	View
 	t   testing.TB
 	db  *pebble.DB
-	fs  *vfs.MemFS
+	fs  *memdisk.Disk
 	rng *rand.Rand
 }
 
 func newDisk(t testing.TB, seed uint64) *disk {
-	return openDisk(t, seed, vfs.NewCrashableMem())
+	return openDisk(t, seed, memdisk.New())
 }
 
-func openDisk(t testing.TB, seed uint64, fs *vfs.MemFS) *disk {
+func openDisk(t testing.TB, seed uint64, fs *memdisk.Disk) *disk {
 	db, err := Open(Options{Dir: "data", FS: fs, Cache: NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })

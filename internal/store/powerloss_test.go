@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 // The disk is copied before each sync of a store that opens, merges twice and flushes.
@@ -22,7 +24,7 @@ func TestPowerLossAtEachSyncOfAMerge(t *testing.T) {
 
 	fs, rng := before.fs.CrashClone(vfs.CrashCloneCfg{}), rand.New(rand.NewPCG(1, 0))
 	var mu sync.Mutex
-	var left []*vfs.MemFS
+	var left []*memdisk.Disk
 	var done atomic.Bool
 	watched := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && !done.Load() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/larkfeed"
@@ -108,7 +109,7 @@ func (c *cluster) add() {
 	defer c.mu.Unlock()
 	index := len(c.nodes)
 	c.nodes = append(c.nodes, &node{
-		cluster: c, index: index, disk: emptyDisk(), rand: rand.New(rand.NewPCG(c.plan.Scenario.Seed, uint64(index))),
+		cluster: c, index: index, disk: memdisk.New(), rand: rand.New(rand.NewPCG(c.plan.Scenario.Seed, uint64(index))),
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
 )
 
@@ -30,15 +31,13 @@ const (
 	crashPatience     = 100 * time.Millisecond
 )
 
-func emptyDisk() *vfs.MemFS { return vfs.NewCrashableMem() }
-
 // node is one machine. Only Running may be called beside its other methods.
 type node struct {
 	cluster *cluster
 	index   int
 	rand    *rand.Rand
 
-	disk, saved *vfs.MemFS
+	disk, saved *memdisk.Disk
 	reconnect   func() // set while the machine is off the network
 	life        atomic.Pointer[life]
 }
@@ -180,7 +179,7 @@ func (n *node) crash(keptPercent int, first func()) error {
 }
 
 // copyDisk returns what a crash would leave now, given how much survives of what was not synced.
-func (n *node) copyDisk(keptPercent int) *vfs.MemFS {
+func (n *node) copyDisk(keptPercent int) *memdisk.Disk {
 	return n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: n.rand})
 }
 
@@ -217,6 +216,6 @@ func (n *node) RestoreDisk() error {
 }
 
 func (n *node) WipeDisk() error {
-	n.disk = emptyDisk()
+	n.disk = memdisk.New()
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 // Patience bounds every wait. It is there to end a hung test, not to time one.
@@ -47,7 +48,7 @@ type Node struct {
 	*cluster.Cluster
 	Index int
 	Addr  string
-	FS    *vfs.MemFS
+	FS    *memdisk.Disk
 	DB    *pebble.DB
 
 	net  *Net
@@ -85,7 +86,7 @@ func (n *Net) Add() *Node {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	node := &Node{Index: len(n.Nodes), Addr: p.socket.Addr().String(), FS: vfs.NewCrashableMem(), net: n, port: p}
+	node := &Node{Index: len(n.Nodes), Addr: p.socket.Addr().String(), FS: memdisk.New(), net: n, port: p}
 	n.Nodes = append(n.Nodes, node)
 	return node
 }
@@ -234,9 +235,9 @@ func (node *Node) stop(how func(*cluster.Cluster) error) {
 // Wipe kills a node and gives it an empty disk.
 func (node *Node) Wipe() {
 	node.Kill()
-	node.FS = vfs.NewCrashableMem()
+	node.FS = memdisk.New()
 }
 
 // CopyDisk returns the disk as a power cut would leave it now. Assign it to a
 // stopped node's FS to bring it back.
-func (node *Node) CopyDisk() *vfs.MemFS { return node.FS.CrashClone(vfs.CrashCloneCfg{}) }
+func (node *Node) CopyDisk() *memdisk.Disk { return node.FS.CrashClone(vfs.CrashCloneCfg{}) }
