@@ -70,7 +70,8 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 	}
 	for name, h := range o.hosts() {
 		if listing := h.Status(); o.s.cfg.lists() && !listing.Polled {
-			listings[name] = &listing
+			// The desk hears of a listing's progress only once a tick.
+			listings[name], standings[name] = &listing, o.desk.Listed(name, listing.Active)
 		}
 	}
 	for name, listing := range listings {

@@ -40,6 +40,7 @@ func TestStatusGivesAFinishTimeOnlyWhileTheHostAnswers(t *testing.T) {
 		mirrortest.Eventually(t, func(c *assert.CollectT) {
 			s = mirrortest.JSON[server.Status](m, "/v1/status")
 			require.True(c, s.Load != nil && s.Directory != nil && s.Repos.Known == 4000)
+			require.True(c, s.Hosts.Repos == 4000 && s.Hosts.Listing == 0, "the host's time is for the repos that are listed so far")
 			require.Equal(c, decidedBy, s.Load.DecidedBy)
 			require.Equal(c, identity.Following, s.Directory.State)
 		})
