@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -89,10 +90,17 @@ func TestBackupsOfChanges(t *testing.T) {
 	data := filepath.Join(t.TempDir(), "data")
 	restore := []string{"restore", at("tuesday"), "--data", data}
 	idle := read(t, at("idle"))
+	// A backup reads only the small rows of its bases. Each shard has one at least: its note.
+	chain, err := backup.OpenChain(at("idle"))
+	require.NoError(t, err)
+	request, err := chain.AsBase()
+	chain.Close()
+	require.NoError(t, err)
+	note := bytes.LastIndex(idle, request.Notes[len(request.Notes)-1])
 	for _, damage := range []struct {
 		at   int
 		want string
-	}{{len(idle) / 2, "idle: the backup is damaged"}, {len(idle) - 1, `which was named "idle"`}} {
+	}{{note, "idle: the backup is damaged"}, {len(idle) - 1, `which was named "idle"`}} {
 		damaged := bytes.Clone(idle)
 		damaged[damage.at] ^= 1
 		require.NoError(t, os.WriteFile(at("idle"), damaged, 0o600))
@@ -114,7 +122,6 @@ func TestBackupsOfChanges(t *testing.T) {
 	m.Net.Close()
 	cfg.Dir, cfg.Listen, cfg.Logger = data, "127.0.0.1:0", slog.New(slog.DiscardHandler)
 	cfg.Relays, cfg.PLC = []string{m.Net.RelayURL()}, m.Net.DirectoryURL()
-	var err error
 	m.Engine, err = atmirror.Start(t.Context(), cfg)
 	require.NoError(t, err)
 	defer m.Close()
