@@ -4,15 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -168,12 +171,24 @@ func TestAPartialMirrorCountsAndAnswersOnlyForWhatItKeeps(t *testing.T) {
 }
 
 // closeSettled stops the node with every entry of its log applied, so that no replay undoes an edit of its store.
-// A shard that lacks its app writes nothing of its own accord.
+// A shard that lacks its app writes nothing of its own accord. An empty one does, so it may take several tries.
 func (w *world) closeSettled() {
 	w.t.Helper()
 	apps := w.cfg.Apps
-	w.start(versions())
-	_, err := w.node.calls.promote.CallAll(w.t.Context(), query.AppRef{})
-	require.NoError(w.t, errors.Join(err, w.node.Close()))
+	w.eventually(func() error {
+		w.start(versions())
+		_, err := w.node.calls.promote.CallAll(w.t.Context(), query.AppRef{})
+		require.NoError(w.t, errors.Join(err, w.node.Close()))
+		log, err := raftlog.Open(raftlog.Options{FS: vfs.Default, Dir: filepath.Join(w.cfg.Dir, "raft"), SegmentBytes: 64 << 20})
+		require.NoError(w.t, err)
+		defer log.Close()
+		for s := range uint16(w.node.Shards()) {
+			status, _ := w.node.cluster.Replicas().Status(s)
+			if _, _, last := log.Group(s).State(); last.Index != status.Applied {
+				return fmt.Errorf("shard %d has applied %d entries of %d", s, status.Applied, last.Index)
+			}
+		}
+		return nil
+	})
 	w.cfg.Apps = apps
 }
