@@ -209,10 +209,10 @@ func (p *Pacer) Begin(ctx, patience context.Context, class actor.Class, held fun
 	if class != actor.Repair {
 		err = p.waitWhile(patience, held)
 	}
+	leave := p.joinQueue()
+	defer leave()
 	if err == nil {
-		leave := p.joinQueue()
 		release, err = p.Core(patience, class)
-		leave()
 	}
 	if err != nil {
 		return hold(ctx, p.hurriedCores, 1)

@@ -34,9 +34,10 @@ const (
 	// No download begins while so many wait to be read, or one has waited so long to be loaded.
 	crowded  = 4
 	longWait = 250 * time.Millisecond
-	// A step waits for an idle core so often, and for so long each time.
-	idleTries = 2
-	idleNap   = 500 * time.Microsecond
+	// While queueing goroutines or more are ready to run, a step takes up to napTries naps.
+	queueing = 2
+	napTries = 2
+	nap      = 500 * time.Microsecond
 	// savedUp is how much unused share a bucket keeps.
 	savedUp = 5 * time.Millisecond
 	// quietAfter is the time without commits after which there is nothing to yield to.
@@ -133,16 +134,16 @@ func (p *Pacer) joinQueue() (leave func()) {
 }
 
 // Step waits until bulk work may use a core for another millisecond.
-func (p *Pacer) Step(ctx context.Context) error { return p.spend(ctx, p.cpu, stepTime, awaitIdleCore) }
+func (p *Pacer) Step(ctx context.Context) error { return p.spend(ctx, p.cpu, stepTime, letOthersRun) }
 
-// awaitIdleCore waits briefly while other goroutines do. With no core idle, Go does not even look at the network for 10 ms.
-func awaitIdleCore() {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
-	for range idleTries {
-		if metrics.Read(samples); int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) < runtime.GOMAXPROCS(0) {
+// letOthersRun waits briefly while goroutines are queueing for a core.
+func letOthersRun() {
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for range napTries {
+		if metrics.Read(waiting); waiting[0].Value.Uint64() < queueing {
 			return
 		}
-		time.Sleep(idleNap)
+		time.Sleep(nap)
 	}
 }
 
