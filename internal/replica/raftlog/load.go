@@ -54,7 +54,13 @@ func (l *Log) load() error {
 			return err
 		}
 	}
-	return l.resume(max(next, 1))
+	if err := l.resume(max(next, 1)); err != nil {
+		return err
+	}
+	for _, id := range l.Groups() {
+		l.finishMove(l.Group(id))
+	}
+	return nil
 }
 
 // listSegments returns the segments' numbers in order, and deletes the files that are left over.

@@ -131,16 +131,34 @@ func (l *Log) release(s *segment, overLimit, keepPins bool) (released, pinned bo
 func (l *Log) moveForward(g *Group, index uint64) bool {
 	g.mu.Lock()
 	tail := g.slots[max(index, g.base.Index)-g.base.Index:]
-	last, size := g.lastLocked(), int64(0)
+	var size int64
 	for _, s := range tail {
 		size += int64(s.size)
 	}
 	stalled := len(tail) > 0 && tail[len(tail)-1].segment+2 < l.active.number
 	g.mu.Unlock()
-	if !stalled || size > 8*l.opts.SegmentBytes {
-		return false
+	return stalled && size <= 8*l.opts.SegmentBytes && l.copyAfter(g, index)
+}
+
+// finishMove copies the rest of a group's entries if a crash came after only the first were moved. Otherwise, once
+// those copies' originals were trimmed, replay would take them for a new leader's, and drop all that follows them.
+func (l *Log) finishMove(g *Group) {
+	for i := 1; i < len(g.slots); i++ {
+		if g.slots[i].before(g.slots[i-1]) {
+			l.copyAfter(g, g.base.Index+uint64(i)) // An entry that cannot be read is dealt with when it is needed.
+			return
+		}
 	}
-	entries, err := g.Entries(index+1, last+1, math.MaxUint64)
+}
+
+func (s slot) before(t slot) bool {
+	return s.segment < t.segment || s.segment == t.segment && s.offset < t.offset
+}
+
+// copyAfter writes a group's entries after index again, and reports whether it could read them.
+func (l *Log) copyAfter(g *Group, index uint64) bool {
+	_, _, last := g.State()
+	entries, err := g.Entries(index+1, last.Index+1, math.MaxUint64)
 	if err != nil {
 		return false
 	}
