@@ -2,9 +2,11 @@ package identity
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -115,17 +117,22 @@ func TestALongLogGivesOnlyCurrentEntriesFromItsFirstPagesOn(t *testing.T) {
 			}
 			d.failing = func() bool { return rng.IntN(10) == 0 }
 			var early int
+			var inherited map[string]Entry // from readers whose cursor is lost
 			for whole := false; !whole; {
 				// Each reader is cut short, and some of them lose their cursor.
 				if rng.IntN(8) == 0 {
-					m.cursor = ""
+					m.cursor, inherited = "", maps.Clone(m.held)
 				}
 				d.add(50, rng, dense)
 				caughtUp := false
 				whole = m.follow(t, d, 1+rng.IntN(40), func(p Page) {
-					if caughtUp = caughtUp || p.CaughtUp; caughtUp && len(p.Entries) > 0 {
+					if caughtUp = caughtUp || p.CaughtUp; caughtUp {
+						var at position
+						require.NoError(t, json.Unmarshal([]byte(p.Cursor), &at))
 						for did, e := range m.held {
-							if seqOf(e) != d.newest[did] {
+							// The log is then split anew, and what has happened before that split is read backwards too.
+							unread := e.Seq == inherited[did].Seq && d.newest[did] <= at.Below
+							if seqOf(e) != d.newest[did] && !unread {
 								t.Errorf("seed %d: %s is held at %d, not at %d", seed, did, seqOf(e), d.newest[did])
 							}
 						}
