@@ -511,6 +511,7 @@ func TestAConsumerEndsExactAfterARestore(t *testing.T) {
 		catchUp()
 		backup := m.db.NewSnapshot()
 		defer backup.Close()
+		inBackup := len(m.consumers)
 		m.addConsumer(true)
 		m.run(1<<m.rng.IntN(8), nil)
 		if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.chance(2) {
@@ -540,10 +541,12 @@ func TestAConsumerEndsExactAfterARestore(t *testing.T) {
 			was := m.State(did)
 			return was.Rev == s.Rev && (was.Loaded() == s.Loaded() || s.Status == actor.Untracked)
 		})
-		for _, c := range m.consumers {
+		for i, c := range m.consumers {
 			if c.saved.at.Cluster = m.era.Cluster; c.saved.at.IsZero() {
 				c.saved.at.Cluster = 0
-			} else {
+			}
+			// Without a cursor, one that the backup does not know is simply new.
+			if i < inBackup || !c.saved.at.IsZero() {
 				c.replace = false
 				require.Error(m.t, c.connect())
 			}

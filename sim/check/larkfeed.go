@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,7 +61,7 @@ func (e expectation) count(r sim.Record, n int64, oneIn uint64) {
 }
 
 // Larkfeed compares the app's counts and search results with the true records of the accounts that are shown.
-// The feed does not tell when an account has left the app or rejoined it, so after a recent change of status a mismatch is tried again.
+// The feed does not tell when an account has left the app or rejoined it, so after a recent change of status a wrong count or a missing post is tried again.
 func (f *Final) Larkfeed(ctx context.Context, fig Figures) error {
 	var due time.Time
 	for i := range f.Net.NumRepos() {
@@ -70,7 +71,7 @@ func (f *Final) Larkfeed(ctx context.Context, fig Figures) error {
 	}
 	for due = due.Add(settleTime); ; {
 		late := time.Now().After(due)
-		if err := f.compareLarkfeed(ctx, fig); err == nil || late || !syncx.Sleep(ctx, time.Second) {
+		if err := f.compareLarkfeed(ctx, fig); err == nil || late || errors.Is(err, errWrongResult) || !syncx.Sleep(ctx, time.Second) {
 			return err
 		}
 	}

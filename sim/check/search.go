@@ -5,6 +5,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -20,6 +21,9 @@ const (
 	searches      = 24
 	searchResults = 2000 // a query with more is checked only for wrong results
 )
+
+// errWrongResult is never excused by a recent change of status.
+var errWrongResult = errors.New("a wrong result")
 
 // search is one query and what Larkfeed answered.
 type search struct {
@@ -72,7 +76,7 @@ func (f *Final) ask(ctx context.Context, s *search) error {
 		}
 		for _, post := range page.Posts {
 			if s.results[post.URI] != nil {
-				return fmt.Errorf("final search for %q: %s is repeated", s, post.URI)
+				return fmt.Errorf("final search for %q: %w: %s is repeated", s, errWrongResult, post.URI)
 			}
 			s.results[post.URI] = new(atomic.Bool)
 		}
@@ -102,7 +106,7 @@ func (s *search) meet(did string, post sim.Record, has []string) error {
 func (s *search) judge() error {
 	for _, uri := range slices.Sorted(maps.Keys(s.results)) {
 		if !s.results[uri].Load() {
-			return fmt.Errorf("final search for %q: %s is deleted, hidden or no match", s, uri)
+			return fmt.Errorf("final search for %q: %w: %s is deleted, hidden or no match", s, errWrongResult, uri)
 		}
 	}
 	return nil
