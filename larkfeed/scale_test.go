@@ -41,7 +41,7 @@ const (
 // shards are as large as real ones. So one shard of 250M records stands for a node with 16 billion. At each
 // doubling it prints what a record has cost since the last, and what reads would cost in all 64 shards.
 // It first lets the merges end that are due: its few shards take a whole node's load, and fall further behind than a node's.
-// The last lines come after an hour of spare merges, and after all of them, for which a node of that size needs days.
+// The last line comes after all spare merges, for which a node of that size needs days.
 func BenchmarkScaleModel(b *testing.B) {
 	seed := uint64(time.Now().Unix())
 	w := newWorkload(seed, int64(*scaleRecords))
@@ -60,17 +60,10 @@ func BenchmarkScaleModel(b *testing.B) {
 			n/took.Seconds(), (after.cpu-before.cpu)*1e6/n-making, float64(s.logged.Load()-logged)/n,
 			float64(after.written-before.written)/n, float64(s.bytes())/float64(w.loaded.Load()), w.timeReads(b, s))
 	}
-	report := func(when string, before usage) {
-		n := float64(w.loaded.Load())
-		fmt.Printf("%10s %34.0f %7.0f %s\n", when, float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.timeReads(b, s))
-	}
 	before := measure(b)
-	s.merger.SpareRate.Store(0) // These shards get a whole node's budget, so their hour is shorter.
-	time.Sleep(time.Hour / nodeShards * time.Duration(s.shards))
-	s.settle(b, -1)
-	report("an hour on", before)
 	s.settle(b, math.MaxInt64/2)
-	report("at rest", before)
+	n := float64(w.loaded.Load())
+	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.timeReads(b, s))
 }
 
 // usage is what the process has used.
