@@ -76,3 +76,9 @@ by 3 to 8 s against the old code, some of it because these runs were ready later
 buys 10 µs. That rule came after the table; at those rates it narrows the turns all the time, as the measured build did.
 
 The unchanged scenario then gave **815,000** at full size (seed 31201), with a greatest lag of 20.7 s where the old code had 19.3.
+
+## Loading 40M at a cold start
+
+On a quiet machine of eight cores, lookups passed 200,000 a second in the tenth second, in two runs. We took the disk for the limit, and it was the CPU: 49 core-seconds, 28 of them in the cache's index,
+which grew by steps and missed the processor's cache once for each row, between two locks. It is now made at its size, and filled 32 rows at a time. That left 34 core-seconds, and the sixth to eighth second in three runs.
+Pebble's scan is 15 of those, and touching 2.5 GB of new memory 5. So the limit on eight cores is about 3 s, if the disk gives 1 GB/s. Until then each lookup of a random DID waits for the disk.

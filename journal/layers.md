@@ -54,7 +54,10 @@ They did not: Pebble counts the packs' blob files in a level's size, so it pushe
 | Memtables of 256 MB for 64 | Layers cut at each shard, three nodes | 368 B to 308 B, 17.1 µs to 13.7, and 730 MB more memory. 128 MB was kept, since a node may grow by only 1 GB beside a 2 GB repo. |
 | Level 0 twice as deep, with ten times the files | The same | 308 B to 301 B, and 1.37M records/s. Not kept: reads seek in every sublevel, and the spans have since removed most of those files. |
 | A window three times as wide for backfill, on all cores | The same | 1.04M records/s to 1.13M, within the noise. Not kept: the window protects lag. |
-| Tables of at most 64 MB; a cache that grows with the data | **Not measured alone** | Counts no longer read a large table's filter at all. These bound what the states' filters cost. |
+| Tables of at most 64 MB | Random reads of 40M rows of 115 B, on a quiet small machine, with a cache of 128 MB | 16 to 18 µs against 15 to 27 without the cap, and 606 B written against 615. No gain: with two levels the cap is never reached. It guards a depth that we could not build. |
+| No filter on the last level | The same | 117.5 B kept against 118.6, and 16 to 18 µs against 12 to 17. The byte is the gain; the times are within the machine's noise. |
+| A cache that grows with the data | The same, with 2 MB against 44 MB, as for a store 64 times as large | 29 to 33 µs to 14 to 18 |
+| | The model at 16 billion, three runs each in turn | A count 7.4 to 10.2 ms to 7.4 to 8.0; no change in a search |
 
 ## Merging
 
@@ -86,6 +89,34 @@ layers' spans every 20 s gave 119 B, but 403 B of writes for 317, since a manual
 
 It took about 60 s after its download, on busy cores, once the scratch database was gone. Walking the export on a goroutine of its own gave 45 to 49 s. That walk
 was then the bottleneck, and ran twice. Feeding the apps from the new packs, and looking for blocks 32 at a time, gave 39 to 40 s. No run had quiet cores.
+
+On a quiet machine of eight cores, shared by three nodes and the simulator, the same code took 26 s, and later 20.4 to 21.5 s; with Larkfeed's lists of reactions, 23.6 to 25.5 s. So the miss was the busy cores.
+The time is two passes, each bound by one core: the walk (2 µs a record: reading the file 40%, hashing again 23%) and the app with its sorting (2 µs). Running them together would halve it,
+and would show an app records before their tree is verified.
+
+## Where the bytes are
+
+One node after a load of 15.3M records, with Larkfeed's version 1, in bytes a record:
+
+| Packs | Index entries | Counters | Summaries, open layers, states | Deleted and not yet freed | On the disk |
+|---|---|---|---|---|---|
+| 78.8 | 17.5 | 14.0 | 1.4 | 15 | 127 |
+
+The last but one is about 230 MB of merged stages and layers that wait for a compaction, and does not grow with the store: one node at 50M records kept 116 to 117 B. So the rows alone are 112 B at that size, and
+the target of 110 cannot be met there without numbering the posts. At 16 billion, keys share more and Larkfeed's rows are 23 to 25 B, so 104 B in all. The lists of reactions in version 2 add 41 B at 50M,
+since each entry has the post's DID and TID, and the reaction's TID, nearly all of them random.
+
+## What a read costs
+
+The model's store at 16 billion, kept as it was after its due merges: 20 layers, four of them too large for a filter. On a quiet small machine with a warm page cache a count took 6.6 to 8.8 ms, and a search 79 to 90.
+The 23 and 258 ms of earlier runs were busy cores and more layers. Another seed ended with 46 layers, and took 20 and 142 ms.
+
+- **A count** is 83% Pebble's seeks, and over half is reading and checking a block of 8 KB for each key in each unfiltered layer. Larkfeed asks for two keys that lie apart. That is 500 such reads in 64 shards,
+  so at 10 µs each the limit is 5 ms with four large layers. Putting a post's two counters side by side would halve it, but both of Larkfeed's versions share one layout.
+- **A search** starts a cursor in every layer for each of four scans. Reusing the cursors' buffers gave 49 to 64 ms, in three runs each in turn. The rest is seeks and decoding, in equal parts.
+  Three of the four scans only choose the rarest word.
+
+We tried to time reads an hour after a load, and could not: the model's one shard carries the whole debt of a large spare merge, so nothing was merged in that hour.
 
 ## What is left
 

@@ -39,3 +39,11 @@ Letting level 0 grow twice as deep should halve that, for a ninth of all writes,
 
 Larkfeed's counts spent a third of their CPU on finding the app, by a scan in each shard, which seeks in every level. That is now one `Get`. The rest is a block
 or two for each of 64 shards, and a scan for published stages.
+
+## The peak in a fast load
+
+With layers a node's peak in a load rose from 1.0 GB to 1.5-2.3. We suspected the larger memtables. A heap profile at the peak has 1,016 MB of exports and 140 MB of their indexes, and 170 MB of all else in Go.
+So the exports' budget, an eighth of the memory and at most 1 GiB, is simply full. The heap went from 0.4 to 1.5 GB within ten seconds, as hundreds of answers came at once from a simulator that was short of cores.
+
+Starting no download while a quarter of the budget is held and others wait to be stored did not help: 2.27 GB against 2.08, one run each. By then the requests have been sent. A cure would have to bound the requests
+that a slow host has not answered, which is what lets a distant host be loaded quickly. It was left, since the budget follows the machine.

@@ -33,5 +33,5 @@ Format 1's purges are completed once, when a shard is first led, before it takes
 ## Backups, once app rows were in layers
 
 With layers, a purge became a mark that merges apply, and at full size that can take a week. A backup copies blocks as they are, so it held the person's private keys and
-index entries again. Filtering while copying would mean decoding and rewriting every block, which is a merge whose result is thrown away. So a backup has the real merge
-made first, shard by shard. At full size nearly every shard has had a purge since yesterday, so each backup rewrites all app rows on the leaders. That cost has not been measured.
+index entries again. At first a backup had that merge made, shard by shard, which doubled its time.
+It now [filters as it copies](backups-of-changes.md#purged-people).
