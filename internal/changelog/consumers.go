@@ -152,6 +152,8 @@ type Opening struct {
 	Existing bool
 	// FromNow has a new consumer do without the repos that are held already.
 	FromNow bool
+	// Narrow, with FromNow, grants it all later loads at once, since few can be its own.
+	Narrow  bool
 	Replace bool // see [Request]
 	// Numbered keeps a new consumer's slots from being used again after it is dropped.
 	Numbered bool
@@ -185,6 +187,9 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		c = cs.add(u, o.Name, o.Spec)
 		if c.Numbered = o.Numbered; o.FromNow {
 			c.HiddenBy, c.ack.Position.Loads = 0, log.Loads
+		}
+		if o.FromNow && o.Narrow {
+			c.ack.Position.Loads = AllLoads
 		}
 		if returning || o.Replace && !o.FromNow && log.Backup != 0 {
 			c.mayPrecedeRestore(u)
@@ -243,6 +248,9 @@ func (cs *Consumers) resume(u Update, c *consumer) {
 	c.Restored, c.Former, c.Cluster, c.Rewound = false, c.Cluster, cs.era.Cluster, cs.era.Rewound
 	c.put(u)
 }
+
+// AllLoads is above every load number.
+const AllLoads = math.MaxInt32
 
 // Grant gives a consumer the loads up to a number, at the end of the log, and returns that position.
 func (cs *Consumers) Grant(u Update, name string, upTo uint32) (uint64, error) {

@@ -99,7 +99,7 @@ func (c *consumer) ackAfterRestore(u Update) Position {
 // added after the backup, and hold what the mirror had then.
 func (c *consumer) mayPrecedeRestore(u Update) {
 	log := u.Header.Changes
-	c.Former, c.Backup = log.Former, &store.BackupEnd{Head: log.Backup, Acked: log.Backup, Loads: c.ack.Position.Loads}
+	c.Former, c.Backup = log.Former, &store.BackupEnd{Head: log.Backup, Acked: log.Backup, Loads: min(log.Loads, c.ack.Position.Loads)}
 	c.ack.Position = c.ackAfterRestore(u)
 }
 

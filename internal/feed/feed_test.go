@@ -310,7 +310,7 @@ func TestStartingFromNowAndFilteringByDID(t *testing.T) {
 	heard, _ := hear(t, dial("chosen?"+query), 2)
 	require.Equal(t, []string{dids[3], dids[7]}, heard)
 
-	now, both := dial("now?from=now"), dial("both?from=now&"+query)
+	now, both := dial("now?from=now"), dial("both?from=now&"+query+","+didOf(21))
 	require.Eventually(t, func() bool {
 		return !slices.ContainsFunc(node.shards, func(s *changelogtest.Shard) bool { all, _ := s.View.Consumers(); return len(all) < 3 })
 	}, time.Minute, time.Millisecond)
@@ -321,6 +321,9 @@ func TestStartingFromNowAndFilteringByDID(t *testing.T) {
 	node.write(r, app.Commit, dids[3], 1)
 	changes := until(t, both, hasChanges).Changes
 	require.Equal(t, []any{1, "commit", dids[3]}, []any{len(changes), changes[0].Kind, changes[0].DID})
+	node.write(r, app.Snapshot, didOf(21), 1)
+	heard, _ = hear(t, both, 1)
+	require.Equal(t, []string{didOf(21)}, heard)
 }
 
 func TestHistoryAloneEndsWithTheCursorThatGoesOn(t *testing.T) {

@@ -188,7 +188,7 @@ func (r *Reader[T]) askForRepos(l *lane) {
 	l.grant, l.grantedAt, l.grantBytes = min(max(l.nextGrant(), minGrant), maxGrant), time.Now(), 0
 	upTo := min(has, l.loads) + l.grant
 	if len(l.req.Filter.DIDs) > 0 {
-		upTo = math.MaxInt32 // Only a few of them can be its own.
+		upTo = changelog.AllLoads // Only a few of them can be its own.
 	}
 	if r.sub.history {
 		if upTo, l.end = l.loads, l.loads; has >= upTo {

@@ -122,7 +122,10 @@ func (sub *Subscription) makeLanes(o Options) {
 // a cursor those are the shards that it names, so that it cannot bring a dropped consumer
 // back. Without one, a single shard settles a race between two specs for one name.
 func (sub *Subscription) open(o Options) {
-	opening := changelog.Opening{Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole}
+	opening := changelog.Opening{
+		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
+		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole,
+	}
 	isNew := func(l *lane) bool { return l.from.IsZero() }
 	first := slices.DeleteFunc(slices.Clone(sub.lanes), isNew)
 	rest := slices.DeleteFunc(slices.Clone(sub.lanes), func(l *lane) bool { return !isNew(l) })
