@@ -17,7 +17,8 @@ func (r *Repo) FoundDamaged(why string) {
 }
 
 // Repaired notes that the stored records give Root again.
-func (r *Repo) Repaired(w World) {
+func (r *Repo) Repaired(w World, commit string) {
+	r.Commit = commit
 	r.Damaged, r.Forced, r.FetchAt, r.Problem = false, false, 0, ""
 	r.VerifiedAt, r.FetchedAt, r.Review = w.Wall(), w.Now, true
 	r.catchUp()

@@ -134,8 +134,15 @@ func (r *Repo) discover(w World) {
 // BeginLookup returns the number to pass to Resolved.
 func (r *Repo) BeginLookup() uint32 {
 	r.Asked++
+	r.LookingUp = true
 	return r.Asked
 }
+
+// EndLookup follows each BeginLookup. beside says that another was under way when this one began.
+func (r *Repo) EndLookup(beside bool) { r.LookingUp = r.LookingUp && beside }
+
+// PutOffLookup delays a lookup for which there is no room.
+func (r *Repo) PutOffLookup(w World, d time.Duration) { r.LookupAt = w.Now.Add(d) }
 
 // Resolved takes the answer to a lookup, with the DID's log if NeedsLog asked for it and
 // it could be read. An error is to be treated as the lookup's failure.

@@ -438,7 +438,7 @@ func TestADamagedRepoStandsStillAndIsNotFetchedInALoop(t *testing.T) {
 	g.told()
 	require.Equal(t, 4, g.fetches, "in a day")
 	require.Contains(t, g.Problem, "a resync takes the host's")
-	g.do(func() { g.Repaired(g.w) })
+	g.do(func() { g.Repaired(g.w, g.Commit) })
 	require.Len(t, g.changes, 24*6)
 	g.inStep()
 	require.Empty(t, g.Problem)

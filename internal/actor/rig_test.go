@@ -196,7 +196,6 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 	if g.NeedsLog(g.w, id) {
 		log = g.logUpTo(id)
 	}
-	g.LookingUp = true
 	g.lookups++
 	return func(failed bool) {
 		if g.LookingUp = false; failed {

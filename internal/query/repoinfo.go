@@ -96,11 +96,10 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 	if newest := s.Newest(); newest > s.Rev {
 		info.Newest = newest
 	}
-	waitsForKey := s.Distrusted > s.Answered
-	switch {
-	case s.Damaged:
+	switch phase := s.Phase(); {
+	case phase == actor.PhaseDamaged:
 		info.State = StateDamaged
-	case s.Parked():
+	case phase == actor.PhaseParked:
 		info.State = StateParked
 	case s.Status == actor.Blocked:
 		info.State, info.Why = StateInactive, whyBlocked(s)
@@ -108,14 +107,10 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.State, info.Why = StateInactive, cmp.Or(s.Problem, "the account is "+s.Status)
 	case !s.Loaded():
 		info.State, info.Why = StatePending, cmp.Or(s.Problem, "it has not been fetched yet")
-	case waitsForKey && s.Inbox > 0:
-		info.State, info.Why = StateDesynchronized, cmp.Or(s.Problem, "its identity has changed, and commits wait for the new key")
-	case s.Behind || s.Seen > s.Rev:
-		info.State, info.Why = StateDesynchronized, cmp.Or(s.Problem, "newer commits wait for a large change to finish")
-	case s.Claimed:
-		info.State, info.Why = StateDesynchronized, s.DescribeHint()
-	default:
+	case phase == actor.PhaseInSync:
 		info.State = StateSynchronized
+	default:
+		info.State, info.Why = StateDesynchronized, whyBehind(s)
 	}
 	if s.Lacks() {
 		info.Why = cmp.Or(info.Why, "its records of newly kept collections have yet to be fetched")
@@ -124,6 +119,16 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.Retries = int(max(s.Strikes, s.ParkFailures, s.LookupFailures))
 	}
 	return info
+}
+
+func whyBehind(s *actor.State) string {
+	switch {
+	case s.WaitsForKey():
+		return cmp.Or(s.Problem, "its identity has changed, and commits wait for the new key")
+	case s.Behind || s.Seen > s.Rev:
+		return cmp.Or(s.Problem, "newer commits wait for a large change to finish")
+	}
+	return s.DescribeHint()
 }
 
 func whyBlocked(s *actor.State) string {

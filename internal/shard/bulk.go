@@ -74,7 +74,7 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 	}
 	published := false
 	_, err = l.call(b.DID, func(r *repo) {
-		r.Frozen = false
+		r.Thaw()
 		if failure == nil {
 			failure = b.Check(&r.Repo, true)
 		}
@@ -99,7 +99,8 @@ func (l *Leader) freeze(b change.Bulk) (base actor.State, err error) {
 		if r.Frozen {
 			refusal = errFrozen
 		} else if refusal = b.Check(&r.Repo, false); refusal == nil {
-			r.Frozen, r.rewritten, base = true, nil, r.State
+			r.Freeze()
+			r.rewritten, base = nil, r.State
 		}
 	})
 	if err = errors.Join(err, refusal); err != nil || base.Rev == 0 {

@@ -23,10 +23,11 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	c.Rev, c.Root = v.Commit.Rev, v.Commit.Data
 	return r.apply(c, v.Ops, change.Followers(&r.State), func(p *change.Prepared, w actor.World) {
 		if !r.Loaded() {
-			r.Copy, r.Filters = r.l.log.NewID(), p.Filters()
+			r.BeganCopy(r.l.log.NewID())
+			r.Filtered(p.Filters())
 		}
 		p.Arrived = arrived
-		p.PutOps(r.Copy, v.Ops).AddTo(&r.State)
+		r.Added(p.PutOps(r.Copy, v.Ops))
 		r.Applied(w, v.Commit)
 	})
 }
@@ -50,15 +51,15 @@ func (r *repo) findOld(ops []atp.Op) error {
 
 // tell gives the apps a new status or identity.
 func (r *repo) tell(task actor.Task) {
-	kind, flag := app.Status, &r.TellStatus
+	kind := app.Status
 	if task == actor.TellIdentity {
-		kind, flag = app.Identity, &r.TellIdentity
+		kind = app.Identity
 	}
 	err := r.l.log.Wait(r.l.ctx, r.barrier)
 	if err == nil {
 		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.HasSeen(app) },
 			func(p *change.Prepared, _ actor.World) {
-				*flag = false
+				r.ToldNews(task)
 				r.Told(p.ActiveOnly())
 			})
 	}

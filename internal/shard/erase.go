@@ -34,7 +34,7 @@ func (l *Leader) finishErasures() error {
 	if err != nil {
 		return err
 	}
-	return l.each(l.ctx, slices.Sorted(maps.Keys(due)), func(_ int, r *repo) { r.ErasedAs = count })
+	return l.each(l.ctx, slices.Sorted(maps.Keys(due)), func(_ int, r *repo) { r.ErasedIn(count) })
 }
 
 // dueErasures returns the accounts that are purged and at rest, and whether any was ever loaded.

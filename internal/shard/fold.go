@@ -33,7 +33,8 @@ func (r *repo) wrote(ops []atp.Op) {
 		}
 	}
 	before, every := r.Rows, foldBusy*(1+r.Records/(64*foldBusy))
-	if r.Rows += int64(len(ops)); r.Rows/every > before/every {
+	r.AddedRows(int64(len(ops)))
+	if r.Rows/every > before/every {
 		select {
 		case r.l.folds <- foldRequest{r.DID, foldDense}:
 		default: // It asks again at the next multiple.
@@ -101,7 +102,7 @@ func (l *Leader) fold(did string, minRows int) error {
 			step.WriteTo(r.writes(), r.rewritten)
 			left += int64(step.Left)
 			if from, more = step.Next, step.Next != ""; !more {
-				r.Rows += min(left, FoldQuiet) - rows // Enough for the scrub to see, and too few to bring on the next fold.
+				r.AddedRows(min(left, FoldQuiet) - rows) // Enough for the scrub to see, and too few to bring on the next fold.
 				l.env.Stats.Folds.Add(1)
 			}
 		})

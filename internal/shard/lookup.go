@@ -70,7 +70,7 @@ func (r *repo) queueLookup() {
 	}
 	switch placed, start := q.add(r.DID, maxQueuedLookups/max(1, l.env.Shards), workers); {
 	case !placed:
-		r.LookupAt = l.world().Now.Add(queueFullWait)
+		r.PutOffLookup(l.world(), queueFullWait)
 	case start:
 		l.spawn(func() error {
 			for did, ok := q.next(); ok; did, ok = q.next() {
@@ -89,7 +89,8 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 	var before actor.Repo
 	_, err = l.call(did, func(r *repo) {
 		if due(r) {
-			asked, r.LookingUp, before = r.BeginLookup(), true, r.Repo
+			asked = r.BeginLookup()
+			before = r.Repo
 			r.holds++
 		}
 	})
@@ -99,7 +100,7 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 	id, log, failure := l.resolve(l.ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.holds--
-		r.LookingUp = false
+		r.EndLookup(false)
 		if failure == nil {
 			failure = r.Resolved(l.world(), asked, id, log)
 		}
@@ -116,14 +117,14 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	var before actor.Repo
 	_, err := l.call(did, func(r *repo) {
 		before = r.Repo
-		asked, r.LookingUp = r.BeginLookup(), true
+		asked = r.BeginLookup()
 	})
 	if err != nil {
 		return err
 	}
 	id, log, failure := l.resolve(ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
-		r.LookingUp = r.LookingUp && before.LookingUp
+		r.EndLookup(before.LookingUp)
 		if failure == nil {
 			failure = r.Resolved(l.world(), asked, id, log)
 		}

@@ -58,7 +58,7 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
 				l.fail(p.Writes.ClearInbox(l.view, r.ID))
 				r.ClearedInbox()
 				p.Writes.Retire(r.ID)
-				r.ID, r.Copy, r.Records, r.Unkept, r.Rows = l.log.NewRepo(), 0, 0, 0, 0
+				r.Emptied(l.log.NewRepo())
 				if r.NeedsPurge() {
 					r.Purged()
 				}

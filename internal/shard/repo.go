@@ -195,7 +195,7 @@ func (r *repo) handle(step func(*repo)) {
 
 // advance does what the state calls for.
 func (r *repo) advance() {
-	r.Stage = 0 // The leader has drained those of format 1.
+	r.StageDrained()
 	for queued := false; r.l.ctx.Err() == nil; {
 		w := r.l.world()
 		w.LookupQueued = queued
@@ -249,7 +249,7 @@ func (r *repo) writes() *store.Writes {
 
 func (r *repo) needID() {
 	if r.ID == 0 {
-		r.ID = r.l.log.NewRepo()
+		r.Numbered(r.l.log.NewRepo())
 	}
 }
 

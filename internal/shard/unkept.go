@@ -29,12 +29,7 @@ func (l *Leader) countUnkept() error {
 			return err
 		}
 		if more {
-			// Commits since the count have moved Unkept by the right amounts. A new copy is counted afresh.
-			_, err = l.call(did, func(r *repo) {
-				if !r.Counted && r.Copy == was.Copy {
-					r.Unkept, r.Counted = r.Unkept+unkept-was.Unkept, true
-				}
-			})
+			_, err = l.call(did, func(r *repo) { r.CountedUnkept(&was, unkept) })
 		}
 		if err != nil {
 			return err

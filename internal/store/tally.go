@@ -24,23 +24,12 @@ const (
 // Tallies counts repos by condition.
 type Tallies [NumTallies]int64
 
-func tallyOf(s *actor.State) Tally {
-	switch {
-	case !s.Known && s.Rev == 0:
-		return uncounted
-	case s.Parked() || s.Damaged:
-		return Parked
-	case !s.Active():
-		return Inactive
-	case !s.Loaded() && s.Strikes > 0:
-		return Failing
-	case !s.Loaded():
-		return Waiting
-	case s.Behind || s.Claimed:
-		return Behind
-	}
-	return InSync
+var tallies = [...]Tally{
+	actor.PhaseUnheard: uncounted, actor.PhaseDamaged: Parked, actor.PhaseParked: Parked, actor.PhaseHidden: Inactive,
+	actor.PhaseFailing: Failing, actor.PhaseWaiting: Waiting, actor.PhaseBehind: Behind, actor.PhaseCatchingUp: InSync, actor.PhaseInSync: InSync,
 }
+
+func tallyOf(s *actor.State) Tally { return tallies[s.Phase()] }
 
 func (w *Writes) tally(host string, t Tally, delta int64) {
 	if t != uncounted {

@@ -87,13 +87,13 @@ func (p *Prepared) Fit(did string, base *actor.State) (Update, error) {
 	copyID := p.NewID()
 	packed, err := p.drop(did, base, copyID)
 	return func(r *actor.Repo, _ actor.World) {
-		packed.SetCopy(&r.State, copyID)
+		r.Packed(copyID, packed)
 		r.Fitted(p.after)
 	}, err
 }
 
 // drop writes a new copy, and gives apps and consumers a delete for each record that it leaves out.
-func (p *Prepared) drop(did string, base *actor.State, copyID uint64) (Counts, error) {
+func (p *Prepared) drop(did string, base *actor.State, copyID uint64) (actor.Counts, error) {
 	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
 		return p.shard.StoredOps(base, atp.Create)(func(op atp.Op) error {
 			return fn(atp.Entry{Path: op.Path, CID: op.CID, Record: op.Record})

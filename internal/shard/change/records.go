@@ -8,25 +8,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// Counts is some records, and those of them that the mirror does not keep.
-type Counts struct{ records, unkept int64 }
-
-func (c *Counts) note(kept bool, n int64) {
-	if c.records += n; !kept {
-		c.unkept += n
-	}
-}
-
-// AddTo adds the counts to a repo's.
-func (c Counts) AddTo(s *actor.State) { s.Records, s.Unkept = s.Records+c.records, s.Unkept+c.unkept }
-
-// SetCopy gives a repo the new copy whose counts these are.
-func (c Counts) SetCopy(s *actor.State, copyID uint64) {
-	s.Copy, s.Rows, s.Records, s.Unkept, s.Counted = copyID, 0, c.records, c.unkept, true
-}
-
 // PutOps writes ops as rows on top of a copy. It must follow the last spill.
-func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added Counts) {
+func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 	p.rows = ops
 	for _, op := range ops {
 		kept := p.Keeps(op.Path)
@@ -36,25 +19,26 @@ func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added Counts) {
 		p.Writes.PutOp(copyID, op)
 		switch op.Action {
 		case atp.Create:
-			added.note(kept, 1)
+			added = added.Plus(1, kept)
 		case atp.Delete:
-			added.note(kept, -1)
+			added = added.Plus(-1, kept)
 		}
 	}
 	return added
 }
 
 // Pack writes sorted records into a new copy, and counts them.
-func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (packed Counts, err error) {
+func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (packed actor.Counts, err error) {
 	packer := store.NewPacker(copyID)
 	defer packer.Close()
 	err = walk(func(e atp.Entry) error {
 		kept := p.Keeps(e.Path)
-		if packed.note(kept, 1); !kept {
+		packed = packed.Plus(1, kept)
+		if !kept {
 			e.Record = nil
 		}
 		packer.Add(p.Writes, e)
-		if err := pace.Breathe(p.ctx, int(packed.records)); err != nil {
+		if err := pace.Breathe(p.ctx, int(packed.Records)); err != nil {
 			return err
 		}
 		return p.spill()

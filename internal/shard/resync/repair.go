@@ -132,9 +132,8 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			}
 			p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
 			return func(r *actor.Repo, w actor.World) {
-				packed.SetCopy(&r.State, copyID)
-				r.Commit = commit
-				r.Repaired(w)
+				r.Packed(copyID, packed)
+				r.Repaired(w, commit)
 				r.EndFetch()
 			}, p.DeleteCopy(base)
 		},

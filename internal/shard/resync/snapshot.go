@@ -34,7 +34,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			p.KeepWanted()
 			ops := p.Difference(base, x, head.Data)
 			copyID, fresh := base.Copy, false
-			var packed change.Counts
+			var packed actor.Counts
 			var small []atp.Op
 			err := change.ErrLarge
 			if base.Loaded() && !base.Damaged && base.Filters == p.Filters() {
@@ -66,13 +66,13 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			}
 			return func(r *actor.Repo, w actor.World) {
 				if fresh {
-					packed.SetCopy(&r.State, copyID)
+					r.Packed(copyID, packed)
 				}
-				added.AddTo(&r.State)
-				r.Filters = p.Filters()
+				r.Added(added)
+				r.Filtered(p.Filters())
 				j.first, j.records = r.Rev == 0, r.Records
 				r.Fetched(w, j.attempt, head)
-				r.TellIdentity = r.TellIdentity || r.Handle != base.Handle || r.Key != base.Key // It changed meanwhile.
+				r.ToldIdentityOf(base)
 				r.EndFetch()
 			}, err
 		},
