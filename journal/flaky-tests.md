@@ -67,3 +67,20 @@ Seconds from empty caches, on two cores of their own while the rest of the machi
 Debian's packages were installed already. The race build now compiles at the lowest priority beside the plain tests, which
 mostly wait. The interop step runs only the tagged tests, two at a time, and builds SQLite without optimisation.
 Leaving out DWARF and raising the compiler's GOGC saved less than two identical builds differed by, so neither was kept.
+
+## A second pass, after erasure, backups of changes and the shard's split
+
+The whole suite was run again, package by package, on five busy cores.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| The Raft log's model test: "group 3 lacks entries 22 to 23" | **The product.** A trim copies a stalled group's entries forward. A crash left only the first copy, and a later trim deleted its original. Replay then met an entry from before all that it had, took it for a new leader's, and dropped those after it. | A start finishes such a move. It shows as entries whose places on disk are out of order. |
+| A host's finish time was a quarter or a half too short | **The product**, and the test. The count of a host's repos reached its budget once a tick, so the time could be for part of a finished listing. The test also did not wait for the listing's end. | The report takes the listing as it stands. |
+| The root package hung under the race detector | Pebble's `MemFS.CrashClone` deadlocks with `Link`, which every ingest calls. `Lock` and `ReuseForWrite` can do it too. | Tests that copy a running node's disk use `memdisk`, whose test hangs for each of the three without it. |
+| `backup --base` accepted a damaged base, or named other damage | The test flipped the file's middle byte, which was sometimes a frame's length or a part that the command [does not read](../docs/operations.md#backups-of-changes). | It flips a byte of a row that is always read. |
+| A long log "gave a stale entry" | The test lost its cursor, and the new split fell among operations that it had not seen. Those come with the first block that is read backwards, one page after the check. It was seen again in 1 of 60 seeds. | Only such entries are excused, until the reading has passed them. Empty pages are now checked too. |
+| None seen | `closeSettled` trusted that a shard without its app writes nothing, but an empty one does. | It compares each log's end with what was applied. |
+
+We knew of the deadlock with `Lock`, and had gone round that one call. Reading every use of the lock took a minute, and found the one that was hanging.
+For the Raft log we first meant to mend the replay, by keeping the later entries aside. But it cannot tell a copy from a new leader's entry once the original is gone,
+and a segment's summary leaves out the states that would settle it.
