@@ -72,6 +72,35 @@ Opening iterators and blob files for each page is about an eighth, and larger pa
 A collection of 6% of the records took 0.41-0.45 s, and one of one record a repo 0.22-0.23 s, against 4.0-4.6 s for all. Between those, 1% is 16 times faster than all, where
 the aim was 20. My guess was that the floor is grants doubling from 2, a round trip each. Growing them fourfold gained nothing in one run on busy cores, and was dropped.
 
+### A second try at 5M
+
+Eight cores give 1.6 µs a record at 5M. The profile had 1.9 to 2.1, and nothing in it above a seventh:
+
+| µs a record, afterwards | |
+|---|---|
+| 0.28 | SHA-256 for the CID, which is bound by the instruction's latency |
+| 0.37 | CBOR to JSON, and the CID's text |
+| 0.33 | zstd, and putting the lifted text back |
+| 0.35 | Pebble: blob blocks through its cache, seeks and states |
+| 0.31 | The socket's two ends, with the client |
+| 0.35 | Writing items and reading them again, paths, and the runtime |
+
+| Change | What it gained |
+|---|---|
+| Text is copied and checked a word at a time, with a short way to its length | JSON went from 0.39 to 0.28 µs, in profiles of one machine. |
+| Base32 computed eight characters at a time ("atp: write base32 and plain text a word at a time") | It lost: 3.8 s against 2.5 for the lifted text. A table of pairs takes 23 to 31 ns for a CID, and the library 43 to 46. |
+| A page keeps its iterators from repo to repo, and marks are a flag in the consumer's row | Less than I guessed. A seek and a blob's block cost more than the iterator. |
+| Pages of 256 and 512 KB | Nothing that showed through the noise (3.7-4.6M, 4.0-4.7M and 4.4M, in turn in one process), so they stay at 128. |
+| A page asks for four times what the last one had | Small pages after each large repo made reading a quarter dearer, until the size was made to fade slowly. |
+| Grants grow fourfold while they are quick, and sixteenfold while they are also tiny | One record a repo takes 0.15 s and not 0.24, so the floor was the grants after all. |
+
+Together, on eight quiet cores and three runs in turn: 2.93-3.27M became 3.52-3.68M. A collection of 1.04% went from 15.4-15.9 to 18.4-19.6 times faster than all. Of its 0.21 s, 0.15 is
+that floor, and it reads a whole pack for each repo. What is left for 5M is hashing several records at once, which needs assembly of our own and could save 8%, and rendering straight from the packs,
+which would have a replica render for another node's client. Even both fall short, and neither was built.
+
+On 24 nodes with 256 shards, one connection got 100 repos a second. Four pages at a time, at 60 ms each, made a round so slow that every grant was halved down to two repos, which did not shorten it.
+Turns are now weighed by a page's size, and a grant is halved only if it was large.
+
 ## A thousand consumers
 
 Two first attempts collapsed on one node of four busy cores. Each page reserved its largest possible memory before it was read, though nearly all were empty, so
