@@ -118,4 +118,24 @@ of DIDs is granted everything at once, and a tail wakes only the readers that it
 
 So they are served, but the tail of the lag doubles; the aim was no change. The backfill figure counts what reached the checker in a short window, and why it rose is not known.
 What is left is a message, a cursor and an ack for nearly every commit, 64,000 ack rows a second, and each reader passing over the entries that its tail has passed over already.
-Saving acks less often in shards that sent nothing, and letting the tail move idle readers on, are the next things to try.
+
+Five changes followed. The first four went in together:
+
+- A tail finds an entry's readers by its DID, and notes the last position that concerned each. A reader that has had that jumps to the end, even from before the tail's start, where it used to go to the store.
+- An ack that covers nothing new is saved for 16 consumers a second in each shard, in rotation.
+- A crowd's acks are spread over the second. All shards used to write theirs at the same instant.
+- Acks are parsed into one buffer. Each had allocated 13 KB.
+- A consumer of some DIDs from now gets all loads as it is created, which spares a thousand of them 64,000 grants. It is not in the figures.
+
+On three small machines with the simulator on a fourth, without Larkfeed, one run each:
+
+| | No crowd | 1,000, before | 1,000, after |
+|---|---|---|---|
+| Cores of all nodes | 4.3 | 9.8 | 7.7 |
+| Median lag | 36 ms | 48 ms | 41 ms |
+| p99 lag in the worst window | 0.21 s | 0.46 s | 0.31 s |
+| The crowd's commits that were over a second late | | 1.2% | 1.9% |
+| Reconnections | | 23 | 7 |
+
+I take the last two rows for the cost of all connecting at once, but have not shown it. What is left is flat: two system calls, a timer and a cursor for each message.
+Gathering a narrow consumer's commits for longer would save those, at the price of its lag.
