@@ -74,7 +74,7 @@ the aim was 20. My guess was that the floor is grants doubling from 2, a round t
 
 ### A second try at 5M
 
-Eight cores give 1.6 µs a record at 5M. The profile had 1.9 to 2.1, and nothing in it above a seventh:
+Eight cores give 1.6 µs a record at 5M. The profile had 1.9 to 2.1, and nothing in it above a fifth:
 
 | µs a record, afterwards | |
 |---|---|
@@ -127,7 +127,7 @@ Five changes followed. The first four went in together:
 - Acks are parsed into one buffer. Each had allocated 13 KB.
 - A consumer of some DIDs from now gets all loads as it is created, which spares a thousand of them 64,000 grants. It is not in the figures.
 
-On three small machines with the simulator on a fourth, without Larkfeed, one run each:
+On three small machines with the simulator on a fourth, without Larkfeed, one run each (two more of each were lost with the machines):
 
 | | No crowd | 1,000, before | 1,000, after |
 |---|---|---|---|
