@@ -102,8 +102,8 @@ One node after a load of 15.3M records, with Larkfeed's version 1, in bytes a re
 |---|---|---|---|---|---|
 | 78.8 | 17.5 | 14.0 | 1.4 | 15 | 127 |
 
-The last but one is about 230 MB of merged stages and layers that wait for a compaction, and does not grow with the store: one node at 50M records kept 116 to 117 B. So the rows alone are 112 B at that size, and
-the target of 110 cannot be met there without numbering the posts. At 16 billion, keys share more and Larkfeed's rows are 23 to 25 B, so 104 B in all. The lists of reactions in version 2 add 41 B at 50M,
+The last but one is about 230 MB of merged stages and layers that wait for a compaction, and does not grow with the store: one node at 50M records kept 116 and 123 B in two runs. So the rows alone are 112 B at that size, and
+the target of 110 cannot be met there without numbering the posts. At 16 billion, keys share more and Larkfeed's rows are 23 to 25 B, so 105 B in all. The lists of reactions in version 2 add 34 B at 50M and 17 at depth,
 since each entry has the post's DID and TID, and the reaction's TID, nearly all of them random.
 
 ## What a read costs

@@ -9,7 +9,7 @@ copied as a power loss would leave them before each sync. `go test -run PowerLos
   leaves a store without a manifest. Journalling file systems keep that order, but nothing promises it. The store now syncs the directory before any marker. This was in the first release too.
 - **The old rows stayed on the disk.** A range deletion frees nothing until a compaction meets it, and a quiet node does not even flush it. The documented "one shard's app rows" was a guess.
 - **The progress was 0** until a shard had had a leader.
-- A test hung in one run of five. That was Pebble's in-memory disk, whose `Lock` takes a read lock twice and so deadlocks with `CrashClone`.
+- A test hung in one run of five. That was Pebble's in-memory disk, whose `Lock` and `Link` can each deadlock with `CrashClone`. Package `memdisk` keeps them apart.
 
 ## Freeing the old rows
 
