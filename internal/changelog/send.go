@@ -36,11 +36,11 @@ func (r *reader) sendEntry(e *Entry) error {
 	return r.send(e.part, e.At, e.ops(r.view, r.Page.Path), from)
 }
 
-// source is where a change's ops come from.
-type source int
+// opsOrigin is where a change's ops come from.
+type opsOrigin int
 
 const (
-	fromCopy source = iota // They have passed the filter already.
+	fromCopy opsOrigin = iota // They have passed the filter already.
 	fromRun
 	// fromRow is an entry's own few ops, in which no page may end. They can outgrow
 	// an item, where CIDs take the place of smaller records.
@@ -48,7 +48,7 @@ const (
 )
 
 // send adds a change to the page, from Path on. If the page fills first, it sets Path again.
-func (r *reader) send(head Part, at uint64, ops opSeq, from source) error {
+func (r *reader) send(head Part, at uint64, ops opSeq, from opsOrigin) error {
 	f, resumed := &r.Filter, r.Page.Path != ""
 	head.HasOps, r.Page.Path = f.Detail != Heads, ""
 	wanted := !f.needsOp(head.Kind)

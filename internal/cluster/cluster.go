@@ -58,7 +58,7 @@ type Cluster struct {
 	untrusted  atomic.Pointer[[]int]     // slots whose replicas have not caught up since the start
 	controller atomic.Pointer[controller]
 	gauge      gauge
-	claim      atomic.Pointer[claim] // a cluster that expects one of its members at this address
+	claim      atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
 
 	viewMu   sync.Mutex // orders changes of view
 	dropping sync.Mutex // held while leftover replicas are deleted

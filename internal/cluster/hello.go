@@ -65,8 +65,8 @@ func (c *Cluster) serveHello(_ context.Context, from peer.Header, caller hello) 
 	return h, nil
 }
 
-// claim is the latest call from a cluster that this node was not in.
-type claim struct {
+// foreignCall is the latest call from a cluster that this node was not in.
+type foreignCall struct {
 	peer.Header
 	at time.Time
 }
@@ -79,7 +79,7 @@ func (c *Cluster) noteClaim(h peer.Header) {
 	if h.To == 0 || h.Cluster == "" || v != nil && v.Cluster == h.Cluster {
 		return
 	}
-	c.claim.Store(&claim{h, time.Now()})
+	c.claim.Store(&foreignCall{h, time.Now()})
 	if v != nil && len(v.Nodes) == 1 && v.RestoredFrom != h.Cluster {
 		c.fail(fmt.Errorf("cluster %s has a member at this address, as %s says, but %s holds a separate cluster of one (%s): "+
 			"if this node was wiped, empty that directory and start it with --join %[2]s", h.Cluster, h.Addr, c.cfg.Dir, v.Cluster))

@@ -112,7 +112,7 @@ func (sh *shared) save(ctx context.Context, timeout time.Duration, shard int, su
 // saveLastAcks saves what is left as a subscription ends.
 func (sub *Subscription) saveLastAcks() {
 	var saving sync.WaitGroup
-	for _, l := range sub.lanes {
+	for _, l := range sub.feeds {
 		if _, due, _ := sub.unsaved(l.shard); due {
 			saving.Go(func() { sub.shared.save(context.Background(), lastAckTimeout, l.shard, sub) })
 		}

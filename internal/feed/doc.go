@@ -7,7 +7,7 @@
 // A node follows the end of each shard's log once, in memory, for all its readers
 // (tail.go). A reader that has caught up filters those entries on its own goroutine,
 // and only if some concern it. A shard that is behind, or has repos to send, gets a
-// goroutine that reads pages from a replica and renders them (lane.go); a few such pages
+// goroutine that reads pages from a replica and renders them (shardfeed.go); a few such pages
 // are in hand at a time, and nothing else is held for a consumer that has stopped reading.
 //
 // A [Cursor] is one position for each shard. Positions are the same on every

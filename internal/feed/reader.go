@@ -31,14 +31,14 @@ type Chunk[T any] struct {
 
 	value func() (T, error) // waits until Value has been rendered; nil without items
 	cost  int64
-	lane  *lane
-	last  bool // the lane's goroutine ends with it
+	feed  *shardFeed
+	last  bool // the shard feed's goroutine ends with it
 }
 
 // Reader is some shards of a subscription as one sequence. Its methods are for one goroutine.
 type Reader[T any] struct {
 	sub    *Subscription
-	lanes  []*lane
+	feeds  []*shardFeed
 	render func(shard int, items []changelog.Item) (T, error)
 	cursor Cursor
 
@@ -49,11 +49,11 @@ type Reader[T any] struct {
 	inside       bool
 	turns        *semaphore.Weighted
 
-	// A sweep takes each lane that is due, and not away, through its tail. Whoever sets due raises wake.
-	due      []atomic.Bool // by lane
+	// A sweep takes each shard feed that is due, and not away, through its tail. Whoever sets due raises wake.
+	due      []atomic.Bool // by shard feed
 	wake     syncx.Signal
-	swept    int // lanes so far
-	finished int // lanes with all their history read
+	swept    int // shard feeds so far
+	finished int // shard feeds with all their history read
 	passOver *time.Ticker
 }
 
@@ -63,19 +63,19 @@ func Read[T any](sub *Subscription, render func(shard int, items []changelog.Ite
 	r := &Reader[T]{
 		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.shards)),
 		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: semaphore.NewWeighted(turns * pageBytes),
-		due: make([]atomic.Bool, len(sub.lanes)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
+		due: make([]atomic.Bool, len(sub.feeds)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
 	}
-	for _, l := range sub.lanes {
+	for _, l := range sub.feeds {
 		if len(shards) == 0 || slices.Contains(shards, l.shard) {
-			l.due, l.wake, l.lastBytes = &r.due[len(r.lanes)], r.wake, leastPageBytes
-			r.lanes, r.cursor[l.shard] = append(r.lanes, l), l.from
+			l.due, l.wake, l.lastBytes = &r.due[len(r.feeds)], r.wake, leastPageBytes
+			r.feeds, r.cursor[l.shard] = append(r.feeds, l), l.from
 			r.sendAway(l)
 		}
 	}
 	return r
 }
 
-func (r *Reader[T]) sendAway(l *lane) {
+func (r *Reader[T]) sendAway(l *shardFeed) {
 	l.away = true
 	r.sub.done.Go(func() {
 		if err := r.readPages(l); err != nil {
@@ -84,9 +84,9 @@ func (r *Reader[T]) sendAway(l *lane) {
 	})
 }
 
-// leaveTail sends a lane to a replica that has all that the tail has. From one that is
+// leaveTail sends a shard feed to a replica that has all that the tail has. From one that is
 // behind it would come back at once, no further on, for as long as that lasts.
-func (r *Reader[T]) leaveTail(l *lane, t *tail) {
+func (r *Reader[T]) leaveTail(l *shardFeed, t *tail) {
 	l.req.Seen = max(l.req.Seen, t.log.Head)
 	r.sendAway(l)
 }
@@ -103,9 +103,9 @@ func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err err
 			r.cursor[c.Shard] = c.Next
 		}
 		if c.last {
-			c.lane.away = false
-			r.sub.shared.tails[c.Shard].watch(c.lane)
-			c.lane.makeDue()
+			c.feed.away = false
+			r.sub.shared.tails[c.Shard].watch(c.feed)
+			c.feed.makeDue()
 		}
 	}
 	if c.Value, err = c.value(); err != nil {
@@ -120,7 +120,7 @@ func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
 		if !r.inside {
 			if c, ok := r.sweep(); ok {
 				return c, true, nil
-			} else if r.finished == len(r.lanes) {
+			} else if r.finished == len(r.feeds) {
 				return c, false, io.EOF
 			}
 			source, woken = r.starts, r.wake
@@ -131,7 +131,7 @@ func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
 		case <-woken:
 			r.swept = 0
 		case <-r.passOver.C:
-			for _, l := range r.lanes {
+			for _, l := range r.feeds {
 				l.makeDue()
 			}
 		case <-timeout:
@@ -142,10 +142,10 @@ func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
 	}
 }
 
-// sweep goes on through the lanes until one has items.
+// sweep goes on through the shard feeds until one has items.
 func (r *Reader[T]) sweep() (Chunk[T], bool) {
-	for r.swept < len(r.lanes) {
-		due, l := &r.due[r.swept], r.lanes[r.swept]
+	for r.swept < len(r.feeds) {
+		due, l := &r.due[r.swept], r.feeds[r.swept]
 		if r.swept++; !due.Load() || l.away || l.finished {
 			continue
 		}
@@ -162,8 +162,8 @@ func (r *Reader[T]) sweep() (Chunk[T], bool) {
 	return Chunk[T]{}, false
 }
 
-// readTail moves a lane on as far as it can without the store.
-func (r *Reader[T]) readTail(l *lane, t *tail) (c Chunk[T]) {
+// readTail moves a shard feed on as far as it can without the store.
+func (r *Reader[T]) readTail(l *shardFeed, t *tail) (c Chunk[T]) {
 	// After a restore, even a commit that the filter leaves out may call for a replacement.
 	concerned := l.concerned.Load() > l.req.From.Log || l.req.From.Doubt != 0
 	switch {

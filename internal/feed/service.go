@@ -85,7 +85,7 @@ func (s *Service) join(sub *Subscription, part Part) *shared {
 
 func (s *Service) leave(sub *Subscription) {
 	sh := sub.shared
-	for _, l := range sub.lanes {
+	for _, l := range sub.feeds {
 		sh.tails[l.shard].forget(l)
 	}
 	s.mu.Lock()

@@ -52,7 +52,7 @@ type Subscription struct {
 	name    string
 	history bool
 	recycle bool
-	lanes   []*lane
+	feeds   []*shardFeed
 	acks    acks
 	claim   *memory.Claim
 	held    atomic.Int64 // of the claim, which may outlive the subscription
@@ -101,7 +101,7 @@ func (sub *Subscription) makeLanes(o Options) {
 		if !o.Part.Has(shard) {
 			continue
 		}
-		l := &lane{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace, NoDeletes: o.NoDeletes}}
+		l := &shardFeed{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace, NoDeletes: o.NoDeletes}}
 		if len(o.Spec.DIDs) > 0 {
 			// Only the shard's own need travel with its requests. An empty list would mean all.
 			l.req.Filter.DIDs = append([]string{noRepo}, dids[shard]...)
@@ -114,7 +114,7 @@ func (sub *Subscription) makeLanes(o Options) {
 			l.req.From = l.from
 			close(l.opened)
 		}
-		sub.lanes = append(sub.lanes, l)
+		sub.feeds = append(sub.feeds, l)
 	}
 }
 
@@ -126,9 +126,9 @@ func (sub *Subscription) open(o Options) {
 		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
 		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole,
 	}
-	isNew := func(l *lane) bool { return l.from.IsZero() }
-	first := slices.DeleteFunc(slices.Clone(sub.lanes), isNew)
-	rest := slices.DeleteFunc(slices.Clone(sub.lanes), func(l *lane) bool { return !isNew(l) })
+	isNew := func(l *shardFeed) bool { return l.from.IsZero() }
+	first := slices.DeleteFunc(slices.Clone(sub.feeds), isNew)
+	rest := slices.DeleteFunc(slices.Clone(sub.feeds), func(l *shardFeed) bool { return !isNew(l) })
 	needAnswer := len(first) > 0
 	if !needAnswer {
 		first, rest = rest[:1], rest[1:]
@@ -140,12 +140,12 @@ func (sub *Subscription) open(o Options) {
 }
 
 // openLanes reports whether any has been opened by the time that it returns.
-func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, needAnswer bool) (opened bool) {
+func (sub *Subscription) openLanes(feeds []*shardFeed, opening changelog.Opening, needAnswer bool) (opened bool) {
 	if sub.ctx.Err() != nil {
 		return false
 	}
-	answered := make(chan struct{}, len(lanes))
-	for _, l := range lanes {
+	answered := make(chan struct{}, len(feeds))
+	for _, l := range feeds {
 		opening := opening
 		opening.From = l.from
 		sub.done.Go(func() {
@@ -161,7 +161,7 @@ func (sub *Subscription) openLanes(lanes []*lane, opening changelog.Opening, nee
 		})
 	}
 	patience := time.After(openPatience)
-	for left := len(lanes); left > 0 && (patience != nil || needAnswer && !opened); {
+	for left := len(feeds); left > 0 && (patience != nil || needAnswer && !opened); {
 		select {
 		case <-answered:
 			left, opened = left-1, true

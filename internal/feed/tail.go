@@ -33,20 +33,20 @@ func (t *tail) from(position uint64) []changelog.Entry {
 	return t.entries[sort.Search(len(t.entries), func(i int) bool { return t.entries[i].At > position }):]
 }
 
-// watchedTail is a shard's tail, and the lanes that wait for it to grow.
+// watchedTail is a shard's tail, and the shard feeds that wait for it to grow.
 type watchedTail struct {
 	now     atomic.Pointer[tail]
 	started sync.Once
 
 	mu sync.Mutex
-	// watchers has each lane under each of its DIDs, or else under anyRepo.
+	// watchers has each shard feed under each of its DIDs, or else under anyRepo.
 	watchers map[string][]watcher
-	woken    []*lane // only to save allocations
+	woken    []*shardFeed // only to save allocations
 }
 
 const (
 	anyRepo = "*"
-	// noRepo is the DID of an entry that is word for a consumer. Every lane's list of DIDs has it.
+	// noRepo is the DID of an entry that is word for a consumer. Every shard feed's list of DIDs has it.
 	noRepo = ""
 )
 
@@ -54,18 +54,18 @@ const (
 type watcher struct {
 	filter   changelog.Filter
 	consumer uint32
-	lane     *lane
+	feed     *shardFeed
 }
 
-func (l *lane) watchedRepos() []string {
+func (l *shardFeed) watchedRepos() []string {
 	if len(l.req.Filter.DIDs) == 0 {
 		return []string{anyRepo}
 	}
 	return l.req.Filter.DIDs
 }
 
-// watch adds a lane that is open and not away, unless that has been done.
-func (w *watchedTail) watch(l *lane) {
+// watch adds a shard feed that is open and not away, unless that has been done.
+func (w *watchedTail) watch(l *shardFeed) {
 	if l.watching {
 		return
 	}
@@ -82,11 +82,11 @@ func (w *watchedTail) watch(l *lane) {
 	}
 }
 
-func (w *watchedTail) forget(l *lane) {
+func (w *watchedTail) forget(l *shardFeed) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, did := range l.watchedRepos() {
-		if others := slices.DeleteFunc(w.watchers[did], func(other watcher) bool { return other.lane == l }); len(others) > 0 {
+		if others := slices.DeleteFunc(w.watchers[did], func(other watcher) bool { return other.feed == l }); len(others) > 0 {
 			w.watchers[did] = others
 		} else {
 			delete(w.watchers, did)
@@ -94,15 +94,15 @@ func (w *watchedTail) forget(l *lane) {
 	}
 }
 
-// publish wakes the lanes that some of the new entries concern, or all after a gap.
+// publish wakes the shard feeds that some of the new entries concern, or all after a gap.
 func (w *watchedTail) publish(t tail, added int, gap bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	ask := func(did string, entries []changelog.Entry) {
 		for i, all := 0, w.watchers[did]; i < len(all); i++ {
 			if watcher := &all[i]; gap || watcher.filter.Concerns(watcher.consumer, entries) {
-				watcher.lane.concerned.Store(t.log.Head) // Whoever sees the tail must see this too.
-				w.woken = append(w.woken, watcher.lane)
+				watcher.feed.concerned.Store(t.log.Head) // Whoever sees the tail must see this too.
+				w.woken = append(w.woken, watcher.feed)
 			}
 		}
 	}

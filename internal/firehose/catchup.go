@@ -34,13 +34,13 @@ const maxOvertaken = 3
 type catchUp struct {
 	src *Source
 	tracker
-	pacer
+	reconnects
 	turn      int // numbers the connections
 	numbering int // src.numbering when this one began
 	riders    []*Subscription
 	// blamed is how long the replay has waited for each shard while others were idle.
 	blamed            map[int]time.Duration
-	ground            ground
+	ages              frameAges
 	dialedAt, heardAt time.Time
 	slice             time.Duration // 0 until the first frame
 	fruitlessSince    time.Time
@@ -48,7 +48,7 @@ type catchUp struct {
 
 func (c *catchUp) run(ctx context.Context) {
 	s := c.src
-	c.pacer = newPacer(&s.time)
+	c.reconnects = newPacer(&s.time)
 	for {
 		var delay time.Duration
 		if cursor, ok := c.begin(); ok {
@@ -111,7 +111,7 @@ func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
 		c.tracker, c.stuck = tracker{head: start}, 0
 	}
 	c.turn++
-	c.numbering, c.slice, c.ground = s.numbering, 0, ground{}
+	c.numbering, c.slice, c.ages = s.numbering, 0, frameAges{}
 	c.dialedAt, c.riders, c.blamed = time.Now(), nil, map[int]time.Duration{}
 	if c.fruitlessSince.IsZero() {
 		c.fruitlessSince = c.dialedAt
@@ -123,7 +123,7 @@ func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
 // rejoinLocked moves a replaying subscription to the ring if that covers its position.
 func (sub *Subscription) rejoinLocked() bool {
 	r := &sub.src.ring
-	if !r.placed || sub.pos < sub.lane().floor || sub.pos > r.head {
+	if !r.placed || sub.pos < sub.section().floor || sub.pos > r.head {
 		return false
 	}
 	sub.joinLocked()
@@ -204,10 +204,10 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 		c.slice = max(s.time.slice, 10*at.Sub(c.dialedAt)) // Connecting takes at most a tenth of the time.
 	}
 	from, resuming := c.head, c.resuming
-	v := verdict{loss: "a replayed frame was unreadable or too large"}
+	v := frameFit{loss: "a replayed frame was unreadable or too large"}
 	if h.Seq > 0 {
 		v = c.see(h, at)
-		c.ground.see(h)
+		c.ages.see(h)
 		if from == 0 && at.Sub(s.emptyAt) < s.time.giveUp {
 			v.loss = "" // This is the stream's first frame, whatever its number.
 		}
@@ -292,7 +292,7 @@ func (c *catchUp) waitForRoomLocked(ctx context.Context, shard int) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if c.ground.lost(time.Now()) > s.time.slice && othersIdle {
+		if c.ages.lost(time.Now()) > s.time.slice && othersIdle {
 			c.blamed[shard] += time.Since(began)
 		}
 	}

@@ -173,8 +173,8 @@ func redacted(base string) string {
 	return u.Redacted()
 }
 
-// pacer spaces out one reader's connections.
-type pacer struct {
+// reconnects spaces out one reader's connections.
+type reconnects struct {
 	backoff *backoff.ExponentialBackOff
 	// quiet is how long a connection may go without frames before it is
 	// replaced, which is the only way to tell a quiet stream from a stuck one.
@@ -183,14 +183,14 @@ type pacer struct {
 	time  *timing
 }
 
-func newPacer(t *timing) pacer {
+func newPacer(t *timing) reconnects {
 	b := backoff.NewExponentialBackOff()
 	b.InitialInterval, b.MaxInterval = t.retry, t.maxRetry
-	return pacer{backoff: b, quiet: t.quiet, time: t}
+	return reconnects{backoff: b, quiet: t.quiet, time: t}
 }
 
 // ended takes note of how a connection went, and returns the delay before the next.
-func (p *pacer) ended(err error, t *tracker) time.Duration {
+func (p *reconnects) ended(err error, t *tracker) time.Duration {
 	again := errors.Is(err, errAgain)
 	if t.accepted > 0 || again {
 		p.stuck = 0
@@ -209,7 +209,7 @@ func (p *pacer) ended(err error, t *tracker) time.Duration {
 }
 
 // tooQuiet reports whether it is time for a checking reconnect.
-func (p *pacer) tooQuiet(silence time.Duration, t *tracker) bool {
+func (p *reconnects) tooQuiet(silence time.Duration, t *tracker) bool {
 	const busy = 100 // frames on one connection
 	if t.accepted >= busy {
 		p.quiet = p.time.quiet

@@ -17,11 +17,11 @@ import (
 // which costs a reconnect.
 //
 // A few shards must not keep the rest late. So none is waited for that has
-// stopped reading, nor a minority with which the connection loses ground.
+// stopped reading, nor a minority with which the connection falls behind.
 type hold struct {
 	// until is when the hold lapses, unless the connection has to wait again.
-	until  time.Time
-	ground ground
+	until time.Time
+	ages  frameAges
 	// lostAt is the last suspected loss. The ring may then be out of the relay's
 	// window, or its numbering, and only reading on can tell.
 	lostAt time.Time
@@ -36,7 +36,7 @@ func (h *hold) on(now time.Time) bool { return now.Before(h.until) }
 func (l *live) makeRoomLocked(ctx context.Context, h *verify.Header, size int) error {
 	s := l.src
 	if s.hold.on(l.heardAt) {
-		s.hold.ground.see(h)
+		s.hold.ages.see(h)
 	}
 	for s.ring.bytes > 0 && s.ring.bytes+size > s.ring.maxBytes {
 		now := time.Now()
@@ -55,13 +55,13 @@ func (l *live) makeRoomLocked(ctx context.Context, h *verify.Header, size int) e
 			continue
 		}
 		if began {
-			s.hold.ground = ground{}
-			s.hold.ground.see(h)
+			s.hold.ages = frameAges{}
+			s.hold.ages.see(h)
 		}
 		s.hold.until = now.Add(holdRounds * s.time.progress)
 		if most {
-			s.hold.ground.least = 0 // It is not the few that are losing it.
-		} else if s.hold.ground.lost(now) > s.time.slice {
+			s.hold.ages.least = 0 // It is not the few that are holding it back.
+		} else if s.hold.ages.lost(now) > s.time.slice {
 			for _, sub := range s.subs {
 				if sub != nil && sub.backloggedLocked() {
 					sub.leftBehind = true
@@ -95,12 +95,12 @@ func (s *Source) mostAreBehindLocked() bool {
 func (sub *Subscription) backloggedLocked() bool {
 	r := &sub.src.ring
 	return sub.mode == replaying || len(sub.queue) > 0 ||
-		sub.mode == onRing && sub.lane().bytesFrom(sub.next) > r.maxBytes/len(r.lanes)/8
+		sub.mode == onRing && sub.section().bytesFrom(sub.next) > r.maxBytes/len(r.sections)/8
 }
 
-// spareLocked returns the index of the first entry in a shard's lane that is worth waiting for.
+// spareLocked returns the index of the first entry in a shard's section that is worth waiting for.
 func (s *Source) spareLocked(shard int, now time.Time) int {
-	l, sub := &s.ring.lanes[shard], s.subs[shard]
+	l, sub := &s.ring.sections[shard], s.subs[shard]
 	switch {
 	case sub == nil || sub.mode == adrift || sub.leftBehind || now.Sub(sub.reportedAt) > holdRounds*s.time.progress:
 		return l.end()

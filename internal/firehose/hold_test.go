@@ -100,7 +100,7 @@ func TestALossEndsAHold(t *testing.T) {
 func TestShardsWithNearbyCursorsShareAReplay(t *testing.T) {
 	s := New(Config{Shards: testShards, ShardOf: testShardOf})
 	s.ring.place(100_000)
-	c := &catchUp{src: s, pacer: newPacer(&s.time)}
+	c := &catchUp{src: s, reconnects: newPacer(&s.time)}
 	// turn begins a connection, and reports whether it is cut short for a shard that waits.
 	turn := func() (from atp.Seq, cut bool) {
 		_, ok := c.begin()

@@ -15,13 +15,13 @@ import (
 type live struct {
 	src *Source
 	tracker
-	pacer
+	reconnects
 	heardAt time.Time // of the last frame, or of connecting
 	// doubted is a head whose missing echo has been reported, and checked one
 	// whose falling successors have been checked. Each happens once, not in a loop.
 	doubted, checked atp.Seq
 	junk             junk
-	slip             slip
+	watch            slowWatch
 	refusals         refusals // belongs to run
 }
 
@@ -46,7 +46,7 @@ func (j *junk) add(head atp.Seq) {
 
 func (l *live) run(ctx context.Context) {
 	s := l.src
-	l.pacer = newPacer(&s.time)
+	l.reconnects = newPacer(&s.time)
 	l.head = s.Status().Seq
 	for {
 		err := s.stream(ctx, l.begin(), l)
@@ -93,8 +93,8 @@ func (l *live) end(err error) (delay time.Duration, probe bool) {
 	switch {
 	case errors.Is(err, errRenumbered):
 		l.startOverLocked(err.Error(), (*Subscription).restartLocked)
-		for i := range s.ring.lanes {
-			s.ring.lanes[i].outdated = s.subs[i] == nil
+		for i := range s.ring.sections {
+			s.ring.sections[i].outdated = s.subs[i] == nil
 		}
 	case refused:
 		l.skipAheadLocked("the relay refuses the cursor")
@@ -175,7 +175,7 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 		return errAgain
 	}
 	if s.ring.head = l.head; s.status.Frames%16 == 0 {
-		l.slip.see(h)
+		l.watch.see(h)
 	}
 	if v.loss != "" {
 		l.loseLocked(v.loss, l.head)
@@ -224,9 +224,9 @@ func (l *live) tick(now time.Time) error {
 	defer s.mu.Unlock()
 	l.reportJunkLocked(now)
 	if s.hold.on(now) {
-		l.slip = slip{} // It is the shards that are slow.
+		l.watch = slowWatch{} // It is the shards that are slow.
 	}
-	s.status.Slow = l.slip.slow(now, s.time.slice)
+	s.status.Slow = l.watch.slow(now, s.time.slice)
 	silence := now.Sub(l.heardAt)
 	switch {
 	case !s.ring.placed:

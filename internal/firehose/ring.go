@@ -10,7 +10,7 @@ const entryOverhead = 96
 type entry struct {
 	Frame
 	place atp.Seq
-	// offset is the size of all that its lane was given before it.
+	// offset is the size of all that its section was given before it.
 	offset int
 }
 
@@ -21,8 +21,8 @@ func (e *entry) after(pos atp.Seq) bool {
 
 func (e *entry) size() int { return len(e.Data) + entryOverhead }
 
-// lane is one shard's part of the ring.
-type lane struct {
+// section is one shard's part of the ring.
+type section struct {
 	entries []entry
 	first   int     // how many entries have left; an entry's index is first + its offset
 	floor   atp.Seq // entries holds every frame of the shard above this
@@ -33,10 +33,10 @@ type lane struct {
 	outdated bool
 }
 
-func (l *lane) end() int { return l.first + len(l.entries) }
+func (l *section) end() int { return l.first + len(l.entries) }
 
 // bytesFrom returns the size of the entries from an index on.
-func (l *lane) bytesFrom(index int) int {
+func (l *section) bytesFrom(index int) int {
 	if index = max(index, l.first); index >= l.end() {
 		return 0
 	}
@@ -45,7 +45,7 @@ func (l *lane) bytesFrom(index int) int {
 
 // ring holds the recent frames of the live connection.
 type ring struct {
-	lanes           []lane
+	sections        []section
 	bytes, maxBytes int
 	// placed is false until the ring knows where in the stream it starts. Until
 	// then head and the floors are zero and mean nothing.
@@ -59,15 +59,15 @@ type ring struct {
 // place starts an empty ring just after seq.
 func (r *ring) place(seq atp.Seq) {
 	r.placed, r.head = true, seq
-	for i := range r.lanes {
-		r.lanes[i].floor = seq
+	for i := range r.sections {
+		r.sections[i].floor = seq
 	}
 }
 
 // reset empties the ring and forgets its place.
 func (r *ring) reset() {
-	for i := range r.lanes {
-		l := &r.lanes[i]
+	for i := range r.sections {
+		l := &r.sections[i]
 		r.evict(l, r.head, l.end())
 		l.floor = 0
 	}
@@ -75,24 +75,24 @@ func (r *ring) reset() {
 }
 
 func (r *ring) add(shard int, e entry) {
-	l := &r.lanes[shard]
+	l := &r.sections[shard]
 	e.offset, l.added = l.added, l.added+e.size()
 	l.entries = append(l.entries, e)
 	r.bytes += e.size()
 	for r.bytes > r.maxBytes {
-		r.evictOldest(func(shard int) int { return r.lanes[shard].end() })
+		r.evictOldest(func(shard int) int { return r.sections[shard].end() })
 	}
 }
 
 // skip records that a frame of the shard was not kept.
 func (r *ring) skip(shard int) {
-	l := &r.lanes[shard]
+	l := &r.sections[shard]
 	r.evict(l, r.head, l.end())
 	l.floor = r.head
 }
 
-// evict drops the lane's entries up to seq, but none from index limit on.
-func (r *ring) evict(l *lane, seq atp.Seq, limit int) {
+// evict drops the section's entries up to seq, but none from index limit on.
+func (r *ring) evict(l *section, seq atp.Seq, limit int) {
 	n := 0
 	for ; n < len(l.entries) && l.first+n < limit && l.entries[n].place <= seq; n++ {
 		r.bytes -= l.entries[n].size()
@@ -103,12 +103,12 @@ func (r *ring) evict(l *lane, seq atp.Seq, limit int) {
 }
 
 // evictOldest drops about a sixteenth of the frames that come before each shard's
-// limit, which spreads the cost of looking at every lane over many frames. It
+// limit, which spreads the cost of looking at every section over many frames. It
 // reports whether there were any.
 func (r *ring) evictOldest(limit func(shard int) int) bool {
 	var longest []entry
-	for i := range r.lanes {
-		if l := &r.lanes[i]; limit(i)-l.first > len(longest) {
+	for i := range r.sections {
+		if l := &r.sections[i]; limit(i)-l.first > len(longest) {
 			longest = l.entries[:limit(i)-l.first]
 		}
 	}
@@ -116,8 +116,8 @@ func (r *ring) evictOldest(limit func(shard int) int) bool {
 		return false
 	}
 	cut := longest[len(longest)/16].place
-	for i := range r.lanes {
-		r.evict(&r.lanes[i], cut, limit(i))
+	for i := range r.sections {
+		r.evict(&r.sections[i], cut, limit(i))
 	}
 	return true
 }

@@ -163,7 +163,7 @@ func New(cfg Config) *Source {
 		keep:    make([]atomic.Bool, cfg.Shards),
 		wanted:  syncx.NewSignal(),
 		arrived: syncx.NewSignal(),
-		ring:    ring{lanes: make([]lane, cfg.Shards), maxBytes: cfg.RingBytes},
+		ring:    ring{sections: make([]section, cfg.Shards), maxBytes: cfg.RingBytes},
 		subs:    make([]*Subscription, cfg.Shards),
 		status:  Status{URL: redacted(cfg.URL)},
 	}
@@ -233,7 +233,7 @@ func (s *Source) capRingLocked() {
 func (s *Source) Release(shard int, seq atp.Seq) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := &s.ring.lanes[shard]
+	l := &s.ring.sections[shard]
 	if seq < l.released {
 		l.outdated = false // Some leader has moved the cursor to the new numbering.
 	}

@@ -112,7 +112,7 @@ func (s *Source) Subscribe(shard int, after atp.Seq) *Subscription {
 	}
 	s.subs[shard] = sub
 	s.keep[shard].Store(true)
-	l := &s.ring.lanes[shard]
+	l := &s.ring.sections[shard]
 	switch {
 	case after == 0 && s.status.Connected:
 		sub.joinAtFloorLocked()
@@ -169,10 +169,10 @@ func (sub *Subscription) closeLocked() {
 	}
 }
 
-func (sub *Subscription) lane() *lane { return &sub.src.ring.lanes[sub.shard] }
+func (sub *Subscription) section() *section { return &sub.src.ring.sections[sub.shard] }
 
 func (sub *Subscription) behindLocked(now time.Time) bool {
-	s, l := sub.src, sub.lane()
+	s, l := sub.src, sub.section()
 	switch {
 	case len(sub.queue) > 0 || s.hold.on(now):
 		return true
@@ -223,7 +223,7 @@ func (sub *Subscription) takeQueuedLocked() Batch {
 }
 
 func (sub *Subscription) takeFromRingLocked() Batch {
-	l := sub.lane()
+	l := sub.section()
 	rest := l.entries[sub.next-l.first:]
 	for len(rest) > 0 && !rest[0].after(sub.pos) {
 		rest = rest[1:]
@@ -252,7 +252,7 @@ func firstFrames(entries []entry) (frames []Frame, bytes int) {
 }
 
 func (sub *Subscription) checkEvictedLocked() {
-	if l := sub.lane(); sub.mode == onRing && sub.pos < l.floor {
+	if l := sub.section(); sub.mode == onRing && sub.pos < l.floor {
 		sub.replayLocked()
 	} else {
 		sub.next = max(sub.next, l.first)
@@ -282,7 +282,7 @@ func (sub *Subscription) loseLocked() {
 
 // joinLocked moves to the ring, which must cover pos.
 func (sub *Subscription) joinLocked() {
-	sub.mode, sub.next, sub.movedAt = onRing, sub.lane().first, time.Now()
+	sub.mode, sub.next, sub.movedAt = onRing, sub.section().first, time.Now()
 	if sub.pos < sub.src.ring.lostBelow {
 		sub.lost = true
 	}
@@ -291,7 +291,7 @@ func (sub *Subscription) joinLocked() {
 
 // joinAtFloorLocked moves to the oldest frame in the ring.
 func (sub *Subscription) joinAtFloorLocked() {
-	sub.pos, sub.queue, sub.queueBytes = sub.lane().floor, nil, 0
+	sub.pos, sub.queue, sub.queueBytes = sub.section().floor, nil, 0
 	sub.joinLocked()
 }
 

@@ -20,8 +20,8 @@ const (
 	deepAge    = 2 * time.Minute
 )
 
-// verdict is what a tracker makes of one frame.
-type verdict struct {
+// frameFit is what a tracker makes of one frame.
+type frameFit struct {
 	use  bool   // hand the frame out
 	loss string // if set, why frames may be missing before it
 	// renumbered: the stream is not the one that head belongs to.
@@ -65,8 +65,8 @@ func (t *tracker) resume() atp.Seq {
 // markOf survives a relay's re-encoding a frame for replay.
 func markOf(h *verify.Header) uint64 { return xxhash.Sum64(h.DID)<<8 | uint64(h.Kind)<<1 | 1 }
 
-func (t *tracker) see(h *verify.Header, now time.Time) verdict {
-	v := verdict{use: true}
+func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
+	v := frameFit{use: true}
 	switch {
 	case t.resuming && h.Seq <= t.head:
 		return t.seeOld(h)
@@ -83,7 +83,7 @@ func (t *tracker) see(h *verify.Header, now time.Time) verdict {
 			t.fellAt = now
 		}
 		t.leapt = false
-		return verdict{use: h.Seq < t.head}
+		return frameFit{use: h.Seq < t.head}
 	case h.Seq > t.head+maxGap && t.head > 0:
 		v.loss = fmt.Sprintf("seq jumped from %d to %d", t.head, h.Seq)
 		if !t.leapt {
@@ -102,13 +102,13 @@ func (t *tracker) see(h *verify.Header, now time.Time) verdict {
 }
 
 // seeOld judges a frame at or below head at the start of a connection.
-func (t *tracker) seeOld(h *verify.Header) verdict {
+func (t *tracker) seeOld(h *verify.Header) frameFit {
 	switch {
 	case h.Seq == t.head-1:
-		return verdict{}
+		return frameFit{}
 	case h.Seq == t.head && (t.mark == 0 || t.mark == markOf(h)):
 		t.resuming, t.echoed = false, true
-		return verdict{}
+		return frameFit{}
 	}
-	return verdict{renumbered: true}
+	return frameFit{renumbered: true}
 }

@@ -76,7 +76,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	s.owners[id] = o
 	s.mu.Unlock()
 
-	detach := s.dispatcher.Attach(ctx, id, source{shard, s})
+	detach := s.dispatcher.Attach(ctx, id, shardJobs{shard, s})
 	var wg sync.WaitGroup
 	loop := func(interval time.Duration, fn func() error) {
 		wg.Go(func() {

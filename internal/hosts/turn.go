@@ -14,15 +14,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 )
 
-// source runs a shard's jobs for the dispatcher.
-type source struct {
+// shardJobs runs a shard's jobs for the dispatcher.
+type shardJobs struct {
 	Shard
 	s *Service
 }
 
 // Run starts the work only once a permit is in hand, so that no repo is taken
 // to be mid-fetch while its host is paused.
-func (src source) Run(ctx context.Context, j *dispatch.Job) {
+func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
 	p, err := src.s.broker.Acquire(ctx, j.Host, budget.Repo, j.Class, true)
 	if err != nil {
 		return

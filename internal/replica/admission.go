@@ -18,36 +18,36 @@ const maxFetches = 2
 // the other links idle. And all others wait for an urgent one, whose group cannot commit without it.
 type admission struct {
 	mu      sync.Mutex
-	tickets []*ticket // in order of arrival
+	tickets []*snapshotPlace // in order of arrival
 	changed syncx.Broadcast
 }
 
-// ticket is one snapshot's place. Its flags are guarded by admission.mu.
-type ticket struct {
+// snapshotPlace is one snapshot's place. Its flags are guarded by admission.mu.
+type snapshotPlace struct {
 	a               *admission
 	source          uint64
 	urgent, running bool
 }
 
-func (a *admission) enter(source uint64) *ticket {
+func (a *admission) enter(source uint64) *snapshotPlace {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	t := &ticket{a: a, source: source}
+	t := &snapshotPlace{a: a, source: source}
 	a.tickets = append(a.tickets, t)
 	return t
 }
 
 // leave may be called more than once.
-func (t *ticket) leave() {
+func (t *snapshotPlace) leave() {
 	a := t.a
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tickets = slices.DeleteFunc(a.tickets, func(other *ticket) bool { return other == t })
+	a.tickets = slices.DeleteFunc(a.tickets, func(other *snapshotPlace) bool { return other == t })
 	a.changed.Fire()
 }
 
 // proceeds reports whether the snapshot may begin, or take its next chunk.
-func (t *ticket) proceeds(urgent bool) bool {
+func (t *snapshotPlace) proceeds(urgent bool) bool {
 	a := t.a
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -61,7 +61,7 @@ func (t *ticket) proceeds(urgent bool) bool {
 			from[other.source]++
 		}
 	}
-	if !t.running && running < maxFetches && !slices.ContainsFunc(a.tickets, func(other *ticket) bool {
+	if !t.running && running < maxFetches && !slices.ContainsFunc(a.tickets, func(other *snapshotPlace) bool {
 		return !other.running && other.urgent == urgent && from[other.source] < from[t.source]
 	}) {
 		t.running = true
@@ -71,7 +71,7 @@ func (t *ticket) proceeds(urgent bool) bool {
 }
 
 // awaitTurn returns once t proceeds. It calls waiting at least every tick.
-func (h *Host) awaitTurn(ctx context.Context, t *ticket, voters members, waiting func()) error {
+func (h *Host) awaitTurn(ctx context.Context, t *snapshotPlace, voters members, waiting func()) error {
 	for {
 		changed, ticked := t.a.changed.Wait(), h.probed.Wait()
 		if t.proceeds(h.indispensable(voters)) {

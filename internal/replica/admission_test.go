@@ -7,7 +7,7 @@ import (
 )
 
 // admit lets tickets ask until none more begins, and counts those that proceed by source.
-func admit(a *admission, urgent func(*ticket) bool) map[uint64]int {
+func admit(a *admission, urgent func(*snapshotPlace) bool) map[uint64]int {
 	var from map[uint64]int
 	for range len(a.tickets) + 1 {
 		from = map[uint64]int{}
@@ -26,7 +26,7 @@ func TestSnapshotsDoNotGatherAtTheSlowestSource(t *testing.T) {
 	for i := range 40 {
 		a.enter(uint64(slow + i/20))
 	}
-	never := func(*ticket) bool { return false }
+	never := func(*snapshotPlace) bool { return false }
 	for range 4 {
 		require.Equal(t, map[uint64]int{slow: maxFetches / 2, fast: maxFetches / 2}, admit(&a, never))
 		for i := len(a.tickets) - 1; i >= 0; i-- {
@@ -47,12 +47,12 @@ func TestAnUrgentSnapshotGoesAlone(t *testing.T) {
 		a.enter(1)
 	}
 	last := a.enter(1)
-	require.Equal(t, map[uint64]int{1: maxFetches}, admit(&a, func(*ticket) bool { return false }))
+	require.Equal(t, map[uint64]int{1: maxFetches}, admit(&a, func(*snapshotPlace) bool { return false }))
 	require.False(t, last.running)
-	require.Equal(t, map[uint64]int{1: 1}, admit(&a, func(t *ticket) bool { return t == last }))
+	require.Equal(t, map[uint64]int{1: 1}, admit(&a, func(t *snapshotPlace) bool { return t == last }))
 	require.True(t, last.running)
 	last.leave()
-	require.Equal(t, map[uint64]int{1: maxFetches}, admit(&a, func(*ticket) bool { return false }))
+	require.Equal(t, map[uint64]int{1: maxFetches}, admit(&a, func(*snapshotPlace) bool { return false }))
 }
 
 func TestAVoterIsIndispensableOnceAnotherIsGone(t *testing.T) {

@@ -28,7 +28,7 @@ func (h *Host) Export(ctx context.Context, group uint16, w io.Writer, choose fun
 		if err != nil {
 			return err
 		}
-		pace := pacer{host: h, limiter: h.snapshots.sending, passed: briefBytes, heedsStrain: true} // A backup relieves nobody.
+		pace := sendRate{host: h, limiter: h.snapshots.sending, passed: briefBytes, heedsStrain: true} // A backup relieves nobody.
 		return writeDump(w, dumpHeader{Group: group, State: state}, rows.paced(ctx, func(n int) error { return pace.wait(ctx, n) }))
 	})
 }

@@ -129,7 +129,7 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	progress.Session = dump.Session
 	g.need.Store(&need{dump.State.Index, dump.State.Members.allVoters()})
 	in := installer{host: h, group: g.id, progress: progress}
-	pace := pacer{host: h, limiter: h.snapshots.receiving, heedsStrain: true}
+	pace := sendRate{host: h, limiter: h.snapshots.receiving, heedsStrain: true}
 	err = dump.Each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")

@@ -13,8 +13,8 @@ const (
 	briefBytes = 128 << 20
 )
 
-// pacer paces one group's stream.
-type pacer struct {
+// sendRate paces one group's stream.
+type sendRate struct {
 	host    *Host
 	limiter *rate.Limiter
 	// heedsStrain is not set for a snapshot's sender. Its reads cause no strain, and backfill, which does, yields first.
@@ -24,7 +24,7 @@ type pacer struct {
 
 // wait returns when n more bytes may pass. They cost at least four times as much while the stream yields:
 // stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
-func (p *pacer) wait(ctx context.Context, n int) error {
+func (p *sendRate) wait(ctx context.Context, n int) error {
 	h := p.host
 	p.passed += int64(n)
 	if p.heedsStrain && h.strained() || p.passed > briefBytes && h.cfg.Overloaded != nil && h.cfg.Overloaded() {

@@ -76,7 +76,7 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		if s.id != req.Session {
 			req.After = nil
 		}
-		pace := pacer{host: h, limiter: h.snapshots.sending}
+		pace := sendRate{host: h, limiter: h.snapshots.sending}
 		rows := rowsAfter(ctx, s.view, s.group, req.After).paced(ctx, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
 			return pace.wait(ctx, n)

@@ -261,7 +261,7 @@ func TestLargeSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
 	n, err := net.addOn(memdisk.New(), "/node").open()
 	require.NoError(t, err)
 	defer n.close()
-	p := pacer{host: n.Host, limiter: rate.NewLimiter(0.001, 5000)}
+	p := sendRate{host: n.Host, limiter: rate.NewLimiter(0.001, 5000)}
 	cost := func() float64 {
 		before := p.limiter.Tokens()
 		require.NoError(t, p.wait(t.Context(), 100))

@@ -17,22 +17,22 @@ import (
 // inbox. Each step of a repair queues behind the repo's checks, so it would bear a busy node's lag many times over.
 const repairHeadStart = 2 * time.Second
 
-// outlook is what those who queue a repo's commits may know of it.
-type outlook struct {
+// checkHints is what those who queue a repo's commits may know of it.
+type checkHints struct {
 	key       verify.Key // empty unless its commits are being checked
 	rev       atp.Rev    // commits up to it are repeats
 	headStart time.Duration
 }
 
-func (r *repo) look() outlook {
+func (r *repo) look() checkHints {
 	if r.Deferring() {
-		return outlook{}
+		return checkHints{}
 	}
-	return outlook{r.Key, r.Rev, r.headStart()}
+	return checkHints{r.Key, r.Rev, r.headStart()}
 }
 
 // keyFor returns the key to check ev with, or none if the checks would be wasted.
-func (o outlook) keyFor(ev *verify.Event) verify.Key {
+func (o checkHints) keyFor(ev *verify.Event) verify.Key {
 	if ev.Rev <= o.rev {
 		return ""
 	}

@@ -28,7 +28,7 @@ type repo struct {
 	// Guarded by l.mu.
 	queue   []message
 	running bool
-	outlook outlook
+	hints   checkHints
 
 	// The rest belongs to the goroutine, or to l.mu while there is none.
 	read    bool
@@ -76,13 +76,13 @@ func (l *Leader) enqueue(did string, m message) *repo {
 }
 
 // isRunning reports whether a repo's queue is at work, and if so how to check its next commits.
-func (l *Leader) isRunning(did string) (bool, outlook) {
+func (l *Leader) isRunning(did string) (bool, checkHints) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r := l.repos[did]; r != nil && r.running {
-		return true, r.outlook
+		return true, r.hints
 	}
-	return false, outlook{}
+	return false, checkHints{}
 }
 
 // call runs step on a repo's queue. It returns the entry after which the store
@@ -146,7 +146,7 @@ func (r *repo) dequeue(n int) (messages []message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r.Loaded() || r.Fetching {
-		r.outlook = r.look()
+		r.hints = r.look()
 	}
 	if n < len(r.queue) {
 		messages, r.queue = r.queue[:n], r.queue[n:]

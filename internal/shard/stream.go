@@ -92,14 +92,14 @@ func (s *stream) pump(placed func()) error {
 				l.env.Pacer.Arrived(clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
-			running, outlook := l.isRunning(ev.DID)
+			running, hints := l.isRunning(ev.DID)
 			if !running {
 				weight = max(weight, streamRoom/reposInHand)
 			}
 			if err := room.Acquire(l.ctx, weight); err != nil {
 				return err
 			}
-			checked := l.checkAhead(ev, outlook.keyFor(ev), f.At.Add(-outlook.headStart))
+			checked := l.checkAhead(ev, hints.keyFor(ev), f.At.Add(-hints.headStart))
 			l.send(ev.DID, message{func(r *repo) {
 				if !r.skipsChecks(ev) {
 					checked()

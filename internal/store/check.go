@@ -79,7 +79,7 @@ func (v View) Check(did string, s *actor.State, pause func() error) error {
 func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 	return func(yield func(atp.Entry, error) bool) {
 		var failure error
-		stored := func(tag byte, decode func(rest, value []byte) []row) cursor {
+		stored := func(tag byte, decode func(rest, value []byte) []row) rowIter {
 			prefix := v.Shard.key(tag).u64(copyID)
 			from, rows := prefix, []row(nil) // from is nil at the end
 			return func() (next row, ok bool) {

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// cursor yields rows in order. They stay valid after the next call.
-type cursor func() (row, bool)
+// rowIter yields rows in order. They stay valid after the next call.
+type rowIter func() (row, bool)
 
 // span is a range of keys, and the direction in which to read it. A nil hi
 // means no upper limit.
@@ -69,7 +69,7 @@ func (r *reading) step(it *pebble.Iterator, start *func() bool, reverse bool) ([
 }
 
 // rows reads plain rows under prefix. Keys come without the prefix.
-func (r *reading) rows(prefix key, s span) cursor {
+func (r *reading) rows(prefix key, s span) rowIter {
 	hi := append(prefix.clip(), s.hi...)
 	if s.hi == nil {
 		hi = prefix.end()
@@ -90,7 +90,7 @@ func (r *reading) rows(prefix key, s span) cursor {
 
 // chunks reads rows that are stored many to a value, under prefix and the last
 // of their keys. decode must copy what it keeps.
-func (r *reading) chunks(prefix key, s span, decode func([]byte) ([]row, error)) cursor {
+func (r *reading) chunks(prefix key, s span, decode func([]byte) ([]row, error)) rowIter {
 	it := r.open(append(prefix.clip(), s.lo...), prefix.end())
 	start := it.First
 	if s.reverse {
@@ -123,7 +123,7 @@ func (r *reading) chunks(prefix key, s span, decode func([]byte) ([]row, error))
 }
 
 // overlay merges two cursors. Where both have a key, top wins.
-func overlay(base, top cursor, reverse bool) cursor {
+func overlay(base, top rowIter, reverse bool) rowIter {
 	b, hasBase := base()
 	t, hasTop := top()
 	return func() (next row, ok bool) {

@@ -104,7 +104,7 @@ func (f *Fold) WriteTo(w *Writes, rewritten map[string]bool) {
 	}
 }
 
-func sliceCursor(rows []row) cursor {
+func sliceCursor(rows []row) rowIter {
 	return func() (next row, ok bool) {
 		if len(rows) == 0 {
 			return row{}, false

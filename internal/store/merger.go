@@ -59,7 +59,7 @@ type Merger struct {
 	// The rest belongs to Run.
 	shards  []*candidate
 	lastID  uint64
-	running map[*merge]*lane
+	running map[*merge]*workerPool
 	retryAt map[Shard]time.Time
 	credit  int64 // for spare merges
 }
@@ -83,8 +83,8 @@ func (m *Merger) Status() LayerStatus { return *cmp.Or(m.status.Load(), &LayerSt
 // Behind reports whether backfill must wait for merges.
 func (m *Merger) Behind() bool { return m.Status().Behind }
 
-// lane is workers for one kind of merge.
-type lane struct {
+// workerPool is workers for one kind of merge.
+type workerPool struct {
 	urgency urgency
 	largest int64
 	free    int
@@ -99,9 +99,9 @@ type mergeResult struct {
 func (m *Merger) Run(ctx context.Context, shards int) {
 	m.shards = make([]*candidate, shards)
 	_ = m.FS.MkdirAll(m.Dir, 0o700) // Merges will report what is wrong with it.
-	m.running, m.retryAt, m.credit = map[*merge]*lane{}, map[Shard]time.Time{}, spareBytes
+	m.running, m.retryAt, m.credit = map[*merge]*workerPool{}, map[Shard]time.Time{}, spareBytes
 	cores := runtime.GOMAXPROCS(0)
-	lanes := []*lane{
+	workerPools := []*workerPool{
 		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(2, cores*3/8)},
 		{rewrite, math.MaxInt64, 1}, {spare, math.MaxInt64, 1},
 	}
@@ -112,7 +112,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 	defer tick.Stop()
 	m.surveyAll()
 	for {
-		m.plan(lanes, func(job *merge, guard Guard) {
+		m.plan(workerPools, func(job *merge, guard Guard) {
 			workers.Go(func() {
 				select {
 				case results <- mergeResult{job, job.run(ctx, guard)}:
@@ -218,7 +218,7 @@ func (m *Merger) busyIn(s Shard) map[layerID]bool {
 }
 
 // plan starts a merge for each free worker that has one to make, first in the shards with the most layers.
-func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
+func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
 	status := LayerStatus{}
 	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
 		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
@@ -230,17 +230,17 @@ func (m *Merger) plan(lanes []*lane, start func(*merge, Guard)) {
 	})
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
 	room := m.room()
-	for _, lane := range lanes {
-		for lane.free > 0 && (lane.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
-			c, p := choose(candidates, lane.urgency, min(room, lane.largest))
+	for _, workerPool := range workerPools {
+		for workerPool.free > 0 && (workerPool.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
+			c, p := choose(candidates, workerPool.urgency, min(room, workerPool.largest))
 			if c == nil {
 				break
 			}
 			job := m.newMerge(c, p)
-			if m.running[job] = lane; lane.urgency == spare {
+			if m.running[job] = workerPool; workerPool.urgency == spare {
 				m.credit -= p.bytes + leastMergeBytes
 			}
-			lane.free--
+			workerPool.free--
 			room -= p.bytes
 			start(job, c.guard)
 		}

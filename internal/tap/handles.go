@@ -60,13 +60,13 @@ func (h hop) RoundTrip(req *http.Request) (*http.Response, error) { return h.Do(
 type handles struct {
 	resolver  HandleResolver
 	userAgent string
-	verdicts  *lru.Cache[[2]string, verdict] // by DID and handle
+	verdicts  *lru.Cache[[2]string, checkedHandle] // by DID and handle
 	pace      *rate.Limiter
 	slots     chan struct{}
 	sockets   *semaphore.Weighted
 }
 
-type verdict struct {
+type checkedHandle struct {
 	verified bool
 	expires  time.Time
 }
@@ -75,7 +75,7 @@ func newHandles(resolver HandleResolver) *handles {
 	if resolver == nil {
 		resolver = publicResolver{net.DefaultResolver, guard.NewClient(nil, files.Handles)}
 	}
-	verdicts, _ := lru.New[[2]string, verdict](cachedHandles) // The size is positive.
+	verdicts, _ := lru.New[[2]string, checkedHandle](cachedHandles) // The size is positive.
 	return &handles{
 		resolver: resolver, verdicts: verdicts, pace: rate.NewLimiter(wellKnownRate, wellKnownRate),
 		slots: make(chan struct{}, maxChecks), sockets: semaphore.NewWeighted(int64(files.Handles)),
@@ -115,7 +115,7 @@ func (h *handles) check(ctx context.Context, did, handle string) bool {
 	defer h.sockets.Release(guard.DialSockets)
 	limited, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	v := verdict{h.resolve(limited, handle) == did, time.Now().Add(distrustFor)}
+	v := checkedHandle{h.resolve(limited, handle) == did, time.Now().Add(distrustFor)}
 	if v.verified {
 		v.expires = time.Now().Add(trustFor)
 	}

@@ -53,8 +53,8 @@ type run struct {
 // client is one attachment to the queue.
 type client struct{ gone bool }
 
-// lane keeps one repo's events in order. It exists while any is in flight.
-type lane struct {
+// repoQueue keeps one repo's events in order. It exists while any is in flight.
+type repoQueue struct {
 	group   uint64
 	open    int // runs of group that are ready or sent
 	waiting []*run
@@ -72,15 +72,15 @@ type window struct {
 type queue struct {
 	mu           sync.Mutex
 	windows      []window
-	lanes        map[string]*lane
-	checking     map[string]claim // by DID
-	urgent, bulk []*run           // ready ones, and some that were acked meanwhile
+	repoQueues   map[string]*repoQueue
+	checking     map[string]uncheckedHandle // by DID
+	urgent, bulk []*run                     // ready ones, and some that were acked meanwhile
 	unacked      int
 	work         sync.Cond
 }
 
 func newQueue(shards int) *queue {
-	q := &queue{windows: make([]window, shards), lanes: map[string]*lane{}, checking: map[string]claim{}}
+	q := &queue{windows: make([]window, shards), repoQueues: map[string]*repoQueue{}, checking: map[string]uncheckedHandle{}}
 	q.work.L = &q.mu
 	for shard := range shards {
 		q.windows[shard].room.L = &q.mu
@@ -135,7 +135,7 @@ func (q *queue) add(shard int, p page) {
 }
 
 // decide sends the identity event that a claim has turned out to call for.
-func (q *queue) decide(c claim, verified bool) {
+func (q *queue) decide(c uncheckedHandle, verified bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
@@ -162,12 +162,12 @@ func (q *queue) decideLocked(did string, chosen *run) {
 	}
 }
 
-// enterLocked puts a run at the end of its repo's lane.
+// enterLocked puts a run at the end of its repo's queue.
 func (q *queue) enterLocked(r *run) {
-	l := q.lanes[r.did]
+	l := q.repoQueues[r.did]
 	if l == nil {
-		l = &lane{group: r.group}
-		q.lanes[r.did] = l
+		l = &repoQueue{group: r.group}
+		q.repoQueues[r.did] = l
 	}
 	if l.group == r.group && len(l.waiting) == 0 {
 		l.open++
@@ -180,12 +180,12 @@ func (q *queue) enterLocked(r *run) {
 // leaveLocked finishes a run, and releases what waited for its group.
 func (q *queue) leaveLocked(r *run) {
 	q.setLocked(r, done)
-	l := q.lanes[r.did]
+	l := q.repoQueues[r.did]
 	if l.open--; l.open > 0 {
 		return
 	}
 	if len(l.waiting) == 0 {
-		delete(q.lanes, r.did)
+		delete(q.repoQueues, r.did)
 		return
 	}
 	for l.group = l.waiting[0].group; len(l.waiting) > 0 && l.waiting[0].group == l.group; l.open++ {

@@ -46,7 +46,7 @@ type rig struct {
 	handles   *handles
 	queue     *queue
 	renderers []*renderer
-	claims    []claim
+	claims    []uncheckedHandle
 	client    *client
 	now       time.Time
 }
@@ -172,7 +172,7 @@ func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
 	r.read(0, 3)
 	first := r.take(r.client)
 	require.Len(t, first, 2)
-	held := r.queue.lanes[alice].waiting[0].first
+	held := r.queue.repoQueues[alice].waiting[0].first
 	r.queue.ack([]uint64{first[1].ID, first[1].ID, held, 0, 1 << 52}) // Repeated, unsent and unknown ids change nothing.
 
 	acked, late := r.queue.sweep(r.now)
@@ -275,7 +275,7 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 			}
 		}
 		require.Equal(t, truth, state, "seed %d", seed)
-		require.Empty(t, r.queue.lanes)
+		require.Empty(t, r.queue.repoQueues)
 		require.Zero(t, r.queue.unacked)
 		for shard := range r.queue.windows {
 			require.Zero(t, r.queue.windows[shard].held+r.queue.windows[shard].ready)

@@ -37,8 +37,8 @@ type renderer struct {
 	ends   []int
 }
 
-// claim is a handle that has yet to be checked, and what to say after that.
-type claim struct {
+// uncheckedHandle is a handle that has yet to be checked, and what to say after that.
+type uncheckedHandle struct {
 	did, handle string
 	verified    *run
 	unverified  *run // nil if it has been sent already
@@ -47,7 +47,7 @@ type claim struct {
 // page is what a run of items comes to.
 type page struct {
 	runs   []*run
-	claims []claim
+	claims []uncheckedHandle
 	end    uint64 // the slot after them
 }
 
@@ -100,7 +100,7 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		event(slotUnverified, invalidHandle)
 	default:
 		unverified := event(slotUnverified, invalidHandle)
-		c := claim{did: part.DID, handle: handle, verified: event(slotVerified, handle)}
+		c := uncheckedHandle{did: part.DID, handle: handle, verified: event(slotVerified, handle)}
 		c.verified.state, c.verified.group = undecided, base+slotVerified
 		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
 			unverified.state, c.unverified = undecided, unverified

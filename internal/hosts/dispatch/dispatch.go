@@ -74,7 +74,7 @@ type Dispatcher struct {
 	mu     sync.Mutex
 	shards map[int]*shard
 	queues map[queueKey]*queue
-	claims map[claim]*Job
+	claims map[repoAtHost]*Job
 
 	repairs, long, short pool
 	// weights has the mean slots of each class's recent jobs.
@@ -97,7 +97,7 @@ type pool struct {
 	picker priority.Picker
 }
 
-type claim struct{ host, did string }
+type repoAtHost struct{ host, did string }
 
 type queueKey struct {
 	host  string
@@ -106,8 +106,8 @@ type queueKey struct {
 
 type queue struct {
 	queueKey
-	lanes []lane // read in turn, from the front
-	next  []item
+	rowCursors []rowCursor // read in turn, from the front
+	next       []item
 
 	listed  *pool // in whose readyList it is; an entry in another pool's is stale
 	reading bool
@@ -119,9 +119,9 @@ type queue struct {
 	fastest           time.Duration // of its downloads
 }
 
-// lane is a place in one shard's rows. It only moves forward, since the rows
+// rowCursor is a place in one shard's rows. It only moves forward, since the rows
 // behind it are tombstones that a read would have to step over.
-type lane struct {
+type rowCursor struct {
 	shard *shard
 	after string
 	again bool // a row may have appeared behind it
@@ -134,7 +134,7 @@ type item struct {
 
 // New returns a dispatcher with no shards.
 func New(log *slog.Logger) *Dispatcher {
-	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[claim]*Job{}}
+	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[repoAtHost]*Job{}}
 	d.weights = [...]float64{priority.Repair: 1, priority.Hot: maxWeight, priority.Busy: maxWeight, priority.Backfill: 1}
 	d.repairs.size, d.long.size, d.short.size = slots, firstSlots, firstSlots
 	return d
@@ -176,10 +176,10 @@ func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
 		q = &queue{queueKey: key, level: longLevel - 1, window: firstWindow, maxAsking: 1}
 		d.queues[key] = q
 	}
-	if i := slices.IndexFunc(q.lanes, func(l lane) bool { return l.shard == s }); i < 0 {
-		q.lanes = append(q.lanes, lane{shard: s})
-	} else if q.lanes[i].after != "" || i == 0 && q.reading {
-		q.lanes[i].again = true
+	if i := slices.IndexFunc(q.rowCursors, func(l rowCursor) bool { return l.shard == s }); i < 0 {
+		q.rowCursors = append(q.rowCursors, rowCursor{shard: s})
+	} else if q.rowCursors[i].after != "" || i == 0 && q.reading {
+		q.rowCursors[i].again = true
 	}
 	d.reviewLocked(q)
 }
@@ -199,7 +199,7 @@ func (d *Dispatcher) canStartLocked(q *queue) bool {
 	if jobs := d.pool(q).jobs; jobs >= crowdedJobs/2 {
 		window = min(window, max(1, (crowdedJobs-jobs)/16))
 	}
-	return q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.lanes) > 0 && !q.reading)
+	return q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.rowCursors) > 0 && !q.reading)
 }
 
 // reviewLocked must follow every change to a queue.
@@ -209,7 +209,7 @@ func (d *Dispatcher) reviewLocked(q *queue) {
 	case d.canStartLocked(q):
 		q.listed = d.pool(q)
 		q.listed.ready[q.class].push(q)
-	case q.listed == nil && q.jobs+len(q.next)+len(q.lanes) == 0:
+	case q.listed == nil && q.jobs+len(q.next)+len(q.rowCursors) == 0:
 		delete(d.queues, q.queueKey)
 	}
 }
@@ -245,20 +245,20 @@ func (d *Dispatcher) fillLocked(p *pool) {
 		case !d.canStartLocked(q):
 		case len(q.next) > 0:
 			d.spawnNextLocked(p, q)
-		case q.lanes[0].shard.live():
+		case q.rowCursors[0].shard.live():
 			q.reading = true
 			p.held++
-			l, n := q.lanes[0], 2*min(q.window, usualWindow)
+			l, n := q.rowCursors[0], 2*min(q.window, usualWindow)
 			l.shard.busy.Go(func() { d.read(p, q, l, n) })
 		default:
-			q.lanes = q.lanes[1:]
+			q.rowCursors = q.rowCursors[1:]
 		}
 		d.reviewLocked(q)
 	}
 }
 
-// read moves the queue's first lane on by n rows, and to the back.
-func (d *Dispatcher) read(p *pool, q *queue, from lane, n int) {
+// read moves the queue's first cursor on by n rows, and to the back.
+func (d *Dispatcher) read(p *pool, q *queue, from rowCursor, n int) {
 	dids, err := from.shard.source.Wanted(q.host, q.class, from.after, n)
 	if err != nil && from.shard.ctx.Err() == nil {
 		d.log.Warn("cannot read wanted repos", "host", q.host, "err", err)
@@ -267,16 +267,16 @@ func (d *Dispatcher) read(p *pool, q *queue, from lane, n int) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	l := q.lanes[0]
-	q.lanes = slices.Delete(q.lanes, 0, 1)
+	l := q.rowCursors[0]
+	q.rowCursors = slices.Delete(q.rowCursors, 0, 1)
 	switch {
 	case err != nil:
-		dids, q.lanes = nil, append(q.lanes, l)
+		dids, q.rowCursors = nil, append(q.rowCursors, l)
 	case len(dids) >= n:
 		l.after = dids[len(dids)-1]
-		q.lanes = append(q.lanes, l)
+		q.rowCursors = append(q.rowCursors, l)
 	case l.again:
-		q.lanes = append(q.lanes, lane{shard: l.shard})
+		q.rowCursors = append(q.rowCursors, rowCursor{shard: l.shard})
 	}
 	for _, did := range dids {
 		if !d.claimedLocked(q, item{l.shard, did}) {
@@ -296,7 +296,7 @@ func (d *Dispatcher) read(p *pool, q *queue, from lane, n int) {
 // claimedLocked says whether the repo has a job. The row may outlive that job,
 // so it is looked for again afterwards.
 func (d *Dispatcher) claimedLocked(q *queue, it item) bool {
-	j := d.claims[claim{q.host, it.did}]
+	j := d.claims[repoAtHost{q.host, it.did}]
 	if j != nil {
 		j.again[q.class] = it.shard
 	}

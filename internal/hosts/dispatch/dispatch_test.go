@@ -104,9 +104,9 @@ const ms = time.Millisecond
 func TestEveryRowIsWorkedOnWheneverItAppears(t *testing.T) {
 	var running sync.Map
 	withRows(t, func(ctx context.Context, j *Job) bool {
-		_, twice := running.LoadOrStore(claim{j.Host, j.DID}, true)
+		_, twice := running.LoadOrStore(repoAtHost{j.Host, j.DID}, true)
 		assert.False(t, twice)
-		defer running.Delete(claim{j.Host, j.DID})
+		defer running.Delete(repoAtHost{j.Host, j.DID})
 		return fetch(ctx, j, rand.N(time.Minute), rand.N(80*ms), rand.N(80*ms), rand.N(20*ms))
 	}, func(t *testing.T, r *rows) {
 		rng := rand.New(rand.NewPCG(1, 1))

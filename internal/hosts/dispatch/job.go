@@ -46,7 +46,7 @@ func (d *Dispatcher) spawnNextLocked(p *pool, q *queue) {
 		return
 	}
 	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, pool: p, q: q, shard: it.shard}
-	d.claims[claim{j.Host, j.DID}] = j
+	d.claims[repoAtHost{j.Host, j.DID}] = j
 	q.jobs++
 	q.out++
 	q.asking++
@@ -207,7 +207,7 @@ func (j *Job) finish() {
 		d := j.d
 		j.timer.Stop()
 		j.releaseLocked()
-		delete(d.claims, claim{j.Host, j.DID})
+		delete(d.claims, repoAtHost{j.Host, j.DID})
 		if j.phase != working {
 			q.out--
 		}

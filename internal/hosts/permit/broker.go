@@ -31,11 +31,11 @@ type Broker struct {
 	kick    syncx.Signal
 
 	mu    sync.Mutex
-	links map[int]*link
+	links map[int]*conversation
 }
 
-// link is the conversation with one desk.
-type link struct {
+// conversation is the conversation with one desk.
+type conversation struct {
 	lines map[lineKey]*line
 	dirty map[lineKey]*line // those that the desk is out of date on
 
@@ -77,7 +77,7 @@ type waiter struct {
 
 // NewBroker returns the broker of a node. It works while Run does.
 func NewBroker(shardOf func(host string) int, send Send) *Broker {
-	return &Broker{node: rand.Uint64() | 1, shardOf: shardOf, send: send, kick: syncx.NewSignal(), links: map[int]*link{}}
+	return &Broker{node: rand.Uint64() | 1, shardOf: shardOf, send: send, kick: syncx.NewSignal(), links: map[int]*conversation{}}
 }
 
 // Node identifies this node to brokers and desks.
@@ -159,7 +159,7 @@ func (b *Broker) touchLocked(key lineKey) *line {
 	shard := b.shardOf(key.host)
 	k := b.links[shard]
 	if k == nil {
-		k = &link{lines: map[lineKey]*line{}, dirty: map[lineKey]*line{}}
+		k = &conversation{lines: map[lineKey]*line{}, dirty: map[lineKey]*line{}}
 		b.links[shard] = k
 	}
 	l := k.lines[key]
@@ -223,7 +223,7 @@ func (b *Broker) gather(now time.Time) (groups map[uint64]map[int]Request, waiti
 	return groups, waiting
 }
 
-func (k *link) news(now time.Time) []Want {
+func (k *conversation) news(now time.Time) []Want {
 	for key, l := range k.lines {
 		if n := l.overdue(now, k.session); n != l.stated {
 			l.stated, k.dirty[key] = n, l

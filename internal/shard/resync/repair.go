@@ -31,8 +31,8 @@ var (
 	errRecordLost = errors.New("the host has since replaced a record that we cannot read")
 )
 
-// link is one proven step between two trees. Its ops have no records.
-type link struct {
+// treeStep is one proven step between two trees. Its ops have no records.
+type treeStep struct {
 	from, to atp.CID
 	ops      []atp.Op
 }
@@ -51,14 +51,14 @@ func (j *Job) repair(x *verify.Export, head verify.Commit, state *actor.State) e
 func (j *Job) goBack(x *verify.Export, head verify.Commit, state *actor.State) error {
 	j.borrowFrom(x, state)
 	var after store.InboxKey
-	onward := map[atp.CID][]link{}
+	onward := map[atp.CID][]treeStep{}
 	for deadline := time.Now().Add(inboxGrace); ; {
 		err := j.eachWaiting(x, state.ID, &after, func(ev *verify.Event, c verify.Commit) {
 			if ops, prev, err := ev.Prove(); err == nil && ev.Kind == verify.KindCommit {
 				for i := range ops {
 					ops[i].Record = nil
 				}
-				onward[prev] = append(onward[prev], link{prev, c.Data, ops})
+				onward[prev] = append(onward[prev], treeStep{prev, c.Data, ops})
 			}
 		})
 		if err != nil {
@@ -76,8 +76,8 @@ func (j *Job) goBack(x *verify.Export, head verify.Commit, state *actor.State) e
 
 // wayBack finds the nearest tree after held that is complete in x. undo gives,
 // for each path that may differ, the CID that it has in held, or none.
-func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]link) (root atp.CID, undo map[string]atp.CID, err error) {
-	reached := map[atp.CID]link{held: {}}
+func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]treeStep) (root atp.CID, undo map[string]atp.CID, err error) {
+	reached := map[atp.CID]treeStep{held: {}}
 	for queue := []atp.CID{held}; len(queue) > 0; queue = queue[1:] {
 		root = queue[0]
 		if whole, err := x.Complete(root); errors.Is(err, verify.ErrDisk) {

@@ -8,21 +8,21 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// ground tells whether a connection is falling further behind the present. It
+// frameAges tells whether a connection is falling further behind the present. It
 // goes by the hosts' clocks, so only the median counts, and only its change.
-type ground struct {
+type frameAges struct {
 	times [15]int64 // of the last frames, in Unix milliseconds
 	seen  int
 	least int64 // of their age; 0 until it is first asked for
 }
 
-func (g *ground) see(h *verify.Header) {
+func (g *frameAges) see(h *verify.Header) {
 	g.times[g.seen%len(g.times)] = h.Time().UnixMilli()
 	g.seen++
 }
 
 // lost returns how much older the frames are than at their youngest.
-func (g *ground) lost(now time.Time) time.Duration {
+func (g *frameAges) lost(now time.Time) time.Duration {
 	times := g.times
 	recent := times[:max(1, min(g.seen, len(times)))]
 	slices.Sort(recent)
@@ -39,17 +39,17 @@ const (
 	slowRounds = 3
 )
 
-// slip watches for a connection that carries less than the stream's rate.
-type slip struct {
-	ground
+// slowWatch watches for a connection that carries less than the stream's rate.
+type slowWatch struct {
+	frameAges
 	roundAt   time.Time
 	roundSeen int
 	before    time.Duration // lost by then
-	rounds    int           // in a row that lost ground
+	rounds    int           // in a row in which it fell behind
 }
 
 // slow ends a round if one is due. A stream that pauses or is quiet says nothing about the connection.
-func (s *slip) slow(now time.Time, round time.Duration) bool {
+func (s *slowWatch) slow(now time.Time, round time.Duration) bool {
 	if now.Sub(s.roundAt) >= round {
 		if s.rounds++; s.seen-s.roundSeen < len(s.times) {
 			s.rounds = 0

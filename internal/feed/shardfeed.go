@@ -35,13 +35,13 @@ const (
 	smallGrantBytes = 32 << 10
 )
 
-// lane is one shard of a subscription.
-type lane struct {
+// shardFeed is one shard of a subscription.
+type shardFeed struct {
 	shard  int
 	from   changelog.Position // as given
 	opened chan struct{}      // closed once req is set
 
-	// req belongs to the lane's goroutine while away is set, and otherwise to the reader, like the rest.
+	// req belongs to the shard feed's goroutine while away is set, and otherwise to the reader, like the rest.
 	req       changelog.Request
 	away      bool
 	finished  bool // reading history
@@ -63,14 +63,14 @@ type lane struct {
 	wake syncx.Signal
 }
 
-// makeDue has the reader look at the lane.
-func (l *lane) makeDue() {
+// makeDue has the reader look at the shard feed.
+func (l *shardFeed) makeDue() {
 	l.due.Store(true)
 	l.wake.Raise()
 }
 
-// readPages takes a lane from its replica's pages until it is at the end of the log.
-func (r *Reader[T]) readPages(l *lane) error {
+// readPages takes a shard feed from its replica's pages until it is at the end of the log.
+func (r *Reader[T]) readPages(l *shardFeed) error {
 	select {
 	case <-l.opened:
 	case <-r.sub.ctx.Done():
@@ -100,7 +100,7 @@ func (r *Reader[T]) readPages(l *lane) error {
 }
 
 // readPage returns with a turn held, unless it carries a change on.
-func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
+func (r *Reader[T]) readPage(l *shardFeed) (c Chunk[T], err error) {
 	ctx, turn := r.sub.ctx, int64(l.req.MaxBytes)
 	keptTurn := func() bool { return true }
 	if l.req.Path == "" {
@@ -138,11 +138,11 @@ func (r *Reader[T]) readPage(l *lane) (c Chunk[T], err error) {
 	return c, err
 }
 
-// chunkOf moves the lane past a page.
-func (r *Reader[T]) chunkOf(l *lane, page changelog.Page) Chunk[T] {
+// chunkOf moves the shard feed past a page.
+func (r *Reader[T]) chunkOf(l *shardFeed, page changelog.Page) Chunk[T] {
 	l.req.From, l.req.Path, l.req.Seen = page.Next, page.Path, max(l.req.Seen, page.Seen)
 	l.loads = max(l.loads, page.Loads)
-	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, lane: l}
+	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, feed: l}
 	if len(page.Items) > 0 {
 		r.sub.acks.sent(l.shard, page.Next)
 		c.value = sync.OnceValues(func() (T, error) {
@@ -155,13 +155,13 @@ func (r *Reader[T]) chunkOf(l *lane, page changelog.Page) Chunk[T] {
 	return c
 }
 
-// historyRead reports whether a lane that reads only history has had it all.
-func (r *Reader[T]) historyRead(l *lane) bool {
+// historyRead reports whether a shard feed that reads only history has had it all.
+func (r *Reader[T]) historyRead(l *shardFeed) bool {
 	return r.sub.history && !l.grantedAt.IsZero() && l.req.From.Loads >= l.end && l.req.Path == ""
 }
 
 // nextGrant sizes a grant by how the last one went.
-func (l *lane) nextGrant() uint32 {
+func (l *shardFeed) nextGrant() uint32 {
 	history, usual := l.req.From.Loads < l.loads, futureGrantFor
 	if history {
 		usual = historyGrantFor
@@ -179,8 +179,8 @@ func (l *lane) nextGrant() uint32 {
 	return l.grant
 }
 
-// askForRepos has a lane that is at the end of its log granted more, if it is running out.
-func (r *Reader[T]) askForRepos(l *lane) {
+// askForRepos has a shard feed that is at the end of its log granted more, if it is running out.
+func (r *Reader[T]) askForRepos(l *shardFeed) {
 	has := l.req.From.Loads
 	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
 		return

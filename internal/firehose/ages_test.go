@@ -12,7 +12,7 @@ import (
 func TestOnlyAConnectionThatKeepsLosingGroundIsSlow(t *testing.T) {
 	// firstSlow plays 20 s of frames of the given ages, a fifth from hosts with wrong clocks. A negative age sends none.
 	firstSlow := func(age func(at time.Duration) time.Duration) time.Duration {
-		var s slip
+		var s slowWatch
 		start := time.Unix(1e9, 0)
 		for i := range 1000 {
 			at := time.Duration(i) * 20 * ms
