@@ -68,3 +68,51 @@ Backfill was profiled again (seed 3105: 1.48M records/s, 4.5 µs each) and left 
 The replay benchmark spent 2.3 s of its client's one core searching messages for their cursors. With that gone it took 8.4 s for about 4.6M records on a shared machine,
 against 7.8 and 10.6 before, so the client was not the limit. The node used under 3 cores; we suspect the disk and the one repo of a million records, and did not isolate them.
 `getRepo` of that repo is 2.3 s of one core, a third of it hashing. A three-word search spreads 130 ms of point reads over 64 shards. None was changed.
+
+## With libsecp256k1, the change log and layers
+
+The aims became 120 µs and eight times Tap's rate. **A commit takes 134 to 147 µs, and the rate is 6 to 7.7 times Tap's, so both are missed.**
+
+This profile is of five busy cores of a small machine, at 28,000 commits/s to 400 repos. The roofline is arithmetic: what the step would cost with its data in the cache and no hand-offs.
+
+| Step | µs | Roofline |
+|---|---|---|
+| The signature | 55 | 53 |
+| The proof and the commit's block, of which SHA-256 is 9 | 23 | 18 |
+| Taking in the frame, and giving it to its repo | 9 | 3 |
+| Old records, which the change log now needs for every update and delete | 7 | 3 |
+| The change, its log row and its state | 15 | 4 |
+| Raft, the memtable, flushes and compactions | 13 | 5 |
+| The log's tail, rendering, sending and acks | 13 | 5 |
+| Goroutines and turns | 8 | 1 |
+| The collector | 4 | 1 |
+| The rest | 7 | |
+| All | 154 | 93 |
+
+So 120 is possible, but only by halving each of seven steps, in none of which any function of ours takes 4 µs. Most of the excess is cache misses: a commit makes 80 objects and 16 KB, and four or five
+goroutines touch them. With busy neighbours the signature stayed at 42 to 46 µs while the rest went from 100 to between 140 and 175.
+
+| Tried | Result |
+|---|---|
+| A shard's queues share goroutines (`syncx.Runner`) | Nothing that shows here: 2.92 times the signature before, 2.86 after. Near saturation most commits wait for a turn, and each wait needs a goroutine. It was kept for listings, whose rows never wait. |
+| No allocation in the calls to the library, and smaller first buffers | About 1.5 KB less for a commit. Not timed apart. |
+| Huge pages for Pebble, by glibc's tunable | Within the noise again, in three pairs of loads |
+
+**Overload costs more than its size.** At 54,000 commits/s one run took 170 µs each, and another fell behind altogether. With a few hundred repos nearly every frame joins a busy queue and counts only for its size,
+so up to 2 GB wait on the heap. In one such profile page faults took 42 µs a commit and marking 19. Counting those frames in full would end that, but then one repo that works off its inbox holds up its shard. It was not changed.
+Traffic over many repos should not meet this, since a shard then has about 64 frames in hand.
+
+## One repo with a long backlog
+
+Commits of 40 ops crawled under the race detector. Each old record and each of the app's reads searched all of the repo's unapplied writes (41% of its queue's time), and each of the app's reads opened the shard's list of layers (19%).
+The writes are now indexed when first searched, so a repo that never looks back pays nothing. A commit opens the layers once. A large change still opens them for each read, or it would hold memtables for minutes.
+
+`BenchmarkBacklog`, in µs a commit, one run each on six busy cores:
+
+| Commits | 80 records: before | After | 8,000 records: before | After |
+|---|---|---|---|---|
+| 500 | 1,263 | 401 | 1,819 | 736 |
+| 2,000 | 992 | 345 | 2,564 | 839 |
+| 8,000 | not run | 276 | not run | 1,119 |
+
+The last column still rises by half over sixteen times the job. What is left there is seeks in the store, which has more in it by then; that was not isolated.

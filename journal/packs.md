@@ -47,3 +47,8 @@ tries the last record's offsets. With an unrolled loop for the bits it is 3.2%, 
 
 zstd is now the largest cost, at a fifth. Its 256 KB table goes cold when a goroutine yields and resumes on another core, and with no yielding its search took about a quarter less in one run.
 The yielding protects live lag, so it stays.
+
+## Small packs
+
+That cold table is all the cost of a small repo's pack: 34 µs for 7 records and 63 for 14, about as much as the signature. Packs of up to 4 KB now use S2, whose table follows its input, and they left the profile's first fifty rows.
+S2 has no entropy coder. A node's directory, Raft log included, grew from about 525 to 585 bytes a record in a load of nothing but such repos. By arithmetic that is at most 16 GB for 40M repos.

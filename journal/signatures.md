@@ -66,3 +66,5 @@ and 63 to 71 without. That is 0.41 of the time, the same ratio as the linked lib
 and there was nothing for the other way to win.
 
 The context comes from `secp256k1_context_create`, not from the static one, which versions before 0.2 lack. The tests run every vector through both libraries.
+
+The library also decompresses keys, which voi does in 14 to 18 µs for each entry of the directory's export. It is given only the 33-byte form, since it would also accept the hybrid one.

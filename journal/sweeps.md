@@ -79,3 +79,6 @@ was that the ranges raced for each turn, so a page could come early in one listi
 keeps the order when the ranges are cut again. Thirty runs then gave 21 minutes each, also after the first listing.
 
 For 46M repos this is 38,000 rows/s over the cluster (arithmetic); what that costs in CPU beside a burst was not measured.
+
+`quiet/never` has since run that host at full size and in real time. The last of 200 lost commits was repaired after 24.6 minutes, not 21, and a listing took 1,230 s.
+A listing was already under way at the loss, and had begun under the higher limit of the load. One request was refused, as the limit fell.
