@@ -196,7 +196,7 @@ func TestEachKindOfMessage(t *testing.T) {
 func TestResumingFromAnyEventMissesNothing(t *testing.T) {
 	f, r := start(t, -1), rand.New(rand.NewPCG(1, 2))
 	const perShard = 300
-	began := time.Now().Add(-time.Hour)
+	began := time.Now().Add(-time.Hour).Truncate(time.Second) // Events are counted on from a cursor's microseconds.
 	for shard, s := range f.shards {
 		s.Update(func(u changelog.Update, _ *changelog.Consumers) {
 			u.Now, u.Header.Changes.Head = began, 1
