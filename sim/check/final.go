@@ -71,11 +71,29 @@ func (f *Final) served(repo int) sim.Rev {
 
 // Listing checks every repo's revision and visibility in listRepos.
 func (f *Final) Listing(ctx context.Context) error {
-	// Working out a true head takes longer than listing it, so the cores share that.
+	// Working out a true head takes longer than listing it, so the cores share the pages while the next is asked for.
 	var heads errgroup.Group
 	heads.SetLimit(runtime.GOMAXPROCS(0))
 	err := f.list(ctx, &heads)
 	return cmp.Or(heads.Wait(), err)
+}
+
+type listedRepo struct {
+	DID, Head, Rev string
+	Active         *bool
+}
+
+func (row listedRepo) hidden() bool { return row.Active != nil && !*row.Active }
+
+func (f *Final) compareHeads(rows []listedRepo) error {
+	for _, row := range slices.DeleteFunc(rows, listedRepo.hidden) {
+		repo, _ := f.Net.Lookup(row.DID)
+		want := f.served(repo.Index)
+		if head, _ := repo.Head(); row.Rev != want.String() || want == repo.State().Rev && row.Head != head.String() {
+			return fmt.Errorf("listRepos: %s is at %q with head %s, want %q with %s", describe(repo), row.Rev, row.Head, want, head)
+		}
+	}
+	return nil
 }
 
 func (f *Final) list(ctx context.Context, heads *errgroup.Group) error {
@@ -83,10 +101,7 @@ func (f *Final) list(ctx context.Context, heads *errgroup.Group) error {
 	for turn, cursor := 0, ""; turn == 0 || cursor != ""; turn++ {
 		var page struct {
 			Cursor string
-			Repos  []struct {
-				DID, Head, Rev string
-				Active         *bool
-			}
+			Repos  []listedRepo
 		}
 		if err := f.call(ctx, f.node(turn)+"/xrpc/com.atproto.sync.listRepos?limit=1000"+cursorParam(cursor), nil, &page); err != nil {
 			return err
@@ -96,18 +111,9 @@ func (f *Final) list(ctx context.Context, heads *errgroup.Group) error {
 			if !ok || listed[repo.Index] {
 				return fmt.Errorf("listRepos: %s is unknown or listed twice", row.DID)
 			}
-			if row.Active != nil && !*row.Active {
-				continue
-			}
-			listed[repo.Index] = true
-			heads.Go(func() error {
-				want := f.served(repo.Index)
-				if head, _ := repo.Head(); row.Rev != want.String() || want == repo.State().Rev && row.Head != head.String() {
-					return fmt.Errorf("listRepos: %s is at %q with head %s, want %q with %s", describe(repo), row.Rev, row.Head, want, head)
-				}
-				return nil
-			})
+			listed[repo.Index] = !row.hidden()
 		}
+		heads.Go(func() error { return f.compareHeads(page.Repos) })
 		if page.Cursor == cursor && cursor != "" {
 			return fmt.Errorf("listRepos: cursor %q came back", cursor)
 		}
