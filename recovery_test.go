@@ -100,25 +100,69 @@ func TestAConsumerEndsExactAfterARestoreThatLostWhatTheNetworkDoesNotRepeat(t *t
 	require.Equal(t, repos, lateByAck.replaced, "it may have had any of them")
 }
 
-func TestJetstreamSendsANewAccountThatTheMirrorHadToFetch(t *testing.T) {
-	t.Parallel()
-	m := mirrortest.Start(t, mirrortest.Small(6, 0), atmirror.Config{})
+// jetstream is a client of /subscribe, from the start of the log.
+type jetstream struct {
+	*websocket.Conn
+	t *testing.T
+}
+
+func dialJetstream(t *testing.T, m *mirrortest.Mirror) jetstream {
 	conn, resp, err := websocket.DefaultDialer.Dial("ws://"+m.Addr()+"/subscribe?cursor=1", nil)
 	require.NoError(t, err)
 	resp.Body.Close()
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	return jetstream{conn, t}
+}
+
+type jetstreamEvent struct {
+	DID, Kind string
+	Commit    struct{ Operation, Collection, RKey string }
+	Account   struct {
+		Active bool
+		Status string
+	}
+}
+
+func (j jetstream) next() (event jetstreamEvent) {
+	require.NoError(j.t, j.ReadJSON(&event))
+	return event
+}
+
+// expectCreates reads a create for each of a repo's records, of which the first has been read.
+func (j jetstream) expectCreates(repo sim.Repo, event jetstreamEvent) {
+	records, _ := repo.Records(repo.State().Rev)
+	n := 0
+	for want := range records {
+		if n++; n > 1 {
+			event = j.next()
+		}
+		require.Equal(j.t, []string{repo.DID(), "create", string(want.Path)}, []string{event.DID, event.Commit.Operation, event.Commit.Collection + "/" + event.Commit.RKey})
+	}
+}
+
+func TestJetstreamSendsANewAccountThatTheMirrorHadToFetch(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, mirrortest.Small(6, 0), atmirror.Config{})
+	stream := dialJetstream(t, m)
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "create", Silent: true}))
 	repo := m.Net.Repo(m.Net.NumRepos() - 1)
 	require.NoError(t, m.Track(t.Context(), []string{repo.DID()}))
+	stream.expectCreates(repo, stream.next())
+}
 
-	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
-	records, _ := repo.Records(repo.State().Rev)
-	for want := range records {
-		var event struct {
-			DID    string
-			Commit struct{ Operation, Collection, RKey string }
-		}
-		require.NoError(t, conn.ReadJSON(&event))
-		require.Equal(t, []string{repo.DID(), "create", string(want.Path)}, []string{event.DID, event.Commit.Operation, event.Commit.Collection + "/" + event.Commit.RKey})
+func TestJetstreamSendsAnAccountThatReturnsAfterItsPurge(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, mirrortest.Small(5, 0), atmirror.Config{})
+	stream, repo := dialJetstream(t, m), m.Net.Repo(1)
+	require.NoError(t, m.Untrack(t.Context(), []string{repo.DID()}))
+	require.Equal(t, "untracked", stream.next().Account.Status)
+
+	require.NoError(t, m.Track(t.Context(), []string{repo.DID()}))
+	event, active := stream.next(), false
+	for ; event.Kind != "commit"; event = stream.next() {
+		active = active || event.Account.Active
 	}
+	require.True(t, active, "its records came while it stood as gone")
+	stream.expectCreates(repo, event)
 }

@@ -21,8 +21,11 @@ const (
 	formUnsure               // a change from a damaged copy, whose ops may be too few or wrong
 )
 
-// youngBit is stored with the form.
-const youngBit = 0x80
+// These bits are stored with the form.
+const (
+	youngBit    = 0x80
+	returnedBit = 0x40
+)
 
 // Entry is one row of the log.
 type Entry struct {
@@ -30,6 +33,8 @@ type Entry struct {
 	form form
 	// young marks the first load of an account that is newer than the log.
 	young bool
+	// returned marks the first load or commit of an account that had been purged.
+	returned bool
 	// end is the size of the log up to and with this entry.
 	end uint64
 
@@ -50,6 +55,9 @@ func (e *Entry) append(dst []byte) []byte {
 	first := byte(e.form)
 	if e.young {
 		first |= youngBit
+	}
+	if e.returned {
+		first |= returnedBit
 	}
 	dst = binary.AppendUvarint(append(dst, first), e.end)
 	if e.form == formNotice {
@@ -79,7 +87,8 @@ func appendUvarints(dst []byte, numbers ...uint64) []byte {
 func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	d := decoder{rest: row}
 	first := d.take(1)[0]
-	e.At, e.form, e.young, e.end = position, form(first&^youngBit), first&youngBit != 0, d.uvarint()
+	e.At, e.form, e.end = position, form(first&^(youngBit|returnedBit)), d.uvarint()
+	e.young, e.returned = first&youngBit != 0, first&returnedBit != 0
 	if e.form == formNotice {
 		e.consumer, e.upTo, e.loads = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
 		return e, d.err
@@ -114,7 +123,7 @@ func (e *Entry) Summarize() {
 // plain reports whether the entry is a commit whose consumers follow from their positions alone.
 // A repo that was withheld always has another kind of entry before its next commit.
 func (e *Entry) plain() bool {
-	return e.form == formChange && e.part.Kind == app.Commit && e.before.Hidden == 0 && e.run == 0
+	return e.form == formChange && e.part.Kind == app.Commit && e.before.Hidden == 0 && e.run == 0 && !e.returned
 }
 
 // ops yields the entry's ops, at least those from a path on.

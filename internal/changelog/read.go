@@ -23,7 +23,7 @@ var (
 // Request asks for what follows a position.
 type Request struct {
 	// Consumer needs no Spec. If it has no ID, the reader gets every entry as it is,
-	// and the first loads only of new accounts.
+	// and the first loads only of new accounts and of those that return.
 	Consumer   store.Consumer
 	Connection store.Connection
 	Filter     Filter
@@ -192,11 +192,7 @@ func (r *reader) take(e *Entry) (err error) {
 		return r.takeGrant(e)
 	case !wanted:
 	case r.Consumer.ID == 0:
-		if e.form != formLoad && e.form != formRepaired {
-			err = r.sendEntry(e)
-		} else if e.young {
-			err = r.sendYoung(e)
-		}
+		err = r.takeNews(e)
 	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):
 		err = r.takeChange(e)
 	}

@@ -99,6 +99,7 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 	e.At, e.young = Tick(log, u.Now), d.oldest > max(log.Began, log.Start)
 	if p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot) {
 		log.Loads++
+		e.returned = repo.Load != 0
 		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
 		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID})
 	}

@@ -10,7 +10,8 @@ import (
 
 // A reader without a consumer wants what happens, and not what was there before. A first load is
 // the former if the account is young: all that it has was written while the log was being kept.
-// Its commits would then have been in the log, had they come before its download.
+// Its commits would then have been in the log, had they come before its download. So is the
+// load of an account that returns after a purge, at which the reader was told to forget it.
 
 // youngFor bounds the records that are read to find out that an account is old.
 const youngFor = 7 * 24 * time.Hour
@@ -30,8 +31,29 @@ func oldest(c *app.Change) uint64 {
 	return PositionAt(first.Time())
 }
 
-// sendYoung sends a young account's first load.
-func (r *reader) sendYoung(e *Entry) error {
+// takeNews deals with an entry for a reader without a consumer.
+func (r *reader) takeNews(e *Entry) error {
+	if e.returned && r.Page.Path == "" {
+		if r.view.Reader == nil {
+			return errNeedsStore
+		}
+		status := e.part
+		status.Kind = app.Status
+		if err := r.send(status, e.At, decodeOps(nil), fromRow); err != nil {
+			return err
+		}
+	}
+	switch {
+	case e.form != formLoad && e.form != formRepaired:
+		return r.sendEntry(e)
+	case e.young || e.returned:
+		return r.sendLoad(e)
+	}
+	return nil
+}
+
+// sendLoad sends the records of a first load.
+func (r *reader) sendLoad(e *Entry) error {
 	if r.view.Reader == nil {
 		return errNeedsStore
 	}
