@@ -34,3 +34,10 @@ the checkers allow a bounded time. The simulator's counts that time in answered 
 nodes that disagreed would undo each other's work. Larkfeed therefore has a version 2. Listing both versions would have made every new mirror build both for good, and listing
 only the new one would have left an upgraded mirror without answers for the whole rebuild. `Previous` is the third way: fed where it exists, never built, and dropped
 three seconds after its successor goes live, since readers keep their choice of version for one.
+
+## A damaged copy
+
+At first a damaged copy was not withdrawn, since its deletes would be partly false. But a hidden account is not fetched, so nothing could repair it, and all its
+records stayed counted with no alert that said so. It is now withdrawn as far as it can be read, like a purge, and `AppInexact` is raised. The price is that an account
+that returns has its unreadable records counted twice, where waiting would have ended exact. To be exact both times, the mirror would have to keep what it could read, and
+which apps had lost just that. Damage on every replica is too rare for that, and a new version of the app mends it.

@@ -5,8 +5,9 @@ import "encoding/binary"
 // An app may ask for active accounts only. It then loses a hidden account's records, and
 // counts among State.Skipped, so that a replay gives them back when the account returns.
 
-// NeedsWithdrawal reports whether such an app is to lose the records now. Deletes from a damaged copy would be partly false.
-func (s *State) NeedsWithdrawal() bool { return s.Withdraw && !s.Active() && !s.Damaged }
+// NeedsWithdrawal reports whether such an app is to lose the records now. A damaged copy is no
+// reason to wait, since a hidden account is not fetched and so cannot be repaired.
+func (s *State) NeedsWithdrawal() bool { return s.Withdraw && !s.Active() }
 
 // Told follows each time that the apps hear of the account. activeOnly are the apps of that kind.
 func (r *Repo) Told(activeOnly AppSet) {

@@ -124,7 +124,7 @@ var rules = []struct {
 	}},
 	{"AppInexact", Warning, func(s *Status, raise raiser) {
 		for _, a := range s.apps {
-			raise(a.Inexact > 0, "version %d of app %s may count wrongly, since %d repos were deleted or resynced while damaged; raise its version", a.Version, a.Name, a.Inexact)
+			raise(a.Inexact > 0, "version %d of app %s may count wrongly, since %d repos were deleted, hidden or resynced while damaged; raise its version", a.Version, a.Name, a.Inexact)
 		}
 	}},
 	{"HostTooSlow", Warning, func(s *Status, raise raiser) {

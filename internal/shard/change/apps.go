@@ -19,7 +19,7 @@ import (
 func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) (err error) {
 	s := p.shard
 	p.repo = base.ID
-	if base.Damaged && (change.Kind == app.Purge || change.Kind == app.Snapshot && change.Rev != base.Rev) {
+	if base.Damaged && (change.Kind == app.Purge || change.Kind == app.Withdraw || change.Kind == app.Snapshot && change.Rev != base.Rev) {
 		p.unsure = change.DID
 	}
 	ahead := &draftAhead{Prepared: p, base: base, pending: pending}
