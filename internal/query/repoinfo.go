@@ -169,7 +169,7 @@ func nextStep(s *actor.State) (string, actor.Time) {
 		return "fetch it from the seed mirror", s.FetchAt
 	case s.NeedsFetch():
 		return fmt.Sprintf("fetch it from its host, in the queue for %s", queue), s.FetchAt
-	case s.HintAt != 0:
+	case s.HintAt != 0 && s.Active():
 		return "fetch it unless the stream brings the listed commit", s.HintAt
 	}
 	return "", 0
