@@ -100,6 +100,9 @@ func TestAnUpgradeSurvivesPowerLoss(t *testing.T) {
 			}
 			require.NoError(t, engine.Close())
 			n := min(*powerLosses, len(left))
+			if testing.Short() {
+				n = 1
+			}
 			for i := range n {
 				at := (2*i + 1) * len(left) / (2 * n)
 				t.Run(fmt.Sprintf("sync %d of %d", at, len(left)), func(t *testing.T) {
