@@ -22,7 +22,7 @@ const (
 // Lateness is how much later than usual live commits are. A slow disk, a distant replica or a wrong
 // clock makes even the best of them late, and holding other work back would not change that.
 type Lateness struct {
-	// OnTheWay is the rise in the median age of commits as they arrive. Downloads share the network
+	// OnTheWay is the rise in the median age of the latest source's commits as they arrive. Downloads share the network
 	// with the stream, and frames then wait where the node's own lag cannot see them.
 	OnTheWay time.Duration
 	// OnTheNode is the rise in the time from a commit's arrival until it is applied, for nine entries in ten.
@@ -79,19 +79,30 @@ func (g *gauge) read(now time.Time) time.Duration {
 }
 
 // Observe takes the lag of the newest commit in an entry that has been applied.
-func (p *Pacer) Observe(lag time.Duration, now time.Time) { p.sample(&p.lag, lag, now) }
-
-// Arrived takes the age of a commit that has just come in, by its host's clock.
-func (p *Pacer) Arrived(age time.Duration, now time.Time) { p.sample(&p.age, age, now) }
-
-func (p *Pacer) sample(g *gauge, d time.Duration, now time.Time) {
+func (p *Pacer) Observe(lag time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.sampleLocked(&p.lag, lag, now)
+}
+
+// Arrived takes the age of a commit that has just come in from a source, by its host's clock.
+func (p *Pacer) Arrived(source string, age time.Duration, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ages[source] == nil {
+		p.ages[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory}
+	}
+	p.sampleLocked(p.ages[source], age, now)
+}
+
+func (p *Pacer) sampleLocked(g *gauge, d time.Duration, now time.Time) {
 	g.add(d, now)
 	if elapsed := now.Sub(p.judgedAt); elapsed >= period {
 		p.judgedAt = now
 		p.lag.judge(now)
-		p.age.judge(now)
+		for _, age := range p.ages {
+			age.judge(now)
+		}
 		if p.lag.roseAt.Equal(now) && p.lag.rise > overloadLateness {
 			p.overloadedAt = now
 		}
@@ -107,7 +118,11 @@ func (p *Pacer) Behind(now time.Time) {
 }
 
 func (p *Pacer) latenessLocked(now time.Time) Lateness {
-	return Lateness{OnTheWay: p.age.read(now), OnTheNode: p.lag.read(now)}
+	l := Lateness{OnTheNode: p.lag.read(now)}
+	for _, age := range p.ages {
+		l.OnTheWay = max(l.OnTheWay, age.read(now))
+	}
+	return l
 }
 
 // Lateness is as of the last tenth of a second. It is zero while too few commits come to tell.

@@ -57,7 +57,8 @@ type Pacer struct {
 	flowingAt                  atomic.Pointer[time.Time]
 
 	mu           sync.Mutex
-	lag, age     gauge
+	lag          gauge
+	ages         map[string]*gauge // by source
 	judgedAt     time.Time
 	behindAt     time.Time
 	overloadedAt time.Time
@@ -83,7 +84,7 @@ func New() *Pacer {
 		link:          newBucket(),
 		starts:        semaphore.NewWeighted(1),
 		lag:           gauge{quantile: 0.9, least: 1, memory: lagMemory},
-		age:           gauge{quantile: 0.5, least: ageSamples, memory: ageMemory},
+		ages:          map[string]*gauge{},
 		share:         float64(cores) / 4,
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)

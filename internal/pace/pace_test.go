@@ -52,7 +52,9 @@ func TestBackfillYieldsToALateStreamButNotToWrongClocks(t *testing.T) {
 		age := func(late time.Duration) func(int) {
 			return func(i int) {
 				// Our clock is an hour fast, and a fifth of the hosts' are far off.
-				p.Arrived(time.Hour+late+[]time.Duration{0, 5 * ms, 20 * ms, 40 * ms, time.Duration(i%3-1) * 24 * time.Hour}[i%5], time.Now())
+				p.Arrived("a busier relay, on time", 0, time.Now())
+				p.Arrived("a busier relay, on time", 0, time.Now())
+				p.Arrived("relay", time.Hour+late+[]time.Duration{0, 5 * ms, 20 * ms, 40 * ms, time.Duration(i%3-1) * 24 * time.Hour}[i%5], time.Now())
 			}
 		}
 		require.Zero(t, pausedShare(p, 5*time.Second, age(0)))

@@ -89,7 +89,7 @@ func (s *stream) pump(placed func()) error {
 			}
 			l.awaitDate(ev.Rev)
 			if i == 0 && ev.Kind == verify.KindCommit {
-				l.env.Pacer.Arrived(clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
+				l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 			}
 			weight := int64(len(f.Data))
 			running, hints := l.isRunning(ev.DID)
