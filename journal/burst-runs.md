@@ -29,7 +29,7 @@ runs, the export and the sink ends at "engine, shard: let no page of a change lo
   The simulator was late by a similar amount, and that counts as lag, so these runs cannot say how much of the rise is the nodes'.
 - We suspected the simulator's new code. But these nodes under the first release's simulator, in one run on a busy machine (seed 5301), had a p99 of 0.96 s
   with the simulator 0.67 s late. An untested guess is that faster nodes spend each host's 10 s allowance at once, which fills the simulator's cores.
-  Serving the exports and the stream from separate cores would test it.
+  Serving the exports and the stream from separate cores would test it. [one-share.md](one-share.md) has what was found.
 
 ## The rebuild
 
