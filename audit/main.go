@@ -19,19 +19,21 @@ import (
 )
 
 type recordCommand struct {
-	File     string        `arg:"" help:"Where to write the record."`
-	Nodes    []string      `required:"" help:"HTTP addresses of all nodes that there will be, as host:port."`
-	Password string        `env:"ATMIRROR_PASSWORD" help:"The nodes' password."`
-	Address  string        `default:"127.0.0.1" help:"IP address at which the nodes reach the network."`
-	Port     int           `default:"3000" help:"The relay's port. The directory's is two higher, and the hosts take 20 more."`
-	Seed     uint64        `required:"" help:"Decides the repos and the traffic."`
-	Rate     float64       `default:"15000" help:"Commits a second."`
-	For      time.Duration `default:"8m" help:"Length of the traffic. Ctrl-C ends it early."`
-	Repos    int           `default:"60000" help:"Accounts. The hosts' limits make their backfill last as long as the traffic."`
-	Records  int           `default:"300" help:"Median size of the repos that get traffic, which decides the frame size."`
-	Relays   int           `default:"1" help:"Relays, each with a part of the hosts. The further ones take the ports after the hosts'."`
-	Late     time.Duration `default:"1m" help:"When the third consumer joins."`
-	Settle   time.Duration `default:"10m" help:"How long the mirror may take to match the quiet network."`
+	File      string        `arg:"" help:"Where to write the record."`
+	Nodes     []string      `required:"" help:"HTTP addresses of all nodes that there will be, as host:port."`
+	Password  string        `env:"ATMIRROR_PASSWORD" help:"The nodes' password."`
+	Address   string        `default:"127.0.0.1" help:"IP address at which the nodes reach the network."`
+	Port      int           `default:"3000" help:"The relay's port. The directory's is two higher, and the hosts take 20 more."`
+	Seed      uint64        `required:"" help:"Decides the repos and the traffic."`
+	Rate      float64       `default:"15000" help:"Commits a second."`
+	For       time.Duration `default:"8m" help:"Length of the traffic. Ctrl-C ends it early."`
+	Repos     int           `default:"60000" help:"Accounts. The hosts' limits make their backfill last as long as the traffic."`
+	Records   int           `default:"300" help:"Median size of the repos that get traffic, which decides the frame size."`
+	Relays    int           `default:"1" help:"Relays, each with a part of the hosts. The further ones take the ports after the hosts'."`
+	Late      time.Duration `default:"1m" help:"When the third consumer joins."`
+	OrdersFor time.Duration `help:"How long the operator erases and hides accounts. Default: as long as the traffic."`
+	Gap       time.Duration `help:"When the relay is down for 2 s, and loses its replay window. Default: never."`
+	Settle    time.Duration `default:"10m" help:"How long the mirror may take to match the quiet network."`
 }
 
 func (c *recordCommand) network() sim.Config {
@@ -53,6 +55,9 @@ func (c *recordCommand) network() sim.Config {
 	for i, kind := range []string{"drop", "duplicate", "reorder", "tamper-signature", "tamper-ops", "forge", "lose-last"} {
 		cfg.Faults = append(cfg.Faults, sim.Fault{Kind: kind, At: sim.Duration(time.Duration(i+2) * time.Second), Every: sim.Duration(window)})
 	}
+	if c.Gap > 0 {
+		cfg.Faults = append(cfg.Faults, sim.Fault{Kind: "relay-expire", At: sim.Duration(c.Gap)})
+	}
 	return cfg
 }
 
@@ -61,7 +66,8 @@ func (c *recordCommand) Run() error {
 	defer stop()
 	context.AfterFunc(interrupted, stop) // so that a second one ends the process
 	rec, err := record.Run(context.Background(), record.Config{
-		Network: c.network(), Nodes: c.Nodes, Password: c.Password, Late: c.Late, Settle: c.Settle, Stop: interrupted.Done(),
+		Network: c.network(), Nodes: c.Nodes, Password: c.Password, Late: c.Late, OrdersFor: c.OrdersFor,
+		Settle: c.Settle, Stop: interrupted.Done(),
 	})
 	if err != nil {
 		return err
@@ -71,7 +77,7 @@ func (c *recordCommand) Run() error {
 
 type judgeCommand struct {
 	File    string `arg:"" help:"A record."`
-	Marks   []byte `type:"filecontent" help:"File with a line for each fault or procedure: Unix time; promised lag, - or restore; name."`
+	Marks   []byte `type:"filecontent" help:"File with a line for each fault or procedure: Unix time; promised lag, -, backup or restore; name."`
 	Verbose bool   `help:"First print every connection, failed request and second."`
 }
 

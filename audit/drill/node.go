@@ -25,6 +25,7 @@ type node struct {
 	index      int
 	disk, copy disk
 	rules      []string // of routing, which cut it off
+	backups    int
 
 	process, clone atomic.Pointer[process]
 }
@@ -64,9 +65,11 @@ var verbs = map[string]func(n *node, group []int) error{
 	},
 	"stop-clone": func(n *node, _ []int) error { return n.clone.Load().end(syscall.SIGTERM) },
 
-	"drain":  func(n *node, _ []int) error { return n.administer("drain") },
-	"remove": func(n *node, _ []int) error { return n.administer("remove") },
-	"backup": func(n *node, _ []int) error { return n.run("backup", n.backup(), "--node", httpAddress(n.index)) },
+	"drain":             func(n *node, _ []int) error { return n.administer("drain") },
+	"remove":            func(n *node, _ []int) error { return n.administer("remove") },
+	"backup":            func(n *node, _ []int) error { return n.takeBackup(n.index) },
+	"backup-changes":    func(n *node, _ []int) error { return n.takeBackup((n.index+1)%nodeCount, "--base", n.backup()) },
+	"export-exclusions": func(n *node, _ []int) error { return n.exportExclusions() },
 	"restore": func(n *node, _ []int) error {
 		return n.run(append([]string{"restore", n.backup(), "--data", n.disk.data()}, peerFlags(peerAddress(n.index))...)...)
 	},
@@ -80,8 +83,26 @@ func peerFlags(listen string) []string {
 	return []string{"--peer-listen", listen, "--join", strings.Join(all, ",")}
 }
 
-func (n *node) name() string   { return fmt.Sprint("node", n.index) }
-func (n *node) backup() string { return filepath.Join(n.scratch, "backup") }
+func (n *node) name() string { return fmt.Sprint("node", n.index) }
+
+// backup names the node's newest backup.
+func (n *node) backup() string { return filepath.Join(n.scratch, fmt.Sprint("backup", n.backups)) }
+
+func (d *drill) exclusions() string { return filepath.Join(d.Out, "exclusions.csv") }
+
+func (n *node) takeBackup(from int, flags ...string) error {
+	n.backups++
+	return n.run(append([]string{"backup", n.backup(), "--node", httpAddress(from)}, flags...)...)
+}
+
+// exportExclusions saves the list with which every node is started from then on.
+func (n *node) exportExclusions() error {
+	list, err := exec.Command(n.Larkfeed, "exclusions", "export", "--node", httpAddress(n.index)).Output()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(n.exclusions(), list, 0o644)
+}
 
 // launch starts Larkfeed on the node, with its output in the log of that name. `ip netns exec` would keep every disk mounted.
 func (n *node) launch(name string, args ...string) (*process, error) {
@@ -96,6 +117,9 @@ func (n *node) start(slot *atomic.Pointer[process], d disk, port int, flags []st
 	}
 	if slot.Load().running() {
 		return errors.New("it is already running")
+	}
+	if _, err := os.Stat(n.exclusions()); err == nil {
+		flags = append(flags, "--exclusions", n.exclusions())
 	}
 	name := n.name()
 	if slot == &n.clone {

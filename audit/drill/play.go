@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,7 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 	recorder, err := d.spawn("recorder", exec.Command(o.Audit, append([]string{
 		"record", filepath.Join(o.Out, "record"), "--seed", fmt.Sprint(o.Seed), "--address", hubAddress, "--nodes", strings.Join(addresses, ","),
 		"--for", p.full.String(), "--late", p.late().String(), "--relays", fmt.Sprint(tl.Relays),
+		"--orders-for", p.ordersFor().String(), "--gap", tl.Gap.D().String(),
 	}, o.Record...)...))
 	if err != nil {
 		return err
@@ -72,7 +74,7 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 	d.began.Store(&began)
 	close(traffic)
 	var marks []byte
-	for _, m := range p.marks {
+	for _, m := range slices.Concat(p.marks, p.backups()) {
 		marks = fmt.Appendf(marks, "%.3f %s %s\n", float64(began.Add(m.at).UnixMilli())/1000, m.lag, m.name)
 		time.AfterFunc(m.at, func() { d.note("== %s", m.name) })
 	}

@@ -26,7 +26,8 @@ var builtIn embed.FS
 type timeline struct {
 	Far    []int
 	Relays int
-	Steps  []step `toml:"step"`
+	Gap    sim.Duration // when the relay loses events and its window, if ever
+	Steps  []step       `toml:"step"`
 }
 
 // A step is one window of the judge's report, and what is done from its start.
@@ -173,4 +174,24 @@ func (p *plan) late() time.Duration {
 		}
 	}
 	return late
+}
+
+// ordersFor returns when the operator must stop erasing and hiding, so that an exported list lacks nothing. Zero is never.
+func (p *plan) ordersFor() time.Duration {
+	for _, a := range slices.Concat(p.actions[:]...) {
+		if a.verb == "export-exclusions" {
+			return max(a.at-10*time.Second, time.Second)
+		}
+	}
+	return 0
+}
+
+// backups returns a mark for each backup, which begins no earlier than its time.
+func (p *plan) backups() (marks []mark) {
+	for _, a := range slices.Concat(p.actions[:]...) {
+		if a.verb == "backup" || a.verb == "backup-changes" {
+			marks = append(marks, mark{a.at, "backup", a.verb})
+		}
+	}
+	return marks
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
-// findHidden notes when each account was first seen to be hidden.
+// findHidden notes when each account was first seen to be hidden. The reply to an operator's order counts, even across a restore.
 func (j *judge) findHidden(e *epoch) {
 	e.hidden = map[int32]record.Time{}
 	see := func(repo int32, at record.Time) {
@@ -22,6 +22,11 @@ func (j *judge) findHidden(e *epoch) {
 			if change.Hidden {
 				see(change.Repo, change.At)
 			}
+		}
+	}
+	for r, repo := range j.rec.Repos {
+		if repo.Order != nil {
+			see(int32(r), max(repo.Order.Given.End, e.from))
 		}
 	}
 	for _, read := range j.rec.Reads {
@@ -46,7 +51,11 @@ func shows(read record.Read) bool {
 // showBy returns when an account must be shown again: as soon after its return, a false announcement or its migration
 // as a commit must be. A restore can bring any of those back.
 func (j *judge) showBy(e *epoch, repo int32) record.Time {
-	return j.deadline(max(j.rec.Repos[repo].Hidden.To, e.from))
+	back := max(j.rec.Repos[repo].Hidden.To, e.from)
+	if order := j.rec.Repos[repo].Order; order != nil {
+		back = max(back, order.Undone.End)
+	}
+	return j.deadline(back)
 }
 
 // checkShowing times the last return of each account, by the first feed to tell of it. The consumer that joins late
@@ -98,9 +107,12 @@ func (j *judge) checkStatus(e *epoch, read record.Read) bool {
 	repo, node := &j.rec.Repos[read.Repo], j.rec.Nodes[read.Node]
 	span := repo.Hidden
 	if e.hiddenAt(read.Repo) < read.Start && read.End < span.To {
-		j.Checked["reads of hidden accounts"]++
-		if shows(read) {
-			j.violate(WrongStatus, read.End, "%s %s shows %s, which was seen to be %s %v before the request",
+		rule, what := WrongStatus, "reads of hidden accounts"
+		if repo.Order != nil {
+			rule, what = Disobeyed, "reads of excluded accounts"
+		}
+		if j.Checked[what]++; shows(read) {
+			j.violate(rule, read.End, "%s %s shows %s, which was seen to be %s %v before the request",
 				node, read.Kind, repo.DID, span.Status, read.Start.Sub(e.hiddenAt(read.Repo)))
 		}
 	}
@@ -118,7 +130,7 @@ func (j *judge) checkStatus(e *epoch, read record.Read) bool {
 	if read.Hidden != span.Status && !unconfirmed || read.Hidden == sim.StatusDeleted && !repo.Deleted() {
 		j.violate(WrongStatus, read.End, "%s %s calls %s %s, not %q", node, read.Kind, repo.DID, read.Hidden, span.Status)
 	}
-	if read.Final && !repo.Deleted() {
+	if read.Final && !repo.Absent() {
 		j.violate(Unsettled, read.End, "%s %s: %s ends hidden", node, read.Kind, repo.DID)
 	}
 	return true
@@ -127,7 +139,7 @@ func (j *judge) checkStatus(e *epoch, read record.Read) bool {
 // timeHiding holds the hiding of an account to the same lag as a commit.
 func (j *judge) timeHiding(repo int32, epochs []*epoch) {
 	span := j.rec.Repos[repo].Hidden
-	if span.From == span.To {
+	if span.From == span.To || j.rec.Repos[repo].Order != nil { // an order holds from its reply
 		return
 	}
 	seen := span.To

@@ -31,7 +31,7 @@ func (j *judge) checkChannel() {
 		records[k] = event.Digest
 	}
 	for r, repo := range j.rec.Repos {
-		if !repo.Deleted() && held[r] != repo.Revs[len(repo.Revs)-1].Part { // a deleted account is sent no deletes
+		if !repo.Absent() && held[r] != repo.Revs[len(repo.Revs)-1].Part { // a deleted account is sent no deletes
 			j.violate(WrongChannel, j.rec.Quiet, "%s ends with other records than it has", repo.DID)
 		}
 	}

@@ -13,8 +13,9 @@ type Delay struct {
 	P99, Max time.Duration
 }
 
-// checkDelays times each change of a repo that the consumer already had, from when any client first saw it. The consumer
-// of heads has little to read and moves only when its node fails, so it alone is held to the window's lag.
+// checkDelays times each change of a repo that the consumer already had, from when any client first saw it. Each is held
+// to the window's lag. The consumer of heads moves only when its node fails. The others move of their own accord, also to
+// nodes that are down, so their time between connections is not counted.
 func (j *judge) checkDelays(feed *record.Feed, epochs []*epoch) {
 	delays := make([][]time.Duration, len(j.Windows))
 	loaded, newest := make([]record.Time, len(j.rec.Repos)), make([]sim.Rev, len(j.rec.Repos))
@@ -40,7 +41,7 @@ func (j *judge) checkDelays(feed *record.Feed, epochs []*epoch) {
 			}
 			w := j.windowIndex(seen)
 			delays[w] = append(delays[w], change.At.Sub(seen))
-			if feed.Detail == "heads" && change.At > j.deadline(seen) {
+			if due := j.deadline(seen); change.At > due && (feed.Detail == "heads" || change.At.Sub(due) > away(feed, seen, change.At)) {
 				j.violate(FeedLate, seen, "%s got %s at %s after %v", feed.Name, j.rec.Repos[change.Repo].DID, change.Rev, change.At.Sub(seen))
 			}
 		}
@@ -52,4 +53,12 @@ func (j *judge) checkDelays(feed *record.Feed, epochs []*epoch) {
 		}
 		j.Windows[w].Delays = append(j.Windows[w].Delays, delay)
 	}
+}
+
+// away returns for how much of the time from one moment to another a consumer was between connections.
+func away(feed *record.Feed, from, to record.Time) (total time.Duration) {
+	for i := 1; i < len(feed.Conns); i++ {
+		total += max(min(feed.Conns[i].At, to).Sub(max(feed.Conns[i-1].Ended, from)), 0)
+	}
+	return total
 }

@@ -27,15 +27,6 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 			}
 			latest = conn.At
 		}
-		restored := (conn.Error == "InvalidCursor" || conn.Error == "Restored") && !epochs[0].holds(conn.Ended) && excuses > 0
-		// Until the drop that the consumer asked for is done, it is documented to be told that its cursor lapsed.
-		dropping := conn.Error == "CursorLapsed" && conn.Fresh
-		if dropping {
-			excuses++
-		}
-		if conn.Error != "" && conn.Error != "Unavailable" && !restored && !dropping {
-			j.violate(FeedEnded, conn.Ended, "%s on %s: %s", feed.Name, j.rec.Nodes[conn.Node], conn.Error)
-		}
 		here := map[int32]sim.Rev{}
 		for _, change := range changes {
 			if hidden[change.Repo] = change.Hidden; change.Hidden {
@@ -58,12 +49,25 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 				held[change.Repo] = change.Rev
 			}
 		}
+		restored := (conn.Error == "InvalidCursor" || conn.Error == "Restored") && !epochs[0].holds(conn.Ended) && excuses > 0
+		// Until the drop that the consumer asked for is done, it is documented to be told that its cursor lapsed.
+		lapsed := conn.Error == "CursorLapsed" && (conn.Fresh || j.missedPurge(held, conn.Ended))
+		if lapsed {
+			excuses++
+		}
+		if conn.Error != "" && conn.Error != "Unavailable" && !restored && !lapsed {
+			j.violate(FeedEnded, conn.Ended, "%s on %s: %s", feed.Name, j.rec.Nodes[conn.Node], conn.Error)
+		}
 	}
 	for r, repo := range j.rec.Repos {
 		last := repo.Revs[len(repo.Revs)-1].Rev
 		if repo.Deleted() {
 			if held[r] != 0 && held[r] != last {
 				j.violate(Unsettled, j.rec.Quiet, "%s: %s is never purged", feed.Name, repo.DID)
+			}
+		} else if repo.Absent() {
+			if held[r] != 0 && !hidden[int32(r)] {
+				j.violate(Disobeyed, j.rec.Quiet, "%s is never told that %s is hidden", feed.Name, repo.DID)
 			}
 		} else if hidden[int32(r)] || !j.follows(feed, int32(r), held[r], last) {
 			j.violate(Unsettled, j.rec.Quiet, "%s: %s ends at %q, not %s (hidden: %t)", feed.Name, repo.DID, held[r], last, hidden[int32(r)])

@@ -36,6 +36,7 @@ const (
 	WentBack     Rule = "P5 an answer older than one already seen"
 	OverLimit    Rule = "P6 more requests than a server allows"
 	WrongStatus  Rule = "an account that is wrongly hidden or shown"
+	Disobeyed    Rule = "an erasure or hiding by the operator that does not hold"
 	WrongChannel Rule = "Tap's channel is not the repos' history"
 	Refetched    Rule = "a second fetch of a repo that never changed"
 	Malformed    Rule = "a reply that the docs rule out"
@@ -85,7 +86,8 @@ func (e *epoch) floor(repo int32, t record.Time) int {
 // Judge checks a record. The marks, in order of time, say what was being done to the nodes.
 func Judge(rec *record.Record, marks []Mark) *Report {
 	j := &judge{rec: rec, Report: Report{Violations: map[Rule]*Violation{}, Checked: map[string]int{}}}
-	j.openWindows(marks)
+	backups := slices.DeleteFunc(slices.Clone(marks), func(m Mark) bool { return !m.Backup })
+	j.openWindows(slices.DeleteFunc(slices.Clone(marks), func(m Mark) bool { return m.Backup }))
 	epochs := []*epoch{{to: never}}
 	for _, mark := range marks {
 		if mark.Restore {
@@ -93,8 +95,10 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 			epochs = append(epochs, &epoch{from: mark.At, to: never})
 		}
 	}
-	for _, e := range epochs {
-		j.findSeen(e)
+	for i, e := range epochs {
+		if j.findSeen(e); i > 0 {
+			j.inherit(e, epochs[i-1], backups)
+		}
 		j.findHidden(e)
 		j.checkReads(e)
 		j.checkShowing(e)
@@ -106,6 +110,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 		j.checkDelays(&rec.Feeds[i], epochs)
 	}
 	j.checkLag(epochs)
+	j.checkOrders()
 	j.checkChannel()
 	j.checkRestarts(epochs)
 	j.checkIdentities()
@@ -181,7 +186,7 @@ func (j *judge) checkFailures() {
 // checkCoverage refuses a pass that rests on nothing.
 func (j *judge) checkCoverage() {
 	for _, what := range []string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos", "listRecords", "search", "count reads",
-		"reads of hidden accounts", "accounts shown again", "filtered changes", "channel events", "identities",
+		"reads of hidden accounts", "reads of excluded accounts", "accounts shown again", "filtered changes", "channel events", "identities",
 		"final counts", "feed changes", "feed connections", "timed commits", "requests to servers"} {
 		if j.Checked[what] == 0 {
 			j.violate(Vacuous, j.rec.Quiet, "no %s", what)

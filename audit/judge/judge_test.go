@@ -79,10 +79,11 @@ const (
 	hiddenRead
 	shownRead
 	purgedRead
+	blockedRead
 )
 
 // full adds the other clients to sound. Repo 0's second like is in the filter. Repo 1 is taken down from 10 s to 20 s,
-// and repo 2 is deleted at 15 s.
+// repo 2 is deleted at 15 s, and the operator hides repo 3 at 14 s.
 func full() *record.Record {
 	r := sound()
 	r.Repos[0].Revs[2].Part, r.Repos[0].Revs[3].Part = 100, 100
@@ -103,6 +104,9 @@ func full() *record.Record {
 		record.Read{Call: call(12), Kind: record.LatestCommit, Repo: 1, Hidden: "takendown"},
 		record.Read{Call: call(21), Kind: record.LatestCommit, Repo: 1, Rev: 200},
 		record.Read{Call: call(17), Kind: record.LatestCommit, Repo: 2})
+	r.Repos = append(r.Repos, record.Repo{DID: "blocked", Acted: true, Order: &record.Order{Given: call(14)},
+		Hidden: record.Span{From: at(14), To: never, Status: "takendown"}, Revs: []record.Revision{{Rev: 400, Digest: 4}}})
+	r.Reads = append(r.Reads, record.Read{Call: call(14.2), Kind: record.LatestCommit, Repo: 3, Hidden: "takendown"})
 	r.Channel = []record.Event{{ID: 1, Rev: 120, Path: 1, Digest: 100, At: at(21)}, {ID: 1, Rev: 120, Path: 1, Digest: 100, At: at(26)}}
 	r.Identities = []record.Identity{{Got: "host key", Want: "host key"}}
 	return r
@@ -209,12 +213,15 @@ func TestEachBreachIsCaught(t *testing.T) {
 		"commit that skips one": {FeedChain, func(r *rec) {
 			r.Feeds[0].Changes[3] = record.Change{Commit: true, Undone: true, Since: 110, Rev: 130, Delta: 90, At: at(31)}
 		}},
-		"cursor refused":          {FeedEnded, func(r *rec) { r.Feeds[0].Conns[0].Error = "InvalidCursor" }},
-		"last commit never fed":   {Unsettled, func(r *rec) { r.Feeds[0].Changes = r.Feeds[0].Changes[:5] }},
-		"repo ends behind":        {Unsettled, func(r *rec) { r.Reads[listingRead].Rev = 120 }},
-		"repo is not listed":      {Unsettled, func(r *rec) { r.Reads = r.Reads[:listingRead+1] }},
-		"count is not given":      {Unsettled, func(r *rec) { r.Totals["followers busy"] = 0 }},
-		"never caught up":         {Unsettled, func(r *rec) { r.Settled = 0 }},
+		"cursor refused":        {FeedEnded, func(r *rec) { r.Feeds[0].Conns[0].Error = "InvalidCursor" }},
+		"last commit never fed": {Unsettled, func(r *rec) { r.Feeds[0].Changes = r.Feeds[0].Changes[:5] }},
+		"repo ends behind":      {Unsettled, func(r *rec) { r.Reads[listingRead].Rev = 120 }},
+		"repo is not listed":    {Unsettled, func(r *rec) { r.Reads = r.Reads[:listingRead+1] }},
+		"count is not given":    {Unsettled, func(r *rec) { r.Totals["followers busy"] = 0 }},
+		"never caught up":       {Unsettled, func(r *rec) { r.Settled = 0 }},
+		"commit lost in a gap": {Unsettled, func(r *rec) {
+			r.Repos[1].Revs = append(r.Repos[1].Revs, record.Revision{Rev: 210, At: at(35), Digest: 7, Damaged: true})
+		}},
 		"slow commit":             {Late, func(r *rec) { r.Feeds[0].Changes[5].At = at(35.1) }},
 		"stale replica":           {WentBack, func(r *rec) { r.Reads[statusRead].Rev = 110 }},
 		"repo is forgotten":       {WentBack, func(r *rec) { r.Reads[statusRead].Rev = 0 }},
@@ -297,11 +304,15 @@ func TestEachConsumerIsTimed(t *testing.T) {
 	require.Equal(t, []Rule{FeedLate}, broken(delayed("heads", 26.1)))
 	require.Empty(t, broken(delayed("heads", 26.1), Mark{At: at(25)}), "no lag is promised")
 
-	report := Judge(delayed("ops", 28), nil)
-	require.Empty(t, report.Violations)
+	r := delayed("ops", 28)
+	r.Feeds[0].Conns[1].At = at(26.9)
+	require.Equal(t, []Rule{FeedLate}, broken(r))
+	r.Feeds[0].Conns[1].At = at(27.1)
+	report := Judge(r, nil)
+	require.Empty(t, report.Violations, "it took 2.1 s to move")
 	require.Equal(t, 7*time.Second, report.Windows[0].Delays[0].Max)
 
-	r := delayed("heads", 28)
+	r = delayed("heads", 28)
 	r.Feeds[0].Changes[0].At, r.Feeds[0].Changes[2].At = at(27), at(27)
 	require.NotContains(t, broken(r), FeedLate, "its snapshot came after the commits")
 }

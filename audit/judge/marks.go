@@ -17,10 +17,11 @@ type Mark struct {
 	Name    string
 	MaxLag  time.Duration // zero where none is promised
 	Restore bool          // the cluster is down, and will return from a backup
+	Backup  bool          // one is about to be taken; this mark opens no window
 }
 
 // ParseMarks reads lines such as "1799153000.25 5s one node is killed": a Unix time, then the lag that is promised,
-// "-" for none, or "restore", then a name.
+// "-" for none, "backup" or "restore", then a name.
 func ParseMarks(text string) ([]Mark, error) {
 	var marks []Mark
 	for n, line := range strings.Split(text, "\n") {
@@ -32,8 +33,8 @@ func ParseMarks(text string) ([]Mark, error) {
 			return nil, fmt.Errorf("line %d: want a time, a lag and a name", n+1)
 		}
 		seconds, err := strconv.ParseFloat(fields[0], 64)
-		mark := Mark{At: record.Time(seconds * 1e9), Name: strings.Join(fields[2:], " "), Restore: fields[1] == "restore"}
-		if err == nil && fields[1] != "-" && !mark.Restore {
+		mark := Mark{At: record.Time(seconds * 1e9), Name: strings.Join(fields[2:], " "), Restore: fields[1] == "restore", Backup: fields[1] == "backup"}
+		if err == nil && fields[1] != "-" && !mark.Restore && !mark.Backup {
 			mark.MaxLag, err = time.ParseDuration(fields[1])
 		}
 		if err != nil {

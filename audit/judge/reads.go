@@ -91,13 +91,13 @@ func (j *judge) checkEnd() {
 			continue
 		}
 		listed[key] = true
-		if !j.rec.Repos[read.Repo].Deleted() {
+		if !j.rec.Repos[read.Repo].Absent() {
 			rows[read.Node]++
 		}
 	}
 	var alive int
 	for i := range j.rec.Repos {
-		if !j.rec.Repos[i].Deleted() {
+		if !j.rec.Repos[i].Absent() {
 			alive++
 		}
 	}

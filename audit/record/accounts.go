@@ -35,7 +35,7 @@ func (r *recorder) actOnAccounts(ctx context.Context, heads *consumer) error {
 	inject := func(kind string, repo int) error {
 		return r.net.Inject(sim.Fault{Kind: kind, Repo: strconv.Itoa(repo)})
 	}
-	active, busy, used, returns := r.net.Active(), map[int]bool{}, map[int]bool{}, map[int]int{}
+	active, busy, returns := r.net.Active(), map[int]bool{}, map[int]int{}
 	for _, repo := range active {
 		busy[repo.Index] = true
 	}
@@ -56,10 +56,10 @@ func (r *recorder) actOnAccounts(ctx context.Context, heads *consumer) error {
 			if action.busy {
 				repo = active[random.IntN(len(active))].Index
 			}
-			if used[repo] || busy[repo] != action.busy || heads.held[repo].rev.Load() == 0 {
+			if busy[repo] != action.busy || heads.held[repo].rev.Load() == 0 || !r.claim(repo) {
 				continue
 			}
-			if used[repo] = true; action.turns > 0 {
+			if action.turns > 0 {
 				returns[repo] = turn + action.turns
 			}
 			watched := lastPost(r.net.Repo(repo))
@@ -72,7 +72,7 @@ func (r *recorder) actOnAccounts(ctx context.Context, heads *consumer) error {
 	}
 	hit := map[int]bool{}
 	for _, repo := range random.Perm(r.net.NumRepos()) {
-		if host := r.net.Repo(repo).State().Host; !hit[host] && !used[repo] && !busy[repo] && heads.held[repo].rev.Load() != 0 {
+		if host := r.net.Repo(repo).State().Host; !hit[host] && !busy[repo] && heads.held[repo].rev.Load() != 0 && r.claim(repo) {
 			hit[host] = true
 			if err := inject("lose-last", repo); err != nil {
 				return err
@@ -95,10 +95,10 @@ func lastPost(repo sim.Repo) post {
 	return last
 }
 
-// watchAccount asks some question about an account that was lately acted on.
-func (r *recorder) watchAccount(ctx context.Context, node int) {
+// watchAccount asks some question about one of the last n accounts in a list that is under the record's lock.
+func (r *recorder) watchAccount(ctx context.Context, node int, list *[]post, n int) {
 	var latest []post
-	r.note(func(*Record) { latest = r.acted[max(len(r.acted)-watchedAccounts, 0):] })
+	r.note(func(*Record) { latest = (*list)[max(len(*list)-n, 0):] })
 	if len(latest) == 0 {
 		return
 	}
@@ -120,7 +120,7 @@ func (r *recorder) readIdentities(ctx context.Context) error {
 	var dids []string
 	want := map[string]string{}
 	for _, p := range r.acted {
-		if repo := r.net.Repo(int(p.at.Repo)); finalRev(repo) != 0 {
+		if repo := r.net.Repo(int(p.at.Repo)); r.finalRev(repo) != 0 {
 			identity, err := r.resolve(ctx, repo.DID())
 			if err != nil {
 				return err

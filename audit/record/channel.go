@@ -43,6 +43,7 @@ func (c *channel) follow(ctx context.Context) {
 		c.call(ctx, node, func() error { err = c.connect(ctx, node); return err })
 		if errors.Is(err, errGone) && c.drop(ctx, node, "tap") {
 			c.events, c.restarts = nil, append(c.restarts, Restart{now(), c.highest})
+			c.restores.Add(1)
 			clear(c.records)
 			forget(c.held)
 		}

@@ -24,13 +24,15 @@ const (
 func (r *recorder) settle(ctx context.Context, consumers []*consumer, tap *channel) {
 	parts := make([]Digest, r.net.NumRepos())
 	for i := range parts {
-		parts[i] = finalPart(r.net.Repo(i))
+		parts[i] = r.finalPart(r.net.Repo(i))
 	}
 	var logged time.Time
 	behind := func(name string, held []holding, filtered bool) bool {
 		for i := range held {
-			want, rev, hidden := finalRev(r.net.Repo(i)), sim.Rev(held[i].rev.Load()), held[i].hidden.Load()
+			want, rev, hidden := r.finalRev(r.net.Repo(i)), sim.Rev(held[i].rev.Load()), held[i].hidden.Load()
 			switch {
+			case r.excluded(i) && !r.orders[i].Erase:
+				// Consumers keep a hidden account's records.
 			case want == 0 && rev != 0 && rev != Gone,
 				want != 0 && hidden,
 				want != 0 && filtered && Digest(held[i].digest.Load()) != parts[i],

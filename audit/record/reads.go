@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -39,7 +40,8 @@ func (r *recorder) startReaders(ctx context.Context, wg *sync.WaitGroup, node in
 			r.search(ctx, node, p)
 		}
 	})
-	every(50*time.Millisecond, func() { r.watchAccount(ctx, node) })
+	every(50*time.Millisecond, func() { r.watchAccount(ctx, node, &r.acted, watchedAccounts) })
+	every(100*time.Millisecond, func() { r.watchAccount(ctx, node, &r.ordered, math.MaxInt) })
 	// The very busiest repos grow too large to export again and again.
 	active := r.net.Active()
 	active = active[len(active)/100:]

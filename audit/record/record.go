@@ -93,7 +93,20 @@ type Repo struct {
 	Revs     []Revision // rising; the first is the state at the start
 	Acted    bool       // its status or identity changed, which happens at most once to an account
 	Hidden   Span
+	Order    *Order // the operator's, if any
 }
+
+// Order is an erasure or a hiding by the operator.
+type Order struct {
+	Erase         bool
+	Given, Undone Call // each from its first try to its reply
+}
+
+// Stands reports whether there is an order, and it was never undone.
+func (o *Order) Stands() bool { return o != nil && o.Undone.Start == 0 }
+
+// Absent reports whether nothing of the account may be shown in the end.
+func (r *Repo) Absent() bool { return r.Deleted() || r.Order.Stands() }
 
 // Deleted reports whether the account ends deleted.
 func (r *Repo) Deleted() bool { return r.Revs[len(r.Revs)-1].Rev == Gone }

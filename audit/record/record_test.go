@@ -54,7 +54,7 @@ func TestTheTruthHasStatusesAndPurges(t *testing.T) {
 	for i := range r.rec.Repos {
 		repo := &r.rec.Repos[i]
 		require.Equal(t, i == 1, repo.Deleted())
-		require.Equal(t, finalPart(r.net.Repo(i)), repo.Revs[len(repo.Revs)-1].Part)
+		require.Equal(t, r.finalPart(r.net.Repo(i)), repo.Revs[len(repo.Revs)-1].Part)
 	}
 }
 
@@ -160,4 +160,23 @@ func TestANodeThatIsNotReadyForTheFinalReadsIsNoted(t *testing.T) {
 	r.readFinalState(t.Context())
 	require.Empty(t, r.rec.Finishers)
 	require.Equal(t, []int{1}, r.rec.Unready)
+}
+
+func TestTheTruthFollowsTheOperator(t *testing.T) {
+	r := hostAsNode(t)
+	require.NoError(t, r.net.Inject(sim.Fault{Kind: "big-commit", Repo: "0"}))
+	given := Call{Start: now(), End: now()}
+	require.NoError(t, r.net.Inject(sim.Fault{Kind: "big-commit", Repo: "0"}))
+	r.orders = map[int]*Order{0: {Erase: true, Given: given}, 1: {Given: given}, 2: {Given: given, Undone: given}}
+	r.writeTruth()
+	require.Len(t, r.rec.Repos[0].Revs, 3, "the start, the commit before the erasure, and the purge")
+	var likes int64
+	for i, repo := range r.rec.Repos {
+		require.Equal(t, i < 2, repo.Absent())
+		if i >= 2 {
+			likes += int64(repo.Revs[0].Counts[0])
+		}
+	}
+	require.NotZero(t, r.rec.Repos[1].Revs[0].Counts[0])
+	require.Equal(t, likes, r.rec.Totals["records "+Collections[0]], "the final counts leave out the erased and the hidden")
 }

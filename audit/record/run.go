@@ -14,12 +14,13 @@ import (
 
 // Config describes a run.
 type Config struct {
-	Network  sim.Config
-	Nodes    []string // HTTP addresses, as host:port
-	Password string
-	Late     time.Duration   // how long into the traffic the third consumer starts
-	Settle   time.Duration   // how long the mirror may take to match a quiet network
-	Stop     <-chan struct{} // closing it ends the traffic early
+	Network   sim.Config
+	Nodes     []string // HTTP addresses, as host:port
+	Password  string
+	Late      time.Duration   // how long into the traffic the third consumer starts
+	OrdersFor time.Duration   // how long the operator erases and hides accounts; zero for as long as the traffic
+	Settle    time.Duration   // how long the mirror may take to match a quiet network
+	Stop      <-chan struct{} // closing it ends the traffic early
 }
 
 type recorder struct {
@@ -31,9 +32,14 @@ type recorder struct {
 	recent atomic.Pointer[Path]
 	post   atomic.Pointer[post]
 
-	mu    sync.Mutex
-	rec   Record
-	acted []post // of each account whose status or identity was changed; Path is empty if it has none
+	claimed  sync.Map       // the accounts that were acted on or ordered
+	orders   map[int]*Order // by repo; only giveOrders uses it until the traffic has ended
+	restores atomic.Int32   // that Tap's channel has told of
+
+	mu      sync.Mutex
+	rec     Record
+	acted   []post // of each account whose status or identity was changed; Path is empty if it has none
+	ordered []post // the same for the operator's orders
 }
 
 // Run serves the network, waits for a node to be ready, plays the traffic, and returns once the mirror has caught up
@@ -44,7 +50,7 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 		return nil, err
 	}
 	defer network.Close()
-	r := &recorder{cfg: cfg, net: network, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
+	r := &recorder{cfg: cfg, net: network, orders: map[int]*Order{}, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
 	r.rec = Record{Nodes: cfg.Nodes, Seed: cfg.Network.Seed}
 	slog.Info("waiting for a node", "relay", network.RelayURLs(), "plc", network.DirectoryURL(), "allow-net", network.AllowNet())
 	for len(r.readyNodes(ctx)) == 0 || network.Stats().Consumers == 0 {
@@ -107,6 +113,8 @@ func (r *recorder) play(ctx context.Context, heads *consumer) error {
 	}()
 	r.rec.Began = now()
 	slog.Info("traffic begins")
+	var operator sync.WaitGroup
+	operator.Go(func() { r.giveOrders(ctx, traffic, heads) })
 	acted := make(chan error, 1)
 	go func() { acted <- r.actOnAccounts(traffic, heads) }()
 	if err := r.net.Play(traffic); err != nil && (traffic.Err() == nil || ctx.Err() != nil) {
@@ -118,6 +126,7 @@ func (r *recorder) play(ctx context.Context, heads *consumer) error {
 	}
 	r.rec.Quiet = now()
 	slog.Info("traffic has ended")
+	operator.Wait()
 	return r.net.Inject(sim.Fault{Kind: "limits", Host: "all", Limits: sim.Limits{Limit: 100_000, Window: sim.Duration(5 * time.Second)}})
 }
 

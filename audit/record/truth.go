@@ -31,8 +31,11 @@ func (r *recorder) writeTruth() {
 	for i := range r.rec.Repos {
 		group.Go(func() error {
 			repo := r.net.Repo(i)
-			paths, totals := map[Path][]Version{}, finalTotals(repo)
+			paths, totals := map[Path][]Version{}, r.finalTotals(repo)
 			r.rec.Repos[i] = history(repo, asked, paths)
+			if order := r.orders[i]; order != nil {
+				r.rec.Repos[i].obey(order)
+			}
 			r.note(func(rec *Record) {
 				for path, versions := range paths {
 					rec.Paths[path] = versions
@@ -121,17 +124,17 @@ func (r *Repo) act(event sim.Event, at Time) {
 	}
 }
 
-// finalRev returns the revision at which a mirror must end, which is none for a deleted account.
-func finalRev(repo sim.Repo) sim.Rev {
-	if state := repo.State(); state.Status != sim.StatusDeleted {
+// finalRev returns the revision at which a mirror must end, which is none for a deleted or excluded account.
+func (r *recorder) finalRev(repo sim.Repo) sim.Rev {
+	if state := repo.State(); state.Status != sim.StatusDeleted && !r.excluded(repo.Index) {
 		return state.Rev
 	}
 	return 0
 }
 
 // finalPart returns the digest of the records in the filter at that revision.
-func finalPart(repo sim.Repo) (part Digest) {
-	if rev := finalRev(repo); rev != 0 {
+func (r *recorder) finalPart(repo sim.Repo) (part Digest) {
+	if rev := r.finalRev(repo); rev != 0 {
 		records, _ := repo.Records(rev)
 		for record := range records {
 			if path := string(record.Path); inFilter(path) {
@@ -150,7 +153,7 @@ func cidText(cid sim.CID) string {
 }
 
 // finalTotals returns what a repo adds to the counts at the end. A subject that it named only at the start is there with zero.
-func finalTotals(repo sim.Repo) map[string]int64 {
+func (r *recorder) finalTotals(repo sim.Repo) map[string]int64 {
 	totals := map[string]int64{}
 	add := func(rev sim.Rev, n int64) {
 		records, _ := repo.Records(rev)
@@ -161,7 +164,7 @@ func finalTotals(repo sim.Repo) map[string]int64 {
 			}
 		}
 	}
-	last := finalRev(repo)
+	last := r.finalRev(repo)
 	if first, _ := repo.Base(); first != last {
 		add(first, 0)
 	}

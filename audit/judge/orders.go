@@ -1,0 +1,46 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/larkfeed/atmirror/audit/record"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// purgeTime is how long consumers get to read the purge of an erased account.
+const purgeTime = 30 * time.Second
+
+// checkOrders demands that the operator's orders are taken, and that a consumer which starts from nothing after one is
+// sent none of the account's records while it stands. findHidden has the reads held to the order.
+func (j *judge) checkOrders() {
+	for _, repo := range j.rec.Repos {
+		if order := repo.Order; order != nil && max(order.Given.End, order.Undone.End) == never {
+			j.violate(Disobeyed, order.Given.Start, "no node took the order for %s", repo.DID)
+		}
+	}
+	for _, feed := range j.rec.Feeds {
+		began := never
+		for conn, changes := range feed.ByConn() {
+			if conn.Fresh || began == never {
+				began = conn.At
+			}
+			for _, change := range changes {
+				repo := &j.rec.Repos[change.Repo]
+				if repo.Order != nil && repo.Order.Given.End < began && change.At < repo.Hidden.To && !change.Notice && change.Rev != record.Gone {
+					j.violate(Disobeyed, change.At, "%s, which began after the order, is sent %s", feed.Name, repo.DID)
+				}
+			}
+		}
+	}
+}
+
+// missedPurge reports whether a consumer still held an account at t that had been erased over purgeTime before.
+// It is then documented to lapse.
+func (j *judge) missedPurge(held []sim.Rev, t record.Time) bool {
+	for r, repo := range j.rec.Repos {
+		if order := repo.Order; order != nil && order.Erase && t.Sub(order.Given.Start) > purgeTime && held[r] != 0 && held[r] != record.Gone {
+			return true
+		}
+	}
+	return false
+}

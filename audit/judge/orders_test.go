@@ -1,0 +1,74 @@
+package judge
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/audit/record"
+)
+
+// restored returns full with a restore at 24 s, after which Tap's channel is refused.
+func restored() (*record.Record, Mark) {
+	r := full()
+	r.Restarts = []record.Restart{{At: at(25)}}
+	return r, Mark{At: at(24), Restore: true}
+}
+
+func TestAnOrderHoldsFromItsReply(t *testing.T) {
+	served := func(r *record.Record, seconds float64) *record.Record {
+		r.Reads = append(r.Reads, record.Read{Call: call(seconds), Kind: record.LatestCommit, Repo: 3, Rev: 400})
+		return r
+	}
+	require.Empty(t, broken(served(full(), 14.05)), "the order had no reply yet")
+	require.Equal(t, []Rule{Disobeyed}, broken(served(full(), 14.15)), "no client had seen it hidden, but the operator had its reply")
+	r, restore := restored()
+	require.Equal(t, []Rule{Disobeyed}, broken(served(r, 30), restore), "the restore brought it back")
+
+	r = full()
+	r.Repos[3].Order.Given.End = never
+	require.Contains(t, broken(r), Disobeyed, "no node took it")
+
+	r = full()
+	r.Feeds[0].Changes = append(r.Feeds[0].Changes, record.Change{Repo: 3, Rev: 400, Delta: 4, At: at(13)})
+	require.Equal(t, []Rule{Disobeyed}, broken(r), "the consumer is not told")
+	r.Feeds[0].Changes = append(r.Feeds[0].Changes, record.Change{Repo: 3, Notice: true, Hidden: true, At: at(15)})
+	require.Empty(t, broken(r))
+	r.Feeds[0].Conns[0].At = at(14.2)
+	require.Equal(t, []Rule{Disobeyed}, broken(r), "a new consumer is sent it")
+}
+
+func TestAnUnhideIsTimedFromItsReply(t *testing.T) {
+	r := full()
+	r.Repos[3].Order.Undone, r.Repos[3].Hidden.To = record.Call{Start: at(20), End: at(23)}, at(20)
+	r.Reads = append(r.Reads, record.Read{Call: call(27.8), Kind: record.LatestCommit, Repo: 3, Hidden: "takendown"})
+	require.NotContains(t, broken(r), StillHidden)
+	r.Reads[blockedRead].Call = call(28.1)
+	require.Contains(t, broken(r), StillHidden)
+}
+
+func TestAConsumerLapsesOnlyAtAPurgeThatItMissedForHalfAMinute(t *testing.T) {
+	lapsed := func(seconds float64, purged bool) []Rule {
+		r := full()
+		r.Repos[2].Order = &record.Order{Erase: true, Given: call(15)}
+		r.Feeds[0].Changes[7].Undone = !purged
+		r.Feeds[0].Conns[1].Error, r.Feeds[0].Conns[1].Ended = "CursorLapsed", at(seconds)
+		return broken(r)
+	}
+	require.NotContains(t, lapsed(45.1, false), FeedEnded)
+	require.Contains(t, lapsed(44.9, false), FeedEnded)
+	require.Contains(t, lapsed(45.1, true), FeedEnded)
+}
+
+func TestARestoreHasAllThatWasSeenBeforeItsBackup(t *testing.T) {
+	whole, changes := Mark{At: at(12), Backup: true}, Mark{At: at(22), Backup: true}
+	r, restore := restored()
+	r.Reads = append(r.Reads, record.Read{Call: call(25), Kind: record.LatestCommit, Rev: 110})
+	require.Empty(t, broken(r, whole, restore))
+	require.Equal(t, []Rule{WentBack}, broken(r, whole, changes, restore), "the backup of changes lacks a commit")
+
+	r, restore = restored()
+	r.Servers[0].Requests = append(r.Servers[0].Requests, fetch(1, 26))
+	require.Empty(t, broken(r, restore))
+	require.Equal(t, []Rule{Refetched}, broken(r, whole, restore), "the backup lacks a repo")
+}
