@@ -26,8 +26,8 @@ type exclusionsCmd struct {
 type exclusionsExportCmd struct{ client }
 
 // Run prints nothing unless it has the whole list, so that a failure leaves no file that looks complete.
-func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
-	text := bytes.NewBufferString(exclusionsTitle + "\n")
+// eachExclusion passes every name in the mirror's list to fn.
+func (c *client) eachExclusion(ctx context.Context, fn func(status, name string)) error {
 	for cursor, more := "", true; more; more = cursor != "" {
 		var page query.ExclusionsPage
 		if err := c.call(ctx, http.MethodGet, "/v1/exclusions?cursor="+url.QueryEscape(cursor), nil, &page); err != nil {
@@ -35,10 +35,18 @@ func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
 		}
 		for _, list := range listsOf(&page.Exclusions) {
 			for _, name := range *list.names {
-				fmt.Fprintf(text, "%s,%s\n", list.status, name)
+				fn(list.status, name)
 			}
 		}
 		cursor = page.Cursor
+	}
+	return nil
+}
+
+func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
+	text := bytes.NewBufferString(exclusionsTitle + "\n")
+	if err := c.eachExclusion(ctx, func(status, name string) { fmt.Fprintf(text, "%s,%s\n", status, name) }); err != nil {
+		return err
 	}
 	_, err := text.WriteTo(out)
 	return err

@@ -101,6 +101,11 @@ func TestEveryKindOfConsumerHearsOfHidingAndErasure(t *testing.T) {
 	hears(t, tap, true, did, `"status":"deleted"`)
 	hears(t, jetstream, false, did, `"status":"deleted"`)
 	require.Equal(t, "RepoNotFound", m.Refusal("/xrpc/com.atproto.sync.getRepo?did="+did))
+	require.Equal(t, "RepoNotFound", m.Refusal("/info/"+did))
+
+	// No order that is without effect is answered with success.
+	fails(t, "the account is erased", "resync", did, "--node", m.Addr())
+	require.Contains(t, must(t, "track", did, "--node", m.Addr()), "Repos tracked: 0. Erased, and left out until you unerase them: 1.")
 }
 
 func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
@@ -79,15 +80,34 @@ type (
 	untrackCmd struct{ didList }
 )
 
-func (c *trackCmd) Run(ctx context.Context, out io.Writer) error { return c.send(ctx, out, "track") }
-func (c *untrackCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.send(ctx, out, "untrack")
+func (c *trackCmd) Run(ctx context.Context, out io.Writer) error {
+	dids, err := c.post(ctx, "track")
+	if err != nil {
+		return err
+	}
+	slices.Sort(dids)
+	dids = slices.Compact(dids)
+	erased := 0
+	err = c.eachExclusion(ctx, func(status, did string) {
+		if _, named := slices.BinarySearch(dids, did); named && status == actor.Erased {
+			erased++
+		}
+	})
+	if err != nil {
+		return err
+	}
+	report := fmt.Sprintf("Repos tracked: %d.", len(dids)-erased)
+	if erased > 0 {
+		report += fmt.Sprintf(" Erased, and left out until you unerase them: %d.", erased)
+	}
+	_, err = fmt.Fprintln(out, report)
+	return err
 }
 
-func (c *didList) send(ctx context.Context, out io.Writer, verb string) error {
-	dids, err := c.post(ctx, verb)
+func (c *untrackCmd) Run(ctx context.Context, out io.Writer) error {
+	dids, err := c.post(ctx, "untrack")
 	if err == nil {
-		_, err = fmt.Fprintf(out, "Repos %sed: %d.\n", verb, len(dids))
+		_, err = fmt.Fprintf(out, "Repos untracked: %d.\n", len(dids))
 	}
 	return err
 }

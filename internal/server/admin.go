@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -57,8 +58,11 @@ func (s *Server) adminRoutes() {
 // resyncRepo and resyncHost refuse what the mirror does not know, or a slip of
 // the keyboard would be answered with success.
 func (s *Server) resyncRepo(ctx context.Context, did string) (any, error) {
-	if _, err := s.node.Repo(ctx, did); err != nil {
+	repo, err := s.node.Repo(ctx, did)
+	if err != nil {
 		return nil, err
+	} else if repo.Removed() {
+		return nil, fmt.Errorf("%w: the account is %s, so it is not fetched", query.ErrInvalid, repo.Status)
 	}
 	return okReply, s.node.Resync(ctx, did)
 }

@@ -72,7 +72,7 @@ var tapStates = map[string]string{
 
 func (s *Service) info(ctx context.Context, did string) (any, error) {
 	repo, err := s.node.Repo(ctx, did)
-	if errors.Is(err, query.ErrUnknownRepo) || repo.Status == untracked {
+	if errors.Is(err, query.ErrUnknownRepo) || repo.Removed() {
 		return nil, httpjson.Errorf(http.StatusNotFound, "RepoNotFound", "this repo is not tracked")
 	} else if err != nil {
 		return nil, err
