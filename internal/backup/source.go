@@ -29,8 +29,8 @@ const (
 
 // Leaders is what a backup needs of the shards that this node leads.
 type Leaders interface {
-	// AwaitErasure returns once the shard's logs have nothing of purged repos that they need not keep.
-	AwaitErasure(ctx context.Context, shard int) error
+	// AwaitErasure returns once the shard's logs have nothing that they need not keep of the repos purged over age ago.
+	AwaitErasure(ctx context.Context, shard int, age time.Duration) error
 	// Commit puts what fn writes through the shard's log, and waits until it is applied.
 	Commit(ctx context.Context, shard int, fn func(*store.Stack, *store.Writes)) error
 }
@@ -42,8 +42,13 @@ type Source struct {
 	apps    []string
 	log     *slog.Logger
 
-	export  *rpc.Stream[[]byte] // given the base's note, if there is one
+	export  *rpc.Stream[exportRequest]
 	salvage *rpc.Stream[struct{}]
+}
+
+type exportRequest struct {
+	Note []byte        // the base's, if there is one
+	Age  time.Duration // of the backup, so that no two nodes' clocks are compared
 }
 
 // Register must be called on every node, before its cluster starts.
@@ -68,7 +73,7 @@ type Base struct {
 // at one moment, with all that was committed to it before the call; shards are copied one after another. A shard
 // whose node fails midway is begun again. A stream that ends early lacks its final checksum, and is refused.
 func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
-	info := s.describe()
+	info, began := s.describe(), time.Now()
 	notes := make([][]byte, info.Shards)
 	if base != nil {
 		if base.Cluster != info.Cluster || len(base.Notes) != info.Shards {
@@ -77,7 +82,7 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 		info.Base, notes = &base.Reference, base.Notes
 	}
 	return s.write(ctx, w, info, func(ctx context.Context, shard int) (io.ReadCloser, error) {
-		return s.export.Open(ctx, shard, notes[shard])
+		return s.export.Open(ctx, shard, exportRequest{notes[shard], time.Since(began)})
 	})
 }
 
@@ -133,7 +138,7 @@ func copyShard(ctx context.Context, shard int, out *writer, export exporter) (be
 	})
 }
 
-func (s *Source) serveExport(ctx context.Context, shard int, note []byte, w io.Writer) (err error) {
+func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, w io.Writer) (err error) {
 	host := s.cluster.Replicas()
 	lead := host.Lead(uint16(shard))
 	if lead == nil {
@@ -142,8 +147,8 @@ func (s *Source) serveExport(ctx context.Context, shard int, note []byte, w io.W
 		return err
 	}
 	var base *store.BackupNote
-	if len(note) > 0 {
-		if base, err = readBase(host, shard, note); err != nil {
+	if len(req.Note) > 0 {
+		if base, err = readBase(host, shard, req.Note); err != nil {
 			return err
 		}
 	}
@@ -151,7 +156,7 @@ func (s *Source) serveExport(ctx context.Context, shard int, note []byte, w io.W
 		return err
 	} else if _, err := w.Write(nil); err != nil { // This ends the caller's wait for a leader.
 		return err
-	} else if err := s.leaders.AwaitErasure(ctx, shard); err != nil {
+	} else if err := s.leaders.AwaitErasure(ctx, shard, req.Age); err != nil {
 		return err
 	}
 	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {

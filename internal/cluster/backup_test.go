@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +23,7 @@ import (
 // leaders stands in for the shards' leaders, of which this store has none.
 type leaders struct{}
 
-func (leaders) AwaitErasure(context.Context, int) error { return nil }
+func (leaders) AwaitErasure(context.Context, int, time.Duration) error { return nil }
 
 func (leaders) Commit(context.Context, int, func(*rows.Stack, *rows.Writes)) error { return nil }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -14,8 +15,8 @@ func (n *Node) Backups() *backup.Source { return n.backups }
 // backupLeaders gives backups the shards that this node leads.
 type backupLeaders struct{ n *Node }
 
-func (b backupLeaders) AwaitErasure(ctx context.Context, s int) error {
-	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx) })
+func (b backupLeaders) AwaitErasure(ctx context.Context, s int, age time.Duration) error {
+	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, age) })
 }
 
 func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*store.Stack, *store.Writes)) error {
