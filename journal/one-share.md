@@ -72,7 +72,9 @@ Leads move only to a node that is not stalled itself, so a disk that all share m
 [performance.md](../docs/performance.md#lag-in-a-burst) has the figures. Each is one run.
 
 **`burst/wide` gave up too much.** Its share sat near the floor for most of the bursts, with a lateness of 10 to 39 ms, where the cut had shown 2 to 9 ms and never met its share. So holding the loads back did not cure that lateness,
-and its cause was not found. The usual lag is learnt at 3,000 commits/s, and may simply be too low for 15,000. A target of 50 ms, a higher floor, or giving back a cut that did not help are untried.
+and its cause was not found. The usual lag is learnt at 3,000 commits/s, and may simply be too low for 15,000. A higher floor, or giving back a cut that did not help, are untried.
+One run with a target of 50 ms met a very busy host and was stopped unfinished. Its share was seldom the limit, and it still loaded only about 350,000 records/s. So the wait before a download is
+a suspect too: between the cut with 610,000 and these runs, hurried loads came to count as queueing, and a step's nap changed from "no core is idle" to "two goroutines are ready".
 
 **Its timed share follows the backfill's rate.** A repo's size and its traffic both fall with its rank, so each record loaded makes about as many commits count. Four runs had 48% at 374,000 records/s, 72% at 626,000,
 79% at 744,000 and 80% at 716,000. The limit of 75% is thus a limit of about 660,000 records/s, and that is why a run with a busy host had missed it.
