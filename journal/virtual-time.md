@@ -73,3 +73,11 @@ times the seed was failing for another reason. So check that the seeds pass with
 Work takes no virtual time, so overload, pacing and lag are not tested, and neither are full or damaged disks. A seed has one thread, so
 only `-race` finds data races. No rule says that healthy shards go on while others lack a majority: that is the audit's to judge.
 Exact replay would need control of Go's scheduler and of map order. Of the failing seeds that were tried again, most failed again within three tries.
+
+## Three hundred more seeds
+
+Seeds 20000 to 20299 ran after the split of `shard`, erasure and the new pacing. Two failed, each on commits that reached the feed as a repair. No record was wrong.
+
+- In 20113 a relay came back after 30 s and refused the cursor. The nodes dropped it, and then sat out the 4 s of backoff that the outage had earned, losing what was sent meanwhile. They now connect at once.
+- In 20237 a commit was sent 0.3 s before a starting node had joined its cluster, and the relay would not replay from that node's expired cursor. Nothing could have brought it. The checker counts a node as back once
+  its process starts, so it expected the commit itself. That rule is unchanged.

@@ -98,6 +98,9 @@ func (l *live) end(err error) (delay time.Duration, probe bool) {
 		}
 	case refused:
 		l.skipAheadLocked("the relay refuses the cursor")
+		// The relay works, and what it sends until the next connection would be lost too.
+		l.backoff.Reset()
+		delay = 0
 	case l.stuck >= maxStuck:
 		l.skipAheadLocked("the connection breaks at the same frame every time")
 	case !s.ring.placed:
