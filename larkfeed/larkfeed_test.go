@@ -40,14 +40,14 @@ func truthOf(net *sim.Network) truth {
 		records, _ := repo.Records(state.Rev)
 		for r := range records {
 			w.Collections[r.Collection]++
-			switch subject := string(r.Subject); {
-			case r.Collection == likes:
+			switch subject := string(r.Subject); r.Collection {
+			case likes:
 				w.Posts[subject] = reactions{w.Posts[subject].Likes + 1, w.Posts[subject].Reposts}
-			case r.Collection == reposts:
+			case reposts:
 				w.Posts[subject] = reactions{w.Posts[subject].Likes, w.Posts[subject].Reposts + 1}
-			case r.Collection == follows:
+			case follows:
 				w.Accounts[subject] = audience{w.Accounts[subject].Followers + 1}
-			case r.Collection == posts:
+			case posts:
 				w.texts["at://"+repo.DID()+"/"+string(r.Path)] = string(r.Text)
 			}
 		}

@@ -42,9 +42,9 @@ func TestCallsReachTheRightNode(t *testing.T) {
 			return answer{n.Index, shard, req}, nil
 		}
 		n.Calls().KeepErrors(errKept)
-		leader[n.Index] = rpc.Register(n.Cluster.Calls(), "leader", rpc.Leader, handler)
-		anyone[n.Index] = rpc.Register(n.Cluster.Calls(), "any", rpc.AnyReplica, handler)
-		each[n.Index] = rpc.RegisterNode(n.Cluster.Calls(), "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
+		leader[n.Index] = rpc.Register(n.Calls(), "leader", rpc.Leader, handler)
+		anyone[n.Index] = rpc.Register(n.Calls(), "any", rpc.AnyReplica, handler)
+		each[n.Index] = rpc.RegisterNode(n.Calls(), "each", func(_ context.Context, req int) (int, error) { return req + n.Index, nil })
 	}})
 	type reign struct {
 		node int
@@ -127,7 +127,7 @@ func TestAShardThatNeverAnswersLosesNoOtherAnswer(t *testing.T) {
 	t.Parallel()
 	var m *rpc.Method[int, int]
 	s := startStore(t, clustertest.Options{Nodes: 1, Shards: 3, Register: func(n *clustertest.Node) {
-		m = rpc.Register(n.Cluster.Calls(), "double", rpc.Leader, func(_ context.Context, shard, req int) (int, error) {
+		m = rpc.Register(n.Calls(), "double", rpc.Leader, func(_ context.Context, shard, req int) (int, error) {
 			if shard == 1 {
 				return 0, rpc.ErrRetry
 			}
@@ -153,7 +153,7 @@ func TestStreams(t *testing.T) {
 	var refusals atomic.Int32
 	var handlers sync.WaitGroup
 	net := clustertest.Start(t, clustertest.Options{Nodes: 2, Shards: 2, Register: func(n *clustertest.Node) {
-		streams[n.Index] = rpc.RegisterStream(n.Cluster.Calls(), "s", rpc.Leader, func(ctx context.Context, _ int, req string, w io.Writer) error {
+		streams[n.Index] = rpc.RegisterStream(n.Calls(), "s", rpc.Leader, func(ctx context.Context, _ int, req string, w io.Writer) error {
 			switch req {
 			case "empty":
 				return nil

@@ -142,7 +142,7 @@ func (pass *scrubPass) scrubRepos(v store.View, p *store.Scrub) (quiet []string,
 		if s.Loaded() && !s.Damaged {
 			if failure := v.Check(did, s, pass.rest); store.IsDamage(failure) {
 				sv.cfg.Reports.Add(int(v.Shard), did, failure)
-			} else if stopped = failure; stopped == nil && int64(s.Rows) >= sv.cfg.FoldRows {
+			} else if stopped = failure; stopped == nil && s.Rows >= sv.cfg.FoldRows {
 				quiet = append(quiet, did)
 			}
 			sv.records.Add(s.Records)
