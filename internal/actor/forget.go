@@ -3,7 +3,7 @@ package actor
 // Gone reports whether the account is deleted or removed, and none of its records is held.
 func (s *State) Gone() bool { return !s.Loaded() && isGone(s.Status) }
 
-func isGone(status string) bool { return status == Deleted || isRemoval(status) }
+func isGone(status string) bool { return status == Deleted || IsRemoval(status) }
 
 // Forget follows each event. It keeps the handle out of a gone account's state, and
 // has it looked up again when the account returns. wasGone is Gone before the event.

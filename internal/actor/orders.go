@@ -12,11 +12,13 @@ type Orders struct {
 	ErasedAs uint32
 }
 
-func isRemoval(status string) bool   { return status == Untracked || status == Erased }
-func isOperators(status string) bool { return isRemoval(status) || status == Blocked }
+// IsRemoval reports whether a status is that of an untracked or erased account.
+func IsRemoval(status string) bool { return status == Untracked || status == Erased }
+
+func isOperators(status string) bool { return IsRemoval(status) || status == Blocked }
 
 // Removed reports whether the operator has untracked or erased the account.
-func (s *State) Removed() bool { return isRemoval(s.Status) }
+func (s *State) Removed() bool { return IsRemoval(s.Status) }
 
 // Erasing reports whether rows may still hold something of an erased account.
 func (s *State) Erasing() bool { return s.Status == Erased && s.ErasedAs == 0 }

@@ -45,7 +45,7 @@ func (r *Repo) decide(by Party, status string) {
 	}
 	switch {
 	case status == said:
-	case (isRemoval(status) || isRemoval(said)) && !may.track:
+	case (IsRemoval(status) || IsRemoval(said)) && !may.track:
 	case status == "" && !may.show, status != "" && !may.hide:
 	default:
 		r.setStatus(status)

@@ -131,9 +131,6 @@ func whyBehind(s *actor.State) string {
 	return s.DescribeHint()
 }
 
-// Removed reports whether the operator has untracked or erased the account.
-func (r *RepoInfo) Removed() bool { return r.Status == actor.Untracked || r.Status == actor.Erased }
-
 func whyBlocked(s *actor.State) string {
 	why := "the operator has hidden the account and its host"
 	if !s.HostHidden {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -61,7 +62,7 @@ func (s *Server) resyncRepo(ctx context.Context, did string) (any, error) {
 	repo, err := s.node.Repo(ctx, did)
 	if err != nil {
 		return nil, err
-	} else if repo.Removed() {
+	} else if actor.IsRemoval(repo.Status) {
 		return nil, fmt.Errorf("%w: the account is %s, so it is not fetched", query.ErrInvalid, repo.Status)
 	}
 	return okReply, s.node.Resync(ctx, did)

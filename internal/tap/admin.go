@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/identity"
@@ -72,7 +73,7 @@ var tapStates = map[string]string{
 
 func (s *Service) info(ctx context.Context, did string) (any, error) {
 	repo, err := s.node.Repo(ctx, did)
-	if errors.Is(err, query.ErrUnknownRepo) || repo.Removed() {
+	if errors.Is(err, query.ErrUnknownRepo) || actor.IsRemoval(repo.Status) {
 		return nil, httpjson.Errorf(http.StatusNotFound, "RepoNotFound", "this repo is not tracked")
 	} else if err != nil {
 		return nil, err
