@@ -84,3 +84,9 @@ The whole suite was run again, package by package, on five busy cores.
 We knew of the deadlock with `Lock`, and had gone round that one call. Reading every use of the lock took a minute, and found the one that was hanging.
 For the Raft log we first meant to mend the replay, by keeping the later entries aside. But it cannot tell a copy from a new leader's entry once the original is gone,
 and a segment's summary leaves out the states that would settle it.
+
+`TestLargeChangeIsAtomic` once ran out of its two minutes under the race detector, with ten tests on five shared cores. No limit was raised.
+In that build Pebble takes a stack trace for each table that it opens, and a purge opens the app's rows for each key that the app reads.
+Alone, the purge of 30,000 records took 8 s in one run and 60 s in another, half of whose CPU time was those traces. We first blamed the shard's split, but the program from before it took
+12 and 17 s, and reads in the same way. We infer that a run is slow when a flush has come before its purge. Keeping the rows open would halve the cost at best,
+and would hold memtables while a change is paused, so it was left. The same traces make `TestAClientsBudgetHoldsForShardsOnOtherNodes` the slowest test of that build.
