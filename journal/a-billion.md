@@ -41,7 +41,7 @@ or more to a host that states no limit, so 24 nodes gather at the slowest machin
 
 ## Where the time goes
 
-The nodes' cores are full: about 85% busy, of which a quarter is the tunnels. A profile of all 24 in the second try, at 790,000 records, 6,000 repos and 3,000 commits a second, was flat.
+The nodes' cores are full: about 85% busy, of which a quarter is the tunnels and the kernel. A profile of all 24 in the second try, at 790,000 records, 6,000 repos and 3,000 commits a second, was flat.
 Fetching and storing repos took 21%, merging layers 12%, Pebble's compactions 7%, calls between nodes 8%, applying the log 6% and signatures 4%.
 With 100 records a repo, the repos cost more than their records. The directory's export is dealt to all shards in steps that each wait for the slowest, and the load never ran far ahead of it.
 
