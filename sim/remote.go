@@ -21,7 +21,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-const remotePoll = 250 * time.Millisecond
+const (
+	remotePoll = 250 * time.Millisecond
+	// Machines' clocks drift apart by tens of milliseconds in a long run, and a commit that came before the truth
+	// had it would be taken for forged. So a Network that serves no host works its commits out this far ahead.
+	clockDrift = time.Second
+)
 
 var errRemoteFault = errors.New("a network with remote relays can have no faults, and no hosts that tear")
 
@@ -162,7 +167,11 @@ func (a *account) follow() {
 	if start == nil {
 		return
 	}
-	for now := time.Since(*start); len(s.times) > 0 && s.times[0] <= now; s.times = s.times[1:] {
+	now := time.Since(*start)
+	if n.cfg.RemoteHosts {
+		now += clockDrift
+	}
+	for ; len(s.times) > 0 && s.times[0] <= now; s.times = s.times[1:] {
 		at, since := start.Add(s.times[0]), a.rev
 		d := n.sketch(a, at, planUsual)
 		a.head = head{tree: a.head.tree.Edit(d.head.rev, d.ops, &d.delta), rev: d.head.rev}

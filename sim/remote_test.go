@@ -91,6 +91,12 @@ func TestRemoteRelaysMakeTheCommitsThatTheTruthHas(t *testing.T) {
 		}), "the last export of repo %d is in its host's log", r.Index)
 	}
 
+	cfg.Hosts, cfg.Traffic = []HostGroup{{Count: 3}}, []Phase{{Rate: 100, For: Duration(clockDrift)}}
+	n = mustStart(t, cfg)
+	n.started.Store(new(time.Now()))
+	n.Changed()
+	require.EqualValues(t, 100, n.Stats().Commits, "a relay whose clock is fast could have sent them")
+
 	cfg.Hosts, cfg.Faults = []HostGroup{{Count: 3}}, []Fault{{Kind: "drop"}}
 	require.ErrorIs(t, cfg.Validate(), errRemoteFault)
 }
