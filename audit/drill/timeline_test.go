@@ -22,6 +22,8 @@ func TestTimelinesKeepTheirSpacing(t *testing.T) {
 	for name, want := range map[string][]int{
 		"faults":     {0, 19, 34, 79, 89, 111, 133, 155, 177, 199, 221, 249, 274, 304, 339, 379, 439, 524, 545},
 		"procedures": {0, 23, 93, 113, 158, 228, 268, 283, 323, 335, 458, 480},
+		"gap":        {0, 59, 180, 240},
+		"chain":      {0, 178, 190, 313, 330},
 	} {
 		p := planOf(t, name)
 		var got []int
