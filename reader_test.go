@@ -169,10 +169,11 @@ func TestPagesAreBoundedAmongZerosAndHiddenEntries(t *testing.T) {
 		pages++
 		return reader.Counters(t.Context(), rg)
 	}))
-	require.Equal(t, 2, pages)
+	require.LessOrEqual(t, pages, 2) // It is one if a merge has dropped the zeros.
+	pages = 0
 	require.Len(t, allPages(t, atmirror.Range{Limit: 10}, func(rg atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
 		pages++
 		return reader.ScanMany(t.Context(), []atmirror.Key{{Key: []byte("a")}, {Key: []byte("b")}}, rg)
 	}), 1)
-	require.Greater(t, pages, 5)
+	require.Greater(t, pages, 3)
 }

@@ -90,3 +90,6 @@ In that build Pebble takes a stack trace for each table that it opens, and a pur
 Alone, the purge of 30,000 records took 8 s in one run and 60 s in another, half of whose CPU time was those traces. We first blamed the shard's split, but the program from before it took
 12 and 17 s, and reads in the same way. We infer that a run is slow when a flush has come before its purge. Keeping the rows open would halve the cost at best,
 and would hold memtables while a change is paused, so it was left. The same traces make `TestAClientsBudgetHoldsForShardsOnOtherNodes` the slowest test of that build.
+
+`TestPagesAreBoundedAmongZerosAndHiddenEntries` failed in 2 of 9 runs: it expected two pages of counters, and got one when a merge had already dropped the zeros.
+The bound on zeros is now tested in `query`, on a store that nothing merges.
