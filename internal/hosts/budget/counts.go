@@ -34,8 +34,23 @@ func (s sighting) contradicts(previous sighting) bool {
 		previous.stillOpen(s.at) && (s.Reset > previous.Reset+1 || ordered && s.Reset < previous.Reset-1)
 }
 
+// disproves says that s and an earlier sighting on another route are of two counts with like limits.
+func (s sighting) disproves(previous sighting) bool {
+	return previous.at > 0 && s.node == previous.node && s.alike(previous) && s.contradicts(previous)
+}
+
+// lastOfOther is the latest sighting on the route that may share a count with r.
+func (h *Host) lastOfOther(r Route) sighting {
+	if r == Export {
+		return sighting{}
+	}
+	return h.routes[Repo-r].last
+}
+
 // compareCounts looks in a reply for proof that the host counts two nodes, or two routes, apart.
-func (h *Host) compareCounts(s sighting, r Report, open bool) {
+// before is the other route's latest sighting when the request was granted: on
+// a busy route the very latest always overlaps it, and their order is unknown.
+func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
 	if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {
 		h.apart = none
 	}
@@ -49,13 +64,13 @@ func (h *Host) compareCounts(s sighting, r Report, open bool) {
 	if this.last = s; r.Route == Export {
 		return
 	}
-	switch previous := h.routes[Repo-r.Route].last; {
+	switch previous := h.lastOfOther(r.Route); {
 	case previous.at == 0:
 	case !s.alike(previous):
 		if s.at-previous.at < permitLife || previous.stillOpen(s.at) {
 			h.setApart(otherLimit)
 		}
-	case s.node == previous.node && s.contradicts(previous):
+	case s.disproves(previous) || s.disproves(before):
 		h.setApart(otherCount)
 	case h.apart == otherLimit:
 		h.apart = none

@@ -92,6 +92,9 @@ const (
 	strayLife = 30 * time.Second
 	// The fastest of fewer replies than this may have been held up too.
 	enoughTimed = 8
+	// Only so many replies in a round trip raise the fastest, or thousands that
+	// met one stall would pass for a longer path.
+	maxCreeps = 128
 	// How soon to ask again when only a report can change the answer.
 	awaitReport = 20 * time.Millisecond
 
@@ -142,6 +145,8 @@ type timing struct {
 	fastest   time.Duration
 	successes int  // one after another: those that overlap may all have met one stall
 	last      Time // when the latest of them came
+
+	overlapping int // successes since then
 }
 
 // lateness takes in a reply, and bounds how long its request was held up on the way.
@@ -151,11 +156,14 @@ func (rt *route) lateness(now Time, r Report) time.Duration {
 		t = &rt.pages
 	}
 	if r.Outcome == Succeeded {
-		// The floor creeps up so that it follows a path that has got longer.
-		t.fastest = min(r.Took, cmp.Or(t.fastest+t.fastest/4096, r.Took))
 		if replied := now - r.Age; replied-r.Took >= t.last {
-			t.successes, t.last = t.successes+1, replied
+			t.successes, t.last, t.overlapping = t.successes+1, replied, 0
 		}
+		// The floor creeps up so that it follows a path that has got longer.
+		if t.overlapping++; t.overlapping <= maxCreeps {
+			t.fastest += t.fastest / 4096
+		}
+		t.fastest = min(r.Took, cmp.Or(t.fastest, r.Took))
 	}
 	if t.successes < enoughTimed {
 		return r.Took
@@ -167,6 +175,7 @@ type batch struct {
 	ticket  Ticket
 	granted Time
 	n       int
+	other   sighting // the latest by then on the route that may share this one's count
 }
 
 // New returns the budget of a host of which nothing is known. Its tickets
@@ -237,7 +246,7 @@ func (h *Host) Take(now Time, r Route) Ticket {
 	rt := &h.routes[r]
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
-		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now})
+		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, other: h.lastOfOther(r)})
 	}
 	last := &rt.batches[len(rt.batches)-1]
 	last.n++
@@ -263,9 +272,10 @@ func (h *Host) expire(now Time) {
 func (h *Host) Observe(now Time, r Report) {
 	rt := &h.routes[r.Route]
 	granted := now - max(r.Age+r.Took, permitLife) // unless it is open; the report itself may have been held up
+	var before sighting
 	i, open := slices.BinarySearchFunc(rt.batches, r.Ticket, func(b batch, t Ticket) int { return cmp.Compare(b.ticket, t) })
 	if open = open && rt.batches[i].n > 0; open {
-		granted = rt.batches[i].granted
+		granted, before = rt.batches[i].granted, rt.batches[i].other
 		rt.batches[i].n--
 		rt.outstanding--
 	}
@@ -279,7 +289,7 @@ func (h *Host) Observe(now Time, r Report) {
 		b.ledger.uncounted(1, granted)
 		return
 	}
-	h.compareCounts(sighting{r.Headers, r.Node, granted, now}, r, open)
+	h.compareCounts(sighting{r.Headers, r.Node, granted, now}, before, r, open)
 	b := &h.buckets[h.Bucket(r.Route)]
 	switch r.Outcome {
 	case Unused:

@@ -98,6 +98,8 @@ type world struct {
 	stalled  bool          // the mirror is too busy to ask
 	// hiccups, if set, holds up everything on the way to the host for this long, about once a second.
 	hiccups, hiccupEnd time.Duration
+	// jobs, where set, is the most requests that are under way on a route.
+	jobs [NumRoutes]int
 
 	front      *limiter            // a count over every route
 	retryAfter time.Duration       // the next request is refused, with only this header
@@ -176,13 +178,17 @@ func (w *world) run(d time.Duration) {
 			granted = false
 			first := w.rng.IntN(NumRoutes)
 			for i := range NumRoutes {
-				if r := Route((first + i) % NumRoutes); w.limiters[r] != nil && w.host.Ready(w.now, r, w.urgent) <= w.now {
+				if r := Route((first + i) % NumRoutes); w.wants(r) && w.host.Ready(w.now, r, w.urgent) <= w.now {
 					w.send(r, w.host.Take(w.now, r))
 					granted = true
 				}
 			}
 		}
 	}
+}
+
+func (w *world) wants(r Route) bool {
+	return w.limiters[r] != nil && (w.jobs[r] == 0 || w.host.routes[r].outstanding < w.jobs[r])
 }
 
 func (w *world) send(route Route, ticket Ticket) {
