@@ -93,3 +93,7 @@ and would hold memtables while a change is paused, so it was left. The same trac
 
 `TestPagesAreBoundedAmongZerosAndHiddenEntries` failed in 2 of 9 runs: it expected two pages of counters, and got one when a merge had already dropped the zeros.
 The bound on zeros is now tested in `query`, on a store that nothing merges.
+
+Those traces also explain why the engine's tests under the race detector used under two cores of five: the runtime prints a trace under one lock for the whole process.
+With sixteen tests at once, `TestAnActiveOnlyAppLosesHiddenAccountsAndGetsThemBack` did not see a withdrawal of 3,000 records end in two minutes, which we put down to that lock.
+CI now gives each of the engine's tests its own process in that step.
