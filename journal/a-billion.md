@@ -1,7 +1,7 @@
 # A billion records on 24 machines
 
 The largest run had been 107M records on one node, and 4M repos on three. This is ten times the records, on 24 machines of 4 cores with 256 shards.
-[performance.md](../docs/performance.md#a-billion-records) has the figures of the run that finished.
+[performance.md](../docs/performance.md#a-billion-records) has the figures. **No try ended with the checker's `ok`.** A run of 435M records did, after the last fix.
 
 ## The simulator
 
@@ -37,7 +37,12 @@ The same search on a cluster of one build missed 0 of 408 posts, against 352 of 
 **The third ended at 82%, when a simulator's machine of 16 GB ran out of memory.** It had 20,000 sockets open. Each node opens its own window of up to 64 downloads
 or more to a host that states no limit, so 24 nodes gather at the slowest machine. Real hosts state limits, which the cluster shares. A bound on downloads for the whole cluster is not built.
 
-**The fourth** had simulator machines of 8 cores and 32 GB, and `GOMEMLIMIT`.
+**The fourth failed the checker from its thirteenth minute, with twenty or more "forged" commits.** It had simulator machines of 32 GB, with `GOMEMLIMIT`, and I stopped it at 94%. The judge works out
+the traffic from its own clock, and a relay's clock had drifted ahead. The five commits that I decoded had arrived 1 to 5 ms before the time at which they were due. Earlier runs with remote relays lasted 20 s.
+With remote hosts the judge now makes its commits a second ahead, which changes no rule: a commit must still be the account's true next one. Drift is also in the lag figures, by tens of milliseconds.
+That fix has only a small test: the run of 435M had eight minutes of traffic, too few to need it.
+
+There was no time for a fifth, which takes about 35 minutes. The judge held 26 GB of its 32 near the end of the fourth, so give it `GOMEMLIMIT=26GiB`.
 
 ## Where the time goes
 
