@@ -58,6 +58,6 @@ at that rate nearly every event gets a Raft entry of its own.
 `first-load/slow-hosts` took 1.07 times its floor twice, and its least used big host gave 94.6 and 94.7% of its allowance. That is under 95%. It is counted from the host's first request, so we take the rest to be the wait for its first keys,
 but did not isolate it. `first-load/far-host` is new, and used 95 to 98% of 2,000 requests a second at 200 ms.
 
-**It also found refusals, which are not fixed.** Three runs had 410, 2,193 and none, of about 120,000 requests, and the second breaks the scenario's limit. Our guess: once a host has honoured a window, the next may be spent as fast as jobs wait,
+**It also found refusals, which were [fixed later](far-host-refusals.md).** Three runs had 410, 2,193 and none, of about 120,000 requests, and the second breaks the scenario's limit. Our guess: once a host has honoured a window, the next may be spent as fast as jobs wait,
 and here up to 3,072 do. If the window is thought to open a few tens of milliseconds early, as on a machine this busy, they are all refused before the first reply. Holding a window to its mean rate until a reply has shown it would bound that. It was not tried.
 With one count for all methods, in place of two equal ones, two runs had no refusal. So the cause may also lie in telling two such counts apart.
