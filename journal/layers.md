@@ -123,3 +123,18 @@ We tried to time reads an hour after a load, and could not: the model's one shar
 - While a load runs, a count reads 10 to 30 layers in each shard, and misses the target of 5 ms. Filters for large layers would be 14 GB at 16 billion.
 - The load is now mostly the leader's own work: walking and hashing 35%, the app 14%, packing 12%, staging 7%. Merges are 6%, and Pebble's flushes and compactions 4%.
 - Packs stay in Pebble's blob files. They are written once there, so segment files would save no writes.
+
+## The load, measured again
+
+`scenarios/load.sh` was run again once Larkfeed had its lists of reactions, and the pacer its share. Each pair of builds alternated three times on 32 cores, with today's simulator.
+
+| Build | Records/s | CPU a record | Written | Kept |
+|---|---|---|---|---|
+| The first release | 240,000; 293,000; 317,000 | 57.1; 49.4; 49.8 µs | 774-793 B | 149-155 B |
+| a7c554a, beside it | 666,000; 809,000; 695,000 | 19.7; 17.1; 18.5 µs | 414-454 B | 151-158 B |
+| 0d4355b, which has layers and no lists | 623,000; 966,000; 862,000 | 19.2; 14.7; 16.7 µs | 320-375 B | 120-125 B |
+| 3ae5f5c, beside it | 706,000; 658,000; 780,000 | 20.1; 20.4; 17.8 µs | 425-454 B | 149-159 B |
+
+The layers had first measured 1.11 to 1.26M records/s at 12 to 14 µs, 3.5 to 3.8 times the first release. That did not repeat, even for 0d4355b, while the first release ran nearly as before.
+The machine, the simulator and a few commits differ between the two measurements, and we did not find which matters. Against 0d4355b the median has fallen by 18%, which is inside that build's range, and CPU has
+risen by a fifth. The lists alone cost 7% on one node. No profile was taken. The manual gives the lower figures.
