@@ -538,3 +538,105 @@ They are the latest of each kind there. In all four no answer was wrong, no serv
 
 **Seed 7107 failed the limit of 5 s there.** Two of its nodes were in a distant zone, and one of 7105's. In both runs one such node was not ready
 again in time for the final reads, which covered the other four. Today's rules fail both for that.
+
+# The sixth round: erasure, hiding and backups of changes
+
+A sixth model, which wrote none of the product, listed the promises from the docs again. It read engine code only to find the cause of a failure. No mark or rule was loosened but the one named below.
+
+## The promises, listed a sixth time
+
+| Source | Promise | Rule |
+|---|---|---|
+| erasure.md | No read returns anything of an erased or hidden account, at once, and nothing brings it back | New. The recorder gives an order every 5 s, and every node is asked about all those accounts until the end. The order binds from its reply, across restores too. Half of the erased accounts go on committing. |
+| erasure.md | Consumers are told, and a new one is sent nothing | New. **One excuse came with it:** `CursorLapsed` passes if the consumer still held an account 30 s after its erasure, as the page says. |
+| erasure.md | `--exclusions` carries the orders over a restore | The same rules. `procedures` exports the list before it stops. |
+| apps.md | A hidden account leaves Larkfeed's counts, and returns | A third of the hidden accounts stay so, and the final counts must be exact without them. |
+| operations.md | A backup has all that was committed before it began, also one of changes through another node | New: the mark `backup`. Before, a restore excused everything, and an empty backup would have passed, since the mirror fetches what it lacks. |
+| feed.md | No consumer delays another | All four are now held to the window's lag, where only `heads` was. The rule was written before any new record was judged. Run 25 might have failed it, with 5.4 s. Runs 28 and 30 did, and it was kept. |
+| guarantees.md | Other shards go on while some have no majority, and a gap is repaired | New timeline `gap`, under the old rules. That the other shards go on in time is not judged, since the recorder does not know the shards. |
+| erasure.md | The bytes leave the disks; the identity goes; hiding a host; the report | None |
+| operations.md | `collections set` | None |
+| feed.md | `replace=true`, `from=ack`, `TakenOver` | None |
+
+The orders add to the load of every timeline: an erasure every 20 s keeps all nodes rewriting their data files. So these runs are somewhat harder than runs 24 and 25.
+
+**The changed rule for counts** (7d2c0c2) is sound, but weaker than the old one, as it must be. While an account is hidden, and for two lags after its return, the lower bound
+drops by the most records that it ever has. That also goes for migrations and false deletions. One planted breach, a count that is one short, had to be moved out of that slack.
+Its new half, that a hidden account is not counted, can hardly fire under load: the upper bound includes all commits and loads in flight, and most accounts have a few dozen records.
+The accounts that end hidden close that hole.
+
+## Runs
+
+| Run | Commit | Timeline and seed | Result |
+|---|---|---|---|
+| Three trials of the drill, at 10 to 300 commits/s | bbba3e6 | Parts of `procedures`, 2 to 4 | **Failed**: no backup ended in time. Two had only two cores, which the readers alone fill. |
+| 26 | bbba3e6 | `procedures`, 52601 | **Failed**: the backup had not ended after 210 s, so there was nothing to restore. It was stopped without a verdict. |
+| 27 | bbba3e6 | `gap`, 52602 | Every rule held. At most 4.5 s where 5 is promised, with three nodes in the other zone. |
+| 28 | 3a98127 | `faults`, 52603 | **Failed P4** while growing: 104 commits, up to 6.7 s. **Failed** the new rule for consumers: 309 changes, up to 5.6 s. |
+| 29 | 3a98127 | `procedures` with a backup of changes, 52604 | **Failed**: that backup was cut off by the stop of all nodes. It was stopped without a verdict. |
+| 30 | 3a98127 | `procedures` with run 25's steps, 52604 | **Failed** the new rule for consumers after the restore: 53,353 changes, up to 13 s. Every other rule held. |
+| 31 | 3a98127 | `chain`, 52605 | Every rule held. The backups had to hold 11,855 repos. |
+| Two trials of the drill, at 300 commits/s | 3a98127 | Part of `procedures`, 4 | The first still had run 29's step, and **failed** as that did. In the second every rule held. |
+
+## Run 26: a backup that waits in every shard
+
+Run 25's backup took under a minute. Now it stood still again and again, also in a nearly empty mirror, and a dump of goroutines showed it in `AwaitErasure`.
+Each shard waited for all purges that were acked when its turn came, and a purge stays in the log for 30 s. With a deletion every 4 s that is about 2 s a shard, and at worst 30.
+The checker first blamed the two cores of its trials, and then the pacing under strain. Since 6b9bbba a backup waits only for the purges from before its start.
+
+## Run 28: growing, and a consumer that moves
+
+The destroyed machine, which cost 16 s in run 24, now cost 1.9 s. The first node was of middling speed, where run 24's had been the fastest. While the others joined it had under 10% of its CPU idle,
+and mean lag rose to 1.8 s. Only two repos went over 5 s, and both were being looked up. One migrated at 38.6 s, and its DID was not looked up until 42.3 s.
+The other had been reactivated at 4 s, so each of its commits needed a lookup at most 2 s old. Those came every 2.0 s before and after, but 4.2 and 6.0 s apart just then.
+So a lookup seems to take several trips through a node that is behind. That was not proved.
+
+The `full` consumer moves every 4 s. At 184.5 s it came to the node whose sends were lost, and was refused after 2 s with no change. The next node, a healthy one, sent it 62,000 changes in 4 s,
+which is only the live rate. Changes of 185.4 s reached it at 190.7 s, over the connection after that. Whether the node, the link or the recorder's decoding was the limit is not known.
+
+The marks were fixed at the start, and the faults slipped by up to 7.5 s. So the outages were 3 and 5 s longer than in run 24, and left less time before the next promise.
+
+## Runs 29 to 31: a step that did not fit
+
+The whole backup now took 64 s. The backup of changes followed it, beside the rebuild and the drain, and had reached shard 61 after 146 s. The nodes were 70 to 90% busy, and the one that served it
+lost up to a third of its time to its host. No stall was seen, but none was looked for with a dump. A backup of changes reads the whole change log, which at this load is much of the store: in run 31 it was larger than its base, 916 MB to 700.
+The docs promise no time for it, so **the step was the checker's mistake**. `procedures` got run 25's steps back, with the same seed and machines, and the chain got a timeline of its own, whose spacing was chosen after run 29.
+
+**A second mistake** was to keep that machine for run 30, where it lost 40 to 58%. The backup took about two minutes and the restore 75 s, where run 25 had under one and 29 s. That left 46 s before the next promise, in place of 94.
+Commits were in time even so, and so were three consumers. The `full` one was still being sent all repos, and got 5,000 to 10,000 changes a second where 15,000 were made. Run 25 had 12 s for it in the window before, so the weak machine may only have moved that past the mark.
+feed.md says that a live commit waits in its shard for about a second's worth of repos.
+
+## The fifth round's results, as the manual gave them
+
+Each timeline was run once at 1fd7ea3, on a fresh seed and at the default load, with backfill running. Each had five nodes and a recorder on
+separate AMD EPYC virtual machines of 8 cores, whose speeds differ. The machines were joined by tunnels, at about 200 MB/s a connection within a zone and 60 between zones.
+A power loss killed the program and dropped its unsynced writes. Where several nodes lost power, they were frozen together first.
+
+**The faults failed, and the procedures passed.** In neither was a revision, record or count wrong, no feed had a gap or a repeat, no server refused a request, and no node ended by itself.
+
+| Faults: seed 94017, 9.6M commits in 640 s, two nodes in the other zone | Longest lag | `heads` consumer, behind the first client |
+|---|---|---|
+| One node from empty, and growing to five | 2.9 s | 1.4 s |
+| One is killed, paused, or loses power | 1.9 s | 1.1 s |
+| One is cut off, both ways or either way | 3.2 s | 3.3 s |
+| One disk is slow, full, or an old copy | 3.4 s | 3.4 s |
+| A machine is destroyed, replaced after 33 s, and rebuilt | **16 s** | 2.3 s |
+| The lone node restarts; no lag is promised | 12 s | 1.4 s |
+| A split into two and three for 8 s; no lag is promised | 8.7 s | 9.2 s |
+| Three of five lose power for 14 s; no lag is promised | 22 s | 18 s |
+| All lose power for 19 s; no lag is promised | 28 s | 21 s |
+
+**After the machine was destroyed, 364,171 commits were later than 5 s**, and accounts were shown again late. Two searches left out such an account, which breaks the rule for P5.
+The lag rose 11 s after the loss, and was gone 40 s later. Every node in turn found that the stream arrived too slowly, and the relay's machine lost 32% of its CPU time to its host meanwhile.
+That is the likely cause, but it was not proved.
+
+| Procedures: seed 94018, 7.2M commits in 480 s, two relays, one zone | Longest lag | `heads` consumer, behind the first client |
+|---|---|---|
+| Five nodes from empty, and a rolling restart | 2.6 s | 0.3 s |
+| One is killed, a backup is taken, and it is rebuilt from an empty disk | 2.1 s | 0.7 s |
+| Drain, remove and join again | 1.6 s | 1.5 s |
+| All stop, and a backup from outside the relay's window is restored in 29 s; no lag is promised | 174 s | 2.7 s |
+| From 94 s after the restored cluster's start | 0.8 s | 0.3 s |
+
+The faults differ from the drill's timeline: they have no clone, and add the loss of three nodes and the destroyed machine. Growing passed with the fastest machine as the first node;
+[a first node without CPU to spare](../docs/guarantees.md#p4-five-seconds-at-15000-commits-a-second) can miss 5 s. The drill itself has not been run on this build.
