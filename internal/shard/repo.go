@@ -102,6 +102,11 @@ func (l *Leader) call(did string, step func(*repo)) (*entry.Ticket, error) {
 
 // each runs step for many repos at once, and returns when all is applied.
 func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *repo)) error {
+	return l.eachInTurn(ctx, dids, step, func() {})
+}
+
+// eachInTurn is each, and calls queued once no later step can come before these.
+func (l *Leader) eachInTurn(ctx context.Context, dids []string, step func(i int, r *repo), queued func()) error {
 	select {
 	case <-l.running:
 	default:
@@ -116,6 +121,7 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 	for i, did := range dids {
 		l.send(did, message{func(r *repo) { step(i, r) }, done})
 	}
+	queued()
 	wg.Wait()
 	if l.ctx.Err() != nil {
 		return entry.ErrStopped
