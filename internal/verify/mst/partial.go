@@ -8,8 +8,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify/flaw"
 )
 
-// Partial edits a tree of which only some nodes are at hand. A missing node is an error only
-// when an edit must look inside it. Reset makes it ready, and reuse saves all allocation.
+// Partial edits a tree of which only some nodes are at hand. An edit needs the nodes that lead to its key
+// and, if it adds or removes the key, to both neighbours. With those it can show that the tree was legal
+// before the edit if it is legal after it. Reset makes it ready, and reuse saves all allocation.
 //
 // The root keeps its layer while edits go on, even with no entries left, because a later edit
 // may need the height again. Only Root trims it.
@@ -126,10 +127,10 @@ func (t *Partial) join(a, b child, layer int, aSpan, bSpan span) (child, error) 
 	return edited(low), err
 }
 
-// checkEdge loads, as far as its blocks are at hand, the edge of a subtree that lay beside a
-// removed key. The edit does not need it, but loading shows whether the key was in its place.
+// checkEdge loads the edge of a subtree that lay beside a removed key. The new root does not
+// depend on it, but nothing else shows that the key was on the right side of the subtree.
 func (t *Partial) checkEdge(c *child, layer int, s span, rightEdge bool) error {
-	for ; c.node != nil || c.cid != nil && t.blocks(c.cid) != nil; layer-- {
+	for ; !c.absent(); layer-- {
 		if err := t.load(c, layer, s); err != nil {
 			return err
 		}
@@ -145,7 +146,7 @@ func (t *Partial) checkEdge(c *child, layer int, s span, rightEdge bool) error {
 // Root returns the root after the edits, and ends them.
 func (t *Partial) Root() (atp.CID, error) {
 	for c, layer := &t.root, t.layer; !c.absent(); c, layer = &c.node.left, layer-1 {
-		if c.node == nil && (layer == anyLayer || t.blocks(c.cid) == nil) {
+		if layer == anyLayer { // nothing was edited
 			return *c.cid, nil
 		}
 		if err := t.load(c, layer, span{}); err != nil {
