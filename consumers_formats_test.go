@@ -41,10 +41,17 @@ func shown(repos map[string]heldRepo) map[string]heldRepo {
 // the first of them has a saved cursor that it never acked. One account was hidden before any of them began.
 func TestConsumersOfFormat1GoOnFromTheirCursors(t *testing.T) {
 	t.Parallel()
-	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-1"))
+	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-1"), "testdata/consumers-1")
 }
 
-func consumersGoOn(ctx context.Context, t *testing.T, dir string) {
+// The second release wrote testdata/consumers-2 likewise. "early" saved the first cursor of its first connection,
+// and "unacked" one from after the traffic.
+func TestConsumersOfFormat2GoOnFromTheirCursors(t *testing.T) {
+	t.Parallel()
+	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-2"), "testdata/consumers-2")
+}
+
+func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
 	var fixture struct {
 		Repos     map[string]heldRepo
 		Consumers map[string]struct {
@@ -52,7 +59,7 @@ func consumersGoOn(ctx context.Context, t *testing.T, dir string) {
 			Held   map[string]heldRepo
 		}
 	}
-	text, err := os.ReadFile("testdata/consumers-1/contents.json")
+	text, err := os.ReadFile(from + "/contents.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &fixture))
 	want := shown(fixture.Repos)

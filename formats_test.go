@@ -1,9 +1,11 @@
 package atmirror_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -24,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
@@ -35,13 +38,20 @@ var writeFormat = flag.String("write-format", "", "write a data directory to tes
 
 // contents is what a stored mirror must serve.
 type contents struct {
-	Replies map[string]string // a digest of the reply to each GET
-	Feed    []string          // the changes that its consumer has not acknowledged, sorted
+	Larkfeed int               // its version
+	Replies  map[string]string // a digest of the reply to each GET
+	Feed     []string          // the changes that its consumer has not acknowledged, sorted
 }
 
-// withLarkfeed runs the version of Larkfeed that the released data has, whose counts include hidden accounts.
-func withLarkfeed(dir string) atmirror.Config {
-	return atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{*larkfeed.Config.Previous}, Routes: larkfeed.Routes}
+// withLarkfeed runs the version of Larkfeed that the data of format 1 has, whose counts include hidden accounts.
+func withLarkfeed(dir string) atmirror.Config { return withLarkfeedVersion(dir, 1) }
+
+func withLarkfeedVersion(dir string, version int) atmirror.Config {
+	app := &larkfeed.Config
+	for app.Version > version {
+		app = app.Previous
+	}
+	return atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{*app}, Routes: larkfeed.Routes}
 }
 
 func TestOpensReleasedData(t *testing.T) {
@@ -62,19 +72,38 @@ func TestOpensReleasedData(t *testing.T) {
 // The first release made the backup of a copy of testdata/formats/1.
 func TestRestoresAReleasedBackup(t *testing.T) {
 	t.Parallel()
-	backup, err := os.Open("testdata/backup-1/mirror.backup")
+	file, err := os.Open("testdata/backup-1/mirror.backup")
 	require.NoError(t, err)
-	defer backup.Close()
+	defer file.Close()
 	dir := t.TempDir()
-	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, backup))
+	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, file))
 	engine, want := startOffline(t.Context(), t, withLarkfeed(dir)), contentsOf(t, "testdata/formats/1")
 	want.requireReplies(t, engine)
 	awaitUpgrade(t, engine)
 	want.requireReplies(t, engine)
+	require.Equal(t, want.Feed, resumedBacklog(t, engine))
+}
+
+// The second release made these of the node in testdata/formats/2, before its traffic and at the end.
+func TestRestoresAReleasedChainOfBackups(t *testing.T) {
+	t.Parallel()
+	chain, err := backup.OpenChain("testdata/backup-2/changes.backup")
+	require.NoError(t, err)
+	defer chain.Close()
+	var whole bytes.Buffer
+	require.NoError(t, errors.Join(chain.VerifyBases(), chain.WriteWhole(&whole)))
+	dir, want := t.TempDir(), contentsOf(t, "testdata/formats/2")
+	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, &whole))
+	engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
+	want.requireReplies(t, engine)
+	require.Equal(t, want.Feed, resumedBacklog(t, engine))
+}
+
+func resumedBacklog(t *testing.T, engine *atmirror.Engine) []string {
 	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume", "", nil)
 	require.NoError(t, err)
 	resp.Body.Close()
-	require.Equal(t, want.Feed, backlog(t, engine))
+	return backlog(t, engine)
 }
 
 func copyNode(t *testing.T, fixture string) (dir string) {
@@ -104,6 +133,7 @@ func startOffline(ctx context.Context, t *testing.T, cfg atmirror.Config) *atmir
 func contentsOf(t *testing.T, fixture string) (want contents) {
 	text, err := os.ReadFile(filepath.Join(fixture, "contents.json"))
 	require.NoError(t, err)
+	want.Larkfeed = 1 // unless it says
 	require.NoError(t, json.Unmarshal(text, &want))
 	return want
 }
@@ -116,7 +146,8 @@ func (c contents) requireReplies(t *testing.T, engine *atmirror.Engine) {
 
 // servesContents checks a node's answers as soon as it is ready, and again once its upgrade has ended.
 func servesContents(ctx context.Context, t *testing.T, dir, fixture string) {
-	engine, want := startOffline(ctx, t, withLarkfeed(dir)), contentsOf(t, fixture)
+	want := contentsOf(t, fixture)
+	engine := startOffline(ctx, t, withLarkfeedVersion(dir, want.Larkfeed))
 	want.requireReplies(t, engine)
 	require.Equal(t, want.Feed, backlog(t, engine))
 	awaitUpgrade(t, engine)
@@ -174,7 +205,7 @@ func writeFixture(t *testing.T, dir string) {
 	require.NoDirExists(t, dir)
 	network := sim.Config{Seed: 1, Repos: sim.ReposConfig{Count: 8, MaxRecords: 200, Active: 4}}
 	network.Traffic = []sim.Phase{{Rate: 40, For: sim.Duration(time.Second)}}
-	m := mirrortest.Start(t, network, withLarkfeed(filepath.Join(dir, "node")))
+	m := mirrortest.Start(t, network, withLarkfeedVersion(filepath.Join(dir, "node"), larkfeed.Config.Version))
 	backlog(t, m.Engine)
 	require.NoError(t, m.Net.Play(t.Context()))
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "deactivate", Repo: "1"}))
@@ -198,7 +229,7 @@ func writeFixture(t *testing.T, dir string) {
 			}
 		}
 	}
-	want := contents{Replies: map[string]string{}, Feed: backlog(t, m.Engine)}
+	want := contents{Larkfeed: larkfeed.Config.Version, Replies: map[string]string{}, Feed: backlog(t, m.Engine)}
 	for _, path := range paths {
 		want.Replies[path] = reply(t, m.Engine, path)
 	}

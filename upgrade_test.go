@@ -25,18 +25,19 @@ import (
 
 var powerLosses = flag.Int("power-losses", 4, "at how many of an upgrade's syncs the power is cut")
 
-// release is data of format 1, with the check that it is all there.
+// release is data of an earlier format, with the check that it is all there.
 type release struct {
 	fixture string
 	config  func(dir string) atmirror.Config
-	check   func(ctx context.Context, t *testing.T, dir string)
+	check   func(ctx context.Context, t *testing.T, dir, fixture string)
 }
 
+func withoutApps(dir string) atmirror.Config { return atmirror.Config{Dir: dir} }
+
 var releases = map[string]release{
-	"apps": {"testdata/formats/1", withLarkfeed, func(ctx context.Context, t *testing.T, dir string) {
-		servesContents(ctx, t, dir, "testdata/formats/1")
-	}},
-	"consumers": {"testdata/consumers-1", func(dir string) atmirror.Config { return atmirror.Config{Dir: dir} }, consumersGoOn},
+	"apps":        {"testdata/formats/1", withLarkfeed, servesContents},
+	"consumers":   {"testdata/consumers-1", withoutApps, consumersGoOn},
+	"consumers-2": {"testdata/consumers-2", withoutApps, consumersGoOn},
 }
 
 func TestAnUpgradeSurvivesKills(t *testing.T) {
@@ -65,7 +66,7 @@ func TestAnUpgradeSurvivesKills(t *testing.T) {
 				out, _ := child.CombinedOutput()
 				require.Contains(t, string(out), "crashpoint: ", point)
 			}
-			releases[c.release].check(t.Context(), t, dir)
+			releases[c.release].check(t.Context(), t, dir, releases[c.release].fixture)
 		})
 	}
 }
@@ -107,7 +108,7 @@ func TestAnUpgradeSurvivesPowerLoss(t *testing.T) {
 				at := (2*i + 1) * len(left) / (2 * n)
 				t.Run(fmt.Sprintf("sync %d of %d", at, len(left)), func(t *testing.T) {
 					t.Parallel()
-					r.check(machine.With(t.Context(), machine.Machine{FS: left[at]}), t, dir)
+					r.check(machine.With(t.Context(), machine.Machine{FS: left[at]}), t, dir, r.fixture)
 				})
 			}
 		})

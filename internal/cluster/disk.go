@@ -15,7 +15,7 @@ import (
 const (
 	nodeFileName = "cluster.json"
 	// format is the version of the node file, the layout and the calls between nodes.
-	format = 2
+	format = 3
 )
 
 // nodeFile is what a node remembers about its cluster.

@@ -262,7 +262,7 @@ func TestMistakesAreRefusedWithTheirCause(t *testing.T) {
 		{memdisk.New(), func(c *cluster.Config) { c.Advertise = "0.0.0.0:2481" }, "set --advertise"},
 		{memdisk.New(), func(c *cluster.Config) { c.Listener.Close(); c.Listener = nil }, "need --peer-listen"},
 		{copyOf(own), func(c *cluster.Config) { c.Listener.Close(); c.Listener, c.Join = nil, nil }, "belongs to a cluster of 3 nodes"},
-		{edited(`"format":2`, `"format":3`), nil, "run a newer version"},
+		{edited(`"format":3`, `"format":4`), nil, "run a newer version"},
 		{edited(`"place"`, `"pl`), nil, "is damaged"},
 		{without("/data/cluster.json"), nil, "not from the same node"},
 		{other.Nodes[0].FS, nil, "cluster"},

@@ -12,7 +12,7 @@ import (
 )
 
 // Format is the version of the layout that this package writes.
-const Format = 2
+const Format = 3
 
 // Header is a shard's own state. It is written with every log entry.
 type Header struct {
