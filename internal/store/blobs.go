@@ -2,50 +2,92 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-var errBadBlobFile = errors.New("a blob file is missing or damaged")
+const blobSuffix = ".blob"
 
-// blobCheckingFS finds a blob file that is missing, or whose footer is damaged,
-// before Pebble does. Pebble 2.1 panics as it reports either.
+var errBadFile = errors.New("a file of the data store is missing or damaged")
+
+// blobCheckingFS finds a blob file that is missing or damaged before Pebble does. Pebble 2.1 panics
+// if it meets that as it opens or rewrites the file, and otherwise tells only the reader.
 type blobCheckingFS struct {
 	vfs.FS
 	report func(pebble.DataCorruptionInfo)
+	lost   []string // the names of the blob files that were missing at the start
 }
 
 func (c blobCheckingFS) Unwrap() vfs.FS { return c.FS }
 
+// List includes the lost files, since Pebble opens only those that it has seen here.
+func (c blobCheckingFS) List(dir string) ([]string, error) {
+	names, err := c.FS.List(dir)
+	return append(names, c.lost...), err
+}
+
 func (c blobCheckingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if !strings.HasSuffix(name, ".blob") {
+	if !strings.HasSuffix(name, blobSuffix) {
 		return c.FS.Open(name, opts...)
 	}
 	f, err := c.FS.Open(name, opts...)
 	if err == nil {
-		if err = readBlobFooter(f); err == nil {
-			return f, nil
+		var r *blob.FileReader
+		if r, err = newBlobReader(f); err == nil {
+			footer := int64(r.IndexHandle().Offset + r.IndexHandle().Length + block.TrailerLen)
+			return &blobFile{f, footer, func(err error) error { return c.damaged(name, err) }}, nil
 		}
 		f.Close()
 	}
 	if errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err) {
-		c.report(pebble.DataCorruptionInfo{Path: name, Details: err})
-		err = fmt.Errorf("%w: %s", errBadBlobFile, err.Error()) // Pebble must not recognise the cause.
+		err = c.damaged(name, err)
 	}
 	return nil, err
 }
 
-func readBlobFooter(f vfs.File) error {
+func (c blobCheckingFS) damaged(name string, err error) error {
+	c.report(pebble.DataCorruptionInfo{Path: name, Details: err})
+	return fmt.Errorf("%w: %s", errBadFile, err.Error()) // Pebble must not recognise the cause.
+}
+
+// newBlobReader checks the footer. Closing the reader would close f.
+func newBlobReader(f vfs.File) (*blob.FileReader, error) {
 	readable, err := sstable.NewSimpleReadable(f)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{}) // Closing it would close f.
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+}
+
+// blobFile checks each read before the footer. Such a read is of one block, which ends in its checksum.
+type blobFile struct {
+	vfs.File
+	footer  int64
+	damaged func(error) error
+}
+
+func (f *blobFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if sum := n - crc32.Size; err == nil && sum > 0 && offset+int64(n) <= f.footer && !sumsTo(p[:sum], p[sum:]) {
+		return 0, f.damaged(fmt.Errorf("the block at offset %d fails its checksum", offset))
+	}
+	return n, err
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// sumsTo reports whether sum begins with the checksum that Pebble's files give to data.
+func sumsTo(data, sum []byte) bool {
+	c := crc32.Checksum(data, castagnoli)
+	return (c>>15|c<<17)+0xa282ead8 == binary.LittleEndian.Uint32(sum)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"bufio"
 	"errors"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +18,7 @@ func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
+	if err != nil || !isDataFile(name) {
 		return f, err
 	}
 	w := fileBuffers.Get().(*bufio.Writer)

@@ -20,7 +20,7 @@ func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || IsBadFile(e
 // IsBadFile reports whether err is a failed checksum or a lost file. Only that is known to be
 // this node's own: what the log delivered is the same on every replica.
 func IsBadFile(err error) bool {
-	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errBadBlobFile))
+	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errBadFile))
 }
 
 // Checked reads a repo's whole copy, and ends with ErrCorrupt unless that gives

@@ -24,10 +24,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -63,14 +65,19 @@ func Open(o Options) (*pebble.DB, error) {
 		o.Cache = NewCache(0)
 	}
 	defer o.Cache.blocks.Unref()
+	var logged sync.Map // of paths
 	damaged := func(info pebble.DataCorruptionInfo) {
-		o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
+		if _, again := logged.LoadOrStore(info.Path, true); !again {
+			o.Logger.Error("a data file is damaged", "file", info.Path, "err", info.Details)
+		}
 		if o.OnCorruption != nil {
 			o.OnCorruption(info)
 		}
 	}
+	blobs := &blobCheckingFS{FS: manifestNotingFS{markerSyncingFS{eraser.fs}}, report: damaged}
+	rewrites := &rewriteGuardingFS{FS: blobs}
 	opts := &pebble.Options{
-		FS:                          &bufferedFS{blobCheckingFS{markerSyncingFS{cmp.Or(o.FS, vfs.Default)}, damaged}}, // A pointer, as Ingest compares it.
+		FS:                          &bufferedFS{rewrites}, // A pointer, as Ingest compares it.
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      sumMerger,
@@ -84,7 +91,7 @@ func Open(o Options) (*pebble.DB, error) {
 		MaxManifestFileSize:         1, // It is written anew once its edits outnumber the tables, so that it forgets old tables' keys.
 		MaxOpenFiles:                files.Store,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
-		EventListener:               &pebble.EventListener{DataCorruption: damaged},
+		EventListener:               &pebble.EventListener{DataCorruption: damaged, BlobFileRewriteBegin: rewrites.begin, BlobFileRewriteEnd: rewrites.end},
 	}
 	for i := range opts.Levels {
 		opts.TargetFileSizes[i] = min(int64(8<<20)<<i, mostTableBytes)
@@ -102,17 +109,21 @@ func Open(o Options) (*pebble.DB, error) {
 		}
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: depth,
-			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
+			RewriteMinimumAge: time.Minute, TargetGarbageRatio: rewrites.garbageRatio(),
 		}
 	}
-	if err := checkDir(opts.FS, o.Dir); err != nil {
-		return nil, err
+	var db *pebble.DB
+	lost, err := inspect(o.Dir, opts)
+	if blobs.lost = lost; err == nil {
+		db, err = pebble.Open(o.Dir, opts)
 	}
-	db, err := pebble.Open(o.Dir, opts)
 	if errors.Is(err, syscall.EAGAIN) { // its lock is held
 		return nil, fmt.Errorf("another node is using the data store in %s", o.Dir)
 	} else if err != nil {
 		return nil, fmt.Errorf("open the data store: %w", err)
+	}
+	for _, name := range lost {
+		damaged(pebble.DataCorruptionInfo{Path: blobs.PathJoin(o.Dir, name), Details: fs.ErrNotExist})
 	}
 	return db, nil
 }

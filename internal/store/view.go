@@ -22,7 +22,11 @@ func (v View) get(k []byte, fn func(value []byte) error) (found bool, err error)
 	} else if err != nil {
 		return false, err
 	}
-	defer closer.Close()
+	if len(value) > 0 {
+		defer closer.Close()
+	} else if err := closer.Close(); err != nil {
+		return false, err // Pebble gives a value that it could not read from its blob file as empty, and says so only here.
+	}
 	return true, fn(value)
 }
 

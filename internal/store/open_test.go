@@ -1,0 +1,210 @@
+package store
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// image is a closed store's files, by name.
+type image map[string][]byte
+
+const imageValues = 40
+
+func imageKey(i int) key { return Shard(0).key(tagPack).u64(uint64(i)) }
+
+// writtenImage has several tables and blob files, and a manifest with several records.
+func writtenImage(t *testing.T) image {
+	o := image{}.mount(t)
+	db, err := Open(o)
+	require.NoError(t, err)
+	noise := rand.NewChaCha8([32]byte{})
+	for i := range imageValues {
+		value := make([]byte, 4000)
+		_, _ = noise.Read(value)
+		require.NoError(t, db.Set(imageKey(i), value, pebble.NoSync))
+		if i%10 == 9 {
+			require.NoError(t, db.Flush())
+		}
+	}
+	require.NoError(t, db.Close())
+	return imageOf(t, o)
+}
+
+func imageOf(t *testing.T, o Options) image {
+	names, err := o.FS.List(o.Dir)
+	require.NoError(t, err)
+	d := image{}
+	for _, name := range names {
+		d[name], err = readFile(o.FS, o.Dir+"/"+name)
+		require.NoError(t, err)
+	}
+	return d
+}
+
+func (d image) mount(t *testing.T) Options {
+	o := Options{Dir: "data", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, o.FS.MkdirAll(o.Dir, 0o700))
+	for name, content := range d {
+		f, err := o.FS.Create(o.Dir+"/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = f.Write(slices.Clone(content))
+		require.NoError(t, err)
+		require.NoError(t, f.Close())
+	}
+	return o
+}
+
+// last returns the newest file with part in its name.
+func (d image) last(part string) (last string) {
+	for name := range d {
+		if strings.Contains(name, part) && strings.HasPrefix(name, "marker") == strings.HasPrefix(part, "marker") {
+			last = max(last, name)
+		}
+	}
+	return last
+}
+
+// with returns a copy in which a file has other content, or is missing if that is nil.
+func (d image) with(name string, content []byte) image {
+	changed := maps.Clone(d)
+	if changed[name] = content; content == nil {
+		delete(changed, name)
+	}
+	return changed
+}
+
+func (d image) flipped(name string, at int) image {
+	content := slices.Clone(d[name])
+	content[at] ^= 0x10
+	return d.with(name, content)
+}
+
+func (d image) requireRefused(t *testing.T, why ...any) error {
+	o := d.mount(t)
+	db, err := Open(o)
+	if err == nil {
+		db.Close()
+	}
+	require.Error(t, err, why...)
+	require.Equal(t, d, imageOf(t, o), why...)
+	return err
+}
+
+// readAll returns how many values can be read, and demands that damage keeps the others.
+func readAll(t *testing.T, db *pebble.DB) (sound int) {
+	for i := range imageValues {
+		found, err := View{0, db}.get(imageKey(i), func([]byte) error { return nil })
+		if require.True(t, err == nil || IsBadFile(err), "%v", err); found && err == nil {
+			sound++
+		}
+	}
+	return sound
+}
+
+func TestAStoreWithoutAMarkerIsRefusedAndKept(t *testing.T) {
+	t.Parallel()
+	d := writtenImage(t)
+	for _, marker := range []string{"marker.manifest", "marker.format-version"} {
+		require.ErrorContains(t, d.with(d.last(marker), nil).requireRefused(t), marker)
+	}
+}
+
+func TestAStoreWithADamagedManifestIsRefusedAndKept(t *testing.T) {
+	t.Parallel()
+	d := writtenImage(t)
+	name := d.last("MANIFEST-")
+	require.True(t, IsBadFile(d.with(name, nil).requireRefused(t)))
+	lastRecord := 0
+	for next := 0; next < len(d[name]); next += 7 + int(binary.LittleEndian.Uint16(d[name][next+4:])) {
+		lastRecord = next
+	}
+	for at := range d[name] {
+		require.True(t, IsBadFile(d.flipped(name, at).requireRefused(t, "flipped at %d", at)))
+		require.True(t, IsBadFile(d.with(name, d[name][:at]).requireRefused(t, "cut at %d", at)))
+		if at < lastRecord {
+			require.True(t, IsBadFile(d.flipped(name, at).with("synced", nil).requireRefused(t, "format 2, flipped at %d", at)))
+		}
+	}
+}
+
+func TestATornEndOfTheManifestIsNoDamage(t *testing.T) {
+	t.Parallel()
+	d := writtenImage(t)
+	name := d.last("MANIFEST-")
+	for _, end := range [][]byte{d[name][:3], d[name][:20], make([]byte, 100), slices.Concat(d[name][:20], make([]byte, 100))} {
+		torn := d.with(name, slices.Concat(d[name], end))
+		for _, torn := range []image{torn, torn.with("synced", nil), torn.with("synced", []byte("something else.."))} {
+			db, err := Open(torn.mount(t))
+			require.NoError(t, err)
+			require.Equal(t, imageValues, readAll(t, db))
+			require.NoError(t, db.Close())
+		}
+	}
+}
+
+func TestABlobFileThatIsMissingAtTheStartIsReported(t *testing.T) {
+	t.Parallel()
+	d := writtenImage(t)
+	o, reported := d.with(d.last(".blob"), nil).mount(t), new(atomic.Bool)
+	o.OnCorruption = func(pebble.DataCorruptionInfo) { reported.Store(true) }
+	db, err := Open(o)
+	require.NoError(t, err)
+	require.True(t, reported.Load())
+	require.Equal(t, imageValues-10, readAll(t, db))
+
+	// Once nothing refers to it, it is forgotten.
+	require.NoError(t, db.DeleteRange(imageKey(30), imageKey(imageValues), pebble.NoSync))
+	require.NoError(t, db.Compact(t.Context(), imageKey(0), imageKey(imageValues), false))
+	require.NoError(t, db.Close())
+	reported.Store(false)
+	db, err = Open(o)
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+	require.False(t, reported.Load())
+}
+
+func TestABlobFileIsRewrittenUnlessItIsDamaged(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d, kept := writtenImage(t), 22
+			name := d.last(".blob")
+			if damaged {
+				d, kept = d.flipped(name, len(d[name])/2-2000), kept-1
+			}
+			o, reports := d.mount(t), new(atomic.Int32)
+			o.OnCorruption = func(pebble.DataCorruptionInfo) { reports.Add(1) }
+			db, err := Open(o)
+			require.NoError(t, err)
+			defer db.Close()
+			for i := 20; i < imageValues; i++ {
+				if i != 30 && i != 34 {
+					require.NoError(t, db.Delete(imageKey(i), pebble.NoSync))
+				}
+			}
+			require.NoError(t, db.Compact(t.Context(), imageKey(0), imageKey(imageValues), false))
+			time.Sleep(time.Minute + time.Second)
+			require.NoError(t, db.Set(Shard(1).key(tagPack), nil, pebble.NoSync)) // A flush has Pebble look for work.
+			require.NoError(t, db.Flush())
+			time.Sleep(time.Minute / 2)
+
+			_, stays := imageOf(t, o)[name]
+			require.Equal(t, damaged, stays)
+			require.Equal(t, damaged, reports.Load() > 0)
+			require.Less(t, reports.Load(), int32(3), "it keeps trying")
+			require.Equal(t, kept, readAll(t, db))
+		})
+	}
+}
