@@ -37,6 +37,8 @@ var (
 	ErrNoReplica error = notReady("replica: this node holds no replica of the group")
 	// ErrClosed means that the Host is closed. It is also an ErrNotReady.
 	ErrClosed error = notReady("replica: the node is shutting down")
+	// ErrInUse means that a replica has had entries since the removal for which it was to be dropped.
+	ErrInUse = errors.New("replica: the replica may be a member again")
 	// ErrExists means that the node holds, or once held, a replica of a group it was asked to create.
 	ErrExists = errors.New("replica: the group already exists")
 )

@@ -77,6 +77,7 @@ func (g *group) changeMembers(e *pb.Entry) {
 			steps = append(steps, &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{c}})
 		}
 	}
+	g.saveCommit(e.GetIndex()) // A restart must not go back to members that others have given up.
 	for _, step := range steps {
 		g.members = membersOf(g.node.ApplyConfChange(step), e.GetIndex())
 	}

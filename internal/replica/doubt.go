@@ -24,7 +24,9 @@ const witnessTicks = 50
 //     and so many voters have answered that every quorum has one of them (see roster).
 //
 // From then on it does not vote in any term that it was told of, and neither votes for nor becomes a
-// candidate whose log ends before the furthest that it was told of.
+// candidate whose log ends before the furthest that it was told of. Of a node that is no voter, only
+// what is committed counts: a leader sends entries before it has written them, so the rest may be
+// in no log that could ever lead.
 //
 // The voters are those of the latest configuration that anyone reports: an old disk has old members.
 // Every change of voters is joint, so some old voter always knows of the new ones.
@@ -54,6 +56,7 @@ type standing struct {
 	Vouched bool // it leads, as a quorum confirmed after the question arrived
 	Run     Incarnation
 	Forgot  bool // its log was damaged, and it has not caught up since
+	Commit  raftlog.Position
 }
 
 func (d *doubt) begin(commit uint64, run Incarnation) {
@@ -149,13 +152,14 @@ func (g *group) askNode(node uint64) {
 }
 
 func (g *group) standing() standing {
-	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot()}
+	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted()}
 }
 
 // answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
 // that restart together would wait for each other.
 func (g *group) answer(question *pb.Message) {
-	if !g.replayed() {
+	// An only voter has nobody else to learn of its commits from, and its writes here are about to end.
+	if !g.replayed() || g.writing > 0 && slices.Equal(g.members.allVoters(), []uint64{question.GetFrom()}) {
 		return
 	}
 	g.host.tell(g.id, question, g.standing())
@@ -200,9 +204,17 @@ func (g *group) resolveDoubt() {
 		g.doubt.begin(g.doubt.replay, run)
 		g.ask()
 	}
-	if nodes, known := g.unheard(); known && len(nodes) == 0 && !g.quorumForgot() {
-		g.endHearing()
+	if nodes, known := g.unheard(); !known || len(nodes) > 0 || g.quorumForgot() {
+		return
 	}
+	// Others may act on a change of members that this replica holds, and does not know to be committed.
+	for _, s := range g.doubt.standings {
+		if s.Members.Since > g.members.Since && g.learnCommit(s.Commit) {
+			g.doubt.replay = g.hard.Commit
+			return
+		}
+	}
+	g.endHearing()
 }
 
 func (g *group) endHearing() {
@@ -232,7 +244,11 @@ func (g *group) endDoubt() {
 
 func (g *group) setFloor() {
 	g.doubt.floor = raftlog.Position{}
+	voters := g.latestMembers().allVoters()
 	for node, s := range g.doubt.standings {
+		if !slices.Contains(voters, node) && s.Commit.Before(s.Last) {
+			s.Last = s.Commit
+		}
 		if g.doubt.floor.Before(s.Last) && !g.excused(node) {
 			g.doubt.floor = s.Last
 		}

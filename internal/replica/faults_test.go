@@ -147,12 +147,16 @@ func (tr *trial) watch(ctx context.Context, m *machine) {
 
 func (tr *trial) boot(machines ...*machine) {
 	for _, m := range machines {
-		var floors [faultGroups]int
-		for g, h := range tr.histories {
-			floors[g] = h.known()
-		}
-		tr.floors.Store(m.start(), floors)
+		tr.bootWith(m)
 	}
+}
+
+func (tr *trial) bootWith(m *machine, witnesses ...uint64) {
+	var floors [faultGroups]int
+	for g, h := range tr.histories {
+		floors[g] = h.known()
+	}
+	tr.floors.Store(m.start(witnesses...), floors)
 }
 
 func (tr *trial) pick() *machine { return tr.machines[tr.rng.IntN(len(tr.machines))] }
@@ -184,7 +188,7 @@ func (tr *trial) settle() {
 }
 
 func (tr *trial) voters(s Status) []*machine {
-	return slices.DeleteFunc(tr.all(), func(m *machine) bool { return !slices.Contains(s.Voters, m.up().ID()) })
+	return slices.DeleteFunc(tr.all(), func(m *machine) bool { return m.up() == nil || !slices.Contains(s.Voters, m.up().ID()) })
 }
 
 func (tr *trial) rollBack(m *machine) {
@@ -358,27 +362,59 @@ func TestFaults(t *testing.T) {
 	}
 }
 
-func runTrial(t *testing.T, seed uint64) {
+func newTrial(t *testing.T, seed uint64) *trial {
 	tr := &trial{network: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), copies: map[*machine]*memdisk.Disk{}}
-	tr.onLead, tr.replicas = tr.write, []int{3, 3, 3, 5}[tr.rng.IntN(4)]
+	tr.onLead = tr.write
 	tr.refuses.Store(seed%2 == 0)
-	logBytes := int64(256<<10) << tr.rng.IntN(4)
-	tr.configure = func(cfg *Config) { cfg.LogBytes = logBytes }
 	for g := range tr.histories {
 		tr.histories[g] = &history{t: t, links: map[int]string{}}
 	}
+	return tr
+}
+
+// watchAll reads from every machine until stop is called.
+func (tr *trial) watchAll() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var watchers sync.WaitGroup
+	for _, m := range tr.machines {
+		watchers.Go(func() { tr.watch(ctx, m) })
+	}
+	return func() {
+		cancel()
+		watchers.Wait()
+	}
+}
+
+// readWhole checks every link on every voter of a group.
+func (tr *trial) readWhole(group uint16) {
+	leader, _ := tr.leader(group)
+	for _, m := range tr.voters(leader.status(group)) {
+		tr.eventually("the replica can be read whole", func() bool {
+			known := tr.histories[group].known()
+			brief, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			if m.up().Confirm(brief, group) != nil {
+				return false
+			}
+			_, ok := tr.read(m.up(), group, known, true)
+			return ok
+		})
+	}
+}
+
+func runTrial(t *testing.T, seed uint64) {
+	tr := newTrial(t, seed)
+	tr.replicas = []int{3, 3, 3, 5}[tr.rng.IntN(4)]
+	logBytes := int64(256<<10) << tr.rng.IntN(4)
+	tr.configure = func(cfg *Config) { cfg.LogBytes = logBytes }
 	for range tr.replicas + 1 {
 		tr.boot(tr.addOn(memdisk.New(), "/node"))
 	}
 	found(t, faultGroups, tr.machines[:tr.replicas]...)
-	ctx, cancel := context.WithCancel(context.Background())
-	var watchers sync.WaitGroup
-	defer watchers.Wait()
-	defer cancel()
 	for _, m := range tr.machines {
 		tr.copies[m] = m.disk(killed)
-		watchers.Go(func() { tr.watch(ctx, m) })
 	}
+	defer tr.watchAll()()
 	tr.settle()
 
 	var injected []string
@@ -394,19 +430,7 @@ func runTrial(t *testing.T, seed uint64) {
 	tr.resting.Store(true)
 	links := 0
 	for group := range uint16(faultGroups) {
-		leader, _ := tr.leader(group)
-		for _, m := range tr.voters(leader.status(group)) {
-			tr.eventually("the replica can be read whole", func() bool {
-				known := tr.histories[group].known()
-				brief, cancel := context.WithTimeout(ctx, time.Second)
-				defer cancel()
-				if m.up().Confirm(brief, group) != nil {
-					return false
-				}
-				_, ok := tr.read(m.up(), group, known, true)
-				return ok
-			})
-		}
+		tr.readWhole(group)
 		links += tr.histories[group].known()
 	}
 	t.Logf("%d links", links)

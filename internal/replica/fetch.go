@@ -57,7 +57,7 @@ func (g *group) beginFetch() {
 	if !g.hollow || g.fetch != nil || g.leader == 0 || g.diskFull() {
 		return
 	}
-	leader, atLeast, members := g.leader, g.hard.Commit, g.members
+	leader, atLeast, members := g.leader, max(g.hard.Commit, g.members.Since), g.members
 	g.runFetch(func() (installed bool) {
 		err := g.pull(leader, atLeast, members)
 		if err == nil {

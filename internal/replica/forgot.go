@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,11 +51,7 @@ func (h *Host) onLogDamage(damage error) error {
 	if err != nil {
 		return errors.Join(damage, err)
 	}
-	alone := len(h.roster.current.Load().of) == 1
-	for _, state := range stored {
-		alone = alone || state.Condition == whole && h.soleVoter(state.Members.allVoters())
-	}
-	if alone {
+	if slices.ContainsFunc(slices.Collect(maps.Values(stored)), h.alone) {
 		return fmt.Errorf("%w; writes that readers have seen are lost with it, and no other node has them. "+
 			"If you have a sound copy of that file, put it back. Otherwise move this data directory aside, "+
 			"and restore a backup into an empty one or load the mirror again", damage)
@@ -62,6 +59,11 @@ func (h *Host) onLogDamage(damage error) error {
 	h.cfg.Logger.Error("part of the Raft log is lost; this node gets it back from its peers, and does not vote until then. Check its disk", "err", damage)
 	h.forgot.Store(true)
 	return WriteJSON(h.cfg.FS, h.cfg.Dir, forgotFile, damage.Error())
+}
+
+// alone reports whether no other node could replace what the data store holds of a group.
+func (h *Host) alone(state applied) bool {
+	return len(h.roster.current.Load().of) == 1 || state.Condition == whole && h.soleVoter(state.Members.allVoters())
 }
 
 func (h *Host) soleVoter(voters []uint64) bool { return slices.Equal(voters, []uint64{h.id}) }

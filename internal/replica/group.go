@@ -126,11 +126,13 @@ func (g *group) load() error {
 	if err != nil {
 		return err
 	}
-	if state.Condition == dropped {
+	hard, base, _ := g.log.State()
+	// A replica that was dropped needs a snapshot, unless its log leads from the start to its last
+	// members. Part of a log would take it back to earlier ones, perhaps to being the only voter.
+	if state.Condition == dropped && base.Index == 0 && hard.Commit >= state.Members.Since {
 		state = applied{}
 	}
-	hard, base, _ := g.log.State()
-	g.hollow = state.Condition == hollow || state.Index < base.Index
+	g.hollow = state.Condition != whole || state.Index < base.Index
 	if !g.hollow && !g.log.Has(state.position()) {
 		// A snapshot was installed, or the log is an older copy than the data.
 		if state.Term > hard.Term {
@@ -144,7 +146,7 @@ func (g *group) load() error {
 	// The commit index is written only along with entries, so the data store often knows a later one.
 	g.hard.Commit = min(max(g.hard.Commit, base.Index), g.last.Index)
 	if g.hollow {
-		g.applied = raftlog.Position{Index: g.hard.Commit} // Raft must not hand out any entry.
+		g.applied = g.lastCommitted() // Raft must not hand out any entry.
 	}
 	g.hard.Commit = max(g.hard.Commit, g.applied.Index)
 	g.applying, g.applier.state = g.applied.Index, state
@@ -399,6 +401,10 @@ func (g *group) send(m *pb.Message) {
 		}
 	case pb.MsgHeartbeat:
 		m.Index = new(g.replicated.Load())
+	case pb.MsgHeartbeatResp:
+		if g.hollow {
+			m.LogTerm, m.Index = new(g.applied.Term), new(g.applied.Index)
+		}
 	case pb.MsgSnap:
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
 	case pb.MsgAppResp:

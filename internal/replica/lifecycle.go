@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -10,8 +12,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
-// The replica's log is gone and its data may not be: it must come back whole, or not at all.
-var midDrop = crashpoint.New("drop-after-log")
+var (
+	// The replica's data is gone and its log is not: it must not go back to earlier members.
+	afterWipe = crashpoint.New("drop-after-data")
+	// Both are gone: the replica must not come back by itself.
+	afterDrop = crashpoint.New("drop-after-log")
+)
 
 // foundingIndex is the entry that names a new group's voters.
 const foundingIndex = 1
@@ -27,7 +33,11 @@ func (h *Host) restore(id uint16) error {
 			_ = h.cfg.FS.Remove(h.tablePath(id, table)) // Only a crash leaves one.
 		}
 	}
-	_, _, last := h.log.Group(id).State()
+	_, base, last := h.log.Group(id).State()
+	if state.Condition == whole && state.Index < base.Index && h.alone(state) {
+		return fmt.Errorf("the data store is older than the Raft log in %s, and no other node has what lies between; "+
+			"put back the data store and the log of one moment, or restore a backup into an empty directory", h.cfg.Dir)
+	}
 	if state.Condition == importing {
 		return h.erase(id, applied{})
 	}
@@ -136,6 +146,25 @@ func (h *Host) receiveForAbsent(m message) error {
 	return nil
 }
 
+// DropRemoved is Drop on the word of a leader that had removed the replica by the given term and commit
+// index. That word may be old: a replica that has since been sent later entries stays.
+func (h *Host) DropRemoved(ctx context.Context, group uint16, term, commit uint64) error {
+	g := h.group(group)
+	if g == nil {
+		return nil
+	}
+	err := g.await(ctx, func() (bool, error) {
+		if g.advance(); (raftlog.Position{Term: term, Index: commit}).Before(g.last) {
+			return false, ErrInUse
+		}
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	return h.Drop(group)
+}
+
 // Drop deletes the local replica, once the group has removed it.
 func (h *Host) Drop(group uint16) error {
 	h.adminMu.Lock()
@@ -151,16 +180,21 @@ func (h *Host) Drop(group uint16) error {
 	h.groups.Delete(group)
 	h.broadcast(group).Fire()
 	// The members stay, to point a replica with a very old disk to those who know more.
-	return h.erase(group, applied{Condition: dropped, Members: g.members})
+	return h.erase(group, applied{Condition: dropped, Members: g.latestMembers()})
 }
 
 // erase deletes a stopped group's log and data. Its term and vote stay, in case it comes back.
+// The data goes first: without the log, it would pass for a whole replica with the members of its last flush.
 func (h *Host) erase(id uint16, remains applied) error {
+	h.wipe(id, remains)
+	if err := h.flush(h.ctx); err != nil {
+		return err
+	}
+	afterWipe.Hit()
 	log := h.log.Group(id)
 	hard, _, _ := log.State()
 	hard.Commit = 0
 	log.Reset(hard, raftlog.Position{})
-	midDrop.Hit()
-	h.wipe(id, remains)
-	return h.flush(h.ctx)
+	afterDrop.Hit()
+	return nil
 }

@@ -69,7 +69,9 @@ func (g *group) receive(m *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeatResp:
-		g.stepHeartbeatResp(m)
+		if g.established() || !g.learnCommit(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+			g.stepHeartbeatResp(m)
+		}
 		return
 	case pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 	default:

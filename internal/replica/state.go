@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -153,8 +154,9 @@ func readKey(r pebble.Reader, key []byte, v any) error {
 	} else if err != nil {
 		return err
 	}
-	defer closer.Close()
-	if err := cbor.Unmarshal(b, v); err != nil {
+	// Pebble gives a value that it cannot read as empty, and says so only at Close.
+	undecodable := cbor.Unmarshal(b, v)
+	if err := cmp.Or(closer.Close(), undecodable); err != nil {
 		return fmt.Errorf("key %x of the data store: %w", key, err)
 	}
 	return nil
