@@ -55,7 +55,9 @@ type Cluster struct {
 	view       atomic.Pointer[view]      // nil until a member
 	leaders    []leaderHint              // by slot: hints, for groups with no replica here
 	briefed    atomic.Pointer[time.Time] // when the controller last called
-	untrusted  atomic.Pointer[[]int]     // slots whose replicas have not caught up since the start
+	lapsed     atomic.Pointer[time.Time] // the last such call that none followed for DeadAfter
+	untrusted  atomic.Pointer[[]int]     // slots that may lack this node's vote since it started or was taken for dead
+	distrusted syncx.Signal              // raised when that list is filled again
 	controller atomic.Pointer[controller]
 	gauge      gauge
 	claim      atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
@@ -78,7 +80,7 @@ type view struct {
 // New returns a node that has not started.
 func New(cfg Config) *Cluster {
 	cfg.fillDefaults()
-	c := &Cluster{cfg: cfg, log: cfg.Logger, boot: rand.Text(), started: make(chan struct{})}
+	c := &Cluster{cfg: cfg, log: cfg.Logger, boot: rand.Text(), started: make(chan struct{}), distrusted: syncx.NewSignal()}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.halt = sync.OnceValue(c.release)
 	c.calls = rpc.New(c.ctx, directory{c}, &c.busy)
@@ -233,6 +235,9 @@ func (c *Cluster) adopt(l *layout) {
 		}
 	}
 	c.publish(l)
+	if c.running() && l.dead(c.id) {
+		c.distrust()
+	}
 }
 
 func (c *Cluster) publish(l *layout) {

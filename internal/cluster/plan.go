@@ -150,16 +150,22 @@ func (pl *planner) move(slot int, from, to NodeID) bool {
 	return true
 }
 
-// leftovers lists a node's replicas that their groups have finished removing.
+// leftovers lists a node's replicas that their groups have finished removing, and replacing.
+// A node that was taken for dead is not ready while it has one.
 func (p *picture) leftovers(id NodeID) (slots []int) {
 	for _, slot := range p.reports[id].Held {
 		g := p.groups[slot]
 		if g != nil && !g.Changing && p.reports[g.Leader].Version >= p.Version &&
-			!slices.Contains(p.Place[slot], id) && !g.has(id) {
+			!slices.Contains(p.Place[slot], id) && !g.has(id) && !p.shortOfVoters(slot) {
 			slots = append(slots, slot)
 		}
 	}
 	return slots
+}
+
+// shortOfVoters reports whether a led group has fewer voters than it is about to get.
+func (p *picture) shortOfVoters(slot int) bool {
+	return len(p.groups[slot].Voters) < len(slices.DeleteFunc(slices.Clone(p.Place[slot]), p.dead))
 }
 
 func (g *ledGroup) has(id NodeID) bool {

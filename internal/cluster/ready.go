@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,8 +17,8 @@ const trustPoll = 20 * time.Millisecond
 var ErrLeaderless = errors.New("shards have no leader")
 
 // Ready returns nil if this node knows a leader for every shard, and each replica that it started
-// with has caught up and votes again, so that another node may be stopped. Otherwise it says what is
-// missing. It overlooks a failover of the usual length, as calls do, and replicas that arrive later.
+// with has caught up and votes again, or has been replaced, so that another node may be stopped. Otherwise
+// it says what is missing. It overlooks a failover of the usual length, as calls do, and replicas that arrive later.
 func (c *Cluster) Ready() error {
 	if err := c.usable(); err != nil {
 		return err
@@ -28,6 +29,10 @@ func (c *Cluster) Ready() error {
 	} else if c.stopping.Load() {
 		return errors.New("this node is stopping")
 	}
+	// A node that is cut off hears only later that it was taken for dead.
+	if last := c.briefed.Load(); last != nil && time.Since(*last) > c.cfg.DeadAfter && c.lapsed.Swap(last) != last {
+		c.distrust()
+	}
 	if slots := *c.untrusted.Load(); len(slots) > 0 {
 		var awaited []string
 		for _, slot := range slots {
@@ -37,7 +42,7 @@ func (c *Cluster) Ready() error {
 		if slices.Sort(awaited); len(awaited) > 0 {
 			return fmt.Errorf("%d of this node's replicas do not vote until they hear from %s", len(slots), strings.Join(slices.Compact(awaited), ", "))
 		}
-		return fmt.Errorf("%d of this node's replicas are still catching up", len(slots))
+		return fmt.Errorf("%d of this node's replicas are still catching up, or being rebuilt elsewhere", len(slots))
 	}
 	missing := 0
 	for shard := range l.Shards {
@@ -63,15 +68,42 @@ func (c *Cluster) startedWith() (slots []int) {
 	return slots
 }
 
-// awaitTrust strikes each slot off c.untrusted once its replica is trusted, or has moved away.
-// A missing membership replica is not waited for: only a controller can send it, and shards serve without one.
+// distrust keeps the node from being ready until it has seen that its votes are still there, or back.
+func (c *Cluster) distrust() {
+	c.untrusted.Store(new(c.startedWith()))
+	c.distrusted.Raise()
+}
+
+// awaitTrust strikes slots off c.untrusted, which is filled at the start and whenever the node is taken for dead.
 func (c *Cluster) awaitTrust() {
-	for slots := *c.untrusted.Load(); len(slots) > 0 && syncx.Sleep(c.ctx, trustPoll); {
-		v := c.view.Load()
-		slots = slices.DeleteFunc(slices.Clone(slots), func(slot int) bool {
-			s, here := c.host.Status(v.group(slot))
-			return s.Trusted || !here && (!v.held[slot] || slot == v.metaSlot())
-		})
-		c.untrusted.Store(new(slots))
+	for {
+		slots := c.untrusted.Load()
+		if len(*slots) == 0 && !c.distrusted.Wait(c.ctx) || !syncx.Sleep(c.ctx, trustPoll) {
+			return
+		}
+		var left []int
+		for i, restored := range syncx.Together(*slots, c.restored) {
+			if !restored {
+				left = append(left, (*slots)[i])
+			}
+		}
+		c.untrusted.CompareAndSwap(slots, &left)
 	}
+}
+
+// restored reports whether this node votes in a slot's group again, or another does in its place: only then is its
+// replica dropped. A missing membership replica is not waited for: only a controller can send it, and shards serve without one.
+func (c *Cluster) restored(slot int) bool {
+	v := c.view.Load()
+	votes := func() bool {
+		s, _ := c.host.Status(v.group(slot))
+		return s.Trusted && !s.Changing && slices.Contains(s.Voters, uint64(c.id))
+	}
+	if _, here := c.host.Status(v.group(slot)); !here {
+		return !v.held[slot] || slot == v.metaSlot()
+	}
+	// A replica that was cut off does not know that it has lost its vote.
+	ctx, cancel := context.WithTimeout(c.ctx, surveyTimeout)
+	defer cancel()
+	return !v.dead(c.id) && votes() && c.host.Confirm(ctx, v.group(slot)) == nil && votes()
 }

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -72,4 +73,53 @@ func TestANodeTellsLeaderlessShardsFromBeingCutOff(t *testing.T) {
 	await(func(err error) bool { return errors.Is(err, cluster.ErrLeaderless) })
 	s.Isolate(survivor)
 	await(func(err error) bool { return err != nil && !errors.Is(err, cluster.ErrLeaderless) })
+}
+
+// requireFullShardsOnceReady waits until a node passes Ready, and checks that every shard could then spare a voter.
+func (s *store) requireFullShardsOnceReady(n *clustertest.Node) {
+	s.t.Helper()
+	for ctx := s.Context(); n.Ready() != nil; time.Sleep(time.Millisecond) {
+		require.NoError(s.t, ctx.Err())
+	}
+	for _, node := range s.Nodes {
+		for _, r := range node.Replicas().Statuses() {
+			if r.Leading && r.Group != replica.MetaGroup {
+				require.GreaterOrEqual(s.t, len(r.Voters), 3, "shard %d", r.Group)
+			}
+		}
+	}
+}
+
+func TestANodeThatWasDeadIsReadyOnlyWhenItsVotesAreBack(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 4} {
+		for _, absence := range []string{"stopped", "cut off"} {
+			t.Run(fmt.Sprint(absence, " among ", nodes), func(t *testing.T) {
+				t.Parallel()
+				s := startStore(t, clustertest.Options{Nodes: nodes, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
+					cfg.DeadAfter, cfg.LogBytes, cfg.SnapshotBytes = time.Second, 1<<20, 1<<20
+				}})
+				away := s.Nodes[2]
+				if absence == "stopped" {
+					away.Stop()
+				} else {
+					s.Isolate(away)
+				}
+				// Whichever node gets the votes needs snapshots for them, and those take a while.
+				for i := range 16 {
+					_, err := s.at(0).put.Call(s.Context(), i%s.Nodes[0].Shards(), fmt.Sprint(i, strings.Repeat(" ", 256<<10)))
+					require.NoError(t, err)
+				}
+				s.Await("a shard to lose its vote", func(status cluster.Status) bool {
+					return slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) == 2 })
+				})
+				if absence == "stopped" {
+					away.Start()
+				} else {
+					s.Heal()
+				}
+				s.requireFullShardsOnceReady(away)
+			})
+		}
+	}
 }
