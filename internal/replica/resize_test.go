@@ -112,7 +112,7 @@ func (r *resizing) outage() {
 	r.rng.Shuffle(len(down), func(i, j int) { down[i], down[j] = down[j], down[i] })
 	for _, m := range slices.DeleteFunc(down, func(m *machine) bool { return r.gone[m] }) {
 		r.restart(m)
-		time.Sleep(time.Duration(r.rng.IntN(2*silentTicks))*testTick)
+		time.Sleep(time.Duration(r.rng.IntN(2*silentTicks)) * testTick)
 	}
 }
 
