@@ -45,7 +45,14 @@ func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
 	return l, err
 }
 
-func (c *Cluster) serveChange(ctx context.Context, _ int, ch change) (*layout, error) {
+func (c *Cluster) changeLine(int) *rpc.Line {
+	if ctl := c.controller.Load(); ctl != nil {
+		return &ctl.changes
+	}
+	return nil
+}
+
+func (c *Cluster) serveChange(ctx context.Context, _ int, t rpc.Ticket, ch change) (*layout, error) {
 	ctl := c.controller.Load()
 	if ctl == nil {
 		return nil, rpc.ErrRetry
@@ -61,6 +68,11 @@ func (c *Cluster) serveChange(ctx context.Context, _ int, ch change) (*layout, e
 	if err := ctl.lead.Confirm(ctx); err != nil {
 		return nil, err
 	}
+	leave, err := ctl.changes.Enter(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	l, err := ctl.update(ch.apply)
 	ctl.wake.Raise()
 	return l, err
@@ -163,3 +175,6 @@ func (l *layout) find(node string) (NodeID, error) {
 	}
 	return 0, fmt.Errorf("%w: there is no node %q; the members are %s", ErrRefused, node, strings.Join(names, ", "))
 }
+
+// Restoring reports whether the cluster still waits for a restore to end, as far as this node knows.
+func (c *Cluster) Restoring() bool { return c.view.Load().Restoring }

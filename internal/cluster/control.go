@@ -31,6 +31,8 @@ type controller struct {
 	lead *replica.Lead
 	wake syncx.Signal
 
+	changes rpc.Line
+
 	mu      syncx.LongMutex // held from reading the layout until its change has committed
 	current *layout
 

@@ -28,7 +28,7 @@ func (c *Cluster) registerOwn() {
 	c.own = ownMethods{
 		survey:   rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
 		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
-		change:   rpc.Register(c.calls, "cluster.change", rpc.MetaLeader, c.serveChange),
+		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
 		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
 	c.calls.KeepErrors(ErrRefused, context.DeadlineExceeded)

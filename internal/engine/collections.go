@@ -26,7 +26,7 @@ const maxFilterBytes = 4 << 10
 type collectionCalls struct {
 	orderCollections  *rpc.Method[collections.Filter, none]
 	followCollections *rpc.Method[collectionsOrder, none]
-	collections       *rpc.Method[none, store.Header]
+	header            *rpc.Method[none, store.Header]
 	filters           *rpc.NodeMethod[none, []collections.Filter]
 }
 
@@ -38,13 +38,13 @@ type collectionsOrder struct {
 func (n *Node) registerCollectionCalls() collectionCalls {
 	n.cluster.Calls().KeepErrors(shard.ErrTooManyFilters)
 	return collectionCalls{
-		orderCollections: onLeader(n, "collections.order", func(ctx context.Context, l *shard.Leader, filter collections.Filter) error {
-			return l.OrderCollections(ctx, filter)
+		orderCollections: onOrder(n, "collections.order", func(ctx context.Context, l *shard.Leader, filter collections.Filter, _ func()) (none, error) {
+			return none{}, l.OrderCollections(ctx, filter)
 		}),
 		followCollections: onLeader(n, "collections.follow", func(ctx context.Context, l *shard.Leader, o collectionsOrder) error {
 			return l.FollowCollections(ctx, o.Filter, o.Order)
 		}),
-		collections: query.OnReplica(n.views, "collections", func(v store.View, _ none) (store.Header, error) { return v.Header() }),
+		header: query.OnReplica(n.views, "shard.header", func(v store.View, _ none) (store.Header, error) { return v.Header() }),
 		filters: rpc.RegisterNode(n.cluster.Calls(), "collections.filters", func(context.Context, none) ([]collections.Filter, error) {
 			return n.localFilters(), nil
 		}),
@@ -102,7 +102,7 @@ func (n *Node) Collections(ctx context.Context) collections.Filter {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if h, err := n.calls.collections.Call(ctx, 0, none{}); err == nil && h.Format != 0 {
+	if h, err := n.calls.header.Call(ctx, 0, none{}); err == nil && h.Format != 0 {
 		return h.Collections
 	}
 	return local

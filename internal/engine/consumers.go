@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,7 +22,7 @@ type consumerCalls struct {
 	ack            *rpc.Method[[]changelog.Acked, none]
 	resume         *rpc.Method[string, none]
 	dropConsumer   *rpc.Method[dropRequest, none]
-	deleteConsumer *rpc.Method[string, none]
+	deleteConsumer *rpc.Method[dropRequest, none]
 	consumers      *rpc.Method[none, []changelog.Progress]
 	connections    *rpc.NodeMethod[none, map[string]int]
 }
@@ -35,7 +34,7 @@ type grantRequest struct {
 
 type dropRequest struct {
 	Name    string
-	Ordered uint64
+	Ordered uint64 // a consumer that began later in the shard's log is spared
 }
 
 // onConsumers registers a change to a shard's consumers. It may run more than once.
@@ -51,12 +50,24 @@ func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, 
 	})
 }
 
+// orderConsumers is onConsumers for a change that another can undo.
+func orderConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *rpc.Method[Req, Resp] {
+	return onOrder(n, name, func(ctx context.Context, l *shard.Leader, req Req, placed func()) (resp Resp, err error) {
+		err = l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
+			placed()
+			resp, err = fn(u, cs, req)
+			return err
+		})
+		return resp, err
+	})
+}
+
 func (n *Node) registerConsumerCalls() consumerCalls {
 	type update = changelog.Update
 	type consumers = *changelog.Consumers
 	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted)
 	return consumerCalls{
-		openConsumer: onConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
+		openConsumer: orderConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
 			return cs.Open(u, o)
 		}),
 		grant: onConsumers(n, "consumer.grant", func(u update, cs consumers, r grantRequest) (uint64, error) {
@@ -72,12 +83,16 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			cs.Resume(u, name)
 			return none{}, nil
 		}),
-		dropConsumer: onConsumers(n, "consumer.drop", func(u update, cs consumers, r dropRequest) (none, error) {
+		dropConsumer: orderConsumers(n, "consumer.drop", func(u update, cs consumers, r dropRequest) (none, error) {
 			cs.Drop(u, r.Name, r.Ordered)
 			return none{}, nil
 		}),
-		deleteConsumer: onLeader(n, "consumer.delete", func(ctx context.Context, l *shard.Leader, name string) error {
-			return l.DeleteConsumer(ctx, name)
+		deleteConsumer: onOrder(n, "consumer.delete", func(ctx context.Context, l *shard.Leader, r dropRequest, _ func()) (none, error) {
+			due, err := hasConsumer(n.local(l.ID()), r.Name, func(c store.Consumer) bool { return c.Began <= r.Ordered })
+			if due && err == nil {
+				err = l.DeleteConsumer(ctx, r.Name)
+			}
+			return none{}, err
 		}),
 		consumers: query.OnReplica(n.views, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
 		connections: rpc.RegisterNode(n.cluster.Calls(), "consumer.connections", func(context.Context, none) (map[string]int, error) {
@@ -128,42 +143,6 @@ func (n *Node) Connected(name string) (done func()) {
 	}
 	add(1)
 	return func() { add(-1) }
-}
-
-// DropConsumer removes a consumer. If this node fails midway, a shard that has had the order sees it through.
-func (n *Node) DropConsumer(ctx context.Context, name string) error {
-	return n.outlast(ctx, func() error { return n.dropConsumer(dropRequest{name, math.MaxUint64}) })
-}
-
-// dropConsumer deletes it nowhere until it is refused everywhere, so it is never new in one shard and old in another.
-func (n *Node) dropConsumer(r dropRequest) error {
-	_, err := n.calls.dropConsumer.CallAll(n.ctx, r)
-	if err == nil {
-		_, err = n.calls.deleteConsumer.CallAll(n.ctx, r.Name)
-	}
-	return err
-}
-
-// finishDrop goes on with a drop that its node has left half done. The shard asks again if this fails.
-func (n *Node) finishDrop(name string, ordered uint64) {
-	if _, busy := n.drops.LoadOrStore(name, none{}); !busy {
-		n.wg.Go(func() {
-			defer n.drops.Delete(name)
-			_ = n.dropConsumer(dropRequest{name, ordered})
-		})
-	}
-}
-
-// outlast lets fn go on after ctx has ended, so that a caller who hangs up leaves nothing half done.
-func (n *Node) outlast(ctx context.Context, fn func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- fn() }()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // ResumeConsumer lets a consumer that a restore has stopped go on from its last

@@ -15,32 +15,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
-	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // excluding carries what the operator rules out, besides the orders about repos.
 type excluding struct {
-	hideHosts    *rpc.Method[hideRequest, none]
-	excluded     *rpc.Method[none, uint64]
 	noteExcluded *rpc.Method[uint64, none]
-}
-
-type hideRequest struct {
-	Hosts  []string
-	Hidden bool
 }
 
 func (n *Node) registerExcluding() excluding {
 	return excluding{
-		hideHosts: onLeader(n, "host.hide", func(ctx context.Context, l *shard.Leader, r hideRequest) error {
-			return l.HideHosts(ctx, r.Hosts, r.Hidden)
-		}),
-		excluded: query.OnReplica(n.views, "exclusions.taken", func(v store.View, _ none) (uint64, error) {
-			header, err := v.Header()
-			return header.Excluded, err
-		}),
-		noteExcluded: onLeader(n, "exclusions.note", func(ctx context.Context, l *shard.Leader, digest uint64) error {
-			return l.NoteExcluded(ctx, digest)
+		noteExcluded: onOrder(n, "exclusions.note", func(ctx context.Context, l *shard.Leader, digest uint64, _ func()) (none, error) {
+			return none{}, l.NoteExcluded(ctx, digest)
 		}),
 	}
 }
@@ -81,26 +66,6 @@ func (n *Node) Unhide(ctx context.Context, dids []string) error {
 	return n.order(ctx, shard.Unhide, dids)
 }
 
-// HideHosts hides every account that is or comes to be on some hosts, or takes that back.
-func (n *Node) HideHosts(ctx context.Context, hosts []string, hidden bool) error {
-	names, err := n.hostNames(hosts)
-	if len(names) > 0 && err == nil {
-		_, err = n.calls.hideHosts.CallAll(ctx, hideRequest{names, hidden})
-	}
-	return err
-}
-
-func (n *Node) hostNames(hosts []string) (names []string, err error) {
-	for _, host := range hosts {
-		name, err := n.hosts.FullName(host)
-		if err != nil {
-			return nil, fmt.Errorf("%w host %.100q: %w", ErrInvalid, host, err)
-		}
-		names = append(names, name)
-	}
-	return names, nil
-}
-
 // Exclude adds to what is ruled out. It does nothing if any entry is invalid, and repeats are harmless.
 func (n *Node) Exclude(ctx context.Context, list query.Exclusions) error {
 	_, err := n.hostNames(list.BlockedHosts)
@@ -120,19 +85,28 @@ func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions) error {
 	if err != nil {
 		return err
 	}
-	digest := xxhash.Sum64(text)
+	digest := func() uint64 {
+		if n.cluster.Rewound() == 0 {
+			return xxhash.Sum64(text)
+		}
+		// What a backup says of a list does not hold for all its shards, which were copied at different moments.
+		return xxhash.Sum64String(string(text) + n.ClusterID())
+	}
 	for s := range n.Shards() {
-		if header, err := n.local(s).Header(); err == nil && header.Excluded == digest {
+		if header, err := n.local(s).Header(); err == nil && header.Excluded == digest() && !n.cluster.Restoring() {
 			return nil
 		}
 	}
 	n.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", list.Len())
-	if taken, err := n.calls.excluded.Call(ctx, 0, none{}); taken == digest || err != nil {
+	if err := n.awaitRestore(ctx); err != nil {
+		return err
+	}
+	if header, err := n.calls.header.Call(ctx, 0, none{}); header.Excluded == digest() || err != nil {
 		return err
 	}
 	if err := n.Exclude(ctx, list); err != nil {
 		return fmt.Errorf("the list of exclusions: %w", err)
 	}
-	_, err = n.calls.noteExcluded.CallAll(ctx, digest)
+	_, err = n.calls.noteExcluded.CallAll(ctx, digest())
 	return err
 }

@@ -116,6 +116,7 @@ type Node struct {
 
 	identities sync.Map // shard -> *store.IdentityCache
 	leaders    sync.Map // shard -> *shard.Leader
+	lines      sync.Map // *shard.Leader -> *rpc.Line
 	drops      sync.Map // the names of the consumers whose drops this node is finishing
 	connected  connected
 }
@@ -293,6 +294,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.keepCollectionsAgreed(l.Context()) })
+			wg.Go(func() { n.keepHostsAgreed(l) })
 		}
 		err = l.Run()
 		n.leaders.Delete(s)

@@ -31,8 +31,8 @@ type orderRequest struct {
 
 func (n *Node) registerOrdering() ordering {
 	return ordering{
-		order: onLeader(n, "repo.order", func(ctx context.Context, l *shard.Leader, r orderRequest) error {
-			return l.Order(ctx, r.Order, r.DIDs)
+		order: onOrder(n, "repo.order", func(ctx context.Context, l *shard.Leader, r orderRequest, placed func()) (none, error) {
+			return none{}, l.Order(ctx, r.Order, r.DIDs, placed)
 		}),
 		resyncHost: onLeader(n, "host.resync", func(ctx context.Context, l *shard.Leader, host string) error {
 			return l.ResyncHost(ctx, host)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // logsPace is more than a log grows in a millisecond, over all shards: 256 MB/s.
@@ -22,6 +24,18 @@ const logsPace = 256_000
 // any that the old cluster can have given out.
 func (n *Node) LogShift() uint64 {
 	return uint64(n.cluster.Rewound().Milliseconds()) * logsPace / uint64(n.Shards())
+}
+
+// awaitRestore returns once this node knows that its cluster is not being restored.
+func (n *Node) awaitRestore(ctx context.Context) error {
+	for n.cluster.Restoring() {
+		if !syncx.Sleep(ctx, 50*time.Millisecond) {
+			return ctx.Err()
+		} else if err := n.cluster.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Restore founds a cluster from cfg.Restore in an empty directory, and stops

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -19,13 +20,19 @@ const AllVersions = apps.AllVersions
 
 // appCalls drop and promote the versions of Go apps.
 type appCalls struct {
-	drop, promote *rpc.Method[query.AppRef, none]
+	drop    *rpc.Method[dropAppRequest, none]
+	promote *rpc.Method[query.AppRef, none]
+}
+
+type dropAppRequest struct {
+	App  query.AppRef
+	UpTo uint32 // a version with a higher ID was added after the order
 }
 
 func (n *Node) registerAppCalls() appCalls {
 	return appCalls{
-		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r query.AppRef) error {
-			return l.Apps().Drop(ctx, r.Name, r.Version)
+		drop: onLeader(n, "app.drop", func(ctx context.Context, l *shard.Leader, r dropAppRequest) error {
+			return l.Apps().Drop(ctx, r.App.Name, r.App.Version, r.UpTo)
 		}),
 		promote: onLeader(n, "app.promote", func(ctx context.Context, l *shard.Leader, r query.AppRef) error {
 			return l.Apps().Promote(ctx, r.Name, r.Version)
@@ -53,8 +60,12 @@ func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 			return fmt.Errorf("%w: version %d of app %s is part of this program; remove it there first", ErrInvalid, a.Version, name)
 		}
 	}
-	return n.outlast(ctx, func() error {
-		_, err := n.calls.drop.CallAll(n.ctx, query.AppRef{Name: name, Version: version})
+	return n.outlast(ctx, func(headers []store.Header) error {
+		reqs := map[int]dropAppRequest{}
+		for s, h := range headers {
+			reqs[s] = dropAppRequest{query.AppRef{Name: name, Version: version}, h.LastApp}
+		}
+		_, err := n.calls.drop.CallEach(n.ctx, reqs)
 		return err
 	})
 }

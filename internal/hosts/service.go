@@ -77,10 +77,10 @@ type method[Req, Resp any] interface {
 // New registers the service's methods, so call it before c.Start.
 func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s := newService(cfg, c, mirror)
-	s.add = rpc.Register(c.Calls(), "hosts.add", rpc.Leader, atOwner(s, (*owner).add))
-	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, (*owner).force))
+	s.add = rpc.Register(c.Calls(), "hosts.add", rpc.Leader, atOwner(s, confirmed((*owner).add)))
+	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, confirmed((*owner).force)))
 	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, atOwner(s, (*owner).report))
-	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, (*owner).relayState))
+	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, confirmed((*owner).relayState)))
 	s.start(rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach)
 	return s
 }
@@ -153,6 +153,16 @@ func atOwner[Req, Resp any](s *Service, fn func(*owner, context.Context, Req) (R
 			err = rpc.ErrRetry
 		}
 		return resp, err
+	}
+}
+
+// confirmed keeps a deposed owner from answering, which it could if fn finds nothing to save.
+func confirmed[Req, Resp any](fn func(*owner, context.Context, Req) (Resp, error)) func(*owner, context.Context, Req) (Resp, error) {
+	return func(o *owner, ctx context.Context, req Req) (resp Resp, err error) {
+		if err := o.shard.Confirm(ctx); err != nil {
+			return resp, err
+		}
+		return fn(o, ctx, req)
 	}
 }
 

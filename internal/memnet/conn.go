@@ -51,6 +51,9 @@ func (p *pipe) resendLocked() {
 		return
 	}
 	due := time.Now().Add(p.net.delayLocked())
+	if most := p.net.cfg.Backoff; most > 0 {
+		due = due.Add(time.Duration(p.net.rand.Int64N(int64(most))).Round(time.Millisecond))
+	}
 	for i := range p.queue {
 		p.queue[i].due = due
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	Seed uint64
 	// Bytes between two machines take Delay, and up to Jitter more.
 	Delay, Jitter time.Duration
+	// What a cut has held on a connection is sent again up to Backoff after the cut, so a new connection can overtake it.
+	Backoff time.Duration
 }
 
 // Network connects processes. Its methods, and those of all its parts, are safe for concurrent use.

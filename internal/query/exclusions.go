@@ -51,9 +51,12 @@ func (q *Service) Exclusions(ctx context.Context, cursor string, limit int) (pag
 	if err != nil {
 		return page, err
 	}
+	for s := 1; s < len(shards); s++ { // The first shard says which hosts are hidden, and the others follow it.
+		shards[s] = slices.DeleteFunc(slices.Clone(shards[s]), func(e store.Excluded) bool { return e.In == store.HiddenHost })
+	}
 	entries := slices.Concat(shards...)
 	slices.SortFunc(entries, func(a, b store.Excluded) int { return cmp.Or(cmp.Compare(a.In, b.In), strings.Compare(a.Name, b.Name)) })
-	if entries = slices.Compact(entries); len(entries) > limit { // Every shard has the hosts.
+	if len(entries) > limit {
 		entries = entries[:limit]
 		page.Cursor = fmt.Sprintf("%d%s", entries[limit-1].In, entries[limit-1].Name)
 	}

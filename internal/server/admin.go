@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -36,15 +37,15 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/collections", s.setCollections)
 
 	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
-	s.json("DELETE /v1/apps/{name}", s.dropApp)
-	s.json("DELETE /v1/apps/{name}/{version}", s.dropApp)
-	s.json("DELETE /v1/consumers/{name}", byName(s.node.Consumers, s.node.DropConsumer))
+	s.Mux.Handle("DELETE /v1/apps/{name}", bodiless(s.dropApp))
+	s.Mux.Handle("DELETE /v1/apps/{name}/{version}", bodiless(s.dropApp))
+	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(byName(s.node.Consumers, s.node.DropConsumer)))
 	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
 
 	c := s.node.Cluster()
 	s.json("GET /v1/cluster", func(r *http.Request) (any, error) { return c.Status(r.Context()) })
 	for verb, move := range map[string]func(context.Context, string) error{"drain": c.Drain, "resume": c.Resume, "remove": c.Remove} {
-		s.Mux.Handle("POST /v1/cluster/"+verb, explained(func(r *http.Request) (any, error) {
+		s.Mux.Handle("POST /v1/cluster/"+verb, bodiless(func(r *http.Request) (any, error) {
 			return okReply, move(r.Context(), r.URL.Query().Get("node"))
 		}).Within(moveTimeout))
 	}
@@ -133,6 +134,17 @@ func byName(list func(context.Context) ([]engine.Consumer, error), act func(cont
 		}
 		return okReply, act(r.Context(), name)
 	}
+}
+
+// bodiless is explained for an order that takes no body. It reads any that was sent, since until
+// then net/http does not notice a caller who hangs up, and the order could be given long after.
+func bodiless(fn httpjson.Handler) httpjson.Handler {
+	return explained(func(r *http.Request) (any, error) {
+		if _, err := io.Copy(io.Discard, r.Body); err != nil {
+			return nil, httpjson.BadRequest("the request's body: %v", err)
+		}
+		return fn(r)
+	})
 }
 
 type didList struct {

@@ -30,8 +30,8 @@ func (s *Server) exclusionRoutes() {
 	}))
 	s.json("POST /v1/repos/hide", withDIDs(s.node.Hide))
 	s.json("POST /v1/repos/unhide", withDIDs(s.node.Unhide))
-	s.Mux.Handle("POST /v1/hosts/hide", explained(s.hideHost(true)).Within(hostOrderTimeout))
-	s.Mux.Handle("POST /v1/hosts/unhide", explained(s.hideHost(false)).Within(hostOrderTimeout))
+	s.Mux.Handle("POST /v1/hosts/hide", bodiless(s.hideHost(true)).Within(hostOrderTimeout))
+	s.Mux.Handle("POST /v1/hosts/unhide", bodiless(s.hideHost(false)).Within(hostOrderTimeout))
 	s.json("GET /v1/exclusions", s.listExclusions)
 	s.Mux.Handle("POST /v1/exclusions", explained(s.exclude).Within(hostOrderTimeout))
 }
@@ -43,7 +43,10 @@ func (s *Server) hideHost(hidden bool) httpjson.Handler {
 		if err != nil {
 			return nil, err
 		}
-		progress, err := s.node.Progress(r.Context(), host)
+		// Only the work may take long. A node that is cut off must not give the order when it returns, perhaps after a later one.
+		ctx, cancel := context.WithTimeout(r.Context(), httpjson.Timeout)
+		defer cancel()
+		progress, err := s.node.Progress(ctx, host)
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +55,11 @@ func (s *Server) hideHost(hidden bool) httpjson.Handler {
 			return nil, httpjson.Errorf(http.StatusNotFound, "HostNotFound",
 				"the mirror knows no repo on %s. If that is a handle, give its DID; if it is a host, give its whole URL", text)
 		}
-		return reply, s.node.HideHosts(r.Context(), []string{host}, hidden)
+		await, err := s.node.OrderHosts(ctx, []string{host}, hidden)
+		if err != nil {
+			return nil, err
+		}
+		return reply, await(r.Context())
 	}
 }
 

@@ -17,9 +17,14 @@ import (
 // hiddenHosts is the hosts that the operator has hidden. Each step of a repo heeds them, and after
 // an order the host stays on the list store.UnsettledHost until all its repos have had a step.
 type hiddenHosts struct {
-	set     atomic.Pointer[map[string]bool] // is replaced by each order, under the log's lock
+	set     atomic.Pointer[HostSet] // is replaced by each order, under the log's lock
 	ordered syncx.Signal
+	// following is held from reading the first shard's hosts until they are written here, so that no older reading follows.
+	following syncx.LongMutex
 }
+
+// HostSet says of each host whether it is hidden.
+type HostSet = map[string]bool
 
 func (h *hiddenHosts) has(host string) bool { return (*h.set.Load())[host] }
 
@@ -34,20 +39,69 @@ func (h *hiddenHosts) load(v store.View) error {
 	return err
 }
 
-// HideHosts hides the accounts of some hosts, now and to come, or takes that back. The work goes on if ctx ends.
-func (l *Leader) HideHosts(ctx context.Context, hosts []string, hidden bool) error {
-	err := l.log.Commit(ctx, func(e *entry.Entry) {
-		set := maps.Clone(*l.hiddenHosts.set.Load())
+// HiddenHostsAfter returns known if there has been no order since it was returned. Otherwise it waits until that has committed.
+func (l *Leader) HiddenHostsAfter(known *HostSet) (*HostSet, error) {
+	if latest := l.hiddenHosts.set.Load(); latest != known {
+		return latest, l.log.Settle(l.ctx)
+	}
+	return known, nil
+}
+
+// HideHosts hides the accounts of some hosts, now and to come, or takes that back. Only the
+// first shard takes these orders. It calls placed once no later one can come before it.
+func (l *Leader) HideHosts(ctx context.Context, hosts []string, hidden bool, placed func()) error {
+	return l.log.Commit(ctx, func(e *entry.Entry) {
+		placed()
+		changes := HostSet{}
 		for _, host := range hosts {
-			if set[host] != hidden {
-				set[host] = hidden
-				e.SetExcluded(store.Excluded{In: store.HiddenHost, Name: host}, hidden)
-				e.SetExcluded(store.Excluded{In: store.UnsettledHost, Name: host}, true)
-			}
+			changes[host] = hidden
 		}
-		l.hiddenHosts.set.Store(&set)
-		e.After(l.hiddenHosts.ordered.Raise)
+		l.hiddenHosts.change(e, changes)
 	})
+}
+
+// FollowHosts gives the shard the hidden hosts of the first, which read must return as they are during its call.
+func (l *Leader) FollowHosts(ctx context.Context, read func(context.Context) (HostSet, error)) error {
+	if l.shard == 0 {
+		return nil
+	}
+	h := &l.hiddenHosts
+	h.following.Lock()
+	defer h.following.Unlock()
+	want, err := read(ctx)
+	if err != nil {
+		return err
+	}
+	have := *h.set.Load()
+	if maps.Equal(have, want) {
+		return l.log.Settle(ctx)
+	}
+	for host := range have {
+		if !want[host] {
+			want[host] = false
+		}
+	}
+	return l.log.Commit(ctx, func(e *entry.Entry) { h.change(e, want) })
+}
+
+// change hides or shows each of some hosts.
+func (h *hiddenHosts) change(e *entry.Entry, changes HostSet) {
+	set := maps.Clone(*h.set.Load())
+	for host, hidden := range changes {
+		if set[host] != hidden {
+			if set[host] = true; !hidden {
+				delete(set, host)
+			}
+			e.SetExcluded(store.Excluded{In: store.HiddenHost, Name: host}, hidden)
+			e.SetExcluded(store.Excluded{In: store.UnsettledHost, Name: host}, true)
+		}
+	}
+	h.set.Store(&set)
+	e.After(h.ordered.Raise)
+}
+
+// AwaitHosts waits until the accounts of some hosts have been hidden or shown. The work goes on if ctx ends.
+func (l *Leader) AwaitHosts(ctx context.Context, hosts []string) (err error) {
 	for _, host := range hosts {
 		for unsettled := true; unsettled && err == nil; {
 			unsettled, err = l.view.IsExcluded(store.Excluded{In: store.UnsettledHost, Name: host})

@@ -20,9 +20,15 @@ const (
 	Unhide
 )
 
-// Order carries out an instruction.
-func (l *Leader) Order(ctx context.Context, order Order, dids []string) error {
-	return l.each(ctx, dids, func(_ int, r *repo) {
+// ID is the shard's number.
+func (l *Leader) ID() int { return int(l.shard) }
+
+// Confirm returns nil if this node still led the shard at some moment during the call.
+func (l *Leader) Confirm(ctx context.Context) error { return l.log.Lead.Confirm(ctx) }
+
+// Order carries out an instruction. It calls placed once no later one can come before it.
+func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed func()) error {
+	return l.eachInTurn(ctx, dids, func(_ int, r *repo) {
 		switch w := l.world(); {
 		case order == Track:
 			r.Track(w)
@@ -38,7 +44,7 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string) error {
 		default:
 			r.Resync(w)
 		}
-	})
+	}, placed)
 }
 
 // NoteExcluded records the list of exclusions that every shard has taken.

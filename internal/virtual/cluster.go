@@ -31,7 +31,7 @@ const upgradeEnv = "UPGRADE=1"
 
 // Run plays a plan, and must be called inside a bubble whose date has passed the repos'. The nodes' logs go to dir.
 func Run(ctx context.Context, p Plan, dir string, event func(time.Duration, string)) (*scenario.Report, error) {
-	network := memnet.New(memnet.Config{Seed: p.Scenario.Seed, Delay: p.Machines.Delay.D(), Jitter: p.Machines.Jitter.D()})
+	network := p.network()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	world, clients := network.Process(worldMachine), network.Process(clientMachine)
@@ -59,6 +59,11 @@ func Run(ctx context.Context, p Plan, dir string, event func(time.Duration, stri
 			return c
 		},
 	})
+}
+
+func (p *Plan) network() *memnet.Network {
+	m := p.Machines
+	return memnet.New(memnet.Config{Seed: p.Scenario.Seed, Delay: m.Delay.D(), Jitter: m.Jitter.D(), Backoff: m.Backoff.D()})
 }
 
 // cluster is scenario.Nodes in memory.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -18,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/check"
@@ -48,10 +46,7 @@ func TestCollectionsChild(t *testing.T) {
 }
 
 type changingRun struct {
-	t           *testing.T
-	world       *sim.Network
-	nodes       *cluster
-	client      *check.Client
+	*trio
 	stopTraffic func()
 	kept        collections.Filter
 	consumers   []*holdings
@@ -59,10 +54,8 @@ type changingRun struct {
 
 func startChangingRun(ctx context.Context, t *testing.T, d dice) *changingRun {
 	p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "larkfeed", Nodes: 3, Shards: oneOf(d, 1, 4)}}}
-	network := memnet.New(memnet.Config{Seed: *from, Delay: p.Machines.Delay.D(), Jitter: p.Machines.Jitter.D()})
-	servers, clients := network.Process(worldMachine), network.Process(clientMachine)
 	cfg := sim.Config{
-		Seed: *from, Listen: servers.Listen, Hosts: []sim.HostGroup{{Count: 2, Latency: oneOf(d, 0, 300*milli), Tear: d.oneIn(2)}},
+		Seed: *from, Hosts: []sim.HostGroup{{Count: 2, Latency: oneOf(d, 0, 300*milli), Tear: d.oneIn(2)}},
 		Repos:   sim.ReposConfig{Count: 40, MedianRecords: 8, MaxRecords: 100, Active: 8, ActiveRecords: 30, BigRecords: oneOf(d, 0, 0, 4000)},
 		Traffic: []sim.Phase{{Rate: 15, For: 30 * minute}},
 	}
@@ -73,39 +66,14 @@ func startChangingRun(ctx context.Context, t *testing.T, d dice) *changingRun {
 		cfg.Faults = append(cfg.Faults, sim.Fault{Kind: kind, At: d.upTo(10 * second), Every: 8 * second, For: d.upTo(6 * second)})
 	}
 	cfg.Faults = append(cfg.Faults, sim.Fault{Kind: "takedown", At: d.upTo(10 * second), Repo: "idle"})
-	world, err := sim.Start(ctx, cfg)
-	require.NoError(t, err)
-	r := &changingRun{t: t, world: world}
-	r.nodes = &cluster{plan: p, net: network, world: world, logDir: *childDir, crashed: func(err error) { t.Error(err) }, relays: world.RelayURLs()}
-	r.client = check.NewClientOn(func(ctx context.Context, _, address string) (net.Conn, error) {
-		return clients.Dial(ctx, new(net.Dialer), address)
-	}, r.nodes.URLs, "")
-	context.AfterFunc(ctx, func() {
-		r.nodes.Close()
-		r.client.Close()
-		world.Close()
-		servers.End()
-		clients.End()
-	})
-	for range 3 {
-		r.nodes.add()
-	}
-	for _, n := range r.nodes.nodes {
-		require.NoError(t, n.Start())
-	}
+	r := &changingRun{trio: startTrio(ctx, t, p, cfg)}
 	var playing context.Context
 	playing, r.stopTraffic = context.WithCancel(ctx)
-	go func() { _ = world.Play(playing) }()
+	go func() { _ = r.world.Play(playing) }()
 	go r.readRecords(ctx, dice{rand.New(rand.NewPCG(*from, 2))})
 	r.follow(ctx)
 	time.Sleep(d.upTo(8 * second).D())
 	return r
-}
-
-func (r *changingRun) call(ctx context.Context, node int, path string, in, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	return r.client.Call(ctx, r.nodes.URLs()[node%3]+path, in, out)
 }
 
 func (r *changingRun) setCollections(ctx context.Context, list string) {

@@ -26,6 +26,7 @@ type Machines struct {
 	LogBytes, CacheBytes int64
 
 	Delay, Jitter sim.Duration // of the network, one way
+	Backoff       sim.Duration // how late, at most, the bytes come that a cut has held
 	Resets        int          // how many connections break by themselves
 	ResetEvery    sim.Duration
 	SyncTime      sim.Duration

@@ -17,22 +17,31 @@ import (
 // sends their exported fields as CBOR.
 //
 // A call is repeated, through failovers and away from silent peers, until it is
-// answered or its context ends. So handlers must be idempotent.
+// answered or its context ends. So handlers must be idempotent, and calls that undo each other need [RegisterOrder].
 type Method[Req, Resp any] struct {
 	c       *Endpoint
 	name    string
 	target  Target
-	handler func(context.Context, int, Req) (Resp, error)
+	handler func(context.Context, int, Ticket, Req) (Resp, error)
+	tickets *Method[struct{}, Ticket] // nil unless it is an order
 }
 
 // batch is one node's share of a call.
 type batch[Req any] struct {
-	_     struct{} `cbor:",toarray"`
-	Slots []int
-	Reqs  []Req // one for each slot, or one for all
+	_       struct{} `cbor:",toarray"`
+	Slots   []int
+	Reqs    []Req    // one for each slot, or one for all
+	Tickets []Ticket // of an order: one for each slot
 }
 
 func (b batch[Req]) req(i int) Req { return b.Reqs[min(i, len(b.Reqs)-1)] }
+
+func (b batch[Req]) ticket(i int) Ticket {
+	if i < len(b.Tickets) {
+		return b.Tickets[i]
+	}
+	return 0
+}
 
 type batchAnswer[Resp any] struct {
 	_        struct{} `cbor:",toarray"`
@@ -44,7 +53,11 @@ type batchAnswer[Resp any] struct {
 // A handler returns ErrRetry, or replica's ErrNotLeader or ErrNotReady, to have
 // the call routed again. Other errors end it, and keep their text.
 func Register[Req, Resp any](c *Endpoint, name string, target Target, handler func(ctx context.Context, shard int, req Req) (Resp, error)) *Method[Req, Resp] {
-	m := &Method[Req, Resp]{c, name, target, handler}
+	return register(c, name, target, func(ctx context.Context, shard int, _ Ticket, req Req) (Resp, error) { return handler(ctx, shard, req) })
+}
+
+func register[Req, Resp any](c *Endpoint, name string, target Target, handler func(context.Context, int, Ticket, Req) (Resp, error)) *Method[Req, Resp] {
+	m := &Method[Req, Resp]{c: c, name: name, target: target, handler: handler}
 	handle(c, name, func(ctx context.Context, b batch[Req]) (answer batchAnswer[Resp], _ error) {
 		if len(b.Slots) == 0 || len(b.Reqs) != 1 && len(b.Reqs) != len(b.Slots) {
 			return answer, fmt.Errorf("%s: %d requests for %d shards", name, len(b.Reqs), len(b.Slots))
@@ -179,7 +192,7 @@ func (f *fanOut[Req, Resp]) send(ctx context.Context, share []int) (again []int,
 			b.Reqs[j] = f.all.req(share[j])
 		}
 	}
-	resps, errs := f.ask(ctx, f.routes[share[0]].node, b)
+	resps, errs := f.try(ctx, f.routes[share[0]].node, b)
 	for j, i := range share {
 		switch r := &f.routes[i]; {
 		case !r.retry(f.c, f.target, errs[j]):
@@ -230,7 +243,7 @@ func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp,
 	resps, errs := make([]Resp, len(b.Slots)), make([]error, len(b.Slots))
 	run := func(i int) {
 		errs[i] = m.c.runHere(ctx, b.Slots[i], m.target, func() (err error) {
-			resps[i], err = m.handler(ctx, b.Slots[i], b.req(i))
+			resps[i], err = m.handler(ctx, b.Slots[i], b.ticket(i), b.req(i))
 			return err
 		})
 	}

@@ -205,11 +205,11 @@ func (r *Registry) add(e *entry.Entry, row store.App) {
 // AllVersions makes Drop take every version of an app.
 const AllVersions = -1
 
-// Drop removes an app, in one write. Its data is deleted afterwards.
-func (r *Registry) Drop(ctx context.Context, name string, version int) error {
+// Drop removes an app, in one write, but no version with an ID above upTo. Its data is deleted afterwards.
+func (r *Registry) Drop(ctx context.Context, name string, version int, upTo uint32) error {
 	return r.log.Commit(ctx, func(e *entry.Entry) {
 		for _, a := range r.list() {
-			if a.is(name) && (version == AllVersions || version == a.version) {
+			if a.is(name) && a.id <= upTo && (version == AllVersions || version == a.version) {
 				r.drop(e, a)
 			}
 		}

@@ -51,7 +51,7 @@ func (r *Registry) retire(a *Version) error {
 	if !due {
 		return nil
 	}
-	return r.Drop(r.ctx, a.name, a.version)
+	return r.Drop(r.ctx, a.name, a.version, a.id)
 }
 
 // Promote records that a version is complete in every shard.
