@@ -41,6 +41,9 @@ type watchedTail struct {
 	mu sync.Mutex
 	// watchers has each shard feed under each of its DIDs, or else under anyRepo.
 	watchers map[string][]watcher
+	// places has each shard feed's index under each of its DIDs, so that one can leave without a
+	// search. All readers of the shard wait for mu, and anyone may bring thousands of DIDs.
+	places map[*shardFeed][]int
 	woken    []*shardFeed // only to save allocations
 }
 
@@ -54,6 +57,7 @@ const (
 type watcher struct {
 	filter   changelog.Filter
 	consumer uint32
+	nth      uint32 // of its shard feed's DIDs
 	feed     *shardFeed
 }
 
@@ -72,10 +76,13 @@ func (w *watchedTail) watch(l *shardFeed) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if l.watching = true; w.watchers == nil {
-		w.watchers = map[string][]watcher{}
+		w.watchers, w.places = map[string][]watcher{}, map[*shardFeed][]int{}
 	}
-	for _, did := range l.watchedRepos() {
-		w.watchers[did] = append(w.watchers[did], watcher{l.req.Filter, l.req.Consumer.ID, l})
+	places := make([]int, len(l.watchedRepos()))
+	w.places[l] = places
+	for nth, did := range l.watchedRepos() {
+		places[nth] = len(w.watchers[did])
+		w.watchers[did] = append(w.watchers[did], watcher{l.req.Filter, l.req.Consumer.ID, uint32(nth), l})
 	}
 	if t := w.now.Load(); t != nil {
 		l.concerned.Store(t.log.Head)
@@ -85,13 +92,19 @@ func (w *watchedTail) watch(l *shardFeed) {
 func (w *watchedTail) forget(l *shardFeed) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, did := range l.watchedRepos() {
-		if others := slices.DeleteFunc(w.watchers[did], func(other watcher) bool { return other.feed == l }); len(others) > 0 {
-			w.watchers[did] = others
+	dids := l.watchedRepos()
+	for nth, place := range w.places[l] {
+		all := w.watchers[dids[nth]]
+		last := len(all) - 1
+		all[place] = all[last]
+		w.places[all[place].feed][all[place].nth] = place
+		if all[last] = (watcher{}); last > 0 {
+			w.watchers[dids[nth]] = all[:last]
 		} else {
-			delete(w.watchers, did)
+			delete(w.watchers, dids[nth])
 		}
 	}
+	delete(w.places, l)
 }
 
 // publish wakes the shard feeds that some of the new entries concern, or all after a gap.

@@ -44,7 +44,7 @@ func (w wishes) check() (f filter, err error) {
 		return f, fmt.Errorf("%.80q is not a DID", dids[i])
 	}
 	slices.Sort(dids)
-	f = filter{feed.Spec{Detail: changelog.New, DIDs: dids}, w.MaxBytes}
+	f = filter{feed.Spec{Detail: changelog.New, DIDs: slices.Compact(dids)}, w.MaxBytes}
 	f.spec.Collections, err = collections.Parse(w.Collections)
 	return f, err
 }
