@@ -25,6 +25,7 @@ type attachment struct {
 	io.ReadCloser
 	id      uint64
 	renewed atomic.Pointer[time.Time] // no later than the hub has it
+	closed  atomic.Bool
 	batch   []byte
 }
 
@@ -46,8 +47,16 @@ func (a *attachment) next() ([]byte, error) {
 	n := int(binary.BigEndian.Uint32(header[:]))
 	a.batch = slices.Grow(a.batch[:0], n)[:n]
 	_, err := io.ReadFull(a, a.batch)
-	if err == nil && time.Since(*a.renewed.Load()) > leaseFor {
+	if err == nil && !a.held() {
 		err = errLeaseOver
 	}
 	return a.batch, err
+}
+
+// held reports whether its events are still this client's to send.
+func (a *attachment) held() bool { return !a.closed.Load() && time.Since(*a.renewed.Load()) <= leaseFor }
+
+func (a *attachment) Close() error {
+	a.closed.Store(true)
+	return a.ReadCloser.Close()
 }

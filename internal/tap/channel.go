@@ -74,7 +74,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has replied.
 	}
 
-	c := &connection{Service: s, conn: conn, claim: claim, acks: make(chan uint64, ackBatch)}
+	c := &connection{Service: s, conn: conn, claim: claim, acks: make(chan uint64, ackBatch), pacer: newPacer(conn)}
 	c.current.Store(events)
 	var acking, sending sync.WaitGroup
 	acking.Go(func() { cancel(c.readAcks()) })
@@ -97,15 +97,14 @@ type connection struct {
 	*Service
 	conn    *websocket.Conn
 	claim   *memory.Claim
+	pacer   *pacer
 	acks    chan uint64
 	acked   atomic.Int64
 	hungUp  atomic.Bool
 	current atomic.Pointer[attachment]
 }
 
-// sendEvents follows the hub from node to node until ctx ends. It writes only
-// whole frames, each batch in one call, so neither a broken stream nor a pong
-// from the library can land inside a frame.
+// sendEvents follows the hub from node to node until ctx ends.
 func (c *connection) sendEvents(ctx, attached context.Context) error {
 	for {
 		events := c.current.Load()
@@ -115,10 +114,7 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 			return ctx.Err()
 		case err == nil:
 			c.claim.Keep(int64(cap(batch)))
-			err = feed.Send(c.conn, c.claim, func() error {
-				_, err := c.conn.NetConn().Write(batch)
-				return err
-			})
+			err = c.sendBatch(ctx, events, batch)
 		default:
 			c.cfg.Logger.Debug("/channel lost its queue, and attaches again", "reason", err)
 			events.Close()
@@ -131,6 +127,22 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 			return err
 		}
 	}
+}
+
+// sendBatch leaves the rest of a batch unsent once the hub may have taken it back.
+func (c *connection) sendBatch(ctx context.Context, events *attachment, batch []byte) (err error) {
+	for len(batch) > 0 && err == nil {
+		err = feed.Send(c.conn, c.claim, func() (err error) {
+			if err = c.pacer.awaitRoom(ctx); err != nil || !events.held() {
+				batch = nil
+				events.Close()
+				return err
+			}
+			batch, err = c.pacer.write(batch)
+			return err
+		})
+	}
+	return err
 }
 
 // readAcks returns why it stopped. It never waits for a write, since a client
@@ -164,6 +176,7 @@ func (c *connection) readAcks() error {
 			return err
 		}
 		if id, ok := parseAck(msg.Bytes()); ok {
+			c.pacer.acks.Add(1)
 			c.acks <- id
 		}
 	}

@@ -1,8 +1,6 @@
 package tap
 
 import (
-	"encoding/binary"
-	"math"
 	"strconv"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -168,16 +166,7 @@ func (r *renderer) open(slot uint64) []byte {
 // close adds an event to the run as a WebSocket text frame. The library would
 // spend a system call on each.
 func (r *renderer) close(event []byte) {
-	const finalText = 0x81
-	switch n := len(event); {
-	case n < 126:
-		r.frames = append(r.frames, finalText, byte(n))
-	case n <= math.MaxUint16:
-		r.frames = binary.BigEndian.AppendUint16(append(r.frames, finalText, 126), uint16(n))
-	default:
-		r.frames = binary.BigEndian.AppendUint64(append(r.frames, finalText, 127), uint64(n))
-	}
-	r.frames = append(r.frames, event...)
+	r.frames = appendFrame(r.frames, event)
 	r.json, r.ends = event, append(r.ends, len(r.frames))
 }
 

@@ -1,12 +1,22 @@
 // Drives the unmodified @atproto/tap client: tap.mjs URL PASSWORD COMMAND [ARGS].
 import { appendFileSync } from "node:fs";
 import { lexStringify } from "@atproto/lex";
-import { Tap } from "@atproto/tap";
+import { SimpleIndexer, Tap } from "@atproto/tap";
 
 const [url, adminPassword, command, ...args] = process.argv.slice(2);
 const tap = new Tap(url, { adminPassword });
 
-if (command !== "channel") {
+if (command === "index") {
+  // The app of the docs, with a handler that takes some milliseconds. It ends after a number of records.
+  const [milliseconds, heartbeatIntervalMs, records] = args.map(Number);
+  let left = records;
+  const indexer = new SimpleIndexer().record(async () => {
+    await new Promise((done) => setTimeout(done, milliseconds));
+    if (--left === 0) process.exit(0);
+  });
+  await tap.channel(indexer, { heartbeatIntervalMs }).start();
+  throw new Error("the channel ended for good");
+} else if (command !== "channel") {
   console.log(JSON.stringify((await tap[command](command.endsWith("Repos") ? args : args[0])) ?? null));
 } else {
   // Each event is appended to a file, in the wire's shape, before it is acked.
