@@ -163,24 +163,44 @@ func (f Feed) query(cursor string) url.Values {
 
 // Exists asks a node whether the consumer has been created.
 func (f Feed) Exists(ctx context.Context, node string) (bool, error) {
+	c, err := f.describe(ctx, node)
+	return c.Name != "", err
+}
+
+// HasAcked asks a node whether the consumer has acknowledged anything.
+func (f Feed) HasAcked(ctx context.Context, node string) (bool, error) {
+	c, err := f.describe(ctx, node)
+	return !c.AckedAt.IsZero(), err
+}
+
+// consumer is what a node lists of one.
+type consumer struct {
+	Name    string    `json:"name"`
+	AckedAt time.Time `json:"acked_at"`
+}
+
+// describe returns the zero consumer if there is none.
+func (f Feed) describe(ctx context.Context, node string) (consumer, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	req, err := f.request(ctx, node, "/v1/consumers")
 	if err != nil {
-		return false, err
+		return consumer{}, err
 	}
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
-		return false, err
+		return consumer{}, err
 	}
 	defer resp.Body.Close()
-	type consumer struct{ Name string }
-	var all []consumer
 	if resp.StatusCode != http.StatusOK {
-		return false, explain(resp)
+		return consumer{}, explain(resp)
 	}
+	var all []consumer
 	err = json.NewDecoder(resp.Body).Decode(&all)
-	return slices.Contains(all, consumer{f.Name}), err
+	if i := slices.IndexFunc(all, func(c consumer) bool { return c.Name == f.Name }); i >= 0 {
+		return all[i], err
+	}
+	return consumer{}, err
 }
 
 func (f Feed) request(ctx context.Context, node, path string) (*http.Request, error) {

@@ -374,7 +374,7 @@ func BenchmarkSink(b *testing.B) {
 					began := time.Now()
 					_, loadErr := db.CopyFrom(ctx, &rows, "COPY records FROM STDIN BINARY")
 					bare += time.Since(began)
-					_, err := tx.Exec(ctx, "TRUNCATE repos, records")
+					_, err := tx.Exec(ctx, "TRUNCATE repos, records, atmirror_cursors")
 					return errors.Join(dumpErr, loadErr, err)
 				})))
 				b.StartTimer()

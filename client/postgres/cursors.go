@@ -75,8 +75,25 @@ func (s *Sink) loadCursors(ctx context.Context, tx pgx.Tx, node string) ([]strin
 func (s *Sink) checkNew(ctx context.Context, node string) error {
 	exists, err := s.Feed.Exists(ctx, node)
 	if exists {
-		return fmt.Errorf("the mirror already has a consumer %q, but this database has no cursor for it, and would miss what that one has acked: "+
-			"choose another name, or if nothing else uses it run `atmirror consumers drop %[1]s`", s.Feed.Name)
+		return s.noCursor()
 	}
 	return feedError(node, err)
+}
+
+// fromLastAck reports whether a cursor leaves it to the mirror where some shard starts.
+func fromLastAck(cursor string) bool { return slices.Contains(strings.Split(cursor, ","), "") }
+
+// checkUnacked is for a worker that the feed has started at the last ack. That is the feed's
+// start only while there is none, so a sink acks nothing until all its workers have cursors.
+func (s *Sink) checkUnacked(ctx context.Context, node string) error {
+	acked, err := s.Feed.HasAcked(ctx, node)
+	if acked {
+		return s.noCursor()
+	}
+	return feedError(node, err)
+}
+
+func (s *Sink) noCursor() error {
+	return fmt.Errorf("the mirror already has a consumer %q, but this database has no cursor for it, and would miss what that one has acked: "+
+		"choose another name, or if nothing else uses it run `atmirror consumers drop %[1]s`", s.Feed.Name)
 }

@@ -64,7 +64,8 @@ const ownSchema = "give the sink a database of its own, or a schema with ?search
 
 var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor", "rev", "arrived_at"}
 
-// CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords], or adds the columns that they lack.
+// CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords], or adds the columns
+// that they lack. It refuses tables that are another consumer's.
 func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
 		return fmt.Errorf("records need a database whose encoding is UTF8, not %s", encoding)
@@ -88,13 +89,13 @@ func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 			return err
 		}
 	}
-	return nil
+	return ownTables(ctx, tx)
 }
 
 // WriteRecords is the [Sink.Apply] that keeps the tables repos and records. It takes replacements.
 //
-// Each change comes once, so a created record is known to be absent, and COPY
-// can load it. Only updates and deletes need to find a row.
+// What an op says of the record before it only chooses the quickest way to write. It is a
+// stranger's word, so the rows end the same if a record is created twice.
 func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error {
 	var created []write
 	var updated, deleted [][]any
@@ -105,7 +106,7 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 			updated = append(updated, w.row())
 		case present:
 			created = append(created, w)
-		case w.existed:
+		default:
 			collection, rkey := w.last.Split()
 			deleted = append(deleted, []any{w.change.DID, collection, rkey})
 		}
@@ -118,15 +119,33 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 			return err
 		}
 	}
+	return createRows(ctx, tx, created)
+}
+
+// createRows loads records by COPY, unless one of them turns out to be there.
+func createRows(ctx context.Context, tx pgx.Tx, created []write) error {
 	if len(created) == 0 {
 		return nil
 	}
+	if _, err := tx.Exec(ctx, `SAVEPOINT atmirror_copy`); err != nil {
+		return err
+	}
 	// The rows are made while the database takes the earlier ones.
 	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromSlice(len(created), func(i int) ([]any, error) { return created[i].row(), nil }))
-	if sqlState(err) == uniqueViolation {
-		return fmt.Errorf("the table records has rows that this consumer did not write: drop the consumer, and either empty the tables or %s: %w", ownSchema, err)
+	if err == nil {
+		_, err = tx.Exec(ctx, `RELEASE atmirror_copy`)
 	}
-	return err
+	if sqlState(err) != uniqueViolation {
+		return err
+	}
+	if _, err := tx.Exec(ctx, `ROLLBACK TO atmirror_copy; RELEASE atmirror_copy`); err != nil {
+		return err
+	}
+	rows := make([][]any, len(created))
+	for i, w := range created {
+		rows[i] = w.row()
+	}
+	return execRows(ctx, tx, updateRecords, rows)
 }
 
 // write is what a run of changes does to one record.
@@ -140,7 +159,7 @@ type write struct {
 func netWrites(changes []client.Change) (writes []write, replaced [][]any) {
 	lastReplace, ops := map[string]int{}, 0
 	for at, c := range changes {
-		if ops += len(c.Ops); c.Kind == "replace" && !c.Continues {
+		if ops += len(c.Ops); (c.Kind == "replace" || c.Kind == "purge") && !c.Continues {
 			lastReplace[c.DID], replaced = at, append(replaced, []any{c.DID})
 		}
 	}

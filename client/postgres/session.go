@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,10 +27,12 @@ const (
 	standbyPoll = time.Second
 )
 
-// The server is told to notice a sink whose machine has died, and so free its
-// lock. A commit must be on disk before its ack lets the mirror erase what it needed.
+// The server is told to notice a sink whose machine has died, and so free its lock: by
+// keepalives on a quiet connection, and by the timeout while a reply is on its way.
+// A commit must be on disk before its ack lets the mirror erase what it needed.
 const prepareSession = `
-	SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
+	SET client_encoding = 'UTF8';
+	SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3; SET tcp_user_timeout = '20s';
 	SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'`
 
 var errOvertaken = passing{errors.New("another sink has moved the cursor, so this one's writes were rolled back")}
@@ -42,6 +45,8 @@ type session struct {
 	db        *pgx.Conn
 	cursor    string // as stored
 	committed bool
+	// unplaced counts the sink's workers whose stored cursors go on from the last ack.
+	unplaced *atomic.Int32
 
 	messages chan client.Message
 	readErr  error // set before messages is closed
@@ -50,9 +55,10 @@ type session struct {
 // runWorkers runs a session for each worker until one of them fails, and always returns an
 // error. The first session's connection holds the lock for all.
 func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string) (committed bool, err error) {
-	sessions := make([]*session, s.Workers)
+	ctx = context.WithValue(ctx, consumerKey{}, s.Feed.Name)
+	sessions, unplaced := make([]*session, s.Workers), new(atomic.Int32)
 	for i := range sessions {
-		sessions[i] = &session{Sink: s, worker: i, node: node}
+		sessions[i] = &session{Sink: s, worker: i, node: node, unplaced: unplaced}
 	}
 	first := sessions[0]
 	if err := first.connect(ctx, cfg); err != nil {
@@ -70,9 +76,13 @@ func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string)
 		}
 		defer other.db.Close(ctx)
 	}
-	group, running := errgroup.WithContext(ctx)
 	for i, session := range sessions {
-		session.cursor = cursors[i]
+		if session.cursor = cursors[i]; fromLastAck(session.cursor) {
+			unplaced.Add(1)
+		}
+	}
+	group, running := errgroup.WithContext(ctx)
+	for _, session := range sessions {
 		group.Go(func() error { return databaseError(session.db, session.follow(running)) })
 	}
 	err = group.Wait()
@@ -120,7 +130,7 @@ func (s *session) follow(ctx context.Context) error {
 	go s.read(ctx, conn)
 	// The stored cursor is acked first, since the last session may have died before it could.
 	for {
-		if s.cursor != "" {
+		if s.unplaced.Load() == 0 {
 			_ = conn.Ack(s.cursor) // The reader learns why a connection has ended.
 		}
 		if err := s.transact(ctx); err != nil {
@@ -185,6 +195,12 @@ func (s *session) transact(ctx context.Context) error {
 	if err != nil || len(changes) == 0 && cursor == s.cursor {
 		return err
 	}
+	first := fromLastAck(s.cursor)
+	if first {
+		if err := s.checkUnacked(ctx, s.node); err != nil {
+			return err
+		}
+	}
 	err = pgx.BeginFunc(ctx, s.db, func(tx pgx.Tx) (err error) {
 		// This comes first, so that a rival waits here and not in the app's tables.
 		fence, err := tx.Exec(ctx, `SELECT FROM atmirror_cursors WHERE consumer = $1 AND cursor = $2 FOR UPDATE`, s.rowName(s.worker), s.cursor)
@@ -209,8 +225,11 @@ func (s *session) transact(ctx context.Context) error {
 		_, err = tx.Exec(ctx, `UPDATE atmirror_cursors SET cursor = $2, saved_at = now() WHERE consumer = $1`, s.rowName(s.worker), cursor)
 		return err
 	})
-	if err == nil {
-		s.cursor, s.committed = cursor, true
+	if err != nil {
+		return err
 	}
-	return err
+	if s.cursor, s.committed = cursor, true; first {
+		s.unplaced.Add(-1)
+	}
+	return nil
 }
