@@ -44,7 +44,7 @@ type watchedTail struct {
 	// places has each shard feed's index under each of its DIDs, so that one can leave without a
 	// search. All readers of the shard wait for mu, and anyone may bring thousands of DIDs.
 	places map[*shardFeed][]int
-	woken    []*shardFeed // only to save allocations
+	woken  []*shardFeed // only to save allocations
 }
 
 const (

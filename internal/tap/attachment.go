@@ -54,7 +54,9 @@ func (a *attachment) next() ([]byte, error) {
 }
 
 // held reports whether its events are still this client's to send.
-func (a *attachment) held() bool { return !a.closed.Load() && time.Since(*a.renewed.Load()) <= leaseFor }
+func (a *attachment) held() bool {
+	return !a.closed.Load() && time.Since(*a.renewed.Load()) <= leaseFor
+}
 
 func (a *attachment) Close() error {
 	a.closed.Store(true)
