@@ -22,6 +22,7 @@ type feeding struct {
 type passRequest struct {
 	Host string
 	Pass uint64
+	Part hosts.Part
 }
 
 type listedRequest struct {
@@ -48,7 +49,7 @@ func (n *Node) registerFeeding() feeding {
 			return l.BeginPass(r.Host, r.Pass)
 		}),
 		endPass: onLeader(n, "pass.end", func(ctx context.Context, l *shard.Leader, r passRequest) error {
-			return l.EndPass(ctx, r.Host, r.Pass)
+			return l.EndPass(ctx, r.Host, r.Pass, r.Part)
 		}),
 		listed: onLeader(n, "pass.listed", func(ctx context.Context, l *shard.Leader, r listedRequest) error {
 			return l.Listed(ctx, r.Host, r.Rows)
@@ -72,11 +73,11 @@ func (n *Node) registerFeeding() feeding {
 type listings struct{ n *Node }
 
 func (m listings) BeginPass(ctx context.Context, host string, pass uint64) error {
-	return skippedAsError(deal(ctx, m.n, m.n.calls.beginPass, forAll(m.n, passRequest{host, pass})))
+	return skippedAsError(deal(ctx, m.n, m.n.calls.beginPass, forAll(m.n, passRequest{Host: host, Pass: pass})))
 }
 
-func (m listings) EndPass(ctx context.Context, host string, pass uint64) error {
-	_, err := deal(ctx, m.n, m.n.calls.endPass, forAll(m.n, passRequest{host, pass}))
+func (m listings) EndPass(ctx context.Context, host string, pass uint64, part hosts.Part) error {
+	_, err := deal(ctx, m.n, m.n.calls.endPass, forAll(m.n, passRequest{host, pass, part}))
 	return err
 }
 

@@ -91,6 +91,9 @@ type Shard interface {
 // Mirror takes what listings find to the repos' shards.
 type Mirror = sweep.Mirror
 
+// Part is a part of a host's repos.
+type Part = sweep.Part
+
 // Listed is one row of a host's listing.
 type Listed = sweep.Listed
 

@@ -17,6 +17,8 @@ import (
 const (
 	announceInterval = 100 * time.Millisecond
 	announceTimeout  = 2 * time.Second
+	// After this long a host is announced again if it comes up, since a full table may have had no room for it.
+	repeatAfter = 5 * time.Minute
 
 	// A relay is asked for its hosts again after a wait that doubles between these.
 	firstDiscovery = 2 * time.Second
@@ -26,24 +28,43 @@ const (
 	maxHostPages   = 2 * MaxHosts / 200
 )
 
+// tie is why a host is wanted, the weakest reason first.
+type tie uint8
+
+const (
+	named   tie = iota // by a DID
+	relayed            // a relay lists it
+	held               // it has a loaded repo
+)
+
+type finding struct {
+	Name string
+	Tie  tie
+}
+
 // finds are the hosts that this node has come across.
 type finds struct {
 	mu      sync.RWMutex
-	seen    map[string]struct{}
-	pending []string // their owners have not confirmed
+	seen    map[string]tie
+	since   time.Time
+	pending []finding // their owners have not confirmed
 }
 
-// Add makes a host known, so that it is listed. It does not block, and repeats
-// are free.
-func (s *Service) Add(host string) {
+// Add makes a host known that a DID names, so that it is listed. It does not block, and repeats are free.
+func (s *Service) Add(host string) { s.find(host, named) }
+
+// AddHeld is Add for a host that has a loaded repo.
+func (s *Service) AddHeld(host string) { s.find(host, held) }
+
+func (s *Service) find(host string, t tie) {
 	if !s.cfg.lists() {
 		return
 	}
 	f := &s.found
 	f.mu.RLock()
-	_, seen := f.seen[host]
+	was, seen := f.seen[host]
 	f.mu.RUnlock()
-	if seen {
+	if seen && was >= t {
 		return
 	}
 	name, err := Name(host)
@@ -53,11 +74,11 @@ func (s *Service) Add(host string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.seen == nil || len(f.seen) >= 2*MaxHosts {
-		f.seen = map[string]struct{}{}
+		f.seen, f.since = map[string]tie{}, time.Now()
 	}
-	if len(f.pending) < MaxHosts {
-		f.seen[strings.Clone(host)] = struct{}{}
-		f.pending = append(f.pending, name)
+	if len(f.pending) < MaxHosts || t > named {
+		f.seen[strings.Clone(host)] = t
+		f.pending = append(f.pending, finding{name, t})
 	}
 }
 
@@ -69,15 +90,17 @@ func (s *Service) announce(ctx context.Context) {
 	f := &s.found
 	f.mu.Lock()
 	pending := f.pending
-	f.pending = nil
+	if f.pending = nil; time.Since(f.since) > repeatAfter {
+		f.seen = nil
+	}
 	f.mu.Unlock()
 	if len(pending) == 0 {
 		return
 	}
-	byShard := map[int][]string{}
-	for _, name := range pending {
-		shard := s.cluster.ShardOf(name)
-		byShard[shard] = append(byShard[shard], name)
+	byShard := map[int][]finding{}
+	for _, found := range pending {
+		shard := s.cluster.ShardOf(found.Name)
+		byShard[shard] = append(byShard[shard], found)
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
@@ -125,7 +148,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 // addFound makes a relay's host known, unless only chosen repos' hosts are wanted.
 func (s *Service) addFound(host string) {
 	if s.cfg.Discover {
-		s.Add(host)
+		s.find(host, relayed)
 	}
 }
 

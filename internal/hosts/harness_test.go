@@ -106,7 +106,7 @@ func (*testCluster) LastEvent(string) time.Time { return time.Time{} }
 
 func (*testCluster) BeginPass(context.Context, string, uint64) error { return nil }
 
-func (c *testCluster) EndPass(_ context.Context, host string, _ uint64) error {
+func (c *testCluster) EndPass(_ context.Context, host string, _ uint64, _ Part) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ended[host]++

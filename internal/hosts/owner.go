@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	// MaxHosts is how many hosts a cluster lists. Each shard takes twice its share.
+	// MaxHosts is how many hosts a cluster lists on the word of DIDs alone. Each shard takes twice its share.
 	MaxHosts = 300_000
 
 	tickInterval = 200 * time.Millisecond
@@ -186,12 +186,13 @@ func (o *owner) tick(wg *sync.WaitGroup) {
 		standing := o.desk.Listed(name, status.Active)
 		switch {
 		case !o.s.mayList(name):
+			h.Pause()
 		case errors.Is(status.Err, errRelay):
 			o.forget(name)
 		case name == o.s.cfg.Seed && !status.LastBegan.IsZero() && !status.Partial:
 			// A seed offers only first fetches. Later repos come from their own hosts.
 		default:
-			h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Hosts: all})
+			h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Down: standing.Down, Hosts: all})
 		}
 	}
 }
@@ -210,6 +211,13 @@ func (o *owner) forget(name string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.known = maps.Clone(o.known)
+	o.forgetLocked(name)
+}
+
+func (o *owner) forgetLocked(name string) {
+	if h := o.known[name]; h != nil {
+		h.Pause()
+	}
 	delete(o.known, name)
 	o.unsaved[o.listingRow(name)] = nil
 }
@@ -252,21 +260,41 @@ func (o *owner) exchange(_ context.Context, req permit.Request) (permit.Reply, e
 	return o.desk.Exchange(req), nil
 }
 
-// add makes hosts known, durably.
-func (o *owner) add(_ context.Context, names []string) (struct{}, error) {
+func (s *Service) hostsPerShard() int { return 2 * s.maxHosts / s.cluster.Shards() }
+
+// add makes hosts known, durably. Anybody can name any number of hosts, so in a full table
+// one that is only named must take the place of one that has shown no repo.
+func (o *owner) add(_ context.Context, found []finding) (struct{}, error) {
 	o.saveMu.Lock()
 	o.mu.Lock()
 	// Readers keep the old map, so that none holds the lock while it works.
 	o.known = maps.Clone(o.known)
-	for _, name := range names {
+	var barren []string
+	if len(o.known)+len(found) > o.s.hostsPerShard() {
+		for name, h := range o.known {
+			if h.Barren() && name != o.s.cfg.Seed {
+				barren = append(barren, name)
+			}
+		}
+	}
+	for _, f := range found {
+		for o.known[f.Name] == nil && len(o.known) >= o.s.hostsPerShard() && len(barren) > 0 {
+			if name := barren[0]; o.known[name].Barren() {
+				o.forgetLocked(name)
+			}
+			barren = barren[1:]
+		}
 		switch {
-		case o.known[name] != nil:
-		case len(o.known) < 2*MaxHosts/o.s.cluster.Shards():
-			o.known[name] = o.s.sweeps.Host(name, o.epoch, sweep.Saved{})
-			o.unsaved[o.listingRow(name)] = encodeRow(sweep.Saved{})
+		case o.known[f.Name] != nil:
+		case f.Tie > named || len(o.known) < o.s.hostsPerShard():
+			o.known[f.Name] = o.s.sweeps.Host(f.Name, o.epoch, sweep.Saved{})
+			o.unsaved[o.listingRow(f.Name)] = encodeRow(sweep.Saved{})
 		case !o.full:
 			o.full = true
-			o.s.log.Warn("too many hosts: further ones are not listed", "limit", MaxHosts, "host", name)
+			o.s.log.Warn("too many hosts: further ones wait, unless a relay lists them or they have a loaded repo", "limit", MaxHosts, "host", f.Name)
+		}
+		if f.Tie == held {
+			o.known[f.Name].Hold()
 		}
 	}
 	o.mu.Unlock()

@@ -29,6 +29,7 @@ const (
 	maxRefusals        = 2
 	maxPatientRefusals = 12
 	refusalPause       = 250 * time.Millisecond // times the refusals before the latest
+	maxRefused         = 1 << 16                // subjects whose Retry-After a node remembers
 
 	// Caps on replies, after decompression.
 	maxExportBytes = 64 << 30
@@ -78,6 +79,12 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 				return nil, err
 			}
 		}
+		asked := subject{host, subjectOf(u)}
+		if until, ok := s.refused.Peek(asked); ok && c.patient {
+			syncx.Sleep(ctx, time.Until(until))
+		} else if ok && time.Now().Before(until) {
+			return nil, &HTTPError{http.StatusTooManyRequests}
+		}
 		resp, err := s.send(ctx, c, u, host, trusted)
 		if errors.Is(err, guard.ErrNoSocket) {
 			s.warnOfFiles()
@@ -89,11 +96,14 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 		switch resp.StatusCode {
 		case http.StatusTooManyRequests:
 			discard(resp)
+			// The owner does not pause a host for a request that alone is refused. So its wait
+			// is kept here, also for the caller's next try.
+			wait := budget.ParseHeaders(resp.Header, time.Now()).RetryAfter
+			s.refused.Add(asked, time.Now().Add(wait))
 			if refusals++; refusals >= maxRefusals && !c.patient || refusals >= maxPatientRefusals {
 				return nil, &HTTPError{resp.StatusCode}
 			}
-			// The owner does not pause a host for a request that alone is refused.
-			syncx.Sleep(ctx, max(budget.ParseHeaders(resp.Header, time.Now()).RetryAfter, time.Duration(refusals-1)*refusalPause))
+			syncx.Sleep(ctx, max(wait, time.Duration(refusals-1)*refusalPause))
 		case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
 			discard(resp)
 			next, err := resp.Location()
@@ -138,6 +148,11 @@ func routeOf(u *url.URL) budget.Route {
 		return budget.Export
 	}
 	return budget.General
+}
+
+type subject struct {
+	host string
+	hash uint32
 }
 
 // subjectOf names what u asks for. Requests of one method about one account are alike.
@@ -210,7 +225,8 @@ func outcomeOf(status int) budget.Outcome {
 	switch {
 	case status == http.StatusTooManyRequests:
 		return budget.Refused
-	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
+	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout,
+		status >= 520 && status <= 530: // as Cloudflare answers for a server that it cannot reach
 		return budget.Unavailable
 	case status/100 == 2:
 		return budget.Succeeded

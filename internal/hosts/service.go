@@ -20,6 +20,9 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -45,12 +48,14 @@ type Service struct {
 	dispatcher *dispatch.Dispatcher
 	sweeps     *sweep.Node
 	found      finds
-	plainHosts sync.Map // the names of those found not to be relays
+	maxHosts   int
+	refused    *lru.Cache[subject, time.Time] // until when each must not be asked for
+	plainHosts sync.Map                       // the names of those found not to be relays
 	suspicions suspicions
 	views      map[string]*relayView // by relay
 	bansKnown  chan struct{}
 
-	add    method[[]string, struct{}]
+	add    method[[]finding, struct{}]
 	force  method[string, bool]
 	report method[Query, Summary]
 	relay  method[string, RelayState]
@@ -90,7 +95,8 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
 		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newSlots(files.Hosts), owners: map[int]*owner{},
 	}
-	s.client.Net = cfg.Net
+	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
+	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)

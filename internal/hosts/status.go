@@ -99,7 +99,7 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 
 func whyDown(failure budget.Outcome) string {
 	if failure == budget.Unavailable {
-		return "it answers with HTTP 502, 503 or 504"
+		return "it answers with HTTP 502, 503 or 504, or its proxy with 520 to 530"
 	}
 	return "requests fail to connect, are cut off or get no answer"
 }

@@ -84,6 +84,7 @@ type Hosts interface {
 	resync.Relays
 	Lead(ctx context.Context, id int, shard hosts.Shard) error
 	Add(host string)
+	AddHeld(host string)
 	Notify(shard int, host string, class hosts.Class)
 	Banned(host string) bool
 	Suspect() <-chan struct{}

@@ -68,8 +68,8 @@ func (l *Leader) BeginPass(host string, number uint64) error {
 	})
 }
 
-// EndPass has the host confirm each loaded repo that the listing left out.
-func (l *Leader) EndPass(ctx context.Context, host string, number uint64) error {
+// EndPass has the host confirm each loaded repo that the listing left out, or a part of those if it has failed.
+func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part hosts.Part) error {
 	p := &l.passes
 	p.mu.Lock()
 	began, ok := p.open[host]
@@ -77,9 +77,14 @@ func (l *Leader) EndPass(ctx context.Context, host string, number uint64) error 
 		delete(p.open, host)
 	}
 	p.mu.Unlock()
-	l.env.listed.of(host).ended.Store(new(time.Now()))
-	return l.eachOfHost(ctx, host, func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo },
-		func(r *repo) { r.Vanished() })
+	if part.Of <= 1 {
+		l.env.listed.of(host).ended.Store(new(time.Now()))
+	}
+	step := func(r *repo) { r.Vanished() }
+	if part != (hosts.Part{}) {
+		step = func(r *repo) { r.Unlistable() }
+	}
+	return l.eachOfHost(ctx, host, func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo && part.Has(repo) }, step)
 }
 
 // eachOfHost runs step for those of a host's loaded repos that pick chooses.

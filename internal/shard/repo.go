@@ -334,6 +334,9 @@ func (r *repo) afterSave() func() {
 	if r.Origin != actor.Unresolved && r.Host != "" && (r.Host != r.saved.Host || r.Origin != r.saved.Origin) {
 		l.env.Hosts.Add(r.Host)
 	}
+	if r.Loaded() && (r.Host != r.saved.Host || !r.saved.Loaded()) {
+		l.env.Hosts.AddHeld(r.Host)
+	}
 	return func() {
 		if wanted {
 			l.notify(queue)

@@ -32,9 +32,15 @@ func (c *lastCommit) set(rev atp.Rev, at time.Time) {
 
 func (c *lastCommit) before(rev atp.Rev, date time.Time) bool {
 	flowing := clock.Steady(time.Now()).Sub(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
-	return flowing && rev.Time().Sub(date) < 3*time.Minute &&
-		atp.Rev(c.rev.Load()).Time().Before(rev.Time().Add(time.Second))
+	last := atp.Rev(c.rev.Load())
+	if isCounter(rev) {
+		return flowing && last < rev
+	}
+	return flowing && rev.Time().Sub(date) < 3*time.Minute && last.Time().Before(rev.Time().Add(time.Second))
 }
+
+// isCounter reports whether a revision is no date. Some hosts write a sequence number there, which reads as one in 1970.
+func isCounter(rev atp.Rev) bool { return rev.Time().Before(time.Unix(0, 0).AddDate(20, 0, 0)) }
 
 // LastEvent returns when this node last saw a commit from a host's repo.
 func (e *Env) LastEvent(host string) time.Time {
@@ -50,15 +56,18 @@ func (e *Env) LastEvent(host string) time.Time {
 // one costs a fetch, or a wait that ends once the stream is quiet.
 //
 // Of several sources, the one that carries the host may be late while the others
-// are not, so then the host's own commits count too.
+// are not, so then the host's own commits count too. So they do if its revisions
+// are counters, which cannot be compared with any other host's.
 func (e *Env) streamBefore(host string, rev atp.Rev) bool {
 	own, heard := e.lastByHost.Load(host)
 	date := e.Wall.Now()
-	return e.last.before(rev, date) || heard && len(e.Sources) > 1 && own.(*lastCommit).before(rev, date)
+	return e.last.before(rev, date) || heard && (len(e.Sources) > 1 || isCounter(rev)) && own.(*lastCommit).before(rev, date)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
-	e.last.set(rev, at)
+	if !isCounter(rev) {
+		e.last.set(rev, at)
+	}
 	if host != "" {
 		syncx.LoadOrNew[lastCommit](&e.lastByHost, host).set(rev, at)
 	}

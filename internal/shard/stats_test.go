@@ -31,3 +31,14 @@ func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {
 	require.False(t, e.streamBefore("timely", rev(time.Minute)))
 	require.False(t, e.streamBefore("unheard", rev(time.Minute)))
 }
+
+func TestCountersAreComparedOnlyWithTheirOwnHosts(t *testing.T) {
+	for sources := 1; sources <= 2; sources++ {
+		e, now := Env{Sources: make([]Source, sources)}, time.Now()
+		dated := atp.Rev(now.UnixMicro() << 10)
+		e.sawEvent("counting", 5000<<10, now)
+		require.False(t, e.streamBefore("counting", 4999<<10), "the stream has passed it")
+		require.True(t, e.streamBefore("counting", 5001<<10))
+		require.False(t, e.streamBefore("other", dated), "a counter says nothing of the stream's age")
+	}
+}

@@ -11,13 +11,14 @@ import (
 
 // The directory names a host for DIDs that the host does not list. Most are deleted
 // or junk, and millions can name one host; but a listing can also leave real accounts
-// out. So a host is asked about such DIDs only for as long as that finds accounts.
+// out. So a host is asked about such DIDs for as long as that finds accounts, and then slowly.
 
 const (
-	// A host is asked about this many DIDs in vain, in the whole cluster and for all
-	// time, and about probesPerFind more for each account that is found so.
+	// A host is asked about this many DIDs in vain, in the whole cluster, about
+	// probesPerFind more for each account that is found so, and as many again after each probeRest.
 	freeProbes    = 1024
 	probesPerFind = 4
+	probeRest     = time.Minute
 	// The states are searched after a rest that grows with their number.
 	searchRest     = 2 * time.Second
 	searchRestEach = 20 * time.Millisecond
@@ -26,18 +27,30 @@ const (
 // probes is how the search stands for one host in one shard.
 type probes struct {
 	found, vain int
+	open        bool // the host has yet to answer one
 	next        []string
 }
 
 // searchUnlisted runs for as long as the shard is led.
 func (l *Leader) searchUnlisted() error {
-	for {
+	// The last leader may have stopped before the hosts' owners had heard of them.
+	err := l.view.Hosts(func(host string, loaded bool) {
+		if loaded {
+			l.env.Hosts.AddHeld(host)
+		} else {
+			l.env.Hosts.Add(host)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for resting := map[string]time.Time{}; ; {
 		var repos uint32
 		l.log.Locked(func(h *store.Header) { repos = h.LastRepo })
 		if !syncx.Sleep(l.ctx, searchRest+time.Duration(repos)*searchRestEach) {
 			return nil
 		}
-		dids, err := l.unlisted()
+		dids, err := l.unlisted(resting)
 		if err != nil {
 			return err
 		}
@@ -49,11 +62,15 @@ func (l *Leader) searchUnlisted() error {
 	}
 }
 
-// unlisted returns the DIDs that their hosts are to be asked about next.
-func (l *Leader) unlisted() (dids []string, err error) {
+// unlisted returns the DIDs that their hosts are to be asked about next. resting has, for
+// each host, since when it has had no probes left.
+func (l *Leader) unlisted(resting map[string]time.Time) (dids []string, err error) {
 	free := max(freeProbes/l.env.Shards, probesPerFind)
 	byHost := map[string]*probes{}
 	err = l.view.States("", func(did string, s *actor.State) bool {
+		if s.Unconfirmed() {
+			l.env.Hosts.Add(s.Host)
+		}
 		if s.Probed || s.Unconfirmed() && l.env.listed.whole(s.Host) {
 			if byHost[s.Host] == nil {
 				byHost[s.Host] = new(probes)
@@ -62,7 +79,7 @@ func (l *Leader) unlisted() (dids []string, err error) {
 			case s.Probed && s.Known:
 				p.found++
 			case s.Probed:
-				p.vain++
+				p.vain, p.open = p.vain+1, p.open || s.Check && s.Strikes == 0
 			case len(p.next) < freeProbes:
 				p.next = append(p.next, did)
 			}
@@ -77,6 +94,14 @@ func (l *Leader) unlisted() (dids []string, err error) {
 			continue
 		}
 		allowed := max(free+probesPerFind*p.found-p.vain, 0)
+		if since, ok := resting[host]; allowed > 0 || p.open || len(p.next) == 0 {
+			delete(resting, host)
+		} else if !ok {
+			resting[host] = time.Now()
+		} else if time.Since(since) >= probeRest {
+			allowed = free
+			delete(resting, host)
+		}
 		dids = append(dids, p.next[:min(allowed, len(p.next))]...)
 	}
 	return dids, err

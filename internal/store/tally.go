@@ -32,9 +32,22 @@ var tallies = [...]Tally{
 func tallyOf(s *actor.State) Tally { return tallies[s.Phase()] }
 
 func (w *Writes) tally(host string, t Tally, delta int64) {
-	if t != uncounted {
-		w.merge(w.Shard.key(tagTally).host(host).tag(byte(t)), binary.AppendVarint(nil, delta))
+	if k := w.Shard.key(tagTally).host(host).tag(byte(t)); t != uncounted {
+		w.merge(k, binary.AppendVarint(nil, delta))
+	} else if host != "" && delta > 0 {
+		w.set(k, nil) // for Hosts
 	}
+}
+
+// Hosts visits each host that a repo has named, once for each condition of its repos. Before format 3,
+// a host that only the directory had named was not recorded.
+func (v View) Hosts(fn func(host string, loaded bool)) error {
+	return v.scanValues(v.Shard.key(tagTally), nil, func(rest, value []byte) error {
+		if host, t := string(rest[:len(rest)-2]), Tally(rest[len(rest)-1]); host != "" && (t == uncounted || varint(value) > 0) {
+			fn(host, t == InSync || t == Behind || t == Parked)
+		}
+		return nil
+	})
 }
 
 // Move counts a repo's change of state.

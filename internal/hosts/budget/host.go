@@ -60,7 +60,7 @@ const (
 	Unused      Outcome = iota // no request was sent
 	Abandoned                  // we gave up before the reply
 	Failed                     // the host did not answer
-	Unavailable                // 502, 503 or 504
+	Unavailable                // 502, 503, 504, or 520 to 530
 	Refused                    // 429
 	Succeeded                  // 2xx
 	Answered                   // any other reply
@@ -120,6 +120,7 @@ type Host struct {
 	blame blame
 	// A shutdown that begins between these follows one that was taken for an accident.
 	forgivenAt, waryUntil Time
+	forgavePause          bool // that one was a long pause that the host named
 
 	failures  int
 	failure   Outcome // the latest

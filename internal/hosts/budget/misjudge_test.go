@@ -90,6 +90,23 @@ func TestOneRetryAfterLeavesNoLastingCaution(t *testing.T) {
 	assert.Greater(t, w.ok, 500)
 }
 
+func TestAStrayRefusalDoesNotMakeALimitOfTheNextRetryAfter(t *testing.T) {
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 20, window: time.Second, bare: true}})
+	w.run(200 * ms)
+	w.retryAfter = ms
+	w.run(time.Second)
+	w.retryAfter = 30 * time.Second
+	w.run(31 * time.Second)
+	w.run(2 * time.Minute)
+	assert.Greater(t, w.ok, 120*20*85/100)
+}
+
+func TestALongRetryAfterThatKeepsComingIsLearnt(t *testing.T) {
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 300, window: 30 * time.Second, bare: true, retry: true}})
+	w.run(5 * time.Minute)
+	assert.InDelta(t, 10, w.host.Rate(Repo), 2)
+}
+
 func TestAccountsThatAreAlwaysRefusedOrFailDoNotSlowTheirHost(t *testing.T) {
 	for name, l := range map[string]limiter{
 		"stated": {limit: 500, window: 10 * time.Second},

@@ -30,13 +30,15 @@ func (h *Host) reopened(now Time, b *bucket, s *shutdown, r Report, granted Time
 // forgive reports whether to take a shutdown for an accident. One that rests on
 // little evidence, and fits no known limit, teaches nothing unless another soon follows.
 func (h *Host) forgive(now Time, b *bucket, s *shutdown, shut time.Duration) bool {
-	l := &b.ledger
-	thin := s.refusals == 1 || s.told >= longPause || shut >= longPause && b.pace.cycleOK < fewServed && l.limit == 0 || shut < l.window/20
+	l, pause := &b.ledger, s.told >= longPause
+	thin := s.refusals == 1 || pause || shut >= longPause && b.pace.cycleOK < fewServed && l.limit == 0 || shut < l.window/20
 	fits := s.pace.known() && shut <= 4*max(s.pace.round, minRound) || (l.hidden+l.step > 0 || h.front.limit > 0) && s.told <= l.window+time.Second
-	follows := h.forgivenAt < s.since && s.since < h.waryUntil
+	// A stray refusal is no evidence that a long pause will come again.
+	follows := h.forgivenAt < s.since && s.since < h.waryUntil && (!pause || h.forgavePause)
 	if !thin || fits || follows {
 		return false
 	}
+	h.forgavePause = pause
 	h.forgivenAt, h.waryUntil = now, now+max(10*shut, 2*l.window, time.Minute)
 	return true
 }

@@ -5,8 +5,8 @@ import "time"
 const (
 	// A host that has been failing for long is asked again after this part of that time.
 	absenceShare = 4
-	// One that was listed before is still asked in time to repair it within ten
-	// minutes. One that never was is most likely a dead or parked domain.
+	// One that was listed before, or has a loaded repo, is still asked in time to repair
+	// it within ten minutes. Any other is most likely a dead or parked domain.
 	maxAbsence   = 4 * time.Minute
 	maxStranger  = 24 * time.Hour
 	absenceGrace = absenceShare * maxRetry
@@ -23,10 +23,28 @@ func (h *Host) absenceLocked(now time.Time) time.Duration {
 		return 0
 	}
 	h.dirty = true
-	if s.Began.IsZero() && h.lastEvent.IsZero() {
+	if s.Began.IsZero() && !s.Held && h.lastEvent.IsZero() {
 		return min(absence/absenceShare, maxStranger)
 	}
 	return min(absence/absenceShare, maxAbsence)
+}
+
+// Hold notes that the mirror has loaded a repo of the host.
+func (h *Host) Hold() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.saved.Held {
+		h.heardLocked(time.Now())
+		h.dirty, h.saved.Held = true, true
+	}
+}
+
+// Barren reports whether the host has had its chance, and has shown no repo.
+func (h *Host) Barren() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := &h.saved
+	return !s.Held && s.Repos == 0 && h.pagesReadLocked() == 0 && (!s.Began.IsZero() || !s.Failing.IsZero())
 }
 
 // heardLocked takes in a sign that the host is alive.

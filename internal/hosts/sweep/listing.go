@@ -72,7 +72,7 @@ func (h *Host) list(ctx context.Context) error {
 		return err
 	}
 	if !h.start.IsZero() {
-		if err := h.node.mirror.EndPass(ctx, h.name, h.pass); err != nil {
+		if err := h.node.mirror.EndPass(ctx, h.name, h.pass, Part{}); err != nil {
 			return err
 		}
 	}
@@ -219,7 +219,7 @@ func (h *Host) readPage(ctx context.Context, rangeIndex int, cursor string) (*Pa
 	took := page.Took + time.Since(start)
 	mean := cmp.Or(h.saved.PageTime, took)
 	h.saved.PageTime = mean + (min(took, 4*mean)-mean)/8
-	h.err, h.backoff = nil, h.backoff/2
+	h.err, h.backoff, h.lastPage = nil, h.backoff/2, time.Now()
 	h.heardLocked(time.Now())
 	return &page, nil
 }

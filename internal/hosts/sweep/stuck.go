@@ -13,12 +13,8 @@ import (
 // for an outage. But one page can fail for good, from a row that breaks the
 // host or a cursor that has expired, and the others must still be read.
 
-const (
-	// maxStalls attempts running that read nothing new put the page under suspicion.
-	maxStalls = 4
-	// A host of up to maxPolled repos that cannot be listed is asked after each instead.
-	maxPolled = 1000
-)
+// maxStalls attempts running that read nothing new put the page under suspicion.
+const maxStalls = 4
 
 var errStuck = errors.New("one page keeps failing while the first is served")
 
@@ -39,8 +35,8 @@ func (h *Host) attempt(ctx context.Context) error {
 			return err
 		}
 	}
-	if (errors.Is(err, errStuck) || errors.Is(err, ErrHopeless)) && !h.start.IsZero() && h.Status().Repos <= maxPolled {
-		return errors.Join(err, h.node.mirror.EndPass(ctx, h.name, h.pass))
+	if failed := h.pollInstead(ctx, err); failed != nil {
+		return errors.Join(err, failed)
 	}
 	return err
 }

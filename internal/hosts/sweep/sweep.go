@@ -79,9 +79,9 @@ type Mirror interface {
 	// Listed delivers one page. It is called concurrently for one host, and also
 	// outside any pass, when a new owner finishes its predecessor's listing.
 	Listed(ctx context.Context, host string, repos []Listed) error
-	// EndPass follows only a complete listing since BeginPass, so that repos
-	// that were not in it can be asked after.
-	EndPass(ctx context.Context, host string, pass uint64) error
+	// EndPass has the host asked about the loaded repos that were not listed since
+	// BeginPass. After a listing that has failed, it names the part of them to ask about.
+	EndPass(ctx context.Context, host string, pass uint64, part Part) error
 	// LastEvent is when this node last saw a commit of the host on the stream,
 	// or zero. It is called for each owned host a few times a second.
 	LastEvent(host string) time.Time
@@ -140,6 +140,9 @@ type Saved struct {
 
 	// Failing is since when the host has given no page, and had no commit on the stream.
 	Failing time.Time `cbor:"40,keyasint,omitzero"`
+
+	Held  bool   `cbor:"50,keyasint,omitempty"` // the mirror has loaded one of its repos
+	Polls uint32 `cbor:"51,keyasint,omitempty"` // counts the parts that were asked about in place of a listing
 }
 
 // Host keeps one host listed. Its owner calls Tick a few times a second.
@@ -156,13 +159,16 @@ type Host struct {
 	savedAt   time.Time
 	facts     facts
 	rate      float64
+	down      bool
 	digest    uint64
 	lastEvent time.Time // as the mirror gave it
 
 	pass       uint64
-	start      time.Time // of the listing under way; zero if an earlier owner began it
+	start      time.Time // of the listing under way; zero if an earlier owner began it, or its pass has ended
+	lastPage   time.Time
+	polled     time.Time // when the host was last asked about its repos instead
 	cancel     func()    // set while a goroutine works on it
-	restarts   int
+	restarts   float64   // since a listing last ended; an early one counts as a part of one
 	abandon    bool
 	skipped    bool // some shard since the last Relist
 	lastGentle time.Time
@@ -180,6 +186,9 @@ func (n *Node) Host(name string, epoch uint32, saved Saved) *Host {
 	// Nothing is known of the time before, so the host is due a listing; but not
 	// one so pressing that a failover makes all its hosts list at full speed.
 	h.facts = facts{covered: h.since.Add(-busyPeriod / 2), event: h.since, changed: h.since}
+	if h.lastPage = h.since; !saved.Failing.IsZero() {
+		h.lastPage = h.since.Add(-pollAfter)
+	}
 	if saved.Forced {
 		h.facts.forced = h.since
 	}
@@ -190,6 +199,7 @@ func (n *Node) Host(name string, epoch uint32, saved Saved) *Host {
 type Outlook struct {
 	Rate    float64 // the listing's allowance in requests a second; zero if unknown
 	Loading bool    // backfill needs the allowance
+	Down    bool    // it answers no request
 	Hosts   int     // about how many the cluster has
 }
 
@@ -205,16 +215,14 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 		h.heardLocked(now)
 		n.stream.Store(int64(now.Sub(n.origin)))
 	}
-	h.rate = o.Rate
+	h.rate, h.down = o.Rate, o.Down
 	f.now, f.stream = now, n.origin.Add(time.Duration(n.stream.Load()))
 	f.cost, f.hosts, f.loading = h.costLocked(), o.Hosts, o.Loading
 	first := h.saved.Began.IsZero()
 	switch {
 	case h.cancel != nil:
 		if !first && !h.abandon && !h.start.IsZero() && h.restarts < maxRestarts && f.stale(h.start) {
-			if now.Sub(h.start) > restartCost {
-				h.restarts++
-			}
+			h.restarts += min(now.Sub(h.start).Seconds()/restartCost.Seconds(), 1)
 			h.abandon = true
 			h.cancel()
 		}
@@ -223,6 +231,15 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 	case n.starts.AllowN(now, 1):
 		ctx, h.cancel = context.WithCancel(ctx)
 		wg.Go(func() { h.ended(ctx, h.attempt(ctx)) })
+	}
+}
+
+// Pause breaks off the listing under way. The next Tick carries on with it.
+func (h *Host) Pause() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.cancel != nil {
+		h.cancel()
 	}
 }
 

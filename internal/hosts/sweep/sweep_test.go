@@ -23,12 +23,13 @@ import (
 
 // rig is one host, its owner and a mirror, on synctest's clock.
 type rig struct {
-	limiter  *rate.Limiter
-	latency  time.Duration
-	pageSize int
-	host     *Host
-	stop     func()
-	chosen   func(context.Context, string) (int64, error)
+	limiter   *rate.Limiter
+	latency   time.Duration
+	breaksOff bool // a request ends with its context
+	pageSize  int
+	host      *Host
+	stop      func()
+	chosen    func(context.Context, string) (int64, error)
 
 	mu       sync.Mutex
 	dids     []string // sorted
@@ -39,7 +40,8 @@ type rig struct {
 	event    time.Time
 	requests int
 	read     map[string]time.Time
-	longest  time.Duration // between two readings of one DID
+	asked    map[string]time.Time // when a pass last ended without it
+	longest  time.Duration        // between two readings of one DID
 	inPass   map[string]bool
 	newest   string // when the pass began
 	passes   int
@@ -50,7 +52,7 @@ type rig struct {
 
 func withRig(t *testing.T, pages, pageSize int, perSecond float64, fn func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{limiter: rate.NewLimiter(rate.Limit(perSecond), 2), latency: 550 * time.Millisecond, pageSize: pageSize, read: map[string]time.Time{}}
+		r := &rig{limiter: rate.NewLimiter(rate.Limit(perSecond), 2), latency: 550 * time.Millisecond, pageSize: pageSize, read: map[string]time.Time{}, asked: map[string]time.Time{}}
 		for i := range pages * pageSize {
 			r.dids = append(r.dids, fmt.Sprintf("%08d", i))
 		}
@@ -102,7 +104,11 @@ func (r *rig) list(ctx context.Context, _, cursor string, _ priority.Class) (pag
 	if err := r.limiter.Wait(ctx); err != nil {
 		return page, err
 	}
-	defer time.Sleep(r.latency)
+	if !r.breaksOff {
+		defer time.Sleep(r.latency)
+	} else if !syncx.Sleep(ctx, r.latency) {
+		return page, ctx.Err()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.requests++
@@ -151,8 +157,17 @@ func (r *rig) Listed(_ context.Context, _ string, repos []Listed) error {
 	return nil
 }
 
-func (r *rig) EndPass(context.Context, string, uint64) error {
+func (r *rig) EndPass(_ context.Context, _ string, _ uint64, part Part) error {
 	r.with(func() {
+		for i, did := range r.dids {
+			if !r.inPass[did] && part.Has(uint32(i)) {
+				r.asked[did] = time.Now()
+			}
+		}
+		if part.Of > 0 {
+			r.covered = r.began
+			return
+		}
 		r.passes++
 		r.covered = r.began
 		for _, did := range r.dids {
@@ -339,7 +354,7 @@ func TestAListingOfEmptyPagesIsGivenUp(t *testing.T) {
 		h := NewNode(func(context.Context, string, string, priority.Class) (Page, error) {
 			pages++
 			return Page{Cursor: strconv.Itoa(pages)}, nil
-		}, &rig{dids: []string{"a"}}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{})
+		}, &rig{dids: []string{"a"}, asked: map[string]time.Time{}}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{})
 		var wg sync.WaitGroup
 		h.Tick(t.Context(), &wg, time.Now(), Outlook{})
 		wg.Wait()
@@ -409,7 +424,7 @@ func TestAListingMayHaveMaxPagesAndNoMore(t *testing.T) {
 					page.Cursor = strconv.Itoa(left)
 				}
 				return page, nil
-			}, &rig{}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{Ranges: []Range{{Pages: MaxPages - 3}}, Opened: true})
+			}, &rig{dids: []string{"a"}, asked: map[string]time.Time{}}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{Ranges: []Range{{Pages: MaxPages - 3}}, Opened: true})
 			var wg sync.WaitGroup
 			h.Tick(t.Context(), &wg, time.Now(), Outlook{})
 			wg.Wait()

@@ -1,0 +1,74 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+)
+
+// A host that cannot be listed is asked about each of its loaded repos instead.
+
+const (
+	// That begins after so long without a listing, and is spaced likewise. The waits between attempts are no longer,
+	// so it happens within a cycle.
+	pollAfter = cycle - maxAbsence
+	// One round asks about this many repos, or as many as take a quarter of the allowance.
+	// Repairs queue with them, so a larger host is asked about a part at a time.
+	leastPolled = 1000
+	pollShare   = 0.25
+)
+
+// Part is one of Of equal parts of a host's repos. The zero value stands for a listing that has come to its end.
+type Part struct{ Index, Of uint32 }
+
+// Has reports whether the repo with this number in its shard belongs to the part.
+func (p Part) Has(repo uint32) bool { return p.Of == 0 || repo%p.Of == p.Index }
+
+// pollInstead follows a failed attempt at a listing.
+func (h *Host) pollInstead(ctx context.Context, failure error) error {
+	_, outage := errors.AsType[pageError](failure)
+	givenUp := errors.Is(failure, errStuck) || errors.Is(failure, ErrHopeless)
+	if ctx.Err() != nil || !givenUp && !outage && !errors.Is(failure, ErrBadCursor) {
+		return nil
+	}
+	h.mu.Lock()
+	now, s := time.Now(), &h.saved
+	most := max(leastPolled, int64(pollShare*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds()))
+	repos := s.Repos
+	if s.Began.IsZero() && len(s.Ranges) > 0 {
+		repos = s.Ranges[0].Repos
+	}
+	part := Part{Of: uint32(1 + max(repos-1, 0)/most)}
+	part.Index = s.Polls % part.Of
+	since := h.facts.covered
+	if outage && !givenUp {
+		since = h.lastPage // The listing will go on from there.
+	}
+	due := now.Sub(since) >= pollAfter && now.Sub(h.polled) >= pollAfter && (part.Of == 1 || !h.down)
+	if due = due || givenUp && part.Of == 1; !due {
+		h.mu.Unlock()
+		return nil
+	}
+	// The pass under way ends here. If it is an earlier owner's, or has ended before, an empty one takes its place.
+	open := !h.start.IsZero()
+	if !open {
+		h.pass++
+	}
+	h.start = time.Time{}
+	h.mu.Unlock()
+	if !open {
+		if err := h.node.mirror.BeginPass(ctx, h.name, h.pass); err != nil && !errors.Is(err, ErrSkipped) {
+			return err
+		}
+	}
+	if err := h.node.mirror.EndPass(ctx, h.name, h.pass, part); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.polled = now; part.Of > 1 {
+		h.dirty, s.Polls = true, s.Polls+1
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+)
+
+const namedHost = "https://host.test"
+
+// announced notes the hosts that a node would have listed.
+type announced struct {
+	mute
+	hosts *sync.Map
+}
+
+func (a announced) Add(host string) { a.hosts.Store(host, true) }
+
+// withNamedHost runs a leader that has read of so many DIDs which name one host. restart replaces it as a crash would.
+func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, restart func() *sync.Map)) {
+	synctest.Test(t, func(t *testing.T) {
+		logger := slog.New(slog.DiscardHandler)
+		db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
+		require.NoError(t, err)
+		defer db.Close()
+		var l *Leader
+		var running sync.WaitGroup
+		end := func() {}
+		defer func() { end(); running.Wait() }()
+		restart := func() *sync.Map {
+			end()
+			running.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			lead, seen := &shortLead{ctx: ctx, entries: make(chan func(), 1000), db: db}, new(sync.Map)
+			l, err = New(&Env{
+				DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: announced{hosts: seen},
+				Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func() changelog.Era { return changelog.Era{} },
+			}, 0, lead, func() bool { return false })
+			require.NoError(t, err)
+			end = cancel
+			running.Go(func() { require.NoError(t, l.Run()) })
+			running.Go(func() {
+				for {
+					select {
+					case apply := <-lead.entries:
+						apply()
+					case <-ctx.Done():
+						return
+					}
+				}
+			})
+			time.Sleep(time.Second)
+			return seen
+		}
+		restart()
+		key, entries := verifytest.NewRepo(verifytest.DID(0)).Key(), make([]Exported, dids)
+		for i := range entries {
+			entries[i] = Exported{DID: verifytest.DID(i), Seq: int64(i + 1), Key: []byte(key), Host: namedHost, First: true}
+		}
+		require.NoError(t, l.Export(t.Context(), entries, true, false))
+		test(t, l, restart)
+	})
+}
+
+func TestANewLeaderAnnouncesAHostThatOnlyTheDirectoryHasNamed(t *testing.T) {
+	withNamedHost(t, 1, func(t *testing.T, _ *Leader, restart func() *sync.Map) {
+		_, ok := restart().Load(namedHost)
+		require.True(t, ok)
+	})
+}
+
+func TestAHostIsAskedAboutEveryUnlistedDIDButSlowlyOnceThatIsInVain(t *testing.T) {
+	const dids = 3 * freeProbes
+	withNamedHost(t, dids, func(t *testing.T, l *Leader, _ func() *sync.Map) {
+		require.NoError(t, l.Listed(t.Context(), namedHost, nil))
+		require.NoError(t, l.EndPass(t.Context(), namedHost, 1, hosts.Part{}))
+		asked := 0
+		for began := time.Now(); asked < dids; time.Sleep(10 * time.Second) {
+			var open []string
+			require.NoError(t, l.view.States("", func(did string, s *actor.State) bool {
+				if s.Check {
+					open = append(open, did)
+				}
+				return true
+			}))
+			require.NoError(t, l.each(t.Context(), open, func(_ int, r *repo) { r.Check = false }))
+			asked += len(open)
+			require.LessOrEqual(t, asked, freeProbes*int(1+time.Since(began)/probeRest))
+			require.Less(t, time.Since(began), 10*time.Minute, "only %d were asked about", asked)
+		}
+	})
+}
