@@ -50,7 +50,9 @@ type owner struct {
 
 	mu    sync.Mutex
 	known map[string]*sweep.Host
-	full  bool // has said that it takes no more hosts
+	// notHosts has the servers that were found to be relays.
+	notHosts map[string]bool
+	full     bool // has said that it takes no more hosts
 }
 
 // Lead blocks until ctx ends, owning the hosts that hash to shard and
@@ -188,7 +190,7 @@ func (o *owner) tick(wg *sync.WaitGroup) {
 		case !o.s.mayList(name):
 			h.Pause()
 		case errors.Is(status.Err, errRelay):
-			o.forget(name)
+			o.forgetRelay(name)
 		case name == o.s.cfg.Seed && !status.LastBegan.IsZero() && !status.Partial:
 			// A seed offers only first fetches. Later repos come from their own hosts.
 		default:
@@ -204,13 +206,16 @@ func (o *owner) listingRow(name string) string {
 	return sweepRow + name
 }
 
-// forget stops listing a host.
-func (o *owner) forget(name string) {
+// forgetRelay stops listing a server that is no host.
+func (o *owner) forgetRelay(name string) {
 	o.saveMu.Lock()
 	defer o.saveMu.Unlock()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.known = maps.Clone(o.known)
+	if o.notHosts == nil || len(o.notHosts) >= o.s.hostsPerShard() {
+		o.notHosts = map[string]bool{}
+	}
+	o.known, o.notHosts[name] = maps.Clone(o.known), true
 	o.forgetLocked(name)
 }
 
@@ -278,6 +283,9 @@ func (o *owner) add(_ context.Context, found []finding) (struct{}, error) {
 		}
 	}
 	for _, f := range found {
+		if o.notHosts[f.Name] {
+			continue
+		}
 		for o.known[f.Name] == nil && len(o.known) >= o.s.hostsPerShard() && len(barren) > 0 {
 			if name := barren[0]; o.known[name].Barren() {
 				o.forgetLocked(name)

@@ -135,7 +135,7 @@ func TestIndigosProofsSuffice(t *testing.T) {
 				}
 				require.NoError(t, err)
 			}
-			proof := blockstore.NewBlockstore(datastore.NewMapDatastore())
+			proof := blockstore.NewBlockstore(datastore.NewMapDatastore()) //nolint:staticcheck // indigo takes this kind.
 			root, err := tree.WriteDiffBlocks(t.Context(), proof)
 			require.NoError(t, err)
 			slices.Sort(deleted)
