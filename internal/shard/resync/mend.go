@@ -18,11 +18,16 @@ const sinceTries = 3
 // cure. But each later revision is the surviving blocks plus those of the
 // commits since, and we have been keeping these. The earliest revision that is
 // complete and signed is landed; the inbox replays the rest.
+//
+// The export must itself be signed with the key that was held when it was asked for, or with the one
+// that is held now. Any other may be newer than both, and the waiting commits a thief's.
 func (j *Job) mend(x *verify.Export, head verify.Commit, state *actor.State, torn bool, failure error) error {
 	j.borrowFrom(x, state)
 	try := func(c verify.Commit) (settled bool) {
 		var refusal error
-		if err := j.shard.Call(j.did, func(r *actor.Repo) { refusal = r.Admit(j.shard.World(), j.attempt, c) }); err != nil || refusal != nil {
+		var key verify.Key
+		err := j.shard.Call(j.did, func(r *actor.Repo) { refusal, key = r.Admit(j.shard.World(), j.attempt, c), r.Key })
+		if err != nil || refusal != nil || head.Verify(key) != nil && head.Verify(state.Key) != nil {
 			return false
 		}
 		if whole, err := x.Complete(c.Data); err != nil || !whole {
