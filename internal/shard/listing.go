@@ -137,12 +137,12 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) e
 }
 
 // bulkEvents gives n events to their repos. Each is first tried on a copy of
-// the stored state, since nearly all of a sweep changes nothing. peek, if not
-// nil, sees that state.
+// the stored state, since nearly all of a sweep changes nothing. That state says nothing
+// of an event which follows another for the same repo. peek, if not nil, sees it.
 func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, event func(int, *actor.Repo), peek func(*actor.State)) error {
 	var dids []string
 	var indexes []int
-	class := actor.Backfill
+	changed, loaded := map[string]bool{}, false
 	for i := range n {
 		mark, busy := l.expected.mark(), l.isBusy(did(i))
 		stored, err := l.state(did(i))
@@ -156,19 +156,29 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 		if !busy {
 			l.expected.learn(&trial, mark)
 		}
-		if event(i, &trial); trial.State != stored || busy || l.isBusy(trial.DID) {
+		if event(i, &trial); trial.State != stored || busy || changed[trial.DID] || l.isBusy(trial.DID) {
 			dids, indexes = append(dids, trial.DID), append(indexes, i)
-			if stored.Rev != 0 {
-				class = actor.Repair
-			}
+			changed[trial.DID], loaded = true, loaded || stored.Rev != 0
 		}
 	}
-	if len(dids) > 0 {
-		if err := l.env.Pacer.Wait(ctx, class, l.log.Strain); err != nil {
-			return err
-		}
+	if !loaded {
+		l.giveWay(ctx, len(dids))
 	}
 	return l.each(ctx, dids, func(i int, r *repo) { event(indexes[i], &r.Repo) })
+}
+
+// While backfill is held, news of repos that are not loaded comes in at heldRate a second in the
+// whole cluster, and a page waits for maxHeld at most.
+const heldRate, maxHeld = 500, 2 * time.Second
+
+// giveWay slows n such rows or entries. It never stops them, since pages are dealt in order,
+// and the next may tell of a loaded repo's key or status.
+func (l *Leader) giveWay(ctx context.Context, n int) {
+	if n > 0 {
+		ctx, cancel := context.WithTimeout(ctx, min(time.Duration(n*l.env.Shards)*time.Second/heldRate, maxHeld))
+		defer cancel()
+		_ = l.env.Pacer.Wait(ctx, actor.Backfill, l.log.Strain) // It fails only when the time is up.
+	}
 }
 
 // isBusy reports whether a repo's stored state may be out of date.
