@@ -13,11 +13,11 @@ import (
 //
 //  1. Export entries have their place in the log. Each retires what it replaces, and one
 //     that comes after a later one, as when the log is read backwards, is itself retired.
-//  2. A document has no date, so its values place it. One with a retired key or
-//     host is outdated. Any other is the newest evidence, and the entries that come
-//     before the export shows it are older.
-//  3. Only an entry brings a retired value back. If the export cannot say, the DID's own
-//     log does, once the value has been retired for maxLag. A DID with no log has only its document.
+//  2. A document has no date, so its values and the DID's own log place it. One with a retired key
+//     or host, or that a log shows before the held ones, is outdated. Any other is the newest
+//     evidence, and the entries that come before the export shows it are older.
+//  3. An entry brings a retired value back at once. After maxLag the DID's log does, or
+//     else the account's host: see answer.go.
 //  4. Events and listings are no evidence. They only prompt a lookup.
 //
 // While the order is open, no key is used.
@@ -54,6 +54,7 @@ func (r *Repo) Exported(w World, e Entry) {
 		return
 	}
 	held, entry := r.held(), id.marks()
+	r.Unplaced = r.Unplaced.without(id.mark())
 	differs := entry != held.marks() || !id.Gone && id.Handle != held.Handle || id.Gone && r.Status != Deleted
 	// While older entries are still to come, even one that brings no news must leave its place.
 	if !differs && r.Logged == "" && r.Origin != Unresolved && !r.Retired.has(mark(id.Handle)) && !w.DirectoryPartial {
@@ -72,7 +73,7 @@ func (r *Repo) Exported(w World, e Entry) {
 	if !e.Repeated && held.Handle != "" && id.Handle != "" {
 		r.retire(w, mark(held.Handle), mark(id.Handle))
 	}
-	r.DirectorySeq = e.Seq
+	r.DirectorySeq, r.OperatedAt = e.Seq, max(r.OperatedAt, e.Made)
 	if r.LookupFailures > 0 {
 		r.LookupAt, r.LookupFailures = 0, 0 // The entry may settle what a document left open.
 	}
@@ -115,7 +116,7 @@ func (r *Repo) entryIsNewest(w World, e Entry) bool {
 		return false
 	case e.Repeated && w.DirectoryRead: // It would count at once, and may be long out of date.
 		return false
-	case r.Origin == Unresolved, r.Origin == Exported && !w.DirectoryRead:
+	case r.holdsNothing(), r.Origin == Exported && !w.DirectoryRead:
 		return true // HasKey waits for the export's end.
 	}
 	return w.DirectoryRead && r.Logged == ""
@@ -125,7 +126,7 @@ func (r *Repo) entryIsNewest(w World, e Entry) bool {
 // export has yet to show. If it should have done so long ago, the order is open.
 func (r *Repo) aheadOfExport(w World) bool {
 	held := r.held().marks()
-	return r.Logged != "" && !r.Retired.has(held.key()) && !r.Retired.has(held.host()) &&
+	return r.Logged != "" && !r.holdsNothing() && !r.Retired.has(held.key()) && !r.Retired.has(held.host()) &&
 		(recent(w, r.ChangedAt) || !w.DirectoryRead)
 }
 
@@ -134,7 +135,7 @@ func (r *Repo) heldBefore(w World, e Entry) bool { return e.Made+w.Ahead > r.Cha
 
 // vouched reports whether the export is being followed, and ends at the held identity.
 func (r *Repo) vouched(w World) bool {
-	return w.ExportCurrent && r.Logged == "" && r.Origin != Unresolved && !r.isWeb()
+	return w.ExportCurrent && r.Logged == "" && r.Origin != Unresolved && !r.isWeb() && !r.Unsure
 }
 
 // showsRetired reports whether a document is from before a change that has been
@@ -149,20 +150,30 @@ func (r *Repo) showsRetired(id Identity) bool {
 
 // takeDocument adopts a document if it is the newest evidence. overruled says
 // that other evidence is ahead of it.
-func (r *Repo) takeDocument(w World, id Identity, log *Log) (overruled bool, err error) {
-	if r.showsRetired(id) {
-		switch {
-		case r.vouched(w) && r.Origin == Exported, log.endsBefore(r.held()):
-			return true, nil
-		case r.vouched(w) || recent(w, r.ChangedAt) || log == nil && !r.isWeb():
-			// Either the document is behind, or the change has been undone.
-			r.Distrusted = r.Asked
-			return false, ErrOutdated
+func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
+	id := r.shownBy(a)
+	switch r.place(w, id, a) {
+	case outdated:
+		return true, nil
+	case open:
+		if r.replacedBy(id) && !r.goesBack(id, a.Log) && !r.Unplaced.has(id.mark()) {
+			r.Unplaced, r.ChangedAt = r.Unplaced.with(id.mark()), w.Now
 		}
+		r.Distrusted = r.Asked
+		return false, ErrOutdated
+	case newest:
+		r.Unplaced = ""
+	}
+	if r.showsRetired(id) || r.isAheadOf(a.Log) && r.replacedBy(id) {
 		r.Check = r.Check || r.Loaded() // Its commits were not taken meanwhile.
 	}
-	if !w.Chosen && r.Handle != "" && id.Handle != "" && r.Retired.has(mark(id.Handle)) {
-		id.Handle = r.Handle // Only entries retire handles, and one will bring it back.
+	if r.showsRetiredHandle(w, id) && !r.handleReturns(w, id, a) {
+		id.Handle = r.Handle
+	} else if id.Handle != "" {
+		r.Retired = r.Retired.without(mark(id.Handle))
+	}
+	if a.Log.endsAt(id) && (r.replacedBy(id) || a.Log.Made > r.OperatedAt) {
+		r.OperatedAt = a.Log.Made
 	}
 	logged, held := r.logged(), r.held().marks()
 	if r.retire(w, held, id.marks()); held != id.marks() {
@@ -196,6 +207,11 @@ func (s *State) held() Identity {
 		return Identity{}
 	}
 	return Identity{Key: s.Key, Host: s.Host, Handle: s.Handle}
+}
+
+// holdsNothing reports whether no source has shown the DID yet. That one did not know it is in no log.
+func (s *State) holdsNothing() bool {
+	return s.Origin == Unresolved || s.held() == Identity{} && s.Status != Deleted && s.DirectorySeq == 0 && s.Retired == ""
 }
 
 func (s *State) logged() Marks {
@@ -235,6 +251,9 @@ func mark(value string) Marks {
 
 // marks lists the key and the host.
 func (id Identity) marks() Marks { return mark(string(id.Key)) + mark(id.Host) }
+
+// mark stands for the two together.
+func (id Identity) mark() Marks { return mark(string(id.marks())) }
 
 func (m Marks) key() Marks  { return m[:markBytes] }
 func (m Marks) host() Marks { return m[markBytes:] }

@@ -28,6 +28,7 @@ type directoryRig struct {
 	unread    int  // of those, the oldest, which are still to come backwards
 	follows   bool // there is an export
 	strangers int
+	removed   int
 
 	// What the evidence so far proves: the log has reached this operation, and these keys were in it.
 	proven int
@@ -47,12 +48,16 @@ func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 		}
 		return log
 	}
+	d.exports = func(id Identity) bool {
+		return d.follows && slices.ContainsFunc(d.log[:d.exported], func(op operation) bool { return op.id == id && op.at >= d.OperatedAt })
+	}
 	d.onAnswer = func(id Identity) {
-		// A document proves only the first operation with its key. One with a key that has never
-		// been seen cannot be told from the newest, whatever earlier documents showed.
-		if !d.placed[id.Key] {
-			d.placed[id.Key] = true
-			d.proven = slices.IndexFunc(d.log, func(op operation) bool { return op.id.Key == id.Key })
+		// A document proves only the first operation with its key. Without a log, one with a key
+		// that has never been seen cannot be told from the newest, whatever earlier documents showed.
+		if first := slices.IndexFunc(d.log, func(op operation) bool { return op.id.Key == id.Key }); !d.placed[id.Key] {
+			if d.placed[id.Key] = true; d.isWeb() || first > d.proven {
+				d.proven = first
+			}
 		}
 	}
 	return d
@@ -95,7 +100,7 @@ func (d *directoryRig) nextEntry() {
 		d.exported++
 		d.proven, d.placed[d.log[i].id.Key] = max(d.proven, i), true
 		d.do(func() {
-			d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1), First: i == 0, Made: d.log[i].at})
+			d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1 + d.removed), First: i == 0, Made: d.log[i].at})
 		})
 	}
 }
@@ -177,7 +182,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		}
 		d.split()
 	}
-	stolen := map[verify.Key]bool{}
+	stolen, logs := map[verify.Key]bool{}, d.logUpTo
 	moves := []struct {
 		weight int
 		do     func()
@@ -229,6 +234,11 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 			}
 			d.document = &d.log[oldest+rng.IntN(len(d.log)-oldest)].id
 		}},
+		{2, func() {
+			if d.logUpTo = logs; rng.IntN(3) == 0 {
+				d.logUpTo = func(Identity) *Log { return nil }
+			}
+		}},
 		{12, func() { d.answer(rng.IntN(8) == 0) }},
 		{8, func() { d.begin() }},
 		{8, func() { d.end(rng.IntN(8) == 0) }},
@@ -248,7 +258,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		require.False(t, d.HasKey(d.w) && d.Key != "" && d.seenRetired(d.Key), "a retired key is in use: %+v", d.State)
 	}
 
-	d.document = nil
+	d.document, d.logUpTo = nil, logs
 	d.answer(false)
 	d.end(false)
 	for range d.log {
@@ -348,7 +358,8 @@ func TestWhileOlderEntriesAreUnreadADocumentsKeyWaitsForTheExport(t *testing.T) 
 		}
 		d.deliver(events[0], d.forgery(0))
 		d.run(time.Second)
-		require.False(t, d.HasKey(d.w))
+		require.Equal(t, stale, d.HasKey(d.w), "only the DID's log can place a document so soon")
+		require.NotEqual(t, d.log[0].id.Key, d.Key)
 		d.document = nil
 		d.catchUp()
 		d.earlierEntry()

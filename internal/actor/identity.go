@@ -31,7 +31,7 @@ type Identity struct {
 
 // HasKey reports whether the held key and host may be relied on.
 func (s *State) HasKey(w World) bool {
-	return s.Distrusted <= s.Answered && (s.Origin == Resolved || s.Origin == Exported && w.DirectoryRead)
+	return s.Distrusted <= s.Answered && !s.Unsure && (s.Origin == Resolved || s.Origin == Exported && w.DirectoryRead)
 }
 
 // needsLookup leaves out the repos that nothing is waiting for: their first
@@ -144,9 +144,9 @@ func (r *Repo) EndLookup(beside bool) { r.LookingUp = r.LookingUp && beside }
 // PutOffLookup delays a lookup for which there is no room.
 func (r *Repo) PutOffLookup(w World, d time.Duration) { r.LookupAt = w.Now.Add(d) }
 
-// Resolved takes the answer to a lookup, with the DID's log if NeedsLog asked for it and
-// it could be read. An error is to be treated as the lookup's failure.
-func (r *Repo) Resolved(w World, asked uint32, id Identity, log *Log) error {
+// Resolved takes the answer to a lookup. An error is to be treated as the lookup's failure.
+func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
+	id := r.shownBy(a)
 	if asked <= r.Answered {
 		// A lookup that began later has answered first, though perhaps from a replica that lags.
 		if id.marks() != r.held().marks() && !r.showsRetired(id) {
@@ -155,7 +155,7 @@ func (r *Repo) Resolved(w World, asked uint32, id Identity, log *Log) error {
 		return nil
 	}
 	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
-	overruled, err := r.takeDocument(w, id, log)
+	overruled, err := r.takeDocument(w, a)
 	if err != nil {
 		return err
 	}
@@ -168,13 +168,16 @@ func (r *Repo) Resolved(w World, asked uint32, id Identity, log *Log) error {
 	shown := !overruled && (confirms || held != r.held())
 	switch {
 	case r.Distrusted > r.Answered:
-	case shown || !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w) || log.onlyCreatedAt(r.AnnouncedFor):
+	case shown || !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w) || a.Log.onlyCreatedAt(r.AnnouncedFor):
 		r.AnnouncedAt, r.AnnouncedFor = 0, 0
 	case overruled || !r.vouched(w):
 		r.lookAgain(w)
 	}
 	if r.Asked > r.Answered && r.Distrusted <= r.Answered && r.LookupAt == 0 {
 		r.LookupAt = w.Now.Add(doubtEvery)
+	}
+	if r.Unsure = false; r.Asked == r.Answered && !r.agreesWith(a.Identity) {
+		r.doubt(w, maxLag) // Should the document be right after all, nothing else may ever say so.
 	}
 	if r.Key != "" && r.Host != "" || id.Gone && !overruled || r.Status == Deleted && overruled {
 		return nil
@@ -186,6 +189,10 @@ func (r *Repo) Resolved(w World, asked uint32, id Identity, log *Log) error {
 		r.doubt(w, RetryCap)
 	}
 	return nil
+}
+
+func (r *Repo) agreesWith(id Identity) bool {
+	return id.marks() == r.held().marks() && (id.Handle == r.Handle || r.Gone())
 }
 
 // lookAgain plans another lookup for an announced change, ever more rarely.

@@ -29,3 +29,6 @@ func (s *State) AdoptFormat1() {
 		s.InLog.Hidden = 1 // before every position
 	}
 }
+
+// AdoptFormat2 takes a repo that was last written when a change to its DID could outlast its undoing.
+func (s *State) AdoptFormat2() { s.Unsure = s.Retired != "" }

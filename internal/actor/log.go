@@ -17,16 +17,27 @@ func (r *Repo) NeedsLog(w World, id Identity) bool {
 	case r.isWeb():
 		return false
 	case r.showsRetired(id):
-		return !r.vouched(w) && !recent(w, r.ChangedAt)
+		return !recent(w, r.ChangedAt)
+	case r.replacedBy(id), r.Unplaced != "", r.showsRetiredHandle(w, id) && !recent(w, r.ChangedAt):
+		return true
 	}
 	// A purge may follow, which an announcement that is not accounted for would put off.
 	return r.Loaded() && (r.Check || r.Fetching) && r.mayHaveMoved(w) && id == r.held() && !r.vouched(w)
 }
 
-// endsBefore reports whether the log has yet to show an identity.
-func (l *Log) endsBefore(id Identity) bool {
-	return l != nil && len(l.Ops) > 0 && !slices.ContainsFunc(l.Ops, func(op Identity) bool { return op.marks() == id.marks() })
+// isAheadOf reports whether a log lacks an operation that has been seen. Its server is behind, or the operation has been removed.
+func (r *Repo) isAheadOf(l *Log) bool {
+	return l.served() && !r.holdsNothing() && (!l.has(r.held()) || l.Made < r.OperatedAt)
 }
+
+func (l *Log) served() bool { return l != nil && len(l.Ops) > 0 }
+
+// has reports whether an operation has the key and the host of an identity.
+func (l *Log) has(id Identity) bool {
+	return l != nil && slices.ContainsFunc(l.Ops, func(op Identity) bool { return op.Key == id.Key && op.Host == id.Host })
+}
+
+func (l *Log) endsAt(id Identity) bool { return l.served() && l.Ops[len(l.Ops)-1] == id }
 
 // onlyCreatedAt reports whether an announcement of some date told of the DID's creation, and nothing has followed.
 func (l *Log) onlyCreatedAt(date Time) bool {

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,25 +34,30 @@ func TestAReplicaThatStaysBehindNeverRevivesARetiredKey(t *testing.T) {
 	d.told("commit 2") // The newer key still signs.
 }
 
-func TestAKeyReturnsOnlyIfTheLogShowsItOrThereIsNoLog(t *testing.T) {
-	for name, c := range map[string]struct {
-		log     func(Identity) *Log
-		returns bool
-	}{
-		"log":    {nil, true},
-		"none":   {func(Identity) *Log { return new(Log) }, true},
-		"failed": {func(Identity) *Log { return nil }, false},
+func TestAKeyReturnsIfTheLogShowsItOrTheHostSignsWithIt(t *testing.T) {
+	for name, log := range map[string]func(Identity) *Log{
+		"log":    nil,
+		"none":   func(Identity) *Log { return new(Log) },
+		"failed": func(Identity) *Log { return nil },
 	} {
-		t.Run(name, func(t *testing.T) {
-			d := rotatedRig(t)
-			if c.log != nil {
-				d.logUpTo = c.log
-			}
-			d.deliver(d.change(d.rotateTo(d.log[0].signer))...)
-			d.run(10 * time.Minute)
-			require.Equal(t, c.returns, d.HasKey(d.w))
-			require.Equal(t, c.returns, d.Key == d.log[0].id.Key)
-		})
+		for _, real := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, real), func(t *testing.T) {
+				d := rotatedRig(t)
+				if log != nil {
+					d.logUpTo = log
+				}
+				d.run(time.Hour)
+				if real {
+					d.deliver(d.change(d.rotateTo(d.log[0].signer))...)
+				} else {
+					d.document = &d.log[0].id
+					d.deliver(d.truth.repo.IdentityFrame(1, ""), d.forgery(0))
+				}
+				d.run(10 * time.Minute)
+				require.Equal(t, d.truth.id, d.held())
+				d.inStep()
+			})
+		}
 	}
 }
 

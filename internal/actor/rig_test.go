@@ -101,6 +101,7 @@ type rig struct {
 	export   *version
 	document *Identity
 	logUpTo  func(Identity) *Log // as the replica that gave a document has it
+	exports  func(Identity) bool // the export has an operation
 	onAnswer func(Identity)      // if set, hears each document that the repo takes
 
 	shown   version // to the apps
@@ -119,7 +120,7 @@ func newRig(t *testing.T) *rig {
 	a.commit()
 	return &rig{
 		Repo: Repo{DID: a.repo.DID, State: State{Class: Backfill}}, t: t, truth: a, w: World{Now: At(time.Date(2025, 6, 1, 0, 0, 0, 0, time.UTC))},
-		logUpTo: func(Identity) *Log { return new(Log) },
+		logUpTo: func(Identity) *Log { return new(Log) }, exports: func(Identity) bool { return false },
 	}
 }
 
@@ -192,9 +193,15 @@ func (g *rig) perform(task Task) {
 
 func (g *rig) resolve(then func(error)) func(failed bool) {
 	asked, id := g.BeginLookup(), *cmp.Or(g.document, &g.truth.id)
-	var log *Log
+	a := Answer{Identity: id}
 	if g.NeedsLog(g.w, id) {
-		log = g.logUpTo(id)
+		a.Log = g.logUpTo(id)
+	}
+	if held, host, contested := g.Contested(g.w, a); contested {
+		if a.Stands = g.exports(held); !a.Stands && host == g.truth.id.Host {
+			a.Head = new(g.truth.head().head)
+		}
+		a.Refused = !a.Stands && host != g.truth.id.Host
 	}
 	g.lookups++
 	return func(failed bool) {
@@ -205,7 +212,7 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 		if g.onAnswer != nil && asked > g.Answered {
 			g.onAnswer(id)
 		}
-		then(g.Resolved(g.w, asked, id, log))
+		then(g.Resolved(g.w, asked, a))
 	}
 }
 

@@ -134,7 +134,7 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 		require.True(t, g.Loaded() && !g.Active())
 		if moved {
 			g.do(func() {
-				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Identity{Key: g.Key, Host: "https://new.test"}, nil))
+				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Answer{Identity: Identity{Key: g.Key, Host: "https://new.test"}, Log: new(Log)}))
 			})
 		} else {
 			g.w.Now = g.CheckAt

@@ -105,7 +105,10 @@ type State struct {
 	ResolvedAt   Time
 	Logged       Marks // of that entry, unless it has the held key and host
 	Retired      Marks // keys, hosts and handles that have been seen replaced
+	Unplaced     Marks // of documents that may be newer than the held one
 	ChangedAt    Time  // when one was last retired, or a document last brought news
+	OperatedAt   Time  // the directory's date for the newest operation that has been seen
+	Unsure       bool  // format 2 may have missed an operation, so the key waits for a lookup
 	AnnouncedAt  Time  // of a change that no document has shown yet
 	AnnouncedFor Time  // the date that its announcer gave it
 

@@ -66,6 +66,7 @@ func (n *Node) firstLeader() (l *shard.Leader, absent []int) {
 // readExport deals the export out from l's cursor, while l lasts.
 func (n *Node) readExport(l *shard.Leader, absent []int) error {
 	pages := make(chan identity.Page, exportPages)
+	n.resolver.Held = l.Strained
 	g, ctx := errgroup.WithContext(l.Context())
 	g.Go(func() error {
 		defer close(pages)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -57,6 +58,22 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 		return statusOf(err)
 	}
 	return RepoStatus{Active: true}, nil
+}
+
+// Export is Turn.GetRepo for a host that need not be the repo's.
+func (s *Service) Export(ctx context.Context, host, did string, since atp.Rev) (io.ReadCloser, error) {
+	if !s.mayList(host) {
+		return nil, errors.New("the host may be banned")
+	}
+	return s.getRepo(ctx, &call{class: Repair}, host, did, since)
+}
+
+func (s *Service) getRepo(ctx context.Context, c *call, host, did string, since atp.Rev) (io.ReadCloser, error) {
+	c.url, c.maxBytes = host+getRepoPath+"?did="+url.QueryEscape(did), maxExportBytes
+	if since != 0 {
+		c.url += "&since=" + since.String()
+	}
+	return s.query(ctx, c)
 }
 
 // statusOf returns what a verdict says, or else the error.

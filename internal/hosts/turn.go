@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -81,11 +80,7 @@ func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadC
 }
 
 func (t *Turn) getRepo(ctx context.Context, c *call, did string, since atp.Rev) (io.ReadCloser, error) {
-	c.url, c.maxBytes = t.job.Host+getRepoPath+"?did="+url.QueryEscape(did), maxExportBytes
-	if since != 0 {
-		c.url += "&since=" + since.String()
-	}
-	body, err := t.s.query(ctx, c)
+	body, err := t.s.getRepo(ctx, c, t.job.Host, did, since)
 	if err != nil {
 		t.end(err, 0)
 		return nil, err

@@ -106,7 +106,7 @@ func (rd *reader) readEarlier(ctx context.Context) (page rawPage, err error) {
 		var part rawPage // It is decoded now, so that a block does not keep its text.
 		for _, l := range lines {
 			if l.Seq <= rd.Below {
-				part.Entries = append(part.Entries, Entry{DID: l.DID, Seq: rd.Base + l.Seq, Earlier: true})
+				part.Entries = append(part.Entries, Entry{DID: l.DID, Seq: rd.Base + l.Seq, Earlier: true, Made: l.made()})
 				part.operations = append(part.operations, l.operation)
 			}
 		}

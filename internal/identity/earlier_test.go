@@ -191,3 +191,25 @@ func TestALogThatIsRenumberedWhileItIsReadIsSplitAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestWhileOlderEntriesAreHeldNewOnesStillCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rng, d := rand.New(rand.NewPCG(1, 1)), newLongDirectory(pageLines)
+		d.add(20_000, rng, dense)
+		r, began := NewResolver(directory, d.get), time.Now()
+		r.Held = func() bool { return time.Since(began) < time.Hour }
+		var newest int64
+		time.AfterFunc(30*time.Minute, func() { d.add(1, rng, dense) })
+		require.Equal(t, io.EOF, r.Follow(t.Context(), "", func(_ context.Context, p Page) error {
+			for _, e := range p.Entries {
+				require.Equal(t, e.Earlier, !r.Held())
+				newest = max(newest, seqOf(e))
+			}
+			if !p.Partial {
+				return io.EOF
+			}
+			return nil
+		}))
+		require.EqualValues(t, 20_001, newest)
+	})
+}

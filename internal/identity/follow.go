@@ -34,7 +34,7 @@ type Entry struct {
 	Repeated bool
 	// Earlier says that the log is being read backwards, so every later entry has been delivered.
 	Earlier bool
-	// Made is the directory's date for an operation that is newer than a split, or else zero.
+	// Made is the directory's date for the operation, or zero.
 	Made time.Time
 	Doc
 }
@@ -118,11 +118,10 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 			at.Seq, at.DID, at.Time = l.Seq, l.DID, time.Time{}
 		}
 		// A nullified operation counts too. It was once the state, and what voided it follows.
-		var made time.Time
 		if at.Count++; at.Split > 0 {
-			at.Count, made = at.Base+at.Seq, l.made()
+			at.Count = at.Base + at.Seq
 		}
-		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated, Made: made})
+		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated, Made: l.made()})
 		page.operations = append(page.operations, l.operation)
 	}
 	moved := at != f.position

@@ -230,7 +230,10 @@ func TestANullifiedOperationIsPassedOnInItsPlace(t *testing.T) {
 	export := fmt.Sprintf(line, false, 1, aliceOperation) + fmt.Sprintf(line, true, 2, `{"type":"plc_tombstone","prev":"a"}`)
 	synctest.Test(t, func(t *testing.T) {
 		pages := follow(t, answering(http.StatusOK, export).get, "", time.Second)
-		require.Equal(t, []Entry{{DID: alice, Seq: 1, First: true, Doc: aliceDoc}, {DID: alice, Seq: 2, Doc: Doc{Gone: true}}}, pages[0].Entries)
+		made := time.Date(2026, 1, 5, 10, 52, 51, 0, time.UTC)
+		require.Equal(t, []Entry{
+			{DID: alice, Seq: 1, First: true, Made: made, Doc: aliceDoc}, {DID: alice, Seq: 2, Made: made.Add(time.Second), Doc: Doc{Gone: true}},
+		}, pages[0].Entries)
 	})
 }
 

@@ -2,12 +2,13 @@ package identity
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"time"
-
-	"github.com/tidwall/gjson"
 )
 
 // Log returns the states that a did:plc has been in, oldest first and nullified ones too,
@@ -16,19 +17,30 @@ func (r *Resolver) Log(ctx context.Context, did string, urgent bool) (states []D
 	if !plcDID.MatchString(did) {
 		return nil, last, nil
 	}
-	status, text, err := r.fetchDocument(ctx, r.directory+"/"+did+"/log/audit", urgent)
-	switch {
-	case err != nil:
-		return nil, last, err
-	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
-		return nil, last, fmt.Errorf("HTTP %d", status)
-	case status != http.StatusOK:
-		return nil, last, nil
-	case !validJSON(text) || !gjson.Parse(text).IsArray():
+	err = r.fetch(ctx, r.directory+"/"+did+"/log/audit", urgent, func(status int, body io.Reader) (err error) {
+		switch {
+		case status == http.StatusOK:
+			states, last, err = readLog(did, body)
+		case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
+			err = fmt.Errorf("HTTP %d", status)
+		}
+		return err
+	})
+	return states, last, err
+}
+
+// readLog keeps one operation's text at a time, since a log is not paged and grows for ever.
+func readLog(did string, body io.Reader) (states []Doc, last time.Time, err error) {
+	in := json.NewDecoder(body)
+	if start, err := in.Token(); err != nil || start != json.Delim('[') {
 		return nil, last, errors.New("the log is not a JSON array")
 	}
-	for _, op := range gjson.Parse(text).Array() {
-		line, err := parseLine(op.Raw)
+	for in.More() {
+		var op json.RawMessage
+		if err := in.Decode(&op); err != nil {
+			return nil, last, err
+		}
+		line, err := parseLine(string(op))
 		if err != nil {
 			return nil, last, err
 		} else if line.DID != did {
@@ -36,5 +48,18 @@ func (r *Resolver) Log(ctx context.Context, did string, urgent bool) (states []D
 		}
 		states, last = append(states, parseOperation(line.operation)), line.made()
 	}
+	if _, err := in.Token(); err != nil {
+		return nil, last, fmt.Errorf("the log breaks off: %w", err)
+	}
 	return states, last, nil
+}
+
+// Exports reports whether the export has an operation of some date, or one soon after, that gave a DID a state.
+// The directory's operator can remove an operation, and then nothing is added to say so.
+func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
+	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
+	lines, _, err := r.fetchLines(ctx, at.after())
+	return slices.ContainsFunc(lines, func(l exportLine) bool {
+		return l.DID == did && !l.made().Before(made) && parseOperation(l.operation) == state
+	}), err
 }

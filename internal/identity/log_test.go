@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,15 +27,36 @@ func TestALogIsToldFromItsAbsenceAndFromAFailure(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{[]Doc{{Handle: "a.example.com"}, {Gone: true}}, 2026}, []any{states, year})
 
+	states, _, err = read(http.StatusOK, "["+strings.Repeat(strings.Trim(log, "[]")+",", 2000)+log[1:])
+	require.NoError(t, err, "a log may be longer than a document")
+	require.Len(t, states, 4002)
+
 	for _, status := range []int{http.StatusNotFound, http.StatusNotImplemented} {
 		states, _, err = read(status, "")
 		require.NoError(t, err)
 		require.Empty(t, states)
 	}
 	for body, status := range map[string]int{
-		"": http.StatusBadGateway, "<html>": http.StatusOK, `[{"did":1}]`: http.StatusOK, strings.ReplaceAll(log, "aaaa", "bbbb"): http.StatusOK,
+		"": http.StatusBadGateway, "<html>": http.StatusOK, strings.TrimSuffix(log, "]"): http.StatusOK, `[{"did":1}]`: http.StatusOK, strings.ReplaceAll(log, "aaaa", "bbbb"): http.StatusOK,
 	} {
 		_, _, err = read(status, body)
 		require.Error(t, err, body)
 	}
+}
+
+func TestOnlyTheOperationItselfShowsThatTheExportHasIt(t *testing.T) {
+	const line = `{"did":"` + alice + `","createdAt":"2026-01-05T10:52:51.000Z","operation":{"type":"plc_tombstone"}}`
+	r := NewResolver(directory, func(_ context.Context, url string, _ bool) (*http.Response, error) {
+		require.Contains(t, url, "/export?after=2026-01-05T10%3A52%3A5")
+		return reply(http.StatusOK, line)
+	})
+	exports := func(did string, state Doc, second int) bool {
+		has, err := r.Exports(t.Context(), did, state, time.Date(2026, 1, 5, 10, 52, second, 0, time.UTC))
+		require.NoError(t, err)
+		return has
+	}
+	require.True(t, exports(alice, Doc{Gone: true}, 51))
+	require.False(t, exports(alice, Doc{Gone: true}, 52))
+	require.False(t, exports(alice, aliceDoc, 51))
+	require.False(t, exports("did:plc:other", Doc{Gone: true}, 51))
 }

@@ -115,7 +115,7 @@ func (rd *reader) next(ctx context.Context) (rawPage, error) {
 		switch {
 		case wait <= 0:
 			return rd.pollEnd(ctx)
-		case rd.atEnd && rd.Below > 0:
+		case rd.atEnd && rd.Below > 0 && (rd.Held == nil || !rd.Held()):
 			return rd.readEarlier(ctx)
 		case !syncx.Sleep(ctx, min(wait, rd.poll/5)):
 			return rawPage{}, ctx.Err()
@@ -152,9 +152,9 @@ func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
 	return page, nil
 }
 
-func (rd *reader) fetchLines(ctx context.Context, after string) (lines []exportLine, cut bool, err error) {
+func (r *Resolver) fetchLines(ctx context.Context, after string) (lines []exportLine, cut bool, err error) {
 	query := url.Values{"after": {after}, "count": {strconv.Itoa(pageLines)}}
-	err = rd.fetch(ctx, rd.exportURL()+"?"+query.Encode(), false, func(status int, body io.Reader) (err error) {
+	err = r.fetch(ctx, r.exportURL()+"?"+query.Encode(), false, func(status int, body io.Reader) (err error) {
 		if status != http.StatusOK {
 			return fmt.Errorf("/export answered HTTP %d; is this a PLC directory?", status)
 		}

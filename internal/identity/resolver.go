@@ -46,6 +46,7 @@ type Resolver struct {
 	Logger *slog.Logger // hears of export outages; nil discards
 	Export string       // the URL of the directory whose export is read, if it is another
 	Dial   Dial         // for the export's stream; without it the export is only polled
+	Held   func() bool  // says that a long log's older entries are to wait, while its end is followed
 
 	directory string
 	get       Get
@@ -171,7 +172,7 @@ func (r *Resolver) lookUp(ctx context.Context, did string, urgent bool) (string,
 	default:
 		// Only the directory's own words count: a proxy or a mistyped URL gives these statuses too.
 		message := gjson.Get(text, "message").Str
-		if strings.HasPrefix(message, "DID not available") || status == http.StatusGone && message != "" {
+		if strings.HasPrefix(message, "DID not available") {
 			return "", errGone
 		}
 		if strings.HasPrefix(message, "DID not registered") {

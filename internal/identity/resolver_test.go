@@ -77,7 +77,8 @@ func TestOnlyTheDirectorysOwnWordsAreAVerdict(t *testing.T) {
 	}{
 		{alice, 404, `{"message":"DID not registered: x"}`, unknown},
 		{alice, 404, `{"message":"DID not available: x"}`, gone},
-		{alice, 410, `{"message":"tombstoned"}`, gone},
+		{alice, 410, `{"message":"DID not available: ` + alice + `"}`, gone},
+		{alice, 410, `{"message":"This address is no longer in service"}`, retry},
 		{alice, 404, `<html>no such page</html>`, retry},
 		{alice, 410, `<html>this service has moved</html>`, retry},
 		{alice, 500, `{"message":"DID not available: x"}`, retry},

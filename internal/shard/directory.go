@@ -64,9 +64,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	}
 	// On the first reading nearly every entry is news, and trying each in turn
 	// would leave the export slower than the lookups that it is to spare.
-	if err := l.env.Pacer.Wait(ctx, actor.Backfill, l.log.Strain); err != nil {
-		return err
-	}
+	l.giveWay(ctx, len(dids))
 	return l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) })
 }
 
@@ -82,6 +80,9 @@ func (l *Leader) noteDirectory(ctx context.Context, read, partial bool) error {
 		l.directoryNews.Raise()
 	})
 }
+
+// Strained reports whether one of the shard's replicas cannot take backfill now.
+func (l *Leader) Strained() bool { return l.log.Strain() != "" }
 
 // DirectoryCursor returns the place in the export that SaveDirectoryCursor left.
 func (l *Leader) DirectoryCursor() (cursor string) {

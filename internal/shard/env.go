@@ -19,6 +19,7 @@ package shard
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -87,6 +88,7 @@ type Hosts interface {
 	AddHeld(host string)
 	Notify(shard int, host string, class hosts.Class)
 	Banned(host string) bool
+	Export(ctx context.Context, host, did string, since atp.Rev) (io.ReadCloser, error)
 	Suspect() <-chan struct{}
 }
 
@@ -94,6 +96,7 @@ type Hosts interface {
 type Resolver interface {
 	Resolve(ctx context.Context, did string, urgent bool) (identity.Doc, error)
 	Log(ctx context.Context, did string, urgent bool) (states []identity.Doc, last time.Time, err error)
+	Exports(ctx context.Context, did string, state identity.Doc, made time.Time) (bool, error)
 }
 
 // Source is one stream of events.

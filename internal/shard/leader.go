@@ -188,6 +188,7 @@ func (l *Leader) start() error {
 	placed.Wait()
 	close(l.placed)
 	l.spawn(l.fireTimers)
+	l.spawn(l.settleUnsure)
 	if !l.Chosen() {
 		l.spawn(l.searchUnlisted)
 		l.spawn(l.tendKeyless)

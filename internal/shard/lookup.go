@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // A shard has this many lookups in flight at most.
@@ -97,12 +97,12 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 	if err != nil || asked == 0 {
 		return false, err
 	}
-	id, log, failure := l.resolve(l.ctx, &before, urgent)
+	answer, failure := l.resolve(l.ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.holds--
 		r.EndLookup(false)
 		if failure == nil {
-			failure = r.Resolved(l.world(), asked, id, log)
+			failure = r.Resolved(l.world(), asked, answer)
 		}
 		if failure != nil {
 			r.LookupFailed(l.world(), failure)
@@ -122,39 +122,51 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	if err != nil {
 		return err
 	}
-	id, log, failure := l.resolve(ctx, &before, urgent)
+	answer, failure := l.resolve(ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.EndLookup(before.LookingUp)
 		if failure == nil {
-			failure = r.Resolved(l.world(), asked, id, log)
+			failure = r.Resolved(l.world(), asked, answer)
 		}
 	})
 	return errors.Join(failure, err)
 }
 
-// resolve reads a DID's document, and its log too if the repo, as it was, needs that.
-func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor.Identity, *actor.Log, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	l.env.Stats.Lookups.Add(1)
-	doc, err := l.env.Resolver.Resolve(ctx, r.DID, urgent)
-	if err != nil && !errors.Is(err, identity.ErrNotFound) {
-		return actor.Identity{}, nil, err
+// unsureRate is how many repos a second the whole cluster looks up only because they are Unsure.
+const unsureRate = 50
+
+// settleUnsure looks those repos up that no commit will prompt. A failure is tried again by the repo's own timer.
+func (l *Leader) settleUnsure() error {
+	unsure := func(s *actor.State) bool { return s.Unsure && s.Rev != 0 && !s.Removed() }
+	_, err := l.visitSlowly("", unsureRate, unsure, func(did string) (bool, error) {
+		_, err := l.lookUp(did, false, func(r *repo) bool { return r.Unsure && !r.LookingUp })
+		return true, err
+	})
+	return err
+}
+
+// visitSlowly passes visit the repos after a DID that pick chooses, perSecond in the whole
+// cluster, while it returns true. It reports whether it came to the end.
+func (l *Leader) visitSlowly(after string, perSecond int, pick func(*actor.State) bool, visit func(did string) (bool, error)) (done bool, err error) {
+	const page = 256
+	pause := time.Duration(l.env.Shards) * time.Second / time.Duration(perSecond)
+	for scanned := page; scanned == page; {
+		var dids []string
+		scanned = 0
+		err := l.view.States(after, func(did string, s *actor.State) bool {
+			if after, scanned = did, scanned+1; pick(s) {
+				dids = append(dids, did)
+			}
+			return scanned < page
+		})
+		if err != nil || l.ctx.Err() != nil {
+			return false, err
+		}
+		for _, did := range dids {
+			if more, err := visit(did); err != nil || !more || !syncx.Sleep(l.ctx, pause) {
+				return false, err
+			}
+		}
 	}
-	id := actor.Identity(doc)
-	if !r.NeedsLog(l.world(), id) {
-		return id, nil, nil
-	}
-	states, made, err := l.env.Resolver.Log(ctx, r.DID, urgent)
-	if err != nil {
-		l.logger.Debug("a DID's log could not be read", "did", r.DID, "err", err)
-		return id, nil, nil
-	}
-	// The log may come from another replica than the document did, so its own end is the answer.
-	log := &actor.Log{Made: actor.At(made)}
-	for _, state := range states {
-		id = actor.Identity(state)
-		log.Ops = append(log.Ops, id)
-	}
-	return id, log, nil
+	return true, nil
 }

@@ -124,4 +124,11 @@ func (c *codec) state(s *actor.State) {
 	flags(c, &s.Hidden, &s.HostHidden, &s.Unchosen)
 	texts(c, &s.Beneath)
 	numbers(c, &s.ErasedAs)
+	if !c.writing && len(c.in) == 0 {
+		s.AdoptFormat2()
+		return
+	}
+	flags(c, &s.Unsure)
+	numbers(c, &s.OperatedAt)
+	texts(c, &s.Unplaced)
 }

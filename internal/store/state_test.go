@@ -49,6 +49,15 @@ func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 	require.ErrorIs(t, decodeState(row[:len(row)-1], &back), ErrCorrupt)
 }
 
+func TestARowOfFormat2IsUnsureIfItsIdentityHasChanged(t *testing.T) {
+	for retired, unsure := range map[actor.Marks]bool{"": false, "12345678": true} {
+		var s actor.State
+		row := encodeState(&actor.State{Retired: retired, Orders: actor.Orders{ErasedAs: 0x7f}})
+		require.NoError(t, decodeState(row[:slices.Index(row, 0x7f)+1], &s))
+		require.Equal(t, unsure, s.Unsure)
+	}
+}
+
 func (d *disk) state(id uint32) actor.State {
 	either := func() bool { return d.rng.IntN(2) == 0 }
 	rarely := func() bool { return d.rng.IntN(4) == 0 }

@@ -1,0 +1,175 @@
+package actor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+)
+
+// steal logs an operation that the account's host knows nothing of.
+func (d *directoryRig) steal(edit func(*Identity)) (thief *verifytest.Repo) {
+	d.strangers++
+	thief = d.truth.repo.Clone()
+	thief.RotateTo(verifytest.NewRepo(verifytest.DID(100 + d.strangers)))
+	id := d.truth.id
+	id.Key = thief.Key()
+	edit(&id)
+	d.log = append(d.log, operation{id, d.w.Now, thief})
+	d.document = &d.log[len(d.log)-1].id
+	return thief
+}
+
+// remove takes the last operation out of the log and the export. Its number stays unused.
+func (d *directoryRig) remove() {
+	d.log, d.document = d.log[:len(d.log)-1], nil
+	d.removed, d.exported = d.removed+1, min(d.exported, len(d.log))
+}
+
+var thefts = map[string]func(a *account) func(*Identity){
+	"key":          func(*account) func(*Identity) { return func(*Identity) {} },
+	"key and host": func(*account) func(*Identity) { return func(id *Identity) { id.Host = "https://thief.test" } },
+	"host": func(a *account) func(*Identity) {
+		return func(id *Identity) { id.Key, id.Host = a.id.Key, "https://thief.test" }
+	},
+	"tombstone": func(*account) func(*Identity) { return func(id *Identity) { *id = Identity{Gone: true} } },
+	"handle": func(a *account) func(*Identity) {
+		return func(id *Identity) { id.Key, id.Handle = a.id.Key, "thief.test" }
+	},
+}
+
+// Operations are made, undone and removed, and format 2 misses the entries that undo them.
+// Documents lag or do not know the DID, and logs fail. The mirror ends at the directory's identity.
+func TestTheMirrorEndsAtTheDirectorysIdentity(t *testing.T) {
+	for name, theft := range thefts {
+		for _, follows := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", follows), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(*seeds) / 10 {
+					t.Run(fmt.Sprint(seed), func(t *testing.T) {
+						d := newDirectoryRig(t, follows)
+						undoThefts(d, theft, rand.New(rand.NewPCG(seed, 2)))
+						d.deliver(d.truth.repo.IdentityFrame(1, ""))
+						d.sweep(1)
+						d.deliver(d.frames(1)...)
+						d.sweep(10)
+						d.inStep()
+						if d.removed > 0 {
+							d.sweep(60) // No host bears out a handle.
+						}
+						require.Equal(t, d.truth.id, d.held())
+						require.True(t, d.HasKey(d.w))
+					})
+				}
+			})
+		}
+	}
+}
+
+func undoThefts(d *directoryRig, theft func(*account) func(*Identity), rng *rand.Rand) {
+	logs := d.logUpTo
+	if !d.follows {
+		d.do(func() { d.Track(d.w) })
+		d.w.Chosen = true
+	}
+	idle := func() {
+		if rng.IntN(2) == 0 {
+			d.deliver(d.truth.repo.IdentityFrame(1, ""))
+		}
+		if d.logUpTo = logs; rng.IntN(5) == 0 {
+			d.logUpTo = func(Identity) *Log { return nil }
+		}
+		d.run(time.Second + time.Duration(rng.IntN(3))*4*time.Minute)
+	}
+	if rng.IntN(4) == 0 {
+		d.document = new(Identity)
+		d.list()
+		d.run(time.Second)
+		d.document = nil
+		d.change(d.rotate)
+	}
+	d.catchUp()
+	d.sweep(1 + rng.IntN(10))
+	for range 1 + rng.IntN(3) {
+		d.steal(theft(d.truth))
+		d.catchUp()
+		idle()
+		switch rng.IntN(3) {
+		case 0:
+			d.remove()
+		case 1:
+			d.change(func(*account) {})
+			d.exported, d.document = len(d.log), nil
+			d.do(func() { d.OperatedAt = 0; d.AdoptFormat2() })
+		default:
+			d.change(func(*account) {})
+			d.document = nil
+			d.catchUp()
+		}
+		idle()
+	}
+	d.logUpTo = logs
+}
+
+func TestARemovedOperationsKeySignsNothingOnceTheOwnerHasCommitted(t *testing.T) {
+	for _, follows := range []bool{true, false} {
+		d := newDirectoryRig(t, follows)
+		d.catchUp()
+		d.sweep(10)
+		thief := d.steal(func(*Identity) {})
+		d.catchUp()
+		d.deliver(d.truth.repo.IdentityFrame(1, ""))
+		d.run(time.Second)
+		require.Equal(t, thief.Key(), d.Key)
+		d.remove()
+		d.deliver(d.frames(1)...)
+		d.run(10 * time.Minute) // There is no event and no listing.
+		d.inStep()
+		require.Equal(t, d.truth.id, d.held())
+	}
+}
+
+// The former host has the old key, and goes on signing with it.
+func TestAnExportThatHasTheOperationOutweighsAStaleReplicaAndTheFormerHost(t *testing.T) {
+	d := followedRig(t)
+	d.steal(func(id *Identity) { id.Host = "https://two.test" })
+	d.catchUp()
+	d.document = &d.log[0].id
+	for range 30 {
+		d.deliver(append(d.frames(1), d.truth.repo.IdentityFrame(1, ""))...)
+		d.run(5 * time.Minute)
+		require.Equal(t, d.log[1].id, d.held())
+	}
+}
+
+func TestALogThatEndsAtAnEarlierReturnIsBehind(t *testing.T) {
+	d := rotatedRig(t)
+	for op := range 2 {
+		d.deliver(d.change(d.rotateTo(d.log[op].signer))...)
+		d.run(20 * time.Minute)
+		d.inStep()
+	}
+	d.document = &d.log[2].id
+	d.deliver(d.truth.repo.IdentityFrame(1, ""), d.forgery(2))
+	d.run(2 * time.Hour)
+	require.Equal(t, d.truth.id, d.held())
+}
+
+func TestAKeyThatFormat2MayHaveLeftWrongWaitsForALookup(t *testing.T) {
+	d := followedRig(t)
+	thief := d.steal(func(*Identity) {})
+	d.catchUp()
+	d.change(func(*account) {})
+	d.log[1].signer = thief
+	d.exported, d.document = len(d.log), nil
+	d.run(time.Hour)
+	d.do(func() { d.OperatedAt = 0; d.AdoptFormat2() })
+	d.deliver(d.forgery(1))
+	d.run(time.Second)
+	require.Equal(t, d.truth.id, d.held())
+	d.inStep()
+}
