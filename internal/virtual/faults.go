@@ -126,7 +126,7 @@ func withoutFairForgeries(faults []sim.Fault) []sim.Fault {
 	documentsLag := has("directory-lag") || has("directory-lag-documents")
 	bothLag := documentsLag && (has("directory-lag") || has("directory-lag-export"))
 	return slices.DeleteFunc(faults, func(f sim.Fault) bool {
-		return f.Kind == "retired-key" && documentsLag || f.Kind == "forge-retired" && bothLag
+		return f.Kind == "forge-retired" && bothLag
 	})
 }
 
