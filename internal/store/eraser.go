@@ -105,14 +105,23 @@ func (e *Eraser) rewrite(ctx context.Context, db *pebble.DB, from []byte) (next 
 	}
 	e.rewriting.Store(true)
 	defer e.rewriting.Store(false)
-	// A compaction passes over a table that nothing lies on, so each gets the deletion of a key that no row has.
+	// A compaction passes over a table that nothing lies on, so each gets a write that changes no row.
 	// Merged layers are deleted whole, and have no blob files. A virtual table is what is left of a file with several.
 	for _, table := range slices.Concat(levels...) {
 		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != tagMerged || table.Virtual {
-			if err := db.Delete(append(bytes.Clone(k), "\x00"+rand.Text()...), pebble.NoSync); err != nil {
+			if err := touch(db, k, table.Largest.UserKey); err != nil {
 				return next, err
 			}
 		}
 	}
 	return next, db.Compact(ctx, from, to, false)
+}
+
+// touch writes something between two keys, or on the first, that changes no row.
+func touch(db *pebble.DB, first, last []byte) error {
+	unused := append(bytes.Clone(first), "\x00"+rand.Text()...)
+	if bytes.Compare(unused, last) < 0 {
+		return db.Delete(unused, pebble.NoSync)
+	}
+	return db.RangeKeyDelete(first, unused, pebble.NoSync) // The store has no range keys.
 }

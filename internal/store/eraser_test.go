@@ -82,3 +82,32 @@ func TestAPassTakesDeletedValuesOffTheDisk(t *testing.T) {
 		require.Equal(t, want, have)
 	}
 }
+
+// Nothing can be written between the first and the last key of such a table.
+func TestAPassRewritesATableOfOneKey(t *testing.T) {
+	t.Parallel()
+	o := image{}.mount(t)
+	o.Eraser = new(Eraser)
+	db, err := Open(o)
+	require.NoError(t, err)
+	defer db.Close()
+	s, kept, gone := Shard(0), make([]byte, 2000), make([]byte, 2000)
+	rand.Read(kept)
+	rand.Read(gone)
+	compact := func() { require.NoError(t, db.Compact(t.Context(), s.key(0), s.key(0xff), false)) }
+	require.NoError(t, db.Set(imageKey(1), kept, pebble.NoSync))
+	require.NoError(t, db.Set(imageKey(2), gone, pebble.NoSync))
+	compact()
+	require.NoError(t, db.Delete(imageKey(2), pebble.NoSync))
+	compact()
+
+	require.NoError(t, o.Eraser.BeginWipe(t.Context(), db, Wipes{}))
+	for worked := true; worked; {
+		worked, err = o.Eraser.Step(t.Context(), db, actor.At(time.Now()), EraseEvery)
+		require.NoError(t, err)
+	}
+	require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db)))
+	have, err := View{Reader: db}.copyOf(imageKey(1))
+	require.NoError(t, err)
+	require.Equal(t, kept, have)
+}
