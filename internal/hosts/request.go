@@ -195,6 +195,9 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	} else {
 		resp.Body = slotBody{resp.Body, release}
 	}
+	if host == s.cfg.Seed && ctx.Err() == nil {
+		s.noteSeed(resp)
+	}
 	now := time.Now()
 	took := min(now.Sub(c.sent), now.Sub(clockOrigin)-time.Duration(connected.Load()))
 	switch {

@@ -99,3 +99,17 @@ func TestAFullTableStillTakesHostsThatMatter(t *testing.T) {
 	defer s.mu.RUnlock()
 	require.Len(t, s.owners[0].hosts(), 4)
 }
+
+func TestASeedCountsAsDownUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	seed := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		status, _ := strconv.Atoi(r.URL.Path[1:])
+		w.WriteHeader(status)
+	})
+	s := startCluster(t, 1, Config{AllowNet: loopback, Seed: seed}).nodes[0]
+	for _, status := range []int{200, 503, 404, 502, 200} {
+		_, err := get(t.Context(), s, seed+"/"+strconv.Itoa(status))
+		require.NoError(t, err)
+		require.Equal(t, status > 500, s.SeedDownFor() > 0, status)
+	}
+}

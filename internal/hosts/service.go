@@ -20,6 +20,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -48,6 +49,7 @@ type Service struct {
 	dispatcher *dispatch.Dispatcher
 	sweeps     *sweep.Node
 	found      finds
+	seedFailed atomic.Pointer[time.Time] // when its run of failures began
 	maxHosts   int
 	refused    *lru.Cache[subject, time.Time] // until when each must not be asked for
 	plainHosts sync.Map                       // the names of those found not to be relays

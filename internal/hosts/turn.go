@@ -32,7 +32,7 @@ func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
 	// Work may wait for the directory first. A permit that lapsed unreported
 	// would be charged as spent.
 	defer time.AfterFunc(p.Life(), t.returnPermit).Stop()
-	if j.Admit(p.Backlog) {
+	if j.Share(p.Nodes); j.Admit(p.Backlog) {
 		src.Work(ctx, j.Host, j.DID, t)
 	}
 }

@@ -86,6 +86,7 @@ type Hosts interface {
 	Lead(ctx context.Context, id int, shard hosts.Shard) error
 	Add(host string)
 	AddHeld(host string)
+	SeedDownFor() time.Duration
 	Notify(shard int, host string, class hosts.Class)
 	Banned(host string) bool
 	Export(ctx context.Context, host, did string, since atp.Rev) (io.ReadCloser, error)

@@ -173,6 +173,7 @@ func (l *Leader) start() error {
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)
 	l.spawn(l.hideBanned)
+	l.spawn(l.watchSeed)
 	l.spawn(l.tendHiddenHosts)
 	l.spawn(l.reviewRelays)
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.

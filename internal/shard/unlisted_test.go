@@ -30,7 +30,7 @@ type announced struct {
 func (a announced) Add(host string) { a.hosts.Store(host, true) }
 
 // withNamedHost runs a leader that has read of so many DIDs which name one host. restart replaces it as a crash would.
-func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, restart func() *sync.Map)) {
+func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, restart func() *sync.Map), options ...func(*Env)) {
 	synctest.Test(t, func(t *testing.T) {
 		logger := slog.New(slog.DiscardHandler)
 		db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
@@ -45,10 +45,14 @@ func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, re
 			running.Wait()
 			ctx, cancel := context.WithCancel(t.Context())
 			lead, seen := &shortLead{ctx: ctx, entries: make(chan func(), 1000), db: db}, new(sync.Map)
-			l, err = New(&Env{
+			env := &Env{
 				DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: announced{hosts: seen},
 				Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func() changelog.Era { return changelog.Era{} },
-			}, 0, lead, func() bool { return false })
+			}
+			for _, option := range options {
+				option(env)
+			}
+			l, err = New(env, 0, lead, func() bool { return false })
 			require.NoError(t, err)
 			end = cancel
 			running.Go(func() { require.NoError(t, l.Run()) })

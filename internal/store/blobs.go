@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -22,6 +23,7 @@ var errBadFile = errors.New("a file of the data store is missing or damaged")
 
 // blobCheckingFS finds a blob file that is missing or damaged before Pebble does. Pebble 2.1 panics
 // if it meets that as it opens or rewrites the file, and otherwise tells only the reader.
+// It also takes a bad sector for damage, in a table too.
 type blobCheckingFS struct {
 	vfs.FS
 	report func(pebble.DataCorruptionInfo)
@@ -37,20 +39,28 @@ func (c blobCheckingFS) List(dir string) ([]string, error) {
 }
 
 func (c blobCheckingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if !strings.HasSuffix(name, blobSuffix) {
-		return c.FS.Open(name, opts...)
-	}
 	f, err := c.FS.Open(name, opts...)
-	if err == nil {
+	if !isDataFile(name) {
+		return f, err
+	}
+	damaged := func(err error) error { return c.damaged(name, err) }
+	if errors.Is(err, syscall.EIO) {
+		return nil, damaged(err)
+	} else if err == nil {
+		f = &checkedFile{File: f, damaged: damaged}
+	}
+	if !strings.HasSuffix(name, blobSuffix) {
+		return f, err
+	} else if err == nil {
 		var r *blob.FileReader
 		if r, err = newBlobReader(f); err == nil {
-			footer := int64(r.IndexHandle().Offset + r.IndexHandle().Length + block.TrailerLen)
-			return &blobFile{f, footer, func(err error) error { return c.damaged(name, err) }}, nil
+			f.(*checkedFile).footer = int64(r.IndexHandle().Offset + r.IndexHandle().Length + block.TrailerLen)
+			return f, nil
 		}
 		f.Close()
 	}
 	if errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err) {
-		err = c.damaged(name, err)
+		err = damaged(err)
 	}
 	return nil, err
 }
@@ -69,16 +79,18 @@ func newBlobReader(f vfs.File) (*blob.FileReader, error) {
 	return blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 }
 
-// blobFile checks each read before the footer. Such a read is of one block, which ends in its checksum.
-type blobFile struct {
+// checkedFile reports the reads that fail. One before a blob file's footer is of one block, which ends in its checksum.
+type checkedFile struct {
 	vfs.File
-	footer  int64
+	footer  int64 // 0 in a table
 	damaged func(error) error
 }
 
-func (f *blobFile) ReadAt(p []byte, offset int64) (int, error) {
+func (f *checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if sum := n - crc32.Size; err == nil && sum > 0 && offset+int64(n) <= f.footer && !sumsTo(p[:sum], p[sum:]) {
+	if errors.Is(err, syscall.EIO) {
+		return 0, f.damaged(err)
+	} else if sum := n - crc32.Size; err == nil && sum > 0 && offset+int64(n) <= f.footer && !sumsTo(p[:sum], p[sum:]) {
 		return 0, f.damaged(fmt.Errorf("the block at offset %d fails its checksum", offset))
 	}
 	return n, err

@@ -17,7 +17,7 @@ import (
 // IsDamage reports whether err says that stored data is wrong, as against out of reach.
 func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || IsBadFile(err) }
 
-// IsBadFile reports whether err is a failed checksum or a lost file. Only that is known to be
+// IsBadFile reports whether err is a failed checksum, a bad sector or a lost file. Only that is known to be
 // this node's own: what the log delivered is the same on every replica.
 func IsBadFile(err error) bool {
 	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errBadFile))

@@ -5,15 +5,18 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -206,5 +209,26 @@ func TestABlobFileIsRewrittenUnlessItIsDamaged(t *testing.T) {
 			require.Less(t, reports.Load(), int32(3), "it keeps trying")
 			require.Equal(t, kept, readAll(t, db))
 		})
+	}
+}
+
+func TestABadSectorIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".sst", ".blob"} {
+		d := writtenImage(t)
+		o, failing, reported := d.mount(t), new(atomic.Bool), new(atomic.Bool)
+		o.OnCorruption = func(pebble.DataCorruptionInfo) { reported.Store(true) }
+		o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, d.last(suffix)) {
+				return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		db, err := Open(o)
+		require.NoError(t, err)
+		failing.Store(true)
+		require.Equal(t, imageValues-10, readAll(t, db), suffix)
+		require.True(t, reported.Load())
+		require.NoError(t, db.Close())
 	}
 }

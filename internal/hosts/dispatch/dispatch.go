@@ -50,11 +50,12 @@ const (
 	crowdedJobs = 2048
 	maxJobs     = 8192
 
-	// A window opens to usualWindow as downloads succeed. It opens further only
-	// while most take under twice the fastest: the host is then far away, not overworked.
-	firstWindow = 4
-	usualWindow = 64
-	maxWindow   = 1024
+	// A window opens to usualWindow as downloads succeed, or to the node's share of clusterWindow. It opens
+	// further only while most take under twice the fastest: the host is then far away, not overworked.
+	clusterWindow = 96
+	firstWindow   = 4
+	usualWindow   = 64
+	maxWindow     = 1024
 
 	retryRead = time.Second
 )
@@ -115,6 +116,7 @@ type queue struct {
 
 	jobs              int
 	out, window       int           // jobs asking or at the host, and their bound
+	usual             int           // the window that needs no quick answers
 	asking, maxAsking int           // those that wait for a permit; the bound rises while permits come promptly
 	fastest           time.Duration // of its downloads
 }
@@ -173,7 +175,7 @@ func (s *shard) live() bool { return !s.ended && s.ctx.Err() == nil }
 func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
 	q := d.queues[key]
 	if q == nil {
-		q = &queue{queueKey: key, level: longLevel - 1, window: firstWindow, maxAsking: 1}
+		q = &queue{queueKey: key, level: longLevel - 1, window: firstWindow, usual: usualWindow, maxAsking: 1}
 		d.queues[key] = q
 	}
 	if i := slices.IndexFunc(q.rowCursors, func(l rowCursor) bool { return l.shard == s }); i < 0 {

@@ -91,6 +91,11 @@ func (j *Job) park() {
 	})
 }
 
+// Share says how many nodes are fetching from the job's host.
+func (j *Job) Share(nodes int) {
+	j.change(func(q *queue) { q.usual = min(max(clusterWindow/max(nodes, 1), firstWindow), usualWindow) })
+}
+
 // Admit says that the job has its permit, and how long its host's first load
 // still needs. If the node has filled up meanwhile it returns false, and Run
 // must return; the repo keeps its place.
@@ -185,8 +190,8 @@ func (q *queue) resize(ok bool, took time.Duration) {
 	}
 	q.fastest = min(cmp.Or(q.fastest, took), took)
 	switch {
-	case q.window >= usualWindow && took > 2*q.fastest:
-		q.window = max(q.window-1, usualWindow)
+	case q.window >= q.usual && took > 2*q.fastest:
+		q.window = max(q.window-1, q.usual)
 	case 2*q.out >= q.window:
 		q.window = min(q.window+1, maxWindow)
 	}

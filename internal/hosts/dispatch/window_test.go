@@ -32,3 +32,19 @@ func TestAHostThatSlowsUnderLoadGetsFew(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesShareTheWindowOfAnOverworkedHost(t *testing.T) {
+	const nodes = 8
+	var running atomic.Int64
+	withRows(t, func(ctx context.Context, j *Job) bool {
+		defer running.Add(-nodes)
+		j.Share(nodes) // Each of the others has as many downloads open.
+		return fetch(ctx, j, time.Hour, ms, time.Duration(max(running.Add(nodes), 20))*10*ms, 0)
+	}, func(t *testing.T, r *rows) {
+		r.want("overworked", priority.Backfill, 0, 20_000)
+		for range 60 {
+			r.doneAfter(time.Second, "")
+			assert.Less(t, running.Load(), int64(2*usualWindow))
+		}
+	})
+}

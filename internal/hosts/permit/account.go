@@ -2,6 +2,7 @@ package permit
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	unlimitedRate = 1000
 	// A change in the count of fetches alone is saved no more often than this.
 	fetchesInterval = 10 * time.Second
+	// A node counts as fetching from a host for this long, which is as long as a request can wait for its answer.
+	fetcherTime = 30 * time.Second
 	// A host that is not listed, such as a did:web server, is forgotten after this.
 	forgetTime = 15 * time.Minute
 )
@@ -30,6 +33,7 @@ type account struct {
 	listed         bool
 	repos, fetches int64
 	loadingUntil   budget.Time
+	fetchers       map[uint64]budget.Time // when each node was last given a permit for an export
 
 	saved   Saved
 	savedAt budget.Time
@@ -89,6 +93,18 @@ func (t *turns) pick(now budget.Time, waiting [priority.NumClasses]bool, rate fl
 func (a *account) noteLoad(now budget.Time) {
 	worth := time.Duration(4 * float64(time.Second) / cmp.Or(a.budget.Rate(budget.Repo), 20))
 	a.loadingUntil = min(max(a.loadingUntil, now)+worth, now+max(worth, 2*time.Second))
+}
+
+// fetching notes a grant, and counts the nodes that share the host's exports.
+func (a *account) fetching(now budget.Time, m *demand) int {
+	if a.fetchers == nil {
+		a.fetchers = map[uint64]budget.Time{}
+	}
+	if m.route == budget.Repo {
+		a.fetchers[m.peer.node] = now
+	}
+	maps.DeleteFunc(a.fetchers, func(_ uint64, at budget.Time) bool { return now-at > fetcherTime })
+	return len(a.fetchers)
 }
 
 func (a *account) unfetched() int64 { return max(0, a.repos-a.fetches) }

@@ -87,6 +87,8 @@ func (b *Broker) Node() uint64 { return b.node }
 type Permit struct {
 	// Backlog is the least time that the host's first load still needs.
 	Backlog time.Duration
+	// Nodes is how many are fetching from the host.
+	Nodes int
 	// Page and Subject are for the holder to set. See [budget.Report].
 	Page    bool
 	Subject uint32
@@ -292,7 +294,7 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 			l.report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		p := &Permit{Backlog: g.Backlog, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
 		p.place = l.out.PushBack(p)
 		l.waiters[g.Class].Remove(first).(*waiter).answer <- p
 	}

@@ -322,3 +322,17 @@ func TestOnlyThePatientWaitForAHostThatIsDown(t *testing.T) {
 		assert.Greater(t, total, 100)
 	})
 }
+
+func TestAPermitSaysHowManyNodesFetchFromItsHost(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		nodes := func(node int) int {
+			p, err := r.brokers[node].Acquire(r.ctx, "h", budget.Repo, priority.Backfill, true)
+			require.NoError(t, err)
+			p.Return()
+			return p.Nodes
+		}
+		require.Equal(t, []int{1, 2, 3, 3}, []int{nodes(0), nodes(1), nodes(2), nodes(0)})
+		time.Sleep(fetcherTime + time.Second)
+		require.Equal(t, 1, nodes(1))
+	})
+}

@@ -74,4 +74,5 @@ type Grant struct {
 	Ticket  budget.Ticket
 	N       int
 	Backlog time.Duration // the least time that the host's first load still needs
+	Nodes   int           // that have lately been given permits for its exports
 }
