@@ -114,6 +114,8 @@ type App struct {
 	Inexact int `cbor:"81,keyasint,omitempty"`
 	// ActiveOnly is set if it has no records of hidden accounts.
 	ActiveOnly bool `cbor:"16,keyasint,omitempty"`
+	// Lane differs among the versions of an app that exist together. It keeps their logs' positions apart for readers.
+	Lane uint32 `cbor:"17,keyasint,omitempty"`
 }
 
 // Apps returns the shard's apps in order of ID.
