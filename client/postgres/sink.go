@@ -83,6 +83,7 @@ func (s Sink) Run(ctx context.Context) error {
 		return errors.New("the database must be named like postgres://user:password@host:5432/name")
 	}
 	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
+	cfg.DialFunc = watchfulDialer(cfg.ConnectTimeout).DialContext
 	s.Logger = cmp.Or(s.Logger, slog.Default())
 	for try, wait := 0, firstRetry; ; try++ {
 		committed, err := s.runWorkers(ctx, cfg, s.Nodes[try%len(s.Nodes)])
