@@ -29,12 +29,15 @@ const (
 	// maxUpdateBytes holds all the DIDs that a client may want. An update takes a few times its size while it is read.
 	maxUpdateBytes      = 1 << 20
 	memoryPerUpdateByte = 4
+	// deflateBytes is what the library holds while it compresses a message.
+	deflateBytes = 1280 << 10
 	// maxReasonBytes is what a close frame holds.
 	maxReasonBytes = 123
 )
 
 var (
 	errHungUp    = errors.New("the client hung up")
+	errNotSent   = errors.New("events could not be sent")
 	errBadUpdate = errors.New("bad options_update")
 )
 
@@ -62,6 +65,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s := &session{feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection)}
+	s.deflates = strings.Contains(strings.Join(r.Header.Values("Sec-WebSocket-Extensions"), ","), "permessage-deflate")
 	s.unsent, s.stamp = req.start(time.Now())
 	var header http.Header
 	if req.cursor != 0 {
@@ -109,12 +113,13 @@ type session struct {
 	socket  *batchedConn
 	conn    *websocket.Conn
 	updates chan selection
+	// deflates is set if the client has offered compression.
+	deflates bool
 
 	// Everything up to cursor has been sent, and so has everything before the position unsent.
-	cursor  feed.Cursor
-	unsent  uint64
-	stamp   uint64 // the last time_us
-	message []byte
+	cursor feed.Cursor
+	unsent uint64
+	stamp  uint64 // the last time_us
 }
 
 // readUpdates hands run the first filter and each that replaces it. It returns why it stopped.
@@ -137,11 +142,16 @@ func (s *session) readUpdates(ctx context.Context, req request) error {
 		if err != nil {
 			return err
 		}
+		parsing := memoryPerUpdateByte * int64(len(data))
+		if err := s.claim.Take(ctx, parsing); err != nil {
+			return err
+		}
 		if f, err := parseUpdate(data); err != nil {
 			return fmt.Errorf("%w: %w", errBadUpdate, err)
 		} else if f != nil {
 			replace(*f)
 		}
+		s.claim.Add(-parsing)
 	}
 }
 
@@ -162,7 +172,6 @@ func (s *session) readMessage(ctx context.Context) ([]byte, error) {
 	} else if len(data) > maxUpdateBytes {
 		return nil, fmt.Errorf("%w: it has over %d bytes", errBadUpdate, maxUpdateBytes)
 	}
-	s.claim.Keep(memoryPerUpdateByte * int64(len(data)))
 	return data, nil
 }
 
@@ -180,7 +189,7 @@ func (s *session) run(ctx context.Context) error {
 			for errors.Is(err, changelog.ErrInterrupted) {
 				err = s.deliver(sel)
 			}
-			if sel.ctx.Err() == nil || errors.Is(err, errHungUp) {
+			if sel.ctx.Err() == nil || errors.Is(err, errHungUp) || errors.Is(err, errNotSent) {
 				return err
 			}
 		case <-ctx.Done():
@@ -191,6 +200,10 @@ func (s *session) run(ctx context.Context) error {
 
 // deliver goes on from where the last filter stopped, until this one is replaced or something fails.
 func (s *session) deliver(sel selection) error {
+	if err := s.claim.Take(sel.ctx, sel.memory()); err != nil {
+		return err
+	}
+	defer s.claim.Add(-sel.memory())
 	sub, err := s.feed.Open(sel.ctx, feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Spec: sel.spec})
 	if err != nil {
 		return err
@@ -206,8 +219,9 @@ func (s *session) deliver(sel selection) error {
 		if cursor := reader.Cursor(); cursor != nil {
 			s.cursor, s.unsent = append(s.cursor[:0], cursor...), lowest(cursor)+1
 		}
-		if err := s.write(chunk.Value, sel.maxBytes); err != nil {
-			return fmt.Errorf("%w: %w", errHungUp, err)
+		// The chunk is sent even if the filter has been replaced meanwhile.
+		if err := s.write(context.WithoutCancel(sel.ctx), chunk.Value, sel.maxBytes); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -221,26 +235,39 @@ func lowest(c feed.Cursor) uint64 {
 	return position
 }
 
-func (s *session) write(events []event, maxBytes int) error {
+// write keeps no memory afterwards, since the client may then be idle for good.
+func (s *session) write(ctx context.Context, events []event, maxBytes int) error {
+	if len(events) == 0 {
+		return nil
+	}
+	size, largest := int64(batchBytes), 0
+	for _, e := range events {
+		size, largest = size+int64(len(e.rest)), max(largest, len(e.did)+len(e.rest))
+	}
+	if size += int64(largest); s.deflates {
+		size += deflateBytes
+	}
+	if err := s.claim.Take(ctx, size); err != nil {
+		return fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	defer s.claim.Add(-size)
 	writeAll := func() error {
+		var message []byte
 		for _, e := range events {
 			s.stamp = nextStamp(s.stamp, min(s.unsent, e.at))
-			if s.message = e.appendJSON(s.message[:0], s.stamp); maxBytes > 0 && len(s.message) > maxBytes {
+			if message = e.appendJSON(message[:0], s.stamp); maxBytes > 0 && len(message) > maxBytes {
 				continue
 			}
-			if err := s.conn.WriteMessage(websocket.TextMessage, s.message); err != nil {
+			if err := s.conn.WriteMessage(websocket.TextMessage, message); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	size := cap(s.message) + batchBytes
-	for _, e := range events {
-		size += len(e.rest)
+	if err := feed.Send(s.conn, s.claim, func() error { return s.socket.batch(writeAll) }); err != nil {
+		return fmt.Errorf("%w: %w", errHungUp, err)
 	}
-	s.claim.Add(int64(size))
-	defer s.claim.Add(-int64(size))
-	return feed.Send(s.conn, s.claim, func() error { return s.socket.batch(writeAll) })
+	return nil
 }
 
 func (s *session) sayWhy(err error) {

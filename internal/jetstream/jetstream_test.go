@@ -25,6 +25,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -96,6 +97,8 @@ type fixture struct {
 	*memNode
 	t   testing.TB
 	url string
+	// pool is charged for the clients, which are strangers.
+	pool *memory.Pool
 }
 
 func start(t *testing.T, down int) *fixture {
@@ -109,14 +112,17 @@ func serve(t testing.TB, down int) *fixture {
 		node.shards = append(node.shards, changelogtest.Lead(t, db, id, changelog.Era{Cluster: 1}))
 	}
 	var running sync.WaitGroup
+	pool := memory.NewPool(1 << 30)
 	handler := &Handler{Feed: feed.NewService(node), Node: node, Logger: slog.New(slog.DiscardHandler)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		running.Add(1)
 		defer running.Done()
-		handler.ServeHTTP(w, r)
+		claim := pool.OpenForStranger()
+		defer claim.Close()
+		handler.ServeHTTP(w, r.WithContext(memory.WithClaim(r.Context(), claim)))
 	}))
 	t.Cleanup(func() { server.Close(); running.Wait() })
-	return &fixture{node, t, "ws" + strings.TrimPrefix(server.URL, "http") + "?"}
+	return &fixture{node, t, "ws" + strings.TrimPrefix(server.URL, "http") + "?", pool}
 }
 
 type client struct {

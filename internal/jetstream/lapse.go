@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -27,18 +28,16 @@ func (h *Handler) clamp(ctx context.Context, unsent uint64) (feed.Cursor, http.H
 	ctx, cancel := context.WithTimeout(ctx, clampPatience)
 	defer cancel()
 	starts := make(feed.Cursor, h.Node.Shards())
+	whole := make([]uint64, len(starts)) // Each shard's log has all after this.
 	var asking sync.WaitGroup
 	for shard := range starts {
 		asking.Go(func() {
 			tail, _ := h.Node.TailChanges(ctx, shard, 0, 0)
-			starts[shard].Log = tail.Log.Start
+			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began)
 		})
 	}
 	asking.Wait()
-	var lost uint64
-	for _, start := range starts {
-		lost = max(lost, start.Log)
-	}
+	lost := slices.Max(whole)
 	if lost == 0 || lost < unsent {
 		return starts, nil
 	}

@@ -43,6 +43,17 @@ func TestACursorThatIsOlderThanTheLogIsMovedUpAndToldSo(t *testing.T) {
 	}
 }
 
+func TestACursorFromBeforeTheMirrorIsToldOfItsLoss(t *testing.T) {
+	f := start(t, -1)
+	conn, resp, err := websocket.DefaultDialer.Dial(fmt.Sprint(f.url, "cursor=", time.Now().Add(-time.Hour).UnixMicro()), nil)
+	require.NoError(t, err)
+	defer conn.Close()
+	resp.Body.Close()
+	until, err := strconv.ParseInt(resp.Header.Get(LostHeader), 10, 64)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), time.UnixMicro(until), 10*time.Minute)
+}
+
 func TestAClientThatFallsBehindTheLogIsClosedWithTheReason(t *testing.T) {
 	f := start(t, -1)
 	c := f.dial("cursor=1&requireHello=true")

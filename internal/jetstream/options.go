@@ -35,6 +35,16 @@ type filter struct {
 	maxBytes int // no limit unless positive
 }
 
+// memory is about what a connection holds for the filter, mostly in the shards' tails.
+func (f filter) memory() int64 {
+	const perName = 320
+	n := 0
+	for _, name := range slices.Concat(f.spec.DIDs, f.spec.Collections) {
+		n += perName + len(name)
+	}
+	return int64(n)
+}
+
 func (w wishes) check() (f filter, err error) {
 	if len(w.Collections) > maxCollections || len(w.DIDs) > maxDIDs {
 		return f, fmt.Errorf("a client can want up to %d collections and %d DIDs", maxCollections, maxDIDs)

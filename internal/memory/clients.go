@@ -35,6 +35,9 @@ type Pool struct {
 	held    int64
 	small   int64 // of held, in small claims
 	refused int64
+	// What waits for room may have been read already, so it is bounded too.
+	waiting, strangersWaiting int64
+
 	freed   chan struct{} // closed when memory is given back; nil while nobody waits
 	sending map[*sending]struct{}
 }
@@ -81,6 +84,9 @@ func (p *Pool) Open() *Claim { return &Claim{pool: p} }
 // the pool to the others, and none of them is cut off for its sake.
 func (p *Pool) OpenForStranger() *Claim { return &Claim{pool: p, spare: p.size / 4} }
 
+// Stranger reports whether the claim is for a client without a password.
+func (c *Claim) Stranger() bool { return c != nil && c.spare != 0 }
+
 type claimKey struct{}
 
 // WithClaim returns a context whose work is charged to c.
@@ -96,7 +102,7 @@ func ClaimOf(ctx context.Context) *Claim {
 
 // Take reserves n bytes, before they are allocated. If they do not fit it cuts off
 // the clients that have stalled, waits a second at most, and returns [ErrBusy].
-// It returns [ErrTooLarge] if they would not fit beside nobody else.
+// It does not wait behind a crowd. It returns [ErrTooLarge] if they would not fit beside nobody else.
 func (c *Claim) Take(ctx context.Context, n int64) error {
 	if c == nil {
 		return nil
@@ -109,6 +115,10 @@ func (c *Claim) Take(ctx context.Context, n int64) error {
 		}
 		if patience == nil {
 			patience = time.After(takePatience)
+			defer c.countWaiting(-n)
+			if last = c.countWaiting(n); last {
+				continue
+			}
 		}
 		select {
 		case <-freed:
@@ -118,6 +128,19 @@ func (c *Claim) Take(ctx context.Context, n int64) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// countWaiting reports whether too much waits: half of the pool, or a quarter for strangers.
+func (c *Claim) countWaiting(n int64) (crowded bool) {
+	c.locked(func() {
+		waiting := &c.pool.waiting
+		if c.Stranger() {
+			waiting = &c.pool.strangersWaiting
+		}
+		crowded = *waiting >= c.pool.size/2-c.spare
+		*waiting += n
+	})
+	return crowded
 }
 
 // try takes n bytes, refuses them, or returns what to wait for.

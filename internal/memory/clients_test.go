@@ -2,6 +2,8 @@ package memory
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,5 +79,29 @@ func TestSmallClaimsHaveTheirQuarterHoweverFarLargeOnesRunOver(t *testing.T) {
 			require.NoError(t, p.Open().Take(t.Context(), smallClaim))
 		}
 		require.ErrorIs(t, p.Open().Take(t.Context(), 1), ErrBusy)
+	})
+}
+
+func TestNobodyWaitsBehindACrowdButStrangersAreNoCrowdToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, ctx := NewPool(8*mib), t.Context()
+		p.Open().Add(8 * mib)
+		for _, c := range []struct {
+			open func() *Claim
+			wait int
+		}{{p.OpenForStranger, 2}, {p.Open, 4}} {
+			var refused atomic.Int32
+			for range 10 {
+				go func() {
+					if errors.Is(c.open().Take(ctx, mib), ErrBusy) {
+						refused.Add(1)
+					}
+				}()
+			}
+			synctest.Wait()
+			require.EqualValues(t, 10-c.wait, refused.Load())
+		}
+		time.Sleep(2 * takePatience)
+		require.Zero(t, p.waiting+p.strangersWaiting)
 	})
 }
