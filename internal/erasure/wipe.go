@@ -17,6 +17,8 @@ const (
 	lookEvery = 30 * time.Second
 	// shardPatience keeps a shard without a leader from holding up the others' erasures.
 	shardPatience = 2 * time.Second
+	// downloadPatience is how long a wipe waits for the downloads of repos that are under way.
+	downloadPatience = 5 * time.Second
 	// retryAfter is the rest after a wipe that has failed.
 	retryAfter = 10 * time.Second
 
@@ -54,7 +56,9 @@ func (s *Service) wipe(ctx context.Context) (leftOut error) {
 			return leftOut
 		}
 		s.waitingFor.Store("reads that began before, such as a backup")
-		if err := s.cfg.Eraser.BeginWipe(ctx, s.cfg.DB, w); err != nil {
+		recall := time.AfterFunc(downloadPatience, s.cfg.Views.Recall)
+		err := s.cfg.Eraser.BeginWipe(ctx, s.cfg.DB, w)
+		if recall.Stop(); err != nil {
 			return err
 		}
 		s.passDue.Raise()

@@ -33,7 +33,12 @@ var TCP Network = tcp{}
 
 type tcp struct{}
 
-func (tcp) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+// Listen does without Multipath TCP, whose connections do not inherit the listener's options.
+func (tcp) Listen(address string) (net.Listener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
+}
 
 func (tcp) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)

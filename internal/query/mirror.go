@@ -51,7 +51,7 @@ type mirrorReads struct {
 	records     sizedMethod[[]RecordRef, []atp.Entry]
 	listRecords sizedMethod[listRecordsRequest, []atp.Entry]
 	listRepos   *rpc.Method[listReposRequest, []RepoInfo]
-	export      *rpc.Stream[string]
+	export      *rpc.Stream[exportRequest]
 }
 
 // RecordRef names a record.

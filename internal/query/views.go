@@ -30,12 +30,16 @@ type Views struct {
 	scrub    *scrub.Service
 	started  time.Time
 	barriers sync.Map // shard -> *barriers
+	recall   syncx.Broadcast
 }
 
 // NewViews returns the views of one node's replicas.
 func NewViews(c *cluster.Cluster, s *scrub.Service) *Views {
 	return &Views{cluster: c, scrub: s, started: time.Now()}
 }
+
+// Recall has the reads that wait for a client give up their present views, which keep deleted rows on the disk.
+func (vs *Views) Recall() { vs.recall.Fire() }
 
 // barriers is how a replica's last barriers went, as times since the node started.
 type barriers struct{ passed, lagsUntil atomic.Int64 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -82,14 +83,33 @@ func (s *Server) backup(w http.ResponseWriter, r *http.Request) {
 func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, write func(io.Writer) error) {
 	w.Header().Set("Content-Type", contentType)
 	out := &watchedWriter{w: w}
-	switch err := write(out); {
+	ended := resetUnlessEnded(r)
+	err := write(out)
+	if err == nil && !r.ProtoAtLeast(1, 1) {
+		err = http.NewResponseController(w).Flush()
+	}
+	switch {
 	case err == nil:
+		ended()
 	case !out.began:
+		ended()
 		httpjson.WriteError(w, explain(err))
 	default:
 		s.log.Info("download cut short", "path", r.URL.Path, "err", err)
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// resetUnlessEnded has the connection end with a reset, even if the process is killed, until ended
+// is called. In HTTP/1.0 an orderly close is what ends an answer whose length is not known.
+func resetUnlessEnded(r *http.Request) (ended func()) {
+	if k, ok := r.Context().Value(connKey{}).(*conn); ok && !r.ProtoAtLeast(1, 1) {
+		if tcp, ok := k.Conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // It fails only once closed.
+			return func() { _ = tcp.SetLinger(-1) }
+		}
+	}
+	return func() {}
 }
 
 // watchedWriter notes whether anything has been written.
