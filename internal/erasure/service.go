@@ -57,6 +57,7 @@ type Service struct {
 
 	passDue, asked syncx.Signal
 	waitingFor     atomic.Value // string
+	caches         []Cache
 }
 
 // New registers the service's calls, so the cluster must not have started.
@@ -72,6 +73,12 @@ func New(cfg Config) *Service {
 	s.node = rpc.RegisterNode(cfg.Cluster.Calls(), "erasure.node", s.describeNode)
 	return s
 }
+
+// Cache names what may still hand out something of a shard's erasures up to a number, or returns "".
+type Cache func(shard int, count uint32) (waitingFor string)
+
+// Await keeps erasures from being called done while a cache has them. Call it before the cluster starts.
+func (s *Service) Await(c Cache) { s.caches = append(s.caches, c) }
 
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {

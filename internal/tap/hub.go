@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -31,6 +32,9 @@ type hub struct {
 	done   sync.WaitGroup
 	// leases has a timer for each attachment, by its ID.
 	leases sync.Map
+
+	consumer atomic.Uint32 // its ID in hubShard
+	shards   []auditedShard
 }
 
 // ownHub returns this node's hub, and starts it if need be. It outlives its
@@ -38,9 +42,10 @@ type hub struct {
 func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	if h := s.hub.Load(); h != nil && h.ctx.Err() == nil {
-		return h, nil
-	} else if h != nil {
+	if h := s.hub.Load(); h != nil {
+		if err := s.checkConsumer(ctx, h); err != nil || h.ctx.Err() == nil {
+			return h, err
+		}
 		h.done.Wait()
 	}
 	lead := s.node.Cluster().Replicas().Lead(hubShard)
@@ -50,7 +55,13 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	h := &hub{queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
+	s.beginAudit(h)
 	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true, NoDeletes: true})
+	if err == nil {
+		if err = s.checkConsumer(h.ctx, h); err != nil {
+			sub.Close()
+		}
+	}
 	if abort(); err != nil {
 		h.stop(err)
 		return nil, err
@@ -60,6 +71,7 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
 		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.LogShift()}
 		filling.Go(func() { h.stop(s.fill(h, reader, r)) })
+		filling.Go(func() { s.audit(h, shard) })
 	}
 	h.done.Go(func() {
 		s.tend(h, sub)
@@ -118,7 +130,9 @@ func (s *Service) tend(h *hub, sub *feed.Subscription) {
 		acked, late := h.queue.sweep(time.Now().Add(-s.cfg.AckTimeout))
 		cursor := make(feed.Cursor, len(acked))
 		for shard, slot := range acked {
-			cursor[shard] = h.places[shard].before(slot)
+			if cursor[shard] = h.places[shard].before(slot); cursor[shard].Log != 0 {
+				h.shards[shard].acked.Store(cursor[shard].Log)
+			}
 		}
 		sub.Ack(cursor)
 		if late != "" && time.Since(warned) > time.Minute {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -43,10 +45,13 @@ type Service struct {
 	feed    *feed.Service
 	events  *rpc.Stream[uint64]
 	ack     *rpc.Method[ackRequest, ackReply]
+	look    *rpc.Method[struct{}, shardState]
 
 	starting syncx.LongMutex
 	closed   bool
 	hub      atomic.Pointer[hub] // the last one started here
+	// recent has each hub of this node whose events may still be on their way to a client.
+	recent sync.Map
 }
 
 // New returns a service. Pass its Register to the engine's configuration.
@@ -61,6 +66,8 @@ func (s *Service) Register(node *engine.Node) {
 	s.feed = feed.NewService(node)
 	s.events = rpc.RegisterStream(node.Cluster().Calls(), "tap.events", rpc.Leader, s.serveEvents)
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
+	s.look = query.OnReplica(node.Views(), "tap.look", readShardState)
+	node.Erasures().Await(s.holdsErased)
 }
 
 // Routes adds Tap's routes. Their caller checks the origin and the password.
