@@ -35,7 +35,7 @@ type Views struct {
 
 // NewViews returns the views of one node's replicas.
 func NewViews(c *cluster.Cluster, s *scrub.Service) *Views {
-	return &Views{cluster: c, scrub: s, started: time.Now()}
+	return &Views{cluster: c, scrub: s, started: time.Now().Add(-barrierEvery)} // No barrier has been passed yet.
 }
 
 // Recall has the reads that wait for a client give up their present views, which keep deleted rows on the disk.
@@ -92,11 +92,19 @@ func (vs *Views) Current(ctx context.Context, s int, fn func(store.View) error) 
 
 // keepUp is a barrier unless one was passed a moment ago.
 func (vs *Views) keepUp(ctx context.Context, s int) error {
-	if time.Since(vs.started)-time.Duration(vs.barriersOf(s).passed.Load()) < barrierEvery && !vs.cluster.Replicas().Stalled() {
+	if vs.keptUp(s) {
 		return nil
 	}
 	return vs.barrier(ctx, s)
 }
+
+// keptUp reports whether this replica has all that was committed over MostStale ago.
+func (vs *Views) keptUp(s int) bool {
+	return time.Since(vs.started)-time.Duration(vs.barriersOf(s).passed.Load()) < barrierEvery && !vs.cluster.Replicas().Stalled()
+}
+
+// MostStale bounds how far behind a read can be that does without a barrier of its own.
+const MostStale = barrierEvery
 
 // Await runs read whenever a shard changes, until it finds something or time is up. What a replica
 // has applied is committed, so finding needs no barrier. Saying that there is nothing, or failing,

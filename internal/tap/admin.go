@@ -52,6 +52,11 @@ func order(fn func(context.Context, []string) error) http.HandlerFunc {
 }
 
 func (s *Service) resolve(ctx context.Context, did string) (any, error) {
+	if repo, err := s.node.Repo(ctx, did); err != nil && !errors.Is(err, query.ErrUnknownRepo) {
+		return nil, err
+	} else if repo.Status == actor.Erased {
+		return nil, httpjson.Errorf(http.StatusNotFound, "DIDNotFound", "this account has been erased")
+	}
 	doc, err := s.node.Resolver().Document(ctx, did, true)
 	if errors.Is(err, identity.ErrNotFound) {
 		return nil, httpjson.Errorf(http.StatusNotFound, "DIDNotFound", "%v", err)
