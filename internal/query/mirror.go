@@ -155,7 +155,7 @@ func (q *Service) readServedRecord(v store.View, ref RecordRef, checkKept func(c
 	if err == nil && e.Record == nil && !e.CID.IsZero() {
 		err = ErrNotFetched
 	}
-	if err != nil || e.Record == nil {
+	if err != nil || e.Record == nil || !atp.ValidPath(ref.Path) {
 		collection, _ := atp.SplitPath(ref.Path)
 		return atp.Entry{}, cmp.Or(checkKept(collection), err)
 	}
@@ -230,7 +230,9 @@ func listRecords(v store.View, s *actor.State, r listRecordsRequest, room *room)
 		lo += r.After + "\x00"
 	}
 	for e, err := range v.Records(s.Copy, lo, hi, r.Reverse) {
-		if err == nil && e.Record == nil {
+		if err == nil && !atp.ValidPath(e.Path) {
+			continue
+		} else if err == nil && e.Record == nil {
 			err = ErrNotFetched
 		} else if err == nil {
 			err = room.use(len(e.Record))

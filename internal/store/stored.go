@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -63,7 +64,7 @@ func (c *Copies) State(did string) (actor.State, error) {
 	return s, c.rd.err
 }
 
-// Records is as in [View], but each is valid only until the next, and those that are not mirrored are left out.
+// Records is as in [View], but each is valid only until the next, and those that are not mirrored or have invalid paths are left out.
 func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] {
 	return func(yield func(Stored, error) bool) {
 		if copyID == 0 || hi != "" && lo >= hi {
@@ -73,7 +74,8 @@ func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] 
 		c.eachRow(copyID, lo, hi, func(r row) bool {
 			if len(r.value) > 0 {
 				c.rd.err = r.check()
-				stopped = c.rd.err == nil && r.value[0] != 0 && !yield(Stored{r.key, r.value[0], r.value[1:]}, nil)
+				stopped = c.rd.err == nil && r.value[0] != 0 && atp.ValidPath(unsafe.String(unsafe.SliceData(r.key), len(r.key))) &&
+					!yield(Stored{r.key, r.value[0], r.value[1:]}, nil)
 			}
 			return !stopped && c.rd.err == nil
 		})

@@ -171,7 +171,7 @@ func TestBadCommitsFailAtTheRightStage(t *testing.T) {
 		"no ops":         {with("ops", nil), unproven, verify.ErrMalformed},
 		"ops not a list": {with("ops", "none"), unproven, verify.ErrMalformed},
 		"op moved":       {edit(func(c *vt.Commit) { c.Ops[1].Path = c.Ops[0].Path + "a" }), unproven, verify.ErrMalformed},
-		"bad path":       {edit(func(c *vt.Commit) { c.Ops[0].Path = "note/1" }), unproven, verify.ErrMalformed},
+		"no path":        {edit(func(c *vt.Commit) { c.Ops[0].Path = "" }), unproven, verify.ErrMalformed},
 		"bad action":     {edit(func(c *vt.Commit) { c.Ops[0].Action = 9 }), unproven, verify.ErrMalformed},
 		"other record":   {edit(func(c *vt.Commit) { c.Ops[0].CID = c.Ops[1].CID }), unproven, verify.ErrMalformed},
 		"other prev":     {edit(func(c *vt.Commit) { c.Ops[2].Prev = other }), unproven, verify.ErrMalformed},

@@ -260,12 +260,13 @@ func TestOneRecordAtManyPathsCannotInflateAnExport(t *testing.T) {
 	require.ErrorIs(t, repeat(make([]byte, 50_000)), verify.ErrLimit)
 }
 
-func TestInvalidPathIsRefused(t *testing.T) {
+func TestAnInvalidPathIsPassedOn(t *testing.T) {
 	for _, path := range []string{"/a", "note/a", "com.example.note/a b", "com.example.note/a/b", "com.example.note"} {
 		r := filled(3)
 		r.Commit(vt.Put(path, 1))
-		_, err := load(verify.Spool{}, r.Export())
-		require.ErrorIs(t, err, verify.ErrMalformed, path)
+		got, err := load(verify.Spool{}, r.Export())
+		require.NoError(t, err, path)
+		require.Contains(t, got.records, path)
 	}
 }
 

@@ -72,11 +72,11 @@ func readOps(encoded []byte) ([]atp.Op, error) {
 	}
 	for i := range ops {
 		op := &ops[i]
-		if !atp.ValidPath(op.Path) {
-			return nil, flaw.Malformed("op has the invalid path %.80q", op.Path)
+		if op.Path == "" || len(op.Path) > mst.MaxKeyBytes {
+			return nil, flaw.Malformed("op has a path of %d bytes", len(op.Path))
 		}
 		if op.Action == 0 || (op.Action == atp.Delete) != op.CID.IsZero() {
-			return nil, flaw.Malformed("op on %s has an unknown action, or a cid that does not suit it", op.Path)
+			return nil, flaw.Malformed("op on %.80q has an unknown action, or a cid that does not suit it", op.Path)
 		}
 	}
 	slices.SortStableFunc(ops, func(a, b atp.Op) int { return strings.Compare(a.Path, b.Path) })
@@ -84,9 +84,9 @@ func readOps(encoded []byte) ([]atp.Op, error) {
 	for i := 0; i < len(ops); {
 		op := ops[i]
 		if op.Action == atp.Create && !op.Prev.IsZero() {
-			return nil, flaw.Malformed("create of %s has a prev", op.Path)
+			return nil, flaw.Malformed("create of %.80q has a prev", op.Path)
 		} else if op.Action != atp.Create && op.Prev.IsZero() {
-			return nil, flaw.Incomplete("%s of %s has no prev", op.Action, op.Path)
+			return nil, flaw.Incomplete("%s of %.80q has no prev", op.Action, op.Path)
 		}
 		for ; i < len(ops) && ops[i].Path == op.Path; i++ {
 			op.CID = ops[i].CID
@@ -191,7 +191,7 @@ func (p *prover) attachRecords(ops []atp.Op) error {
 			continue
 		}
 		if op.Record = p.blocks[op.CID]; op.Record == nil {
-			return flaw.Incomplete("record %s of %s is missing", op.CID, op.Path)
+			return flaw.Incomplete("record %s of %.80q is missing", op.CID, op.Path)
 		}
 		if total += len(op.Record); total > MaxOpsBytes {
 			return flaw.Limit("commit's records total more than %d bytes", MaxOpsBytes)
@@ -228,7 +228,7 @@ func (p *prover) undo(op *atp.Op) error {
 		return err
 	}
 	if held == nil && op.Action != atp.Delete || held != nil && *held != op.CID {
-		return flaw.Malformed("the signed tree does not show the %s of %s", op.Action, op.Path)
+		return flaw.Malformed("the signed tree does not show the %s of %.80q", op.Action, op.Path)
 	}
 	return nil
 }

@@ -40,11 +40,10 @@ type walk struct {
 	duePaths []string
 	dueCIDs  []atp.CID
 
-	record     []byte
-	paths      strings.Builder // paths are cut from slabs, to save an allocation each
-	collection string          // the last one that was valid
-	yielded    int64           // bytes of paths and records
-	borrowed   int64           // the part of that which came from Fallback
+	record   []byte
+	paths    strings.Builder // paths are cut from slabs, to save an allocation each
+	yielded  int64           // bytes of paths and records
+	borrowed int64           // the part of that which came from Fallback
 
 	// The entries of the last walk, while they fit in as much memory again as the blocks may take.
 	kept      []atp.Entry
@@ -131,11 +130,7 @@ func (w *walk) Entry(key []byte, value *atp.CID) error {
 			return err
 		}
 	}
-	path, err := w.path(key)
-	if err != nil {
-		return err
-	}
-	w.duePaths, w.dueCIDs = append(w.duePaths, path), append(w.dueCIDs, *value)
+	w.duePaths, w.dueCIDs = append(w.duePaths, w.path(key)), append(w.dueCIDs, *value)
 	if w.fn != nil && len(w.dueCIDs) < spool.Batch {
 		return nil
 	}
@@ -185,20 +180,14 @@ func (w *walk) yield(path string, value *atp.CID) error {
 	return w.fn(e)
 }
 
-// path returns key as a string, if it is a valid path.
-func (w *walk) path(key []byte) (string, error) {
+// path returns key as a string. It need not be a valid path.
+func (w *walk) path(key []byte) string {
 	if w.paths.Cap()-w.paths.Len() < len(key) {
 		w.paths.Reset()
 		w.paths.Grow(pathSlabBytes)
 	}
 	w.paths.Write(key)
-	path := w.paths.String()[w.paths.Len()-len(key):]
-	collection, rkey := atp.SplitPath(path)
-	if (collection != w.collection || collection == "") && !atp.ValidNSID(collection) || !atp.ValidRecordKey(rkey) {
-		return "", flaw.Malformed("repo has the invalid path %.80q", path)
-	}
-	w.collection = collection
-	return path, nil
+	return w.paths.String()[w.paths.Len()-len(key):]
 }
 
 // borrow asks Fallback for a record. A wrong answer leaves the hole as it was.
@@ -209,5 +198,5 @@ func (w *walk) borrow(path string, cid *atp.CID) ([]byte, error) {
 			return bytes.Clone(b.Data), nil
 		}
 	}
-	return nil, flaw.Incomplete("record %s of %s is missing", *cid, path)
+	return nil, flaw.Incomplete("record %s of %.80q is missing", *cid, path)
 }

@@ -73,12 +73,12 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 
 var errEnough = errors.New("the app has read enough")
 
-// iterate shows an app the ops of the mirrored collections.
+// iterate shows an app the ops of the mirrored collections. An entry under an invalid path is no record.
 func (p *Prepared) iterate(ops Ops, failure *error) iter.Seq[atp.Op] {
 	return func(yield func(atp.Op) bool) {
 		n := 0
 		err := ops(func(op atp.Op) error {
-			if n++; *failure != nil || (p.now.has(op.Path) || p.was.has(op.Path)) && !yield(op) {
+			if n++; *failure != nil || (p.now.has(op.Path) || p.was.has(op.Path)) && atp.ValidPath(op.Path) && !yield(op) {
 				return errEnough
 			}
 			return pace.Breathe(p.ctx, n)
