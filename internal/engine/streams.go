@@ -99,17 +99,25 @@ func (n *Node) openStreams() {
 // offerAgainAfter spaces the trials, which are a load on a relay that may be slow itself.
 const offerAgainAfter = 30 * time.Second
 
-// offerWhileSlow lets another node read for the cluster if this one's way to a
-// relay is too narrow, unless the other nodes have relays of their own to read.
+// lostAfter is how long a reader may be without its relay before others are tried.
+const lostAfter = 2 * time.Second
+
+// offerWhileSlow lets another node read for the cluster if this one has lost its way to a relay, or
+// if that is too narrow and the other nodes have no relays of their own to read.
 func (n *Node) offerWhileSlow(router *firehose.Router, origin string, place int) {
-	for syncx.Sleep(n.ctx, 100*time.Millisecond) {
-		if st := router.Status(); st.Slow && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
+	for connectedAt := time.Now(); syncx.Sleep(n.ctx, 100*time.Millisecond); {
+		st := router.Status()
+		if st.Connected || n.streamRole(place) != firehose.Reader {
+			connectedAt = time.Now()
+		}
+		if time.Since(connectedAt) > lostAfter || st.Slow && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
 			if n.offerStream(router, origin, place) {
 				n.cfg.Logger.Warn("the stream arrives slower than it is written, so a node that gets it faster will read it", "stream", st.URL)
 			} else {
 				n.cfg.Logger.Warn("the stream is falling behind, and no other node gets it faster", "stream", st.URL)
 			}
 			syncx.Sleep(n.ctx, offerAgainAfter)
+			connectedAt = time.Now()
 		}
 	}
 }

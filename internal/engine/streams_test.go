@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,6 +148,47 @@ func TestASlowReaderHandsOverOnlyToANodeThatIsFaster(t *testing.T) {
 	w.eventually(func() error {
 		if !nodes[last].node.frames.Mine(0) || reader.node.frames.Mine(0) {
 			return errors.New("another node reads")
+		}
+		return nil
+	})
+}
+
+// severable is a network whose way to one address can be cut for good.
+type severable struct {
+	machine.Network
+	to  string
+	cut context.Context
+}
+
+func (s severable) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	conn, err := s.Network.Dial(ctx, dialer, address)
+	if err == nil && strings.HasSuffix(s.to, "/"+address) {
+		if context.AfterFunc(s.cut, func() { conn.Close() }); s.cut.Err() != nil {
+			return nil, syscall.EHOSTUNREACH
+		}
+	}
+	return conn, err
+}
+
+func TestAReaderThatLosesTheRelayHandsOver(t *testing.T) {
+	network := small(65, 20)
+	network.Traffic = traffic(50, 3*time.Minute)
+	w := newWorld(t, network, quiet)
+	var cuts []func()
+	nodes := w.grow(routeFrom, func(c *Config) {
+		cut, cancel := context.WithCancel(t.Context())
+		cuts, c.Net = append(cuts, cancel), severable{machine.TCP, w.net.RelayURL(), cut}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	defer cancel()
+	playing.Go(func() { _ = w.net.Play(ctx) })
+	reader := w.awaitReader(nodes)
+	cuts[slices.Index(nodes, reader)]()
+	w.eventually(func() error {
+		if st := reader.node.Stats().Streams[0]; !st.Routed || !st.Connected {
+			return errors.New("its shards get no frames")
 		}
 		return nil
 	})

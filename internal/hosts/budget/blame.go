@@ -58,10 +58,13 @@ func (b *bucket) client(now Time, node uint64) *client {
 	return b.clients[node]
 }
 
-// Barred is until when a node must leave r to the others, because the host refuses it alone.
+// Barred is until when a node must leave r to the others, because the host refuses it alone, or may do.
 func (h *Host) Barred(r Route, node uint64) Time {
-	if c := h.buckets[h.Bucket(r)].clients[node]; c != nil && c.backoff > 0 {
+	b := &h.buckets[h.Bucket(r)]
+	if c := b.clients[node]; c != nil && c.backoff > 0 {
 		return c.refused + c.backoff
+	} else if s := b.shut; s != nil && s.node == node && len(b.clients) > 1 {
+		return b.paused + firstBackoff // Only another's probe can show that.
 	}
 	return 0
 }
@@ -108,7 +111,10 @@ func (h *Host) excuse(now Time, b *bucket, r Report, granted Time) bool {
 			return true
 		}
 	}
-	if bare && c.served < c.refused && c.refused < b.served {
+	if bare && (c.backoff > 0 || c.served < c.refused && c.refused < b.served) {
+		if c.backoff == 0 {
+			h.unlearn(b) // Its first refusals were taken for the host's.
+		}
 		if granted > c.refused {
 			c.refused, c.backoff = now, min(max(2*c.backoff, firstBackoff), maxBackoff)
 		}

@@ -25,7 +25,8 @@ type bucket struct {
 	paused Time // until
 	shut   *shutdown
 
-	tally tally
+	shedding shedding
+	tally    tally
 	// byAddress says that the host counts each node apart. No header then shows
 	// what the cluster has spent, so the stated limit is kept by even and tally.
 	byAddress bool
@@ -48,6 +49,7 @@ type shutdown struct {
 	used    int   // of that window, by the headers
 
 	refusals int
+	node     uint64        // that was refused last
 	told     time.Duration // the longest Retry-After
 	served   int           // by General and Repo together, in a window's length before it
 	alone    bool          // the other of those two was served meanwhile
@@ -129,7 +131,7 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 	case r.Outcome == Refused:
 		if b.refused(now, granted); b.shut != nil {
 			b.shut.closed, b.shut.told = max(b.shut.closed, replied+r.RetryAfter), max(b.shut.told, r.RetryAfter)
-			b.shut.refusals++
+			b.shut.refusals, b.shut.node = b.shut.refusals+1, r.Node
 		}
 	case r.Outcome != Unavailable:
 		return b.succeeded(now, r, granted)

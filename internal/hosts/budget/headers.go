@@ -12,7 +12,7 @@ const (
 	// five-minute window and a little more.
 	MaxPause  = 330 * time.Second
 	maxWindow = 24 * time.Hour
-	// A reset value below this is a delay in seconds, not a Unix time.
+	// A reset value below this is a delay in seconds, not a Unix time. From a thousand times this it is in milliseconds.
 	firstUnixTime = 1_000_000_000
 )
 
@@ -58,13 +58,19 @@ func ParseHeaders(h http.Header, now time.Time) (out Headers) {
 	if limit <= 0 || limit > 1<<30 || !hasRemaining {
 		return out
 	}
-	if _, w, ok := strings.Cut(h.Get("Ratelimit-Policy"), "w="); ok {
-		seconds, _ := leadingNumber(w)
-		out.Window = secondsUpTo(seconds, maxWindow)
+	// Of several policies, the one with the stated limit is being described.
+	for policy := range strings.SplitSeq(strings.Join(h.Values("Ratelimit-Policy"), ","), ",") {
+		quota, _ := leadingNumber(strings.TrimSpace(policy))
+		if _, w, ok := strings.Cut(policy, "w="); ok && (out.Window == 0 || quota == limit) {
+			seconds, _ := leadingNumber(w)
+			out.Window = secondsUpTo(seconds, maxWindow)
+		}
 	}
 	if reset, ok := field("Reset"); ok {
 		if reset < firstUnixTime {
 			reset += now.Unix()
+		} else if reset >= 1000*firstUnixTime {
+			reset /= 1000
 		}
 		// Both times were rounded down.
 		out.Reset, out.ResetIn = reset, secondsUpTo(reset+1-now.Unix(), maxWindow)

@@ -281,6 +281,9 @@ func (h *Host) Observe(now Time, r Report) {
 		rt.outstanding--
 	}
 	h.noteStrays(now, r, open, granted)
+	if _, retry := h.blame.marks[r.Subject]; h.buckets[h.Bucket(r.Route)].sheds(now, r.Outcome, retry) {
+		r.Outcome, r.Subject = Refused, 0 // Most subjects have failed twice by now, through no fault of their own.
+	}
 	if r.Outcome == Refused {
 		h.Refusals++
 	}

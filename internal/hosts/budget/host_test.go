@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ type limiter struct {
 	bucket    bool    // a token bucket that holds limit
 	advertise float64 // the limit claimed, as a multiple
 	bare      bool    // no RateLimit headers
+	refusal   Outcome // if not Refused
 	retry     bool    // Retry-After even when bare
 
 	end    Time
@@ -45,7 +47,7 @@ func (l *limiter) serve(now Time) (Outcome, Headers) {
 			l.end = l.end.Truncate(l.window)
 		}
 	}
-	outcome := Refused
+	outcome := cmp.Or(l.refusal, Refused)
 	if l.used < l.limit {
 		outcome = Succeeded
 		l.used++
@@ -105,6 +107,7 @@ type world struct {
 	retryAfter time.Duration       // the next request is refused, with only this header
 	spoilt     map[uint32]Outcome  // if set, requests have subjects and are retried, and these always fare so
 	nodes      uint64              // requests come from this many, numbered from 1
+	flaky      float64             // the share of requests that fail at random
 	banned     uint64              // this node is always refused
 	byAddress  map[uint64]*limiter // if set, each node has a copy of the one limiter
 
@@ -127,6 +130,9 @@ func (w *world) answer(r Report) (Outcome, Headers) {
 	if pause := w.retryAfter; pause > 0 {
 		w.retryAfter = 0
 		return Refused, Headers{RetryAfter: pause}
+	}
+	if w.flaky > 0 && w.rng.Float64() < w.flaky {
+		return Unavailable, Headers{}
 	}
 	if outcome, ok := w.spoilt[r.Subject]; ok {
 		return outcome, Headers{}
@@ -209,7 +215,7 @@ func (w *world) send(route Route, ticket Ticket) {
 		switch r.Outcome {
 		case Succeeded:
 			w.ok++
-		case Refused:
+		case Refused, w.limiters[route].refusal:
 			w.refused++
 		}
 		back := w.latency + w.upTo(w.latency/4+1)
@@ -554,6 +560,10 @@ func TestParseHeaders(t *testing.T) {
 			Headers{Limit: 6000, Window: 300 * time.Second, Reset: 1799146677, ResetIn: 277 * time.Second, RetryAfter: 277 * time.Second}},
 		{map[string]string{"X-RateLimit-Limit": "10, 10;w=60", "X-RateLimit-Remaining": "99", "X-RateLimit-Reset": "30"},
 			Headers{Limit: 10, Remaining: 10, Reset: 1799146431, ResetIn: 31 * time.Second}},
+		{map[string]string{"RateLimit-Limit": "200", "RateLimit-Remaining": "5", "RateLimit-Reset": "1799146410500"},
+			Headers{Limit: 200, Remaining: 5, Reset: 1799146410, ResetIn: 10 * time.Second}},
+		{map[string]string{"RateLimit-Limit": "200", "RateLimit-Remaining": "5", "RateLimit-Policy": "150;w=1, 200;w=10, 9000;w=3600"},
+			Headers{Limit: 200, Remaining: 5, Window: 10 * time.Second}},
 		{map[string]string{"Retry-After": "Tue, 05 Jan 2027 10:53:31 GMT"}, Headers{RetryAfter: 10 * time.Second}},
 		{map[string]string{"Retry-After": "99999999999"}, Headers{RetryAfter: MaxPause}},
 		{map[string]string{"Retry-After": "-5", "RateLimit-Limit": "0", "RateLimit-Remaining": "0"}, Headers{}},

@@ -159,12 +159,14 @@ func TestOneCountForAllNodesIsNotTakenForSeveral(t *testing.T) {
 }
 
 func TestAnAddressThatIsRefusedAloneWaitsAlone(t *testing.T) {
-	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second}})
-	w.nodes = 3
-	w.run(20 * time.Second)
-	w.banned = 2
-	w.run(time.Minute)
-	w.check(t, 5*time.Minute, 50)
+	for seed := range uint64(60) {
+		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second}})
+		w.nodes = 3
+		w.run(20 * time.Second)
+		w.banned = 2
+		w.run(time.Minute)
+		w.check(t, 5*time.Minute, 50)
+	}
 }
 
 func TestAHostThatStaysDeadIsProbedEveryFiveMinutes(t *testing.T) {
