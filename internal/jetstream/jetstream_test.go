@@ -216,9 +216,13 @@ func TestResumingFromAnyEventMissesNothing(t *testing.T) {
 		})
 	}
 	seen, cursor, resumed := map[string]bool{}, changelog.PositionAt(began), 0
-	for limit := 50; len(seen) < 2*perShard*len(f.shards); limit += 50 {
+	// The last event to be seen may come before another shard's repeats, which hold the cursor back.
+	done := func() bool {
+		return len(seen) == 2*perShard*len(f.shards) && cursor > changelog.PositionAt(began.Add(time.Minute))
+	}
+	for limit := 50; !done(); limit += 50 {
 		c := f.dial(fmt.Sprint("cursor=", cursor))
-		for i := 0; i < limit && len(seen) < 2*perShard*len(f.shards); i++ {
+		for i := 0; i < limit && !done(); i++ {
 			m := c.next()
 			require.Greater(t, m.TimeUS, cursor)
 			seen[m.Commit.RKey], cursor = true, m.TimeUS
@@ -227,7 +231,6 @@ func TestResumingFromAnyEventMissesNothing(t *testing.T) {
 		resumed++
 	}
 	require.Greater(t, resumed, 5)
-	require.Greater(t, cursor, changelog.PositionAt(began.Add(time.Minute)), "the cursor has moved on")
 }
 
 func TestIdleShardsDoNotHoldTheCursorBack(t *testing.T) {
