@@ -105,7 +105,7 @@ func (n *Node) Stats() Stats {
 	s.Directory, s.UnheardRelays = n.resolver.Progress(), n.hosts.Unheard()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.Pace = n.env.Pacer.State()
-	s.StreamLateSeconds = n.env.Pacer.Lateness().OnTheWay.Seconds()
+	s.StreamLateSeconds = n.env.Pacer.StreamDelay().Seconds()
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}

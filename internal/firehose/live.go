@@ -84,6 +84,11 @@ func (l *live) end(err error) (delay time.Duration, probe bool) {
 	s := l.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.status.Connected && errors.Is(err, errAgain) {
+		s.status.Fruitless = 0
+	} else if s.status.Connected && l.heardAt.After(s.status.LastFrame) {
+		s.status.Fruitless++
+	}
 	s.status.Connected, s.status.Slow = false, false
 	if !errors.Is(err, errAgain) {
 		s.status.Error = err.Error()
@@ -151,7 +156,7 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l.heardAt, s.status.LastFrame = at, at
+	l.heardAt, s.status.LastFrame, s.status.Fruitless = at, at, 0
 	s.status.Frames++
 	s.status.Bytes += int64(len(data))
 	if h.Seq == 0 {
@@ -231,6 +236,9 @@ func (l *live) tick(now time.Time) error {
 	}
 	s.status.Slow = l.watch.slow(now, s.time.slice)
 	silence := now.Sub(l.heardAt)
+	if silence >= s.time.dead {
+		s.status.Fruitless = 0
+	}
 	switch {
 	case !s.ring.placed:
 		// A reconnect costs the ring's readers a replay here, so it is rare.

@@ -109,6 +109,8 @@ type Status struct {
 	Losses    int64  `json:"losses"`
 	LastLoss  string `json:"last_loss,omitempty"`
 	Error     string `json:"error,omitempty"` // why it is not connected
+	// Fruitless counts the connections in a row that the relay has ended before any frame. One that lasts ends the row.
+	Fruitless int `json:"fruitless,omitempty"`
 	// Slow says that the live connection is falling behind, though it waits for no shard.
 	Slow bool `json:"slow,omitempty"`
 	// Routed says that another node reads the relay for this one; the rest describes that node's connection.
@@ -116,6 +118,9 @@ type Status struct {
 	// Served counts the shards whose frames this node passes to others.
 	Served int `json:"served,omitempty"`
 }
+
+// Works reports whether there is a connection, and no reason to think that it will bring nothing.
+func (s Status) Works() bool { return s.Connected && s.Fruitless < 2 }
 
 // Source is one stream.
 type Source struct {

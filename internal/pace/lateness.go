@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,6 +11,8 @@ const (
 	period = 100 * time.Millisecond
 	// A lateness holds for this long, unless it is judged again.
 	latenessLasts = 500 * time.Millisecond
+	// The stream's delay, which the operator is told, needs no quick verdict. A throttled stream takes seconds to give one.
+	delayLasts = 20 * time.Second
 	// The usual lag and the usual age are the lowest of about so long.
 	lagMemory = 15 * time.Second
 	ageMemory = 2 * time.Minute
@@ -37,6 +40,7 @@ type gauge struct {
 	quantile float64
 	least    int // samples
 	memory   time.Duration
+	lasts    time.Duration // for samples and for their verdict; zero means latenessLasts
 
 	samples []time.Duration
 	since   time.Time // of the first of them
@@ -48,7 +52,7 @@ type gauge struct {
 }
 
 func (g *gauge) add(sample time.Duration, now time.Time) {
-	if len(g.samples) == 0 || len(g.samples) < g.least && now.Sub(g.since) > latenessLasts {
+	if len(g.samples) == 0 || len(g.samples) < g.least && now.Sub(g.since) > cmp.Or(g.lasts, latenessLasts) {
 		g.samples, g.since = g.samples[:0], now
 	}
 	g.samples = append(g.samples, sample)
@@ -72,7 +76,7 @@ func (g *gauge) judge(now time.Time) {
 }
 
 func (g *gauge) read(now time.Time) time.Duration {
-	if now.Sub(g.roseAt) >= latenessLasts {
+	if now.Sub(g.roseAt) >= cmp.Or(g.lasts, latenessLasts) {
 		return 0
 	}
 	return g.rise
@@ -91,7 +95,9 @@ func (p *Pacer) Arrived(source string, age time.Duration, now time.Time) {
 	defer p.mu.Unlock()
 	if p.ages[source] == nil {
 		p.ages[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory}
+		p.delays[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory, lasts: delayLasts}
 	}
+	p.delays[source].add(age, now)
 	p.sampleLocked(p.ages[source], age, now)
 }
 
@@ -100,8 +106,9 @@ func (p *Pacer) sampleLocked(g *gauge, d time.Duration, now time.Time) {
 	if elapsed := now.Sub(p.judgedAt); elapsed >= period {
 		p.judgedAt = now
 		p.lag.judge(now)
-		for _, age := range p.ages {
+		for source, age := range p.ages {
 			age.judge(now)
+			p.delays[source].judge(now)
 		}
 		if p.lag.roseAt.Equal(now) && p.lag.rise > overloadLateness {
 			p.overloadedAt = now
@@ -130,4 +137,14 @@ func (p *Pacer) Lateness() Lateness {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.latenessLocked(time.Now())
+}
+
+// StreamDelay is [Lateness.OnTheWay] for a stream that may bring as little as a commit a second.
+func (p *Pacer) StreamDelay() (delay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.delays {
+		delay = max(delay, g.read(time.Now()))
+	}
+	return delay
 }

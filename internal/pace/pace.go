@@ -58,7 +58,7 @@ type Pacer struct {
 
 	mu           sync.Mutex
 	lag          gauge
-	ages         map[string]*gauge // by source
+	ages, delays map[string]*gauge // by source
 	judgedAt     time.Time
 	behindAt     time.Time
 	overloadedAt time.Time
@@ -85,6 +85,7 @@ func New() *Pacer {
 		starts:        semaphore.NewWeighted(1),
 		lag:           gauge{quantile: 0.9, least: 1, memory: lagMemory},
 		ages:          map[string]*gauge{},
+		delays:        map[string]*gauge{},
 		share:         float64(cores) / 4,
 	}
 	p.window = semaphore.NewWeighted(p.windowSize)

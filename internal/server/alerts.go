@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/clock"
+	"github.com/larkfeed/atmirror/internal/firehose"
 )
 
 // Thresholds, in seconds.
@@ -53,7 +55,7 @@ var rules = []struct {
 	{"StreamDown", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		var why []string
 		for _, stream := range n.Streams {
-			why = append(why, stream.URL+": "+stream.Error)
+			why = append(why, stream.URL+": "+whyDown(stream))
 		}
 		raise(n.DisconnectedSeconds > streamDownAfter, "node %s has had no relay for %.0f s: %s", name, n.DisconnectedSeconds, strings.Join(why, "; "))
 	})},
@@ -94,8 +96,8 @@ var rules = []struct {
 	}},
 	{"RelayDown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		for _, stream := range n.Streams {
-			raise(!stream.Connected && n.IncompleteSeconds > streamDownAfter && n.DisconnectedSeconds <= streamDownAfter,
-				"node %s is without %s: %s", name, stream.URL, stream.Error)
+			raise(!stream.Works() && n.IncompleteSeconds > streamDownAfter && n.DisconnectedSeconds <= streamDownAfter,
+				"node %s is without %s: %s", name, stream.URL, whyDown(stream))
 		}
 	})},
 	{"TakedownsUnknown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
@@ -117,6 +119,13 @@ var rules = []struct {
 			raise(2*r.Failing > r.Known, "%d of %d repos fail to load; the log, or `repo DID`, says whether the directory or their host is why", r.Failing, r.Known)
 		}
 	}},
+	// Some hosts are always gone, but those hold few of the repos.
+	{"HostsUnreachable", Warning, func(s *Status, raise raiser) {
+		if h, r := s.Hosts, s.Repos; h != nil && r != nil {
+			stranded := min(h.Stranded, r.Pending+r.Failing)
+			raise(100*stranded > r.Known, "%d of %d hosts are unreachable, so about %d repos cannot be loaded", h.Unreachable, h.Total, stranded)
+		}
+	}},
 	{"ReposParked", Warning, func(s *Status, raise raiser) {
 		if s.Repos != nil {
 			raise(s.Repos.Parked > 0, "%d repos wait because an app failed on them or their copy is damaged", s.Repos.Parked)
@@ -132,6 +141,10 @@ var rules = []struct {
 			raise(s.Hosts.TooSlow > 0, "%d hosts cannot be listed in time to find a lost commit within 10 minutes", s.Hosts.TooSlow)
 		}
 	}},
+}
+
+func whyDown(stream firehose.Status) string {
+	return cmp.Or(stream.Error, "it accepts connections, and ends them before sending anything")
 }
 
 // raiser raises an alert if a condition holds.

@@ -17,6 +17,8 @@ const (
 	// recentWindow is what "now" means for a rate or a percentile.
 	recentWindow = 10 * time.Second
 	paceWindow   = time.Minute
+	// The first seconds of a load, spent on listings and keys, say nothing of the rest.
+	leastPaceWindow = 20 * time.Second
 )
 
 // Point is the whole cluster's activity over a stretch of time.
@@ -115,10 +117,10 @@ func (h *history) record(now time.Time, all map[string]rpc.Result[engine.Stats])
 	for name, result := range all {
 		before, stats := h.nodes[name], result.Resp
 		sample := nodeSample{stats, before.streaming, before.whole, result.Err == nil}
-		if !before.answered || slices.ContainsFunc(stats.Streams, func(s firehose.Status) bool { return s.Connected }) {
+		if !before.answered || slices.ContainsFunc(stats.Streams, firehose.Status.Works) {
 			sample.streaming = now
 		}
-		if !before.answered || !slices.ContainsFunc(stats.Streams, func(s firehose.Status) bool { return !s.Connected }) {
+		if !before.answered || !slices.ContainsFunc(stats.Streams, func(s firehose.Status) bool { return !s.Works() }) {
 			sample.whole = now
 		}
 		// Counters start again with the process, and a gap would show as a spike.
@@ -146,13 +148,14 @@ func (h *history) points() []Point {
 }
 
 // loadPace returns the first loads a second in the last minute, counted from the first of them.
+// It is zero until there are enough seconds to tell by.
 func (h *history) loadPace() (pace float64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var sum span
 	for i := len(h.spans) - 1; i >= 0 && sum.length < paceWindow; i-- {
 		s := h.spans[i]
-		if sum.loads, sum.length = sum.loads+s.loads, sum.length+s.length; s.loads > 0 {
+		if sum.loads, sum.length = sum.loads+s.loads, sum.length+s.length; s.loads > 0 && sum.length >= leastPaceWindow {
 			pace = float64(sum.loads) / sum.length.Seconds()
 		}
 	}

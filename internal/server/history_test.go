@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
@@ -56,6 +57,40 @@ func TestStreamDownWaitsOutAReconnection(t *testing.T) {
 	require.Empty(t, raised(streamDownAfter, false))
 	require.Equal(t, "StreamDown", raised(streamDownAfter+2, false)[0].Name)
 	require.Empty(t, raised(streamDownAfter+3, true))
+}
+
+func TestConnectionsThatBringNothingAreNoStream(t *testing.T) {
+	var h history
+	for at := range int64(2 * streamDownAfter) {
+		r := reading(0, 0, at%2 == 1)
+		r.Resp.Streams[0].Fruitless = int(at / 2)
+		h.record(time.Unix(at+1, 0), results{"a": r})
+	}
+	s := &Status{}
+	s.Now, s.Nodes = h.recent()
+	require.Len(t, alerts(s), 1)
+	require.Equal(t, "StreamDown", alerts(s)[0].Name)
+}
+
+func TestALoadsFirstSecondsGiveNoPace(t *testing.T) {
+	var h history
+	for at := range int64(30) {
+		r := reading(0, 0, true)
+		r.Resp.Loads = 10 * at
+		h.record(time.Unix(at+1, 0), results{"a": r})
+		require.Equal(t, at >= 20, h.loadPace() > 0)
+	}
+}
+
+func TestUnreachableHostsAreAnAlertOnceTheyHoldTheLoadUp(t *testing.T) {
+	raised := func(stranded int64) []Alert {
+		return alerts(&Status{
+			Repos: &query.Progress{Counts: query.Counts{Known: 1000, Pending: 500}},
+			Hosts: &Hosts{Summary: hosts.Summary{Total: 3, Unreachable: 2, Stranded: stranded}},
+		})
+	}
+	require.Empty(t, raised(10))
+	require.Len(t, raised(500), 1)
 }
 
 func TestOneRelayOfSeveralIsMissed(t *testing.T) {

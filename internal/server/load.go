@@ -13,6 +13,8 @@ import (
 // paceMargin is how much later than the outside limits allow the present pace must end, to be named in their place.
 const paceMargin = 1.25
 
+const noPace = "no repo has been loaded in the last minute, or the load has only just begun"
+
 // Load is the outlook for the repos that have yet to be loaded.
 type Load struct {
 	// FinishSeconds leaves out the repos that fail, those on unreachable hosts and those
@@ -76,7 +78,15 @@ func decide(s *Status, waiting int64, pace float64) (load Load) {
 		}
 		load = Load{FinishSeconds: float64(waiting) / pace, DecidedBy: "pace", Why: why}
 	case load.DecidedBy == "":
-		load = Load{DecidedBy: "pace", Why: "no repo has been loaded in the last minute"}
+		load = Load{DecidedBy: "pace", Why: noPace}
+	}
+	// A limit says only that the load takes at least so long. Where that is short, the mirror's own pace decides.
+	if d := s.Directory; load.FinishSeconds > 0 && load.FinishSeconds < paceWindow.Seconds() && load.DecidedBy != "pace" {
+		if d != nil && d.Unread > 0 {
+			load.FinishSeconds = 0
+		} else if pace == 0 {
+			load = Load{DecidedBy: "pace", Why: noPace}
+		}
 	}
 	return load
 }

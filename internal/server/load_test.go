@@ -30,6 +30,8 @@ func TestTheLoadEndsWithWhatTakesLongest(t *testing.T) {
 		{hosts.Summary{}, &identity.Progress{State: identity.OldFormat}, 2, "pace", "a lookup in the directory", 500},
 		{hosts.Summary{Stranded: 600}, nil, 2, "pace", "600 repos on unreachable hosts", 200},
 		{hosts.Summary{Stranded: 1200}, nil, 2, "unreachable", "unreachable hosts", 0},
+		{hosts.Summary{}, reading(1, ""), 0, "directory", "5,000 of its 9,000", 0},
+		{hosts.Summary{Slowest: &hosts.HostStatus{FinishSeconds: 1}}, nil, 0, "pace", "only just begun", 0},
 		{hosts.Summary{}, nil, 0, "pace", "no repo has been loaded", 0},
 	} {
 		s := &Status{Repos: &query.Progress{Counts: query.Counts{Pending: 1000}}, Hosts: &Hosts{Summary: c.hosts}, Directory: c.directory}

@@ -60,6 +60,8 @@ func TestStatusPage(t *testing.T) {
 
 	b.Enter("#query", "<b>alice</b>")
 	b.Await(shows("detail", `"<b>alice</b>" is not a DID`))
+	b.Enter("#query", "Did:plc:abc")
+	b.Await(shows("detail", `"Did:plc:abc" is not a DID`))
 	require.NoError(t, m.Close())
 	b.Await(shows("live", "no answer") + " && " + shows("health", "unknown"))
 }
@@ -72,7 +74,12 @@ func TestThePageSaysWhenTheLoadEnds(t *testing.T) {
 	b.Await(shows("repos", "The first load ends in") + " && " + shows("repos", m.Net.Hosts()[0].URL+" allows") + " && " + shows("repos", "Directory: polling"))
 	b.Screenshot("load")
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "host-down", Host: "0"}))
-	b.Await(shows("repos", "no finish time") + " && " + shows("hosts", "503"))
+	b.Await(shows("repos", "no finish time") + " && " + shows("hosts", "503") + " && " + shows("alerts", "HostsUnreachable"))
+	b.Enter("#query", m.Net.Hosts()[0].URL)
+	b.Await(shows("detail", "unreachable"))
+	b.Eval(`confirm = () => true; ""`)
+	b.Click("#detail button")
+	b.Await(shows("detail", "The resync waits"))
 	require.Empty(t, b.Console())
 }
 

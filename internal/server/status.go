@@ -143,7 +143,7 @@ func (s *Server) status(ctx context.Context) *Status {
 func whyLagIsUnknown(s *Status) string {
 	var oldest float64
 	for _, n := range s.Nodes {
-		if !slices.ContainsFunc(n.Streams, func(s firehose.Status) bool { return s.Connected }) {
+		if !slices.ContainsFunc(n.Streams, firehose.Status.Works) {
 			return "no relay"
 		}
 		oldest = max(oldest, n.OldestSeconds)

@@ -269,7 +269,8 @@ async function hostView(host) {
   /** @type {Hosts} */
   const { hosts } = await followOrder(`/v1/hosts?${query}`, (/** @type {Hosts} */ h) => !h.repairing && "Resync done: each repo has had its turn. ");
   if (!hosts.length) return [el("p", `The mirror does not know the host ${host}. If that is a handle, give its DID instead.`)];
-  return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), el("div.scroll", hostTable(hosts))];
+  const waits = order.running && ["paused", "unreachable", "blocked"].includes(hosts[0].state) && el("p", `The resync waits, since the host is ${hosts[0].state}.`);
+  return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), waits, el("div.scroll", hostTable(hosts))];
 }
 
 /**

@@ -181,7 +181,7 @@ export function unlessLate(work, late) {
  * Runs refresh now, and again after each pause while the page can be seen. The
  * element "live" says how that is going, and the page fades while it is out of date.
  * @param {number} pauseMS
- * @param {() => Promise<void>} refresh
+ * @param {() => Promise<string | void>} refresh may say why its answers, though fresh, are not live
  * @param {() => void} [onStale] takes back what the page can no longer vouch for
  * @returns {Promise<never>}
  */
@@ -195,8 +195,8 @@ export async function keepFresh(pauseMS, refresh, onStale) {
   for (;;) {
     try {
       if (!document.hidden) {
-        await unlessLate(refresh(), () => stale("The node is slow to answer."));
-        fill("live", el("span.pill", "● live"));
+        const notLive = await unlessLate(refresh(), () => stale("The node is slow to answer."));
+        fill("live", notLive ? el("span.pill.warn", notLive) : el("span.pill", "● live"));
         document.body.classList.remove("stale");
       }
     } catch (error) {
@@ -212,7 +212,7 @@ export async function keepFresh(pauseMS, refresh, onStale) {
  * @returns {string | undefined}
  */
 export function repoOf(text) {
-  return text.startsWith("did:") ? text : text.match(/^at:\/\/([^/?#]+)/)?.[1];
+  return /^did:/i.test(text) ? text : text.match(/^at:\/\/([^/?#]+)/i)?.[1];
 }
 
 /**
