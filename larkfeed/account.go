@@ -3,6 +3,7 @@ package larkfeed
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/httpjson"
@@ -20,6 +21,8 @@ type account struct {
 	Followers   int64  `json:"followers"`
 	// Posts is absent if the mirror keeps none.
 	Posts []*post `json:"posts,omitzero"`
+	// MorePosts says that there are older ones.
+	MorePosts bool `json:"morePosts,omitempty"`
 }
 
 func (s service) account(r *http.Request) (any, error) {
@@ -54,6 +57,11 @@ func (s service) account(r *http.Request) (any, error) {
 	entries, err := s.reader.ListRecords(ctx, did, posts, "", accountPosts, true)
 	if errors.Is(err, atmirror.ErrNotKept) {
 		a.Posts, err = nil, nil
+	}
+	if n := len(entries); n > 0 && err == nil {
+		var older []atmirror.Entry
+		older, err = s.reader.ListRecords(ctx, did, posts, strings.TrimPrefix(entries[n-1].Path, posts+"/"), 1, true)
+		a.MorePosts = len(older) > 0
 	}
 	for _, entry := range entries {
 		a.Posts = append(a.Posts, newPost(did, entry))

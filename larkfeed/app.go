@@ -13,6 +13,7 @@ package larkfeed
 
 import (
 	"context"
+	"iter"
 
 	"github.com/larkfeed/atmirror"
 )
@@ -26,13 +27,20 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{listsReactions: true}, ActiveOnly: true, Previous: &version1}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 3, App: app{listsReactions: true, words: words}, ActiveOnly: true, Previous: &version2}
 
-// version1 counted hidden accounts too, and did not list who reacted to a post.
-// It answers while a mirror that has it builds version 2.
-var version1 = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{}}
+// A mirror that has an earlier version answers from it while it builds the present one.
+var (
+	// version2 cut words at combining marks.
+	version2 = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{listsReactions: true, words: fragments}, ActiveOnly: true, Previous: &version1}
+	// version1 also counted hidden accounts, and did not list who reacted to a post.
+	version1 = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{words: fragments}}
+)
 
-type app struct{ listsReactions bool }
+type app struct {
+	listsReactions bool
+	words          func(text string) iter.Seq[string]
+}
 
 func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
 	w := writer{app: a, batch: batch, change: change, key: make([]byte, 0, 64)}
@@ -105,7 +113,7 @@ func (w *writer) index(key []byte, delta int64) {
 
 func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 	text, _ := record.Text("text")
-	w.hashes = wordHashes(w.hashes[:0], text)
+	w.hashes = wordHashes(w.hashes[:0], w.words(text))
 	for _, hash := range w.hashes {
 		w.key = indexKey(w.key[:0], hash, rkey)
 		w.index(w.key, delta)

@@ -44,7 +44,7 @@ func TestUsualKeysAreShort(t *testing.T) {
 func TestWords(t *testing.T) {
 	const text = "Don't ÉCOUTE the lark_2, #Dawn #dawn #1 a#b 東京"
 	require.Equal(t, []string{"don", "t", "écoute", "the", "lark", "2", "dawn", "dawn", "1", "a", "b", "東京"}, slices.Collect(words(text)))
-	require.Len(t, wordHashes(nil, text), 11)
+	require.Len(t, wordHashes(nil, words(text)), 11)
 	require.Equal(t, []string{"dawn"}, hashtags(text))
 	require.True(t, hasAll(text, distinctWords("LARK, écoute")))
 	require.False(t, hasAll(text, distinctWords("lark lar")))

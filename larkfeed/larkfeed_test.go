@@ -127,7 +127,7 @@ func TestAnswersAreExactAfterDeletesAndTakedowns(t *testing.T) {
 			worded += len(mirrortest.JSON[results](m, "/larkfeed/search?limit=1000&q="+url.QueryEscape(tag[1:])).Posts) - len(uris)
 		}
 		t.Log(worded, "posts have a tag's word without the tag")
-		q := query{distinctWords("#sky_blue day"), hashtags("#sky_blue day")}
+		q := query{words: distinctWords("#sky_blue day"), tags: hashtags("#sky_blue day")}
 		for text, want := range map[string]bool{"Day\u3000#Sky_Blue!": true, "day sky blue": false, "#sky #blue day": false, "day a#sky_blue": false, "#sky_blue": false} {
 			require.Equal(t, want, q.matches(text), text)
 		}

@@ -56,7 +56,7 @@ func TestPage(t *testing.T) {
 	require.Empty(t, b.Console())
 }
 
-// openWith opens the page, with fixed replies in place of the node's for some paths.
+// openWith opens the page, with fixed replies or handlers in place of the node's for some paths.
 func openWith(t *testing.T, replies map[string]any) *testenv.Browser {
 	b := testenv.StartBrowser(t)
 	m := start(t, mirrortest.Small(1, 0))
@@ -65,7 +65,11 @@ func openWith(t *testing.T, replies map[string]any) *testenv.Browser {
 	mux := http.NewServeMux()
 	mux.Handle("/", httputil.NewSingleHostReverseProxy(node))
 	for path, reply := range replies {
-		mux.Handle(path, httpjson.Handler(func(*http.Request) (any, error) { return reply, nil }))
+		handler, ok := reply.(httpjson.Handler)
+		if !ok {
+			handler = func(*http.Request) (any, error) { return reply, nil }
+		}
+		mux.Handle(path, handler)
 	}
 	proxy := httptest.NewServer(mux)
 	t.Cleanup(proxy.Close)

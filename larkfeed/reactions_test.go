@@ -102,7 +102,7 @@ func TestAPageOfLargeRepliesEndsEarly(t *testing.T) {
 
 func TestAnUpgradeListsEarlierReactions(t *testing.T) {
 	t.Parallel()
-	m := apptest.Start(t, withApp(*Config.Previous))
+	m := apptest.Start(t, withApp(version1))
 	uri := postURI(apptest.DID("unknown"), someTID)
 	like := m.Account("bob").Create(likes, about(uri))
 	var refusal httpjson.Error
@@ -111,6 +111,16 @@ func TestAnUpgradeListsEarlierReactions(t *testing.T) {
 
 	m.Restart(withApp(Config))
 	require.Equal(t, []string{like}, reactionsTo(t, m, uri, ""))
+}
+
+func TestAnAccountSaysWhetherItHasOlderPosts(t *testing.T) {
+	t.Parallel()
+	m := apptest.Start(t, withApp(Config))
+	bob := m.Account("bob")
+	for i := range accountPosts + 1 {
+		bob.Create(posts, `{"text": "again"}`)
+		require.Equal(t, i == accountPosts, get[account](t, m, "/larkfeed/accounts/"+apptest.DID("bob"), nil).MorePosts)
+	}
 }
 
 func TestAMirrorWithoutPostsListsLikes(t *testing.T) {

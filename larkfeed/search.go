@@ -2,6 +2,7 @@ package larkfeed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"net/http"
@@ -34,7 +35,11 @@ type results struct {
 }
 
 // query is the words that a post must hold, and those of them that must be its hashtags.
-type query struct{ words, tags []string }
+type query struct {
+	words, tags []string
+	// indexed is what such a post is indexed under.
+	indexed []string
+}
 
 func (q query) matches(text string) bool {
 	if !hasAll(text, q.words) {
@@ -50,7 +55,7 @@ func (q query) matches(text string) bool {
 // that match. A cursor is that word's number and a place in its index.
 func (s service) search(r *http.Request) (any, error) {
 	text := r.URL.Query().Get("q")
-	q := query{distinctWords(text), hashtags(text)}
+	q := query{words: distinctWords(text), tags: hashtags(text)}
 	if len(q.words) == 0 || len(q.words) > maxQueryWords {
 		return nil, httpjson.BadRequest("q must hold from 1 to %d words", maxQueryWords)
 	}
@@ -58,22 +63,40 @@ func (s service) search(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if q.indexed, err = s.indexedAs(r.Context(), text); err != nil {
+		return nil, err
+	}
 	cursor, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
-	if err != nil || len(cursor) > 0 && int(cursor[0]) >= len(q.words) {
+	if err != nil || len(cursor) > 0 && int(cursor[0]) >= len(q.indexed) {
 		return nil, httpjson.BadRequest("the cursor does not belong to this query")
 	}
 	if len(cursor) == 0 {
-		rarest, err := s.rarest(r.Context(), q.words)
+		rarest, err := s.rarest(r.Context(), q.indexed)
 		if err != nil {
 			return nil, err
 		}
 		cursor = []byte{byte(rarest)}
 	}
 	found, err := s.walk(r.Context(), q, int(cursor[0]), cursor[1:], limit)
+	if err != nil {
+		return nil, err
+	}
+	if now, err := s.indexedAs(r.Context(), text); err != nil || !slices.Equal(now, q.indexed) {
+		return nil, cmp.Or(err, atmirror.ErrLoading) // An upgrade has just replaced the index.
+	}
 	if !r.URL.Query().Has("start") {
 		found.Start = ""
 	}
-	return found, err
+	return found, nil
+}
+
+// indexedAs returns a query's words as the version that answers has them.
+func (s service) indexedAs(ctx context.Context, text string) ([]string, error) {
+	version, err := s.reader.Version(ctx)
+	if version < wholeWordsSince {
+		return first(distinct(fragments(text)), maxQueryWords), err
+	}
+	return distinctWords(text), err
 }
 
 func encodeCursor(word int, after []byte) string {
@@ -83,10 +106,10 @@ func encodeCursor(word int, after []byte) string {
 func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
 	found := results{Posts: []*post{}}
 	held, read, full := 0, 0, false // the first two are bytes of text
-	others := slices.Delete(slices.Clone(q.words), word, word+1)
+	others := slices.Delete(slices.Clone(q.indexed), word, word+1)
 	// Start with what one word needs, and widen if too many posts are discarded.
 	for step, tried := limit, 0; !full && tried < maxCandidates; step, tried = min(4*step, maxResults), tried+step {
-		entries, next, err := s.newest(ctx, q.words[word], others, after, step)
+		entries, next, err := s.newest(ctx, q.indexed[word], others, after, step)
 		if err != nil {
 			return results{}, err
 		}

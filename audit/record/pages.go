@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 )
 
 const (
@@ -61,8 +61,10 @@ func (r *recorder) listRecords(ctx context.Context, node int, q *Read) error {
 	return nil
 }
 
+var wordPattern = regexp.MustCompile(`[\pL\p{Nd}][\pL\pM\p{Nd}]*`)
+
 func words(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	return wordPattern.FindAllString(strings.ToLower(text), -1)
 }
 
 // search asks for the newest post that has a post's words, and records whether that is the post, if the answer tells.

@@ -7,7 +7,7 @@ import { api, button, byID, el, fill, keepFresh, keyed, link, meter, number, onS
  * @typedef {{likes: number, reposts: number}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
  * @typedef {{top: Post[], latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
- * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts?: Post[]}} Account
+ * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts?: Post[], morePosts?: boolean}} Account
  */
 
 const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
@@ -50,7 +50,7 @@ function avatar(did) {
  * @returns {Child[]}
  */
 function richText(text, marked) {
-  return text.slice(0, 3000).split(/((?<!\S)#[\p{Nd}_]*\p{L}[\p{L}\p{Nd}_]*|[\p{L}\p{Nd}]+)/u).map((piece, i) => {
+  return text.slice(0, 3000).split(/((?<!\S)#(?:[\p{Nd}_]\p{M}*)*\p{L}[\p{L}\p{M}\p{Nd}_]*|[\p{L}\p{Nd}][\p{L}\p{M}\p{Nd}]*)/u).map((piece, i) => {
     const shownAs = marked.includes(piece.replace("#", "").toLowerCase()) ? el("mark", piece) : piece;
     return i % 2 && piece.startsWith("#") ? link(place("q", piece), shownAs) : shownAs;
   });
@@ -145,9 +145,11 @@ async function fetchList(path, params, field, at) {
  * @returns {Child}
  */
 function moreButton(at, listed, cursor) {
-  return Boolean(cursor) && listed === at.shown && at.shown < maxResults && el("div.more", button("Show more", () => {
+  if (!cursor || !listed) return false;
+  if (listed < at.shown || at.shown >= maxResults) return el("div.more", note(`The list stops after the newest ${number(listed)}. There may be more.`));
+  return el("div.more", button("Show more", () => {
     visit = { ...at, shown: at.shown + pageSize };
-    showView();
+    showSoon();
   }));
 }
 
@@ -163,7 +165,7 @@ async function searchView(q, at) {
   return [
     el("h2", `Posts with “${q}”`),
     found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
-    ...(await postList(found.posts, empty, q.toLowerCase().match(/[\p{L}\p{Nd}]+/gu) ?? [])),
+    ...(await postList(found.posts, empty, q.toLowerCase().match(/[\p{L}\p{Nd}][\p{L}\p{M}\p{Nd}]*/gu) ?? [])),
     moreButton(at, found.posts.length, found.cursor),
   ];
 }
@@ -204,7 +206,8 @@ async function accountView(did) {
     el("p.muted", el("span.mono", did), a.handle && ` · claims @${a.handle}`),
     el("p.text", a.description),
     el("div.reactions.muted", tally("followers", a.followers), tally("records", a.records), link(`/status/${place("repo", did)}`, "Sync state"))));
-  return [profile, ...(await postList(a.posts ?? [], a.posts ? "No posts." : "This mirror keeps no posts."))];
+  const more = a.morePosts && el("div.more", note(`The list stops after the newest ${number(a.posts?.length ?? 0)} posts.`));
+  return [profile, ...(await postList(a.posts ?? [], a.posts ? "No posts." : "This mirror keeps no posts.")), more];
 }
 
 /**
@@ -230,7 +233,7 @@ function savePlace() {
 /**
  * Shows what the address names. What is on show stays through an outage, and the page fades.
  * @param {Promise<FrontPage>} [front] if it has been asked for already
- * @returns {Promise<void>}
+ * @returns {Promise<void>} fails if there was no answer
  */
 async function showView(front) {
   const mine = visit;
@@ -243,7 +246,10 @@ async function showView(front) {
     : post ? reactionsView(post, at.get("kind") ?? "", mine)
     : (front ?? api("/larkfeed/top")).then((top) => frontView(top, at.has("latest")));
   const children = await unlessLate(view, () => say("No answer yet. Still trying."))
-    .catch((error) => say(error.refused ? error.message : `No answer: ${error.message}. Still trying.`, error.refused));
+    .catch((error) => {
+      say(error.refused ? error.message : `No answer: ${error.message}. Still trying.`, error.refused);
+      if (!error.refused && mine === visit) throw error;
+    });
   if (!children || mine !== visit) return;
   fill("view", ...children);
   if (!arrived) scrollTo(0, mine.y);
@@ -251,10 +257,32 @@ async function showView(front) {
   savePlace();
 }
 
-/** @returns {Promise<void>} */
+/**
+ * Shows the view between refreshes. The next one meets a failure again, and fades the page.
+ * @returns {void}
+ */
+function showSoon() {
+  showView().catch(() => {});
+}
+
+/**
+ * Says what the counts are of.
+ * @returns {Promise<string | void>} why the page is not live, if it is not
+ */
+async function showFreshness() {
+  /** @type {{known: number, unloaded: number, live: boolean}} */
+  const { known, unloaded, live } = await api("/larkfeed/freshness");
+  const loading = !known || unloaded > known / 100;
+  fill("exactness", loading ? `The mirror is still loading: these counts are of ${number(known - unloaded)} of the ${number(known)} accounts that it knows of.`
+    : "Every count is exact, and comes from records whose signatures the mirror has checked.");
+  return loading ? "still loading" : live ? undefined : "not live";
+}
+
+/** @returns {Promise<string | void>} */
 async function refresh() {
   const front = api("/larkfeed/top");
-  await Promise.all([showView(front), front.then(showSidebar)]);
+  const [notLive] = await Promise.all([showFreshness(), showView(front), front.then(showSidebar)]);
+  return notLive;
 }
 
 /** @returns {void} */
@@ -268,12 +296,12 @@ function arrive() {
 
 onSearch((text) => {
   const repo = repoOf(text);
-  if (repo && text.includes(`/${totals.posts}/`)) return reactionsPlace(text);
+  if (repo && text.includes(`/${totals.posts}/`)) return reactionsPlace(text.replace(/\/*([?#].*)?$/, ""));
   return repo ? place("account", repo) : text && place("q", text);
 });
 onhashchange = () => {
   arrive();
-  showView();
+  showSoon();
 };
 history.scrollRestoration = "manual";
 for (const event of ["scrollend", "click", "submit", "beforeunload"]) addEventListener(event, savePlace, { capture: true });

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"unicode"
 
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -34,8 +34,10 @@ type search struct {
 
 func (s *search) String() string { return strings.Join(s.words, " ") }
 
+var wordPattern = regexp.MustCompile(`[\pL\p{Nd}][\pL\pM\p{Nd}]*`)
+
 func words(text []byte) []string {
-	return strings.FieldsFunc(strings.ToLower(string(text)), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	return wordPattern.FindAllString(strings.ToLower(string(text)), -1)
 }
 
 // searches takes words from posts that were there at the start, favouring those deleted or hidden since.

@@ -1,0 +1,75 @@
+//go:build interop
+
+package larkfeed
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+)
+
+func shows(id, text string) string {
+	return fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text)
+}
+
+func TestPageSaysWhenItIsLoadingOrNotLive(t *testing.T) {
+	m := start(t, mirrortest.Small(1, time.Second))
+	require.Equal(t, atmirror.Freshness{Known: 40}, mirrortest.JSON[atmirror.Freshness](m, "/larkfeed/freshness"))
+	require.NoError(t, m.Net.Play(t.Context()))
+	require.True(t, mirrortest.JSON[atmirror.Freshness](m, "/larkfeed/freshness").Live)
+
+	var freshness atomic.Pointer[atmirror.Freshness]
+	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 5000, Live: true})
+	b := openWith(t, map[string]any{"/larkfeed/freshness": httpjson.Handler(func(*http.Request) (any, error) { return freshness.Load(), nil })})
+	b.Await(shows("live", "still loading") + " && " + shows("exactness", "1,000 of the 6,000"))
+	freshness.Store(&atmirror.Freshness{Known: 6000})
+	b.Await(shows("live", "not live") + " && " + shows("exactness", "exact"))
+	freshness.Store(&atmirror.Freshness{Known: 6000, Live: true})
+	b.Await(shows("live", "● live"))
+}
+
+func TestPageFadesWhenOnlyItsViewFails(t *testing.T) {
+	var down atomic.Bool
+	b := openWith(t, map[string]any{"/larkfeed/search": httpjson.Handler(func(*http.Request) (any, error) {
+		if down.Load() {
+			return nil, atmirror.ErrLoading
+		}
+		return results{Posts: []*post{{URI: postURI(alice, someTID), Text: "#हिन्दी #होली"}}}, nil
+	})})
+	b.Enter("#query", "word")
+	b.Await("document.querySelector('.post')")
+	require.Equal(t, "#हिन्दी,#होली", b.Eval("[...document.querySelectorAll('.post .text a')].map(a => a.innerText).join()"))
+	down.Store(true)
+	b.Await("document.body.classList.contains('stale')")
+}
+
+func TestPageSaysWhereItsListsStop(t *testing.T) {
+	p := &post{URI: postURI(alice, someTID), Text: "hello"}
+	many := reactionPage{Post: p, Totals: map[string]int64{"like": 2228}, Cursor: "more"}
+	for i := range maxResults {
+		many.Reactions = append(many.Reactions, reaction{Kind: "like", DID: alice, URI: fmt.Sprintf("at://%s/%s/%d", alice, likes, i)})
+	}
+	b := openWith(t, map[string]any{
+		"/larkfeed/accounts/": account{DID: alice, Posts: []*post{p}, MorePosts: true},
+		"/larkfeed/reactions": httpjson.Handler(func(r *http.Request) (any, error) {
+			if r.FormValue("post") != p.URI {
+				return reactionPage{Reactions: []reaction{}}, nil
+			}
+			return many, nil
+		}),
+	})
+	b.Enter("#query", alice)
+	b.Await(shows("view", "stops after the newest 1 "))
+	b.Enter("#query", p.URI+"/")
+	b.Await(shows("view", "hello") + " && " + shows("view", "Likes 2,228"))
+	b.Eval(`history.replaceState({shown: 1000}, ""); dispatchEvent(new HashChangeEvent("hashchange")); ""`)
+	b.Await(shows("view", "stops after the newest 1,000"))
+}

@@ -1,0 +1,36 @@
+package larkfeed
+
+import (
+	"net/url"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/apptest"
+)
+
+func TestAWordKeepsItsCombiningMarks(t *testing.T) {
+	const text = "#हिन्दी, #தமிழ் สวัสดี cafe\u0301 ❤\ufe0flove #\ufe0f\u20e3one"
+	require.Equal(t, []string{"हिन्दी", "தமிழ்", "สวัสดี", "cafe\u0301", "love", "one"}, slices.Collect(words(text)))
+	require.Equal(t, []string{"हिन्दी", "தமிழ்"}, hashtags(text))
+}
+
+func TestSearchTellsWordsApartByTheirMarksBeforeAndAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	m := apptest.Start(t, withApp(version2))
+	bob := m.Account("bob")
+	hindi, holi := bob.Create(posts, `{"text": "#हिन्दी"}`), bob.Create(posts, `{"text": "#होली"}`)
+	check := func() {
+		for q, want := range map[string][]string{"#हिन्दी": {hindi}, "होली": {holi}, "#ह": nil} {
+			var got []string
+			for _, p := range get[results](t, m, "/larkfeed/search", url.Values{"q": {q}}).Posts {
+				got = append(got, p.URI)
+			}
+			require.Equal(t, want, got, q)
+		}
+	}
+	check()
+	m.Restart(withApp(Config))
+	check()
+}
