@@ -134,7 +134,8 @@ func (m *Mux) checkPublic(a Access) error {
 	for _, p := range a.Public {
 		for _, pattern := range m.own {
 			route := pattern[strings.Index(pattern, "/"):]
-			if p != "/" && under(p, route) && pattern != sharedFiles && !publishable(pattern) {
+			stem, _, wild := strings.Cut(route, "{")
+			if p != "/" && (under(p, route) || wild && stem != "/" && under(stem, p)) && pattern != sharedFiles && !publishable(pattern) {
 				return fmt.Errorf("%s cannot be public: only the protocol's reads under %s, %s and an app's can. For watching, use the read password", route, protocolPath, jetstream.Path)
 			}
 		}

@@ -144,6 +144,7 @@ func TestAccessThatCannotWorkIsRefused(t *testing.T) {
 		"like /xrpc/":               {Password: "root", Public: []string{"xrpc"}},
 		"no wildcard":               {Password: "root", Public: []string{"/xrpc/*"}},
 		"/metrics cannot be public": {Password: "root", Public: []string{"/metrics"}},
+		"/v1/feed/{name} cannot":    {Password: "root", Public: []string{"/v1/feed/x"}},
 	} {
 		cfg.Dir, cfg.Listen, cfg.Shards, cfg.Relays, cfg.PLC = t.TempDir(), "127.0.0.1:0", 1, []string{empty.URL}, empty.URL
 		cfg.Logger = slog.New(slog.DiscardHandler)
