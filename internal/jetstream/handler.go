@@ -124,6 +124,7 @@ type session struct {
 
 // readUpdates hands run the first filter and each that replaces it. It returns why it stopped.
 func (s *session) readUpdates(ctx context.Context, req request) error {
+	defer feed.AnswerPings(s.conn)()
 	endLast := func() {} // The last one ends with ctx.
 	replace := func(f filter) {
 		endLast()

@@ -150,20 +150,7 @@ func (c *connection) sendBatch(ctx context.Context, events *attachment, batch []
 func (c *connection) readAcks() error {
 	defer close(c.acks)
 	defer c.hungUp.Store(true)
-	pings := make(chan string, 1)
-	defer close(pings)
-	go func() {
-		for ping := range pings {
-			_ = c.conn.WriteControl(websocket.PongMessage, []byte(ping), time.Time{}) // The next read fails too.
-		}
-	}()
-	c.conn.SetPingHandler(func(ping string) error {
-		select {
-		case pings <- ping:
-		default:
-		}
-		return nil
-	})
+	defer feed.AnswerPings(c.conn)()
 	c.conn.SetReadLimit(maxAckBytes)
 	var msg bytes.Buffer
 	for {
