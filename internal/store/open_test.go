@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // image is a closed store's files, by name.
@@ -231,4 +234,26 @@ func TestABadSectorIsDamage(t *testing.T) {
 		require.True(t, reported.Load())
 		require.NoError(t, db.Close())
 	}
+}
+
+func TestATableIsCompactedOnceNothingNeedsItsDamagedBlock(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		o := image{}.mount(t)
+		db, err := Open(o)
+		require.NoError(t, err)
+		const rows = 5000
+		noise, value := rand.NewChaCha8([32]byte{}), make([]byte, 100)
+		for i := range rows {
+			_, _ = noise.Read(value)
+			require.NoError(t, db.Set(imageKey(i), value, pebble.NoSync))
+		}
+		require.NoError(t, errors.Join(db.Flush(), db.Close()))
+		d := imageOf(t, o)
+		db, err = Open(d.flipped(d.last(".sst"), len(d[d.last(".sst")])/2).mount(t))
+		require.NoError(t, err)
+		defer db.Close()
+		require.NoError(t, db.DeleteRange(imageKey(rows/4), imageKey(rows*3/4), pebble.NoSync)) // as a repair does
+		require.NoError(t, db.Compact(t.Context(), imageKey(0), imageKey(rows), false))
+	})
 }

@@ -31,6 +31,10 @@ type bucket struct {
 	// what the cluster has spent, so the stated limit is kept by even and tally.
 	byAddress bool
 	even      even
+	// sliding has the same effect, and follows from overruns in windows running.
+	sliding   bool
+	overruns  int
+	overrunAt Time
 
 	served    Time // when the latest request to be served was granted
 	refusedAt Time // when the latest unexplained refusal was heard
@@ -77,7 +81,7 @@ func (b *bucket) ready(now Time, outstanding, overdue int, urgent bool) Time {
 	return b.pace.ready(now)
 }
 
-func (b *bucket) evenly() bool { return b.byAddress && b.ledger.limit > 0 }
+func (b *bucket) evenly() bool { return (b.byAddress || b.sliding) && b.ledger.limit > 0 }
 
 func (b *bucket) take(now Time) {
 	b.ledger.take(now)
@@ -127,6 +131,7 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 	}
 	switch {
 	case r.Outcome == Refused && explained:
+		b.noteOverrun(now)
 		b.paused = max(b.paused, replied+firstBackoff)
 	case r.Outcome == Refused:
 		if b.refused(now, granted); b.shut != nil {
@@ -137,6 +142,19 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 		return b.succeeded(now, r, granted)
 	}
 	return nil
+}
+
+// noteOverrun takes a refusal that the ledger should have foreseen. If that keeps happening, the host's window
+// does not renew all at once, as a sliding one does not, and only even spacing suits it.
+func (b *bucket) noteOverrun(now Time) {
+	switch since := now - b.overrunAt; {
+	case since < b.ledger.window/2:
+		return
+	case since > 3*b.ledger.window:
+		b.overruns = 0
+	}
+	b.overrunAt, b.overruns = now, b.overruns+1
+	b.sliding = b.sliding || b.overruns >= 3
 }
 
 func (b *bucket) refused(now, granted Time) {

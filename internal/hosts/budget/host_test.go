@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ type limiter struct {
 	window    time.Duration
 	aligned   bool    // windows start on the clock, not at a first request
 	bucket    bool    // a token bucket that holds limit
+	sliding   bool    // a window that ends now
 	advertise float64 // the limit claimed, as a multiple
 	bare      bool    // no RateLimit headers
 	refusal   Outcome // if not Refused
@@ -29,6 +31,7 @@ type limiter struct {
 	used   int
 	tokens float64
 	filled Time
+	log    []Time
 }
 
 var hostEpoch = time.Unix(1_800_000_000, 370_000_000)
@@ -37,7 +40,13 @@ func (l *limiter) serve(now Time) (Outcome, Headers) {
 	if l.limit == 0 {
 		return Succeeded, Headers{}
 	}
-	if l.bucket {
+	if l.sliding {
+		l.log = slices.DeleteFunc(l.log, func(at Time) bool { return now-at >= l.window })
+		if l.used = len(l.log); l.used < l.limit {
+			l.log = append(l.log, now)
+		}
+		l.end = l.log[0] + l.window
+	} else if l.bucket {
 		rate := float64(l.limit) / l.window.Seconds()
 		l.tokens = max(0, l.tokens-rate*(now-l.filled).Seconds())
 		l.filled, l.used, l.end = now, int(l.tokens+0.999), now+seconds(l.tokens/rate)

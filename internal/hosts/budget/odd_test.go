@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestALimiterThatRefusesWith503IsKeptTo(t *testing.T) {
@@ -29,4 +31,24 @@ func TestAHostThatFailsAtRandomKeepsItsPace(t *testing.T) {
 		w.run(10 * time.Minute)
 		assert.Greater(t, w.sent, 600*35, "four jobs could send 60 a second")
 	}
+}
+
+func keepToSlidingWindow(t *testing.T, window time.Duration) {
+	for seed := range uint64(4) {
+		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: {limit: 20 * int(window.Seconds()), window: window, sliding: true}})
+		w.run(10 * window)
+		w.failOver()
+		w.run(10 * time.Minute)
+		assert.Less(t, w.refused, w.sent/200)
+		assert.Greater(t, w.ok, 600*20*9/10)
+	}
+}
+
+func TestASlidingWindowIsKeptTo(t *testing.T) {
+	keepToSlidingWindow(t, 10*time.Second)
+	keepToSlidingWindow(t, time.Minute)
+}
+
+func TestAShortSlidingWindowIsKeptTo(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) { keepToSlidingWindow(t, 3*time.Second) })
 }

@@ -35,7 +35,7 @@ func (h *Host) Save(now Time) Saved {
 	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window}
 	for r := range h.buckets {
 		b, out := &h.buckets[r], &s.Buckets[r]
-		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
+		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress || b.sliding}
 		switch {
 		case b.pace.ceiling > 0:
 			out.Rate = roundDown(b.pace.rate, 1.05)
