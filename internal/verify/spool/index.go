@@ -1,6 +1,9 @@
 package spool
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // slot is one index entry: 29 bits of the CID's hash, a mark, and the block's address plus one.
 // Zero is a free slot. The CID itself is kept only beside the block, which is what makes the
@@ -30,6 +33,9 @@ type index struct {
 	count int
 
 	charged int64 // to the budget that all indexes share
+	// When count last reached a multiple of briskBlocks, and the one before.
+	stepCount          int
+	stepAt, stepBefore time.Time
 }
 
 func (x *index) home(s slot) uint64 { return uint64(s) >> (64 - x.bits) }
@@ -46,8 +52,8 @@ func (x *index) at(i uint64) *slot {
 
 // reserve makes room for one more slot. It moves the others.
 func (x *index) reserve() error {
-	if 5*(x.count+1) <= 4<<x.bits {
-		return nil
+	if err := x.keepUp(); err != nil || 5*(x.count+1) <= 4<<x.bits {
+		return err
 	} else if err := x.charge(16 << x.bits); err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -29,6 +31,33 @@ func TestLargeIndexesShareABudget(t *testing.T) {
 	require.Greater(t, second.Len(), 100_000)
 	require.NoError(t, first.Close())
 	require.NoError(t, fill(&second))
+}
+
+func TestATricklingDownloadGivesUpRoomThatAnotherWants(t *testing.T) {
+	defer func(size int64) { indexes.Size = size; wantedAt.Store(nil) }(indexes.Size)
+	indexes.Size = 3 << 20
+	wantedAt.Store(nil)
+	synctest.Test(t, func(t *testing.T) {
+		put := func(s *Set, blocks int) (err error) {
+			for ; blocks > 0 && err == nil; blocks-- {
+				data := binary.BigEndian.AppendUint32(nil, uint32(s.Len()))
+				err = s.Put(car.Block{CID: new(atp.SumCID(atp.CodecCBOR, data)), Data: data})
+			}
+			return err
+		}
+		slow, brisk := New(vfs.NewMem(), "", 1<<30, MaxBytes), New(vfs.NewMem(), "", 1<<30, MaxBytes)
+		defer slow.Close()
+		defer brisk.Close()
+		require.NoError(t, put(&slow, 150_000))
+		time.Sleep(time.Hour)
+		require.NoError(t, put(&slow, 1), "nobody else wants the room")
+
+		require.ErrorIs(t, put(&brisk, 150_000), ErrNoRoom)
+		require.NoError(t, brisk.Close())
+		require.ErrorIs(t, put(&slow, 1), ErrNoRoom)
+		require.NoError(t, slow.Close())
+		require.NoError(t, put(&brisk, 150_000))
+	})
 }
 
 func TestALargeExportLeavesTheLastOfTheDiskToTheStore(t *testing.T) {
