@@ -140,8 +140,8 @@ func (w *world) sums(keys ...string) []int64 {
 const notes = "app.test.note"
 
 // The owner hangs the whole held tree under a new root that creates one of its
-// paths again. The proof holds, since it never looks inside.
-func TestAnIllegalTreeCausesNoRebuildAndNoLoop(t *testing.T) {
+// paths again. Undoing that gives the held root.
+func TestAnIllegalTreeIsNeverAppliedAndCausesNoLoop(t *testing.T) {
 	var paths []string
 	for i := range 50 {
 		paths = append(paths, fmt.Sprintf("%s/%d", notes, i))
@@ -163,8 +163,9 @@ func TestAnIllegalTreeCausesNoRebuildAndNoLoop(t *testing.T) {
 	export = append(car.AppendHeader(nil, c.CID), export[len(car.AppendHeader(nil, c.CID)):]...)
 	o.publish(&verifytest.Commit{Commit: c, Since: held.Rev, PrevData: held.Data, Blocks: blocks, Ops: []atp.Op{{Action: atp.Create, Path: twice, CID: record}}}, export)
 
-	info := w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "a resync takes the host's") })
-	require.Equal(t, query.StateDamaged, info.State)
+	info := w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "malformed") })
+	require.Equal(t, held.Rev, info.Rev)
+	require.Equal(t, []int64{50}, w.sums(notes))
 	for _, node := range nodes {
 		node.awaitPass()
 		node.awaitPass()

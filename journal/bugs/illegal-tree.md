@@ -24,4 +24,5 @@ indigo's tree (6,000 random commits). A host that sends only changed nodes had 0
 is a fetch, under the backoff for lax hosts. Copies that took such a commit earlier stay `damaged`, as the scrub finds them.
 
 **Tests.** `mst.TestOnlyTheLegalTreeUndoesToTheHeldRoot` misplaces keys, skips layers and withholds each node in turn; it failed at seed 52.
-`mst.TestIndigosProofsSuffice` guards the cost.
+`mst.TestIndigosProofsSuffice` guards the cost. An older test of the engine built this very commit, and demanded only that the damage caused no rebuild. As
+`TestAnIllegalTreeIsNeverAppliedAndCausesNoLoop` it now demands that the repo stays at its revision.
