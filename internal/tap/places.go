@@ -7,6 +7,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
+// maxPlaces bounds what one event without an ack makes a shard remember. Fewer places only mean more repeats after a restart.
+const maxPlaces = 1 << 12
+
 // places is the positions between changes that one shard's reader has passed, and that are not yet acked.
 type places struct {
 	mu   sync.Mutex
@@ -21,6 +24,12 @@ func (ps *places) add(p changelog.Position) {
 	defer ps.mu.Unlock()
 	if n := len(ps.list); n > 0 && slotAfter(ps.list[n-1]) == slotAfter(p) {
 		ps.list = ps.list[:n-1]
+	}
+	if len(ps.list) == maxPlaces {
+		for i := range maxPlaces / 2 {
+			ps.list[i] = ps.list[2*i]
+		}
+		ps.list = ps.list[:maxPlaces/2]
 	}
 	ps.list = append(ps.list, p)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
@@ -187,6 +188,31 @@ func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
 	require.Equal(t, held, r.drain()[0].ID)
 	acked, _ = r.queue.sweep(r.now)
 	require.Equal(t, r.ends, acked)
+}
+
+func TestAnEventWithoutAnAckCostsNoMoreMemoryAsItsShardGoesOn(t *testing.T) {
+	var ps places
+	const last = 10 * maxPlaces
+	for slot := range uint64(last) {
+		ps.add(changelog.Position{Log: 1, Slot: slot + 1})
+		require.LessOrEqual(t, len(ps.list), maxPlaces)
+	}
+	require.EqualValues(t, 1, ps.before(1).Slot)
+	require.LessOrEqual(t, ps.before(last/2).Slot, uint64(last/2))
+	require.EqualValues(t, last, ps.before(last).Slot)
+}
+
+// A shard's events wait in one bounded window, which a repo can fill behind an event that the app never acks.
+func TestARepoThatIsNeverAckedLeavesRoomForTheOthers(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		r := newRig(t, 64)
+		for rev := range atp.Rev(10) {
+			r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: rev + 1, Rev: rev + 2}, put(t, atp.Update, "a.b.c/d", map[string]any{"text": strings.Repeat("x", 500_000)}))
+		}
+		r.read(0, 1<<30)
+		require.Len(t, r.take(r.client), 1)
+		require.True(t, r.queue.hasRoomLocked(&r.queue.windows[0]), "the shard is read no further")
+	})
 }
 
 func TestReadingStopsAheadOfTheClients(t *testing.T) {

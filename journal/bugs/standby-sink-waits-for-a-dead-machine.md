@@ -8,4 +8,4 @@
 
 **Cost.** PostgreSQL 12 or later. A server that takes no byte of a `COPY` for 25 s, as behind a lock, also makes the sink roll back and try again.
 
-**Test.** `TestBothEndsGiveUpOnDataThatIsNotAcknowledged` reads the option from both sockets. The deaths themselves need network namespaces, and were staged by script.
+**Test.** `TestBothEndsGiveUpOnDataThatIsNotAcknowledged` reads the option from both sockets. The deaths themselves need network namespaces, and were staged by script. With the database's packets dropped under traffic, the sink notices after 26 s; before, it had not after 62 s.
