@@ -126,6 +126,10 @@ func (e *Entry) plain() bool {
 	return e.form == formChange && e.part.Kind == app.Commit && e.before.Hidden == 0 && e.run == 0 && !e.returned
 }
 
+func (e *Entry) changesRecords() bool {
+	return e.part.Kind != app.Status && e.part.Kind != app.Identity
+}
+
 // ops yields the entry's ops, at least those from a path on.
 func (e *Entry) ops(v store.View, from string) opSeq {
 	if e.run == 0 {

@@ -56,7 +56,7 @@ func (r *reader) scan(load store.Load, at uint64) error {
 		return nil
 	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads) && !r.Next.Recheck.replaces(load.DID):
 		return r.retell(p, at)
-	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number:
+	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
 	}
 	return r.givePast(p, load.Number, at, stale != 0 || r.Next.Doubt != 0)
@@ -82,9 +82,8 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	}
 	// A mark here is what an earlier reading decided, which the consumer's later positions rely on.
 	decided := mark.Withheld && mark.At == at
-	switch underWay := r.Page.Path != ""; {
-	case p.readable && !decided, p.untold && underWay:
-		p.head.Active, p.head.Status = true, ""
+	switch {
+	case p.readable && !decided:
 		if err := r.send(p.head, at, r.records(p), fromCopy); err != nil {
 			return fmt.Errorf("%s: %w", p.head.DID, err)
 		}
@@ -92,8 +91,10 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 			r.Marks = append(r.Marks, store.Mark{Load: load, At: at})
 		}
 		return nil
-	case underWay:
+	case r.Page.Path != "":
 		return ErrInterrupted
+	case p.lost && !decided:
+		r.Marks = append(r.Marks, store.Mark{Load: load, At: at, Withheld: true, MaybeSent: mark.MaybeSent || r.Connection.Opened > at})
 	case !mark.Withheld && !r.neverShown(p.place):
 		r.Marks = append(r.Marks, store.Mark{Load: load, At: at, Withheld: true})
 	}

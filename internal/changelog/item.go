@@ -74,6 +74,8 @@ type Part struct {
 	HasOps bool
 
 	ops []byte
+	// returns is set if the change shows an account that may have been told as hidden or purged. No filter leaves it out.
+	returns bool
 }
 
 // KindName returns the kind as the feed spells it.

@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// OldestErasures returns the oldest erasure that is left of each of some repos. A later one would remove its purge.
+// OldestErasures returns the oldest erasure that is left of each of some repos.
 func OldestErasures(v store.View, dids map[string]bool) (found []store.Erasure, err error) {
 	dids = maps.Clone(dids)
 	all, err := v.Erasures(math.MaxUint64, math.MaxInt)

@@ -17,10 +17,10 @@ import (
 type past struct {
 	head  Part
 	place actor.InLog
-	// readable is false if it was hidden or purged then, or if its records are out of reach now.
+	// readable is false if it was hidden or purged then, or if it is lost.
 	readable bool
-	// untold is set if it is readable but for a status that the log has yet to tell of.
-	untold bool
+	// lost is set if it may have been readable then, but damage or an erasure has put its records out of reach.
+	lost bool
 
 	// Its records are those of the copy, if any, with each of undos applied in turn.
 	copy  uint64
@@ -39,12 +39,12 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &past{place: s.InLog, head: Part{Kind: app.Snapshot, DID: load.DID, Rev: s.Rev, Status: s.Status, Handle: s.Handle, Host: s.Host}}
+	p := &past{place: s.InLog, head: Part{Kind: app.Snapshot, DID: load.DID, Rev: s.Rev, Status: s.Status, Handle: s.Handle, Host: s.Host, returns: load.Returned}}
 	loaded := s.Loaded() && s.InLog.Load == load.Number
 	if loaded {
 		p.copy = s.Copy
 	}
-	damaged := loaded && s.Damaged
+	damaged, erased := loaded && s.Damaged, false
 	for p.place.Last > at {
 		e, found, err := entryAt(r.view, p.place.Last)
 		if err != nil {
@@ -53,7 +53,8 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 			return nil, fmt.Errorf("%w: the change log lacks an entry of %s", store.ErrCorrupt, load.DID)
 		}
 		loaded = e.before.Load == load.Number && e.part.Since != 0 && e.form != formErased && e.form != formUnsure
-		if p.place = e.before; e.form == formErased {
+		damaged = damaged || e.form == formUnsure && e.before.Load == load.Number
+		if p.place, erased = e.before, e.form == formErased; erased {
 			p.place.Last = at // What came before is unknown, so it counts as changed.
 		}
 		if !loaded {
@@ -64,13 +65,13 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 			return nil, err
 		}
 	}
-	shown := loaded && p.place.Hidden == 0
-	p.untold = shown && !damaged && s.InLog.Last <= at && !s.Active()
-	p.readable = shown && !damaged && !p.untold
-	if p.place.Hidden != 0 {
+	if p.place.Hidden > at {
+		p.place.Hidden = 0
+	}
+	p.lost = p.place.Hidden == 0 && damaged || erased && (p.place.Hidden == 0 || p.place.Load != load.Number)
+	p.readable = p.place.Hidden == 0 && loaded && !damaged
+	if p.head.Status = ""; p.place.Hidden != 0 || !loaded && !damaged {
 		p.head.Status = cmp.Or(s.Status, actor.Deactivated) // If it is back since, the reason is lost.
-	} else if !p.untold {
-		p.head.Status = ""
 	}
 	p.head.Active = p.head.Status == ""
 	return p, nil

@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// Position is a consumer's place in one shard. The zero Position stands for its last ack.
+// Position is a consumer's place in one shard. One without a Log or an Own stands for an ack.
 type Position struct {
 	_ struct{} `cbor:",toarray"`
 	// It has the repos with load numbers up to Loads, as they were after the entry at Log.
@@ -31,9 +31,13 @@ type Position struct {
 	Own uint64
 	// Slot is the next item's. Cursors leave it out, so only a reader that acks positions itself can use it.
 	Slot uint64
+
+	// Asked says which ack it stands for: the one at that time, when a connection without a cursor
+	// began that had yet to hear from the shard. Without it, that is the last one.
+	Asked uint64
 }
 
-// IsZero reports whether p stands for the last ack.
+// IsZero reports whether p stands for an ack.
 func (p Position) IsZero() bool { return p.Log == 0 && p.Own == 0 }
 
 // After reports whether p is further on than q.
@@ -51,7 +55,7 @@ func (p Position) Append(dst []byte, base uint64) []byte {
 	}
 	fields := [positionFields]uint64{
 		before(p.Log, 1), uint64(p.Loads), before(p.Passed.Told, passedUnit), before(p.Passed.Ordered, passedUnit), uint64(p.Passed.Repos),
-		p.Doubt, p.Slot, p.Stale, uint64(p.StaleLoads), uint64(p.Recheck), uint64(p.Cluster), p.Own,
+		p.Doubt, p.Slot, p.Stale, uint64(p.StaleLoads), uint64(p.Recheck), uint64(p.Cluster), p.Own, p.Asked,
 	}
 	var present uint64
 	for i, n := range fields {
@@ -67,7 +71,7 @@ func (p Position) Append(dst []byte, base uint64) []byte {
 }
 
 const (
-	positionFields = 12
+	positionFields = 13
 	// passedUnit, a second, keeps cursors short.
 	passedUnit = 1_000_000
 )
@@ -89,7 +93,7 @@ func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) 
 	}
 	return Position{
 		Log: position(f[0], 1), Loads: uint32(f[1]), Passed: Passed{Told: position(f[2], passedUnit), Ordered: position(f[3], passedUnit), Repos: RepoGroups(f[4])},
-		Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]), Recheck: Recheck(f[9]), Cluster: uint32(f[10]), Own: f[11],
+		Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]), Recheck: Recheck(f[9]), Cluster: uint32(f[10]), Own: f[11], Asked: f[12],
 	}, d.rest, d.err
 }
 
@@ -102,17 +106,25 @@ type Ack struct {
 // Put writes the ack.
 func (a Ack) Put(w *store.Writes, consumer uint32) {
 	var buf [64]byte
-	w.PutAck(consumer, a.Position.Append(appendUvarints(buf[:0], a.At, a.Position.Log), a.Position.Log))
+	w.PutAck(consumer, a.append(buf[:0]))
+}
+
+func (a Ack) append(dst []byte) []byte {
+	return a.Position.Append(appendUvarints(dst, a.At, a.Position.Log), a.Position.Log)
+}
+
+func decodeAck(row []byte) (Ack, error) {
+	d := decoder{rest: row}
+	at, base := d.uvarint(), d.uvarint()
+	p, _, err := DecodePosition(d.rest, base)
+	return Ack{p, at}, err
 }
 
 // Acks returns each consumer's ack by its ID.
 func Acks(v store.View) (map[uint32]Ack, error) {
 	acks := map[uint32]Ack{}
-	err := v.Acks(func(consumer uint32, row []byte) error {
-		d := decoder{rest: row}
-		at, base := d.uvarint(), d.uvarint()
-		p, _, err := DecodePosition(d.rest, base)
-		acks[consumer] = Ack{p, at}
+	err := v.Acks(func(consumer uint32, row []byte) (err error) {
+		acks[consumer], err = decodeAck(row)
 		return err
 	})
 	return acks, err

@@ -43,6 +43,8 @@ type mirror struct {
 	consumers []*consumer
 	// faults lets copies be damaged and statuses wait to be told.
 	faults bool
+	// sound keeps damage away all the same, and losses lets a damaged copy be replaced with no exact difference.
+	sound, losses bool
 }
 
 func eachSeed(t *testing.T, test func(*mirror)) {
@@ -100,6 +102,10 @@ func (m *mirror) act() {
 		return
 	case s.TellStatus:
 		m.Change(app.Status, did, nil)
+	case s.Damaged && m.losses && s.Active() && m.chance(3):
+		next := m.edited(did)
+		m.Resync(did, next)
+		m.truth[did][m.State(did).Rev] = next
 	case s.Damaged && m.chance(2):
 		m.Repair(did)
 	case s.Rev != 0 && (!s.Active() && m.chance(2) || m.chance(8)):
@@ -116,7 +122,7 @@ func (m *mirror) act() {
 		}
 	case s.Loaded() && m.chance(10):
 		m.Change(app.Identity, did, nil)
-	case s.Loaded() && m.faults && m.chance(12):
+	case s.Loaded() && m.faults && !m.sound && m.chance(12):
 		m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Damaged = true })
 	case s.Active() && !s.Damaged:
 		next := m.edited(did)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -35,7 +34,7 @@ type Request struct {
 	From Position
 	// Seen is a position that the replica must have reached, so that it has the consumer's marks and what the reader knows of.
 	Seen uint64
-	// Path is set if the change after From has been read up to it.
+	// Path is set if a change has been read up to it. Its entry is the one at From.Log+1.
 	Path string
 	// MaxBytes is the size at which a page takes no further change. It breaks one off at twice that.
 	MaxBytes int
@@ -113,6 +112,9 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 		err = r.readOwnLog()
 	} else if r.Next.Log < r.log.Head {
 		err = v.Changes(r.Next.Log, func(position uint64, row []byte) (bool, error) {
+			if r.Page.Path != "" && position != r.Next.Log+1 {
+				return false, nil
+			}
 			e, err := DecodeEntry(position, row)
 			if err == nil {
 				err = r.take(&e)
@@ -122,6 +124,8 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 	}
 	if err = cmp.Or(err, r.copies.Close()); err != nil {
 		return Page{}, err
+	} else if r.Page.Path != "" && !r.full {
+		return Page{}, ErrInterrupted // Its entry has gone, or no longer has the change.
 	}
 	r.finish()
 	return r.Page, nil
@@ -225,6 +229,7 @@ func (r *reader) takeChange(e *Entry) error {
 	}
 	load := store.Load{Number: e.before.Load, DID: e.part.DID}
 	mark, err := r.lastMark(load.Number, e.At-1)
+	load.Returned = e.returned || mark.Withheld
 	switch withheld := mark.Withheld || r.neverShown(e.before); {
 	case err != nil:
 		return err
@@ -232,6 +237,8 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, true)
 	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
 		// An earlier reading may have sent the repo.
+	case mark.MaybeSent && !r.Replace && e.changesRecords() && r.Filter.Detail != Heads:
+		return fmt.Errorf("%w: %s may have been sent before, and has been damaged or deleted since", ErrLapsed, e.part.DID)
 	case withheld && !e.part.Active && !r.Replace:
 		return nil
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
@@ -240,17 +247,17 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, r.Next.Doubt != 0)
 	case e.form == formRepaired:
 		return nil
-	case e.form != formChange && e.part.Kind == app.Purge && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
+	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
 	}
 	return r.sendEntry(e)
 }
 
-// lacksDeletes says why a purge cannot be sent with all its ops.
+// lacksDeletes says why a change cannot be sent with all its ops.
 func lacksDeletes(e *Entry) error {
 	why := "was erased, or the consumer has acknowledged its deletion since"
 	if e.form == formUnsure {
-		why = "was deleted while its copy was damaged"
+		why = "was deleted or fetched anew while its copy was damaged"
 	}
 	return fmt.Errorf("%w: it lacks the deletes of %s, which %s", ErrLapsed, e.part.DID, why)
 }

@@ -26,14 +26,16 @@ func (r *reader) sendEntry(e *Entry) error {
 		return errNeedsStore
 	} else if e.run == 0 && r.Page.Path != "" {
 		return ErrInterrupted // It has been erased.
-	} else if e.only != "" && r.Filter.needsOp(e.part.Kind) && !r.Filter.Collections.Match(e.only) {
+	} else if e.only != "" && !e.returned && r.Filter.needsOp(e.part.Kind) && !r.Filter.Collections.Match(e.only) {
 		return nil
 	}
 	from := fromRun
 	if e.run == 0 {
 		from = fromRow
 	}
-	return r.send(e.part, e.At, e.ops(r.view, r.Page.Path), from)
+	head := e.part
+	head.returns = e.returned && r.Consumer.ID != 0
+	return r.send(head, e.At, e.ops(r.view, r.Page.Path), from)
 }
 
 // opsOrigin is where a change's ops come from.
@@ -51,7 +53,7 @@ const (
 func (r *reader) send(head Part, at uint64, ops opSeq, from opsOrigin) error {
 	f, resumed := &r.Filter, r.Page.Path != ""
 	head.HasOps, r.Page.Path = f.Detail != Heads, ""
-	wanted := !f.needsOp(head.Kind)
+	wanted := head.returns || !f.needsOp(head.Kind)
 	slot := r.Next.Slot // of the open item
 	if resumed {
 		slot -= HeadSlots
@@ -80,7 +82,7 @@ func (r *reader) send(head Part, at uint64, ops opSeq, from opsOrigin) error {
 		}
 		if len(r.buf)-opsStart >= partBytes {
 			if closeItem(true); r.size >= 2*r.MaxBytes && from != fromRow {
-				r.Page.Path, r.full = string(op.path), true
+				r.Page.Path, r.Next.Log, r.full = string(op.path), at-1, true
 				return nil
 			}
 			start, opsStart = r.openItem(&head)

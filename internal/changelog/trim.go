@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -70,13 +71,14 @@ const eraseRows = 2000
 
 // Erase removes some of a purged repo's entries, and updates the erasure. It leaves
 // the purge without its ops, so that a reader who still needed them finds out. The newest
-// go first, so that no reader gets an entry without those before it.
+// go first, so that no reader gets an entry without those before it. It stops at an
+// earlier purge, which has its own erasure and its own readers to tell.
 func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
 	for rows := w.Rows() + eraseRows; erasure.Next != 0 && w.Rows() < rows; {
 		e, found, err := entryAt(v, erasure.Next)
 		if err != nil {
 			return err
-		} else if !found || e.form == formErased {
+		} else if !found || e.form == formErased || e.part.Kind == app.Purge && e.At != erasure.Purge {
 			erasure.Next = 0
 			break
 		}

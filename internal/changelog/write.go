@@ -101,7 +101,7 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 		log.Loads++
 		e.returned = repo.Load != 0
 		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
-		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID})
+		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID, Returned: e.returned})
 	}
 	log.Bytes += uint64(len(d.item)) + d.bytes + rowBytes
 	e.before, e.end = *repo, log.Bytes
@@ -111,10 +111,20 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 	}
 	if p.Kind == app.Purge {
 		w.PutErasure(store.Erasure{Purge: e.At, Next: e.At})
-		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID}) // A repo of format 1 has had none.
+		if repo.Load <= log.Format1Loads {
+			w.PutLoad(store.Load{Number: repo.Load, DID: p.DID}) // A repo of format 1 has had none.
+		}
 	}
 	if repo.Last, repo.Hidden = e.At, cmp.Or(repo.Hidden, e.At); p.Active {
 		repo.Hidden = 0
+	}
+}
+
+// NoteHiding must see each state of a repo before it is stored. It gives a position to a hiding that no entry
+// has told yet, so that whether the repo is sent at a position depends only on what was written before that.
+func NoteHiding(u Update, s *actor.State) {
+	if s.Loaded() && !s.Active() && s.InLog.Hidden == 0 {
+		s.InLog.Hidden = Tick(&u.Header.Changes, u.Now)
 	}
 }
 

@@ -61,7 +61,7 @@ func (r *reader) sendLoad(e *Entry) error {
 	switch r.work += repoWork; {
 	case err != nil:
 		return err
-	case p.readable || p.untold:
+	case p.readable:
 		return r.send(e.part, e.At, r.records(p), fromCopy)
 	case r.Page.Path != "":
 		return ErrInterrupted

@@ -68,7 +68,7 @@ func Read[T any](sub *Subscription, render func(shard int, items []changelog.Ite
 	for _, l := range sub.feeds {
 		if len(shards) == 0 || slices.Contains(shards, l.shard) {
 			l.due, l.wake, l.lastBytes = &r.due[len(r.feeds)], r.wake, leastPageBytes
-			r.feeds, r.cursor[l.shard] = append(r.feeds, l), l.from
+			r.feeds, r.cursor[l.shard] = append(r.feeds, l), l.origin()
 			r.sendAway(l)
 		}
 	}

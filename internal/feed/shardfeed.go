@@ -39,6 +39,7 @@ const (
 type shardFeed struct {
 	shard  int
 	from   changelog.Position // as given
+	start  changelog.Position // what cursors have until the shard has answered
 	opened chan struct{}      // closed once req is set
 
 	// req belongs to the shard feed's goroutine while away is set, and otherwise to the reader, like the rest.
@@ -61,6 +62,16 @@ type shardFeed struct {
 	// These are the reader's, and may be used by anyone.
 	due  *atomic.Bool
 	wake syncx.Signal
+}
+
+// origin returns where the shard feed begins. Call it before it is read.
+func (l *shardFeed) origin() changelog.Position {
+	select {
+	case <-l.opened:
+		return l.req.From
+	default:
+		return l.start
+	}
 }
 
 // makeDue has the reader look at the shard feed.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,12 +12,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
-const (
-	// openPatience is how long opening waits for a shard before it goes on with the others.
-	openPatience = 500 * time.Millisecond
-	// laneBytes is about the memory of one idle shard of a subscription.
-	laneBytes = 1 << 10
-)
+// laneBytes is about the memory of one idle shard of a subscription.
+const laneBytes = 1 << 10
 
 // ErrBadRequest reports options that could never be right.
 var ErrBadRequest = errors.New("bad request")
@@ -63,8 +58,8 @@ type Subscription struct {
 	disconnected func()
 }
 
-// Open returns once the consumer is open in all the shards that answer soon. The others
-// join when they can. The subscription ends with ctx, and charges ctx's claim on memory.
+// Open returns once the consumer is open in all the shards that answer soon, or in all if it is new and
+// begins now. The others join when they can. The subscription ends with ctx, and charges ctx's claim on memory.
 func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 	shards := s.node.Shards()
 	if o.Part.Of > shards {
@@ -116,62 +111,6 @@ func (sub *Subscription) makeLanes(o Options) {
 		}
 		sub.feeds = append(sub.feeds, l)
 	}
-}
-
-// open first asks shards that can refuse the consumer before it is created anywhere. With
-// a cursor those are the shards that it names, so that it cannot bring a dropped consumer
-// back. Without one, a single shard settles a race between two specs for one name.
-func (sub *Subscription) open(o Options) {
-	opening := changelog.Opening{
-		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
-		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole,
-	}
-	isNew := func(l *shardFeed) bool { return l.from.IsZero() }
-	first := slices.DeleteFunc(slices.Clone(sub.feeds), isNew)
-	rest := slices.DeleteFunc(slices.Clone(sub.feeds), func(l *shardFeed) bool { return !isNew(l) })
-	needAnswer := len(first) > 0
-	if !needAnswer {
-		first, rest = rest[:1], rest[1:]
-	}
-	if sub.openLanes(first, opening, needAnswer) {
-		opening.Existing = false // A shard that had no leader when the consumer was created has yet to add it.
-	}
-	sub.openLanes(rest, opening, false)
-}
-
-// openLanes reports whether any has been opened by the time that it returns.
-func (sub *Subscription) openLanes(feeds []*shardFeed, opening changelog.Opening, needAnswer bool) (opened bool) {
-	if sub.ctx.Err() != nil {
-		return false
-	}
-	answered := make(chan struct{}, len(feeds))
-	for _, l := range feeds {
-		opening := opening
-		opening.From = l.from
-		sub.done.Go(func() {
-			opened, err := sub.service.node.OpenConsumer(sub.ctx, l.shard, opening)
-			if err != nil {
-				sub.stop(err)
-				return
-			}
-			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
-			sub.acks.opened(l.shard, opened.Connection)
-			close(l.opened)
-			answered <- struct{}{}
-		})
-	}
-	patience := time.After(openPatience)
-	for left := len(feeds); left > 0 && (patience != nil || needAnswer && !opened); {
-		select {
-		case <-answered:
-			left, opened = left-1, true
-		case <-patience:
-			patience = nil
-		case <-sub.ctx.Done():
-			return false
-		}
-	}
-	return opened
 }
 
 func (sub *Subscription) reserve(ctx context.Context, n int64) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -288,6 +289,7 @@ func (r *repo) save(p *change.Prepared) error {
 			l.consumers.NeverLoaded(e.Changes(), r.DID, &r.State)
 		}
 		if changed {
+			changelog.NoteHiding(e.Changes(), &r.State)
 			l.stored.add(r.DID)
 			e.SetState(&r.saved, &r.Repo)
 		}

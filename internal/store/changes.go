@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -126,10 +127,21 @@ func (v View) Erasures(upTo uint64, n int) (all []Erasure, err error) {
 type Load struct {
 	Number uint32
 	DID    string
+	// Returned is set if the repo has had an earlier load. Format 2 did not record that.
+	Returned bool
 }
 
+// returnedMark follows the DID in such a load's row.
+const returnedMark = "+"
+
 // PutLoad writes one.
-func (w *Writes) PutLoad(l Load) { w.set(w.Shard.key(tagLoad).u32(l.Number), []byte(l.DID)) }
+func (w *Writes) PutLoad(l Load) {
+	value := []byte(l.DID)
+	if l.Returned {
+		value = append(value, returnedMark...)
+	}
+	w.set(w.Shard.key(tagLoad).u32(l.Number), value)
+}
 
 // Loads returns the first n loads after a number, as far as upTo.
 func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err error) {
@@ -138,7 +150,8 @@ func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err
 		return v.scanValues(v.Shard.key(tag), key(nil).u32(after+1), func(rest, value []byte) error {
 			number := binary.BigEndian.Uint32(rest)
 			if number <= upTo {
-				loads = append(loads, Load{number, string(value[skip:])})
+				did, returned := strings.CutSuffix(string(value[skip:]), returnedMark)
+				loads = append(loads, Load{number, did, returned})
 			}
 			left--
 			return stopUnless(number < upTo && left > 0)

@@ -36,6 +36,9 @@ type Consumer struct {
 	Marked bool `cbor:"15,keyasint,omitempty"`
 	// Holder is the last connection that took the consumer over.
 	Holder Connection `cbor:"14,keyasint,omitzero"`
+	// Asked is when a connection last asked to go on from its ack, and Answer the ack that it got.
+	Asked  uint64 `cbor:"16,keyasint,omitempty"`
+	Answer []byte `cbor:"17,keyasint,omitempty"`
 }
 
 // Connection is one opening of a consumer in a shard.
@@ -105,13 +108,18 @@ type Mark struct {
 	Load     uint32
 	At       uint64
 	Withheld bool
+	// MaybeSent is set with Withheld if an earlier connection may have sent the repo there.
+	MaybeSent bool
 }
 
 // PutMark writes one.
 func (w *Writes) PutMark(consumer uint32, m Mark) {
 	var value []byte
 	if m.Withheld {
-		value = []byte{1}
+		value = append(value, 1)
+	}
+	if m.MaybeSent {
+		value = append(value, 1)
 	}
 	w.set(w.Shard.key(tagMark).u32(consumer).u32(m.Load).u64(m.At), value)
 }
@@ -121,7 +129,7 @@ func (v View) LastMark(consumer, load uint32, position uint64) (m Mark, err erro
 	prefix := v.Shard.key(tagMark).u32(consumer).u32(load).clip()
 	err = v.last(prefix, prefix.u64(position+1), func(it *pebble.Iterator) error {
 		value, err := it.ValueAndErr()
-		m = Mark{Load: load, At: binary.BigEndian.Uint64(it.Key()[len(prefix):]), Withheld: len(value) > 0}
+		m = Mark{Load: load, At: binary.BigEndian.Uint64(it.Key()[len(prefix):]), Withheld: len(value) > 0, MaybeSent: len(value) > 1}
 		return err
 	})
 	return m, err

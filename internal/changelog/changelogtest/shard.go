@@ -130,6 +130,7 @@ func (s *Shard) Edit(did string, fn func(changelog.Update, *actor.State)) {
 			state.ID = u.Header.LastRepo
 		}
 		fn(u, &state)
+		changelog.NoteHiding(u, &state)
 		u.PutState(did, &before, &state)
 	})
 }
@@ -144,7 +145,7 @@ func (s *Shard) Change(kind app.Kind, did string, records Records) {
 			ops = Diff(s.Records(did), records)
 		}
 		if kind == app.Commit || kind == app.Snapshot {
-			c.Rev = max(state.Rev+1, atp.Rev(u.Now.UnixMicro())<<10)
+			c.Rev = nextRev(u, state)
 			Store(u, state, c.Rev, ops)
 		}
 		if kind == app.Purge {
@@ -173,6 +174,23 @@ func (s *Shard) Repair(did string) {
 		state.Damaged = false
 		changelog.Repaired(describe(app.Status, did, state)).Append(u, &state.InLog)
 	})
+}
+
+// Resync takes a damaged copy to the next revision with these records, and logs only some of the ops.
+func (s *Shard) Resync(did string, records Records) {
+	s.Edit(did, func(u changelog.Update, state *actor.State) {
+		c, ops := describe(app.Snapshot, did, state), Diff(s.Records(did), records)
+		c.Rev, c.Ops, state.Damaged = nextRev(u, state), slices.Values(ops[:len(ops)/2]), false
+		Store(u, state, c.Rev, ops)
+		draft, err := changelog.NewDraft(c, ahead{u})
+		require.NoError(s.tb, err)
+		draft.Unsure()
+		draft.Append(u, &state.InLog)
+	})
+}
+
+func nextRev(u changelog.Update, state *actor.State) atp.Rev {
+	return max(state.Rev+1, atp.Rev(u.Now.UnixMicro())<<10)
 }
 
 // Store applies ops to a repo's copy, and logs nothing.

@@ -1,0 +1,119 @@
+package feed
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+)
+
+// openPatience is how long opening waits for a shard before it goes on with the others.
+const openPatience = 500 * time.Millisecond
+
+// opener opens a consumer in a subscription's shards. It creates it in none before it has asked whether it exists. So a refusal
+// comes first, a cursor cannot bring a dropped consumer back, and a shard that missed the creation follows the others.
+type opener struct {
+	sub     *Subscription
+	opening changelog.Opening
+	answers chan answer
+
+	waiting int      // shards that have yet to answer
+	missing []answer // of those that lack the consumer
+	placed  bool     // the cursor names places, and none of their shards has answered
+	found   bool     // a shard has the consumer
+	created bool     // none had it, and one has been told to create it
+
+	patience <-chan time.Time // nil once it has run out
+}
+
+// answer is a shard's. With an error, the shard lacks the consumer.
+type answer struct {
+	feed   *shardFeed
+	opened changelog.Opened
+	err    error
+}
+
+// open returns when the subscription can begin, or has ended.
+func (sub *Subscription) open(o Options) {
+	op := &opener{sub: sub, answers: make(chan answer, len(sub.feeds)), patience: time.After(openPatience), opening: changelog.Opening{
+		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
+		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole, At: changelog.PositionAt(time.Now()),
+	}}
+	for _, l := range sub.feeds {
+		if l.start = l.from; l.from.IsZero() {
+			l.start.Asked = cmp.Or(l.from.Asked, op.opening.At)
+		}
+		op.placed = op.placed || !l.from.IsZero()
+		op.ask(l, l.from.IsZero() || o.Existing)
+	}
+	ready := make(chan struct{})
+	sub.done.Go(func() { op.run(sync.OnceFunc(func() { close(ready) })) })
+	<-ready
+}
+
+// ask opens one shard in the background.
+func (op *opener) ask(l *shardFeed, existing bool) {
+	sub, opening := op.sub, op.opening
+	opening.From, opening.Existing = l.from, existing
+	op.waiting++
+	sub.done.Go(func() {
+		opened, err := sub.service.node.OpenConsumer(sub.ctx, l.shard, opening)
+		if err == nil {
+			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
+			sub.acks.opened(l.shard, opened.Connection)
+			close(l.opened)
+		} else if !existing || !l.from.IsZero() || !errors.Is(err, changelog.ErrUnknownConsumer) {
+			sub.stop(err)
+			return
+		}
+		op.answers <- answer{l, opened, err}
+	})
+}
+
+// run takes the answers until the consumer is open in every shard.
+func (op *opener) run(ready func()) {
+	defer ready()
+	for op.waiting > 0 {
+		select {
+		case a := <-op.answers:
+			op.take(a)
+		case <-op.patience:
+			op.patience = nil
+		case <-op.sub.ctx.Done():
+			return
+		}
+		// Only all shards together can say that a consumer is gone, or that its "now" is not in the past.
+		needsAll := op.opening.FromNow && op.created || !op.found && (op.opening.FromNow || op.opening.Existing)
+		heard := op.waiting == 0 || op.patience == nil && !needsAll
+		switch {
+		case op.placed, len(op.missing) == 0:
+		case op.found, op.created && heard:
+			for _, a := range op.missing {
+				op.ask(a.feed, false)
+			}
+			op.missing = nil
+		case !heard:
+		case op.opening.Existing:
+			op.sub.stop(op.missing[0].err)
+		default: // A single shard settles a race between two specs for one name.
+			op.ask(op.missing[0].feed, false)
+			op.missing, op.created, op.patience = op.missing[1:], true, time.After(openPatience)
+		}
+		if op.patience == nil && !op.placed && !needsAll {
+			ready()
+		}
+	}
+}
+
+func (op *opener) take(a answer) {
+	if op.waiting--; a.err != nil {
+		op.missing = append(op.missing, a)
+		return
+	}
+	if !op.found && !op.created {
+		op.opening.FromNow, op.opening.Began = a.opened.FromNow(), a.opened.Consumer.Began
+	}
+	op.found, op.placed = true, op.placed && a.feed.from.IsZero()
+}
