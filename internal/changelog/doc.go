@@ -21,7 +21,8 @@
 //
 // A repo that is hidden or damaged when its turn comes is withheld, and sent whole at
 // its next entry that shows it. A mark remembers that, unless the repo has been hidden
-// since before the consumer began, which its entries show.
+// since before the consumer began, which its entries show. If an earlier reading may have
+// sent a repo that is out of reach now, the mark says so, and the reader lapses at its next change.
 //
 // After a purge, [Erase] follows the repo's entries back and removes them.
 package changelog
