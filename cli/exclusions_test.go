@@ -34,6 +34,9 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"# mine\nerased," + alice + "\nblocked,did:web:b.example # spam\n\nblocked,https://pds.example\n",
 		"\ufeff\"Erased\";\"" + alice + "\";;\r\nBLOCKED\tdid:web:b.example\r\n;;\r\n blocked\u00a0 https://pds.example",
 		"DID,Status,Why\n" + alice + ",erased,asked by mail\ndid:web:b.example,blocked,\nhttps://pds.example,blocked,\"spam, mostly\"",
+		"erased," + alice + ",see https://tickets.example/12\nblocked,did:web:b.example,\"two\r\nlines, \"\"quoted\"\"\"\nblocked,https://pds.example,a 5\" disk",
+		"Ticket;Asked by;DID or host;Status\nno. #1;did:web:c.example;" + alice + ";erased\n2;\"Smith, J.;\nlegal\";did:web:b.example;blocked\n3;https://c.example;https://pds.example;Blocked\n",
+		"status,name\rerased," + alice + "\r\"# more\",,\rstatus,name\r# \"\rblocked,did:web:b.example\rhttps://pds.example blocked",
 	} {
 		got, err := readExclusions(listFile(t, text))
 		require.NoError(t, err)
@@ -45,9 +48,17 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"# mine\ndeleted," + alice:               "line 2: \"deleted\" is not erased, untracked or blocked",
 		"erased," + alice + ",did:web:b.example": "is not a status and one name",
 		"erased," + alice[:20]:                   "is mistyped",
-		"erased,https://pds.example":             "is not a did:plc",
-		"blocked,pds.example":                    "with its https://",
-		"blocked,https://pds.example/about":      "only a scheme, a name and a port",
+		"erased,alice.example,status unknown":    "line 1: \"alice.example\" is a handle",
+		"erase,alice.example,status unknown":     "line 1: \"erase\" is not",
+		"erased," + alice + ",\"a\nb\"\nalice,,status":               "line 3: ",
+		"erased," + alice + ",\"open\nerased,alice.example\n":        "line 1: a quotation mark is left open",
+		"erased," + alice + ",\"a\nerased,did:web:b.example,b\"":     "line 1: a quotation mark is left open",
+		"ticket,status,did\n#1,erased," + alice:                      "line 2: this may be a comment",
+		"status,did,host\nblocked," + alice + ",https://pds.example": "is not a status and one name",
+		"blocked,https://a.example,https://b.example":                "is not a status and one name",
+		"erased,https://pds.example":                                 "is not a did:plc",
+		"blocked,pds.example":                                        "with its https://",
+		"blocked,https://pds.example/about":                          "only a scheme, a name and a port",
 	} {
 		_, err := readExclusions(listFile(t, text))
 		require.ErrorContains(t, err, why)

@@ -22,10 +22,12 @@ func readText(path string) (string, error) {
 	return string(text), err
 }
 
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // entryLines yields a list's lines with their numbers, without blank ones and # comments.
 func entryLines(text string) iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
-		for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+		for i, line := range strings.Split(lineEnds.Replace(text), "\n") {
 			line, _, _ = strings.Cut(line, "#")
 			// A spreadsheet may quote the cell, and pad the row with empty ones.
 			if line = strings.TrimSpace(strings.Trim(strings.TrimSpace(line), `",;`)); line != "" && !yield(i+1, line) {

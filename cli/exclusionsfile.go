@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/query"
+)
+
+// readExclusions reads a list as exclusions export writes it, or as a person or a spreadsheet does. One bad line refuses it all.
+func readExclusions(path string) (query.Exclusions, error) {
+	text, err := readText(path)
+	if err != nil {
+		return query.Exclusions{}, fmt.Errorf("list of exclusions: %w", err)
+	} else if strings.TrimSpace(text) == "" {
+		return query.Exclusions{}, fmt.Errorf("%s is empty, as after an export that failed; a list of nothing has the line %s", path, exclusionsTitle)
+	}
+	f := exclusionsFile{buffer: bufio.NewReader(nil)}
+	for number, rest := 1, lineEnds.Replace(text); rest != ""; {
+		size, err := f.readRow(rest)
+		if err != nil {
+			return query.Exclusions{}, fmt.Errorf("%s line %d: %w; a line is like erased,did:plc:..., and a comment starts with #", path, number, err)
+		}
+		number, rest = number+strings.Count(rest[:size], "\n"), rest[size:]
+	}
+	return f.all, nil
+}
+
+type exclusionsFile struct {
+	all    query.Exclusions
+	titles []string // of the columns, in lower case
+	buffer *bufio.Reader
+}
+
+// readRow takes the row that text begins with, and returns its size.
+func (f *exclusionsFile) readRow(text string) (size int, err error) {
+	line := text
+	if end := strings.IndexByte(text, '\n'); end >= 0 {
+		line = text[:end+1]
+	}
+	if start := strings.TrimLeftFunc(line, isSeparator); start == "" {
+		return len(line), nil
+	} else if start[0] == '#' {
+		if cells, _, _ := f.parse(line); f.statusColumn() > 0 && !isName(cells[0]) && isStatus(cellAt(cells, f.statusColumn())) {
+			return 0, errors.New("this may be a comment or an entry; delete the line or its #")
+		}
+		return len(line), nil
+	}
+	cells, size, err := f.parse(text)
+	if err != nil {
+		return 0, err
+	} else if size > len(line) && (strings.Count(text[:size], `"`)%2 == 1 || slices.ContainsFunc(cells, holdsAnEntry)) {
+		return 0, errors.New("a quotation mark is left open, and would make a note of the lines that follow")
+	}
+	if f.takeTitles(cells) {
+		return size, nil
+	}
+	status, name, err := f.entry(cells)
+	if err != nil {
+		return 0, err
+	}
+	return size, addExclusion(&f.all, status, name)
+}
+
+// parse reads one CSV record. Each has the delimiter that comes first in it, since people add lines to what a program wrote.
+func (f *exclusionsFile) parse(text string) (cells []string, size int, err error) {
+	f.buffer.Reset(strings.NewReader(text))
+	r := csv.NewReader(f.buffer)
+	r.LazyQuotes = true
+	quoted := false
+	for _, c := range text {
+		if quoted = quoted != (c == '"'); !quoted && strings.ContainsRune(",;\t\n", c) {
+			if c != '\n' {
+				r.Comma = c
+			}
+			break
+		}
+	}
+	r.TrimLeadingSpace = r.Comma != '\t'
+	cells, err = r.Read()
+	return cells, int(r.InputOffset()), err
+}
+
+// takeTitles reports whether a row names the columns. After the first entry it may only repeat them, as in two lists that were joined.
+func (f *exclusionsFile) takeTitles(cells []string) bool {
+	all := words(cells...)
+	if !slices.ContainsFunc(all, func(word string) bool { return strings.EqualFold(word, "status") }) || slices.ContainsFunc(all, isName) {
+		return false
+	}
+	titles := make([]string, len(cells))
+	for i, cell := range cells {
+		titles[i] = strings.ToLower(strings.TrimSpace(cell))
+	}
+	// A line that names a handle in place of a DID may have the word in its note.
+	isEntry := slices.ContainsFunc(all[:min(2, len(all))], func(word string) bool { return isStatus(word) || strings.Contains(strings.Trim(word, "."), ".") })
+	repeats := slices.Equal(titles, f.titles) || strings.EqualFold(strings.Join(all, ","), exclusionsTitle)
+	if isEntry || f.all.Len() > 0 && !repeats {
+		return false
+	}
+	f.titles = titles
+	return true
+}
+
+// statusColumn is -1 if the titles do not say.
+func (f *exclusionsFile) statusColumn() int { return slices.Index(f.titles, "status") }
+
+// entry finds a row's status and name: under their titles, or else as its first two words in either order.
+func (f *exclusionsFile) entry(cells []string) (status, name string, err error) {
+	notOne := fmt.Errorf("%.80q is not a status and one name", strings.Join(words(cells...), " "))
+	var named []string
+	for i, title := range f.titles {
+		if slices.ContainsFunc(words(title), namesTheColumn) && isName(cellAt(cells, i)) {
+			named = append(named, words(cells[i])...)
+		}
+	}
+	var strays []string // words that may be further names
+	if status = cellAt(cells, f.statusColumn()); status != "" && !isName(status) && len(named) > 0 && len(words(status)) == 1 {
+		name, strays = named[0], append(named[1:], words(cells[min(len(f.titles), len(cells)):]...)...)
+		if !isDID(name) && slices.ContainsFunc(cells, isDID) {
+			return "", "", notOne
+		}
+	} else if all := words(cells...); len(all) < 2 {
+		return "", "", notOne
+	} else if status, name, strays = all[0], all[1], all[2:]; isName(status) {
+		status, name = name, status
+	}
+	if slices.ContainsFunc(strays, func(word string) bool {
+		return isDID(word) || strings.EqualFold(status, actor.Blocked) && isHostURL(word)
+	}) {
+		return "", "", notOne
+	}
+	return status, name, nil
+}
+
+func addExclusion(all *query.Exclusions, word, name string) error {
+	status := strings.ToLower(word)
+	isHost := status == actor.Blocked && strings.Contains(name, "://")
+	lists := listsOf(all)
+	at := slices.IndexFunc(lists, func(l exclusionList) bool { return l.status == status && l.hosts == isHost })
+	if at < 0 {
+		return fmt.Errorf("%.40q is not erased, untracked or blocked", word)
+	}
+	*lists[at].names = append(*lists[at].names, name)
+	switch {
+	case isHost:
+		_, err := hosts.Name(name)
+		return err
+	case status == actor.Blocked && !isName(name):
+		return fmt.Errorf("%.80q is neither a DID nor a host's URL with its https://", name)
+	}
+	return checkDID(name)
+}
+
+// holdsAnEntry reports whether one of a cell's further lines has a status and a name.
+func holdsAnEntry(cell string) bool {
+	return slices.ContainsFunc(strings.Split(cell, "\n")[1:], func(line string) bool {
+		all := words(line)
+		return slices.ContainsFunc(all, isStatus) && slices.ContainsFunc(all, isName)
+	})
+}
+
+// words splits cells, up to the first comment.
+func words(cells ...string) []string {
+	text, _, _ := strings.Cut(strings.Join(cells, " "), "#")
+	return strings.FieldsFunc(text, isSeparator)
+}
+
+// cellAt returns a cell without its comment, or "".
+func cellAt(cells []string, i int) string {
+	if i < 0 || i >= len(cells) {
+		return ""
+	}
+	return strings.Join(words(cells[i]), " ")
+}
+
+func isSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`",;`, r) }
+func isName(word string) bool { return strings.Contains(word, "did:") || strings.Contains(word, "://") }
+func isDID(word string) bool  { return strings.HasPrefix(strings.TrimSpace(word), "did:") }
+
+func isHostURL(word string) bool {
+	_, err := hosts.Name(word)
+	return err == nil && strings.Contains(word, "://")
+}
+
+func isStatus(word string) bool {
+	return slices.Contains([]string{actor.Erased, actor.Untracked, actor.Blocked}, strings.ToLower(word))
+}
+
+func namesTheColumn(word string) bool {
+	return slices.Contains([]string{"name", "did", "account", "repo", "host"}, word)
+}
