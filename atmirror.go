@@ -203,7 +203,7 @@ type Engine struct {
 }
 
 // Start runs a node until Close. It returns once the node is a member of its
-// cluster, which for a node on its own is at once; ctx bounds only that wait.
+// cluster, which for a node on its own is at once, and any restore of that cluster has ended; ctx bounds only that wait.
 func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
@@ -246,8 +246,8 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 }
 
 // Restore founds a new cluster from a backup, in an empty cfg.Dir, and returns once
-// every shard is in place. It uses only the directory and the cluster settings;
-// Start then runs the node.
+// every shard is in place. It uses only the directory, the cluster settings and the
+// Exclusions, which every node carries out before it serves. Start then runs the node.
 func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 	if cfg.Dir == "" {
 		return errors.New("a restore needs a data directory")

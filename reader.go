@@ -17,6 +17,7 @@ var (
 	ErrLoading     = query.ErrLoading     // the app is still being given the existing data
 	ErrNotKept     = query.ErrNotKept     // the mirror does not keep the collection
 	ErrNotFetched  = query.ErrNotFetched  // it has begun to, and has yet to fetch this repo again
+	ErrLogGone     = query.ErrLogGone     // the log does not hold the position; begin again at 0
 	ErrInvalid     = query.ErrInvalid     // an argument could never be right
 	ErrTooLarge    = memory.ErrTooLarge   // a route asked for more at once than the node gives to all its clients
 )
@@ -24,7 +25,7 @@ var (
 // Reader reads what an app wrote, and the mirror itself, from any node. A call makes one request to each node,
 // however many keys it has. Each shard's part of an answer includes every change that was visible anywhere before
 // the call, and shows each repo at one revision. Different shards are read at slightly different moments.
-// The data of hidden accounts is left out, but counters and the log include it unless the app is ActiveOnly.
+// The data of hidden accounts is left out, but counters include it unless the app is ActiveOnly.
 type Reader struct{ inner *query.Reader }
 
 // Key names a repo's private key or index entry, or for [Reader.ScanMany] a prefix.
@@ -139,7 +140,8 @@ type LogItem struct {
 }
 
 // Log returns the app's items after a position in one shard, waiting a while if
-// there are none. Position 0 stands for the oldest item that is kept.
+// there are none. Position 0 stands for the oldest item that is kept. A position that has been
+// trimmed, or is of another version of the app or from before a restore, gives [ErrLogGone].
 func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int, wait time.Duration) (LogPage, error) {
 	page, err := r.inner.Log(ctx, shard, after, maxBytes, wait)
 	items := convert(page.Items, func(item store.LogItem) LogItem { return LogItem{item.Data, item.End, item.More} })

@@ -52,20 +52,38 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
 	defer f.Close()
-	for _, step := range []func() error{
-		func() error { return c.copyTo(ctx, f, bases) },
-		f.Sync,
-		func() error { return os.Rename(f.Name(), c.File) },
-		dir.Sync,
-	} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err = c.copyTo(ctx, f, bases); err == nil {
+		err = f.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	if err := c.name(f.Name()); err != nil {
+		return fmt.Errorf("%w; the backup is whole, and is in %s", err, f.Name())
+	} else if err := dir.Sync(); err != nil {
+		return err
 	}
 	_, err = fmt.Fprintf(out, "Saved and checked %s.\n", c.File)
 	return err
+}
+
+// name gives the finished file its name. Another file may have got that while the backup ran.
+func (c *backupCmd) name(finished string) error {
+	if c.Force {
+		return os.Rename(finished, c.File)
+	}
+	if os.Link(finished, c.File) == nil {
+		return os.Remove(finished)
+	}
+	// Either the name is taken, or the file system has no hard links.
+	claim, err := os.OpenFile(c.File, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%s has been made in the meantime, and is not replaced without --force", c.File)
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(claim.Close(), os.Rename(finished, c.File))
 }
 
 // copyTo writes a whole backup if bases is nil.
@@ -75,6 +93,12 @@ func (c *backupCmd) copyTo(ctx context.Context, w io.Writer, bases *backup.Chain
 		path += "?salvage=1"
 	} else if bases != nil {
 		method = http.MethodPost
+		defer context.AfterFunc(ctx, bases.Close)() // Reading them may take hours.
+		if err := bases.Verify(); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return fmt.Errorf("%w; no backup that builds on it could be restored, so take a whole one", err)
+		}
 		if request, err = bases.AsBase(); err != nil {
 			return err
 		}
@@ -105,6 +129,10 @@ func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs lo
 	if c.Data == "" && !c.Check {
 		return usageError{errors.New("missing --data, the empty directory to restore into")}
 	}
+	cfg := c.plain(p)
+	if cfg.Exclusions, err = c.exclusions(); err != nil {
+		return usageError{err}
+	}
 	file := os.Stdin
 	if c.File != "-" {
 		if file, err = os.Open(c.File); err != nil {
@@ -129,7 +157,6 @@ func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs lo
 		go func() { w.CloseWithError(bases.WriteWhole(w)) }()
 		whole = r
 	}
-	cfg := c.plain(p)
 	cfg.Logger = c.logger(logs)
 	if err := atmirror.Restore(ctx, cfg, whole); err != nil {
 		return err

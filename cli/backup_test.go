@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
-	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -90,25 +91,29 @@ func TestBackupsOfChanges(t *testing.T) {
 	data := filepath.Join(t.TempDir(), "data")
 	restore := []string{"restore", at("tuesday"), "--data", data}
 	idle := read(t, at("idle"))
-	// A backup reads only the small rows of its bases. Each shard has one at least: its note.
-	chain, err := backup.OpenChain(at("idle"))
-	require.NoError(t, err)
-	request, err := chain.AsBase()
-	chain.Close()
-	require.NoError(t, err)
-	note := bytes.LastIndex(idle, request.Notes[len(request.Notes)-1])
 	for _, damage := range []struct {
 		at   int
 		want string
-	}{{note, "idle: the backup is damaged"}, {len(idle) - 1, `which was named "idle"`}} {
+	}{{len(idle) / 2, "idle: the backup is"}, {len(idle) - 1, `which was named "idle"`}} {
 		damaged := bytes.Clone(idle)
 		damaged[damage.at] ^= 1
 		require.NoError(t, os.WriteFile(at("idle"), damaged, 0o600))
 		fails(t, damage.want, restore...)
 		fails(t, damage.want, "restore", "--check", at("tuesday"))
-		_, err := command("backup", "--node", m.Addr(), "--base", at("tuesday"), at("wednesday"))
-		require.Error(t, err)
+		fails(t, damage.want, "backup", "--node", m.Addr(), "--base", at("tuesday"), at("wednesday"))
 		require.NoFileExists(t, at("wednesday"))
+	}
+	// Wherever the damage is, and in the newest base too.
+	require.NoError(t, os.WriteFile(at("idle"), idle, 0o600))
+	for _, name := range []string{"sunday", "tuesday"} {
+		sound := read(t, at(name))
+		for i := len(sound) / 16; i < len(sound); i += len(sound) / 8 {
+			damaged := bytes.Clone(sound)
+			damaged[i] ^= 1
+			require.NoError(t, os.WriteFile(at(name), damaged, 0o600))
+			fails(t, name+": the backup is", "backup", "--node", m.Addr(), "--base", at("tuesday"), at("wednesday"))
+		}
+		require.NoError(t, os.WriteFile(at(name), sound, 0o600))
 	}
 	backUp("idle", "--force", "--base", at("sunday"))
 	fails(t, `which was named "idle"`, restore...)
@@ -122,6 +127,7 @@ func TestBackupsOfChanges(t *testing.T) {
 	m.Net.Close()
 	cfg.Dir, cfg.Listen, cfg.Logger = data, "127.0.0.1:0", slog.New(slog.DiscardHandler)
 	cfg.Relays, cfg.PLC = []string{m.Net.RelayURL()}, m.Net.DirectoryURL()
+	var err error
 	m.Engine, err = atmirror.Start(t.Context(), cfg)
 	require.NoError(t, err)
 	defer m.Close()
@@ -132,4 +138,21 @@ func TestBackupsOfChanges(t *testing.T) {
 	backUp("new whole")
 	backUp("salvaged", "--salvage")
 	fails(t, "take a whole backup", "backup", "--node", m.Addr(), "--base", at("salvaged"), at("wednesday"))
+}
+
+func TestABackupSparesAFileThatWasMadeWhileItRan(t *testing.T) {
+	t.Parallel()
+	m, dir := mirrortest.Start(t, mirrortest.Small(3, 0), atmirror.Config{}), t.TempDir()
+	path := filepath.Join(dir, "mirror.backup")
+	_, whole := m.Get("/v1/backup")
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		assert.NoError(t, os.WriteFile(path, []byte("another"), 0o600))
+		_, _ = w.Write(whole)
+	}))
+	defer node.Close()
+	fails(t, "is not replaced without --force; the backup is whole, and is in "+path+".partial-", "backup", "--node", node.URL, path)
+	require.Equal(t, "another", string(read(t, path)))
+	kept, err := filepath.Glob(path + ".partial-*")
+	require.NoError(t, err)
+	require.Equal(t, whole, read(t, kept[0]))
 }

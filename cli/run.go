@@ -136,13 +136,18 @@ func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
 			return cfg, fmt.Errorf("%s holds no DIDs; to start with none, add --chosen", c.DIDs)
 		}
 	}
-	if c.Exclusions != "" {
-		list, err := readExclusions(c.Exclusions)
-		if cfg.Exclusions = atmirror.Exclusions(list); err != nil {
-			return cfg, err
-		}
+	if cfg.Exclusions, err = c.exclusions(); err != nil {
+		return cfg, err
 	}
 	return cfg, errors.Join(cfg.Validate(), checkTapVariables(cfg.Chosen, cfg.Password))
+}
+
+func (c *runCmd) exclusions() (atmirror.Exclusions, error) {
+	if c.Exclusions == "" {
+		return atmirror.Exclusions{}, nil
+	}
+	list, err := readExclusions(c.Exclusions)
+	return atmirror.Exclusions(list), err
 }
 
 func (c *runCmd) logger(logs logOutput) *slog.Logger {

@@ -115,9 +115,14 @@ func (c *Chain) Has(path string) bool {
 
 func (c *Chain) newest() *file { return c.files[len(c.files)-1] }
 
-// VerifyBases reads every file but the newest to its end.
-func (c *Chain) VerifyBases() error {
-	for _, f := range c.files[:len(c.files)-1] {
+// Verify reads every file to its end.
+func (c *Chain) Verify() error { return verifyFiles(c.files) }
+
+// VerifyBases leaves the newest out.
+func (c *Chain) VerifyBases() error { return verifyFiles(c.files[:len(c.files)-1]) }
+
+func verifyFiles(files []*file) error {
+	for _, f := range files {
 		if _, err := Verify(f.from(0)); err != nil {
 			return fmt.Errorf("%s: %w", f.Name(), err)
 		}

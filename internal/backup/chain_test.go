@@ -97,7 +97,7 @@ func TestAChainHoldsOnlyChangesAndAmountsToTheLastState(t *testing.T) {
 		var err error
 		chain, err = OpenChain(path)
 		require.NoError(t, err)
-		require.NoError(t, chain.VerifyBases())
+		require.NoError(t, chain.Verify())
 		var whole bytes.Buffer
 		require.NoError(t, chain.WriteWhole(&whole))
 		require.True(t, slices.EqualFunc([]section{small, bulk}, sectionsOf(t, &whole), maps.Equal), "after backup %d", n)

@@ -31,6 +31,7 @@ const (
 	frameShardEnd = 's'
 	frameIndex    = 'x' // where each shard's data starts, in 8 bytes
 	frameSum      = 'z'
+	frameFailed   = 'f' // why the node has given up; nothing follows
 )
 
 var errAgain = errors.New("the shard begins again")
@@ -107,6 +108,14 @@ func (b *writer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// fail tells the reader of err, if it has been sent anything, and returns it.
+func (b *writer) fail(err error) error {
+	if text := err.Error(); b.size > 0 {
+		b.frame(frameFailed, []byte(text[:min(len(text), maxFrame)]))
+	}
+	return err
+}
+
 func (b *writer) finish() error {
 	b.frame(frameIndex, b.index)
 	b.frame(frameSum, b.sum.Sum(nil))
@@ -155,6 +164,8 @@ func (b *frames) Read(p []byte) (int, error) {
 			b.end = errAgain
 		case kind == frameShardEnd:
 			b.end = io.EOF
+		case kind == frameFailed:
+			b.end = fmt.Errorf("the backup is cut short: %.500q", body)
 		default:
 			b.end = damaged("a frame is of an unknown kind")
 		}

@@ -7,9 +7,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +20,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -25,6 +28,15 @@ const (
 	tries = 5
 	// patience is how long a backup waits for a shard to have a leader.
 	patience = time.Minute
+	// healWait is the first pause after a shard's copy has proved damaged. Each is three times the last.
+	healWait = 2 * time.Second
+	// fullWait is how long a whole backup waits for a leader with a full disk to write, or to hand over.
+	fullWait = time.Second
+)
+
+var (
+	errDamaged = errors.New("the copy that was read is damaged")
+	errFull    = errors.New("its leader's disk is full, so the logs cannot be cleared of deleted accounts first: free some space, or add --salvage to copy them as they are")
 )
 
 // Leaders is what a backup needs of the shards that this node leads.
@@ -58,7 +70,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logg
 	s.salvage = rpc.RegisterStream(c.Calls(), "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
 		return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
 	})
-	c.Calls().KeepErrors(store.ErrUnknownBase)
+	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged)
 	return s
 }
 
@@ -108,15 +120,19 @@ type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
 func (s *Source) write(ctx context.Context, w io.Writer, info Info, export exporter) error {
 	out := newWriter(w, info)
 	for shard := range info.Shards {
-		for try := 1; ; try++ {
+		for try, wait := 1, healWait; ; try++ {
 			began, err := copyShard(ctx, shard, out, export)
 			if err == nil {
 				break
 			}
 			if !began || try == tries || out.err != nil || ctx.Err() != nil {
-				return fmt.Errorf("backing up shard %d: %w", shard, err)
+				return out.fail(fmt.Errorf("backing up shard %d: %w", shard, err))
 			}
 			s.log.Warn("a shard's backup begins again", "shard", shard, "err", err)
+			if errors.Is(err, errDamaged) { // The read has reported that, and a sound copy is about to take over.
+				syncx.Sleep(ctx, wait)
+				wait *= 3
+			}
 		}
 	}
 	return out.finish()
@@ -127,8 +143,9 @@ func copyShard(ctx context.Context, shard int, out *writer, export exporter) (be
 	defer cancel()
 	impatience := time.AfterFunc(patience, cancel)
 	r, err := export(ctx, shard)
-	impatience.Stop()
-	if err != nil {
+	if !impatience.Stop() && err != nil {
+		return false, errors.New("it has taken no write for a minute: if it has no leader or its disks are full, and that cannot be mended, add --salvage")
+	} else if err != nil {
 		return false, err
 	}
 	defer r.Close()
@@ -152,7 +169,16 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 			return err
 		}
 	}
-	if err := s.leaders.Commit(ctx, shard, func(stack *store.Stack, w *store.Writes) { stack.BeginBackup(w, base) }); err != nil {
+	beginning := ctx
+	if base == nil && host.Health().DiskFull {
+		var cancel context.CancelFunc
+		beginning, cancel = context.WithTimeout(ctx, fullWait)
+		defer cancel()
+	}
+	err = s.leaders.Commit(beginning, shard, func(stack *store.Stack, w *store.Writes) { stack.BeginBackup(w, base) })
+	if err != nil && beginning.Err() != nil && ctx.Err() == nil {
+		return s.writeFull(ctx, shard, w)
+	} else if err != nil {
 		return err
 	} else if _, err := w.Write(nil); err != nil { // This ends the caller's wait for a leader.
 		return err
@@ -162,6 +188,23 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {
 		return s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) { b.Record(w) })
 	})
+}
+
+// writeFull copies a shard that can take no write. Nothing records that backup, so it cannot be a base.
+func (s *Source) writeFull(ctx context.Context, shard int, w io.Writer) error {
+	view, err := s.cluster.Replicas().View(uint16(shard))
+	if err != nil {
+		return err
+	}
+	v := store.View{Shard: store.Shard(shard), Reader: view}
+	retired, retiredErr := v.Retired()
+	erasures, erasuresErr := v.Erasures(math.MaxInt64, 1)
+	if err := errors.Join(retiredErr, erasuresErr, view.Close()); err != nil {
+		return err
+	} else if len(retired)+len(erasures) > 0 {
+		return errFull
+	}
+	return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
 }
 
 func readBase(host *replica.Host, shard int, note []byte) (*store.BackupNote, error) {
@@ -175,7 +218,7 @@ func readBase(host *replica.Host, shard int, note []byte) (*store.BackupNote, er
 
 // writeShard calls planned before it writes.
 func (s *Source) writeShard(ctx context.Context, shard int, base *store.BackupNote, w io.Writer, planned func(*store.Backup) error) error {
-	return s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
+	err := s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
 		b, err := store.View{Shard: store.Shard(shard), Reader: view}.NewBackup(base)
 		if err != nil {
 			return nil, err
@@ -183,4 +226,8 @@ func (s *Source) writeShard(ctx context.Context, shard int, base *store.BackupNo
 		scan := func(lo, hi []byte, fn func([]byte) error) error { return replica.ReadChunks(ctx, view, lo, hi, fn) }
 		return func(write func([]byte) error) error { return b.Write(scan, write) }, planned(b)
 	})
+	if store.IsDamage(err) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
 }

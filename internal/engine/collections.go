@@ -96,8 +96,8 @@ func (n *Node) keepCollectionsAgreed(ctx context.Context) {
 
 // Collections returns those that the mirror keeps, or did a moment ago. If the first shard does not answer, this node's word stands in.
 func (n *Node) Collections(ctx context.Context) collections.Filter {
-	local := n.localCollections()
-	if len(local) == 0 {
+	local, stored := n.storedCollections()
+	if stored && len(local) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -105,18 +105,25 @@ func (n *Node) Collections(ctx context.Context) collections.Filter {
 	if h, err := n.calls.header.Call(ctx, 0, none{}); err == nil && h.Format != 0 {
 		return h.Collections
 	}
-	return local
+	return n.localCollections()
 }
 
 // localCollections returns those of the latest order that this node's shards have, or else its setting.
 func (n *Node) localCollections() collections.Filter {
-	kept, order := n.env.Collections, uint64(0)
+	if kept, stored := n.storedCollections(); stored {
+		return kept
+	}
+	return n.env.Collections
+}
+
+func (n *Node) storedCollections() (kept collections.Filter, stored bool) {
+	var order uint64
 	for s := range n.Shards() {
-		if h, err := n.local(s).Header(); err == nil && h.Fitting.Order > order {
-			kept, order = h.Collections, h.Fitting.Order
+		if h, err := n.local(s).Header(); err == nil && h.Format != 0 && (!stored || h.Fitting.Order > order) {
+			kept, order, stored = h.Collections, h.Fitting.Order, true
 		}
 	}
-	return kept
+	return kept, stored
 }
 
 // localFilters returns every list of collections that this node's shards have had.
@@ -138,15 +145,16 @@ func hasFilter(all []collections.Filter, filter collections.Filter) bool {
 // An earlier one will do, so that a node can restart unattended.
 func (n *Node) checkCollections(ctx context.Context) error {
 	had, setting := n.localFilters(), n.env.Collections
-	if len(had) == 0 || hasFilter(had, setting) {
+	if hasFilter(had, setting) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, scopePatience)
 	defer cancel()
 	for _, peer := range n.calls.filters.CallNodes(ctx, none{}) {
-		if hasFilter(peer.Resp, setting) {
-			return nil
-		}
+		had = append(had, peer.Resp...)
+	}
+	if len(had) == 0 || hasFilter(had, setting) {
+		return nil
 	}
 	name := func(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
 	return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // excluding carries what the operator rules out, besides the orders about repos.
@@ -43,7 +44,13 @@ func (n *Node) Erasures() *erasure.Service { return n.erasures }
 // Erase deletes accounts with all that is held of them, and ignores them until Unerase. Apps get a purge with the
 // status "erased". It returns once nothing of them is served; Erasures tells when they have left the disks.
 func (n *Node) Erase(ctx context.Context, dids []string) error {
-	return n.order(ctx, shard.Erase, dids)
+	if err := n.order(ctx, shard.Erase, dids); err != nil || len(dids) == 0 {
+		return err
+	}
+	if !syncx.Sleep(ctx, query.MostStale) { // Identities are read without a barrier.
+		return ctx.Err()
+	}
+	return nil
 }
 
 // Unerase leaves erased accounts only untracked, so that Track can bring them back.
@@ -72,7 +79,7 @@ func (n *Node) Exclude(ctx context.Context, list query.Exclusions) error {
 	if err = errors.Join(err, checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))); err != nil {
 		return err
 	}
-	return errors.Join(n.Erase(ctx, list.Erased), n.Untrack(ctx, list.Untracked), n.Hide(ctx, list.Blocked), n.HideHosts(ctx, list.BlockedHosts, true))
+	return errors.Join(n.Erase(ctx, list.Erased), n.order(ctx, shard.KeepOut, list.Untracked), n.Hide(ctx, list.Blocked), n.HideHosts(ctx, list.BlockedHosts, true))
 }
 
 // excludeOnce takes the list that the node was started with, unless the cluster has. So a
@@ -85,28 +92,23 @@ func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions) error {
 	if err != nil {
 		return err
 	}
-	digest := func() uint64 {
-		if n.cluster.Rewound() == 0 {
-			return xxhash.Sum64(text)
-		}
+	if n.cluster.Rewound() != 0 {
 		// What a backup says of a list does not hold for all its shards, which were copied at different moments.
-		return xxhash.Sum64String(string(text) + n.ClusterID())
+		text = append(text, n.ClusterID()...)
 	}
+	digest := xxhash.Sum64(text)
 	for s := range n.Shards() {
-		if header, err := n.local(s).Header(); err == nil && header.Excluded == digest() && !n.cluster.Restoring() {
+		if header, err := n.local(s).Header(); err == nil && header.Excluded == digest {
 			return nil
 		}
 	}
 	n.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", list.Len())
-	if err := n.awaitRestore(ctx); err != nil {
-		return err
-	}
-	if header, err := n.calls.header.Call(ctx, 0, none{}); header.Excluded == digest() || err != nil {
+	if header, err := n.calls.header.Call(ctx, 0, none{}); header.Excluded == digest || err != nil {
 		return err
 	}
 	if err := n.Exclude(ctx, list); err != nil {
 		return fmt.Errorf("the list of exclusions: %w", err)
 	}
-	_, err = n.calls.noteExcluded.CallAll(ctx, digest())
+	_, err = n.calls.noteExcluded.CallAll(ctx, digest)
 	return err
 }

@@ -223,6 +223,37 @@ func TestExclusionsAreListedInPagesAndTakenOnceAtAStart(t *testing.T) {
 	require.Empty(t, listed().Blocked)
 }
 
+func TestAnErasedIdentityIsGoneBeforeThePurgeHasEnded(t *testing.T) {
+	network := small(18, 3)
+	network.Directory.Handles = true
+	w := newWorld(t, network, quiet, versions(faultyLedger(1, func(c *app.Change) bool { return c.Kind == app.Purge })))
+	w.converge()
+	ctx, dids := t.Context(), []string{w.net.Repo(0).DID()}
+	ids, err := w.node.Identities(ctx, dids)
+	require.NoError(t, err)
+	require.NotZero(t, ids[0])
+	require.NoError(t, w.node.Erase(ctx, dids))
+
+	ids, err = w.node.Identities(ctx, dids)
+	require.NoError(t, err)
+	require.Zero(t, ids[0])
+	info, err := w.node.Repo(ctx, dids[0])
+	require.NoError(t, err)
+	require.True(t, info.Loaded, "the app holds the purge up")
+	require.Empty(t, info.Handle+info.Host)
+}
+
+func TestAChosenMirrorKeepsAnImportedUntrackedDIDThatItNeverHad(t *testing.T) {
+	w := newWorld(t, small(19, 3), quiet, func(c *Config) { c.Chosen = true })
+	ctx, list := t.Context(), query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}
+	require.NoError(t, w.node.Exclude(ctx, list))
+	page, err := w.node.Exclusions(ctx, "", 10)
+	require.NoError(t, err)
+	require.Equal(t, list, page.Exclusions)
+	require.NoError(t, w.node.Track(ctx, list.Untracked))
+	w.converge(w.net.Repo(0))
+}
+
 func TestADamagedReposPurgeIsReplacedAndCounted(t *testing.T) {
 	w := newWorld(t, sized(172, 2, 100), quiet)
 	w.converge()

@@ -163,6 +163,10 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if err := n.cluster.Start(ctx); err != nil {
 		return nil, err
 	}
+	// What follows judges the node's settings by the data.
+	if err := n.awaitRestore(ctx); err != nil {
+		return nil, err
+	}
 	if env.Shards = n.cluster.Shards(); stored == 0 {
 		n.loadIdentities(ctx, env.Shards)
 	}
@@ -184,6 +188,9 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { n.erasures.Run(n.ctx) })
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
+	if err := n.takeLeftList(ctx); err != nil {
+		return nil, err
+	}
 	if err := n.excludeOnce(ctx, cfg.Exclusions); err != nil {
 		return nil, err
 	}
@@ -241,6 +248,7 @@ func (n *Node) wire() {
 	n.wireReads()
 	n.wireErasures()
 	n.register()
+	registerLeaveList(n.cluster, cfg)
 	n.frames = n.registerStreamCalls()
 	if cfg.Register != nil {
 		cfg.Register(n)

@@ -42,6 +42,9 @@ func (n *Node) awaitRestore(ctx context.Context) error {
 // once every shard is in place. It contacts no relay, host or directory.
 func Restore(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	if err := checkLeftList(cfg.Exclusions); err != nil {
+		return err
+	}
 	from, err := backup.BeginRestore(cfg.Restore)
 	if err != nil {
 		return err
@@ -53,8 +56,12 @@ func Restore(ctx context.Context, cfg Config) error {
 	member := cfg.member(db)
 	member.Restore = from.Config()
 	c := cluster.New(member)
+	leave := registerLeaveList(c, cfg)
 	if err = c.Start(ctx); err == nil {
-		if err = from.Into(ctx, c, cfg.Logger); err == nil {
+		if err = leaveList(ctx, leave, cfg); err == nil {
+			err = from.Into(ctx, c, cfg.Logger)
+		}
+		if err == nil {
 			err = c.Close()
 		} else {
 			err = errors.Join(err, c.Abort())

@@ -2,11 +2,16 @@ package engine
 
 import (
 	"bytes"
+	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 func TestARestoredMirrorTakesTheListThatItsBackupSaysItHas(t *testing.T) {
@@ -29,4 +34,63 @@ func TestARestoredMirrorTakesTheListThatItsBackupSaysItHas(t *testing.T) {
 	require.NoError(t, w.node.Unhide(ctx, list.Blocked))
 	w.start()
 	require.Zero(t, listed(), "the restored mirror takes it once")
+}
+
+// restoreToThree restores w's backup to three nodes, of which it starts two. It returns how their starts ended.
+func (w *world) restoreToThree(list query.Exclusions, waiting func(*Config)) (nodes [2]*Node, errs [2]error) {
+	ctx := w.t.Context()
+	var file bytes.Buffer
+	require.NoError(w.t, w.node.Backups().Write(ctx, &file, nil))
+	join := []string{freeAddress(w.t), freeAddress(w.t), freeAddress(w.t)}
+	config := func(i int) Config {
+		cfg := w.cfg
+		cfg.Dir, cfg.PeerListen, cfg.Join, cfg.Secret = w.t.TempDir(), join[i], join, "a secret for tests only"
+		return cfg
+	}
+	var wg sync.WaitGroup
+	for i := range nodes {
+		cfg := config(i)
+		waiting(&cfg)
+		wg.Go(func() { nodes[i], errs[i] = Start(ctx, cfg) })
+	}
+	last := config(2)
+	last.Restore, last.Exclusions = &file, list
+	err := Restore(ctx, last)
+	if err == nil {
+		wg.Wait()
+	}
+	w.t.Cleanup(func() {
+		wg.Wait()
+		for _, node := range nodes {
+			if node != nil {
+				assert.NoError(w.t, node.Close())
+			}
+		}
+	})
+	require.NoError(w.t, err)
+	return nodes, errs
+}
+
+func TestNodesThatWaitForARestoreAreHeldToItsScopeAndCollections(t *testing.T) {
+	w := newWorld(t, small(16, 3), quiet, func(c *Config) { c.Chosen, c.Collections = true, []string{"app.bsky.feed.post"} })
+	w.awaitScope(store.ChosenRepos)
+	_, errs := w.restoreToThree(query.Exclusions{}, func(c *Config) { c.Chosen, c.Collections = false, nil })
+	for _, err := range errs {
+		require.ErrorIs(t, err, errChosenMirror)
+		require.ErrorContains(t, err, "was created for the collections")
+	}
+}
+
+func TestNoNodeServesWhatARestoresListRulesOut(t *testing.T) {
+	w := newWorld(t, small(17, 3), quiet)
+	w.converge()
+	did := w.net.Repo(0).DID()
+	nodes, errs := w.restoreToThree(query.Exclusions{Erased: []string{did}}, func(*Config) {})
+	for i, node := range nodes {
+		require.NoError(t, errs[i])
+		info, err := node.Repo(t.Context(), did)
+		require.NoError(t, err)
+		require.Equal(t, actor.Erased, info.Status)
+		require.NoFileExists(t, filepath.Join(node.cfg.Dir, leftListFile))
+	}
 }

@@ -119,6 +119,15 @@ func TestANodeWithoutTheSettingCannotWidenItsCluster(t *testing.T) {
 	require.Zero(t, w.net.Stats().Exports)
 }
 
+func TestANodeThatJoinsIsHeldToTheMirrorsCollections(t *testing.T) {
+	w := newWorld(t, small(44, 3), joinable(t), func(c *Config) { c.Collections = []string{"app.bsky.feed.post"} })
+	w.awaitScope(store.WholeNetwork)
+	second := w.newcomer()
+	second.Collections = nil
+	_, err := Start(t.Context(), second)
+	require.ErrorContains(t, err, `was created for the collections "app.bsky.feed.post", not "*"`)
+}
+
 func TestAPartialMirrorCountsAndAnswersOnlyForWhatItKeeps(t *testing.T) {
 	const posts, likes = "app.bsky.feed.post", "app.bsky.feed.like"
 	network := small(43, 12)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -131,4 +132,52 @@ func TestANewVersionFreesARepoThatTheLiveOneParked(t *testing.T) {
 	w.start(versions())
 	require.NoError(t, w.node.DropApp(t.Context(), "ledger", 1))
 	w.awaitApps(2, "ledger 2 complete")
+}
+
+func TestANewVersionIsBuiltAlthoughTheLiveOneFailsOnAReturningAccount(t *testing.T) {
+	var broken atomic.Bool
+	old := activeLedger(1, func(_ context.Context, c *app.Change) error {
+		return unless(!broken.Load() || c.Kind != app.Snapshot, "not today")
+	})
+	w := newWorld(t, small(84, 4), quiet, versions(old))
+	w.converge()
+	ctx, did := t.Context(), w.net.Repo(0).DID()
+	require.NoError(t, w.node.Hide(ctx, []string{did}))
+	w.eventually(func() error { return unless(w.storedState(did).Skipped != "", "it has not been withdrawn") })
+	broken.Store(true)
+	require.NoError(t, w.node.Unhide(ctx, []string{did}))
+	w.awaitRepo(did, func(info query.RepoInfo) bool { return info.State == query.StateParked })
+
+	w.start(versions(old, activeLedger(2, nil)))
+	w.awaitRepo(did, func(info query.RepoInfo) bool { return info.State == query.StateSynchronized })
+	w.awaitCounts(func(string) bool { return true })
+}
+
+func TestAnErasureTakesThePersonFromAStoppedVersion(t *testing.T) {
+	w := newWorld(t, small(85, 2), quiet, func(c *Config) { c.Shards = 1 })
+	w.converge()
+	person, other := w.net.Repo(0), w.net.Repo(1)
+	w.start(versions(ledgerAt(1), faultyLedger(2, func(c *app.Change) bool { return c.Kind == app.Commit })))
+	w.awaitApps(2, "ledger 1 complete", "ledger 2 complete")
+	// After its next failure version 2 will wait for an hour. Version 3 keeps it from being live.
+	w.rewrite(func(v store.View, _ *store.Header, writes *store.Writes) {
+		rows, err := v.Apps()
+		require.NoError(t, err)
+		rows[1].Failures = 20
+		writes.PutApp(rows[1])
+	})
+	w.start(versions(append(w.cfg.Apps, ledgerAt(3))...))
+	w.awaitApps(3, "ledger 1 complete", "ledger 2 complete", "ledger 3 complete")
+	before, err := w.node.local(0).Apps()
+	require.NoError(t, err)
+	w.commitTo(other)
+	w.awaitApps(3, "ledger 1 complete", "ledger 2 loading", "ledger 3 complete")
+
+	w.erase(person.DID())
+	stopped, err := w.node.local(0).App(before[1].ID)
+	require.NoError(t, err)
+	require.Zero(t, stopped, "a merge keeps the counters of a version that has a row")
+	apps, err := w.node.Apps(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, apps[1].WaitingFor, "will be built again")
 }

@@ -21,7 +21,7 @@ func identityOf(did string, id store.Identity) Identity {
 }
 
 // Identities returns what a replica's disk holds for each DID, or the zero
-// Identity. It asks nobody else, and may be a moment out of date.
+// Identity. It may be out of date by up to [MostStale].
 func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, error) {
 	q.cfg.FavourReaders(len(dids))
 	ids := make([]Identity, len(dids))
@@ -36,7 +36,7 @@ func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, er
 		picks[s] = append(picks[s], i)
 	}
 	for s := range picks {
-		if picks[s] != nil && q.cluster.HasReady(s) {
+		if picks[s] != nil && q.cluster.HasReady(s) && q.views.keptUp(s) {
 			q.cfg.Identities(s).GetEach(dids, picks[s], func(i int, id store.Identity) { ids[i] = identityOf(dids[i], id) })
 		}
 	}
@@ -60,7 +60,10 @@ func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, er
 	return ids, nil
 }
 
-func (q *Service) readIdentities(_ context.Context, s int, dids []string) (ids []Identity, err error) {
+func (q *Service) readIdentities(ctx context.Context, s int, dids []string) (ids []Identity, err error) {
+	if err := q.views.keepUp(ctx, s); err != nil {
+		return nil, err
+	}
 	cache := q.cfg.Identities(s)
 	mark := cache.Mark()
 	err = q.scrub.Committed(s, func(v store.View) (err error) {

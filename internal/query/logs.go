@@ -30,51 +30,65 @@ type logRequest struct {
 	Wait     time.Duration
 }
 
-// tailLog waits for items, and gives them the positions that readers see.
+// laneWidth keeps the positions of an app's versions apart. No log grows that long.
+const laneWidth = 1 << 50
+
+// tailLog waits for items.
 func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
-	shift := q.cfg.LogShift()
-	if r.After != 0 && r.After <= shift {
-		return LogPage{}, fmt.Errorf("%w: it is from before a restore", ErrLogGone)
-	}
-	r.After -= min(r.After, shift)
 	if r.After == 0 {
 		r.Wait = 0
 	}
+	// Await alone could miss an order to hide that has just been acknowledged.
+	if err := q.views.barrier(ctx, s); err != nil {
+		return LogPage{}, err
+	}
 	err = q.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
-		page, err = q.readLog(v, r)
+		if page, err = q.readLog(v, r); err == nil && r.After != 0 {
+			r.After = page.After // It may have passed over hidden items.
+		}
 		return len(page.Items) > 0, err
 	})
-	page.After, page.Head = page.After+shift, page.Head+shift
-	for i := range page.Items {
-		page.Items[i].End += shift
-	}
 	return page, err
 }
 
+// readLog takes and gives positions as readers see them.
 func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
 	a, err := q.findApp(v, r.App)
 	if err != nil {
 		return LogPage{}, err
 	}
-	page := LogPage{After: cmp.Or(r.After, a.Start)}
-	if page.Head, err = v.LogHead(a); err != nil {
+	head, err := v.LogHead(a)
+	if err != nil {
 		return LogPage{}, err
 	}
+	shift := q.cfg.LogShift() + uint64(a.Lane)*laneWidth
+	page := LogPage{After: cmp.Or(r.After, a.Start+shift), Head: head + shift}
 	switch {
 	case a.Lapsed:
 		return LogPage{}, ErrLoading
-	case page.After < a.Start:
+	case page.After <= shift:
+		return LogPage{}, fmt.Errorf("%w: it is from before a restore, or of another version of the app", ErrLogGone)
+	case page.After < a.Start+shift:
 		return LogPage{}, fmt.Errorf("%w: it is older than what is kept", ErrLogGone)
 	case page.After > page.Head:
-		return LogPage{}, fmt.Errorf("%w: it is past the end", ErrLogGone)
-	case page.After == page.Head:
-		return page, nil
+		return LogPage{}, fmt.Errorf("%w: it is past the end, or of another version of the app", ErrLogGone)
 	}
-	page.Items, err = v.ReadLog(a.ID, page.After, min(r.MaxBytes, maxPageBytes), true)
-	if errors.Is(err, store.ErrLogPosition) {
-		err = fmt.Errorf("%w: it is inside an item", ErrLogGone)
+	for page.After < page.Head {
+		all, err := v.ReadLog(a.ID, page.After-shift, min(r.MaxBytes, maxPageBytes), true)
+		if errors.Is(err, store.ErrLogPosition) {
+			return LogPage{}, fmt.Errorf("%w: it is inside an item", ErrLogGone)
+		} else if len(all) == 0 || err != nil {
+			return page, err
+		}
+		if page.Items, err = v.ServedItems(all); len(page.Items) > 0 || err != nil {
+			for i := range page.Items {
+				page.Items[i].End += shift
+			}
+			return page, err
+		}
+		page.After = all[len(all)-1].End + shift
 	}
-	return page, err
+	return page, nil
 }
 
 // Log returns the app's items after a position in one shard, waiting a while if

@@ -91,6 +91,12 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 	if s.Loaded() {
 		info.Head = atp.SumCID(atp.CodecCBOR, []byte(s.Commit))
 	}
+	if s.Removed() { // The state keeps these until the purge has ended.
+		info.Handle = ""
+	}
+	if s.Status == actor.Erased {
+		info.Host, info.Head, info.Root = "", atp.CID{}, atp.CID{}
+	}
 	info.Hidden = s.Hidden
 	info.Resyncing = s.Forced && s.Active()
 	if newest := s.Newest(); newest > s.Rev {

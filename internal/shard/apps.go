@@ -14,6 +14,9 @@ func (l *Leader) Apps() *apps.Registry { return l.apps }
 // replay gives a repo's records to the apps that lack them.
 // All apps wait for a damaged repo, which must not keep them from being complete. Those
 // that want only active accounts wait for a hidden one in the same way.
+//
+// A build, whose class is Backfill, leaves those that waited to the repo's own replay. One
+// of them may be the live version, whose failure would keep the repo from its successor.
 func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 	return change.Bulk{
 		DID: did, Class: class, Urgent: true,
@@ -29,7 +32,8 @@ func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 			c := change.Describe(app.Snapshot, did, base)
 			c.Since = 0
 			err := p.RunApps(base, nil, c, l.changes.StoredOps(base, atp.Create), func(app uint32) bool {
-				if !base.HasSeen(app) && (base.Damaged || !base.Active() && activeOnly.Has(app)) {
+				waits := base.Damaged || !base.Active() && activeOnly.Has(app) || class == actor.Backfill && base.Skipped.Has(app)
+				if !base.HasSeen(app) && waits {
 					skipped = skipped.With(app)
 					return false
 				}

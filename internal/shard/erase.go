@@ -22,6 +22,9 @@ func (l *Leader) finishErasures() error {
 		return err
 	}
 	if logged {
+		if cleared, err := l.apps.ClearStopped(); !cleared || err != nil {
+			return err
+		}
 		if err := l.eraseFromLogs(due); err != nil {
 			return err
 		}

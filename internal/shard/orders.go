@@ -18,6 +18,8 @@ const (
 	Unerase
 	Hide
 	Unhide
+	// KeepOut is Untrack, but is recorded even in a mirror of chosen repos that does not have the DID.
+	KeepOut
 )
 
 // ID is the shard's number.
@@ -38,6 +40,8 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed f
 			r.Unerase()
 		case order == Hide, order == Unhide:
 			r.Hide(w, order == Hide)
+		case order == KeepOut:
+			r.Untrack()
 		case w.Chosen && r.ID == 0:
 		case order == Untrack:
 			r.Untrack()

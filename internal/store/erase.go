@@ -69,24 +69,37 @@ func blankItems(items []byte, repos map[uint32]bool) (found bool) {
 
 // Recent returns about size bytes of an app's items after any position, without those of purged and hidden repos.
 func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err error) {
-	retired, err := v.Retired()
-	if err != nil {
-		return nil, err
-	}
 	page, err := v.ReadLog(app, from, size, false)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		page, err = v.ServedItems(page)
 	}
-	served := map[uint32]bool{0: len(retired) == 0} // Items of format 1 name no repo.
 	for _, item := range page {
+		items = append(items, item.Data)
+	}
+	return items, err
+}
+
+// ServedItems leaves out the items of purged and hidden repos.
+func (v View) ServedItems(all []LogItem) (items []LogItem, err error) {
+	served := map[uint32]bool{}
+	for _, item := range all {
 		if _, asked := served[item.repo]; !asked {
-			if _, served[item.repo], err = v.Owner(item.repo); err != nil {
+			if served[item.repo], err = v.servesItemsOf(item.repo); err != nil {
 				return nil, err
 			}
 		}
 		if served[item.repo] {
-			items = append(items, item.Data)
+			items = append(items, item)
 		}
 	}
 	return items, nil
+}
+
+func (v View) servesItemsOf(repo uint32) (bool, error) {
+	if repo == 0 { // Items of format 1 name no repo.
+		retired, err := v.Retired()
+		return len(retired) == 0, err
+	}
+	_, served, err := v.Owner(repo)
+	return served, err
 }

@@ -16,7 +16,7 @@ type Identity struct{ Key, Host string }
 
 func (w *Writes) putIdentity(did string, s *actor.State) {
 	k := w.Shard.key(tagIdentity).str(did)
-	if s.Key == "" {
+	if s.Key == "" || s.Status == actor.Erased { // Its state keeps them until the purge has ended.
 		w.delete(k)
 		return
 	}

@@ -97,7 +97,7 @@ func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 	row = encodeState(now)
 	w.set(s.key(tagState).str(did), row)
 
-	if old.Key != now.Key || now.Key != "" && old.Host != now.Host {
+	if old.Key != now.Key || now.Key != "" && (old.Host != now.Host || now.Status == actor.Erased) {
 		w.putIdentity(did, now)
 	}
 	was, wasWanted := QueueOf(old)

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -43,6 +44,33 @@ func TestOrdersChild(t *testing.T) {
 				require.NoError(t, err, s.name)
 				require.Equal(t, s.on, on, "%s, after round %d", s.name, round)
 			}
+		}
+	})
+}
+
+func TestErasedIdentitySeeds(t *testing.T) { playSeeds(t, "TestErasedIdentityChild", 2) }
+
+// TestErasedIdentityChild asks every node for an identity as soon as its erasure has been acknowledged, also one that is cut off.
+func TestErasedIdentityChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		p := Plan{Machines: Machines{Delay: milli}, Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "atmirror", Nodes: 3, Shards: 3}}}
+		r := orderedRun{startTrio(ctx, t, p, sim.Config{Seed: *from, Hosts: []sim.HostGroup{{Count: 2}}, Repos: sim.ReposConfig{Count: 6, MaxRecords: 5}})}
+		for round := range 6 {
+			did, victim := r.world.Repo(round).DID(), round%3
+			body := map[string]any{"dids": []string{did}}
+			shows := func(node int) bool {
+				var reply json.RawMessage
+				return r.call(ctx, node, "/v1/identities", body, &reply) == nil && strings.Contains(string(reply), did) ||
+					r.call(ctx, node, "/resolve/"+did, nil, nil) == nil
+			}
+			r.awaitBalance(ctx)
+			require.True(t, shows(victim))
+			r.cutOff(victim)
+			require.NoError(t, r.call(ctx, victim+1+round/3, "/v1/repos/erase", body, nil))
+			for node := range 3 {
+				require.False(t, shows(victim+node), "round %d, node %d", round, (victim+node)%3)
+			}
+			r.nodes.Heal(victim)
 		}
 	})
 }
@@ -124,11 +152,15 @@ func (r orderedRun) awaitBalance(ctx context.Context) {
 	}, 5*time.Minute, time.Second)
 }
 
-func (r orderedRun) flipAcrossACut(ctx context.Context, d dice, victim int, switches []*toggle) {
+func (r orderedRun) cutOff(victim int) {
 	for _, other := range []int{(victim + 1) % 3, (victim + 2) % 3} {
 		require.NoError(r.t, r.nodes.Cut(victim, other))
 		require.NoError(r.t, r.nodes.Cut(other, victim))
 	}
+}
+
+func (r orderedRun) flipAcrossACut(ctx context.Context, d dice, victim int, switches []*toggle) {
+	r.cutOff(victim)
 	var wg sync.WaitGroup
 	for _, s := range switches {
 		node, flips, was := victim+1+d.IntN(2), pick(s.endsOff, 2, 2+d.IntN(2)), s.on

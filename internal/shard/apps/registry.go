@@ -174,6 +174,7 @@ type Version struct {
 	since        uint64    // the generation in which it was added or stopped
 	stoppedAt    time.Time // by this leader
 	supersededAt time.Time // likewise
+	blank        bool      // it was added stopped, and has no rows
 }
 
 // is needs the log's lock.
@@ -191,15 +192,20 @@ func (r *Registry) newVersion(row store.App) *Version {
 	return a
 }
 
-func (r *Registry) add(e *entry.Entry, row store.App) {
+func (r *Registry) add(e *entry.Entry, row store.App) *Version {
 	e.Header.LastApp++
 	row.ID, row.Start, row.Acked = e.Header.LastApp, e.Header.LogFloor+1, e.Header.LogFloor+1
 	row.Complete = e.Header.LastRepo == 0
 	// An app's first version in an empty shard has nothing to be built from, and nothing to fall back on.
 	row.Building = !row.Complete || slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) })
+	// The floor keeps its positions apart from those of dropped versions only.
+	for slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) && a.row.Lane == row.Lane }) {
+		row.Lane++
+	}
 	e.PutApp(row)
 	a := r.newVersion(row)
 	a.since = r.replace(e, append(slices.Clone(r.list()), a))
+	return a
 }
 
 // AllVersions makes Drop take every version of an app.

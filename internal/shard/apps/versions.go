@@ -103,8 +103,33 @@ func (r *Registry) rebuild(a *Version) error {
 		if a.row.Dropping {
 			return
 		}
-		r.add(e, store.App{Name: a.name, Version: a.version, ActiveOnly: a.activeOnly, Failures: a.row.Failures, Problem: a.row.Problem})
-		r.drop(e, a)
+		r.renew(e, a, false)
+	})
+}
+
+// renew drops a stopped version, and adds an empty one in its place.
+func (r *Registry) renew(e *entry.Entry, a *Version, stopped bool) {
+	b := r.add(e, store.App{Name: a.name, Version: a.version, ActiveOnly: a.activeOnly, Failures: a.row.Failures, Problem: a.row.Problem, Lapsed: stopped})
+	if stopped {
+		b.blank, b.stoppedAt = true, a.stoppedAt
+	}
+	r.drop(e, a)
+}
+
+// ClearStopped reports whether no stopped version has any rows left, and else sees to that.
+// Such a version gets no purges, so its counters may still hold an erased person's words.
+func (r *Registry) ClearStopped() (cleared bool, err error) {
+	hasRows := func(a *Version) bool { return a.row.Lapsed && !a.blank }
+	r.log.Locked(func(*store.Header) { cleared = !slices.ContainsFunc(r.list(), hasRows) })
+	if cleared {
+		return true, nil
+	}
+	return false, r.log.Commit(r.ctx, func(e *entry.Entry) {
+		for _, a := range r.list() {
+			if hasRows(a) && !a.row.Dropping && !a.previous { // Tend drops those.
+				r.renew(e, a, true)
+			}
+		}
 	})
 }
 

@@ -1,0 +1,82 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+// nearlyFull is a disk that can say that it is full, while it still has its reserve.
+type nearlyFull struct {
+	vfs.FS
+	full atomic.Bool
+}
+
+func (f *nearlyFull) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if f.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 20, UsedBytes: 1<<40 - 1<<20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39, UsedBytes: 1 << 39}, nil
+}
+
+func TestAFullDiskIsBackedUpUnlessThatWouldKeepAPurgedAccount(t *testing.T) {
+	disk := &nearlyFull{FS: vfs.Default}
+	w := newWorld(t, small(25, 4), quiet, func(c *Config) { c.FS, c.Shards = disk, 1 })
+	w.converge()
+	ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+	defer cancel()
+	fill := func(full bool) {
+		disk.full.Store(full)
+		w.eventually(func() error { return unless(w.node.cluster.Replicas().Health().DiskFull == full, "it has not noticed") })
+	}
+	var file bytes.Buffer
+	fill(true)
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	fill(false)
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
+	require.NoError(t, Restore(ctx, restored))
+	w.start(func(c *Config) { c.Dir = restored.Dir })
+	w.audit()
+
+	require.NoError(t, w.node.AddConsumer(ctx, "absent", nil))
+	gone := w.net.Repo(0).DID()
+	require.NoError(t, w.node.Untrack(ctx, []string{gone}))
+	w.eventually(func() error { s := w.storedState(gone); return unless(!s.Loaded(), "it has not been purged") })
+	fill(true)
+	require.ErrorContains(t, w.node.Backups().Write(ctx, &file, nil), "add --salvage")
+	fill(false)
+}
+
+// impatientFile gives up on a backup once that has said that a shard begins again.
+type impatientFile struct {
+	bytes.Buffer
+	giveUp func()
+}
+
+func (f *impatientFile) Write(p []byte) (int, error) {
+	if string(p) == "a\x00\x00\x00\x00" {
+		f.giveUp()
+	}
+	return f.Buffer.Write(p)
+}
+
+func TestABackupThatFailsMidwaySaysWhy(t *testing.T) {
+	w := newWorld(t, sized(26, 4, 2000), quiet, func(c *Config) { c.Shards = 1 })
+	w.converge()
+	w.flip(".blob")
+	w.net.Close() // No host can mend it.
+	w.start()
+	ctx, cancel := context.WithCancelCause(t.Context())
+	file := &impatientFile{giveUp: func() { cancel(errors.New("enough")) }}
+	require.Error(t, w.node.Backups().Write(ctx, file, nil))
+	_, err := backup.Verify(file)
+	require.ErrorContains(t, err, "backing up shard 0: the copy that was read is damaged")
+}

@@ -1,0 +1,11 @@
+# An erasure was called done while a stopped version had the text
+
+**Found by** the independent test of apps.
+
+**How it showed.** The report said `done`, and the words of the person's post were in a live table, as keys of counters.
+
+**Cause.** A version that has failed gets no purges while it waits, for up to an hour, to be built again. Its rows were kept until then.
+
+**Fix.** Before an erasure leaves the logs, every stopped version is replaced by an empty one that keeps its wait. Its rows were of no use, since it is built from nothing anyway.
+
+**Test.** `TestAnErasureTakesThePersonFromAStoppedVersion` in `internal/engine`.
