@@ -48,7 +48,7 @@ from every message. So a clamp is told in a header of the handshake. A client th
 ## New accounts
 
 A new account's first commits reach the log only if they beat its download. No event says reliably that an account is new: its first commit may be in a gap, and an account that moves host announces itself like a new one.
-Record keys are dated, so the leader looks at them as it logs a first load, and stops at the first old one, which is nearly always the first. Doing that as the log is read would have cost each client a pack for each repo of a backfill.
+Record keys are dated, so a load's records are told apart by those: see [the bug](bugs/jetstream-misses-a-commit-before-the-load.md) that judging whole accounts caused.
 
 An account that came back after its purge was at first not sent, like any old account's first load. A run of random erasures and deletions against a model showed the result: the client had been told
 `deleted`, and then got commits for an account that it had forgotten. The entry of such a load is now marked, and is sent with a status before it.

@@ -57,6 +57,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	}
 	first := ev.Kind == verify.KindCommit && ev.Since == 0 && (ev.PrevData.IsZero() || ev.PrevData == verify.EmptyRoot)
 	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
+		r.noteStreamed(ev)
 		if r.hintBusy(w, ev.Rev); w.Seeding {
 			r.Hint = max(r.Hint, ev.Rev) // The seed's copy must not be older.
 		}
@@ -159,6 +160,7 @@ func (r *Repo) advance(w World, c verify.Commit) {
 // Buffer accounts for a frame that must wait. It reports false if the inbox is
 // full, in which case the frame is dropped and a fetch makes up for it.
 func (r *Repo) Buffer(w World, ev *verify.Event, size int) bool {
+	r.noteStreamed(ev)
 	if r.InboxBytes+int64(size) > MaxInboxBytes {
 		r.Hint, r.HintAt = max(r.Hint, ev.Rev), 0
 		r.fallBehind(w, "too many commits were waiting")

@@ -1,5 +1,7 @@
 package actor
 
+import "github.com/larkfeed/atmirror/internal/atp"
+
 // InLog is a repo's place in its shard's change log. Package changelog keeps it.
 type InLog struct {
 	// Load numbers the repo's present copy among the shard's first loads. It outlasts a purge.
@@ -11,6 +13,8 @@ type InLog struct {
 	// Had and HadNot are Apps and Skipped as format 1 left them. They say which consumers of that format have the repo.
 	Had    uint32
 	HadNot AppSet
+	// Streamed is the earliest date in the revisions and keys of the commits that came while it had no copy, or 0.
+	Streamed atp.Rev
 }
 
 // HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.

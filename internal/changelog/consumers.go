@@ -87,6 +87,7 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	}
 	if log.Rewound != cs.era.Rewound {
 		log.Former, log.Backup = log.Cluster, log.Head
+		log.RestoredAt = max(log.Head, PositionAt(u.Now))
 	}
 	log.Cluster, log.Rewound = cs.era.Cluster, cs.era.Rewound
 	for _, o := range old {

@@ -23,16 +23,17 @@ const (
 
 // These bits are stored with the form.
 const (
-	youngBit    = 0x80
+	allNewBit   = 0x80
 	returnedBit = 0x40
+	someNewBit  = 0x20
 )
 
 // Entry is one row of the log.
 type Entry struct {
 	At   uint64 // its position
 	form form
-	// young marks the first load of an account that is newer than the log.
-	young bool
+	// newSince, unless it is 0, is the date from which the records of a first load are news.
+	newSince uint64
 	// returned marks the first load or commit of an account that had been purged.
 	returned bool
 	// end is the size of the log up to and with this entry.
@@ -53,13 +54,16 @@ type Entry struct {
 // append encodes all but the head and the ops.
 func (e *Entry) append(dst []byte) []byte {
 	first := byte(e.form)
-	if e.young {
-		first |= youngBit
+	if e.newSince != 0 {
+		first |= someNewBit
 	}
 	if e.returned {
 		first |= returnedBit
 	}
 	dst = binary.AppendUvarint(append(dst, first), e.end)
+	if e.newSince != 0 {
+		dst = binary.AppendUvarint(dst, e.newSince)
+	}
 	if e.form == formNotice {
 		return appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads))
 	}
@@ -87,8 +91,12 @@ func appendUvarints(dst []byte, numbers ...uint64) []byte {
 func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	d := decoder{rest: row}
 	first := d.take(1)[0]
-	e.At, e.form, e.end = position, form(first&^(youngBit|returnedBit)), d.uvarint()
-	e.young, e.returned = first&youngBit != 0, first&returnedBit != 0
+	e.At, e.form, e.end = position, form(first&^(allNewBit|someNewBit|returnedBit)), d.uvarint()
+	if e.returned = first&returnedBit != 0; first&someNewBit != 0 {
+		e.newSince = d.uvarint()
+	} else if first&allNewBit != 0 { // format 2
+		e.newSince = allNew
+	}
 	if e.form == formNotice {
 		e.consumer, e.upTo, e.loads = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
 		return e, d.err

@@ -21,8 +21,7 @@ var (
 
 // Request asks for what follows a position.
 type Request struct {
-	// Consumer needs no Spec. If it has no ID, the reader gets every entry as it is,
-	// and the first loads only of new accounts and of those that return.
+	// Consumer needs no Spec. If it has no ID, the reader gets only the news, and only of accounts that are shown.
 	Consumer   store.Consumer
 	Connection store.Connection
 	Filter     Filter
@@ -36,15 +35,18 @@ type Request struct {
 	Seen uint64
 	// Path is set if a change has been read up to it. Its entry is the one at From.Log+1.
 	Path string
+	// Denied, for a reader without a consumer, says that it may lack records of the accounts that were hidden at that position.
+	Denied uint64
 	// MaxBytes is the size at which a page takes no further change. It breaks one off at twice that.
 	MaxBytes int
 }
 
-// Page is the answer to a [Request]. Next and Path are for the next one.
+// Page is the answer to a [Request]. Next, Path and Denied are for the next one.
 type Page struct {
-	Items []Item
-	Next  Position
-	Path  string
+	Items  []Item
+	Next   Position
+	Path   string
+	Denied uint64
 	// Marks must be stored before the items are passed on. Whoever does that sets Seen.
 	Marks []store.Mark
 	Seen  uint64
@@ -104,7 +106,7 @@ type reader struct {
 
 // Read returns the next page from a snapshot, whose log must have reached the request's From and Seen.
 func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
-	r := &reader{Request: req, Page: Page{Next: req.From, Path: req.Path}, view: v, log: log, copies: v.Copies()}
+	r := &reader{Request: req, Page: Page{Next: req.From, Path: req.Path, Denied: req.Denied}, view: v, log: log, copies: v.Copies()}
 	if err := r.begin(); err != nil {
 		return Page{}, err
 	}
@@ -135,9 +137,10 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 // position as far as the log's head. It is for a reader whose last page was at the
 // end. It reports false if the page has stopped at an entry that takes Read.
 func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
-	r := reader{Request: req, Page: Page{Next: req.From}, log: log}
+	r := reader{Request: req, Page: Page{Next: req.From, Denied: req.Denied}, log: log}
+	hidden := r.outOfReach(entries)
 	for i := 0; i < len(entries) && !r.full; i++ {
-		if r.take(&entries[i]) != nil {
+		if e := &entries[i]; e.At < hidden[e.DID()] || r.take(e) != nil {
 			return r.Page, false
 		}
 	}

@@ -35,16 +35,14 @@ type Draft struct {
 	entry Entry
 	item  []byte // the head, with the ops unless they are in a run
 	bytes uint64 // in the run
-	// oldest is the date of a first load's oldest record, as a position, or 0.
-	oldest uint64
 }
 
-// NewDraft encodes a change. Of a first load it reads only enough ops to tell its age.
+// NewDraft encodes a change. Of a first load it reads no ops.
 func NewDraft(c *app.Change, ahead Ahead) (*Draft, error) {
 	d := &Draft{entry: Entry{part: headOf(c)}}
 	d.item = d.entry.part.appendHead(make([]byte, 0, 512))
 	if c.Kind == app.Snapshot && c.Since == 0 {
-		d.entry.form, d.oldest = formLoad, oldest(c)
+		d.entry.form = formLoad
 		return d, nil
 	}
 	head := len(d.item)
@@ -96,7 +94,9 @@ func headOf(c *app.Change) Part {
 func (d *Draft) Append(u Update, repo *actor.InLog) {
 	w, log := u.Writes, &u.Header.Changes
 	e, p := d.entry, &d.entry.part
-	e.At, e.young = Tick(log, u.Now), d.oldest > max(log.Began, log.Start)
+	if e.At = Tick(log, u.Now); e.form == formLoad {
+		e.newSince = newSince(p.Rev, repo, log)
+	}
 	if p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot) {
 		log.Loads++
 		e.returned = repo.Load != 0

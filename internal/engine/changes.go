@@ -85,6 +85,7 @@ func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request
 var errReplicaBehind = errors.New("this replica has yet to reach the position")
 
 // readChanges needs no barrier unless the replica is behind the reader: what it has applied is committed.
+// But a reader without a consumer must meet every hiding that has been answered.
 func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (page changelog.Page, err error) {
 	release, err := n.env.Pacer.Page(ctx)
 	if err != nil {
@@ -95,7 +96,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		h, err := v.Header()
 		if err != nil {
 			return err
-		} else if !current && (h.Changes.Head < req.Seen || req.Consumer.ID != 0 && h.Changes.Head < req.From.Log) {
+		} else if !current && (req.Consumer.ID == 0 || h.Changes.Head < max(req.Seen, req.From.Log)) {
 			return errReplicaBehind
 		}
 		page, err = changelog.Read(v, h.Changes, req)

@@ -152,7 +152,7 @@ func (r *Reader[T]) readPage(l *shardFeed) (c Chunk[T], err error) {
 // chunkOf moves the shard feed past a page.
 func (r *Reader[T]) chunkOf(l *shardFeed, page changelog.Page) Chunk[T] {
 	l.req.From, l.req.Path, l.req.Seen = page.Next, page.Path, max(l.req.Seen, page.Seen)
-	l.loads = max(l.loads, page.Loads)
+	l.loads, l.req.Denied = max(l.loads, page.Loads), page.Denied
 	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, feed: l}
 	if len(page.Items) > 0 {
 		r.sub.acks.sent(l.shard, page.Next)

@@ -21,9 +21,11 @@ var ErrBadRequest = errors.New("bad request")
 // Options say what a subscription reads.
 type Options struct {
 	// Name is the consumer, which is created if need be. Without one, the subscription leaves
-	// nothing in the mirror. It gets every change from Since on, but first loads only of new accounts.
+	// nothing in the mirror. It gets the news from Since on.
 	Name  string
 	Since time.Time
+	// Denied is as in [changelog.Request].
+	Denied uint64
 
 	Spec Spec
 	Part Part
@@ -106,7 +108,7 @@ func (sub *Subscription) makeLanes(o Options) {
 		}
 		if o.Name == "" {
 			l.from.Log = max(l.from.Log, max(changelog.PositionAt(o.Since), 2)-1)
-			l.req.From = l.from
+			l.req.From, l.req.Denied = l.from, o.Denied
 			close(l.opened)
 		}
 		sub.feeds = append(sub.feeds, l)

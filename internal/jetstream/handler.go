@@ -31,6 +31,8 @@ const (
 	memoryPerUpdateByte = 4
 	// deflateBytes is what the library holds while it compresses a message.
 	deflateBytes = 1280 << 10
+	// clocksApart is more than a shard's positions are ahead of this node's clock.
+	clocksApart = time.Minute
 	// maxReasonBytes is what a close frame holds.
 	maxReasonBytes = 123
 )
@@ -205,7 +207,11 @@ func (s *session) deliver(sel selection) error {
 		return err
 	}
 	defer s.claim.Add(-sel.memory())
-	sub, err := s.feed.Open(sel.ctx, feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Spec: sel.spec})
+	options := feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Spec: sel.spec}
+	if s.cursor != nil { // Nothing says what it was denied before.
+		options.Denied = changelog.PositionAt(time.Now().Add(clocksApart))
+	}
+	sub, err := s.feed.Open(sel.ctx, options)
 	if err != nil {
 		return err
 	}

@@ -143,7 +143,8 @@ func (f *fixture) dial(query string) client {
 type message struct {
 	DID, Kind string
 	TimeUS    uint64 `json:"time_us"`
-	Commit    struct{ RKey string }
+	Commit    struct{ Operation, RKey string }
+	Account   struct{ Active bool }
 	text      string
 }
 

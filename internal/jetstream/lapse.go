@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// LostHeader is in the answer to a handshake whose cursor is older than the log. Its value is the time up to which events may be missing.
+	// LostHeader is in the answer to a handshake whose cursor is older than the log, or than a restore. Its value is the time up to which events may be missing.
 	LostHeader = "Jetstream-Lost-Until"
-	// clampPatience is how long a handshake waits for a shard. One that answers later, and has lost events, ends the connection.
+	// clampPatience is how long a handshake waits for a shard once another has answered. One that answers later, and has lost events, ends the connection.
 	clampPatience = 500 * time.Millisecond
 )
 
@@ -25,15 +25,18 @@ var errLapsed = errors.New("CursorLapsed: the log has dropped events that you ha
 // clamp returns where each shard starts so as to send a position and all after it. The protocol
 // moves a cursor that is too old up to the log, and has no message for that, so a header says it.
 func (h *Handler) clamp(ctx context.Context, unsent uint64) (feed.Cursor, http.Header) {
-	ctx, cancel := context.WithTimeout(ctx, clampPatience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	starts := make(feed.Cursor, h.Node.Shards())
 	whole := make([]uint64, len(starts)) // Each shard's log has all after this.
 	var asking sync.WaitGroup
 	for shard := range starts {
 		asking.Go(func() {
-			tail, _ := h.Node.TailChanges(ctx, shard, 0, 0)
-			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began)
+			tail, err := h.Node.TailChanges(ctx, shard, 0, 0)
+			if err == nil { // Any shard knows when the mirror began, or was restored.
+				time.AfterFunc(clampPatience, cancel)
+			}
+			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began, tail.Log.RestoredAt)
 		})
 	}
 	asking.Wait()

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/app"
-	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 )
@@ -64,21 +63,17 @@ func TestAClientThatFallsBehindTheLogIsClosedWithTheReason(t *testing.T) {
 	require.ErrorContains(t, err, "CursorLapsed")
 }
 
-func TestAFirstLoadIsSentOnlyIfTheAccountIsNewerThanTheLog(t *testing.T) {
+func TestACursorFromBeforeARestoreIsToldOfItsLoss(t *testing.T) {
 	f := start(t, -1)
-	c := f.dial("")
-	dated := func(age time.Duration) string { return atp.RevAt(time.Now().Add(-age), 0).String() }
-	text, fresh := changelogtest.Text("hi"), dated(0)
-	for i, age := range []time.Duration{time.Minute, 1000 * time.Hour} {
-		f.shards[0].Change(app.Snapshot, fmt.Sprintf("did:web:0%d.test", i), changelogtest.Records{like + "/" + fresh: text, post + "/" + dated(age): text})
+	cursor := wholeSeconds(changelog.PositionAt(time.Now())) + second
+	time.Sleep(time.Until(changelog.TimeOf(cursor + 1)))
+	for id, s := range f.shards {
+		f.shards[id] = changelogtest.Lead(t, s.View.Reader.(*pebble.DB), id, changelog.Era{Cluster: 3, Rewound: time.Hour})
 	}
-	f.shards[0].Change(app.Snapshot, didOf(0), changelogtest.Records{"app.bsky.actor.profile/self": text, post + "/" + fresh: text})
-	f.shards[0].Change(app.Commit, didOf(0), changelogtest.Records{"app.bsky.actor.profile/self": text})
-	for _, c := range []client{c, f.dial("cursor=1")} {
-		for _, want := range [][]string{{"self", "create"}, {fresh, "create"}, {fresh, "delete"}} {
-			m := c.next()
-			require.Equal(t, []string{didOf(0), want[0]}, []string{m.DID, m.Commit.RKey})
-			require.Contains(t, m.text, want[1])
-		}
-	}
+	conn, resp, err := websocket.DefaultDialer.Dial(fmt.Sprint(f.url, "cursor=", cursor), nil)
+	require.NoError(t, err)
+	defer conn.Close()
+	resp.Body.Close()
+	until, _ := strconv.ParseUint(resp.Header.Get(LostHeader), 10, 64)
+	require.Greater(t, until, cursor)
 }

@@ -34,6 +34,8 @@ type ChangeLog struct {
 	Rewound time.Duration `cbor:"10,keyasint,omitempty"`
 	Former  uint32        `cbor:"11,keyasint,omitempty"`
 	Backup  uint64        `cbor:"12,keyasint,omitempty"`
+	// RestoredAt is when the log went on after the last restore.
+	RestoredAt uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // PutChange writes the log's entry at a position.

@@ -128,6 +128,7 @@ func (c *codec) state(s *actor.State) {
 		s.AdoptFormat2()
 		return
 	}
+	numbers(c, &s.InLog.Streamed)
 	flags(c, &s.Unsure)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Unplaced)

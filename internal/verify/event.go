@@ -221,3 +221,9 @@ func (e *Event) Commit() (Commit, error) {
 	e.commit = c
 	return c, nil
 }
+
+// ClaimedOps returns a #commit's ops, unproven and without their records, or none if they are malformed.
+func (e *Event) ClaimedOps() []atp.Op {
+	ops, _ := readOps(e.ops)
+	return ops
+}

@@ -1,0 +1,36 @@
+package changelog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+func TestAStalledReaderGetsNothingFromMemoryThatHasGoneOutOfReach(t *testing.T) {
+	const did = "did:web:a.test"
+	for status, consumer := range map[string]uint32{actor.Takendown: 0, actor.Erased: 1} {
+		s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
+		s.Change(app.Commit, did, nil)
+		from := changelog.Position{Log: s.State(did).InLog.Last, Loads: 1}
+		s.Change(app.Commit, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("secret")})
+		s.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = status })
+		s.Change(app.Status, did, nil)
+		tail, err := changelog.ReadTail(s.View, from.Log)
+		require.NoError(t, err)
+		entries := make([]changelog.Entry, len(tail.Rows))
+		for i, row := range tail.Rows {
+			entries[i], err = changelog.DecodeEntry(row.At, row.Data)
+			require.NoError(t, err)
+		}
+		req := changelog.Request{Consumer: store.Consumer{ID: consumer}, Filter: changelog.Filter{Detail: changelog.New}, From: from, MaxBytes: 1 << 20}
+		page, ok := changelog.Follow(entries, tail.Log, req)
+		require.False(t, ok, status)
+		require.Empty(t, page.Items, status)
+	}
+}
