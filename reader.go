@@ -17,7 +17,7 @@ var (
 	ErrLoading     = query.ErrLoading     // the app is still being given the existing data
 	ErrNotKept     = query.ErrNotKept     // the mirror does not keep the collection
 	ErrNotFetched  = query.ErrNotFetched  // it has begun to, and has yet to fetch this repo again
-	ErrLogGone     = query.ErrLogGone     // the log does not hold the position; begin again at 0
+	ErrLogGone     = query.ErrLogGone     // an ErrInvalid: the log does not hold the position, so begin again at 0
 	ErrInvalid     = query.ErrInvalid     // an argument could never be right
 	ErrTooLarge    = memory.ErrTooLarge   // a route asked for more at once than the node gives to all its clients
 )

@@ -14,15 +14,21 @@ const absentAfter = 3 * time.Second
 // deal is CallEach for work that can be made up for later. It leaves out the shards that have no
 // leader, and lists them. Only the first call waits for such a shard; the rest skip it until it is back.
 func deal[Req any](ctx context.Context, n *Node, m *rpc.Method[Req, none], reqs map[int]Req) (skipped []int, err error) {
+	_, skipped, err = gather(ctx, n, m, reqs)
+	return skipped, err
+}
+
+// gather is deal for a call with an answer.
+func gather[Req, Resp any](ctx context.Context, n *Node, m *rpc.Method[Req, Resp], reqs map[int]Req) (answers map[int]Resp, skipped []int, err error) {
 	for s := range reqs {
 		if n.isAbsent(s) {
 			skipped = append(skipped, s)
 			delete(reqs, s)
 		}
 	}
-	answers, err := m.CallAvailable(ctx, reqs, absentAfter)
+	answers, err = m.CallAvailable(ctx, reqs, absentAfter)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for s := range reqs {
 		if _, ok := answers[s]; ok {
@@ -33,7 +39,7 @@ func deal[Req any](ctx context.Context, n *Node, m *rpc.Method[Req, none], reqs 
 			n.wg.Go(func() { n.awaitReturn(s) })
 		}
 	}
-	return skipped, nil
+	return answers, skipped, nil
 }
 
 func (n *Node) isAbsent(s int) bool {

@@ -82,6 +82,7 @@ func TestAPositionInAnAppsLogIsVoidInItsNextVersion(t *testing.T) {
 		for _, position := range saved {
 			_, _, err = w.tail(position)
 			require.ErrorIs(t, err, query.ErrLogGone)
+			require.ErrorIs(t, err, query.ErrInvalid, "an older program knows that as an answer")
 		}
 	}
 }

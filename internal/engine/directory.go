@@ -29,8 +29,8 @@ var errShardReturned = errors.New("a shard that was left out has a leader again"
 // leader. Two nodes may do so for a while, which costs requests, since shards ignore repeats.
 func (n *Node) followDirectory() {
 	for {
-		if l, absent := n.firstLeader(); l != nil {
-			err := n.readExport(l, absent)
+		if l := n.firstLeader(); l != nil {
+			err := n.readExport(l)
 			if l.Context().Err() == nil && !errors.Is(err, errShardReturned) {
 				n.cfg.Logger.Warn("following the directory failed; trying again", "err", err)
 				syncx.Sleep(n.ctx, time.Second)
@@ -49,8 +49,8 @@ func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, 
 	return conn, err
 }
 
-// firstLeader returns the leader of the first shard that has one, if it is on this node, and the shards before it.
-func (n *Node) firstLeader() (l *shard.Leader, absent []int) {
+// firstLeader returns the leader of the first shard that has one, if it is on this node.
+func (n *Node) firstLeader() (l *shard.Leader) {
 	for s := range n.Shards() {
 		skipped, err := deal(n.ctx, n, n.calls.present, map[int]bool{s: false})
 		if err != nil || len(skipped) == 0 {
@@ -58,19 +58,29 @@ func (n *Node) firstLeader() (l *shard.Leader, absent []int) {
 			l, _ = found.(*shard.Leader)
 			break
 		}
-		absent = append(absent, s)
 	}
-	return l, absent
+	return l
 }
 
-// readExport deals the export out from l's cursor, while l lasts.
-func (n *Node) readExport(l *shard.Leader, absent []int) error {
+// readExport deals the export out while l lasts. It begins at the earliest of the shards'
+// cursors, since a shard that was salvaged, or has lost writes, may be older than the rest.
+func (n *Node) readExport(l *shard.Leader) error {
+	cursors, absent, err := gather(l.Context(), n, n.calls.exportCursor, forAll(n, none{}))
+	if err != nil {
+		return err
+	}
+	from := l.DirectoryCursor()
+	for _, cursor := range cursors {
+		if identity.Before(cursor, from) {
+			from = cursor
+		}
+	}
 	pages := make(chan identity.Page, exportPages)
 	n.resolver.Held = l.Strained
 	g, ctx := errgroup.WithContext(l.Context())
 	g.Go(func() error {
 		defer close(pages)
-		return n.resolver.Follow(ctx, l.DirectoryCursor(), func(ctx context.Context, p identity.Page) error {
+		return n.resolver.Follow(ctx, from, func(ctx context.Context, p identity.Page) error {
 			select {
 			case pages <- p:
 				return nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -239,4 +242,47 @@ func TestAPageOfTheExportOver16MiBIsRead(t *testing.T) {
 	network := sim.Config{Seed: 87, Repos: sim.ReposConfig{Count: 20, MaxRecords: 1}}
 	network.Directory.PadBytes = 1 << 20
 	newWorld(t, network).awaitExport()
+}
+
+// A salvage takes each shard from a copy of another age.
+func TestAShardThatIsOlderThanTheFirstGetsTheEntriesThatItLacks(t *testing.T) {
+	network := small(89, 16)
+	network.Directory.Handles = true
+	w := newWorld(t, network, quiet)
+	cursorAfter := func(than string) (cursor string) {
+		for s := range w.node.Shards() {
+			w.eventually(func() error {
+				header, err := w.node.local(s).Header()
+				cursor = header.Directory
+				return errors.Join(err, unless(header.DirectoryRead && cursor != than, "shard %d has saved no new cursor", s))
+			})
+		}
+		return cursor
+	}
+	w.converge()
+	old, dir, handles := cursorAfter(""), w.cfg.Dir, map[string]string{}
+	for _, repo := range w.repos() {
+		if w.node.cluster.ShardOf(repo.DID()) != 0 {
+			handles[repo.DID()] = w.storedState(repo.DID()).Handle
+		}
+	}
+	require.NotEmpty(t, handles)
+	w.closeSettled()
+	w.injectEach(sim.Fault{Kind: "change-handle", Silent: true}, w.repos())
+	w.start(func(c *Config) { c.Dir = t.TempDir() })
+	w.converge()
+	newer := cursorAfter(old)
+
+	down := httptest.NewServer(http.NotFoundHandler())
+	defer down.Close()
+	w.cfg.Dir, w.cfg.PLCExport = dir, down.URL
+	w.rewrite(func(v store.View, h *store.Header, _ *store.Writes) {
+		if v.Shard == 0 {
+			h.Directory = newer
+		}
+	})
+	w.start(func(c *Config) { c.PLCExport = "" })
+	for did, was := range handles {
+		w.eventually(func() error { return unless(w.storedState(did).Handle != was, "%s still has its old handle", did) })
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,6 +18,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
+
+var errLostOrLifted = errors.New("some of its orders are not in force, and this restored mirror cannot tell whether they were lost or lifted; " +
+	"delete the lines of those that you have lifted, or if there are none, start once without the list and import it")
 
 // excluding carries what the operator rules out, besides the orders about repos.
 type excluding struct {
@@ -84,7 +88,7 @@ func (n *Node) Exclude(ctx context.Context, list query.Exclusions) error {
 
 // excludeOnce takes the list that the node was started with, unless the cluster has. So a
 // restart needs no other node, and does not bring back an order that has been lifted since.
-func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions) error {
+func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions, justRestored bool) error {
 	if list.Len() == 0 {
 		return nil
 	}
@@ -92,6 +96,7 @@ func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions) error {
 	if err != nil {
 		return err
 	}
+	plain := xxhash.Sum64(text)
 	if n.cluster.Rewound() != 0 {
 		// What a backup says of a list does not hold for all its shards, which were copied at different moments.
 		text = append(text, n.ClusterID()...)
@@ -103,12 +108,56 @@ func (n *Node) excludeOnce(ctx context.Context, list query.Exclusions) error {
 		}
 	}
 	n.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", list.Len())
-	if header, err := n.calls.header.Call(ctx, 0, none{}); header.Excluded == digest || err != nil {
+	header, err := n.calls.header.Call(ctx, 0, none{})
+	switch {
+	case header.Excluded == digest || err != nil:
 		return err
+	case header.Excluded == plain && !justRestored:
+		err = n.checkInForce(ctx, list)
+	default:
+		err = n.Exclude(ctx, list)
 	}
-	if err := n.Exclude(ctx, list); err != nil {
+	if err != nil {
 		return fmt.Errorf("the list of exclusions: %w", err)
 	}
 	_, err = n.calls.noteExcluded.CallAll(ctx, digest)
 	return err
+}
+
+// checkInForce is for a list that was taken either before the mirror's last restore or after it. An order
+// that is not in force may then have been lost or lifted, and only the operator knows which.
+func (n *Node) checkInForce(ctx context.Context, list query.Exclusions) error {
+	wanted, err := n.hostNames(list.BlockedHosts)
+	if err != nil {
+		return err
+	}
+	list.BlockedHosts = wanted
+	orders := func(e query.Exclusions) [][]string { return [][]string{e.Erased, e.Untracked, e.Blocked, e.BlockedHosts} }
+	inForce := map[string][4]bool{}
+	for cursor, more := "", true; more; more = cursor != "" {
+		page, err := n.Exclusions(ctx, cursor, 1000)
+		if err != nil {
+			return err
+		}
+		for kind, names := range orders(page.Exclusions) {
+			for _, name := range names {
+				kinds := inForce[name]
+				kinds[kind] = true
+				inForce[name] = kinds
+			}
+		}
+		cursor = page.Cursor
+	}
+	var missing []string
+	for kind, names := range orders(list) {
+		for _, name := range names {
+			if kinds := inForce[name]; !kinds[kind] && !kinds[0] { // An erasure does for any order.
+				missing = append(missing, name)
+			}
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("%w: %s", errLostOrLifted, strings.Join(missing, " "))
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ type feeding struct {
 	listed             *rpc.Method[listedRequest, none]
 	relayed            *rpc.Method[relayedRequest, none]
 	exported           *rpc.Method[exportedRequest, none]
+	exportCursor       *rpc.Method[none, string]
 	present            *rpc.Method[bool, none]
 }
 
@@ -62,6 +63,13 @@ func (n *Node) registerFeeding() feeding {
 				l.SaveDirectoryCursor(r.Cursor)
 			}
 			return l.Export(ctx, r.Entries, r.Read, r.Partial)
+		}),
+		exportCursor: rpc.Register(n.cluster.Calls(), "directory.cursor", rpc.Leader, func(ctx context.Context, s int, _ none) (cursor string, err error) {
+			err = n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) error {
+				cursor = l.DirectoryCursor()
+				return nil
+			})
+			return cursor, err
 		}),
 		present: onLeader(n, "shard.present", func(_ context.Context, l *shard.Leader, missedPages bool) error {
 			return l.Present(missedPages)

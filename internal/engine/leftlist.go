@@ -23,7 +23,7 @@ import (
 )
 
 // A restore runs no shard, so it cannot carry out a list of exclusions. It leaves the list
-// in every node's directory, and each node takes it as if it had been started with it.
+// in every node's directory, even an empty one, and each node takes it as if it had been started with it.
 
 const leftListFile = "restored-exclusions.json"
 
@@ -50,7 +50,7 @@ func checkLeftList(list query.Exclusions) error {
 
 // leaveList waits for nodes that are a moment behind in starting.
 func leaveList(ctx context.Context, leave *leaveListCall, cfg Config) error {
-	for cfg.Exclusions.Len() > 0 {
+	for {
 		var err error
 		for _, result := range leave.CallNodes(ctx, cfg.Exclusions) {
 			err = cmp.Or(err, result.Err)
@@ -60,23 +60,25 @@ func leaveList(ctx context.Context, leave *leaveListCall, cfg Config) error {
 		}
 		cfg.Logger.Warn("the restore waits for a node", "err", err)
 	}
-	return nil
 }
 
-// takeLeftList carries out the list that a restore has left, if there is one.
-func (n *Node) takeLeftList(ctx context.Context) error {
+// takeLists carries out the list that a restore has left, if there is one, and then the node's own.
+func (n *Node) takeLists(ctx context.Context) error {
 	path := n.cfg.FS.PathJoin(n.cfg.Dir, leftListFile)
 	f, err := n.cfg.FS.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return n.excludeOnce(ctx, n.cfg.Exclusions, false)
 	} else if err != nil {
 		return err
 	}
 	var list query.Exclusions
 	if err := errors.Join(json.NewDecoder(f).Decode(&list), f.Close()); err != nil {
 		return fmt.Errorf("%s is unreadable; delete it, and start with --exclusions: %w", path, err)
-	} else if err := n.excludeOnce(ctx, list); err != nil {
-		return err
+	}
+	for _, list := range []query.Exclusions{list, n.cfg.Exclusions} {
+		if err := n.excludeOnce(ctx, list, true); err != nil {
+			return err
+		}
 	}
 	return n.cfg.FS.Remove(path)
 }

@@ -188,10 +188,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { n.erasures.Run(n.ctx) })
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
-	if err := n.takeLeftList(ctx); err != nil {
-		return nil, err
-	}
-	if err := n.excludeOnce(ctx, cfg.Exclusions); err != nil {
+	if err := n.takeLists(ctx); err != nil {
 		return nil, err
 	}
 	n.wg.Go(n.introduce)

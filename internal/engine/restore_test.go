@@ -2,10 +2,12 @@ package engine
 
 import (
 	"bytes"
+	"encoding/json"
 	"path/filepath"
 	"sync"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -93,4 +95,30 @@ func TestNoNodeServesWhatARestoresListRulesOut(t *testing.T) {
 		require.Equal(t, actor.Erased, info.Status)
 		require.NoFileExists(t, filepath.Join(node.cfg.Dir, leftListFile))
 	}
+}
+
+// Format 2 noted a list in the same way before a restore and after it.
+func TestAListThatMayHaveBeenLiftedSinceARestoreIsNotTakenAgain(t *testing.T) {
+	w := newWorld(t, small(18, 4), quiet)
+	w.converge()
+	ctx, list := t.Context(), query.Exclusions{Blocked: []string{w.net.Repo(0).DID(), w.net.Repo(1).DID()}}
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
+	require.NoError(t, Restore(ctx, restored))
+	w.start(func(c *Config) { c.Dir, c.Exclusions = restored.Dir, list })
+	text, err := json.Marshal(list)
+	require.NoError(t, err)
+	asFormat2 := func(_ store.View, h *store.Header, _ *store.Writes) { h.Excluded = xxhash.Sum64(text) }
+	w.rewrite(asFormat2)
+	w.start()
+
+	require.NoError(t, w.node.Unhide(ctx, list.Blocked[:1]))
+	w.rewrite(asFormat2)
+	node, err := Start(ctx, w.cfg)
+	if err == nil {
+		w.node = node
+	}
+	require.ErrorIs(t, err, errLostOrLifted)
+	require.ErrorContains(t, err, list.Blocked[0])
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // scopePatience bounds a new node's wait for its peers to say what they mirror.
@@ -17,13 +18,19 @@ var (
 		"give one of those again, or --whole-network to change that (in Go: DIDs, Chosen or WholeNetwork)")
 	errUnknownScope = errors.New("this mirror's data does not say whether it holds the whole network or chosen repos: " +
 		"start it once with --whole-network, or else with --dids or --chosen (in Go: WholeNetwork, DIDs or Chosen)")
+	errMixedScope = errors.New("some of this cluster's nodes are set to mirror chosen repos, and some the whole network: " +
+		"give this node the others' setting, or stop them all before you change it")
 )
 
 // scopeEvidence is what some nodes know of the repos that their cluster mirrors.
-type scopeEvidence struct{ Chosen, Whole, Unrecorded bool }
+type scopeEvidence struct {
+	Chosen, Whole, Unrecorded bool // by their shards
+	ToldChosen, ToldWhole     bool // by their settings
+}
 
 func (e *scopeEvidence) add(other scopeEvidence) {
-	*e = scopeEvidence{e.Chosen || other.Chosen, e.Whole || other.Whole, e.Unrecorded || other.Unrecorded}
+	*e = scopeEvidence{e.Chosen || other.Chosen, e.Whole || other.Whole, e.Unrecorded || other.Unrecorded,
+		e.ToldChosen || other.ToldChosen, e.ToldWhole || other.ToldWhole}
 }
 
 // evidenceIn reads a shard's header. Format 1 did not record the scope, but
@@ -40,7 +47,7 @@ func evidenceIn(h store.Header) scopeEvidence {
 
 // localScope is what this node's setting and shards say. A header that cannot be read says nothing.
 func (n *Node) localScope(context.Context, none) (scopeEvidence, error) {
-	found := scopeEvidence{Chosen: n.cfg.Chosen}
+	found := scopeEvidence{ToldChosen: n.cfg.Chosen, ToldWhole: !n.cfg.Chosen}
 	for s := range n.Shards() {
 		if header, err := n.local(s).Header(); err == nil {
 			found.add(evidenceIn(header))
@@ -49,25 +56,47 @@ func (n *Node) localScope(context.Context, none) (scopeEvidence, error) {
 	return found, nil
 }
 
-// checkScope refuses to mirror the whole network where that would be a change that nobody asked for.
+// checkScope refuses a change of scope that nobody asked for, or that only some of the nodes were asked for.
 func (n *Node) checkScope(ctx context.Context) error {
-	if n.cfg.Chosen || n.cfg.WholeNetwork {
-		return nil
-	}
 	found, _ := n.localScope(ctx, none{})
-	if !found.Chosen && !found.Whole {
-		ctx, cancel := context.WithTimeout(ctx, scopePatience)
-		defer cancel()
-		for _, peer := range n.calls.scope.CallNodes(ctx, none{}) {
-			found.add(peer.Resp)
+	switch asked := n.cfg.Chosen || n.cfg.WholeNetwork; {
+	case asked && (n.cfg.Chosen && found.Whole || n.cfg.WholeNetwork && found.Chosen):
+		// Its shards are about to change, so it must know that its peers want that too.
+		for !n.askScope(ctx, &found) {
+			n.cfg.Logger.Info("waiting for most of the nodes, to change the scope with them")
+			if !syncx.Sleep(ctx, time.Second) {
+				return ctx.Err()
+			}
 		}
+	case !found.Chosen && !found.Whole:
+		n.askScope(ctx, &found)
 	}
-	if found.Chosen {
+	switch mixed := found.ToldChosen && found.ToldWhole; {
+	case n.cfg.Chosen && mixed && found.Whole, n.cfg.WholeNetwork && mixed && (found.Chosen || !found.Whole):
+		return errMixedScope
+	case n.cfg.Chosen || n.cfg.WholeNetwork:
+	case found.Chosen || found.ToldChosen && !found.Whole:
 		return errChosenMirror
-	} else if found.Unrecorded && !found.Whole {
+	case found.ToldChosen:
+		return errMixedScope
+	case found.Unrecorded && !found.Whole:
 		return errUnknownScope
 	}
 	return nil
+}
+
+// askScope adds what the peers know, and reports whether most of the nodes have answered.
+func (n *Node) askScope(ctx context.Context, found *scopeEvidence) bool {
+	ctx, cancel := context.WithTimeout(ctx, scopePatience)
+	defer cancel()
+	peers, answered := n.calls.scope.CallNodes(ctx, none{}), 0
+	for _, peer := range peers {
+		if peer.Err == nil {
+			found.add(peer.Resp)
+			answered++
+		}
+	}
+	return 2*answered > len(peers)
 }
 
 // describeScope says what this node was told to mirror.

@@ -201,3 +201,22 @@ func (w *world) closeSettled() {
 	})
 	w.cfg.Apps = apps
 }
+
+func TestOneNodeCannotChangeItsClustersScope(t *testing.T) {
+	t.Parallel()
+	for _, chosen := range []bool{false, true} {
+		t.Run(fmt.Sprint("chosen ", chosen), func(t *testing.T) {
+			w := newWorld(t, small(45, 3), quiet, func(c *Config) { c.Chosen = chosen })
+			member := w.grow(3)[1]
+			require.NoError(t, member.node.Close())
+			for _, cfg := range []Config{member.cfg, w.newcomer()} {
+				cfg.Chosen, cfg.WholeNetwork = !chosen, chosen
+				stray, err := Start(t.Context(), cfg)
+				if err == nil {
+					require.NoError(t, stray.Close())
+				}
+				require.ErrorIs(t, err, errMixedScope)
+			}
+		})
+	}
+}

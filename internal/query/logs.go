@@ -11,7 +11,7 @@ import (
 )
 
 // ErrLogGone reports a position that a log no longer has, or never had.
-var ErrLogGone = errors.New("the log does not hold this position")
+var ErrLogGone = fmt.Errorf("%w position in the log", ErrInvalid)
 
 // LogItem is one item of a log.
 type LogItem = store.LogItem

@@ -4,8 +4,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// scopeFor returns what a shard mirrors under this node. Only a setting that says so
-// widens it, so a node that disagrees with its cluster does no harm.
+// scopeFor returns what a shard mirrors under this node. Only a setting that says so widens it.
 func (e *Env) scopeFor(recorded store.Scope) store.Scope {
 	if e.Chosen || recorded == store.ChosenRepos && !e.WholeNetwork {
 		return store.ChosenRepos

@@ -12,6 +12,10 @@ so a late shard had the digest while an early one lacked the orders. The digest 
 Including the ID always would have made every mirror take its list again at the upgrade, and so bring back orders that had been lifted. Clearing the digest during the restore
 would have left mirrors that were already restored as they were.
 
-**Cost.** A mirror that an earlier release restored takes its list once more at the upgrade.
+**The first fix caused a bug,** which the independent test of the operator's tools found. A mirror that an earlier release had restored took its list once more at the upgrade,
+and so purged a repo that had been tracked again. Such a mirror cannot tell a lost order from a lifted one. It now compares the list with what is in force, and refuses to start if they differ.
+A restore leaves a file in each node's directory, by which the first start knows that nothing can have been lifted yet.
 
-**Test.** `TestARestoredMirrorTakesTheListThatItsBackupSaysItHas` in `internal/engine`.
+**Cost.** That refusal, once, for a restored mirror whose list has a line that was lifted.
+
+**Test.** `TestARestoredMirrorTakesTheListThatItsBackupSaysItHas` and `TestAListThatMayHaveBeenLiftedSinceARestoreIsNotTakenAgain` in `internal/engine`.
