@@ -193,6 +193,7 @@ func (c *Cluster) openNetwork() error {
 	}
 	c.addr, c.pool = addr, peer.NewPool(conf, c.cfg.Dial)
 	c.calls.Pool = c.pool
+	c.allowDetours()
 	c.stopServe = c.calls.Service.Serve(l, conf)
 	return nil
 }

@@ -74,9 +74,11 @@ func playSeeds(t *testing.T, test string, usual int) {
 	}
 }
 
-func TestChild(t *testing.T) {
+func TestChild(t *testing.T) { playPlan(t, Draw) }
+
+func playPlan(t *testing.T, draw func(seed uint64) Plan) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		plan := Draw(*from)
+		plan := draw(*from)
 		text, err := toml.Marshal(plan)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(*childDir, "plan.toml"), text, 0o644))

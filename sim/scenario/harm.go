@@ -27,6 +27,7 @@ var nodeFaults = map[string]nodeFault{
 	"power-cut": {do: (*run).cutPower, undo: (*run).revive, lasting: true},
 	"stop":      {do: plainly(Node.Stop), undo: (*run).revive, lasting: true},
 	"start":     {do: (*run).revive},
+	"cut-link":  {do: (*run).cutLink, undo: (*run).heal, lasting: true},
 	"join":      {do: (*run).revive},
 	"pause":     {do: plainly(Node.Pause), undo: plainly(Node.Resume)},
 	"partition": {do: (*run).cutOff, undo: (*run).heal},
@@ -209,6 +210,12 @@ func (r *run) cutOff(_ context.Context, s Step, n member) (err error) {
 		}
 	}
 	return err
+}
+
+// cutLink parts a node from the next one alone.
+func (r *run) cutLink(_ context.Context, _ Step, n member) error {
+	next := (n.Index + 1) % len(r.members())
+	return errors.Join(r.nodes.Cut(n.Index, next), r.nodes.Cut(next, n.Index))
 }
 
 func (r *run) heal(_ context.Context, _ Step, n member) error {

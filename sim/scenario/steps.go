@@ -79,7 +79,7 @@ func (s Step) validate(c Cluster) error {
 		return errors.New(`inject needs a fault, such as fault = { kind = "drop" }`)
 	case s.Do == "follow" && !slices.Contains([]check.Detail{check.Heads, check.Ops, check.Full}, s.Detail):
 		return fmt.Errorf("detail is %q, want heads, ops or full", s.Detail)
-	case s.Do == "partition" && !c.Proxies:
+	case (s.Do == "partition" || s.Do == "cut-link") && !c.Proxies:
 		return errors.New("a partition needs proxies = true under [cluster]")
 	case s.Do == "crash" && len(s.Env) == 0:
 		return errors.New("crash needs the env that makes the node end")

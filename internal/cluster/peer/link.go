@@ -98,11 +98,23 @@ func (l *link) pingTimesOut() bool {
 			runtime.Gosched()
 		}
 	}()
+	return l.ping(ctx) != nil && ctx.Err() != nil
+}
+
+func (l *link) ping(ctx context.Context) error {
 	var req, resp []byte
-	return l.conn.Invoke(ctx, "/"+service+"/"+pingMethod, &req, &resp) != nil && ctx.Err() != nil
+	return l.conn.Invoke(ctx, "/"+service+"/"+pingMethod, &req, &resp)
+}
+
+// down reports whether calls fail at once.
+func (l *link) down() bool {
+	return l.suspect.Load() || l.conn.GetState() == connectivity.TransientFailure
 }
 
 func (l *link) dial(ctx context.Context, _ string) (net.Conn, error) {
+	if l.via != "" {
+		return countingConn{l.pool.tunnel(l.linkKey), &l.reads}, nil
+	}
 	conn, err := l.pool.dial(ctx, l.addr)
 	if err != nil {
 		l.failure.Store(&err)

@@ -11,6 +11,8 @@
 // fails and it is replaced, which also skips TCP's retransmission backoff once
 // the network heals. Until the replacement answers, calls fail at once. An
 // unused connection costs nothing.
+//
+// A peer that only this node cannot reach is reached through another: see [Detours].
 package peer
 
 import (

@@ -35,16 +35,21 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 // Pool holds the connections to other nodes, made on first use.
 type Pool struct {
-	tls  *tls.Config
-	dial Dialer
+	tls    *tls.Config
+	dial   Dialer
+	around Detours
+	ctx    context.Context // ends at Close
+	cancel func()
 
-	mu    sync.Mutex
-	links map[linkKey]*link // nil once closed
+	mu      sync.Mutex
+	links   map[linkKey]*link // nil once closed
+	detours map[linkKey]*detour
 }
 
 type linkKey struct {
 	addr string
 	lane Lane
+	via  string // the member that a detour leads through
 }
 
 // NewPool returns an empty pool. A nil dial means plain TCP.
@@ -54,12 +59,14 @@ func NewPool(conf *tls.Config, dial Dialer) *Pool {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	return &Pool{tls: conf, dial: dial, links: map[linkKey]*link{}}
+	p := &Pool{tls: conf, dial: dial, links: map[linkKey]*link{}, detours: map[linkKey]*detour{}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
 }
 
 // Call makes one call on the Calls lane.
 func (p *Pool) Call(ctx context.Context, addr string, h Header, name string, req []byte) ([]byte, error) {
-	l, err := p.acquire(linkKey{addr, Calls})
+	l, err := p.route(linkKey{addr: addr, lane: Calls})
 	if err != nil {
 		return nil, err
 	}
@@ -71,10 +78,15 @@ func (p *Pool) Call(ctx context.Context, addr string, h Header, name string, req
 
 // Open starts a stream, which lasts until ctx ends or it is closed.
 func (p *Pool) Open(ctx context.Context, addr string, lane Lane, h Header, name string) (*Stream, error) {
-	l, err := p.acquire(linkKey{addr, lane})
+	l, err := p.route(linkKey{addr: addr, lane: lane})
 	if err != nil {
 		return nil, err
 	}
+	return l.open(ctx, h, name)
+}
+
+// open starts a stream on a link that the caller has acquired, and releases the link at its end.
+func (l *link) open(ctx context.Context, h Header, name string) (*Stream, error) {
 	streamCtx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(streamCtx, l.release)
 	desc := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
@@ -88,10 +100,14 @@ func (p *Pool) Open(ctx context.Context, addr string, lane Lane, h Header, name 
 
 // Forget closes the connections to a node that has left.
 func (p *Pool) Forget(addr string) {
+	p.forget(func(key linkKey) bool { return key.addr == addr || key.via == addr })
+}
+
+func (p *Pool) forget(gone func(linkKey) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for key, l := range p.links {
-		if key.addr == addr {
+		if gone(key) {
 			delete(p.links, key)
 			go l.conn.Close()
 		}
@@ -104,6 +120,7 @@ func (p *Pool) Close() {
 	links := p.links
 	p.links = nil
 	p.mu.Unlock()
+	p.cancel()
 	for _, l := range links {
 		_ = l.conn.Close()
 	}
