@@ -222,6 +222,14 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		n.SetEntrySpacing(on.EntrySpacing)
 		channel.Register(n)
 	}
+	inner.AroundLists = func(n *engine.Node, take func() error) error {
+		listener.ServeRemedies(n, logger)
+		err := take()
+		if err != nil {
+			listener.Close() // Its requests must end before the node does.
+		}
+		return err
+	}
 	node, err := engine.Start(ctx, inner)
 	if err != nil {
 		listener.Close()

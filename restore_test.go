@@ -2,7 +2,9 @@ package atmirror_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -184,4 +186,38 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 		o.order(http.MethodDelete, "/v1/consumers/tap")
 		require.Empty(t, o.channel())
 	}
+}
+
+func TestANodeThatWaitsToTakeItsListLetsAMissingAppBeDropped(t *testing.T) {
+	t.Parallel()
+	idle := atmirror.AppFunc(func(context.Context, *atmirror.Change, *atmirror.Batch) error { return nil })
+	o := outsider{t: t, Mirror: mirrortest.Start(t, mirrortest.Small(7, 0), atmirror.Config{Apps: []atmirror.AppConfig{{Name: "idle", Version: 1, App: idle}}})}
+	_, backup := o.Get("/v1/backup")
+	require.NoError(t, o.Close())
+	did := o.Net.Repo(0).DID()
+	cfg := atmirror.Config{
+		Dir: t.TempDir(), Listen: fmt.Sprint("127.0.0.1:", testenv.FreePorts(t, 1)), Logger: slog.New(slog.DiscardHandler),
+		Relays: []string{o.Net.RelayURL()}, PLC: o.Net.DirectoryURL(), AllowNet: []netip.Prefix{netip.MustParsePrefix(o.Net.AllowNet())},
+		Exclusions: atmirror.Exclusions{Erased: []string{did}},
+	}
+	require.NoError(t, atmirror.Restore(t.Context(), cfg, bytes.NewReader(backup)))
+	started := make(chan error, 1)
+	go func() {
+		engine, err := atmirror.Start(t.Context(), cfg)
+		if err == nil {
+			err = engine.Close()
+		}
+		started <- err
+	}()
+	o.URL = "http://" + cfg.Listen
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		resp, err := http.Get(o.URL + "/v1/cluster") //nolint:noctx // It is asked again.
+		require.NoError(c, err)
+		resp.Body.Close()
+		require.Equal(c, http.StatusOK, resp.StatusCode)
+	})
+	status, _ := o.Get("/xrpc/com.atproto.sync.getRepo?did=" + did)
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	o.order(http.MethodDelete, "/v1/apps/idle")
+	require.NoError(t, <-started)
 }

@@ -79,6 +79,9 @@ type Config struct {
 	// Clock, if set, stands in for the machine's.
 	Clock func() time.Time
 
+	// AroundLists, if set, must call take, which waits until every shard has the lists of exclusions. If that fails, the node stops.
+	AroundLists func(n *Node, take func() error) error
+
 	// Register, if set, may add cluster methods before the node starts.
 	Register func(*Node)
 }
@@ -188,7 +191,10 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { n.erasures.Run(n.ctx) })
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
-	if err := n.takeLists(ctx); err != nil {
+	if cfg.AroundLists == nil {
+		cfg.AroundLists = func(_ *Node, take func() error) error { return take() }
+	}
+	if err := cfg.AroundLists(n, func() error { return n.takeLists(ctx) }); err != nil {
 		return nil, err
 	}
 	n.wg.Go(n.introduce)

@@ -36,11 +36,16 @@ func (s *Server) adminRoutes() {
 	})
 	s.json("POST /v1/collections", s.setCollections)
 
+	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(byName(s.node.Consumers, s.node.DropConsumer)))
+	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
+	s.remedyRoutes()
+}
+
+// remedyRoutes get shards that stand still going again. They are served even while a node waits for such shards.
+func (s *Server) remedyRoutes() {
 	s.json("GET /v1/apps", func(r *http.Request) (any, error) { return s.node.Apps(r.Context()) })
 	s.Mux.Handle("DELETE /v1/apps/{name}", bodiless(s.dropApp))
 	s.Mux.Handle("DELETE /v1/apps/{name}/{version}", bodiless(s.dropApp))
-	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(byName(s.node.Consumers, s.node.DropConsumer)))
-	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
 
 	c := s.node.Cluster()
 	s.json("GET /v1/cluster", func(r *http.Request) (any, error) { return c.Status(r.Context()) })

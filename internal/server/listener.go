@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -81,6 +82,19 @@ func (l *Listener) Serve(s *Server) error {
 		l.route(s.Mux.needs, s)
 	}
 	return err
+}
+
+// ServeRemedies lets the operator act on a node that waits for its shards before it serves anything else.
+func (l *Listener) ServeRemedies(node *engine.Node, logger *slog.Logger) {
+	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, node: node, log: logger}
+	s.remedyRoutes()
+	s.Mux.Apps.HandleFunc("/", notServing)
+	l.route(func(a Access, r *http.Request) level {
+		if _, pattern := s.Mux.Apps.Handler(r); pattern == "/" {
+			return needsWhileStarting(a, r)
+		}
+		return s.Mux.needs(a, r)
+	}, s)
 }
 
 // route replaces the routes together with the rules for them.
