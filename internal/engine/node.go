@@ -285,7 +285,7 @@ func (n *Node) introduce() {
 		_, found := slices.BinarySearch(untracked, did)
 		return found
 	})
-	if err := n.Track(n.ctx, dids); err != nil && n.ctx.Err() == nil {
+	if err := n.order(n.ctx, shard.Introduce, dids); err != nil && n.ctx.Err() == nil {
 		n.cfg.Logger.Error("could not add the configured repos", "err", err)
 	}
 }

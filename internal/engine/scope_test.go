@@ -220,3 +220,16 @@ func TestOneNodeCannotChangeItsClustersScope(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartUndoesNoUntrack(t *testing.T) {
+	w := newWorld(t, small(46, 2), quiet, func(c *Config) { c.Chosen, c.Shards = true, 1 })
+	out, added := w.net.Repo(0), w.net.Repo(1)
+	w.start(func(c *Config) { c.DIDs = []string{out.DID()} })
+	w.converge(out)
+	require.NoError(t, w.node.Untrack(t.Context(), []string{out.DID()}))
+	w.start(func(c *Config) { c.DIDs = append(c.DIDs, added.DID()) })
+	w.converge(added)
+	require.Equal(t, actor.Untracked, w.storedState(out.DID()).Status)
+	require.NoError(t, w.node.Track(t.Context(), []string{out.DID()}))
+	w.converge()
+}

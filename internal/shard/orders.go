@@ -20,6 +20,8 @@ const (
 	Unhide
 	// KeepOut is Untrack, but is recorded even in a mirror of chosen repos that does not have the DID.
 	KeepOut
+	// Introduce is Track for the repos in a node's settings. It undoes no Untrack.
+	Introduce
 )
 
 // ID is the shard's number.
@@ -32,7 +34,8 @@ func (l *Leader) Confirm(ctx context.Context) error { return l.log.Lead.Confirm(
 func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed func()) error {
 	return l.eachInTurn(ctx, dids, func(_ int, r *repo) {
 		switch w := l.world(); {
-		case order == Track:
+		case order == Introduce && r.Removed():
+		case order == Track, order == Introduce:
 			r.Track(w)
 		case order == Erase:
 			r.Erase()
