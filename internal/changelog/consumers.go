@@ -208,8 +208,8 @@ func (cs *Consumers) Delete(u Update, v store.View, name string) error {
 	if c.Own != nil {
 		slot = max(slot, c.Own.Head)
 	}
-	if c.Numbered || c.Own != nil {
-		u.Header.LogFloor = max(u.Header.LogFloor, slot+unackedSlots)
+	if c.givesOutSlots() {
+		u.Header.LogFloor = max(u.Header.LogFloor, slot+c.SlotShift+unackedSlots)
 	}
 	u.DeleteConsumer(c.ID)
 	delete(cs.byName, name)

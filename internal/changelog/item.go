@@ -55,6 +55,8 @@ type Item struct {
 	// Slot numbers a consumer's items so that each op has a number of its own, from
 	// Slot+[HeadSlots] on. A change's first item also has the numbers before that.
 	Slot uint64
+	// Shift must be added to a slot that is given out as an ID.
+	Shift uint64
 }
 
 // HeadSlots is how many slots a change takes besides its ops.

@@ -29,6 +29,8 @@ type Request struct {
 	Replace bool
 	// NoDeletes says that a purge means as much to the reader without its ops.
 	NoDeletes bool
+	// Numbered says that the reader gives out the items' slots as IDs.
+	Numbered bool
 
 	From Position
 	// Seen is a position that the replica must have reached, so that it has the consumer's marks and what the reader knows of.
@@ -172,6 +174,7 @@ func (r *reader) begin() (err error) {
 		}
 		return nil
 	}
+	began := r.Consumer
 	if r.Consumer, err = r.view.Consumer(r.Consumer.ID); err != nil {
 		return err
 	} else if r.Consumer.ID == 0 || r.Consumer.Dropped != 0 {
@@ -179,7 +182,7 @@ func (r *reader) begin() (err error) {
 	} else if ousts(r.Consumer.Holder, r.Connection) {
 		return ErrTakenOver
 	}
-	if err := Check(r.log, r.Consumer, r.Next, r.Replace); err != nil {
+	if err := cmp.Or(Check(r.log, r.Consumer, r.Next, r.Replace), r.checkSlots(began)); err != nil {
 		return err
 	}
 	if r.Next.lapsed(r.log, r.Consumer) {

@@ -61,7 +61,7 @@ func (r *reader) send(head Part, at uint64, ops opSeq, from opsOrigin) error {
 	start, opsStart := r.openItem(&head)
 	count := uint64(0) // of its ops
 	closeItem := func(more bool) {
-		r.Items = append(r.Items, Item{Data: r.buf[start:len(r.buf):len(r.buf)], More: more, At: at, Slot: slot})
+		r.Items = append(r.Items, Item{Data: r.buf[start:len(r.buf):len(r.buf)], More: more, At: at, Slot: slot, Shift: r.Consumer.SlotShift})
 		r.size += len(r.buf) - start
 		slot, count = slot+count, 0
 		r.Next.Slot = slot + HeadSlots

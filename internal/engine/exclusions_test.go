@@ -262,7 +262,6 @@ func TestADamagedReposPurgeIsReplacedAndCounted(t *testing.T) {
 	w.falsify(did, w.entries(did)[0].Path, nil)
 	w.cause("delete", 0)
 	f.recovers(did, "deleted or fetched anew while its copy was damaged")
-	apps, err := w.node.Apps(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, 1, apps[0].Inexact)
+	w.awaitMended(did, 1)
+	w.audit()
 }

@@ -1,25 +1,31 @@
 package engine
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// awaitInexact waits until each app has been given so many changes from damaged copies.
-func (w *world) awaitInexact(want map[string]int) {
+// awaitMended waits until the mirror has added so many versions of apps in place of the first ones, and built them.
+func (w *world) awaitMended(did string, renewed int) {
 	w.t.Helper()
 	w.eventually(func() error {
+		header, err := w.node.local(w.node.ShardOf(did)).Header()
+		require.NoError(w.t, err)
 		apps, err := w.node.Apps(w.t.Context())
-		same := err == nil && len(apps) == len(want)
+		done := err == nil && int(header.LastApp) == len(apps)+renewed
 		for _, a := range apps {
-			same = same && a.Inexact == want[a.Name]
+			done = done && a.Live && a.Inexact == 0
 		}
-		return unless(same, "%+v: %v", apps, err)
+		return unless(done, "%d versions were added, of which there are %+v: %v", header.LastApp, apps, err)
 	})
 }
 
@@ -27,25 +33,10 @@ func TestAHiddenAccountLeavesTheCountsEvenIfDamaged(t *testing.T) {
 	w := newWorld(t, sized(173, 2, 100), quiet, func(c *Config) { c.Apps = append(c.Apps, activeLedger(1, nil)) })
 	w.converge()
 	repo := w.net.Repo(0)
-	lost := w.entries(repo.DID())[0].Path
-	w.falsify(repo.DID(), lost, nil)
+	w.falsify(repo.DID(), w.entries(repo.DID())[0].Path, nil)
 	w.cause("takedown", 0)
-	w.awaitInexact(map[string]int{"active": 1, "ledger": 0})
-
-	collection, _ := atp.SplitPath(lost)
-	want := int64(1) // Only the record that could not be read is still counted.
-	for _, e := range w.entries(w.net.Repo(1).DID()) {
-		if strings.HasPrefix(e.Path, collection+"/") {
-			want++
-		}
-	}
-	sums, err := w.node.Reader("active").Sum(t.Context(), [][]byte{[]byte(collection)})
-	require.NoError(t, err)
-	require.Equal(t, want, sums[0])
-
-	w.start(func(c *Config) { c.Apps[1] = activeLedger(2, nil) })
+	w.awaitMended(repo.DID(), 1)
 	w.awaitCounts(everything)
-	w.awaitInexact(map[string]int{"active": 0, "ledger": 0})
 	w.setStatus("activate", repo)
 	w.awaitCounts(everything)
 	w.audit()
@@ -60,10 +51,47 @@ func TestADamagedReposResyncIsReplacedAndCounted(t *testing.T) {
 	w.falsify(repo.DID(), w.entries(repo.DID())[0].Path, nil)
 	w.cause("sync-reset", 0)
 	w.awaitRepo(repo.DID(), func(info query.RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
-	w.awaitInexact(map[string]int{"ledger": 0})
+	w.awaitMended(repo.DID(), 0)
 
 	require.NoError(t, w.node.Resync(t.Context(), repo.DID()))
 	require.NoError(t, f.readUntil(func() bool { return f.has(repo) }))
 	require.Equal(t, map[string]bool{repo.DID(): true}, f.replaced)
-	w.awaitInexact(map[string]int{"ledger": 1})
+	w.awaitMended(repo.DID(), 1)
+	w.audit()
+}
+
+func TestAnAppThatFormat2LeftInexactIsBuiltAgain(t *testing.T) {
+	w := newWorld(t, sized(175, 2, 10), quiet)
+	w.converge()
+	did := w.net.Repo(0).DID()
+	w.onDisk(did, func(v store.View) error {
+		rows, err := v.Apps()
+		require.NoError(t, err)
+		rows[0].Inexact = 1
+		writes, batch := v.Shard.NewWrites(), w.node.db.NewBatch()
+		writes.PutApp(rows[0])
+		return errors.Join(batch.SetRepr(writes.Repr()), batch.Commit(pebble.NoSync))
+	})
+	w.start()
+	w.awaitMended(did, 1)
+	w.audit()
+}
+
+func TestDamageGivesANumberedConsumersItemsNewIDs(t *testing.T) {
+	w := newWorld(t, sized(176, 2, 100), quiet)
+	w.converge()
+	did := w.net.Repo(0).DID()
+	shift := func() uint64 {
+		sub, err := feed.NewService(w.node).Open(t.Context(), feed.Options{Name: "ids", Spec: feed.Spec{Detail: changelog.New}, Numbered: true})
+		require.NoError(t, err)
+		sub.Close()
+		consumers, err := w.node.local(w.node.ShardOf(did)).Consumers()
+		require.NoError(t, err)
+		return consumers[0].SlotShift
+	}
+	require.Zero(t, shift())
+	w.falsify(did, w.entries(did)[0].Path, nil)
+	w.cause("sync-reset", 0)
+	w.awaitRepo(did, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
+	require.NotZero(t, shift())
 }

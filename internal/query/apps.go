@@ -19,7 +19,7 @@ type AppVersion struct {
 	Progress float64 `json:"progress"`
 	// WaitingFor says what keeps it from being complete, if anything but time does.
 	WaitingFor string `json:"waiting_for,omitempty"`
-	// Inexact counts the changes that it was given from damaged copies. A new version is exact again.
+	// Inexact counts the shards that build it again, since it was given a change from a damaged copy.
 	Inexact int `json:"inexact,omitempty"`
 
 	complete, building int // shards
@@ -43,7 +43,10 @@ func (q *Service) Apps(ctx context.Context) ([]AppVersion, error) {
 			v.WaitingFor = cmp.Or(v.WaitingFor, a.Problem)
 			v.Progress += min(float64(a.Scanned)/float64(max(s.Repos, 1)), 0.99)
 		}
-		if v.Inexact += a.Inexact; a.Building {
+		if a.Mending || a.Inexact > 0 {
+			v.Inexact++
+		}
+		if a.Building {
 			v.building++
 		}
 		all[refOf(a)] = v

@@ -133,7 +133,7 @@ var rules = []struct {
 	}},
 	{"AppInexact", Warning, func(s *Status, raise raiser) {
 		for _, a := range s.apps {
-			raise(a.Inexact > 0, "version %d of app %s may count wrongly, since %d repos were deleted, hidden or resynced while damaged; raise its version", a.Version, a.Name, a.Inexact)
+			raise(a.Inexact > 0, "reads of version %d of app %s fail while %d shards build it again, since a repo was deleted, hidden or resynced while damaged", a.Version, a.Name, a.Inexact)
 		}
 	}},
 	{"HostTooSlow", Warning, func(s *Status, raise raiser) {

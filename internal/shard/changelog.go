@@ -133,14 +133,20 @@ func (l *Leader) eraseEntries(list func() ([]store.Erasure, error)) error {
 			return err
 		}
 		w := l.shard.NewWrites()
+		var last uint64
 		for _, erasure := range due {
+			last = max(last, erasure.Purge)
 			if err := changelog.Erase(l.view, w, erasure); err != nil {
 				return err
 			} else if w.Len() >= entry.PartBytes {
 				break
 			}
 		}
-		if err := l.log.CommitWrites(w); err != nil {
+		err = l.log.Commit(l.ctx, func(e *entry.Entry) {
+			e.Take(w)
+			l.consumers.Renumber(e.Changes(), last)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -288,6 +288,9 @@ func (r *repo) save(p *change.Prepared) error {
 		if r.Rev == 0 && !r.Active() && r.Status != r.saved.Status {
 			l.consumers.NeverLoaded(e.Changes(), r.DID, &r.State)
 		}
+		if r.Damaged && !r.saved.Damaged {
+			l.consumers.Renumber(e.Changes(), math.MaxUint64)
+		}
 		if changed {
 			changelog.NoteHiding(e.Changes(), &r.State)
 			l.stored.add(r.DID)

@@ -32,6 +32,8 @@ type Consumer struct {
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.
 	Numbered bool `cbor:"13,keyasint,omitempty"`
+	// SlotShift is added to those slots.
+	SlotShift uint64 `cbor:"30,keyasint,omitempty"`
 	// Marked is set once it has a [Mark].
 	Marked bool `cbor:"15,keyasint,omitempty"`
 	// Holder is the last connection that took the consumer over.

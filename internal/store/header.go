@@ -110,8 +110,9 @@ type App struct {
 	Scanned  uint32 `cbor:"13,keyasint,omitempty"`
 	Problem  string `cbor:"14,keyasint,omitempty"`
 	Failures int    `cbor:"15,keyasint,omitempty"`
-	// Inexact counts the changes that it was given from a damaged copy, which may have lacked ops.
-	Inexact int `cbor:"81,keyasint,omitempty"`
+	// Mending is set while it is built again after a change from a damaged copy. Format 2 only counted those, in Inexact.
+	Mending bool `cbor:"90,keyasint,omitempty"`
+	Inexact int  `cbor:"81,keyasint,omitempty"`
 	// ActiveOnly is set if it has no records of hidden accounts.
 	ActiveOnly bool `cbor:"16,keyasint,omitempty"`
 	// Lane differs among the versions of an app that exist together. It keeps their logs' positions apart for readers.

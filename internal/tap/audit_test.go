@@ -1,6 +1,7 @@
 package tap_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -59,6 +60,13 @@ func order(t *testing.T, m *mirrortest.Mirror, method, path, body string) {
 	require.Equal(t, http.StatusOK, resp.StatusCode)
 }
 
+func erase(t *testing.T, m *mirrortest.Mirror, did string) {
+	order(t, m, http.MethodPost, "/v1/repos/erase", `{"dids":["`+did+`"]}`)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.True(c, mirrortest.JSON[erasure.Report](m, "/v1/repos/"+did+"/erasure").Done)
+	}, 30*time.Second+testenv.Patience, 50*time.Millisecond)
+}
+
 // fillQueue leaves more events waiting than a hub reads ahead, and returns the id of one.
 func fillQueue(t *testing.T) (*mirrortest.Mirror, uint64) {
 	t.Parallel()
@@ -86,14 +94,32 @@ func TestAfterAnErasureTheChannelSendsOnlyTheDeletion(t *testing.T) {
 		t.Skip("consumers get half a minute to read a purge")
 	}
 	m, _ := fillQueue(t)
-	did := m.Net.Repo(0).DID()
-	order(t, m, http.MethodPost, "/v1/repos/erase", `{"dids":["`+did+`"]}`)
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		require.True(c, mirrortest.JSON[erasure.Report](m, "/v1/repos/"+did+"/erasure").Done)
-	}, 30*time.Second+testenv.Patience, 50*time.Millisecond)
+	erase(t, m, m.Net.Repo(0).DID())
 	c := connect(t, m)
 	for e := c.next(); e.Identity.Status != "deleted"; e = c.next() {
 		require.Empty(t, e.Record.DID)
 		c.ack(e)
 	}
+}
+
+func TestNoIDNamesAnotherEventAfterAnErasure(t *testing.T) {
+	if testing.Short() {
+		t.Skip("consumers get half a minute to read a purge")
+	}
+	t.Parallel()
+	const repos = 6
+	m := mirrortest.Start(t, sim.Config{Seed: 6, Repos: sim.ReposConfig{Count: repos}}, atmirror.Config{Shards: 1})
+	named := map[uint64]string{}
+	readEach := func(c channel, left int) (first string) {
+		for seen := map[string]bool{}; len(seen) < left; {
+			e := c.next()
+			did := e.Identity.DID + e.Record.DID
+			require.Equal(t, cmp.Or(named[e.ID], did), did, "id %d", e.ID)
+			named[e.ID], seen[did], first = did, true, cmp.Or(first, did)
+		}
+		require.NoError(t, c.Close())
+		return first
+	}
+	erase(t, m, readEach(connect(t, m), repos))
+	readEach(connect(t, m), repos-1)
 }

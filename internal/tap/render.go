@@ -55,7 +55,7 @@ func (r *renderer) render(items []changelog.Item) (out page, err error) {
 		if err != nil {
 			return page{}, err
 		}
-		base, opens := item.Slot+r.shift, r.change == 0
+		base, opens := item.Slot+item.Shift+r.shift, r.change == 0
 		if r.item = item.Slot; opens {
 			r.change = base
 		}

@@ -43,7 +43,9 @@ func (r *Registry) Build(repos Repos) error {
 		if err != nil {
 			return err
 		}
-		err = r.updateAll(loading, func(row *store.App) { row.Complete, row.Problem = left == "", left })
+		err = r.updateAll(loading, func(row *store.App) {
+			row.Complete, row.Problem, row.Mending = left == "", left, row.Mending && left != ""
+		})
 		if err != nil {
 			return err
 		}

@@ -5,12 +5,26 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// NoteInexact records that some versions are given a change that may lack ops. Nothing can tell them which.
+// NoteInexact stops the versions that are given a change which may lack ops, in the same
+// write. Nothing can tell them which, so Tend builds them again from the copies that are held.
 func (r *Registry) NoteInexact(e *entry.Entry, misled []*Version, did string) {
 	for _, a := range misled {
-		r.update(e, a, func(row *store.App) { row.Inexact++ })
-		e.After(func() {
-			r.config.Logger.Error("an app was given a damaged repo's deletes, and may count wrongly until its version is raised", "app", a.name, "did", did)
-		})
+		r.mend(e, a, "the copy of "+did+" was damaged when it changed")
 	}
+}
+
+func (r *Registry) mend(e *entry.Entry, a *Version, why string) {
+	if a.row.Lapsed {
+		return
+	}
+	r.stop(e, a)
+	r.update(e, a, func(row *store.App) { row.Mending, row.Problem = true, why+", so its shard builds the app again" })
+	e.After(func() {
+		r.config.Logger.Error("an app may have missed deletes, so its reads fail until this shard has built it again", "app", a.name, "version", a.version, "why", why)
+	})
+}
+
+// mendFormat2 stops a version that format 2 let go on.
+func (r *Registry) mendFormat2(a *Version) error {
+	return r.log.Commit(r.ctx, func(e *entry.Entry) { r.mend(e, a, "a copy was damaged when it changed") })
 }

@@ -55,6 +55,8 @@ func (r *Registry) Tend() (err error) {
 			err = r.finishDrop(a)
 		case row.Lapsed && !a.previous:
 			err = r.rebuild(a)
+		case row.Inexact > 0 && !row.Lapsed:
+			err = r.mendFormat2(a)
 		case head > row.Start+2*appLogBytes:
 			// Trimming in large steps keeps range tombstones few.
 			err = r.trim(r.ctx, a, head-appLogBytes)

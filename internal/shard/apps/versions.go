@@ -109,7 +109,7 @@ func (r *Registry) rebuild(a *Version) error {
 
 // renew drops a stopped version, and adds an empty one in its place.
 func (r *Registry) renew(e *entry.Entry, a *Version, stopped bool) {
-	b := r.add(e, store.App{Name: a.name, Version: a.version, ActiveOnly: a.activeOnly, Failures: a.row.Failures, Problem: a.row.Problem, Lapsed: stopped})
+	b := r.add(e, store.App{Name: a.name, Version: a.version, ActiveOnly: a.activeOnly, Failures: a.row.Failures, Problem: a.row.Problem, Mending: a.row.Mending, Lapsed: stopped})
 	if stopped {
 		b.blank, b.stoppedAt = true, a.stoppedAt
 	}

@@ -1,0 +1,34 @@
+package changelog
+
+import (
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Slots are counted as items are made, so a second reading that lacks a repo gives its slots to others.
+// Whatever takes a repo out of reach therefore shifts all slots past any that a reader can have used.
+
+// errRenumbered stops a reader that has the slots from before that.
+var errRenumbered = fmt.Errorf("%w: a repo was erased or damaged, so the items have new numbers", ErrInterrupted)
+
+// Renumber goes with each write that changes what a second reading of the log up to a position would give.
+func (cs *Consumers) Renumber(u Update, upTo uint64) {
+	for _, c := range cs.byName {
+		if p := c.ack.Position; c.givesOutSlots() && p.Log < upTo && !p.lapsed(u.Header.Changes, c.Consumer) {
+			c.SlotShift += unackedSlots
+			u.PutConsumer(c.Consumer)
+		}
+	}
+}
+
+// givesOutSlots is true of any consumer of format 1, which did not say.
+func (c *consumer) givesOutSlots() bool { return c.Numbered || c.Own != nil }
+
+// checkSlots compares the consumer that a reader began with to the stored one.
+func (r *reader) checkSlots(began store.Consumer) error {
+	if r.Numbered && began.SlotShift != r.Consumer.SlotShift {
+		return errRenumbered
+	}
+	return nil
+}
