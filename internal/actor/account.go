@@ -37,11 +37,11 @@ func (c Claim) TakenDown() bool {
 
 // Testimony is what is kept of those who disagree about an account.
 type Testimony struct {
-	// Relay is the relay that told of a takedown while State.Upstream is set, and
-	// otherwise one that lists the account as active.
+	// Relay has the relays that have told of a takedown, with spaces between, while
+	// State.Upstream is set. Otherwise it is one that lists the account as active.
 	Relay string
-	// Explained is set once that takedown has been lifted, or has turned out to be the
-	// host's. Relays are still asked then, but their silence keeps nothing hidden.
+	// Explained is set once all have lifted it, or it has turned out to be the host's.
+	// Relays are still asked then, but one that lacks the method keeps nothing hidden.
 	Explained bool
 
 	Heard  string // the claim that the host is to confirm: a status, heardActive or heardUnlisted
@@ -51,6 +51,9 @@ type Testimony struct {
 	DisputedAt Time
 	Refusals   uint8   // of getRepo running, that no other word of the host has borne out
 	RefusedRev atp.Rev // what the host claimed before the last of them
+
+	Omissions   uint8 // whole listings running that have left the account out, since its host last confirmed it
+	SaidDeleted bool  // the latest event announced its deletion
 }
 
 // Neither can be a status, which is valid text.
@@ -76,7 +79,7 @@ func (r *Repo) Account(w World, c Claim) {
 		}
 	case r.ID != 0 || c.TakenDown():
 		r.noteRelay(c)
-		r.Disputes, r.Refusals = 0, 0
+		r.Disputes, r.Refusals, r.SaidDeleted = 0, 0, c.status() == Deleted
 		r.suspect(w, ByRelay, c)
 	}
 }
@@ -102,6 +105,7 @@ func (r *Repo) suspect(w World, by Party, c Claim) {
 // listedAs takes what a row from the repo's own host says of its status.
 func (r *Repo) listedAs(w World, c Claim) {
 	by := ByListing
+	r.Omissions = 0
 	if c.Redirected {
 		by = ByStranger
 	}
@@ -173,7 +177,9 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 		r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag)
 		r.explain(aboutHiding + "its host does not have it, and it may have moved")
 	case !c.Active:
-		r.denied(w, c, by)
+		if r.denied(w, c, by); by == ByOmission && r.Status != Deleted {
+			r.explain(aboutHiding + "its host no longer lists it, and gives no answer about it")
+		}
 	case r.Refused(w, c.Rev):
 		r.explain(aboutHiding + "its host calls it active, but refuses to export it")
 	default:
@@ -201,7 +207,9 @@ func (r *Repo) confirmed(w World, c Claim, by Party) {
 	if r.Refusals == 1 && r.Status == Deleted {
 		r.FetchAt = r.FetchedAt.Add(RetryCap) // The host is failing, and the last try must not meet the same outage.
 	}
-	r.decide(by, "")
+	if r.decide(by, ""); by != ByHearsay {
+		r.Omissions, r.SaidDeleted = 0, false
+	}
 	if r.Upstream {
 		r.Upstream, r.Explained, r.Relay = false, false, ""
 	}

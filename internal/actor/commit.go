@@ -188,7 +188,7 @@ func (r *Repo) Reviewed(w World) {
 
 // blocked reports whether even a perfect commit must wait.
 func (r *Repo) blocked() bool {
-	return !r.Active() || r.Frozen || r.Parked() || r.Damaged || r.TellStatus || (r.Forced || r.Lacks()) && r.Fetching
+	return !r.Active() || r.Frozen || r.Parked() || r.Damaged || r.TellStatus || r.Lacks() && r.Fetching
 }
 
 // ignores reports whether the operator has ruled the repo out.
@@ -201,6 +201,11 @@ func (r *Repo) ignores(w World) bool {
 func (r *Repo) hintBusy(w World, rev atp.Rev) {
 	if r.discover(w); r.Origin == Resolved {
 		r.doubtHost(w)
+	}
+	if !r.saidActive() && !r.Check {
+		// The account may be back. Anybody can send such an event, so the checks are spaced.
+		r.Check, r.CheckAt = true, max(r.DisputedAt.Add(disputeEvery), w.Now)
+		r.DisputedAt = r.CheckAt
 	}
 	if r.Class > Hot {
 		r.Class = min(r.Class, Backfill) - 1

@@ -20,6 +20,7 @@ var (
 type Attempt struct {
 	Epoch uint64
 	Hint  atp.Rev
+	Rev   atp.Rev
 }
 
 // errUnchanged is the ErrNotNewer of an export that is just what we hold, which needs no explaining.
@@ -28,7 +29,7 @@ var errUnchanged = fmt.Errorf("%w", ErrNotNewer)
 // BeginFetch makes the repo keep its stream events from now on.
 func (r *Repo) BeginFetch() Attempt {
 	r.Fetching = true
-	return Attempt{Epoch: r.Epoch, Hint: r.Hint}
+	return Attempt{Epoch: r.Epoch, Hint: r.Hint, Rev: r.Rev}
 }
 
 // Void reports whether the attempt can no longer be of use: the status or host
@@ -92,7 +93,7 @@ func (r *Repo) NotNewer(w World, a Attempt, err error) {
 		r.FetchFailed(w, err, false)
 	default:
 		r.strike(w)
-		if !errors.Is(err, errUnchanged) {
+		if !errors.Is(err, errUnchanged) && r.Rev == a.Rev {
 			r.explain(err.Error())
 		}
 	}

@@ -155,10 +155,12 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 		return nil
 	}
 	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
+	chosen := w.Chosen && !r.ignores(w)
 	overruled, err := r.takeDocument(w, a)
 	if err != nil {
 		return err
 	}
+	r.Known = r.Known || chosen && r.Rev == 0
 	r.Answered, r.ResolvedAt = asked, w.Now
 	r.LookupAt, r.LookupFailures = 0, 0
 	r.Review = r.Inbox > 0
@@ -184,7 +186,10 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	}
 	r.explain(aboutDID + "does not resolve to a signing key and a host")
 	if r.Rev == 0 {
-		r.Known, r.Check, r.Seeded = false, false, false // Until it is listed or heard of again.
+		r.Known, r.Check, r.Seeded = false, false, false // Until it is listed or heard of again, or a chosen one resolves.
+		if chosen {
+			r.Class = Hot
+		}
 	} else if r.Asked == r.Answered {
 		r.doubt(w, RetryCap)
 	}
@@ -252,7 +257,7 @@ func (r *Repo) adopt(id Identity) {
 	if moved {
 		r.Epoch++
 		// Only the new host has a say in the status.
-		r.Disputes, r.Refusals = 0, 0
+		r.Disputes, r.Refusals, r.Omissions, r.SaidDeleted = 0, 0, 0, false
 		r.Check, r.CheckAt = r.Check || r.Rev != 0 || !r.Active(), 0
 	}
 	r.Key, r.Host, r.Handle = id.Key, id.Host, id.Handle

@@ -35,4 +35,4 @@ func (s *State) AdoptFormat1() {
 }
 
 // AdoptFormat2 takes a repo that was last written when a change to its DID could outlast its undoing.
-func (s *State) AdoptFormat2() { s.Unsure = s.Retired != "" }
+func (s *State) AdoptFormat2() { s.Unsure, s.SaidDeleted = s.Retired != "", s.Heard == Deleted }

@@ -31,7 +31,7 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 // Settled reports whether Listed will change nothing, however late, for an active
 // row from the repo's own host that has the held commit, or any if none is held.
 func (r *Repo) Settled() bool {
-	return r.Active() && r.Host != "" && !r.Claimed && !r.Polled && !strings.HasPrefix(r.DID, "did:web:") &&
+	return r.Active() && r.Host != "" && !r.Claimed && !r.Polled && r.Omissions == 0 && !strings.HasPrefix(r.DID, "did:web:") &&
 		(r.Loaded() || r.Known && r.Strikes == 0 && !r.Seeded)
 }
 

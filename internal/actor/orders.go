@@ -23,7 +23,15 @@ func (s *State) Removed() bool { return IsRemoval(s.Status) }
 // Erasing reports whether rows may still hold something of an erased account.
 func (s *State) Erasing() bool { return s.Status == Erased && s.ErasedAs == 0 }
 
-func (r *Repo) unchosen(w World) bool { return w.Chosen && (r.ID == 0 || r.Unchosen) }
+// unchosen also holds for a DID that a mirror of the whole network had only from the directory.
+func (r *Repo) unchosen(w World) bool {
+	return w.Chosen && (r.ID == 0 || r.Unchosen || !r.Known && r.Rev == 0 && !r.awaitsDID())
+}
+
+// awaitsDID reports whether a repo that was asked for has had to wait, since its DID does not resolve.
+func (s *State) awaitsDID() bool {
+	return !s.Known && s.Rev == 0 && s.Class <= Hot && s.Origin == Resolved && (s.Key == "" || s.Host == "")
+}
 
 // Track adds a repo on the operator's word, unless it is erased.
 func (r *Repo) Track(w World) {
@@ -31,17 +39,40 @@ func (r *Repo) Track(w World) {
 		return
 	}
 	r.Unchosen = false
-	if r.Status == Untracked {
-		r.decide(ByOperator, "")
-		r.Check, r.Behind = r.Loaded() || r.Upstream, r.Loaded()
-		r.Announced(w) // Nothing was followed in the meantime.
-	}
 	if !r.Known {
 		r.Known, r.Class = true, Hot
 		if r.Host == "" {
 			r.NeedKey(w)
+		} else if w.Chosen {
+			r.distrust(w) // No export has kept it current.
 		}
+		if w.Chosen && !r.Upstream {
+			r.Relay = "" // Nor has the relay been heard.
+		}
+		r.Check = r.Check || w.Chosen && !r.saidActive()
 	}
+	if r.Status == Untracked {
+		r.retrack(w)
+	}
+}
+
+// retrack brings back a repo of which nothing was followed in the meantime. If
+// the purge has yet to come, the copy stays hidden until the host has answered.
+func (r *Repo) retrack(w World) {
+	switch {
+	case r.Upstream && !r.Explained:
+		r.decide(ByOperator, Takendown)
+	case r.Loaded():
+		r.decide(ByOperator, Deactivated)
+	default:
+		r.decide(ByOperator, "")
+	}
+	if !r.Upstream {
+		r.Relay = ""
+	}
+	r.Check, r.Behind = r.Loaded() || r.Upstream, r.Loaded()
+	r.TellStatus = r.TellStatus || r.Loaded()
+	r.Announced(w)
 }
 
 // Untrack removes a repo on the operator's word, until Track.
@@ -90,7 +121,7 @@ func (r *Repo) HideHost(hidden bool) {
 
 // Resync asks for a fetch and a status check whatever we believe.
 func (r *Repo) Resync(w World) {
-	if r.Removed() || r.Unchosen && w.Chosen {
+	if r.ignores(w) {
 		return
 	}
 	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair
@@ -101,7 +132,7 @@ func (r *Repo) Resync(w World) {
 	if r.Parked() {
 		r.RetryAt, r.Review = 0, r.Inbox > 0
 	}
-	if r.Host == "" {
-		r.NeedKey(w)
+	if r.Host == "" || w.Chosen {
+		r.NeedKey(w) // Only the export tells of a move whose events were missed.
 	}
 }

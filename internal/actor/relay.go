@@ -1,21 +1,41 @@
 package actor
 
+import (
+	"slices"
+	"strings"
+)
+
 // A relay's takedowns and bans hide an account whatever its host says. They never purge.
 
-// noteRelay keeps track of a takedown that may be a relay's own.
+// noteRelay keeps track of takedowns that may be the relays' own, each apart from the others.
 func (r *Repo) noteRelay(c Claim) {
-	if c.TakenDown() {
-		r.Upstream, r.Explained, r.Relay = true, false, c.Relay
-	} else if c.Active && r.HeldBy(c.Relay) {
-		r.Explained = true
+	switch {
+	case c.TakenDown():
+		if !r.Upstream || r.Relay == "" {
+			r.Relay = c.Relay
+		} else if !r.ToldBy(c.Relay) {
+			r.Relay += " " + c.Relay
+		}
+		r.Upstream, r.Explained = true, false
+	case c.Active && r.ToldBy(c.Relay):
+		r.Relay = strings.Join(slices.DeleteFunc(strings.Fields(r.Relay), func(relay string) bool { return relay == c.Relay }), " ")
+		r.Explained = r.Explained || r.Relay == ""
 	}
 }
 
-// HeldBy reports whether a relay's takedown stands until that relay lifts it.
-// Format 1 did not record the relay.
-func (s *State) HeldBy(relay string) bool {
-	return s.Upstream && !s.Explained && (s.Relay == relay || s.Relay == "")
+// ToldBy reports whether a relay has told of a takedown, and not of its end. Format 1 did not record the relay.
+func (s *State) ToldBy(relay string) bool {
+	return s.Upstream && (s.Relay == "" && !s.Explained || slices.Contains(strings.Fields(s.Relay), relay))
 }
+
+// HeldBy reports whether that takedown stands until the relay lifts it.
+func (s *State) HeldBy(relay string) bool { return s.ToldBy(relay) && !s.Explained }
+
+// ClearedBy reports whether a relay need not be asked before the account is loaded.
+func (s *State) ClearedBy(relay string) bool { return s.Rev == 0 && !s.Upstream && s.Relay == relay }
+
+// HasLeft reports whether the account has been seen to move away from a host.
+func (s *State) HasLeft(host string) bool { return host != s.Host && s.Retired.has(mark(host)) }
 
 // Relayed takes a relay's row or answer. Any status but a takedown is only its
 // copy of what the host once said.
@@ -24,10 +44,12 @@ func (r *Repo) Relayed(w World, c Claim) {
 	case r.Removed() && c.TakenDown():
 		r.noteRelay(c)
 	case r.ignores(w):
-	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
-		r.noteRelay(c)
-		r.suspect(w, ByRelay, c)
-	case !c.TakenDown(), r.Upstream:
+	case c.Active && !c.Redirected && r.ToldBy(c.Relay):
+		held := r.HeldBy(c.Relay)
+		if r.noteRelay(c); held {
+			r.suspect(w, ByRelay, c)
+		}
+	case !c.TakenDown(), r.ToldBy(c.Relay):
 	case r.saidActive() && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
 		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
@@ -67,8 +89,5 @@ func (r *Repo) Banned(w World) {
 
 // RelaysMatter reports whether a takedown, or its end, that the stream lost would otherwise go unnoticed.
 func (s *State) RelaysMatter() bool {
-	if s.Upstream {
-		return !s.Explained
-	}
-	return s.Loaded() || s.Relay != "" && s.Active()
+	return s.Loaded() || s.Upstream && !s.Explained || s.Rev == 0 && s.Relay != ""
 }

@@ -19,6 +19,8 @@ const (
 	ByHost
 	// ByExport is its own reply to getRepo.
 	ByExport
+	// ByOmission is its failure to list or to confirm this account, while it does both for others.
+	ByOmission
 	// ByDirectory is a tombstone.
 	ByDirectory
 	// ByOperator is one of the orders.
@@ -32,6 +34,7 @@ var powers = [...]struct{ hide, show, purge, track bool }{
 	ByHearsay:   {hide: true, show: true},
 	ByHost:      {hide: true, show: true, purge: true},
 	ByExport:    {hide: true, show: true, purge: true},
+	ByOmission:  {hide: true, purge: true},
 	ByDirectory: {hide: true, purge: true},
 	ByOperator:  {hide: true, show: true, purge: true, track: true},
 }

@@ -14,13 +14,30 @@ const (
 	vouchGrace = 2 * time.Minute
 	// probeTries is how often a host may fail to answer about a DID that may well be junk.
 	probeTries = 4
+	// lastingOmission is how many listings must leave an account out. One can miss it by chance.
+	lastingOmission = 2
 )
 
 // Vanished notes that a whole listing of the repo's host left it out.
 func (r *Repo) Vanished() {
 	if r.Loaded() && !r.Removed() {
 		r.Check, r.Heard = true, cmp.Or(r.Heard, heardUnlisted)
+		if r.Omissions == lastingOmission-1 {
+			r.CheckAt = 0
+		}
+		r.Omissions = min(r.Omissions+1, lastingOmission)
 	}
+}
+
+// Omitted reports whether the host's whole listings keep leaving the account out.
+func (s *State) Omitted() bool { return s.Omissions >= lastingOmission }
+
+// Disowned is what it means that the host will neither list nor confirm the account. It reports false if that is no news.
+func (s *State) Disowned() (Claim, bool) {
+	if s.SaidDeleted {
+		return Claim{Status: Deleted}, true
+	}
+	return Claim{Status: Deactivated}, s.saidActive()
 }
 
 // Vouched takes a row in which a relay lists the account as active.

@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify/car"
 )
 
 // Status asks the host about one account. Not every host has getRepoStatus, or
@@ -44,20 +47,65 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	return status, cmp.Or(err, ctx.Err())
 }
 
-// Exports asks a host that has no other way to say so whether it serves an account. The export is not read.
+// Exports asks a host that has no other way to say so whether it serves an account,
+// and at which commit. Only the export's header is read.
 func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStatus, error) {
 	c := t.begin()
 	body, err := t.getRepo(ctx, c, did, since)
+	var root atp.CID
 	if err == nil {
+		header := car.FromStream(io.LimitReader(body, maxErrorBytes), make([]byte, 256))
+		root, _ = header.Root() // Without one, the status is still known.
 		body.Close()
 	}
 	switch {
-	case ctx.Err() == nil && (c.redirected || lacksMethod(err)):
+	case ctx.Err() == nil && c.redirected:
 		return RepoStatus{}, ErrNoAnswer
+	case ctx.Err() == nil && lacksMethod(err) && since != 0:
+		return t.Exports(ctx, did, 0)
+	case ctx.Err() == nil && lacksMethod(err):
+		return RepoStatus{}, ErrNoMethod
 	case err != nil:
 		return statusOf(err)
 	}
-	return RepoStatus{Active: true}, nil
+	return RepoStatus{Active: true, Head: root.Short()}, nil
+}
+
+// IsEvasion reports whether a host has itself replied, in a way that some have for an account that they lack.
+func IsEvasion(err error) bool {
+	reply, ok := errors.AsType[*HTTPError](err)
+	return ok && reply.Code == http.StatusInternalServerError || errors.Is(err, ErrNoMethod)
+}
+
+// Others is what the first page of a host's listing shows, if it lacks some account.
+type Others struct {
+	Whole  bool // there is no other page
+	None   bool // it has no active account
+	Served bool // the host gives the export of one
+}
+
+// ServesOthers finds out whether a host that fails for one account fails for everybody.
+func (t *Turn) ServesOthers(ctx context.Context, did string) (Others, error) {
+	var rows []Listed
+	var others Others
+	// A listing may end with an empty page.
+	for cursor, pages := "", 0; pages < 2 && !others.Whole; pages++ {
+		page, err := t.s.listRepos(ctx, t.job.Host, cursor, t.job.Class)
+		if err != nil {
+			return Others{}, err
+		}
+		rows, cursor, others.Whole = append(rows, page.Repos...), page.Cursor, page.Cursor == ""
+	}
+	if slices.ContainsFunc(rows, func(row Listed) bool { return row.DID == did || row.Redirected }) {
+		return Others{}, nil
+	}
+	rows = slices.DeleteFunc(rows, func(row Listed) bool { return !row.Active })
+	if others.None = len(rows) == 0 && others.Whole; len(rows) > 0 {
+		other := rows[rand.IntN(len(rows))] //nolint:gosec // Any will do, but not always the same.
+		status, err := t.Exports(ctx, other.DID, other.Rev)
+		others.Served = err == nil && status.Active
+	}
+	return others, nil
 }
 
 // Export is Turn.GetRepo for a host that need not be the repo's.

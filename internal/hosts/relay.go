@@ -41,6 +41,8 @@ type RelayState struct {
 	ListsInactive bool `cbor:"8,keyasint,omitempty"`
 	// Failing is set while the list cannot be read, and in a mirror that does not read it.
 	Failing bool `cbor:"9,keyasint,omitempty"`
+	// Again is set once a reading has ended, and another has begun.
+	Again bool `cbor:"10,keyasint,omitempty"`
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }
@@ -48,8 +50,10 @@ func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }
 // Covered reports whether every takedown of the relay's has been delivered, so that it need not be asked.
 func (r RelayState) Covered() bool { return r.read() && r.ListsInactive }
 
-// Undecided reports whether it is too early to tell if the list will cover the relay.
-func (r RelayState) Undecided() bool { return !r.read() && !r.ListsInactive && !r.Failing }
+// MustBeAsked reports whether the list is known to be of no use for finding the relay's takedowns.
+func (r RelayState) MustBeAsked() bool {
+	return !r.Covered() && (r.Failing || !r.ListsInactive && (r.Done || r.Again))
+}
 
 // relay is the owner's part for one source of the stream.
 type relay struct {
@@ -102,6 +106,7 @@ func (r *relay) readTakedowns(ctx context.Context) {
 		}
 		r.update(func(s *RelayState) {
 			if s.Done || s.Cursor == "" {
+				s.Again = s.Again || s.Done
 				s.Round, s.Cursor, s.Pages, s.Done = s.Gaps+1, "", 0, false
 			}
 		})

@@ -3,6 +3,7 @@ package hosts
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,9 @@ const (
 
 var errRelayFailing = errors.New("the relay is failing")
 
+// ErrNoMethod is the ErrNoAnswer of a server that refuses the question. A proxy's passing error looks the same.
+var ErrNoMethod = fmt.Errorf("%w: it lacks the method", ErrNoAnswer)
+
 // relayView is what one node knows of one relay.
 type relayView struct {
 	since     time.Time
@@ -42,6 +46,7 @@ type relayView struct {
 	answered  atomic.Int64 // counts the replies to AskRelay
 	failures  atomic.Int32 // running
 	lacks     atomic.Bool  // the latest reply said that it has no such method
+	isRelay   atomic.Bool  // it has listed other hosts
 	probes    *rate.Limiter
 	questions *semaphore.Weighted
 }
@@ -120,6 +125,28 @@ func (s *Service) mayList(host string) bool {
 	}
 }
 
+// KnownHost reports whether a source of the stream has been found to be a host, and not a relay.
+func (s *Service) KnownHost(source string) bool {
+	_, is := s.plainHosts.Load(source)
+	return is
+}
+
+// IsHost is KnownHost that asks the source if need be.
+func (s *Service) IsHost(ctx context.Context, source string) (bool, error) {
+	v := s.views[source]
+	if v.isRelay.Load() {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayProbe)
+	defer cancel()
+	err := s.refuseRelay(ctx, source)
+	if errors.Is(err, errRelay) {
+		v.isRelay.Store(true)
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // AwaitReading gives the reading of a relay's list some time to end, unless it is failing.
 func (s *Service) AwaitReading(ctx context.Context, relay string) {
 	ctx, cancel := context.WithDeadline(ctx, s.views[relay].since.Add(readingPatience))
@@ -135,7 +162,7 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 	v := s.views[relay]
 	if v.failures.Load() >= maxRelayFailures && !v.probes.Allow() {
 		if v.lacks.Load() {
-			return RepoStatus{}, ErrNoAnswer
+			return RepoStatus{}, ErrNoMethod
 		}
 		return RepoStatus{}, errRelayFailing
 	}
@@ -157,8 +184,11 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 		v.lacks.Store(lacksMethod(err))
 		v.failures.Store(min(v.failures.Load()+1, maxRelayFailures))
 	}
+	if lacksMethod(err) {
+		return RepoStatus{}, ErrNoMethod
+	}
 	// A relay that passes the question on may pass it to the host, which cannot lift its takedown.
-	if lacksMethod(err) || status.Missing || status.Redirected && status.Active {
+	if status.Missing || status.Redirected && status.Active {
 		return RepoStatus{Missing: status.Missing}, ErrNoAnswer
 	}
 	return status, err

@@ -52,7 +52,7 @@ type Leader struct {
 	timers           timers
 	passes           passes
 	expected         expected
-	review           review
+	reviews          reviews
 	backlog          backlog
 	fitting          fitting
 	stored           *stored
@@ -162,7 +162,7 @@ func (l *Leader) start() error {
 	if err := l.completePurges(); err != nil {
 		return err
 	}
-	if err := l.loadReview(); err != nil {
+	if err := l.loadReviews(); err != nil {
 		return err
 	}
 	close(l.running)
@@ -175,7 +175,9 @@ func (l *Leader) start() error {
 	l.spawn(l.hideBanned)
 	l.spawn(l.watchSeed)
 	l.spawn(l.tendHiddenHosts)
-	l.spawn(l.reviewRelays)
+	for _, relay := range l.env.Hosts.Relays() {
+		l.spawn(func() error { return l.reviewRelay(relay) })
+	}
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.
 	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
 	var placed sync.WaitGroup
@@ -190,7 +192,9 @@ func (l *Leader) start() error {
 	close(l.placed)
 	l.spawn(l.fireTimers)
 	l.spawn(l.settleUnsure)
-	if !l.Chosen() {
+	if l.Chosen() {
+		l.spawn(l.tendChosen)
+	} else {
 		l.spawn(l.searchUnlisted)
 		l.spawn(l.tendKeyless)
 	}

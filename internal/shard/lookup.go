@@ -137,7 +137,7 @@ const unsureRate = 50
 
 // settleUnsure looks those repos up that no commit will prompt. A failure is tried again by the repo's own timer.
 func (l *Leader) settleUnsure() error {
-	unsure := func(s *actor.State) bool { return s.Unsure && s.Rev != 0 && !s.Removed() }
+	unsure := func(r *actor.Repo) bool { return r.Unsure && r.Rev != 0 && !r.Removed() }
 	_, err := l.visitSlowly("", unsureRate, unsure, func(did string) (bool, error) {
 		_, err := l.lookUp(did, false, func(r *repo) bool { return r.Unsure && !r.LookingUp })
 		return true, err
@@ -147,14 +147,14 @@ func (l *Leader) settleUnsure() error {
 
 // visitSlowly passes visit the repos after a DID that pick chooses, perSecond in the whole
 // cluster, while it returns true. It reports whether it came to the end.
-func (l *Leader) visitSlowly(after string, perSecond int, pick func(*actor.State) bool, visit func(did string) (bool, error)) (done bool, err error) {
+func (l *Leader) visitSlowly(after string, perSecond int, pick func(*actor.Repo) bool, visit func(did string) (bool, error)) (done bool, err error) {
 	const page = 256
 	pause := time.Duration(l.env.Shards) * time.Second / time.Duration(perSecond)
 	for scanned := page; scanned == page; {
 		var dids []string
 		scanned = 0
 		err := l.view.States(after, func(did string, s *actor.State) bool {
-			if after, scanned = did, scanned+1; pick(s) {
+			if after, scanned = did, scanned+1; pick(&actor.Repo{State: *s, DID: did}) {
 				dids = append(dids, did)
 			}
 			return scanned < page

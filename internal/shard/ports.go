@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/change"
@@ -21,6 +22,11 @@ func (p port) RunBulk(ctx context.Context, b change.Bulk) error { return p.l.run
 
 func (p port) Refresh(ctx context.Context, did string, urgent bool) error {
 	return p.l.refresh(ctx, did, urgent)
+}
+
+func (p port) HasNamed(ctx context.Context, did, host string) bool {
+	log := p.l.readLog(ctx, did, true)
+	return log != nil && slices.ContainsFunc(log.Ops, func(op actor.Identity) bool { return op.Host == host })
 }
 
 func (p port) Park(r *actor.Repo, err error) { p.l.park(r, err) }

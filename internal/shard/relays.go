@@ -23,6 +23,9 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 	}
 	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		w, row := l.world(), rows[i]
+		if l.isFormerHost(relay, &r.State) {
+			return
+		}
 		if row.Active && !row.Redirected {
 			if r.Vouched(w); !covers {
 				r.Cleared(w, relay)
@@ -30,6 +33,11 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 		}
 		r.Relayed(w, actor.Claim{Active: row.Active, Status: row.Status, Relay: relay, Redirected: row.Redirected})
 	}, nil)
+}
+
+// isFormerHost reports whether a source is known to speak only of the copy that an account has left there.
+func (l *Leader) isFormerHost(source string, s *actor.State) bool {
+	return s.HasLeft(source) && l.env.Hosts.KnownHost(source)
 }
 
 // heedBans runs around each step of a repo, so that no way to an account on a banned or hidden host is left open.

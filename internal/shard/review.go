@@ -1,12 +1,11 @@
 package shard
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -16,124 +15,126 @@ const (
 	reviewRate = 200
 	// A review stops for a while after so many failures running.
 	reviewFailures = 3
-	reviewPage     = 256
 )
 
-// review asks each relay whose listing does not show its takedowns about every loaded
-// repo. One is owed after a gap, and after a relay has failed to answer before a first load.
-type review struct {
+// reviews ask each relay whose listing does not show its takedowns about every loaded repo. Each relay has its
+// own. One is owed when the relay is added, after a gap, and after it has failed to answer before an account was shown.
+type reviews struct {
 	mu    sync.Mutex
-	state store.Review
+	state store.Reviews
 }
 
-func (l *Leader) loadReview() (err error) {
-	if l.review.state, err = l.view.Review(); err != nil {
+func (l *Leader) loadReviews() error {
+	stored, err := l.view.Reviews()
+	if err != nil {
 		return err
 	}
 	var empty bool
-	l.log.Locked(func(h *store.Header) { empty = h.Records == 0 })
-	l.updateReview(func(r *store.Review) {
-		if r.Gaps == 0 && empty {
-			r.Gaps = 1 // All that the shard loads will have been vetted.
+	l.log.Locked(func(h *store.Header) { empty = h.LastRepo == 0 })
+	state := store.Reviews{ByRelay: map[string]store.Review{}, Era: int64(l.env.Era().Rewound) + 1}
+	for _, relay := range l.env.Hosts.Relays() {
+		if state.ByRelay[relay] = stored.ByRelay[relay]; empty && stored.Era == 0 {
+			state.ByRelay[relay] = store.Review{Gaps: 1} // All that the shard loads will have been vetted.
 		}
-	})
+	}
+	// A backup copies one shard after another, so a relay's owner may have a list as read whose rows this one lacks.
+	if stored.Era != state.Era && !empty {
+		l.suspectLoss()
+	}
+	l.reviews.state = state
+	l.saveReviews()
 	return nil
+}
+
+func (l *Leader) saveReviews() {
+	w := l.shard.NewWrites()
+	w.PutReviews(l.reviews.state)
+	_, _ = l.log.Write(w) // It fails only once the leader has stopped.
 }
 
 // updateReview appends the changed state to the log, and returns it.
-func (l *Leader) updateReview(fn func(*store.Review)) store.Review {
-	l.review.mu.Lock()
-	defer l.review.mu.Unlock()
-	before := l.review.state
-	if fn(&l.review.state); l.review.state != before {
-		w := l.shard.NewWrites()
-		w.PutReview(l.review.state)
-		_, _ = l.log.Write(w) // It fails only once the leader has stopped.
+func (l *Leader) updateReview(relay string, fn func(*store.Review)) store.Review {
+	l.reviews.mu.Lock()
+	defer l.reviews.mu.Unlock()
+	all := l.reviews.state.ByRelay
+	r := all[relay]
+	if fn(&r); r != all[relay] {
+		all[relay] = r
+		l.saveReviews()
 	}
-	return l.review.state
+	return r
 }
 
-func (l *Leader) oweReview() { l.updateReview(func(r *store.Review) { r.Owed = true }) }
+func (l *Leader) oweReviews(relays []string) {
+	for _, relay := range relays {
+		l.updateReview(relay, func(r *store.Review) { r.Owed = true })
+	}
+}
 
-func (l *Leader) reviewRelays() error {
-	for wait := time.Second; syncx.Sleep(l.ctx, wait); {
-		relays, gaps, known := l.relaysToAsk()
-		state := l.updateReview(func(r *store.Review) {
-			if known && !r.Running && (r.Owed || r.Gaps != gaps) {
-				*r = store.Review{Gaps: gaps, Running: true}
+// reviewRelay runs for as long as the shard is led.
+func (l *Leader) reviewRelay(name string) error {
+	var stoppedAt string // by failures
+	for wait, onward := time.Second, false; syncx.Sleep(l.ctx, wait); {
+		relay := l.env.Hosts.Relay(name)
+		state := l.updateReview(name, func(r *store.Review) {
+			due := r.Owed || r.Gaps != relay.Gaps+1
+			if relay.Covered() {
+				*r = store.Review{Gaps: relay.Gaps + 1}
+			} else if relay.MustBeAsked() && due && (!r.Running || stoppedAt == passEnded) {
+				*r, stoppedAt = store.Review{Gaps: relay.Gaps + 1, Running: true}, ""
 			}
 		})
-		if !known || !state.Running {
+		if !relay.HostsTried || !relay.MustBeAsked() || !state.Running {
+			wait = time.Second
 			continue
 		}
-		began := time.Now()
-		done, err := l.reviewAfter(state.After, relays)
+		// Attempts take turns at going back to the first failure, as suits a relay that was
+		// down, and at going on from the last, lest a few accounts keep it from the rest.
+		from, began := state.After, time.Now()
+		if onward = !onward && stoppedAt != "" && stoppedAt != passEnded; onward {
+			from = stoppedAt
+		}
+		reached, failed, err := l.reviewAfter(name, from, onward)
 		if err != nil {
 			return err
 		}
-		if wait = max(min(2*wait, actor.RetryCap), time.Since(began)); done {
-			wait = time.Second
-			l.updateReview(func(r *store.Review) { r.Running, r.After = false, "" })
+		if stoppedAt == passEnded {
+			stoppedAt = ""
+		}
+		stoppedAt = max(stoppedAt, reached)
+		if wait = max(min(2*wait, actor.RetryCap), time.Since(began)); !failed {
+			wait, stoppedAt = time.Second, ""
+			l.updateReview(name, func(r *store.Review) { r.Running, r.After = false, "" })
 		}
 	}
 	return nil
 }
 
-// relaysToAsk returns those whose listings will not cover them, and what Review.Gaps should be.
-func (l *Leader) relaysToAsk() (relays []string, gaps uint64, known bool) {
-	for _, name := range l.env.Hosts.Relays() {
-		relay := l.env.Hosts.Relay(name)
-		if !relay.HostsTried || relay.Undecided() {
-			return nil, 0, false
-		}
-		if gaps += relay.Gaps; !relay.Covered() && (relay.Failing || !relay.ListsInactive) {
-			relays = append(relays, name)
-		}
-	}
-	return relays, gaps + 1, true
-}
+// passEnded sorts after every DID.
+const passEnded = "\xff"
 
-// reviewAfter carries on from a place. The stored one passes no repo that a relay has failed on.
-func (l *Leader) reviewAfter(after string, relays []string) (done bool, err error) {
-	pause := time.Duration(l.env.Shards) * time.Second / reviewRate
-	failed, running := false, 0
-	for more := len(relays) > 0; more; {
-		var dids []string
-		scanned := 0
-		err := l.view.States(after, func(did string, s *actor.State) bool {
-			if after, scanned = did, scanned+1; s.RelaysMatter() {
-				dids = append(dids, did)
-			}
-			return scanned < reviewPage
-		})
-		if err != nil {
+// reviewAfter carries on from a place. The stored one passes no repo that the relay has failed on.
+func (l *Leader) reviewAfter(relay, after string, failedBefore bool) (reached string, failed bool, err error) {
+	var state actor.State
+	failed, running := failedBefore, 0
+	done, err := l.visitSlowly(after, reviewRate, (*actor.Repo).RelaysMatter, func(did string) (more bool, err error) {
+		if state, err = l.view.State(did); err != nil {
 			return false, err
 		}
-		for _, did := range dids {
-			if running++; l.reviewRepo(relays, did) {
-				running = 0
-			}
-			if failed = failed || running > 0; running == reviewFailures || !syncx.Sleep(l.ctx, pause) {
-				return false, nil
-			}
-			if !failed {
-				l.updateReview(func(r *store.Review) { r.After = did })
-			}
-		}
-		more = scanned == reviewPage && l.ctx.Err() == nil
-	}
-	return !failed, nil
-}
-
-// reviewRepo reports whether no relay failed.
-func (l *Leader) reviewRepo(relays []string, did string) bool {
-	heard := true
-	for _, relay := range relays {
-		claim, err := l.jobs.AskRelay(l.ctx, relay, did, actor.Backfill)
-		if err == nil {
+		claim, failure := l.jobs.AskRelay(l.ctx, relay, did, &state, actor.Backfill)
+		if failure == nil {
 			_, err = l.call(did, func(r *repo) { r.Relayed(l.world(), claim) })
 		}
-		heard = heard && (err == nil || errors.Is(err, hosts.ErrNoAnswer))
+		if reached, running = did, running+1; resync.Heard(failure) {
+			running = 0
+		}
+		if failed = failed || running > 0 || err != nil; !failed {
+			l.updateReview(relay, func(r *store.Review) { r.After = did })
+		}
+		return running < reviewFailures, err
+	})
+	if done {
+		reached = passEnded
 	}
-	return heard
+	return reached, failed || !done, err
 }

@@ -180,7 +180,9 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	case verify.KindIdentity:
 		r.AnnouncedOn(w, actor.Time(ev.Date))
 	case verify.KindAccount:
-		r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay})
+		if !l.isFormerHost(relay, &r.State) {
+			r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay})
+		}
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
 		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {

@@ -118,6 +118,7 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 		outcome := j.Do()
 		_, err = l.call(did, func(r *repo) {
 			outcome(&r.Repo)
+			l.oweReviews(j.Unheard()) // Also before the load, in case the lead ends with it.
 			r.heedBans()
 			more = j.Plan(&r.Repo)
 		})
@@ -125,8 +126,8 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 	var queue store.Queue
 	var wanted bool
 	t, err := l.call(did, func(r *repo) {
-		if j.Unheard() && r.Loaded() {
-			l.oweReview()
+		if r.Loaded() {
+			l.oweReviews(j.Unheard())
 		}
 		r.EndFetch()
 		r.job = job{}

@@ -129,7 +129,8 @@ func (c *codec) state(s *actor.State) {
 		return
 	}
 	numbers(c, &s.InLog.Streamed)
-	flags(c, &s.Unsure)
+	flags(c, &s.Unsure, &s.SaidDeleted)
+	numbers(c, &s.Omissions)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Unplaced)
 }

@@ -2,9 +2,16 @@ package store
 
 import "github.com/fxamacker/cbor/v2"
 
-// Review is a shard's pass over its repos, to ask relays whether they have taken any down.
+// Reviews is how a shard stands with its relays' takedowns. Format 2 had keys 1 to 4, for one review of all relays.
+type Reviews struct {
+	ByRelay map[string]Review `cbor:"5,keyasint,omitempty"`
+	// Era is one more than the time by which restores had wound the cluster back, when the relays' lists were last ordered.
+	Era int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Review is a shard's pass over its repos, to ask one relay whether it has taken any down.
 type Review struct {
-	Gaps    uint64 `cbor:"1,keyasint,omitempty"` // one more than the relays had had when the latest began
+	Gaps    uint64 `cbor:"1,keyasint,omitempty"` // one more than the relay had had when the latest began
 	Owed    bool   `cbor:"2,keyasint,omitempty"` // another is to follow
 	Running bool   `cbor:"3,keyasint,omitempty"`
 	After   string `cbor:"4,keyasint,omitempty"` // a DID
@@ -13,11 +20,11 @@ type Review struct {
 // It lies beside the header, which is written far more often.
 func (s Shard) reviewKey() key { return s.key(tagHeader).tag('r') }
 
-// Review returns the zero Review if none is stored.
-func (v View) Review() (r Review, err error) {
+// Reviews returns the zero value if none is stored.
+func (v View) Reviews() (r Reviews, err error) {
 	_, err = v.get(v.Shard.reviewKey(), func(value []byte) error { return cbor.Unmarshal(value, &r) })
 	return r, err
 }
 
-// PutReview writes it.
-func (w *Writes) PutReview(r Review) { w.setCBOR(w.Shard.reviewKey(), r) }
+// PutReviews writes it.
+func (w *Writes) PutReviews(r Reviews) { w.setCBOR(w.Shard.reviewKey(), r) }

@@ -1,7 +1,7 @@
 package resync
 
 import (
-	"context"
+	"cmp"
 	"errors"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -30,17 +30,41 @@ func (j *Job) check(state *actor.State) func(*actor.Repo) {
 
 func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	status, err := j.turn.Status(j.ctx, j.did, state.Claimed)
-	if !errors.Is(err, hosts.ErrNoAnswer) {
-		return ClaimOf(status), actor.ByHost, err
+	other, silent := ClaimOf(status), errors.Is(err, hosts.ErrNoAnswer)
+	// A host that is not listed would never leave an account out.
+	omitted := state.Loaded() && (state.Omitted() || j.shard.World().Chosen)
+	if !silent && (!omitted || !hosts.IsEvasion(err)) {
+		return other, actor.ByHost, err
 	}
-	other := ClaimOf(status)
-	if inDoubt := !other.Active || !state.Active() || state.Heard != ""; inDoubt && !state.Refused(j.shard.World(), other.Rev) {
-		if status, err = j.turn.Exports(j.ctx, j.did, state.Rev); !errors.Is(err, hosts.ErrNoAnswer) {
-			status.Rev, status.Head = other.Rev, other.Head
-			return ClaimOf(status), actor.ByExport, err
+	// Only the export can show whether it serves the account, or at which commit.
+	inDoubt := !other.Active || !state.Active() || state.Heard != ""
+	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
+		export, failure := j.turn.Exports(j.ctx, j.did, state.Rev)
+		if omitted && !other.Redirected && hosts.IsEvasion(failure) {
+			if claim, is := j.disowned(state); is {
+				return claim, actor.ByOmission, nil
+			}
+		}
+		if silent && !errors.Is(failure, hosts.ErrNoAnswer) || failure == nil {
+			export.Rev, export.Head = other.Rev, cmp.Or(other.Head, export.Head)
+			return ClaimOf(export), actor.ByExport, failure
 		}
 	}
+	if !silent {
+		return other, actor.ByHost, err
+	}
 	return state.Hearsay(other), actor.ByHearsay, nil
+}
+
+// disowned reports whether a host that evades every question about an account does so only for those
+// that it no longer has. If it has no other, its listing's word is taken together with the stream's.
+func (j *Job) disowned(state *actor.State) (actor.Claim, bool) {
+	claim, news := state.Disowned()
+	if !news {
+		return claim, false
+	}
+	others, err := j.turn.ServesOthers(j.ctx, j.did)
+	return claim, err == nil && (state.Omitted() || others.Whole) && (others.Served || others.None && state.SaidDeleted)
 }
 
 // confirmsLoss reports whether a host that has no export of an account says nothing else of it either.
@@ -75,85 +99,4 @@ func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by ac
 			r.FetchFailed(w, err, true)
 		}
 	}
-}
-
-// relayTakedown returns the word of a relay that has itself taken down an account
-// that its host shows, if any has. A relay that gives no answer has lifted nothing,
-// but nor has it taken down anything that it has not told of.
-func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure error) {
-	for _, relay := range j.shard.Hosts.Relays() {
-		if relay == j.host {
-			continue
-		}
-		claim, err := j.shard.AskRelay(j.ctx, relay, j.did, actor.Repair)
-		switch {
-		case claim.TakenDown():
-			return claim, nil
-		case err == nil || !state.HeldBy(relay):
-		case errors.Is(err, hosts.ErrNoAnswer):
-			standing = actor.Claim{Status: actor.Takendown, Relay: relay}
-		default:
-			failure = err
-		}
-	}
-	return standing, failure
-}
-
-// needsVetting reports whether the relays must be heard before the account is shown.
-func (j *Job) needsVetting(s *actor.State) bool {
-	if j.vetted || s.Served() {
-		return false
-	}
-	select {
-	case <-j.shard.Hosts.BansKnown():
-		return len(j.unheardRelays(s)) > 0
-	default:
-		return true
-	}
-}
-
-// unheardRelays returns those that may have taken down, unknown to us, an account that is about to be loaded.
-func (j *Job) unheardRelays(s *actor.State) (relays []string) {
-	if s.Loaded() || s.Upstream || !s.Known && s.Probed {
-		return nil
-	}
-	for _, relay := range j.shard.Hosts.Relays() {
-		if relay != s.Relay && relay != s.Host && !j.shard.Hosts.Relay(relay).Covered() {
-			relays = append(relays, relay)
-		}
-	}
-	return relays
-}
-
-// vet waits for the relays' bans, and asks those whose takedowns have not been read.
-// One that fails holds nothing up for long, and is asked again later.
-func (j *Job) vet(state *actor.State) func(*actor.Repo) {
-	s := j.shard
-	var takedown actor.Claim
-	select {
-	case <-s.Hosts.BansKnown():
-	case <-j.ctx.Done():
-	}
-	for _, relay := range j.unheardRelays(state) {
-		claim, err := s.AskRelay(j.ctx, relay, j.did, j.class)
-		switch {
-		case claim.TakenDown():
-			takedown = claim
-		case err != nil && claim.Status != actor.Deleted: // A relay that does not know the account will not list it either.
-			j.unheard = j.unheard || !errors.Is(err, hosts.ErrNoAnswer)
-			s.Hosts.AwaitReading(j.ctx, relay)
-		}
-	}
-	return func(r *actor.Repo) {
-		j.vetted = j.ctx.Err() == nil
-		r.Relayed(s.World(), takedown)
-	}
-}
-
-// AskRelay returns a relay's word on an account.
-func (s *Shard) AskRelay(ctx context.Context, relay, did string, class actor.Class) (actor.Claim, error) {
-	status, err := s.Hosts.AskRelay(ctx, relay, did, class)
-	claim := ClaimOf(status)
-	claim.Relay = relay
-	return claim, err
 }

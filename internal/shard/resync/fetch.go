@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -104,6 +105,8 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 		return err
 	case state.Damaged:
 		return j.repair(x, head, state)
+	case state.Forced && !state.Behind:
+		j.awaitStream(head.Rev)
 	}
 	// A host may ignore since. Then its reply is whole, and needs nothing of ours.
 	if err = j.land(x, head); since != 0 && errors.Is(err, verify.ErrIncomplete) {
@@ -115,6 +118,17 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 		err = j.mend(x, head, state, torn, err)
 	}
 	return err
+}
+
+// awaitStream gives the commits that are on their way to a healthy repo the time to apply one by one.
+func (j *Job) awaitStream(rev atp.Rev) {
+	ctx, cancel := context.WithTimeout(j.ctx, actor.HintGrace)
+	defer cancel()
+	for awaited := true; awaited; awaited = awaited && syncx.Sleep(ctx, 100*time.Millisecond) {
+		if j.shard.Call(j.did, func(r *actor.Repo) { awaited = r.Served() && r.Rev < rev }) != nil {
+			return
+		}
+	}
 }
 
 // addOwn adds the blocks of the copy that we hold, its tree rebuilt. Should

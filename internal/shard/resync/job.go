@@ -28,6 +28,8 @@ type Leader interface {
 	RunBulk(context.Context, change.Bulk) error
 	// Refresh looks a DID up, and gives its repo the answer.
 	Refresh(ctx context.Context, did string, urgent bool) error
+	// HasNamed reports whether the DID's log shows a host.
+	HasNamed(ctx context.Context, did, host string) bool
 	// Park holds a repo back after its change failed. It runs on the repo's queue.
 	Park(*actor.Repo, error)
 	// ReportDamage has the node find out whose copy is wrong, if err speaks of damage.
@@ -39,6 +41,7 @@ type Turn interface {
 	Class() actor.Class
 	Status(ctx context.Context, did string, needHead bool) (hosts.RepoStatus, error)
 	Exports(ctx context.Context, did string, since atp.Rev) (hosts.RepoStatus, error)
+	ServesOthers(ctx context.Context, did string) (hosts.Others, error)
 	GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error)
 }
 
@@ -46,6 +49,8 @@ type Turn interface {
 type Relays interface {
 	Relays() []string
 	Relay(name string) hosts.RelayState
+	KnownHost(source string) bool
+	IsHost(ctx context.Context, source string) (bool, error)
 	BansKnown() <-chan struct{}
 	AwaitReading(ctx context.Context, relay string)
 	AskRelay(ctx context.Context, relay, did string, class actor.Class) (hosts.RepoStatus, error)
@@ -94,7 +99,8 @@ type Job struct {
 	step     step
 	state    actor.State // as of when step was planned
 	vetted   bool
-	unheard  bool // a relay failed to answer then
+	unheard  []string          // relays that failed to answer
+	asked    map[string]uint64 // the others, with how many gaps each had had by then
 	attempt  actor.Attempt
 	received bool // the host has begun to send an export
 	first    bool // the rest change.Describe a fetch that has landed
@@ -133,8 +139,16 @@ func (j *Job) CancelIfVoid(r *actor.Repo, oldHost string) {
 // Awaited says that a commit is waiting for the job.
 func (j *Job) Awaited() { j.awaited.Raise() }
 
-// Unheard reports whether a relay failed to say if it has taken the account down.
-func (j *Job) Unheard() bool { return j.unheard }
+// Unheard returns the relays that may have taken the account down, although the job has gone on to show it.
+func (j *Job) Unheard() []string {
+	relays := j.unheard
+	for relay, gaps := range j.asked {
+		if j.shard.Hosts.Relay(relay).Gaps != gaps {
+			relays = append(relays, relay) // The review after that gap may have passed the repo before it was loaded.
+		}
+	}
+	return relays
+}
 
 // Plan runs on the queue, and reports whether there is a step for Do.
 // Each kind of step comes once, so that a turn is bounded.

@@ -1,0 +1,118 @@
+package resync
+
+import (
+	"context"
+	"errors"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
+)
+
+// The steps of a job that ask the relays whether they have taken the account down.
+
+// relayTakedown returns the word of a relay that has itself taken down an account
+// that its host shows, if any has. A relay that gives no answer has lifted nothing,
+// but nor has it taken down anything that it has not told of.
+func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure error) {
+	for _, relay := range j.shard.Hosts.Relays() {
+		if relay == j.host {
+			continue
+		}
+		switch claim, err := j.askRelay(relay, state, actor.Repair); {
+		case claim.TakenDown():
+			return claim, nil
+		case err == nil || !state.ToldBy(relay):
+		case !errors.Is(err, hosts.ErrNoAnswer):
+			failure = err
+		case state.HeldBy(relay):
+			standing = actor.Claim{Status: actor.Takendown, Relay: relay}
+		}
+	}
+	return standing, failure
+}
+
+// needsVetting reports whether the relays must be heard before the account is shown.
+func (j *Job) needsVetting(s *actor.State) bool {
+	if j.vetted || s.Served() {
+		return false
+	}
+	select {
+	case <-j.shard.Hosts.BansKnown():
+		return len(j.unheardRelays(s)) > 0
+	default:
+		return true
+	}
+}
+
+// unheardRelays returns those that may have taken down, unknown to us, an account that is about to be loaded.
+func (j *Job) unheardRelays(s *actor.State) (relays []string) {
+	if s.Loaded() || s.Upstream || !s.Known && s.Probed {
+		return nil
+	}
+	for _, relay := range j.shard.Hosts.Relays() {
+		if !s.ClearedBy(relay) && relay != s.Host && !j.shard.Hosts.Relay(relay).Covered() {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
+// vet waits for the relays' bans, and asks those whose takedowns have not been read.
+// One that fails holds nothing up for long, and is asked again later.
+func (j *Job) vet(state *actor.State) func(*actor.Repo) {
+	s := j.shard
+	var takedowns []actor.Claim
+	select {
+	case <-s.Hosts.BansKnown():
+	case <-j.ctx.Done():
+	}
+	for _, relay := range j.unheardRelays(state) {
+		switch claim, err := j.askRelay(relay, state, j.class); {
+		case claim.TakenDown():
+			takedowns = append(takedowns, claim)
+		case err != nil && claim.Status != actor.Deleted: // A relay that does not know the account will not list it either.
+			s.Hosts.AwaitReading(j.ctx, relay)
+		}
+	}
+	return func(r *actor.Repo) {
+		j.vetted = j.ctx.Err() == nil
+		for _, takedown := range takedowns {
+			r.Relayed(s.World(), takedown)
+		}
+	}
+}
+
+// askRelay also notes what Unheard needs.
+func (j *Job) askRelay(relay string, state *actor.State, class actor.Class) (actor.Claim, error) {
+	gaps := j.shard.Hosts.Relay(relay).Gaps
+	claim, err := j.shard.AskRelay(j.ctx, relay, j.did, state, class)
+	if !Heard(err) {
+		j.unheard = append(j.unheard, relay)
+	} else if j.asked == nil {
+		j.asked = map[string]uint64{relay: gaps}
+	} else {
+		j.asked[relay] = gaps
+	}
+	return claim, err
+}
+
+// Heard reports whether AskRelay has had all that the relay will ever say.
+func Heard(err error) bool {
+	return err == nil || errors.Is(err, hosts.ErrNoAnswer) && !errors.Is(err, hosts.ErrNoMethod)
+}
+
+// AskRelay returns a relay's word on an account. A source that is only a host which the account has left has none.
+func (s *Shard) AskRelay(ctx context.Context, relay, did string, state *actor.State, class actor.Class) (actor.Claim, error) {
+	status, err := s.Hosts.AskRelay(ctx, relay, did, class)
+	claim := ClaimOf(status)
+	claim.Relay = relay
+	if relay == state.Host || !claim.TakenDown() && (err == nil || !state.ToldBy(relay)) {
+		return claim, err
+	}
+	// Anybody can name a relay as their host for a moment, so that alone proves nothing.
+	isHost, unknown := s.Hosts.IsHost(ctx, relay)
+	if (isHost || unknown != nil && err != nil) && (state.HasLeft(relay) || s.HasNamed(ctx, did, relay)) {
+		return actor.Claim{}, nil
+	}
+	return claim, err
+}
