@@ -77,7 +77,7 @@ func IsEvasion(err error) bool {
 	return ok && reply.Code == http.StatusInternalServerError || errors.Is(err, ErrNoMethod)
 }
 
-// Others is what the first page of a host's listing shows, if it lacks some account.
+// Others is what the start of a host's listing shows, if it lacks some account.
 type Others struct {
 	Whole  bool // there is no other page
 	None   bool // it has no active account
@@ -85,21 +85,23 @@ type Others struct {
 }
 
 // ServesOthers finds out whether a host that fails for one account fails for everybody.
-func (t *Turn) ServesOthers(ctx context.Context, did string) (Others, error) {
+// whole says that no other listing has shown the account to be missing.
+func (t *Turn) ServesOthers(ctx context.Context, did string, whole bool) (Others, error) {
+	pages := 2 // A listing may end with an empty page.
+	if whole {
+		pages = 16
+	}
 	var rows []Listed
 	var others Others
-	// A listing may end with an empty page.
-	for cursor, pages := "", 0; pages < 2 && !others.Whole; pages++ {
+	for cursor := ""; pages > 0 && !others.Whole; pages-- {
 		page, err := t.s.listRepos(ctx, t.job.Host, cursor, t.job.Class)
-		if err != nil {
+		if err != nil || slices.ContainsFunc(page.Repos, func(row Listed) bool { return row.DID == did || row.Redirected }) {
 			return Others{}, err
 		}
-		rows, cursor, others.Whole = append(rows, page.Repos...), page.Cursor, page.Cursor == ""
+		if cursor, others.Whole = page.Cursor, page.Cursor == ""; len(rows) == 0 {
+			rows = slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active })
+		}
 	}
-	if slices.ContainsFunc(rows, func(row Listed) bool { return row.DID == did || row.Redirected }) {
-		return Others{}, nil
-	}
-	rows = slices.DeleteFunc(rows, func(row Listed) bool { return !row.Active })
 	if others.None = len(rows) == 0 && others.Whole; len(rows) > 0 {
 		other := rows[rand.IntN(len(rows))] //nolint:gosec // Any will do, but not always the same.
 		status, err := t.Exports(ctx, other.DID, other.Rev)

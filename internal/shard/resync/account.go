@@ -57,14 +57,14 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 }
 
 // disowned reports whether a host that evades every question about an account does so only for those
-// that it no longer has. If it has no other, its listing's word is taken together with the stream's.
+// that it no longer has. If it has no other, its listing's word is taken.
 func (j *Job) disowned(state *actor.State) (actor.Claim, bool) {
 	claim, news := state.Disowned()
 	if !news {
 		return claim, false
 	}
-	others, err := j.turn.ServesOthers(j.ctx, j.did)
-	return claim, err == nil && (state.Omitted() || others.Whole) && (others.Served || others.None && state.SaidDeleted)
+	others, err := j.turn.ServesOthers(j.ctx, j.did, !state.Omitted())
+	return claim, err == nil && (state.Omitted() || others.Whole) && (others.Served || others.None)
 }
 
 // confirmsLoss reports whether a host that has no export of an account says nothing else of it either.

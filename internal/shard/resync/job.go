@@ -41,7 +41,7 @@ type Turn interface {
 	Class() actor.Class
 	Status(ctx context.Context, did string, needHead bool) (hosts.RepoStatus, error)
 	Exports(ctx context.Context, did string, since atp.Rev) (hosts.RepoStatus, error)
-	ServesOthers(ctx context.Context, did string) (hosts.Others, error)
+	ServesOthers(ctx context.Context, did string, whole bool) (hosts.Others, error)
 	GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error)
 }
 

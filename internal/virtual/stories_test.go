@@ -1,0 +1,188 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type story struct {
+	name string
+	play func(m *mirror)
+}
+
+// Each story takes minutes of virtual time, and ends with the mirror matching its village.
+func TestStories(t *testing.T) {
+	for i, s := range stories() {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			out, err := play(t.Context(), os.Args[0], "TestStoryChild", uint64(i), t.TempDir())
+			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
+		})
+	}
+}
+
+func TestStoryChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		stories()[*from].play(m)
+		m.converge()
+	})
+}
+
+func stories() []story {
+	all := append(takedownStories(), chosenStories()...)
+	for _, code := range []int{http.StatusInternalServerError, http.StatusNotFound, http.StatusBadRequest} {
+		for _, chosen := range []bool{false, true} {
+			all = append(all, story{fmt.Sprint("deleted on a host that answers ", code, pick(chosen, ", chosen", "")), func(m *mirror) {
+				if m.hosts[0].evades = code; chosen {
+					m.choose(m.people[:4]...)
+				}
+				m.load()
+				m.silently(func() { m.setStatus(m.people[0], deleted) })
+				m.with(func() { m.setStatus(m.people[2], deleted) })
+				m.promised(func() error { return pick(m.info(m.people[2]).Loaded, errors.New("not purged"), m.wrongs()) })
+				require.True(m.t, m.info(m.people[0]).Loaded, "it was purged with no word of a deletion")
+				m.silently(func() { m.setStatus(m.people[0], "") })
+			}})
+		}
+	}
+	return append(all, story{"the only account of such a host is deleted", func(m *mirror) {
+		m.people, m.hosts[0].evades = m.people[:2], http.StatusInternalServerError
+		m.load()
+		m.silently(func() { m.setStatus(m.people[0], deleted) })
+	}}, story{"a host that fails for everybody changes nothing", func(m *mirror) {
+		m.load()
+		m.with(func() {
+			m.hosts[0].fails = map[string]int{"getRepo": 500, "getRepoStatus": 500, "getLatestCommit": 500}
+			m.people[0].status = deleted
+			m.setStatus(m.people[2], deleted)
+		})
+		time.Sleep(10 * time.Minute)
+		require.True(m.t, m.serves(m.people[0]) && m.info(m.people[2]).Loaded)
+		m.with(func() { clear(m.hosts[0].fails) })
+	}}, story{"an unlisted account that was hidden before its load commits", func(m *mirror) {
+		m.hosts[0].unlisted, m.people[0].status = true, "deactivated"
+		m.load()
+		m.with(func() { m.setStatus(m.people[0], "deactivated") })
+		m.converge()
+		m.silently(func() { m.setStatus(m.people[0], "") })
+		m.with(func() { m.commit(m.people[0]) })
+	}})
+}
+
+func takedownStories() []story {
+	return []story{{"a relay is added", func(m *mirror) {
+		m.relays[1].says[m.people[0]] = "takendown"
+		m.load()
+		m.follow(m.relays...)
+		m.start()
+	}}, {"one relay is down while the other has a gap", func(m *mirror) {
+		m.follow(m.relays...)
+		m.load()
+		m.inGap(func() {
+			m.relays[1].fails[""] = http.StatusServiceUnavailable
+			for _, p := range m.people {
+				m.hold(m.relays[0], p, "takendown")
+			}
+		})
+	}}, {"one of two takedowns is lifted while the other relay fails", func(m *mirror) {
+		m.follow(m.relays...)
+		m.load()
+		for _, relay := range []int{1, 0} {
+			m.with(func() { m.hold(m.relays[relay], m.people[0], "takendown") })
+			m.converge()
+		}
+		m.with(func() {
+			m.relays[1].fails["getRepoStatus"] = http.StatusServiceUnavailable
+			m.hold(m.relays[0], m.people[0], "")
+		})
+		time.Sleep(5 * time.Second)
+		require.False(m.t, m.serves(m.people[0]))
+		m.with(func() { clear(m.relays[1].fails) })
+	}}, {"a relay's proxy answers 404 during a first load", func(m *mirror) {
+		m.choose(m.people[1])
+		m.load()
+		m.with(func() { m.relays[0].says[m.people[0]], m.relays[0].fails[""] = "takendown", http.StatusNotFound })
+		m.choose(m.people[:2]...)
+		m.track(m.people[0], true)
+		time.Sleep(5 * time.Second)
+		m.with(func() { clear(m.relays[0].fails) })
+	}}, {"a takedown falls in a gap while the account is untracked", func(m *mirror) {
+		m.load()
+		for _, p := range m.people {
+			m.track(p, false)
+		}
+		m.converge()
+		m.inGap(func() {
+			for _, p := range m.people[1:] {
+				m.hold(m.relays[0], p, "takendown")
+			}
+		})
+		m.converge()
+		for _, p := range m.people {
+			m.track(p, true)
+		}
+	}}, {"gaps come faster than the list is read", func(m *mirror) {
+		m.relays[0].slowList = 8 * time.Second
+		m.load()
+		m.inGap(func() { m.hold(m.relays[0], m.people[0], "takendown") })
+		m.promised(func() error {
+			m.inGap(func() {})
+			return m.wrongs()
+		})
+	}}, {"a backup has the list as read, and lacks a row", func(m *mirror) {
+		m.relays[0].listsAll, m.people[1].status = true, "deactivated"
+		m.load()
+		var file bytes.Buffer
+		require.NoError(m.t, m.node.Backups().Write(m.ctx, &file, nil))
+		m.silently(func() { m.hold(m.relays[0], m.people[0], "takendown") })
+		m.restore(&file)
+	}}, {"a former host that is a source takes its copy down", func(m *mirror) {
+		m.follow(m.hosts...)
+		m.load()
+		m.with(func() { m.move(m.people[0], "deactivated") })
+		m.converge()
+		m.with(func() { m.hold(m.hosts[0], m.people[0], "takendown") })
+		time.Sleep(time.Minute)
+	}}}
+}
+
+func chosenStories() []story {
+	return []story{{"a chosen repo moves unheard, from a host that is dead", func(m *mirror) {
+		m.choose(m.people[0])
+		m.load()
+		m.inGap(func() {
+			m.move(m.people[0], deleted)
+			m.hosts[0].fails[""] = http.StatusBadGateway
+		})
+	}}, {"a mirror is narrowed", func(m *mirror) {
+		m.load()
+		m.choose(m.people[:4]...)
+		m.load()
+		m.silently(func() {
+			m.commit(m.people[0])
+			m.setStatus(m.people[1], deleted)
+		})
+	}}, {"a DID is chosen before it resolves", func(m *mirror) {
+		m.operations = nil
+		m.choose(m.people[0])
+		m.start()
+		time.Sleep(10 * time.Second)
+		m.with(func() { m.operate(m.people[0]) })
+	}}, {"a chosen repo's host lacks both status methods", func(m *mirror) {
+		m.hosts[0].fails = map[string]int{"getRepoStatus": http.StatusNotImplemented, "getLatestCommit": http.StatusNotImplemented}
+		m.choose(m.people[0])
+		m.load()
+		time.Sleep(time.Minute)
+		m.silently(func() { m.commit(m.people[0]) })
+	}}}
+}
