@@ -32,13 +32,17 @@ func (l *Leader) loadReviews() error {
 	var empty bool
 	l.log.Locked(func(h *store.Header) { empty = h.LastRepo == 0 })
 	state := store.Reviews{ByRelay: map[string]store.Review{}, Era: int64(l.env.Era().Rewound) + 1}
+	// A relay's owner may have its list as read although this shard lacks the takedowns in it: a backup
+	// copies one shard after another, and those of a relay that was left out for a while have been lifted.
+	stale := stored.Era != state.Era
 	for _, relay := range l.env.Hosts.Relays() {
-		if state.ByRelay[relay] = stored.ByRelay[relay]; empty && stored.Era == 0 {
-			state.ByRelay[relay] = store.Review{Gaps: 1} // All that the shard loads will have been vetted.
+		review, followed := stored.ByRelay[relay]
+		if empty && stored.Era == 0 {
+			review.Gaps = 1 // All that the shard loads will have been vetted.
 		}
+		state.ByRelay[relay], stale = review, stale || !followed
 	}
-	// A backup copies one shard after another, so a relay's owner may have a list as read whose rows this one lacks.
-	if stored.Era != state.Era && !empty {
+	if stale && !empty {
 		l.suspectLoss()
 	}
 	l.reviews.state = state

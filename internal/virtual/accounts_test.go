@@ -63,6 +63,7 @@ func (m *mirror) start() {
 	node, err := engine.Start(m.ctx, m.cfg)
 	require.NoError(m.t, err)
 	m.node = node
+	time.AfterFunc(500*time.Millisecond, func() { m.with(m.chatter) })
 }
 
 func (m *mirror) follow(sources ...*server) {

@@ -85,6 +85,14 @@ func takedownStories() []story {
 		m.load()
 		m.follow(m.relays...)
 		m.start()
+	}}, {"a relay is left out for a while", func(m *mirror) {
+		m.relays[1].listsAll, m.relays[1].says[m.people[0]] = true, "takendown"
+		m.follow(m.relays...)
+		m.load()
+		m.follow(m.relays[0])
+		m.load()
+		m.follow(m.relays...)
+		m.start()
 	}}, {"one relay is down while the other has a gap", func(m *mirror) {
 		m.follow(m.relays...)
 		m.load()
@@ -165,8 +173,9 @@ func chosenStories() []story {
 			m.hosts[0].fails[""] = http.StatusBadGateway
 		})
 	}}, {"a mirror is narrowed", func(m *mirror) {
+		m.people, m.operations = m.people[:4], m.operations[:4] // So few are cheaper to poll than to list.
 		m.load()
-		m.choose(m.people[:4]...)
+		m.choose(m.people...)
 		m.load()
 		m.silently(func() {
 			m.commit(m.people[0])

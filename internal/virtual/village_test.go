@@ -170,8 +170,14 @@ func (v *village) gap() {
 	for _, s := range slices.Concat(v.relays, v.hosts) {
 		s.frames = append(s.frames, nil)
 		s.forgotten = len(s.frames)
-		v.send(func(seq atp.Seq) []byte { return verifytest.NewRepo(verifytest.DID(999)).IdentityFrame(seq, "") }, s)
 	}
+	v.chatter()
+}
+
+// chatter sends an event about a stranger, which gives a reader its place in each stream.
+func (v *village) chatter() {
+	stranger := verifytest.NewRepo(verifytest.DID(999))
+	v.send(func(seq atp.Seq) []byte { return stranger.IdentityFrame(seq, "") }, slices.Concat(v.relays, v.hosts)...)
 }
 
 // inGap makes changes whose events are lost.

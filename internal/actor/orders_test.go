@@ -1,0 +1,43 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestATrackThatOvertakesThePurgeShowsNothingUntilTheHostAnswers(t *testing.T) {
+	for _, status := range []string{"", Takendown} {
+		g := loadedRig(t)
+		g.truth.status = status
+		g.sweep(1)
+		g.do(func() {
+			g.Untrack()
+			g.Track(g.w)
+		})
+		for range 10 {
+			require.False(t, g.Served())
+			g.answer(false)
+			g.begin()
+			g.end(true)
+			g.pass(time.Second)
+		}
+		g.run(10 * time.Minute)
+		g.inStep()
+	}
+}
+
+func TestCommitsApplyOneByOneDuringAResyncOfAHealthyRepo(t *testing.T) {
+	g := loadedRig(t)
+	g.do(func() { g.Resync(g.w) })
+	for !g.Fetching {
+		g.end(false)
+		require.True(t, g.begin())
+	}
+	g.deliver(g.frames(2)...)
+	g.told("commit 1", "commit 2")
+	g.run(time.Minute)
+	g.inStep()
+	require.Empty(t, g.Problem)
+}
