@@ -51,17 +51,45 @@ func TestConsumersOfFormat2GoOnFromTheirCursors(t *testing.T) {
 	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-2"), "testdata/consumers-2")
 }
 
-func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
-	var fixture struct {
-		Repos     map[string]heldRepo
-		Consumers map[string]struct {
-			Cursor string
-			Held   map[string]heldRepo
-		}
+// consumersFixture is the mirror's repos, and what each consumer has saved.
+type consumersFixture struct {
+	Repos     map[string]heldRepo
+	Consumers map[string]struct {
+		Cursor string
+		Held   map[string]heldRepo
 	}
+}
+
+func readConsumersFixture(t *testing.T, from string) (fixture consumersFixture) {
 	text, err := os.ReadFile(from + "/contents.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &fixture))
+	return fixture
+}
+
+func TestARecoveryVisitsTheAccountsThatFormat1Purged(t *testing.T) {
+	t.Parallel()
+	const from, name = "testdata/consumers-1", "following"
+	fixture := readConsumersFixture(t, from)
+	saved, want := fixture.Consumers[name], shown(fixture.Repos)
+	engine := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
+	ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+	defer cancel()
+	// Having acked, it is sent every repo that a lapse would replace.
+	conn, err := client.Feed{Name: name, Replace: true}.Dial(ctx, engine.Addr(), client.EmptyCursor)
+	require.NoError(t, err)
+	defer conn.Close()
+	for !maps.EqualFunc(want, shown(saved.Held), func(a, b heldRepo) bool { return a.Rev == b.Rev }) {
+		msg, err := conn.Next()
+		require.NoError(t, err, "it has %v, not %v", shown(saved.Held), want)
+		for _, c := range msg.Changes {
+			saved.Held[c.DID] = heldRepo{Rev: c.Rev, Status: c.Status}
+		}
+	}
+}
+
+func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
+	fixture := readConsumersFixture(t, from)
 	want := shown(fixture.Repos)
 	engine := startOffline(ctx, t, atmirror.Config{Dir: dir})
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -90,14 +91,43 @@ func TestAConsumerEndsExactAfterARestoreThatLostWhatTheNetworkDoesNotRepeat(t *t
 	_, refusal := o.first(late.name, late.cursor)
 	require.Equal(t, "InvalidCursor", refusal)
 	require.Empty(t, o.consumer(late.name).Name, "it is not made anew")
-	byAck.cursor, lateByAck.cursor = "", ""
+	for _, k := range []*keeper{byAck, lateByAck} {
+		conn, err := client.Feed{Name: k.name, Replace: true}.Dial(t.Context(), o.Addr(), "")
+		require.NoError(t, err)
+		for err == nil {
+			_, err = conn.Next()
+		}
+		conn.Close()
+		require.ErrorContains(t, err, "Restored: ", "without a cursor it may hold any account")
+		*k = *o.keeper(k.name)
+		k.cursor = client.EmptyCursor
+	}
 	for _, k := range []*keeper{withCursor, byAck, late, lateByAck} {
 		k.readUntil(func() bool {
 			return maps.Equal(k.status, model.status) && maps.EqualFunc(k.records, model.records, maps.Equal) && !o.consumer(k.name).Loading
 		})
 	}
-	require.Less(t, withCursor.replaced, repos/4)
-	require.Equal(t, repos, lateByAck.replaced, "it may have had any of them")
+	require.Equal(t, repos, withCursor.replaced, "it may have had any of them")
+}
+
+func TestARecoveryVisitsAnAccountThatTheBackupHadNotLoaded(t *testing.T) {
+	t.Parallel()
+	network := mirrortest.Small(5, 0)
+	network.Faults = []sim.Fault{{Kind: "deactivate", Repo: "0", Early: true}}
+	o := &outsider{Mirror: mirrortest.Start(t, network, atmirror.Config{}), t: t}
+	did, k := o.Net.Repo(0).DID(), o.keeper("keeper")
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		_, info := o.Get("/v1/repos/" + did)
+		require.Contains(c, string(info), "deactivated")
+	})
+	_, backup := o.Get("/v1/backup")
+	require.NoError(t, o.Net.Inject(sim.Fault{Kind: "activate", Repo: "0", Silent: true}))
+	o.order(http.MethodPost, "/v1/repos/"+did+"/resync")
+	k.readUntil(func() bool { return len(k.records[did]) > 0 })
+	require.NoError(t, o.Net.Inject(sim.Fault{Kind: "deactivate", Repo: "0", Silent: true}))
+	o.restore(backup)
+	k.readUntil(func() bool { return k.status[did] == "deactivated" })
+	require.Empty(t, k.records[did])
 }
 
 // jetstream is a client of /subscribe, from the start of the log.

@@ -170,7 +170,18 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 	o.order(http.MethodDelete, "/v1/consumers/dropped")
 	o.order(http.MethodPost, "/v1/consumers/resumed/resume")
 	o.order(http.MethodPost, "/v1/consumers/tap/resume")
-	for _, name := range []string{"dropped", "resumed", "new"} {
+	// These may be newer than the backup.
+	for _, name := range []string{"new", "newer"} {
+		for range 2 {
+			_, refusal = o.first(name, "")
+			require.Equal(t, "Restored", refusal)
+		}
+	}
+	o.order(http.MethodDelete, "/v1/consumers/new")
+	o.order(http.MethodPost, "/v1/consumers/newer/resume")
+	_, refusal = o.first("empty", "empty")
+	require.Empty(t, refusal)
+	for _, name := range []string{"dropped", "resumed", "new", "newer"} {
 		got, refusal := o.first(name, "")
 		require.Empty(t, refusal)
 		require.Empty(t, got.Changes[0].Since, "none had acked")

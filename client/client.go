@@ -33,6 +33,10 @@ import (
 // patience is the longest wait for a node. A healthy one sends something every second.
 const patience = 10 * time.Second
 
+// EmptyCursor is the cursor of a program that holds nothing. It starts from snapshots, also on a mirror that has been
+// restored, which refuses a new consumer otherwise. A consumer that has acknowledged anything needs [Feed.Replace] for it.
+const EmptyCursor = "empty"
+
 // Feed names a consumer. Its Detail, Collections and DIDs are fixed by its first connection.
 type Feed struct {
 	Name string
@@ -45,7 +49,8 @@ type Feed struct {
 	// FromNow has a new consumer do without the repos that the mirror holds already.
 	FromNow bool
 	// Replace accepts changes of the kind "replace". With it, a consumer that has fallen behind
-	// the mirror's log, or whose mirror was restored, is sent the repos that may differ, and goes on.
+	// the mirror's log is sent the repos that may differ, and goes on. So does one whose mirror was
+	// restored, unless it may hold an account that is newer than the backup.
 	Replace bool
 	// Part and Parts make this connection one of Parts workers, counted from 1. Each
 	// gets its own share of the repos, and has its own cursor. Zero means the whole.

@@ -122,6 +122,12 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 	return createRows(ctx, tx, created)
 }
 
+// EmptyRecords is the [Sink.Reset] for the tables of [WriteRecords].
+func EmptyRecords(ctx context.Context, tx pgx.Tx) error {
+	_, err := tx.Exec(ctx, `TRUNCATE repos, records`)
+	return err
+}
+
 // createRows loads records by COPY, unless one of them turns out to be there.
 func createRows(ctx context.Context, tx pgx.Tx, created []write) error {
 	if len(created) == 0 {

@@ -58,6 +58,10 @@ type Sink struct {
 	// no effect outside tx. Its error stops the sink, unless it wraps a passing
 	// fault of the database, such as a lost connection or a deadlock.
 	Apply func(ctx context.Context, tx pgx.Tx, changes []client.Change) error
+	// Reset, if set, deletes all that Apply has written. After a restore of the mirror, a sink with
+	// Feed.Replace calls it if the database may hold accounts that the mirror does not know, and
+	// then starts again. Without it the sink stops there.
+	Reset func(context.Context, pgx.Tx) error
 
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger

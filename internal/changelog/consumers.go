@@ -1,14 +1,13 @@
 package changelog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -44,9 +43,10 @@ type Update struct {
 }
 
 // Consumers is a shard's consumers as its leader knows them. Its methods that take
-// an [Update] change nothing if they fail. It is not safe for concurrent use.
+// an [Update] may write even as they refuse. It is not safe for concurrent use.
 type Consumers struct {
 	era    Era
+	view   store.View
 	byName map[string]*consumer
 }
 
@@ -57,14 +57,14 @@ type consumer struct {
 	opens int
 }
 
-// LoadConsumers reads the shard's consumers. Call Start next.
+// LoadConsumers reads the shard's consumers, and keeps v, which must not be a snapshot. Call Start next.
 func LoadConsumers(v store.View, era Era) (*Consumers, error) {
 	rows, err := v.Consumers()
 	if err != nil {
 		return nil, err
 	}
 	acks, err := Acks(v)
-	cs := &Consumers{era: era, byName: map[string]*consumer{}}
+	cs := &Consumers{era: era, view: v, byName: map[string]*consumer{}}
 	for _, row := range rows {
 		cs.byName[row.Name] = &consumer{row, acks[row.ID], 2}
 	}
@@ -83,12 +83,12 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
 	if log.Head == 0 {
 		log.Loads, log.Format1Loads = u.Header.LastRepo, u.Header.LastRepo
-		log.Began = Tick(log, u.Now)
+		log.Began, log.AllNumbered = Tick(log, u.Now), u.Header.LastRepo == 0
 	}
 	if log.Rewound != cs.era.Rewound {
-		log.Former, log.Backup = log.Cluster, log.Head
-		log.RestoredAt = max(log.Head, PositionAt(u.Now))
+		noteRestore(u)
 	}
+	log.Named = cmp.Or(log.Named, log.Head)
 	log.Cluster, log.Rewound = cs.era.Cluster, cs.era.Rewound
 	for _, o := range old {
 		c := cs.add(u, o.App.Name, o.App.Spec)
@@ -100,28 +100,14 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		if o.App.Dropping {
 			c.Dropped = c.Began
 		}
-		if c.Rewound != cs.era.Rewound {
-			c.Cluster = 0 // It is not known.
-		}
 		u.ForgetApp(o.App.ID)
 		c.put(u)
 	}
 	for _, c := range cs.byName {
 		if c.Rewound != cs.era.Rewound && !c.Restored {
-			acked := c.ack.Position.recovering(*log)
-			c.Restored, c.Backup = true, &store.BackupEnd{Head: log.Head, Acked: acked.Stale, Loads: min(log.Loads, acked.StaleLoads)}
+			c.Restored = true
 			u.PutConsumer(c.Consumer)
 		}
-	}
-}
-
-// NeverLoaded is told of an account that is hidden or deleted before its first load. A consumer
-// may have had it from the mirror before a restore. So then it is logged as a load of nothing.
-func (cs *Consumers) NeverLoaded(u Update, did string, s *actor.State) {
-	if u.Header.Changes.Backup != 0 {
-		part := Part{Kind: app.Snapshot, DID: did, Status: s.Status, HasOps: true}
-		draft := Draft{entry: Entry{form: formLoad, part: part}, item: part.appendHead(nil)}
-		draft.Append(u, &s.InLog)
 	}
 }
 
@@ -130,7 +116,7 @@ func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {
 	log.LastConsumer++
 	began := Tick(log, u.Now)
 	c := &consumer{
-		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began, Rewound: cs.era.Rewound, Cluster: cs.era.Cluster},
+		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began, Rewound: cs.era.Rewound},
 		Ack{Position: Position{Log: began, Slot: u.Header.LogFloor + 1}}, 0,
 	}
 	cs.byName[name] = c
@@ -142,16 +128,24 @@ func (c *consumer) put(u Update) {
 	c.ack.Put(u.Writes, c.ID)
 }
 
-// Resume lets a consumer go on from its last ack in the backup. A backup may
-// have been taken while it was being added, so it may be missing.
+// Resume lets a consumer go on from its last ack in the backup, or from its start in a shard that lacks it.
 func (cs *Consumers) Resume(u Update, name string) {
-	if c := cs.byName[name]; c != nil && c.Restored {
+	if c := cs.byName[name]; c == nil {
+		cs.admit(u, name)
+	} else if c.Restored {
 		cs.resume(u, c)
 	}
 }
 
+// admit records an operator's word that a consumer of this name may be created.
+func (cs *Consumers) admit(u Update, name string) {
+	if u.Header.Changes.Backup != 0 {
+		u.PutAdmitted(name, cs.era.Cluster)
+	}
+}
+
 func (cs *Consumers) resume(u Update, c *consumer) {
-	c.Restored, c.Former, c.Cluster, c.Rewound = false, c.Cluster, cs.era.Cluster, cs.era.Rewound
+	c.Restored, c.Rewound = false, cs.era.Rewound
 	c.put(u)
 }
 
@@ -185,7 +179,10 @@ func (cs *Consumers) Mark(u Update, of store.Consumer, marks []store.Mark) (uint
 // Drop is the first step of removing a consumer, which every shard takes before any takes
 // the second. From then on the consumer is refused. One that began after the order is spared.
 func (cs *Consumers) Drop(u Update, name string, ordered uint64) {
-	if c := cs.byName[name]; c != nil && c.Dropped == 0 && c.Began <= ordered {
+	if c := cs.byName[name]; c == nil {
+		cs.admit(u, name)
+	} else if c.Dropped == 0 && c.Began <= ordered {
+		cs.admit(u, name)
 		c.Dropped = max(c.Began, PositionAt(u.Now))
 		u.PutConsumer(c.Consumer)
 		notify(u, c.ID, 0)

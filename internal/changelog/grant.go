@@ -39,7 +39,7 @@ func (r *reader) takeGrant(e *Entry) error {
 	}
 	r.Next.Log, r.Next.Loads, r.full = e.At, max(r.Next.Loads, e.upTo), true
 	if r.Next.Loads >= e.loads {
-		r.Next.Stale, r.Next.StaleLoads, r.Next.Recheck = 0, 0, 0
+		r.Next.Stale, r.Next.StaleLoads = 0, 0
 	}
 	return nil
 }
@@ -54,8 +54,8 @@ func (r *reader) scan(load store.Load, at uint64) error {
 	switch {
 	case stale == 0 && had:
 		return nil
-	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads) && !r.Next.Recheck.replaces(load.DID):
-		return r.retell(p, at)
+	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
+		return nil
 	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
 	}

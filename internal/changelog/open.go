@@ -12,7 +12,7 @@ import (
 type Opening struct {
 	Name string
 	Spec []byte
-	// From is where to go on. Only the zero Position may create the consumer, or with Replace one from before a restore.
+	// From is where to go on. Only the zero Position and [Empty] may create the consumer, or with Replace one from before a restore.
 	From Position
 	// Existing keeps even that from creating it.
 	Existing bool
@@ -46,7 +46,10 @@ func (o Opened) FromNow() bool { return o.Consumer.HiddenBy == 0 && o.Consumer.O
 // Open creates the consumer if need be, and checks that it can go on.
 func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	log, c := &u.Header.Changes, cs.byName[o.Name]
-	returning := o.Replace && o.From.Cluster != 0 && o.From.Cluster == log.Former
+	if o.From.isEmpty() {
+		o.From = Empty // Whichever cluster said so.
+	}
+	returning := o.Replace && o.From.Cluster != 0 && log.Backup != 0
 	switch {
 	case c == nil && o.From.Cluster != 0 && !returning:
 		return Opened{}, ErrOtherCluster
@@ -57,18 +60,10 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	case c == nil && len(o.Spec) > MaxSpecBytes:
 		return Opened{}, ErrSpecTooLarge
 	case c == nil:
-		c = cs.add(u, o.Name, o.Spec)
-		if c.Numbered = o.Numbered; o.FromNow {
-			c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)
-			c.HiddenBy, c.ack.Position.Log, c.ack.Position.Loads = 0, c.Began, log.Loads
+		var err error
+		if c, err = cs.create(u, o); err != nil {
+			return Opened{}, err
 		}
-		if o.FromNow && o.Narrow {
-			c.ack.Position.Loads = AllLoads
-		}
-		if returning || o.Replace && !o.FromNow && log.Backup != 0 {
-			c.mayPrecedeRestore(u)
-		}
-		c.put(u)
 	case c.Dropped != 0:
 		return Opened{}, fmt.Errorf("%w: it is being dropped", ErrUnknownConsumer)
 	case !bytes.Equal(c.Spec, o.Spec):
@@ -84,32 +79,60 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	return opened, err
 }
 
-// resolve lets a consumer that accepts replacements go on after a restore by itself.
-func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (Position, error) {
-	log, from, former := u.Header.Changes, o.From, c.Former
-	if c.Restored {
-		former = c.Cluster
+// create adds a consumer. A restored mirror cannot tell a new one from one that is newer than the backup,
+// so unless an operator has dropped or resumed the name, it is refused like those that the backup has.
+func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
+	admitted, err := cs.view.Admitted(o.Name)
+	if err != nil {
+		return nil, err
+	} else if admitted != 0 {
+		u.PutAdmitted(o.Name, 0)
 	}
-	switch {
-	case from.Cluster != 0 && (!o.Replace || from.Cluster != former || c.Backup == nil):
-		return from, ErrOtherCluster
-	case c.Restored && !o.Replace:
-		return from, ErrRestored
-	case from.Cluster != 0 && from.Log != 0 && from.Log < c.Began && c.Began <= c.Backup.Head:
-		return from, ErrOtherCluster
-	case from.Cluster != 0 && !from.IsZero():
-		from = from.afterRestore(log, *c.Backup, u.Now)
+	log, c := &u.Header.Changes, cs.add(u, o.Name, o.Spec)
+	c.Numbered, c.Restored = o.Numbered, log.Backup != 0 && admitted != cs.era.Cluster
+	if o.FromNow {
+		c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)
+		c.HiddenBy, c.ack.Position.Log, c.ack.Position.Loads = 0, c.Began, log.Loads
 	}
-	if c.Restored {
-		c.ack.Position = c.ackAfterRestore(u)
+	if o.FromNow && o.Narrow {
+		c.ack.Position.Loads = AllLoads
+	}
+	c.put(u)
+	return c, nil
+}
+
+// resolve returns where a consumer goes on. After a restore it lets one go on by itself that can be made exact.
+func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, err error) {
+	log, from := u.Header.Changes, o.From
+	restart := func(at Position) {
+		at.Slot = c.ack.Position.Slot
+		from, c.ack.Position = at, at
 		cs.resume(u, c)
 	}
-	if from.IsZero() {
-		var err error
+	switch foreign := from.Cluster != 0; {
+	case foreign && (!o.Replace || log.Backup == 0):
+		return from, ErrOtherCluster
+	case foreign && from.Cluster == log.Former && from.Log != 0 && from.Log < c.Began && c.Began <= log.Backup:
+		return from, ErrOtherCluster // It is from before a drop.
+	case foreign && from.namedInBackup(log):
+		restart(afterRestore(log))
+	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0:
+		restart(c.ack.Position)
+	case from.isEmpty() && o.Replace:
+		restart(Empty.recovering(log))
+	case foreign, c.Restored:
+		return from, ErrRestored
+	case from.isEmpty():
+		return from, fmt.Errorf("%w: the consumer has acknowledged its start already", ErrLapsed)
+	case from.IsZero():
 		if from, err = c.ackFor(u, o); err != nil {
 			return from, err
 		}
 	}
+	if from.Doubt > doubtsAll && o.Replace {
+		from = afterRestore(log)
+	}
+	from.Named = log.Named
 	return from, Check(log, c.Consumer, from, o.Replace)
 }
 
@@ -117,13 +140,13 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (Position, error)
 // the answer, so that the cursors which went out ahead of it mean the same.
 func (c *consumer) ackFor(u Update, o Opening) (Position, error) {
 	switch asked := o.From.Asked; {
-	case asked == 0, o.From.Cluster != 0:
+	case asked == 0:
 	case asked == c.Asked:
 		ack, err := decodeAck(c.Answer)
 		return ack.Position, err
 	case c.Holder.Opened <= asked: // No later connection has acked.
 	case o.Replace:
-		return Position{Stale: allStale}.recovering(u.Header.Changes), nil
+		return Empty.recovering(u.Header.Changes), nil
 	default:
 		return Position{}, fmt.Errorf("%w: it was given out before this shard had answered, and the consumer has acknowledged more since", ErrLapsed)
 	}

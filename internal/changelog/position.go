@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// Position is a consumer's place in one shard. One without a Log or an Own stands for an ack.
+// Position is a consumer's place in one shard. One without a Log or an Own stands for an ack, unless it is [Empty].
 type Position struct {
 	_ struct{} `cbor:",toarray"`
 	// It has the repos with load numbers up to Loads, as they were after the entry at Log.
@@ -18,14 +18,12 @@ type Position struct {
 	// has the repos up to StaleLoads, as they were at the position Stale.
 	Stale      uint64
 	StaleLoads uint32
-	// Doubt is set after a restore. Until that time it may have been sent what the mirror has lost.
+	// Doubt is set after a restore. It may then hold something of a repo that the mirror has yet to load.
 	Doubt uint64
 	// Cluster is set in a position that another cluster gave out, and identifies that one.
 	Cluster uint32
-	// Passed sums up the entries that a restored mirror would not make again. Recheck is
-	// set while it recovers from a restore that has lost some of them.
-	Passed  Passed
-	Recheck Recheck
+	// Named is the log's when it was last sent anything. Format 2 did not record that.
+	Named uint64
 
 	// Own is its place in the log that it had in format 1, until it has read that to the end.
 	Own uint64
@@ -45,17 +43,15 @@ func (p Position) After(q Position) bool {
 	return cmp.Or(cmp.Compare(p.Log, q.Log), cmp.Compare(p.Own, q.Own), cmp.Compare(p.Loads, q.Loads)) > 0
 }
 
-// Append encodes p with Log as its distance from base, which is no lower. The positions in Passed are rounded up.
+// Append encodes p with Log as its distance from base, which is no lower. The fields that are left out were those of format 2.
 func (p Position) Append(dst []byte, base uint64) []byte {
-	before := func(position, unit uint64) uint64 {
-		if position == 0 {
-			return 0
-		}
-		return (base-min(position, base))/unit + 1
-	}
 	fields := [positionFields]uint64{
-		before(p.Log, 1), uint64(p.Loads), before(p.Passed.Told, passedUnit), before(p.Passed.Ordered, passedUnit), uint64(p.Passed.Repos),
-		p.Doubt, p.Slot, p.Stale, uint64(p.StaleLoads), uint64(p.Recheck), uint64(p.Cluster), p.Own, p.Asked,
+		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.Doubt, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Cluster), 11: p.Own, 12: p.Asked,
+	}
+	if p.Named <= base {
+		fields[13] = distance(base, p.Named)
+	} else {
+		fields[14] = p.Named - base
 	}
 	var present uint64
 	for i, n := range fields {
@@ -70,11 +66,15 @@ func (p Position) Append(dst []byte, base uint64) []byte {
 	return dst
 }
 
-const (
-	positionFields = 13
-	// passedUnit, a second, keeps cursors short.
-	passedUnit = 1_000_000
-)
+const positionFields = 15
+
+// distance turns a position into one more than its distance from base, and back. It keeps 0.
+func distance(base, n uint64) uint64 {
+	if n == 0 {
+		return 0
+	}
+	return base + 1 - n
+}
 
 // DecodePosition reads what Append wrote, and returns the bytes after it.
 func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) {
@@ -85,16 +85,14 @@ func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) 
 			f[i] = d.uvarint()
 		}
 	}
-	position := func(before, unit uint64) uint64 {
-		if before == 0 {
-			return 0
-		}
-		return base - (before-1)*unit
+	p = Position{
+		Log: distance(base, f[0]), Loads: uint32(f[1]), Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]),
+		Cluster: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]),
 	}
-	return Position{
-		Log: position(f[0], 1), Loads: uint32(f[1]), Passed: Passed{Told: position(f[2], passedUnit), Ordered: position(f[3], passedUnit), Repos: RepoGroups(f[4])},
-		Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]), Recheck: Recheck(f[9]), Cluster: uint32(f[10]), Own: f[11], Asked: f[12],
-	}, d.rest, d.err
+	if f[14] != 0 {
+		p.Named = base + f[14]
+	}
+	return p, d.rest, d.err
 }
 
 // Ack is a consumer's last acknowledgement in one shard.

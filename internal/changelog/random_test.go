@@ -45,6 +45,8 @@ type mirror struct {
 	faults bool
 	// sound keeps damage away all the same, and losses lets a damaged copy be replaced with no exact difference.
 	sound, losses bool
+	// hidesEarly lets accounts be inactive before their first load.
+	hidesEarly bool
 }
 
 func eachSeed(t *testing.T, test func(*mirror)) {
@@ -120,6 +122,10 @@ func (m *mirror) act() {
 		} else {
 			m.Change(app.Status, did, nil)
 		}
+	case s.Rev == 0 && m.hidesEarly && m.chance(2):
+		m.Edit(did, func(_ changelog.Update, s *actor.State) {
+			s.Status = []string{"", actor.Deactivated, actor.Deleted}[m.rng.IntN(3)]
+		})
 	case s.Loaded() && m.chance(10):
 		m.Change(app.Identity, did, nil)
 	case s.Loaded() && m.faults && !m.sound && m.chance(12):
@@ -495,94 +501,6 @@ func TestAConsumerThatTheLogHasLeftIsSentOnlyTheReposThatChanged(t *testing.T) {
 				}
 			}
 		}
-	})
-}
-
-// The network is modelled by having each repo that was written to or deleted after the backup change again
-// after the restore. Nothing brings back the other changes of status, or an untracking.
-func TestAConsumerEndsExactAfterARestore(t *testing.T) {
-	eachSeed(t, func(m *mirror) {
-		for range 3 {
-			m.addConsumer(true)
-			m.run(60, nil)
-		}
-		catchUp := func() {
-			for _, c := range m.consumers {
-				if !m.chance(4) {
-					c.readToEnd()
-					c.ack()
-				}
-			}
-		}
-		catchUp()
-		backup := m.db.NewSnapshot()
-		defer backup.Close()
-		inBackup := len(m.consumers)
-		m.addConsumer(true)
-		m.run(1<<m.rng.IntN(8), nil)
-		if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.chance(2) {
-			m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = actor.Untracked })
-			m.Change(app.Purge, did, nil)
-		}
-		if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.State(did).Status == "" {
-			m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = actor.Deactivated })
-			m.Change(app.Status, did, nil)
-		}
-		catchUp()
-		lost := map[string]actor.State{}
-		for _, did := range m.dids {
-			lost[did] = m.State(did)
-		}
-		batch := m.db.NewBatch()
-		require.NoError(m.t, batch.DeleteRange([]byte{0}, []byte{0xff}, nil))
-		it, err := backup.NewIter(nil)
-		require.NoError(m.t, err)
-		for it.First(); it.Valid(); it.Next() {
-			require.NoError(m.t, batch.Set(it.Key(), it.Value(), nil))
-		}
-		require.NoError(m.t, errors.Join(it.Close(), batch.Commit(pebble.NoSync)))
-		m.Shard = changelogtest.Lead(m.t, m.db, 0, changelog.Era{Cluster: 3, Rewound: time.Minute})
-
-		maps.DeleteFunc(lost, func(did string, s actor.State) bool {
-			was := m.State(did)
-			return was.Rev == s.Rev && (was.Loaded() == s.Loaded() || s.Status == actor.Untracked)
-		})
-		for i, c := range m.consumers {
-			if c.saved.at.Cluster = m.era.Cluster; c.saved.at.IsZero() {
-				c.saved.at.Cluster = 0
-			}
-			// Without a cursor, one that the backup does not know is simply new.
-			if i < inBackup || !c.saved.at.IsZero() {
-				c.replace = false
-				require.Error(m.t, c.connect())
-			}
-			if c.replace = true; m.chance(4) {
-				c.saved.at = changelog.Position{} // It goes on from its ack.
-			}
-			require.NoError(m.t, c.connect())
-			if m.chance(2) {
-				c.step()
-			}
-		}
-		m.run(1<<m.rng.IntN(8), nil)
-		for _, did := range slices.Sorted(maps.Keys(lost)) {
-			if s := m.State(did); s.Rev == 0 && m.chance(2) {
-				m.Update(func(u changelog.Update, cs *changelog.Consumers) {
-					gone := s
-					gone.Status = actor.Deleted
-					cs.NeverLoaded(u, did, &gone)
-					u.PutState(did, &s, &gone)
-				})
-				continue
-			} else if !s.Active() {
-				m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = "" })
-				m.Change(app.Status, did, nil)
-			}
-			next := m.edited(did)
-			m.Change(app.Commit, did, next)
-			m.truth[did][m.State(did).Rev] = next
-		}
-		m.settle()
 	})
 }
 

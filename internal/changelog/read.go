@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -109,6 +110,7 @@ type reader struct {
 // Read returns the next page from a snapshot, whose log must have reached the request's From and Seen.
 func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 	r := &reader{Request: req, Page: Page{Next: req.From, Path: req.Path, Denied: req.Denied}, view: v, log: log, copies: v.Copies()}
+	r.Next.Named = max(r.Next.Named, log.Named)
 	if err := r.begin(); err != nil {
 		return Page{}, err
 	}
@@ -141,6 +143,7 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
 	r := reader{Request: req, Page: Page{Next: req.From, Denied: req.Denied}, log: log}
 	hidden := r.outOfReach(entries)
+	r.Next.Named = max(r.Next.Named, log.Named)
 	for i := 0; i < len(entries) && !r.full; i++ {
 		if e := &entries[i]; e.At < hidden[e.DID()] || r.take(e) != nil {
 			return r.Page, false
@@ -207,9 +210,7 @@ func (r *reader) take(e *Entry) (err error) {
 		err = r.takeChange(e)
 	}
 	if err == nil && r.Page.Path == "" {
-		if r.Next.Log = e.At; wanted {
-			r.Next.Passed.note(e)
-		}
+		r.Next.Log = e.At
 		r.spend(entryWork)
 	}
 	return err
@@ -226,7 +227,7 @@ func (r *reader) hadInFormat1(place actor.InLog) bool {
 
 // takeChange deals with an entry of a repo that the consumer has been granted.
 func (r *reader) takeChange(e *Entry) error {
-	doubted := r.doubts(e)
+	doubted := r.Next.Doubt != 0 && e.part.Kind == app.Commit && e.part.Since == 0
 	if r.view.Reader == nil {
 		if doubted || !e.plain() {
 			return errNeedsStore

@@ -98,7 +98,9 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 		e.newSince = newSince(p.Rev, repo, log)
 	}
 	if p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot) {
-		log.Loads++
+		if log.Loads++; repo.Load == 0 && repo.Hidden == 0 {
+			log.Named = e.At
+		}
 		e.returned = repo.Load != 0
 		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
 		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID, Returned: e.returned})
@@ -122,9 +124,15 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 
 // NoteHiding must see each state of a repo before it is stored. It gives a position to a hiding that no entry
 // has told yet, so that whether the repo is sent at a position depends only on what was written before that.
+// An account that was never loaded is named by it.
 func NoteHiding(u Update, s *actor.State) {
-	if s.Loaded() && !s.Active() && s.InLog.Hidden == 0 {
-		s.InLog.Hidden = Tick(&u.Header.Changes, u.Now)
+	switch log := &u.Header.Changes; {
+	case s.Active() || s.InLog.Hidden != 0:
+	case s.Loaded():
+		s.InLog.Hidden = Tick(log, u.Now)
+	case s.InLog.Load == 0:
+		s.InLog.Hidden = Tick(log, u.Now)
+		log.Named = log.Head
 	}
 }
 

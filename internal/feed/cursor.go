@@ -14,6 +14,9 @@ import (
 // ErrBadCursor means that a cursor was not issued to this consumer.
 var ErrBadCursor = errors.New("bad cursor")
 
+// EmptyCursor is the cursor of a program that holds nothing.
+const EmptyCursor = "empty"
+
 // Cursor is a consumer's place: one position for each shard.
 type Cursor []changelog.Position
 
@@ -89,10 +92,14 @@ func (s Scope) badCursor() error {
 	return fmt.Errorf("%w: it is damaged, or is not for consumer %q or this part of it, or comes from another cluster or from before a restore", ErrBadCursor, s.Consumer)
 }
 
-// further prefers this cluster's position to one from before a restore, whatever the clocks said.
+// further prefers a place to none, and this cluster's position to one from before a restore, whatever the clocks said.
 func further(p, q changelog.Position) changelog.Position {
 	switch none := (changelog.Position{}); {
 	case q == none:
+	case p != none && p.IsZero() != q.IsZero():
+		if p.IsZero() {
+			return q
+		}
 	case p == none, p.Cluster != 0 && q.Cluster == 0, (p.Cluster == 0) == (q.Cluster == 0) && q.After(p):
 		return q
 	}
@@ -103,9 +110,13 @@ func further(p, q changelog.Position) changelog.Position {
 func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position)) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	switch n := len(raw) - crc32.Size; {
-	case text == "":
+	case text == "", text == EmptyCursor:
+		p := changelog.Position{}
+		if text == EmptyCursor {
+			p = changelog.Empty
+		}
 		for shard := range s.Shards {
-			take(shard, changelog.Position{})
+			take(shard, p)
 		}
 		return true
 	case err != nil || n < 0:

@@ -42,7 +42,7 @@ func (sub *Subscription) open(o Options) {
 		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole, At: changelog.PositionAt(time.Now()),
 	}}
 	for _, l := range sub.feeds {
-		if l.start = l.from; l.from.IsZero() {
+		if l.start = l.from; l.from.IsZero() && l.from.Stale == 0 {
 			l.start.Asked = cmp.Or(l.from.Asked, op.opening.At)
 		}
 		op.placed = op.placed || !l.from.IsZero()

@@ -105,6 +105,8 @@ func (sub *Subscription) makeLanes(o Options) {
 		}
 		if o.From != nil {
 			l.from = o.From[shard]
+		} else if o.HistoryOnly {
+			l.from = changelog.Empty
 		}
 		if o.Name == "" {
 			l.from.Log = max(l.from.Log, max(changelog.PositionAt(o.Since), 2)-1)

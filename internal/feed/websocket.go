@@ -134,8 +134,9 @@ func (s *session) open(ctx context.Context, query url.Values) error {
 	}
 	// A consumer that exists goes on, since it cannot change what it asks for.
 	empty := s.Kept.CheckOverlap(o.Spec.Collections)
-	o.Recycle, o.Sole, o.Existing = true, true, o.Existing || empty != nil && o.From == nil
-	if s.sub, err = s.Service.Open(ctx, o); empty != nil && o.From == nil && errors.Is(err, changelog.ErrUnknownConsumer) {
+	mayCreate := o.From == nil || query.Get("cursor") == EmptyCursor
+	o.Recycle, o.Sole, o.Existing = true, true, o.Existing || empty != nil && mayCreate
+	if s.sub, err = s.Service.Open(ctx, o); empty != nil && mayCreate && errors.Is(err, changelog.ErrUnknownConsumer) {
 		return fmt.Errorf("%w: %w", ErrBadRequest, empty)
 	}
 	return err
@@ -252,6 +253,7 @@ func (s *session) write(msg []byte) error {
 // readAcks returns why it stopped.
 func (s *session) readAcks() error {
 	s.conn.SetReadLimit(maxAckBytes)
+	defer AnswerPings(s.conn)()
 	var data bytes.Buffer
 	var cursor Cursor
 	for {
@@ -300,6 +302,7 @@ func (s *session) sayWhy(err error) {
 		message += "; connect without a cursor to go on from the last ack, or with replace=true to be sent the repos that may differ, or drop the consumer to start again from snapshots"
 	case errors.Is(err, changelog.ErrRestored):
 		name, message = "Restored", AfterRestore(s.name)
+		message += "; a program that holds nothing can connect with cursor=" + EmptyCursor + ", and with replace=true if the consumer has ever acked"
 	case errors.Is(err, changelog.ErrUnknownConsumer):
 		name = "UnknownConsumer"
 		message += "; connect without a cursor to start again from snapshots"

@@ -162,6 +162,9 @@ func (l *Leader) start() error {
 	if err := l.completePurges(); err != nil {
 		return err
 	}
+	if err := l.numberUnloaded(); err != nil {
+		return err
+	}
 	if err := l.loadReviews(); err != nil {
 		return err
 	}

@@ -285,13 +285,10 @@ func (r *repo) save(p *change.Prepared) error {
 		if p != nil {
 			p.AppendTo(e, &r.State)
 		}
-		if r.Rev == 0 && !r.Active() && r.Status != r.saved.Status {
-			l.consumers.NeverLoaded(e.Changes(), r.DID, &r.State)
-		}
 		if r.Damaged && !r.saved.Damaged {
 			l.consumers.Renumber(e.Changes(), math.MaxUint64)
 		}
-		if changed {
+		if changelog.NeverLoaded(e.Changes(), r.DID, &r.State, r.Status != r.saved.Status) || changed {
 			changelog.NoteHiding(e.Changes(), &r.State)
 			l.stored.add(r.DID)
 			e.SetState(&r.saved, &r.Repo)

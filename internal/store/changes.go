@@ -34,8 +34,14 @@ type ChangeLog struct {
 	Rewound time.Duration `cbor:"10,keyasint,omitempty"`
 	Former  uint32        `cbor:"11,keyasint,omitempty"`
 	Backup  uint64        `cbor:"12,keyasint,omitempty"`
-	// RestoredAt is when the log went on after the last restore.
+	// RestoredAt is the first position after the last restore. Format 2 did not record that.
 	RestoredAt uint64 `cbor:"20,keyasint,omitempty"`
+
+	// Named is the position at which a DID was last loaded or seen inactive for the first time. BackupNamed is the backup's.
+	Named       uint64 `cbor:"22,keyasint,omitempty"`
+	BackupNamed uint64 `cbor:"23,keyasint,omitempty"`
+	// AllNumbered is set once every account that a consumer may hold has a load number.
+	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }
 
 // PutChange writes the log's entry at a position.

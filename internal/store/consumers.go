@@ -20,14 +20,10 @@ type Consumer struct {
 	// Dropped is the time of the order to drop it, in Unix microseconds, until all shards have had that.
 	Dropped uint64 `cbor:"6,keyasint,omitempty"`
 
-	// Rewound and Cluster are the cluster's when it was added or last went on after
-	// a restore. Former is the Cluster before that.
+	// Rewound is the cluster's when it was added or last went on after a restore.
 	Rewound time.Duration `cbor:"7,keyasint,omitempty"`
-	Cluster uint32        `cbor:"8,keyasint,omitempty"`
-	Former  uint32        `cbor:"9,keyasint,omitempty"`
-	// Restored is set from a restore until it goes on. Backup describes the last restore.
-	Restored bool       `cbor:"10,keyasint,omitempty"`
-	Backup   *BackupEnd `cbor:"11,keyasint,omitempty"`
+	// Restored is set from a restore until it goes on. Format 2 also had the keys 8, 9 and 11.
+	Restored bool `cbor:"10,keyasint,omitempty"`
 
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.
@@ -50,13 +46,6 @@ type Connection struct {
 	Opened uint64
 	// FromAck is set if it brought no cursor.
 	FromAck bool
-}
-
-// BackupEnd is where a backup's log ended, and the position and the loads that the consumer had acked.
-type BackupEnd struct {
-	_           struct{} `cbor:",toarray"`
-	Head, Acked uint64
-	Loads       uint32
 }
 
 // OwnLog is the log that a consumer had to itself in format 1, where it was an app.
@@ -91,6 +80,21 @@ func (w *Writes) DeleteConsumer(id uint32) {
 	w.delete(w.Shard.key(tagAck).u32(id))
 	marks := w.Shard.key(tagMark).u32(id)
 	w.deleteRange(marks, marks.end())
+}
+
+// PutAdmitted notes that a restored cluster may take a name for a new consumer's. The cluster 0 takes that back.
+func (w *Writes) PutAdmitted(name string, cluster uint32) {
+	if k := append(w.Shard.key(tagAdmitted), name...); cluster == 0 {
+		w.delete(k)
+	} else {
+		w.set(k, key(nil).u32(cluster))
+	}
+}
+
+// Admitted returns the cluster that may do so, or 0.
+func (v View) Admitted(name string) (cluster uint32, err error) {
+	_, err = v.get(append(v.Shard.key(tagAdmitted), name...), func(value []byte) error { cluster = binary.BigEndian.Uint32(value); return nil })
+	return cluster, err
 }
 
 // ForgetApp removes an app's row, and leaves its log.

@@ -130,6 +130,7 @@ func (s *Shard) Edit(did string, fn func(changelog.Update, *actor.State)) {
 			state.ID = u.Header.LastRepo
 		}
 		fn(u, &state)
+		changelog.NeverLoaded(u, did, &state, state.Status != before.Status)
 		changelog.NoteHiding(u, &state)
 		u.PutState(did, &before, &state)
 	})

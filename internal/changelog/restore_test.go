@@ -1,0 +1,197 @@
+package changelog_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+)
+
+func (m *mirror) backup() *pebble.Snapshot {
+	backup := m.db.NewSnapshot()
+	m.t.Cleanup(func() { backup.Close() })
+	return backup
+}
+
+// restore puts a new cluster in the mirror's place, and marks the consumers' cursors as the old one's.
+func (m *mirror) restore(backup *pebble.Snapshot) {
+	batch := m.db.NewBatch()
+	require.NoError(m.t, batch.DeleteRange([]byte{0}, []byte{0xff}, nil))
+	it, err := backup.NewIter(nil)
+	require.NoError(m.t, err)
+	for it.First(); it.Valid(); it.Next() {
+		require.NoError(m.t, batch.Set(it.Key(), it.Value(), nil))
+	}
+	require.NoError(m.t, errors.Join(it.Close(), batch.Commit(pebble.NoSync)))
+	for _, c := range m.consumers {
+		if at := &c.saved.at; at.Cluster == 0 && *at != (changelog.Position{}) {
+			at.Cluster = m.era.Cluster
+		}
+	}
+	m.era = changelog.Era{Cluster: m.era.Cluster + 2, Rewound: m.era.Rewound + time.Minute}
+	m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
+	for _, did := range m.dids {
+		m.Edit(did, func(changelog.Update, *actor.State) {}) // as a leader's first pass does
+	}
+}
+
+// commit loads a repo, or changes it.
+func (m *mirror) commit(did string) {
+	next := m.edited(did)
+	next["a.b.c/always"] = changelogtest.Text(did)
+	m.Change(app.Commit, did, next)
+	m.truth[did][m.State(did).Rev] = next
+}
+
+func (m *mirror) setUnloaded(did, status string) {
+	m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = status })
+}
+
+// keeper adds a consumer of everything that takes replacements.
+func (m *mirror) keeper() *consumer {
+	m.addConsumer(true)
+	c := m.consumers[len(m.consumers)-1]
+	c.Filter = changelog.Filter{Detail: changelog.Full}
+	require.NoError(m.t, c.connect())
+	return c
+}
+
+func (c *consumer) catchUp() {
+	c.readToEnd()
+	c.ack()
+}
+
+// The network repeats nothing of what the restores take back.
+func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.hidesEarly = true
+		for range 3 {
+			m.addConsumer(true)
+			m.run(1<<m.rng.IntN(8), nil)
+		}
+		backups := []*pebble.Snapshot{m.backup()}
+		m.addConsumer(true)
+		for range 3 {
+			m.run(1<<m.rng.IntN(8), nil)
+			if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.chance(2) {
+				m.setUnloaded(did, actor.Untracked)
+				m.Change(app.Purge, did, nil)
+			}
+			for _, c := range m.consumers {
+				if !m.chance(4) {
+					c.catchUp()
+				}
+			}
+			if m.chance(2) {
+				backups = append(backups, m.backup())
+			}
+			m.restore(backups[m.rng.IntN(len(backups))])
+			for _, c := range m.consumers {
+				c.replace = false
+				if c.saved.at != changelog.Empty && !c.saved.at.IsZero() {
+					require.Error(m.t, c.connect())
+				}
+				if c.replace = true; m.chance(6) {
+					c.saved.at = changelog.Position{} // It goes on from its ack.
+				}
+				if err := c.connect(); err != nil {
+					require.ErrorIs(m.t, err, changelog.ErrRestored)
+					c.saved = holding{at: changelog.Empty, repos: map[string]repo{}}
+					require.NoError(m.t, c.connect())
+				}
+			}
+			if m.chance(2) {
+				m.settle()
+			}
+		}
+		m.run(1<<m.rng.IntN(8), nil)
+		m.settle()
+	})
+}
+
+func TestARestoreStopsNoConsumerWhoseAccountsTheBackupNames(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		hidden, deleted := m.dids[0], m.dids[1]
+		m.setUnloaded(hidden, actor.Deactivated)
+		m.commit(deleted)
+		c := m.keeper()
+		c.catchUp()
+		backup := m.backup()
+		for range 3 {
+			m.setUnloaded(hidden, "")
+			m.commit(hidden)
+			m.setUnloaded(deleted, actor.Deleted)
+			m.Change(app.Purge, deleted, nil)
+			c.catchUp()
+			require.NotEmpty(m.t, c.held.repos[hidden].records)
+			m.restore(backup)
+			require.NoError(m.t, c.connect())
+			m.settle()
+		}
+	})
+}
+
+func TestARestoreStopsAConsumerThatMayHoldAnAccountWhichTheBackupLacks(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.commit(m.dids[0])
+		c, away := m.keeper(), m.keeper()
+		away.catchUp()
+		backup := m.backup()
+		m.commit(m.dids[1])
+		c.catchUp()
+		m.restore(backup)
+		require.NoError(m.t, away.connect())
+		require.ErrorIs(m.t, c.connect(), changelog.ErrRestored)
+		// A later backup is past the cursor in time, and still lacks the account.
+		m.commit(m.dids[2])
+		m.restore(m.backup())
+		require.ErrorIs(m.t, c.connect(), changelog.ErrRestored)
+	})
+}
+
+func TestARestoredMirrorRefusesAnUnknownNameUntilItIsTold(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.restore(m.backup())
+		open := func(o changelog.Opening) error { _, err := m.Open(o); return err }
+		for _, o := range []changelog.Opening{{Name: "plain"}, {Name: "now", FromNow: true}, {Name: "replace", Replace: true}} {
+			require.ErrorIs(m.t, open(o), changelog.ErrRestored)
+			require.ErrorIs(m.t, open(o), changelog.ErrRestored, "asking again")
+		}
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) {
+			cs.Drop(u, "plain", u.Header.Changes.Head)
+			require.NoError(m.t, cs.Delete(u, m.View, "plain"))
+			cs.Resume(u, "now")
+			cs.Drop(u, "in another shard", u.Header.Changes.Head)
+		})
+		backup := m.backup()
+		for _, o := range []changelog.Opening{{Name: "plain"}, {Name: "now"}, {Name: "replace", From: changelog.Empty}, {Name: "in another shard"}} {
+			require.NoError(m.t, open(o), o.Name)
+		}
+		m.restore(backup)
+		require.ErrorIs(m.t, open(changelog.Opening{Name: "plain"}), changelog.ErrRestored, "the drop was before this restore")
+	})
+}
+
+// Format 2 replaced only the repos that it took to differ.
+func TestAConsumerThatRecoveredInFormat2HasEveryRepoReplacedOnce(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		did := m.dids[0]
+		m.commit(did)
+		c := m.keeper()
+		c.catchUp()
+		c.saved.at.Doubt, c.saved.repos[did] = c.saved.at.Log, repo{hidden: true}
+		for range 2 {
+			require.NoError(m.t, c.connect())
+			m.settle()
+			c.ack()
+		}
+		require.Equal(m.t, 1, c.replaced[did])
+	})
+}

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// numberUnloaded runs once after an upgrade or a restore. A consumer's recovery visits the
+// load numbers, so each account that it may hold and that has no records here must have one.
+func (l *Leader) numberUnloaded() error {
+	var log store.ChangeLog
+	l.log.Locked(func(h *store.Header) { log = h.Changes })
+	if log.AllNumbered {
+		return nil
+	}
+	var writes errgroup.Group
+	writes.SetLimit(forgetAtOnce)
+	err := l.view.States("", func(did string, s *actor.State) bool {
+		if load := s.InLog.Load; !s.Loaded() && load != 0 && load <= log.Format1Loads { // Its purge took the ID that it was found by.
+			writes.Go(func() error {
+				return l.log.Commit(l.ctx, func(e *entry.Entry) { e.PutLoad(store.Load{Number: load, DID: did}) })
+			})
+		} else if changelog.NeedsNumber(log, s) {
+			writes.Go(func() error {
+				_, err := l.call(did, func(r *repo) { r.writes() }) // Any save numbers it.
+				return err
+			})
+		}
+		return l.ctx.Err() == nil
+	})
+	if err = errors.Join(err, writes.Wait(), l.ctx.Err()); err != nil {
+		return err
+	}
+	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.Changes.AllNumbered = true })
+}
