@@ -53,6 +53,9 @@ func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, 
 // orderConsumers is onConsumers for a change that another can undo.
 func orderConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *rpc.Method[Req, Resp] {
 	return onOrder(n, name, func(ctx context.Context, l *shard.Leader, req Req, placed func()) (resp Resp, err error) {
+		if err := l.AwaitStart(ctx); err != nil {
+			return resp, err
+		}
 		err = l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
 			placed()
 			resp, err = fn(u, cs, req)

@@ -50,13 +50,6 @@ func (l *Leader) loadConsumers() (apps []store.App, old []changelog.Format1Consu
 // UpdateConsumers runs fn, and returns its error once what it wrote has committed.
 // A refusal waits too, since only a leader that can still commit may give one.
 func (l *Leader) UpdateConsumers(ctx context.Context, fn func(changelog.Update, *changelog.Consumers) error) error {
-	select {
-	case <-l.running: // No recovery may begin before numberUnloaded has ended.
-	case <-l.ctx.Done():
-		return entry.ErrStopped
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	var refusal error
 	err := l.log.Commit(ctx, func(e *entry.Entry) {
 		refusal = fn(e.Changes(), l.consumers)

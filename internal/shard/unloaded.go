@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
@@ -38,4 +39,14 @@ func (l *Leader) numberUnloaded() error {
 		return err
 	}
 	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.Changes.AllNumbered = true })
+}
+
+// AwaitStart returns once the leader has done that. No consumer may be opened before.
+func (l *Leader) AwaitStart(ctx context.Context) error {
+	select {
+	case <-l.running:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
