@@ -132,7 +132,9 @@ func (n *Node) checkInForce(ctx context.Context, list query.Exclusions) error {
 		return err
 	}
 	list.BlockedHosts = wanted
-	orders := func(e query.Exclusions) [][]string { return [][]string{e.Erased, e.Untracked, e.Blocked, e.BlockedHosts} }
+	orders := func(e query.Exclusions) [][]string {
+		return [][]string{e.Erased, e.Untracked, e.Blocked, e.BlockedHosts}
+	}
 	inForce := map[string][4]bool{}
 	for cursor, more := "", true; more; more = cursor != "" {
 		page, err := n.Exclusions(ctx, cursor, 1000)
