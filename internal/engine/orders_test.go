@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -31,4 +33,15 @@ func TestResyncingAHostFetchesItsReposAndFindsTheOthers(t *testing.T) {
 	})
 	w.audit()
 	require.NoError(t, w.node.ResyncHost(t.Context(), "https://unknown.test"))
+}
+
+func TestAnOrderWhoseClientHasHungUpIsNotGiven(t *testing.T) {
+	w := newWorld(t, small(22, 1), quiet)
+	w.converge()
+	ctx, did := t.Context(), w.net.Repo(0).DID()
+	require.NoError(t, w.node.Hide(rpc.ForClient(ctx, func() bool { return false }), []string{did}))
+	require.ErrorIs(t, w.node.Unhide(rpc.ForClient(ctx, func() bool { return true }), []string{did}), context.Canceled)
+	info, err := w.node.Repo(ctx, did)
+	require.NoError(t, err)
+	require.True(t, info.Hidden)
 }

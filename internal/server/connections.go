@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
@@ -76,7 +77,7 @@ func (a acceptor) Accept() (net.Conn, error) {
 type connKey struct{}
 
 func withConn(ctx context.Context, k net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, k)
+	return rpc.ForClient(context.WithValue(ctx, connKey{}, k), func() bool { return hasHungUp(k.(*conn).Conn) })
 }
 
 // noteTakeover is for [http.Server.ConnState].

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -119,6 +120,14 @@ func RegisterOrder[Req, Resp any](c *Endpoint, name string, target Target, line 
 	return m
 }
 
+type clientKey struct{}
+
+// ForClient marks the context of an outside client's requests. Its orders are not given once gone says that it has hung up.
+// The context's end tells that too late: a node that wakes from a pause reads a request before it notices what came behind it.
+func ForClient(ctx context.Context, gone func() bool) context.Context {
+	return context.WithValue(ctx, clientKey{}, gone)
+}
+
 // try is ask, with fresh tickets if the method is an order. A slot that got none is refused again for lack of it.
 func (m *Method[Req, Resp]) try(ctx context.Context, node NodeID, b batch[Req]) ([]Resp, []error) {
 	if m.tickets != nil {
@@ -126,6 +135,10 @@ func (m *Method[Req, Resp]) try(ctx context.Context, node NodeID, b batch[Req]) 
 		b.Tickets, errs = m.tickets.ask(ctx, node, batch[struct{}]{Slots: b.Slots, Reqs: []struct{}{{}}})
 		if !slices.Contains(errs, nil) {
 			return nil, errs
+		}
+		// Only now is it certain that whatever the client does next gets later tickets.
+		if gone, _ := ctx.Value(clientKey{}).(func() bool); ctx.Err() != nil || gone != nil && gone() {
+			return nil, slices.Repeat([]error{cmp.Or(ctx.Err(), context.Canceled)}, len(b.Slots))
 		}
 	}
 	return m.ask(ctx, node, b)

@@ -6,6 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const pollHungUp = unix.POLLRDHUP
+
 // limitUnsent applies unsentBytes to every connection that the socket will accept.
 // A kernel that refuses only spends more memory on slow clients.
 func limitUnsent(socket *net.TCPListener) {
