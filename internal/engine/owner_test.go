@@ -201,7 +201,8 @@ func TestALostRecordStopsItsRepoUntilAResync(t *testing.T) {
 
 	require.NoError(t, w.node.Resync(t.Context(), o.DID))
 	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev && info.Records == 1 })
-	require.Equal(t, []int64{2, 0}, w.sums(notes, "broken"), "only the lost record's delete comes without its body")
+	w.awaitMended(o.DID, 1)
+	require.Equal(t, []int64{1, 0}, w.sums(notes, "broken"))
 }
 
 // The export lacks records that the held revision has, and has others in their

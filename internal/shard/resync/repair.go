@@ -154,7 +154,7 @@ func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, 
 			continue
 		}
 		record, err := x.Block(undo[path])
-		if err != nil && keeps(path) && !base.Forced {
+		if err != nil && keeps(path) {
 			return fmt.Errorf("%w: %s", errRecordLost, path)
 		}
 		notOurs[path] = atp.Entry{Path: path, CID: undo[path], Record: record}
