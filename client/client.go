@@ -44,6 +44,8 @@ type Feed struct {
 	Detail string
 	// Collections are names, or prefixes that end in "*". Empty means all.
 	Collections []string
+	// AllRepos, with Collections, also brings the first change of a repo that has no such record, for its handle and host.
+	AllRepos bool
 	// DIDs limits the feed to these repos. Empty means all.
 	DIDs []string
 	// FromNow has a new consumer do without the repos that the mirror holds already.
@@ -153,6 +155,9 @@ func (f Feed) query(cursor string) url.Values {
 	q := url.Values{"cursor": {cursor}, "detail": {f.Detail}, "collections": {strings.Join(f.Collections, ",")}}
 	if len(f.DIDs) > 0 {
 		q.Set("dids", strings.Join(f.DIDs, ","))
+	}
+	if f.AllRepos {
+		q.Set("repos", "all")
 	}
 	if f.FromNow {
 		q.Set("from", "now")

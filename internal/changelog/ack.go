@@ -21,6 +21,8 @@ type Acked struct {
 	Name       string
 	Connection store.Connection
 	Position   Position
+	// Hold renews the hold of [Opening], and says nothing else.
+	Hold bool
 }
 
 // Ack records that. A position that is no further on, or not the consumer's, is ignored.
@@ -29,6 +31,10 @@ type Acked struct {
 // a node that was paused may open one late for a client that has long since gone elsewhere.
 func (cs *Consumers) Ack(u Update, a Acked) {
 	c, p := cs.byName[a.Name], a.Position
+	if c != nil && a.Hold {
+		c.hold(u)
+		return
+	}
 	if c == nil || c.Restored || p.Cluster != 0 || ousts(c.Holder, a.Connection) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
 		return
 	}

@@ -27,6 +27,8 @@ type Filter struct {
 	Collections collections.Filter `json:"collections,omitempty"`
 	// DIDs, which must be sorted, drops other repos unless it is empty.
 	DIDs []string `json:"dids,omitempty"`
+	// AllRepos keeps a change that starts from nothing, and so has the repo's handle and host, even if it is left with no op.
+	AllRepos bool `json:"all_repos,omitempty"`
 }
 
 func (f *Filter) wantsRepo(did string) bool {
@@ -36,8 +38,8 @@ func (f *Filter) wantsRepo(did string) bool {
 
 // needsOp reports whether a change is left out unless an op matches. Account
 // events pass any filter, or a consumer would keep serving a hidden account.
-func (f *Filter) needsOp(kind app.Kind) bool {
-	return len(f.Collections) > 0 && (kind == app.Commit || kind == app.Snapshot)
+func (f *Filter) needsOp(c *Part) bool {
+	return len(f.Collections) > 0 && (c.Kind == app.Commit || c.Kind == app.Snapshot) && (c.Since != 0 || !f.AllRepos)
 }
 
 // pathRange is the paths from lo up to but not including hi, where "" is no limit.

@@ -27,6 +27,8 @@ type Opening struct {
 	Numbered bool
 	// Sole lets the connection take the consumer over from others that have it, and lose it to them.
 	Sole bool
+	// Hold keeps the log after the consumer's ack from being trimmed, for [HoldFor].
+	Hold bool
 	// At is when the connection began. Its cursors have that as [Position.Asked] until the shard has answered.
 	At uint64
 }
@@ -70,6 +72,9 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		return Opened{}, ErrConsumerDiffers
 	}
 	from, err := cs.resolve(u, c, o)
+	if o.Hold && err == nil {
+		c.hold(u)
+	}
 	opened := Opened{Consumer: c.Consumer, From: from}
 	if o.Sole && err == nil {
 		opened.Connection = store.Connection{Opened: Tick(log, u.Now), FromAck: o.From.IsZero()}

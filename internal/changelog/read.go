@@ -157,7 +157,7 @@ func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
 func (f *Filter) Concerns(consumer uint32, entries []Entry) bool {
 	for i := range entries {
 		if e := &entries[i]; e.form == formNotice && e.consumer == consumer ||
-			e.form != formNotice && f.wantsRepo(e.part.DID) && (!e.plain() || e.only == "" || f.Collections.Match(e.only)) {
+			e.form != formNotice && f.wantsRepo(e.part.DID) && (!e.plain() || e.only == "" || !f.needsOp(&e.part) || f.Collections.Match(e.only)) {
 			return true
 		}
 	}

@@ -26,7 +26,7 @@ func (r *reader) sendEntry(e *Entry) error {
 		return errNeedsStore
 	} else if e.run == 0 && r.Page.Path != "" {
 		return ErrInterrupted // It has been erased.
-	} else if e.only != "" && !e.returned && r.Filter.needsOp(e.part.Kind) && !r.Filter.Collections.Match(e.only) {
+	} else if e.only != "" && !e.returned && r.Filter.needsOp(&e.part) && !r.Filter.Collections.Match(e.only) {
 		return nil
 	}
 	from := fromRun
@@ -53,7 +53,7 @@ const (
 func (r *reader) send(head Part, at uint64, ops opSeq, from opsOrigin) error {
 	f, resumed := &r.Filter, r.Page.Path != ""
 	head.HasOps, r.Page.Path = f.Detail != Heads, ""
-	wanted := head.returns || !f.needsOp(head.Kind)
+	wanted := head.returns || !f.needsOp(&head)
 	slot := r.Next.Slot // of the open item
 	if resumed {
 		slot -= HeadSlots

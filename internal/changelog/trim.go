@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -14,6 +15,8 @@ type Retention struct {
 	Bytes uint64
 	// Least is how long an entry stays whatever its size, so that one huge change can be read.
 	Least time.Duration
+	// Held, if set, is a position after which all entries stay.
+	Held uint64
 }
 
 // trimSteps is the part of a limit by which the log may pass it. Trimming in steps keeps range tombstones few.
@@ -38,7 +41,7 @@ func Trim(v store.View, w *store.Writes, log store.ChangeLog, keep Retention, no
 		})
 		upTo = max(upTo, min(log.Start+uint64(n), PositionAt(now.Add(-keep.Least))))
 	}
-	if upTo <= log.Start || err != nil {
+	if upTo = min(upTo, cmp.Or(keep.Held, log.Head)); upTo <= log.Start || err != nil {
 		return log, err
 	}
 	// Start is an entry's position, so a reader that has had every entry never lapses.

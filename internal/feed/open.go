@@ -39,7 +39,7 @@ type answer struct {
 func (sub *Subscription) open(o Options) {
 	op := &opener{sub: sub, answers: make(chan answer, len(sub.feeds)), patience: time.After(openPatience), opening: changelog.Opening{
 		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
-		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole, At: changelog.PositionAt(time.Now()),
+		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole, Hold: o.HistoryOnly, At: changelog.PositionAt(time.Now()),
 	}}
 	for _, l := range sub.feeds {
 		if l.start = l.from; l.from.IsZero() && l.from.Stale == 0 {

@@ -94,6 +94,9 @@ func (r *Reader[T]) leaveTail(l *shardFeed, t *tail) {
 // Next returns the next chunk, or false if timeout fires first. A nil timeout never
 // fires. After an error the reader is over; io.EOF is the end of [Options.HistoryOnly].
 func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err error) {
+	if r.sub.history {
+		r.sub.keepHold()
+	}
 	for c.value == nil {
 		if c, ok, err = r.receive(timeout); !ok {
 			return Chunk[T]{}, false, err

@@ -37,6 +37,7 @@ type Options struct {
 	NoDeletes bool
 	// HistoryOnly, for a new consumer, ends each shard after the repos that it holds now: one
 	// snapshot of each, all as of one position. The last cursor goes on exactly from there.
+	// The logs are kept for as long as it is being read.
 	HistoryOnly bool
 	// Recycle promises that rendering keeps nothing of the items, so that their memory can be used again.
 	Recycle bool
@@ -53,6 +54,8 @@ type Subscription struct {
 	acks    acks
 	claim   *memory.Claim
 	held    atomic.Int64 // of the claim, which may outlive the subscription
+	began   time.Time
+	renewed atomic.Int64 // the time from then to the last renewal of its hold
 
 	ctx          context.Context
 	stop         context.CancelCauseFunc
@@ -67,7 +70,7 @@ func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 	if o.Part.Of > shards {
 		return nil, fmt.Errorf("%w: this mirror has %d shards, so a consumer can have no more parts than that", ErrBadRequest, shards)
 	}
-	sub := &Subscription{service: s, name: o.Name, history: o.HistoryOnly, recycle: o.Recycle, claim: memory.ClaimOf(ctx), disconnected: func() {}}
+	sub := &Subscription{service: s, name: o.Name, history: o.HistoryOnly, began: time.Now(), recycle: o.Recycle, claim: memory.ClaimOf(ctx), disconnected: func() {}}
 	if err := sub.reserve(ctx, int64(shards)*laneBytes); err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ var (
 
 	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
-	parameters = []string{"cursor", "detail", "collections", "dids", "part", "from", "replace"}
+	parameters = []string{"cursor", "detail", "collections", "dids", "part", "from", "replace", "repos"}
 )
 
 // Handler serves the WebSocket feed of the consumer in the path value "name".
@@ -172,6 +172,10 @@ func parseOptions(name string, query url.Values) (o Options, err error) {
 	}
 	list := func(key string) []string { return strings.Split(strings.Join(query[key], ","), ",") }
 	o.Spec, err = NewSpec(query.Get("detail"), list("collections"), list("dids"))
+	repos := query.Get("repos")
+	if o.Spec.AllRepos = repos == "all"; !o.Spec.AllRepos && repos != "" && repos != "matching" {
+		return o, fmt.Errorf("repos must be all or matching, not %q", repos)
+	}
 	return o, err
 }
 

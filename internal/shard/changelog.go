@@ -89,12 +89,13 @@ func (l *Leader) tendLog() error {
 		return err
 	}
 	log := header.Changes
-	var acked uint64
+	var acked, held uint64
 	var needed bool
 	var ownLog string
 	var dropping map[string]uint64
 	l.log.Locked(func(*store.Header) {
 		acked, needed = l.consumers.Acked(log)
+		held = l.consumers.Held(now)
 		ownLog, dropping = l.consumers.OwnLogDue(max(log.Start, changelog.PositionAt(now.Add(-limits.Age)))), l.consumers.Dropping()
 	})
 	for name, ordered := range dropping {
@@ -115,7 +116,7 @@ func (l *Leader) tendLog() error {
 		return err
 	}
 	w := l.shard.NewWrites()
-	keep := changelog.Retention{Age: limits.Age, Bytes: limits.Bytes / uint64(l.env.Shards), Least: limits.Least}
+	keep := changelog.Retention{Age: limits.Age, Bytes: limits.Bytes / uint64(l.env.Shards), Least: limits.Least, Held: held}
 	if log, err = changelog.Trim(l.view, w, log, keep, now); err != nil || w.Rows() == 0 {
 		return err
 	}

@@ -32,6 +32,8 @@ type Consumer struct {
 	SlotShift uint64 `cbor:"30,keyasint,omitempty"`
 	// Marked is set once it has a [Mark].
 	Marked bool `cbor:"15,keyasint,omitempty"`
+	// HeldUntil is the time, in Unix microseconds, until which the log is kept for it whatever its limits.
+	HeldUntil uint64 `cbor:"18,keyasint,omitempty"`
 	// Holder is the last connection that took the consumer over.
 	Holder Connection `cbor:"14,keyasint,omitzero"`
 	// Asked is when a connection last asked to go on from its ack, and Answer the ack that it got.
