@@ -10,9 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // spoil flips a bit in one file, cuts it short or removes it. It favours the ends of the newest.
+// A segment may lose its summary too.
 func spoil(t *testing.T, fs *vfs.MemFS, rng *rand.Rand) (what string) {
 	names, err := fs.List("/")
 	require.NoError(t, err)
@@ -25,6 +27,9 @@ func spoil(t *testing.T, fs *vfs.MemFS, rng *rand.Rand) (what string) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, dir.Sync()) }()
 	name := names[rng.IntN(len(names))]
+	if stem, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment && rng.IntN(2) == 0 {
+		require.NoError(t, fs.RemoveAll(stem+summarySuffix))
+	}
 	data, err := fs.UnsafeGetFileDataBuffer(name)
 	require.NoError(t, err)
 	if len(data) == 0 || rng.IntN(4) == 0 {
@@ -159,4 +164,26 @@ func TestFormat1ShowsDamageByWhatFollowsIt(t *testing.T) {
 	require.NoError(t, open(func([]byte) {}))
 	require.NoError(t, open(func(data []byte) { clear(data[len(data)-70:]) }), "a torn write")
 	require.ErrorIs(t, open(func(data []byte) { data[len(data)/2] ^= 1 }), ErrDamaged)
+}
+
+// The lost write is its group's last, so no later record shows a gap.
+func TestACutSegmentIsNoticedWithoutItsSummary(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := mustOpen(t, fs)
+	appendN(l.Group(0), 3)
+	sound := l.Bytes()
+	l.Group(0).Write(HardState{Term: 1}, &pb.Entry{Term: new(uint64(1)), Index: new(uint64(4)), Data: make([]byte, testSegmentBytes)})
+	whole := l.Bytes()
+	appendN(l.Group(1), 1)
+	open := func(size int64) error {
+		left := fs.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, left.Remove(l.path(1, summarySuffix)))
+		data, err := left.UnsafeGetFileDataBuffer(l.path(1, segmentSuffix))
+		require.NoError(t, err)
+		clear(data[size:])
+		_, err = openVerified(t, left, nil, nil)
+		return err
+	}
+	require.NoError(t, open(whole), "a summary alone can be made again")
+	require.ErrorIs(t, open(sound), ErrDamaged)
 }

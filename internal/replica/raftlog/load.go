@@ -31,6 +31,8 @@ func (l *Log) load() error {
 			damage = fmt.Errorf("%s has a bad record at offset %d, and sound ones after it: %w", l.path(s.number, segmentSuffix), s.size, ErrDamaged)
 		} else if s.number == want.last && s.size < want.size {
 			damage = fmt.Errorf("%s is readable for %d of the %d bytes that were synced: %w", l.path(s.number, segmentSuffix), s.size, want.size, ErrDamaged)
+		} else if !sealed && want.first <= s.number && s.number < want.last && !l.linked(s) {
+			damage = fmt.Errorf("%s has lost its summary, and may have lost what followed its first %d bytes: %w", l.path(s.number, segmentSuffix), s.size, ErrDamaged)
 		}
 		if sealed {
 			l.sealed = append(l.sealed, s)
@@ -112,7 +114,10 @@ func (l *Log) loadSegment(number uint32) (s *segment, sealed, holed bool, err er
 			l.bytes.Add(s.size)
 			return s, false, l.extent.writes == 0 && holdsState(b[s.size:], number), nil
 		}
-		if h.kind == kindState {
+		if h.kind == kindLink {
+			s.size += headerBytes
+			continue
+		} else if h.kind == kindState {
 			// It keeps its place in the summary: at the end it would undo the entries of a torn write.
 			s.entries = append(h.append(s.entries, 0), payload...)
 		} else {
@@ -192,11 +197,7 @@ func (l *Log) resume(number uint32) error {
 		return err
 	}
 	l.putStates()
-	if _, err := l.out.Write(l.buf); err != nil {
-		return err
-	}
-	l.buf = l.buf[:0]
-	if err := l.out.SyncData(); err != nil {
+	if err := l.syncStart(); err != nil {
 		return err
 	}
 	return l.supersedeExtent()

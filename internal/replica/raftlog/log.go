@@ -3,7 +3,7 @@
 // One goroutine writes whatever all groups have queued and syncs once. An entry is written once and
 // never compacted; memory holds its term and place. Space comes back a whole segment at a time.
 //
-// There are two kinds of record. An entry record replaces the group's entries from its index on,
+// A segment begins with a link to the one before it. An entry record replaces the group's entries from its index on,
 // unless the same entry is there already. A state record gives the group's term, vote and commit
 // index and the bounds of its log, and overrules all that came before it. So a segment can be deleted
 // once every group has a later state record whose bounds exclude that segment's entries.

@@ -11,7 +11,8 @@ import (
 const (
 	headerBytes = 27
 	stateBytes  = 32
-	kindState   = 0xFF // any other kind is the type of a Raft entry
+	kindState   = 0xFF
+	kindLink    = 0xFE // any other kind is the type of a Raft entry
 )
 
 var (

@@ -68,7 +68,38 @@ func (l *Log) rotate() error {
 	if err := l.begin(l.active.number + 1); err != nil {
 		return err
 	}
+	if err := l.syncStart(); err != nil {
+		return err
+	}
 	return l.recordExtent(true)
+}
+
+// syncStart makes the first records of a new segment durable.
+func (l *Log) syncStart() error {
+	if _, err := l.out.Write(l.buf); err != nil {
+		return err
+	}
+	l.buf = l.buf[:0]
+	return l.out.SyncData()
+}
+
+// link is the record that follows a sealed segment, at the start of the next. It says how long the
+// segment is, which nothing else does once its summary is lost.
+func (s *segment) link() header {
+	return header{kind: kindLink, Position: Position{Term: uint64(s.number), Index: uint64(s.size)}}
+}
+
+// linked reports whether the next segment shows that all of s has been read.
+func (l *Log) linked(s *segment) bool {
+	f, err := l.opts.FS.Open(l.path(s.number+1, segmentSuffix))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	b := make([]byte, headerBytes)
+	_, err = io.ReadFull(f, b)
+	h, _, ok := parseRecord(b, s.number+1)
+	return err == nil && ok && h == s.link()
 }
 
 func (l *Log) begin(number uint32) (err error) {
@@ -88,6 +119,9 @@ func (l *Log) begin(number uint32) (err error) {
 	}
 	afterRotate.Hit()
 	l.active = newSegment(number)
+	if n := len(l.sealed); n > 0 {
+		l.putRecord(l.sealed[n-1].link(), nil)
+	}
 	return nil
 }
 
