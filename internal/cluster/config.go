@@ -57,10 +57,11 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// OnWrite, Overloaded and Strain are as in package replica.
-	OnWrite    func(shard uint16, batch []byte)
-	Overloaded func() bool
-	Strain     func() string
+	// OnWrite, OnUnreadable, Overloaded and Strain are as in package replica.
+	OnWrite      func(shard uint16, batch []byte)
+	OnUnreadable func(shard uint16, err error)
+	Overloaded   func() bool
+	Strain       func() string
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 

@@ -537,3 +537,49 @@ func TestDamageThatAllReplicasShareRebuildsNone(t *testing.T) {
 	require.Zero(t, rebuilds(nodes))
 	require.EqualValues(t, 5, w.net.Stats().Exports)
 }
+
+func oneShard(c *Config) { c.Shards = 1 }
+
+func (w *world) awaitNoDamage() {
+	w.t.Helper()
+	w.eventually(func() error {
+		if damage := w.node.Stats().Scrub.Damage; len(damage) > 0 {
+			return errors.New(damage[0])
+		}
+		return nil
+	})
+}
+
+// Neither copy can be the source of the other's rebuild, and the shard needs both to commit.
+func TestTwoCopiesWithAFlippedByteEachAreRepairedFromTheHosts(t *testing.T) {
+	nodes := newWorld(t, sized(31, 8, 1000), quiet, oneShard).grow(2)
+	for _, node := range nodes {
+		node.sound()
+	}
+	nodes[0].flipAt(".blob", 2)
+	nodes[1].flipAt(".blob", 6)
+	for _, node := range nodes {
+		node.start(scrubbing)
+	}
+	for _, node := range nodes {
+		node.sound()
+		node.awaitNoDamage()
+	}
+	nodes[0].awaitBalance()
+}
+
+// No scrub is due and no client reads, so only the snapshot meets the damage.
+func TestDamageThatASnapshotMeetsIsHealed(t *testing.T) {
+	w := newWorld(t, sized(32, 8, 1000), quiet, oneShard, func(c *Config) { c.LogBytes = 1 << 20 })
+	w.sound()
+	w.eventually(func() error {
+		if size := w.node.cluster.Replicas().Health().LogBytes; size > 1<<18 {
+			return fmt.Errorf("the log still has %d bytes", size)
+		}
+		return nil
+	})
+	w.flip(".blob")
+	for _, node := range w.grow(2) {
+		node.sound()
+	}
+}

@@ -221,6 +221,11 @@ func (n *Node) wire() {
 	member := cfg.member(n.db)
 	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
+	member.OnUnreadable = func(s uint16, err error) {
+		if store.IsBadFile(err) {
+			n.scrub.FoundBadFile(int(s), err)
+		}
+	}
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	n.cluster = cluster.New(member)
 	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Logger)

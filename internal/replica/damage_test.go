@@ -2,11 +2,13 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -19,12 +21,7 @@ func TestDiscardRemovesADamagedBlock(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t)
 	net.configure = func(cfg *Config) { cfg.LogBytes = 1 << 30 }
-	net.options = func() *pebble.Options {
-		return &pebble.Options{
-			FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 8 << 20, CacheSize: 1,
-			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}, BackgroundError: func(error) {}},
-		}
-	}
+	net.meetsDamage()
 	machines := net.add(3)
 	found(t, 3, machines...)
 	m, values := machines[1], map[string]string{}
@@ -37,14 +34,7 @@ func TestDiscardRemovesADamagedBlock(t *testing.T) {
 			m.shows(group, name, values[name])
 		}
 	}
-	db, all := m.up().db, []byte{0xFF, 0xFF, 0xFF}
-	require.NoError(t, db.Compact(t.Context(), nil, all, false))
-	levels, err := db.SSTables()
-	require.NoError(t, err)
-	table := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
-	data, err := m.fs.(*memdisk.Disk).UnsafeGetFileDataBuffer("/node/data/" + table.BackingSSTNum.String() + ".sst")
-	require.NoError(t, err)
-	data[len(data)/2] ^= 1
+	unreadable(t, m)
 	require.True(t, pebble.IsCorruptionError(m.up().exportAll(t.Context(), 1, io.Discard)))
 
 	reader, err := m.up().View(1)
@@ -58,5 +48,60 @@ func TestDiscardRemovesADamagedBlock(t *testing.T) {
 			m.shows(group, name, value)
 		}
 	}
-	require.NoError(t, db.Compact(t.Context(), nil, all, false))
+	require.NoError(t, m.up().db.Compact(t.Context(), nil, []byte{0xFF, 0xFF, 0xFF}, false))
+}
+
+// unreadable flips a bit in the middle of a machine's largest table.
+func unreadable(t *testing.T, m *machine) {
+	db := m.up().db
+	require.NoError(t, db.Compact(t.Context(), nil, []byte{0xFF, 0xFF, 0xFF}, false))
+	levels, err := db.SSTables()
+	require.NoError(t, err)
+	table := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
+	data, err := m.fs.(*memdisk.Disk).UnsafeGetFileDataBuffer("/node/data/" + table.BackingSSTNum.String() + ".sst")
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+}
+
+// meetsDamage lets a test damage the nodes' tables.
+func (net *network) meetsDamage() {
+	net.options = func() *pebble.Options {
+		return &pebble.Options{
+			FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 16 << 20, CacheSize: 1, TargetFileSizes: [7]int64{64 << 20},
+			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}, BackgroundError: func(error) {}},
+		}
+	}
+}
+
+func TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader(t *testing.T) {
+	for _, discarded := range []bool{false, true} {
+		t.Run(fmt.Sprint("discarded=", discarded), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				net := newNetwork(t)
+				net.meetsDamage()
+				machines := net.add(3)
+				damaged, sound, learner := machines[0], machines[1], machines[2]
+				found(t, 1, damaged, sound)
+				value := make([]byte, 100<<10)
+				for i := range 100 { // The damage lies beyond the first run, which is read whole.
+					_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
+					net.set(0, fmt.Sprint("bulk", i), value)
+				}
+				net.set(0, "a", []byte("1"))
+				net.eventually("the log is trimmed", func() bool { return damaged.up().Health().LogBytes < 1<<20 })
+				net.onLeader(0, transferTo(damaged))
+				unreadable(t, damaged)
+				net.onLeader(0, addLearner(learner))
+				net.eventually("a part has arrived", func() bool { return learner.up().Health().SnapshotBytesIn > 0 })
+				net.onLeader(0, transferTo(sound))
+				began := sound.up().now()
+				if discarded {
+					require.NoError(t, damaged.up().Discard(t.Context(), 0))
+					damaged.shows(0, "a", "1")
+				}
+				learner.shows(0, "a", "1")
+				require.Less(t, sound.up().now()-began, int64(viewTicks), "the failed snapshot's view held up the rebuild")
+			})
+		})
+	}
 }

@@ -33,6 +33,7 @@ func (h *Host) Discard(ctx context.Context, group uint16) error {
 		}
 		g.logger.Warn("discarding the local replica, to rebuild it from the leader")
 		g.hollowOut()
+		h.snapshots.end(group)
 		g.runFetch(func() bool {
 			if err := g.excise(); err != nil && g.ctx.Err() == nil {
 				g.logger.Warn("the discarded replica could not be cut out of the data files; if damage is reported again, replace this node", "err", err)

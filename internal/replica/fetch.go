@@ -117,6 +117,9 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	if err == nil && dump.State.Index < atLeast {
 		err = fmt.Errorf("the snapshot at entry %d is older than the log, which is at %d", dump.State.Index, atLeast)
 		g.restartFetch = true
+	} else if err == nil && dump.Session != progress.Session && progress.Source != leader {
+		err = errors.New("the snapshot cannot be resumed, and its source no longer leads")
+		g.restartFetch = true
 	} else {
 		g.restartFetch = err != nil && progress.Source != leader
 	}

@@ -42,6 +42,7 @@ type session struct {
 	node  uint64
 	view  *pebble.Snapshot
 	state applied
+	ended atomic.Bool // its view is damaged, so it is neither continued nor resumed
 
 	// Guarded by snapshots.mu.
 	streams   int
@@ -77,7 +78,7 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 			req.After = nil
 		}
 		pace := sendRate{host: h, limiter: h.snapshots.sending}
-		rows := rowsAfter(ctx, s.view, s.group, req.After).paced(ctx, func(n int) error {
+		rows := h.sessionRows(ctx, s, req.After).paced(ctx, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
 			return pace.wait(ctx, n)
 		})
@@ -90,6 +91,37 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		}
 		return err
 	})
+}
+
+// sessionRows ends the session if its rows cannot be read: another try would fail at the same place.
+func (h *Host) sessionRows(ctx context.Context, s *session, after []byte) Rows {
+	return func(write func([]byte) error) error {
+		var unsent error
+		err := rowsAfter(ctx, s.view, s.group, after)(func(batch []byte) error {
+			if unsent = ErrNotReady; !s.ended.Load() {
+				unsent = write(batch)
+			}
+			return unsent
+		})
+		if err != nil && unsent == nil && ctx.Err() == nil {
+			s.ended.Store(true)
+			if h.cfg.OnUnreadable != nil && s.group != MetaGroup {
+				h.cfg.OnUnreadable(s.group, err)
+			}
+		}
+		return err
+	}
+}
+
+// end gives up the snapshots of a group that this node is sending.
+func (s *snapshots) end(group uint16) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, session := range s.sessions {
+		if session.group == group {
+			session.ended.Store(true)
+		}
+	}
 }
 
 // during runs fn, which uses the data store, so that Close ends its context and waits for it.
@@ -107,7 +139,7 @@ func (h *Host) openSession(node uint64, req fetchRequest) (*session, error) {
 	h.snapshots.mu.Lock()
 	defer h.snapshots.mu.Unlock()
 	s := h.snapshots.sessions[req.Session]
-	if s == nil || s.group != req.Group || s.node != node {
+	if s == nil || s.group != req.Group || s.node != node || s.ended.Load() {
 		view, state, err := h.viewWithState(req.Group)
 		if err != nil {
 			return nil, err
@@ -147,7 +179,7 @@ func (s *snapshots) expire(now int64) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.needs, func(_ needer, p pin) bool { return p.expiresAt < now })
 	for id, session := range s.sessions {
-		if session.streams == 0 && session.expiresAt < now {
+		if session.streams == 0 && (session.expiresAt < now || session.ended.Load()) {
 			session.view.Close()
 			delete(s.sessions, id)
 		}

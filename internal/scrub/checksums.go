@@ -27,7 +27,7 @@ func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
 			switch {
 			case store.IsDamage(err) && !p.SkipsRecords:
 				// Damaged records can be fetched again. Go on to see if more is wrong.
-				sv.foundBadFile(s, err)
+				sv.FoundBadFile(s, err)
 				p.SkipsRecords = true
 				continue
 			case store.IsDamage(err):

@@ -15,8 +15,8 @@ import (
 // replica checks its own copy:
 //
 //   - If another's is sound where ours is not, the fault is this node's. It
-//     hands the lead over, discards the shard and rebuilds it from the others.
-//   - If none is sound, or there is no other, the repo is marked as damaged and
+//     hands the lead over, discards the shard and rebuilds it from one that is whole (source.go).
+//   - If none is sound, none is whole, or there is no other, the repo is marked as damaged and
 //     repaired from its host (shard/repair.go).
 //
 // An owner can sign a tree that no records give. Every replica then has the same
@@ -113,19 +113,22 @@ func (sv *Service) treat(who suspect, last bool) error {
 	} else if own.Err != nil || own.Resp.Why == "" {
 		return own.Err
 	}
-	mine, soundElsewhere := own.Resp, false
+	mine, soundElsewhere, ownFault := own.Resp, false, false
 	for _, other := range findings {
 		if f := other.Resp; other.Err == nil && f.Sound {
-			if soundElsewhere = true; mine.BadFile || f.Copy == mine.Copy && f.Rev == mine.Rev {
-				return sv.rebuild(ctx, who.Shard, mine.Why)
-			}
+			soundElsewhere, ownFault = true, ownFault || mine.BadFile || f.Copy == mine.Copy && f.Rev == mine.Rev
+		}
+	}
+	if ownFault {
+		if err := sv.rebuild(ctx, who.Shard, mine.Why); !errors.Is(err, errNoSource) {
+			return err
 		}
 	}
 	switch {
-	case soundElsewhere && !last:
+	case soundElsewhere && !ownFault && !last:
 		return errUnsettled
 	case who.DID == "" && sv.HasPeers(who.Shard):
-		return errors.New("no other replica is known to be sound")
+		return sv.awaitRepairs(ctx, who.Shard, mine)
 	case who.DID == "":
 		return nil // Stats keeps saying so.
 	}
@@ -137,7 +140,23 @@ func (sv *Service) treat(who suspect, last bool) error {
 	return err
 }
 
+// awaitRepairs is for unreadable rows that no rebuild can replace. They may be records, which the check
+// of the roots has fetched again. It fails until they are gone.
+func (sv *Service) awaitRepairs(ctx context.Context, s int, mine finding) error {
+	if mine.BadFile {
+		if whole, _ := sv.readsWhole(ctx, s); whole {
+			sv.cfg.Reports.badRows.Delete(s)
+			return nil
+		}
+		sv.hurry.Store(s, none{})
+	}
+	return errors.New("no other replica is known to be sound")
+}
+
 func (sv *Service) rebuild(ctx context.Context, s int, why string) error {
+	if err := sv.findSource(ctx, s); err != nil {
+		return err
+	}
 	last := sv.rebuilt[s]
 	if since := time.Since(last.at); since < last.gap {
 		return errors.New("the shard was rebuilt a short while ago, and is damaged again: check this node's disk")
@@ -151,6 +170,7 @@ func (sv *Service) rebuild(ctx context.Context, s int, why string) error {
 	sv.rebuilt[s] = rebuild{time.Now(), min(max(4*last.gap, 5*time.Second), 6*time.Hour)}
 	sv.rebuilds.Add(1)
 	sv.cfg.Reports.badRows.Delete(s)
+	sv.readings.Delete(s)
 	sv.hurry.Store(s, none{})
 	return nil
 }
@@ -180,7 +200,7 @@ func (sv *Service) probe(s int) {
 			return nil
 		})
 		if store.IsBadFile(failure) {
-			sv.foundBadFile(s, failure)
+			sv.FoundBadFile(s, failure)
 		}
 		if err != nil || failure != nil {
 			return
@@ -188,9 +208,9 @@ func (sv *Service) probe(s int) {
 	}
 }
 
-// foundBadFile has a shard rebuilt. A lone replica cannot be, so there the
+// FoundBadFile has a shard rebuilt. A lone replica cannot be, so there the
 // check of the roots starts again, to find the repos that have suffered.
-func (sv *Service) foundBadFile(s int, failure error) {
+func (sv *Service) FoundBadFile(s int, failure error) {
 	if sv.HasPeers(s) {
 		sv.cfg.Reports.Add(s, "", failure)
 	} else {

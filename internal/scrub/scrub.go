@@ -100,7 +100,11 @@ func (pass *scrubPass) checkRoots(s int) (worked bool, err error) {
 		p = store.Scrub{} // Saving it again is the cure.
 	}
 	now := actor.At(time.Now())
-	_, hurried := sv.hurry.LoadAndDelete(s)
+	hurried := false
+	if !p.Running || !sv.hurrying[s] { // Damage that is met again and again must not keep the check from reaching it.
+		_, hurried = sv.hurry.LoadAndDelete(s)
+		sv.hurrying[s] = hurried
+	}
 	switch held := sv.cfg.Cluster.Holds(s); {
 	case !held && p.Began != 0:
 		return false, store.Shard(s).SaveScrub(sv.cfg.DB, store.Scrub{})

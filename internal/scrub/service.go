@@ -43,21 +43,25 @@ type none = struct{}
 
 // Service is one node's scrub.
 type Service struct {
-	cfg      Config
-	ctx      context.Context
-	wg       sync.WaitGroup
-	examined *rpc.NodeMethod[suspect, finding]
+	cfg       Config
+	ctx       context.Context
+	wg        sync.WaitGroup
+	examined  *rpc.NodeMethod[suspect, finding]
+	readWhole *rpc.NodeMethod[int, bool]
 
-	hurry   sync.Map        // shard -> none: begin a new check of the roots now
-	rebuilt map[int]rebuild // belongs to treatReports
+	readings sync.Map        // shard -> reading
+	hurry    sync.Map        // shard -> none: begin a new check of the roots
+	hurrying map[int]bool    // the running check was begun that way; belongs to checkRoots
+	rebuilt  map[int]rebuild // belongs to treatReports
 
 	records, rebuilds, marked atomic.Int64
 }
 
 // New must be called before the cluster starts. The service lasts as long as ctx.
 func New(ctx context.Context, cfg Config) *Service {
-	sv := &Service{cfg: cfg, ctx: ctx, rebuilt: map[int]rebuild{}}
+	sv := &Service{cfg: cfg, ctx: ctx, hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
 	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
+	sv.readWhole = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.read", sv.readsWhole)
 	return sv
 }
 
