@@ -2,14 +2,17 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 type clusterCmd struct {
@@ -66,7 +69,38 @@ type (
 )
 
 func (c *drainCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.move(ctx, out, "drain", "is drained, and can be stopped")
+	if err := c.move(ctx, io.Discard, "drain", ""); err != nil {
+		return err
+	}
+	needed, err := c.needed(ctx)
+	for began := time.Now(); err == nil && needed > 0 && time.Since(began) < spareWait && syncx.Sleep(ctx, spareWait/20); {
+		needed, err = c.needed(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is drained, but it is not known whether it can be stopped: %w", c.Member, err)
+	} else if needed > 0 {
+		return fmt.Errorf("%s is drained, but must keep running: without it, %d replica groups would have no majority that is up, caught up and has disk space. "+
+			"See `cluster status`, bring back or add a node, and drain it again", c.Member, needed)
+	}
+	_, err = fmt.Fprintf(out, "%s is drained, and can be stopped.\n", c.Member)
+	return err
+}
+
+// spareWait is how long a drain waits for the other nodes to be able to do without one.
+const spareWait = 5 * time.Second
+
+// needed counts the groups that would stop with the node.
+func (m member) needed(ctx context.Context) (int, error) {
+	var s cluster.Status
+	if err := m.call(ctx, http.MethodGet, "/v1/cluster", nil, &s); err != nil {
+		return 0, err
+	}
+	for _, n := range s.Nodes {
+		if m.Member == n.Name || m.Member == n.ID.String() {
+			return n.Needed, nil
+		}
+	}
+	return 0, errors.New("it is no longer a member")
 }
 
 func (c *resumeCmd) Run(ctx context.Context, out io.Writer) error {

@@ -48,6 +48,7 @@ func TestARemovedNodeEndsWithoutAnError(t *testing.T) {
 	await(2)
 	for _, n := range status.Nodes {
 		if n.Name != status.Node {
+			fails(t, "is drained, but must keep running", "cluster", "drain", n.Name) // One of two is no majority.
 			must(t, "cluster", "remove", n.Name)
 		}
 	}

@@ -135,3 +135,17 @@ func TestANodeWithAnOldAppDoesNotLead(t *testing.T) {
 	s.write(0, 10)
 	s.requireAll(0)
 }
+
+func TestStatusSaysWhetherADrainedNodeIsNeeded(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 4})
+	s.Nodes[2].Kill()
+	require.NoError(t, s.Nodes[0].Drain(s.Context(), s.Nodes[1].Addr))
+	status, err := s.Nodes[0].Status(s.Context())
+	require.NoError(t, err)
+	require.Equal(t, 4+1, nodeStatus(status, s.Nodes[1]).Needed)
+	s.Nodes[2].Start()
+	s.Await("it to be spare", func(status cluster.Status) bool { return nodeStatus(status, s.Nodes[1]).Needed == 0 })
+	s.Nodes[1].Stop()
+	s.write(0, 10)
+}

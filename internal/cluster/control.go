@@ -150,7 +150,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	}
 	orders := map[NodeID]order{}
 	for id := range p.reports {
-		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.leftovers(id)}); len(o.Moves)+len(o.Drop) > 0 {
+		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.leftovers(id), Survive: p.survivals(id)}); len(o.Moves)+len(o.Drop)+len(o.Survive) > 0 {
 			orders[id] = o
 		}
 	}
@@ -242,6 +242,7 @@ type order struct {
 	Version uint64 // of the layout that it follows from
 	Moves   []leadMove
 	Drop    []int
+	Survive []pair `cbor:",omitempty"`
 }
 
 func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
@@ -255,6 +256,9 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 	if len(o.Moves) > 0 && o.Moves[0].Relief {
 		c.log.Info("this node's cores are full, so it hands a shard's lead to a node with some to spare", "shard", o.Moves[0].Slot, "to", o.Moves[0].To)
 		c.gauge.relieved(time.Now())
+	}
+	if c.view.Load().Version <= o.Version { // A later layout may have brought the lost node back.
+		syncx.Together(o.Survive, func(g pair) struct{} { c.survive(ctx, g); return struct{}{} })
 	}
 	c.moveLeads(ctx, o.Moves)
 	return struct{}{}, nil

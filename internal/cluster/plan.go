@@ -18,7 +18,7 @@ type planner struct {
 // plan returns the next placement. Repairs come before drains, and those before
 // balance, since all three share each node's allowance of incoming replicas.
 // Only a group with a leader is touched: nobody could act for the others, and
-// their old replicas may be the only ones.
+// their old replicas may be the only ones. The exception is in pairs.go.
 func (p *picture) plan() [][]NodeID {
 	pl := planner{picture: p, place: p.clone().Place, load: map[NodeID]int{}, incoming: map[NodeID]int{}}
 	for _, m := range p.Nodes {
@@ -34,7 +34,8 @@ func (p *picture) plan() [][]NodeID {
 			}
 		}
 	}
-	for _, pass := range []func(slot int){pl.repair, pl.drain, pl.balance} {
+	pl.giveUpLost()
+	for _, pass := range []func(slot int){pl.repair, pl.makeRoom, pl.drain, pl.balance} {
 		for slot := p.metaSlot(); slot >= 0; slot-- {
 			if p.groups[slot] != nil {
 				pass(slot)
@@ -59,6 +60,22 @@ func (pl *planner) repair(slot int) {
 	}
 	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot, true)) {
 	}
+}
+
+// makeRoom moves one replica off a full disk, if those with room are too few to commit.
+func (pl *planner) makeRoom(slot int) {
+	full := slices.DeleteFunc(slices.Clone(pl.place[slot]), func(id NodeID) bool { return !pl.up(id) || !pl.reports[id].Health.DiskFull })
+	if slot == pl.metaSlot() || 2*len(full) < len(pl.place[slot]) || !pl.calm(slot, 0) {
+		return
+	}
+	// The move itself needs the leader, and the followers that keep up.
+	g, from := pl.groups[slot], full[0]
+	for _, id := range full {
+		if from == g.Leader || !slices.Contains(g.CaughtUp, id) {
+			from = id
+		}
+	}
+	pl.move(slot, from, pl.candidate(slot, false))
 }
 
 // drain moves one replica off a draining node.

@@ -20,6 +20,7 @@ type model struct {
 	groups []*ledGroup
 	held   map[NodeID]map[int]bool // true once the replica has the data
 	down   map[NodeID]bool
+	full   map[NodeID]bool
 	apps   map[NodeID][]string
 	nextID NodeID
 	copied int // replicas built
@@ -64,6 +65,7 @@ func (m *model) picture() *picture {
 			continue
 		}
 		r := &report{Version: m.layout.Version, Apps: m.apps[n.ID]}
+		r.Health.DiskFull = m.full[n.ID]
 		for slot := range m.held[n.ID] {
 			r.Held = append(r.Held, slot)
 		}
@@ -274,4 +276,14 @@ func TestOnlyNodesWithTheNewestAppsLead(t *testing.T) {
 	require.True(t, ahead([]string{"a@1", "b@1"}, []string{"a@1"}))
 	require.False(t, ahead([]string{"a@2"}, []string{"a@1", "b@1"}), "neither covers the other, so both may lead")
 	require.False(t, ahead([]string{"a@1"}, []string{"a@1"}))
+}
+
+func TestShardsLeaveFullDisksUntilTheyCanCommit(t *testing.T) {
+	m := newModel(t, 1, 3, 8, 3)
+	m.full = map[NodeID]bool{1: true, 2: true}
+	m.join("")
+	m.settle()
+	for _, g := range m.groups[:8] {
+		require.False(t, slices.Contains(g.Voters, 1) && slices.Contains(g.Voters, 2), "shard %d", g.Slot)
+	}
 }

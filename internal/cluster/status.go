@@ -29,12 +29,14 @@ type NodeStatus struct {
 	ID   NodeID `json:"id"`
 	Name string `json:"name"`
 	// State is up, stopping, draining, leaving, down or dead.
-	State    string          `json:"state"`
-	Error    string          `json:"error,omitempty"` // why it did not answer
-	Apps     []string        `json:"apps,omitempty"`
-	Replicas int             `json:"replicas"`
-	Leads    int             `json:"leads"`
-	Health   *replica.Health `json:"health,omitempty"`
+	State    string   `json:"state"`
+	Error    string   `json:"error,omitempty"` // why it did not answer
+	Apps     []string `json:"apps,omitempty"`
+	Replicas int      `json:"replicas"`
+	Leads    int      `json:"leads"`
+	// Needed counts the groups that are not known to have a working majority without the node.
+	Needed int             `json:"needed,omitempty"`
+	Health *replica.Health `json:"health,omitempty"`
 }
 
 // ShardStatus is one shard, with nodes by name. Without a leader only Wanted is known.
@@ -117,7 +119,7 @@ func (p *picture) status() Status {
 
 	unready := 0
 	for _, m := range p.Nodes {
-		n := NodeStatus{ID: m.ID, Name: m.name(), State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID]}
+		n := NodeStatus{ID: m.ID, Name: m.name(), State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID], Needed: p.needing(m.ID)}
 		if r := p.reports[m.ID]; r != nil {
 			n.Apps, n.Health = r.Apps, &r.Health
 			// Its own word, which also covers shards that have no leader.
@@ -147,6 +149,26 @@ func (p *picture) status() Status {
 
 	s.Balanced = len(s.Problems) == 0 && moving == 0 && unready == 0 && p.atRest()
 	return s
+}
+
+// needing counts the groups that might stop if a node did.
+func (p *picture) needing(id NodeID) (groups int) {
+	for slot, g := range p.groups {
+		if g == nil {
+			if r := p.reports[id]; slices.Contains(p.Place[slot], id) || r != nil && slices.Contains(r.Held, slot) {
+				groups++
+			}
+			continue
+		}
+		working := slices.DeleteFunc(slices.Clone(g.Voters), func(voter NodeID) bool {
+			r := p.reports[voter]
+			return voter == id || !p.up(voter) || !slices.Contains(g.CaughtUp, voter) || r.Health.DiskFull || r.Unready > r.Arriving
+		})
+		if slices.Contains(g.Voters, id) && (g.Changing || len(working) <= len(g.Voters)/2) {
+			groups++
+		}
+	}
+	return groups
 }
 
 // atRest reports whether the controller would have nothing to do once every replica had caught up.

@@ -58,6 +58,7 @@ type report struct {
 	Arriving int        // those of them that are being added, and do not vote yet
 	Led      []ledGroup // groups that it leads
 	Awaited  []NodeID   // nodes that its restarted replicas must hear from before they vote
+	Pairs    []pair     `cbor:",omitempty"`
 }
 
 // ledGroup is a group as its leader sees it.
@@ -124,6 +125,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		}
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))
+		}
+		if other := c.otherVoter(s); other != 0 {
+			r.Pairs = append(r.Pairs, pair{slot, other})
 		}
 		r.Awaited = append(r.Awaited, nodeIDs(s.WaitingFor)...)
 	}

@@ -79,6 +79,12 @@ func TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				net := newNetwork(t)
 				net.meetsDamage()
+				options := net.options
+				net.options = func() *pebble.Options { // Pebble retries a failed compaction at once, so virtual time would stand still.
+					o := options()
+					o.DisableAutomaticCompactions, o.L0StopWritesThreshold = true, 1000
+					return o
+				}
 				machines := net.add(3)
 				damaged, sound, learner := machines[0], machines[1], machines[2]
 				found(t, 1, damaged, sound)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -46,8 +47,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 func (g *group) lighten(m *pb.Message) (send bool) {
 	switch {
 	case len(m.Entries) == 0:
-	case g.full(g.host.peer(m.GetTo()).flags.Load()):
-		// It would refuse writes. An empty probe would succeed, and let them flow.
+	case g.full(g.host.peer(m.GetTo()).flags.Load()) && !g.needsReserveOf(m.GetTo()):
+		// It gets no writes. An empty probe would succeed, and let them flow.
 		if i := slices.IndexFunc(m.Entries, isProposal); i >= 0 {
 			m.Entries = m.Entries[:i]
 		}
@@ -56,4 +57,32 @@ func (g *group) lighten(m *pb.Message) (send bool) {
 		m.Entries = nil
 	}
 	return true
+}
+
+// A change of members is the cure for full disks, and commits only after the writes before it in the log.
+// So while the voters with room are no quorum, the leader adds no writes, and sends those that it has
+// to as few full voters as a quorum takes.
+
+// hasRoom reports whether a voter stores what this leader appends.
+func (g *group) hasRoom(node uint64) bool {
+	return node == g.host.id || g.host.Live(node) && !g.full(g.host.peer(node).flags.Load())
+}
+
+func (g *group) shortOfRoom() bool {
+	full := func(node uint64) bool { return node != g.host.id && g.full(g.host.peer(node).flags.Load()) }
+	return (slices.ContainsFunc(g.members.Voters, full) || slices.ContainsFunc(g.members.Outgoing, full)) && !g.members.quorum(g.hasRoom)
+}
+
+// needsReserveOf reports whether a full node is one of those. The least behind are chosen.
+func (g *group) needsReserveOf(node uint64) bool {
+	if g.members.quorum(g.hasRoom) {
+		return false
+	}
+	followers := g.followers()
+	able := slices.DeleteFunc(g.members.allVoters(), func(voter uint64) bool {
+		return g.hasRoom(voter) || !g.host.Live(voter) || g.brimming(g.host.peer(voter).flags.Load())
+	})
+	slices.SortStableFunc(able, func(a, b uint64) int { return cmp.Compare(followers[b].Match, followers[a].Match) })
+	i := slices.Index(able, node)
+	return i >= 0 && !g.members.quorum(func(voter uint64) bool { return g.hasRoom(voter) || slices.Contains(able[:i], voter) })
 }

@@ -18,7 +18,7 @@ const (
 	strainedMemtables = 3 // one taking writes, one being flushed, one waiting
 	strainedBacklog   = 32 << 20
 	// Free space, or a tenth of the disk if that is less. At a quarter of it the node takes no more
-	// entries, which leaves room to flush and compact.
+	// writes, which leaves room to flush and compact. Half of that may go to ending a stall (flow.go).
 	strainedFreeBytes = 4 << 30
 )
 
@@ -61,7 +61,7 @@ func (h *Host) strained() bool {
 
 func (h *Host) checkHealth() {
 	var health Health
-	room := int64(math.MaxInt64)
+	room, brim := int64(math.MaxInt64), false
 	if usage, err := h.cfg.FS.GetDiskUsage(h.cfg.Dir); err == nil {
 		reserve := min(usage.TotalBytes/10, strainedFreeBytes)
 		full := reserve / 4
@@ -69,6 +69,7 @@ func (h *Host) checkHealth() {
 			full = reserve / 2 // What one flush frees is no recovery.
 		}
 		health.FreeBytes, health.DiskFull, health.DiskLow = usage.AvailBytes, usage.AvailBytes < full, usage.AvailBytes < reserve
+		brim = usage.AvailBytes < reserve/8
 		// Log kept for others gives way before anything else has to.
 		room = h.log.Bytes() + int64(usage.AvailBytes) - 2*int64(reserve)
 	}
@@ -108,6 +109,7 @@ func (h *Host) checkHealth() {
 	}
 	h.setFlags(flagStrained, health.Strain != "")
 	h.setFlags(flagFull, health.DiskFull)
+	h.setFlags(flagBrim, brim)
 	h.setFlags(flagStalled, stalled)
 }
 

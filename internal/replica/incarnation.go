@@ -2,8 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -16,11 +14,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-const (
-	rosterFile = "incarnations.json"
-	// maxHeldAnswers bounds the answers that wait for the disk. Their questions come again.
-	maxHeldAnswers = 4096
-)
+// maxHeldAnswers bounds the answers that wait for the disk. Their questions come again.
+const maxHeldAnswers = 4096
 
 // Incarnation is one run of a node. Runs are totally ordered, and each start outranks all before it.
 type Incarnation struct {
@@ -46,6 +41,7 @@ func (i Incarnation) Before(other Incarnation) bool {
 type roster struct {
 	current atomic.Pointer[pins]
 	changed syncx.Signal
+	file    pinFile // belongs to saveRoster
 
 	// mu is held for reading from the check of a batch's sender until its messages are in their
 	// mailboxes, so that no message of an earlier run follows a question of a later one.
@@ -65,10 +61,6 @@ type pins struct {
 	digest  uint64
 }
 
-type storedPins struct {
-	Pins map[uint64]Incarnation `json:"pins"`
-}
-
 func newPins(of map[uint64]Incarnation) *pins {
 	p := &pins{of: of}
 	for _, node := range slices.Sorted(maps.Keys(of)) {
@@ -79,12 +71,10 @@ func newPins(of map[uint64]Incarnation) *pins {
 }
 
 func (h *Host) loadRoster() error {
-	var stored storedPins
-	if err := readJSON(h.cfg, rosterFile, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	of, err := h.roster.file.load(h.cfg)
+	if err != nil {
 		return err
 	}
-	of := map[uint64]Incarnation{}
-	maps.Copy(of, stored.Pins)
 	// The clock only makes it likely that an old disk outranks its later runs at the first try.
 	of[h.id] = Incarnation{max(of[h.id].Rank+1, uint64(max(0, time.Now().UnixMilli()))), h.boot}
 	h.roster.changed = syncx.NewSignal()
@@ -107,7 +97,7 @@ func (h *Host) saveRoster() {
 		r.held = nil
 		r.savedMu.Unlock()
 		if unsaved {
-			must(WriteJSON(h.cfg.FS, h.cfg.Dir, rosterFile, storedPins{p.of}))
+			must(r.file.save(h.cfg, p))
 		}
 		r.savedMu.Lock()
 		r.saved = p
@@ -177,9 +167,13 @@ func (h *Host) settleAs(run Incarnation) bool {
 func (h *Host) learn(from uint64, e envelope) {
 	h.Pin(from, Incarnation{e.rank, e.boot})
 	h.Pin(h.id, e.yours)
-	for r := (wireReader{rest: e.pins}); len(r.rest) > 0; {
+	eachPin(e.pins, h.Pin)
+}
+
+func eachPin(encoded []byte, fn func(node uint64, run Incarnation)) {
+	for r := (wireReader{rest: encoded}); len(r.rest) > 0; {
 		if node, run := r.varint(), (Incarnation{r.varint(), r.varint()}); !r.failed {
-			h.Pin(node, run)
+			fn(node, run)
 		}
 	}
 }

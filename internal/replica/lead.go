@@ -148,7 +148,7 @@ func (g *group) propose() {
 	if len(g.held) == 0 {
 		return
 	}
-	if g.transferring() || g.diskFull() {
+	if g.transferring() || g.diskFull() || g.shortOfRoom() {
 		g.touch()
 		return
 	}

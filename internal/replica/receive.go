@@ -85,7 +85,7 @@ func (g *group) takes(m *pb.Message) bool {
 	if g.hollow || g.host.log.Backlog() > logBacklogBytes {
 		return false
 	}
-	if g.diskFull() {
+	if g.brimming(g.host.flags.Load()) { // Short of that, the leader decides (flow.go).
 		// Elections and changes of members go on, so that reads work and a full node can be relieved.
 		for _, e := range m.Entries {
 			if isProposal(e) {
@@ -101,9 +101,13 @@ func (g *group) diskFull() bool { return g.full(g.host.flags.Load()) }
 // full reports whether a node with these flags takes none of the group's writes.
 func (g *group) full(flags uint64) bool { return g.id != MetaGroup && flags&flagFull != 0 }
 
+// brimming is full, for a node that cannot even help to commit the writes that are under way.
+func (g *group) brimming(flags uint64) bool { return g.id != MetaGroup && flags&flagBrim != 0 }
+
 // offered handles a leader's notice that its log starts after the entry that m names.
 func (g *group) offered(m *pb.Message) {
-	if g.hollow || m.GetTerm() < g.hard.Term {
+	// Waiting for the disk below would keep the replica from answering those that restart.
+	if g.hollow || m.GetTerm() < g.hard.Term || g.host.flags.Load()&flagBrim != 0 {
 		return
 	}
 	if m.GetIndex() > g.hard.Commit && !g.holds(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {

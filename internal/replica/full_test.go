@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
+)
+
+// justFull is free space at which a node takes no more writes, and has most of its reserve.
+const justFull = strainedFreeBytes / 4 * 9 / 10
+
+func TestANodeCanBeAddedWhileMostDisksAreFull(t *testing.T) {
+	for _, full := range []int{2, 3} {
+		t.Run(fmt.Sprint(full, " of 3"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				net := newNetwork(t)
+				machines := net.add(3)
+				found(t, 1, machines...)
+				leader, l := net.leader(0)
+				followers := others(machines, leader)
+				fill := func(m *machine) {
+					setFree(m, justFull)
+					net.eventually("the disk is full", func() bool { return m.up().Health().DiskFull })
+				}
+				fill(followers[0])
+				net.set(0, "a", []byte("1"))
+				// The leader takes a write before it hears that the second disk is full.
+				net.sever(followers[1], leader)
+				fill(followers[1])
+				l.Propose(setting(0, "a", []byte("2")), nil)
+				leader.up().wait(1)
+				net.heal()
+				if full == 3 {
+					fill(leader)
+				}
+				leader.up().wait(2)
+				l.Propose(setting(0, "a", []byte("3")), nil)
+				leader.up().wait(4 * idleTicks)
+				require.NotEqual(t, "3", get(leader.up().db, key(0, "a")), "a full disk was given a new write")
+				require.Empty(t, get(followers[0].up().db, key(0, "a")), "more disks than needed spent their reserve")
+
+				for i, added := range net.add(full - 1) {
+					net.onLeader(0, addLearner(added))
+					net.onLeader(0, func(ctx context.Context, n *node) error {
+						return n.Promote(ctx, 0, added.up().ID(), followers[i].up().ID())
+					})
+				}
+				net.set(0, "a", []byte("4"))
+			})
+		})
+	}
+}
+
+func TestANodeWithNoBlockFreeAnswersARestartedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var full atomic.Bool
+		net := newNetwork(t)
+		rest := net.add(2)
+		disk := memdisk.New()
+		m := net.addOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// Only a file that grows needs a block.
+			if full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpCreate) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "/node")
+		m.start()
+		defer full.Store(false)
+		found(t, 1, net.all()...)
+		net.set(0, "a", []byte("1"))
+		m.shows(0, "a", "1")
+		full.Store(true)
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40})
+		for round := range 2 {
+			rest[round].stop()
+			rest[round].start()
+			for range 20 { // More than the log keeps for the full node.
+				net.set(0, "bulk", make([]byte, 100<<10), rest...)
+			}
+			m.up().wait(4 * idleTicks)
+		}
+	})
+}
