@@ -32,6 +32,7 @@ func TestANodeCanBeAddedWhileMostDisksAreFull(t *testing.T) {
 					net.eventually("the disk is full", func() bool { return m.up().Health().DiskFull })
 				}
 				fill(followers[0])
+				net.eventually("the leader knows", func() bool { return leader.up().peer(followers[0].up().ID()).flags.Load()&flagFull != 0 })
 				net.set(0, "a", []byte("1"))
 				// The leader takes a write before it hears that the second disk is full.
 				net.sever(followers[1], leader)
