@@ -14,6 +14,7 @@ import (
 
 const (
 	nodeFileName = "cluster.json"
+	raftDir      = "raft"
 	// format is the version of the node file, the layout and the calls between nodes.
 	format = 3
 )

@@ -22,6 +22,7 @@ type ownMethods struct {
 func (c *Cluster) registerOwn() {
 	rpc.HandleAny(c.calls, helloMethod, c.serveHello)
 	rpc.HandleAny(c.calls, joinMethod, c.serveJoin)
+	rpc.HandleAny(c.calls, spareMethod, c.serveSpare)
 	c.calls.HandleStream(raftMethod, c.serveRaft)
 	c.calls.HandleStream(snapshotMethod, c.serveSnapshot)
 	c.calls.HandleStream(importMethod, c.serveImport)

@@ -30,7 +30,7 @@ func Start(ctx context.Context, cfg Config) (*Node, error) {
 	started := make(chan error, 1)
 	go func() {
 		var err error
-		n, err = start(ctx, cfg, disk)
+		n, err = startHealing(ctx, cfg, disk)
 		started <- err
 	}()
 	select {

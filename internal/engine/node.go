@@ -125,11 +125,6 @@ type Node struct {
 }
 
 func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, err error) {
-	defer func() {
-		if store.IsBadFile(err) {
-			err = fmt.Errorf("a file in %s is damaged: if other nodes have the data, empty the directory and start again, else restore a backup: %w", cfg.Dir, err)
-		}
-	}()
 	cfg.IdentityCacheBytes = cmp.Or(cfg.IdentityCacheBytes, memory.Share(usualIdentityCacheBytes, 9))
 	env, err := cfg.env()
 	if err = errors.Join(err, crashpoint.Check(), files.Check()); err != nil {

@@ -100,7 +100,7 @@ func WriteJSON(fsys vfs.FS, dir, file string, v any) error {
 	if err := fsys.Rename(name+".new", name); err != nil {
 		return err
 	}
-	return syncDir(fsys, dir)
+	return SyncDir(fsys, dir)
 }
 
 // makeDir creates a directory so that it survives a power cut.
@@ -115,10 +115,11 @@ func makeDir(fsys vfs.FS, dir string) error {
 	if err := fsys.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncDir(fsys, parent)
+	return SyncDir(fsys, parent)
 }
 
-func syncDir(fsys vfs.FS, dir string) error {
+// SyncDir makes a directory's names durable.
+func SyncDir(fsys vfs.FS, dir string) error {
 	f, err := fsys.OpenDir(dir)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (pf *pinFile) load(cfg Config) (map[uint64]Incarnation, error) {
 			}
 		})
 	}
-	return of, errors.Join(err, f.Sync(), syncDir(cfg.FS, cfg.Dir))
+	return of, errors.Join(err, f.Sync(), SyncDir(cfg.FS, cfg.Dir))
 }
 
 func openPinFile(cfg Config) (vfs.File, error) {

@@ -21,29 +21,32 @@ func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
 	} else if p.From == nil {
 		p = store.Checksums{Began: now}
 	}
-	err = pass.read(s, func(v store.View) error {
-		for began := time.Now(); time.Since(began) < scrubStep; {
-			next, err := v.ReadThrough(p.From, !p.SkipsRecords)
-			switch {
-			case store.IsDamage(err) && !p.SkipsRecords:
-				// Damaged records can be fetched again. Go on to see if more is wrong.
-				sv.FoundBadFile(s, err)
-				p.SkipsRecords = true
-				continue
-			case store.IsDamage(err):
-				sv.cfg.Reports.Add(s, "", err)
-				next = nil // What lies behind it cannot be reached.
-			case err != nil:
-				return err
-			}
-			if p.From = next; next == nil {
-				break
-			}
-		}
-		return nil
-	})
+	err = pass.read(s, func(v store.View) error { return sv.readOn(v, &p) })
 	if err != nil {
 		return false, err
 	}
 	return true, errors.Join(store.Shard(s).SaveChecksums(sv.cfg.DB, p), pass.rest())
+}
+
+// readOn makes one step of a pass, and reports the damage that it meets.
+func (sv *Service) readOn(v store.View, p *store.Checksums) error {
+	for began := time.Now(); time.Since(began) < scrubStep || p.From == nil; {
+		next, err := v.ReadThrough(p.From, !p.SkipsRecords)
+		switch {
+		case store.IsDamage(err) && !p.SkipsRecords:
+			// Damaged records can be fetched again. Go on to see if more is wrong.
+			sv.FoundBadFile(int(v.Shard), err)
+			p.SkipsRecords = true
+			continue
+		case store.IsDamage(err):
+			sv.cfg.Reports.Add(int(v.Shard), "", err)
+			next = nil // What lies behind it cannot be reached.
+		case err != nil:
+			return err
+		}
+		if p.From = next; next == nil {
+			break
+		}
+	}
+	return nil
 }

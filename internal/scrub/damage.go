@@ -3,6 +3,7 @@ package scrub
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -175,16 +176,23 @@ func (sv *Service) rebuild(ctx context.Context, s int, why string) error {
 	return nil
 }
 
-// probeFiles finds the shards whose rows lie in the damaged part of a file.
+// probeFiles finds the shards whose rows lie in the damaged part of a file. A replica that
+// cannot be read yet, as after a start, is tried again.
 func (sv *Service) probeFiles() {
-	for {
+	for due := map[int]bool{}; ; {
+		var again <-chan time.Time
+		maps.DeleteFunc(due, func(s int, _ bool) bool { return sv.probe(s) == nil || !sv.cfg.Cluster.Holds(s) })
+		if len(due) > 0 {
+			again = time.After(time.Second)
+		}
 		select {
 		case <-sv.ctx.Done():
 			return
+		case <-again:
 		case info := <-sv.cfg.Reports.files:
 			for s := range sv.cfg.Cluster.Shards() {
 				if store.Shard(s).Overlaps(info) {
-					sv.probe(s)
+					due[s] = true
 				}
 			}
 		}
@@ -192,18 +200,13 @@ func (sv *Service) probeFiles() {
 }
 
 // probe reads a whole shard.
-func (sv *Service) probe(s int) {
-	for from, more := []byte(nil), true; more && sv.cfg.Yield() == nil; more = from != nil {
-		var failure error
-		err := sv.Committed(s, func(v store.View) error {
-			from, failure = v.ReadThrough(from, true)
-			return nil
-		})
-		if store.IsBadFile(failure) {
-			sv.FoundBadFile(s, failure)
-		}
-		if err != nil || failure != nil {
-			return
+func (sv *Service) probe(s int) error {
+	var p store.Checksums
+	for {
+		if err := sv.cfg.Yield(); err != nil {
+			return err
+		} else if err := sv.Committed(s, func(v store.View) error { return sv.readOn(v, &p) }); err != nil || p.From == nil {
+			return err
 		}
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -39,7 +40,9 @@ func inspect(dir string, opts *pebble.Options) (lost []string, err error) {
 	}
 	opts.ReadOnly = true
 	db, err := pebble.Open(dir, opts)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // a table
+		return nil, fmt.Errorf("%w: %s", errBadFile, err.Error())
+	} else if err != nil {
 		return nil, err
 	}
 	names, err = opts.FS.List(dir)

@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A member whose data store is too damaged to start with replaces its own disk, once its peers show that every
+// group has a working majority without it. It notes that decision first, so that a crash cannot leave half a node,
+// and so that the empty node joins those peers and never founds a cluster, whatever its settings say.
+
+const (
+	spareMethod   = "cluster.spare"
+	startOverFile = "start-over.json"
+	// spareWait lets the peers finish the failover from the damaged node.
+	spareWait = 10 * time.Second
+)
+
+type startOver struct {
+	Node  NodeID   `json:"node"` // the one to be deleted
+	Peers []string `json:"peers"`
+}
+
+// serveSpare returns nil if the cluster works without a member that is not running.
+func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (struct{}, error) {
+	if err := c.usable(); err != nil {
+		return struct{}{}, err
+	}
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	switch needed := p.needing(node); {
+	case h.Cluster != p.Cluster || p.member(node) == nil:
+		return struct{}{}, fmt.Errorf("%s does not know it as a member", c.addr)
+	case p.reports[node] != nil:
+		return struct{}{}, errors.New("another copy of it is running")
+	case needed > 0:
+		return struct{}{}, fmt.Errorf("%d replica groups have no working majority without it", needed)
+	}
+	return struct{}{}, nil
+}
+
+// GiveUpDisk decides that the stopped node in cfg.Dir starts over, or says why it must not. StartOver does the rest.
+func GiveUpDisk(ctx context.Context, cfg Config) error {
+	cfg.fillDefaults()
+	file, err := readNodeFile(cfg.FS, cfg.Dir)
+	if err != nil {
+		return err
+	}
+	note := startOver{Node: file.Node}
+	if file.Layout != nil && cfg.listens() {
+		for _, m := range file.Layout.Nodes {
+			if m.ID != file.Node && m.Addr != "" {
+				note.Peers = append(note.Peers, m.Addr)
+			}
+		}
+	}
+	if len(note.Peers) == 0 {
+		return errors.New("it knows of no other node")
+	}
+	conf, err := peer.TLS(cfg.Secret)
+	if err != nil {
+		return err
+	}
+	c := New(cfg)
+	defer c.cancel(ErrClosed)
+	c.calls.Pool = peer.NewPool(conf, cfg.Dial)
+	defer c.calls.Pool.Close()
+	ctx, cancel := context.WithTimeout(ctx, spareWait)
+	defer cancel()
+	for refusal := error(nil); ; {
+		errs := syncx.Together(note.Peers, func(addr string) error {
+			return c.calls.InvokeAt(ctx, addr, peer.Header{Format: format, Cluster: file.Layout.Cluster}, spareMethod, file.Node, new(struct{}))
+		})
+		if slices.Contains(errs, nil) {
+			return replica.WriteJSON(cfg.FS, cfg.Dir, startOverFile, note)
+		} else if ctx.Err() == nil || refusal == nil {
+			refusal = errs[0]
+		}
+		if !syncx.Sleep(ctx, knockEvery) {
+			return refusal
+		}
+	}
+}
+
+// StartOver empties a directory that GiveUpDisk has given up, with the data store in storeDir, and returns the peers to join.
+// It returns none for any other directory.
+func StartOver(fsys vfs.FS, dir, storeDir string) (peers []string, err error) {
+	path := fsys.PathJoin(dir, startOverFile)
+	if _, err := fsys.Stat(path); err != nil {
+		return nil, nil // The start says what is wrong with the directory, if anything.
+	}
+	f, err := fsys.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var note startOver
+	if err := json.NewDecoder(f).Decode(&note); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if file, err := readNodeFile(fsys, dir); err != nil {
+		return nil, err
+	} else if file.Layout != nil && file.Node != note.Node {
+		return nil, fsys.Remove(path) // It has joined.
+	}
+	lock, err := fsys.Lock(fsys.PathJoin(storeDir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("another node is using %s: %w", dir, err)
+	}
+	defer lock.Close()
+	for _, emptied := range []string{storeDir, fsys.PathJoin(dir, raftDir)} {
+		if err := emptyDir(fsys, emptied); err != nil {
+			return nil, err
+		}
+	}
+	return note.Peers, errors.Join(fsys.RemoveAll(fsys.PathJoin(dir, nodeFileName)), replica.SyncDir(fsys, dir))
+}
+
+const lockFile = "LOCK"
+
+// emptyDir keeps the directory itself, which may be a link or a mount point.
+func emptyDir(fsys vfs.FS, dir string) error {
+	names, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if name != lockFile && name != "lost+found" {
+			err = errors.Join(err, fsys.RemoveAll(fsys.PathJoin(dir, name)))
+		}
+	}
+	return errors.Join(err, replica.SyncDir(fsys, dir))
+}

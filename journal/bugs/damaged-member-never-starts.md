@@ -1,0 +1,16 @@
+# One flipped bit kept a member from starting, although its peers were sound
+
+**Found by** the list of known bugs (K19), and reproduced on the real program by the independent test of that list.
+
+**How it showed.** With a bit flipped in a table's metadata, one node of three exited at every start until an operator emptied its directory.
+
+**Cause.** A rebuild needs a running replica, and the node could not get that far.
+
+**Fix.** The node asks its peers whether every group has a working majority without it. If so it notes the decision on disk, empties its directory and joins the peers that it knew.
+It ignores `--join` for that, as a list that names only itself would found a second cluster. The old files are deleted and not set aside: no erasure would reach them.
+
+**Left.** A lone node, and a member that a majority needs, still refuse to start. They hold data that may exist nowhere else.
+
+**Cost.** All of the node's shards are copied again, and it has a new id. A start that is refused takes 10 s longer.
+
+**Tests.** `engine.TestAMemberHealsWhicheverFileIsDamaged`, `TestADamagedMemberThatIsNeededKeepsItsFiles`.
