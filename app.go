@@ -11,7 +11,7 @@ import (
 //
 // Apply runs for many repos at once, and for one repo in the order of its revisions. It may run
 // again after a failure, and only one run's writes commit, so it should have no other effect.
-// An error or a panic parks that one repo until a retry succeeds.
+// An error or a panic in the live version parks that one repo until a retry succeeds. Any other version is stopped, and built again.
 type App interface {
 	Apply(context.Context, *Change, *Batch) error
 }

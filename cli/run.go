@@ -19,8 +19,8 @@ type runCmd struct {
 	Data          string   `group:"Node" type:"path" placeholder:"DIR" help:"Directory for this node's data. Required."`
 	Listen        string   `group:"Node" default:"${listen}" placeholder:"ADDR" help:"HTTP address (default ${default}). Beyond loopback it needs a password."`
 	Password      string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
-	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics and reads, but no change, backup or feed. Prefer the variable."`
-	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads or an app's under these paths to anyone, with CORS, like /xrpc/."`
+	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics, reads and /subscribe, but no change, backup or feed. Prefer the variable."`
+	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads, /subscribe or an app's reads under these paths to anyone, with CORS, like /xrpc/."`
 	Cache         byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
 	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default a ninth of memory, up to 4GiB)."`
 	LogLevel      string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`

@@ -36,6 +36,7 @@ func TestAFoldOutlivesItsCopy(t *testing.T) {
 		}}}.Fold(1, "", 1)
 		require.NoError(t, err)
 		require.Greater(t, reads, deleteAt)
+		require.LessOrEqual(t, reads, 2, "a further read needs a case of its own")
 		require.Empty(t, step.Next)
 		require.Empty(t, step.rows)
 	}
