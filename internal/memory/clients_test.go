@@ -102,6 +102,7 @@ func TestNobodyWaitsBehindACrowdButStrangersAreNoCrowdToOthers(t *testing.T) {
 			require.EqualValues(t, 10-c.wait, refused.Load())
 		}
 		time.Sleep(2 * takePatience)
+		synctest.Wait()
 		require.Zero(t, p.waiting+p.strangersWaiting)
 	})
 }
