@@ -44,6 +44,7 @@ type call struct {
 	maxBytes int64
 	patient  bool           // waits for a host that is down
 	permit   *permit.Permit // in hand, or nil; the call uses or returns it
+	shared   *permit.Permit // likewise, of the host's server
 
 	// Set by do, of the last request.
 	sent       time.Time
@@ -61,7 +62,7 @@ func (s *Service) Get(ctx context.Context, target string, class Class) (*http.Re
 }
 
 func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
-	defer c.returnPermit()
+	defer c.returnPermits()
 	u, err := url.Parse(c.url)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %.80q is not a URL", ErrRefused, c.url)
@@ -127,13 +128,6 @@ func sameQuestion(from, to *url.URL) bool {
 	return asked == next && path.Base(from.Path) == path.Base(to.Path) && from.Query().Get("did") == to.Query().Get("did")
 }
 
-func (c *call) returnPermit() {
-	if c.permit != nil {
-		c.permit.Return()
-		c.permit = nil
-	}
-}
-
 // discard reads a short body to its end, so that the connection can be reused.
 func discard(resp *http.Response) {
 	_, _ = io.CopyN(io.Discard, resp.Body, maxErrorBytes)
@@ -165,6 +159,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	// The host counts from the request's arrival, so the time to connect is left out.
 	var connected atomic.Int64
 	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { s.servers.Add(host, serverOf(info.Conn)) },
 		WroteRequest: func(httptrace.WroteRequestInfo) { connected.Store(int64(time.Since(clockOrigin))) },
 	}), http.MethodGet, u.String(), nil)
 	if err != nil {
@@ -186,9 +181,8 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	if err != nil {
 		return nil, err
 	}
-	p := c.permit
-	p.Page, p.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
-	c.permit, c.sent = nil, time.Now()
+	c.permit.Page, c.permit.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
+	c.sent = time.Now()
 	resp, err = s.client.Do(req, trusted, c.maxBytes)
 	if err != nil {
 		release()
@@ -202,16 +196,16 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	took := min(now.Sub(c.sent), now.Sub(clockOrigin)-time.Duration(connected.Load()))
 	switch {
 	case errors.Is(err, ErrRefused), errors.Is(err, guard.ErrNoSocket):
-		p.Return()
+		c.returnPermits()
 	case errors.Is(err, guard.ErrReusedConnection):
-		p.Report(budget.Abandoned, budget.Headers{}, took)
+		c.report(budget.Abandoned, budget.Headers{}, took)
 		return s.send(ctx, c, u, host, trusted) // With another permit.
 	case err != nil && ctx.Err() != nil && took < slowReply:
-		p.Report(budget.Abandoned, budget.Headers{}, took)
+		c.report(budget.Abandoned, budget.Headers{}, took)
 	case err != nil:
-		p.Report(budget.Failed, budget.Headers{}, took)
+		c.report(budget.Failed, budget.Headers{}, took)
 	default:
-		p.Report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, now), took)
+		c.report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, now), took)
 		if trusted && s.cfg.OnTrustedReply != nil {
 			s.cfg.OnTrustedReply(host, resp.Header)
 		}

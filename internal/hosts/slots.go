@@ -66,18 +66,18 @@ func (s *Service) admit(ctx context.Context, c *call, host string, route budget.
 	pool := s.slotsFor(host, c.class)
 	release = sync.OnceFunc(func() { pool.Release(1) })
 	for {
-		if err := s.renewPermit(ctx, c, host, route); err != nil {
+		if err := s.renewPermits(ctx, c, host, route); err != nil {
 			return nil, err
 		} else if pool.TryAcquire(1) {
 			return release, nil
 		}
-		c.returnPermit()
+		c.returnPermits()
 		s.warnOfFiles()
 		if pool.Acquire(ctx, 1) != nil {
 			return nil, context.Cause(ctx)
 		}
 		brief, cancel := context.WithTimeout(ctx, slotPatience)
-		err := s.renewPermit(brief, c, host, route)
+		err := s.renewPermits(brief, c, host, route)
 		if cancel(); err == nil {
 			return release, nil
 		}
@@ -87,7 +87,7 @@ func (s *Service) admit(ctx context.Context, c *call, host string, route budget.
 
 func (s *Service) renewPermit(ctx context.Context, c *call, host string, route budget.Route) (err error) {
 	for err == nil && (c.permit == nil || !c.permit.Covers(host, route)) {
-		c.returnPermit()
+		c.returnPermits()
 		c.permit, err = s.broker.Acquire(ctx, host, route, c.class, c.patient)
 	}
 	return err

@@ -64,7 +64,7 @@ func (q Query) first(hosts []HostStatus) []HostStatus {
 func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 	standings, listings := o.desk.Standings(), map[string]*sweep.Status{}
 	for name, standing := range standings {
-		if standing.Fetches > 0 {
+		if standing.Fetches > 0 && !isServer(name) {
 			listings[name] = nil
 		}
 	}

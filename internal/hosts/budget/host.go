@@ -116,8 +116,9 @@ type Host struct {
 	first   Ticket // those up to this one are another owner's
 	ticket  Ticket
 
-	front front
-	blame blame
+	front   front
+	company company
+	blame   blame
 	// A shutdown that begins between these follows one that was taken for an accident.
 	forgivenAt, waryUntil Time
 	forgavePause          bool // that one was a long pause that the host named
@@ -176,6 +177,7 @@ type batch struct {
 	ticket  Ticket
 	granted Time
 	n       int
+	settled int      // see tick
 	other   sighting // the latest by then on the route that may share this one's count
 }
 
@@ -244,10 +246,10 @@ func (h *Host) Take(now Time, r Route) Ticket {
 	if h.fronted(r) {
 		h.takeFront(now)
 	}
-	rt := &h.routes[r]
+	rt, settled := &h.routes[r], h.takeInCompany(now)
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
-		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, other: h.lastOfOther(r)})
+		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, settled: settled, other: h.lastOfOther(r)})
 	}
 	last := &rt.batches[len(rt.batches)-1]
 	last.n++
@@ -279,6 +281,7 @@ func (h *Host) Observe(now Time, r Report) {
 		granted, before = rt.batches[i].granted, rt.batches[i].other
 		rt.batches[i].n--
 		rt.outstanding--
+		h.company.observe(r.Route, tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
 	}
 	h.noteStrays(now, r, open, granted)
 	if _, retry := h.blame.marks[r.Subject]; h.buckets[h.Bucket(r.Route)].sheds(now, r.Outcome, retry) {
@@ -325,6 +328,7 @@ func (h *Host) Observe(now Time, r Report) {
 
 func (h *Host) giveBack(r Route) {
 	h.buckets[h.Bucket(r)].giveBack()
+	h.company.taken--
 	if f := &h.front; h.fronted(r) {
 		f.even.giveBack(f.limit, f.window)
 		f.taken--

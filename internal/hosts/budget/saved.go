@@ -62,6 +62,7 @@ func (h *Host) Restore(start Time, s Saved) {
 	if s.Apart {
 		h.apart = otherCount
 	}
+	h.company = company{lastTake: start, calm: math.MinInt32} // The count holds the earlier owner's requests.
 	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}
 	for r, saved := range s.Buckets {
 		b := &h.buckets[r]

@@ -89,6 +89,8 @@ type Permit struct {
 	Backlog time.Duration
 	// Nodes is how many are fetching from the host.
 	Nodes int
+	// Company says that others spend the host's allowance too.
+	Company bool
 	// Page and Subject are for the holder to set. See [budget.Report].
 	Page    bool
 	Subject uint32
@@ -294,7 +296,7 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 			l.report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Company: g.Company, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
 		p.place = l.out.PushBack(p)
 		l.waiters[g.Class].Remove(first).(*waiter).answer <- p
 	}

@@ -266,7 +266,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {
-		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m)}, m})
+		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m), Company: b.HasCompany()}, m})
 	}
 	return true
 }

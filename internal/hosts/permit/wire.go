@@ -75,4 +75,5 @@ type Grant struct {
 	N       int
 	Backlog time.Duration // the least time that the host's first load still needs
 	Nodes   int           // that have lately been given permits for its exports
+	Company bool          // see [budget.Host.HasCompany]
 }

@@ -1,0 +1,81 @@
+package hosts
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+)
+
+// Anybody can point many names at one server. So a name whose count shows requests that its own budget did not allow
+// needs a second permit, from a budget that it shares with the other such names of its server.
+//
+// An address alone does not do: unrelated hosts share those of a proxy, and one could pause the rest.
+
+const (
+	// serverPrefix begins the name of a server's budget, and no host's.
+	serverPrefix = "server "
+	maxServers   = 1 << 16 // names whose server a node remembers
+)
+
+func isServer(name string) bool { return strings.HasPrefix(name, serverPrefix) }
+
+// serverOf names the other end of a connection by its address and its certificate.
+func serverOf(conn net.Conn) string {
+	name := serverPrefix + conn.RemoteAddr().String()
+	if secure, ok := conn.(*tls.Conn); ok {
+		if certs := secure.ConnectionState().PeerCertificates; len(certs) > 0 {
+			name += fmt.Sprintf(" %.8x", sha256.Sum256(certs[0].Raw))
+		}
+	}
+	return name
+}
+
+// renewPermits gives c its host's permit, and its server's if it needs one. It waits long for neither with the other in hand.
+func (s *Service) renewPermits(ctx context.Context, c *call, host string, route budget.Route) error {
+	for {
+		if err := s.renewPermit(ctx, c, host, route); err != nil || !c.permit.Company {
+			return err
+		}
+		server, known := s.servers.Get(host)
+		if !known || c.shared != nil && c.shared.Covers(server, route) {
+			return nil
+		}
+		c.returnPermits()
+		shared, err := s.broker.Acquire(ctx, server, route, c.class, true)
+		if err != nil {
+			return err
+		}
+		brief, cancel := context.WithTimeout(ctx, shared.Life())
+		err = s.renewPermit(brief, c, host, route)
+		if cancel(); err != nil {
+			shared.Return() // An error that lasts comes again in the next round.
+		} else {
+			c.shared = shared
+		}
+	}
+}
+
+// report says what became of c's permits. A server's budget hears of no failure, which may be one name's alone.
+func (c *call) report(outcome budget.Outcome, headers budget.Headers, took time.Duration) {
+	if c.permit != nil {
+		c.permit.Report(outcome, headers, took)
+	}
+	if c.shared != nil {
+		if c.permit != nil {
+			c.shared.Page, c.shared.Subject = c.permit.Page, c.permit.Subject
+		}
+		if outcome == budget.Failed || outcome == budget.Unavailable {
+			outcome = budget.Abandoned
+		}
+		c.shared.Report(outcome, headers, took)
+	}
+	c.permit, c.shared = nil, nil
+}
+
+func (c *call) returnPermits() { c.report(budget.Unused, budget.Headers{}, 0) }

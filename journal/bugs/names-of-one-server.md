@@ -1,0 +1,27 @@
+# Each name of one server had a budget of its own
+
+**Found by** a review of the known limits, and reproduced by the independent test of them.
+
+**How it showed.** A server stated 10 requests a second, with one count for all its names. Under two names, 10% to 20% of the mirror's requests were refused.
+Anybody can name a victim's server many times over, since a PDS has a certificate for all its subdomains.
+
+**Cause.** Budgets were kept by name.
+
+**Fix.** A host's budget now notices when the host's count holds more than it has allowed (`budget/company.go`). Such a name needs a second permit, from a
+budget named after the address and the certificate that its last request met (`hosts/server.go`). That budget has an owner like any other, so it holds for the whole cluster.
+
+| Other ways | Why not |
+|---|---|
+| One budget for each address | Unrelated hosts share a proxy's address. They would share one allowance, and any of them could pause the rest with a `Retry-After`. |
+| The same, with the certificate | Hosting platforms have one certificate for all their customers. |
+| The same, from the first refusal | A stranger can refuse as he likes. A victim's count is something that he cannot forge. |
+
+**What the mirror cannot know.** One count behind several *addresses* looks exactly like several servers, on each of which another program spends
+the allowance of the mirror's own address. Joining those would put the whole network on one budget as soon as the operator runs a second program.
+So each such name only follows the count in its own replies, and can be refused when it meets a window that the others have spent. And no name is known to have company
+before its first reply: fifty new names send fifty first requests. A server that states no limit has no count to show company by; each name then learns its own pace from refusals.
+
+**Cost.** A request under such a name waits for two more exchanges with owners, about 20 ms. If another program shares the mirror's address, hosts on
+one platform that it also reads share one allowance.
+
+**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/company_test.go` for the evidence.
