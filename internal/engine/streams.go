@@ -42,11 +42,12 @@ type trialRequest struct {
 type streamCalls struct {
 	*cluster.Duties[streamRequest]
 	handover *cluster.Handover[streamRequest, trialRequest, float64]
+	lending  lendingCalls
 }
 
 func (n *Node) registerStreamCalls() streamCalls {
 	duties := cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
-	return streamCalls{duties, cluster.RegisterHandover(duties, "frames.try", n.tryStream)}
+	return streamCalls{duties, cluster.RegisterHandover(duties, "frames.try", n.tryStream), n.registerLending()}
 }
 
 // routedStreams is how many relays have a reader.
@@ -77,21 +78,30 @@ func (n *Node) openStreams() {
 	slices.Sort(origins)
 	rings := new(firehose.Rings)
 	for i, src := range n.env.Sources {
-		place := slices.Index(origins, src.Origin)
+		place, borrowed := slices.Index(origins, src.Origin), new(loan)
 		router := firehose.StartRouter(n.ctx, firehose.RouterConfig{
 			Config: firehose.Config{
 				URL: src.Origin, UserAgent: n.hosts.UserAgent(), Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
 				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Sources: len(origins), Logger: n.cfg.Logger, Net: n.cfg.Net,
 			},
-			Role: func() firehose.Role { return n.streamRole(place) },
+			Role: func() firehose.Role {
+				if borrowed.lender() != 0 {
+					return firehose.Follower
+				}
+				return n.streamRole(place)
+			},
 			Open: func(ctx context.Context, req firehose.Request) (io.ReadCloser, error) {
+				if lender := borrowed.lender(); lender != 0 {
+					return n.frames.lending.frames.OpenOn(ctx, lender, 0, streamRequest{src.Origin, req})
+				}
 				return n.frames.Open(ctx, place, streamRequest{src.Origin, req})
 			},
 		})
 		n.streams = append(n.streams, stream{router, src.Origin})
-		n.env.Sources[i].Subscribe = func(s int, after atp.Seq) shard.Tail { return router.Subscribe(s, after) }
+		n.env.Sources[i].Subscribe = func(s int, after atp.Seq, mark firehose.Mark) shard.Tail { return router.Subscribe(s, after, mark) }
 		n.wg.Go(router.Wait)
 		n.wg.Go(func() { n.offerWhileSlow(router, src.Origin, place) })
+		n.wg.Go(func() { n.borrowWhileCutOff(router, src.Origin, borrowed) })
 	}
 	n.wg.Go(func() { n.frames.Watch(n.ctx, n.routedStreams) })
 }

@@ -86,7 +86,7 @@ func benchmarkLive(b *testing.B, rate, led int) {
 	wg.Go(func() { s.Run(b.Context()) })
 	var got, batches atomic.Int64
 	for shard := range led {
-		sub := s.Subscribe(shard, 0)
+		sub := s.Subscribe(shard, 0, 0)
 		wg.Go(func() {
 			for batch, err := sub.Next(b.Context()); err == nil; batch, err = sub.Next(b.Context()) {
 				got.Add(int64(len(batch.Frames)))

@@ -18,6 +18,8 @@ const maxQueueBytes = 2 << 20
 // maxOvertaken is how often one shard's replay may fall out of the relay's window.
 const maxOvertaken = 3
 
+const foreignCursor = "a shard's cursor is not in the relay's numbering"
+
 // catchUp replays the stream for the subscriptions that are behind the ring.
 //
 // A connection starts at one subscription's position. The others board as it
@@ -156,7 +158,7 @@ func (c *catchUp) end(err error) time.Duration {
 	}
 	switch {
 	case errors.Is(err, errRenumbered):
-		s.noteLossLocked("a shard's cursor is not in the relay's numbering")
+		s.noteLossLocked(foreignCursor)
 		for sub := range s.each(replaying) {
 			if sub.pos >= c.head {
 				sub.restartLocked()
@@ -206,6 +208,9 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	from, resuming := c.head, c.resuming
 	v := frameFit{loss: "a replayed frame was unreadable or too large"}
 	if h.Seq > 0 {
+		if resuming || h.Seq > from {
+			c.checkMarksLocked(h)
+		}
 		v = c.see(h, at)
 		c.ages.see(h)
 		if from == 0 && at.Sub(s.emptyAt) < s.time.giveUp {
@@ -232,18 +237,28 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 			sub.loseLocked()
 		}
 		if v.use && sub.shard == shard {
-			e := entry{Frame: Frame{h.Seq, bytes.Clone(data), at}, place: c.head}
+			e := entry{Frame: Frame{h.Seq, bytes.Clone(data), at}, place: c.head, mark: c.mark}
 			sub.queue, sub.queueBytes = append(sub.queue, e), sub.queueBytes+e.size()
 			s.markUnreadLocked(sub)
 		}
 		if c.head > from {
-			sub.pos, sub.movedAt, c.fruitlessSince = c.head, at, time.Time{}
+			sub.pos, sub.mark, sub.movedAt, c.fruitlessSince = c.head, c.mark, at, time.Time{}
 		}
 	}
 	if len(c.riders) == 0 {
 		return errAgain
 	}
 	return nil
+}
+
+// checkMarksLocked restarts the subscriptions whose cursor was another frame than the one that now has its seq.
+func (c *catchUp) checkMarksLocked(h *verify.Header) {
+	for sub := range c.src.each(replaying) {
+		if sub.pos == h.Seq && sub.mark != 0 && sub.mark != markOf(h) {
+			c.src.noteLossLocked(foreignCursor)
+			sub.restartLocked()
+		}
+	}
 }
 
 // outrunLocked notes that the riders' cursor has expired. If that keeps happening

@@ -18,6 +18,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -27,8 +28,6 @@ const (
 	streamPath = "/xrpc/com.atproto.sync.subscribeRepos"
 
 	readBufferBytes = 256 << 10
-
-	maxRetryAfter = time.Minute
 
 	noCursor atp.Seq = -1
 	maxSeq   atp.Seq = 1<<53 - 1
@@ -137,6 +136,9 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := s.pause.check(); err != nil {
+		return nil, nil, err
+	}
 	sock := &socket{time: &s.time}
 	ws, resp, err := machine.WebSocket{
 		Dialer: websocket.Dialer{ReadBufferSize: readBufferBytes, HandshakeTimeout: s.time.dead},
@@ -144,8 +146,9 @@ func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *so
 		Wrap: func(conn net.Conn) net.Conn { sock.Conn = conn; return sock },
 	}.Open(ctx, target) //nolint:bodyclose // Open has closed it.
 	if err != nil && resp != nil {
-		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16)
-		err = &refusal{resp.StatusCode, min(time.Duration(seconds)*time.Second, maxRetryAfter)}
+		wait := budget.ParseHeaders(resp.Header, time.Now()).RetryAfter
+		s.pause.extend(wait)
+		err = &refusal{resp.StatusCode, wait}
 	}
 	sock.open = true
 	return ws, sock, err

@@ -21,7 +21,7 @@ func startHeld(t *testing.T, r *relay, adjust func(*timing)) (*Source, []*Subscr
 	awaitHead(t, s, r)
 	var subs []*Subscription
 	for shard := range testShards {
-		subs = append(subs, s.Subscribe(shard, heldCursor))
+		subs = append(subs, s.Subscribe(shard, heldCursor, 0))
 	}
 	r.emit(1000)
 	await(t, s, "the live connection waits", func(Status) bool {
@@ -108,14 +108,14 @@ func TestShardsWithNearbyCursorsShareAReplay(t *testing.T) {
 		c.heardAt, c.resuming = time.Now(), false
 		return c.head, c.tick(c.heardAt) != nil
 	}
-	s.Subscribe(0, 90_000).turn = -1 // It has waited longest.
-	s.Subscribe(1, 88_000)
-	s.Subscribe(2, 89_000)
+	s.Subscribe(0, 90_000, 0).turn = -1 // It has waited longest.
+	s.Subscribe(1, 88_000, 0)
+	s.Subscribe(2, 89_000, 0)
 	from, cut := turn()
 	require.EqualValues(t, 88_000, from)
 	require.False(t, cut, "the others are on its way")
 
-	s.Subscribe(3, 1000)
+	s.Subscribe(3, 1000, 0)
 	from, _ = turn()
 	require.EqualValues(t, 88_000, from, "they are not sent back for one that is far behind")
 	for _, sub := range s.subs[:3] {

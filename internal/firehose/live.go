@@ -139,7 +139,7 @@ func (l *live) skipAheadLocked(reason string) {
 func (l *live) opened(now time.Time) {
 	s := l.src
 	s.mu.Lock()
-	s.status.Connected, s.status.Error = true, ""
+	s.status.Connected, s.status.Resuming, s.status.Error = true, l.resuming, ""
 	s.status.Connects++
 	l.heardAt, l.junk.run = now, 0
 	s.mu.Unlock()
@@ -171,10 +171,11 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 	if !s.ring.placed {
 		s.ring.place(h.Seq - 1)
 		for sub := range s.each(onRing) {
-			sub.pos = h.Seq - 1 // They have been here since the connection opened.
+			sub.pos, sub.mark = h.Seq-1, 0 // They have been here since the connection opened.
 		}
 	}
 	v := l.see(h, at)
+	s.status.Resuming = l.resuming
 	switch {
 	case v.renumbered:
 		return errRenumbered
@@ -182,7 +183,7 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 		l.skipAheadLocked("the relay's window is too long to replay")
 		return errAgain
 	}
-	if s.ring.head = l.head; s.status.Frames%16 == 0 {
+	if s.ring.head, s.ring.mark = l.head, l.mark; s.status.Frames%16 == 0 {
 		l.watch.see(h)
 	}
 	if v.loss != "" {
@@ -193,7 +194,7 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 	case kept == nil:
 		s.ring.skip(shard)
 	default:
-		s.ring.add(shard, entry{Frame: Frame{h.Seq, kept, at}, place: l.head})
+		s.ring.add(shard, entry{Frame: Frame{h.Seq, kept, at}, place: l.head, mark: l.mark})
 		if sub := s.subs[shard]; sub != nil && sub.mode == onRing {
 			s.markUnreadLocked(sub)
 		}

@@ -218,6 +218,7 @@ const ms, never = time.Millisecond, time.Hour
 var testTiming = timing{
 	tick: 2 * ms, gather: ms / 10, progress: 10 * ms, retry: ms, maxRetry: 5 * ms, slice: 10 * ms, report: 5 * ms,
 	settle: never, quiet: never, maxQuiet: never, ping: never, dead: never, giveUp: never, refused: never, junk: never, unserved: never,
+	outage: never,
 }
 
 func startSource(t testing.TB, r *relay, adjust ...func(*Source)) *Source {
@@ -260,7 +261,7 @@ type leader struct {
 }
 
 func lead(t testing.TB, s *Source, shard int, after atp.Seq) *leader {
-	return &leader{t: t, sub: s.Subscribe(shard, after), shard: shard, status: s.Status, through: after}
+	return &leader{t: t, sub: s.Subscribe(shard, after, 0), shard: shard, status: s.Status, through: after}
 }
 
 func (l *leader) local() *Subscription { return l.sub.(*Subscription) }

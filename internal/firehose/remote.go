@@ -22,12 +22,14 @@ type Request struct {
 	Reports bool
 	Shard   int
 	After   atp.Seq
+	Mark    Mark
 }
 
 // report is the reader's heartbeat. Times between nodes are Unix microseconds.
 type report struct {
 	Status Status
 	Now    int64
+	Paused time.Duration // how much longer the relay wants to be left alone
 }
 
 // parcel is a batch on its way to a follower. With Through 0 it only says that the shard is behind.
@@ -35,6 +37,7 @@ type parcel struct {
 	_            struct{} `cbor:",toarray"`
 	Frames       []parcelFrame
 	Through      atp.Seq
+	Mark         Mark
 	Lost, Behind bool
 }
 
@@ -62,7 +65,7 @@ func (r *Router) Serve(ctx context.Context, req Request, w io.Writer) error {
 		return r.sendFrames(ctx, e.src, req, out)
 	}
 	for {
-		if err := out.Encode(report{e.src.Status(), time.Now().UnixMicro()}); err != nil {
+		if err := out.Encode(report{e.src.Status(), time.Now().UnixMicro(), r.pause.left()}); err != nil {
 			return err
 		}
 		if !syncx.Sleep(ctx, r.time.report) {
@@ -72,7 +75,7 @@ func (r *Router) Serve(ctx context.Context, req Request, w io.Writer) error {
 }
 
 func (r *Router) sendFrames(ctx context.Context, src *Source, req Request, out *cbor.Encoder) error {
-	sub := src.Subscribe(req.Shard, req.After)
+	sub := src.Subscribe(req.Shard, req.After, req.Mark)
 	defer sub.Close()
 	src.served.Add(1)
 	defer src.served.Add(-1)
@@ -83,7 +86,7 @@ func (r *Router) sendFrames(ctx context.Context, src *Source, req Request, out *
 		if err != nil && (ctx.Err() != nil || errors.Is(err, ErrClosed)) {
 			return err
 		}
-		p := parcel{Frames: make([]parcelFrame, len(b.Frames)), Through: b.Through, Lost: b.Lost, Behind: sub.Behind()}
+		p := parcel{Frames: make([]parcelFrame, len(b.Frames)), Through: b.Through, Mark: b.Mark, Lost: b.Lost, Behind: sub.Behind()}
 		for i, f := range b.Frames {
 			p.Frames[i] = parcelFrame{Seq: f.Seq, At: f.At.UnixMicro(), Data: f.Data}
 		}
@@ -133,6 +136,10 @@ func (r *Router) takeReports() error {
 func (r *Router) note(rep report) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	// A node that has begun to read for itself takes no further pause, in case only the reader's address is refused.
+	if r.era.src == nil {
+		r.pause.extend(rep.Paused)
+	}
 	// An overloaded reader is dropped again and again, and more connections would not help it.
 	working := rep.Status.Connected || rep.Status.Seq > r.reader.Seq
 	r.reader, r.skew = rep.Status, time.Since(time.UnixMicro(rep.Now))
@@ -192,7 +199,7 @@ func (r *Router) unpack(p *parcel, now time.Time) Batch {
 	r.mu.Lock()
 	readerNow := now.Add(-r.skew)
 	r.mu.Unlock()
-	b := Batch{Frames: make([]Frame, len(p.Frames)), Through: p.Through, Lost: p.Lost}
+	b := Batch{Frames: make([]Frame, len(p.Frames)), Through: p.Through, Mark: p.Mark, Lost: p.Lost}
 	for i, f := range p.Frames {
 		b.Frames[i] = Frame{f.Seq, f.Data, now.Add(min(time.UnixMicro(f.At).Sub(readerNow), 0))}
 	}

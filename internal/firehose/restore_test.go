@@ -58,7 +58,7 @@ func BenchmarkCatchUpOnAQuietStream(b *testing.B) {
 		for shard := range shards {
 			after := atp.Seq(2 + rng.IntN(frames/2))
 			readers.Go(func() {
-				sub, got := s.Subscribe(shard, after), 0
+				sub, got := s.Subscribe(shard, after, 0), 0
 				for through := after; through < frames; {
 					batch, err := sub.Next(ctx)
 					require.NoError(b, err)

@@ -10,6 +10,7 @@ const entryOverhead = 96
 type entry struct {
 	Frame
 	place atp.Seq
+	mark  Mark // of the frame at place
 	// offset is the size of all that its section was given before it.
 	offset int
 }
@@ -51,6 +52,7 @@ type ring struct {
 	// then head and the floors are zero and mean nothing.
 	placed bool
 	head   atp.Seq
+	mark   Mark // of the frame at head
 	// lostBelow is the position that a reader must have reached to be past the
 	// newest suspected loss.
 	lostBelow atp.Seq
@@ -58,7 +60,7 @@ type ring struct {
 
 // place starts an empty ring just after seq.
 func (r *ring) place(seq atp.Seq) {
-	r.placed, r.head = true, seq
+	r.placed, r.head, r.mark = true, seq, 0
 	for i := range r.sections {
 		r.sections[i].floor = seq
 	}

@@ -40,9 +40,10 @@ type RouterConfig struct {
 // follower that hears nothing good of the reader for a few seconds reads the
 // relay itself until it does.
 type Router struct {
-	cfg  RouterConfig
-	time timing
-	wg   sync.WaitGroup
+	cfg   RouterConfig
+	time  timing
+	wg    sync.WaitGroup
+	pause pause
 
 	mu     sync.Mutex
 	ctx    context.Context
@@ -55,6 +56,8 @@ type Router struct {
 	servedAt time.Time
 	// heads are the reader's last two reports of its head, older first.
 	heads [2]atp.Seq
+	// lastFrame is that of the eras before this one.
+	lastFrame time.Time
 }
 
 // era is a time during which frames come the same way.
@@ -113,6 +116,7 @@ func (r *Router) adjust() *era {
 
 func (r *Router) beginEraLocked(direct bool) {
 	if r.era != nil {
+		r.lastFrame = r.lastFrameLocked(r.statusLocked())
 		r.era.cancel()
 	}
 	e := &era{}
@@ -131,7 +135,7 @@ func (r *Router) beginEraLocked(direct bool) {
 		cfg.After = r.heads[0]
 	}
 	e.src = New(cfg)
-	e.src.time = r.time
+	e.src.time, e.src.pause = r.time, &r.pause
 	r.wg.Go(func() { e.src.Run(e.ctx) })
 }
 
@@ -152,6 +156,10 @@ func (r *Router) Release(shard int, seq atp.Seq) {
 func (r *Router) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.statusLocked()
+}
+
+func (r *Router) statusLocked() Status {
 	if r.era.src != nil {
 		return r.era.src.Status()
 	}
@@ -163,12 +171,28 @@ func (r *Router) Status() Status {
 	return st
 }
 
+func (r *Router) lastFrameLocked(st Status) time.Time {
+	if st.LastFrame.After(r.lastFrame) {
+		return st.LastFrame
+	}
+	return r.lastFrame
+}
+
+// interrupted reports whether the stream has lately broken off. A stream that is only quiet returns the frame at the cursor.
+func (r *Router) interrupted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	st := r.statusLocked()
+	return (!st.Connected || st.Resuming) && time.Since(r.lastFrameLocked(st)) < r.time.outage
+}
+
 // Tail is one shard's subscription, carried on across changes of reader. Only
 // Behind may be called concurrently.
 type Tail struct {
 	router  *Router
 	shard   int
 	through atp.Seq
+	mark    Mark
 
 	mu   sync.Mutex
 	from batches // nil between two
@@ -184,8 +208,8 @@ type batches interface {
 
 // Subscribe is like [Source.Subscribe], but with no cursor it covers only the
 // frames sent after its first batch.
-func (r *Router) Subscribe(shard int, after atp.Seq) *Tail {
-	return &Tail{router: r, shard: shard, through: after}
+func (r *Router) Subscribe(shard int, after atp.Seq, mark Mark) *Tail {
+	return &Tail{router: r, shard: shard, through: after, mark: mark}
 }
 
 // Next is [Subscription.Next]. It fails only once ctx ends or the router stops.
@@ -194,7 +218,7 @@ func (t *Tail) Next(ctx context.Context) (Batch, error) {
 	for {
 		b, err := t.next(ctx)
 		if err == nil {
-			t.through = b.Through
+			t.through, t.mark = b.Through, b.Mark
 			return b, nil
 		}
 		t.Close()
@@ -218,17 +242,21 @@ func (t *Tail) attach() {
 	var from batches
 	e, _ := t.router.current()
 	if e.src != nil {
-		from = e.src.Subscribe(t.shard, t.through)
+		from = e.src.Subscribe(t.shard, t.through, t.mark)
 	} else {
-		from = newRemote(e.ctx, t.router, Request{Shard: t.shard, After: t.through})
+		from = newRemote(e.ctx, t.router, Request{Shard: t.shard, After: t.through, Mark: t.mark})
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.from, t.era = from, e
 }
 
-// Behind is [Subscription.Behind]. It is also true while the shard has no way to the relay's frames.
+// Behind is [Subscription.Behind]. It is also true while the shard has no way to the relay's
+// frames, and for the first minute of an outage, after which the relay is likely to replay what it holds.
 func (t *Tail) Behind() bool {
+	if t.router.interrupted() {
+		return true
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.from == nil || t.from.Behind()

@@ -81,7 +81,7 @@ func (f *fleet) open(ctx context.Context, req Request) (io.ReadCloser, error) {
 }
 
 func (f *fleet) lead(node, shard int, after atp.Seq) *leader {
-	tail := f.nodes[node].Subscribe(shard, after)
+	tail := f.nodes[node].Subscribe(shard, after, 0)
 	f.t.Cleanup(tail.Close)
 	return &leader{t: f.t, sub: tail, shard: shard, status: f.nodes[node].Status, through: after}
 }

@@ -80,6 +80,7 @@ type timing struct {
 	junk     time.Duration // between losses reported for unreadable frames
 	report   time.Duration // between the reader's heartbeats
 	unserved time.Duration // without a working reader, before a follower reads the relay itself
+	outage   time.Duration // of a stream, for which its frames are taken to be on their way
 }
 
 var defaultTiming = timing{
@@ -88,7 +89,7 @@ var defaultTiming = timing{
 	ping: 5 * time.Second, dead: 15 * time.Second,
 	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,
 	slice: 500 * time.Millisecond, giveUp: 30 * time.Second, refused: time.Second, junk: time.Minute,
-	report: 250 * time.Millisecond, unserved: 3 * time.Second,
+	report: 250 * time.Millisecond, unserved: 3 * time.Second, outage: time.Minute,
 }
 
 // Status is a source's state, for operators.
@@ -111,6 +112,8 @@ type Status struct {
 	Error     string `json:"error,omitempty"` // why it is not connected
 	// Fruitless counts the connections in a row that the relay has ended before any frame. One that lasts ends the row.
 	Fruitless int `json:"fruitless,omitempty"`
+	// Resuming says that the connection has yet to show that it goes on from the cursor.
+	Resuming bool `json:"-" cbor:"resuming,omitempty"`
 	// Slow says that the live connection is falling behind, though it waits for no shard.
 	Slow bool `json:"slow,omitempty"`
 	// Routed says that another node reads the relay for this one; the rest describes that node's connection.
@@ -124,8 +127,9 @@ func (s Status) Works() bool { return s.Connected && s.Fruitless < 2 }
 
 // Source is one stream.
 type Source struct {
-	cfg  Config
-	time timing
+	cfg   Config
+	time  timing
+	pause *pause
 	// dialed is closed once the first connection has succeeded or failed.
 	dialed   chan struct{}
 	dialOnce sync.Once
@@ -164,6 +168,7 @@ func New(cfg Config) *Source {
 	s := &Source{
 		cfg:     cfg,
 		time:    defaultTiming,
+		pause:   new(pause),
 		dialed:  make(chan struct{}),
 		keep:    make([]atomic.Bool, cfg.Shards),
 		wanted:  syncx.NewSignal(),

@@ -147,7 +147,7 @@ func TestNextEndsWithItsContext(t *testing.T) {
 	s := startSource(t, r)
 	ctx, cancel := context.WithCancel(t.Context())
 	go cancel()
-	_, err := s.Subscribe(0, 5).Next(ctx)
+	_, err := s.Subscribe(0, 5, 0).Next(ctx)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Contains(t, s.Status().Error, "503")
 }
@@ -182,7 +182,7 @@ func TestEveryFrameComesOnceInOrder(t *testing.T) {
 				case 1:
 					l.sub.Close()
 					*l = saved[shard]
-					l.sub = nodes[rng.IntN(2)].Subscribe(shard, l.through)
+					l.sub = nodes[rng.IntN(2)].Subscribe(shard, l.through, 0)
 				case 2:
 					saved[shard] = *l
 					nodes[0].Release(shard, l.through)

@@ -39,6 +39,8 @@ type Batch struct {
 	// Through says that every frame of the shard up to it has been handed out.
 	// It is never 0, and it falls only in a batch that is Lost.
 	Through atp.Seq
+	// Mark is that of the frame at Through.
+	Mark Mark
 	// Lost says that frames may be missing before these.
 	Lost bool
 }
@@ -66,7 +68,8 @@ type Subscription struct {
 	mode mode
 	// pos: every frame of the shard up to here has been handed out or is in queue.
 	pos  atp.Seq
-	next int // on the ring, the index of the first entry not looked at
+	mark Mark // of the frame at pos
+	next int  // on the ring, the index of the first entry not looked at
 	// queue holds replayed frames. They go out before any from the ring.
 	queue      []entry
 	queueBytes int
@@ -86,14 +89,14 @@ type Subscription struct {
 }
 
 // Subscribe reads a shard's frames after a cursor, and closes the shard's
-// earlier subscription.
+// earlier subscription. mark is the one that came with the cursor.
 //
 // With no cursor (0) it covers every frame sent after it returns, for which it
 // may wait up to 2 s on the first connection. Its first batch then comes at
 // once, with a cursor that covers the same, even if the stream is quiet or
 // down. So subscribe before the shard's first fetch, and save that cursor no
 // later than the fetch's result.
-func (s *Source) Subscribe(shard int, after atp.Seq) *Subscription {
+func (s *Source) Subscribe(shard int, after atp.Seq, mark Mark) *Subscription {
 	if after == 0 {
 		select {
 		case <-s.dialed:
@@ -103,7 +106,7 @@ func (s *Source) Subscribe(shard int, after atp.Seq) *Subscription {
 	now := time.Now()
 	sub := &Subscription{src: s, shard: shard, wake: syncx.NewSignal(), through: after, reportedAt: now, movedAt: now}
 	if after > origin {
-		sub.pos = after
+		sub.pos, sub.mark = after, mark
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -196,7 +199,7 @@ func (sub *Subscription) takeLocked() (Batch, bool) {
 	case sub.mode == onRing:
 		b = sub.takeFromRingLocked()
 	default:
-		b.Through = sub.pos
+		b.Through, b.Mark = sub.pos, sub.mark
 	}
 	b.Through = max(b.Through, origin)
 	now := time.Now()
@@ -212,11 +215,11 @@ func (sub *Subscription) takeLocked() (Batch, bool) {
 func (sub *Subscription) takeQueuedLocked() Batch {
 	frames, bytes := firstFrames(sub.queue)
 	n := len(frames)
-	b := Batch{Frames: frames, Through: sub.queue[n-1].place}
+	b := Batch{Frames: frames, Through: sub.queue[n-1].place, Mark: sub.queue[n-1].mark}
 	clear(sub.queue[:n])
 	sub.queue, sub.queueBytes = sub.queue[n:], sub.queueBytes-bytes
 	if len(sub.queue) == 0 {
-		b.Through = sub.pos
+		b.Through, b.Mark = sub.pos, sub.mark
 	}
 	sub.src.wanted.Raise()
 	return b
@@ -231,11 +234,11 @@ func (sub *Subscription) takeFromRingLocked() Batch {
 	frames, _ := firstFrames(rest)
 	sub.next = l.end() - len(rest) + len(frames)
 	if len(frames) < len(rest) {
-		sub.pos = rest[len(frames)-1].place
-	} else {
-		sub.pos = max(sub.pos, sub.src.ring.head)
+		sub.pos, sub.mark = rest[len(frames)-1].place, rest[len(frames)-1].mark
+	} else if r := &sub.src.ring; r.head > sub.pos {
+		sub.pos, sub.mark = r.head, r.mark
 	}
-	return Batch{Frames: frames, Through: sub.pos}
+	return Batch{Frames: frames, Through: sub.pos, Mark: sub.mark}
 }
 
 // firstFrames copies out as many frames as one batch may hold.
@@ -291,7 +294,7 @@ func (sub *Subscription) joinLocked() {
 
 // joinAtFloorLocked moves to the oldest frame in the ring.
 func (sub *Subscription) joinAtFloorLocked() {
-	sub.pos, sub.queue, sub.queueBytes = sub.section().floor, nil, 0
+	sub.pos, sub.mark, sub.queue, sub.queueBytes = sub.section().floor, 0, nil, 0
 	sub.joinLocked()
 }
 
@@ -302,7 +305,7 @@ func (sub *Subscription) replayLocked() {
 
 // restartLocked gives up a position in a numbering that has ended, and replays the new one.
 func (sub *Subscription) restartLocked() {
-	sub.pos, sub.queue, sub.queueBytes = 0, nil, 0
+	sub.pos, sub.mark, sub.queue, sub.queueBytes = 0, 0, nil, 0
 	sub.replayLocked()
 	sub.loseLocked()
 }

@@ -42,7 +42,7 @@ type frameFit struct {
 //	lower, or another frame the numbering has changed
 type tracker struct {
 	head atp.Seq // the highest seq accepted
-	mark uint64  // identifies the frame at head; 0 if unknown
+	mark Mark    // of the frame at head
 	// resuming holds from a request with a cursor until the echo, or what came in its place.
 	resuming bool
 	echoed   bool // on this connection
@@ -62,8 +62,11 @@ func (t *tracker) resume() atp.Seq {
 	return max(t.head-1, 0)
 }
 
+// Mark tells a frame from one with the same seq in another numbering. It is 0 if unknown. It is stored beside cursors.
+type Mark uint64
+
 // markOf survives a relay's re-encoding a frame for replay.
-func markOf(h *verify.Header) uint64 { return xxhash.Sum64(h.DID)<<8 | uint64(h.Kind)<<1 | 1 }
+func markOf(h *verify.Header) Mark { return Mark(xxhash.Sum64(h.DID)<<8 | uint64(h.Kind)<<1 | 1) }
 
 func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
 	v := frameFit{use: true}

@@ -104,7 +104,7 @@ type Resolver interface {
 type Source struct {
 	// Origin is its host name, under which cursors are stored.
 	Origin    string
-	Subscribe func(shard int, after atp.Seq) Tail
+	Subscribe func(shard int, after atp.Seq, mark firehose.Mark) Tail
 }
 
 // Tail is one shard's events from a source. See firehose.Tail.

@@ -41,6 +41,7 @@ type stream struct {
 // frameBatch is frames that the cursor passes together.
 type frameBatch struct {
 	through atp.Seq
+	mark    firehose.Mark
 	arrived time.Time
 	left    int
 }
@@ -49,15 +50,16 @@ type frameBatch struct {
 func (s *stream) pump(placed func()) error {
 	l := s.l
 	var cursor atp.Seq
+	var mark uint64
 	var others int
 	var owed bool
 	l.log.Locked(func(h *store.Header) {
-		cursor, others, owed = h.Cursors[s.source.Origin], len(h.Cursors), h.SweepOwed != 0
+		cursor, mark, others, owed = h.Cursors[s.source.Origin], h.Marks[s.source.Origin], len(h.Cursors), h.SweepOwed != 0
 	})
 	if owed {
 		l.suspectLoss()
 	}
-	sub := s.source.Subscribe(int(l.shard), cursor)
+	sub := s.source.Subscribe(int(l.shard), cursor, firehose.Mark(mark))
 	defer sub.Close()
 	s.sub.Store(&sub)
 	// A source that is new to a shard with a past cannot vouch for the time before.
@@ -127,7 +129,7 @@ func (s *stream) pump(placed func()) error {
 }
 
 func (s *stream) begin(batch firehose.Batch) *frameBatch {
-	b := &frameBatch{through: batch.Through, left: len(batch.Frames) + 1}
+	b := &frameBatch{through: batch.Through, mark: batch.Mark, left: len(batch.Frames) + 1}
 	if len(batch.Frames) > 0 {
 		b.arrived = batch.Frames[0].At
 	}
@@ -143,12 +145,12 @@ func (s *stream) finish(b *frameBatch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b.left--
-	var through atp.Seq
+	var last *frameBatch
 	for len(s.batches) > 0 && s.batches[0].left == 0 {
-		through, s.batches = s.batches[0].through, s.batches[1:]
+		last, s.batches = s.batches[0], s.batches[1:]
 	}
-	if through != 0 {
-		s.l.log.MoveCursor(s.source.Origin, through)
+	if last != nil {
+		s.l.log.MoveCursor(s.source.Origin, last.through, uint64(last.mark))
 	}
 }
 

@@ -24,6 +24,8 @@ type Header struct {
 	// Cursors has, for each source, the point up to which every event of this
 	// shard is applied, rejected or in an inbox.
 	Cursors map[string]atp.Seq `cbor:"6,keyasint,omitempty"`
+	// Marks tells, for each cursor, the event there from one in another numbering.
+	Marks map[string]uint64 `cbor:"97,keyasint,omitempty"`
 	// LogFloor is above every position of a log that was dropped.
 	LogFloor      uint64   `cbor:"7,keyasint,omitempty"`
 	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`

@@ -18,10 +18,10 @@ budget named after the address and the certificate that its last request met (`h
 
 **What the mirror cannot know.** One count behind several *addresses* looks exactly like several servers, on each of which another program spends
 the allowance of the mirror's own address. Joining those would put the whole network on one budget as soon as the operator runs a second program.
-So each such name only follows the count in its own replies, and can be refused when it meets a window that the others have spent. And no name is known to have company
+So each such name follows the count in its own replies, and pauses ever longer, up to a minute, when it meets a window that the others have spent. FIFTY And no name is known to have company
 before its first reply: fifty new names send fifty first requests. A server that states no limit has no count to show company by; each name then learns its own pace from refusals.
 
 **Cost.** A request under such a name waits for two more exchanges with owners, about 20 ms. If another program shares the mirror's address, hosts on
 one platform that it also reads share one allowance.
 
-**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/company_test.go` for the evidence.
+**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/company_test.go`, where `TestFiftyAddressesOfOneServerShareItsLimit` is expected to fail.

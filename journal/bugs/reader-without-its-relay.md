@@ -11,6 +11,6 @@ whenever the relay is down, with a new connection and no backoff at each turn.
 
 **Cost.** While a relay is down, each node dials it once more every 30 s.
 
-**What is left.** Below four nodes each reads for itself, so one that alone is cut off from the relay still depends on sweeps.
+Smaller clusters had [the same fault](small-cluster-without-its-relay.md).
 
 **Test.** `engine.TestAReaderThatLosesTheRelayHandsOver`.

@@ -1,9 +1,17 @@
 package budget
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
-// Company is taken to have left once replies have shown none for this long.
-const companyTime = 10 * time.Minute
+const (
+	// Company is taken to have left once replies have shown none for this long.
+	companyTime = 10 * time.Minute
+	// The pause of a name that is crowded out grows to this, and halves after so many successes.
+	maxCrowdedPause = time.Minute
+	roomySuccesses  = 200
+)
 
 // company is the proof that a host's count holds requests which this budget did not allow.
 // Only the host's own replies can give it.
@@ -15,6 +23,10 @@ type company struct {
 	first [NumRoutes]tick // of the latest window
 
 	seen Time // the latest proof, or zero
+
+	pause    time.Duration // after the latest refusal
+	pausedAt Time
+	served   int // since the pause last changed
 }
 
 // tick is a reading of a host's count. Of the permits taken, at least settled were in it or will never be.
@@ -55,5 +67,22 @@ func (c *company) observe(route Route, t tick) {
 		c.seen = t.at
 	case t.at-c.seen > companyTime:
 		c.seen = 0
+	}
+}
+
+// giveWay takes in a reply. Those whom no common budget joins all meet each new window, and most are refused.
+// So each stays away for longer and longer, and for a time of its own, until there is room for those that come.
+func (c *company) giveWay(now Time, b *bucket, r Report, granted Time) {
+	switch {
+	case c.seen == 0:
+		c.pause = 0
+	case r.Outcome == Succeeded:
+		if c.served++; c.served >= roomySuccesses {
+			c.pause, c.served = c.pause/2, 0
+		}
+	case r.Outcome == Refused && r.Limit > 0 && r.Remaining == 0 && granted > c.pausedAt:
+		c.pause, c.pausedAt, c.served = min(max(4*c.pause, time.Second), maxCrowdedPause), now, 0
+		spread := rand.New(rand.NewPCG(uint64(r.Ticket), 0)).Int64N(int64(c.pause / 2))
+		b.paused = max(b.paused, now+c.pause-time.Duration(spread))
 	}
 }

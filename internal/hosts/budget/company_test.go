@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestAHostsOwnRequestsAreNoCompany(t *testing.T) {
@@ -49,4 +51,41 @@ func TestCompanyIsSeenAndForgotten(t *testing.T) {
 	w.stalled, w.jobs[Repo] = false, 1
 	w.run(100 * ms)
 	assert.True(t, w.host.HasCompany(), "a name that is asked about once in a window")
+}
+
+// crowd runs fifty names with one count and no common budget for a minute.
+func crowd(names []*world) (ok, refused int) {
+	for range 600 {
+		until := names[0].now.Truncate(100*ms) + 100*ms
+		for _, w := range names {
+			w.run(until - w.now)
+			ok, refused = ok+w.ok, refused+w.refused
+		}
+	}
+	return ok, refused
+}
+
+func fiftyNames() (names []*world) {
+	l := &limiter{limit: 10, window: time.Second, aligned: true}
+	for seed := range uint64(50) {
+		w := newWorld(seed, 5*ms, map[Route]*limiter{Repo: l})
+		w.host = New(Ticket(seed<<32), false)
+		names = append(names, w)
+	}
+	return names
+}
+
+func TestNamesThatAreCrowdedOutGiveWay(t *testing.T) {
+	names := fiftyNames()
+	crowd(names)
+	ok, refused := crowd(names)
+	assert.Less(t, refused, 100)
+	assert.Greater(t, ok, 300, "the count allows 600")
+}
+
+func TestFiftyAddressesOfOneServerShareItsLimit(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		_, refused := crowd(fiftyNames())
+		assert.LessOrEqual(t, refused, 5)
+	})
 }

@@ -310,6 +310,7 @@ func (h *Host) Observe(now Time, r Report) {
 		}
 	default:
 		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
+		h.company.giveWay(now, b, r, granted)
 		if ended := b.answered(now, r, granted, rt.lateness(now, r)); ended != nil {
 			h.reopened(now, b, ended, r, granted)
 		} else if r.Outcome == Refused {

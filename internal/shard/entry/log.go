@@ -218,11 +218,14 @@ func (l *Log) Note(fn func(*store.Header)) {
 }
 
 // MoveCursor notes the shard's place in a stream.
-func (l *Log) MoveCursor(source string, to atp.Seq) {
+func (l *Log) MoveCursor(source string, to atp.Seq, mark uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.header.Cursors[source] != to {
-		l.header.Cursors[source], l.dirty = to, true
+	if h := &l.header; h.Cursors[source] != to || h.Marks[source] != mark {
+		if h.Marks == nil {
+			h.Marks = map[string]uint64{}
+		}
+		h.Cursors[source], h.Marks[source], l.dirty = to, mark, true
 	}
 }
 
