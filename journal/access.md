@@ -34,4 +34,4 @@ Peak resident size of the real program, with a budget of 1 GiB, in two runs each
 
 What is left above the 128 MB that are charged I take for garbage from the closed ones, since the collector lets 192 MB build up.
 
-**Left open.** Nothing limits a stranger's rate of requests, or tells one stranger from another. They share the cores with the operator's reads.
+**Left open.** Nothing tells one stranger from another. Together they [take turns](bugs/strangers-crowd-the-cores.md).

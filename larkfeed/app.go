@@ -89,7 +89,7 @@ func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta i
 		w.key = postKey(w.key[:0], tag, uri)
 		w.batch.Add(w.key, delta)
 		if w.isNews(delta) {
-			w.batch.Append(w.key)
+			w.announce(tag, uri)
 		}
 		w.list(rkey, delta)
 	}
@@ -124,8 +124,13 @@ func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 		w.list(rkey, delta)
 	}
 	if w.isNews(delta) {
-		w.key = postKey(w.key[:0], postTag, postURI(w.change.DID, rkey))
-		w.batch.Append(w.key)
+		w.announce(postTag, postURI(w.change.DID, rkey))
+	}
+}
+
+func (w *writer) announce(tag byte, uri string) {
+	if w.entry = postItem(w.entry[:0], tag, uri); len(w.entry) > 0 {
+		w.batch.Append(w.entry)
 	}
 }
 

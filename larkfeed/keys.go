@@ -55,10 +55,27 @@ func postKey(dst []byte, tag byte, uri string) []byte {
 	return hashedKey(dst, tag, uri)
 }
 
-// unpackPost returns the URI in a post's key, unless it was hashed.
+// maxItemBytes bounds what a stranger's like can take of the log.
+const maxItemBytes = 300
+
+// postItem is a post's key, or where that is hashed, the tag and the URI. It is empty for what is no post.
+func postItem(dst []byte, tag byte, uri string) []byte {
+	if key := postKey(dst, tag, uri); key[len(dst)] == tag {
+		return key
+	} else if _, _, ok := splitPostURI(uri); !ok || len(uri) >= maxItemBytes {
+		return dst
+	}
+	return append(append(dst, tag), uri...)
+}
+
+// unpackPost returns the URI in a post's key or item, unless it was hashed.
 func unpackPost(key []byte) (uri string, ok bool) {
 	if len(key) != 1+plcBytes+tidBytes {
-		return "", false
+		_, _, ok = splitPostURI(string(key[1:]))
+		if !ok {
+			return "", false
+		}
+		return string(key[1:]), true
 	}
 	tid := atmirror.Rev(binary.BigEndian.Uint64(key[1+plcBytes:]))
 	return postURI(plcPrefix+plcEncoding.EncodeToString(key[1:1+plcBytes]), tid.String()), true

@@ -1,7 +1,6 @@
 package larkfeed
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -25,6 +24,11 @@ type hashtag struct {
 	Posts int    `json:"posts"`
 }
 
+type datedPost struct {
+	tid uint64
+	uri string
+}
+
 type frontPage struct {
 	Top      []*post   `json:"top"`
 	Latest   []*post   `json:"latest"`
@@ -41,11 +45,12 @@ func (s service) top(r *http.Request) (any, error) {
 		return nil, err
 	}
 	reactions := map[string]int{}
-	var fresh [][]byte
+	var fresh []datedPost
 	for _, item := range items {
-		if item[0] == postTag {
-			fresh = append(fresh, item)
-		} else if uri, ok := unpackPost(item); ok {
+		if uri, ok := unpackPost(item); ok && item[0] == postTag {
+			_, rkey, _ := splitPostURI(uri)
+			fresh = append(fresh, datedPost{parseTID(rkey), uri})
+		} else if ok {
 			reactions[uri]++
 		}
 	}
@@ -59,13 +64,10 @@ func (s service) top(r *http.Request) (any, error) {
 		return nil, err
 	}
 
-	slices.SortFunc(fresh, func(a, b []byte) int {
-		return cmp.Or(bytes.Compare(b[1+plcBytes:], a[1+plcBytes:]), bytes.Compare(a, b))
-	})
+	slices.SortFunc(fresh, func(a, b datedPost) int { return cmp.Or(cmp.Compare(b.tid, a.tid), cmp.Compare(a.uri, b.uri)) })
 	var uris []string
-	for _, item := range first(slices.CompactFunc(fresh, bytes.Equal), tagSample) {
-		uri, _ := unpackPost(item)
-		uris = append(uris, uri)
+	for _, p := range first(slices.Compact(fresh), tagSample) {
+		uris = append(uris, p.uri)
 	}
 	uses, size := map[string]int{}, 0
 	err = s.each(r.Context(), uris, func(_ int, p *post) bool {

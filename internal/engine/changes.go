@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -48,6 +50,7 @@ type changeCalls struct {
 	tailChanges *rpc.Method[tailRequest, changelog.Tail]
 	putMarks    *rpc.Method[marksRequest, uint64]
 	tickLog     *rpc.Method[none, uint64]
+	newsTurns   *semaphore.Weighted
 }
 
 type tailRequest struct {
@@ -62,6 +65,7 @@ type marksRequest struct {
 
 func (n *Node) registerChangeCalls() changeCalls {
 	return changeCalls{
+		newsTurns:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 		readChanges: rpc.Register(n.cluster.Calls(), "changes.read", rpc.AnyReplica, n.readChanges),
 		tailChanges: rpc.Register(n.cluster.Calls(), "changes.tail", rpc.AnyReplica, n.tailChanges),
 		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, r marksRequest) (uint64, error) {
@@ -85,8 +89,10 @@ func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request
 var errReplicaBehind = errors.New("this replica has yet to reach the position")
 
 // readChanges needs no barrier unless the replica is behind the reader: what it has applied is committed.
-// But a reader without a consumer must meet every hiding that has been answered.
 func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (page changelog.Page, err error) {
+	if req.Consumer.ID == 0 {
+		return n.readNews(ctx, s, req)
+	}
 	release, err := n.env.Pacer.Page(ctx)
 	if err != nil {
 		return page, err
@@ -96,7 +102,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		h, err := v.Header()
 		if err != nil {
 			return err
-		} else if !current && (req.Consumer.ID == 0 || h.Changes.Head < max(req.Seen, req.From.Log)) {
+		} else if !current && h.Changes.Head < max(req.Seen, req.From.Log) {
 			return errReplicaBehind
 		}
 		page, err = changelog.Read(v, h.Changes, req)
@@ -107,6 +113,28 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		current = true
 		err = n.views.Current(ctx, s, read)
 	}
+	return page, err
+}
+
+// readNews is for a reader without a consumer, who may be anyone. It must meet every hiding that has been answered.
+// Only a few pages are made at once, which bounds the cores that they take, and the memory for undoing later changes.
+func (n *Node) readNews(ctx context.Context, s int, req changelog.Request) (page changelog.Page, err error) {
+	err = n.views.Current(ctx, s, func(v store.View) error {
+		if err := n.calls.newsTurns.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer n.calls.newsTurns.Release(1)
+		release, err := n.env.Pacer.Page(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+		h, err := v.Header()
+		if err == nil {
+			page, err = changelog.Read(v, h.Changes, req)
+		}
+		return err
+	})
 	return page, err
 }
 

@@ -34,7 +34,7 @@ var neverRefused = []string{"/healthz", "/readyz", "/metrics", "/v1/status", "/v
 // A handler that takes the connection over sets its own.
 func budgeted(open func() *memory.Claim, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: open()}
+		c := &client{ResponseWriter: w, control: http.NewResponseController(w), claim: open(), endTurn: func() {}}
 		c.spared = r.URL.Path == backupPath || r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, export.Path)
 		defer c.claim.Close()
 		defer c.extendWrite() // for what is still buffered when the handler returns
@@ -64,6 +64,8 @@ type client struct {
 	spared bool
 	// ownDeadline is set once the handler has set a write deadline, or taken the connection.
 	ownDeadline bool
+	// endTurn is called before it waits for the client, who must not decide how long others wait.
+	endTurn func()
 }
 
 func (c *client) extendRead() { _ = c.control.SetReadDeadline(time.Now().Add(clientPatience)) }
@@ -76,7 +78,7 @@ func (c *client) extendWrite() {
 
 // await runs one read or write, which the pool may end if it stalls while others lack memory.
 func (c *client) await(setDeadline func(time.Time) error, transfer func()) {
-	if !c.spared {
+	if c.endTurn(); !c.spared {
 		done := c.claim.Sending(func() { _ = setDeadline(time.Now()) })
 		defer done()
 	}
@@ -110,6 +112,7 @@ func (c *client) SetWriteDeadline(deadline time.Time) error {
 
 func (c *client) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	c.ownDeadline = true
+	c.endTurn()
 	return c.control.Hijack()
 }
 

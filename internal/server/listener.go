@@ -113,7 +113,7 @@ func (l *Listener) route(needs func(Access, *http.Request) level, routes http.Ha
 	l.guard.Store(&guard{
 		access: l.access, needs: needs,
 		known:     l.conns.bounded(knownQuarters, budgeted(memory.Clients.Open, serve)),
-		strangers: l.conns.bounded(strangerQuarters, budgeted(memory.Clients.OpenForStranger, serve)),
+		strangers: l.conns.bounded(strangerQuarters, budgeted(memory.Clients.OpenForStranger, inTurns(strangersTurns(), serve))),
 	})
 }
 

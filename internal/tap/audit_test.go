@@ -123,3 +123,13 @@ func TestNoIDNamesAnotherEventAfterAnErasure(t *testing.T) {
 	erase(t, m, readEach(connect(t, m), repos))
 	readEach(connect(t, m), repos-1)
 }
+
+func TestANewChannelMustWantSomethingThatTheMirrorKeepsNow(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, sim.Config{Seed: 7, Repos: sim.ReposConfig{Count: 1}}, atmirror.Config{Shards: 1, TapCollections: []string{"app.bsky.feed.like"}})
+	order(t, m, http.MethodPost, "/v1/collections", `{"collections":["app.bsky.feed.post"]}`)
+	_, resp, err := websocket.DefaultDialer.Dial("ws://"+m.Addr()+"/channel", nil)
+	require.ErrorIs(t, err, websocket.ErrBadHandshake)
+	require.NoError(t, resp.Body.Close())
+	require.Equal(t, http.StatusBadRequest, resp.StatusCode)
+}

@@ -66,6 +66,11 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer))
 		return
 	} else if err != nil {
+		if empty := s.checkKept(ctx); empty != nil && errors.Is(err, changelog.ErrUnknownConsumer) {
+			s.cfg.Logger.Error("/channel cannot begin", "err", empty)
+			httpjson.WriteError(w, httpjson.BadRequest("--tap-collections: %v", empty))
+			return
+		}
 		panic(http.ErrAbortHandler)
 	}
 	conn, err := upgrader.Upgrade(w, r, nil)

@@ -56,7 +56,8 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
 	s.beginAudit(h)
-	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true, NoDeletes: true})
+	// A channel that exists goes on, since it is owed the deletes of what is no longer kept.
+	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true, NoDeletes: true, Existing: s.checkKept(ctx) != nil})
 	if err == nil {
 		if err = s.checkConsumer(h.ctx, h); err != nil {
 			sub.Close()
@@ -80,6 +81,14 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	})
 	s.hub.Store(h)
 	return h, nil
+}
+
+// checkKept refuses a filter that asks for what the mirror does not keep now.
+func (s *Service) checkKept(ctx context.Context) error {
+	if len(s.cfg.Collections) == 0 {
+		return nil
+	}
+	return s.node.Collections(ctx).CheckOverlap(s.cfg.Collections)
 }
 
 // fill reads one shard until it fails or the hub stops.

@@ -14,4 +14,4 @@ Sending just the records that were left out would need entries that may have bee
 
 **Cost.** A state lookup for each replayed entry and a barrier for each page. A replay of a shard without a leader waits. Clients with a cursor get creates again for accounts that return.
 
-**Tests.** `TestAHiddenAccountsRecordsWaitForItsReturn`, `TestALargeAccountIsDeniedAndMadeUpForInPages`, `TestAStalledReaderGetsNothingFromMemoryThatHasGoneOutOfReach`.
+**Tests.** `TestAHiddenAccountsRecordsWaitForItsReturn`, `TestALargeAccountIsDeniedAndMadeUpForInPages`, `TestAStalledReaderGetsNothingFromMemoryThatHasGoneOutOfReach`. `TestNoOutletGivesAPersonsRecordsAfterAnOrder` searches every outlet after each kind of order.
