@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"hash/crc32"
+	"log/slog"
 	"maps"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -139,4 +141,23 @@ func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
 			behind = behind || sums[did] != repo.Digest
 		}
 	}
+}
+
+// The sink starts again at that refusal, and stops at InvalidCursor.
+func TestACursorOfFormat1IsToldOfARestore(t *testing.T) {
+	t.Parallel()
+	const from, name = "testdata/consumers-1", "following"
+	old := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
+	backup, err := http.Get("http://" + old.Addr() + "/v1/backup")
+	require.NoError(t, err)
+	defer backup.Body.Close()
+	cfg := atmirror.Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, atmirror.Restore(t.Context(), cfg, backup.Body))
+	conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), startOffline(t.Context(), t, cfg).Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
+	require.NoError(t, err)
+	defer conn.Close()
+	for err == nil {
+		_, err = conn.Next()
+	}
+	require.ErrorContains(t, err, "Restored: ")
 }

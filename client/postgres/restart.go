@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/client"
 )
 
-var errStartedAgain = passing{errors.New("the mirror was restored from a backup, and cannot say what this database holds, so it is loaded from nothing")}
+var errStartedAgain = passing{errors.New("the mirror was restored or has lost writes, and cannot say what this database holds, so it is loaded from nothing")}
 
 // startAgain answers a restored mirror's refusal of the sessions, which have ended. It empties the database if
 // it may, and stores cursors that say so. It has its own connection, since ending a session can break that one's.

@@ -81,7 +81,9 @@ type Format1Consumer struct {
 // and notes where the log stands if the shard has just been restored.
 func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
-	if log.Head == 0 {
+	if log.Head != 0 && log.Rewound == cs.era.Rewound {
+		noteGap(u)
+	} else if log.Head == 0 {
 		log.Loads, log.Format1Loads = u.Header.LastRepo, u.Header.LastRepo
 		log.Began, log.AllNumbered = Tick(log, u.Now), u.Header.LastRepo == 0
 	}

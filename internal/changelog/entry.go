@@ -49,6 +49,8 @@ type Entry struct {
 
 	// The consumer is granted the loads up to upTo. loads was the last load at the time.
 	consumer, upTo, loads uint32
+	// found is the head before a notice for everyone.
+	found uint64
 }
 
 // append encodes all but the head and the ops.
@@ -65,7 +67,10 @@ func (e *Entry) append(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, e.newSince)
 	}
 	if e.form == formNotice {
-		return appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads))
+		if dst = appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads)); e.consumer == everyone {
+			dst = appendUvarints(dst, e.found)
+		}
+		return dst
 	}
 	b := e.before
 	dst = appendUvarints(dst, uint64(b.Load), e.ago(b.Last), e.ago(b.Hidden), e.run, uint64(b.Had))
@@ -99,6 +104,9 @@ func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	}
 	if e.form == formNotice {
 		e.consumer, e.upTo, e.loads = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
+		if e.consumer == everyone {
+			e.found = d.uvarint()
+		}
 		return e, d.err
 	}
 	e.before.Load, e.before.Last, e.before.Hidden = uint32(d.uvarint()), e.ago(d.uvarint()), e.ago(d.uvarint())

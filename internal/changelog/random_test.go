@@ -146,6 +146,9 @@ func (m *mirror) run(steps int, each func()) {
 		} else if len(m.consumers) > 0 {
 			m.consumers[m.rng.IntN(len(m.consumers))].step()
 		}
+		if m.chance(100) {
+			m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
+		}
 		if each != nil {
 			each()
 		}
@@ -169,6 +172,9 @@ func (m *mirror) settle() {
 		c.readToEnd()
 		for _, did := range m.dids {
 			s, h := m.State(did), c.held.repos[did]
+			if _, told := c.held.repos[did]; told && s.Loaded() && !s.Active() {
+				require.True(m.t, h.hidden, "%s has the hidden %s as active", c.name, did)
+			}
 			switch {
 			case len(c.DIDs) > 0 && !slices.Contains(c.DIDs, did):
 				require.Zero(m.t, h, "%s was sent %s", c.name, did)

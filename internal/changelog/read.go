@@ -156,7 +156,7 @@ func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
 // Concerns reports whether a consumer with this filter may have more to do than pass over some entries.
 func (f *Filter) Concerns(consumer uint32, entries []Entry) bool {
 	for i := range entries {
-		if e := &entries[i]; e.form == formNotice && e.consumer == consumer ||
+		if e := &entries[i]; e.form == formNotice && (e.consumer == consumer || e.consumer == everyone) ||
 			e.form != formNotice && f.wantsRepo(e.part.DID) && (!e.plain() || e.only == "" || !f.needsOp(&e.part) || f.Collections.Match(e.only)) {
 			return true
 		}
@@ -201,6 +201,8 @@ func (r *reader) begin() (err error) {
 func (r *reader) take(e *Entry) (err error) {
 	wanted := e.form != formNotice && r.Filter.wantsRepo(e.part.DID)
 	switch {
+	case r.inGap(e):
+		return ErrRewound
 	case e.form == formNotice && e.consumer == r.Consumer.ID:
 		return r.takeGrant(e)
 	case !wanted:
@@ -246,6 +248,8 @@ func (r *reader) takeChange(e *Entry) error {
 		// An earlier reading may have sent the repo.
 	case mark.MaybeSent && !r.Replace && e.changesRecords() && r.Filter.Detail != Heads:
 		return fmt.Errorf("%w: %s may have been sent before, and has been damaged or deleted since", ErrLapsed, e.part.DID)
+	case mark.MaybeSent && !e.part.Active && !r.Replace && e.form != formRepaired:
+		// It must stop showing what it may have.
 	case withheld && !e.part.Active && !r.Replace:
 		return nil
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
@@ -254,6 +258,8 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, r.Next.Doubt != 0)
 	case e.form == formRepaired:
 		return nil
+	case e.part.Kind == app.Status && e.part.Active && e.part.Since == 0 && !r.Numbered:
+		return nil // Its next load says that a purged account is back. If that is withheld, nothing would take this back.
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
 	}

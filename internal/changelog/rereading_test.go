@@ -335,3 +335,33 @@ func TestAReturningAccountIsShownToAConsumerThatWantsNoneOfItsRecords(t *testing
 		}
 	}
 }
+
+func TestAConsumerThatReadsAgainDuringDamageIsToldOfAHiding(t *testing.T) {
+	s := newShard(t)
+	s.Change(app.Snapshot, alice, numbered(0, 3, 1))
+	k := newKeeper(t, s)
+	k.readToEnd()
+	damage(s, alice)
+	k.connect(changelog.Position{})
+	k.readToEnd()
+	setStatus(s, alice, actor.Deactivated)
+	s.Change(app.Status, alice, nil)
+	k.readToEnd()
+	k.requireExact(alice)
+}
+
+func TestAnAccountThatReturnsAndIsHiddenBeforeItsTurnIsNotLeftActive(t *testing.T) {
+	s := newShard(t)
+	s.Change(app.Snapshot, alice, numbered(0, 3, 1))
+	k := newKeeper(t, s)
+	k.grant(1)
+	k.readToEnd()
+	purge(s, alice, actor.Deleted)
+	setStatus(s, alice, "")
+	s.Change(app.Status, alice, nil)
+	s.Change(app.Snapshot, alice, numbered(0, 3, 1))
+	setStatus(s, alice, actor.Deactivated)
+	s.Change(app.Status, alice, nil)
+	k.readToEnd()
+	require.True(t, k.hidden[alice], k.log)
+}

@@ -20,8 +20,8 @@ func (m *mirror) backup() *pebble.Snapshot {
 	return backup
 }
 
-// restore puts a new cluster in the mirror's place, and marks the consumers' cursors as the old one's.
-func (m *mirror) restore(backup *pebble.Snapshot) {
+// rewind puts the store back, as an old disk would.
+func (m *mirror) rewind(backup *pebble.Snapshot) {
 	batch := m.db.NewBatch()
 	require.NoError(m.t, batch.DeleteRange([]byte{0}, []byte{0xff}, nil))
 	it, err := backup.NewIter(nil)
@@ -30,6 +30,11 @@ func (m *mirror) restore(backup *pebble.Snapshot) {
 		require.NoError(m.t, batch.Set(it.Key(), it.Value(), nil))
 	}
 	require.NoError(m.t, errors.Join(it.Close(), batch.Commit(pebble.NoSync)))
+}
+
+// restore puts a new cluster in the mirror's place, and marks the consumers' cursors as the old one's.
+func (m *mirror) restore(backup *pebble.Snapshot) {
+	m.rewind(backup)
 	for _, c := range m.consumers {
 		if at := &c.saved.at; at.Cluster == 0 && *at != (changelog.Position{}) {
 			at.Cluster = m.era.Cluster
@@ -193,5 +198,28 @@ func TestAConsumerThatRecoveredInFormat2HasEveryRepoReplacedOnce(t *testing.T) {
 			c.ack()
 		}
 		require.Equal(m.t, 1, c.replaced[did])
+	})
+}
+
+func TestACursorFromWritesThatTheSameClusterHasLostIsRefused(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.commit(m.dids[0])
+		ahead, level := m.keeper(), m.keeper()
+		ahead.catchUp()
+		level.catchUp()
+		disk := m.backup()
+		m.commit(m.dids[0])
+		ahead.catchUp()
+		m.rewind(disk)
+		for range 2 {
+			m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
+			m.commit(m.dids[0])
+		}
+		require.NoError(m.t, ahead.connect())
+		_, err := m.Read(ahead.req)
+		require.ErrorIs(m.t, err, changelog.ErrRewound)
+		ahead.saved = holding{at: changelog.Empty, repos: map[string]repo{}}
+		require.NoError(m.t, errors.Join(ahead.connect(), level.connect()))
+		m.settle()
 	})
 }

@@ -68,7 +68,7 @@ func orderConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Updat
 func (n *Node) registerConsumerCalls() consumerCalls {
 	type update = changelog.Update
 	type consumers = *changelog.Consumers
-	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted)
+	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted, changelog.ErrRewound)
 	return consumerCalls{
 		openConsumer: orderConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
 			return cs.Open(u, o)

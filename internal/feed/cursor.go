@@ -17,6 +17,9 @@ var ErrBadCursor = errors.New("bad cursor")
 // EmptyCursor is the cursor of a program that holds nothing.
 const EmptyCursor = "empty"
 
+// someCluster is no cluster's mark, since those are odd.
+const someCluster = 2
+
 // Cursor is a consumer's place: one position for each shard.
 type Cursor []changelog.Position
 
@@ -124,6 +127,12 @@ func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position
 		return s.parse(raw[:n], take)
 	case binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]):
 		return s.parseFormat1(raw[:n], take)
+	default: // Format 1 had the cluster only in the checksum.
+		s.Shift = 0
+		return s.parseFormat1(raw[:n], func(shard int, p changelog.Position) {
+			p.Cluster = someCluster
+			take(shard, p)
+		})
 	}
 	return false
 }

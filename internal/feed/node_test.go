@@ -15,6 +15,7 @@ import (
 // memNode is a node whose shards are in memory.
 type memNode struct {
 	shards []*changelogtest.Shard
+	stuck  bool // in the middle of every large change
 
 	mu      sync.Mutex
 	unready error
@@ -96,6 +97,10 @@ func (n *memNode) Ack(ctx context.Context, shard int, acks []changelog.Acked) (e
 func (n *memNode) ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error) {
 	if err := n.reach(ctx, shard); err != nil {
 		return changelog.Page{}, err
+	}
+	if n.stuck && req.Path != "" {
+		<-ctx.Done()
+		return changelog.Page{}, ctx.Err()
 	}
 	return n.shards[shard].Read(req)
 }

@@ -42,13 +42,15 @@ type Node interface {
 // Service is a node's side of its subscriptions. It does nothing while there are none.
 type Service struct {
 	node Node
+	// restPatience is how long a connection waits for the next page of a large change.
+	restPatience time.Duration
 
 	mu     sync.Mutex
 	shared *shared // nil without subscriptions
 }
 
 // NewService returns the service of a node.
-func NewService(node Node) *Service { return &Service{node: node} }
+func NewService(node Node) *Service { return &Service{node: node, restPatience: 15 * time.Second} }
 
 // Scope returns the scope of a consumer's cursors.
 func (s *Service) Scope(name string, part Part) Scope {

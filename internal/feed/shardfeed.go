@@ -120,7 +120,7 @@ func (r *Reader[T]) readPage(l *shardFeed) (c Chunk[T], err error) {
 		}
 		keptTurn = time.AfterFunc(turnPatience, func() { r.turns.Release(turn) }).Stop
 	}
-	page, err := r.sub.service.node.ReadChanges(ctx, l.shard, l.req)
+	page, err := r.readChanges(l)
 	if !keptTurn() && err == nil {
 		err = r.turns.Acquire(ctx, turn)
 	}
@@ -147,6 +147,18 @@ func (r *Reader[T]) readPage(l *shardFeed) (c Chunk[T], err error) {
 	}
 	_, err = c.value()
 	return c, err
+}
+
+// readChanges gives up on the rest of a change that other shards wait for, as they would for as long
+// as its own cannot store a mark or be read. The next connection gets them first.
+func (r *Reader[T]) readChanges(l *shardFeed) (changelog.Page, error) {
+	ctx := r.sub.ctx
+	if l.req.Path != "" && len(r.feeds) > 1 && !r.sub.history {
+		defer time.AfterFunc(r.sub.service.restPatience, func() {
+			r.sub.stop(fmt.Errorf("shard %d has stopped answering in the middle of a change", l.shard))
+		}).Stop()
+	}
+	return r.sub.service.node.ReadChanges(ctx, l.shard, l.req)
 }
 
 // chunkOf moves the shard feed past a page.

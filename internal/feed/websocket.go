@@ -307,6 +307,9 @@ func (s *session) sayWhy(err error) {
 	case errors.Is(err, changelog.ErrRestored):
 		name, message = "Restored", AfterRestore(s.name)
 		message += "; a program that holds nothing can connect with cursor=" + EmptyCursor + ", and with replace=true if the consumer has ever acked"
+	case errors.Is(err, changelog.ErrRewound):
+		name = "Restored"
+		message += "; empty what was built from it, and drop the consumer or connect with replace=true and cursor=" + EmptyCursor
 	case errors.Is(err, changelog.ErrUnknownConsumer):
 		name = "UnknownConsumer"
 		message += "; connect without a cursor to start again from snapshots"
