@@ -63,10 +63,20 @@ func (s Scope) AppendCursor(dst []byte, c Cursor) []byte {
 // position. An empty one among them stands for the last ack, in the shards that the others lack.
 func (s Scope) ParseCursor(text string) (Cursor, error) {
 	merged := make(Cursor, s.Shards)
-	if err := s.parseInto(merged, text); err != nil {
+	if err := s.parseInto(merged, text); err != nil && !s.parseForeignFormat1(merged, text) {
 		return nil, err
 	}
 	return merged, nil
+}
+
+// parseForeignFormat1 goes by the shape alone, since format 1 had the cluster only in its checksum.
+// No shard goes on from the result, but one that was restored can say so.
+func (s Scope) parseForeignFormat1(c Cursor, text string) bool {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	s.Shift = 0
+	return err == nil && len(raw) > crc32.Size && s.parseFormat1(raw[:len(raw)-crc32.Size], func(shard int, p changelog.Position) {
+		c[shard] = changelog.Position{Own: p.Own, Cluster: someCluster}
+	})
 }
 
 // parseInto is ParseCursor with the caller's memory, since a busy consumer acks every few commits.
@@ -127,12 +137,6 @@ func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position
 		return s.parse(raw[:n], take)
 	case binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]):
 		return s.parseFormat1(raw[:n], take)
-	default: // Format 1 had the cluster only in the checksum.
-		s.Shift = 0
-		return s.parseFormat1(raw[:n], func(shard int, p changelog.Position) {
-			p.Cluster = someCluster
-			take(shard, p)
-		})
 	}
 	return false
 }
