@@ -46,6 +46,7 @@ func TestAFullDiskIsBackedUpUnlessThatWouldKeepAPurgedAccount(t *testing.T) {
 	w.start(func(c *Config) { c.Dir = restored.Dir })
 	w.audit()
 
+	require.NoError(t, w.node.DropConsumer(ctx, "absent")) // A restored mirror must be told that a name is new.
 	require.NoError(t, w.node.AddConsumer(ctx, "absent", nil))
 	gone := w.net.Repo(0).DID()
 	require.NoError(t, w.node.Untrack(ctx, []string{gone}))

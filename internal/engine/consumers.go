@@ -50,18 +50,11 @@ func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, 
 	})
 }
 
-// orderConsumers is onConsumers for a change that another can undo.
-func orderConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *rpc.Method[Req, Resp] {
-	return onOrder(n, name, func(ctx context.Context, l *shard.Leader, req Req, placed func()) (resp Resp, err error) {
-		if err := l.AwaitStart(ctx); err != nil {
-			return resp, err
-		}
-		err = l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
-			placed()
-			resp, err = fn(u, cs, req)
-			return err
-		})
-		return resp, err
+// orderConsumers makes a change that another can undo.
+func orderConsumers(ctx context.Context, l *shard.Leader, placed func(), fn func(changelog.Update, *changelog.Consumers) error) error {
+	return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error {
+		placed()
+		return fn(u, cs)
 	})
 }
 
@@ -70,8 +63,15 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 	type consumers = *changelog.Consumers
 	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted, changelog.ErrRewound)
 	return consumerCalls{
-		openConsumer: orderConsumers(n, "consumer.open", func(u update, cs consumers, o changelog.Opening) (changelog.Opened, error) {
-			return cs.Open(u, o)
+		openConsumer: onOrder(n, "consumer.open", func(ctx context.Context, l *shard.Leader, o changelog.Opening, placed func()) (opened changelog.Opened, err error) {
+			if err := l.CheckStarted(); err != nil {
+				return opened, err
+			}
+			err = orderConsumers(ctx, l, placed, func(u update, cs consumers) (err error) {
+				opened, err = cs.Open(u, o)
+				return err
+			})
+			return opened, err
 		}),
 		grant: onConsumers(n, "consumer.grant", func(u update, cs consumers, r grantRequest) (uint64, error) {
 			return cs.Grant(u, r.Name, r.UpTo)
@@ -86,9 +86,11 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			cs.Resume(u, name)
 			return none{}, nil
 		}),
-		dropConsumer: orderConsumers(n, "consumer.drop", func(u update, cs consumers, r dropRequest) (none, error) {
-			cs.Drop(u, r.Name, r.Ordered)
-			return none{}, nil
+		dropConsumer: onOrder(n, "consumer.drop", func(ctx context.Context, l *shard.Leader, r dropRequest, placed func()) (none, error) {
+			return none{}, orderConsumers(ctx, l, placed, func(u update, cs consumers) error {
+				cs.Drop(u, r.Name, r.Ordered)
+				return nil
+			})
 		}),
 		deleteConsumer: onOrder(n, "consumer.delete", func(ctx context.Context, l *shard.Leader, r dropRequest, _ func()) (none, error) {
 			due, err := hasConsumer(n.local(l.ID()), r.Name, func(c store.Consumer) bool { return c.Began <= r.Ordered })

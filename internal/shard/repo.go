@@ -108,13 +108,8 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 
 // eachInTurn is each, and calls queued once no later step can come before these.
 func (l *Leader) eachInTurn(ctx context.Context, dids []string, step func(i int, r *repo), queued func()) error {
-	select {
-	case <-l.running:
-	default:
-		return entry.ErrStopped
-	}
-	if len(dids) == 0 {
-		return nil
+	if err := l.CheckStarted(); err != nil || len(dids) == 0 {
+		return err
 	}
 	var wg sync.WaitGroup
 	wg.Add(len(dids))

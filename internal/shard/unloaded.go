@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
@@ -41,12 +40,12 @@ func (l *Leader) numberUnloaded() error {
 	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.Changes.AllNumbered = true })
 }
 
-// AwaitStart returns once the leader has done that. No consumer may be opened before.
-func (l *Leader) AwaitStart(ctx context.Context) error {
+// CheckStarted fails until the leader has done that. No consumer may be opened before.
+func (l *Leader) CheckStarted() error {
 	select {
 	case <-l.running:
 		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	default:
+		return entry.ErrStopped
 	}
 }
