@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,20 +53,8 @@ func (g *group) excise() error {
 	if db.FormatMajorVersion() < pebble.FormatVirtualSSTables {
 		return nil
 	}
-	marker := db.NewBatch()
-	defer marker.Close()
-	must(errors.Join(marker.Delete(ownKey(g.id, keyProgress), nil), marker.Commit(pebble.NoSync)))
-	if err := h.flush(g.ctx); err != nil {
+	if err := h.outlastViews(g.ctx, g.id); err != nil {
 		return err
-	}
-	// Excise takes keys from under open views too, and a reader must not see half a group.
-	for deadline := h.now() + viewTicks; ; {
-		if views := db.Metrics().Snapshots; views.Count == 0 || views.EarliestSeqNum >= marker.SeqNum() {
-			break
-		}
-		if h.now() > deadline || !syncx.Sleep(g.ctx, h.cfg.Tick) {
-			return errors.New("older views of the data store are still open")
-		}
 	}
 	for _, span := range dataSpans(g.id) {
 		if err := db.Excise(g.ctx, span); err != nil {
@@ -72,4 +62,52 @@ func (g *group) excise() error {
 		}
 	}
 	return nil
+}
+
+// outlastViews returns once all that has been deleted so far is so on disk, and in every open view.
+// Excise acts on both at once, and a reader must not see half of anything.
+func (h *Host) outlastViews(ctx context.Context, group uint16) error {
+	marker := h.cfg.DB.NewBatch()
+	defer marker.Close()
+	must(errors.Join(marker.Delete(ownKey(group, keyUnused), nil), marker.Commit(pebble.NoSync)))
+	if err := h.flush(ctx); err != nil {
+		return err
+	}
+	for deadline := h.now() + viewTicks; ; {
+		if views := h.cfg.DB.Metrics().Snapshots; views.Count == 0 || views.EarliestSeqNum >= marker.SeqNum() {
+			return nil
+		}
+		if h.now() > deadline || !syncx.Sleep(ctx, h.cfg.Tick) {
+			return errors.New("older views of the data store are still open")
+		}
+	}
+}
+
+// CutOut takes rows that a group has deleted out of this node's tables, without reading them. unused names
+// a range of keys in which there is no other row. It is asked again while nothing is applied, and must agree.
+func (h *Host) CutOut(ctx context.Context, group uint16, unused func(pebble.Reader) (pebble.KeyRange, error)) error {
+	g, err := h.find(group)
+	if err != nil {
+		return err
+	}
+	view, err := h.View(group)
+	if err != nil {
+		return err
+	}
+	span, err := unused(view)
+	if err := errors.Join(err, view.Close()); err != nil {
+		return err
+	} else if err := h.outlastViews(ctx, group); err != nil {
+		return err
+	}
+	return g.await(ctx, func() (bool, error) {
+		if g.applier.wait(); g.hollow {
+			return false, ErrNotReady
+		}
+		now, err := unused(h.cfg.DB)
+		if err != nil || !bytes.Equal(now.Start, span.Start) || !bytes.Equal(now.End, span.End) {
+			return false, cmp.Or(err, errors.New("replica: the unused range has changed"))
+		}
+		return true, h.cfg.DB.Excise(g.ctx, span)
+	})
 }

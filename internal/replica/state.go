@@ -20,6 +20,7 @@ import (
 const (
 	keyState    = 's' // applied
 	keyProgress = 'p' // fetchProgress
+	keyUnused   = 'u' // never set; deleting it marks a moment
 	keyNode     = 'n' // the node's id; in MetaGroup only
 	keyExtent   = 'x' // true once the log has an extent; in MetaGroup only
 )

@@ -145,8 +145,7 @@ func (sv *Service) treat(who suspect, last bool) error {
 // of the roots has fetched again. It fails until they are gone.
 func (sv *Service) awaitRepairs(ctx context.Context, s int, mine finding) error {
 	if mine.BadFile {
-		if whole, _ := sv.readsWhole(ctx, s); whole {
-			sv.cfg.Reports.badRows.Delete(s)
+		if sv.healed(ctx, s) {
 			return nil
 		}
 		sv.hurry.Store(s, none{})
@@ -190,6 +189,7 @@ func (sv *Service) probeFiles() {
 			return
 		case <-again:
 		case info := <-sv.cfg.Reports.files:
+			sv.wg.Go(func() { sv.cutOut(info) })
 			for s := range sv.cfg.Cluster.Shards() {
 				if store.Shard(s).Overlaps(info) {
 					due[s] = true

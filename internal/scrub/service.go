@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -20,6 +21,7 @@ import (
 type Config struct {
 	Cluster *cluster.Cluster
 	DB      *pebble.DB
+	FS      vfs.FS // under DB
 	Reports *Reports
 	Logger  *slog.Logger
 	Every   time.Duration // DefaultEvery if zero

@@ -99,3 +99,16 @@ func (sv *Service) findSource(ctx context.Context, s int) error {
 	}
 	return err
 }
+
+// healed withdraws the report of a shard's unreadable rows if they have gone since, and reports whether it did.
+func (sv *Service) healed(ctx context.Context, s int) bool {
+	damage, _ := sv.cfg.Reports.badRows.Load(s)
+	if failure, _ := damage.(error); !store.IsBadFile(failure) {
+		return false
+	}
+	whole, _ := sv.readsWhole(ctx, s)
+	if whole {
+		sv.cfg.Reports.badRows.Delete(s)
+	}
+	return whole
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -19,8 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // image is a closed store's files, by name.
@@ -236,24 +235,28 @@ func TestABadSectorIsDamage(t *testing.T) {
 	}
 }
 
-func TestATableIsCompactedOnceNothingNeedsItsDamagedBlock(t *testing.T) {
+func TestACompactionThatKeepsFailingIsLoggedSeldom(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		o := image{}.mount(t)
-		db, err := Open(o)
-		require.NoError(t, err)
-		const rows = 5000
-		noise, value := rand.NewChaCha8([32]byte{}), make([]byte, 100)
-		for i := range rows {
-			_, _ = noise.Read(value)
-			require.NoError(t, db.Set(imageKey(i), value, pebble.NoSync))
-		}
-		require.NoError(t, errors.Join(db.Flush(), db.Close()))
-		d := imageOf(t, o)
-		db, err = Open(d.flipped(d.last(".sst"), len(d[d.last(".sst")])/2).mount(t))
-		require.NoError(t, err)
-		defer db.Close()
-		require.NoError(t, db.DeleteRange(imageKey(rows/4), imageKey(rows*3/4), pebble.NoSync)) // as a repair does
-		require.NoError(t, db.Compact(t.Context(), imageKey(0), imageKey(rows), false))
-	})
+	o := image{}.mount(t)
+	db, err := Open(o)
+	require.NoError(t, err)
+	const rows = 5000
+	noise, value := rand.NewChaCha8([32]byte{}), make([]byte, 100)
+	for i := range rows {
+		_, _ = noise.Read(value)
+		require.NoError(t, db.Set(imageKey(i), value, pebble.NoSync))
+	}
+	require.NoError(t, errors.Join(db.Flush(), db.Close()))
+	d := imageOf(t, o)
+	o = d.flipped(d.last(".sst"), len(d[d.last(".sst")])/2).mount(t)
+	var log bytes.Buffer
+	o.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	db, err = Open(o)
+	require.NoError(t, err)
+	require.NoError(t, db.Delete(imageKey(rows/2), pebble.NoSync))
+	for range 20 {
+		require.Error(t, db.Compact(t.Context(), imageKey(0), imageKey(rows), false))
+	}
+	require.NoError(t, db.Close())
+	require.Less(t, strings.Count(log.String(), "level=ERROR"), 10)
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/files"
 )
@@ -91,7 +92,9 @@ func Open(o Options) (*pebble.DB, error) {
 		MaxManifestFileSize:         1, // It is written anew once its edits outnumber the tables, so that it forgets old tables' keys.
 		MaxOpenFiles:                files.Store,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
-		EventListener:               &pebble.EventListener{DataCorruption: damaged, BlobFileRewriteBegin: rewrites.begin, BlobFileRewriteEnd: rewrites.end},
+		EventListener: &pebble.EventListener{
+			DataCorruption: damaged, BackgroundError: backgroundErrors(o.Logger), BlobFileRewriteBegin: rewrites.begin, BlobFileRewriteEnd: rewrites.end,
+		},
 	}
 	for i := range opts.Levels {
 		opts.TargetFileSizes[i] = min(int64(8<<20)<<i, mostTableBytes)
@@ -172,6 +175,12 @@ func (s *sum) Finish(bool) ([]byte, io.Closer, error) {
 func varint(b []byte) int64 {
 	n, _ := binary.Varint(b)
 	return n
+}
+
+// backgroundErrors logs one in ten seconds, since Pebble tries a failed compaction again at once.
+func backgroundErrors(log *slog.Logger) func(error) {
+	seldom := &rate.Sometimes{Interval: 10 * time.Second}
+	return func(err error) { seldom.Do(func() { log.Error("data store: background work has failed", "err", err) }) }
 }
 
 type pebbleLogger struct{ log *slog.Logger }

@@ -1,0 +1,30 @@
+package scrub
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// maxCutOutWait spaces the tries while a repair is outstanding. Each reads the states of a shard.
+const maxCutOutWait = 10 * time.Minute
+
+// cutOut removes a table's damaged blocks once their repos have been fetched again, unless the table goes first.
+func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
+	blocks, found := store.FindBadBlocks(sv.ctx, sv.cfg.FS, info)
+	for wait := time.Second; found && syncx.Sleep(sv.ctx, wait); wait = min(wait*3/2, maxCutOutWait) {
+		if _, err := sv.cfg.FS.Stat(info.Path); err != nil || !sv.cfg.Cluster.Holds(int(blocks.Shard)) {
+			return
+		}
+		err := sv.cfg.Cluster.Replicas().CutOut(sv.ctx, uint16(blocks.Shard), blocks.Unused)
+		if err == nil {
+			sv.cfg.Logger.Info("a damaged block that nothing needs any more has been cut out", "file", info.Path)
+			sv.healed(sv.ctx, int(blocks.Shard))
+			return
+		}
+		sv.cfg.Logger.Debug("a damaged block cannot be cut out yet", "file", info.Path, "err", err)
+	}
+}
