@@ -150,7 +150,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	}
 	orders := map[NodeID]order{}
 	for id := range p.reports {
-		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.leftovers(id), Survive: p.survivals(id)}); len(o.Moves)+len(o.Drop)+len(o.Survive) > 0 {
+		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.removals(id), Survive: p.survivals(id)}); len(o.Moves)+len(o.Drop)+len(o.Survive) > 0 {
 			orders[id] = o
 		}
 	}
@@ -241,8 +241,21 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 type order struct {
 	Version uint64 // of the layout that it follows from
 	Moves   []leadMove
-	Drop    []int
+	Drop    []removal
 	Survive []pair `cbor:",omitempty"`
+}
+
+// removal is a replica to delete, and how far its group had come when the leader said that it was gone.
+type removal struct {
+	Slot         int
+	Term, Commit uint64
+}
+
+func (p *picture) removals(id NodeID) (all []removal) {
+	for _, slot := range p.leftovers(id) {
+		all = append(all, removal{slot, p.groups[slot].Term, p.groups[slot].Commit})
+	}
+	return all
 }
 
 func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
@@ -265,12 +278,13 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 }
 
 func (c *Cluster) drop(o order) {
-	for _, slot := range o.Drop {
+	for _, r := range o.Drop {
 		// The layout that follows the order's cannot put the group here again, as
-		// its survey found the replica. A later one may have.
-		if v := c.view.Load(); v.Version <= o.Version+1 && !v.held[slot] {
-			if err := c.host.Drop(v.group(slot)); err != nil && c.Err() == nil {
-				c.log.Warn("cannot delete a replica that has moved away", "group", v.group(slot), "err", err)
+		// its survey found the replica. A later one may have, and this node may not know it yet.
+		if v := c.view.Load(); v.Version <= o.Version+1 && !v.held[r.Slot] {
+			err := c.host.DropRemoved(c.ctx, v.group(r.Slot), r.Term, r.Commit)
+			if err != nil && !errors.Is(err, replica.ErrInUse) && c.Err() == nil {
+				c.log.Warn("cannot delete a replica that has moved away", "group", v.group(r.Slot), "err", err)
 			}
 		}
 	}

@@ -53,6 +53,18 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 	return witnesses, ctx.Err()
 }
 
+// placed lists where the layout wants a group, without the dead. The layout may be newer than the rest of the disk.
+func (c *Cluster) placed(group uint16) (nodes []uint64) {
+	if v := c.view.Load(); v != nil {
+		for _, id := range v.Place[v.slot(group)] {
+			if !v.dead(id) {
+				nodes = append(nodes, uint64(id))
+			}
+		}
+	}
+	return nodes
+}
+
 // awaitsAnswer reports whether an address that neither answers nor refuses may only be slow,
 // and could expose a mistake: it is where this node was before, and its original may still
 // run there, or no other node has answered, so that there is nothing to serve with anyway.

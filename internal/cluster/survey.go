@@ -68,6 +68,7 @@ type ledGroup struct {
 	Slot     int
 	Leader   NodeID
 	Term     uint64
+	Commit   uint64
 	Voters   []NodeID
 	Learners []NodeID
 	Changing bool
@@ -76,7 +77,7 @@ type ledGroup struct {
 }
 
 func (c *Cluster) describe(slot int, s replica.Status) ledGroup {
-	g := ledGroup{Slot: slot, Leader: c.id, Term: s.Term, Voters: nodeIDs(s.Voters), Learners: nodeIDs(s.Learners),
+	g := ledGroup{Slot: slot, Leader: c.id, Term: s.Term, Commit: s.Commit, Voters: nodeIDs(s.Voters), Learners: nodeIDs(s.Learners),
 		Changing: s.Changing, Live: []NodeID{c.id}, CaughtUp: []NodeID{c.id}}
 	for _, p := range s.Peers {
 		if p.Live {

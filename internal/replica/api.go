@@ -69,6 +69,9 @@ type Config struct {
 	// OnOutdated is called, in a goroutine of its own, if another run of this node has taken its
 	// place. The Host has then stopped talking to its peers, and should be closed.
 	OnOutdated func()
+	// Placed, if set, lists the live nodes on which a group is meant to be. A restarted replica whose
+	// disk calls it the only voter hears those too, however long that takes.
+	Placed func(group uint16) []uint64
 	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
 	Overloaded func() bool
 	// Strain, if set, gives a reason of the caller's own why backfill must yield to this node, or "".

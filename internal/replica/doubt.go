@@ -101,6 +101,9 @@ func (g *group) latestMembers() members {
 func (g *group) toHear() (nodes []uint64, known bool) {
 	latest := g.latestMembers()
 	nodes = latest.allVoters()
+	if placed := g.host.cfg.Placed; placed != nil && g.host.soleVoter(nodes) {
+		nodes = append(nodes, placed(g.id)...)
+	}
 	for _, node := range g.doubt.witnesses {
 		if node != g.host.id && g.host.peer(node).silence() < witnessTicks {
 			nodes = append(nodes, node)

@@ -1,0 +1,24 @@
+package cluster
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// SaveLayoutOn leaves another member's disk as a greeting from this node would.
+func (c *Cluster) SaveLayoutOn(disk vfs.FS) error {
+	file, err := readNodeFile(disk, c.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	file.Layout = c.view.Load().layout
+	return file.write(disk, c.cfg.Dir)
+}
+
+// DropLate delivers an order to delete a shard's replica, from when its group was at a term and
+// an index, to a node whose layout is still of that time.
+func (c *Cluster) DropLate(shard int, term, commit uint64) {
+	c.viewMu.Lock()
+	defer c.viewMu.Unlock()
+	now := c.view.Load()
+	c.view.Store(&view{layout: now.layout, held: make([]bool, len(now.held)), replaced: now.replaced})
+	defer c.view.Store(now)
+	c.drop(order{Version: now.Version, Drop: []removal{{shard, term, commit}}})
+}

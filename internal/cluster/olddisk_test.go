@@ -1,0 +1,91 @@
+package cluster_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+func TestALateOrderDeletesNoReplicaThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Shards: 1})
+	n := s.Nodes[0]
+	then, _ := n.Replicas().Status(0)
+	s.write(0, 10)
+	n.DropLate(0, then.Term, then.Commit)
+	_, here := n.Replicas().Status(0)
+	require.True(t, here)
+	s.requireAll(0)
+}
+
+// rolledBackToAlone grows a lone node to three, stops it, and gives it back the disk that it had alone.
+func rolledBackToAlone(t *testing.T) (*store, *clustertest.Node) {
+	s := startStore(t, clustertest.Options{Shards: 2})
+	first := s.Nodes[0]
+	s.write(0, 10)
+	first.Stop()
+	old := first.CopyDisk()
+	s.Add()
+	s.Add()
+	s.StartAll()
+	s.Await("three replicas", func(s cluster.Status) bool { return s.Balanced && len(s.Nodes) == 3 })
+	s.write(0, 10)
+	first.Stop()
+	first.FS = old
+	return s, first
+}
+
+func (s *store) requireNoWrite(node int) {
+	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Second)
+	defer cancel()
+	require.Error(s.t, s.put(ctx, node), "the old disk has acknowledged a write by itself")
+	s.written.Add(-1)
+}
+
+// The peers have said hello, and were gone before any replica heard them.
+func TestADiskFromWhenTheNodeWasAloneRemembersThatItIsNot(t *testing.T) {
+	t.Parallel()
+	s, first := rolledBackToAlone(t)
+	require.NoError(t, s.Nodes[1].SaveLayoutOn(first.FS))
+	s.Nodes[1].Kill()
+	s.Nodes[2].Kill()
+	first.Start()
+	s.requireNoWrite(0)
+	s.StartAll()
+	s.AwaitBalance()
+	s.requireAll(0)
+}
+
+// See journal/bugs/what-a-disk-cannot-know.md for these two.
+func TestADiskFromWhenTheNodeWasAloneAndNoPeerInReach(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		s, first := rolledBackToAlone(t)
+		s.Nodes[1].Kill()
+		s.Nodes[2].Kill()
+		first.Start()
+		s.requireNoWrite(0)
+	})
+}
+
+func TestAWipedNodeWithoutItsSettingsFoundsNoCluster(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		bare := false
+		s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
+			if bare {
+				require.NoError(t, cfg.Listener.Close())
+				cfg.Listener, cfg.Join, cfg.Secret = nil, nil, ""
+			}
+		}})
+		bare = true
+		s.Nodes[2].Wipe()
+		require.Error(t, s.Nodes[2].TryStart(s.Context()))
+	})
+}
