@@ -52,6 +52,8 @@ type Testimony struct {
 	Refusals   uint8   // of getRepo running, that no other word of the host has borne out
 	RefusedRev atp.Rev // what the host claimed before the last of them
 
+	CheckStrikes uint8 // those of State.Strikes that failed checks have added since the host last answered
+
 	Omissions   uint8 // whole listings running that have left the account out, since its host last confirmed it
 	SaidDeleted bool  // the latest event announced its deletion
 }
@@ -162,6 +164,7 @@ func (s *State) Hearsay(other Claim) Claim {
 // Decided ends a check, or a fetch that was refused, with the word that decides.
 func (r *Repo) Decided(w World, c Claim, by Party) {
 	r.Check, r.CheckAt, r.Heard, r.Urgent = false, 0, "", false
+	r.forgiveChecks()
 	r.poll(w)
 	if strings.HasPrefix(r.Problem, aboutStatus) || strings.HasPrefix(r.Problem, aboutHiding) {
 		r.Problem = ""
@@ -174,7 +177,9 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 	case c.status() == Deleted && r.Loaded() && r.mayHaveMoved(w):
 		// The old home of a migrated account says the same, and a purge cannot be undone.
 		r.decide(by, Deactivated)
-		r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag)
+		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.vouched(w) {
+			r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
+		}
 		r.explain(aboutHiding + "its host does not have it, and it may have moved")
 	case !c.Active:
 		if r.denied(w, c, by); by == ByOmission && r.Status != Deleted {
@@ -228,8 +233,15 @@ func (r *Repo) confirmed(w World, c Claim, by Party) {
 // CheckFailed leaves the status as it is: an unreachable host changes nothing.
 func (r *Repo) CheckFailed(w World, err error) {
 	r.CheckAt = w.Now.Add(backoff(r.Strikes, RetryCap))
-	r.Strikes = more(r.Strikes)
+	if r.CheckStrikes = min(r.CheckStrikes, r.Strikes); r.Strikes < maxStrikes {
+		r.Strikes, r.CheckStrikes = r.Strikes+1, r.CheckStrikes+1
+	}
 	r.explain(aboutStatus + err.Error())
+}
+
+// forgiveChecks keeps an outage that is over from delaying the next repair.
+func (s *State) forgiveChecks() {
+	s.Strikes, s.CheckStrikes = s.Strikes-min(s.Strikes, s.CheckStrikes), 0
 }
 
 // These start each Problem that an answer ends.

@@ -38,6 +38,7 @@ func (r *Repo) listedAt(w World, c Claim) {
 		}
 	case r.Polled && r.Active() && !r.Upstream && r.Heard == "":
 		r.Check, r.CheckAt = false, 0 // The row has answered.
+		r.forgiveChecks()
 		r.poll(w)
 	}
 }

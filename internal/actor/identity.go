@@ -208,7 +208,11 @@ func (r *Repo) lookAgain(w World) {
 }
 
 // mayHaveMoved reports whether an announced change may have yet to show in the directory.
-func (r *Repo) mayHaveMoved(w World) bool { return recent(w, r.AnnouncedAt) }
+// A host announces an operation after it is made, so an export that has come to a later one has shown it.
+func (r *Repo) mayHaveMoved(w World) bool {
+	passed := r.vouched(w) && w.ExportedUntil > max(r.AnnouncedAt-w.Ahead, r.AnnouncedFor).Add(dateMargin)
+	return recent(w, r.AnnouncedAt) && !passed
+}
 
 // mayBeReplaced reports whether an announced change can have reached the documents since the last lookup.
 func (r *Repo) mayBeReplaced(w World) bool {

@@ -19,6 +19,9 @@ const (
 	brokenPatience = 15 * time.Minute
 	latePatience   = time.Hour
 
+	// A download of up to cheapBytes is tried within maxQuiet however long it has been of no use.
+	cheapBytes = 32 << 20
+
 	// A repo that has made no commit for firstQuiet is fetched whatever its backoff.
 	// That doubles, up to maxQuiet, each time that such a fetch fails too.
 	firstQuiet = 20 * time.Second
@@ -52,6 +55,13 @@ func (r *Repo) FetchFailed(w World, err error, transient bool) {
 // ExportBroken takes a download that was cut short, garbled or incomplete. That
 // usually passes, but some exports are so for good.
 func (r *Repo) ExportBroken(w World, err error) { r.fruitless(w, err, brokenPatience) }
+
+// Wasted follows a failure that the host may mend with no sign. size is how much it sent.
+func (r *Repo) Wasted(w World, size int64) {
+	if size <= cheapBytes {
+		r.FetchAt, r.RestUntil = min(r.FetchAt, w.Now.Add(maxQuiet)), min(r.RestUntil, w.Now.Add(maxQuiet))
+	}
+}
 
 func (r *Repo) fruitless(w World, err error, patience time.Duration) {
 	if r.FailingSince == 0 || r.Strikes == 0 {

@@ -183,6 +183,7 @@ type World struct {
 	LastApp       uint32
 
 	ExportCurrent bool // the directory's export was at its end a moment ago
+	ExportedUntil Time // the directory's date for the newest entry that the shard has taken
 	// DirectoryPartial says that the log's older entries are still to come, newest first.
 	DirectoryPartial bool
 	LookupQueued     bool // the repo's lookup is waiting for its turn

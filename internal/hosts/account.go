@@ -60,7 +60,7 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 	}
 	switch {
 	case ctx.Err() == nil && c.redirected:
-		return RepoStatus{}, ErrNoAnswer
+		return RepoStatus{Active: err == nil, Redirected: true}, ErrNoAnswer
 	case ctx.Err() == nil && lacksMethod(err) && since != 0:
 		return t.Exports(ctx, did, 0)
 	case ctx.Err() == nil && lacksMethod(err):
@@ -82,6 +82,8 @@ type Others struct {
 	Whole  bool // there is no other page
 	None   bool // it has no active account
 	Served bool // the host gives the export of one
+
+	Redirected bool // another server has answered for it
 }
 
 // ServesOthers finds out whether a host that fails for one account fails for everybody.
@@ -95,17 +97,18 @@ func (t *Turn) ServesOthers(ctx context.Context, did string, whole bool) (Others
 	var others Others
 	for cursor := ""; pages > 0 && !others.Whole; pages-- {
 		page, err := t.s.listRepos(ctx, t.job.Host, cursor, t.job.Class)
-		if err != nil || slices.ContainsFunc(page.Repos, func(row Listed) bool { return row.DID == did || row.Redirected }) {
+		if err != nil || slices.ContainsFunc(page.Repos, func(row Listed) bool { return row.DID == did }) {
 			return Others{}, err
 		}
+		others.Redirected = others.Redirected || len(page.Repos) > 0 && page.Repos[0].Redirected
 		if cursor, others.Whole = page.Cursor, page.Cursor == ""; len(rows) == 0 {
 			rows = slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active })
 		}
 	}
 	if others.None = len(rows) == 0 && others.Whole; len(rows) > 0 {
-		other := rows[rand.IntN(len(rows))] //nolint:gosec // Any will do, but not always the same.
-		status, err := t.Exports(ctx, other.DID, other.Rev)
-		others.Served = err == nil && status.Active
+		other := rows[rand.IntN(len(rows))]               //nolint:gosec // Any will do, but not always the same.
+		status, _ := t.Exports(ctx, other.DID, other.Rev) // No failure comes with Active.
+		others.Served, others.Redirected = status.Active, others.Redirected || status.Redirected
 	}
 	return others, nil
 }

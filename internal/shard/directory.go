@@ -41,6 +41,9 @@ func (l *Leader) Export(ctx context.Context, entries []Exported, read, partial b
 	if err == nil && read {
 		l.exportEndedAt.Store(new(time.Now()))
 	}
+	if last := len(entries) - 1; err == nil && last >= 0 && !entries[last].Earlier {
+		l.exportedUntil.Store(int64(min(entries[last].Made, l.world().Wall()))) // A date in the future vouches for nothing to come.
+	}
 	return err
 }
 

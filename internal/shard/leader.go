@@ -47,6 +47,7 @@ type Leader struct {
 	directoryRead    atomic.Bool
 	directoryPartial atomic.Bool
 	directoryNews    syncx.Signal // raised when one of those two changes
+	exportedUntil    atomic.Int64 // an actor.Time
 	exportEndedAt    atomic.Pointer[time.Time]
 	streams          []*stream
 	timers           timers
@@ -229,6 +230,7 @@ func (l *Leader) world() actor.World {
 	return actor.World{
 		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(), DirectoryPartial: l.directoryPartial.Load(),
 		Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Last(), ExportCurrent: l.exportCurrent(),
+		ExportedUntil: actor.Time(l.exportedUntil.Load()),
 	}
 }
 

@@ -130,7 +130,7 @@ func (c *codec) state(s *actor.State) {
 	}
 	numbers(c, &s.InLog.Streamed)
 	flags(c, &s.Unsure, &s.SaidDeleted)
-	numbers(c, &s.Omissions)
+	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Unplaced)
 }

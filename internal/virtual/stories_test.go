@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 type story struct {
@@ -30,8 +32,8 @@ func TestStories(t *testing.T) {
 }
 
 func TestStoryChild(t *testing.T) {
-	inBubble(t, func(ctx context.Context, t *testing.T) {
-		m := newMirror(ctx, t)
+	inBubble(t, func(_ context.Context, t *testing.T) {
+		m := newMirror(t.Context(), t) // Some outlast the usual limit.
 		defer m.close()
 		stories()[*from].play(m)
 		m.converge()
@@ -69,6 +71,31 @@ func stories() []story {
 		time.Sleep(10 * time.Minute)
 		require.True(m.t, m.serves(m.people[0]) && m.info(m.people[2]).Loaded)
 		m.with(func() { clear(m.hosts[0].fails) })
+	}}, story{"deleted on a host that redirects everything", func(m *mirror) {
+		host := m.hosts[0]
+		host.redirect = m.serve(func(_ *server, method string, r *http.Request) (int, any) { return m.asHost(host, method, r) })
+		m.load()
+		m.with(func() { m.setStatus(m.people[0], deleted) })
+	}}, story{"an announcement that changes nothing comes before a deletion", func(m *mirror) {
+		m.load()
+		p := m.people[0]
+		m.with(func() {
+			m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+			m.setStatus(p, deleted)
+		})
+		time.Sleep(20 * time.Second)
+		require.True(m.t, m.info(p).Loaded, "the directory may only be late")
+		m.with(func() {
+			for _, other := range m.people[1:] {
+				m.operate(other)
+			}
+		})
+		time.Sleep(time.Minute)
+		require.False(m.t, m.info(p).Loaded)
+	}}, story{"an export is mended after long", func(m *mirror) {
+		m.mendExports(func(broken bool) { m.hosts[0].cuts = broken })
+	}}, story{"getRepo comes back after long", func(m *mirror) {
+		m.mendExports(func(broken bool) { m.hosts[0].fails["getRepo"] = pick(broken, http.StatusNotImplemented, 0) })
 	}}, story{"an unlisted account that was hidden before its load commits", func(m *mirror) {
 		m.hosts[0].unlisted, m.people[0].status = true, "deactivated"
 		m.load()
@@ -77,6 +104,20 @@ func stories() []story {
 		m.silently(func() { m.setStatus(m.people[0], "") })
 		m.with(func() { m.commit(m.people[0]) })
 	}})
+}
+
+// mendExports keeps a repair from working for long, and mends the host just after an attempt.
+func (m *mirror) mendExports(set func(broken bool)) {
+	m.load()
+	m.inGap(func() {
+		set(true)
+		m.commit(m.people[0])
+	})
+	time.Sleep(40 * time.Minute)
+	for next := m.info(m.people[0]).NextAt; m.info(m.people[0]).NextAt.Equal(next); {
+		time.Sleep(5 * time.Second)
+	}
+	m.with(func() { set(false) })
 }
 
 func takedownStories() []story {

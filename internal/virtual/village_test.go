@@ -55,6 +55,8 @@ type server struct {
 	fails     map[string]int     // by method, or for all under ""
 	evades    int                // a host's reply about an account that it lacks, in place of RepoNotFound
 	unlisted  bool               // a host lists none of its accounts
+	cuts      bool               // a host's exports break off
+	redirect  *server            // a host sends every request there
 	listsAll  bool               // a relay lists those that are not active too
 	slowList  time.Duration      // before a listing is answered
 	says      map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
@@ -107,6 +109,10 @@ func (v *village) serve(answer func(s *server, method string, r *http.Request) (
 				delay = pick(method == "listRepos", s.slowList, 0)
 			}
 		})
+		if s.redirect != nil {
+			http.Redirect(w, r, s.redirect.url+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+			return
+		}
 		if time.Sleep(delay); code == 0 {
 			v.stream(s, w, r)
 			return
@@ -310,7 +316,8 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 	case method == "getLatestCommit":
 		return http.StatusOK, map[string]any{"cid": p.Head().CID.String(), "rev": p.Head().Rev.String()}
 	}
-	return http.StatusOK, p.Export()
+	export := p.Export()
+	return http.StatusOK, export[:pick(s.cuts, len(export)/2, len(export))]
 }
 
 func (v *village) asRelay(s *server, method string, r *http.Request) (int, any) {

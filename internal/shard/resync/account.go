@@ -40,8 +40,9 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	inDoubt := !other.Active || !state.Active() || state.Heard != ""
 	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
 		export, failure := j.turn.Exports(j.ctx, j.did, state.Rev)
-		if omitted && !other.Redirected && hosts.IsEvasion(failure) {
-			if claim, is := j.disowned(state); is {
+		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && state.SaidDeleted
+		if omitted && (passedOn || !other.Redirected && hosts.IsEvasion(failure)) {
+			if claim, is := j.disowned(state, passedOn); is {
 				return claim, actor.ByOmission, nil
 			}
 		}
@@ -57,14 +58,16 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 }
 
 // disowned reports whether a host that evades every question about an account does so only for those
-// that it no longer has. If it has no other, its listing's word is taken.
-func (j *Job) disowned(state *actor.State) (actor.Claim, bool) {
+// that it no longer has. If it has no other, its listing's word is taken. passedOn says that it redirects the
+// questions to a server which bears out an announced deletion. That server must have the host's other accounts.
+func (j *Job) disowned(state *actor.State, passedOn bool) (actor.Claim, bool) {
 	claim, news := state.Disowned()
 	if !news {
 		return claim, false
 	}
 	others, err := j.turn.ServesOthers(j.ctx, j.did, !state.Omitted())
-	return claim, err == nil && (state.Omitted() || others.Whole) && (others.Served || others.None)
+	sound := others.Served && (passedOn || !others.Redirected) || others.None && !passedOn && !others.Redirected
+	return claim, err == nil && sound && (state.Omitted() || others.Whole)
 }
 
 // confirmsLoss reports whether a host that has no export of an account says nothing else of it either.

@@ -81,13 +81,17 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 			r.Irreparable(w, err, hopeless)
 		case errors.Is(err, actor.ErrNotNewer):
 			r.NotNewer(w, j.attempt, err)
+			r.Wasted(w, j.sent)
 		case j.broken(err, state):
 			s.Logger.Debug("an export is broken", "did", j.did, "host", j.host, "err", err)
 			r.ExportBroken(w, err)
+			r.Wasted(w, j.sent)
 		default:
 			s.Logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
 			s.ReportDamage(j.did, err)
-			r.FetchFailed(w, err, j.transient(err))
+			if r.FetchFailed(w, err, j.transient(err)); !j.received {
+				r.Wasted(w, 0)
+			}
 			if _, ok := errors.AsType[*apps.Error](err); ok {
 				s.Park(r, err)
 			}
@@ -194,6 +198,7 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	before := x.Size()
 	j.received = true
 	root, err := x.Add(j.shard.Pacer.Download(j.ctx, j.class, body))
+	j.sent += x.Size() - before
 	j.shard.Stats.FetchedBytes.Add(x.Size() - before)
 	if body.Close(); errors.Is(err, verify.ErrMalformed) {
 		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.

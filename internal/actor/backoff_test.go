@@ -1,0 +1,62 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+)
+
+func TestChecksThatFailedOnceDelayNoLaterRepair(t *testing.T) {
+	g := loadedRig(t)
+	g.do(g.Vanished)
+	for range 20 {
+		require.True(t, g.begin())
+		g.end(true)
+		g.pass(RetryCap)
+	}
+	g.run(time.Hour)
+	for range 2 {
+		g.deliver(g.frames(2)[1])
+		g.run(5 * time.Second)
+		g.inStep()
+	}
+}
+
+func mendedAfterHours(t *testing.T, size int64) {
+	g := newRig(t)
+	g.list()
+	for range 30 {
+		g.pass(GiveUpCap)
+		g.do(func() {
+			g.ExportBroken(g.w, errDown)
+			g.Wasted(g.w, size)
+		})
+	}
+	g.run(10 * time.Minute)
+	g.inStep()
+}
+
+func TestASmallExportThatWasBrokenForLongIsLoadedWithinTenMinutes(t *testing.T) {
+	mendedAfterHours(t, cheapBytes)
+}
+
+func TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) { mendedAfterHours(t, cheapBytes+1) })
+}
+
+func TestLostCommitsThatCancelOutAreNoticedOnAHostWithoutSince(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		g := loadedRig(t)
+		const path = "app.test.note/brief"
+		g.truth.repo.Commit(verifytest.Put(path, map[string]any{"n": 1}))
+		g.truth.repo.Commit(verifytest.Delete(path))
+		c := g.truth.commit()
+		c.Since = 0
+		g.deliver(c.Frame(1))
+		require.Empty(t, g.changes, "a commit was applied although the two before it were lost")
+	})
+}
