@@ -173,3 +173,31 @@ func TestAKeyThatFormat2MayHaveLeftWrongWaitsForALookup(t *testing.T) {
 	require.Equal(t, d.truth.id, d.held())
 	d.inStep()
 }
+
+// The first document to show a change may not show the one that was announced.
+func TestAnEarlierChangeDoesNotAccountForAnAnnouncement(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		for _, firstAnnounced := range []bool{false, true} {
+			d := newDirectoryRig(t, follows)
+			d.catchUp()
+			d.sweep(10)
+			d.document = new(d.truth.id)
+			if events := d.change(func(a *account) { a.id.Handle = "two.test" }); firstAnnounced {
+				d.deliver(events[0])
+			}
+			d.run(3 * time.Second)
+			event := d.change(d.rotate)[0]
+			d.document = &d.log[1].id
+			d.nextEntry()
+			d.deliver(event)
+			d.run(8 * time.Second)
+			d.document = nil
+			if d.run(50 * time.Second); !follows && firstAnnounced {
+				require.Equal(t, d.truth.id, d.held())
+			}
+			d.deliver(d.forgery(1))
+			d.run(time.Minute)
+			require.Equal(t, d.truth.id, d.held())
+		}
+	}
+}

@@ -59,6 +59,7 @@ func (r *Repo) AnnouncedOn(w World, date Time) {
 	if r.ID == 0 || r.ignores(w) {
 		return
 	}
+	r.Twice, r.Shown = r.mayHaveMoved(w), false
 	r.AnnouncedAt, r.AnnouncedFor = w.Now, max(r.AnnouncedFor, cmp.Or(date, w.Wall()))
 	if r.distrust(w); r.Rev == 0 {
 		r.retrySooner(w)
@@ -167,12 +168,13 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	if strings.HasPrefix(r.Problem, aboutDID) {
 		r.Problem = ""
 	}
-	shown := !overruled && (confirms || held != r.held())
-	switch {
+	switch shown := !overruled && (confirms || held != r.held()); {
 	case r.Distrusted > r.Answered:
-	case shown || !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w) || a.Log.onlyCreatedAt(r.AnnouncedFor):
-		r.AnnouncedAt, r.AnnouncedFor = 0, 0
-	case overruled || !r.vouched(w):
+	case !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w) || a.Log.onlyCreatedAt(r.AnnouncedFor):
+		r.AnnouncedAt, r.AnnouncedFor, r.Twice, r.Shown = 0, 0, false, false
+	case shown && (!r.Twice || w.ExportCurrent && !r.isWeb()):
+		r.Shown = true // It may still be an earlier change than was announced, so commits go on needing a fresh lookup.
+	case overruled || !r.vouched(w) && !r.Shown:
 		r.lookAgain(w)
 	}
 	if r.Asked > r.Answered && r.Distrusted <= r.Answered && r.LookupAt == 0 {
@@ -207,16 +209,19 @@ func (r *Repo) lookAgain(w World) {
 	}
 }
 
-// mayHaveMoved reports whether an announced change may have yet to show in the directory.
+// expectsChange reports whether an announced change may have yet to show in the directory.
 // A host announces an operation after it is made, so an export that has come to a later one has shown it.
-func (r *Repo) mayHaveMoved(w World) bool {
+func (r *Repo) expectsChange(w World) bool {
 	passed := r.vouched(w) && w.ExportedUntil > max(r.AnnouncedAt-w.Ahead, r.AnnouncedFor).Add(dateMargin)
 	return recent(w, r.AnnouncedAt) && !passed
 }
 
+// mayHaveMoved reports whether a purge must wait for that.
+func (r *Repo) mayHaveMoved(w World) bool { return r.expectsChange(w) && !r.Shown }
+
 // mayBeReplaced reports whether an announced change can have reached the documents since the last lookup.
 func (r *Repo) mayBeReplaced(w World) bool {
-	return recent(w, r.AnnouncedAt) && r.ResolvedAt.Add(doubtEvery) < w.Now
+	return r.expectsChange(w) && r.ResolvedAt.Add(doubtEvery) < w.Now
 }
 
 // LookupFailed takes a lookup that gave no verdict.

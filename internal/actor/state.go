@@ -109,8 +109,10 @@ type State struct {
 	ChangedAt    Time  // when one was last retired, or a document last brought news
 	OperatedAt   Time  // the directory's date for the newest operation that has been seen
 	Unsure       bool  // format 2 may have missed an operation, so the key waits for a lookup
-	AnnouncedAt  Time  // of a change that no document has shown yet
+	AnnouncedAt  Time  // of a change that no document may have shown yet
 	AnnouncedFor Time  // the date that its announcer gave it
+	Shown        bool  // some change has shown since, and no other is awaited
+	Twice        bool  // an earlier one was still awaited then
 
 	// Lookups are numbered. One that began when Asked was n answers every ask
 	// up to n. The key may not be used while Distrusted is above Answered.

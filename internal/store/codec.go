@@ -129,7 +129,7 @@ func (c *codec) state(s *actor.State) {
 		return
 	}
 	numbers(c, &s.InLog.Streamed)
-	flags(c, &s.Unsure, &s.SaidDeleted)
+	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice)
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Unplaced)
