@@ -35,6 +35,7 @@ type relayedRequest struct {
 	Relay  string
 	Rows   []hosts.Listed
 	Covers bool
+	Gaps   uint64
 }
 
 type exportedRequest struct {
@@ -56,7 +57,7 @@ func (n *Node) registerFeeding() feeding {
 			return l.Listed(ctx, r.Host, r.Rows)
 		}),
 		relayed: onLeader(n, "relay.listed", func(ctx context.Context, l *shard.Leader, r relayedRequest) error {
-			return l.Relayed(ctx, r.Relay, r.Rows, r.Covers)
+			return l.Relayed(ctx, r.Relay, r.Rows, r.Covers, r.Gaps)
 		}),
 		exported: onLeader(n, "directory.exported", func(ctx context.Context, l *shard.Leader, r exportedRequest) error {
 			if r.Cursor != "" {
@@ -99,13 +100,13 @@ func (m listings) Listed(ctx context.Context, host string, rows []hosts.Listed) 
 
 // relayed waits for a shard that has no leader, since the list is read only once. No
 // shard waits with it: until the list is read, each asks the relay about its first loads.
-func (m listings) relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool) error {
+func (m listings) relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool, gaps uint64) error {
 	reqs := map[int]relayedRequest{}
 	if len(rows) == 0 {
 		reqs = forAll(m.n, relayedRequest{Relay: relay})
 	}
 	for s, part := range cluster.ByShard(m.n.cluster, rows, func(row hosts.Listed) string { return row.DID }) {
-		reqs[s] = relayedRequest{relay, part, covers}
+		reqs[s] = relayedRequest{relay, part, covers, gaps}
 	}
 	_, err := m.n.calls.relayed.CallEach(ctx, reqs)
 	return err

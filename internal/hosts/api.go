@@ -48,8 +48,9 @@ type Config struct {
 	IgnoreBans bool
 	// Relayed takes a page of a relay's listing to the repos' shards, and returns once its
 	// effect is durable. covers says that the listing is known to show inactive accounts.
+	// gaps is RelayState.Gaps from before the page was asked for.
 	// With no rows, it returns once every shard is following the stream.
-	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool) error
+	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
 	// Contact is the operator's, for the User-Agent.
 	Contact string
 	// Seed is the Name of the mirror that first fetches go to, if any. It is listed only once.

@@ -137,7 +137,7 @@ func (r *relay) readRepos(ctx context.Context) error {
 	}
 	defer save()
 	// A takedown between a page and the start of the stream would be in neither.
-	if err := s.cfg.Relayed(ctx, r.name, nil, false); err != nil {
+	if err := s.cfg.Relayed(ctx, r.name, nil, false, 0); err != nil {
 		return err
 	}
 	// Pages are fetched ahead and delivered together, since each account that is loaded before its row costs the relay a request.
@@ -149,13 +149,13 @@ func (r *relay) readRepos(ctx context.Context) error {
 	from := at
 	fetching.Go(func() { r.fetchPages(ctx, from, pages) })
 	for page := range pages {
-		rows, covers := page.rows, page.covers
+		rows, covers, gaps := page.rows, page.covers, page.gaps
 		for n := len(pages); n > 0 && page.err == nil; n-- {
 			page = <-pages
 			rows = append(rows, page.rows...)
 		}
 		if len(rows) > 0 {
-			if err := s.cfg.Relayed(ctx, r.name, rows, covers); err != nil {
+			if err := s.cfg.Relayed(ctx, r.name, rows, covers, gaps); err != nil {
 				return err
 			}
 		}
@@ -173,6 +173,7 @@ func (r *relay) readRepos(ctx context.Context) error {
 type relayPage struct {
 	rows   []Listed
 	covers bool
+	gaps   uint64
 	after  RelayState
 	err    error
 }
@@ -180,7 +181,7 @@ type relayPage struct {
 func (r *relay) fetchPages(ctx context.Context, at RelayState, pages chan<- relayPage) {
 	defer close(pages)
 	for seen := map[string]bool{"": true, at.Cursor: true}; !at.Done; {
-		var next relayPage
+		next := relayPage{gaps: r.get().Gaps}
 		switch page, err := r.o.s.listRepos(ctx, r.name, at.Cursor, Hot); {
 		case errors.Is(err, sweep.ErrHopeless), errors.Is(err, sweep.ErrBadCursor):
 			// Starting again could fail at the same page for ever, so the relay is asked instead.

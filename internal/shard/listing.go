@@ -14,35 +14,14 @@ import (
 // passes finds the repos that a host's listing leaves out, at one bit a repo
 // and no write. The bits die with the leader, which then sits the pass out.
 type passes struct {
-	mu     sync.Mutex
-	open   map[string]pass // by host
-	listed []uint64        // by repo ID
+	mu      sync.Mutex
+	open    map[string]pass // by host
+	repoSet                 // those that have been listed
 }
 
 type pass struct {
 	number   uint64
 	lastRepo uint32 // later ones may have appeared behind the listing's cursor
-}
-
-func (p *passes) mark(repo uint32) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for int(repo/64) >= len(p.listed) {
-		p.listed = append(p.listed, 0)
-	}
-	p.listed[repo/64] |= 1 << (repo % 64)
-}
-
-// take reports whether a repo was marked, and clears the mark.
-func (p *passes) take(repo uint32) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	word, bit := int(repo/64), uint64(1)<<(repo%64)
-	if word >= len(p.listed) || p.listed[word]&bit == 0 {
-		return false
-	}
-	p.listed[word] &^= bit
-	return true
 }
 
 // BeginPass notes the start of a whole listing of a host.

@@ -14,19 +14,22 @@ import (
 
 // Relayed takes this shard's rows from a page of a relay's listing. covers says
 // that the listing shows takedowns, so that the relay will not have to be asked.
+// The relay had had so many gaps before it gave the rows.
 // It returns only once the shard has its place in the streams.
-func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool) error {
+func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed, covers bool, gaps uint64) error {
 	select {
 	case <-l.placed:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	active := l.activeSince(relay, gaps)
 	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		w, row := l.world(), rows[i]
 		if l.isFormerHost(relay, &r.State) {
 			return
 		}
 		if row.Active && !row.Redirected {
+			active.mark(r.ID)
 			if r.Vouched(w); !covers {
 				r.Cleared(w, relay)
 			}

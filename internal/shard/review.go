@@ -22,6 +22,22 @@ const (
 type reviews struct {
 	mu    sync.Mutex
 	state store.Reviews
+	// active has the repos that each relay has listed as active since its review began. They need no question.
+	active map[string]*repoSet
+}
+
+// activeSince returns the set that is to take the rows which a relay gave once it had had so many gaps.
+func (l *Leader) activeSince(relay string, gaps uint64) *repoSet {
+	l.reviews.mu.Lock()
+	defer l.reviews.mu.Unlock()
+	r := l.reviews.state.ByRelay[relay]
+	if !r.Running || gaps+1 < r.Gaps {
+		return new(repoSet)
+	}
+	if l.reviews.active[relay] == nil {
+		l.reviews.active[relay] = new(repoSet)
+	}
+	return l.reviews.active[relay]
 }
 
 func (l *Leader) loadReviews() error {
@@ -45,7 +61,7 @@ func (l *Leader) loadReviews() error {
 	if stale && !empty {
 		l.suspectLoss()
 	}
-	l.reviews.state = state
+	l.reviews.state, l.reviews.active = state, map[string]*repoSet{}
 	l.saveReviews()
 	return nil
 }
@@ -63,6 +79,9 @@ func (l *Leader) updateReview(relay string, fn func(*store.Review)) store.Review
 	all := l.reviews.state.ByRelay
 	r := all[relay]
 	if fn(&r); r != all[relay] {
+		if !r.Running || r.Gaps != all[relay].Gaps {
+			delete(l.reviews.active, relay)
+		}
 		all[relay] = r
 		l.saveReviews()
 	}
@@ -98,7 +117,7 @@ func (l *Leader) reviewRelay(name string) error {
 		if onward = !onward && stoppedAt != "" && stoppedAt != passEnded; onward {
 			from = stoppedAt
 		}
-		reached, failed, err := l.reviewAfter(name, from, onward)
+		reached, failed, err := l.reviewAfter(name, from, onward, l.activeSince(name, state.Gaps))
 		if err != nil {
 			return err
 		}
@@ -118,10 +137,11 @@ func (l *Leader) reviewRelay(name string) error {
 const passEnded = "\xff"
 
 // reviewAfter carries on from a place. The stored one passes no repo that the relay has failed on.
-func (l *Leader) reviewAfter(relay, after string, failedBefore bool) (reached string, failed bool, err error) {
+func (l *Leader) reviewAfter(relay, after string, failedBefore bool, active *repoSet) (reached string, failed bool, err error) {
 	var state actor.State
 	failed, running := failedBefore, 0
-	done, err := l.visitSlowly(after, reviewRate, (*actor.Repo).RelaysMatter, func(did string) (more bool, err error) {
+	unknown := func(r *actor.Repo) bool { return r.RelaysMatter() && !active.take(r.ID) }
+	done, err := l.visitSlowly(after, reviewRate, unknown, func(did string) (more bool, err error) {
 		if state, err = l.view.State(did); err != nil {
 			return false, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 type story struct {
@@ -29,6 +30,22 @@ func TestStories(t *testing.T) {
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})
 	}
+}
+
+func TestATakedownHoldsWhileTheRelayAnswersNothing(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		out, err := play(t.Context(), os.Args[0], "TestMuteRelayChild", 0, t.TempDir())
+		require.NoError(t, err, "%s", out)
+	})
+}
+
+func TestMuteRelayChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		m.relays[0].says[m.people[0]], m.relays[0].fails = "takendown", map[string]int{"listRepos": 500, "getRepoStatus": 500}
+		m.load()
+	})
 }
 
 func TestStoryChild(t *testing.T) {
@@ -188,6 +205,18 @@ func takedownStories() []story {
 			m.inGap(func() {})
 			return m.wrongs()
 		})
+	}}, {"a relay is asked only about what it has not listed since the gap", func(m *mirror) {
+		m.grow(3000)
+		m.start()
+		time.Sleep(time.Minute)
+		m.inGap(func() {
+			clear(m.relays[0].asked)
+			for i := 0; i < len(m.people); i += 100 {
+				m.hold(m.relays[0], m.people[i], "takendown")
+			}
+		})
+		time.Sleep(time.Minute)
+		m.with(func() { require.Less(m.t, m.relays[0].asked["getRepoStatus"], len(m.people)/2) })
 	}}, {"a backup has the list as read, and lacks a row", func(m *mirror) {
 		m.relays[0].listsAll, m.people[1].status = true, "deactivated"
 		m.load()

@@ -73,7 +73,13 @@ func newVillage(t *testing.T, people int) *village {
 	for range 2 {
 		v.hosts, v.relays = append(v.hosts, v.serve(v.asHost)), append(v.relays, v.serve(v.asRelay))
 	}
-	for i := range people {
+	v.grow(people)
+	return v
+}
+
+// grow adds accounts of which no stream tells.
+func (v *village) grow(to int) {
+	for i := len(v.people); i < to; i++ {
 		p := &person{Repo: verifytest.NewRepo(verifytest.DID(i + 1)), host: v.hosts[i%2]}
 		v.people = append(v.people, p)
 		v.operate(p)
@@ -81,7 +87,6 @@ func newVillage(t *testing.T, people int) *village {
 		v.commit(p)
 	}
 	v.gap()
-	return v
 }
 
 func (v *village) with(change func()) {
