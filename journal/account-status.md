@@ -23,8 +23,8 @@ nothing makes a host choose its code with care, and a purge cannot be undone for
 A redirect within the host counts as the host's own answer only if the method and the DID stay the same at every hop.
 
 That leaves a host that has moved to another name and redirects everything. If its targets were just ignored, an account that was once
-deactivated would never return. For such a host the latest event or row decides, short of a purge. The price: its deleted accounts stay on disk,
-hidden, until the directory has a tombstone or the operator untracks them.
+deactivated would never return. For such a host the latest event or row decides, short of a purge. Its deleted accounts are purged only
+[on three parties' word](bugs/deleted-accounts-stay.md).
 
 ## `NotFound`
 
@@ -46,7 +46,7 @@ The real list has 42M rows. At the 1.8 pages a second reported for hosts, that i
 Reading the reference relay's source showed a wrong assumption: its `listRepos` leaves inactive accounts out, so its list tells of no takedown at all,
 while the public relay's has 3.2M inactive rows. A list therefore counts as covering its relay only once it has shown an inactive row. Otherwise each listed
 account is marked as cleared, and the rest are asked after. After a gap, each shard asks such a relay about all its loaded repos. At 200 a second that
-takes 56 hours for 40M (arithmetic). Asking only about those that have left the list would be faster, but needs a record of each reading that outlives a leader.
+takes 56 hours for 40M (arithmetic). So it [skips those that have been listed since](bugs/takedowns-of-a-mute-relay.md).
 
 Seconds to load 20,000 repos of up to 20 records from 10 hosts, measured with the node and the simulator sharing three cores of a busy machine, three alternating runs each.
 Such small repos are the worst case.
