@@ -201,3 +201,55 @@ func TestAnEarlierChangeDoesNotAccountForAnAnnouncement(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierChangeDoesNotLetAFormerHostPurge(t *testing.T) {
+	changes := map[string]func(*directoryRig) [][]byte{
+		"key":    func(d *directoryRig) [][]byte { return d.change(d.rotate) },
+		"handle": func(d *directoryRig) [][]byte { return d.change(func(a *account) { a.id.Handle = "two.test" }) },
+	}
+	for name, change := range changes {
+		for _, apart := range []time.Duration{3 * time.Second, 30 * time.Second} {
+			for _, shows := range []string{"at once", "in the export", "in a document", "unannounced"} {
+				if shows == "unannounced" && apart < dateMargin {
+					continue // Nothing tells its date from the move's.
+				}
+				t.Run(fmt.Sprint(name, " ", apart, " ", shows), func(t *testing.T) {
+					d := followedRig(t)
+					d.document = new(d.truth.id)
+					change(d)
+					if shows == "at once" {
+						d.catchUp()
+						d.document = &d.log[1].id
+					}
+					if shows != "unannounced" {
+						d.do(func() { d.Announced(d.w) })
+					}
+					d.run(apart)
+					d.change(func(a *account) { a.id.Host = "https://two.test" })
+					if d.document = &d.log[1].id; shows == "in the export" {
+						d.nextEntry()
+					}
+					d.do(func() { d.Announced(d.w) })
+					d.answer(false)
+					d.do(func() { d.Decided(d.w, Claim{Status: Deleted}, ByHost) })
+					require.True(t, d.Loaded())
+				})
+			}
+		}
+	}
+}
+
+func TestAChangeThatHasShownHoldsNoPurge(t *testing.T) {
+	for _, exportFirst := range []bool{false, true} {
+		d := followedRig(t)
+		if d.change(d.rotate); exportFirst {
+			d.catchUp()
+		}
+		for range 2 { // The stream repeats the event.
+			d.do(func() { d.AnnouncedOn(d.w, d.log[1].at) })
+			d.run(time.Second)
+		}
+		d.do(func() { d.Decided(d.w, Claim{Status: Deleted}, ByHost) })
+		require.False(t, d.Loaded())
+	}
+}

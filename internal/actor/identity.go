@@ -59,7 +59,10 @@ func (r *Repo) AnnouncedOn(w World, date Time) {
 	if r.ID == 0 || r.ignores(w) {
 		return
 	}
-	r.Twice, r.Shown = r.mayHaveMoved(w), false
+	if date == 0 || date != r.AnnouncedFor || !recent(w, r.AnnouncedAt) { // It is no repeat.
+		near := cmp.Or(date, w.Wall()) < r.AnnouncedFor.Add(2*dateMargin)
+		r.Twice, r.Shown = r.expectsChange(w) && (!r.Shown || near), false
+	}
 	r.AnnouncedAt, r.AnnouncedFor = w.Now, max(r.AnnouncedFor, cmp.Or(date, w.Wall()))
 	if r.distrust(w); r.Rev == 0 {
 		r.retrySooner(w)
@@ -168,11 +171,14 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	if strings.HasPrefix(r.Problem, aboutDID) {
 		r.Problem = ""
 	}
+	// A change is the announced one only if its date, where there is one, fits.
+	dated := r.OperatedAt != 0 && (a.Log.served() || held == r.held())
+	fits := !r.Twice && (!dated || r.OperatedAt >= r.AnnouncedFor.Add(-dateMargin))
 	switch shown := !overruled && (confirms || held != r.held()); {
 	case r.Distrusted > r.Answered:
 	case !recent(w, r.AnnouncedAt) || r.Rev == 0 && r.vouched(w) || a.Log.onlyCreatedAt(r.AnnouncedFor):
 		r.AnnouncedAt, r.AnnouncedFor, r.Twice, r.Shown = 0, 0, false, false
-	case shown && (!r.Twice || w.ExportCurrent && !r.isWeb()):
+	case shown && fits:
 		r.Shown = true // It may still be an earlier change than was announced, so commits go on needing a fresh lookup.
 	case overruled || !r.vouched(w) && !r.Shown:
 		r.lookAgain(w)

@@ -21,6 +21,9 @@ func (r *Repo) NeedsLog(w World, id Identity) bool {
 	case r.replacedBy(id), r.Unplaced != "", r.showsRetiredHandle(w, id) && !recent(w, r.ChangedAt):
 		return true
 	}
+	if r.Loaded() && r.mayHaveMoved(w) && id.Handle != r.Handle {
+		return true // Its date says whether this is the announced change.
+	}
 	// A purge may follow, which an announcement that is not accounted for would put off.
 	return r.Loaded() && (r.Check || r.Fetching) && r.mayHaveMoved(w) && id == r.held() && !r.vouched(w)
 }
