@@ -156,6 +156,7 @@ func (c *connection) readAcks() error {
 	defer close(c.acks)
 	defer c.hungUp.Store(true)
 	defer feed.AnswerPings(c.conn)()
+	c.pacer.notePings()
 	c.conn.SetReadLimit(maxAckBytes)
 	var msg bytes.Buffer
 	for {
@@ -168,7 +169,7 @@ func (c *connection) readAcks() error {
 			return err
 		}
 		if id, ok := parseAck(msg.Bytes()); ok {
-			c.pacer.acks.Add(1)
+			c.pacer.acked(id)
 			c.acks <- id
 		}
 	}

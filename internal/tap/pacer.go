@@ -35,6 +35,7 @@ type pacer struct {
 	acks   atomic.Int64  // in this period
 	read   atomic.Uint64 // the last round whose ping has been answered
 	ponged syncx.Signal
+	hand   hand
 
 	rounds     uint64 // that have been written whole
 	room       int    // events left of the next
@@ -47,12 +48,29 @@ func newPacer(conn *websocket.Conn) *pacer {
 	p := &pacer{conn: conn, ponged: syncx.NewSignal(), period: time.Now()}
 	conn.SetPongHandler(func(text string) error {
 		if round, err := strconv.ParseUint(text, 10, 64); err == nil && round > p.read.Load() {
+			p.hand.answered()
 			p.read.Store(round)
 			p.ponged.Raise()
 		}
 		return nil
 	})
 	return p
+}
+
+// notePings must follow the setting of the handler that answers them.
+func (p *pacer) notePings() {
+	answer := p.conn.PingHandler()
+	p.conn.SetPingHandler(func(text string) error {
+		if p.read.Load() == 0 {
+			p.hand.locked(func() { p.hand.heed = true })
+		}
+		return answer(text)
+	})
+}
+
+func (p *pacer) acked(id uint64) {
+	p.acks.Add(1)
+	p.hand.acked(id)
 }
 
 // awaitRoom returns once at least one event may be written.
@@ -73,8 +91,10 @@ func (p *pacer) awaitRoom(ctx context.Context) error {
 	if took := time.Since(p.period); took >= roundFor {
 		p.lastPeriod, p.period = float64(p.acks.Swap(0))*float64(roundFor)/float64(took), time.Now()
 	}
-	if round := leastRound + max(int(p.lastPeriod), int(p.acks.Load())); p.room == 0 || p.room > round {
-		p.room = round
+	if round := leastRound + max(int(p.lastPeriod), int(p.acks.Load())); p.room == 0 {
+		p.room = p.hand.round(round)
+	} else {
+		p.room = min(p.room, round)
 	}
 	return ctx.Err()
 }
@@ -84,11 +104,14 @@ func (p *pacer) awaitRoom(ctx context.Context) error {
 func (p *pacer) write(frames []byte) (rest []byte, err error) {
 	n := 0
 	for ; n < len(frames) && n < pieceBytes && p.room > 0; p.room-- {
-		n += frameSize(frames[n:])
+		size := frameSize(frames[n:])
+		p.hand.sent(frames[n : n+size])
+		n += size
 	}
 	controls := []byte{finalPong, 0}
 	if p.room == 0 {
 		p.rounds++
+		p.hand.locked(func() { p.hand.asked = time.Now() })
 		controls = p.appendPing(controls)
 	}
 	_, err = (&net.Buffers{frames[:n], controls}).WriteTo(p.conn.NetConn())

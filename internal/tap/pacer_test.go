@@ -3,6 +3,7 @@ package tap
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -66,8 +67,8 @@ func backfill(t *testing.T, events int) *websocket.Conn {
 		c := &connection{conn: conn, acks: make(chan uint64, events), pacer: newPacer(conn)}
 		go c.readAcks() //nolint:errcheck // It ends with the test.
 		var batch []byte
-		for range events {
-			batch = appendFrame(batch, []byte(strings.Repeat("x", 300)))
+		for id := range events {
+			batch = appendFrame(batch, fmt.Appendf(nil, `{"id":%d,"x":"%s"}`, id, strings.Repeat("x", 280)))
 		}
 		lasting, a := time.Now().Add(1000*time.Hour), &attachment{ReadCloser: http.NoBody}
 		a.renewed.Store(&lasting)

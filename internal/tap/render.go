@@ -18,6 +18,9 @@ const (
 	slotOps        = changelog.HeadSlots
 )
 
+// idPrefix begins every event.
+const idPrefix = `{"id":`
+
 // untracked is the status of a repo that the operator removed. Tap says nothing of that.
 const untracked = "untracked"
 
@@ -160,7 +163,7 @@ func appendOp(b []byte, op *atp.Op) []byte {
 }
 
 func (r *renderer) open(slot uint64) []byte {
-	return strconv.AppendUint(append(r.json[:0], `{"id":`...), slot*uint64(r.shards)+uint64(r.shard), 10)
+	return strconv.AppendUint(append(r.json[:0], idPrefix...), slot*uint64(r.shards)+uint64(r.shard), 10)
 }
 
 // close adds an event to the run as a WebSocket text frame. The library would

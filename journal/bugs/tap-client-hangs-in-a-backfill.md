@@ -18,6 +18,6 @@ waits for its pong. Each write of at most 32 KB also ends with an unasked pong.
 A ping is repeated each second, since Gorilla's client drops a pong that it cannot write in time. A client that answers none in the first second is not paced.
 
 **Cost.** One round trip a second, and a slow start that doubles with each round trip. A client that acks nothing gets four events a round trip. There are two writes
-for each 32 KB, where there was one for 128 KB. On three shared cores, a Go client took 2.1 million events at 166,000 to 191,000 a second, and at 172,000 to 177,000 before (three runs each). A handler that blocks for more than 10 s still trips the client's heartbeat; no server can prevent that.
+for each 32 KB, where there was one for 128 KB. On three shared cores, a Go client took 2.1 million events at 166,000 to 191,000 a second, and at 172,000 to 177,000 before (three runs each). Slower handlers needed [more](tap-client-hangs-with-a-slow-handler.md).
 
 **Tests.** `TestAClientReadsAPongWithinItsHeartbeatHoweverSlowItsHandler`, `TestPacingNeedsNeitherAcksNorPongs`, and with the real client `TestTapClientWithASlowHandlerKeepsItsConnection`.
