@@ -73,8 +73,8 @@ func (o *outlets) order(method, path string) {
 	require.Equal(o.t, http.StatusOK, status, text)
 }
 
-// stream reads a WebSocket as far as a word, and acknowledges nothing.
-func (o *outlets) stream(path, until string) (all string) {
+// stream reads a WebSocket as far as the last word, and acknowledges nothing.
+func (o *outlets) stream(path string) (all string) {
 	dialer := websocket.Dialer{NetDialContext: o.Client.Transport.(*http.Transport).DialContext}
 	conn, resp, err := dialer.Dial("ws"+strings.TrimPrefix(o.URL, "http")+path, nil)
 	require.NoError(o.t, err, path)
@@ -85,7 +85,7 @@ func (o *outlets) stream(path, until string) (all string) {
 		patience = time.Second
 	}
 	require.NoError(o.t, conn.SetReadDeadline(time.Now().Add(patience)))
-	for !strings.Contains(all, until) {
+	for !strings.Contains(all, lastWord) {
 		_, message, err := conn.ReadMessage()
 		if all += string(message); err != nil {
 			require.True(o.t, o.silent, "%s: %v after %s", path, err, all)
@@ -111,10 +111,10 @@ func (o *outlets) records() map[string]string {
 		"getRepo":       xrpc("sync.getRepo?did=" + o.did),
 		"getRecord":     xrpc("repo.getRecord" + where + "&rkey=a"),
 		"listRecords":   xrpc("repo.listRecords" + where),
-		"Jetstream":     o.stream("/subscribe?cursor=1", lastWord),
-		"feed":          o.stream("/v1/feed/"+o.newName(), lastWord),
-		"feed, replace": o.stream("/v1/feed/"+o.newName()+"?replace=true", lastWord),
-		"Tap":           o.stream("/channel", lastWord),
+		"Jetstream":     o.stream("/subscribe?cursor=1"),
+		"feed":          o.stream("/v1/feed/"+o.newName()),
+		"feed, replace": o.stream("/v1/feed/"+o.newName()+"?replace=true"),
+		"Tap":           o.stream("/channel"),
 		"export":        o.text(http.MethodPost, export.Path+o.newName(), fmt.Sprintf(`{"version":%d,"detail":"full"}`, export.Version)),
 		"Records":       show(reader.Records(ctx, []atmirror.RecordRef{{DID: o.did, Path: diary + "/a"}})),
 		"ListRecords":   show(reader.ListRecords(ctx, o.did, diary, "", 10, false)),
@@ -131,7 +131,7 @@ func (o *outlets) identities() map[string]string {
 	return map[string]string{
 		"repo":      o.text(http.MethodGet, "/v1/repos/"+o.did, ""),
 		"resolve":   o.text(http.MethodGet, "/resolve/"+o.did, ""),
-		"Jetstream": o.stream("/subscribe?cursor=1", lastWord),
+		"Jetstream": o.stream("/subscribe?cursor=1"),
 	}
 }
 
@@ -187,7 +187,7 @@ func TestNoBacklogHasAPersonsRecordsOnceTheErasureIsDone(t *testing.T) {
 	}
 	o, person := startOutlets(t)
 	backlogs := func() map[string]string {
-		return map[string]string{"feed": o.stream("/v1/feed/old?replace=true", lastWord), "Tap": o.stream("/channel", lastWord)}
+		return map[string]string{"feed": o.stream("/v1/feed/old?replace=true"), "Tap": o.stream("/channel")}
 	}
 	o.require(backlogs(), secret, true)
 	person.Put(diary+"/unread", map[string]any{"text": secret})
