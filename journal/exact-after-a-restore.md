@@ -12,6 +12,7 @@ This replaces the recovery in [after-a-restore.md](after-a-restore.md). A restor
 
 A shard names a DID when it first loads it or sees it inactive. The log's header has the position of the last such event, and every page copies it into the cursor, in place of three older fields.
 A cursor of the backup's own cluster passes if that position is in the backup. Times of other clusters say nothing of what this one has, so their cursors pass only if the position equals the backup's.
+An upgraded shard begins with a count of its loads in place of a position, so that the backup from before the upgrade can pass too. The independent test of the operator's tools had found that refused.
 A cursor of format 2 passes only if it is itself no later than the backup. A consumer without a cursor never does.
 
 The test is by shard and ignores filters, so it also refuses some consumers that could have gone on.

@@ -38,9 +38,18 @@ const feed = new WebSocket(`ws://${node}/v1/feed/${consumer}?collections=app.bsk
 });
 
 // The stream stops reading while the database is busy, which Node's own WebSocket would not.
+async function* messages(): AsyncGenerator<Message> {
+  const watch = () => setTimeout(() => feed.terminate(), 10_000); // A healthy node is never silent for a second.
+  let silence = watch();
+  for await (const data of createWebSocketStream(feed, { readableObjectMode: true })) {
+    clearTimeout(silence);
+    yield JSON.parse(data);
+    silence = watch();
+  }
+}
+
 let open = false;
-for await (const data of createWebSocketStream(feed, { readableObjectMode: true })) {
-  const { changes, cursor, error, message }: Message = JSON.parse(data);
+for await (const { changes, cursor, error, message } of messages()) {
   if (error) throw new Error(`${error}: ${message}`);
   if (changes.length === 0 && (!cursor || cursor === saved)) continue;
   if (!open) await db.query("BEGIN");

@@ -38,6 +38,11 @@ func (cs *Consumers) Ack(u Update, a Acked) {
 	if c == nil || c.Restored || p.Cluster != 0 || ousts(c.Holder, a.Connection) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
 		return
 	}
+	// A newer connection may be repeating what this ack covers, and the next must not skip the rest of that.
+	// Only a client that is still on the older one can ack a position from after the newer has opened.
+	if opened := a.Connection.Opened; opened != 0 && opened < c.Replaying && p.Log < c.Replaying {
+		return
+	}
 	if a.Connection.Opened > c.Holder.Opened {
 		c.Holder = a.Connection
 		if u.PutConsumer(c.Consumer); c.opens > 1 {

@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -81,6 +80,10 @@ type Format1Consumer struct {
 // and notes where the log stands if the shard has just been restored.
 func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
+	if log.Named == 0 {
+		log.Named = namedBefore(u.Header)
+		cs.Renumber(u, math.MaxUint64) // Format 2 made other items of some entries.
+	}
 	if log.Head != 0 && log.Rewound == cs.era.Rewound {
 		noteGap(u)
 	} else if log.Head == 0 {
@@ -90,7 +93,6 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	if log.Rewound != cs.era.Rewound {
 		noteRestore(u)
 	}
-	log.Named = cmp.Or(log.Named, log.Head)
 	log.Cluster, log.Rewound = cs.era.Cluster, cs.era.Rewound
 	for _, o := range old {
 		c := cs.add(u, o.App.Name, o.App.Spec)

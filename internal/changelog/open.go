@@ -78,7 +78,10 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	opened := Opened{Consumer: c.Consumer, From: from}
 	if o.Sole && err == nil {
 		opened.Connection = store.Connection{Opened: Tick(log, u.Now), FromAck: o.From.IsZero()}
-		c.opens++
+		if c.opens++; o.From.IsZero() {
+			c.Replaying = opened.Connection.Opened
+			u.PutConsumer(c.Consumer)
+		}
 	}
 	opened.Consumer.Spec, opened.Consumer.Answer, opened.Head = nil, nil, log.Head
 	return opened, err

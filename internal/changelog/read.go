@@ -258,7 +258,7 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, r.Next.Doubt != 0)
 	case e.form == formRepaired:
 		return nil
-	case e.part.Kind == app.Status && e.part.Active && e.part.Since == 0 && !r.Numbered:
+	case e.part.Kind == app.Status && e.part.Active && e.part.Since == 0:
 		return nil // Its next load says that a purged account is back. If that is withheld, nothing would take this back.
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)

@@ -40,9 +40,21 @@ func afterRestore(log store.ChangeLog) Position {
 }
 
 // namedInBackup reports whether the backup names every DID that a consumer can hold at another cluster's position.
-// If that cluster is not the backup's own, only the very same microsecond shows that the two had named the same.
+// If that cluster is not the backup's own, only the very same number shows that the two had named the same.
 func (p Position) namedInBackup(log store.ChangeLog) bool {
-	return !p.IsZero() && (p.Cluster == log.Former && cmp.Or(p.Named, p.Log) <= log.Backup || p.Named != 0 && p.Named == log.BackupNamed)
+	if p.Named == 0 {
+		return !p.IsZero() && p.Cluster == log.Former && p.Log <= log.Backup
+	}
+	return p.Named == log.BackupNamed || p.Cluster == log.Former && p.Named < log.BackupNamed
+}
+
+// namedBefore returns the first Named of a shard that is new, or of an older format. It is below every position, and rises with
+// the loads. So a backup from before the upgrade gets the same one, if no repo came in between.
+func namedBefore(h *store.Header) uint64 {
+	if log := h.Changes; log.Head != 0 {
+		return uint64(uint16(log.Cluster)|1)<<33 | uint64(log.Loads)
+	}
+	return 1 + uint64(h.LastRepo) + h.LastID
 }
 
 // noteRestore records where the backup's log ended.

@@ -338,30 +338,59 @@ func TestAReturningAccountIsShownToAConsumerThatWantsNoneOfItsRecords(t *testing
 
 func TestAConsumerThatReadsAgainDuringDamageIsToldOfAHiding(t *testing.T) {
 	s := newShard(t)
-	s.Change(app.Snapshot, alice, numbered(0, 3, 1))
+	s.Change(app.Snapshot, bob, numbered(0, 3, 1))
 	k := newKeeper(t, s)
 	k.readToEnd()
-	damage(s, alice)
+	damage(s, bob)
 	k.connect(changelog.Position{})
 	k.readToEnd()
-	setStatus(s, alice, actor.Deactivated)
-	s.Change(app.Status, alice, nil)
+	setStatus(s, bob, actor.Deactivated)
+	s.Change(app.Status, bob, nil)
 	k.readToEnd()
-	k.requireExact(alice)
+	k.requireExact(bob)
 }
 
 func TestAnAccountThatReturnsAndIsHiddenBeforeItsTurnIsNotLeftActive(t *testing.T) {
 	s := newShard(t)
-	s.Change(app.Snapshot, alice, numbered(0, 3, 1))
+	s.Change(app.Snapshot, bob, numbered(0, 3, 1))
 	k := newKeeper(t, s)
+	k.req.Numbered = true // as Tap is
 	k.grant(1)
 	k.readToEnd()
-	purge(s, alice, actor.Deleted)
-	setStatus(s, alice, "")
-	s.Change(app.Status, alice, nil)
-	s.Change(app.Snapshot, alice, numbered(0, 3, 1))
-	setStatus(s, alice, actor.Deactivated)
-	s.Change(app.Status, alice, nil)
+	purge(s, bob, actor.Deleted)
+	setStatus(s, bob, "")
+	s.Change(app.Status, bob, nil)
+	s.Change(app.Snapshot, bob, numbered(0, 3, 1))
+	setStatus(s, bob, actor.Deactivated)
+	s.Change(app.Status, bob, nil)
 	k.readToEnd()
-	require.True(t, k.hidden[alice], k.log)
+	require.True(t, k.hidden[bob], k.log)
+}
+
+func TestAnAckThatLandsAfterTheNextConnectionHasOpenedCutsNoReplayShort(t *testing.T) {
+	s := newShard(t)
+	s.Change(app.Snapshot, bob, numbered(0, 1, 1))
+	k := newKeeper(t, s)
+	k.readToEnd()
+	k.ack()
+	s.Change(app.Commit, bob, numbered(0, 2, 1))
+	s.Change(app.Commit, bob, numbered(0, 1, 1))
+	k.readToEnd()
+	late := *k
+	k.connect(changelog.Position{})
+	late.ack()
+	k.req.MaxBytes = 1
+	k.read()
+	require.Len(t, k.held[bob], 2, "it has had only the create again")
+	k.connect(changelog.Position{})
+	k.readToEnd()
+	k.requireExact(bob)
+
+	// An opening whose client has gone does not keep a live connection's acks from counting.
+	_, err := s.Open(changelog.Opening{Name: "keeper", Sole: true})
+	require.NoError(t, err)
+	k.readToEnd()
+	k.ack()
+	k.connect(changelog.Position{})
+	require.Equal(t, k.acked.Log, k.req.From.Log)
 }

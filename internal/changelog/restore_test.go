@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 func (m *mirror) backup() *pebble.Snapshot {
@@ -221,5 +222,60 @@ func TestACursorFromWritesThatTheSameClusterHasLostIsRefused(t *testing.T) {
 		ahead.saved = holding{at: changelog.Empty, repos: map[string]repo{}}
 		require.NoError(m.t, errors.Join(ahead.connect(), level.connect()))
 		m.settle()
+	})
+}
+
+func TestTheBackupFromBeforeAnUpgradeStopsOnlyAConsumerThatMayHoldANewerAccount(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		format1, newer := m.chance(2), m.chance(2)
+		load := func(did string) {
+			if !format1 {
+				m.commit(did)
+				return
+			}
+			m.Edit(did, func(u changelog.Update, s *actor.State) {
+				changelogtest.Store(u, s, 1, nil)
+				s.AdoptFormat1()
+			})
+		}
+		age := func() {
+			m.Update(func(u changelog.Update, _ *changelog.Consumers) {
+				if u.Header.Changes.Named = 0; format1 {
+					u.Header.Changes = store.ChangeLog{}
+				}
+			})
+		}
+		load(m.dids[0])
+		age()
+		backup := m.backup()
+		if newer {
+			load(m.dids[1])
+			age()
+		}
+		m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
+		c := m.keeper()
+		m.commit(m.dids[0])
+		c.catchUp()
+		if m.restore(backup); newer {
+			require.ErrorIs(m.t, c.connect(), changelog.ErrRestored)
+			return
+		}
+		require.NoError(m.t, c.connect())
+		m.settle()
+	})
+}
+
+// Format 3 leaves out some items that format 2 gave slots to.
+func TestAnUpgradeGivesANumberedConsumerNewSlots(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		shift := func() uint64 {
+			m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
+			opened, err := m.Open(changelog.Opening{Name: "tap", Numbered: true})
+			require.NoError(m.t, err)
+			return opened.Consumer.SlotShift
+		}
+		require.Zero(m.t, shift()+shift())
+		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Named = 0 })
+		require.NotZero(m.t, shift())
 	})
 }

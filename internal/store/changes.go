@@ -37,7 +37,8 @@ type ChangeLog struct {
 	// RestoredAt is the first position after the last restore. Format 2 did not record that.
 	RestoredAt uint64 `cbor:"20,keyasint,omitempty"`
 
-	// Named is the position at which a DID was last loaded or seen inactive for the first time. BackupNamed is the backup's.
+	// Named is the position at which a DID was last loaded or seen inactive for the first time, or a smaller number
+	// if none has been in this format. BackupNamed is the backup's.
 	Named       uint64 `cbor:"22,keyasint,omitempty"`
 	BackupNamed uint64 `cbor:"23,keyasint,omitempty"`
 	// AllNumbered is set once every account that a consumer may hold has a load number.

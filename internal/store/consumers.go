@@ -36,6 +36,8 @@ type Consumer struct {
 	HeldUntil uint64 `cbor:"18,keyasint,omitempty"`
 	// Holder is the last connection that took the consumer over.
 	Holder Connection `cbor:"14,keyasint,omitzero"`
+	// Replaying is the last connection to go on from its ack, as a position.
+	Replaying uint64 `cbor:"19,keyasint,omitempty"`
 	// Asked is when a connection last asked to go on from its ack, and Answer the ack that it got.
 	Asked  uint64 `cbor:"16,keyasint,omitempty"`
 	Answer []byte `cbor:"17,keyasint,omitempty"`
