@@ -78,6 +78,7 @@ type cluster struct {
 	mu     sync.Mutex
 	nodes  []*node
 	relays []string
+	chosen []string // the DIDs to mirror, or none for the whole network
 	mends  []func() // of the partitions
 }
 
@@ -95,6 +96,7 @@ func (c *cluster) config(index int) atmirror.Config {
 		Replicas: m.Replicas, DeadAfter: m.DeadAfter.D(), LogBytes: m.LogBytes, CacheBytes: m.CacheBytes, IdentityCacheBytes: 1 << 20,
 		PeerListen: peerAddress(index), Secret: "a secret for tests only",
 	}
+	cfg.DIDs, cfg.WholeNetwork = c.chosen, len(c.chosen) == 0
 	for i := range founders.Nodes {
 		cfg.Join = append(cfg.Join, peerAddress(i))
 	}

@@ -63,29 +63,49 @@ var plantedBugs = map[string]struct {
 	}},
 }
 
-// TestPlantedBugs measures TestSeeds.
+// plantedElsewhere are for the other seeded tests, which are named first.
+var plantedElsewhere = map[[2]string][]plant.Edit{
+	{"TestOutageChild", "a suspected loss waits for every shard"}: {
+		{File: "../shard/loss.go", From: "l.spawn(func", To: "func(wait func() error) { _ = wait() }(func"},
+	},
+	{"TestLooksChild", "a chosen repo is polled only once"}: {
+		{File: "../actor/hint.go", From: "r.PollAt = w.Now.Add(PollEvery)", To: "r.PollAt = w.Now.Add(1000 * PollEvery)"},
+	},
+	{"TestLooksChild", "an idle host is not listed again"}: {
+		{File: "../hosts/sweep/schedule.go", From: "idle := min(", To: "return false\nidle := min("},
+	},
+}
+
+// TestPlantedBugs measures the seeded tests.
 func TestPlantedBugs(t *testing.T) {
 	if !*planting {
 		t.Skip("-plant runs this")
 	}
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			program := filepath.Join(t.TempDir(), "planted")
-			out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-o", program, "-overlay", plant.Overlay(t, bug.edits)).CombinedOutput()
-			require.NoError(t, err, "%s", out)
-			tried := 0
-			for seed := *from; seed < *from+100; seed++ {
-				if !bug.exposed(Draw(seed)) {
-					continue
-				}
-				tried++
-				if out, err := play(t.Context(), program, "TestChild", seed, t.TempDir()); err != nil {
-					t.Logf("caught by seed %d, try %d: %s", seed, tried, regexp.MustCompile(`(BROKEN|panic:|The virtual clock|Error:).*`).Find(out))
-					return
-				}
-			}
-			t.Errorf("the bug survived %d seeds", tried)
+			catch(t, "TestChild", bug.edits, func(seed uint64) bool { return bug.exposed(Draw(seed)) })
 		})
 	}
+	for key, edits := range plantedElsewhere {
+		t.Run(key[1], func(t *testing.T) { catch(t, key[0], edits, func(uint64) bool { return true }) })
+	}
+}
+
+func catch(t *testing.T, test string, edits []plant.Edit, exposed func(seed uint64) bool) {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "planted")
+	out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-o", program, "-overlay", plant.Overlay(t, edits)).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	tried := 0
+	for seed := *from; seed < *from+100; seed++ {
+		if !exposed(seed) {
+			continue
+		}
+		tried++
+		if out, err := play(t.Context(), program, test, seed, t.TempDir()); err != nil {
+			t.Logf("caught by seed %d, try %d: %s", seed, tried, regexp.MustCompile(`(BROKEN|panic:|The virtual clock|Error:).*`).FindAll(out, 2))
+			return
+		}
+	}
+	t.Errorf("the bug survived %d seeds", tried)
 }

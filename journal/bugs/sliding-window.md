@@ -4,10 +4,12 @@
 
 **Cause.** The ledger takes `Reset` for the moment at which the whole allowance returns. In a sliding window one request's does. A 429 that says "0 remaining" counted as explained, and taught nothing.
 
-**Fix.** Such refusals in three windows running turn the host over to even spacing, which suits any window, and is saved.
+**Fix.** Such refusals in three windows, each within two minutes or three windows of the last, turn the host over to even spacing, which suits any window, and is saved.
 
 **Cost.** 2.5 to 6% of that host's allowance. It stays so if the refusals came from another program at the same address.
 
-**What is left.** With a window of 3 s, up to 1.9% are still refused, and 78% of the allowance is used. The cause was not traced.
+**A first fix fell short** with a window of 3 s: up to 1.9% refused, and 78% of the allowance used. Such a window is overrun only when requests bunch, so three in a row were rare,
+and a failover forgot the count. Once learnt, the ledger still waited for a renewal that never comes. The count is now saved, and the mirror's own tally takes the ledger's place
+unless others spend the host's allowance too.
 
-**Tests.** `budget.TestASlidingWindowIsKeptTo`. `TestAShortSlidingWindowIsKeptTo` is expected to fail.
+**Tests.** `budget.TestASlidingWindowIsKeptTo` and `TestAShortSlidingWindowIsKeptTo`.

@@ -13,6 +13,9 @@ const (
 	// A window is put off by a 150th of its length, up to this much, for clock
 	// drift and for delays that no reply shows.
 	maxMargin = 250 * time.Millisecond
+	// A short window that slides is overrun only when the requests happen to bunch, and not in each.
+	overrunMemory   = 2 * time.Minute
+	slidingOverruns = 3
 )
 
 // bucket is one of a host's rate limits. A request needs the consent of both
@@ -31,7 +34,7 @@ type bucket struct {
 	// what the cluster has spent, so the stated limit is kept by even and tally.
 	byAddress bool
 	even      even
-	// sliding has the same effect, and follows from overruns in windows running.
+	// sliding has the same effect, and follows from overruns that keep coming.
 	sliding   bool
 	overruns  int
 	overrunAt Time
@@ -66,8 +69,13 @@ func newBucket() bucket {
 // probing says that only one request at a time may go.
 func (b *bucket) probing() bool { return !b.heard || b.shut != nil }
 
-func (b *bucket) ready(now Time, outstanding, overdue int, urgent bool) Time {
-	if at := max(b.paused, b.ledger.ready(now, outstanding, overdue, urgent)); at > now {
+func (b *bucket) ready(now Time, outstanding, overdue int, urgent, alone bool) Time {
+	at := max(b.paused, b.ledger.ready(now, outstanding, overdue, urgent))
+	if b.sliding && alone && b.heard {
+		// The ledger would wait for a renewal that never comes. The tally knows the count, unless others add to it.
+		at, outstanding = b.paused, outstanding+overdue
+	}
+	if at > now {
 		// A host may overstate its window, so it is asked now and then.
 		if outstanding > 0 || now-b.pace.lastTake < MaxPause || b.paused > now {
 			return at
@@ -148,13 +156,13 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 // does not renew all at once, as a sliding one does not, and only even spacing suits it.
 func (b *bucket) noteOverrun(now Time) {
 	switch since := now - b.overrunAt; {
-	case since < b.ledger.window/2:
+	case b.sliding, since < b.ledger.window/2:
 		return
-	case since > 3*b.ledger.window:
+	case since > max(3*b.ledger.window, overrunMemory):
 		b.overruns = 0
 	}
 	b.overrunAt, b.overruns = now, b.overruns+1
-	b.sliding = b.sliding || b.overruns >= 3
+	b.sliding = b.overruns >= slidingOverruns
 }
 
 func (b *bucket) refused(now, granted Time) {

@@ -229,7 +229,7 @@ func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 	case h.fronted(r) && h.front.even.next > now:
 		return h.front.even.next
 	}
-	return b.ready(now, outstanding, overdue, urgent)
+	return b.ready(now, outstanding, overdue, urgent, !h.HasCompany())
 }
 
 // SetUnanswered says how many requests on each route have been waiting for long,

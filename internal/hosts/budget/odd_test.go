@@ -50,5 +50,20 @@ func TestASlidingWindowIsKeptTo(t *testing.T) {
 }
 
 func TestAShortSlidingWindowIsKeptTo(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) { keepToSlidingWindow(t, 3*time.Second) })
+	keepToSlidingWindow(t, 3*time.Second)
+}
+
+func TestRequestsOfAFrozenNodeAreNotRefused(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		l := &limiter{limit: 10, window: time.Second}
+		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
+		w.run(10 * time.Second)
+		w.host.Take(w.now, Repo) // Its holder freezes.
+		w.run(time.Minute)
+		for l.used < l.limit || w.now >= l.end {
+			w.run(ms)
+		}
+		outcome, _ := l.serve(w.now)
+		assert.Equal(t, Succeeded, outcome)
+	})
 }

@@ -28,6 +28,7 @@ type SavedBucket struct {
 	Pause   time.Duration `cbor:"7,keyasint,omitempty"`
 
 	ByAddress bool `cbor:"8,keyasint,omitempty"`
+	Overruns  int  `cbor:"9,keyasint,omitempty"`
 }
 
 // Save returns the state to replicate.
@@ -35,7 +36,10 @@ func (h *Host) Save(now Time) Saved {
 	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window}
 	for r := range h.buckets {
 		b, out := &h.buckets[r], &s.Buckets[r]
-		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress || b.sliding}
+		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
+		if b.sliding || now-b.overrunAt < overrunMemory {
+			out.Overruns = min(b.overruns, slidingOverruns)
+		}
 		switch {
 		case b.pace.ceiling > 0:
 			out.Rate = roundDown(b.pace.rate, 1.05)
@@ -66,6 +70,7 @@ func (h *Host) Restore(start Time, s Saved) {
 	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}
 	for r, saved := range s.Buckets {
 		b := &h.buckets[r]
+		b.overruns, b.overrunAt, b.sliding = saved.Overruns, start, saved.Overruns >= slidingOverruns
 		b.byAddress, b.even = saved.ByAddress, even{next: start}
 		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
 		b.pace.rate, b.pace.ceiling, b.pace.round = cmp.Or(saved.Rate, firstRate), saved.Ceiling, saved.Round
