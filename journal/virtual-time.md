@@ -62,16 +62,18 @@ Refusing to do that while the export's own signature fails would narrow the open
 | A slow clock rejects commits after a start | 2 | A needless snapshot |
 | The endless scrub | 18 | The clock stood still |
 | The Raft log is not synced (never a real bug) | 1 | Replicas that never caught up after a power cut |
-| A suspected loss waits for every shard, under a lock | Not in 26, nor in 20 with more gaps in the stream | |
+| A suspected loss waits for every shard | PLANT1 of `OutageSeeds` | A healthy shard that fell behind the stream |
+| A chosen repo is polled only once | PLANT2 of `LookSeeds` | No convergence in ten minutes |
+| An idle host is not listed again | PLANT3 of `LookSeeds` | The same |
 
 The forgery survived its first 11 seeds. The rotation has to be silent, and a lookup has to come after the export has been read; the plan now has those steps.
-The last bug needs a node to lose a lead and win it again while another shard holds the lock, and was taken off the list. Twice it seemed to be caught, and both
+The wait for every shard survived 46 of the general seeds, in which all shards come back, and needed a test in which some stay away. Twice it had seemed to be caught, and both
 times the seed was failing for another reason. So check that the seeds pass without a bug before believing that they catch it.
 
 ## What it cannot see
 
 Work takes no virtual time, so overload, pacing and lag are not tested, and neither are full or damaged disks. A seed has one thread, so
-only `-race` finds data races. No rule says that healthy shards go on while others lack a majority: that is the audit's to judge.
+only `-race` finds data races.
 Exact replay would need control of Go's scheduler and of map order. Of the failing seeds that were tried again, most failed again within three tries.
 
 ## Three hundred more seeds
@@ -79,5 +81,4 @@ Exact replay would need control of Go's scheduler and of map order. Of the faili
 Seeds 20000 to 20299 ran after the split of `shard`, erasure and the new pacing. Two failed, each on commits that reached the feed as a repair. No record was wrong.
 
 - In 20113 a relay came back after 30 s and refused the cursor. The nodes dropped it, and then sat out the 4 s of backoff that the outage had earned, losing what was sent meanwhile. They now connect at once.
-- In 20237 a commit was sent 0.3 s before a starting node had joined its cluster, and the relay would not replay from that node's expired cursor. Nothing could have brought it. The checker counts a node as back once
-  its process starts, so it expected the commit itself. That rule is unchanged.
+- In 20237 a commit was sent 0.3 s before a starting node had joined its cluster, and the relay would not replay from that node's expired cursor. That was blamed on the checker, [wrongly](bugs/refused-cursor-skips-the-window.md).

@@ -18,7 +18,11 @@ const maxQueueBytes = 2 << 20
 // maxOvertaken is how often one shard's replay may fall out of the relay's window.
 const maxOvertaken = 3
 
-const foreignCursor = "a shard's cursor is not in the relay's numbering"
+// Reasons for a suspected loss.
+const (
+	foreignCursor = "a shard's cursor is not in the relay's numbering"
+	noReplay      = "the relay does not replay from a shard's cursor"
+)
 
 // catchUp replays the stream for the subscriptions that are behind the ring.
 //
@@ -55,7 +59,10 @@ func (c *catchUp) run(ctx context.Context) {
 		var delay time.Duration
 		if cursor, ok := c.begin(); ok {
 			err := s.stream(ctx, cursor, c)
-			delay = c.end(err)
+			var refused bool
+			if delay, refused = c.end(err); refused {
+				c.dropCursor(s.servesWindow(ctx))
+			}
 			if ctx.Err() == nil && !errors.Is(err, errAgain) {
 				s.cfg.Logger.Debug("stream replay failed; retrying", "err", err)
 			}
@@ -143,13 +150,14 @@ func (c *catchUp) boardLocked(from, to atp.Seq) {
 	}
 }
 
-func (c *catchUp) end(err error) time.Duration {
+// end returns the delay before the next connection, and whether the relay has turned the cursor down for good.
+func (c *catchUp) end(err error) (time.Duration, bool) {
 	s := c.src
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delay := c.ended(err, &c.tracker)
 	if c.numbering != s.numbering {
-		return delay
+		return delay, false
 	}
 	c.boardLocked(c.head, c.head)
 	refused, patience := c.resuming && !errors.Is(err, errAgain), s.time.giveUp
@@ -169,9 +177,31 @@ func (c *catchUp) end(err error) time.Duration {
 	case s.status.Error != "" || !s.ring.placed && (!refused || !s.status.Connected): // Connected would also miss its routine reconnects, which keep step with ours.
 		c.fruitlessSince = time.Time{}
 	case !c.fruitlessSince.IsZero() && time.Since(c.fruitlessSince) >= patience:
-		c.giveUpLocked("the relay does not replay from a shard's cursor")
+		if refused && turnedDown(err) && c.head > 0 {
+			return delay, true
+		}
+		c.giveUpLocked(noReplay)
 	}
-	return delay
+	return delay, false
+}
+
+// dropCursor sends the riders to the start of the relay's window, or else to the present.
+func (c *catchUp) dropCursor(hasWindow bool) {
+	s := c.src
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.numbering != s.numbering {
+		return
+	}
+	if c.boardLocked(c.head, c.head); !hasWindow || len(c.riders) == 0 {
+		c.giveUpLocked(noReplay)
+		return
+	}
+	s.noteLossLocked(noReplay)
+	for _, sub := range c.riders {
+		sub.restartLocked()
+	}
+	c.fruitlessSince = time.Time{}
 }
 
 func (c *catchUp) giveUpLocked(reason string) {

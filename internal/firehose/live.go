@@ -23,6 +23,7 @@ type live struct {
 	junk             junk
 	watch            slowWatch
 	refusals         refusals // belongs to run
+	hasWindow        bool     // likewise: the last probe found that cursor 0 works
 }
 
 // junk accounts for unreadable frames. Any of them may have been a repo's last
@@ -60,6 +61,7 @@ func (l *live) run(ctx context.Context) {
 		}
 		if probe {
 			l.refusals.probed = s.worksWithoutCursor(ctx, errors.Is(err, errAgain))
+			l.hasWindow = l.refusals.probed && turnedDown(err) && s.servesWindow(ctx)
 		}
 	}
 }
@@ -102,7 +104,11 @@ func (l *live) end(err error) (delay time.Duration, probe bool) {
 			s.ring.sections[i].outdated = s.subs[i] == nil
 		}
 	case refused:
-		l.skipAheadLocked("the relay refuses the cursor")
+		if reason := "the relay refuses the cursor"; l.hasWindow {
+			l.startOverLocked(reason, (*Subscription).restartLocked)
+		} else {
+			l.skipAheadLocked(reason)
+		}
 		// The relay works, and what it sends until the next connection would be lost too.
 		l.backoff.Reset()
 		delay = 0

@@ -12,6 +12,7 @@ import (
 // The spec has a relay answer an old cursor with a notice and its whole window. Some send an error
 // frame instead, or an HTTP error, or hang up, and a relay that is down can look the same. So no
 // wording is relied on: a cursor counts as refused if connections keep failing with it, and work without.
+// If the relay has turned it down but accepts cursor 0, the shards then replay its window.
 
 // errWorks ends a probe.
 var errWorks = errors.New("the stream works without a cursor")
@@ -24,14 +25,19 @@ func (e handshakeError) Unwrap() error { return e.error }
 // patience is how long connections with a cursor may fail as err did, before the cursor is in question.
 // A relay that turns it down will do so again. One that is in trouble or silent gets time to recover.
 func (t *timing) patience(err error) time.Duration {
-	if r, ok := errors.AsType[*refusal](err); ok && r.status < http.StatusInternalServerError &&
-		r.status != http.StatusTooManyRequests && r.status != http.StatusRequestTimeout {
+	if turnedDown(err) {
 		return t.refused
 	}
-	if _, ok := errors.AsType[handshakeError](err); ok || errors.Is(err, errAgain) {
-		return t.giveUp
+	return t.giveUp
+}
+
+// turnedDown reports whether a connection failed by the relay's own choice.
+func turnedDown(err error) bool {
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r.status < http.StatusInternalServerError && r.status != http.StatusTooManyRequests && r.status != http.StatusRequestTimeout
 	}
-	return t.refused
+	_, unanswered := errors.AsType[handshakeError](err)
+	return !unanswered && !errors.Is(err, errAgain)
 }
 
 // refusals follows the live connections that have failed in a row before their echo.
@@ -55,7 +61,7 @@ func (r *refusals) note(failed bool, patience time.Duration, now time.Time) (pro
 	return false, false
 }
 
-// probe is a connection without a cursor, whose frames are thrown away.
+// probe is a connection whose frames are thrown away.
 type probe struct {
 	limit      time.Duration // for which it must stay open, if no frame comes
 	needsFrame bool
@@ -66,6 +72,11 @@ type probe struct {
 func (s *Source) worksWithoutCursor(ctx context.Context, silent bool) bool {
 	p := &probe{limit: s.time.refused, needsFrame: silent}
 	return errors.Is(s.stream(ctx, noCursor, p), errWorks)
+}
+
+// servesWindow probes whether the relay accepts cursor 0.
+func (s *Source) servesWindow(ctx context.Context) bool {
+	return errors.Is(s.stream(ctx, 0, &probe{limit: s.time.refused}), errWorks)
 }
 
 func (p *probe) opened(now time.Time) { p.openedAt = now }

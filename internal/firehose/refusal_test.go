@@ -64,6 +64,21 @@ func TestARefusedCursorIsDropped(t *testing.T) {
 	}
 }
 
+func TestARelayThatRefusesOldCursorsIsAskedForItsWindow(t *testing.T) {
+	impatient := func(s *Source) { s.time.refused = soon }
+	r := newRelay(t)
+	_, running := following(t, r, impatient)
+	r.do(func() {
+		r.disconnect()
+		r.add(20)
+		r.oldest, r.refusal, r.servesWindow = 110, refuseWith(http.StatusBadRequest), true
+	})
+	restarted := lead(t, startSource(t, r, impatient), 1, 100)
+	for _, l := range []*leader{running, restarted} {
+		require.Equal(t, r.seqs(l.shard, 110), l.awaitLoss().reach(120).seqs)
+	}
+}
+
 func TestACursorThatIsMetWithSilenceIsDropped(t *testing.T) {
 	r := newRelay(t)
 	s, l := following(t, r, func(s *Source) { s.time.giveUp, s.time.quiet, s.time.maxQuiet = soon, soon, soon })

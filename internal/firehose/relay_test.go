@@ -66,6 +66,7 @@ type relay struct {
 	mute               bool                                     // accepts them and sends nothing
 	deaf               bool                                     // does not answer pings either
 	refusal            func(http.ResponseWriter, *http.Request) // if set, answers a cursor from before the window
+	servesWindow       bool                                     // but not cursor 0
 	turnedAway         int
 	conns              map[*relayConn]bool
 }
@@ -152,7 +153,7 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "<html>down</html>", http.StatusServiceUnavailable)
 		return
 	}
-	if r.refusal != nil && replay && cursor < r.log[r.oldest-1].seq {
+	if r.refusal != nil && replay && (cursor > 0 || !r.servesWindow) && cursor < r.log[r.oldest-1].seq {
 		r.mu.Unlock()
 		defer r.mu.Lock()
 		r.refusal(w, req)
