@@ -62,9 +62,10 @@ Refusing to do that while the export's own signature fails would narrow the open
 | A slow clock rejects commits after a start | 2 | A needless snapshot |
 | The endless scrub | 18 | The clock stood still |
 | The Raft log is not synced (never a real bug) | 1 | Replicas that never caught up after a power cut |
-| A suspected loss waits for every shard | PLANT1 of `OutageSeeds` | A healthy shard that fell behind the stream |
-| A chosen repo is polled only once | PLANT2 of `LookSeeds` | No convergence in ten minutes |
-| An idle host is not listed again | PLANT3 of `LookSeeds` | The same |
+| A suspected loss waits for every shard | 1 of `OutageSeeds` | A healthy shard that fell behind the stream |
+| A chosen repo is polled only once | 2 of `LookSeeds` | No convergence in ten minutes |
+| An idle host is not listed again | 3 of `LookSeeds` | The same |
+| Listings do not wait for a relay that is away | 1 of `LateRelaySeeds` | A needless snapshot |
 
 The forgery survived its first 11 seeds. The rotation has to be silent, and a lookup has to come after the export has been read; the plan now has those steps.
 The wait for every shard survived 46 of the general seeds, in which all shards come back, and needed a test in which some stay away. Twice it had seemed to be caught, and both

@@ -68,6 +68,9 @@ var plantedElsewhere = map[[2]string][]plant.Edit{
 	{"TestOutageChild", "a suspected loss waits for every shard"}: {
 		{File: "../shard/loss.go", From: "l.spawn(func", To: "func(wait func() error) { _ = wait() }(func"},
 	},
+	{"TestLateRelayChild", "listings do not wait for a relay that is away"}: {
+		{File: "../firehose/router.go", From: "if t.router.interrupted() {", To: "if false {"},
+	},
 	{"TestLooksChild", "a chosen repo is polled only once"}: {
 		{File: "../actor/hint.go", From: "r.PollAt = w.Now.Add(PollEvery)", To: "r.PollAt = w.Now.Add(1000 * PollEvery)"},
 	},

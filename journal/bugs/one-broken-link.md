@@ -1,6 +1,7 @@
 # One broken link between two nodes stopped repairs for good
 
-**Found by** the independent test of the core. Its script was lost, so the bug was reproduced with `atsim` and the new step `cut-link`.
+**Found by** the independent test of the core. Its script was lost, so the bug was reproduced with `atsim` and the new step `cut-link`: 78 of 300 repos stayed behind.
+The independent test of the clients met it as a feed that silently lacked some shards.
 
 **How it showed.** Two of three nodes could not reach each other, and both reached the third. No shard lost its leader, but repos that
 needed a fetch stayed behind for as long as the link was down.

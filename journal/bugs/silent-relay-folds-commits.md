@@ -11,4 +11,5 @@ silence of 12 s with a hanging reconnect lasts longer. Yet the mirror can tell t
 
 **Cost.** When a relay dies, the first repairs from listings come up to a minute later, and not 15 s. So they do on a quiet relay that keeps no window.
 
-**Test.** `firehose.TestAShardIsBehindWhileItsStreamIsInterrupted` and `TestALongOutageHoldsNothingBack`.
+**Test.** `TestLateRelaySeeds` in `internal/virtual`, which is also the first run that delays the stream against the listings.
+`firehose.TestAShardIsBehindWhileItsStreamIsInterrupted` and `TestALongOutageHoldsNothingBack`.

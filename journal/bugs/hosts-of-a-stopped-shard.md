@@ -1,0 +1,26 @@
+# Healthy shards' repairs wait for a stopped shard (open)
+
+**Found by** a review of the known limits, and reproduced by the independent test of them.
+
+**How it shows.** Two of five nodes are killed, and some shards lose their majority. Of the other shards' repos that then lose a commit, 14% to 45% are not repaired in two minutes.
+No answer is wrong, and the repairs go on once the stopped shards do.
+
+**Cause.** A host's budget is kept by the leader of the shard that its name hashes to. While that shard has none, nobody gives a permit.
+
+**No fix keeps both the limit and every owner.** Let a shard's replicas be A, B and C. To C, D and E, these two cases look the same:
+
+1. A and B are dead.
+2. A and B are cut off together. They are the shard's majority, so one of them leads it and spends the host's whole allowance.
+
+If C, D and E ask the host in the first case, they do so in the second, and take it over its limit. A small standing allowance has the same fault, and a refused connection
+proves no death, since a firewall sends the same. So the owner in the second case must stop, or slow down, although its shard is whole. And it cannot tell that case from a third, in which C, D and E are dead.
+
+**A trade is possible, and was not built.** Each owner would need a lease from the membership group's leader as well, who would stand in for the shards whose lease has run out.
+
+| It would | But |
+|---|---|
+| Let repairs and lookups go on while a minority of the nodes is down | Stop every fetch while the membership group has no majority, which today stops none |
+| Keep two keepers from spending one allowance | Lose the learnt limits and the pauses at each change of keeper, unless those too were kept in that group. A host's `Retry-After` would be broken. |
+| | Not bring back those hosts' listings, whose state is in the stopped shard |
+
+**Test.** `hosts.TestAHostIsAskedWhileItsOwnersShardHasNoLeader` is expected to fail.
