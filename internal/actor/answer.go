@@ -122,6 +122,9 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 		}
 		return open
 	case a.Head != nil && a.Head.DID == r.DID && a.Head.Verify(id.Key) == nil:
+		if r.Status == Deleted && r.Key == "" && !a.Log.served() && a.Head.Rev >= r.Rev {
+			return newest // Nothing else can tell of a recovery from a tombstone, and no key that replaced this one is given up.
+		}
 		return r.placeSigned(w, id, a.Head, behind)
 	case a.Head != nil || a.Refused || a.Log.served() || r.vouched(w):
 		return behind

@@ -253,3 +253,33 @@ func TestAChangeThatHasShownHoldsNoPurge(t *testing.T) {
 		require.False(t, d.Loaded())
 	}
 }
+
+func TestAHandleThatADocumentShowedFirstDoesNotGoBack(t *testing.T) {
+	for changes := 1; changes <= 2; changes++ {
+		d := followedRig(t)
+		var event []byte
+		for i := range changes {
+			event = d.change(func(a *account) { a.id.Handle = fmt.Sprint(i, ".test") })[0]
+		}
+		d.deliver(event)
+		d.run(2 * time.Second)
+		d.catchUp()
+		d.document = &d.log[0].id
+		d.deliver(event)
+		d.run(10 * time.Second)
+		require.Equal(t, d.truth.id, d.held())
+	}
+}
+
+func TestWithoutLogsAQuietAccountReturnsFromATombstone(t *testing.T) {
+	d := newDirectoryRig(t, false)
+	d.logUpTo = func(Identity) *Log { return new(Log) }
+	d.sweep(10)
+	id := d.truth.id
+	for _, next := range []Identity{{Gone: true}, id} {
+		d.deliver(d.change(func(a *account) { a.id = next })[0])
+		d.run(5 * time.Second)
+	}
+	d.run(10 * time.Minute)
+	d.inStep()
+}

@@ -55,6 +55,10 @@ func (r *Repo) Exported(w World, e Entry) {
 	}
 	held, entry := r.held(), id.marks()
 	r.Unplaced = r.Unplaced.without(id.mark())
+	if r.Displaced != "" && !e.Repeated && id.Handle != "" {
+		r.retire(w, r.Displaced, mark(id.Handle))
+		r.Displaced, r.OperatedAt = "", max(r.OperatedAt, e.Made)
+	}
 	differs := entry != held.marks() || !id.Gone && id.Handle != held.Handle || id.Gone && r.Status != Deleted
 	// While older entries are still to come, even one that brings no news must leave its place.
 	if !differs && r.Logged == "" && r.Origin != Unresolved && !r.Retired.has(mark(id.Handle)) && !w.DirectoryPartial {
@@ -174,6 +178,9 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 	}
 	if a.Log.endsAt(id) && (r.replacedBy(id) || a.Log.Made > r.OperatedAt) {
 		r.OperatedAt = a.Log.Made
+	}
+	if r.Displaced == "" && r.Handle != "" && id.Handle != "" && id.Handle != r.Handle && !w.Chosen && !r.isWeb() {
+		r.Displaced = mark(r.Handle)
 	}
 	logged, held := r.logged(), r.held().marks()
 	if r.retire(w, held, id.marks()); held != id.marks() {

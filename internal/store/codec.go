@@ -132,5 +132,5 @@ func (c *codec) state(s *actor.State) {
 	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice)
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
-	texts(c, &s.Unplaced)
+	texts(c, &s.Displaced, &s.Unplaced)
 }
