@@ -23,7 +23,7 @@ type Opening struct {
 	// Narrow, with FromNow, grants it all later loads at once, since few can be its own.
 	Narrow  bool
 	Replace bool // see [Request]
-	// Numbered keeps a new consumer's slots from being used again after it is dropped.
+	// Numbered keeps a new consumer's slots from being used again after it is dropped. It also takes the consumer over at once.
 	Numbered bool
 	// Sole lets the connection take the consumer over from others that have it, and lose it to them.
 	Sole bool
@@ -39,7 +39,7 @@ type Opened struct {
 	From     Position
 	// Head is the log's. A replica that has it has all of the consumer's marks.
 	Head       uint64
-	Connection store.Connection // zero unless it is Sole
+	Connection store.Connection // zero unless it is Sole or Numbered
 }
 
 // FromNow reports whether the consumer did without the repos that were held when it began.
@@ -82,6 +82,9 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 			c.Replaying = opened.Connection.Opened
 			u.PutConsumer(c.Consumer)
 		}
+	}
+	if o.Numbered && err == nil {
+		opened.Connection = c.takeOver(u)
 	}
 	opened.Consumer.Spec, opened.Consumer.Answer, opened.Head = nil, nil, log.Head
 	return opened, err

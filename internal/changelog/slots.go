@@ -22,6 +22,15 @@ func (cs *Consumers) Renumber(u Update, upTo uint64) {
 	}
 }
 
+// takeOver voids the acks of all earlier connections, which would move the next one past what this one has
+// begun to repeat. It stops their readers too, so that one which a late opening has ousted opens again.
+func (c *consumer) takeOver(u Update) store.Connection {
+	c.Holder = store.Connection{Opened: Tick(&u.Header.Changes, u.Now), FromAck: true}
+	u.PutConsumer(c.Consumer)
+	notify(u, c.ID, 0)
+	return c.Holder
+}
+
 // givesOutSlots is true of any consumer of format 1, which did not say.
 func (c *consumer) givesOutSlots() bool { return c.Numbered || c.Own != nil }
 

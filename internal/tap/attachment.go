@@ -26,6 +26,7 @@ type attachment struct {
 	id      uint64
 	renewed atomic.Pointer[time.Time] // no later than the hub has it
 	closed  atomic.Bool
+	written atomic.Uint64 // bytes of frames, to the client
 	batch   []byte
 }
 

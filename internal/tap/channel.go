@@ -143,7 +143,9 @@ func (c *connection) sendBatch(ctx context.Context, events *attachment, batch []
 				events.Close()
 				return err
 			}
+			before := len(batch)
 			batch, err = c.pacer.write(batch)
+			events.written.Add(uint64(before - len(batch)))
 			return err
 		})
 	}
@@ -208,7 +210,7 @@ func (c *connection) forwardAcks(ctx context.Context) {
 		}
 		events, began := c.current.Load(), time.Now()
 		// A lost ack is only a repeated event.
-		if reply, _ := c.ack.Call(ctx, hubShard, ackRequest{events.id, ids}); reply.Renewed {
+		if reply, _ := c.ack.Call(ctx, hubShard, ackRequest{events.id, ids, events.written.Load()}); reply.Renewed {
 			events.renewed.Store(&began)
 		} else {
 			events.Close()

@@ -30,11 +30,16 @@ type hub struct {
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	done   sync.WaitGroup
-	// leases has a timer for each attachment, by its ID.
+	// leases has a lease for each attachment, by its ID.
 	leases sync.Map
 
 	consumer atomic.Uint32 // its ID in hubShard
 	shards   []auditedShard
+}
+
+type lease struct {
+	*time.Timer
+	client *client
 }
 
 // ownHub returns this node's hub, and starts it if need be. It outlives its
@@ -157,14 +162,14 @@ func (s *Service) serveEvents(ctx context.Context, _ int, id uint64, w io.Writer
 	if err != nil {
 		return err
 	}
-	c := new(client)
+	c := &client{reports: true}
 	leave := func() { h.queue.leave(c) }
 	defer leave()
 	defer context.AfterFunc(ctx, leave)()
 	defer context.AfterFunc(h.ctx, leave)()
-	lease := time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() })
-	h.leases.Store(id, lease)
-	defer lease.Reset(0)
+	held := lease{time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() }), c}
+	h.leases.Store(id, held)
+	defer held.Reset(0)
 	_, err = w.Write(nil)
 	for batch := make([]byte, batchHeaderBytes); err == nil && h.queue.await(c); {
 		batch = h.queue.take(c, batch[:batchHeaderBytes], time.Now())
@@ -177,6 +182,7 @@ func (s *Service) serveEvents(ctx context.Context, _ int, id uint64, w io.Writer
 type ackRequest struct {
 	Attachment uint64 // whose lease to renew
 	IDs        []uint64
+	Written    uint64 // bytes of its frames
 }
 
 type ackReply struct {
@@ -187,8 +193,10 @@ type ackReply struct {
 func (s *Service) serveAcks(_ context.Context, _ int, req ackRequest) (reply ackReply, _ error) {
 	if h := s.hub.Load(); h != nil && h.ctx.Err() == nil {
 		reply.Unacked = h.queue.ack(req.IDs)
-		lease, ok := h.leases.Load(req.Attachment)
-		reply.Renewed = ok && lease.(*time.Timer).Reset(leaseFor)
+		if held, ok := h.leases.Load(req.Attachment); ok {
+			held.(lease).client.written.Store(req.Written)
+			reply.Renewed = held.(lease).Reset(leaseFor)
+		}
 	}
 	return reply, nil
 }

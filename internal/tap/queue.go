@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -48,10 +49,17 @@ type run struct {
 	state  state
 	client *client // that it was last sent to; nil if it never was
 	sentAt time.Time
+	end    uint64 // among the bytes that the client has taken
 }
 
 // client is one attachment to the queue.
-type client struct{ gone bool }
+type client struct {
+	gone bool
+	// If it reports, it has written so many of the bytes that it has taken. The rest may wait for minutes on their way.
+	reports bool
+	taken   uint64
+	written atomic.Uint64
+}
 
 // repoQueue keeps one repo's events in order. It exists while any is in flight.
 type repoQueue struct {
@@ -242,8 +250,9 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 				r.client, r.sentAt = c, now
 				q.setLocked(r, sent)
 				for _, frame := range r.events {
-					dst = append(dst, frame...)
+					dst, c.taken = append(dst, frame...), c.taken+uint64(len(frame))
 				}
+				r.end = c.taken
 			}
 		}
 	}
@@ -290,6 +299,9 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		w := &q.windows[shard]
 		w.runs = slices.DeleteFunc(w.runs, func(r *run) bool { return r.state == done })
 		for _, r := range w.runs {
+			if r.state == sent && r.client.reports && r.client.written.Load() < r.end {
+				r.sentAt = time.Now()
+			}
 			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
 				if !r.client.gone {
 					late = r.did

@@ -1,6 +1,7 @@
 # One id of Tap's named two events after an erasure
 
 **Found by** the list of known bugs, and shown by the test of those. Six events had no ack, the first one's account was erased, and five ids then named other events. A client that drops repeats by id lost them.
+The independent test of the clients then showed that a late ack of an old event counted for the new one with its id, so any client could lose a bystander's records.
 
 **Cause.** Ids are counted as the log is read. A second reading that lacks a repo gives its numbers to what follows. Damage to a copy did the same to a backfill.
 
