@@ -10,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/sim"
 )
 
 // nearlyFull is a disk that can say that it is full, while it still has its reserve.
@@ -80,4 +82,32 @@ func TestABackupThatFailsMidwaySaysWhy(t *testing.T) {
 	require.Error(t, w.node.Backups().Write(ctx, file, nil))
 	_, err := backup.Verify(file)
 	require.ErrorContains(t, err, "backing up shard 0: the copy that was read is damaged")
+}
+
+func TestADamagedRepoThatCannotBeFetchedStopsNoBackup(t *testing.T) {
+	network := sized(27, 4, 2000)
+	network.Hosts = []sim.HostGroup{{Count: 1}}
+	w := newWorld(t, network, quiet, func(c *Config) { c.Shards = 1 })
+	w.converge()
+	w.flip(".blob")
+	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: forGood}))
+	w.start(scrubbing)
+	var file bytes.Buffer
+	w.eventually(func() error {
+		file.Reset()
+		return w.node.Backups().Write(t.Context(), &file, nil)
+	})
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
+	require.NoError(t, Restore(t.Context(), restored))
+	w.start(func(c *Config) { c.Dir = restored.Dir })
+	damaged := 0
+	for _, repo := range w.repos() {
+		if have, err := w.exported(repo.DID()); w.storedState(repo.DID()).Damaged {
+			require.Error(t, err)
+			damaged++
+		} else {
+			require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), have, err)
+		}
+	}
+	require.Positive(t, damaged)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha512"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,4 +75,27 @@ func TestABackupHoldsNoAppRowOfAPurgedPerson(t *testing.T) {
 	require.NoError(t, w.node.Backups().Write(t.Context(), &backup, nil))
 	require.False(t, bytes.Contains(backup.Bytes(), secret(gone)))
 	require.True(t, bytes.Contains(backup.Bytes(), secret(kept)))
+}
+
+func TestAnErasureEndsWhileAnotherShardHasNoLeader(t *testing.T) {
+	w := newWorld(t, small(93, 8), quiet)
+	w.converge()
+	w.unlead(0)
+	w.erase(w.reposOutside(0)[0].DID())
+}
+
+func TestADownloadThatReadsTheStoresFilesHoldsNoErasureUp(t *testing.T) {
+	network := small(94, 3)
+	network.Repos.BigRecords = 20_000
+	w := newWorld(t, network, quiet, func(c *Config) { c.Shards = 1 })
+	w.converge()
+	require.NoError(t, w.node.db.Flush())
+	export, err := w.node.Export(t.Context(), w.net.Repo(0).DID())
+	require.NoError(t, err)
+	defer export.Close()
+	_, err = io.CopyN(io.Discard, export, 1)
+	require.NoError(t, err)
+	w.erase(w.net.Repo(1).DID())
+	_, err = io.Copy(io.Discard, export)
+	require.NoError(t, err)
 }

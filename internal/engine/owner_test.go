@@ -2,17 +2,24 @@ package engine
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
@@ -245,4 +252,28 @@ func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
 	require.Zero(t, w.node.Stats().Parks)
 	require.Positive(t, w.node.Stats().Scrub.Folds)
 	require.Equal(t, o.Entries(), w.entries(o.DID))
+}
+
+func TestARepoMendsOnceItsDiskCanBeReadAgain(t *testing.T) {
+	var failing atomic.Bool
+	var paths []string
+	for range 2000 {
+		paths = append(paths, notes+"/"+rand.Text())
+	}
+	o, w := newOwner(t, paths...)
+	require.NoError(t, errors.Join(w.node.db.Flush(), w.node.Close()))
+	failing.Store(true)
+	o.write(verifytest.Delete(paths[0]))
+	w.start(func(c *Config) {
+		c.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
+				return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+	})
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "that we cannot read") })
+	failing.Store(false)
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev })
+	require.Equal(t, []int64{1999, 0}, w.sums(notes, "broken"))
 }

@@ -56,9 +56,9 @@ func (s *Service) wipe(ctx context.Context) (leftOut error) {
 			return leftOut
 		}
 		s.waitingFor.Store("reads that began before, such as a backup")
-		recall := time.AfterFunc(downloadPatience, s.cfg.Views.Recall)
+		stop := s.recallDownloads(ctx)
 		err := s.cfg.Eraser.BeginWipe(ctx, s.cfg.DB, w)
-		if recall.Stop(); err != nil {
+		if stop(); err != nil {
 			return err
 		}
 		s.passDue.Raise()
@@ -70,13 +70,20 @@ func (s *Service) wipe(ctx context.Context) (leftOut error) {
 	return leftOut
 }
 
+// recallDownloads has them let go of the files that they hold, ever more rarely, until it is stopped.
+func (s *Service) recallDownloads(ctx context.Context) (stop context.CancelFunc) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for wait := downloadPatience; syncx.Sleep(ctx, wait); wait = min(2*wait, time.Minute) {
+			s.cfg.Views.Recall()
+		}
+	}()
+	return stop
+}
+
 // plan sets w.Doing to the erasures that the disk has yet to be rid of, once no live row holds anything of them.
 func (s *Service) plan(ctx context.Context, w *store.Wipes) (leftOut error) {
-	all := map[int]struct{}{}
-	for shard := range s.cfg.Cluster.Shards() {
-		all[shard] = struct{}{}
-	}
-	counts, _ := s.counts.CallAvailable(ctx, all, shardPatience) // Shards that do not answer are asked again.
+	counts := s.counts.CallWithin(ctx, struct{}{}, shardPatience) // Shards that do not answer are asked again.
 	w.Doing = map[int]uint32{}
 	for shard, count := range counts {
 		if err := s.dropAppRows(ctx, w, erasure{shard, count}); err != nil {
@@ -138,7 +145,7 @@ func (s *Service) finish(ctx context.Context) error {
 	db := s.cfg.DB
 	w := store.ReadWipes(db)
 	s.waitingFor.Store("its data files to be written anew")
-	if err := s.cfg.Eraser.AwaitPass(ctx, db, w); ctx.Err() != nil {
+	if err := s.cfg.Eraser.AwaitPass(ctx, db, w, s.recallDownloads); ctx.Err() != nil {
 		return ctx.Err()
 	} else if err != nil {
 		return errors.Join(err, w.SaveDone(db))

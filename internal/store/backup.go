@@ -91,16 +91,22 @@ type Backup struct {
 	noteRow    []byte
 	list       layerList // as the restored shard is to have it
 	sent       []sentLayer
+	// unreadable are the copies of damaged repos that are left out. The restored mirror repairs them, as this one would.
+	unreadable *roaring64.Bitmap
 }
 
 // NewBackup plans a backup of v, which must be a snapshot. Without a base it is whole.
 func (v View) NewBackup(base *BackupNote) (*Backup, error) {
-	b := &Backup{view: v, base: base, note: &BackupNote{nonce: rand.Text(), copies: roaring64.New()}}
+	b := &Backup{view: v, base: base, note: &BackupNote{nonce: rand.Text(), copies: roaring64.New()}, unreadable: roaring64.New()}
 	if base == nil {
 		b.base = &BackupNote{copies: roaring64.New()}
 	}
 	err := v.States("", func(_ string, s *actor.State) bool {
-		if s.Copy != 0 {
+		switch {
+		case s.Copy == 0:
+		case s.Damaged && IsBadFile(v.scanValues(v.Shard.key(tagPack).u64(s.Copy), nil, func(_, _ []byte) error { return nil })):
+			b.unreadable.Add(s.Copy)
+		default:
 			b.note.copies.Add(s.Copy)
 		}
 		return true
@@ -172,9 +178,9 @@ func (b *Backup) writePacks(out *backupWriter) {
 		})
 		first = 0
 	}
-	for all := roaring64.Or(b.base.copies, b.note.copies).Iterator(); all.HasNext() && out.err == nil; {
+	for all := roaring64.FastOr(b.base.copies, b.note.copies, b.unreadable).Iterator(); all.HasNext() && out.err == nil; {
 		id := all.Next()
-		if !b.base.copies.Contains(id) {
+		if !b.base.copies.Contains(id) && !b.unreadable.Contains(id) {
 			if last = id; first == 0 {
 				first = id
 			}

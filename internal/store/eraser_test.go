@@ -106,7 +106,7 @@ func TestAPassRewritesATableOfOneKey(t *testing.T) {
 		worked, err = o.Eraser.Step(t.Context(), db, actor.At(time.Now()), EraseEvery)
 		require.NoError(t, err)
 	}
-	require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db)))
+	require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db), unhurried))
 	have, err := View{Reader: db}.copyOf(imageKey(1))
 	require.NoError(t, err)
 	require.Equal(t, kept, have)

@@ -72,7 +72,8 @@ func (e *Eraser) BeginWipe(ctx context.Context, db *pebble.DB, w Wipes) error {
 }
 
 // AwaitPass returns once Step has ended the pass, and the files that it replaced are deleted. After an error, begin again.
-func (e *Eraser) AwaitPass(ctx context.Context, db *pebble.DB, w Wipes) error {
+// hurry runs while it waits for readers to close those files.
+func (e *Eraser) AwaitPass(ctx context.Context, db *pebble.DB, w Wipes, hurry func(context.Context) (stop context.CancelFunc)) error {
 	var pass erasure
 	err := poll(ctx, func() bool {
 		pass = readOwn[erasure](db, erasureKey)
@@ -82,6 +83,7 @@ func (e *Eraser) AwaitPass(ctx context.Context, db *pebble.DB, w Wipes) error {
 		err = db.Compact(ctx, erasureKey, wipesKey, false) // The pass has saved keys as its place.
 	}
 	if err == nil {
+		defer hurry(ctx)()
 		err = poll(ctx, func() bool {
 			m := db.Metrics()
 			return m.Table.ZombieCount == 0 && m.Table.ObsoleteCount == 0 && m.BlobFiles.ObsoleteCount == 0

@@ -67,10 +67,12 @@ func TestAWipeWaitsForReadersAndLeavesNoKeyOrValue(t *testing.T) {
 		worked, err = eraser.Step(ctx, db, actor.At(time.Now()), EraseEvery)
 		require.NoError(t, err)
 	}
-	require.ErrorIs(t, eraser.AwaitPass(briefly(), db, ReadWipes(db)), context.DeadlineExceeded)
+	require.ErrorIs(t, eraser.AwaitPass(briefly(), db, ReadWipes(db), unhurried), context.DeadlineExceeded)
 	require.NoError(t, export.Close())
-	require.NoError(t, eraser.AwaitPass(ctx, db, ReadWipes(db)))
+	require.NoError(t, eraser.AwaitPass(ctx, db, ReadWipes(db), unhurried))
 	require.Empty(t, filesWith(string(value)))
 	require.NoError(t, eraser.RenewManifest(ctx, db))
 	require.Empty(t, filesWith(word))
 }
+
+func unhurried(context.Context) context.CancelFunc { return func() {} }

@@ -3,7 +3,6 @@ package tap
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,16 +61,9 @@ type auditedShard struct {
 // beginAudit is for a hub that has read nothing yet.
 func (s *Service) beginAudit(h *hub) {
 	h.shards = make([]auditedShard, len(h.places))
-	ctx, cancel := context.WithTimeout(h.ctx, firstLookPatience)
-	defer cancel()
-	var looking sync.WaitGroup
-	for shard := range h.shards {
-		looking.Go(func() { // Each by itself, since one that waits would hold up a whole node's answer.
-			state, _ := s.look.Call(ctx, shard, struct{}{}) // Without an answer, every erasure counts as new.
-			h.shards[shard].rid.Store(state.Erasures)
-		})
+	for shard, state := range s.look.CallWithin(h.ctx, struct{}{}, firstLookPatience) { // Without an answer, every erasure counts as new.
+		h.shards[shard].rid.Store(state.Erasures)
 	}
-	looking.Wait()
 	s.recent.Store(h, nil)
 	context.AfterFunc(h.ctx, func() { time.AfterFunc(leaseFor, func() { s.recent.Delete(h) }) })
 }

@@ -9,6 +9,9 @@ the export begins again in a new view, and skips what was sent. If the repo has 
 
 Breaking off every download was simpler, but would make a large repo hard to fetch from a mirror with frequent erasures. Spooling to a file would let strangers fill the disk, and put records where no wipe looks.
 
+**That fix was not enough,** as the second independent test of the clients showed. The new view opened the old files again before the pass had replaced them, and the wipe then waited for their deletion.
+The first tests had their records in memory. The views are now recalled in that wait too, after 5 s and then ever more rarely.
+
 **Cost.** One more copy of each byte. A recalled export is computed again up to where it was, and a slow download of a busy repo must be asked for again.
 
-**Tests.** `TestASlowDownloadOutlastsAnErasureAndDoesNotHoldItUp`, `TestADownloadThatAnErasureEndsNeverLooksWhole`.
+**Tests.** `TestASlowDownloadOutlastsAnErasureAndDoesNotHoldItUp`, `TestADownloadThatAnErasureEndsNeverLooksWhole`, `TestADownloadThatReadsTheStoresFilesHoldsNoErasureUp`.

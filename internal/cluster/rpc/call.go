@@ -260,3 +260,23 @@ func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp,
 	wg.Wait()
 	return resps, errs
 }
+
+// CallWithin asks each shard by itself, so that one which waits holds up no other's answer. Those that have none in time are left out.
+func (m *Method[Req, Resp]) CallWithin(ctx context.Context, req Req, limit time.Duration) map[int]Resp {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	answers := map[int]Resp{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for shard := range m.c.cluster.Shards() {
+		wg.Go(func() {
+			if resp, err := m.Call(ctx, shard, req); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[shard] = resp
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}

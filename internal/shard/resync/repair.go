@@ -143,18 +143,19 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 // undone passes fn the entries under root with undo applied. A record that the
 // host has replaced comes from our own copy, or with luck from among x's blocks.
 func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, keeps func(path string) bool, fn func(atp.Entry) error) error {
-	own := func(path string) atp.Entry {
-		e, _ := s.View.Record(base.Copy, path, nil) // Its CID is computed from its bytes.
-		return e
-	}
+	own := func(path string) (atp.Entry, error) { return s.View.Record(base.Copy, path, nil) } // Its CID is computed from its bytes.
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(undo)), func(path string) bool { return undo[path].IsZero() })
 	notOurs := map[string]atp.Entry{}
 	for _, path := range paths {
-		if own(path).CID == undo[path] {
+		held, readErr := own(path)
+		if held.CID == undo[path] {
 			continue
 		}
 		record, err := x.Block(undo[path])
 		if err != nil && keeps(path) {
+			if store.IsBadFile(readErr) {
+				return fmt.Errorf("%w: %s: %w", errRecordLost, path, readErr)
+			}
 			return fmt.Errorf("%w: %s", errRecordLost, path)
 		}
 		notOurs[path] = atp.Entry{Path: path, CID: undo[path], Record: record}
@@ -163,7 +164,10 @@ func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, 
 		for ; len(paths) > 0 && while(paths[0]); paths = paths[1:] {
 			e, ok := notOurs[paths[0]]
 			if !ok {
-				e = own(paths[0])
+				var err error
+				if e, err = own(paths[0]); err != nil {
+					return err
+				}
 			}
 			if err := fn(e); err != nil {
 				return err
@@ -186,8 +190,9 @@ func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, 
 }
 
 // irreparable reports whether a repair failed for more than a bad download, and
-// whether trying again is hopeless.
+// whether trying again is hopeless. A file that could not be read may be readable next time.
 func irreparable(err error) (is, hopeless bool) {
-	hopeless = errors.Is(err, errRecordLost) || store.IsDamage(err)
-	return hopeless || errors.Is(err, errNoWayBack) || errors.Is(err, verify.ErrMalformed) || errors.Is(err, actor.ErrNotNewer), hopeless
+	lost := errors.Is(err, errRecordLost) || store.IsDamage(err)
+	hopeless = lost && !store.IsBadFile(err)
+	return lost || errors.Is(err, errNoWayBack) || errors.Is(err, verify.ErrMalformed) || errors.Is(err, actor.ErrNotNewer), hopeless
 }
