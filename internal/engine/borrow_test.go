@@ -58,6 +58,6 @@ func TestANodeThatAloneLosesTheRelayBorrowsTheStream(t *testing.T) {
 	awaitCommits(false)
 	sever()
 	awaitCommits(true)
-	way.Store(new(machine.Network(machine.TCP)))
+	way.Store(new(machine.TCP))
 	awaitCommits(false)
 }

@@ -88,7 +88,7 @@ func TestARenumberingPastTheCursorIsNoticedAfterARestart(t *testing.T) {
 		r.emit(20)
 		resume(newFleet(t, never, r, r), early).requireExact(r, 100)
 
-		r.do(func() { r.renumber("b", 0); r.add(200) })
+		r.do(func() { r.renumber("c", 0); r.add(200) })
 		f = newFleet(t, never, r, r)
 		for _, was := range []*leader{early, late} {
 			require.Equal(t, r.seqs(was.shard, 0), resume(f, was).reach(200).seqs)

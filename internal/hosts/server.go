@@ -43,7 +43,8 @@ func (s *Service) renewPermits(ctx context.Context, c *call, host string, route 
 			return err
 		}
 		server, known := s.servers.Get(host)
-		if !known || c.shared != nil && c.shared.Covers(server, route) {
+		// A permit in hand will do, or a name that goes round several addresses would keep trading it in.
+		if !known || c.shared != nil && c.shared.Life() > 0 {
 			return nil
 		}
 		c.returnPermits()
