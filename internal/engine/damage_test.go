@@ -578,6 +578,7 @@ func TestDamageThatASnapshotMeetsIsHealed(t *testing.T) {
 		}
 		return nil
 	})
+	w.awaitChecksums()
 	w.flip(".blob")
 	for _, node := range w.grow(2) {
 		node.sound()

@@ -7,9 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // dataFiles lists the stopped node's files that match a pattern, the largest first.
@@ -24,6 +31,18 @@ func (w *world) dataFiles(pattern string) []string {
 	}
 	slices.SortFunc(files, func(a, b string) int { return cmp.Compare(size(b), size(a)) })
 	return files
+}
+
+// awaitChecksums waits out the first pass, which a restart would go on with. The next is due in a day.
+func (w *world) awaitChecksums() {
+	for s := range w.node.Shards() {
+		w.eventually(func() error {
+			if p, err := w.node.local(s).Checksums(); err != nil || p.Began == 0 || p.From != nil {
+				return errors.Join(err, errors.New("the pass has not ended"))
+			}
+			return nil
+		})
+	}
 }
 
 // flipping changes the byte that at chooses, given the file's size.
@@ -59,6 +78,7 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 			nodes := newWorld(t, sized(33, 8, 1000), quiet).trio()
 			victim := nodes[0] // Its --join names only itself.
 			victim.sound()
+			victim.awaitChecksums()
 			id, exports := victim.node.cluster.Node(), victim.net.Stats().Exports
 			require.NoError(t, victim.node.Close())
 			for _, file := range victim.dataFiles(tt.pattern) {
@@ -101,6 +121,7 @@ func TestADamagedMemberThatIsNeededKeepsItsFiles(t *testing.T) {
 func TestALoneNodeReportsWhatElseADamagedFileHeld(t *testing.T) {
 	w := newWorld(t, sized(35, 8, 1000), quiet)
 	w.sound()
+	w.awaitChecksums()
 	require.NoError(t, w.node.Close())
 	for _, file := range w.dataFiles("data/*.blob") {
 		require.NoError(t, os.Remove(file))
@@ -112,4 +133,31 @@ func TestALoneNodeReportsWhatElseADamagedFileHeld(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestTheAlertEndsWhenTheDiskReadsAgain(t *testing.T) {
+	var failing atomic.Bool
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	w := newWorld(t, sized(37, 8, 1000), quiet, oneShard, func(c *Config) { c.FS = disk })
+	w.sound()
+	w.awaitChecksums()
+	w.start()
+	w.onDisk(w.net.Repo(0).DID(), func(store.View) error { return nil })
+	failing.Store(true)
+	err := w.node.scrub.Committed(0, func(v store.View) (err error) {
+		for from, more := []byte(nil), true; more && err == nil; more = from != nil {
+			from, err = v.ReadThrough(from, true)
+		}
+		return err
+	})
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	require.NotEmpty(t, w.node.Stats().Scrub.Damage)
+	failing.Store(false)
+	w.awaitNoDamage()
+	w.sound()
 }

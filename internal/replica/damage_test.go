@@ -105,6 +105,12 @@ func TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader(t *testing.T) {
 					require.NoError(t, damaged.up().Discard(t.Context(), 0))
 					damaged.shows(0, "a", "1")
 				}
+				net.eventually("the learner is whole", func() bool {
+					// Other groups would keep these two in touch.
+					learner.up().peer(damaged.up().ID()).use()
+					damaged.up().peer(learner.up().ID()).use()
+					return learner.up().Ready(0)
+				})
 				learner.shows(0, "a", "1")
 				require.Less(t, sound.up().now()-began, int64(viewTicks), "the failed snapshot's view held up the rebuild")
 			})

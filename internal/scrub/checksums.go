@@ -25,9 +25,6 @@ func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if p.From == nil && !p.SkipsRecords {
-		sv.healed(sv.ctx, s)
-	}
 	return true, errors.Join(store.Shard(s).SaveChecksums(sv.cfg.DB, p), pass.rest())
 }
 

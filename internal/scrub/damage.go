@@ -129,7 +129,10 @@ func (sv *Service) treat(who suspect, last bool) error {
 	case soundElsewhere && !ownFault && !last:
 		return errUnsettled
 	case who.DID == "" && sv.HasPeers(who.Shard):
-		return sv.awaitRepairs(ctx, who.Shard, mine)
+		if mine.BadFile { // The rows may be records, which can be fetched again.
+			sv.hurry.Store(who.Shard, none{})
+		}
+		return errors.New("no other replica is known to be sound")
 	case who.DID == "":
 		return nil // Stats keeps saying so.
 	}
@@ -139,18 +142,6 @@ func (sv *Service) treat(who suspect, last bool) error {
 		sv.marked.Add(1)
 	}
 	return err
-}
-
-// awaitRepairs is for unreadable rows that no rebuild can replace. They may be records, which the check
-// of the roots has fetched again. It fails until they are gone.
-func (sv *Service) awaitRepairs(ctx context.Context, s int, mine finding) error {
-	if mine.BadFile {
-		if sv.healed(ctx, s) {
-			return nil
-		}
-		sv.hurry.Store(s, none{})
-	}
-	return errors.New("no other replica is known to be sound")
 }
 
 func (sv *Service) rebuild(ctx context.Context, s int, why string) error {

@@ -73,6 +73,7 @@ func (sv *Service) Run() {
 	sv.wg.Go(func() { sv.scrub((*scrubPass).checkSums) })
 	sv.wg.Go(sv.treatReports)
 	sv.wg.Go(sv.probeFiles)
+	sv.wg.Go(sv.withdrawReports)
 	sv.wg.Wait()
 }
 

@@ -9,14 +9,19 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // A rebuild copies the leader's whole shard, and fails at the first block that the leader cannot read. The
 // discarded replica may be needed for a quorum, and then no repair from a host could commit either.
 // So a replica is discarded only once its leader has read all of its own.
 
-// wholeFor is how long such a reading holds, which spares each retry another.
-const wholeFor = time.Minute
+const (
+	// wholeFor is how long such a reading holds, which spares each retry another.
+	wholeFor = time.Minute
+	// recheckEvery is how often rows that could not be read are tried again.
+	recheckEvery = 2 * time.Second
+)
 
 var errNoSource = errors.New("every other replica has damage too")
 
@@ -29,11 +34,21 @@ type reading struct {
 
 // readsWhole reports whether every row of this node's replica can be read.
 func (sv *Service) readsWhole(ctx context.Context, s int) (bool, error) {
+	err := sv.readAll(ctx, s)
+	if store.IsBadFile(err) {
+		sv.FoundBadFile(s, err)
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// readAll reads every row of this node's replica. After a failure it first tries that place again.
+func (sv *Service) readAll(ctx context.Context, s int) error {
 	stored, _ := sv.readings.Load(s)
 	r, _ := stored.(reading)
 	_, reported := sv.cfg.Reports.badRows.Load(s)
 	if !reported && time.Since(r.ended) < wholeFor {
-		return true, sv.Committed(s, func(store.View) error { return nil })
+		return sv.Committed(s, func(store.View) error { return nil })
 	}
 	defer func() { sv.readings.Store(s, r) }()
 	for ctx.Err() == nil {
@@ -41,25 +56,22 @@ func (sv *Service) readsWhole(ctx context.Context, s int) (bool, error) {
 		var failure error
 		if err := sv.Committed(s, func(v store.View) error { next, failure = v.ReadThrough(r.from, true); return nil }); err != nil {
 			r = reading{}
-			return false, err
+			return err
 		}
 		switch {
-		case store.IsBadFile(failure):
-			r = reading{from: r.from, failed: true}
-			sv.FoundBadFile(s, failure)
-			return false, nil
 		case failure != nil:
-			return false, failure
+			r = reading{from: r.from, failed: true}
+			return failure
 		case r.failed: // It has been repaired, perhaps long after the rows before it were read.
 			r = reading{}
 		case next == nil:
 			r = reading{ended: time.Now()}
-			return true, nil
+			return nil
 		default:
 			r = reading{from: next}
 		}
 	}
-	return false, ctx.Err()
+	return ctx.Err()
 }
 
 // findSource returns nil once another node leads a shard and has read all of it.
@@ -100,15 +112,14 @@ func (sv *Service) findSource(ctx context.Context, s int) error {
 	return err
 }
 
-// healed withdraws the report of a shard's unreadable rows if they have gone since, and reports whether it did.
-func (sv *Service) healed(ctx context.Context, s int) bool {
-	damage, _ := sv.cfg.Reports.badRows.Load(s)
-	if failure, _ := damage.(error); !store.IsBadFile(failure) {
-		return false
+// withdrawReports runs until the node stops. It ends the report of a shard's unreadable rows once all can be
+// read: they may have been replaced or cut out, or the disk may have failed only for a while.
+func (sv *Service) withdrawReports() {
+	for syncx.Sleep(sv.ctx, recheckEvery) {
+		for s, damage := range sv.cfg.Reports.badRows.Range {
+			if store.IsBadFile(damage.(error)) && sv.readAll(sv.ctx, s.(int)) == nil {
+				sv.cfg.Reports.badRows.Delete(s)
+			}
+		}
 	}
-	whole, _ := sv.readsWhole(ctx, s)
-	if whole {
-		sv.cfg.Reports.badRows.Delete(s)
-	}
-	return whole
 }

@@ -22,7 +22,6 @@ func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
 		err := sv.cfg.Cluster.Replicas().CutOut(sv.ctx, uint16(blocks.Shard), blocks.Unused)
 		if err == nil {
 			sv.cfg.Logger.Info("a damaged block that nothing needs any more has been cut out", "file", info.Path)
-			sv.healed(sv.ctx, int(blocks.Shard))
 			return
 		}
 		sv.cfg.Logger.Debug("a damaged block cannot be cut out yet", "file", info.Path, "err", err)
