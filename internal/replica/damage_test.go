@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -79,6 +80,10 @@ func TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				net := newNetwork(t)
 				net.meetsDamage()
+				var reported atomic.Bool
+				net.configure = func(cfg *Config) {
+					cfg.OnUnreadable = func(_ uint16, err error) { reported.Store(pebble.IsCorruptionError(err)) }
+				}
 				options := net.options
 				net.options = func() *pebble.Options { // Pebble retries a failed compaction at once, so virtual time would stand still.
 					o := options()
@@ -99,6 +104,7 @@ func TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader(t *testing.T) {
 				unreadable(t, damaged)
 				net.onLeader(0, addLearner(learner))
 				net.eventually("a part has arrived", func() bool { return learner.up().Health().SnapshotBytesIn > 0 })
+				net.eventually("the source reports the damage", reported.Load)
 				net.onLeader(0, transferTo(sound))
 				began := sound.up().now()
 				if discarded {

@@ -11,4 +11,4 @@ and the receiver went back to it although another node led.
 
 **Cost.** None.
 
-**Tests.** `replica.TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader`, `engine.TestDamageThatASnapshotMeetsIsHealed`.
+**Tests.** `replica.TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader` fails without the fix. `engine.TestDamageThatASnapshotMeetsIsHealed` grows a damaged lone node, and passes without it too.
