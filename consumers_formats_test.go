@@ -143,8 +143,7 @@ func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
 	}
 }
 
-// The sink starts again at that refusal, and stops at InvalidCursor.
-func TestACursorOfFormat1IsToldOfARestore(t *testing.T) {
+func TestACursorOfFormat1RecoversFromARestore(t *testing.T) {
 	t.Parallel()
 	const from, name = "testdata/consumers-1", "following"
 	old := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
@@ -156,8 +155,10 @@ func TestACursorOfFormat1IsToldOfARestore(t *testing.T) {
 	conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), startOffline(t.Context(), t, cfg).Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
 	require.NoError(t, err)
 	defer conn.Close()
-	for err == nil {
-		_, err = conn.Next()
+	var msg client.Message
+	for len(msg.Changes) == 0 {
+		msg, err = conn.Next()
+		require.NoError(t, err)
 	}
-	require.ErrorContains(t, err, "Restored: ")
+	require.Equal(t, "replace", msg.Changes[0].Kind)
 }

@@ -104,7 +104,8 @@ func TestAConsumerEndsExactAfterARestoreThatLostWhatTheNetworkDoesNotRepeat(t *t
 	}
 	for _, k := range []*keeper{withCursor, byAck, late, lateByAck} {
 		k.readUntil(func() bool {
-			return maps.Equal(k.status, model.status) && maps.EqualFunc(k.records, model.records, maps.Equal) && !o.consumer(k.name).Loading
+			listed := o.consumer(k.name)
+			return maps.Equal(k.status, model.status) && maps.EqualFunc(k.records, model.records, maps.Equal) && !listed.Loading && !listed.Restored
 		})
 	}
 	require.Equal(t, repos, withCursor.replaced, "it may have had any of them")

@@ -17,7 +17,8 @@ var errStartedAgain = passing{errors.New("the mirror was restored or has lost wr
 func (s *Sink) startAgain(ctx context.Context, cfg *pgx.ConnConfig, ended []*session, refusal error) error {
 	written := slices.ContainsFunc(ended, func(w *session) bool { return w.cursor != "" && w.cursor != client.EmptyCursor })
 	unplaced := slices.ContainsFunc(ended, func(w *session) bool { return w.cursor == "" })
-	if written && (s.Reset == nil || !s.Feed.Replace) || !written && !unplaced {
+	// Any restored mirror refuses a worker that has no cursor, also one that the data is not from.
+	if written && (s.Reset == nil || !s.Feed.Replace || unplaced) || !written && !unplaced {
 		return refusal
 	}
 	for _, w := range ended {

@@ -35,7 +35,7 @@ func (cs *Consumers) Ack(u Update, a Acked) {
 		c.hold(u)
 		return
 	}
-	if c == nil || c.Restored || p.Cluster != 0 || ousts(c.Holder, a.Connection) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
+	if c == nil || c.Restored && !p.recovers() || p.Cluster != 0 || ousts(c.Holder, a.Connection) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
 		return
 	}
 	// A newer connection may be repeating what this ack covers, and the next must not skip the rest of that.
@@ -48,6 +48,10 @@ func (cs *Consumers) Ack(u Update, a Acked) {
 		if u.PutConsumer(c.Consumer); c.opens > 1 {
 			notify(u, c.ID, 0)
 		}
+	}
+	if c.Restored {
+		c.ack.Position = Position{Slot: c.ack.Position.Slot}
+		cs.resume(u, c)
 	}
 	if p.After(c.ack.Position) {
 		p.Slot = max(p.Slot, c.ack.Position.Slot)

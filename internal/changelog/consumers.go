@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -31,6 +32,8 @@ func ClusterMark(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) | 1 }
 // Era tells a cluster from those that it was restored from.
 type Era struct {
 	Cluster uint32
+	// From is the cluster of its backup, or 0.
+	From    uint32
 	Rewound time.Duration
 }
 
@@ -80,6 +83,7 @@ type Format1Consumer struct {
 // and notes where the log stands if the shard has just been restored.
 func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
+	log.Lineage = cmp.Or(log.Lineage, log.Former, log.Cluster, cs.era.From, cs.era.Cluster)
 	if log.Named == 0 {
 		log.Named = namedBefore(u.Header)
 		cs.Renumber(u, math.MaxUint64) // Format 2 made other items of some entries.

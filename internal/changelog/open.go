@@ -51,7 +51,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if o.From.isEmpty() {
 		o.From = Empty // Whichever cluster said so.
 	}
-	returning := o.Replace && o.From.Cluster != 0 && log.Backup != 0
+	returning := o.Replace && cs.precedesRestore(*log, o.From)
 	switch {
 	case c == nil && o.From.Cluster != 0 && !returning:
 		return Opened{}, ErrOtherCluster
@@ -121,12 +121,13 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		cs.resume(u, c)
 	}
 	switch foreign := from.Cluster != 0; {
-	case foreign && (!o.Replace || log.Backup == 0):
+	case foreign && (!o.Replace || !cs.precedesRestore(log, from)):
 		return from, ErrOtherCluster
 	case foreign && from.Cluster == log.Former && from.Log != 0 && from.Log < c.Began && c.Began <= log.Backup:
 		return from, ErrOtherCluster // It is from before a drop.
 	case foreign && from.namedInBackup(log):
-		restart(afterRestore(log))
+		from = afterRestore(log) // Another shard may yet refuse it, so it counts as restored until it acks.
+	case from.recovers() && o.Replace:
 	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0:
 		restart(c.ack.Position)
 	case from.isEmpty() && o.Replace:
@@ -143,7 +144,7 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 	if from.Doubt > doubtsAll && o.Replace {
 		from = afterRestore(log)
 	}
-	from.Named = log.Named
+	from.Named, from.Lineage = log.Named, log.Lineage
 	return from, Check(log, c.Consumer, from, o.Replace)
 }
 

@@ -24,6 +24,8 @@ type Position struct {
 	Cluster uint32
 	// Named is the log's when it was last sent anything. Format 2 did not record that.
 	Named uint64
+	// Lineage is the log's. It tells a cluster that shares a past with this one from a stranger.
+	Lineage uint32
 
 	// Own is its place in the log that it had in format 1, until it has read that to the end.
 	Own uint64
@@ -47,6 +49,7 @@ func (p Position) After(q Position) bool {
 func (p Position) Append(dst []byte, base uint64) []byte {
 	fields := [positionFields]uint64{
 		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.Doubt, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Cluster), 11: p.Own, 12: p.Asked,
+		15: uint64(p.Lineage),
 	}
 	if p.Named <= base {
 		fields[13] = distance(base, p.Named)
@@ -66,7 +69,7 @@ func (p Position) Append(dst []byte, base uint64) []byte {
 	return dst
 }
 
-const positionFields = 15
+const positionFields = 16
 
 // distance turns a position into one more than its distance from base, and back. It keeps 0.
 func distance(base, n uint64) uint64 {
@@ -87,7 +90,7 @@ func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) 
 	}
 	p = Position{
 		Log: distance(base, f[0]), Loads: uint32(f[1]), Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]),
-		Cluster: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]),
+		Cluster: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]), Lineage: uint32(f[15]),
 	}
 	if f[14] != 0 {
 		p.Named = base + f[14]

@@ -27,7 +27,7 @@ func (p Position) isEmpty() bool { return p.IsZero() && p.Stale == allStale }
 
 // recovering returns the position from which a consumer at p is sent the repos that may differ.
 func (p Position) recovering(log store.ChangeLog) Position {
-	next := Position{Log: log.Head, Stale: cmp.Or(p.Stale, p.Log), StaleLoads: max(p.StaleLoads, p.Loads), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named}
+	next := Position{Log: log.Head, Stale: cmp.Or(p.Stale, p.Log), StaleLoads: max(p.StaleLoads, p.Loads), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage}
 	if p.Own != 0 {
 		next.Stale = allStale
 	}
@@ -38,6 +38,14 @@ func (p Position) recovering(log store.ChangeLog) Position {
 func afterRestore(log store.ChangeLog) Position {
 	return Position{Stale: allStale, Doubt: doubtsAll}.recovering(log)
 }
+
+// precedesRestore reports whether a position is from a cluster that this one was restored from, or that shares such a one with it.
+func (cs *Consumers) precedesRestore(log store.ChangeLog, p Position) bool {
+	return p.Cluster != 0 && log.Backup != 0 && (p.Cluster == log.Former || p.Cluster == cs.era.From || cmp.Or(p.Lineage, p.Cluster) == log.Lineage)
+}
+
+// recovers reports whether this cluster gave p out for a recovery from its restore.
+func (p Position) recovers() bool { return p.Cluster == 0 && p.Doubt == doubtsAll }
 
 // namedInBackup reports whether the backup names every DID that a consumer can hold at another cluster's position.
 // If that cluster is not the backup's own, only the very same number shows that the two had named the same.

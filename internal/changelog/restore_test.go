@@ -15,14 +15,19 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-func (m *mirror) backup() *pebble.Snapshot {
-	backup := m.db.NewSnapshot()
-	m.t.Cleanup(func() { backup.Close() })
-	return backup
+type backup struct {
+	*pebble.Snapshot
+	cluster uint32
+}
+
+func (m *mirror) backup() backup {
+	b := backup{m.db.NewSnapshot(), m.era.Cluster}
+	m.t.Cleanup(func() { b.Close() })
+	return b
 }
 
 // rewind puts the store back, as an old disk would.
-func (m *mirror) rewind(backup *pebble.Snapshot) {
+func (m *mirror) rewind(backup backup) {
 	batch := m.db.NewBatch()
 	require.NoError(m.t, batch.DeleteRange([]byte{0}, []byte{0xff}, nil))
 	it, err := backup.NewIter(nil)
@@ -34,14 +39,14 @@ func (m *mirror) rewind(backup *pebble.Snapshot) {
 }
 
 // restore puts a new cluster in the mirror's place, and marks the consumers' cursors as the old one's.
-func (m *mirror) restore(backup *pebble.Snapshot) {
+func (m *mirror) restore(backup backup) {
 	m.rewind(backup)
 	for _, c := range m.consumers {
 		if at := &c.saved.at; at.Cluster == 0 && *at != (changelog.Position{}) {
 			at.Cluster = m.era.Cluster
 		}
 	}
-	m.era = changelog.Era{Cluster: m.era.Cluster + 2, Rewound: m.era.Rewound + time.Minute}
+	m.era = changelog.Era{Cluster: m.era.Cluster + 2, From: backup.cluster, Rewound: m.era.Rewound + time.Minute}
 	m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
 	for _, did := range m.dids {
 		m.Edit(did, func(changelog.Update, *actor.State) {}) // as a leader's first pass does
@@ -82,7 +87,7 @@ func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
 			m.addConsumer(true)
 			m.run(1<<m.rng.IntN(8), nil)
 		}
-		backups := []*pebble.Snapshot{m.backup()}
+		backups := []backup{m.backup()}
 		m.addConsumer(true)
 		for range 3 {
 			m.run(1<<m.rng.IntN(8), nil)
@@ -277,5 +282,48 @@ func TestAnUpgradeGivesANumberedConsumerNewSlots(t *testing.T) {
 		require.Zero(m.t, shift()+shift())
 		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Named = 0 })
 		require.NotZero(m.t, shift())
+	})
+}
+
+// ErrRestored would have the sink empty its tables.
+func TestARestoredMirrorTakesNoStrangersCursorForItsOwn(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.commit(m.dids[0])
+		c := m.keeper()
+		c.catchUp()
+		stranger, err := changelogtest.Lead(m.t, changelogtest.NewStore(m.t), 0, changelog.Era{Cluster: 99}).Open(changelog.Opening{Name: c.name})
+		require.NoError(m.t, err)
+		m.restore(m.backup())
+		stranger.From.Cluster = 99
+		for _, name := range []string{c.name, "unknown"} {
+			_, err = m.Open(changelog.Opening{Name: name, From: stranger.From, Replace: true})
+			require.ErrorIs(m.t, err, changelog.ErrOtherCluster)
+		}
+	})
+}
+
+// Another shard may refuse the same connection.
+func TestARecoveryThatHasNotAckedLeavesTheAckOfTheBackup(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.commit(m.dids[0])
+		c := m.keeper()
+		c.catchUp()
+		acked, backup := c.saved.at.Log, m.backup()
+		m.restore(backup)
+		require.NoError(m.t, c.connect())
+		_, err := m.Open(changelog.Opening{Name: c.name})
+		require.ErrorIs(m.t, err, changelog.ErrRestored)
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, c.name) })
+		opened, err := m.Open(changelog.Opening{Name: c.name})
+		require.NoError(m.t, err)
+		require.Equal(m.t, acked, opened.From.Log)
+
+		m.restore(backup)
+		require.NoError(m.t, c.connect())
+		c.saved.at = c.held.at
+		require.NoError(m.t, c.connect(), "with a cursor that it has not acked")
+		c.catchUp()
+		c.saved.at = changelog.Position{}
+		require.NoError(m.t, c.connect(), "from its new ack")
 	})
 }

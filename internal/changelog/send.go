@@ -120,7 +120,7 @@ func (r *reader) readOwnLog() error {
 	own := r.Consumer.Own
 	r.full, r.Page.Path = true, ""
 	if r.Next.Own == own.Head {
-		r.Next = Position{Log: r.Consumer.Began, Slot: own.Head, Named: r.Next.Named}
+		r.Next = Position{Log: r.Consumer.Began, Slot: own.Head, Named: r.Next.Named, Lineage: r.Next.Lineage}
 		return nil
 	}
 	items, err := r.view.ReadLog(own.App, r.Next.Own, r.MaxBytes, true)

@@ -73,6 +73,9 @@ func (c *Cluster) FurthestReplicas(ctx context.Context) ([]NodeID, error) {
 // two restores of one backup. It is fixed once the cluster serves.
 func (c *Cluster) Rewound() time.Duration { return c.view.Load().Rewound }
 
+// RestoredFrom returns the cluster that the backup was of, or "".
+func (c *Cluster) RestoredFrom() string { return c.view.Load().RestoredFrom }
+
 func (p *picture) allSettled() bool {
 	for slot := range p.Place {
 		if !p.settled(slot) {

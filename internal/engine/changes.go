@@ -41,8 +41,15 @@ func (c *Config) logLimits() shard.LogLimits {
 }
 
 func (n *Node) era() changelog.Era {
-	return changelog.Era{Cluster: changelog.ClusterMark(n.ClusterID()), Rewound: n.cluster.Rewound()}
+	era := changelog.Era{Cluster: changelog.ClusterMark(n.ClusterID()), Rewound: n.cluster.Rewound()}
+	if from := n.RestoredFrom(); from != "" {
+		era.From = changelog.ClusterMark(from)
+	}
+	return era
 }
+
+// RestoredFrom returns the cluster whose backup this one began with, or "".
+func (n *Node) RestoredFrom() string { return n.cluster.RestoredFrom() }
 
 // changeCalls read the shards' change logs.
 type changeCalls struct {

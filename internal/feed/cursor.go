@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -17,9 +18,6 @@ var ErrBadCursor = errors.New("bad cursor")
 // EmptyCursor is the cursor of a program that holds nothing.
 const EmptyCursor = "empty"
 
-// someCluster is no cluster's mark, since those are odd.
-const someCluster = 2
-
 // Cursor is a consumer's place: one position for each shard.
 type Cursor []changelog.Position
 
@@ -31,6 +29,7 @@ type Cursor []changelog.Position
 // wound back and will be written differently.
 type Scope struct {
 	Cluster  string
+	Former   string // that it was restored from
 	Consumer string
 	Shards   int
 	Part     Part
@@ -48,9 +47,13 @@ func (s Scope) AppendCursor(dst []byte, c Cursor) []byte {
 	for _, n := range []uint64{uint64(s.Part.N), uint64(s.Part.Of), highest} {
 		raw = binary.AppendUvarint(raw, n)
 	}
+	var lineage uint32 // It is not repeated.
 	for shard, p := range c {
 		if s.Part.Has(shard) {
-			p.Slot = 0
+			if p.Slot = 0; p.Lineage == lineage {
+				p.Lineage = 0
+			}
+			lineage = cmp.Or(p.Lineage, lineage)
 			raw = p.Append(raw, highest)
 		}
 	}
@@ -63,20 +66,10 @@ func (s Scope) AppendCursor(dst []byte, c Cursor) []byte {
 // position. An empty one among them stands for the last ack, in the shards that the others lack.
 func (s Scope) ParseCursor(text string) (Cursor, error) {
 	merged := make(Cursor, s.Shards)
-	if err := s.parseInto(merged, text); err != nil && !s.parseForeignFormat1(merged, text) {
+	if err := s.parseInto(merged, text); err != nil {
 		return nil, err
 	}
 	return merged, nil
-}
-
-// parseForeignFormat1 goes by the shape alone, since format 1 had the cluster only in its checksum.
-// No shard goes on from the result, but one that was restored can say so.
-func (s Scope) parseForeignFormat1(c Cursor, text string) bool {
-	raw, err := base64.RawURLEncoding.DecodeString(text)
-	s.Shift = 0
-	return err == nil && len(raw) > crc32.Size && s.parseFormat1(raw[:len(raw)-crc32.Size], func(shard int, p changelog.Position) {
-		c[shard] = changelog.Position{Own: p.Own, Cluster: someCluster}
-	})
 }
 
 // parseInto is ParseCursor with the caller's memory, since a busy consumer acks every few commits.
@@ -137,6 +130,12 @@ func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position
 		return s.parse(raw[:n], take)
 	case binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]):
 		return s.parseFormat1(raw[:n], take)
+	case s.Former != "" && binary.BigEndian.Uint32(raw[n:]) == sum(s.Former+"/"+s.Consumer, raw[:n]):
+		s.Shift = 0 // No shard goes on from these places.
+		return s.parseFormat1(raw[:n], func(shard int, p changelog.Position) {
+			p.Cluster = changelog.ClusterMark(s.Former)
+			take(shard, p)
+		})
 	}
 	return false
 }
@@ -147,7 +146,7 @@ func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {
 	if len(head) < 3 || head[0] > head[1] || head[1] > uint64(s.Shards) {
 		return false
 	}
-	part := Part{int(head[0]), int(head[1])}
+	part, lineage := Part{int(head[0]), int(head[1])}, uint32(0)
 	for shard := range s.Shards {
 		if !part.Has(shard) {
 			continue
@@ -157,6 +156,9 @@ func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {
 			return false
 		} else if p.Cluster == 0 && cluster != own {
 			p.Cluster = cluster
+		}
+		if lineage = cmp.Or(p.Lineage, lineage); !p.IsZero() {
+			p.Lineage = lineage
 		}
 		take(shard, p)
 	}

@@ -61,6 +61,7 @@ func (n *memNode) ShardOf(did string) int {
 	return int(crc32.ChecksumIEEE([]byte(did))) % len(n.shards)
 }
 func (n *memNode) ClusterID() string       { return "id" }
+func (n *memNode) RestoredFrom() string    { return "" }
 func (n *memNode) LogShift() uint64        { return 0 }
 func (n *memNode) Connected(string) func() { return func() {} }
 

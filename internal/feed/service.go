@@ -29,6 +29,7 @@ type Node interface {
 	ShardOf(did string) int
 	Ready() error
 	ClusterID() string
+	RestoredFrom() string
 	LogShift() uint64
 
 	OpenConsumer(ctx context.Context, shard int, o changelog.Opening) (changelog.Opened, error)
@@ -54,7 +55,7 @@ func NewService(node Node) *Service { return &Service{node: node, restPatience: 
 
 // Scope returns the scope of a consumer's cursors.
 func (s *Service) Scope(name string, part Part) Scope {
-	return Scope{Cluster: s.node.ClusterID(), Consumer: name, Shards: s.node.Shards(), Part: part, Shift: s.node.LogShift()}
+	return Scope{Cluster: s.node.ClusterID(), Former: s.node.RestoredFrom(), Consumer: name, Shards: s.node.Shards(), Part: part, Shift: s.node.LogShift()}
 }
 
 // shared is the work that a node does once for all its subscriptions: following

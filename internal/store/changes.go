@@ -41,6 +41,8 @@ type ChangeLog struct {
 	// if none has been in this format. BackupNamed is the backup's.
 	Named       uint64 `cbor:"22,keyasint,omitempty"`
 	BackupNamed uint64 `cbor:"23,keyasint,omitempty"`
+	// Lineage is the earliest cluster that the log knows itself to come from. Restores keep it.
+	Lineage uint32 `cbor:"25,keyasint,omitempty"`
 	// AllNumbered is set once every account that a consumer may hold has a load number.
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }

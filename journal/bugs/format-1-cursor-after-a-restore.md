@@ -4,7 +4,6 @@
 
 **Cause.** Such a cursor has its cluster only in its checksum, so a restored mirror took it for a damaged one, and said `InvalidCursor`.
 
-**Fix.** A lone cursor of that shape counts as some other cluster's. With `replace=true` a restored mirror answers `Restored`, at which the ready sink starts again. No shard ever goes on from it.
-A first try also took such pieces among joined cursors, where a damaged one would have been passed over. An existing test caught that.
+**Fix.** The checksum is also tried with the id of the backup's cluster. A first try went by the cursor's shape alone, and so took a stranger's cursor too.
 
-**Test.** `TestACursorOfFormat1IsToldOfARestore`.
+**Test.** `TestACursorOfFormat1RecoversFromARestore`.
