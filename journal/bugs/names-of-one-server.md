@@ -19,7 +19,7 @@ budget named after the address and the certificate that its last request met (`h
 **What the mirror cannot know.** One count behind several *addresses* looks exactly like several servers, on each of which another program spends
 the allowance of the mirror's own address. Joining those would put the whole network on one budget as soon as the operator runs a second program.
 So each such name follows the count in its own replies, and pauses ever longer, up to a minute, when it meets a window that the others have spent.
-In the budget's model, fifty such names are refused 299 times in the first minute and under 100 in the second, down from 2,781. And no name is known to have company
+On the real program, fifty addresses had 219 of 550 requests refused in the first minute, down from 5,007 of 5,550. In the budget's model the second minute has under 100 refusals. And no name is known to have company
 before its first reply: fifty new names send fifty first requests. A server that states no limit has no count to show company by; each name then learns its own pace from refusals.
 
 **Cost.** A request under such a name waits for two more exchanges with owners, about 20 ms. If another program shares the mirror's address, hosts on
