@@ -230,6 +230,7 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 			log.Warn("node is declared dead, and its replicas will be rebuilt elsewhere if there is room", "node", m.ID, "addr", m.Addr)
 			m.Dead = true
 		}
+		m.Outlived = m.Outlived || p.lost(m.ID) && p.outlived(m.ID)
 		next.Nodes = append(next.Nodes, m)
 	}
 	if slices.Equal(next.Nodes, p.Nodes) {

@@ -24,6 +24,8 @@ type member struct {
 	Leaving  bool `json:"leaving,omitempty"`
 	// Dead is the controller's verdict. It is lifted when the node answers.
 	Dead bool `json:"dead,omitempty"`
+	// Outlived is set for good before any group of two goes on without the node (pairs.go).
+	Outlived bool `json:"outlived,omitempty"`
 }
 
 func (m member) name() string {

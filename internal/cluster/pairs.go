@@ -9,8 +9,8 @@ import (
 
 // A group of two voters stops when it loses one, and cannot even replace it. Once that node is known to be
 // gone for good, the other goes on alone (replica.Host.Survive). Only one of the two may ever do so. So the
-// controller first takes the lost node out of the group's place, and gives the order only to a node that is
-// in it. The lost node gets back in only after its copy has been deleted.
+// controller first marks the lost node and takes it out of the group's place, and gives the order only to a node that is
+// in it. A survivor that was being moved away is put back, but a marked node gets back in only after its copy has been deleted.
 
 // pair is a group without a leader, whose voters are the node that reports it and one other.
 type pair struct {
@@ -35,15 +35,28 @@ func (p *picture) lost(id NodeID) bool {
 // survives lists the groups in which a node is to go on alone.
 func (p *picture) survives(id NodeID) []pair {
 	return slices.DeleteFunc(slices.Clone(p.reports[id].Pairs), func(g pair) bool {
-		return p.groups[g.Slot] != nil || !p.lost(g.Other) || !slices.Contains(p.Place[g.Slot], id)
+		placed := slices.Contains(p.Place[g.Slot], id) || !p.member(id).Outlived && slices.Contains(p.Place[g.Slot], g.Other)
+		return p.groups[g.Slot] != nil || !p.lost(g.Other) || !placed
 	})
+}
+
+// outlived reports whether some group is to go on without a node.
+func (p *picture) outlived(lost NodeID) bool {
+	for id := range p.reports {
+		if slices.ContainsFunc(p.survives(id), func(g pair) bool { return g.Other == lost }) {
+			return true
+		}
+	}
+	return false
 }
 
 // giveUpLost takes lost nodes out of the places of such groups.
 func (pl *planner) giveUpLost() {
 	for id := range pl.reports {
 		for _, g := range pl.survives(id) {
-			if i := slices.Index(pl.place[g.Slot], g.Other); i >= 0 {
+			if i := slices.Index(pl.place[g.Slot], g.Other); i >= 0 && !slices.Contains(pl.place[g.Slot], id) {
+				pl.move(g.Slot, g.Other, id)
+			} else if i >= 0 {
 				pl.place[g.Slot] = slices.Delete(pl.place[g.Slot], i, i+1)
 				pl.count(g.Slot, g.Other, -1)
 			}
@@ -53,7 +66,9 @@ func (pl *planner) giveUpLost() {
 
 // survivals is what a node can be ordered to do, now that the layout agrees.
 func (p *picture) survivals(id NodeID) []pair {
-	return slices.DeleteFunc(p.survives(id), func(g pair) bool { return slices.Contains(p.Place[g.Slot], g.Other) })
+	return slices.DeleteFunc(p.survives(id), func(g pair) bool {
+		return slices.Contains(p.Place[g.Slot], g.Other) || !p.member(g.Other).Outlived
+	})
 }
 
 func (c *Cluster) survive(ctx context.Context, g pair) {

@@ -287,3 +287,44 @@ func TestShardsLeaveFullDisksUntilTheyCanCommit(t *testing.T) {
 		require.False(t, slices.Contains(g.Voters, 1) && slices.Contains(g.Voters, 2), "shard %d", g.Slot)
 	}
 }
+
+// stranded is node 1's move to node 3 in a group of two, just after node 2's disk was replaced.
+func stranded(t *testing.T) *picture {
+	m := newModel(t, 1, 3, 1, 2)
+	m.layout.Place[0] = []NodeID{3, 2}
+	m.join("n2:1")
+	m.down[2] = true
+	p := m.picture()
+	p.groups[0], p.reports[1].Pairs = nil, []pair{{0, 2}}
+	return p
+}
+
+func (p *picture) revised() *picture {
+	ctl := &controller{c: New(Config{Logger: slog.New(slog.DiscardHandler)})}
+	for range 2 {
+		next := p.clone()
+		ctl.revise(next, p, time.Now())
+		p.layout = next
+	}
+	return p
+}
+
+func TestASurvivorThatWasBeingMovedAwayGoesOn(t *testing.T) {
+	p := stranded(t)
+	require.Empty(t, p.survivals(1), "the layout has not agreed yet")
+	require.Equal(t, []pair{{0, 2}}, p.revised().survivals(1))
+
+	p = stranded(t)
+	p.member(1).Outlived = true
+	require.Empty(t, p.revised().survivals(1), "the group may have gone on without it before")
+}
+
+// A node leaves a shard's place when its move begins, and is still the only voter.
+func TestAShardWithoutALeaderMayNeedAnyNode(t *testing.T) {
+	m := newModel(t, 1, 4, 1, 1)
+	m.layout.Place[0] = []NodeID{2}
+	p := m.picture()
+	p.groups[0] = nil
+	delete(p.reports, 1)
+	require.Equal(t, 1, p.needing(1))
+}

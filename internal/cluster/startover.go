@@ -43,6 +43,10 @@ func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (s
 		return struct{}{}, fmt.Errorf("%s does not know it as a member", c.addr)
 	case p.reports[node] != nil:
 		return struct{}{}, errors.New("another copy of it is running")
+	case p.member(node).Draining: // Its successor would not be.
+		return struct{}{}, errors.New("it is being drained or removed")
+	case slices.ContainsFunc(p.Nodes, func(m member) bool { return m.ID != node && !m.Dead && !p.up(m.ID) }):
+		return struct{}{}, errors.New("another node is down") // It may know of later members.
 	case needed > 0:
 		return struct{}{}, fmt.Errorf("%d replica groups have no working majority without it", needed)
 	}

@@ -153,11 +153,9 @@ func (p *picture) status() Status {
 
 // needing counts the groups that might stop if a node did.
 func (p *picture) needing(id NodeID) (groups int) {
-	for slot, g := range p.groups {
-		if g == nil {
-			if r := p.reports[id]; slices.Contains(p.Place[slot], id) || r != nil && slices.Contains(r.Held, slot) {
-				groups++
-			}
+	for _, g := range p.groups {
+		if g == nil { // Its voters are unknown: a node leaves the place when a move begins.
+			groups++
 			continue
 		}
 		working := slices.DeleteFunc(slices.Clone(g.Voters), func(voter NodeID) bool {
