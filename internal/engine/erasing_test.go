@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha512"
+	"encoding/hex"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
 func TestAPurgedPersonLeavesTheStoresFiles(t *testing.T) {
@@ -77,25 +81,50 @@ func TestABackupHoldsNoAppRowOfAPurgedPerson(t *testing.T) {
 	require.True(t, bytes.Contains(backup.Bytes(), secret(kept)))
 }
 
+func (w *world) eraseFromDisk(did string) {
+	w.t.Helper()
+	w.erase(did)
+	w.eventually(func() error {
+		report, err := w.node.Erasures().Report(w.t.Context(), did)
+		return unless(report.Done, "%+v: %v", report, err)
+	})
+}
+
 func TestAnErasureEndsWhileAnotherShardHasNoLeader(t *testing.T) {
-	w := newWorld(t, small(93, 8), quiet)
+	w := newWorld(t, small(93, 8), quiet, func(c *Config) { c.DeadAfter = 2 * time.Second })
 	w.converge()
 	w.unlead(0)
-	w.erase(w.reposOutside(0)[0].DID())
+	w.eraseFromDisk(w.reposOutside(0)[0].DID())
 }
 
 func TestADownloadThatReadsTheStoresFilesHoldsNoErasureUp(t *testing.T) {
-	network := small(94, 3)
-	network.Repos.BigRecords = 20_000
-	w := newWorld(t, network, quiet, func(c *Config) { c.Shards = 1 })
-	w.converge()
+	o, w := newOwner(t, notes+"/a")
+	for range 12 {
+		var writes []verifytest.Write
+		for range 50 {
+			noise := make([]byte, 15_000)
+			_, _ = rand.Read(noise)
+			writes = append(writes, verifytest.Put(notes+"/"+rand.Text(), map[string]any{"text": hex.EncodeToString(noise)}))
+		}
+		o.write(writes...)
+	}
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev })
 	require.NoError(t, w.node.db.Flush())
-	export, err := w.node.Export(t.Context(), w.net.Repo(0).DID())
+	export, err := w.node.Export(t.Context(), o.DID)
 	require.NoError(t, err)
 	defer export.Close()
 	_, err = io.CopyN(io.Discard, export, 1)
 	require.NoError(t, err)
-	w.erase(w.net.Repo(1).DID())
+	slowly, hurry := context.WithCancel(t.Context())
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		for syncx.Sleep(slowly, 100*time.Millisecond) {
+			_, _ = io.CopyN(io.Discard, export, 8<<10) // The rest is read below, with any error.
+		}
+	})
+	w.eraseFromDisk(verifytest.DID(2))
+	hurry()
+	reading.Wait()
 	_, err = io.Copy(io.Discard, export)
 	require.NoError(t, err)
 }

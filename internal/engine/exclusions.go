@@ -24,13 +24,17 @@ var errLostOrLifted = errors.New("some of its orders are not in force, and this 
 
 // excluding carries what the operator rules out, besides the orders about repos.
 type excluding struct {
-	noteExcluded *rpc.Method[uint64, none]
+	noteExcluded      *rpc.Method[uint64, none]
+	noteRestoreListed *rpc.Method[none, none]
 }
 
 func (n *Node) registerExcluding() excluding {
 	return excluding{
 		noteExcluded: onOrder(n, "exclusions.note", func(ctx context.Context, l *shard.Leader, digest uint64, _ func()) (none, error) {
 			return none{}, l.NoteExcluded(ctx, digest)
+		}),
+		noteRestoreListed: onLeader(n, "exclusions.restored", func(ctx context.Context, l *shard.Leader, _ none) error {
+			return l.NoteRestoreListed(ctx, n.ClusterID())
 		}),
 	}
 }

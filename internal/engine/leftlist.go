@@ -75,10 +75,25 @@ func (n *Node) takeLists(ctx context.Context) error {
 	if err := errors.Join(json.NewDecoder(f).Decode(&list), f.Close()); err != nil {
 		return fmt.Errorf("%s is unreadable; delete it, and start with --exclusions: %w", path, err)
 	}
-	for _, list := range []query.Exclusions{list, n.cfg.Exclusions} {
-		if err := n.excludeOnce(ctx, list, true); err != nil {
-			return err
-		}
+	if err := n.takeRestoresList(ctx, list); err != nil {
+		return err
+	} else if err := n.excludeOnce(ctx, n.cfg.Exclusions, true); err != nil {
+		return err
 	}
 	return n.cfg.FS.Remove(path)
+}
+
+// takeRestoresList does nothing on a node that starts late, whatever lists the cluster has taken since.
+func (n *Node) takeRestoresList(ctx context.Context, list query.Exclusions) error {
+	if list.Len() == 0 {
+		return nil
+	}
+	header, err := n.calls.header.Call(ctx, 0, none{})
+	if err != nil || header.RestoreListed == n.ClusterID() {
+		return err
+	} else if err := n.excludeOnce(ctx, list, true); err != nil {
+		return err
+	}
+	_, err = n.calls.noteRestoreListed.Call(ctx, 0, none{})
+	return err
 }

@@ -100,6 +100,8 @@ type Node struct {
 	calls    calls
 	frames   streamCalls
 	started  time.Time
+	// keepsScope is set if the node's setting agreed with its data, so that it has asked nobody.
+	keepsScope bool
 
 	views    *query.Views
 	damage   *scrub.Reports
@@ -296,6 +298,10 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	select {
 	case <-n.wired:
 	case <-ctx.Done():
+		return
+	}
+	if n.scopeHasChanged(s) {
+		n.cluster.Fail(errMixedScope)
 		return
 	}
 	l, err := shard.New(n.env, s, lead, n.cluster.Overtaken)

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -121,4 +122,25 @@ func TestAListThatMayHaveBeenLiftedSinceARestoreIsNotTakenAgain(t *testing.T) {
 	}
 	require.ErrorIs(t, err, errLostOrLifted)
 	require.ErrorContains(t, err, list.Blocked[0])
+}
+
+func TestANodeThatStartsLateDoesNotTakeTheRestoresListAgain(t *testing.T) {
+	w := newWorld(t, small(20, 3), quiet)
+	ctx, list := t.Context(), query.Exclusions{Blocked: []string{w.net.Repo(0).DID()}}
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: list}
+	require.NoError(t, Restore(ctx, restored))
+	path := filepath.Join(restored.Dir, leftListFile)
+	left, err := os.ReadFile(path)
+	require.NoError(t, err)
+	own := query.Exclusions{Blocked: []string{w.net.Repo(1).DID()}}
+	w.start(func(c *Config) { c.Dir, c.Exclusions = restored.Dir, own })
+	require.NoError(t, w.node.Unhide(ctx, list.Blocked))
+
+	require.NoError(t, os.WriteFile(path, left, 0o600))
+	w.start()
+	page, err := w.node.Exclusions(ctx, "", 10)
+	require.NoError(t, err)
+	require.Equal(t, own, page.Exclusions)
 }

@@ -70,6 +70,8 @@ func (n *Node) checkScope(ctx context.Context) error {
 		}
 	case !found.Chosen && !found.Whole:
 		n.askScope(ctx, &found)
+	default:
+		n.keepsScope = true
 	}
 	switch mixed := found.ToldChosen && found.ToldWhole; {
 	case n.cfg.Chosen && mixed && found.Whole, n.cfg.WholeNetwork && mixed && (found.Chosen || !found.Whole):
@@ -83,6 +85,12 @@ func (n *Node) checkScope(ctx context.Context) error {
 		return errUnknownScope
 	}
 	return nil
+}
+
+// scopeHasChanged reports whether the cluster has changed a shard's scope while this node was away.
+func (n *Node) scopeHasChanged(s int) bool {
+	header, err := n.local(s).Header()
+	return err == nil && n.keepsScope && header.Scope != 0 && (header.Scope == store.ChosenRepos) != n.cfg.Chosen
 }
 
 // askScope adds what the peers know, and reports whether most of the nodes have answered.

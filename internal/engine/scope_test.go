@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -232,4 +233,32 @@ func TestARestartUndoesNoUntrack(t *testing.T) {
 	require.Equal(t, actor.Untracked, w.storedState(out.DID()).Status)
 	require.NoError(t, w.node.Track(t.Context(), []string{out.DID()}))
 	w.converge()
+}
+
+func TestANodeThatMissedAChangeOfScopeDoesNotUndoIt(t *testing.T) {
+	w := newWorld(t, small(47, 3), quiet, func(c *Config) { c.Chosen = true })
+	nodes := w.grow(3)
+	nodes[2].awaitScope(store.ChosenRepos)
+	for _, node := range nodes {
+		require.NoError(t, node.node.Close())
+	}
+	var starting sync.WaitGroup
+	for _, node := range nodes[:2] {
+		starting.Go(func() { node.start(func(c *Config) { c.Chosen, c.WholeNetwork = false, true }) })
+	}
+	starting.Wait()
+	w.eventually(func() error { // All have restarted, so the shards would wait for the third.
+		for _, node := range nodes[:2] {
+			node.node.cluster.Replicas().TrustDisk()
+		}
+		return w.node.Ready()
+	})
+	w.awaitScope(store.WholeNetwork)
+	late, err := Start(t.Context(), nodes[2].cfg)
+	if err == nil {
+		nodes[2].node = late
+		w.eventually(func() error { err = late.cluster.Err(); return unless(err != nil, "it runs on") })
+	}
+	require.ErrorIs(t, err, errMixedScope)
+	w.awaitScope(store.WholeNetwork)
 }

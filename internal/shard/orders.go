@@ -59,6 +59,11 @@ func (l *Leader) NoteExcluded(ctx context.Context, digest uint64) error {
 	return l.log.Commit(ctx, func(e *entry.Entry) { e.Header.Excluded = digest })
 }
 
+// NoteRestoreListed records that a cluster has taken its restore's list.
+func (l *Leader) NoteRestoreListed(ctx context.Context, cluster string) error {
+	return l.log.Commit(ctx, func(e *entry.Entry) { e.Header.RestoreListed = cluster })
+}
+
 // ResyncHost fetches each of a host's loaded repos again.
 func (l *Leader) ResyncHost(ctx context.Context, host string) error {
 	return l.eachOfHost(ctx, host, func(uint32) bool { return true }, func(r *repo) { r.Resync(l.world()) })

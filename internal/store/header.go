@@ -54,6 +54,8 @@ type Header struct {
 	Erasures uint32 `cbor:"81,keyasint,omitempty"`
 	// Excluded identifies the last list of exclusions that a node was started with, once all shards have taken it.
 	Excluded uint64 `cbor:"82,keyasint,omitempty"`
+	// RestoreListed, in the first shard, is the ID of the last cluster that has taken the list which its restore was given.
+	RestoreListed string `cbor:"83,keyasint,omitempty"`
 	// Fitting is the latest change of Collections.
 	Fitting Fitting `cbor:"70,keyasint,omitempty"`
 }

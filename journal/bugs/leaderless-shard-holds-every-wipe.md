@@ -8,4 +8,7 @@
 
 **Fix.** Each shard is asked by itself, with a deadline. Tap's hub had the same fault, and uses the same function.
 
-**Test.** `TestAnErasureEndsWhileAnotherShardHasNoLeader` in `internal/engine`.
+**A second cause** made the new test hang one time in four. An entry that the stopped shard had not committed kept its Raft file from being deleted. Such entries were copied forward only after two more files had been filled.
+They now also are once the wait for absent nodes has ended.
+
+**Tests.** `TestAnErasureEndsWhileAnotherShardHasNoLeader` in `internal/engine`, and `TestAGroupWithoutALeaderHoldsNoShreddingUp` in `internal/replica/raftlog`.

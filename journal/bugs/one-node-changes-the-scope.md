@@ -8,6 +8,8 @@
 
 **Fix.** A node whose setting would change the scope waits until most of the nodes have answered, and exits if any has the other setting. A node that agrees with its data asks nobody, so a stray one that keeps restarting cannot keep it from starting.
 
+The independent test of that fix started such a node last, with data from before the change. It now exits when it would lead a shard of the other scope.
+
 **Cost.** The scope can no longer be changed by restarting one node at a time.
 
-**Test.** `TestOneNodeCannotChangeItsClustersScope` in `internal/engine`.
+**Test.** `TestOneNodeCannotChangeItsClustersScope` and `TestANodeThatMissedAChangeOfScopeDoesNotUndoIt` in `internal/engine`.

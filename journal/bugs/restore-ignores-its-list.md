@@ -8,4 +8,6 @@
 
 **Fix.** The restore leaves the list in every node's directory before it loads anything. Each node carries it out before it serves, and then deletes it. An import records an untracked DID in any mirror.
 
-**Test.** `TestNoNodeServesWhatARestoresListRulesOut` and `TestAChosenMirrorKeepsAnImportedUntrackedDIDThatItNeverHad` in `internal/engine`.
+The independent test of that fix found that a node which started late took the list again, if `run` had been given another since, and so undid a `track`. The first shard now records that the cluster has taken it.
+
+**Tests.** `TestANodeThatStartsLateDoesNotTakeTheRestoresListAgain`, `TestNoNodeServesWhatARestoresListRulesOut` and `TestAChosenMirrorKeepsAnImportedUntrackedDIDThatItNeverHad` in `internal/engine`.

@@ -54,3 +54,21 @@ func TestShreddingLeavesNoFileWithAnEarlierEntry(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 300, "later entries are kept for the replica as before")
 }
+
+func TestAGroupWithoutALeaderHoldsNoShreddingUp(t *testing.T) {
+	t.Parallel()
+	l := mustOpen(t, vfs.NewMem())
+	g := l.Group(1)
+	appendN(g, 3)
+	g.Retain(Retention{Flushed: 2, Replicated: 2})
+	done := l.Shred(time.Now())
+	trimNow(l, math.MaxInt32)
+	select {
+	case <-done:
+	default:
+		t.Fatal("it waits for an entry that may never be committed")
+	}
+	entries, err := g.Entries(3, 4, math.MaxUint64)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}

@@ -109,7 +109,7 @@ func (l *Log) release(s *segment, overLimit, keepPins bool) (released, pinned bo
 		}
 		if cut > r.Flushed {
 			// A group with no leader, or no data, would otherwise hold the whole log for ever.
-			if cut = max(r.Flushed, base); !overLimit || !l.moveForward(g, cut) {
+			if cut = max(r.Flushed, base); !overLimit || !l.moveForward(g, cut, l.shred.overdue(s)) {
 				return false, pinned
 			}
 		}
@@ -128,14 +128,15 @@ func (l *Log) release(s *segment, overLimit, keepPins bool) (released, pinned bo
 
 // moveForward copies a stalled group's entries after index to the active segment, and reports
 // whether it did. A group that still takes entries will have them flushed soon enough.
-func (l *Log) moveForward(g *Group, index uint64) bool {
+func (l *Log) moveForward(g *Group, index uint64, shredding bool) bool {
 	g.mu.Lock()
 	tail := g.slots[max(index, g.base.Index)-g.base.Index:]
 	var size int64
 	for _, s := range tail {
 		size += int64(s.size)
 	}
-	stalled := len(tail) > 0 && tail[len(tail)-1].segment+2 < l.active.number
+	// A quiet log may never begin two more segments.
+	stalled := len(tail) > 0 && (tail[len(tail)-1].segment+2 < l.active.number || shredding && tail[len(tail)-1].segment <= l.shred.last)
 	g.mu.Unlock()
 	return stalled && size <= 8*l.opts.SegmentBytes && l.copyAfter(g, index)
 }
