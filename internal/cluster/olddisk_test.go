@@ -89,3 +89,20 @@ func TestAWipedNodeWithoutItsSettingsFoundsNoCluster(t *testing.T) {
 		require.Error(t, s.Nodes[2].TryStart(s.Context()))
 	})
 }
+
+// Its successor would be a new member, and take leads on the same disk.
+func TestADrainedNodeDoesNotGiveUpItsDisk(t *testing.T) {
+	t.Parallel()
+	var cfg cluster.Config
+	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(n *clustertest.Node, given *cluster.Config) {
+		if n.Index == 2 {
+			cfg = *given
+		}
+	}})
+	admin, n := s.Nodes[0], s.Nodes[2]
+	require.NoError(t, admin.Drain(s.Context(), n.Addr))
+	n.Stop()
+	require.ErrorContains(t, cluster.GiveUpDisk(s.Context(), cfg), "it is being drained")
+	require.NoError(t, admin.Resume(s.Context(), n.Addr))
+	require.NoError(t, cluster.GiveUpDisk(s.Context(), cfg))
+}

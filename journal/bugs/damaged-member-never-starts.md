@@ -16,4 +16,4 @@ deleted the only copy of its shards, as the independent check of this fix showed
 
 **Cost.** All of the node's shards are copied again, and it has a new id. A start that is refused takes 10 s longer.
 
-**Tests.** `engine.TestAMemberHealsWhicheverFileIsDamaged`, `TestADamagedMemberThatIsNeededKeepsItsFiles`, `cluster.TestAShardWithoutALeaderMayNeedAnyNode`.
+**Tests.** `engine.TestAMemberHealsWhicheverFileIsDamaged`, `TestADamagedMemberThatIsNeededKeepsItsFiles`, `cluster.TestAShardWithoutALeaderMayNeedAnyNode`, `TestADrainedNodeDoesNotGiveUpItsDisk`.
