@@ -99,19 +99,25 @@ func TestANodeThatWasDeadIsReadyOnlyWhenItsVotesAreBack(t *testing.T) {
 				s := startStore(t, clustertest.Options{Nodes: nodes, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
 					cfg.DeadAfter, cfg.LogBytes, cfg.SnapshotBytes = time.Second, 1<<20, 1<<20
 				}})
+				// Whichever node gets the votes needs snapshots for them, and those take a while.
+				fill := func(from int) {
+					for i := from; i < from+16; i++ {
+						_, err := s.at(0).put.Call(s.Context(), i%s.Nodes[0].Shards(), fmt.Sprint(i, strings.Repeat(" ", 256<<10)))
+						require.NoError(t, err)
+					}
+				}
+				fill(0)
 				away := s.Nodes[2]
 				if absence == "stopped" {
 					away.Stop()
 				} else {
 					s.Isolate(away)
 				}
-				// Whichever node gets the votes needs snapshots for them, and those take a while.
-				for i := range 16 {
-					_, err := s.at(0).put.Call(s.Context(), i%s.Nodes[0].Shards(), fmt.Sprint(i, strings.Repeat(" ", 256<<10)))
-					require.NoError(t, err)
-				}
+				fill(16)
 				s.Await("a shard to lose its vote", func(status cluster.Status) bool {
-					return slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) == 2 })
+					// On a slow machine a fourth node may have all its votes by now.
+					return slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) == 2 }) ||
+						!slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return shard.Voters == nil || slices.Contains(shard.Voters, away.Addr) })
 				})
 				if absence == "stopped" {
 					away.Start()
