@@ -17,8 +17,8 @@ import (
 )
 
 // A member whose data store is too damaged to start with replaces its own disk, once its peers show that every
-// group has a working majority without it. It notes that decision first, so that a crash cannot leave half a node,
-// and so that the empty node joins those peers and never founds a cluster, whatever its settings say.
+// group has a working majority without it. It notes their addresses first, so that the empty node joins them and
+// never founds a cluster, whatever its settings say. The note itself deletes nothing: by a later start the peers' word is old.
 
 const (
 	spareMethod   = "cluster.spare"
@@ -28,7 +28,6 @@ const (
 )
 
 type startOver struct {
-	Node  NodeID   `json:"node"` // the one to be deleted
 	Peers []string `json:"peers"`
 }
 
@@ -53,14 +52,14 @@ func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (s
 	return struct{}{}, nil
 }
 
-// GiveUpDisk decides that the stopped node in cfg.Dir starts over, or says why it must not. StartOver does the rest.
-func GiveUpDisk(ctx context.Context, cfg Config) error {
+// GiveUpDisk empties the stopped node in cfg.Dir, whose data store is in storeDir, or says why it must not.
+func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 	cfg.fillDefaults()
 	file, err := readNodeFile(cfg.FS, cfg.Dir)
 	if err != nil {
 		return err
 	}
-	note := startOver{Node: file.Node}
+	var note startOver
 	if file.Layout != nil && cfg.listens() {
 		for _, m := range file.Layout.Nodes {
 			if m.ID != file.Node && m.Addr != "" {
@@ -86,7 +85,7 @@ func GiveUpDisk(ctx context.Context, cfg Config) error {
 			return c.calls.InvokeAt(ctx, addr, peer.Header{Format: format, Cluster: file.Layout.Cluster}, spareMethod, file.Node, new(struct{}))
 		})
 		if slices.Contains(errs, nil) {
-			return replica.WriteJSON(cfg.FS, cfg.Dir, startOverFile, note)
+			return note.empty(cfg.FS, cfg.Dir, storeDir)
 		} else if ctx.Err() == nil || refusal == nil {
 			refusal = errs[0]
 		}
@@ -96,9 +95,8 @@ func GiveUpDisk(ctx context.Context, cfg Config) error {
 	}
 }
 
-// StartOver empties a directory that GiveUpDisk has given up, with the data store in storeDir, and returns the peers to join.
-// It returns none for any other directory.
-func StartOver(fsys vfs.FS, dir, storeDir string) (peers []string, err error) {
+// FormerPeers returns the nodes to join if GiveUpDisk has emptied a directory, until that is a member again.
+func FormerPeers(fsys vfs.FS, dir string) (peers []string, err error) {
 	path := fsys.PathJoin(dir, startOverFile)
 	if _, err := fsys.Stat(path); err != nil {
 		return nil, nil // The start says what is wrong with the directory, if anything.
@@ -114,20 +112,27 @@ func StartOver(fsys vfs.FS, dir, storeDir string) (peers []string, err error) {
 	}
 	if file, err := readNodeFile(fsys, dir); err != nil {
 		return nil, err
-	} else if file.Layout != nil && file.Node != note.Node {
-		return nil, fsys.Remove(path) // It has joined.
+	} else if file.Layout != nil {
+		return nil, fsys.Remove(path)
 	}
+	return note.Peers, nil
+}
+
+func (note startOver) empty(fsys vfs.FS, dir, storeDir string) error {
 	lock, err := fsys.Lock(fsys.PathJoin(storeDir, lockFile))
 	if err != nil {
-		return nil, fmt.Errorf("another node is using %s: %w", dir, err)
+		return fmt.Errorf("another node is using %s: %w", dir, err)
 	}
 	defer lock.Close()
+	if err := replica.WriteJSON(fsys, dir, startOverFile, note); err != nil {
+		return err
+	}
 	for _, emptied := range []string{storeDir, fsys.PathJoin(dir, raftDir)} {
 		if err := emptyDir(fsys, emptied); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return note.Peers, errors.Join(fsys.RemoveAll(fsys.PathJoin(dir, nodeFileName)), replica.SyncDir(fsys, dir))
+	return errors.Join(fsys.RemoveAll(fsys.PathJoin(dir, nodeFileName)), replica.SyncDir(fsys, dir))
 }
 
 const lockFile = "LOCK"

@@ -16,16 +16,16 @@ func startHealing(ctx context.Context, cfg Config, disk *replica.PatientFS) (*No
 	if !store.IsBadFile(damage) {
 		return n, damage
 	}
-	if err := cluster.GiveUpDisk(ctx, cfg.member(nil)); err != nil {
+	if err := cluster.GiveUpDisk(ctx, cfg.member(nil), filepath.Join(cfg.Dir, "data")); err != nil {
 		return nil, fmt.Errorf("a file in %s is damaged: if other nodes have the data, empty the directory and start again, else restore a backup "+
 			"(the node does not do so itself, as %s): %w", cfg.Dir, err.Error(), damage)
 	}
-	cfg.Logger.Error("a damaged file keeps this node from starting; its peers have all the data, so it empties its directory and joins them anew. Check its disk", "err", damage)
+	cfg.Logger.Error("a damaged file keeps this node from starting; its peers have all the data, so it has emptied its directory, and joins them anew. Check its disk", "err", damage)
 	return startOrRejoin(ctx, cfg, disk)
 }
 
 func startOrRejoin(ctx context.Context, cfg Config, disk *replica.PatientFS) (*Node, error) {
-	peers, err := cluster.StartOver(disk, cfg.Dir, filepath.Join(cfg.Dir, "data"))
+	peers, err := cluster.FormerPeers(disk, cfg.Dir)
 	if err != nil {
 		return nil, err
 	} else if len(peers) > 0 {

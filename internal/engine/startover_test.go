@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -100,6 +101,20 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 			require.Equal(t, exports, victim.net.Stats().Exports, "the hosts are not asked")
 		})
 	}
+}
+
+// Only the peers' word, in the same start, may empty a directory.
+func TestANoteFromAnEarlierStartDeletesNothing(t *testing.T) {
+	w := newWorld(t, sized(38, 4, 10), quiet)
+	w.sound()
+	id := w.node.cluster.Node()
+	require.NoError(t, w.node.Close())
+	note, err := json.Marshal(map[string]any{"node": id, "peers": []string{freeAddress(t)}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(w.cfg.Dir, "start-over.json"), note, 0o600))
+	w.start()
+	require.Equal(t, id, w.node.cluster.Node())
+	w.sound()
 }
 
 func TestADamagedMemberThatIsNeededKeepsItsFiles(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
@@ -128,4 +129,26 @@ func TestATrustedReplicaVotes(t *testing.T) {
 	crash(killed, keeper)
 	net.set(0, "b", []byte("1"))
 	stale.shows(0, "a", "new")
+}
+
+func TestPinsOutlastOneDamagedSlotAndTwoAreRefused(t *testing.T) {
+	t.Parallel()
+	cfg := Config{FS: memdisk.New(), Dir: "/"}
+	var pf pinFile
+	_, err := pf.load(cfg)
+	require.NoError(t, err)
+	want := map[uint64]Incarnation{1: {2, 3}}
+	require.NoError(t, pf.save(cfg, newPins(want)))
+	flip := func(slot int) {
+		data, err := cfg.FS.(*memdisk.Disk).UnsafeGetFileDataBuffer("/" + pinFileName)
+		require.NoError(t, err)
+		data[slot*pinSlotBytes+pinHeader] ^= 1
+	}
+	flip(0)
+	got, err := pf.load(cfg)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+	flip(1)
+	_, err = pf.load(cfg)
+	require.ErrorContains(t, err, "is damaged")
 }

@@ -63,6 +63,10 @@ func (g *group) inEveryQuorumWith(other uint64) bool {
 		!slices.Equal(g.members.allVoters(), union([]uint64{self, other})) || !slices.Contains(g.members.Voters, self) {
 		return false
 	}
+	// An only voter commits by itself until it has applied the change that adds this one.
+	if g.members.joint() && !slices.Contains(g.members.Outgoing, self) {
+		return false
+	}
 	if g.log.Write(g.hard); g.hard.Commit == g.last.Index {
 		return true
 	}

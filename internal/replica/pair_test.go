@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -59,4 +60,27 @@ func TestTheSurvivorOfTwoVotersGoesOnAlone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The only voter commits by itself until it has applied the change that adds a second.
+func TestAVoterThatIsOnlyJustJoiningIsNoSurvivor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		machines := net.add(2)
+		lost, joining := machines[0], machines[1]
+		found(t, 1, machines...)
+		net.set(0, "a", []byte("1"))
+		joining.shows(0, "a", "1")
+		id, g := lost.up().ID(), joining.up().group(0)
+		lost.stop()
+		joining.up().wait(4 * silentTicks)
+		require.NoError(t, g.await(t.Context(), func() (bool, error) {
+			settled := g.members
+			defer func() { g.members = settled }()
+			assert.True(t, g.inEveryQuorumWith(id))
+			g.members.Outgoing = []uint64{id}
+			assert.False(t, g.inEveryQuorumWith(id))
+			return true, nil
+		}))
+	})
 }

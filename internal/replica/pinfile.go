@@ -48,11 +48,16 @@ func (pf *pinFile) load(cfg Config) (map[uint64]Incarnation, error) {
 	if errors.Is(err, io.EOF) {
 		_, err = f.WriteAt(make([]byte, len(data)-n), int64(n))
 	}
+	spoilt := 0 // slots that were written, and cannot be read
 	for slot := range int64(2) {
 		b := data[slot*pinSlotBytes:][:pinSlotBytes]
 		end := pinHeader + int64(binary.BigEndian.Uint32(b[4:]))
 		if end > pinSlotBytes || binary.BigEndian.Uint32(b) != crc32.Checksum(b[4:end], castagnoli) {
-			pf.first = slot
+			if binary.BigEndian.Uint64(b) != 0 {
+				pf.first, spoilt = slot, spoilt+1
+			} else if spoilt == 0 {
+				pf.first = slot
+			}
 			continue
 		}
 		eachPin(b[pinHeader:end], func(node uint64, run Incarnation) {
@@ -60,6 +65,9 @@ func (pf *pinFile) load(cfg Config) (map[uint64]Incarnation, error) {
 				of[node] = run
 			}
 		})
+	}
+	if spoilt == 2 { // A crash tears only one, which is then the first to be written again.
+		return nil, damaged(cfg, pinFileName)
 	}
 	return of, errors.Join(err, f.Sync(), SyncDir(cfg.FS, cfg.Dir))
 }
