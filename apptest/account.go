@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -92,10 +93,19 @@ func (a *Account) Delete(path string) {
 }
 
 // Commit makes writes at once. The app gets them in one [atmirror.Commit].
+// The protocol allows 200 writes in a commit, and limits its size. For more, use [Account.Repair].
 func (a *Account) Commit(writes ...Write) {
 	a.m.t.Helper()
 	a.mustBeActive()
-	a.m.server.send(a.sign(writes).Frame)
+	commit := a.sign(writes)
+	event, err := verify.ParseEvent(commit.Frame(1))
+	if err == nil {
+		_, _, err = event.Prove()
+	}
+	if err != nil {
+		a.m.t.Fatalf("apptest: the stream cannot carry this commit, so split it, or use Repair: %v", err)
+	}
+	a.m.server.send(commit.Frame)
 	a.awaitMirror()
 }
 

@@ -146,6 +146,11 @@ func TestMistakesFailTheTestAndSayWhy(t *testing.T) {
 	m := apptest.Start(r, config(1, false))
 	alice, hidden := m.Account("alice"), m.Account("hidden")
 	hidden.SetStatus("takendown")
+	var many []apptest.Write
+	for range 201 {
+		many = append(many, note(m.NewKey(), "1"))
+	}
+	m.Account("brisk").Commit(many[:200]...)
 	for want, mistake := range map[string]func(){
 		"cannot digest this":   func() { m.Account("bob").Create(notes, `{"text": "poison"}`) },
 		"one JSON object":      func() { alice.Create(notes, `{} {}`) },
@@ -154,6 +159,7 @@ func TestMistakesFailTheTestAndSayWhy(t *testing.T) {
 		"a path is like":       func() { alice.Put("nowhere", `{}`) },
 		"no such record":       func() { alice.Delete(notes + "/a") },
 		"twice":                func() { alice.Commit(note("a", "1"), note("a", "2")) },
+		"more than 200":        func() { m.Account("wordy").Commit(many...) },
 		"exists already":       func() { m.Load("alice") },
 		"is not a did:plc":     func() { m.Account("did:web:example.com") },
 		"since it is takendow": func() { hidden.Create(notes, `{}`) },

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -15,6 +16,14 @@ import (
 )
 
 func TestARemovedNodeEndsWithoutAnError(t *testing.T) {
+	args := runUntilRemoved(t.Context(), t, Program{})
+	var log bytes.Buffer
+	require.NoError(t, Program{}.Run(t.Context(), args, io.Discard, &log))
+	require.Contains(t, log.String(), "was removed from its cluster")
+}
+
+// runUntilRemoved has p run the second node of a cluster, removes that, and demands that it ends without an error.
+func runUntilRemoved(ctx context.Context, t *testing.T, p Program) (args []string) {
 	const anyPort, secret = "127.0.0.1:0", "a secret for tests only"
 	cfg := atmirror.Config{Dir: t.TempDir(), Shards: 1}
 	m := mirrortest.Start(t, mirrortest.Small(3, 0), cfg)
@@ -23,7 +32,7 @@ func TestARemovedNodeEndsWithoutAnError(t *testing.T) {
 	cfg.Listen, cfg.PeerListen, cfg.Secret = anyPort, anyPort, secret
 	first, err := atmirror.Start(t.Context(), cfg)
 	require.NoError(t, err)
-	defer first.Close()
+	t.Cleanup(func() { first.Close() })
 	t.Setenv("ATMIRROR_NODE", first.Addr())
 
 	var status struct {
@@ -39,12 +48,12 @@ func TestARemovedNodeEndsWithoutAnError(t *testing.T) {
 		})
 	}
 	await(1)
-	args := []string{
+	args = []string{
 		"run", "--data", t.TempDir(), "--relay", cfg.Relays[0], "--plc", cfg.PLC,
 		"--listen", anyPort, "--peer-listen", anyPort, "--secret", secret, "--join", status.Node,
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- Program{}.Run(t.Context(), args, io.Discard, io.Discard) }()
+	go func() { ended <- p.Run(ctx, args, io.Discard, io.Discard) }()
 	await(2)
 	for _, n := range status.Nodes {
 		if n.Name != status.Node {
@@ -53,8 +62,5 @@ func TestARemovedNodeEndsWithoutAnError(t *testing.T) {
 		}
 	}
 	require.NoError(t, <-ended)
-
-	var log bytes.Buffer
-	require.NoError(t, Program{}.Run(t.Context(), args, io.Discard, &log))
-	require.Contains(t, log.String(), "was removed from its cluster")
+	return args
 }

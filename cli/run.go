@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/atmirror"
+	node "github.com/larkfeed/atmirror/internal/engine"
 )
 
 type runCmd struct {
@@ -68,7 +69,7 @@ func (c *runCmd) Run(ctx context.Context, p *Program, parsed *kong.Context, logs
 	}
 	engine, err := atmirror.Start(ctx, cfg)
 	if err != nil {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && !errors.Is(err, node.ErrDiskFull) {
 			return nil //nolint:nilerr // It was told to stop before it had started.
 		}
 		return unlessRemoved(err, cfg.Logger)
@@ -78,17 +79,18 @@ func (c *runCmd) Run(ctx context.Context, p *Program, parsed *kong.Context, logs
 	case <-ctx.Done():
 		cfg.Logger.Info("stopping")
 	case <-engine.Done():
-		err = unlessRemoved(engine.Err(), cfg.Logger)
+		err = engine.Err()
 	}
-	return errors.Join(err, engine.Close())
+	return unlessRemoved(errors.Join(err, engine.Close()), cfg.Logger)
 }
 
-// unlessRemoved makes a removal a success, or a service manager would start the node again for ever.
+// unlessRemoved makes a removal a success, even if the node could not close its files,
+// or a service manager would start it again for ever.
 func unlessRemoved(err error, logger *slog.Logger) error {
 	if !errors.Is(err, atmirror.ErrRemoved) {
 		return err
 	}
-	logger.Warn(atmirror.ErrRemoved.Error())
+	logger.Warn(err.Error())
 	return nil
 }
 

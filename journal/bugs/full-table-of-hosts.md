@@ -11,4 +11,4 @@ less than its repo does. Any other replaces a host that has been tried and has s
 
 **What is left.** Strangers' hosts that list invented repos are not replaced. A true host then gets in by a relay's list or by its first commit on the stream, and not by the directory alone.
 
-**Test.** `hosts.TestAFullTableStillTakesHostsThatMatter`.
+**Tests.** `hosts.TestAFullTableStillTakesHostsThatMatter`. `TestHostsThatListInventedReposLeaveRoomForATrueOne` shows what is left, and is expected to fail.
