@@ -117,7 +117,9 @@ func TestANodeThatWasDeadIsReadyOnlyWhenItsVotesAreBack(t *testing.T) {
 				s.Await("a shard to lose its vote", func(status cluster.Status) bool {
 					// On a slow machine a fourth node may have all its votes by now.
 					return slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) == 2 }) ||
-						!slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return shard.Voters == nil || slices.Contains(shard.Voters, away.Addr) })
+						!slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool {
+							return shard.Voters == nil || slices.Contains(shard.Voters, away.Addr)
+						})
 				})
 				if absence == "stopped" {
 					away.Start()
