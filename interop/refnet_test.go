@@ -3,8 +3,15 @@
 package interop
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -27,14 +34,21 @@ type mirrored struct {
 	cluster *nodes.Cluster
 	client  *check.Client
 	feeds   []*ledger
+
+	consumers []*check.Consumer // of the feeds
 }
 
 func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored {
-	m := &mirrored{t: t, ref: testenv.StartRefnet(t, launcherFlags...)}
-	args := []string{"--relay", m.ref.PDS[1], "--plc", m.ref.PLC, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4"}
+	ref := testenv.StartRefnet(t, launcherFlags...)
+	return mirrorOf(t, ref, nodeCount, ref.PDS[0], "--relay", ref.PDS[1], "--plc", ref.PLC)
+}
+
+func mirrorOf(t *testing.T, ref *testenv.Refnet, nodeCount int, relay string, args ...string) *mirrored {
+	m := &mirrored{t: t, ref: ref}
+	args = append(args, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4")
 	var err error
 	m.cluster, err = nodes.New(nodes.Config{
-		Bin: atmirror, Dir: t.TempDir(), Relay: m.ref.PDS[0], Args: args,
+		Bin: atmirror, Dir: t.TempDir(), Relay: relay, Args: args,
 		OnCrash: func(_ *nodes.Node, err error) { t.Error(err) },
 	}, nodeCount)
 	require.NoError(t, err)
@@ -65,6 +79,7 @@ func (m *mirrored) follow(name string) *ledger {
 	l := &ledger{t: m.t, repos: map[string]*fedRepo{}, kinds: map[string]int{}}
 	m.feeds = append(m.feeds, l)
 	consumer := &check.Consumer{Name: name, Detail: check.Full, Client: m.client, Deliver: l.deliver, Fail: func(err error) { m.t.Error(err) }}
+	m.consumers = append(m.consumers, consumer)
 	var wg sync.WaitGroup
 	wg.Go(func() { consumer.Run(m.t.Context(), 0) })
 	m.t.Cleanup(wg.Wait)
@@ -215,6 +230,65 @@ func TestRefnetEveryAction(t *testing.T) {
 	m.follow("late")
 	m.converge("adding a consumer")
 	m.eachNode((*nodes.Node).Stop)
+}
+
+// front passes requests on to a server, and its replies through edit, if there is one.
+func front(t *testing.T, server string, edit func(body []byte) []byte) *httputil.ReverseProxy {
+	target, err := url.Parse(server)
+	require.NoError(t, err)
+	return &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(target)
+			r.Out.Header.Del("Accept-Encoding")
+		},
+		ModifyResponse: func(resp *http.Response) error {
+			if edit == nil {
+				return nil
+			}
+			defer resp.Body.Close()
+			body, err := io.ReadAll(resp.Body)
+			resp.Body, resp.ContentLength = io.NopCloser(bytes.NewReader(edit(body))), -1
+			resp.Header.Del("Content-Length")
+			return err
+		},
+	}
+}
+
+// The PDS stands behind a proxy that lists nothing and serves no export, so only its stream can bring the account.
+func TestRefnetANewAccountNeedsNoFetch(t *testing.T) {
+	t.Parallel()
+	ref := testenv.StartRefnet(t, "--accounts=1", "--records=5")
+	pds := ref.Accounts()[0].PDS
+	following, toPDS := make(chan struct{}), front(t, pds, nil)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch strings.TrimPrefix(r.URL.Path, "/xrpc/com.atproto.sync.") {
+		case "listRepos":
+			_, _ = io.WriteString(w, `{"repos":[]}`)
+		case "getRepo":
+			t.Log("an export was asked for")
+			w.WriteHeader(http.StatusInternalServerError)
+		case "subscribeRepos":
+			select {
+			case <-following:
+				r.URL.RawQuery = "cursor=" + cmp.Or(r.URL.Query().Get("cursor"), "0")
+				toPDS.ServeHTTP(w, r)
+			case <-r.Context().Done():
+			}
+		default:
+			toPDS.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(host.Close)
+	directory := httptest.NewServer(front(t, ref.PLC, func(body []byte) []byte { return bytes.ReplaceAll(body, []byte(pds), []byte(host.URL)) }))
+	t.Cleanup(directory.Close)
+
+	m := mirrorOf(t, ref, 1, host.URL, "--plc", directory.URL)
+	m.start()
+	feed := m.follow("app")
+	require.Eventually(t, func() bool { return m.consumers[0].Connections() > 0 }, testenv.Patience, 10*time.Millisecond)
+	close(following)
+	m.converge("the account's events")
+	require.Equal(t, []int{0, 2}, []int{feed.count(check.KindSnapshot), feed.count(check.KindCommit)})
 }
 
 // Three nodes follow the whole scenario at full speed while one of them is

@@ -294,6 +294,7 @@ func (r Repo) Records(rev Rev) (iter.Seq[Record], bool) {
 				Bytes: made.Bytes, Subject: made.Subject, Text: made.Text,
 				Odd: key.Collection() == repo.Post && repo.OddityOf(rev) != repo.Plain,
 			}
+			out.Malformed = out.Odd && repo.OddityOf(rev) != repo.NUL && repo.OddityOf(rev) != repo.FalseDate
 			if !yield(out) {
 				return
 			}

@@ -62,6 +62,7 @@ type Record struct {
 	Subject    []byte // the URI that a like or repost names, or the DID that a follow names
 	Text       []byte // a post's text
 	Odd        bool   // the record holds a float, bad UTF-8, NUL, deep nesting or a false date
+	Malformed  bool   // it is odd, and outside the data model: NUL and a false date are inside
 }
 
 // Account statuses.

@@ -165,7 +165,7 @@ func uses(actions []action, verb string) bool {
 	return slices.ContainsFunc(actions, func(a action) bool { return a.verb == verb })
 }
 
-// late returns when the last consumer joins. That must be before a backup, or a restore could not refuse it.
+// late returns when the last consumer joins. That is before any backup, so that the backup has it.
 func (p *plan) late() time.Duration {
 	late := time.Minute
 	for _, a := range slices.Concat(p.actions[:]...) {

@@ -50,12 +50,12 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 			}
 		}
 		restored := (conn.Error == "InvalidCursor" || conn.Error == "Restored") && !epochs[0].holds(conn.Ended) && excuses > 0
-		// Until the drop that the consumer asked for is done, it is documented to be told that its cursor lapsed.
-		lapsed := conn.Error == "CursorLapsed" && (conn.Fresh || j.missedPurge(held, conn.Ended))
-		if lapsed {
+		// Until the drop that the consumer asked for is done, it is documented to be told that it is unknown.
+		excused := conn.Error == "UnknownConsumer" && conn.Fresh || conn.Error == "CursorLapsed" && j.missedPurge(held, conn.Ended)
+		if excused {
 			excuses++
 		}
-		if conn.Error != "" && conn.Error != "Unavailable" && !restored && !lapsed {
+		if conn.Error != "" && conn.Error != "Unavailable" && !restored && !excused {
 			j.violate(FeedEnded, conn.Ended, "%s on %s: %s", feed.Name, j.rec.Nodes[conn.Node], conn.Error)
 		}
 	}

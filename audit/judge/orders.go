@@ -44,3 +44,14 @@ func (j *judge) missedPurge(held []sim.Rev, t record.Time) bool {
 	}
 	return false
 }
+
+// firstErasure returns when the operator first asked for one.
+func (j *judge) firstErasure() record.Time {
+	first := never
+	for _, repo := range j.rec.Repos {
+		if order := repo.Order; order != nil && order.Erase {
+			first = min(first, order.Given.Start)
+		}
+	}
+	return first
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/audit/record"
+	"github.com/larkfeed/atmirror/sim"
 )
 
 // restored returns full with a restore at 24 s, after which Tap's channel is refused.
@@ -71,4 +72,30 @@ func TestARestoreHasAllThatWasSeenBeforeItsBackup(t *testing.T) {
 	r.Servers[0].Requests = append(r.Servers[0].Requests, fetch(1, 26))
 	require.Empty(t, broken(r, restore))
 	require.Equal(t, []Rule{Refetched}, broken(r, whole, restore), "the backup lacks a repo")
+}
+
+func TestAConsumerThatStartsAgainMayBeUnknownButNotLapsed(t *testing.T) {
+	ended := func(name string, fresh bool) []Rule {
+		r := full()
+		r.Feeds[0].Conns = append(r.Feeds[0].Conns, record.Conn{First: len(r.Feeds[0].Changes), Fresh: fresh, Error: name, Ended: at(41)})
+		return broken(r)
+	}
+	require.NotContains(t, ended("UnknownConsumer", true), FeedEnded)
+	require.Contains(t, ended("UnknownConsumer", false), FeedEnded)
+	require.Contains(t, ended("CursorLapsed", true), FeedEnded)
+}
+
+func TestOnlyAnErasureLetsTheChannelGoBackUnderNewIDs(t *testing.T) {
+	replayed := func(erased float64, rev sim.Rev) []Rule {
+		r := full()
+		r.Repos[2].Order = &record.Order{Erase: true, Given: call(erased)}
+		r.Channel = []record.Event{
+			{ID: 1, Rev: 110, Path: 1, Digest: 10, At: at(11)}, {ID: 2, Rev: 120, Path: 1, Digest: 100, At: at(21)},
+			{ID: 3, Rev: rev, Path: 1, Digest: 10, At: at(26)}, {ID: 4, Rev: 120, Path: 1, Digest: 100, At: at(26)},
+		}
+		return broken(r)
+	}
+	require.NotContains(t, replayed(25, 110), WrongChannel)
+	require.Contains(t, replayed(27, 110), WrongChannel, "the erasure came later")
+	require.Contains(t, replayed(25, 100), WrongChannel, "it is no repeat")
 }

@@ -48,20 +48,20 @@ func compareBodies(got []FeedOp, want []sim.Op, repo sim.Repo, from, to sim.Rev)
 		return err
 	}
 	for i, op := range got {
-		if !hashesTo(op.Record, want[i].CID) && !isOdd(repo, to, op.Path) {
+		if !hashesTo(op.Record, want[i].CID) && !isMalformed(repo, to, op.Path) {
 			return fmt.Errorf("record %s is not the one its CID names: %.300s", op.Path, op.Record)
 		}
-		if !hashesTo(op.Old, want[i].Prev) && !isOdd(repo, from, op.Path) {
+		if !hashesTo(op.Old, want[i].Prev) && !isMalformed(repo, from, op.Path) {
 			return fmt.Errorf("record %s: the old record is not the one that was there: %.300s", op.Path, op.Old)
 		}
 	}
 	return nil
 }
 
-func isOdd(repo sim.Repo, rev sim.Rev, path string) bool {
+func isMalformed(repo sim.Repo, rev sim.Rev, path string) bool {
 	for r := range recordsAt(repo, rev) {
 		if string(r.Path) == path {
-			return r.Odd
+			return r.Malformed
 		}
 	}
 	return false

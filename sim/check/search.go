@@ -98,7 +98,7 @@ func (s *search) meet(did string, post sim.Record, has []string) error {
 	uri := "at://" + did + "/" + string(post.Path)
 	if found := s.results[uri]; found != nil {
 		found.Store(true)
-	} else if !s.cut && !post.Odd {
+	} else if !s.cut && !post.Malformed {
 		return fmt.Errorf("final search for %q: %s is missing from its %d results", s, uri, len(s.results))
 	}
 	return nil

@@ -24,6 +24,8 @@ func TestASearchIsHeldAgainstEachTruePost(t *testing.T) {
 	require.ErrorContains(t, s.meet(did, post("other"), both), "other is missing")
 	malformed := post("other")
 	malformed.Odd = true
+	require.ErrorContains(t, s.meet(did, malformed, both), "other is missing")
+	malformed.Malformed = true
 	require.NoError(t, s.meet(did, malformed, both))
 	s.cut = true
 	require.NoError(t, s.meet(did, post("other"), both), "it may be on a page that was not read")
