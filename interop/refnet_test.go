@@ -34,18 +34,16 @@ type mirrored struct {
 	cluster *nodes.Cluster
 	client  *check.Client
 	feeds   []*ledger
-
-	consumers []*check.Consumer // of the feeds
 }
 
 func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored {
 	ref := testenv.StartRefnet(t, launcherFlags...)
-	return mirrorOf(t, ref, nodeCount, ref.PDS[0], "--relay", ref.PDS[1], "--plc", ref.PLC)
+	return mirrorOf(t, ref, nodeCount, ref.PDS[0], "--relay", ref.PDS[1], "--plc", ref.PLC, "--shards", "4")
 }
 
 func mirrorOf(t *testing.T, ref *testenv.Refnet, nodeCount int, relay string, args ...string) *mirrored {
 	m := &mirrored{t: t, ref: ref}
-	args = append(args, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128", "--shards", "4")
+	args = append(args, "--allow-net", "127.0.0.0/8", "--allow-net", "::1/128")
 	var err error
 	m.cluster, err = nodes.New(nodes.Config{
 		Bin: atmirror, Dir: t.TempDir(), Relay: relay, Args: args,
@@ -79,7 +77,6 @@ func (m *mirrored) follow(name string) *ledger {
 	l := &ledger{t: m.t, repos: map[string]*fedRepo{}, kinds: map[string]int{}}
 	m.feeds = append(m.feeds, l)
 	consumer := &check.Consumer{Name: name, Detail: check.Full, Client: m.client, Deliver: l.deliver, Fail: func(err error) { m.t.Error(err) }}
-	m.consumers = append(m.consumers, consumer)
 	var wg sync.WaitGroup
 	wg.Go(func() { consumer.Run(m.t.Context(), 0) })
 	m.t.Cleanup(wg.Wait)
@@ -254,12 +251,12 @@ func front(t *testing.T, server string, edit func(body []byte) []byte) *httputil
 	}
 }
 
-// The PDS stands behind a proxy that lists nothing and serves no export, so only its stream can bring the account.
+// The PDS stands behind a proxy that lists nothing and serves no export, so only its stream can bring an account.
 func TestRefnetANewAccountNeedsNoFetch(t *testing.T) {
 	t.Parallel()
 	ref := testenv.StartRefnet(t, "--accounts=1", "--records=5")
-	pds := ref.Accounts()[0].PDS
-	following, toPDS := make(chan struct{}), front(t, pds, nil)
+	pds := ref.PDS[0]
+	toPDS := front(t, pds, nil)
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch strings.TrimPrefix(r.URL.Path, "/xrpc/com.atproto.sync.") {
 		case "listRepos":
@@ -268,12 +265,8 @@ func TestRefnetANewAccountNeedsNoFetch(t *testing.T) {
 			t.Log("an export was asked for")
 			w.WriteHeader(http.StatusInternalServerError)
 		case "subscribeRepos":
-			select {
-			case <-following:
-				r.URL.RawQuery = "cursor=" + cmp.Or(r.URL.Query().Get("cursor"), "0")
-				toPDS.ServeHTTP(w, r)
-			case <-r.Context().Done():
-			}
+			r.URL.RawQuery = "cursor=" + cmp.Or(r.URL.Query().Get("cursor"), "0")
+			fallthrough
 		default:
 			toPDS.ServeHTTP(w, r)
 		}
@@ -282,13 +275,14 @@ func TestRefnetANewAccountNeedsNoFetch(t *testing.T) {
 	directory := httptest.NewServer(front(t, ref.PLC, func(body []byte) []byte { return bytes.ReplaceAll(body, []byte(pds), []byte(host.URL)) }))
 	t.Cleanup(directory.Close)
 
-	m := mirrorOf(t, ref, 1, host.URL, "--plc", directory.URL)
+	m := mirrorOf(t, ref, 1, host.URL, "--plc", directory.URL, "--shards", "1")
 	m.start()
 	feed := m.follow("app")
-	require.Eventually(t, func() bool { return m.consumers[0].Connections() > 0 }, testenv.Patience, 10*time.Millisecond)
-	close(following)
-	m.converge("the account's events")
-	require.Equal(t, []int{0, 2}, []int{feed.count(check.KindSnapshot), feed.count(check.KindCommit)})
+	m.converge("the first account") // So the consumer is following the one shard.
+	snapshots, commits := feed.count(check.KindSnapshot), feed.count(check.KindCommit)
+	m.act(0, "account?pds=0&n=5")
+	m.converge("a new account")
+	require.Equal(t, []int{snapshots, commits + 2}, []int{feed.count(check.KindSnapshot), feed.count(check.KindCommit)})
 }
 
 // Three nodes follow the whole scenario at full speed while one of them is

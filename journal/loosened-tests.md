@@ -1,0 +1,64 @@
+# The loosened tests, read again
+
+Several tests and checkers had been eased after they failed. A reviewer who made none of those changes read each, and asked whether it hid a fault of the product.
+No strict form that was put back fails today. "Read" means that the verdict rests on the code and the earlier notes, with no new run.
+
+## The reference network
+
+`RefnetEveryAction` accepts a first load of a new account. That is right, since the PDS lists an account before it streams it. But a mirror that fetched every new account would have passed.
+`RefnetANewAccountNeedsNoFetch` now puts the PDS behind a proxy that lists nothing and refuses exports, and demands two commits and no snapshot on the feed.
+It fails when the mirror is made to ignore first commits. It counts no requests, since a mirror rightly asks for an export if the first commit is over two seconds late.
+With the stream slowed to 250 bytes a second the mirror did ask, and the test still passed.
+
+## The simulator's checker
+
+| Change | Verdict |
+|---|---|
+| Search may leave out an odd post | **Too wide, and narrowed.** It covered posts with NUL or a false date, which are legal. The feed's check of bodies had the same excuse. Both now excuse only floats, bad UTF-8 and deep nesting. `SearchFindsPostsWithNULOrAFalseDate` holds the rule where the checker's searches would need luck. |
+| A `#sync` may pass over any damaged empty commit | Kept (read). A damaged commit did not reach the stream intact and in order, and a `#sync` names no predecessor. No op may lie in the gap. |
+| A `#sync` may pass over another before an identity event | Kept (read). It is still too wide by a change of handle. Only a revision of the same tree can be missed there. |
+| An unreadable frame may be reported twice | Kept (read). The second report costs a sweep, where a missing one would lose commits. |
+| No deletion in mid-listing where cursors are offsets | Kept (read). Such a listing skips a row for any reader. |
+| Throughput is summed over 100 owners | Kept (read). The host's limit is still checked for each. |
+| The judge of remote hosts runs a second ahead | Kept (read). A commit must still be the account's true next one, and its lag counts from its due time. Only five of the twenty or more "forged" commits were decoded, and no run of a billion records has ended with `ok`. |
+
+## The audit
+
+| Change | Verdict |
+|---|---|
+| A deleted account may read as deactivated until its purge | Kept. It is hidden on time, and a consumer that was told `deleted` on a relay's word would erase a live account. The purge must come by the end, but is not timed, so the audit could not have seen [a delayed one](bugs/announcement-delays-a-purge.md). |
+| Wider bounds on counts while an account is hidden or has migrated | Kept (read). Counters follow a status in a later step. That step is held to the lag, and final counts are exact. A passing error smaller than the hidden accounts' records goes unseen. |
+| `CursorLapsed` passes 30 s after an erasure | Kept. The consumer must still hold the erased account. |
+| `CursorLapsed` passed on the first connection after a drop | **Wrong both ways, and replaced.** The mirror says `UnknownConsumer` there. The judge would have failed that, and passed a new consumer that lapsed. |
+| `faults` lost its clone and its wipe | The drill's timeline has both. |
+
+One rule was stricter than the docs. After an erasure Tap's events may come again under new ids, and the judge took such a repeat for an event out of order.
+It now accepts the same event again once an erasure has been ordered. An event that it has not seen before must still be in order, and the sum must still be exact.
+
+### After a restore
+
+The judge fits [today's recovery](exact-after-a-restore.md) as far as its consumers go: each must be refused, is dropped, and starts from nothing. This was read, and no drill was run for it.
+
+- No consumer of the audit uses `replace=true`, `cursor=empty` or `resume`, and none joins after the backup. Only the product's own tests hold those.
+- A consumer that reads a snapshot again just as its repo is erased may lapse at once. The judge would fail that, as it waits 30 s. It was left so until a record shows it.
+- The simulator's checker knows no restore, and no scenario makes one. Its consumer would retry a refused cursor until the run fails, so it cannot pass by mistake.
+
+## Other tests
+
+| Change | Verdict |
+|---|---|
+| `WriteExportNeverFinishesAWrongRepo` lets a record differ from its CID | Kept (read). The one caller computes each CID from the bytes, so a changed record changes the root. |
+| `AFoldOutlivesItsCopy` covers two reads | It asserts by now that there are no more. |
+| The withdrawn repo was halved, and the fold's writer is throttled | Kept (read). No assertion changed. The cause of the timeouts under the race detector is still only inferred. |
+| Fewer clusters and scenarios run at once | Kept (read). No limit changed. It did hide refusals by a stalled host, which were [dealt with](host-budgets.md#a-host-that-stalls). Starved runs were not repeated. |
+| One `FuzzDocument` run failed with no saved input | The cause is unknown. Another 725,000 inputs, aimed at the spellings of hosts and handles, found nothing. |
+| Stale entries are excused after a lost cursor in the directory's export | Kept (read). The excuse covers only entries of the lost reading, until the new one has passed them. A key can be stale for that long, and the test does not bound it. |
+| `closeSettled`, the finish time and the pages among zeros | Kept, by their notes alone: each waits for a state where it had guessed, or moved to a store that nothing merges. |
+
+## Tests that the last round changed
+
+| Change | Verdict |
+|---|---|
+| `ANodeThatWasDeadIsReadyOnlyWhenItsVotesAreBack` also goes on once the absent node has no vote anywhere | The same assertion. With 865fbbf undone, all four cases failed in both of two runs. Where the new condition ends the wait, a case of four nodes proves less. |
+| `DamageIsToldFromATear` also removes a summary | Stricter, but its seeds draw other damage. The old draws were run on today's code, and pass. |
+| `ATableIsCompactedOnceNothingNeedsItsDamagedBlock` moved from the store to the engine | As strict for repos (read): the same compaction must succeed, after a real repair, and the data must be whole. It shows nothing of a block that holds other rows. |
