@@ -70,7 +70,7 @@ func (c *runCmd) Run(ctx context.Context, p *Program, parsed *kong.Context, logs
 	engine, err := atmirror.Start(ctx, cfg)
 	if err != nil {
 		if ctx.Err() != nil && !errors.Is(err, node.ErrDiskFull) {
-			return nil //nolint:nilerr // It was told to stop before it had started.
+			return nil // It was told to stop before it had started.
 		}
 		return unlessRemoved(err, cfg.Logger)
 	}
