@@ -130,6 +130,9 @@ type LogPage struct {
 	Items []LogItem
 	// After is the position before the first item, and Head the end of the log.
 	After, Head uint64
+	// Omitted has the DID of each hidden or deleted account whose items were passed over, those of its withdrawal or purge
+	// included. Forget these accounts before you use Items. "" stands for deleted accounts that the log no longer names.
+	Omitted []string
 }
 
 // LogItem is one item of an app's log.
@@ -140,10 +143,10 @@ type LogItem struct {
 }
 
 // Log returns the app's items after a position in one shard, waiting a while if
-// there are none. Position 0 stands for the oldest item that is kept. A position that has been
-// trimmed, or is of another version of the app or from before a restore, gives [ErrLogGone].
+// there are none. Go on from the last item's End, or else from After. Position 0 stands for the oldest item that is kept.
+// A position that has been trimmed, or is of another version of the app or from before a restore, gives [ErrLogGone].
 func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int, wait time.Duration) (LogPage, error) {
 	page, err := r.inner.Log(ctx, shard, after, maxBytes, wait)
 	items := convert(page.Items, func(item store.LogItem) LogItem { return LogItem{item.Data, item.End, item.More} })
-	return LogPage{items, page.After, page.Head}, err
+	return LogPage{items, page.After, page.Head, page.Omitted}, err
 }

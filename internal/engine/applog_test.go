@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,6 +59,44 @@ func TestAnAppsLogLeavesOutWhomTheOperatorHasRuledOut(t *testing.T) {
 	named, _, err := w.tail(end)
 	require.NoError(t, err)
 	require.Equal(t, want, named)
+}
+
+func TestAnAppsLogNamesWhomItLeavesOut(t *testing.T) {
+	activeOnly := diarist(1)
+	activeOnly.ActiveOnly = true
+	w := newWorld(t, small(25, 4), quiet, versions(activeOnly), func(c *Config) { c.Shards = 1 })
+	w.converge()
+	ctx, reader := t.Context(), w.node.Reader("diarist")
+	_, end, err := w.tail(0)
+	require.NoError(t, err)
+	// awaitOmission reads on from end until it is told of one of the names.
+	awaitOmission := func(names ...string) (next uint64) {
+		w.eventually(func() error {
+			page, err := reader.Log(ctx, 0, end, 1<<20, 0)
+			require.Empty(t, page.Items)
+			next = page.After
+			told := slices.ContainsFunc(page.Omitted, func(did string) bool { return slices.Contains(names, did) })
+			return errors.Join(err, unless(told, "it was told of %q", page.Omitted))
+		})
+		return next
+	}
+
+	hidden, deleted := w.net.Repo(0).DID(), w.net.Repo(1).DID()
+	require.NoError(t, w.node.Hide(ctx, []string{hidden}))
+	end = awaitOmission(hidden)
+	require.NoError(t, w.node.Untrack(ctx, []string{deleted}))
+	awaitOmission(deleted, "")
+	awaitOmission("") // The items have been erased.
+
+	w.commitTo(w.net.Repo(2))
+	w.converge(w.net.Repo(2))
+	page, err := reader.Log(ctx, 0, end, 1<<20, 0)
+	require.NoError(t, err)
+	require.NotEmpty(t, page.Items)
+	require.Contains(t, page.Omitted, "", "erased items before served ones")
+	page, err = reader.Log(ctx, 0, page.Items[len(page.Items)-1].End, 1<<20, 0)
+	require.NoError(t, err)
+	require.Empty(t, page.Omitted)
 }
 
 func TestAPositionInAnAppsLogIsVoidInItsNextVersion(t *testing.T) {

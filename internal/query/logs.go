@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -21,6 +22,8 @@ type LogPage struct {
 	Items []LogItem
 	// After is the position before the first item, and Head the end of the log.
 	After, Head uint64
+	// Omitted names the repos whose items were passed over, before or among Items. "" is one that is no longer known.
+	Omitted []string
 }
 
 type logRequest struct {
@@ -42,12 +45,18 @@ func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPag
 	if err := q.views.barrier(ctx, s); err != nil {
 		return LogPage{}, err
 	}
+	var omitted []string
 	err = q.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
-		if page, err = q.readLog(v, r); err == nil && r.After != 0 {
+		if page, err = q.readLog(v, r); err != nil {
+			return false, err
+		} else if r.After != 0 {
 			r.After = page.After // It may have passed over hidden items.
 		}
-		return len(page.Items) > 0, err
+		omitted = append(omitted, page.Omitted...)
+		return len(page.Items) > 0, nil
 	})
+	slices.Sort(omitted)
+	page.Omitted = slices.Compact(omitted)
 	return page, err
 }
 
@@ -77,14 +86,21 @@ func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
 		all, err := v.ReadLog(a.ID, page.After-shift, min(r.MaxBytes, maxPageBytes), true)
 		if errors.Is(err, store.ErrLogPosition) {
 			return LogPage{}, fmt.Errorf("%w: it is inside an item", ErrLogGone)
-		} else if len(all) == 0 || err != nil {
-			return page, err
+		} else if err != nil {
+			return LogPage{}, err
+		} else if len(all) == 0 { // The rest has been erased.
+			page.After, page.Omitted = page.Head, append(page.Omitted, "")
+			break
 		}
-		if page.Items, err = v.ServedItems(all); len(page.Items) > 0 || err != nil {
-			for i := range page.Items {
-				page.Items[i].End += shift
+		items, omitted, err := v.ServedItems(all, page.After-shift)
+		if err != nil {
+			return LogPage{}, err
+		}
+		if page.Items, page.Omitted = items, append(page.Omitted, omitted...); len(items) > 0 {
+			for i := range items {
+				items[i].End += shift
 			}
-			return page, err
+			break
 		}
 		page.After = all[len(all)-1].End + shift
 	}

@@ -57,7 +57,7 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
 			return func(r *actor.Repo, w actor.World) {
 				l.fail(p.Writes.ClearInbox(l.view, r.ID))
 				r.ClearedInbox()
-				p.Writes.Retire(r.ID)
+				p.Writes.Retire(r.ID, r.DID)
 				r.Emptied(l.log.NewRepo())
 				if r.NeedsPurge() {
 					r.Purged()

@@ -10,7 +10,9 @@ import (
 // among those of other repos. They are overwritten afterwards, for many purges at once.
 
 // Retire has a repo's items erased from the apps' logs.
-func (w *Writes) Retire(repo uint32) { w.set(w.Shard.key(tagRetired).u64(uint64(repo)), nil) }
+func (w *Writes) Retire(repo uint32, did string) {
+	w.set(w.Shard.key(tagRetired).u64(uint64(repo)), []byte(did))
+}
 
 // Retired returns the repos whose items have yet to be erased.
 func (v View) Retired() (map[uint32]bool, error) {
@@ -71,7 +73,7 @@ func blankItems(items []byte, repos map[uint32]bool) (found bool) {
 func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err error) {
 	page, err := v.ReadLog(app, from, size, false)
 	if err == nil {
-		page, err = v.ServedItems(page)
+		page, _, err = v.ServedItems(page, from)
 	}
 	for _, item := range page {
 		items = append(items, item.Data)
@@ -79,27 +81,39 @@ func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err err
 	return items, err
 }
 
-// ServedItems leaves out the items of purged and hidden repos.
-func (v View) ServedItems(all []LogItem) (items []LogItem, err error) {
+// ServedItems leaves out the items of purged and hidden repos from those that were read after a position.
+// It names each such repo, or gives "" for one that is no longer known.
+func (v View) ServedItems(all []LogItem, from uint64) (items []LogItem, omitted []string, err error) {
 	served := map[uint32]bool{}
+	erased := false
 	for _, item := range all {
+		erased, from = erased || item.start > from, item.End
 		if _, asked := served[item.repo]; !asked {
-			if served[item.repo], err = v.servesItemsOf(item.repo); err != nil {
-				return nil, err
+			var did string
+			if did, served[item.repo], err = v.ownerOfItems(item.repo); err != nil {
+				return nil, nil, err
+			} else if !served[item.repo] {
+				omitted = append(omitted, did)
 			}
 		}
 		if served[item.repo] {
 			items = append(items, item)
 		}
 	}
-	return items, nil
+	if erased {
+		omitted = append(omitted, "")
+	}
+	return items, omitted, nil
 }
 
-func (v View) servesItemsOf(repo uint32) (bool, error) {
+func (v View) ownerOfItems(repo uint32) (did string, served bool, err error) {
 	if repo == 0 { // Items of format 1 name no repo.
 		retired, err := v.Retired()
-		return len(retired) == 0, err
+		return "", len(retired) == 0, err
 	}
-	_, served, err := v.Owner(repo)
-	return served, err
+	if did, served, err = v.Owner(repo); did != "" || err != nil {
+		return did, served, err
+	}
+	purged, err := v.copyOf(v.Shard.key(tagRetired).u64(uint64(repo)))
+	return string(purged), false, err
 }

@@ -13,7 +13,7 @@ const (
 	tagTally        = 'c' // host, 0, Tally -> sum
 	tagIdentity     = 'd' // DID -> multikey, 0, host
 	tagHeader       = 'e' // -> Header
-	tagRetired      = 'f' // the ID of a purged repo whose items are still in the apps' logs
+	tagRetired      = 'f' // the ID of a purged repo whose items are still in the apps' logs; the value is its DID, if known
 	tagIntent       = 'g' // ID of a copy, stage or run that is not published yet
 	tagHostRepo     = 'h' // host, 0, repo: the loaded repos of a host
 	tagInbox        = 'i' // repo, rev, kind, hash -> lookup number, frame

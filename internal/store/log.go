@@ -87,7 +87,9 @@ type LogItem struct {
 	Data []byte
 	End  uint64 // the position after it
 	More bool   // the next item belongs to the same change
-	repo uint32
+
+	start uint64
+	repo  uint32
 }
 
 // ReadLog returns the items after a position, until they fill maxBytes. If
@@ -131,7 +133,7 @@ func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact
 		if exact && start < from && pos > from {
 			return nil, ErrLogPosition
 		} else if start >= from && head&itemErased == 0 {
-			items = append(items, LogItem{data, pos, head&itemMore != 0, uint32(head >> itemRepoShift)})
+			items = append(items, LogItem{data, pos, head&itemMore != 0, start, uint32(head >> itemRepoShift)})
 		}
 	}
 	return items, nil

@@ -27,6 +27,7 @@ func (m *logModel) segment() []byte {
 		if s.Append(item.Data); item.More {
 			s.Continue()
 		}
+		item.start = m.head
 		m.head += uint64(len(s.Bytes) - before)
 		item.End = m.head
 		m.items = append(m.items, item)
@@ -101,5 +102,22 @@ func TestLogAgreesWithAListThroughRunsAndTrims(t *testing.T) {
 		m.trim(m.head)
 		m.compare()
 		require.Equal(t, []int{1, 0}, []int{d.count(tagLog), d.count(tagRun)})
+	})
+}
+
+func TestAPurgedReposItemsAreLeftOutUnderItsName(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, d *disk) {
+		const repo, did = 7, "did:web:gone.example"
+		all := []LogItem{{start: 1, End: 4, repo: repo}}
+		for _, step := range []struct {
+			write func(*Writes)
+			name  string
+		}{{func(w *Writes) { w.Retire(repo, did) }, did}, {func(w *Writes) { w.Erased(repo) }, ""}} {
+			d.write(step.write)
+			items, omitted, err := d.ServedItems(all, 1)
+			require.NoError(t, err)
+			require.Empty(t, items)
+			require.Equal(t, []string{step.name}, omitted)
+		}
 	})
 }

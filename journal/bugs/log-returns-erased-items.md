@@ -8,6 +8,6 @@
 
 **Fix.** Both use one filter. `Log` also passes a barrier first, since it could otherwise answer from a replica that had not yet applied the order.
 
-**Cost.** One barrier for each call of `Log`. A reader that passes a hidden account's items does not get them if it returns; an `ActiveOnly` app writes them anew.
+**Cost.** One barrier for each call of `Log`. A reader that passes a hidden account's items does not get them if it returns; an `ActiveOnly` app writes them anew. The filter caused [another bug](log-omits-a-withdrawal-in-silence.md).
 
 **Test.** `TestAnAppsLogLeavesOutWhomTheOperatorHasRuledOut` in `internal/engine`.
