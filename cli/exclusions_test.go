@@ -37,6 +37,9 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"erased," + alice + ",see https://tickets.example/12\nblocked,did:web:b.example,\"two\r\nlines, \"\"quoted\"\"\"\nblocked,https://pds.example,a 5\" disk",
 		"Ticket;Asked by;DID or host;Status\nno. #1;did:web:c.example;" + alice + ";erased\n2;\"Smith, J.;\nlegal\";did:web:b.example;blocked\n3;https://c.example;https://pds.example;Blocked\n",
 		"status,name\rerased," + alice + "\r\"# more\",,\rstatus,name\r# \"\rblocked,did:web:b.example\rhttps://pds.example blocked",
+		"status,did,host,note\nerased," + alice + ",pds.example,\"open,GH#1\nblocked,did:web:b.example,,\"5\" disk,GH#2\nblocked,,https://pds.example,see a.example",
+		"status,note,ticket,did\nerased,\"open,GH#1," + alice + "\nblocked,,GH#2,did:web:b.example\nblocked,\"so\" and so,GH#3,https://pds.example\n",
+		"Name,DID,Host,Status,Note\nalice.example," + alice + ",,erased,\"wants to be\nerased soon, see\nhttps://tickets.example/1\"\nB,did:web:b.example,,blocked\n,,https://pds.example,blocked",
 	} {
 		got, err := readExclusions(listFile(t, text))
 		require.NoError(t, err)
@@ -51,7 +54,7 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"erased,alice.example,status unknown":    "line 1: \"alice.example\" is a handle",
 		"erase,alice.example,status unknown":     "line 1: \"erase\" is not",
 		"erased," + alice + ",\"a\nb\"\nalice,,status":               "line 3: ",
-		"erased," + alice + ",\"open\nerased,alice.example\n":        "line 1: a quotation mark is left open",
+		"erased," + alice + ",\"open\nerased,alice.example\n":        "line 2: \"alice.example\" is a handle",
 		"erased," + alice + ",\"a\nerased,did:web:b.example,b\"":     "line 1: a quotation mark is left open",
 		"ticket,status,did\n#1,erased," + alice:                      "line 2: this may be a comment",
 		"status,did,host\nblocked," + alice + ",https://pds.example": "is not a status and one name",
@@ -62,6 +65,30 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 	} {
 		_, err := readExclusions(listFile(t, text))
 		require.ErrorContains(t, err, why)
+	}
+}
+
+func TestNoRowOfExclusionsIsDroppedOrTakenForAnother(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{
+		"status,did,host\nblocked,alice.example,https://pds.example",
+		"status,did,host\nblocked,dud" + alice[3:] + ",https://pds.example",
+		"status,did,host\nblocked,# to come,https://pds.example",
+		"status,host,did\nblocked,https://pds.example,alice.example",
+		"status,host,did\nblocked,https://pds.example," + alice[8:],
+		"status,host,handle\nblocked,https://pds.example,@alice.example",
+		"status,who,host\nblocked,alice.example,https://pds.example",
+		"status,pds,did\nblocked,https://pds.example,alice.example",
+		"status,host,note,did\nblocked,https://pds.example,\"open," + alice + "\n",
+		"status,did,reporter did\nerased,alice.example,did:web:b.example",
+		"status,note,ticket,did\nerased,\"open,GH#1," + alice + "\nerased,shut\",GH#2,did:web:b.example",
+		"note,ticket,status,did\n\"open,GH#1,erased," + alice + "\nshut\",GH#2,erased,did:web:b.example",
+		"ticket,status,did,note\nGH#1,erased," + alice + ",\"open\nGH#2,erased,did:web:b.example,shut\"",
+		"status,did,note\nerased," + alice + ",\"open\nerased,alice.example,shut\"",
+		"status,did,note\nerased," + alice + ",\"open\nerase,did:web:b.example,shut\"",
+	} {
+		got, err := readExclusions(listFile(t, text))
+		assert.ErrorContains(t, err, "line 2: ", "%q gave %v", text, got)
 	}
 }
 

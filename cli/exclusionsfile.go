@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -48,15 +49,20 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	if start := strings.TrimLeftFunc(line, isSeparator); start == "" {
 		return len(line), nil
 	} else if start[0] == '#' {
-		if cells, _, _ := f.parse(line); f.statusColumn() > 0 && !isName(cells[0]) && isStatus(cellAt(cells, f.statusColumn())) {
+		if cells, _ := f.parseLine(line); f.statusColumn() > 0 && !isName(cellAt(cells, 0)) && isStatus(cellAt(cells, f.statusColumn())) {
 			return 0, errors.New("this may be a comment or an entry; delete the line or its #")
 		}
 		return len(line), nil
 	}
 	cells, size, err := f.parse(text)
 	if err != nil {
+		// Its quotation marks are not CSV's, so they join nothing: the row is this line.
+		size = len(line)
+		cells, err = f.parseLine(line)
+	}
+	if err != nil {
 		return 0, err
-	} else if size > len(line) && (strings.Count(text[:size], `"`)%2 == 1 || slices.ContainsFunc(cells, holdsAnEntry)) {
+	} else if size > len(line) && slices.ContainsFunc(cells, holdsARow) {
 		return 0, errors.New("a quotation mark is left open, and would make a note of the lines that follow")
 	}
 	if f.takeTitles(cells) {
@@ -73,10 +79,9 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 func (f *exclusionsFile) parse(text string) (cells []string, size int, err error) {
 	f.buffer.Reset(strings.NewReader(text))
 	r := csv.NewReader(f.buffer)
-	r.LazyQuotes = true
 	quoted := false
 	for _, c := range text {
-		if quoted = quoted != (c == '"'); !quoted && strings.ContainsRune(",;\t\n", c) {
+		if quoted = quoted != (c == '"'); !quoted && (isDelimiter(c) || c == '\n') {
 			if c != '\n' {
 				r.Comma = c
 			}
@@ -86,6 +91,15 @@ func (f *exclusionsFile) parse(text string) (cells []string, size int, err error
 	r.TrimLeadingSpace = r.Comma != '\t'
 	cells, err = r.Read()
 	return cells, int(r.InputOffset()), err
+}
+
+// parseLine reads one line as CSV, or else without regard for its quotation marks.
+func (f *exclusionsFile) parseLine(line string) ([]string, error) {
+	cells, _, err := f.parse(line)
+	if err != nil {
+		cells, _, err = f.parse(strings.ReplaceAll(line, `"`, " "))
+	}
+	return cells, err
 }
 
 // takeTitles reports whether a row names the columns. After the first entry it may only repeat them, as in two lists that were joined.
@@ -115,8 +129,8 @@ func (f *exclusionsFile) statusColumn() int { return slices.Index(f.titles, "sta
 func (f *exclusionsFile) entry(cells []string) (status, name string, err error) {
 	notOne := fmt.Errorf("%.80q is not a status and one name", strings.Join(words(cells...), " "))
 	var named []string
-	for i, title := range f.titles {
-		if slices.ContainsFunc(words(title), namesTheColumn) && isName(cellAt(cells, i)) {
+	for i := range f.titles {
+		if f.isForNames(i) && isName(cellAt(cells, i)) {
 			named = append(named, words(cells[i])...)
 		}
 	}
@@ -136,7 +150,42 @@ func (f *exclusionsFile) entry(cells []string) (status, name string, err error) 
 	}) {
 		return "", "", notOne
 	}
+	if rival := f.rival(cells, name); rival != "" {
+		return "", "", fmt.Errorf("this may be meant for %.80q or for %.80q; give an account as its DID, and empty the other cell", rival, name)
+	}
 	return status, name, nil
+}
+
+// rival returns a cell that the row may be about in place of name, as when a handle stands beside its host.
+func (f *exclusionsFile) rival(cells []string, name string) string {
+	at := slices.IndexFunc(cells, func(cell string) bool { return slices.Contains(words(cell), name) })
+	if at < 0 || !isName(name) || isDID(name) && cellAt(f.titles, at) == "did" {
+		return ""
+	}
+	for i, cell := range cells {
+		cell = strings.TrimSpace(cell)
+		var doubt bool
+		switch {
+		case i == at || i == f.statusColumn() || isStatus(cell):
+		case i < at && isDID(name):
+			doubt = f.isForNames(i) && (likeAnAccount(cell) || cellAt(f.titles, i) == "did")
+		case i < at:
+			doubt = f.isForNames(i) || likeAnAccount(cell)
+		case !isDID(name):
+			doubt = (f.isForNames(i) || cellAt(f.titles, i) == "handle") && likeAnAccount(cell)
+		}
+		if doubt && cell != "" {
+			return cell
+		}
+	}
+	return ""
+}
+
+// isForNames reports whether a column's title says that it holds names.
+func (f *exclusionsFile) isForNames(column int) bool {
+	return column < len(f.titles) && slices.ContainsFunc(words(f.titles[column]), func(word string) bool {
+		return slices.Contains([]string{"name", "did", "account", "repo", "host"}, word)
+	})
 }
 
 func addExclusion(all *query.Exclusions, word, name string) error {
@@ -158,11 +207,17 @@ func addExclusion(all *query.Exclusions, word, name string) error {
 	return checkDID(name)
 }
 
-// holdsAnEntry reports whether one of a cell's further lines has a status and a name.
-func holdsAnEntry(cell string) bool {
-	return slices.ContainsFunc(strings.Split(cell, "\n")[1:], func(line string) bool {
-		all := words(line)
-		return slices.ContainsFunc(all, isStatus) && slices.ContainsFunc(all, isName)
+// holdsARow reports whether a cell of several lines may be a row, or a part of one, between two stray quotation marks.
+func holdsARow(cell string) bool {
+	return strings.Contains(cell, "\n") && slices.ContainsFunc(strings.Split(cell, "\n"), func(line string) bool {
+		all := strings.FieldsFunc(line, isSeparator)
+		if slices.ContainsFunc(all, isStatus) && slices.ContainsFunc(all, func(word string) bool { return isName(word) || likeAnAccount(word) }) {
+			return true
+		}
+		return strings.ContainsAny(line, delimiters) && slices.ContainsFunc(strings.FieldsFunc(line, isDelimiter), func(field string) bool {
+			field = strings.TrimSpace(field)
+			return isStatus(field) || isDID(field) || isHostURL(field)
+		})
 	})
 }
 
@@ -180,6 +235,9 @@ func cellAt(cells []string, i int) string {
 	return strings.Join(words(cells[i]), " ")
 }
 
+const delimiters = ",;\t"
+
+func isDelimiter(r rune) bool { return strings.ContainsRune(delimiters, r) }
 func isSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`",;`, r) }
 func isName(word string) bool { return strings.Contains(word, "did:") || strings.Contains(word, "://") }
 func isDID(word string) bool  { return strings.HasPrefix(strings.TrimSpace(word), "did:") }
@@ -193,6 +251,5 @@ func isStatus(word string) bool {
 	return slices.Contains([]string{actor.Erased, actor.Untracked, actor.Blocked}, strings.ToLower(word))
 }
 
-func namesTheColumn(word string) bool {
-	return slices.Contains([]string{"name", "did", "account", "repo", "host"}, word)
-}
+// likeAnAccount reports whether a cell is a handle or a DID, though perhaps mistyped.
+var likeAnAccount = regexp.MustCompile(`(?i)^(@|at://)?[a-z0-9.-]+\.[a-z][a-z0-9-]+$|\b(did|plc|web):|^[^/]*[a-z0-9]{20}|/profile/`).MatchString

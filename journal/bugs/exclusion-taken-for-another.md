@@ -1,0 +1,17 @@
+# A row of exclusions blocked a whole host, or was swallowed by a note
+
+**Found by** the independent test of this round's fixes. The fix in `bad-line-taken-for-titles.md` caused it.
+
+**How it showed.** Under the titles `status,did,host`, the row `blocked,alice.example,https://pds.example` blocked the host, and so did one with a mistyped DID.
+Rows after a note with a stray quotation mark were lost if a column held something like `GH#2`. Both ended with exit status 0.
+
+**Cause.** A cell that was no name was passed over, and the next column for names was taken. The search for swallowed rows stopped at a `#`, and skipped the note's first line.
+
+**Fix.** A row is refused if another of its cells may be the account that was meant. Quotation marks join lines only if the row is valid CSV; otherwise each line is a row, as in the last release.
+A note of several lines is refused if any of them looks like a row or a part of one.
+
+**Siblings.** `erased,alice.example,did:plc:...` under `status,did,reporter did` erased the reporter. Files with one stray quotation mark, which the last release read, were refused.
+
+**Cost.** Two stray quotation marks that happen to make valid CSV refuse a file that the last release read line by line. It cannot be told from a note that quotes a row.
+
+**Tests.** `TestNoRowOfExclusionsIsDroppedOrTakenForAnother` and `TestAListOfExclusionsIsReadAsPeopleSaveIt` in `cli`.
