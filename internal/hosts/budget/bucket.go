@@ -62,9 +62,7 @@ type shutdown struct {
 	alone    bool          // the other of those two was served meanwhile
 }
 
-func newBucket() bucket {
-	return bucket{pace: pace{rate: firstRate, tokens: 1, plateau: plateauTime, measuring: true}}
-}
+func newBucket() bucket { return bucket{pace: newPace(firstRate)} }
 
 // probing says that only one request at a time may go.
 func (b *bucket) probing() bool { return !b.heard || b.shut != nil }

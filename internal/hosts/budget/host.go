@@ -284,7 +284,7 @@ func (h *Host) Observe(now Time, r Report) {
 		h.company.observe(r.Route, tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
 	}
 	h.noteStrays(now, r, open, granted)
-	if _, retry := h.blame.marks[r.Subject]; h.buckets[h.Bucket(r.Route)].sheds(now, r.Outcome, retry) {
+	if _, retry := h.blame.marks[r.Subject]; h.sheds(now, &h.buckets[h.Bucket(r.Route)], r.Outcome, retry) {
 		r.Outcome, r.Subject = Refused, 0 // Most subjects have failed twice by now, through no fault of their own.
 	}
 	if r.Outcome == Refused {

@@ -67,3 +67,61 @@ func TestRequestsOfAFrozenNodeAreNotRefused(t *testing.T) {
 		assert.Equal(t, Succeeded, outcome)
 	})
 }
+
+func TestAHostThatFailedMostRequestsForAWhileGetsItsPaceBack(t *testing.T) {
+	for seed := range uint64(30) {
+		l := &limiter{}
+		if seed%3 == 2 {
+			l = &limiter{limit: 20, window: time.Second, bucket: true, bare: true, refusal: Unavailable}
+		}
+		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: l})
+		if l.limit == 0 {
+			w.jobs[Repo] = 4
+		}
+		for range 2 {
+			w.run(time.Minute)
+			w.flaky = 0.85
+			w.run(5*time.Second + w.upTo(40*time.Second))
+			w.flaky = []float64{0, 0, 0, 0.01, 0.05}[seed%5]
+			if l.limit > 0 {
+				w.flaky = 0
+			}
+			if w.run(time.Minute); seed%2 == 1 {
+				w.failOver()
+			}
+			w.run(4 * time.Minute)
+			w.run(time.Minute)
+			assert.Greater(t, w.ok, 60*15, "seed %d", seed)
+		}
+	}
+}
+
+func TestAHostThatKeptRelapsingGetsItsPaceBack(t *testing.T) {
+	for seed := uint64(72); seed < 112; seed++ {
+		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: {}})
+		w.jobs[Repo] = 2
+		for range 20 {
+			w.flaky = 0
+			w.run(5*time.Second + w.upTo(time.Minute))
+			w.flaky = 0.85
+			w.run(5*time.Second + w.upTo(time.Minute))
+		}
+		w.flaky = 0
+		w.run(5 * time.Minute)
+		w.run(time.Minute)
+		assert.Greater(t, w.ok, 60*15, "seed %d", seed)
+	}
+}
+
+func TestTrialsOfALimiterThatRefusesWith503BecomeRare(t *testing.T) {
+	for _, l := range []limiter{
+		{limit: 2, window: time.Second, bucket: true},
+		{limit: 5, window: time.Second},
+		{limit: 100, window: 10 * time.Second},
+	} {
+		l.bare, l.refusal = true, Unavailable
+		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: &l})
+		w.run(10 * time.Minute)
+		w.check(t, time.Hour, float64(l.limit)/l.window.Seconds())
+	}
+}

@@ -63,6 +63,10 @@ type pace struct {
 	lastTake   Time
 }
 
+func newPace(rate float64) pace {
+	return pace{rate: rate, tokens: 1, plateau: plateauTime, measuring: true}
+}
+
 func (p *pace) ready(now Time) Time {
 	p.tokens = min(p.tokens+p.rate*(now-p.filled).Seconds(), 1+p.rate*burstTime.Seconds())
 	p.filled = now

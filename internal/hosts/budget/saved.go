@@ -29,6 +29,7 @@ type SavedBucket struct {
 
 	ByAddress bool `cbor:"8,keyasint,omitempty"`
 	Overruns  int  `cbor:"9,keyasint,omitempty"`
+	Sheds     bool `cbor:"10,keyasint,omitempty"` // failures have set Rate
 }
 
 // Save returns the state to replicate.
@@ -37,6 +38,7 @@ func (h *Host) Save(now Time) Saved {
 	for r := range h.buckets {
 		b, out := &h.buckets[r], &s.Buckets[r]
 		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
+		out.Sheds = b.shedding.trial.owed
 		if b.sliding || now-b.overrunAt < overrunMemory {
 			out.Overruns = min(b.overruns, slidingOverruns)
 		}
@@ -75,6 +77,9 @@ func (h *Host) Restore(start Time, s Saved) {
 		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
 		b.pace.rate, b.pace.ceiling, b.pace.round = cmp.Or(saved.Rate, firstRate), saved.Ceiling, saved.Round
 		b.pace.lastTake, b.pace.measuring = start, saved.Ceiling == 0
+		if saved.Sheds {
+			b.shedding.begin(start, trial{})
+		}
 		b.paused = start + max(saved.Pause, b.ledger.handover())
 	}
 }
