@@ -17,7 +17,7 @@ import (
 const (
 	announceInterval = 100 * time.Millisecond
 	announceTimeout  = 2 * time.Second
-	// After this long a host is announced again if it comes up, since a full table may have had no room for it.
+	// After this long a host is announced again if it comes up, since it may have lost its place in a full table.
 	repeatAfter = 5 * time.Minute
 
 	// A relay is asked for its hosts again after a wait that doubles between these.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -52,7 +53,7 @@ type owner struct {
 	known map[string]*sweep.Host
 	// notHosts has the servers that were found to be relays.
 	notHosts map[string]bool
-	full     bool // has said that it takes no more hosts
+	full     bool // has said that hosts take turns
 }
 
 // Lead blocks until ctx ends, owning the hosts that hash to shard and
@@ -267,47 +268,64 @@ func (o *owner) exchange(_ context.Context, req permit.Request) (permit.Reply, e
 
 func (s *Service) hostsPerShard() int { return 2 * s.maxHosts / s.cluster.Shards() }
 
-// add makes hosts known, durably. Anybody can name any number of hosts, so in a full table
-// one that is only named must take the place of one that has shown no repo.
+// add makes hosts known, durably. Anybody can name any number of hosts, and nothing tells a true one from the rest
+// until a repo of its has been loaded. So in a full table they take turns, and chance decides, since a stranger
+// could arrange to win by any order. One that loses its place comes back when it is next announced.
 func (o *owner) add(_ context.Context, found []finding) (struct{}, error) {
 	o.saveMu.Lock()
 	o.mu.Lock()
 	// Readers keep the old map, so that none holds the lock while it works.
-	o.known = maps.Clone(o.known)
-	var barren []string
-	if len(o.known)+len(found) > o.s.hostsPerShard() {
-		for name, h := range o.known {
-			if h.Barren() && name != o.s.cfg.Seed {
-				barren = append(barren, name)
-			}
-		}
-	}
+	old := o.known
+	o.known = maps.Clone(old)
 	for _, f := range found {
 		if o.notHosts[f.Name] {
 			continue
 		}
-		for o.known[f.Name] == nil && len(o.known) >= o.s.hostsPerShard() && len(barren) > 0 {
-			if name := barren[0]; o.known[name].Barren() {
-				o.forgetLocked(name)
-			}
-			barren = barren[1:]
-		}
-		switch {
-		case o.known[f.Name] != nil:
-		case f.Tie > named || len(o.known) < o.s.hostsPerShard():
+		if o.known[f.Name] == nil {
 			o.known[f.Name] = o.s.sweeps.Host(f.Name, o.epoch, sweep.Saved{})
 			o.unsaved[o.listingRow(f.Name)] = encodeRow(sweep.Saved{})
-		case !o.full:
-			o.full = true
-			o.s.log.Warn("too many hosts: further ones wait, unless a relay lists them or they have a loaded repo", "limit", MaxHosts, "host", f.Name)
 		}
-		if f.Tie == held {
+		switch f.Tie {
+		case held:
 			o.known[f.Name].Hold()
+		case relayed:
+			o.known[f.Name].Relayed()
 		}
+	}
+	if len(o.known) > max(len(old), o.s.hostsPerShard()) {
+		o.trimLocked(old)
 	}
 	o.mu.Unlock()
 	o.saveMu.Unlock()
 	return struct{}{}, o.save(o.ctx)
+}
+
+// trimLocked keeps the hosts that nothing vouches for within the limit. The barren go first, and then those that were in old.
+func (o *owner) trimLocked(old map[string]*sweep.Host) {
+	var barren, earlier, latest []string
+	for name, h := range o.known {
+		switch worth := h.Worth(); {
+		case worth == sweep.Vouched || name == o.s.cfg.Seed:
+		case worth == sweep.Barren:
+			barren = append(barren, name)
+		case old[name] != nil:
+			earlier = append(earlier, name)
+		default:
+			latest = append(latest, name)
+		}
+	}
+	for _, names := range [][]string{barren, earlier, latest} {
+		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	}
+	weakest := slices.Concat(barren, earlier, latest)
+	excess := max(0, len(weakest)-o.s.hostsPerShard())
+	for _, name := range weakest[:excess] {
+		o.forgetLocked(name)
+	}
+	if excess > len(barren) && !o.full {
+		o.full = true
+		o.s.log.Warn("too many hosts: they are listed in turns, unless a relay lists them or they have a loaded repo", "limit", MaxHosts)
+	}
 }
 
 // force asks for a listing at full speed of one host or, with "", of all. It

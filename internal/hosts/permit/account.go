@@ -30,7 +30,6 @@ type account struct {
 	next    budget.Time // nothing can be granted before this, unless news comes
 	used    budget.Time
 
-	listed         bool
 	repos, fetches int64
 	loadingUntil   budget.Time
 	fetchers       map[uint64]budget.Time // when each node was last given a permit for an export
@@ -143,7 +142,7 @@ func (d *Desk) Unsaved() map[string]*Saved {
 	}
 	d.swept = now
 	for host, a := range d.accounts {
-		if !a.listed && len(a.demands) == 0 && now-a.used > forgetTime {
+		if len(a.demands) == 0 && now-a.used > forgetTime {
 			delete(d.accounts, host)
 			delete(d.unsaved, a)
 			changed[host] = nil
@@ -171,12 +170,12 @@ type Standing struct {
 }
 
 // Listed records how many repos a host has to fetch, and keeps it from being
-// forgotten.
+// forgotten for a while.
 func (d *Desk) Listed(host string, repos int64) Standing {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	a := d.accountLocked(host)
-	a.listed, a.repos = true, repos
+	a.used, a.repos = d.now(), repos
 	return a.standing(d.now())
 }
 

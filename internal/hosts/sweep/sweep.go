@@ -143,6 +143,8 @@ type Saved struct {
 
 	Held  bool   `cbor:"50,keyasint,omitempty"` // the mirror has loaded one of its repos
 	Polls uint32 `cbor:"51,keyasint,omitempty"` // counts the parts that were asked about in place of a listing
+
+	Relayed bool `cbor:"52,keyasint,omitempty"` // a relay has listed it
 }
 
 // Host keeps one host listed. Its owner calls Tick a few times a second.
