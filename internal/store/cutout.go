@@ -25,7 +25,7 @@ var ErrStillNeeded = errors.New("the damaged block may hold a copy that is in us
 type BadBlocks struct {
 	Shard         Shard
 	tag           byte
-	before, after uint64 // the copies of the keys beside it
+	before, after uint64 // the nearest copies that it may not, or not wholly, cover
 }
 
 // FindBadBlocks reads a damaged table from both ends, and reports whether there is such a part.
@@ -65,8 +65,20 @@ func FindBadBlocks(ctx context.Context, fs vfs.FS, info pebble.DataCorruptionInf
 		return b, false
 	}
 	b = BadBlocks{Shard(binary.BigEndian.Uint16(lo)), lo[2], binary.BigEndian.Uint64(lo[prefix:]), binary.BigEndian.Uint64(hi[prefix:])}
-	return b, b.Shard < stageSpan && (b.tag == tagPack || b.tag == tagRow)
+	if b.Shard >= stageSpan || b.tag != tagPack && b.tag != tagRow {
+		return b, false
+	}
+	// A copy with no key in this table may lie beside the blocks. No read of it fails, so no repair would replace it.
+	for b.before+1 < b.after && it.SeekGE(b.start(b.after-1), 0) != nil {
+		b.after--
+	}
+	for b.before+1 < b.after && it.SeekLT(b.start(b.before+2), 0) != nil {
+		b.before++
+	}
+	return b, true
 }
+
+func (b BadBlocks) start(copyID uint64) []byte { return b.Shard.key(b.tag).u64(copyID) }
 
 // Unused returns the keys around the blocks that belong to no copy in use, or ErrStillNeeded.
 func (b BadBlocks) Unused(r pebble.Reader) (pebble.KeyRange, error) {
@@ -93,5 +105,5 @@ func (b BadBlocks) Unused(r pebble.Reader) (pebble.KeyRange, error) {
 	if err == nil && (needed || from >= to) {
 		err = ErrStillNeeded
 	}
-	return pebble.KeyRange{Start: b.Shard.key(b.tag).u64(from), End: b.Shard.key(b.tag).u64(to)}, err
+	return pebble.KeyRange{Start: b.start(from), End: b.start(to)}, err
 }

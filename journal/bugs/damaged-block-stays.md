@@ -11,6 +11,9 @@ It first waits for older views, and checks again while the shard applies nothing
 
 **A wrong guess.** An iterator cannot show that the range is empty: between two deleted copies it seeks into the damaged block.
 
+**A second fault.** The engine's test failed in 4 runs of 100. A copy with no key in the table, such as an empty repo's, lay between the damaged block and its neighbour.
+It read well, so nothing repaired it, and it counted as in use for ever. The range is now narrowed to the copies whose seeks meet the damage (`store.TestBadBlocksLeaveOutTheCopiesThatReadWell`).
+
 **Left.** A block with other rows than records has lost data that only a backup has.
 
 **Cost.** The shard's writes wait for one scan of its states.
