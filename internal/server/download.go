@@ -96,6 +96,7 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType st
 		httpjson.WriteError(w, explain(err))
 	default:
 		s.log.Info("download cut short", "path", r.URL.Path, "err", err)
+		_ = http.NewResponseController(w).Flush() // A backup's last bytes give the reason.
 		panic(http.ErrAbortHandler)
 	}
 }

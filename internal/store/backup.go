@@ -91,7 +91,7 @@ type Backup struct {
 	noteRow    []byte
 	list       layerList // as the restored shard is to have it
 	sent       []sentLayer
-	// unreadable are the copies of damaged repos that are left out. The restored mirror repairs them, as this one would.
+	// unreadable are the copies of damaged repos of which some packs are left out. A repair, which gives a new copy, may need the rest.
 	unreadable *roaring64.Bitmap
 }
 
@@ -102,12 +102,11 @@ func (v View) NewBackup(base *BackupNote) (*Backup, error) {
 		b.base = &BackupNote{copies: roaring64.New()}
 	}
 	err := v.States("", func(_ string, s *actor.State) bool {
-		switch {
-		case s.Copy == 0:
-		case s.Damaged && IsBadFile(v.scanValues(v.Shard.key(tagPack).u64(s.Copy), nil, func(_, _ []byte) error { return nil })):
-			b.unreadable.Add(s.Copy)
-		default:
+		if s.Copy != 0 {
 			b.note.copies.Add(s.Copy)
+		}
+		if s.Damaged && IsBadFile(v.scanValues(v.Shard.key(tagPack).u64(s.Copy), nil, func(_, _ []byte) error { return nil })) {
+			b.unreadable.Add(s.Copy)
 		}
 		return true
 	})
@@ -178,7 +177,7 @@ func (b *Backup) writePacks(out *backupWriter) {
 		})
 		first = 0
 	}
-	for all := roaring64.FastOr(b.base.copies, b.note.copies, b.unreadable).Iterator(); all.HasNext() && out.err == nil; {
+	for all := roaring64.Or(b.base.copies, b.note.copies).Iterator(); all.HasNext() && out.err == nil; {
 		id := all.Next()
 		if !b.base.copies.Contains(id) && !b.unreadable.Contains(id) {
 			if last = id; first == 0 {
@@ -189,15 +188,39 @@ func (b *Backup) writePacks(out *backupWriter) {
 		if writeNew(); !b.note.copies.Contains(id) {
 			out.drop(packs.u64(id), packs.u64(id+1))
 			continue
+		} else if !b.base.copies.Contains(id) {
+			b.writeReadable(out, id)
+			continue
 		}
 		for _, k := range folded[id] {
 			found, err := b.view.get(k, func(pack []byte) error { out.add(k, pack); return nil })
-			if out.fail(err); !found {
+			if out.fail(b.unlessExcused(id, err)); !found {
 				out.drop(k, after([]byte(k)))
 			}
 		}
 	}
 	writeNew()
+}
+
+// writeReadable writes the packs of a damaged copy that can be read.
+func (b *Backup) writeReadable(out *backupWriter, id uint64) {
+	prefix := b.view.Shard.key(tagPack).u64(id).clip()
+	for from := []byte(nil); out.err == nil; {
+		rest, pack, err := b.view.firstReadable(prefix, from)
+		if out.fail(b.unlessExcused(id, err)); rest == nil {
+			return
+		}
+		out.add(append(prefix, rest...), pack)
+		from = append(rest, 0)
+	}
+}
+
+// unlessExcused drops the error of a file, if it was met in a copy that is known to be unreadable.
+func (b *Backup) unlessExcused(id uint64, err error) error {
+	if b.unreadable.Contains(id) && IsBadFile(err) {
+		return nil
+	}
+	return err
 }
 
 // foldedPacks returns, by copy, the keys of the packs that folds have written or deleted since the base.

@@ -84,16 +84,11 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 			from, rows := prefix, []row(nil) // from is nil at the end
 			return func() (next row, ok bool) {
 				for len(rows) == 0 && from != nil && failure == nil {
-					found := false
-					err := v.scan(prefix, from[len(prefix):], func(rest []byte, it *pebble.Iterator) error {
-						found, from = true, append(prefix.clip(), after(rest)...)
-						if value, err := it.ValueAndErr(); err == nil {
-							rows = decode(bytes.Clone(rest), bytes.Clone(value))
-						}
-						return errStop
-					})
-					if !found {
-						from, failure = nil, err
+					var rest, value []byte
+					if rest, value, failure = v.firstReadable(prefix, from[len(prefix):]); rest == nil {
+						from = nil
+					} else {
+						from, rows = append(prefix.clip(), after(rest)...), decode(rest, value)
 					}
 				}
 				if ok = len(rows) > 0; ok {
@@ -116,6 +111,24 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 		if failure != nil {
 			yield(atp.Entry{}, failure)
 		}
+	}
+}
+
+// firstReadable is first, but passes over values that cannot be read. Only a failure to find the next key is an error.
+func (v View) firstReadable(prefix key, from []byte) (rest, value []byte, err error) {
+	for {
+		var found, read bool
+		err := v.scan(prefix, from, func(r []byte, it *pebble.Iterator) error {
+			b, err := it.ValueAndErr()
+			found, read, rest, value = true, err == nil, bytes.Clone(r), bytes.Clone(b)
+			return errStop
+		})
+		if !found {
+			return nil, nil, err
+		} else if read {
+			return rest, value, nil
+		}
+		from = append(rest, 0)
 	}
 }
 

@@ -6,8 +6,11 @@
 
 **Cause.** A backup copied the packs of every copy, and one block that could not be read ended it.
 
-**Fix.** A copy that is marked as damaged and has a block that cannot be read is left out. Its state stays damaged, so the restored mirror refuses it to readers and repairs it from its host, as this one would.
+**Fix.** Of a copy that is marked as damaged, the packs that cannot be read are left out. Its state stays damaged, so the restored mirror refuses it to readers and repairs it from its host, as this one would.
 
-**Cost.** The readable rest of that copy is not in the backup, so a repair after the restore may need a `resync`.
+**A wrong step.** The first fix left the whole copy out, and a backup of changes even deleted its base's sound one. The third test of the operator's tools showed that
+the restored mirror then could not repair the repo once its owner had deleted any record, since a repair needs the old bytes. A backup of changes now keeps what its base has.
 
-**Test.** `TestADamagedRepoThatCannotBeFetchedStopsNoBackup` in `internal/engine`.
+**Cost.** If the damage is in a table's keys and not in a value, the packs after it are left out too, so a repair after the restore may need a `resync`.
+
+**Test.** `TestADamagedRepoThatCannotBeFetchedStopsNoBackup` and `TestABackupKeepsWhatCanBeReadOfADamagedRepo` in `internal/engine`.
