@@ -12,10 +12,13 @@ No answer is wrong, and the repairs go on once the stopped shards do.
 1. A and B are dead.
 2. A and B are cut off together. They are the shard's majority, so one of them leads it and spends the host's whole allowance.
 
-If C, D and E ask the host in the first case, they do so in the second, and take it over its limit. A small standing allowance has the same fault, and a refused connection
-proves no death, since a firewall sends the same. So the owner in the second case must stop, or slow down, although its shard is whole. And it cannot tell that case from a third, in which C, D and E are dead.
+If C, D and E ask the host in the first case, they do so in the second, and take it over its limit. A refused connection
+proves no death, since a firewall sends the same. So the owner in the second case must stop, although its shard is whole. And it cannot tell that case from a third, in which C, D and E are dead.
 
-**A trade is possible, and was not built.** Each owner would need a lease from the membership group's leader as well, who would stand in for the shards whose lease has run out.
+Nor does it help to keep a part of the allowance free for C, D and E. The host may have told A to stay away for five minutes, or have lowered its limit, and they cannot hear of that.
+In general, any two sets of nodes that may ask one host must have a node in common. Two shards' majorities need not. So wherever budgets are kept, some fault leaves a whole shard unable to ask.
+
+**A trade is possible, and was not built.** It would cure the case that was reproduced, since the membership group has five voters from five nodes up. Each owner would need a lease from the membership group's leader as well, who would stand in for the shards whose lease has run out.
 
 | It would | But |
 |---|---|
