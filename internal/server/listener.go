@@ -30,6 +30,8 @@ type Listener struct {
 	conns  *connections
 	guard  atomic.Pointer[guard]
 	cancel context.CancelFunc
+	// crowded reports whether the cores are.
+	crowded func() bool
 	// running holds every request. The http package stops tracking a
 	// WebSocket at its upgrade, but the engine must outlive those too.
 	running syncx.Gate
@@ -53,7 +55,7 @@ func Listen(network machine.Network, addr string, access Access, logger *slog.Lo
 	}
 
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Listener{addr: socket.Addr(), cancel: cancel, access: access, conns: newConnections(files.Clients, memory.Clients)}
+	l := &Listener{addr: socket.Addr(), cancel: cancel, access: access, conns: newConnections(files.Clients, memory.Clients), crowded: coresCrowded}
 	l.route(needsWhileStarting, http.HandlerFunc(notServing))
 	l.http = &http.Server{
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { l.guard.Load().ServeHTTP(w, r) }),
@@ -113,7 +115,7 @@ func (l *Listener) route(needs func(Access, *http.Request) level, routes http.Ha
 	l.guard.Store(&guard{
 		access: l.access, needs: needs,
 		known:     l.conns.bounded(knownQuarters, budgeted(memory.Clients.Open, serve)),
-		strangers: l.conns.bounded(strangerQuarters, budgeted(memory.Clients.OpenForStranger, inTurns(strangersTurns(), serve))),
+		strangers: l.conns.bounded(strangerQuarters, budgeted(memory.Clients.OpenForStranger, inTurns(l.crowded, serve))),
 	})
 }
 

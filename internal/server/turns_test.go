@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestACrowdOfStrangersWorksInTurnsAndTheAdminDoesNot(t *testing.T) {
@@ -20,7 +22,7 @@ func TestACrowdOfStrangersWorksInTurnsAndTheAdminDoesNot(t *testing.T) {
 		var working atomic.Int64
 		done := make(chan struct{})
 		defer close(done)
-		l := &Listener{access: Access{Password: "pw", Public: []string{"/"}}, conns: newConnections(files.Clients, memory.Clients)}
+		l := &Listener{access: Access{Password: "pw", Public: []string{"/"}}, conns: newConnections(files.Clients, memory.Clients), crowded: func() bool { return true }}
 		l.route(func(Access, *http.Request) level { return anyone }, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 			working.Add(1)
 			<-done
@@ -43,4 +45,40 @@ func TestACrowdOfStrangersWorksInTurnsAndTheAdminDoesNot(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, turns+4, working.Load(), "those that wait for long make way")
 	})
+}
+
+func TestStrangersWhoWaitForAShardHoldNobodyUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var crowded atomic.Bool
+		crowded.Store(true)
+		routes := inTurns(crowded.Load, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/down" {
+				<-t.Context().Done()
+			}
+		}))
+		for range 50 * strangersTurns() {
+			go routes.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/down", nil))
+		}
+		synctest.Wait()
+		crowded.Store(false)
+		began := time.Now()
+		routes.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/healthy", nil))
+		require.LessOrEqual(t, time.Since(began), lookEvery)
+	})
+}
+
+func TestOnlyGoroutinesThatWantACoreCrowdThem(t *testing.T) {
+	var rest atomic.Bool
+	defer rest.Store(true)
+	for range 2 * strangersTurns() {
+		go func() {
+			for !rest.Load() {
+				runtime.Gosched()
+			}
+			<-t.Context().Done()
+		}()
+	}
+	require.Eventually(t, coresCrowded, testenv.Patience, time.Millisecond)
+	rest.Store(true)
+	require.Eventually(t, func() bool { return !coresCrowded() }, testenv.Patience, time.Millisecond)
 }

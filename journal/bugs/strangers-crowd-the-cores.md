@@ -9,6 +9,6 @@
 A turn ends as soon as the request waits for its client, or after 250 ms. Otherwise a few slow clients would hold every turn. So a crowd whose requests each take longer than that is slowed, and not bounded.
 No limit for each stranger is possible: behind the proxy that TLS needs they all have one address, and a forwarded one is whatever the client says.
 
-**Cost.** A public route that waits for news begins at most 16 requests a second for each core. The effect on latency was not measured.
+**Cost.** Requests that wait [held the others up](strangers-wait-behind-a-dead-shard.md). The effect on latency was not measured.
 
 **Test.** `TestACrowdOfStrangersWorksInTurnsAndTheAdminDoesNot`.
