@@ -148,14 +148,19 @@ func TestTapClientAcrossRestarts(t *testing.T) {
 // The client drops a connection on which it reads no pong in time, and then never returns from its ack.
 func TestTapClientWithASlowHandlerKeepsItsConnection(t *testing.T) {
 	t.Parallel()
-	a := newTapApp(t, 1)
-	a.awaitReply(a.nodes[0], "/stats/record-count", fmt.Sprintf(":%d}", a.net.Records()))
-	p := testenv.Start(t, a.node.Command(t, "testdata/tap.mjs", a.nodes[0].URL, simPassword, "index", "100", "10000", "250"))
-	select {
-	case <-p.Done():
-	case <-time.After(25*time.Second + testenv.Patience):
+	for name, args := range map[string][]string{"plain": {"100", "10000", "250"}, "after failures": {"1500", "5000", "12", "100"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := newTapApp(t, 1)
+			a.awaitReply(a.nodes[0], "/stats/record-count", fmt.Sprintf(":%d}", a.net.Records()))
+			p := testenv.Start(t, a.node.Command(t, "testdata/tap.mjs", append([]string{a.nodes[0].URL, simPassword, "index"}, args...)...))
+			select {
+			case <-p.Done():
+			case <-time.After(25*time.Second + testenv.Patience):
+			}
+			require.NoError(t, p.Stop(syscall.SIGKILL), p.Log())
+		})
 	}
-	require.NoError(t, p.Stop(syscall.SIGKILL), p.Log())
 }
 
 func TestTapClientsOnThreeNodesShareOneQueue(t *testing.T) {

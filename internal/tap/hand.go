@@ -13,6 +13,8 @@ const (
 	handSize = 16
 	// tripsAhead is how many round trips' worth of events may be on their way besides.
 	tripsAhead = 4
+	// keptIDs is more than a client can hold unhandled. One that reads on has failed on the older ones, or saves its acks up.
+	keptIDs = 4 * handSize
 )
 
 // hand follows the events that the npm client has yet to handle, so that it is sent no more than it reads at once.
@@ -21,10 +23,9 @@ const (
 // It is known by its ping, which comes before anything else. It handles events in order,
 // so an ack speaks for the earlier ones too, even those on which it failed.
 type hand struct {
-	mu    sync.Mutex
-	heed  bool
-	ids   []uint64 // sent after the last one acked
-	extra int      // rounds that it has read on a full hand since its last ack
+	mu   sync.Mutex
+	heed bool
+	ids  []uint64 // the latest that were sent after the last one acked
 	// trip is the shortest time from a round's ping, which was at asked, to its answer.
 	trip  time.Duration
 	asked time.Time
@@ -43,13 +44,13 @@ func (h *hand) sent(frame []byte) {
 			_, rest, _ := bytes.Cut(frame, []byte(idPrefix))
 			digits, _, _ := bytes.Cut(rest, []byte(","))
 			id, _ := strconv.ParseUint(string(digits), 10, 64)
-			h.ids = append(h.ids, id)
+			h.ids = append(h.ids[max(0, len(h.ids)-keptIDs):], id)
 		}
 	})
 }
 
 func (h *hand) acked(id uint64) {
-	h.locked(func() { h.ids, h.extra = h.ids[slices.Index(h.ids, id)+1:], 0 })
+	h.locked(func() { h.ids = h.ids[slices.Index(h.ids, id)+1:] })
 }
 
 func (h *hand) answered() {
@@ -60,20 +61,15 @@ func (h *hand) answered() {
 	})
 }
 
-// round cuts a round that is sized for so many acks in roundFor down to what the client has room for.
-func (h *hand) round(size int) int {
+// round returns the size of the next round, for a client that acks so many events in roundFor.
+// It fills the hand, or is one event if that may be full: only by reading on does a client show that it is not.
+// A client that is less than a millisecond away is fast enough with that.
+func (h *hand) round(acks int) int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.heed {
-		return size
+		return leastRound + acks
 	}
-	room := handSize - 1 + int(time.Duration(size)*tripsAhead*h.trip/roundFor) - len(h.ids)
-	if room > 0 {
-		return min(size, room)
-	}
-	// One that reads on without an ack saves them up, and holds nothing unhandled.
-	if h.extra++; h.extra > 2*handSize {
-		h.heed, h.ids = false, nil
-	}
-	return 1
+	onTheWay := int(time.Duration(acks) * tripsAhead * h.trip.Truncate(time.Millisecond) / roundFor)
+	return min(leastRound+acks, max(1, handSize-1-len(h.ids))+onTheWay)
 }

@@ -2,6 +2,8 @@ package tap
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,10 +62,52 @@ func TestTheNPMClientNeverStopsReadingForAWholeHeartbeat(t *testing.T) {
 }
 
 func TestAClientThatSavesItsAcksUpIsNotHeldToOneEventARound(t *testing.T) {
-	h := hand{heed: true}
-	for id := range 3*handSize + 1 {
-		h.round(100)
-		h.sent(fmt.Appendf(nil, `{"id":%d,}`, id))
+	const events, trip = 20_000, 25 * time.Millisecond
+	for _, batch := range []int{20, 40, 500} {
+		t.Run(fmt.Sprint(batch), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn, began := backfill(t, events), time.Now()
+				require.NoError(t, conn.WriteControl(websocket.PingMessage, nil, time.Time{}))
+				answer := conn.PingHandler()
+				conn.SetPingHandler(func(text string) error { time.Sleep(trip); return answer(text) })
+				for read := 1; read <= events; read++ {
+					_, _, err := conn.ReadMessage()
+					require.NoError(t, err)
+					for id := read - batch; read%batch == 0 && id < read; id++ {
+						require.NoError(t, conn.WriteMessage(websocket.TextMessage, fmt.Appendf(nil, `{"type":"ack","id":%d}`, id)))
+					}
+				}
+				require.Less(t, time.Since(began), time.Duration(batch)*trip+5*time.Second, "only the first batch comes one by one")
+			})
+		})
 	}
-	require.Equal(t, 100, h.round(100))
+}
+
+func TestAHandlerThatHasFailedOnManyEventsMayStillSlowDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 8 * time.Second
+		require.LessOrEqual(t, runLikeNPM(t, 2000, func(id int) bool {
+			if time.Sleep(time.Millisecond); id >= 300 {
+				time.Sleep(slow - time.Millisecond)
+			}
+			return id >= 100
+		}), slow)
+	})
+}
+
+// The npm client ends a connection on which it reads too many pings at once.
+func TestFewPingsPileUpBehindALongHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, pings := backfill(t, 100), map[string]int{}
+		answer := conn.PingHandler()
+		conn.SetPingHandler(func(round string) error { pings[round]++; return answer(round) })
+		for id := range 100 {
+			_, _, err := conn.ReadMessage()
+			require.NoError(t, err)
+			if id == 50 {
+				time.Sleep(4 * time.Minute)
+			}
+		}
+		require.Less(t, slices.Max(slices.Collect(maps.Values(pings))), 10)
+	})
 }

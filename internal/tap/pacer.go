@@ -18,7 +18,7 @@ const (
 	leastRound = 4
 	// pieceBytes is the size at which a write takes no further event. It is less than a client reads at once.
 	pieceBytes = 32 << 10
-	// pongPatience is how long a ping waits before it is repeated. A client that has answered none by then is not paced.
+	// pongPatience is how long a ping waits before it is first repeated. A client that has answered none by then is not paced.
 	pongPatience = time.Second
 )
 
@@ -75,12 +75,12 @@ func (p *pacer) acked(id uint64) {
 
 // awaitRoom returns once at least one event may be written.
 func (p *pacer) awaitRoom(ctx context.Context) error {
-	for p.read.Load() < p.rounds && (p.read.Load() > 0 || !p.waived) {
+	for patience := pongPatience; p.read.Load() < p.rounds && (p.read.Load() > 0 || !p.waived); {
 		select {
 		case <-p.ponged:
-		case <-time.After(pongPatience):
-			p.waived = true
-			// A library that is busy writing may pass over a ping.
+		case <-time.After(patience):
+			// A library that is busy writing may pass over a ping. Another ends the connection if it reads many at once.
+			p.waived, patience = true, 2*patience
 			if _, err := p.conn.NetConn().Write(p.appendPing(nil)); err != nil {
 				return err
 			}
@@ -91,10 +91,10 @@ func (p *pacer) awaitRoom(ctx context.Context) error {
 	if took := time.Since(p.period); took >= roundFor {
 		p.lastPeriod, p.period = float64(p.acks.Swap(0))*float64(roundFor)/float64(took), time.Now()
 	}
-	if round := leastRound + max(int(p.lastPeriod), int(p.acks.Load())); p.room == 0 {
-		p.room = p.hand.round(round)
+	if acks := max(int(p.lastPeriod), int(p.acks.Load())); p.room == 0 {
+		p.room = p.hand.round(acks)
 	} else {
-		p.room = min(p.room, round)
+		p.room = min(p.room, leastRound+acks)
 	}
 	return ctx.Err()
 }

@@ -8,11 +8,15 @@ const tap = new Tap(url, { adminPassword });
 
 if (command === "index") {
   // The app of the docs, with a handler that takes some milliseconds. It ends after a number of records.
-  const [milliseconds, heartbeatIntervalMs, records] = args.map(Number);
-  let left = records;
+  // It throws at once on so many records at first.
+  let [milliseconds, heartbeatIntervalMs, left, failures = 0] = args.map(Number);
   const indexer = new SimpleIndexer().record(async () => {
+    if (failures-- > 0) throw new Error("planned");
     await new Promise((done) => setTimeout(done, milliseconds));
     if (--left === 0) process.exit(0);
+  });
+  indexer.error((error) => {
+    if (error.cause?.message !== "planned") throw error;
   });
   await tap.channel(indexer, { heartbeatIntervalMs }).start();
   throw new Error("the channel ended for good");

@@ -6,7 +6,7 @@
 After a fast spell a round had a second's worth.
 
 **Fix** (`internal/tap/hand.go`). For a client that pings before its first pong, as this one does, the node counts the events after the last one acked. A round fills the hand to 15, plus four round trips' worth at the present rate.
-On a full hand a round is one event, so that a run of failed events cannot stop the channel. A client that reads 32 of those without an ack saves its acks up, and goes back to the larger rounds.
+On a full hand a round is one event, so that a run of failed events cannot stop the channel. A rule for clients that save their acks up [caused more bugs](tap-pacing-guesses-wrong.md).
 
 **Left.** One event that takes a whole heartbeat. On a distant link, the events that are on their way when a fast handler slows down. Without them a client 50 ms away would get 300 events a second.
 
