@@ -41,7 +41,7 @@ type Testimony struct {
 	// State.Upstream is set. Otherwise it is one that lists the account as active.
 	Relay string
 	// Explained is set once all have lifted it, or it has turned out to be the host's.
-	// Relays are still asked then, but one that lacks the method keeps nothing hidden.
+	// Relays are still asked then, but their silence keeps nothing hidden.
 	Explained bool
 
 	Heard  string // the claim that the host is to confirm: a status, heardActive or heardUnlisted

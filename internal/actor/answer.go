@@ -23,9 +23,10 @@ type Answer struct {
 	Log      *Log // if NeedsLog asked for it, and it could be read
 
 	// The rest is for an answer that is Contested.
-	Stands  bool           // the export has the operation that is held
-	Head    *verify.Commit // the newest at the answer's host, if that gave one
-	Refused bool           // that host said that it does not serve the account
+	Stands       bool           // the export has the operation that is held
+	SearchFailed bool           // it could not be asked
+	Head         *verify.Commit // the newest at the answer's host, if that gave one
+	Refused      bool           // that host said that it does not serve the account
 }
 
 // placing is where an answer stands against what is held.
@@ -101,6 +102,11 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 	behind := open
 	if r.goesBack(id, a.Log) && !r.showsRetired(r.held()) && !r.mayMissNewer(w, id, a.Log) {
 		behind = outdated
+	}
+	// A former host is heard only once the export is known to lack the operation that left it. Format 2 kept no date to search by.
+	unsearched := a.SearchFailed || r.OperatedAt == 0 && !w.Chosen && r.DirectorySeq != 0
+	if unsearched && id.Host != r.Host {
+		a.Head = nil
 	}
 	switch {
 	case r.isOrdered(w, id, a.Log):

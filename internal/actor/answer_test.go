@@ -283,3 +283,52 @@ func TestWithoutLogsAQuietAccountReturnsFromATombstone(t *testing.T) {
 	d.run(10 * time.Minute)
 	d.inStep()
 }
+
+func TestAnUndatedChangeDoesNotLetAFormerHostPurge(t *testing.T) {
+	d := newDirectoryRig(t, false)
+	d.logUpTo = func(Identity) *Log { return new(Log) }
+	d.sweep(10)
+	d.change(d.rotate)
+	d.document = new(d.truth.id)
+	d.change(func(a *account) { a.id.Host = "https://two.test" })
+	d.do(func() { d.Announced(d.w) })
+	d.answer(false)
+	d.do(func() { d.Decided(d.w, Claim{Status: Deleted}, ByHost) })
+	require.True(t, d.Loaded())
+}
+
+func TestAChosenRepoIgnoresAChangeThatWasUndoneBeforeItsFirstLookup(t *testing.T) {
+	d := newDirectoryRig(t, false)
+	d.change(d.rotate)
+	d.pass(100 * time.Second)
+	d.change(d.rotateTo(d.log[0].signer))
+	d.w.Chosen = true
+	d.do(func() { d.Track(d.w) })
+	d.run(10 * time.Second)
+	d.document = &d.log[1].id
+	d.do(func() { d.Announced(d.w) })
+	d.run(10 * time.Second)
+	require.NotEqual(t, d.log[1].id.Key, d.Key)
+	d.document = nil
+	d.run(10 * time.Minute)
+	d.inStep()
+}
+
+// The former host has the old key, and goes on signing with it.
+func TestAnExportThatWasNotSearchedDoesNotClearAFormerHost(t *testing.T) {
+	for _, legacy := range []bool{false, true} {
+		d := followedRig(t)
+		d.steal(func(id *Identity) { id.Host = "https://two.test" })
+		d.catchUp()
+		d.run(time.Hour)
+		d.frames(1)
+		if legacy {
+			d.OperatedAt = 0
+			d.AdoptFormat2()
+		}
+		d.document = &d.log[0].id
+		a := Answer{Identity: *d.document, Log: d.logUpTo(*d.document), SearchFailed: !legacy, Head: new(d.truth.head().head)}
+		_ = d.Resolved(d.w, d.BeginLookup(), a) // It may leave the order open.
+		require.Equal(t, d.log[1].id, d.held())
+	}
+}

@@ -180,6 +180,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 		r.AnnouncedAt, r.AnnouncedFor, r.Twice, r.Shown = 0, 0, false, false
 	case shown && fits:
 		r.Shown = true // It may still be an earlier change than was announced, so commits go on needing a fresh lookup.
+		r.Twice = !dated && held.Host == r.Host && !confirms
 	case overruled || !r.vouched(w) && !r.Shown:
 		r.lookAgain(w)
 	}
@@ -223,7 +224,7 @@ func (r *Repo) expectsChange(w World) bool {
 }
 
 // mayHaveMoved reports whether a purge must wait for that.
-func (r *Repo) mayHaveMoved(w World) bool { return r.expectsChange(w) && !r.Shown }
+func (r *Repo) mayHaveMoved(w World) bool { return r.expectsChange(w) && (!r.Shown || r.Twice) }
 
 // mayBeReplaced reports whether an announced change can have reached the documents since the last lookup.
 func (r *Repo) mayBeReplaced(w World) bool {

@@ -11,7 +11,7 @@ import (
 func (r *Repo) noteRelay(c Claim) {
 	switch {
 	case c.TakenDown():
-		if !r.Upstream || r.Relay == "" {
+		if !r.Upstream || r.Explained || r.Relay == "" {
 			r.Relay = c.Relay
 		} else if !r.ToldBy(c.Relay) {
 			r.Relay += " " + c.Relay

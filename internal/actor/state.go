@@ -113,7 +113,7 @@ type State struct {
 	AnnouncedAt  Time  // of a change that no document may have shown yet
 	AnnouncedFor Time  // the date that its announcer gave it
 	Shown        bool  // some change has shown since, and no other is awaited
-	Twice        bool  // an earlier one was still awaited then, or is too near for dates to tell them apart
+	Twice        bool  // an earlier one was still awaited then, or no date tells the two apart
 
 	// Lookups are numbered. One that began when Asked was n answers every ask
 	// up to n. The key may not be used while Distrusted is above Answered.

@@ -126,7 +126,11 @@ func (s *Service) getRepo(ctx context.Context, c *call, host, did string, since 
 	if since != 0 {
 		c.url += "&since=" + since.String()
 	}
-	return s.query(ctx, c)
+	body, err := s.query(ctx, c)
+	if _, verdict := errors.AsType[*RepoError](err); s.views[host] != nil && !c.redirected && (err == nil || verdict) {
+		s.views[host].exports.Store(true)
+	}
+	return body, err
 }
 
 // statusOf returns what a verdict says, or else the error.

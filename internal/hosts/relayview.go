@@ -47,6 +47,7 @@ type relayView struct {
 	failures  atomic.Int32 // running
 	lacks     atomic.Bool  // the latest reply said that it has no such method
 	isRelay   atomic.Bool  // it has listed other hosts
+	exports   atomic.Bool  // it has answered getRepo itself
 	probes    *rate.Limiter
 	questions *semaphore.Weighted
 }
@@ -125,26 +126,29 @@ func (s *Service) mayList(host string) bool {
 	}
 }
 
-// KnownHost reports whether a source of the stream has been found to be a host, and not a relay.
+// KnownHost reports whether a source of the stream has been found to be a host: it lists
+// no other hosts, and answers getRepo itself. A relay or its proxy may just lack that list.
 func (s *Service) KnownHost(source string) bool {
-	_, is := s.plainHosts.Load(source)
-	return is
+	_, plain := s.plainHosts.Load(source)
+	return plain && s.views[source].exports.Load()
 }
 
-// IsHost is KnownHost that asks the source if need be.
-func (s *Service) IsHost(ctx context.Context, source string) (bool, error) {
+// IsHost is KnownHost that asks the source if need be, about an account that it has spoken of.
+func (s *Service) IsHost(ctx context.Context, source, did string) bool {
 	v := s.views[source]
 	if v.isRelay.Load() {
-		return false, nil
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayProbe)
 	defer cancel()
-	err := s.refuseRelay(ctx, source)
-	if errors.Is(err, errRelay) {
+	if err := s.refuseRelay(ctx, source); errors.Is(err, errRelay) {
 		v.isRelay.Store(true)
-		return false, nil
+	} else if err == nil && !v.exports.Load() {
+		if body, err := s.getRepo(ctx, &call{class: Repair}, source, did, 0); err == nil {
+			body.Close()
+		}
 	}
-	return err == nil, err
+	return s.KnownHost(source)
 }
 
 // AwaitReading gives the reading of a relay's list some time to end, unless it is failing.

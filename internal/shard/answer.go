@@ -36,6 +36,7 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (a act
 	held, host, contested := r.Contested(l.world(), a)
 	if contested && r.OperatedAt != 0 {
 		if a.Stands, err = l.env.Resolver.Exports(ctx, r.DID, identity.Doc(held), r.OperatedAt.Std()); err != nil {
+			a.SearchFailed = true
 			l.logger.Debug("the export could not be searched for an operation", "did", r.DID, "err", err)
 		}
 	}

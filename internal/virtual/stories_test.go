@@ -224,6 +224,24 @@ func takedownStories() []story {
 		require.NoError(m.t, m.node.Backups().Write(m.ctx, &file, nil))
 		m.silently(func() { m.hold(m.relays[0], m.people[0], "takendown") })
 		m.restore(&file)
+	}}, {"a host lifts its takedown, and a relay that passed it on is dead", func(m *mirror) {
+		m.follow(m.relays...)
+		m.load()
+		m.with(func() { m.setStatus(m.people[0], "takendown") })
+		m.converge()
+		m.inGap(func() { m.relays[1].fails[""] = http.StatusServiceUnavailable })
+		time.Sleep(time.Second)
+		m.with(func() { m.setStatus(m.people[0], "") })
+	}}, {"an account has once named as its host a relay that lists no hosts", func(m *mirror) {
+		p, relay := m.people[0], m.relays[0]
+		relay.fails = map[string]int{"listHosts": http.StatusNotFound, "getRepo": http.StatusNotFound}
+		for _, p.host = range []*server{relay, p.host} {
+			m.operate(p)
+		}
+		m.choose(p)
+		m.load()
+		m.with(func() { m.hold(relay, p, "takendown") })
+		time.Sleep(time.Minute)
 	}}, {"a former host that is a source takes its copy down", func(m *mirror) {
 		m.follow(m.hosts...)
 		m.load()

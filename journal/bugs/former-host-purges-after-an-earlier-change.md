@@ -5,6 +5,7 @@
 **Cause.** Any change of the last five minutes was taken for the one that the move's event announced, so nothing held the purge.
 
 **Fix.** A change accounts for an event only if the directory dates it at most 5 s before the event, and no other event is awaited or within 10 s of it. A changed handle is dated by the DID's log.
+With no date at all, only a change of host releases the purge.
 
 **Cost.** A read of the log for each announced handle. A deletion just after two changes is purged up to five minutes later, and hidden meanwhile.
 

@@ -16,6 +16,9 @@
 
 The new random test found one more: a relay that is left out for a while comes back with its list counted as read, although its takedowns have been lifted. It now counts as new.
 
+**A wrong step.** The first fix let a failing relay keep an account hidden although the takedown had been the host's, and the host had lifted it. The test of the fix found that.
+Such a relay now owes a review instead.
+
 **Cost.** A restore, the upgrade and an added relay each cause a sweep of every host and a reading of every relay's list. A relay without `getRepoStatus` gets up to three questions a shard every four minutes.
 
 **Test.** `virtual.TestStories`, `virtual.TestAccountSeeds`, `actor.TestATrackThatOvertakesThePurgeShowsNothingUntilTheHostAnswers`.

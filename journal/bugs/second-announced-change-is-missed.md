@@ -7,6 +7,6 @@
 **Fix.** A change that shows no longer ends the five minutes in which a commit needs a fresh lookup. Only an export that has passed the event does.
 After two announcements, and with no export, the planned lookups and the hold on a purge go on too.
 
-**Cost.** A lookup before a commit, at most every 2 s, for up to five minutes after each `#identity` event.
+**Cost.** A lookup before a commit, at most every 2 s, for up to five minutes after each `#identity` event. If the directory is down then, that repo's commits wait until it is back.
 
 **Test.** `actor.TestAnEarlierChangeDoesNotAccountForAnAnnouncement`.

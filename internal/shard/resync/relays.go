@@ -21,11 +21,11 @@ func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure e
 		switch claim, err := j.askRelay(relay, state, actor.Repair); {
 		case claim.TakenDown():
 			return claim, nil
-		case err == nil || !state.ToldBy(relay):
-		case !errors.Is(err, hosts.ErrNoAnswer):
-			failure = err
-		case state.HeldBy(relay):
+		case err == nil || !state.HeldBy(relay):
+		case errors.Is(err, hosts.ErrNoAnswer):
 			standing = actor.Claim{Status: actor.Takendown, Relay: relay}
+		default:
+			failure = err
 		}
 	}
 	return standing, failure
@@ -110,8 +110,7 @@ func (s *Shard) AskRelay(ctx context.Context, relay, did string, state *actor.St
 		return claim, err
 	}
 	// Anybody can name a relay as their host for a moment, so that alone proves nothing.
-	isHost, unknown := s.Hosts.IsHost(ctx, relay)
-	if (isHost || unknown != nil && err != nil) && (state.HasLeft(relay) || s.HasNamed(ctx, did, relay)) {
+	if s.Hosts.IsHost(ctx, relay, did) && (state.HasLeft(relay) || s.HasNamed(ctx, did, relay)) {
 		return actor.Claim{}, nil
 	}
 	return claim, err
