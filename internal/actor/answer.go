@@ -2,6 +2,7 @@ package actor
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -67,11 +68,27 @@ func (r *Repo) mayMissNewer(w World, id Identity, log *Log) bool {
 	return unplaced != "" && recent(w, r.ChangedAt)
 }
 
+// mendsSite reports whether a did:web shows again just what its last document lacked, as after a passing 404.
+func (r *Repo) mendsSite(id Identity) bool {
+	held, doc := r.held().marks(), id.marks()
+	var lacked Marks
+	for _, part := range []func(Marks) Marks{Marks.key, Marks.host} {
+		if part(held) == blank {
+			lacked += part(doc)
+		} else if part(held) != part(doc) {
+			return false
+		}
+	}
+	return r.isWeb() && lacked != "" && strings.HasSuffix(string(r.Retired), string(lacked))
+}
+
 // isOrdered reports whether what is known so far puts an identity after the held one, or level with it.
 func (r *Repo) isOrdered(w World, id Identity, log *Log) bool {
 	switch {
 	case r.mayMissNewer(w, id, log):
 		return false
+	case r.mendsSite(id) && (r.Status != Deleted || !recent(w, r.ChangedAt)):
+		return true
 	case r.goesBack(id, log):
 		return !recent(w, r.ChangedAt) && log.served() && !r.isAheadOf(log)
 	case !r.replacedBy(id), r.isWeb(), log != nil && !r.isAheadOf(log):
@@ -81,20 +98,42 @@ func (r *Repo) isOrdered(w World, id Identity, log *Log) bool {
 	return r.Logged == "" && w.DirectoryRead && !w.DirectoryPartial && !w.Chosen
 }
 
-// Contested reports whether an answer needs the export's word on the held identity. It returns
-// the host that is to be asked next, if any.
-func (r *Repo) Contested(w World, a Answer) (held Identity, host string, is bool) {
-	if held = r.held(); r.Status == Deleted && held == (Identity{}) {
-		held.Gone = true
+// Contested says what else must be asked about an answer: the export, whether it has an operation with
+// the held values, and then a host, if any.
+func (r *Repo) Contested(w World, a Answer) (held Identity, host string, search bool) {
+	if held = r.held(); r.holdsTombstone() {
+		held = Identity{Gone: true}
 	}
 	switch id := r.shownBy(a); {
 	case recent(w, r.ChangedAt):
 		return held, "", false
 	case !r.isOrdered(w, id, a.Log):
-		return held, id.Host, true
+		held.Handle = "" // It may be from a later operation than the one whose date is held.
+		return held, id.Host, r.namesFormerHost(id, a.Log) || r.goesBack(id, a.Log) || id.Host != r.Host && !r.mayHaveLeft()
 	default:
 		return held, "", r.showsRetiredHandle(w, id) && r.isAheadOf(a.Log)
 	}
+}
+
+func (r *Repo) holdsTombstone() bool { return r.Key == "" && r.Host == "" && !r.isWeb() }
+
+// mayHaveLeft reports whether the account is hidden as one is that has moved away from the held host.
+func (r *Repo) mayHaveLeft() bool { return !r.saidActive() && !r.Upstream }
+
+func (r *Repo) namesFormerHost(id Identity, log *Log) bool {
+	return id.Host != r.Host && (r.goesBack(id, log) || r.HasLeft(id.Host))
+}
+
+// hearsFormerHost reports whether the export is known to lack the operation that left a host, or can never say.
+func (r *Repo) hearsFormerHost(w World, a Answer) bool {
+	switch {
+	case r.OperatedAt != 0 || r.isWeb():
+		return !a.SearchFailed
+	case r.DirectorySeq != 0:
+		return false // Format 2 kept no date to search by.
+	}
+	undatable := a.Log != nil && !a.Log.served() && (w.Chosen || !w.DirectoryRead)
+	return undatable || r.holdsTombstone() || r.mayHaveLeft() && !r.Check
 }
 
 func (r *Repo) place(w World, id Identity, a Answer) placing {
@@ -103,9 +142,7 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 	if r.goesBack(id, a.Log) && !r.showsRetired(r.held()) && !r.mayMissNewer(w, id, a.Log) {
 		behind = outdated
 	}
-	// A former host is heard only once the export is known to lack the operation that left it. Format 2 kept no date to search by.
-	unsearched := a.SearchFailed || r.OperatedAt == 0 && !w.Chosen && r.DirectorySeq != 0
-	if unsearched && id.Host != r.Host {
+	if r.namesFormerHost(id, a.Log) && !r.hearsFormerHost(w, a) {
 		a.Head = nil
 	}
 	switch {
@@ -121,15 +158,12 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 			return behind
 		}
 		return newest
-	case r.isWeb() && r.Key == "":
-		// Its site has only failed for a while.
-		if a.Head == nil || a.Head.Verify(id.Key) == nil {
-			return newest
-		}
-		return open
+	case a.Head != nil && id.Host != r.Host && r.mayHaveLeft() && !r.namesFormerHost(id, a.Log) && !a.Log.served() &&
+		string(a.Head.Block) == r.Commit:
+		return newest // An idle account has taken its last commit along.
 	case a.Head != nil && a.Head.DID == r.DID && a.Head.Verify(id.Key) == nil:
-		if r.Status == Deleted && r.Key == "" && !a.Log.served() && a.Head.Rev >= r.Rev {
-			return newest // Nothing else can tell of a recovery from a tombstone, and no key that replaced this one is given up.
+		if r.holdsTombstone() && a.Head.Rev >= r.Rev {
+			return newest // The export lacks the tombstone, and no key that replaced this one is given up.
 		}
 		return r.placeSigned(w, id, a.Head, behind)
 	case a.Head != nil || a.Refused || a.Log.served() || r.vouched(w):

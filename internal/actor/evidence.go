@@ -3,6 +3,7 @@ package actor
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 )
@@ -96,14 +97,22 @@ func (r *Repo) Exported(w World, e Entry) {
 	r.setLogged(entry)
 }
 
-// retireEarlier takes an entry that is older than the newest one taken. Its values have been
+// retireOldest reports whether an earlier operation has values that were not known. They have been
 // retired for longest, so they are the first to go when there is no room.
+func (r *Repo) retireOldest(op Marks) (news bool) {
+	for _, was := range []Marks{op.key(), op.host()} {
+		if was != blank && !r.held().marks().has(was) && !r.logged().has(was) && !r.Retired.has(was) {
+			r.Retired, news = (was + r.Retired).newest(), true
+		}
+	}
+	return news
+}
+
+// retireEarlier takes an entry that is older than the newest one taken.
 func (r *Repo) retireEarlier(w World, entry Marks) {
 	held, logged := r.held().marks(), r.logged()
-	for _, was := range []Marks{entry.key(), entry.host()} {
-		if was != blank && !held.has(was) && !logged.has(was) && !r.Retired.has(was) {
-			r.Retired, r.ChangedAt = (was + r.Retired).newest(), w.Now
-		}
+	if r.retireOldest(entry) {
+		r.ChangedAt = w.Now
 	}
 	if held != logged && (entry == held || entry.key() == held.key() && held.key() != logged.key()) {
 		// This places the document that is held before the newest entry.
@@ -189,7 +198,11 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 	}
 	r.Origin = Resolved
 	r.adopt(id)
-	r.setLogged(logged)
+	if r.setLogged(logged); a.Log.endsAt(id) {
+		for _, op := range slices.Backward(a.Log.Ops) {
+			r.retireOldest(op.marks())
+		}
+	}
 	if w.DirectoryPartial && r.DirectorySeq != 0 && logged.key() != id.marks().key() && recent(w, r.ChangedAt) {
 		r.Distrusted = r.Asked
 		return false, errUnplaced

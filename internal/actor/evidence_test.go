@@ -48,9 +48,7 @@ func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 		}
 		return log
 	}
-	d.exports = func(id Identity) bool {
-		return d.follows && slices.ContainsFunc(d.log[:d.exported], func(op operation) bool { return op.id == id && op.at >= d.OperatedAt })
-	}
+	d.exports = func(id Identity) bool { return d.follows && d.hasOperation(d.log[:d.exported], id) }
 	d.onAnswer = func(id Identity) {
 		// A document proves only the first operation with its key. Without a log, one with a key
 		// that has never been seen cannot be told from the newest, whatever earlier documents showed.
@@ -61,6 +59,24 @@ func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 		}
 	}
 	return d
+}
+
+// hasOperation is identity.Resolver.Exports.
+func (d *directoryRig) hasOperation(export []operation, id Identity) bool {
+	return d.OperatedAt != 0 && slices.ContainsFunc(export, func(op operation) bool {
+		if id.Handle == "" {
+			op.id.Handle = ""
+		}
+		return op.id == id && op.at >= d.OperatedAt
+	})
+}
+
+func (d *directoryRig) becomeWeb() {
+	d.DID = "did:web:one.test"
+	d.truth.repo, d.truth.versions = verifytest.NewRepo(d.DID), nil
+	d.truth.id.Key = d.truth.repo.Key()
+	d.truth.commit()
+	d.log[0] = operation{d.truth.id, d.w.Now, d.truth.repo.Clone()}
 }
 
 // followedRig returns one that is in step, and has read the export to its end.
@@ -158,11 +174,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		d.do(func() { d.Track(d.w) })
 		d.w.Chosen = true
 	case "did:web":
-		d.DID = "did:web:one.test"
-		d.truth.repo, d.truth.versions = verifytest.NewRepo(d.DID), nil
-		d.truth.id.Key = d.truth.repo.Key()
-		d.truth.commit()
-		d.log[0] = operation{d.truth.id, d.w.Now, d.truth.repo.Clone()}
+		d.becomeWeb()
 	}
 	if rng.IntN(3) > 0 {
 		d.sweep(1 + 9*rng.IntN(2))

@@ -55,8 +55,27 @@ func TestAKeyReturnsIfTheLogShowsItOrTheHostSignsWithIt(t *testing.T) {
 				}
 				d.run(10 * time.Minute)
 				require.Equal(t, d.truth.id, d.held())
+				require.True(t, d.HasKey(d.w))
 				d.inStep()
 			})
+		}
+	}
+}
+
+func TestAKeyThatIsTakenBackAtOnceReturnsOnlyIfTheLogShowsItOrTheHostSignsWithIt(t *testing.T) {
+	for _, logFails := range []bool{false, true} {
+		for _, signs := range []bool{false, true} {
+			d := rotatedRig(t)
+			if logFails {
+				d.logUpTo = func(Identity) *Log { return nil }
+			}
+			if signs {
+				d.deliver(d.change(d.rotateTo(d.log[0].signer))...)
+			} else {
+				d.deliver(d.change(func(a *account) { a.id = d.log[0].id })[0])
+			}
+			d.run(10 * time.Minute)
+			require.Equal(t, signs || !logFails, d.Key == d.log[0].id.Key && d.HasKey(d.w), "log fails: %v, signs: %v", logFails, signs)
 		}
 	}
 }

@@ -104,6 +104,8 @@ type rig struct {
 	exports  func(Identity) bool // the export has an operation
 	onAnswer func(Identity)      // if set, hears each document that the repo takes
 
+	elsewhere *verify.Commit // if set, the head at every host but the account's
+
 	shown   version // to the apps
 	hidden  bool
 	changes []string
@@ -197,11 +199,13 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 	if g.NeedsLog(g.w, id) {
 		a.Log = g.logUpTo(id)
 	}
-	if held, host, contested := g.Contested(g.w, a); contested {
-		if a.Stands = g.exports(held); !a.Stands && host == g.truth.id.Host {
+	if held, host, search := g.Contested(g.w, a); search || host != "" {
+		if a.Stands = search && g.exports(held); !a.Stands && host == g.truth.id.Host {
 			a.Head = new(g.truth.head().head)
+		} else if !a.Stands && host != "" {
+			a.Head = g.elsewhere
 		}
-		a.Refused = !a.Stands && host != g.truth.id.Host
+		a.Refused = !a.Stands && a.Head == nil
 	}
 	g.lookups++
 	return func(failed bool) {

@@ -147,6 +147,17 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 	}
 }
 
+func TestAMoveThatNoLogHasPlacedStillHoldsTheFormerHostsDeletion(t *testing.T) {
+	g := loadedRig(t)
+	g.truth.id.Host, g.logUpTo = "https://new.test", func(Identity) *Log { return nil }
+	g.do(func() { g.Announced(g.w) })
+	g.do(func() { g.Decided(g.w, Claim{Status: Deleted}, ByHost) })
+	g.run(10 * time.Minute)
+	require.NotContains(t, g.changes, "purge")
+	require.Equal(t, g.truth.id.Host, g.Host)
+	g.inStep()
+}
+
 func TestAFirstLoadOutlastsAShortTimeWithoutExports(t *testing.T) {
 	g := newRig(t)
 	_, fetches := listAlwaysActive(g, 3*time.Minute, func(checking bool) {

@@ -33,8 +33,8 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (a act
 	} else if r.NeedsLog(l.world(), a.Identity) {
 		a.Log = l.readLog(ctx, r.DID, urgent)
 	}
-	held, host, contested := r.Contested(l.world(), a)
-	if contested && r.OperatedAt != 0 {
+	held, host, search := r.Contested(l.world(), a)
+	if search && r.OperatedAt != 0 {
 		if a.Stands, err = l.env.Resolver.Exports(ctx, r.DID, identity.Doc(held), r.OperatedAt.Std()); err != nil {
 			a.SearchFailed = true
 			l.logger.Debug("the export could not be searched for an operation", "did", r.DID, "err", err)

@@ -1,0 +1,174 @@
+package actor
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+)
+
+// chosenRig reads no export, but the directory has one that can be searched.
+func chosenRig(t *testing.T) *directoryRig {
+	d := newDirectoryRig(t, false)
+	d.w.Chosen, d.exports = true, func(id Identity) bool { return d.hasOperation(d.log, id) }
+	d.do(func() { d.Track(d.w) })
+	d.sweep(10)
+	require.NotZero(t, d.OperatedAt)
+	d.inStep()
+	return d
+}
+
+func (d *directoryRig) announce() { d.do(func() { d.Announced(d.w) }) }
+
+// rotateQuietly changes the key, and the host signs nothing anew.
+func (d *directoryRig) rotateQuietly(a *account) {
+	d.strangers++
+	a.id.Key = verifytest.NewRepo(verifytest.DID(100 + d.strangers)).Key()
+}
+
+// leaveBehind has the documents show an earlier operation, whose host goes on signing with its key.
+func (d *directoryRig) leaveBehind(op int) {
+	copied := d.log[op].signer.Clone()
+	copied.SetRev(d.Rev + 1)
+	copied.Commit(verifytest.Put("app.test.note/stolen", map[string]any{}))
+	d.document, d.elsewhere = &d.log[op].id, new(copied.Head())
+}
+
+func webRig(t *testing.T) *directoryRig {
+	d := newDirectoryRig(t, false)
+	d.becomeWeb()
+	d.sweep(10)
+	d.change(d.rotateQuietly)
+	d.sweep(10)
+	require.Equal(t, d.truth.id, d.held())
+	d.document = new(Identity)
+	d.sweep(10)
+	require.Empty(t, d.Key)
+	return d
+}
+
+func TestADIDWebThatHasNotSignedWithItsKeyRecoversFromA404(t *testing.T) {
+	d := webRig(t)
+	d.document = nil
+	d.sweep(5)
+	require.Equal(t, d.truth.id, d.held())
+	require.True(t, d.HasKey(d.w))
+}
+
+func TestA404DoesNotBringADIDWebsRetiredKeyBack(t *testing.T) {
+	d := webRig(t)
+	d.document = &d.log[0].id
+	d.sweep(20)
+	require.NotEqual(t, d.log[0].id.Key, d.Key)
+}
+
+func TestAnIdleAccountThatMovesIsFollowedWhileLogsFail(t *testing.T) {
+	for _, dated := range []bool{false, true} {
+		for _, key := range []string{"kept", "new", "new, and has signed"} {
+			t.Run(fmt.Sprint(dated, " ", key), func(t *testing.T) {
+				d := chosenRig(t)
+				if d.logUpTo = func(Identity) *Log { return nil }; !dated {
+					d.OperatedAt = 0
+				}
+				d.change(func(a *account) {
+					if a.id.Host = "https://two.test"; key == "new" {
+						d.rotateQuietly(a)
+					} else if key != "kept" {
+						d.rotate(a)
+					}
+				})
+				d.deliver(d.truth.repo.IdentityFrame(1, ""), d.truth.repo.AccountFrame(1, Deactivated))
+				d.sweep(10)
+				require.Equal(t, d.truth.id, d.held())
+				d.inStep()
+			})
+		}
+	}
+}
+
+func TestARotationIsFollowedWhileLogsFail(t *testing.T) {
+	d := chosenRig(t)
+	d.logUpTo = func(Identity) *Log { return nil }
+	d.deliver(d.change(d.rotate)...)
+	d.run(10 * time.Minute)
+	d.inStep()
+}
+
+func TestAnIdleAccountReturnsFromATombstoneThatNoLogHas(t *testing.T) {
+	d := chosenRig(t)
+	d.document = &Identity{Gone: true}
+	d.announce()
+	d.run(time.Second)
+	require.False(t, d.Loaded())
+	d.document = nil
+	d.sweep(10)
+	d.inStep()
+}
+
+func TestAReplicaThatLacksATombstoneBringsNoAccountBack(t *testing.T) {
+	for _, retracked := range []bool{false, true} {
+		d := chosenRig(t)
+		d.steal(func(id *Identity) { *id = Identity{Gone: true} })
+		d.announce()
+		d.run(time.Second)
+		if d.document = &d.log[0].id; retracked {
+			d.do(d.Untrack)
+			d.do(func() { d.Track(d.w) })
+		}
+		d.sweep(120)
+		require.False(t, d.Loaded())
+	}
+}
+
+func TestWithoutLogsAnAccountThatIsTrackedAgainReturnsFromATombstone(t *testing.T) {
+	d := newDirectoryRig(t, false)
+	d.logUpTo = func(Identity) *Log { return new(Log) }
+	d.sweep(10)
+	id := d.truth.id
+	for _, next := range []Identity{{Gone: true}, id} {
+		d.deliver(d.change(func(a *account) { a.id = next })[0])
+		d.run(5 * time.Second)
+	}
+	d.do(d.Untrack)
+	d.do(func() { d.Track(d.w) })
+	d.sweep(10)
+	d.inStep()
+}
+
+// The former host has the old key, and goes on signing with it.
+func TestAStaleReplicaAndAFormerHostUndoNoMove(t *testing.T) {
+	for name, then := range map[string]func(d *directoryRig){
+		"format 2 chose it": func(d *directoryRig) { d.OperatedAt = 0 },
+		"format 1 had it":   func(d *directoryRig) { d.OperatedAt, d.Retired, d.ChangedAt, d.w.Chosen = 0, "", 0, false },
+		"a handle follows, over a page of the export later": func(d *directoryRig) {
+			d.exports = func(id Identity) bool { return d.hasOperation(d.log[:2], id) }
+			d.Handle = "two.test"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := chosenRig(t)
+			d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+			d.run(time.Hour)
+			then(d)
+			d.leaveBehind(0)
+			d.announce()
+			d.run(2 * time.Hour)
+			require.Equal(t, d.log[1].id.Key, d.Key)
+		})
+	}
+}
+
+func TestAKeyThatOnlyALogHasShownDoesNotReturnWhileLogsFail(t *testing.T) {
+	d := chosenRig(t)
+	d.change(d.rotate)
+	d.change(d.rotateQuietly)
+	d.announce()
+	d.run(time.Hour)
+	d.document, d.logUpTo = &d.log[1].id, func(Identity) *Log { return nil }
+	d.announce()
+	d.run(2 * time.Hour)
+	require.Equal(t, d.truth.id, d.held())
+}
