@@ -32,6 +32,8 @@ const (
 	healWait = 2 * time.Second
 	// fullWait is how long a whole backup waits for a leader with a full disk to write, or to hand over.
 	fullWait = time.Second
+	// ackedWait is how long a backup waits at its start to hear where the shards' acks stand.
+	ackedWait = 5 * time.Second
 )
 
 var (
@@ -41,8 +43,10 @@ var (
 
 // Leaders is what a backup needs of the shards that this node leads.
 type Leaders interface {
-	// AwaitErasure returns once the shard's logs have nothing that they need not keep of the repos purged over age ago.
-	AwaitErasure(ctx context.Context, shard int, age time.Duration) error
+	// Acked returns the position up to which every consumer has acked the shard's change log.
+	Acked(ctx context.Context, shard int) (uint64, error)
+	// AwaitErasure returns once the shard's logs have nothing that they need not keep of the repos purged up to a position.
+	AwaitErasure(ctx context.Context, shard int, upTo uint64) error
 	// Commit puts what fn writes through the shard's log, and waits until it is applied.
 	Commit(ctx context.Context, shard int, fn func(*store.Stack, *store.Writes)) error
 }
@@ -54,18 +58,22 @@ type Source struct {
 	apps    []string
 	log     *slog.Logger
 
+	acked   *rpc.Method[struct{}, uint64]
 	export  *rpc.Stream[exportRequest]
 	salvage *rpc.Stream[struct{}]
 }
 
 type exportRequest struct {
-	Note []byte        // the base's, if there is one
-	Age  time.Duration // of the backup, so that no two nodes' clocks are compared
+	Note  []byte // the base's, if there is one
+	Acked uint64 // when the backup began
 }
 
 // Register must be called on every node, before its cluster starts.
 func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logger) *Source {
 	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log}
+	s.acked = rpc.Register(c.Calls(), "backup.acked", rpc.Leader, func(ctx context.Context, shard int, _ struct{}) (uint64, error) {
+		return leaders.Acked(ctx, shard)
+	})
 	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
 	s.salvage = rpc.RegisterStream(c.Calls(), "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
 		return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
@@ -85,7 +93,7 @@ type Base struct {
 // at one moment, with all that was committed to it before the call; shards are copied one after another. A shard
 // whose node fails midway is begun again. A stream that ends early lacks its final checksum, and is refused.
 func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
-	info, began := s.describe(), time.Now()
+	info := s.describe()
 	notes := make([][]byte, info.Shards)
 	if base != nil {
 		if base.Cluster != info.Cluster || len(base.Notes) != info.Shards {
@@ -93,8 +101,14 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 		}
 		info.Base, notes = &base.Reference, base.Notes
 	}
+	// Each ack of a purge has a grace. A backup that waited for later acks too would wait in one shard after another.
+	acked := s.acked.CallWithin(ctx, struct{}{}, ackedWait)
 	return s.write(ctx, w, info, func(ctx context.Context, shard int) (io.ReadCloser, error) {
-		return s.export.Open(ctx, shard, exportRequest{notes[shard], time.Since(began)})
+		upTo, heard := acked[shard]
+		if !heard {
+			upTo = math.MaxUint64
+		}
+		return s.export.Open(ctx, shard, exportRequest{notes[shard], upTo})
 	})
 }
 
@@ -182,7 +196,7 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 		return err
 	} else if _, err := w.Write(nil); err != nil { // This ends the caller's wait for a leader.
 		return err
-	} else if err := s.leaders.AwaitErasure(ctx, shard, req.Age); err != nil {
+	} else if err := s.leaders.AwaitErasure(ctx, shard, req.Acked); err != nil {
 		return err
 	}
 	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +22,9 @@ import (
 // leaders stands in for the shards' leaders, of which this store has none.
 type leaders struct{}
 
-func (leaders) AwaitErasure(context.Context, int, time.Duration) error { return nil }
+func (leaders) Acked(context.Context, int) (uint64, error) { return 0, nil }
+
+func (leaders) AwaitErasure(context.Context, int, uint64) error { return nil }
 
 func (leaders) Commit(context.Context, int, func(*rows.Stack, *rows.Writes)) error { return nil }
 

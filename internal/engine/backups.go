@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -15,8 +14,13 @@ func (n *Node) Backups() *backup.Source { return n.backups }
 // backupLeaders gives backups the shards that this node leads.
 type backupLeaders struct{ n *Node }
 
-func (b backupLeaders) AwaitErasure(ctx context.Context, s int, age time.Duration) error {
-	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, age) })
+func (b backupLeaders) Acked(ctx context.Context, s int) (position uint64, err error) {
+	err = b.n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) error { position = l.Acked(); return nil })
+	return position, err
+}
+
+func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64) error {
+	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, upTo) })
 }
 
 func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*store.Stack, *store.Writes)) error {

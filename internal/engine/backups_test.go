@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -110,4 +115,71 @@ func TestADamagedRepoThatCannotBeFetchedStopsNoBackup(t *testing.T) {
 		}
 	}
 	require.Positive(t, damaged)
+}
+
+// watchedFile calls begun at its first write.
+type watchedFile struct {
+	bytes.Buffer
+	begun func()
+}
+
+func (f *watchedFile) Write(p []byte) (int, error) {
+	if f.Len() == 0 {
+		f.begun()
+	}
+	return f.Buffer.Write(p)
+}
+
+// purgeInLastShard returns two steps: an account there is deleted, and the only consumer acks that.
+func (w *world) purgeInLastShard() (purge, ack func()) {
+	w.converge()
+	f, last := w.follower("only"), w.node.Shards()-1
+	f.catchUp()
+	i := slices.IndexFunc(w.repos(), func(r sim.Repo) bool { return w.node.cluster.ShardOf(r.DID()) == last })
+	return func() {
+			require.NoError(w.t, w.net.Inject(sim.Fault{Kind: "delete", Repo: fmt.Sprint(i)}))
+			w.eventually(func() error { return unless(len(w.erasuresIn(last)) > 0, "it has not been purged") })
+		}, func() {
+			at := w.erasuresIn(last)[0].Purge
+			w.eventually(func() error {
+				f.catchUp()
+				acked, err := backupLeaders{w.node}.Acked(w.t.Context(), last)
+				return errors.Join(err, unless(acked >= at, "the ack has not arrived"))
+			})
+		}
+}
+
+func (w *world) erasuresIn(shard int) []store.Erasure {
+	all, err := w.node.local(shard).Erasures(math.MaxUint64, 1)
+	require.NoError(w.t, err)
+	return all
+}
+
+// Each ack has a grace, so a backup that waited for later ones too would wait in every shard.
+func TestABackupWaitsOnlyForThePurgesThatWereAckedBeforeIt(t *testing.T) {
+	for _, before := range []string{"neither", "the purge", "both"} {
+		t.Run(before, func(t *testing.T) {
+			w := newWorld(t, small(28, 12), quiet, func(c *Config) {
+				if c.Shards, c.LogLimits.Grace = 2, time.Hour; before == "both" {
+					c.LogLimits.Grace = 3 * time.Second
+				}
+			})
+			purge, ack := w.purgeInLastShard()
+			file := &watchedFile{begun: func() {}}
+			switch before {
+			case "neither":
+				file.begun = func() { purge(); ack() }
+			case "the purge":
+				purge()
+				file.begun = ack
+			case "both":
+				purge()
+				ack()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+			defer cancel()
+			require.NoError(t, w.node.Backups().Write(ctx, file, nil))
+			require.Equal(t, before == "both", len(w.erasuresIn(1)) == 0)
+		})
+	}
 }
