@@ -199,13 +199,18 @@ func (m *merge) install() error {
 	w := m.shard.NewWrites()
 	w.putOwnList(&list, slices.Replace(list.closed, at, at+len(m.inputs), outputs...))
 	for _, l := range m.inputs {
-		prefix := l.prefix(nil, m.shard)
-		w.deleteRange(prefix, prefix.end())
+		w.deleteLayer(l.layerID)
 		summaries.forget(l.summary)
 	}
 	err = m.commit(w)
 	afterListing.Hit()
 	return err
+}
+
+// deleteLayer starts inside the layer, before its first row, so that spanPolicy can tell it from a wider deletion.
+func (w *Writes) deleteLayer(l layerID) {
+	prefix := l.prefix(nil, w.Shard).clip()
+	w.deleteRange(prefix.tag(0), prefix.end())
 }
 
 func (m *merge) commit(w *Writes) error {
@@ -226,11 +231,10 @@ func (r *AppRows) deleteUnlisted(w *Writes) {
 	it := r.bounded(all)
 	for ok := it.First(); ok; {
 		l := layerID{tagMerged, binary.BigEndian.Uint64(it.Key()[len(all):])}
-		prefix := l.prefix(nil, r.view.Shard)
 		if !slices.ContainsFunc(r.list.closed, l.is) {
-			w.deleteRange(prefix, prefix.end())
+			w.deleteLayer(l)
 		}
-		ok = it.SeekGE(prefix.end())
+		ok = it.SeekGE(l.prefix(nil, r.view.Shard).end())
 	}
 	r.fail(it.Error())
 }

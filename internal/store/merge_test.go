@@ -176,6 +176,36 @@ func TestMergedLayersAreNotCompacted(t *testing.T) {
 	require.Len(t, tables(), 1, "another table reaches across it")
 }
 
+// A replica that is dropped or replaced is deleted span by span. Each table of that flush costs a sync.
+func TestDeletingAShardFlushesFewTables(t *testing.T) {
+	for _, inPieces := range []bool{false, true} {
+		m := newAppModel(newDisk(t, 1)).lead()
+		require.NoError(t, m.db.Flush())
+		before := m.db.Metrics().Levels[0].TablesFlushed
+		span := m.Shard.key(tagMerged)[:2].clip()
+		from := span.tag(1)
+		if inPieces { // as when a table has ended at a row
+			from = layerID{tagMerged, 7}.prefix(nil, m.Shard).tag(partSummary)
+		}
+		require.NoError(t, m.db.DeleteRange(from, span.end(), pebble.NoSync))
+		require.NoError(t, m.db.Flush())
+		require.LessOrEqual(t, m.db.Metrics().Levels[0].TablesFlushed-before, uint64(2))
+	}
+}
+
+func TestDeletedLayersTakeNoOtherAlong(t *testing.T) {
+	m := newAppModel(newDisk(t, 1)).lead()
+	m.write(func(w *Writes) {
+		w.deleteLayer(layerID{tagMerged, 1})
+		w.deleteLayer(layerID{tagMerged, 3})
+	})
+	require.NoError(t, m.db.Flush())
+	between := layerID{tagMerged, 2}.prefix(nil, m.Shard).tag(partBlock)
+	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(between, between.end()))
+	require.NoError(t, err)
+	require.Empty(t, slices.Concat(levels...))
+}
+
 // Stages of real sizes arrive until a shard is as large as one of 16 billion records.
 func TestDueMergesBoundLayersAndWrites(t *testing.T) {
 	t.Parallel()

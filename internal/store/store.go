@@ -141,7 +141,11 @@ func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		} else if next != spansEnd {
 			return pebble.SpanPolicy{}, end, nil
 		}
-		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, key(first[:min(len(first), layerPrefix)]).end(), nil
+		within := layerPrefix
+		if len(first) <= layerPrefix { // Only a deletion of the whole span starts here. It must not get a table for each possible layer.
+			within = min(len(first), 2)
+		}
+		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, key(first[:within]).end(), nil
 	}
 	return pebble.SpanPolicy{}, nil, nil
 }
