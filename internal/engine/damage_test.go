@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -568,19 +569,50 @@ func TestTwoCopiesWithAFlippedByteEachAreRepairedFromTheHosts(t *testing.T) {
 	nodes[0].awaitBalance()
 }
 
-// No scrub is due and no client reads, so only the snapshot meets the damage.
+// forbidding is a log that fails the test at a text.
+type forbidding struct {
+	t    *testing.T
+	text string
+}
+
+func (f forbidding) Write(line []byte) (int, error) {
+	assert.NotContains(f.t, string(line), f.text)
+	return len(line), nil
+}
+
+// No scrub is due and no client reads, so only the snapshot meets the damage. A lone node
+// repairs the repo from its host. One with a peer hands the lead over, and the failed snapshot must not hold up its rebuild.
 func TestDamageThatASnapshotMeetsIsHealed(t *testing.T) {
-	w := newWorld(t, sized(32, 8, 1000), quiet, oneShard, func(c *Config) { c.LogBytes = 1 << 20 })
-	w.sound()
-	w.eventually(func() error {
-		if size := w.node.cluster.Replicas().Health().LogBytes; size > 1<<18 {
-			return fmt.Errorf("the log still has %d bytes", size)
-		}
-		return nil
-	})
-	w.awaitChecksums()
-	w.flip(".blob")
-	for _, node := range w.grow(2) {
-		node.sound()
+	for name, size := range map[string]int{"alone": 1, "with a sound peer": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, sized(32, 8, 1000), quiet, oneShard, func(c *Config) { c.LogBytes = 1 << 20 })
+			nodes := w.grow(size)
+			for _, node := range nodes {
+				node.sound()
+				node.eventually(func() error {
+					if size := node.node.cluster.Replicas().Health().LogBytes; size > 1<<18 {
+						return fmt.Errorf("the log still has %d bytes", size)
+					}
+					return nil
+				})
+				node.awaitChecksums()
+			}
+			w.flip(".blob")
+			w.start(func(c *Config) {
+				c.Logger = slog.New(slog.NewTextHandler(forbidding{t, "could not be cut out"}, nil))
+			})
+			w.eventually(func() error {
+				id := uint64(w.node.cluster.Node())
+				_ = nodes[size-1].node.cluster.Replicas().Transfer(t.Context(), 0, id) // It may not lead.
+				return unless(w.node.cluster.Replicas().Leader(0) == id || w.node.Stats().Scrub.Rebuilds > 0, "the damaged node does not lead")
+			})
+			added := &world{t: t, net: w.net, cfg: w.cfg}
+			added.start(func(c *Config) { c.Dir, c.PeerListen = t.TempDir(), freeAddress(t) })
+			t.Cleanup(func() { require.NoError(t, added.node.Close()) })
+			w.awaitBalance()
+			for _, node := range append(nodes, added) {
+				node.sound()
+			}
+		})
 	}
 }

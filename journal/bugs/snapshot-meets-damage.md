@@ -11,4 +11,5 @@ and the receiver went back to it although another node led.
 
 **Cost.** None.
 
-**Tests.** `replica.TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader` fails without the fix. `engine.TestDamageThatASnapshotMeetsIsHealed` grows a damaged lone node, and passes without it too.
+**Tests.** `replica.TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader` fails without the fix. So does `engine.TestDamageThatASnapshotMeetsIsHealed`, where the damaged node has a peer.
+A lone node heals without the fix, since the data store reports the damage too.
