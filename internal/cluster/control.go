@@ -20,6 +20,10 @@ const (
 	busySurvey  = 50 * time.Millisecond // just after a change of the layout, which the survey hands out
 	// steadyAfter is how long a returned node must stay up and ready before it gets leads back.
 	steadyAfter = time.Second
+	// A slow disk keeps up for a moment once it has no leads. So each second for which a node's log
+	// is stalled keeps leads from it for stallRest, which adds up to at most maxStallRest.
+	stallRest    = 4
+	maxStallRest = 30 * time.Second
 )
 
 // layoutKey is the meta group's one row.
@@ -46,8 +50,14 @@ type controller struct {
 type history struct {
 	heard   time.Time // its last answer, or when the controller first asked
 	steady  time.Time // since when it has answered, ready, from one process
+	rested  time.Time // when its log's stalls no longer count against it
 	boot    string
 	version uint64
+}
+
+// ready reports whether the node may get leads that could stay where they are.
+func (h *history) ready(now time.Time) bool {
+	return now.Sub(h.steady) >= steadyAfter && !now.Before(h.rested)
 }
 
 func (c *Cluster) control(lead *replica.Lead) {
@@ -141,7 +151,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	if err != nil {
 		return false
 	}
-	ready := func(id NodeID) bool { return now.Sub(ctl.nodes[id].steady) >= steadyAfter }
+	ready := func(id NodeID) bool { return ctl.nodes[id].ready(now) }
 	moves := p.planLeads(ready)
 	for id, relief := range ctl.relief.plan(p, ready, now) {
 		if len(moves[id]) == 0 {
@@ -203,6 +213,9 @@ func (ctl *controller) record(p *picture, now time.Time) {
 		// Replicas keep arriving all the while that a cluster grows, which is when its old nodes most need relief.
 		if r == nil || r.Boot != h.boot || r.Unready > r.Arriving {
 			h.steady = now
+		}
+		if r != nil && r.Stalled {
+			h.rested = now.Add(min(max(h.rested.Sub(h.heard), 0)+stallRest*min(now.Sub(h.heard), surveyTimeout), maxStallRest))
 		}
 		if r != nil {
 			h.heard, h.boot, h.version = now, r.Boot, r.Version

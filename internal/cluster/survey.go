@@ -51,6 +51,7 @@ type report struct {
 	Boot     string
 	Apps     []string
 	Stopping bool
+	Stalled  bool   // its log is
 	Rival    string // a node of another cluster that takes this address for one of its own
 	Health   replica.Health
 	Work     workload
@@ -112,7 +113,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		c.briefed.Store(new(time.Now()))
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Health: c.host.Health(), Work: c.workload()}
+	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Work: c.workload()}
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}
