@@ -38,6 +38,7 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"Ticket;Asked by;DID or host;Status\nno. #1;did:web:c.example;" + alice + ";erased\n2;\"Smith, J.;\nlegal\";did:web:b.example;blocked\n3;https://c.example;https://pds.example;Blocked\n",
 		"status,name\rerased," + alice + "\r\"# more\",,\rstatus,name\r# \"\rblocked,did:web:b.example\rhttps://pds.example blocked",
 		"status,did,host,note\nerased," + alice + ",pds.example,\"open,GH#1\nblocked,did:web:b.example,,\"5\" disk,GH#2\nblocked,,https://pds.example,see a.example",
+		"status,did,host\nerased," + alice + "\nblocked,did:web:b.example\nblocked,https://pds.example,# where did:web:c.example was",
 		"status,note,ticket,did\nerased,\"open,GH#1," + alice + "\nblocked,,GH#2,did:web:b.example\nblocked,\"so\" and so,GH#3,https://pds.example\n",
 		"Name,DID,Host,Status,Note\nalice.example," + alice + ",,erased,\"wants to be\nerased soon, see\nhttps://tickets.example/1\"\nB,did:web:b.example,,blocked\n,,https://pds.example,blocked",
 	} {

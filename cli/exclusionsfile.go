@@ -172,7 +172,7 @@ func (f *exclusionsFile) rival(cells []string, name string) string {
 		case i < at:
 			doubt = f.isForNames(i) || likeAnAccount(cell)
 		case !isDID(name):
-			doubt = (f.isForNames(i) || cellAt(f.titles, i) == "handle") && likeAnAccount(cell)
+			doubt = (f.isForNames(i) || cellAt(f.titles, i) == "handle") && likeAnAccount(cellAt(cells, i))
 		}
 		if doubt && cell != "" {
 			return cell
