@@ -53,7 +53,7 @@ func printNodes(t *table, s cluster.Status) {
 type trustDiskCmd struct{ client }
 
 func (c *trustDiskCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodPost, "/v1/cluster/trust-disk", "The node now trusts its disk, and votes.")
+	return c.order(ctx, out, http.MethodPost, "/v1/cluster/trust-disk", "The node now trusts its disk, and votes. Consumers without a cursor, such as Tap's, stop until you drop or resume them.")
 }
 
 // member holds the arguments of a command about one node.

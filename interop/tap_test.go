@@ -198,6 +198,34 @@ func TestTapClientsOnThreeNodesShareOneQueue(t *testing.T) {
 	a.converge()
 }
 
+// Had these been old disks, they would have taken Tap's acks back together with the writes.
+func TestTapIsToldThatTrustDiskMayHaveGivenWritesUp(t *testing.T) {
+	t.Parallel()
+	a := newTapApp(t, 3)
+	n, left := a.nodes[0], a.nodes[:2]
+	c := a.connect(n)
+	a.converge()
+	require.Error(t, c.Stop(syscall.SIGKILL))
+	for _, n := range a.nodes {
+		require.NoError(t, n.Kill())
+	}
+	for _, n := range left {
+		require.NoError(t, n.Start())
+	}
+	for _, n := range left {
+		a.await("the order to be taken", func() error {
+			if code, reply := a.call(n, http.MethodPost, "/v1/cluster/trust-disk", ""); code != http.StatusOK {
+				return errors.New(reply)
+			}
+			return nil
+		})
+	}
+	a.awaitReply(n, "/v1/consumers", `"tap"`)
+	out, err := a.admin(simPassword, "channel", a.journal)
+	require.Error(t, err)
+	require.Contains(t, out, "410")
+}
+
 func TestTapAdminRoutesAndFilter(t *testing.T) {
 	t.Parallel()
 	a := newTapApp(t, 1, "--chosen", "--tap-collections", "app.bsky.feed.post,app.bsky.graph.*")

@@ -49,6 +49,10 @@ func (cs *Consumers) Ack(u Update, a Acked) {
 			notify(u, c.ID, 0)
 		}
 	}
+	if c.AckInDoubt && !a.Connection.FromAck { // Its cursor has met the notice of any gap.
+		c.AckInDoubt = false
+		u.PutConsumer(c.Consumer)
+	}
 	if c.Restored {
 		c.ack.Position = Position{Slot: c.ack.Position.Slot}
 		cs.resume(u, c)

@@ -140,7 +140,7 @@ func (c *consumer) put(u Update) {
 func (cs *Consumers) Resume(u Update, name string) {
 	if c := cs.byName[name]; c == nil {
 		cs.admit(u, name)
-	} else if c.Restored {
+	} else if c.Restored || c.AckInDoubt {
 		cs.resume(u, c)
 	}
 }
@@ -153,7 +153,7 @@ func (cs *Consumers) admit(u Update, name string) {
 }
 
 func (cs *Consumers) resume(u Update, c *consumer) {
-	c.Restored, c.Rewound = false, cs.era.Rewound
+	c.Restored, c.AckInDoubt, c.Rewound = false, false, cs.era.Rewound
 	c.put(u)
 }
 

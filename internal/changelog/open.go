@@ -136,6 +136,8 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		return from, ErrRestored
 	case from.isEmpty():
 		return from, fmt.Errorf("%w: the consumer has acknowledged its start already", ErrLapsed)
+	case from.IsZero() && c.AckInDoubt:
+		return from, ErrRewound
 	case from.IsZero():
 		if from, err = c.ackFor(u, o); err != nil {
 			return from, err

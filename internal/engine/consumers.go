@@ -21,6 +21,7 @@ type consumerCalls struct {
 	grant          *rpc.Method[grantRequest, uint64]
 	ack            *rpc.Method[[]changelog.Acked, none]
 	resume         *rpc.Method[string, none]
+	doubtAcks      *rpc.Method[uint64, none]
 	dropConsumer   *rpc.Method[dropRequest, none]
 	deleteConsumer *rpc.Method[dropRequest, none]
 	consumers      *rpc.Method[none, []changelog.Progress]
@@ -84,6 +85,10 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		}),
 		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
 			cs.Resume(u, name)
+			return none{}, nil
+		}),
+		doubtAcks: onConsumers(n, "consumer.doubt", func(u update, cs consumers, trusted uint64) (none, error) {
+			cs.DoubtAcks(u, trusted)
 			return none{}, nil
 		}),
 		dropConsumer: onOrder(n, "consumer.drop", func(ctx context.Context, l *shard.Leader, r dropRequest, placed func()) (none, error) {
@@ -150,8 +155,7 @@ func (n *Node) Connected(name string) (done func()) {
 	return func() { add(-1) }
 }
 
-// ResumeConsumer lets a consumer that a restore has stopped go on from its last
-// ack in the backup.
+// ResumeConsumer lets a consumer that a restore or a trusted disk has stopped go on from the last ack that the mirror has.
 func (n *Node) ResumeConsumer(ctx context.Context, name string) error {
 	_, err := n.calls.resume.CallAll(ctx, name)
 	return err

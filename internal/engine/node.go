@@ -112,6 +112,7 @@ type Node struct {
 	backups  *backup.Source
 	absent   sync.Map // the shards that deal leaves out
 	stalls   stalls
+	trusting sync.Mutex
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -188,6 +189,9 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { n.erasures.Run(n.ctx) })
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
+	if err := n.recallTrust(); err != nil {
+		return nil, err
+	}
 	if cfg.AroundLists == nil {
 		cfg.AroundLists = func(_ *Node, take func() error) error { return take() }
 	}

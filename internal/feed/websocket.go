@@ -293,6 +293,12 @@ func AfterRestore(consumer string) string {
 		"or run `atmirror consumers resume %[2]s` to go on from its last ack in the backup", changelog.ErrRestored, consumer)
 }
 
+// AfterTrust is AfterRestore for [changelog.ErrRewound].
+func AfterTrust(consumer string) string {
+	return fmt.Sprintf("%v: empty what was built from it and run `atmirror consumers drop %s` to start again from snapshots, "+
+		"or, if it keeps no cursor and the disk was no old copy, run `atmirror consumers resume %[2]s`", changelog.ErrRewound, consumer)
+}
+
 // sayWhy sends the last message. Only "Unavailable" is worth a retry.
 func (s *session) sayWhy(err error) {
 	name, code, message := "Unavailable", websocket.ClosePolicyViolation, err.Error()
@@ -308,8 +314,8 @@ func (s *session) sayWhy(err error) {
 		name, message = "Restored", AfterRestore(s.name)
 		message += "; a program that holds nothing can connect with cursor=" + EmptyCursor + ", and with replace=true if the consumer has ever acked"
 	case errors.Is(err, changelog.ErrRewound):
-		name = "Restored"
-		message += "; empty what was built from it, and drop the consumer or connect with replace=true and cursor=" + EmptyCursor
+		name, message = "Restored", AfterTrust(s.name)
+		message += "; a program that holds nothing can connect with replace=true and cursor=" + EmptyCursor
 	case errors.Is(err, changelog.ErrUnknownConsumer):
 		name = "UnknownConsumer"
 		message += "; connect without a cursor to start again from snapshots"

@@ -54,10 +54,7 @@ func (s *Server) remedyRoutes() {
 			return okReply, move(r.Context(), r.URL.Query().Get("node"))
 		}).Within(moveTimeout))
 	}
-	s.json("POST /v1/cluster/trust-disk", func(*http.Request) (any, error) {
-		c.Replicas().TrustDisk()
-		return okReply, nil
-	})
+	s.json("POST /v1/cluster/trust-disk", func(*http.Request) (any, error) { return okReply, s.node.TrustDisk() })
 	s.Mux.HandleFunc("GET "+backupPath, s.backup)
 	s.Mux.HandleFunc("POST "+backupPath, s.backup)
 }

@@ -24,6 +24,10 @@ type Consumer struct {
 	Rewound time.Duration `cbor:"7,keyasint,omitempty"`
 	// Restored is set from a restore until it goes on. Format 2 also had the keys 8, 9 and 11.
 	Restored bool `cbor:"10,keyasint,omitempty"`
+	// Trusted is the last time, as a position, at which an operator trusted a disk that may have lacked its ack.
+	Trusted uint64 `cbor:"31,keyasint,omitempty"`
+	// AckInDoubt is set from then until it is resumed, starts again, or shows that it keeps a cursor.
+	AckInDoubt bool `cbor:"32,keyasint,omitempty"`
 
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.

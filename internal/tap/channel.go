@@ -57,9 +57,13 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	abort := context.AfterFunc(ctx, detach)
 	events, err := s.attach(attached)
 	abort()
-	if errors.Is(err, changelog.ErrRestored) {
-		s.cfg.Logger.Error("/channel cannot go on", "err", feed.AfterRestore(Consumer))
-		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterRestore(Consumer)))
+	if rewound := errors.Is(err, changelog.ErrRewound); rewound || errors.Is(err, changelog.ErrRestored) {
+		why := feed.AfterRestore(Consumer)
+		if rewound {
+			why = feed.AfterTrust(Consumer)
+		}
+		s.cfg.Logger.Error("/channel cannot go on", "err", why)
+		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "Restored", "%s", why))
 		return
 	} else if errors.Is(err, changelog.ErrLapsed) || errors.Is(err, changelog.ErrConsumerDiffers) {
 		s.cfg.Logger.Error("/channel cannot go on", "err", err)

@@ -6,7 +6,7 @@
 
 **Fix.** Each leader begins with a notice of the head that it found. A reader that stands between that head and the notice was sent something that is gone, and is refused with `Restored`. The ready sink starts again.
 
-**Left.** A consumer that keeps no cursor goes on from an ack that was wound back too, and no trace says what it had. The notice is trimmed like any entry, and a cursor that old counts as an ordinary lapse.
+**Left.** A consumer that keeps no cursor needed [more](ack-from-lost-writes.md). The notice is trimmed like any entry, and a cursor that old counts as an ordinary lapse.
 
 **Cost.** One small entry at each change of leader.
 

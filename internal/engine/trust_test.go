@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+)
+
+func TestATrustedDiskStopsAConsumerWithoutACursorUntilItIsResumed(t *testing.T) {
+	w := newWorld(t, small(47, 3), quiet)
+	nodes := w.grow(3)
+	eachShard := func(want error) error {
+		for shard := range w.node.Shards() {
+			if _, err := w.node.OpenConsumer(t.Context(), shard, changelog.Opening{Name: "app", Sole: true}); !errors.Is(err, want) {
+				return unless(false, "shard %d: %v", shard, err)
+			}
+		}
+		return nil
+	}
+	require.NoError(t, eachShard(nil))
+	for _, node := range nodes {
+		require.NoError(t, node.node.Close())
+	}
+	var starting sync.WaitGroup
+	for _, node := range nodes[:2] {
+		starting.Go(func() { node.start() })
+	}
+	starting.Wait()
+	// This order is never carried out, since one node is no majority. Its note must outlive the node all the same.
+	require.NoError(t, w.node.TrustDisk())
+	w.start()
+	for _, node := range nodes[:2] {
+		node.node.cluster.Replicas().TrustDisk()
+	}
+	w.eventually(func() error { return eachShard(changelog.ErrRewound) })
+	require.NoError(t, w.node.ResumeConsumer(t.Context(), "app"))
+	require.NoError(t, eachShard(nil))
+}
