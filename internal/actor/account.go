@@ -186,7 +186,10 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 			r.explain(aboutHiding + "its host no longer lists it, and gives no answer about it")
 		}
 	case r.Refused(w, c.Rev):
-		r.explain(aboutHiding + "its host calls it active, but refuses to export it")
+		r.explain(refusedExport)
+	case r.Refusals == 1 && by == ByHost && !r.saidActive() && r.Status != Deleted && w.Now < r.FetchedAt.Add(RetryCap):
+		r.PollAt = r.FetchedAt.Add(RetryCap) // The last try must not meet the same outage.
+		r.explain(refusedExport)
 	default:
 		r.confirmed(w, c, by)
 	}
@@ -249,3 +252,5 @@ const (
 	aboutStatus = "the account's status could not be confirmed: "
 	aboutHiding = "the account is hidden because "
 )
+
+const refusedExport = aboutHiding + "its host calls it active, but refuses to export it"

@@ -26,26 +26,27 @@ func TestChecksThatFailedOnceDelayNoLaterRepair(t *testing.T) {
 	}
 }
 
-func mendedAfterHours(t *testing.T, size int64) {
+func mendedAfterHours(t *testing.T, took time.Duration) {
 	g := newRig(t)
 	g.list()
 	for range 30 {
 		g.pass(GiveUpCap)
 		g.do(func() {
 			g.ExportBroken(g.w, errDown)
-			g.Wasted(g.w, size)
+			g.Wasted(g.w, took)
 		})
 	}
-	g.run(10 * time.Minute)
+	g.run(max(10*time.Minute-took, restPerDownload*took))
 	g.inStep()
 }
 
 func TestASmallExportThatWasBrokenForLongIsLoadedWithinTenMinutes(t *testing.T) {
-	mendedAfterHours(t, cheapBytes)
+	mendedAfterHours(t, time.Second)
 }
 
 func TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) { mendedAfterHours(t, cheapBytes+1) })
+	mendedAfterHours(t, 2*time.Minute) // 2 GB take 40 s.
+	mendedAfterHours(t, time.Hour)
 }
 
 func TestLostCommitsThatCancelOutAreNoticedOnAHostWithoutSince(t *testing.T) {
@@ -59,6 +60,19 @@ func TestLostCommitsThatCancelOutAreNoticedOnAHostWithoutSince(t *testing.T) {
 		g.deliver(c.Frame(1))
 		require.Empty(t, g.changes, "a commit was applied although the two before it were lost")
 	})
+}
+
+func TestAFirstLoadOutlastsAShortRefusal(t *testing.T) {
+	g := newRig(t)
+	listAlwaysActive(g, 3*time.Minute, func(checking bool) {
+		if checking {
+			g.Decided(g.w, g.truth.claim(g.Host), ByHost)
+		} else {
+			g.Decided(g.w, Claim{Status: Deactivated}, ByExport)
+		}
+	})
+	g.sweep(2)
+	g.inStep()
 }
 
 func TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn(t *testing.T) {

@@ -154,7 +154,7 @@ func (r *Repo) poll(w World) {
 
 // pollDue has the host asked, unless its listings are doing the job.
 func (r *Repo) pollDue(w World) {
-	if w.ListedUntil > w.Now {
+	if w.ListedUntil > w.Now && r.Refusals != 1 {
 		r.PollAt = w.ListedUntil
 	} else if !r.Check {
 		r.Check, r.Polled = true, true

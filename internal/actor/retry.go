@@ -19,8 +19,9 @@ const (
 	brokenPatience = 15 * time.Minute
 	latePatience   = time.Hour
 
-	// A download of up to cheapBytes is tried within maxQuiet however long it has been of no use.
-	cheapBytes = 32 << 20
+	// A download that is of no use waits up to restPerDownload times as long as it took, if that is over maxQuiet.
+	// Such a one is too slow to meet the ten minutes in any case.
+	restPerDownload = 4
 
 	// A repo that has made no commit for firstQuiet is fetched whatever its backoff.
 	// That doubles, up to maxQuiet, each time that such a fetch fails too.
@@ -56,11 +57,10 @@ func (r *Repo) FetchFailed(w World, err error, transient bool) {
 // usually passes, but some exports are so for good.
 func (r *Repo) ExportBroken(w World, err error) { r.fruitless(w, err, brokenPatience) }
 
-// Wasted follows a failure that the host may mend with no sign. size is how much it sent.
-func (r *Repo) Wasted(w World, size int64) {
-	if size <= cheapBytes {
-		r.FetchAt, r.RestUntil = min(r.FetchAt, w.Now.Add(maxQuiet)), min(r.RestUntil, w.Now.Add(maxQuiet))
-	}
+// Wasted follows a failure that the host may mend with no sign. took is how long it was sending.
+func (r *Repo) Wasted(w World, took time.Duration) {
+	latest := w.Now.Add(max(maxQuiet, restPerDownload*took))
+	r.FetchAt, r.RestUntil = min(r.FetchAt, latest), min(r.RestUntil, latest)
 }
 
 func (r *Repo) fruitless(w World, err error, patience time.Duration) {

@@ -54,12 +54,17 @@ func readLog(did string, body io.Reader) (states []Doc, last time.Time, err erro
 	return states, last, nil
 }
 
+var errExportBehind = errors.New("the export shows nothing from that date on")
+
 // Exports reports whether the export has an operation of some date, or one soon after, that gave a DID a state.
 // A state without a handle matches any.
 // The directory's operator can remove an operation, and then nothing is added to say so.
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
 	lines, _, err := r.fetchLines(ctx, at.after())
+	if err == nil && !slices.ContainsFunc(lines, func(l exportLine) bool { return !l.made().Before(made) }) {
+		return false, errExportBehind
+	}
 	return slices.ContainsFunc(lines, func(l exportLine) bool {
 		if l.DID != did || l.made().Before(made) {
 			return false

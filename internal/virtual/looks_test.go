@@ -27,7 +27,7 @@ func TestLooksChild(t *testing.T) {
 		r := startLookingRun(ctx, t, d)
 		r.awaitTruth(ctx, convergence, r.known, "the start")
 		for range 1 + d.IntN(4) {
-			r.upset(d)
+			r.upset(ctx, d)
 			time.Sleep(d.upTo(oneOf(d, second, 15*second)).D())
 		}
 		r.awaitTruth(ctx, convergence, r.known, "the last upset")
@@ -35,7 +35,7 @@ func TestLooksChild(t *testing.T) {
 		for _, repo := range r.known {
 			if repo.State().Status != active {
 				r.inject(sim.Fault{Kind: "activate", Silent: true}, repo)
-			} else if d.oneIn(8) && r.canTellStatus(repo) {
+			} else if d.oneIn(8) {
 				r.inject(sim.Fault{Kind: oneOf(d, "deactivate", "migrate"), Silent: true}, repo)
 			} else {
 				r.inject(sim.Fault{Kind: "lose-last"}, repo)
@@ -71,13 +71,6 @@ func startLookingRun(ctx context.Context, t *testing.T, d dice) *lookingRun {
 	return r
 }
 
-// canTellStatus is false for a host that lists every account as active. Only the stream can show that one is not.
-func (r *lookingRun) canTellStatus(repo sim.Repo) bool {
-	return !slices.ContainsFunc(r.world.Faults(), func(f sim.FaultReport) bool {
-		return f.Fault.Kind == "host-lists-active" && f.Fault.Host == strconv.Itoa(repo.State().Host)
-	})
-}
-
 // setScope draws the whole network, or some repos of it, for the nodes' next start.
 func (r *lookingRun) setScope(d dice) {
 	all := r.repos()
@@ -98,7 +91,7 @@ func (r *lookingRun) setScope(d dice) {
 	}
 }
 
-func (r *lookingRun) upset(d dice) {
+func (r *lookingRun) upset(ctx context.Context, d dice) {
 	what := oneOf(d, "restart", "scope", "relay", "host-down", "directory-down", "unlisted", "migrate", "deactivate")
 	r.t.Log(time.Now().Format(time.StampMilli), what)
 	switch what {
@@ -107,9 +100,19 @@ func (r *lookingRun) upset(d dice) {
 		return
 	case "unlisted", "migrate", "deactivate":
 		if repo := oneOf(d, r.known...); repo.State().Status == active {
-			r.inject(sim.Fault{Kind: what, Silent: d.oneIn(2) && r.canTellStatus(repo)}, repo)
+			r.inject(sim.Fault{Kind: what, Silent: d.oneIn(2)}, repo)
 		}
 		return
+	}
+	if what == "scope" && len(r.nodes.chosen) == 0 {
+		// A mirror that is narrowed keeps the repos that it has heard of, and looks for no others.
+		deadline := time.Now().Add(convergence)
+		for _, repo := range r.known {
+			for r.call(ctx, 0, "/v1/repos/"+repo.DID(), nil, new(struct{})) != nil {
+				require.True(r.t, time.Now().Before(deadline), "BROKEN: repo %d is never heard of", repo.Index)
+				time.Sleep(time.Second)
+			}
+		}
 	}
 	for _, n := range r.nodes.nodes {
 		require.NoError(r.t, oneOf(d, n.Kill, n.CutPower, n.Stop)())

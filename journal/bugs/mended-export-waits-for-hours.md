@@ -4,12 +4,15 @@
 
 **Cause.** The wait grew with the time for which downloads had been of no use, whatever they cost.
 
-**Fix.** If the host sent 32 MiB or less, the wait is eight minutes at most.
+**Fix.** The wait is eight minutes at most, or four times as long as the download took. So any export that takes under two minutes is loaded within the promise.
+The first fix stopped at 32 MiB. We looked for a cheap sign that a larger one is sound, and found none: hosts stream exports with no length or tag, and a missing block shows only at the end.
 
-**What is left.** Only a download shows that an export is sound again. A larger one keeps the long wait, since 2 GB every eight minutes is 360 GB a day from one host for one repo.
-An account that its host calls active, and twice refuses to export, also still waits six hours, because such a host is promised at most two fetches.
+**Cost.** 180 downloads a day for each such repo, where there were four. That is 360 GB a day for a repo of 2 GB, and at most a fifth of one connection's time.
 
-**Cost.** 180 downloads a day for each such repo, where there were four.
+**A short refusal.** A random run (`TestSeeds`, seed 577) had a host refuse an export for 13 s while it called the account active. That used up both of the fetches that such a host is promised, and hid
+the account for six hours. The second fetch now waits four minutes, as it already did if the export was said to be missing. The account stays hidden meanwhile, unless an event calls it active.
 
-**Test.** `virtual.TestStories`: "an export is mended after long", "getRepo comes back after long". `actor.TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes` and
-`actor.TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn` are expected to fail.
+**What is left.** A refusal that outlasts both fetches still waits six hours. Only a third fetch could show its end, and `TestAnExportThatIsAlwaysRefusedIsAskedForOnlyOnNews` forbids one.
+
+**Test.** `virtual.TestStories`: "an export is mended after long", "getRepo comes back after long". `actor.TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes`, `actor.TestAFirstLoadOutlastsAShortRefusal`.
+`actor.TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn` is expected to fail.

@@ -17,6 +17,9 @@ const (
 	// Repairs queue with them, so a larger host is asked about a part at a time.
 	leastPolled = 1000
 	pollShare   = 0.25
+	// A listing that calls every account active may say so of any. Its repos are asked about too, in smaller rounds.
+	leastDoubted = 64
+	doubtShare   = 0.025
 )
 
 // Part is one of Of equal parts of a host's repos. The zero value stands for a listing that has come to its end.
@@ -30,17 +33,15 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 	_, outage := errors.AsType[pageError](failure)
 	givenUp := errors.Is(failure, errStuck) || errors.Is(failure, ErrHopeless)
 	if ctx.Err() != nil || !givenUp && !outage && !errors.Is(failure, ErrBadCursor) {
-		return nil
+		return nil //nolint:nilerr // The caller has the failure.
 	}
 	h.mu.Lock()
 	now, s := time.Now(), &h.saved
-	most := max(leastPolled, int64(pollShare*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds()))
 	repos := s.Repos
 	if s.Began.IsZero() && len(s.Ranges) > 0 {
 		repos = s.Ranges[0].Repos
 	}
-	part := Part{Of: uint32(1 + max(repos-1, 0)/most)}
-	part.Index = s.Polls % part.Of
+	part := h.nextPartLocked(repos, leastPolled, pollShare)
 	since := h.facts.covered
 	if outage && !givenUp {
 		since = h.lastPage // The listing will go on from there.
@@ -57,6 +58,34 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 	}
 	h.start = time.Time{}
 	h.mu.Unlock()
+	return h.poll(ctx, part, open)
+}
+
+// pollBesides follows a listing that has come to its end.
+func (h *Host) pollBesides(ctx context.Context) error {
+	h.mu.Lock()
+	s := &h.saved
+	due := s.Repos > 0 && s.Active == s.Repos && time.Since(cmp.Or(h.polled, h.since)) >= pollAfter
+	part := h.nextPartLocked(min(s.Repos, cmp.Or(h.chosen, s.Repos)), leastDoubted, doubtShare)
+	if due {
+		h.pass++
+	}
+	h.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return h.poll(ctx, part, false)
+}
+
+func (h *Host) nextPartLocked(repos, least int64, share float64) Part {
+	most := max(least, int64(share*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds()))
+	of := uint32(1 + max(repos-1, 0)/most)
+	return Part{Index: h.saved.Polls % of, Of: of}
+}
+
+// poll ends a pass, which it first begins unless it is open.
+func (h *Host) poll(ctx context.Context, part Part, open bool) error {
+	now := time.Now()
 	if !open {
 		if err := h.node.mirror.BeginPass(ctx, h.name, h.pass); err != nil && !errors.Is(err, ErrSkipped) {
 			return err
@@ -68,7 +97,7 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.polled = now; part.Of > 1 {
-		h.dirty, s.Polls = true, s.Polls+1
+		h.dirty, h.saved.Polls = true, h.saved.Polls+1
 	}
 	return nil
 }

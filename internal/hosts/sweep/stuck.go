@@ -29,6 +29,9 @@ func (e pageError) Unwrap() error { return e.error }
 // attempt works on a listing, and gives it up if it can get no further.
 func (h *Host) attempt(ctx context.Context) error {
 	err := h.list(ctx)
+	if err == nil {
+		return h.pollBesides(ctx)
+	}
 	if page, ok := errors.AsType[pageError](err); ok && h.stuckAt(ctx, page.cursor) {
 		if err = fmt.Errorf("%w: %w", errStuck, err); !h.saved.Opened {
 			h.dropDeadCuts(ctx)

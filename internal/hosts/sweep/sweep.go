@@ -80,7 +80,7 @@ type Mirror interface {
 	// outside any pass, when a new owner finishes its predecessor's listing.
 	Listed(ctx context.Context, host string, repos []Listed) error
 	// EndPass has the host asked about the loaded repos that were not listed since
-	// BeginPass. After a listing that has failed, it names the part of them to ask about.
+	// BeginPass. If the listing has failed or is in doubt, it names the part of them to ask about.
 	EndPass(ctx context.Context, host string, pass uint64, part Part) error
 	// LastEvent is when this node last saw a commit of the host on the stream,
 	// or zero. It is called for each owned host a few times a second.

@@ -81,11 +81,11 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 			r.Irreparable(w, err, hopeless)
 		case errors.Is(err, actor.ErrNotNewer):
 			r.NotNewer(w, j.attempt, err)
-			r.Wasted(w, j.sent)
+			r.Wasted(w, j.sending)
 		case j.broken(err, state):
 			s.Logger.Debug("an export is broken", "did", j.did, "host", j.host, "err", err)
 			r.ExportBroken(w, err)
-			r.Wasted(w, j.sent)
+			r.Wasted(w, j.sending)
 		default:
 			s.Logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
 			s.ReportDamage(j.did, err)
@@ -195,10 +195,10 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	if err != nil {
 		return verify.Commit{}, err
 	}
-	before := x.Size()
+	before, began := x.Size(), time.Now()
 	j.received = true
 	root, err := x.Add(j.shard.Pacer.Download(j.ctx, j.class, body))
-	j.sent += x.Size() - before
+	j.sending += time.Since(began)
 	j.shard.Stats.FetchedBytes.Add(x.Size() - before)
 	if body.Close(); errors.Is(err, verify.ErrMalformed) {
 		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.

@@ -102,9 +102,9 @@ type Job struct {
 	unheard  []string          // relays that failed to answer
 	asked    map[string]uint64 // the others, with how many gaps each had had by then
 	attempt  actor.Attempt
-	received bool  // the host has begun to send an export
-	sent     int64 // bytes of it
-	first    bool  // the rest change.Describe a fetch that has landed
+	received bool          // the host has begun to send an export
+	sending  time.Duration // for so long
+	first    bool          // the rest change.Describe a fetch that has landed
 	records  int64
 }
 

@@ -1,0 +1,88 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+// See journal/bugs/what-a-directory-cannot-show.md for each of these.
+
+func TestAKeyWhoseOperationIsRemovedInSilenceSignsNothing(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := followedRig(t)
+		thief := d.steal(func(*Identity) {})
+		d.catchUp()
+		d.remove()
+		d.sweep(60)
+		require.NotEqual(t, thief.Key(), d.Key)
+	})
+}
+
+func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := followedRig(t)
+		d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+		d.catchUp()
+		d.run(time.Hour)
+		d.exports = func(Identity) bool { return false }
+		d.leaveBehind(0)
+		d.announce()
+		d.run(time.Minute)
+		require.Equal(t, d.truth.id, d.held())
+	})
+}
+
+func TestAKeyThatCameAndWentBetweenTwoLookupsIsNotBelieved(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := chosenRig(t)
+		d.change(d.rotate)
+		d.change(d.rotateTo(d.log[0].signer))
+		d.document = &d.log[1].id
+		d.announce()
+		d.run(time.Second)
+		require.False(t, d.HasKey(d.w) && d.Key == d.log[1].id.Key)
+	})
+}
+
+func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := newDirectoryRig(t, false)
+		d.becomeWeb()
+		d.sweep(10)
+		d.change(d.rotate)
+		d.deliver(d.change(d.rotate)...)
+		d.sweep(10)
+		d.document = &d.log[1].id
+		d.announce()
+		d.run(time.Second)
+		require.False(t, d.HasKey(d.w) && d.Key == d.log[1].id.Key)
+	})
+}
+
+// robbedRig holds a commit that a thief signed while the directory showed their key. The owner has recovered the DID.
+func robbedRig(t *testing.T) *directoryRig {
+	d := followedRig(t)
+	owner, versions := d.truth.repo, len(d.truth.versions)
+	d.truth.repo = d.steal(func(*Identity) {})
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.inStep()
+	d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
+	d.change(func(*account) {})
+	d.catchUp()
+	d.sweep(10)
+	return d
+}
+
+func TestARepoThatHoldsAThiefsCommitIsNotCalledSynchronized(t *testing.T) {
+	require.True(t, robbedRig(t).Behind)
+}
+
+func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })
+}

@@ -1,0 +1,51 @@
+package virtual
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/scenario"
+)
+
+var unlistedChanges = []string{"deactivate", "migrate"}
+
+// See journal/bugs/listing-calls-every-account-active.md.
+func TestASilentChangeIsFoundOnAHostThatListsEveryAccountAsActive(t *testing.T) {
+	for i, kind := range unlistedChanges {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			out, err := play(t.Context(), os.Args[0], "TestAlwaysActiveChild", uint64(i), t.TempDir())
+			require.NoError(t, err, "%s", out[:min(len(out), 2<<10)])
+		})
+	}
+}
+
+func TestAlwaysActiveChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		d := dice{rand.New(rand.NewPCG(1, 4))}
+		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: 1}}}
+		var chosen []sim.Repo // Those of one host, so that the other is never listed.
+		r := startTrio(ctx, t, p, sim.Config{
+			Seed: 1, Hosts: []sim.HostGroup{{Count: 2}}, Repos: sim.ReposConfig{Count: 40, MedianRecords: 2, MaxRecords: 5},
+			Faults: []sim.Fault{{Kind: "host-lists-active", Host: "0", Early: true}},
+		}, func(r *trio) {
+			for _, repo := range r.repos() {
+				if repo.State().Host == 0 {
+					chosen, r.nodes.chosen = append(chosen, repo), append(r.nodes.chosen, repo.DID())
+				}
+			}
+		})
+		r.awaitTruth(ctx, convergence, chosen, "the start")
+		time.Sleep(20 * time.Second)
+		require.NoError(t, r.world.Inject(sim.Fault{Kind: "directory-lag-export", For: sim.Duration(time.Hour), Delay: sim.Duration(time.Hour)})) // It would tell of a move.
+		r.inject(sim.Fault{Kind: unlistedChanges[*from], Silent: true}, chosen[0])
+		time.Sleep(time.Minute) // An account that has moved has written at its new host.
+		r.awaitTruth(ctx, convergence, chosen, "a change that nothing announced")
+	})
+}
