@@ -52,7 +52,10 @@ type Stored struct {
 
 // Judge runs the checks on a #commit or #sync. from is nil for a live event.
 func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
-	if r.ignores(w) || ev.Kind == verify.KindCommit && ev.Rev <= r.Rev {
+	if r.ignores(w) {
+		return Verdict{Outcome: Ignore}
+	} else if ev.Kind == verify.KindCommit && ev.Rev <= r.Rev {
+		r.noteOvertaken(ev)
 		return Verdict{Outcome: Ignore}
 	}
 	first := ev.Kind == verify.KindCommit && ev.Since == 0 && (ev.PrevData.IsZero() || ev.PrevData == verify.EmptyRoot)

@@ -14,7 +14,12 @@ type InLog struct {
 	Had    uint32
 	HadNot AppSet
 	// Streamed is the earliest date in the revisions and keys of the commits that came while it had no copy, or 0.
+	// With Ahead, it is the date from which the log has its records as news, or 0 if it has none.
 	Streamed atp.Rev
+	// Ahead is set from a first load until the next commit, since the stream may yet bring commits that the load had.
+	Ahead bool
+	// Untold is set from when one of those has moved Streamed back, until the log says so. Retold is set from then on.
+	Untold, Retold bool
 }
 
 // HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.

@@ -13,12 +13,31 @@ func (r *Repo) noteStreamed(ev *verify.Event) {
 	if r.Loaded() || ev.Kind != verify.KindCommit {
 		return
 	}
-	oldest := min(ev.Rev, cmp.Or(r.InLog.Streamed, ev.Rev))
+	r.InLog.Streamed = max(min(oldestDate(ev), cmp.Or(r.InLog.Streamed, ev.Rev)), 1)
+}
+
+// noteOvertaken is noteStreamed for a commit that comes after the load. Each time costs
+// all readers the repo's records, so the second time reaches back to the very first.
+func (r *Repo) noteOvertaken(ev *verify.Event) {
+	in := &r.InLog
+	if !in.Ahead {
+		return
+	}
+	if oldest := max(oldestDate(ev), 1); in.Streamed == 0 || oldest < in.Streamed {
+		if in.Streamed, in.Untold = oldest, true; in.Retold {
+			in.Streamed = 1
+		}
+	}
+}
+
+// oldestDate returns the earliest of a commit's revision and the keys that it writes.
+func oldestDate(ev *verify.Event) atp.Rev {
+	oldest := ev.Rev
 	for _, op := range ev.ClaimedOps() {
 		_, rkey := atp.SplitPath(op.Path)
 		if date, ok := atp.RevFromText(rkey); ok && op.Action != atp.Delete {
 			oldest = min(oldest, date)
 		}
 	}
-	r.InLog.Streamed = max(oldest, 1)
+	return oldest
 }

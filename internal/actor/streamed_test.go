@@ -25,3 +25,30 @@ func TestACommitBeforeTheFirstLoadLeavesItsOldestDate(t *testing.T) {
 		require.Equal(t, old, g.InLog.Streamed)
 	}
 }
+
+func TestOvertakenCommitsMakeALoadNewsTwiceAtMost(t *testing.T) {
+	g := newRig(t)
+	judge := func(year int) (date atp.Rev, untold bool) {
+		date = atp.RevAt(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC), 0)
+		ev, err := verify.ParseEvent(g.truth.repo.Commit(verifytest.Put("app.test.note/"+date.String(), map[string]any{})).Frame(1))
+		require.NoError(t, err)
+		g.Rev = ev.Rev
+		require.Equal(t, Ignore, g.Judge(g.w, ev, nil).Outcome)
+		untold = g.InLog.Untold
+		g.InLog.Untold, g.InLog.Retold = false, g.InLog.Retold || untold
+		return date, untold
+	}
+	_, untold := judge(2010)
+	require.False(t, untold, "the stream has passed the load, so this is a repeat")
+	g.InLog.Ahead = true
+	date, untold := judge(2005)
+	require.True(t, untold)
+	require.Equal(t, date, g.InLog.Streamed)
+	for _, c := range []struct {
+		year   int
+		untold bool
+	}{{2006, false}, {2004, true}, {2003, false}} {
+		_, untold := judge(c.year)
+		require.Equal(t, c.untold, untold, c.year)
+	}
+}

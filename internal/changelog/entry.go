@@ -15,7 +15,7 @@ type form byte
 const (
 	formChange   form = iota // a change with its ops
 	formLoad                 // a first load, whose records are in the stored copy
-	formRepaired             // a damaged copy can be read again, and nothing has changed
+	formRepaired             // nothing has changed, but a damaged copy can be read again, or its records are news
 	formErased               // a purge, after the repo's entries were removed
 	formNotice               // word for one consumer: a grant, or that its row has changed
 	formUnsure               // a change from a damaged copy, whose ops may be too few or wrong
@@ -32,7 +32,7 @@ const (
 type Entry struct {
 	At   uint64 // its position
 	form form
-	// newSince, unless it is 0, is the date from which the records of a first load are news.
+	// newSince, unless it is 0, is the date from which the repo's records are news.
 	newSince uint64
 	// returned marks the first load or commit of an account that had been purged.
 	returned bool

@@ -30,10 +30,23 @@ func newSince(rev atp.Rev, repo *actor.InLog, log *store.ChangeLog) uint64 {
 // allNew is the newSince of a load whose records are all news.
 const allNew = 1
 
+// Retell must see each state before it is stored. If a first load has overtaken a commit and left its records out
+// of the news, it logs from which date the repo's records are news, and reports that. It waits until they can be sent.
+func Retell(u Update, did string, s *actor.State) bool {
+	if !s.InLog.Untold || !s.Loaded() || !s.Active() || s.Damaged || s.InLog.Hidden != 0 {
+		return false
+	}
+	draft := Repaired(&app.Change{Kind: app.Status, DID: did, Since: s.Rev, Rev: s.Rev, Active: true, Handle: s.Handle, Host: s.Host})
+	draft.entry.newSince = max(PositionAt(s.InLog.Streamed.Time()), allNew)
+	s.InLog.Untold, s.InLog.Retold = false, true
+	draft.Append(u, &s.InLog)
+	return true
+}
+
 // takeNews deals with an entry for a reader without a consumer.
 func (r *reader) takeNews(e *Entry) error {
 	makesUp := e.part.Active && (e.before.Hidden != 0 && e.before.Hidden <= r.Page.Denied ||
-		r.Page.Denied != 0 && (e.form == formRepaired || e.form == formUnsure))
+		r.Page.Denied != 0 && (e.form == formRepaired && e.newSince == 0 || e.form == formUnsure))
 	if r.view.Reader == nil && (e.returned || makesUp || e.newSince != 0) {
 		return errNeedsStore
 	}
@@ -56,7 +69,7 @@ func (r *reader) takeNews(e *Entry) error {
 		}
 	}
 	switch {
-	case !now.Active() && (makesUp || e.part.Kind == app.Commit || e.part.Kind == app.Snapshot):
+	case !now.Active() && (makesUp || e.newSince != 0 || e.part.Kind == app.Commit || e.part.Kind == app.Snapshot):
 		return r.deny(e, head, !now.Gone())
 	case makesUp, e.form == formLoad && e.returned:
 		return r.sendRecords(e, head, allNew)

@@ -110,6 +110,8 @@ func (m *mirror) act() {
 		m.truth[did][m.State(did).Rev] = next
 	case s.Damaged && m.chance(2):
 		m.Repair(did)
+	case s.Loaded() && s.InLog.Ahead && m.chance(4):
+		m.Retell(did, 1)
 	case s.Rev != 0 && (!s.Active() && m.chance(2) || m.chance(8)):
 		status := ""
 		if s.Active() || s.Loaded() && m.chance(4) {

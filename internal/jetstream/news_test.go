@@ -62,6 +62,18 @@ func TestAFirstLoadBringsTheRecordsThatAreNews(t *testing.T) {
 	}
 }
 
+func TestRecordsThatBecomeNewsLaterAreSentUnlessTheAccountIsHidden(t *testing.T) {
+	f := start(t, -1)
+	live := f.dial("")
+	old, streamed := dated(1000*time.Hour), dated(100*time.Hour)
+	f.shards[0].Change(app.Snapshot, didOf(0), posts(old, streamed))
+	since, _ := atp.RevFromText(streamed)
+	f.shards[0].Retell(didOf(0), since)
+	require.Equal(t, [][]string{{"create " + streamed}, {"create " + streamed}}, f.soFar(live, f.dial("cursor=1")))
+	f.setStatus(actor.Takendown)
+	require.Equal(t, [][]string{{"active false"}}, f.soFar(f.dial("cursor=1")))
+}
+
 func TestAHiddenAccountsRecordsWaitForItsReturn(t *testing.T) {
 	f := start(t, -1)
 	live := f.dial("")

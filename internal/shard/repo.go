@@ -283,7 +283,7 @@ func (r *repo) save(p *change.Prepared) error {
 		if r.Damaged && !r.saved.Damaged {
 			l.consumers.Renumber(e.Changes(), math.MaxUint64)
 		}
-		if changelog.NeverLoaded(e.Changes(), r.DID, &r.State, r.Status != r.saved.Status) || changed {
+		if changelog.NeverLoaded(e.Changes(), r.DID, &r.State, r.Status != r.saved.Status) || changelog.Retell(e.Changes(), r.DID, &r.State) || changed {
 			changelog.NoteHiding(e.Changes(), &r.State)
 			l.stored.add(r.DID)
 			e.SetState(&r.saved, &r.Repo)

@@ -9,7 +9,7 @@ A commit that comes before the load leaves the oldest date of its keys in the st
 
 Sending such loads whole is the only rule that needs no dates. In a backfill it would send the whole history of every active account as news.
 
-**Left.** A commit with a backdated key that reaches the stream only after a first download which has it. By then it looks like any repeat. Deletes from before the load are not sent either: this mirror never sent those records.
+**Left.** A commit that comes after the load needed [more](jetstream-misses-an-overtaken-commit.md). Deletes from before the load are not sent: this mirror never sent those records.
 
 **Cost.** Each client reads through such a load's keys. Some records are sent that never came on the stream, such as the profile.
 

@@ -169,6 +169,14 @@ func (s *Shard) Log(c *app.Change) {
 	})
 }
 
+// Retell makes a repo's records news from a date on, as a commit does that its first load overtook.
+func (s *Shard) Retell(did string, since atp.Rev) {
+	s.Edit(did, func(u changelog.Update, state *actor.State) {
+		state.InLog.Streamed, state.InLog.Untold = since, true
+		changelog.Retell(u, did, state)
+	})
+}
+
 // Repair ends a repo's damage.
 func (s *Shard) Repair(did string) {
 	s.Edit(did, func(u changelog.Update, state *actor.State) {
