@@ -26,6 +26,7 @@ const (
 	changeResume
 	changeRemove
 	changeRestored
+	changeListTaken
 )
 
 // change is a request to the controller.
@@ -35,6 +36,7 @@ type change struct {
 	Addr string // for changeJoin
 
 	Rewound time.Duration `cbor:",omitempty"` // for changeRestored
+	HasList bool          `cbor:",omitempty"` // likewise
 }
 
 func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
@@ -82,7 +84,9 @@ func (ch change) apply(l *layout) error {
 	m, removed := l.member(ch.Node), slices.Contains(l.Removed, ch.Node)
 	switch {
 	case ch.Kind == changeRestored:
-		l.Restoring, l.Rewound = false, ch.Rewound
+		l.Restoring, l.Rewound, l.AwaitsList = false, ch.Rewound, ch.HasList
+	case ch.Kind == changeListTaken:
+		l.AwaitsList = false
 	case removed && ch.Kind == changeRemove:
 	case removed:
 		return ErrRemoved

@@ -203,6 +203,12 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 	if err := c.Err(); err != nil {
 		return err
 	}
+	// An earlier program looks here first, and would take what is now written to the Raft log for damage.
+	if c.file.Format < format {
+		if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
+			return err
+		}
+	}
 	l := c.view.Load()
 	if err := c.host.BindCluster(l.Cluster); err != nil {
 		return err

@@ -65,7 +65,7 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 }
 
 // write replaces the file atomically and durably.
-func (file nodeFile) write(fsys vfs.FS, dir string) error {
+func (file *nodeFile) write(fsys vfs.FS, dir string) error {
 	file.Format = format
 	return replica.WriteJSON(fsys, dir, nodeFileName, file)
 }

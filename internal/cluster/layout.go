@@ -48,6 +48,8 @@ type layout struct {
 	RestoredFrom string `json:"restoredFrom,omitempty"`
 	// Rewound is set as Restoring ends. See [Cluster.Rewound].
 	Rewound time.Duration `json:"rewound,omitempty"`
+	// AwaitsList is set then too, until the restore's list of exclusions has been carried out.
+	AwaitsList bool `json:"awaitsList,omitempty"`
 
 	Founders []NodeID `json:"founders"`
 	Nodes    []member `json:"nodes"`

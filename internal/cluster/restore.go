@@ -21,6 +21,7 @@ const importMethod = "cluster.import"
 type Restore struct {
 	Cluster string // that the backup is of
 	Shards  int
+	HasList bool // of exclusions, which must be carried out before any node serves
 }
 
 // Import loads a shard's export on one of its nodes, from where the usual means copy it to the
@@ -43,8 +44,23 @@ func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
 			return ctx.Err()
 		}
 	}
-	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound})
+	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound, HasList: c.cfg.Restore.HasList})
 	return err
+}
+
+// AwaitsList reports whether the restore had a list, and this node has not heard of a call of ListTaken.
+func (c *Cluster) AwaitsList() bool { return c.view.Load().AwaitsList }
+
+// ListTaken ends AwaitsList on every node.
+func (c *Cluster) ListTaken(ctx context.Context) error {
+	for c.AwaitsList() {
+		if _, err := c.request(ctx, change{Kind: changeListTaken}); err != nil && !syncx.Sleep(ctx, surveyEvery) {
+			return err
+		} else if err := c.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // FurthestReplicas returns, for each shard, the node that has applied the most of it. It needs no leader.

@@ -24,6 +24,7 @@ import (
 
 // A restore runs no shard, so it cannot carry out a list of exclusions. It leaves the list
 // in every node's directory, even an empty one, and each node takes it as if it had been started with it.
+// A node that joins later has no such file, and waits for the others.
 
 const leftListFile = "restored-exclusions.json"
 
@@ -67,15 +68,23 @@ func (n *Node) takeLists(ctx context.Context) error {
 	path := n.cfg.FS.PathJoin(n.cfg.Dir, leftListFile)
 	f, err := n.cfg.FS.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
+		if n.cluster.AwaitsList() {
+			n.cfg.Logger.Info("nothing is served until a node that was part of the restore has carried out its list of exclusions")
+		}
+		if err := n.waitWhile(ctx, n.cluster.AwaitsList); err != nil {
+			return err
+		}
 		return n.excludeOnce(ctx, n.cfg.Exclusions, false)
 	} else if err != nil {
 		return err
 	}
 	var list query.Exclusions
 	if err := errors.Join(json.NewDecoder(f).Decode(&list), f.Close()); err != nil {
-		return fmt.Errorf("%s is unreadable; delete it, and start with --exclusions: %w", path, err)
+		return fmt.Errorf("%s is unreadable; delete it if another node was part of the restore, or else restore again: %w", path, err)
 	}
 	if err := n.takeRestoresList(ctx, list); err != nil {
+		return err
+	} else if err := n.cluster.ListTaken(ctx); err != nil {
 		return err
 	} else if err := n.excludeOnce(ctx, n.cfg.Exclusions, true); err != nil {
 		return err

@@ -165,7 +165,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	// What follows judges the node's settings by the data.
-	if err := n.awaitRestore(ctx); err != nil {
+	if err := n.waitWhile(ctx, n.cluster.Restoring); err != nil {
 		return nil, err
 	}
 	if env.Shards = n.cluster.Shards(); stored == 0 {

@@ -26,9 +26,9 @@ func (n *Node) LogShift() uint64 {
 	return uint64(n.cluster.Rewound().Milliseconds()) * logsPace / uint64(n.Shards())
 }
 
-// awaitRestore returns once this node knows that its cluster is not being restored.
-func (n *Node) awaitRestore(ctx context.Context) error {
-	for n.cluster.Restoring() {
+// waitWhile returns once something that this node knows of its cluster has ceased to hold.
+func (n *Node) waitWhile(ctx context.Context, holds func() bool) error {
+	for holds() {
 		if !syncx.Sleep(ctx, 50*time.Millisecond) {
 			return ctx.Err()
 		} else if err := n.cluster.Err(); err != nil {
@@ -55,6 +55,7 @@ func Restore(ctx context.Context, cfg Config) error {
 	}
 	member := cfg.member(db)
 	member.Restore = from.Config()
+	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
 	leave := registerLeaveList(c, cfg)
 	if err = c.Start(ctx); err == nil {

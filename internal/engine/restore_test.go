@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
@@ -95,6 +96,53 @@ func TestNoNodeServesWhatARestoresListRulesOut(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, actor.Erased, info.Status)
 		require.NoFileExists(t, filepath.Join(node.cfg.Dir, leftListFile))
+	}
+}
+
+func TestANodeThatJoinsARestoredMirrorWaitsForItsList(t *testing.T) {
+	w := newWorld(t, small(21, 3), quiet)
+	w.converge()
+	ctx, did := t.Context(), w.net.Repo(0).DID()
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: query.Exclusions{Blocked: []string{did}}}
+	require.NoError(t, Restore(ctx, restored))
+
+	first, late := w.cfg, w.cfg
+	first.Dir, first.PeerListen, first.Secret = restored.Dir, freeAddress(t), "a secret for tests only"
+	late.Dir, late.PeerListen, late.Secret, late.Join = t.TempDir(), freeAddress(t), first.Secret, []string{first.PeerListen}
+	joined, served := make(chan struct{}), make(chan struct{})
+	first.AroundLists = func(_ *Node, take func() error) error {
+		select {
+		case <-joined:
+		case <-served: // Its start has failed.
+		}
+		select {
+		case <-served:
+		case <-time.After(time.Second): // It waits, as it should.
+		}
+		return take()
+	}
+	late.AroundLists = func(n *Node, take func() error) error {
+		close(joined)
+		if err := take(); err != nil {
+			return err
+		}
+		info, err := n.Repo(ctx, did)
+		assert.Equal(t, actor.Blocked, info.Status)
+		return err
+	}
+	var nodes [2]*Node
+	var errs [2]error
+	var wg sync.WaitGroup
+	wg.Go(func() { nodes[0], errs[0] = Start(ctx, first) })
+	nodes[1], errs[1] = Start(ctx, late)
+	close(served)
+	wg.Wait()
+	for i, node := range nodes {
+		if assert.NoError(t, errs[i]) {
+			assert.NoError(t, node.Close())
+		}
 	}
 }
 
