@@ -239,7 +239,7 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	v := frameFit{loss: "a replayed frame was unreadable or too large"}
 	if h.Seq > 0 {
 		if resuming || h.Seq > from {
-			c.checkMarksLocked(h)
+			s.checkMarksLocked(h.Seq, markOf(h))
 		}
 		v = c.see(h, at)
 		c.ages.see(h)
@@ -282,10 +282,10 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 }
 
 // checkMarksLocked restarts the subscriptions whose cursor was another frame than the one that now has its seq.
-func (c *catchUp) checkMarksLocked(h *verify.Header) {
-	for sub := range c.src.each(replaying) {
-		if sub.pos == h.Seq && sub.mark != 0 && sub.mark != markOf(h) {
-			c.src.noteLossLocked(foreignCursor)
+func (s *Source) checkMarksLocked(seq atp.Seq, mark Mark) {
+	for _, sub := range s.subs {
+		if sub != nil && sub.mode != adrift && sub.pos == seq && sub.mark != 0 && sub.mark != mark {
+			s.noteLossLocked(foreignCursor)
 			sub.restartLocked()
 		}
 	}

@@ -129,7 +129,7 @@ func (l *live) startOverLocked(reason string, move func(*Subscription)) {
 	s.noteLossLocked(reason)
 	s.ring.reset()
 	s.numbering++
-	s.drained, l.tracker, l.stuck = 0, tracker{}, 0
+	s.drained, s.highestCursor, l.tracker, l.stuck = 0, 0, tracker{}, 0
 	for _, sub := range s.subs {
 		if sub != nil {
 			move(sub)
@@ -188,6 +188,11 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 	case v.tooDeep:
 		l.skipAheadLocked("the relay's window is too long to replay")
 		return errAgain
+	}
+	if l.head > s.ring.head {
+		if *s.ring.slot(l.head) = (seqMark{l.head, l.mark}); l.head <= s.highestCursor {
+			s.checkMarksLocked(l.head, l.mark)
+		}
 	}
 	if s.ring.head, s.ring.mark = l.head, l.mark; s.status.Frames%16 == 0 {
 		l.watch.see(h)

@@ -69,6 +69,26 @@ func TestALongOutageHoldsNothingBack(t *testing.T) {
 	require.Eventually(t, func() bool { return !router.Status().Connected && !l.sub.Behind() }, patience, ms)
 }
 
+func TestARenumberingIsNoticedWhenTheLiveStreamPassesTheCursor(t *testing.T) {
+	for _, passed := range []bool{false, true} {
+		r := newRelay(t)
+		s := startSource(t, r, func(s *Source) { s.time.progress = never })
+		r.emit(10)
+		if passed {
+			r.emit(30)
+		}
+		awaitHead(t, s, r)
+		const ofAnotherFrame = Mark(1)
+		l := &leader{t: t, sub: s.Subscribe(0, 25, ofAnotherFrame), status: s.Status, through: 25}
+		r.emit(30)
+		for want := r.seqs(0, 0); len(l.seqs) == 0 || l.seqs[len(l.seqs)-1] != want[len(want)-1]; {
+			l.next()
+		}
+		require.Equal(t, r.seqs(0, 0), l.seqs)
+		require.Positive(t, l.losses)
+	}
+}
+
 func TestARenumberingPastTheCursorIsNoticedAfterARestart(t *testing.T) {
 	eachCursorRule(t, func(t *testing.T, r *relay) {
 		f := newFleet(t, never, r, r)

@@ -56,6 +56,21 @@ type ring struct {
 	// lostBelow is the position that a reader must have reached to be past the
 	// newest suspected loss.
 	lostBelow atp.Seq
+	// marks has those of the newest frames, each at its seq modulo the length.
+	marks [4096]seqMark
+}
+
+type seqMark struct {
+	seq  atp.Seq
+	mark Mark
+}
+
+func (r *ring) slot(seq atp.Seq) *seqMark { return &r.marks[int(seq)%len(r.marks)] }
+
+// refutes reports whether the ring has had another frame under a cursor's seq.
+func (r *ring) refutes(pos atp.Seq, mark Mark) bool {
+	had := r.slot(pos)
+	return pos != 0 && mark != 0 && had.seq == pos && had.mark != mark
 }
 
 // place starts an empty ring just after seq.
@@ -68,6 +83,7 @@ func (r *ring) place(seq atp.Seq) {
 
 // reset empties the ring and forgets its place.
 func (r *ring) reset() {
+	clear(r.marks[:])
 	for i := range r.sections {
 		l := &r.sections[i]
 		r.evict(l, r.head, l.end())

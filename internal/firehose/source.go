@@ -150,6 +150,8 @@ type Source struct {
 	// drained is where a catch-up connection ran out of frames. It places the
 	// ring on a stream too quiet to do so itself.
 	drained atp.Seq
+	// highestCursor is the highest that a subscription has come with.
+	highestCursor atp.Seq
 	// emptyAt is when a replay last found the relay's window empty.
 	emptyAt time.Time
 	status  Status

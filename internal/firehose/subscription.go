@@ -113,13 +113,16 @@ func (s *Source) Subscribe(shard int, after atp.Seq, mark Mark) *Subscription {
 	if old := s.subs[shard]; old != nil {
 		old.closeLocked()
 	}
-	s.subs[shard] = sub
+	s.subs[shard], s.highestCursor = sub, max(s.highestCursor, after)
 	s.keep[shard].Store(true)
 	l := &s.ring.sections[shard]
 	switch {
 	case after == 0 && s.status.Connected:
 		sub.joinAtFloorLocked()
 	case after > 0 && l.outdated:
+		sub.restartLocked()
+	case s.ring.refutes(sub.pos, sub.mark):
+		s.noteLossLocked(foreignCursor)
 		sub.restartLocked()
 	case s.ring.placed && sub.pos >= l.floor:
 		sub.joinLocked()
