@@ -99,6 +99,19 @@ func TestFutureCursorAtStart(t *testing.T) {
 	})
 }
 
+func TestAFutureCursorReleasesNoFrameOfTheNewNumbering(t *testing.T) {
+	r := newRelay(t)
+	r.noReplays = true
+	s := startSource(t, r, func(s *Source) { s.time.giveUp, s.time.quiet, s.time.maxQuiet = never, never, never })
+	lead(t, s, 0, 1e6)
+	r.emit(20)
+	awaitHead(t, s, r)
+	kept := s.Status().RingBytes
+	require.Positive(t, kept)
+	s.Release(0, 1e6)
+	require.Equal(t, kept, s.Status().RingBytes)
+}
+
 func TestRenumberedRelayThatStaysQuiet(t *testing.T) {
 	r := newRelay(t)
 	impatient := func(s *Source) { s.time.settle = soon }

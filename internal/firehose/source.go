@@ -250,9 +250,12 @@ func (s *Source) Release(shard int, seq atp.Seq) {
 		l.outdated = false // Some leader has moved the cursor to the new numbering.
 	}
 	l.released = seq
-	if sub := s.subs[shard]; sub != nil && sub.mode == onRing {
+	switch sub := s.subs[shard]; {
+	case sub != nil && sub.pos > s.ring.head:
+		// The cursor may be from another numbering, and then the shard has had none of these frames.
+	case sub != nil && sub.mode == onRing:
 		s.ring.evict(l, seq, sub.next)
-	} else {
+	default:
 		s.ring.evict(l, seq, l.end())
 	}
 }
