@@ -97,3 +97,16 @@ The bound on zeros is now tested in `query`, on a store that nothing merges.
 Those traces also explain why the engine's tests under the race detector used under two cores of five: the runtime prints a trace under one lock for the whole process.
 With sixteen tests at once, `TestAnActiveOnlyAppLosesHiddenAccountsAndGetsThemBack` did not see a withdrawal of 3,000 records end in two minutes, which we put down to that lock.
 CI now gives each of the engine's tests its own process in that step.
+
+## A second reading of three changes to tests
+
+By someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| 3eb51dc, the scene of `TestANodeThatWasDeadIsReadyOnlyWhenItsVotesAreBack` | As strict as before. The assertion is the same. The new way out of the wait is reached only where the old wait would never have ended, and such a run proves nothing. Three bugs were planted: a leftover dropped early, votes not checked, and no distrust after a lapse. Each failed 3 runs of 3. The real code passed 40 of 40 beside drills that kept the 8 cores busy, although `DeadAfter` is 1 s. |
+| dd3c6bf | It only adds tests. |
+| 1894527 | It adds tests, and one argument to two calls in `TestADrainedNodeDoesNotGiveUpItsDisk`. Its assertions are the same. It passed 40 of 40. |
+
+`TestDamageThatASnapshotMeetsIsHealed` passed without its fix, for two reasons. A lone node heals by the data store's own report. A node with a peer heals too, after 30 s,
+when it gives up on cutting the damage out. The test now has that second scene, and forbids the giving up. Without the fix it failed 3 runs of 3.

@@ -10,6 +10,9 @@ So 39 replicas made 10,000 tables in the store's only flusher, which every snaps
 
 **Fix.** A table that starts outside any layer runs to the end of the shard's span. A single layer's deletion now starts inside that layer, so it still gets a table of its own.
 
+On the same seed the node then caught up in 15 s, where it had taken 28. That was not run at the full load.
+A stop waits for the same flush, so this may also be why some took 12 to 20 s (K24). In two stops of all five nodes since, the last took 3.2 and 6.6 s.
+
 **Cost.** Layers that are flushed with such a deletion share a table, as a snapshot's do.
 
 **Tests.** `store.TestDeletingAShardFlushesFewTables` got 255 tables. `TestDeletedLayersTakeNoOtherAlong` guards the old behaviour.

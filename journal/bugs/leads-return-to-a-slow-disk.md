@@ -8,6 +8,8 @@
 
 **Fix.** The controller gives a node no leads for balance or relief until four times as long as its log was stalled has passed, or 30 s. It still gets those that have to move.
 
+On the same seed the node then got no lead until its disk was fast again, and the longest lag was 2.0 s.
+
 **Cost.** Leads stay uneven for that long after a disk has recovered.
 
 **Test.** `cluster.TestLeadsStayAwayFromALogThatHasBeenStalled`.

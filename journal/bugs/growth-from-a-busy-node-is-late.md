@@ -1,0 +1,15 @@
+# Commits are late while a cluster grows from a busy node (open)
+
+**Found by** the audit (K8).
+
+**How it showed.** `drill --seed 52603 --steps old,wipe --cores 2 --record=--rate=3750 --record=--repos=15000`, with the step `old` cut to 6 s: during the growth 2,449 commits took up to 10.6 s,
+consumers were up to 21 s behind, and four accounts were shown again after 7 to 10 s. No answer was wrong. With `--cores 4` and 3,000 commits a second, the longest lag there was 2.5 and 3.0 s.
+
+**What is known.** The first node used 1.9 of its 2 cores before the others joined. It then also sent about 160 snapshots and every shard's log, and had 36 of the 64 leads after 25 s.
+Its oldest event was never over 3 s old in the samples, and the alert `Unavailable` stood for much of that time. So a commit may wait mostly in a change of lead. That was not proved, and no fix was tried.
+
+**Test.** None but the drill, since it takes a node that is short of CPU.
+
+**Related, and open.** Twice an account whose takedown was lifted near the loss of a node was shown after 5.1 and 5.9 s (K11). In the first, the return came 0.7 s before the loss. The return needs a request to its host,
+and most hosts there allow 1.3 a second. A [budget's new owner](../../docs/hosts.md) waits longer for such a host, which would explain it. That was not traced.
+Consumers after a restore or a cut (K9, K10) were at most 3.6 s behind at this load, so those were not reproduced.
