@@ -83,6 +83,15 @@ func TestEachWriteHasReachedTheAppWhenItReturns(t *testing.T) {
 	saw("snapshot alice.example.com create:>new create:>c create:>d", 3)
 }
 
+func TestADeletionAfterSeveralHandlesIsNotHeldBack(t *testing.T) {
+	alice := apptest.Start(t, atmirror.Config{}).Account("alice")
+	for _, handle := range []string{"one.example.com", "two.example.com", "two.example.com"} {
+		alice.Create(notes, `{"text":"hello"}`)
+		alice.SetHandle(handle)
+	}
+	alice.SetStatus("deleted") // It fails the test unless the account is purged.
+}
+
 func TestARestartBuildsANewVersion(t *testing.T) {
 	t.Parallel()
 	m := apptest.Start(t, config(1, false))

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/gorilla/websocket"
 
@@ -42,6 +43,7 @@ func startServer(network machine.Network) (*server, error) {
 	mux.HandleFunc(xrpc+"getRepo", s.withAccount(func(w http.ResponseWriter, a *Account) { _, _ = w.Write(a.repo.Export()) }))
 	mux.HandleFunc(xrpc+"getRepoStatus", s.withAccount(writeStatus))
 	mux.HandleFunc("GET /{did}", s.withAccount(writeDocument))
+	mux.HandleFunc("GET /{did}/log/audit", s.withAccount(writeLog))
 	s.http.Handler = mux
 	for _, url := range []string{relayURL, directoryURL, hostURL} {
 		listener, err := network.Listen(url[len("http://"):])
@@ -138,4 +140,13 @@ func writeDocument(w http.ResponseWriter, a *Account) {
 	fmt.Fprintf(w, `{"id":%q,"alsoKnownAs":[%q],
 		"verificationMethod":[{"id":"#atproto","type":"Multikey","controller":%[1]q,"publicKeyMultibase":%[3]q}],
 		"service":[{"id":"#atproto_pds","type":"AtprotoPersonalDataServer","serviceEndpoint":%q}]}`, a.DID, "at://"+a.handle, a.repo.Key().String(), hostURL)
+}
+
+// writeLog gives the account's present identity as its only operation, with the date that its events bear.
+// That accounts for every #identity event, so none holds a purge back for fear of a move.
+func writeLog(w http.ResponseWriter, a *Account) {
+	fmt.Fprintf(w, `[{"did":%q,"createdAt":%q,"operation":{"type":"plc_operation","alsoKnownAs":[%q],
+		"verificationMethods":{"atproto":"did:key:%s"},
+		"services":{"atproto_pds":{"type":"AtprotoPersonalDataServer","endpoint":%q}}}}]`,
+		a.DID, a.repo.Head().Rev.Time().UTC().Format(time.RFC3339Nano), "at://"+a.handle, a.repo.Key().String(), hostURL)
 }

@@ -10,3 +10,5 @@ With no date at all, only a change of host releases the purge.
 **Cost.** A read of the log for each announced handle. A deletion just after two changes is purged up to five minutes later, and hidden meanwhile.
 
 **Test.** `actor.TestAnEarlierChangeDoesNotLetAFormerHostPurge`, and as a control `actor.TestAChangeThatHasShownHoldsNoPurge`.
+
+**A side effect.** `apptest`'s directory served no logs, so a deletion after `SetHandle` then hung an app's test. It serves one now: `apptest.TestADeletionAfterSeveralHandlesIsNotHeldBack`.
