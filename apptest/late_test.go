@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -23,12 +25,50 @@ func TestJetstreamSendsABackdatedCommitThatItsFirstLoadOvertook(t *testing.T) {
 	m.server.send(commit.Frame)
 	a.Create("app.test.note", `{"text": "next"}`)
 
+	require.Contains(t, subscribe(t, m)(), "backdated")
+}
+
+// subscribe returns a function that reads Jetstream's next message, from the start.
+func subscribe(t *testing.T, m *Mirror) (next func() string) {
 	dialer := websocket.Dialer{NetDialContext: m.Client.Transport.(*http.Transport).DialContext}
 	conn, resp, err := dialer.Dial("ws"+strings.TrimPrefix(m.URL, "http")+"/subscribe?cursor=1", nil)
 	require.NoError(t, err)
-	defer resp.Body.Close()
-	defer conn.Close()
-	_, first, err := conn.ReadMessage()
-	require.NoError(t, err)
-	require.Contains(t, string(first), "backdated")
+	resp.Body.Close()
+	t.Cleanup(func() { conn.Close() })
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	return func() string {
+		_, message, err := conn.ReadMessage()
+		require.NoError(t, err)
+		return string(message)
+	}
+}
+
+func TestJetstreamTellsOfAnAccountThatWasNeverLoaded(t *testing.T) {
+	m := Start(t, atmirror.Config{Shards: 1})
+	a := &Account{DID: DID("away"), m: m, repo: verifytest.NewRepo(DID("away")), handle: "handle.invalid", status: "deactivated"}
+	a.sign(nil)
+	m.server.update(func() { m.server.accounts[a.DID] = a })
+	require.NoError(t, m.Track(t.Context(), []string{a.DID}))
+	a.awaitMirror()
+	next := subscribe(t, m)
+	await := func(word string) {
+		for !strings.Contains(next(), word) {
+		}
+	}
+	await(`"status":"deactivated"`)
+	a.SetHandle("away.example.com")
+	await(`"handle":"away.example.com"`)
+	a.SetStatus("takendown")
+	await(`"status":"takendown"`)
+}
+
+func TestJetstreamHasAClientForgetAnUntrackedAccount(t *testing.T) {
+	m := Start(t, atmirror.Config{Shards: 1})
+	require.NoError(t, m.Untrack(t.Context(), []string{m.Load("gone").DID}))
+	next := subscribe(t, m)
+	message := next()
+	for !strings.Contains(message, `"active":false`) {
+		message = next()
+	}
+	require.Contains(t, message, `"status":"deleted"`)
 }

@@ -19,6 +19,7 @@ const (
 	formErased               // a purge, after the repo's entries were removed
 	formNotice               // word for one consumer: a grant, or that its row has changed
 	formUnsure               // a change from a damaged copy, whose ops may be too few or wrong
+	formUnloaded             // a status or identity of a repo without a copy
 )
 
 // These bits are stored with the form.

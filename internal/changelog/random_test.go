@@ -110,6 +110,10 @@ func (m *mirror) act() {
 		m.truth[did][m.State(did).Rev] = next
 	case s.Damaged && m.chance(2):
 		m.Repair(did)
+	case !s.Loaded() && m.chance(6):
+		m.Update(func(u changelog.Update, _ *changelog.Consumers) {
+			changelog.NoteUnloaded(u, did, &actor.State{Status: actor.Deactivated}, &actor.State{})
+		})
 	case s.Loaded() && s.InLog.Ahead && m.chance(4):
 		m.Retell(did, 1)
 	case s.Rev != 0 && (!s.Active() && m.chance(2) || m.chance(8)):

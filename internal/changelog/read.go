@@ -201,13 +201,15 @@ func (r *reader) begin() (err error) {
 
 // take deals with the entry after Next, and moves past it unless the page fills first.
 func (r *reader) take(e *Entry) (err error) {
-	wanted := e.form != formNotice && r.Filter.wantsRepo(e.part.DID)
+	wanted := e.form != formNotice && r.Filter.wantsRepo(e.part.DID) && (e.form != formUnloaded || r.Consumer.ID == 0)
 	switch {
 	case r.inGap(e):
 		return ErrRewound
 	case e.form == formNotice && e.consumer == r.Consumer.ID:
 		return r.takeGrant(e)
 	case !wanted:
+	case e.form == formUnloaded:
+		err = r.takeUnloaded(e)
 	case r.Consumer.ID == 0:
 		err = r.takeNews(e)
 	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):

@@ -80,7 +80,11 @@ func appendAccount(dst []byte, p *changelog.Part, at uint64) []byte {
 	dst = appendStreamFields(append(dst, `,"kind":"account","account":{`...), p, at)
 	dst = strconv.AppendBool(append(dst, `,"active":`...), p.Active)
 	if !p.Active {
-		dst = feed.AppendString(append(dst, `,"status":`...), actor.PublicStatus(p.StatusName()))
+		status := actor.PublicStatus(p.StatusName())
+		if status == actor.Untracked { // No deletes will ever follow, and no other word has a client forget an account.
+			status = actor.Deleted
+		}
+		dst = feed.AppendString(append(dst, `,"status":`...), status)
 	}
 	return append(dst, "}}"...)
 }

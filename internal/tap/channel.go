@@ -142,6 +142,8 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 func (c *connection) sendBatch(ctx context.Context, events *attachment, batch []byte) (err error) {
 	for len(batch) > 0 && err == nil {
 		err = feed.Send(c.conn, c.claim, func() (err error) {
+			// What waits for a client that has stopped reading goes to the others. It attaches again once it reads on.
+			defer time.AfterFunc(c.cfg.AckTimeout, func() { events.Close() }).Stop()
 			if err = c.pacer.awaitRoom(ctx); err != nil || !events.held() {
 				batch = nil
 				events.Close()

@@ -59,18 +59,22 @@ func roomy(t *testing.T, conn net.Conn) net.Conn {
 
 // backfill returns a client that is being sent so many events.
 func backfill(t *testing.T, events int) *websocket.Conn {
+	return backfillFrom(t, &attachment{ReadCloser: http.NoBody}, time.Hour, events)
+}
+
+func backfillFrom(t *testing.T, a *attachment, ackTimeout time.Duration, events int) *websocket.Conn {
 	near, far := net.Pipe()
 	go func() {
 		r := bufio.NewReader(far)
 		req, _ := http.ReadRequest(r)
 		conn, _ := upgrader.Upgrade(hijacked{httptest.NewRecorder(), roomy(t, far), r}, req, nil)
-		c := &connection{conn: conn, acks: make(chan uint64, events), pacer: newPacer(conn)}
+		c := &connection{Service: &Service{cfg: Config{AckTimeout: ackTimeout}}, conn: conn, acks: make(chan uint64, events), pacer: newPacer(conn)}
 		go c.readAcks() //nolint:errcheck // It ends with the test.
 		var batch []byte
 		for id := range events {
 			batch = appendFrame(batch, fmt.Appendf(nil, `{"id":%d,"x":"%s"}`, id, strings.Repeat("x", 280)))
 		}
-		lasting, a := time.Now().Add(1000*time.Hour), &attachment{ReadCloser: http.NoBody}
+		lasting := time.Now().Add(1000 * time.Hour)
 		a.renewed.Store(&lasting)
 		_ = c.sendBatch(t.Context(), a, batch)
 	}()
@@ -130,4 +134,20 @@ func TestPacingNeedsNeitherAcksNorPongs(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientThatStopsReadingGivesItsEventsUpAfterTheAckTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 5 * time.Second
+		a := &attachment{ReadCloser: http.NoBody}
+		conn := backfillFrom(t, a, timeout, 100)
+		for range 20 {
+			_, _, err := conn.ReadMessage()
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		require.True(t, a.held(), "it is only slow")
+		time.Sleep(timeout)
+		require.False(t, a.held())
+	})
 }
