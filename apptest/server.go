@@ -40,7 +40,7 @@ func startServer(network machine.Network) (*server, error) {
 	const xrpc = "GET /xrpc/com.atproto.sync."
 	mux := http.NewServeMux()
 	mux.HandleFunc(xrpc+"subscribeRepos", s.subscribe)
-	mux.HandleFunc(xrpc+"getRepo", s.withAccount(func(w http.ResponseWriter, a *Account) { _, _ = w.Write(a.repo.Export()) }))
+	mux.HandleFunc(xrpc+"getRepo", s.withAccount(writeExport))
 	mux.HandleFunc(xrpc+"getRepoStatus", s.withAccount(writeStatus))
 	mux.HandleFunc("GET /{did}", s.withAccount(writeDocument))
 	mux.HandleFunc("GET /{did}/log/audit", s.withAccount(writeLog))
@@ -130,6 +130,14 @@ func (s *server) withAccount(serve func(http.ResponseWriter, *Account)) http.Han
 		}
 		serve(w, found)
 	}
+}
+
+func writeExport(w http.ResponseWriter, a *Account) {
+	if a.status == "deactivated" {
+		httpjson.WriteError(w, httpjson.Errorf(http.StatusBadRequest, "RepoDeactivated", "the account is deactivated"))
+		return
+	}
+	_, _ = w.Write(a.repo.Export())
 }
 
 func writeStatus(w http.ResponseWriter, a *Account) {

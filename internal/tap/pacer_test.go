@@ -141,10 +141,12 @@ func TestAClientThatStopsReadingGivesItsEventsUpAfterTheAckTimeout(t *testing.T)
 		const timeout = 5 * time.Second
 		a := &attachment{ReadCloser: http.NoBody}
 		conn := backfillFrom(t, a, timeout, 100)
-		for range 20 {
+		for read := range 20 {
 			_, _, err := conn.ReadMessage()
 			require.NoError(t, err)
-			time.Sleep(time.Second)
+			if read > leastRound {
+				time.Sleep(time.Second)
+			}
 		}
 		require.True(t, a.held(), "it is only slow")
 		time.Sleep(timeout)
