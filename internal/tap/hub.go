@@ -148,7 +148,9 @@ func (s *Service) tend(h *hub, sub *feed.Subscription) {
 				h.shards[shard].acked.Store(cursor[shard].Log)
 			}
 		}
-		sub.Ack(cursor)
+		if sub.Ack(cursor); h.queue.owes() {
+			h.stop(errShedEventsDue)
+		}
 		if late != "" && time.Since(warned) > time.Minute {
 			s.cfg.Logger.Warn("an event on /channel got no ack, so it is sent again and its repo waits", "did", late, "timeout", s.cfg.AckTimeout)
 			warned = time.Now()

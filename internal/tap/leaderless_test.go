@@ -16,6 +16,16 @@ import (
 
 func TestAHubStartsWhileAnotherShardHasNoLeader(t *testing.T) {
 	t.Parallel()
+	sendsWithout(t, hubShard+1, testenv.Patience)
+}
+
+// Only that shard's leader runs the hub. See journal/bugs/tap-needs-shard-0.md.
+func TestTapSendsTheOtherShardsWhileShardZeroHasNoLeader(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) { sendsWithout(t, hubShard, 5*time.Second) })
+}
+
+// sendsWithout requires an event while one of two shards has no leader.
+func sendsWithout(t *testing.T, shard uint16, patience time.Duration) {
 	network, err := sim.Start(t.Context(), sim.Config{Seed: 8, Repos: sim.ReposConfig{Count: 20, MaxRecords: 5}})
 	require.NoError(t, err)
 	defer network.Close()
@@ -37,10 +47,10 @@ func TestAHubStartsWhileAnotherShardHasNoLeader(t *testing.T) {
 	}
 	replicas := node.Cluster().Replicas()
 	replicas.SetCanLead(false)
-	replicas.Lead(hubShard + 1).Resign()
-	require.Eventually(t, func() bool { return replicas.Leader(hubShard+1) == 0 }, testenv.Patience, 10*time.Millisecond)
+	replicas.Lead(shard).Resign()
+	require.Eventually(t, func() bool { return replicas.Leader(shard) == 0 }, testenv.Patience, 10*time.Millisecond)
 
-	ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for batch := []byte(nil); len(batch) == 0; {
 		events, err := s.attach(ctx)

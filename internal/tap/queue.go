@@ -37,6 +37,7 @@ type run struct {
 	did      string
 	shard    int
 	resume   uint64 // the slot of the item that it comes from
+	change   uint64 // where its change began
 	first    uint64 // the slot of events[0]
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
@@ -49,6 +50,7 @@ type run struct {
 	state  state
 	client *client // that it was last sent to; nil if it never was
 	sentAt time.Time
+	late   bool   // it has timed out
 	end    uint64 // among the bytes that the client has taken
 }
 
@@ -66,12 +68,14 @@ type repoQueue struct {
 	group   uint64
 	open    int // runs of group that are ready or sent
 	waiting []*run
+	shed    bool // its later runs are dropped, for as long as the queue lasts
 }
 
 // window is the part of one shard's log that is in memory.
 type window struct {
 	runs        []*run // by slot; those that are done stay until the next sweep
 	end         uint64 // the slot after them
+	shedFrom    uint64 // the slot of the first item with a run that was shed, or 0
 	ready, held int    // bytes
 	room        sync.Cond
 }
@@ -80,15 +84,17 @@ type window struct {
 type queue struct {
 	mu           sync.Mutex
 	windows      []window
+	windowBytes  int
 	repoQueues   map[string]*repoQueue
 	checking     map[string]uncheckedHandle // by DID
 	urgent, bulk []*run                     // ready ones, and some that were acked meanwhile
 	unacked      int
+	due          bool // a repo that was shed has nothing in flight
 	work         sync.Cond
 }
 
 func newQueue(shards int) *queue {
-	q := &queue{windows: make([]window, shards), repoQueues: map[string]*repoQueue{}, checking: map[string]uncheckedHandle{}}
+	q := &queue{windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]uncheckedHandle{}}
 	q.work.L = &q.mu
 	for shard := range shards {
 		q.windows[shard].room.L = &q.mu
@@ -111,8 +117,10 @@ func (q *queue) awaitRoom(ctx context.Context, shard int) {
 }
 
 func (q *queue) hasRoomLocked(w *window) bool {
-	return w.ready < readyBytes && w.held < heldBytes/len(q.windows)
+	return w.ready < readyBytes && !q.fullLocked(w)
 }
+
+func (q *queue) fullLocked(w *window) bool { return w.held >= q.windowBytes }
 
 func (q *queue) locked(fn func()) {
 	q.mu.Lock()
@@ -177,7 +185,9 @@ func (q *queue) enterLocked(r *run) {
 		l = &repoQueue{group: r.group}
 		q.repoQueues[r.did] = l
 	}
-	if l.group == r.group && len(l.waiting) == 0 {
+	if l.shed {
+		q.dropLocked(r)
+	} else if l.group == r.group && len(l.waiting) == 0 {
 		l.open++
 		q.setLocked(r, ready)
 	} else {
@@ -190,6 +200,9 @@ func (q *queue) leaveLocked(r *run) {
 	q.setLocked(r, done)
 	l := q.repoQueues[r.did]
 	if l.open--; l.open > 0 {
+		return
+	} else if l.shed && len(l.waiting) == 0 {
+		q.due = true
 		return
 	}
 	if len(l.waiting) == 0 {
@@ -304,14 +317,18 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			}
 			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
 				if !r.client.gone {
-					late = r.did
+					late, r.late = r.did, true
 				}
 				q.setLocked(r, ready)
+			}
+			if r.late && q.fullLocked(w) {
+				q.shedLocked(r)
 			}
 		}
 		if acked = append(acked, w.end); len(w.runs) > 0 {
 			acked[shard] = w.runs[0].resume
 		}
+		acked[shard] = min(acked[shard], cmp.Or(w.shedFrom, w.end))
 	}
 	return acked, late
 }

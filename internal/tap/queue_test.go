@@ -20,7 +20,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
@@ -204,15 +203,32 @@ func TestAnEventWithoutAnAckCostsNoMoreMemoryAsItsShardGoesOn(t *testing.T) {
 
 // A shard's events wait in one bounded window, which a repo can fill behind an event that the app never acks.
 func TestARepoThatIsNeverAckedLeavesRoomForTheOthers(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		r := newRig(t, 64)
-		for rev := range atp.Rev(10) {
-			r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: rev + 1, Rev: rev + 2}, put(t, atp.Update, "a.b.c/d", map[string]any{"text": strings.Repeat("x", 500_000)}))
+	r := newRig(t, 64)
+	rev := atp.Rev(1)
+	fill := func() {
+		for range 10 {
+			r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: rev, Rev: rev + 1}, put(t, atp.Update, "a.b.c/d", map[string]any{"text": strings.Repeat("x", 500_000)}))
+			rev++
 		}
 		r.read(0, 1<<30)
-		require.Len(t, r.take(r.client), 1)
-		require.True(t, r.queue.hasRoomLocked(&r.queue.windows[0]), "the shard is read no further")
-	})
+	}
+	fill()
+	first := r.take(r.client)
+	require.Len(t, first, 1)
+	r.queue.sweep(r.now.Add(time.Second))
+	require.Equal(t, first, r.take(r.client))
+	fill()
+	require.True(t, r.queue.hasRoomLocked(&r.queue.windows[0]), "the shard is read no further")
+	r.append(0, app.Change{Kind: app.Commit, DID: "did:web:bob.test", Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{}))
+	require.Len(t, r.drain(), 1)
+	require.False(t, r.queue.owes())
+
+	r.queue.ack([]uint64{first[0].ID})
+	require.Empty(t, r.take(r.client))
+	require.True(t, r.queue.owes())
+	saved, _ := r.queue.sweep(r.now)
+	r.restart(saved)
+	require.Len(t, r.drain(), 19+1)
 }
 
 func TestReadingStopsAheadOfTheClients(t *testing.T) {
@@ -252,7 +268,7 @@ func (r *rig) history(rng *rand.Rand) map[string]string {
 
 // Three clients handle events in any order, and fail, leave and lose the hub.
 func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, 3)
 		truth := r.history(rng)
 		var (
@@ -265,6 +281,14 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 		finished := func(shard int) bool { return saved[shard] == r.ends[shard] }
 		for step := 0; !finished(0) || !finished(1) || !finished(2); step++ {
 			require.Less(t, step, 100_000, "seed %d is stuck", seed)
+			if seed >= 30 {
+				r.queue.windowBytes = 1000
+			}
+			if r.queue.owes() {
+				saved, _ = r.queue.sweep(time.Time{})
+				r.restart(saved)
+				clear(inFlight)
+			}
 			switch n, i := rng.IntN(200), rng.IntN(3); {
 			case n < 30:
 				r.read(i, rng.IntN(4))
@@ -291,6 +315,9 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 				r.queue.ack([]uint64{id})
 			case n < 195:
 				r.now = r.now.Add(time.Second)
+				if seed >= 30 && rng.IntN(4) == 0 { // Events time out, and others are shed.
+					r.now = r.now.Add(5 * time.Second)
+				}
 				saved, _ = r.queue.sweep(r.now.Add(-5 * time.Second))
 			case n < 199:
 				r.queue.leave(clients[i])

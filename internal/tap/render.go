@@ -175,7 +175,7 @@ func (r *renderer) close(event []byte) {
 
 // take makes a run of the events written since the last.
 func (r *renderer) take(part *changelog.Part, first, group uint64, urgent bool) *run {
-	out := &run{did: part.DID, shard: r.shard, resume: r.item, first: first, group: group, urgent: urgent, size: len(r.frames)}
+	out := &run{did: part.DID, shard: r.shard, resume: r.item, change: r.change, first: first, group: group, urgent: urgent, size: len(r.frames)}
 	frames, start := append([]byte(nil), r.frames...), 0
 	out.events = make([][]byte, len(r.ends))
 	for i, end := range r.ends {
