@@ -129,6 +129,9 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		from = afterRestore(log) // Another shard may yet refuse it, so it counts as restored until it acks.
 	case from.recovers() && o.Replace:
 	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0:
+		if !o.FromNow { // It may have begun past the repos that were held.
+			c.ack.Position.Loads = 0
+		}
 		restart(c.ack.Position)
 	case from.isEmpty() && o.Replace:
 		restart(Empty.recovering(log))

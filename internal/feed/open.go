@@ -112,7 +112,8 @@ func (op *opener) take(a answer) {
 		op.missing = append(op.missing, a)
 		return
 	}
-	if !op.found && !op.created {
+	// With an empty cursor the connection itself says whether it does without the repos.
+	if !op.found && !op.created && a.feed.from != changelog.Empty {
 		op.opening.FromNow, op.opening.Began = a.opened.FromNow(), a.opened.Consumer.Began
 	}
 	op.found, op.placed = true, op.placed && a.feed.from.IsZero()

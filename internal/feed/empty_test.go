@@ -1,0 +1,35 @@
+package feed
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+)
+
+func TestAnEmptyCursorBringsEveryRepoToAConsumerThatBeganNow(t *testing.T) {
+	t.Parallel()
+	for _, query := range []string{"cursor=empty", "cursor=empty&replace=true"} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			node := newMemNode(t, 3)
+			dids := node.load(12, 1)
+			for _, shard := range node.shards[:2] { // The last one has missed its creation.
+				_, err := shard.Open(changelog.Opening{Name: "c", Spec: encodeSpec(Spec{Detail: changelog.Full}), FromNow: true})
+				require.NoError(t, err)
+			}
+			heard, _ := hear(t, serve(t, node)("c?"+query), len(dids))
+			require.Equal(t, dids, heard)
+		})
+	}
+}
+
+func TestAnEmptyCursorWithFromNowStillBeginsNow(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 3)
+	dids := node.load(12, 1)
+	conn := serve(t, node)("c?from=now&cursor=empty&replace=true")
+	require.Empty(t, until(t, conn, hasCursor).Changes)
+	node.requireCommits(t, conn, dids, map[string]int{})
+}
