@@ -122,6 +122,9 @@ func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 // DID returns the entry's repo, or "" if it has none.
 func (e *Entry) DID() string { return e.part.DID }
 
+// Hides reports whether the entry leaves its repo hidden or purged.
+func (e *Entry) Hides() bool { return e.form != formNotice && !e.part.Active }
+
 // Size is about how much of its row the entry holds on to.
 func (e *Entry) Size() int { return len(e.part.ops) }
 

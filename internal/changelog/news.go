@@ -122,7 +122,7 @@ func (r *reader) sendRecords(e *Entry, head Part, since uint64) error {
 func (r *reader) outOfReach(entries []Entry) (until map[string]uint64) {
 	for i := range entries {
 		e := &entries[i]
-		if e.form != formNotice && !e.part.Active && (r.Consumer.ID == 0 || e.part.Status == actor.Erased) {
+		if e.Hides() && (r.Consumer.ID == 0 || e.part.Status == actor.Erased) {
 			if until == nil {
 				until = map[string]uint64{}
 			}

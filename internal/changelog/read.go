@@ -56,6 +56,8 @@ type Page struct {
 	// AtEnd is set if nothing follows yet, and Loads is then the shard's last load number.
 	AtEnd bool
 	Loads uint32
+	// Erasures is the shard's count when [Read] made the page. The items may hold something of any later one.
+	Erasures uint32
 
 	buffers []*buffer
 }
@@ -114,7 +116,11 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 	if err := r.begin(); err != nil {
 		return Page{}, err
 	}
-	if r.Next.Own != 0 {
+	header, err := v.Header()
+	if err != nil {
+		return Page{}, err
+	}
+	if r.Erasures = header.Erasures; r.Next.Own != 0 {
 		err = r.readOwnLog()
 	} else if r.Next.Log < r.log.Head {
 		err = v.Changes(r.Next.Log, func(position uint64, row []byte) (bool, error) {

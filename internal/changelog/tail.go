@@ -14,6 +14,8 @@ type Tail struct {
 	After uint64
 	Rows  []Row
 	Log   store.ChangeLog
+	// Erasures is the shard's count.
+	Erasures uint32
 }
 
 // Row is an encoded [Entry].
@@ -26,7 +28,7 @@ type Row struct {
 // ReadTail returns the next rows after a position. It starts at the end if the log does not reach back that far.
 func ReadTail(v store.View, after uint64) (Tail, error) {
 	h, err := v.Header()
-	t := Tail{After: after, Log: h.Changes}
+	t := Tail{After: after, Log: h.Changes, Erasures: h.Erasures}
 	if after == 0 || after < t.Log.Start {
 		t.After = t.Log.Head
 	}

@@ -62,6 +62,8 @@ func readAccount(v store.View, did string) (account, error) {
 // describeNode says what keeps an erasure on this node's disk, or "" if nothing is left.
 func (s *Service) describeNode(_ context.Context, e erasure) (waitingFor string, _ error) {
 	if !s.holdsRows(e) && store.ReadWipes(s.cfg.DB).Done[e.Shard] >= e.Count {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		for _, cache := range s.caches {
 			waitingFor = cmp.Or(waitingFor, cache(e.Shard, e.Count))
 		}

@@ -57,7 +57,9 @@ type Service struct {
 
 	passDue, asked syncx.Signal
 	waitingFor     atomic.Value // string
-	caches         []Cache
+
+	mu     sync.Mutex
+	caches []Cache
 }
 
 // New registers the service's calls, so the cluster must not have started.
@@ -77,8 +79,12 @@ func New(cfg Config) *Service {
 // Cache names what may still hand out something of a shard's erasures up to a number, or returns "".
 type Cache func(shard int, count uint32) (waitingFor string)
 
-// Await keeps erasures from being called done while a cache has them. Call it before the cluster starts.
-func (s *Service) Await(c Cache) { s.caches = append(s.caches, c) }
+// Await keeps erasures from being called done while a cache has them. Call it before the cache takes anything.
+func (s *Service) Await(c Cache) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.caches = append(s.caches, c)
+}
 
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {

@@ -9,6 +9,7 @@
 // and only if some concern it. A shard that is behind, or has repos to send, gets a
 // goroutine that reads pages from a replica and renders them (shardfeed.go); a few such pages
 // are in hand at a time, and nothing else is held for a consumer that has stopped reading.
+// Such a page is read again if one of its accounts is hidden or erased meanwhile (recall.go).
 //
 // A [Cursor] is one position for each shard. Positions are the same on every
 // replica, so a cursor works on any node and across failover. There is no cursor

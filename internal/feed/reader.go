@@ -45,6 +45,7 @@ type Reader[T any] struct {
 	// starts takes the chunks that begin at a change's start. Blocked senders
 	// queue in arrival order, so shards take turns. rest takes the chunks that
 	// carry a change on, and is all that is read until that change ends.
+	// Neither has a buffer, from which a chunk could not be recalled.
 	starts, rest chan Chunk[T]
 	inside       bool
 	turns        *semaphore.Weighted
@@ -58,11 +59,11 @@ type Reader[T any] struct {
 }
 
 // Read starts reading a subscription's shards, or only those given. No shard may have two readers.
-// It calls render concurrently, even for one shard, and ahead of Next; render may keep the items.
+// It calls render concurrently, even for one shard, ahead of Next, and for items that Next never returns; render may keep them.
 func Read[T any](sub *Subscription, render func(shard int, items []changelog.Item) (T, error), shards ...int) *Reader[T] {
 	r := &Reader[T]{
 		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.shards)),
-		starts: make(chan Chunk[T]), rest: make(chan Chunk[T], partsAhead-1), turns: semaphore.NewWeighted(turns * pageBytes),
+		starts: make(chan Chunk[T]), rest: make(chan Chunk[T]), turns: semaphore.NewWeighted(turns * pageBytes),
 		due: make([]atomic.Bool, len(sub.feeds)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
 	}
 	for _, l := range sub.feeds {

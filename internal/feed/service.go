@@ -122,6 +122,7 @@ func (sh *shared) followPart(part Part) {
 	for shard := range sh.tails {
 		if part.Has(shard) {
 			sh.tails[shard].started.Do(func() {
+				sh.tails[shard].followed.Store(true)
 				sh.done.Go(func() { sh.stop(fmt.Errorf("shard %d: %w", shard, sh.follow(shard))) })
 			})
 		}

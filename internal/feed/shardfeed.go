@@ -22,8 +22,8 @@ const (
 	// turns is how many full pages the shards may have in hand, or so many more small ones. A shard whose replica takes longer than turnPatience makes way.
 	turns        = 4
 	turnPatience = 250 * time.Millisecond
-	// partsAhead is how many pages of a large change are rendered side by side, since all shards wait for it.
-	partsAhead = 3
+	// rereadAfter spaces the readings of a page that is recalled, since its replica may be behind the tail.
+	rereadAfter = 10 * time.Millisecond
 
 	// A grant is sized to take about so long. Live changes in its shard wait for the repos that are
 	// held already. Those still to be loaded come singly, between the live changes.
@@ -89,29 +89,43 @@ func (r *Reader[T]) readPages(l *shardFeed) error {
 	}
 	for out := r.starts; ; {
 		l.req.MaxBytes = min(max(4*l.lastBytes, leastPageBytes), pageBytes)
-		turn := int64(l.req.MaxBytes)
-		c, err := r.readPage(l)
+		asked, watched := l.req, &r.sub.shared.tails[l.shard]
+		held := &heldPage{checked: watched.head(), recalled: make(chan struct{})}
+		c, err := r.readPage(l, held)
 		if err != nil {
 			return err
 		}
-		select {
-		case out <- c:
-		case <-r.sub.ctx.Done():
-			return nil
-		}
+		taken := watched.holding(held, func() bool {
+			select {
+			case out <- c:
+				return true
+			case <-held.recalled:
+			case <-r.sub.ctx.Done():
+			}
+			return false
+		})
 		if out == r.starts {
-			r.turns.Release(turn)
+			r.turns.Release(int64(asked.MaxBytes))
 		}
-		if out = r.starts; c.More {
+		switch {
+		case !taken:
+			r.sub.charge(-c.cost)
+			asked.Seen = max(l.req.Seen, watched.head())
+			if l.req = asked; !syncx.Sleep(r.sub.ctx, rereadAfter) {
+				return nil
+			}
+		case c.More:
 			out = r.rest
-		} else if c.last {
+		case c.last:
 			return nil
+		default:
+			out = r.starts
 		}
 	}
 }
 
-// readPage returns with a turn held, unless it carries a change on.
-func (r *Reader[T]) readPage(l *shardFeed) (c Chunk[T], err error) {
+// readPage returns with a turn held, unless it carries a change on. It notes in held what the page has.
+func (r *Reader[T]) readPage(l *shardFeed, held *heldPage) (c Chunk[T], err error) {
 	ctx, turn := r.sub.ctx, int64(l.req.MaxBytes)
 	keptTurn := func() bool { return true }
 	if l.req.Path == "" {
@@ -123,6 +137,9 @@ func (r *Reader[T]) readPage(l *shardFeed) (c Chunk[T], err error) {
 	page, err := r.readChanges(l)
 	if !keptTurn() && err == nil {
 		err = r.turns.Acquire(ctx, turn)
+	}
+	if err == nil {
+		err = held.note(page)
 	}
 	if err != nil {
 		return c, err

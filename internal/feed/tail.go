@@ -45,6 +45,11 @@ type watchedTail struct {
 	// search. All readers of the shard wait for mu, and anyone may bring thousands of DIDs.
 	places map[*shardFeed][]int
 	woken  []*shardFeed // only to save allocations
+
+	// held is the pages that wait for their readers, and erasures the shard's count. followed is set once that is kept up.
+	held     map[*heldPage]struct{}
+	erasures uint32
+	followed atomic.Bool
 }
 
 const (
@@ -127,6 +132,7 @@ func (w *watchedTail) publish(t tail, added int, gap bool) {
 		ask(entries[i].DID(), entries[i:i+1])
 	}
 	w.now.Store(&t)
+	w.recall()
 	for _, l := range w.woken {
 		l.makeDue()
 	}
@@ -144,6 +150,7 @@ func (sh *shared) follow(shard int) error {
 			return err
 		}
 		sh.answers.Add(1)
+		sh.tails[shard].noteErasures(more.Erasures)
 		if more.Log.Head == t.log.Head {
 			continue
 		}

@@ -46,6 +46,7 @@ type Server struct {
 // New returns a node's routes. Close it before the node.
 func New(node *engine.Node, logger *slog.Logger) *Server {
 	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, log: logger}
+	node.Erasures().Await(s.Feed.HoldsErased)
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
 	s.Mux.HandleFunc("GET /v1/feed/{name}", func(w http.ResponseWriter, r *http.Request) {
 		feed.Handler{Service: s.Feed, Kept: node.Collections(r.Context()), Logger: logger}.ServeHTTP(w, r)
