@@ -46,7 +46,7 @@ func (c *Cluster) Ready() error {
 	}
 	missing := 0
 	for shard := range l.Shards {
-		if c.host.Leader(uint16(shard)) == 0 && !within(&c.leaders[shard].seen, hintLife) {
+		if !c.Led(shard) {
 			missing++
 		}
 	}
@@ -56,6 +56,11 @@ func (c *Cluster) Ready() error {
 		return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
 	}
 	return nil
+}
+
+// Led reports whether this node has heard of a shard's leader lately. The shard may have one even if not.
+func (c *Cluster) Led(shard int) bool {
+	return c.host.Leader(uint16(shard)) != 0 || within(&c.leaders[shard].seen, hintLife)
 }
 
 // startedWith lists the slots whose groups may count on this node.

@@ -91,7 +91,7 @@ func (q *Service) readApp(ctx context.Context, s int, ref AppRef, fn func(store.
 
 // onApp registers such a read, whose answer seldom exceeds usual bytes.
 func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(store.View, store.App, T, *room) (Resp, error)) sizedMethod[appRequest[T], Resp] {
-	return registerSized(q.cluster, name, func(r appRequest[T]) int { return usual(r.Arg) },
+	return registerSized(q, name, func(r appRequest[T]) int { return usual(r.Arg) },
 		func(ctx context.Context, s int, r appRequest[T], room *room) (resp Resp, err error) {
 			err = q.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
 				resp, err = fn(v, a, r.Arg, room)

@@ -36,11 +36,11 @@ type exportRequest struct {
 // than end an export whose records do not give the signed root.
 func (q *Service) Export(ctx context.Context, did string) (io.ReadCloser, error) {
 	// Another node sends ahead as soon as it is asked.
-	claim := memory.ClaimOf(ctx)
-	if err := claim.Take(ctx, downloadBytes+rpc.MaxUnread); err != nil {
+	claim, shard := memory.ClaimOf(ctx), q.cluster.ShardOf(did)
+	if err := q.gate.reserve(ctx, downloadBytes+rpc.MaxUnread, oneShard(shard)); err != nil {
 		return nil, err
 	}
-	car, err := q.calls.export.Open(ctx, q.cluster.ShardOf(did), exportRequest{did, claim.Stranger()})
+	car, err := q.calls.export.Open(ctx, shard, exportRequest{did, claim.Stranger()})
 	if err != nil {
 		claim.Add(-downloadBytes - rpc.MaxUnread)
 		return nil, err

@@ -104,7 +104,7 @@ func (q *Service) registerMirrorReads() mirrorReads {
 // onRecords registers a linearizable read of about count records.
 func onRecords[Req, Resp any](q *Service, name string, count func(Req) int, fn func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
 	usual := func(req Req) int { return (4 + count(req)) * usualRecordBytes }
-	return registerSized(q.cluster, name, usual, func(ctx context.Context, s int, req Req, room *room) (resp Resp, err error) {
+	return registerSized(q, name, usual, func(ctx context.Context, s int, req Req, room *room) (resp Resp, err error) {
 		err = q.views.Current(ctx, s, func(v store.View) (err error) {
 			resp, err = fn(v, req, room)
 			return err
@@ -266,6 +266,9 @@ func (q *Service) ListRepos(ctx context.Context, cursor string, limit int) (repo
 		s = q.cluster.ShardOf(cursor)
 	}
 	for limit = pageSize(limit); s < q.cluster.Shards(); s, cursor = s+1, "" {
+		if err := q.gate.await(ctx, oneShard(s)); err != nil {
+			return nil, "", err
+		}
 		page, err := q.calls.listRepos.Call(ctx, s, listReposRequest{cursor, limit - len(repos)})
 		if err != nil {
 			return nil, "", err

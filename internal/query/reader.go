@@ -69,6 +69,9 @@ func (r *Reader) app(ctx context.Context) (AppRef, error) {
 	if known && (last.(chosenVersion).final || time.Since(last.(chosenVersion).at) < ChosenFor) {
 		return last.(chosenVersion).ref, nil
 	}
+	if err := r.q.gate.await(ctx, r.q.allShards); err != nil {
+		return AppRef{}, err
+	}
 	versions, err := r.q.Apps(ctx)
 	if err != nil {
 		return AppRef{}, err
@@ -96,7 +99,7 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 		return nil, err
 	}
 	claim, size := memory.ClaimOf(ctx), int64(8*len(keys)*r.q.cluster.Shards())
-	if err := claim.Take(ctx, size); err != nil {
+	if err := r.q.gate.reserve(ctx, size, r.q.allShards); err != nil {
 		return nil, err
 	}
 	defer claim.Add(-size)

@@ -60,7 +60,11 @@ type RepoInfo struct {
 
 // Repo describes a repo.
 func (q *Service) Repo(ctx context.Context, did string) (RepoInfo, error) {
-	return q.calls.repo.Call(ctx, q.cluster.ShardOf(did), did)
+	shard := q.cluster.ShardOf(did)
+	if err := q.gate.await(ctx, oneShard(shard)); err != nil {
+		return RepoInfo{}, err
+	}
+	return q.calls.repo.Call(ctx, shard, did)
 }
 
 func readRepo(v store.View, did string) (RepoInfo, error) {

@@ -40,6 +40,7 @@ type Service struct {
 	scrub   *scrub.Service
 	views   *Views
 	calls   calls
+	gate    *gate
 
 	appIDs   sync.Map // appKey -> the app's ID
 	versions sync.Map // app name -> chosenVersion
@@ -60,6 +61,11 @@ type calls struct {
 func New(cfg Config) *Service {
 	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views}
 	q.cluster.Calls().KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
+	reach := OnReplica(q.views, "reach", func(store.View, none) (none, error) { return none{}, nil })
+	q.gate = &gate{led: q.cluster.Led, reach: func(ctx context.Context, s int) error {
+		_, err := reach.Call(ctx, s, none{})
+		return err
+	}}
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),

@@ -3,9 +3,9 @@ package query
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 
-	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
@@ -50,11 +50,12 @@ type sizedAnswer[Resp any] struct {
 // client's budget holds on whichever nodes they are read. A shard whose answer does not fit drops it,
 // and is asked again with more room.
 type sizedMethod[Req, Resp any] struct {
+	gate   *gate
 	method *rpc.Method[sizedRequest[Req], sizedAnswer[Resp]]
 	usual  func(Req) int // the bytes that an answer seldom exceeds
 }
 
-func registerSized[Req, Resp any](c *cluster.Cluster, name string, usual func(Req) int, read func(ctx context.Context, s int, req Req, room *room) (Resp, error)) sizedMethod[Req, Resp] {
+func registerSized[Req, Resp any](q *Service, name string, usual func(Req) int, read func(ctx context.Context, s int, req Req, room *room) (Resp, error)) sizedMethod[Req, Resp] {
 	handler := func(ctx context.Context, s int, r sizedRequest[Req]) (answer sizedAnswer[Resp], _ error) {
 		if r.Room != anyRoom && memory.ClaimOf(ctx) == nil { // The client is another node's.
 			claim := memory.Clients.Open()
@@ -71,7 +72,7 @@ func registerSized[Req, Resp any](c *cluster.Cluster, name string, usual func(Re
 		answer.Resp = resp
 		return answer, err
 	}
-	return sizedMethod[Req, Resp]{rpc.Register(c.Calls(), name, rpc.AnyReplica, handler), usual}
+	return sizedMethod[Req, Resp]{q.gate, rpc.Register(q.cluster.Calls(), name, rpc.AnyReplica, handler), usual}
 }
 
 // Call asks one shard.
@@ -102,7 +103,7 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		for _, r := range asking {
 			reserved += readCost * int64(r.Room)
 		}
-		if err := claim.Take(ctx, reserved); err != nil {
+		if err := m.gate.reserve(ctx, reserved, maps.Keys(asking)); err != nil {
 			return nil, err
 		}
 		answers, err := m.method.CallEach(ctx, asking)

@@ -1,0 +1,58 @@
+package query
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+func TestReadsWaitThroughAFailoverButNotForAStoppedShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 15 * time.Second
+		var back time.Time
+		g := &gate{led: func(s int) bool { return s != 0 }, reach: func(ctx context.Context, _ int) error {
+			syncx.Sleep(ctx, time.Until(back))
+			return ctx.Err()
+		}}
+		read := func(shard int, patience time.Duration) (time.Duration, error) {
+			ctx, cancel := context.WithTimeout(memory.WithClaim(t.Context(), memory.NewPool(1<<20).Open()), patience)
+			defer cancel()
+			began := time.Now()
+			err := g.await(ctx, oneShard(shard))
+			return time.Since(began), err
+		}
+		requireFailover := func() {
+			back = time.Now().Add(timeout - time.Second)
+			_, err := read(0, timeout)
+			require.NoError(t, err)
+		}
+		requireStop := func() {
+			back = time.Now().Add(time.Hour)
+			for range 11 {
+				_, err := read(0, time.Second)
+				require.Error(t, err)
+			}
+			took, err := read(0, timeout)
+			require.ErrorContains(t, err, "shard 0")
+			require.Equal(t, stoppedPatience, took)
+			took, err = read(1, timeout)
+			require.NoError(t, err)
+			require.Zero(t, took)
+		}
+		requireFailover()
+		requireStop()
+		back = time.Now() // Nothing tells this node.
+		_, err := read(0, timeout)
+		require.NoError(t, err)
+		requireFailover()
+		requireStop()
+		time.Sleep(time.Minute) // It comes back and fails again while nobody reads.
+		requireFailover()
+	})
+}
