@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"io"
 	"math"
 	"testing"
 	"time"
@@ -61,6 +62,22 @@ func (s *stalled) setStatus(status string) {
 	s.node.shards[0].Change(app.Status, s.gone, nil)
 }
 
+func (s *stalled) erase() {
+	s.setStatus(actor.Erased)
+	s.node.shards[0].Change(app.Purge, s.gone, nil)
+}
+
+// finishErasure takes the account out of the log.
+func (s *stalled) finishErasure() {
+	shard := s.node.shards[0]
+	shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
+		due, err := shard.View.Erasures(math.MaxUint64, 1)
+		require.NoError(s.t, err)
+		require.NoError(s.t, changelog.Erase(shard.View, u.Writes, due[0]))
+		u.Header.Erasures++
+	})
+}
+
 // records counts those of each repo that come up to a last commit.
 func (s *stalled) records() map[string]int {
 	s.node.commitAll([]string{s.kept})
@@ -95,18 +112,9 @@ func TestAPageThatWasReadAheadLosesAnAccountThatIsHidden(t *testing.T) {
 // The page is read in the half minute that consumers get, so no later entry names the account.
 func TestAPageThatWasReadAheadLosesAnAccountBeforeItsErasureIsDone(t *testing.T) {
 	t.Parallel()
-	s := stall(t, "c", func(s *stalled) {
-		s.setStatus(actor.Erased)
-		s.node.shards[0].Change(app.Purge, s.gone, nil)
-	})
+	s := stall(t, "c", (*stalled).erase)
 	require.NotEmpty(t, s.service.HoldsErased(0, 1))
-	shard := s.node.shards[0]
-	shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
-		due, err := shard.View.Erasures(math.MaxUint64, 1)
-		require.NoError(t, err)
-		require.NoError(t, changelog.Erase(shard.View, u.Writes, due[0]))
-		u.Header.Erasures++
-	})
+	s.finishErasure()
 	require.Eventually(t, func() bool { return s.service.HoldsErased(0, 1) == "" }, testenv.Patience, time.Millisecond)
 	require.Equal(t, map[string]int{s.kept: 1}, s.records())
 }
@@ -136,4 +144,24 @@ func TestOthersErasuresTakeNothingFromALargeChange(t *testing.T) {
 		}
 	}
 	require.Len(t, node.of(did).Records(did), ops)
+}
+
+func TestAnExportOutlastsTheErasureOfTheRepoThatItIsReading(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		node := newMemNode(t, 1)
+		s := &stalled{t: t, node: node, gone: node.load(1, 5000)[0]}
+		sub, err := NewService(node).Open(t.Context(), Options{Name: "c", HistoryOnly: true, Spec: Spec{Detail: changelog.Full}})
+		require.NoError(t, err)
+		defer sub.Close()
+		reader, timeout := Read(sub, passOn), time.After(testenv.Patience)
+		chunk, ok, err := reader.Next(timeout)
+		require.True(t, chunk.More, err)
+		s.erase()
+		s.finishErasure()
+		for ok {
+			_, ok, err = reader.Next(timeout)
+		}
+		require.ErrorIs(t, err, io.EOF)
+	})
 }
