@@ -79,6 +79,11 @@ func (f *impatientFile) Write(p []byte) (int, error) {
 func TestABackupThatFailsMidwaySaysWhy(t *testing.T) {
 	w := newWorld(t, sized(26, 4, 2000), quiet, func(c *Config) { c.Shards = 1 })
 	w.converge()
+	// A scrub that was still due would mark the repo first, and the backup would then leave its bad pack out.
+	w.eventually(func() error {
+		pass, err := w.node.local(0).Scrub()
+		return errors.Join(err, unless(pass.Whole != 0, "the first scrub has not ended"))
+	})
 	w.flip(".blob")
 	w.net.Close() // No host can mend it.
 	w.start()

@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,16 +15,22 @@ const maxCutOutWait = 10 * time.Minute
 
 // cutOut removes a table's damaged blocks once their repos have been fetched again, unless the table goes first.
 func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
-	blocks, found := store.FindBadBlocks(sv.ctx, sv.cfg.FS, info)
-	for wait := time.Second; found && syncx.Sleep(sv.ctx, wait); wait = min(wait*3/2, maxCutOutWait) {
-		if _, err := sv.cfg.FS.Stat(info.Path); err != nil || !sv.cfg.Cluster.Holds(int(blocks.Shard)) {
+	left := store.FindBadBlocks(sv.ctx, sv.cfg.FS, info)
+	for wait := time.Second; len(left) > 0 && syncx.Sleep(sv.ctx, wait); wait = min(wait*3/2, maxCutOutWait) {
+		if _, err := sv.cfg.FS.Stat(info.Path); err != nil {
 			return
 		}
-		err := sv.cfg.Cluster.Replicas().CutOut(sv.ctx, uint16(blocks.Shard), blocks.Unused)
-		if err == nil {
-			sv.cfg.Logger.Info("a damaged block that nothing needs any more has been cut out", "file", info.Path)
-			return
-		}
-		sv.cfg.Logger.Debug("a damaged block cannot be cut out yet", "file", info.Path, "err", err)
+		left = slices.DeleteFunc(left, func(blocks store.BadBlocks) bool {
+			if !sv.cfg.Cluster.Holds(int(blocks.Shard)) {
+				return true
+			}
+			err := sv.cfg.Cluster.Replicas().CutOut(sv.ctx, uint16(blocks.Shard), blocks.Unused)
+			if err == nil {
+				sv.cfg.Logger.Info("a damaged block that nothing needs any more has been cut out", "file", info.Path)
+			} else {
+				sv.cfg.Logger.Debug("a damaged block cannot be cut out yet", "file", info.Path, "err", err)
+			}
+			return err == nil
+		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"sort"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,57 +22,83 @@ import (
 // ErrStillNeeded means that a damaged block may hold records that have not been fetched again.
 var ErrStillNeeded = errors.New("the damaged block may hold a copy that is in use")
 
-// BadBlocks is the unreadable part of a table, where that holds only repos' records.
+// BadBlocks is an unreadable part of a table, where that holds only repos' records.
 type BadBlocks struct {
 	Shard         Shard
 	tag           byte
 	before, after uint64 // the nearest copies that it may not, or not wholly, cover
 }
 
-// FindBadBlocks reads a damaged table from both ends, and reports whether there is such a part.
-func FindBadBlocks(ctx context.Context, fs vfs.FS, info pebble.DataCorruptionInfo) (b BadBlocks, found bool) {
+// FindBadBlocks returns those of a table, up to the first damage that lies in other rows.
+func FindBadBlocks(ctx context.Context, fs vfs.FS, info pebble.DataCorruptionInfo) (all []BadBlocks) {
 	if !strings.HasSuffix(info.Path, ".sst") {
-		return b, false
+		return nil
 	}
 	f, err := fs.Open(info.Path)
 	if err != nil {
-		return b, false
+		return nil
 	}
 	readable, err := sstable.NewSimpleReadable(f)
 	if err != nil {
 		f.Close()
-		return b, false
+		return nil
 	}
 	table, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{Merger: sumMerger})
 	if err != nil {
 		readable.Close()
-		return b, false
+		return nil
 	}
 	defer table.Close()
 	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.DebugHandlesBlobContext)
 	if err != nil {
-		return b, false
+		return nil
 	}
 	defer it.Close()
-	lo, hi := bytes.Clone(info.Bounds.Start), bytes.Clone(info.Bounds.End.Key)
-	for kv := it.First(); kv != nil; kv = it.Next() {
-		lo = append(lo[:0], kv.K.UserKey...)
+	last := bytes.Clone(info.Bounds.Start)
+	for kv := it.First(); ctx.Err() == nil; {
+		for ; kv != nil; kv = it.Next() {
+			last = append(last[:0], kv.K.UserKey...)
+		}
+		if it.Error() == nil {
+			break
+		}
+		b, ok := badBlocksAfter(it, last, info.Bounds.End.Key)
+		if !ok {
+			break
+		}
+		all, last = append(all, b), b.start(b.after)
+		if bytes.Compare(last, info.Bounds.End.Key) > 0 {
+			break
+		}
+		kv = it.SeekGE(last, 0)
 	}
-	for kv := it.Last(); kv != nil; kv = it.Prev() {
-		hi = append(hi[:0], kv.K.UserKey...)
-	}
-	const prefix = 3
-	if it.Error() == nil || min(len(lo), len(hi)) < prefix+8 || !bytes.Equal(lo[:prefix], hi[:prefix]) {
+	return all
+}
+
+// badBlocksAfter measures the damage that follows a key, in a table that ends with another.
+func badBlocksAfter(it sstable.Iterator, last, end []byte) (b BadBlocks, ok bool) {
+	const prefix, widest = 3, 1 << 48
+	if len(last) < prefix+8 {
 		return b, false
 	}
-	b = BadBlocks{Shard(binary.BigEndian.Uint16(lo)), lo[2], binary.BigEndian.Uint64(lo[prefix:]), binary.BigEndian.Uint64(hi[prefix:])}
+	b = BadBlocks{Shard: Shard(binary.BigEndian.Uint16(last)), tag: last[2], before: binary.BigEndian.Uint64(last[prefix:])}
 	if b.Shard >= stageSpan || b.tag != tagPack && b.tag != tagRow {
 		return b, false
 	}
-	// A copy with no key in this table may lie beside the blocks. No read of it fails, so no repair would replace it.
-	for b.before+1 < b.after && it.SeekGE(b.start(b.after-1), 0) != nil {
-		b.after--
+	isPast := func(n int) bool {
+		k := b.start(b.before + uint64(n))
+		return bytes.Compare(k, end) > 0 || it.SeekGE(k, 0) != nil || it.Error() == nil
 	}
+	// Pebble searches a bad block for a flipped bit at each read, so the seeks that fail must be few.
+	width := 1
+	for ; !isPast(width); width *= 2 {
+		if width == widest {
+			return b, false // It reaches into other rows.
+		}
+	}
+	width = width/2 + 1 + sort.Search(width-width/2-1, func(n int) bool { return isPast(width/2 + 1 + n) })
+	b.after = b.before + uint64(width)
+	// A copy with no key in this table may lie beside the blocks. No read of it fails, so no repair would replace it.
 	for b.before+1 < b.after && it.SeekLT(b.start(b.before+2), 0) != nil {
 		b.before++
 	}

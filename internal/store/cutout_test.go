@@ -22,7 +22,7 @@ func TestBadBlocksLeaveOutTheCopiesThatReadWell(t *testing.T) {
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
 		BlockSize: 1, Compression: sstable.NoCompression, MergerName: sumMerger.Name, TableFormat: sstable.TableFormatPebblev6,
 	})
-	for copyID, value := range [...]string{0x10: "sound", 0x210: "damaged", 0x410: "sound"} { // A block for each.
+	for copyID, value := range [...]string{0x10: "sound", 0x210: "damaged", 0x410: "sound", 0x910: "sound", 0xb10: "damaged"} { // A block for each.
 		if value != "" {
 			require.NoError(t, w.Set(append(packs(uint64(copyID)), "path"...), []byte(value)))
 		}
@@ -30,14 +30,15 @@ func TestBadBlocksLeaveOutTheCopiesThatReadWell(t *testing.T) {
 	require.NoError(t, w.Close())
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	data[bytes.Index(data, []byte("damaged"))] ^= 1
-	require.NoError(t, os.WriteFile(path, data, 0o600))
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("damaged"), []byte("Damaged")), 0o600))
 
 	info := pebble.DataCorruptionInfo{Path: path}
-	info.Bounds.Start, info.Bounds.End.Key = packs(0x10), packs(0x411)
-	b, found := FindBadBlocks(t.Context(), vfs.Default, info)
-	require.True(t, found)
-	// The index parts the blocks at 0x100 and 0x300.
-	require.InDelta(t, 0x100, b.before, 2)
-	require.InDelta(t, 0x300, b.after, 2)
+	info.Bounds.Start, info.Bounds.End.Key = packs(0x10), append(packs(0xb10), "path"...)
+	found := FindBadBlocks(t.Context(), vfs.Default, info)
+	require.Len(t, found, 2)
+	// The index parts the blocks at 0x100, 0x300 and 0xa00.
+	for i, want := range [][2]int{{0x100, 0x300}, {0xa00, 0xb11}} {
+		require.InDelta(t, want[0], found[i].before, 2)
+		require.InDelta(t, want[1], found[i].after, 2)
+	}
 }
