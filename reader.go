@@ -130,8 +130,8 @@ type LogPage struct {
 	Items []LogItem
 	// After is the position before the first item, and Head the end of the log.
 	After, Head uint64
-	// Omitted has the DID of each hidden or deleted account whose items were passed over, those of its withdrawal or purge
-	// included. Forget these accounts before you use Items. "" stands for deleted accounts that the log no longer names.
+	// Omitted has the DID of each hidden or deleted account whose items were passed over. Those of a withdrawal always
+	// are. Forget these accounts before you use Items. "" stands for deleted accounts that the log no longer names.
 	Omitted []string
 }
 

@@ -99,6 +99,59 @@ func TestAnAppsLogNamesWhomItLeavesOut(t *testing.T) {
 	require.Empty(t, page.Omitted)
 }
 
+func TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt(t *testing.T) {
+	counter := app.Config{Name: "counter", Version: 1, ActiveOnly: true, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+		for op := range c.Ops {
+			if len(op.Old) > 0 {
+				b.Append([]byte("-" + c.DID))
+			}
+			if len(op.Record) > 0 {
+				b.Append([]byte("+" + c.DID))
+			}
+		}
+		return nil
+	})}
+	w := newWorld(t, sized(26, 3, 5), quiet, versions(counter), oneShard)
+	w.converge()
+	ctx, did := t.Context(), w.net.Repo(0).DID()
+	type follower struct {
+		at    uint64
+		holds int
+	}
+	step := func(f *follower) (ended bool) {
+		page, err := w.node.Reader("counter").Log(ctx, 0, f.at, 1, 0)
+		require.NoError(t, err)
+		if f.at = page.After; slices.Contains(page.Omitted, did) {
+			f.holds = 0
+		}
+		for _, item := range page.Items {
+			f.at, f.holds = item.End, f.holds+map[string]int{"+" + did: 1, "-" + did: -1}[string(item.Data)]
+		}
+		return f.at == page.Head
+	}
+	await := func(seen bool) {
+		w.eventually(func() error {
+			s := w.storedState(did)
+			return unless(s.Active() == seen && !s.Withdraw && (s.Skipped == "") == seen, "the app has not had the change")
+		})
+	}
+	w.commitTo(w.repos()...)
+	w.converge()
+	require.NoError(t, w.node.Hide(ctx, []string{did}))
+	await(false)
+	followers := []follower{{}}
+	for f, ended := (follower{}), false; !ended; followers = append(followers, f) {
+		ended = step(&f)
+	}
+	require.NoError(t, w.node.Unhide(ctx, []string{did}))
+	await(true)
+	for i, f := range followers {
+		for !step(&f) {
+		}
+		require.EqualValues(t, w.storedState(did).Records, f.holds, "after %d pages", i)
+	}
+}
+
 func TestAPositionInAnAppsLogIsVoidInItsNextVersion(t *testing.T) {
 	w := newWorld(t, small(24, 4), quiet, versions(diarist(1)), func(c *Config) { c.Shards = 1 })
 	w.converge()

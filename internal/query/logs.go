@@ -22,7 +22,7 @@ type LogPage struct {
 	Items []LogItem
 	// After is the position before the first item, and Head the end of the log.
 	After, Head uint64
-	// Omitted names the repos whose items were passed over, before or among Items. "" is one that is no longer known.
+	// Omitted names the repos whose items were passed over before Items. "" is one that is no longer known.
 	Omitted []string
 }
 
@@ -92,17 +92,17 @@ func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
 			page.After, page.Omitted = page.Head, append(page.Omitted, "")
 			break
 		}
-		items, omitted, err := v.ServedItems(all, page.After-shift)
+		tail, err := v.TailOf(a, all, page.After-shift)
 		if err != nil {
 			return LogPage{}, err
 		}
-		if page.Items, page.Omitted = items, append(page.Omitted, omitted...); len(items) > 0 {
-			for i := range items {
-				items[i].End += shift
-			}
+		page.Items, page.After, page.Omitted = tail.Items, tail.After+shift, append(page.Omitted, tail.Omitted...)
+		for i := range page.Items {
+			page.Items[i].End += shift
+		}
+		if tail.After < all[len(all)-1].End {
 			break
 		}
-		page.After = all[len(all)-1].End + shift
 	}
 	return page, nil
 }

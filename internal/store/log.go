@@ -10,7 +10,7 @@ import (
 )
 
 // An app's log is a string of bytes, and a position is an offset in it. Each
-// item is a head (its repo and two flags), its length and its data. The string
+// item is a head (its repo and three flags), its length and its data. The string
 // is stored in segments, each under the position of its end. The items of a
 // large change are written ahead as a run; its segment then holds only the
 // run's ID and length.
@@ -25,6 +25,7 @@ const (
 	itemMore      = 1 // its change goes on
 	itemErased    = 2 // see erase.go
 	itemRepoShift = 2
+	itemWithdraws = 1 << (itemRepoShift + 32) // its change is a withdrawal
 )
 
 // ErrLogPosition reports a position that is not the end of a stored item.
@@ -34,7 +35,9 @@ var ErrLogPosition = errors.New("not a position in the log")
 type Items struct {
 	Bytes []byte
 	Repo  uint32 // that they are about
-	last  int    // where the last item starts
+	// Withdrawal says that they take a hidden account's records back.
+	Withdrawal bool
+	last       int // where the last item starts
 }
 
 // Continue marks the last item as one whose change goes on.
@@ -47,7 +50,11 @@ func (s *Items) Continue() {
 // Append adds an item that ends its change.
 func (s *Items) Append(item []byte) {
 	s.last = len(s.Bytes)
-	s.Bytes = binary.AppendUvarint(s.Bytes, uint64(s.Repo)<<itemRepoShift)
+	head := uint64(s.Repo) << itemRepoShift
+	if s.Withdrawal {
+		head |= itemWithdraws
+	}
+	s.Bytes = binary.AppendUvarint(s.Bytes, head)
 	s.Bytes = append(binary.AppendUvarint(s.Bytes, uint64(len(item))), item...)
 }
 
@@ -88,8 +95,9 @@ type LogItem struct {
 	End  uint64 // the position after it
 	More bool   // the next item belongs to the same change
 
-	start uint64
-	repo  uint32
+	start     uint64
+	repo      uint32
+	withdraws bool
 }
 
 // ReadLog returns the items after a position, until they fill maxBytes. If
@@ -133,7 +141,7 @@ func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact
 		if exact && start < from && pos > from {
 			return nil, ErrLogPosition
 		} else if start >= from && head&itemErased == 0 {
-			items = append(items, LogItem{data, pos, head&itemMore != 0, start, uint32(head >> itemRepoShift)})
+			items = append(items, LogItem{data, pos, head&itemMore != 0, start, uint32(head >> itemRepoShift), head&itemWithdraws != 0})
 		}
 	}
 	return items, nil

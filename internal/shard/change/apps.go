@@ -37,7 +37,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 			p.misled = append(p.misled, a)
 		}
 		out := apps.Output{To: a}
-		out.Items.Repo = base.ID
+		out.Items.Repo, out.Items.Withdrawal = base.ID, change.Kind == app.Withdraw
 		batch := app.NewBatch(draft, store.Space{App: a.ID(), Repo: base.ID}, func(item []byte) {
 			if failure == nil {
 				failure = p.appendItem(&out, item)

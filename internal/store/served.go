@@ -1,0 +1,85 @@
+package store
+
+// Readers of an app's log get no item of a purged or hidden repo.
+
+// Recent returns about size bytes of an app's items after any position.
+func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err error) {
+	page, err := v.ReadLog(app, from, size, false)
+	owners := itemOwners{}
+	for _, item := range page {
+		if owner, err := owners.of(v, item); err != nil {
+			return nil, err
+		} else if owner.served {
+			items = append(items, item.Data)
+		}
+	}
+	return items, err
+}
+
+// Tail is what a reader who follows a log gets of some items.
+type Tail struct {
+	// Omitted names the repos whose items lie before Items and are left out. "" is one that is no longer known.
+	Omitted []string
+	After   uint64 // the position after those
+	Items   []LogItem
+}
+
+// TailOf takes the items that were read after a position, as far as it can tell of them in that order.
+//
+// A reader forgets an omitted repo. So a withdrawal is omitted even after the repo's return, or it would be
+// taken off twice. And one that is still due is waited for: if it is called off, nothing brings the records again.
+func (v View) TailOf(a App, all []LogItem, from uint64) (Tail, error) {
+	t, owners := Tail{After: from}, itemOwners{}
+	for _, item := range all {
+		owner, err := owners.of(v, item)
+		if err != nil {
+			return Tail{}, err
+		}
+		erasedBefore, omit := item.start > from, !owner.served || item.withdraws
+		if len(t.Items) > 0 && (erasedBefore || omit) {
+			break
+		} else if erasedBefore {
+			t.Omitted, t.After = append(t.Omitted, ""), item.start
+		}
+		if from = item.End; !omit {
+			t.Items = append(t.Items, item)
+			continue
+		}
+		if n := len(t.Omitted); n == 0 || t.Omitted[n-1] != owner.did {
+			if a.ActiveOnly && owner.did != "" {
+				if s, err := v.State(owner.did); err != nil || s.ID == item.repo && s.NeedsWithdrawal() && s.HasSeen(a.ID) {
+					return t, err
+				}
+			}
+			t.Omitted = append(t.Omitted, owner.did)
+		}
+		t.After = item.End
+	}
+	return t, nil
+}
+
+type itemOwner struct {
+	did    string
+	served bool
+}
+
+// itemOwners remembers the owners that have been looked up.
+type itemOwners map[uint32]itemOwner
+
+func (known itemOwners) of(v View, item LogItem) (owner itemOwner, err error) {
+	owner, ok := known[item.repo]
+	if ok {
+		return owner, nil
+	}
+	if item.repo == 0 { // Items of format 1 name no repo.
+		var retired map[uint32]bool
+		retired, err = v.Retired()
+		owner.served = len(retired) == 0
+	} else if owner.did, owner.served, err = v.Owner(item.repo); owner.did == "" && err == nil {
+		var purged []byte
+		purged, err = v.copyOf(v.Shard.key(tagRetired).u64(uint64(item.repo)))
+		owner.did = string(purged)
+	}
+	known[item.repo] = owner
+	return owner, err
+}
