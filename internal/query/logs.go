@@ -22,7 +22,7 @@ type LogPage struct {
 	Items []LogItem
 	// After is the position before the first item, and Head the end of the log.
 	After, Head uint64
-	// Omitted names the repos whose items were passed over before Items. "" is one that is no longer known.
+	// Omitted names the repos whose items were passed over. "" is one that is no longer known.
 	Omitted []string
 }
 

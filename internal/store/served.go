@@ -18,9 +18,9 @@ func (v View) Recent(app uint32, from uint64, size int) (items [][]byte, err err
 
 // Tail is what a reader who follows a log gets of some items.
 type Tail struct {
-	// Omitted names the repos whose items lie before Items and are left out. "" is one that is no longer known.
+	// Omitted names the repos whose items are left out, all before any of their Items. "" is one that is no longer known.
 	Omitted []string
-	After   uint64 // the position after those
+	After   uint64 // the position before Items
 	Items   []LogItem
 }
 
@@ -30,30 +30,30 @@ type Tail struct {
 // taken off twice. And one that is still due is waited for: if it is called off, nothing brings the records again.
 func (v View) TailOf(a App, all []LogItem, from uint64) (Tail, error) {
 	t, owners := Tail{After: from}, itemOwners{}
+	given, omitted := map[uint32]bool{}, map[uint32]bool{}
 	for _, item := range all {
 		owner, err := owners.of(v, item)
 		if err != nil {
 			return Tail{}, err
+		} else if item.start > from { // The items between have been erased.
+			t.Omitted = append(t.Omitted, "")
 		}
-		erasedBefore, omit := item.start > from, !owner.served || item.withdraws
-		if len(t.Items) > 0 && (erasedBefore || omit) {
-			break
-		} else if erasedBefore {
-			t.Omitted, t.After = append(t.Omitted, ""), item.start
-		}
-		if from = item.End; !omit {
-			t.Items = append(t.Items, item)
-			continue
-		}
-		if n := len(t.Omitted); n == 0 || t.Omitted[n-1] != owner.did {
+		switch from = item.End; {
+		case owner.served && !item.withdraws:
+			t.Items, given[item.repo] = append(t.Items, item), true
+		case given[item.repo]:
+			return t, nil
+		case !omitted[item.repo]:
 			if a.ActiveOnly && owner.did != "" {
 				if s, err := v.State(owner.did); err != nil || s.ID == item.repo && s.NeedsWithdrawal() && s.HasSeen(a.ID) {
 					return t, err
 				}
 			}
-			t.Omitted = append(t.Omitted, owner.did)
+			t.Omitted, omitted[item.repo] = append(t.Omitted, owner.did), true
 		}
-		t.After = item.End
+		if len(t.Items) == 0 {
+			t.After = item.End
+		}
 	}
 	return t, nil
 }

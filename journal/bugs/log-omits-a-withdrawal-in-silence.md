@@ -12,7 +12,7 @@ An item without data would break readers that decode each one. A page that retur
 **Fix.** The page names the accounts in `Omitted`, when an item comes or the wait ends. The row that asks for a purged repo's items to be erased now holds its DID, so it can be named until they are. After that the page has `""`.
 
 **That was not enough,** as its own test showed. A reader that had forgotten an account, and read on after its return, got the withdrawal too and ended at zero.
-A withdrawal's items now carry a flag and are always omitted, and a page ends before an omission. A reader also waits at an account whose withdrawal is still due, since a quick return calls it off.
+A withdrawal's items now carry a flag and are always omitted, and a page that has an account's items ends before its withdrawal. A reader also waits at an account whose withdrawal is still due, since a quick return calls it off.
 
 **Cost.** A reader that keeps state must use the new field. A withdrawal's items take four bytes more. While an app fails on a withdrawal, readers of its log wait at that account's items.
 
