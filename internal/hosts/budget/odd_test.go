@@ -125,3 +125,13 @@ func TestTrialsOfALimiterThatRefusesWith503BecomeRare(t *testing.T) {
 		w.check(t, time.Hour, float64(l.limit)/l.window.Seconds())
 	}
 }
+
+// The trials that let an unwell host recover cost a true limiter some refusals.
+func TestASlowLimiterThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		l := &limiter{limit: 30, window: time.Minute, bare: true, refusal: Unavailable}
+		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
+		w.run(time.Minute)
+		w.check(t, time.Hour, 0.5)
+	})
+}
