@@ -54,11 +54,13 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 		}
 		return len(line), nil
 	}
-	cells, size, err := f.parse(text)
+	cells, size, err := f.parse(text, false)
 	if err != nil {
 		// Its quotation marks are not CSV's, so they join nothing: the row is this line.
 		size = len(line)
-		cells, err = f.parseLine(line)
+		if cells, err = f.parseLine(line); err == nil && f.shiftsColumns(line, cells) {
+			err = errors.New(`its quotation marks leave open which column is which; delete them, or put the cell in "" and double those inside it`)
+		}
 	}
 	if err != nil {
 		return 0, err
@@ -76,7 +78,7 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 }
 
 // parse reads one CSV record. Each has the delimiter that comes first in it, since people add lines to what a program wrote.
-func (f *exclusionsFile) parse(text string) (cells []string, size int, err error) {
+func (f *exclusionsFile) parse(text string, lazy bool) (cells []string, size int, err error) {
 	f.buffer.Reset(strings.NewReader(text))
 	r := csv.NewReader(f.buffer)
 	quoted := false
@@ -88,18 +90,34 @@ func (f *exclusionsFile) parse(text string) (cells []string, size int, err error
 			break
 		}
 	}
-	r.TrimLeadingSpace = r.Comma != '\t'
+	r.TrimLeadingSpace, r.LazyQuotes = r.Comma != '\t', lazy
 	cells, err = r.Read()
 	return cells, int(r.InputOffset()), err
 }
 
 // parseLine reads one line as CSV, or else without regard for its quotation marks.
 func (f *exclusionsFile) parseLine(line string) ([]string, error) {
-	cells, _, err := f.parse(line)
+	cells, _, err := f.parse(line, false)
 	if err != nil {
-		cells, _, err = f.parse(strings.ReplaceAll(line, `"`, " "))
+		cells, _, err = f.parse(strings.ReplaceAll(line, `"`, " "), false)
 	}
 	return cells, err
+}
+
+// shiftsColumns reports whether a line's status or name would be another if its stray quotation marks counted.
+// That takes a second name, and a third column: with two, entry refuses any further name.
+func (f *exclusionsFile) shiftsColumns(line string, cells []string) bool {
+	names := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isName(cell) })
+	if len(names) < 2 || len(f.titles) <= 2 {
+		return false
+	}
+	quoted, _, err := f.parse(line, true)
+	for i := range f.titles {
+		if (f.isForNames(i) || i == f.statusColumn()) && cellAt(cells, i) != cellAt(quoted, i) {
+			return true
+		}
+	}
+	return err != nil
 }
 
 // takeTitles reports whether a row names the columns. After the first entry it may only repeat them, as in two lists that were joined.
@@ -172,7 +190,7 @@ func (f *exclusionsFile) rival(cells []string, name string) string {
 		case i < at:
 			doubt = f.isForNames(i) || likeAnAccount(cell)
 		case !isDID(name):
-			doubt = (f.isForNames(i) || cellAt(f.titles, i) == "handle") && likeAnAccount(cellAt(cells, i))
+			doubt = (f.isForNames(i) || cellAt(f.titles, i) == "handle" || cellAt(f.titles, at) == "host") && likeAnAccount(cellAt(cells, i))
 		}
 		if doubt && cell != "" {
 			return cell

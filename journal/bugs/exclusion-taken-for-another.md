@@ -14,4 +14,7 @@ A note of several lines is refused if any of them looks like a row or a part of 
 
 **Cost.** Two stray quotation marks that happen to make valid CSV refuse a file that the last release read line by line. It cannot be told from a note that quotes a row.
 
+**That fix erased the wrong account,** as its own test showed. A line with a stray quotation mark was read with all its marks dropped, so a comma in a sound quoted cell shifted the columns,
+and a reporter's DID came under `did`. Such a line is now also read with its marks, and refused unless both readings give one status and name. A handle in any column after `host` is refused too.
+
 **Tests.** `TestNoRowOfExclusionsIsDroppedOrTakenForAnother` and `TestAListOfExclusionsIsReadAsPeopleSaveIt` in `cli`.
