@@ -16,7 +16,7 @@ type InLog struct {
 	// Streamed is the earliest date in the revisions and keys of the commits that came while it had no copy, or 0.
 	// With Ahead, it is the date from which the log has its records as news, or 0 if it has none.
 	Streamed atp.Rev
-	// Ahead is set from a first load until the next commit, since the stream may yet bring commits that the load had.
+	// Ahead is set from a first load until the next revision, since the stream may yet bring commits that the load had.
 	Ahead bool
 	// Untold is set from when one of those has moved Streamed back, until the log says so. Retold is set from then on.
 	Untold, Retold bool

@@ -34,3 +34,13 @@ func TestAStalledReaderGetsNothingFromMemoryThatHasGoneOutOfReach(t *testing.T) 
 		require.Empty(t, page.Items, status)
 	}
 }
+
+// The commits that a repair covers are offered again afterwards, and must not pass for some that the first load had.
+func TestARepairEndsTheTimeInWhichALoadCanHaveOvertakenCommits(t *testing.T) {
+	const did = "did:web:a.test"
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
+	s.Change(app.Snapshot, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("loaded")})
+	require.True(t, s.State(did).InLog.Ahead)
+	s.Change(app.Snapshot, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("repaired")})
+	require.False(t, s.State(did).InLog.Ahead)
+}

@@ -107,7 +107,7 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 			repo.Streamed = atp.RevAt(TimeOf(e.newSince), 0)
 		}
 		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID, Returned: e.returned})
-	} else if p.Kind == app.Commit && !repo.Untold {
+	} else if (p.Kind == app.Commit || p.Kind == app.Snapshot && p.Rev != p.Since) && !repo.Untold {
 		repo.Ahead, repo.Retold, repo.Streamed = false, false, 0
 	}
 	log.Bytes += uint64(len(d.item)) + d.bytes + rowBytes

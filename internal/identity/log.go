@@ -57,22 +57,33 @@ func readLog(did string, body io.Reader) (states []Doc, last time.Time, err erro
 var errExportBehind = errors.New("the export shows nothing from that date on")
 
 // Exports reports whether the export has an operation of some date, or one soon after, that gave a DID a state.
-// A state without a handle matches any.
+// A state without a handle matches any, and one that is Gone matches any operation that leaves no key and no host.
 // The directory's operator can remove an operation, and then nothing is added to say so.
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
-	lines, _, err := r.fetchLines(ctx, at.after())
+	lines, cut, err := r.fetchLines(ctx, at.after())
 	if err == nil && !slices.ContainsFunc(lines, func(l exportLine) bool { return !l.made().Before(made) }) {
 		return false, errExportBehind
 	}
-	return slices.ContainsFunc(lines, func(l exportLine) bool {
+	earlier := false
+	for _, l := range lines {
 		if l.DID != did || l.made().Before(made) {
-			return false
+			continue
 		}
 		op := parseOperation(l.operation)
 		if state.Handle == "" {
 			op.Handle = ""
 		}
-		return op == state
-	}), err
+		if op == state || state.Gone && op.Key == "" && op.Host == "" {
+			return true, err
+		}
+		earlier = earlier || l.made().Sub(made) < time.Millisecond
+	}
+	if earlier && err == nil && (cut || len(lines) >= pageLines) {
+		return false, errDatedEarlier
+	}
+	return false, err
 }
+
+// errDatedEarlier means that the state was taken while its own operation's date could not be had, so that may lie anywhere after.
+var errDatedEarlier = errors.New("the date is an earlier operation's")

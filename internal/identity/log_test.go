@@ -62,3 +62,32 @@ func TestOnlyTheOperationItselfShowsThatTheExportHasIt(t *testing.T) {
 	require.False(t, exports(alice, aliceDoc, 51))
 	require.False(t, exports("did:plc:other", Doc{Gone: true}, 51))
 }
+
+var exportedAt = time.Date(2026, 1, 5, 10, 52, 51, 0, time.UTC)
+
+// exportOf serves a page with one operation of alice's, and then those of others.
+func exportOf(operation string, others int) *Resolver {
+	line := func(did string) string {
+		return `{"did":"` + did + `","createdAt":"2026-01-05T10:52:51.000Z","operation":` + operation + "}\n"
+	}
+	return NewResolver(directory, func(context.Context, string, bool) (*http.Response, error) {
+		return reply(http.StatusOK, line(alice)+strings.Repeat(line("did:plc:"+strings.Repeat("b", 24)), others))
+	})
+}
+
+// The mirror holds the same for it as for a tombstone.
+func TestTheExportHasAnOperationThatLeftNoKeyAndNoHost(t *testing.T) {
+	r := exportOf(`{"type":"plc_operation","alsoKnownAs":["at://alice.test"],"verificationMethods":{},"services":{}}`, 0)
+	has, err := r.Exports(t.Context(), alice, Doc{Gone: true}, exportedAt)
+	require.NoError(t, err)
+	require.True(t, has)
+}
+
+func TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved(t *testing.T) {
+	r := exportOf(`{"type":"plc_tombstone"}`, pageLines-1)
+	_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
+	require.Error(t, err)
+	has, err := r.Exports(t.Context(), "did:plc:other", aliceDoc, exportedAt)
+	require.NoError(t, err, "the page lacks the operation of that date")
+	require.False(t, has)
+}
