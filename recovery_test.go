@@ -187,7 +187,7 @@ func TestJetstreamSendsAnAccountThatReturnsAfterItsPurge(t *testing.T) {
 	m := mirrortest.Start(t, mirrortest.Small(5, 0), atmirror.Config{})
 	stream, repo := dialJetstream(t, m), m.Net.Repo(1)
 	require.NoError(t, m.Untrack(t.Context(), []string{repo.DID()}))
-	require.Equal(t, "untracked", stream.next().Account.Status)
+	require.Equal(t, "deleted", stream.next().Account.Status, "the protocol has no other word for an account that is to be forgotten")
 
 	require.NoError(t, m.Track(t.Context(), []string{repo.DID()}))
 	event, active := stream.next(), false

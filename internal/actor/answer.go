@@ -69,8 +69,12 @@ func (r *Repo) mayMissNewer(w World, id Identity, log *Log) bool {
 }
 
 // mendsSite reports whether a did:web shows again just what its last document lacked, as after a passing 404.
+// It may also show that key at a host that it has never had.
 func (r *Repo) mendsSite(id Identity) bool {
 	held, doc := r.held().marks(), id.marks()
+	if n := len(r.Retired) - len(doc); r.isWeb() && held == blank+blank && n >= 0 && id.Host != "" && !r.Retired.has(doc.host()) {
+		return r.Retired[n:].key() == doc.key()
+	}
 	var lacked Marks
 	for _, part := range []func(Marks) Marks{Marks.key, Marks.host} {
 		if part(held) == blank {

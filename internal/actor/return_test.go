@@ -58,6 +58,14 @@ func TestADIDWebThatHasNotSignedWithItsKeyRecoversFromA404(t *testing.T) {
 	require.True(t, d.HasKey(d.w))
 }
 
+func TestADIDWebThatMovesAfterA404IsFollowed(t *testing.T) {
+	d := webRig(t)
+	d.change(func(a *account) { a.id.Host = "https://two.test" })
+	d.document = nil
+	d.sweep(5)
+	require.Equal(t, d.truth.id, d.held())
+}
+
 func TestA404DoesNotBringADIDWebsRetiredKeyBack(t *testing.T) {
 	d := webRig(t)
 	d.document = &d.log[0].id

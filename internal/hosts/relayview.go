@@ -134,21 +134,26 @@ func (s *Service) KnownHost(source string) bool {
 }
 
 // IsHost is KnownHost that asks the source if need be, about an account that it has spoken of.
-func (s *Service) IsHost(ctx context.Context, source, did string) bool {
+// One that lists no hosts and whose getRepo is out of order counts too. It fails if the source's list does.
+func (s *Service) IsHost(ctx context.Context, source, did string) (bool, error) {
 	v := s.views[source]
 	if v.isRelay.Load() {
-		return false
+		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayProbe)
 	defer cancel()
 	if err := s.refuseRelay(ctx, source); errors.Is(err, errRelay) {
 		v.isRelay.Store(true)
-	} else if err == nil && !v.exports.Load() {
-		if body, err := s.getRepo(ctx, &call{class: Repair}, source, did, 0); err == nil {
-			body.Close()
-		}
+		return false, nil
+	} else if err != nil || v.exports.Load() {
+		return err == nil, err
 	}
-	return s.KnownHost(source)
+	c := &call{class: Repair}
+	body, err := s.getRepo(ctx, c, source, did, 0)
+	if err == nil {
+		body.Close()
+	}
+	return s.KnownHost(source) || err != nil && !c.redirected && !lacksMethod(err), nil
 }
 
 // AwaitReading gives the reading of a relay's list some time to end, unless it is failing.

@@ -249,6 +249,18 @@ func takedownStories() []story {
 		m.converge()
 		m.with(func() { m.hold(m.hosts[0], m.people[0], "takendown") })
 		time.Sleep(time.Minute)
+	}}, {"after a restart a former host that is a source takes its copy down, and its exports fail", func(m *mirror) {
+		m.follow(m.hosts...)
+		m.load()
+		m.with(func() { m.move(m.people[0], "deactivated") })
+		m.converge()
+		m.load()
+		time.Sleep(time.Minute)
+		m.with(func() {
+			m.hosts[0].fails["getRepo"] = http.StatusInternalServerError
+			m.hold(m.hosts[0], m.people[0], "takendown")
+		})
+		time.Sleep(time.Minute)
 	}}}
 }
 

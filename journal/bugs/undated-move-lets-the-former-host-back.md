@@ -1,0 +1,14 @@
+# A move that was followed while logs failed could be undone by the former host
+
+**Found by** the independent test of the second set of identity fixes.
+
+**How it showed.** A chosen repo moved while the directory's logs gave 503. Later a lagging replica showed the old document, and the former host's commit applied.
+
+**Cause.** With no log, the mirror kept the date of the operation before the move. One page of the export from that date did not reach the move, which so counted as removed.
+The actor's rig searches the whole export, and could not show it.
+
+**Fix.** A full page that has another operation of the DID at that date proves nothing, so the search fails and the former host is not heard.
+
+**Cost.** If the directory really removes such a move, the repo stays at it until the DID's next operation.
+
+**Test.** `identity.TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved`. The rig still searches the whole export.
