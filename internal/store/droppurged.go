@@ -8,8 +8,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// DropPurged returns once the shard's layers hold no row of a repo that was purged before the call, so that a copy of them
-// has none. It reports false if they cannot be merged, for lack of room or through a failure.
+// DropPurged returns once the shard's layers hold no row of a repo that was purged before the call, and none of a dropped
+// app, which got no purge. It reports false if they cannot be merged, for lack of room or through a failure.
 func (m *Merger) DropPurged(ctx context.Context, s Shard) (dropped bool, err error) {
 	waiters := syncx.LoadOrNew[atomic.Int32](&m.pressed, s)
 	waiters.Add(1)
@@ -26,6 +26,7 @@ func (m *Merger) DropPurged(ctx context.Context, s Shard) (dropped bool, err err
 			if l.apps&purgeBit != 0 && (first || l.since <= newest) {
 				left, newest = true, max(newest, l.since)
 			}
+			left = left || l.apps&^c.apps != 0
 		}
 		if !left {
 			return true, nil

@@ -115,6 +115,22 @@ func TestRowsOfPurgedReposAndDroppedAppsAreMergedAway(t *testing.T) {
 	m.compare()
 }
 
+// The purge's own merge may have come before the drop, and kept the app's counters.
+func TestAnErasureWaitsForTheRowsOfADroppedApp(t *testing.T) {
+	t.Parallel()
+	m := newAppModel(newDisk(t, 1)).lead()
+	m.fill()
+	m.mergeAll()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	dropped, err := m.merger.DropPurged(ended, m.Shard)
+	require.NoError(t, err)
+	require.True(t, dropped)
+	m.write(func(w *Writes) { w.DeleteApp(testApps[1]) })
+	dropped, _ = m.merger.DropPurged(ended, m.Shard)
+	require.False(t, dropped, "no merge has run")
+}
+
 // The rows of format 1 are in place, or in a stage that was being drained.
 func TestFormat1RowsAreReadAndThenRewritten(t *testing.T) {
 	t.Parallel()

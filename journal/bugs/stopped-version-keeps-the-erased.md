@@ -8,4 +8,9 @@
 
 **Fix.** Before an erasure leaves the logs, every stopped version is replaced by an empty one that keeps its wait. Its rows were of no use, since it is built from nothing anyway.
 
-**Test.** `TestAnErasureTakesThePersonFromAStoppedVersion` in `internal/engine`.
+**That was not enough:** the test's script still failed in 4 runs of 9. The wipe waited only for the merge of the purge. If that came before the version was dropped, its counters stayed until a later merge.
+The wipe now also waits until no layer has rows of a dropped app.
+
+**Left.** A layer knows its apps by 63 bits, so a dropped one that shares its bit with a live one goes unnoticed.
+
+**Tests.** `engine.TestAnErasureTakesThePersonFromAStoppedVersion`, `store.TestAnErasureWaitsForTheRowsOfADroppedApp`.
