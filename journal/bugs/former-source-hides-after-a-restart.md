@@ -8,6 +8,8 @@
 
 **Fix.** A source that lists no hosts and whose `getRepo` is out of order counts as one. So does one that answers nothing, as it did before. Either way the DID must have named it.
 
+**Left.** The first such announcement after a restart still hides the account until the source has been asked, so the feed has two false changes of status. The finder's script fails on those.
+
 **Cost.** An account that once named a relay as its host escapes that relay's takedown while the relay fails in one of those ways.
 
 **Test.** `virtual.TestStories`: "after a restart a former host that is a source takes its copy down, and its exports fail".
