@@ -110,3 +110,11 @@ By someone who wrote none of them.
 
 `TestDamageThatASnapshotMeetsIsHealed` passed without its fix, for two reasons. A lone node heals by the data store's own report. A node with a peer heals too, after 30 s,
 when it gives up on cutting the damage out. The test now has that second scene, and forbids the giving up. Without the fix it failed 3 runs of 3.
+
+## Two races in tests' own arithmetic and scenes
+
+`TestWaitingConnectionsKeepWithinTheBudget/idle` failed in 7 runs of 600, each time with 64 connections left and exactly the budget held. The test allowed 63, as if an answered
+connection still held its head. It now allows those 64, and the bound on the bytes is the same. It then passed 600 of 600.
+
+`TestABackupThatFailsMidwaySaysWhy` failed under load when the node's first scrub was still due, and marked the repo before the backup met it. With a pause of 3 s it failed 3 of 3.
+The scene now waits for that scrub before the flip, and passed 12 of 12 with the pause.

@@ -94,7 +94,11 @@ func TestWaitingConnectionsKeepWithinTheBudget(t *testing.T) {
 					cutOff <- struct{}{}
 				}()
 			}
-			room := size / 8 / (connBytes + len(sent)*headBytesPerByte/2)
+			held := len(sent) * headBytesPerByte / 2
+			if name == "idle" { // It has been answered, and its head is gone.
+				held = 0
+			}
+			room := size / 8 / (connBytes + held)
 			require.Eventually(t, func() bool { return len(cutOff) >= clients-room && pool.Stats().Held <= size/8 }, testenv.Patience, time.Millisecond)
 
 			for _, socket := range sockets {
