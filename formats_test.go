@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/server"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/larkfeed"
 	"github.com/larkfeed/atmirror/sim"
@@ -81,7 +82,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 	want.requireReplies(t, engine)
 	awaitUpgrade(t, engine)
 	want.requireReplies(t, engine)
-	require.Equal(t, want.Feed, resumedBacklog(t, engine))
+	require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
 }
 
 // The second release made these of the node in testdata/formats/2, before its traffic and at the end.
@@ -96,14 +97,15 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, &whole))
 	engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
 	want.requireReplies(t, engine)
-	require.Equal(t, want.Feed, resumedBacklog(t, engine))
+	require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
 }
 
-func resumedBacklog(t *testing.T, engine *atmirror.Engine) []string {
+func resumedBacklog(t *testing.T, engine *atmirror.Engine, atLeast int) []string {
 	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume", "", nil)
 	require.NoError(t, err)
 	resp.Body.Close()
-	return backlog(t, engine)
+	require.Less(t, resp.StatusCode, 300)
+	return backlog(t, engine, atLeast)
 }
 
 func copyNode(t *testing.T, fixture string) (dir string) {
@@ -149,7 +151,7 @@ func servesContents(ctx context.Context, t *testing.T, dir, fixture string) {
 	want := contentsOf(t, fixture)
 	engine := startOffline(ctx, t, withLarkfeedVersion(dir, want.Larkfeed))
 	want.requireReplies(t, engine)
-	require.Equal(t, want.Feed, backlog(t, engine))
+	require.Equal(t, want.Feed, backlog(t, engine, len(want.Feed)))
 	awaitUpgrade(t, engine)
 	want.requireReplies(t, engine)
 }
@@ -176,13 +178,15 @@ func reply(t *testing.T, engine *atmirror.Engine, path string) string {
 	return fmt.Sprintf("%d %d %.8x", res.StatusCode, len(body), sha256.Sum256(body))
 }
 
-// backlog reads the consumer's feed until it falls quiet, and acknowledges nothing.
-func backlog(t *testing.T, engine *atmirror.Engine) (changes []string) {
+// backlog reads at least so many changes of the consumer's feed, and on until it falls quiet. It acknowledges nothing.
+// Quiet alone is no end, since a shard sends nothing while it waits for its disk.
+func backlog(t *testing.T, engine *atmirror.Engine, atLeast int) (changes []string) {
 	conn, res, err := websocket.DefaultDialer.DialContext(t.Context(), "ws://"+engine.Addr()+"/v1/feed/kept", nil)
 	require.NoError(t, err)
 	defer res.Body.Close()
 	defer conn.Close()
-	for empty := 0; empty < 4; {
+	deadline := time.Now().Add(testenv.Patience)
+	for empty := 0; empty < 4 || len(changes) < atLeast && time.Now().Before(deadline); {
 		var message struct {
 			Changes []struct {
 				Kind, DID, Since, Rev string
@@ -206,7 +210,7 @@ func writeFixture(t *testing.T, dir string) {
 	network := sim.Config{Seed: 1, Repos: sim.ReposConfig{Count: 8, MaxRecords: 200, Active: 4}}
 	network.Traffic = []sim.Phase{{Rate: 40, For: sim.Duration(time.Second)}}
 	m := mirrortest.Start(t, network, withLarkfeedVersion(filepath.Join(dir, "node"), larkfeed.Config.Version))
-	backlog(t, m.Engine)
+	backlog(t, m.Engine, 0)
 	require.NoError(t, m.Net.Play(t.Context()))
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "deactivate", Repo: "1"}))
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "delete", Repo: "2"}))
@@ -229,7 +233,7 @@ func writeFixture(t *testing.T, dir string) {
 			}
 		}
 	}
-	want := contents{Larkfeed: larkfeed.Config.Version, Replies: map[string]string{}, Feed: backlog(t, m.Engine)}
+	want := contents{Larkfeed: larkfeed.Config.Version, Replies: map[string]string{}, Feed: backlog(t, m.Engine, 0)}
 	for _, path := range paths {
 		want.Replies[path] = reply(t, m.Engine, path)
 	}
