@@ -43,6 +43,8 @@ type Testimony struct {
 	// Explained is set once all have lifted it, or it has turned out to be the host's.
 	// Relays are still asked then, but their silence keeps nothing hidden.
 	Explained bool
+	// Own is set once the host has said otherwise during it. No later takedown of the host's explains it then.
+	Own bool
 
 	Heard  string // the claim that the host is to confirm: a status, heardActive or heardUnlisted
 	Urgent bool   // that check does not wait for the first load
@@ -113,7 +115,7 @@ func (r *Repo) listedAs(w World, c Claim) {
 	}
 	if !c.Active {
 		r.Disputes, r.DisputedAt, r.Refusals = 0, 0, 0
-		r.Explained = r.Explained || r.Upstream && c.TakenDown() && by == ByListing
+		r.explainBy(c, by == ByListing)
 	}
 	switch {
 	case c.status() == r.said(), r.Check && !r.Polled && (!r.saidActive() || by == ByStranger):
@@ -197,7 +199,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 
 func (r *Repo) denied(w World, c Claim, by Party) {
 	r.decide(by, c.status())
-	r.Explained = r.Explained || r.Upstream && c.TakenDown() && by != ByHearsay
+	r.explainBy(c, by != ByHearsay)
 	switch by { //nolint:exhaustive // The others say nothing of the host.
 	case ByHost:
 		r.Refusals = 0
@@ -219,7 +221,7 @@ func (r *Repo) confirmed(w World, c Claim, by Party) {
 		r.Omissions, r.SaidDeleted = 0, false
 	}
 	if r.Upstream {
-		r.Upstream, r.Explained, r.Relay = false, false, ""
+		r.Upstream, r.Explained, r.Own, r.Relay = false, false, false, ""
 	}
 	if r.Refusals == 0 {
 		r.Disputes, r.DisputedAt, r.RefusedRev = 0, 0, 0

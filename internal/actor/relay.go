@@ -19,9 +19,17 @@ func (r *Repo) noteRelay(c Claim) {
 		r.Upstream, r.Explained = true, false
 	case c.Active && r.ToldBy(c.Relay):
 		r.Relay = strings.Join(slices.DeleteFunc(strings.Fields(r.Relay), func(relay string) bool { return relay == c.Relay }), " ")
-		r.Explained = r.Explained || r.Relay == ""
+		r.Explained, r.Own = r.Explained || r.Relay == "", r.Own && r.Relay != ""
 	}
 }
+
+// explainBy takes the host's takedown for the cause of the relays', unless theirs came first.
+func (r *Repo) explainBy(c Claim, isHosts bool) {
+	r.Explained = r.Explained || isHosts && r.Upstream && !r.Own && c.TakenDown()
+}
+
+// NotTakenDownByHost says that a takedown which stands is not the host's.
+func (r *Repo) NotTakenDownByHost() { r.Own = r.Own || r.Upstream && !r.Explained }
 
 // ToldBy reports whether a relay has told of a takedown, and not of its end. Format 1 did not record the relay.
 func (s *State) ToldBy(relay string) bool {

@@ -121,8 +121,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 		limit = maxBansOnly
 	}
 	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, limit) {
-		// The first attempt must not wait for a relay that is down, since first loads wait for it.
-		banned, pages, err := s.readHosts(ctx, r.name, r.get().HostsTried)
+		banned, pages, err := s.readHosts(ctx, r)
 		if ctx.Err() != nil {
 			return
 		}
@@ -152,10 +151,14 @@ func (s *Service) addFound(host string) {
 	}
 }
 
-func (s *Service) readHosts(ctx context.Context, relay string, patient bool) (banned []string, pages int, err error) {
-	seen := map[string]bool{"": true}
+func (s *Service) readHosts(ctx context.Context, r *relay) (banned []string, pages int, err error) {
+	// The first attempt must not wait for a relay that is down, since first loads wait for it.
+	relay, patient, seen := r.name, r.get().HostsTried, map[string]bool{"": true}
 	for cursor := ""; pages < maxHostPages; pages++ {
 		rows, next, err := s.listHosts(ctx, relay, cursor, patient)
+		if others := s.areOthers(rows, relay); pages == 0 && (err == nil || lacksMethod(err)) {
+			r.update(func(s *RelayState) { s.ListsOthers, s.ListsNone = s.ListsOthers || others, s.ListsNone || !others })
+		}
 		if err != nil {
 			return banned, pages, err
 		}

@@ -40,9 +40,14 @@ func (s *Service) refuseRelay(ctx context.Context, host string) error {
 	switch {
 	case err != nil && (ctx.Err() != nil || slices.Contains(s.relays, host) && !lacksMethod(err)):
 		return err
-	case len(rows) > 0 && !slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, host, s.cfg.AllowNet) == host }):
+	case s.areOthers(rows, host):
 		return fmt.Errorf("%w: %w", sweep.ErrHopeless, errRelay)
 	}
 	s.plainHosts.Store(host, struct{}{})
 	return nil
+}
+
+// areOthers reports whether the first page of a server's list of hosts is a relay's.
+func (s *Service) areOthers(rows []listedHost, server string) bool {
+	return len(rows) > 0 && !slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, server, s.cfg.AllowNet) == server })
 }

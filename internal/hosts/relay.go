@@ -43,6 +43,11 @@ type RelayState struct {
 	Failing bool `cbor:"9,keyasint,omitempty"`
 	// Again is set once a reading has ended, and another has begun.
 	Again bool `cbor:"10,keyasint,omitempty"`
+
+	// These tell a relay from a source that is only a host. They are kept, since either may be out of order when that matters.
+	ListsOthers bool `cbor:"11,keyasint,omitempty"` // it has given a list of other hosts
+	ListsNone   bool `cbor:"12,keyasint,omitempty"` // it has given another, or refused the question
+	Exports     bool `cbor:"13,keyasint,omitempty"` // it has answered getRepo itself
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }
@@ -208,8 +213,17 @@ func (r *relay) fetchPages(ctx context.Context, at RelayState, pages chan<- rela
 	}
 }
 
-func (o *owner) relayState(_ context.Context, name string) (RelayState, error) {
-	if r := o.relays[name]; r != nil {
+// relayQuery asks for a source's state, and tells what the node has found out itself.
+type relayQuery struct {
+	Name    string
+	Exports bool
+}
+
+func (o *owner) relayState(_ context.Context, q relayQuery) (RelayState, error) {
+	if r := o.relays[q.Name]; r != nil {
+		if q.Exports && !r.get().Exports {
+			r.update(func(s *RelayState) { s.Exports = true })
+		}
 		return r.get(), nil
 	}
 	return RelayState{HostsTried: true, Failing: true}, nil // This node does not read that relay.

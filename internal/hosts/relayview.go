@@ -20,6 +20,8 @@ const (
 	relayPoll, firstRelayPoll = time.Second, 50 * time.Millisecond
 	// bansPatience is how long a node that has started waits to learn which hosts are banned.
 	bansPatience = 35 * time.Second
+	// viewPatience is how long it holds up one account to learn whether a source is a host.
+	viewPatience = 5 * time.Second
 	// readingPatience is how long it waits for the list of a relay that cannot be asked.
 	readingPatience = 2 * time.Minute
 
@@ -46,15 +48,19 @@ type relayView struct {
 	answered  atomic.Int64 // counts the replies to AskRelay
 	failures  atomic.Int32 // running
 	lacks     atomic.Bool  // the latest reply said that it has no such method
-	isRelay   atomic.Bool  // it has listed other hosts
 	exports   atomic.Bool  // it has answered getRepo itself
 	probes    *rate.Limiter
 	questions *semaphore.Weighted
+
+	seen     chan struct{} // closed once state is the owner's, or has been waited for in vain
+	markSeen func()
 }
 
 func newRelayView(questions int64) *relayView {
 	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1), questions: semaphore.NewWeighted(questions)}
 	v.state.Store(&RelayState{})
+	v.seen = make(chan struct{})
+	v.markSeen = sync.OnceFunc(func() { close(v.seen) })
 	return v
 }
 
@@ -68,15 +74,17 @@ func (s *Service) watchRelays(ctx context.Context) {
 		watching.Go(func() {
 			defer patience.Stop()
 			defer known()
+			defer v.markSeen()
 			for wait := firstRelayPoll; ctx.Err() == nil; syncx.Sleep(ctx, wait) {
 				if s.cluster.Shards() == 0 {
 					continue
 				}
-				state, err := s.relay.Call(ctx, s.cluster.ShardOf(name), name)
+				state, err := s.relay.Call(ctx, s.cluster.ShardOf(name), relayQuery{Name: name, Exports: v.exports.Load()})
 				if wait = min(wait*9/8, relayPoll); err != nil {
 					continue
 				}
 				if v.state.Store(&state); state.HostsTried {
+					v.markSeen()
 					known()
 				}
 			}
@@ -128,32 +136,34 @@ func (s *Service) mayList(host string) bool {
 
 // KnownHost reports whether a source of the stream has been found to be a host: it lists
 // no other hosts, and answers getRepo itself. A relay or its proxy may just lack that list.
+// On a node that has just started, it waits a moment for what was found before.
 func (s *Service) KnownHost(source string) bool {
-	_, plain := s.plainHosts.Load(source)
-	return plain && s.views[source].exports.Load()
+	return s.mayBeHost(source) && (s.Relay(source).Exports || s.views[source].exports.Load())
+}
+
+func (s *Service) mayBeHost(source string) bool {
+	v := s.views[source]
+	select {
+	case <-v.seen:
+	default:
+		defer time.AfterFunc(viewPatience, v.markSeen).Stop()
+		<-v.seen
+	}
+	state := s.Relay(source)
+	return state.ListsNone && !state.ListsOthers
 }
 
 // IsHost is KnownHost that asks the source if need be, about an account that it has spoken of.
-// One that lists no hosts and whose getRepo is out of order counts too. It fails if the source's list does.
-func (s *Service) IsHost(ctx context.Context, source, did string) (bool, error) {
-	v := s.views[source]
-	if v.isRelay.Load() {
-		return false, nil
+// A source that cannot show that it is a host counts as a relay.
+func (s *Service) IsHost(ctx context.Context, source, did string) bool {
+	if s.mayBeHost(source) && !s.KnownHost(source) {
+		ctx, cancel := context.WithTimeout(ctx, relayProbe)
+		defer cancel()
+		if body, err := s.getRepo(ctx, &call{class: Repair}, source, did, 0); err == nil {
+			body.Close()
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, relayProbe)
-	defer cancel()
-	if err := s.refuseRelay(ctx, source); errors.Is(err, errRelay) {
-		v.isRelay.Store(true)
-		return false, nil
-	} else if err != nil || v.exports.Load() {
-		return err == nil, err
-	}
-	c := &call{class: Repair}
-	body, err := s.getRepo(ctx, c, source, did, 0)
-	if err == nil {
-		body.Close()
-	}
-	return s.KnownHost(source) || err != nil && !c.redirected && !lacksMethod(err), nil
+	return s.KnownHost(source)
 }
 
 // AwaitReading gives the reading of a relay's list some time to end, unless it is failing.

@@ -61,7 +61,7 @@ type Service struct {
 	add    method[[]finding, struct{}]
 	force  method[string, bool]
 	report method[Query, Summary]
-	relay  method[string, RelayState]
+	relay  method[relayQuery, RelayState]
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

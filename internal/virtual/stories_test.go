@@ -48,6 +48,22 @@ func TestMuteRelayChild(t *testing.T) {
 	})
 }
 
+func TestNoAccountEscapesARelayThatListsNoHostsAndServesExports(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		out, err := play(t.Context(), os.Args[0], "TestHostLikeRelayChild", 0, t.TempDir())
+		require.NoError(t, err, "%s", out)
+	})
+}
+
+func TestHostLikeRelayChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		m.escape(map[string]int{"listHosts": http.StatusNotFound})
+		m.converge()
+	})
+}
+
 func TestStoryChild(t *testing.T) {
 	inBubble(t, func(_ context.Context, t *testing.T) {
 		m := newMirror(t.Context(), t) // Some outlast the usual limit.
@@ -232,16 +248,42 @@ func takedownStories() []story {
 		m.inGap(func() { m.relays[1].fails[""] = http.StatusServiceUnavailable })
 		time.Sleep(time.Second)
 		m.with(func() { m.setStatus(m.people[0], "") })
-	}}, {"an account has once named as its host a relay that lists no hosts", func(m *mirror) {
-		p, relay := m.people[0], m.relays[0]
-		relay.fails = map[string]int{"listHosts": http.StatusNotFound, "getRepo": http.StatusNotFound}
-		for _, p.host = range []*server{relay, p.host} {
-			m.operate(p)
-		}
-		m.choose(p)
+	}}, {"a host takes down what a relay has, and lifts that while the relay fails", func(m *mirror) {
 		m.load()
+		p, relay := m.people[0], m.relays[0]
 		m.with(func() { m.hold(relay, p, "takendown") })
+		m.converge()
+		m.with(func() { m.setStatus(p, "takendown") })
+		time.Sleep(10 * time.Minute)
+		m.with(func() {
+			relay.fails["getRepoStatus"] = http.StatusServiceUnavailable
+			m.setStatus(p, "")
+		})
+		time.Sleep(10 * time.Minute)
+		require.False(m.t, m.serves(p))
+		m.with(func() { m.hold(relay, p, "") })
+	}}, {"an account has once named as its host a relay that lists no hosts", func(m *mirror) {
+		m.escape(map[string]int{"listHosts": http.StatusNotFound, "getRepo": http.StatusNotFound})
+	}}, {"an account has once named a relay that lists no hosts, and whose exports fail", func(m *mirror) {
+		m.escape(map[string]int{"listHosts": http.StatusNotFound, "getRepo": http.StatusInternalServerError})
+	}}, {"an account has once named a relay that only streams", func(m *mirror) {
+		m.escape(map[string]int{"listHosts": http.StatusServiceUnavailable, "getRepo": http.StatusServiceUnavailable, "getRepoStatus": http.StatusServiceUnavailable})
+	}}, {"a former host that is a source takes its copy down while the mirror is stopped, and then only streams", func(m *mirror) {
+		m.follow(m.hosts...)
+		m.load()
+		m.with(func() { m.move(m.people[0], "deactivated") })
+		m.converge()
+		m.stop()
+		m.with(func() {
+			m.hold(m.hosts[0], m.people[0], "takendown")
+			for _, method := range []string{"listHosts", "getRepo", "getRepoStatus", "getLatestCommit"} {
+				m.hosts[0].fails[method], m.hosts[1].fails[method] = http.StatusBadGateway, http.StatusBadGateway // Nobody could undo a hiding.
+			}
+		})
+		m.start()
 		time.Sleep(time.Minute)
+		require.True(m.t, m.serves(m.people[0]))
+		m.with(func() { clear(m.hosts[1].fails) })
 	}}, {"a former host that is a source takes its copy down", func(m *mirror) {
 		m.follow(m.hosts...)
 		m.load()
@@ -262,6 +304,19 @@ func takedownStories() []story {
 		})
 		time.Sleep(time.Minute)
 	}}}
+}
+
+// escape has a relay take down an account that has once named it as its host.
+func (m *mirror) escape(fails map[string]int) {
+	p, relay := m.people[0], m.relays[0]
+	relay.fails = fails
+	for _, p.host = range []*server{relay, p.host} {
+		m.operate(p)
+	}
+	m.choose(p)
+	m.load()
+	m.with(func() { m.hold(relay, p, "takendown") })
+	time.Sleep(time.Minute)
 }
 
 func chosenStories() []story {

@@ -80,6 +80,7 @@ func (j *Job) confirmsLoss() bool {
 // verdict takes the word of the host, or of what stands in for it, unless the repo
 // has changed since epoch.
 func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by actor.Party, err error) func(*actor.Repo) {
+	notTheHosts := err == nil && by != actor.ByHearsay && !claim.TakenDown()
 	switch {
 	case err != nil:
 	case !claim.Active && claim.Status == actor.Deleted && state.Loaded():
@@ -94,12 +95,16 @@ func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by ac
 	return func(r *actor.Repo) {
 		switch w := j.shard.World(); {
 		case r.Epoch != epoch:
+			return
 		case err == nil:
 			r.Decided(w, claim, by)
 		case r.Check:
 			r.CheckFailed(w, err)
 		default:
 			r.FetchFailed(w, err, true)
+		}
+		if notTheHosts {
+			r.NotTakenDownByHost()
 		}
 	}
 }

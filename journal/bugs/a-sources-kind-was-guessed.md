@@ -1,0 +1,20 @@
+# Whether a source is a host was forgotten at a restart, and guessed when it failed
+
+**Found by** the independent test of the identity fixes, and by reading the fix for that find. This round's fix for former hosts had caused both halves.
+
+**How it showed.**
+- After a restart, a former host that is also a source hid a moved account by taking its own copy down, until a check had undone that.
+- An account that had once named a relay as its host escaped that relay's takedown, if the relay answered no question, or lacked `listHosts` and failed `getRepo`.
+
+**Cause.** What a node had learnt about a source was in its memory alone. To make up for that, a source that was out of order was taken for a host.
+
+**Fix.** The source's saved state has three facts: it has listed other hosts, it has listed none, and it has answered `getRepo` itself. Nodes report the last with their poll.
+Only these count, and a source that has shown nothing is a relay. A node that has just started waits up to 5 s for the saved state before it judges such an event.
+
+**Cost.** A former host from which the mirror has never had an export, and whose exports fail, hides the moved account until they work. After a start, that one account's events can wait 5 s.
+
+**What is left.** A relay that lacks `listHosts` and serves exports itself answers each question as a host does. Its stream differs, as it carries other hosts' commits. That was not used:
+any user with one key at two hosts can make a host's stream do the same, and would so give that host a say over everybody who has left it.
+
+**Tests.** `virtual.TestStories`: the three that begin "an account has once named", and "... while the mirror is stopped, and then only streams".
+`virtual.TestNoAccountEscapesARelayThatListsNoHostsAndServesExports` is expected to fail.
