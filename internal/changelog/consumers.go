@@ -140,20 +140,25 @@ func (c *consumer) put(u Update) {
 func (cs *Consumers) Resume(u Update, name string) {
 	if c := cs.byName[name]; c == nil {
 		cs.admit(u, name)
-	} else if c.Restored || c.AckInDoubt {
+	} else if c.Restored || c.AckInDoubt || c.Refused {
 		cs.resume(u, c)
 	}
 }
 
 // admit records an operator's word that a consumer of this name may be created.
 func (cs *Consumers) admit(u Update, name string) {
-	if u.Header.Changes.Backup != 0 {
-		u.PutAdmitted(name, cs.era.Cluster)
+	if log := u.Header.Changes; log.Backup != 0 || log.Trusted != 0 {
+		u.PutAdmitted(name, cs.admission(log))
 	}
 }
 
+// admission changes with each restore and each trusted disk, since that word may have been used in what they lost. It is never 0.
+func (cs *Consumers) admission(log store.ChangeLog) uint32 {
+	return cs.era.Cluster ^ uint32(log.Trusted<<1)
+}
+
 func (cs *Consumers) resume(u Update, c *consumer) {
-	c.Restored, c.AckInDoubt, c.Rewound = false, false, cs.era.Rewound
+	c.Restored, c.AckInDoubt, c.Refused, c.Rewound = false, false, false, cs.era.Rewound
 	c.put(u)
 }
 

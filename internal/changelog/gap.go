@@ -3,6 +3,8 @@ package changelog
 import (
 	"errors"
 	"math"
+
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // Positions are times, so a log that has lost its end soon passes the positions that it had given out there. Each
@@ -30,22 +32,48 @@ func (r *reader) inGap(e *Entry) bool {
 // lostSlots is more than a reader can have used in writes that were given up, their shifts included.
 const lostSlots = 64 * unackedSlots
 
-// DoubtAcks notes that a disk was trusted at some time, so that acks may have gone back together with the log. A repeat does nothing.
+// DoubtAcks notes that a disk was trusted at some time, so that acks and whole consumers may have gone back together
+// with the log. One that began since may be such a consumer, which has come back. A repeat does nothing.
 func (cs *Consumers) DoubtAcks(u Update, trusted uint64) {
+	if u.Header.Changes.Trusted >= trusted {
+		return
+	}
+	u.Header.Changes.Trusted = trusted
+	u.Header.LogFloor += lostSlots
 	for _, c := range cs.byName {
-		if c.Began > trusted || c.Trusted >= trusted {
-			continue
-		}
 		if c.givesOutSlots() {
 			c.SlotShift += lostSlots
 		}
-		c.Trusted, c.AckInDoubt = trusted, true
+		c.AckInDoubt = true
 		u.PutConsumer(c.Consumer)
 		notify(u, c.ID, 0)
 	}
 }
 
-// cameFromDoubtedAck reports whether the reader went on from its ack before the shard had heard of the trust.
-func (r *reader) cameFromDoubtedAck() bool {
-	return r.Consumer.AckInDoubt && r.Connection.FromAck && r.Connection.Opened > r.Consumer.Trusted
+// ErrAckDoubted ends a connection that began without a cursor. Its client may have one by now, and then goes on.
+var ErrAckDoubted = errors.New("a disk has been trusted, so connect again")
+
+// checkAck stops a reader that went on from its ack before the shard had heard of the trust.
+func (r *reader) checkAck() error {
+	switch {
+	case !r.Consumer.AckInDoubt || !r.Connection.FromAck:
+		return nil
+	case r.Connection.Opened > r.log.Trusted:
+		return ErrRewound
+	}
+	return ErrAckDoubted
+}
+
+// NoteRewound lists a consumer as refused, until it is resumed or opens again. It is for one whose reading gave [ErrRewound].
+func (cs *Consumers) NoteRewound(u Update, of store.Consumer) {
+	if c := cs.byName[of.Name]; c != nil && c.ID == of.ID {
+		c.setRefused(u, true)
+	}
+}
+
+func (c *consumer) setRefused(u Update, refused bool) {
+	if c.Refused != refused {
+		c.Refused = refused
+		u.PutConsumer(c.Consumer)
+	}
 }

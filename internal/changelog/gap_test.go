@@ -1,6 +1,9 @@
 package changelog_test
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,16 +49,21 @@ func TestAConsumerWithoutACursorIsToldOfWritesThatTheSameClusterHasLost(t *testi
 	})
 }
 
-func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsNew(t *testing.T) {
+func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsKnownToBeNew(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
 		m.commit(m.dids[0])
 		placed, resumed := m.keeper(), m.keeper()
 		placed.catchUp()
 		resumed.catchUp()
 		trusted := m.tick()
+		m.doubtAcks(trusted)
+		for _, from := range []changelog.Position{changelog.Empty, {}} {
+			_, err := m.Open(changelog.Opening{Name: "empty", From: from})
+			require.NoError(m.t, err)
+		}
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, fmt.Sprint("c", len(m.consumers))) })
 		fresh := m.keeper()
 		fresh.catchUp()
-		m.doubtAcks(trusted)
 		require.NoError(m.t, placed.connect())
 		placed.catchUp()
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, resumed.name) })
@@ -65,5 +73,68 @@ func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsNew(t *testing.T)
 			require.NoError(m.t, c.connect())
 		}
 		m.settle()
+	})
+}
+
+func (m *mirror) listedAsRestored(name string) bool {
+	all, err := changelog.AllProgress(m.View)
+	require.NoError(m.t, err)
+	return slices.ContainsFunc(all, func(p changelog.Progress) bool { return p.Name == name && p.Restored })
+}
+
+// Nothing is left of it, so it looks like a new one.
+func TestAConsumerThatWasCreatedInLostWritesIsRefused(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		opening := changelog.Opening{Name: "late", Numbered: true}
+		order := func(u changelog.Update, cs *changelog.Consumers) { cs.Drop(u, opening.Name, math.MaxUint64) }
+		m.commit(m.dids[0])
+		if m.chance(2) { // Its name is admitted, and the old disk has that.
+			m.doubtAcks(m.tick())
+		}
+		m.Update(order)
+		disk := m.backup()
+		lost, err := m.Open(opening)
+		require.NoError(m.t, err)
+		trusted := m.tick()
+		m.rewind(disk)
+		m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
+		if m.chance(2) { // It is back before the shard is told.
+			for m.tick() <= trusted {
+			}
+			_, err = m.Open(opening)
+			require.NoError(m.t, err)
+		}
+		m.doubtAcks(trusted)
+		_, err = m.Open(opening)
+		require.ErrorIs(m.t, err, changelog.ErrRewound)
+		require.True(m.t, m.listedAsRestored(opening.Name))
+
+		m.Update(order)
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) {
+			require.NoError(m.t, cs.Delete(u, m.View, opening.Name))
+		})
+		m.doubtAcks(trusted)
+		anew, err := m.Open(opening)
+		require.NoError(m.t, err)
+		require.Greater(m.t, anew.From.Slot, lost.From.Slot+1<<32, "its ids may have been given out")
+	})
+}
+
+func TestAConnectionWithoutACursorEndsWhenADiskIsTrusted(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		opening := changelog.Opening{Name: "app", Sole: true}
+		opened, err := m.Open(opening)
+		require.NoError(m.t, err)
+		m.doubtAcks(m.tick())
+		_, err = m.Read(changelog.Request{Consumer: opened.Consumer, Connection: opened.Connection, From: opened.From})
+		require.ErrorIs(m.t, err, changelog.ErrAckDoubted, "it may have a cursor by now, so it must come again")
+		require.False(m.t, m.listedAsRestored(opening.Name))
+		_, err = m.Open(opening)
+		require.ErrorIs(m.t, err, changelog.ErrRewound)
+		require.True(m.t, m.listedAsRestored(opening.Name))
+		opening.From = opened.From
+		_, err = m.Open(opening)
+		require.NoError(m.t, err)
+		require.False(m.t, m.listedAsRestored(opening.Name))
 	})
 }

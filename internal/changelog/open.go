@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -72,6 +73,9 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		return Opened{}, ErrConsumerDiffers
 	}
 	from, err := cs.resolve(u, c, o)
+	if rewound := errors.Is(err, ErrRewound); rewound || err == nil {
+		c.setRefused(u, rewound)
+	}
 	if o.Hold && err == nil {
 		c.hold(u)
 	}
@@ -91,7 +95,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 }
 
 // create adds a consumer. A restored mirror cannot tell a new one from one that is newer than the backup,
-// so unless an operator has dropped or resumed the name, it is refused like those that the backup has.
+// so unless an operator has dropped or resumed the name, it is refused like those that the backup has. So too after a disk was trusted.
 func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 	admitted, err := cs.view.Admitted(o.Name)
 	if err != nil {
@@ -100,7 +104,8 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 		u.PutAdmitted(o.Name, 0)
 	}
 	log, c := &u.Header.Changes, cs.add(u, o.Name, o.Spec)
-	c.Numbered, c.Restored = o.Numbered, log.Backup != 0 && admitted != cs.era.Cluster
+	unknown := admitted != cs.admission(*log)
+	c.Numbered, c.Restored, c.AckInDoubt = o.Numbered, unknown && log.Backup != 0, unknown && log.Trusted != 0
 	if o.FromNow {
 		c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)
 		c.HiddenBy, c.ack.Position.Log, c.ack.Position.Loads = 0, c.Began, log.Loads

@@ -190,10 +190,8 @@ func (r *reader) begin() (err error) {
 		return ErrUnknownConsumer
 	} else if ousts(r.Consumer.Holder, r.Connection) {
 		return ErrTakenOver
-	} else if r.cameFromDoubtedAck() {
-		return ErrRewound
 	}
-	if err := cmp.Or(Check(r.log, r.Consumer, r.Next, r.Replace), r.checkSlots(began)); err != nil {
+	if err := cmp.Or(r.checkAck(), Check(r.log, r.Consumer, r.Next, r.Replace), r.checkSlots(began)); err != nil {
 		return err
 	}
 	if r.Next.lapsed(r.log, r.Consumer) {

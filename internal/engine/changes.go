@@ -24,6 +24,7 @@ const (
 	logDiskShare    = 10
 	leastLogAge     = 10 * time.Minute
 	eraseGrace      = 30 * time.Second
+	notePatience    = 10 * time.Second
 )
 
 func (c *Config) logLimits() shard.LogLimits {
@@ -56,6 +57,7 @@ type changeCalls struct {
 	readChanges *rpc.Method[changelog.Request, changelog.Page]
 	tailChanges *rpc.Method[tailRequest, changelog.Tail]
 	putMarks    *rpc.Method[marksRequest, uint64]
+	noteRewound *rpc.Method[store.Consumer, none]
 	tickLog     *rpc.Method[none, uint64]
 	newsTurns   *semaphore.Weighted
 }
@@ -78,6 +80,10 @@ func (n *Node) registerChangeCalls() changeCalls {
 		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, r marksRequest) (uint64, error) {
 			return cs.Mark(u, r.Consumer, r.Marks)
 		}),
+		noteRewound: onConsumers(n, "consumer.rewound", func(u changelog.Update, cs *changelog.Consumers, c store.Consumer) (none, error) {
+			cs.NoteRewound(u, c)
+			return none{}, nil
+		}),
 		tickLog: onConsumers(n, "changes.tick", func(u changelog.Update, _ *changelog.Consumers, _ none) (uint64, error) {
 			return changelog.Tick(&u.Header.Changes, u.Now), nil
 		}),
@@ -89,6 +95,11 @@ func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request
 	page, err := n.calls.readChanges.Call(ctx, shard, req)
 	if err == nil && len(page.Marks) > 0 {
 		page.Seen, err = n.calls.putMarks.Call(ctx, shard, marksRequest{req.Consumer, page.Marks})
+	} else if errors.Is(err, changelog.ErrRewound) {
+		// The refusal does not wait long for a shard that cannot store it.
+		ctx, cancel := context.WithTimeout(ctx, notePatience)
+		defer cancel()
+		_, _ = n.calls.noteRewound.Call(ctx, shard, req.Consumer)
 	}
 	return page, err
 }

@@ -175,7 +175,7 @@ type Consumer struct {
 	// Connections counts its connections by the node that serves them.
 	Connections map[string]int `json:"connections,omitempty"`
 	Lapsed      bool           `json:"lapsed"`
-	// Restored is set from a restore until the consumer is dropped or goes on.
+	// Restored is set from a restore, or a refusal after a disk was trusted, until the consumer is dropped or goes on.
 	Restored bool `json:"restored"`
 }
 

@@ -40,3 +40,24 @@ func TestATrustedDiskStopsAConsumerWithoutACursorUntilItIsResumed(t *testing.T) 
 	require.NoError(t, w.node.ResumeConsumer(t.Context(), "app"))
 	require.NoError(t, eachShard(nil))
 }
+
+// A replica stops it, which cannot write.
+func TestAConsumerWhoseReadingIsRefusedAfterATrustIsListedAsRestored(t *testing.T) {
+	w := newWorld(t, small(47, 3), quiet)
+	w.converge()
+	opened, err := w.node.OpenConsumer(t.Context(), 0, changelog.Opening{Name: "app", Sole: true})
+	require.NoError(t, err)
+	_, err = w.node.calls.doubtAcks.Call(t.Context(), 0, opened.Connection.Opened-1)
+	require.NoError(t, err)
+	restored := func() bool {
+		all, err := w.node.Consumers(t.Context())
+		require.NoError(t, err)
+		return all[0].Restored
+	}
+	require.False(t, restored())
+	_, err = w.node.ReadChanges(t.Context(), 0, changelog.Request{Consumer: opened.Consumer, Connection: opened.Connection, From: opened.From})
+	require.ErrorIs(t, err, changelog.ErrRewound)
+	require.True(t, restored())
+	require.NoError(t, w.node.ResumeConsumer(t.Context(), "app"))
+	require.False(t, restored())
+}

@@ -36,6 +36,8 @@ type ChangeLog struct {
 	Backup  uint64        `cbor:"12,keyasint,omitempty"`
 	// RestoredAt is the first position after the last restore. Format 2 did not record that.
 	RestoredAt uint64 `cbor:"20,keyasint,omitempty"`
+	// Trusted is the last time, as a position, at which an operator trusted a disk that may have lacked writes.
+	Trusted uint64 `cbor:"26,keyasint,omitempty"`
 
 	// Named is the position at which a DID was last loaded or seen inactive for the first time, or a smaller number
 	// if none has been in this format. BackupNamed is the backup's.

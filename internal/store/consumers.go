@@ -24,10 +24,10 @@ type Consumer struct {
 	Rewound time.Duration `cbor:"7,keyasint,omitempty"`
 	// Restored is set from a restore until it goes on. Format 2 also had the keys 8, 9 and 11.
 	Restored bool `cbor:"10,keyasint,omitempty"`
-	// Trusted is the last time, as a position, at which an operator trusted a disk that may have lacked its ack.
-	Trusted uint64 `cbor:"31,keyasint,omitempty"`
-	// AckInDoubt is set from then until it is resumed, starts again, or shows that it keeps a cursor.
+	// AckInDoubt is set from [ChangeLog.Trusted] until it is resumed, starts again, or shows that it keeps a cursor.
 	AckInDoubt bool `cbor:"32,keyasint,omitempty"`
+	// Refused is set if its last connection was stopped because of a trusted disk.
+	Refused bool `cbor:"33,keyasint,omitempty"`
 
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.
@@ -90,19 +90,19 @@ func (w *Writes) DeleteConsumer(id uint32) {
 	w.deleteRange(marks, marks.end())
 }
 
-// PutAdmitted notes that a restored cluster may take a name for a new consumer's. The cluster 0 takes that back.
-func (w *Writes) PutAdmitted(name string, cluster uint32) {
-	if k := append(w.Shard.key(tagAdmitted), name...); cluster == 0 {
+// PutAdmitted notes that a cluster which may have lost writes may take a name for a new consumer's. The mark 0 takes that back.
+func (w *Writes) PutAdmitted(name string, mark uint32) {
+	if k := append(w.Shard.key(tagAdmitted), name...); mark == 0 {
 		w.delete(k)
 	} else {
-		w.set(k, key(nil).u32(cluster))
+		w.set(k, key(nil).u32(mark))
 	}
 }
 
-// Admitted returns the cluster that may do so, or 0.
-func (v View) Admitted(name string) (cluster uint32, err error) {
-	_, err = v.get(append(v.Shard.key(tagAdmitted), name...), func(value []byte) error { cluster = binary.BigEndian.Uint32(value); return nil })
-	return cluster, err
+// Admitted returns that mark, or 0.
+func (v View) Admitted(name string) (mark uint32, err error) {
+	_, err = v.get(append(v.Shard.key(tagAdmitted), name...), func(value []byte) error { mark = binary.BigEndian.Uint32(value); return nil })
+	return mark, err
 }
 
 // ForgetApp removes an app's row, and leaves its log.

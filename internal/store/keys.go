@@ -40,7 +40,7 @@ const (
 const (
 	tagAck       = 'A' // consumer -> its last ack
 	tagChange    = 'C' // position -> entry
-	tagAdmitted  = 'D' // name -> the cluster in which an operator dropped or resumed that consumer
+	tagAdmitted  = 'D' // name -> a mark of when an operator dropped or resumed that consumer
 	tagErasure   = 'E' // position of a purge -> the newest of the repo's entries that is left
 	tagLoad      = 'L' // load number -> DID
 	tagMark      = 'M' // consumer, load number, position -> withheld or not

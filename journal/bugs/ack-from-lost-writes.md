@@ -9,6 +9,6 @@ The shard refuses a connection without a cursor until the consumer is resumed, d
 
 **Cost.** Such consumers wait for the operator after every `trust-disk` that was needed, even if nothing was lost. A node that was ever trusted makes one write in each shard at its start.
 
-**Left.** A consumer that was created in the lost writes is taken for a new one. The shards are not told if the trusted node is lost for good in the moment before it reaches them.
+**Left.** The shards are not told if the trusted node is lost for good in the moment before it reaches them.
 
-**Tests.** `TestAConsumerWithoutACursorIsToldOfWritesThatTheSameClusterHasLost`, `TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsNew`, `TestATrustedDiskStopsAConsumerWithoutACursorUntilItIsResumed`, and with the real programs `TestTapIsToldThatTrustDiskMayHaveGivenWritesUp`.
+**Tests.** `TestAConsumerWithoutACursorIsToldOfWritesThatTheSameClusterHasLost`, `TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsKnownToBeNew`, `TestATrustedDiskStopsAConsumerWithoutACursorUntilItIsResumed`, and with the real programs `TestTapIsToldThatTrustDiskMayHaveGivenWritesUp`.
