@@ -20,7 +20,7 @@ const (
 	// Path, with a new consumer's name after it, takes a POST of a [Request].
 	Path = "/v1/export/"
 	// Version changes with the encoding of frames or of their items.
-	Version = 2
+	Version = 3
 	// Heartbeat is a node's longest silence.
 	Heartbeat = time.Second
 	// maxReaders bounds the pages in hand.
@@ -74,7 +74,7 @@ func read(sub *feed.Subscription, shards []int, send func(*Frame) error, cursor 
 	reader := feed.Read(sub, func(_ int, items []changelog.Item) (*Frame, error) { return itemsFrame(items), nil }, shards...)
 	heartbeat := time.NewTicker(Heartbeat)
 	defer heartbeat.Stop()
-	for err == nil {
+	for open := ""; err == nil; {
 		switch chunk, ok, failure := reader.Next(heartbeat.C); {
 		case errors.Is(failure, io.EOF):
 			for _, shard := range shards {
@@ -83,8 +83,12 @@ func read(sub *feed.Subscription, shards []int, send func(*Frame) error, cursor 
 			return nil
 		case failure != nil:
 			return failure
+		case chunk.Withdrawn:
+			err = send(newFrame(kindWithdrawn, open))
 		case ok:
-			err = send(chunk.Value)
+			if _, open, err = chunk.Value.openEnd(); err == nil {
+				err = send(chunk.Value)
+			}
 		default:
 			err = send(newFrame(kindItems, ""))
 		}

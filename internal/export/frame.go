@@ -19,6 +19,7 @@ const (
 	kindError
 	kindLastPart // of a snapshot
 	kindPart
+	kindWithdrawn // a frame with the DID of a snapshot whose last part will not come
 
 	headBytes = 5
 	// maxFrameBytes is more than a page with the largest records.
@@ -61,11 +62,11 @@ func (f *Frame) sealed() []byte {
 	return f.data
 }
 
-// ReadFrame returns the next frame, or else the cursor with which the export ends.
-func ReadFrame(r io.Reader) (_ *Frame, cursor string, err error) {
+// readFrame returns the next frame, or else the cursor with which the export ends.
+func readFrame(r io.Reader) (_ *Frame, cursor string, err error) {
 	f := newFrame(kindItems, "")
 	_, err = io.ReadFull(r, f.data)
-	if size := int(binary.BigEndian.Uint32(f.data[1:])); size > maxFrameBytes || f.kind() > kindError {
+	if size := int(binary.BigEndian.Uint32(f.data[1:])); size > maxFrameBytes || f.kind() > kindError && f.kind() != kindWithdrawn {
 		return nil, "", errBadFrame
 	} else if err == nil {
 		f.data = slices.Grow(f.data, size)[:headBytes+size]
@@ -95,4 +96,35 @@ func (f *Frame) EachItem(fn func(changelog.Item) error) error {
 		rest = rest[end:]
 	}
 	return nil
+}
+
+// openEnd returns the DID of the snapshot that the frame ends inside of, or "", and where its parts begin.
+func (f *Frame) openEnd() (start int, did string, err error) {
+	var last changelog.Item
+	start = headBytes
+	end := start
+	err = f.EachItem(func(item changelog.Item) error {
+		if last, end = item, end+headBytes+len(item.Data); !item.More {
+			start = end
+		}
+		return nil
+	})
+	if err != nil || !last.More {
+		return start, "", err
+	}
+	part, err := changelog.DecodePart(last.Data)
+	return start, part.DID, err
+}
+
+// firstDID returns that of the frame's first item, or "".
+func (f *Frame) firstDID() (did string, err error) {
+	err = f.EachItem(func(item changelog.Item) (err error) {
+		if did == "" {
+			var part changelog.Part
+			part, err = changelog.DecodePart(item.Data)
+			did = part.DID
+		}
+		return err
+	})
+	return did, err
 }

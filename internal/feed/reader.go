@@ -26,6 +26,8 @@ type Chunk[T any] struct {
 	Value T
 	Shard int
 	More  bool // the chunk ends inside a change, and the next chunk carries it on
+	// Withdrawn, in [Options.HistoryOnly], takes back the chunks of the change under way, whose repo has been erased or damaged. It has no Value.
+	Withdrawn bool
 	// Next is the shard's position after it. Inside a change, nothing can go on from it.
 	Next changelog.Position
 

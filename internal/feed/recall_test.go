@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"io"
 	"math"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
@@ -146,22 +146,15 @@ func TestOthersErasuresTakeNothingFromALargeChange(t *testing.T) {
 	require.Len(t, node.of(did).Records(did), ops)
 }
 
-func TestAnExportOutlastsTheErasureOfTheRepoThatItIsReading(t *testing.T) {
-	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		node := newMemNode(t, 1)
-		s := &stalled{t: t, node: node, gone: node.load(1, 5000)[0]}
-		sub, err := NewService(node).Open(t.Context(), Options{Name: "c", HistoryOnly: true, Spec: Spec{Detail: changelog.Full}})
-		require.NoError(t, err)
-		defer sub.Close()
-		reader, timeout := Read(sub, passOn), time.After(testenv.Patience)
-		chunk, ok, err := reader.Next(timeout)
-		require.True(t, chunk.More, err)
+// LargeRepos is for the test of the export, whose package imports this one. erase takes a repo out of the log.
+func LargeRepos(t *testing.T, shards, repos int) (_ *Service, records map[string]int, erase func(did string)) {
+	node, records := newMemNode(t, shards), map[string]int{}
+	for _, did := range node.load(repos, 5000) {
+		records[did] = len(node.of(did).Records(did))
+	}
+	return NewService(node), records, func(did string) {
+		s := &stalled{t: t, node: &memNode{shards: []*changelogtest.Shard{node.of(did)}}, gone: did}
 		s.erase()
 		s.finishErasure()
-		for ok {
-			_, ok, err = reader.Next(timeout)
-		}
-		require.ErrorIs(t, err, io.EOF)
-	})
+	}
 }

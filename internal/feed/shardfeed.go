@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -138,7 +139,10 @@ func (r *Reader[T]) readPage(l *shardFeed, held *heldPage) (c Chunk[T], err erro
 	if !keptTurn() && err == nil {
 		err = r.turns.Acquire(ctx, turn)
 	}
-	if err == nil {
+	if r.sub.history && l.req.Path != "" && errors.Is(err, changelog.ErrInterrupted) {
+		l.req.Path = "" // The next page withholds the repo.
+		return Chunk[T]{Shard: l.shard, Withdrawn: true, Next: l.req.From, feed: l, value: func() (none T, _ error) { return none, nil }}, nil
+	} else if err == nil {
 		err = held.note(page)
 	}
 	if err != nil {

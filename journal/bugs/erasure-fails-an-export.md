@@ -1,10 +1,13 @@
-# Erasing a large repo while it is being exported fails the export
+# Erasing a large repo while it was being exported failed the export
 
-**Open.** **Found by** reading, in the independent test of the clients. A package test confirms it; it was not shown on the programs.
+**Found by** reading, in the independent test of the clients. A package test confirmed it; it was not shown on the programs.
 
-**Cause.** Half a minute after the order, the repo's records leave the log. If the export is in the middle of that repo then, the rest cannot be read. A repo whose turn comes later is left out, and does no harm.
+**Cause.** Half a minute after the order, the repo's records leave the log. If the export was in the middle of that repo then, the rest could not be read. Its first rows were in Parquet files
+by then, so going on would have published a part of an erased person's repo. Damage to the copy did the same.
 
-**Why it is not fixed.** The first rows are in Parquet files by then, perhaps closed ones. Going on would publish a part of an erased person's repo as a whole one. So the export fails, removes its files, and must be run again.
-A fix needs the command to spool each large repo until its last part, and a frame that withdraws it. It was not tried.
+**Fix** (`internal/export/receive.go`, `internal/feed/shardfeed.go`). The command keeps a large repo's parts in a file until the last has come. The node withdraws a repo that it cannot finish,
+and goes on as if its turn had come after the erasure.
 
-**Test.** `TestAnExportOutlastsTheErasureOfTheRepoThatItIsReading`, which is expected to fail.
+**Cost.** Repos of more than one page are written to the command's disk once more, up to eight at a time. The time for that was not measured. The export's protocol is version 3, so the command must be as new as the node.
+
+**Test.** `TestAnExportOutlastsTheErasureOfTheRepoThatItIsReading`. It used to stop at the node's reader, and now also checks what the command keeps.

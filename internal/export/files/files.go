@@ -3,6 +3,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,29 +81,20 @@ func Write(dir string, frames io.Reader, o Options, arrived func()) (sum Summary
 		all[i] = newWorker(dir, i, parquet.Compression(codec))
 		group.Go(func() error { return all[i].run(pages, i == 0) })
 	}
-	sum.Cursor, err = readFrames(ctx, frames, pages, arrived)
+	sum.Cursor, err = export.Receive(frames, dir, arrived, func(frame *export.Frame) error {
+		select {
+		case pages <- frame:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
 	close(pages)
-	err = errors.Join(err, group.Wait())
+	err = cmp.Or(group.Wait(), err)
 	for _, w := range all {
 		sum.Repos, sum.Records = sum.Repos+w.repos.rows, sum.Records+w.records.rows
 	}
 	return sum, err
-}
-
-// readFrames returns nothing if ctx ends.
-func readFrames(ctx context.Context, frames io.Reader, pages chan<- *export.Frame, arrived func()) (cursor string, err error) {
-	for {
-		frame, cursor, err := export.ReadFrame(frames)
-		if frame == nil {
-			return cursor, err
-		}
-		arrived()
-		select {
-		case pages <- frame:
-		case <-ctx.Done():
-			return "", nil
-		}
-	}
 }
 
 // quickSnappy writes Snappy's format with a quicker search for matches than the library's default.

@@ -1,0 +1,101 @@
+package export
+
+import (
+	"errors"
+	"io"
+	"os"
+)
+
+// Receive reads a node's frames to their end, and returns the cursor. It calls arrived while it makes progress.
+//
+// It gives take only the items of snapshots that have come whole. A repo may be erased between two
+// frames, and rows cannot be taken out of a file again, so such parts wait in dir for their last.
+func Receive(frames io.Reader, dir string, arrived func(), take func(*Frame) error) (cursor string, err error) {
+	r := receiver{dir: dir, waiting: map[string]*os.File{}, take: func(f *Frame) error { arrived(); return take(f) }}
+	defer func() {
+		for did := range r.waiting {
+			err = errors.Join(err, r.discard(did))
+		}
+	}()
+	for {
+		f, cursor, err := readFrame(frames)
+		if f == nil {
+			if err == nil && len(r.waiting) > 0 {
+				return "", errBadFrame
+			}
+			return cursor, err
+		}
+		if arrived(); f.kind() == kindWithdrawn {
+			err = r.discard(string(f.data[headBytes:]))
+		} else {
+			err = r.sort(f)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+}
+
+type receiver struct {
+	dir     string
+	waiting map[string]*os.File // frames, by DID
+	take    func(*Frame) error
+}
+
+// sort passes on the snapshots that end in a frame, and keeps the rest.
+func (r *receiver) sort(f *Frame) error {
+	start, open, err := f.openEnd()
+	if err == nil && start > headBytes {
+		err = r.release(f)
+	}
+	if err == nil && open != "" {
+		err = r.keep(open, f.data[start:])
+	}
+	if err != nil {
+		return err
+	}
+	f.data = f.data[:start]
+	return r.take(f)
+}
+
+func (r *receiver) keep(did string, items []byte) (err error) {
+	file := r.waiting[did]
+	if file == nil {
+		if file, err = os.CreateTemp(r.dir, "parts-"); err != nil {
+			return err
+		}
+		r.waiting[did] = file
+	}
+	f := newFrame(kindItems, "")
+	defer f.Recycle()
+	f.data = append(f.data, items...)
+	_, err = file.Write(f.sealed())
+	return err
+}
+
+// release passes on the earlier parts of the frame's first snapshot.
+func (r *receiver) release(last *Frame) error {
+	did, err := last.firstDID()
+	file := r.waiting[did]
+	if err != nil || file == nil {
+		return err
+	}
+	left, err := file.Seek(0, io.SeekCurrent)
+	for parts := io.NewSectionReader(file, 0, left); err == nil && left > 0; {
+		var f *Frame
+		if f, _, err = readFrame(parts); err == nil {
+			left -= int64(len(f.data))
+			err = r.take(f)
+		}
+	}
+	return errors.Join(err, r.discard(did))
+}
+
+func (r *receiver) discard(did string) error {
+	file := r.waiting[did]
+	if file == nil {
+		return errBadFrame
+	}
+	delete(r.waiting, did)
+	return errors.Join(file.Close(), os.Remove(file.Name()))
+}
