@@ -187,6 +187,8 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 		if r.denied(w, c, by); by == ByOmission && r.Status != Deleted {
 			r.explain(aboutHiding + "its host no longer lists it, and gives no answer about it")
 		}
+	case r.staysDisavowed(c):
+		r.withhold()
 	case r.Refused(w, c.Rev):
 		r.explain(refusedExport)
 	case r.Refusals == 1 && by == ByHost && !r.saidActive() && r.Status != Deleted && w.Now < r.FetchedAt.Add(RetryCap):
@@ -214,6 +216,7 @@ func (r *Repo) denied(w World, c Claim, by Party) {
 }
 
 func (r *Repo) confirmed(w World, c Claim, by Party) {
+	r.endDisavowal()
 	if r.Refusals == 1 && r.Status == Deleted {
 		r.FetchAt = r.FetchedAt.Add(RetryCap) // The host is failing, and the last try must not meet the same outage.
 	}

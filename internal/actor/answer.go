@@ -122,7 +122,7 @@ func (r *Repo) Contested(w World, a Answer) (held Identity, host string, search 
 func (r *Repo) holdsTombstone() bool { return r.Key == "" && r.Host == "" && !r.isWeb() }
 
 // mayHaveLeft reports whether the account is hidden as one is that has moved away from the held host.
-func (r *Repo) mayHaveLeft() bool { return !r.saidActive() && !r.Upstream }
+func (r *Repo) mayHaveLeft() bool { return !r.saidActive() && !r.Upstream && !r.Disavowed }
 
 func (r *Repo) namesFormerHost(id Identity, log *Log) bool {
 	return id.Host != r.Host && (r.goesBack(id, log) || r.HasLeft(id.Host))

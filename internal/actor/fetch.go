@@ -50,7 +50,7 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 		// The commits between were let go, so the host must be asked in any case.
 		return fmt.Errorf("the seed's copy is at %s, and the stream has shown %s", c.Rev, a.Hint)
 	case c.Rev < r.Rev:
-		return fmt.Errorf("%w: it is at %s, before %s", ErrNotNewer, c.Rev, r.Rev)
+		return r.olderExport(w, c)
 	case c.Rev == r.Rev && r.Loaded() && c.Data != r.Root:
 		return fmt.Errorf("%w: it has other contents under the same revision %s", ErrNotNewer, c.Rev)
 	case c.Rev == r.Rev && r.Loaded() && !r.Lacks():
@@ -89,6 +89,9 @@ func (r *Repo) NotNewer(w World, a Attempt, err error) {
 	switch {
 	case r.NeedsFetch() && r.Claimed:
 		r.fruitless(w, err, latePatience)
+		if errors.Is(err, errDisavowed) && r.Rev == a.Rev {
+			r.disavow(w)
+		}
 	case r.NeedsFetch():
 		r.FetchFailed(w, err, false)
 	default:

@@ -63,26 +63,6 @@ func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {
 	})
 }
 
-// robbedRig holds a commit that a thief signed while the directory showed their key. The owner has recovered the DID.
-func robbedRig(t *testing.T) *directoryRig {
-	d := followedRig(t)
-	owner, versions := d.truth.repo, len(d.truth.versions)
-	d.truth.repo = d.steal(func(*Identity) {})
-	d.catchUp()
-	d.deliver(d.frames(1)...)
-	d.run(time.Minute)
-	d.inStep()
-	d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
-	d.change(func(*account) {})
-	d.catchUp()
-	d.sweep(10)
-	return d
-}
-
-func TestARepoThatHoldsAThiefsCommitIsNotCalledSynchronized(t *testing.T) {
-	require.True(t, robbedRig(t).Behind)
-}
-
 func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })
 }

@@ -72,6 +72,8 @@ const (
 	Deleted     = "deleted" // confirmed by the current host or the directory
 	Takendown   = "takendown"
 	Untracked   = "untracked" // removed by the operator
+
+	Desynchronized = "desynchronized" // see Disavowal; a host may say it too
 )
 
 // State is all that is stored about a repo, its records and inbox aside.
@@ -129,6 +131,7 @@ type State struct {
 	TellStatus   bool   // the apps have yet to hear of the status
 	TellIdentity bool
 	Testimony
+	Disavowal
 	Orders
 
 	Known     bool    // a host or the stream says that the repo exists

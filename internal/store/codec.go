@@ -133,4 +133,6 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Displaced, &s.Unplaced)
+	flags(c, &s.Disavowed)
+	numbers(c, &s.Rival)
 }

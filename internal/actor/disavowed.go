@@ -1,0 +1,65 @@
+package actor
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// A thief's commits are sound while the directory shows their key. Once the owner has the DID back, its host
+// is at an earlier revision, to which the mirror cannot go. So the copy is hidden until the host has a later one.
+
+// errDisavowed is the ErrNotNewer of an export that has the DID's key, which the held commit lacks.
+var errDisavowed = fmt.Errorf("%w", ErrNotNewer)
+
+const disavowedCopy = aboutHiding + "its copy was signed with a key that has been replaced, and its host is at an earlier revision"
+
+// Disavowal is why a copy is hidden although its host calls the account active.
+type Disavowal struct {
+	Disavowed bool
+	Rival     atp.ShortCID // what the host named in place of the held commit
+}
+
+// olderExport says why an export of an earlier revision is not taken. A host that was
+// restored from a backup disavows nothing: the account's key still bears the copy out.
+func (r *Repo) olderExport(w World, c verify.Commit) error {
+	why := ErrNotNewer
+	if held, err := verify.ParseCommit([]byte(r.Commit)); err == nil && c.Data != r.Root && r.Signed(w, c) == nil && held.Verify(r.Key) != nil {
+		why = errDisavowed
+	}
+	return fmt.Errorf("%w: it is at %s, before %s", why, c.Rev, r.Rev)
+}
+
+// disavow hides the copy, unless the export is merely late.
+func (r *Repo) disavow(w World) {
+	if r.Newest() <= r.Rev {
+		r.Disavowal = Disavowal{true, r.HintHead}
+		r.withhold()
+		r.poll(w)
+	}
+}
+
+func (r *Repo) withhold() {
+	r.decide(ByExport, Desynchronized)
+	r.explain(disavowedCopy)
+}
+
+// staysDisavowed reports whether the host, which calls the account active, still has nothing that could replace the copy.
+func (r *Repo) staysDisavowed(c Claim) bool {
+	if !r.Disavowed || r.Newest() > r.Rev || c.Rev > r.Rev || r.holds(c.Head) {
+		return false
+	} else if c.Rev != 0 {
+		return c.Rev < r.Rev || c.Head != 0
+	}
+	return cmp.Or(c.Head, r.HintHead) == r.Rival
+}
+
+// endDisavowal has the copy replaced at once.
+func (r *Repo) endDisavowal() {
+	if r.Disavowed {
+		r.Disavowal, r.FetchAt, r.Strikes = Disavowal{}, 0, 0
+		r.endFailures()
+	}
+}

@@ -1,0 +1,109 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// robbedRig holds a commit that a thief signed while the directory showed their key. The owner has recovered the DID.
+func robbedRig(t *testing.T) *directoryRig {
+	d := followedRig(t)
+	owner, versions := d.truth.repo, len(d.truth.versions)
+	d.truth.repo = d.steal(func(*Identity) {})
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.inStep()
+	d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
+	d.change(func(*account) {})
+	d.catchUp()
+	d.sweep(10)
+	return d
+}
+
+func TestARepoThatHoldsAThiefsCommitIsNotCalledSynchronized(t *testing.T) {
+	require.True(t, robbedRig(t).Behind)
+}
+
+func TestAThiefsCommitIsWithheldUntilTheOwnersNext(t *testing.T) {
+	for name, tell := range map[string]func(*directoryRig, []byte){
+		"on the stream": func(d *directoryRig, frame []byte) { d.deliver(frame); d.run(time.Second) },
+		"in silence":    func(d *directoryRig, _ []byte) { d.sweep(4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := robbedRig(t)
+			require.Equal(t, Desynchronized, d.Status)
+			d.changes, d.fetches = nil, 0
+			d.failOver()
+			d.deliver(d.setStatus(""))
+			d.do(func() { d.Resync(d.w) })
+			d.sweep(12 * 60)
+			d.told()
+			require.Zero(t, d.fetches)
+			require.Equal(t, disavowedCopy, d.Problem)
+
+			d.deliver(d.setStatus(Takendown))
+			d.sweep(3)
+			d.deliver(d.setStatus(""))
+			d.sweep(3)
+			d.told(Takendown, Desynchronized)
+
+			for d.truth.head().head.Rev <= d.Rev {
+				d.truth.commit()
+			}
+			tell(d, d.frames(1)[0])
+			d.inStep()
+			require.Zero(t, d.Disavowal)
+		})
+	}
+}
+
+func TestAWithheldCopyReturnsOnlyIfItsHostNamesAnotherCommit(t *testing.T) {
+	d := robbedRig(t)
+	own, state := d.truth.claim(d.Host), d.State
+	for name, c := range map[string]struct {
+		rev   atp.Rev
+		head  atp.ShortCID
+		shown bool
+	}{
+		"nothing":                      {},
+		"the same head":                {head: own.Head},
+		"another head":                 {head: own.Head + 1, shown: true},
+		"another earlier revision":     {rev: own.Rev + 1, head: own.Head + 1},
+		"the held revision":            {rev: d.Rev, shown: true},
+		"the held commit":              {rev: d.Rev, head: d.Head(), shown: true},
+		"another of the same revision": {rev: d.Rev, head: own.Head + 1},
+	} {
+		d.State = state
+		d.Decided(d.w, Claim{Active: true, Rev: c.rev, Head: c.head}, ByHost)
+		require.Equal(t, c.shown, d.Served(), name)
+	}
+}
+
+func TestAHostThatIsRestoredFromABackupHidesNothing(t *testing.T) {
+	d := followedRig(t)
+	backup, versions := d.truth.repo.Clone(), len(d.truth.versions)
+	d.deliver(d.frames(2)...)
+	d.truth.repo, d.truth.versions = backup, d.truth.versions[:versions]
+	d.sweep(60)
+	require.True(t, d.Served() && d.Behind)
+}
+
+func TestALateExportAfterAReturnToAnEarlierKeyHidesNothing(t *testing.T) {
+	d := followedRig(t)
+	d.export = new(d.truth.head())
+	d.deliver(d.change(d.rotate)...)
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.sweep(10)
+	d.inStep()
+	d.change(d.rotateTo(d.log[0].signer))
+	d.truth.commit()
+	d.catchUp()
+	d.sweep(60)
+	require.True(t, d.Served() && d.Behind)
+}
