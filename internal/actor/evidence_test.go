@@ -27,6 +27,7 @@ type directoryRig struct {
 	exported  int  // entries delivered
 	unread    int  // of those, the oldest, which are still to come backwards
 	follows   bool // there is an export
+	quiet     bool // one page reaches its end
 	strangers int
 	removed   int
 
@@ -48,7 +49,7 @@ func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 		}
 		return log
 	}
-	d.exports = func(id Identity) bool { return d.follows && d.hasOperation(d.log[:d.exported], id) }
+	d.exports = func(id Identity) (bool, bool) { return d.hasOperation(d.log[:d.exported], id) }
 	d.onAnswer = func(id Identity) {
 		// A document proves only the first operation with its key. Without a log, one with a key
 		// that has never been seen cannot be told from the newest, whatever earlier documents showed.
@@ -61,14 +62,21 @@ func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 	return d
 }
 
-// hasOperation is identity.Resolver.Exports.
-func (d *directoryRig) hasOperation(export []operation, id Identity) bool {
-	return d.OperatedAt != 0 && slices.ContainsFunc(export, func(op operation) bool {
+// hasOperation is identity.Resolver.Exports. At a busy directory, its one page ends with the date that it starts from.
+func (d *directoryRig) hasOperation(export []operation, id Identity) (stands, failed bool) {
+	if d.OperatedAt == 0 {
+		return false, false
+	}
+	for _, op := range export {
 		if id.Handle == "" {
 			op.id.Handle = ""
 		}
-		return op.id == id && op.at >= d.OperatedAt
-	})
+		if op.id == id && (op.at == d.OperatedAt || d.quiet && op.at > d.OperatedAt) {
+			return true, false
+		}
+		failed = failed || op.at == d.OperatedAt && !d.quiet
+	}
+	return false, failed
 }
 
 func (d *directoryRig) becomeWeb() {

@@ -28,7 +28,7 @@ func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T)
 		d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
 		d.catchUp()
 		d.run(time.Hour)
-		d.exports = func(Identity) bool { return false }
+		d.exports = exportsNothing
 		d.leaveBehind(0)
 		d.announce()
 		d.run(time.Minute)
@@ -63,6 +63,23 @@ func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {
 	})
 }
 
+// See journal/bugs/undated-move-lets-the-former-host-back.md.
+func TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) { passingTombstone(t, false) })
+}
+
 func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })
+}
+
+func TestAThiefsCommitIsNotServedWhileTheOwnersNextIsFetched(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := robbedRig(t)
+		stolen := d.Rev
+		d.truth.repo.SetRev(stolen)
+		d.deliver(d.frames(1)...)
+		require.True(t, d.begin())
+		d.end(false)
+		require.False(t, d.Served() && d.Rev == stolen)
+	})
 }

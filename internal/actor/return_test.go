@@ -13,7 +13,7 @@ import (
 // chosenRig reads no export, but the directory has one that can be searched.
 func chosenRig(t *testing.T) *directoryRig {
 	d := newDirectoryRig(t, false)
-	d.w.Chosen, d.exports = true, func(id Identity) bool { return d.hasOperation(d.log, id) }
+	d.w.Chosen, d.exports = true, func(id Identity) (bool, bool) { return d.hasOperation(d.log, id) }
 	d.do(func() { d.Track(d.w) })
 	d.sweep(10)
 	require.NotZero(t, d.OperatedAt)
@@ -105,9 +105,11 @@ func TestARotationIsFollowedWhileLogsFail(t *testing.T) {
 	d.inStep()
 }
 
-func TestAnIdleAccountReturnsFromATombstoneThatNoLogHas(t *testing.T) {
+func TestAnIdleAccountReturnsFromATombstoneThatNoLogHas(t *testing.T) { passingTombstone(t, true) }
+
+func passingTombstone(t *testing.T, quiet bool) {
 	d := chosenRig(t)
-	d.document = &Identity{Gone: true}
+	d.quiet, d.document = quiet, &Identity{Gone: true}
 	d.announce()
 	d.run(time.Second)
 	require.False(t, d.Loaded())
@@ -152,7 +154,7 @@ func TestAStaleReplicaAndAFormerHostUndoNoMove(t *testing.T) {
 		"format 2 chose it": func(d *directoryRig) { d.OperatedAt = 0 },
 		"format 1 had it":   func(d *directoryRig) { d.OperatedAt, d.Retired, d.ChangedAt, d.w.Chosen = 0, "", 0, false },
 		"a handle follows, over a page of the export later": func(d *directoryRig) {
-			d.exports = func(id Identity) bool { return d.hasOperation(d.log[:2], id) }
+			d.exports = func(id Identity) (bool, bool) { return d.hasOperation(d.log[:2], id) }
 			d.Handle = "two.test"
 		},
 	} {

@@ -100,9 +100,9 @@ type rig struct {
 	// export, if set, is served in place of the head, and document in place of the DID's.
 	export   *version
 	document *Identity
-	logUpTo  func(Identity) *Log // as the replica that gave a document has it
-	exports  func(Identity) bool // the export has an operation
-	onAnswer func(Identity)      // if set, hears each document that the repo takes
+	logUpTo  func(Identity) *Log                  // as the replica that gave a document has it
+	exports  func(Identity) (stands, failed bool) // the export has an operation
+	onAnswer func(Identity)                       // if set, hears each document that the repo takes
 
 	elsewhere *verify.Commit // if set, the head at every host but the account's
 
@@ -115,6 +115,8 @@ type rig struct {
 
 var errDown = errors.New("it is down")
 
+func exportsNothing(Identity) (stands, failed bool) { return false, false }
+
 // newRig returns a rig that has not heard of an account with one commit.
 func newRig(t *testing.T) *rig {
 	a := &account{repo: verifytest.NewRepo(verifytest.DID(1))}
@@ -122,7 +124,7 @@ func newRig(t *testing.T) *rig {
 	a.commit()
 	return &rig{
 		Repo: Repo{DID: a.repo.DID, State: State{Class: Backfill}}, t: t, truth: a, w: World{Now: At(time.Date(2025, 6, 1, 0, 0, 0, 0, time.UTC))},
-		logUpTo: func(Identity) *Log { return new(Log) }, exports: func(Identity) bool { return false },
+		logUpTo: func(Identity) *Log { return new(Log) }, exports: exportsNothing,
 	}
 }
 
@@ -200,7 +202,10 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 		a.Log = g.logUpTo(id)
 	}
 	if held, host, search := g.Contested(g.w, a); search || host != "" {
-		if a.Stands = search && g.exports(held); !a.Stands && host == g.truth.id.Host {
+		if search {
+			a.Stands, a.SearchFailed = g.exports(held)
+		}
+		if !a.Stands && host == g.truth.id.Host {
 			a.Head = new(g.truth.head().head)
 		} else if !a.Stands && host != "" {
 			a.Head = g.elsewhere

@@ -136,7 +136,39 @@ func stories() []story {
 		m.converge()
 		m.silently(func() { m.setStatus(m.people[0], "") })
 		m.with(func() { m.commit(m.people[0]) })
-	}})
+	}}, story{"a thief commits, and the owner takes the DID back", (*mirror).rob},
+		story{"a thief commits, and the owner takes the DID back, chosen", func(m *mirror) {
+			m.choose(m.people[:4]...)
+			m.rob()
+		}})
+}
+
+// rob ends with a commit of the owner's that no event tells of.
+func (m *mirror) rob() {
+	m.load()
+	p := m.people[0]
+	owner := p.Clone()
+	m.with(func() {
+		m.move(p, "")
+		m.commit(p)
+	})
+	m.converge()
+	stolen := p.Head().Rev
+	m.with(func() {
+		p.Repo, p.host = owner, m.hosts[0]
+		m.operate(p)
+		m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+	})
+	withheld := func() error { return pick(m.info(p).Status == "desynchronized", nil, fmt.Errorf("%+v", m.info(p))) }
+	m.promised(withheld)
+	for range 20 * 60 {
+		time.Sleep(time.Second)
+		require.NoError(m.t, withheld())
+	}
+	m.silently(func() {
+		p.SetRev(stolen)
+		m.commit(p)
+	})
 }
 
 // mendExports keeps a repair from working for long, and mends the host just after an attempt.

@@ -5,10 +5,12 @@
 **How it showed.** A chosen repo moved while the directory's logs gave 503. Later a lagging replica showed the old document, and the former host's commit applied.
 
 **Cause.** With no log, the mirror kept the date of the operation before the move. One page of the export from that date did not reach the move, which so counted as removed.
-The actor's rig searches the whole export, and could not show it.
+The actor's rig searched the whole export, and could not show it.
 
 **Fix.** A full page that has another operation of the DID at that date proves nothing, so the search fails and the former host is not heard.
 
-**Cost.** If the directory really removes such a move, the repo stays at it until the DID's next operation.
+**Cost.** If the directory really removes such a move, the repo stays at it until the DID's next operation. So does a tombstone that only a document showed: the account stays purged.
+The other choice would let a lagging replica bring back an account that was really tombstoned while logs failed.
 
-**Test.** `identity.TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved`. The rig still searches the whole export.
+**Test.** `identity.TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved`. The rig now reads one page of a busy directory too.
+That showed the tombstone's case, and `actor.TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory` is expected to fail.

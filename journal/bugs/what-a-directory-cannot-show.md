@@ -14,6 +14,4 @@ In the rest, a second world gives the mirror the same replies, and there the pro
 | A chosen repo takes a key that came and went between two lookups, from a replica that lags. | The key is current. To wait out the lag would delay every rotation by five minutes, and a lag has no bound. | `TestAKeyThatCameAndWentBetweenTwoLookupsIsNotBelieved` |
 | With no log, an older key that was never seen is taken for a new one. | It is new. The host's signature is no help, since a host need not sign anew. | `TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved` |
 
-**The fifth is a conflict of promises.** A thief's commit was valid when it applied. After a recovery the host is at an earlier revision, and going back to it would break
-the order of revisions for every app and consumer. Hiding the account would also hide each one whose host was restored from a backup. So the copy is served and reported as behind, until the owner's next commit.
-`TestAThiefsCommitIsUndoneBeforeTheOwnersNext` is expected to fail, and `TestARepoThatHoldsAThiefsCommitIsNotCalledSynchronized` passes.
+**The fifth is a conflict of promises.** A thief's commit was valid when it applied, and a revision never falls. The copy is [withheld](thiefs-commit-is-served.md).
