@@ -50,8 +50,9 @@ type run struct {
 	state  state
 	client *client // that it was last sent to; nil if it never was
 	sentAt time.Time
-	late   bool   // it has timed out
-	end    uint64 // among the bytes that the client has taken
+	since  time.Time // when it was first sent
+	late   bool      // it has timed out
+	end    uint64    // among the bytes that the client has taken
 }
 
 // client is one attachment to the queue.
@@ -260,6 +261,9 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 	for _, from := range []*[]*run{&q.urgent, &q.bulk} {
 		for !c.gone && len(*from) > 0 && len(dst) < batchBytes {
 			if r := pop(from); r.state == ready {
+				if r.client == nil {
+					r.since = now
+				}
 				r.client, r.sentAt = c, now
 				q.setLocked(r, sent)
 				for _, frame := range r.events {
@@ -316,7 +320,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 				r.sentAt = time.Now()
 			}
 			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
-				if !r.client.gone {
+				if !r.client.gone || r.since.Before(deadline) { // It may be what ends each connection.
 					late, r.late = r.did, true
 				}
 				q.setLocked(r, ready)

@@ -336,6 +336,24 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 	}
 }
 
+func TestAnEventOnWhichEveryClientDisconnectsLeavesRoomForTheOthers(t *testing.T) {
+	r := newRig(t, 64)
+	for rev := range atp.Rev(10) {
+		r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: rev + 1, Rev: rev + 2}, put(t, atp.Update, "a.b.c/d", map[string]any{"text": strings.Repeat("x", 500_000)}))
+	}
+	r.read(0, 1<<30)
+	for second := 1; second <= 61; second++ {
+		require.False(t, r.queue.hasRoomLocked(&r.queue.windows[0]), "events were shed before the timeout")
+		c := &client{reports: true}
+		require.Len(t, r.take(c), 1)
+		r.queue.leave(c)
+		r.now = r.now.Add(time.Second)
+		r.queue.sweep(r.now.Add(-time.Minute))
+	}
+	require.Len(t, r.take(r.client), 1)
+	require.True(t, r.queue.hasRoomLocked(&r.queue.windows[0]), "the shard is read no further")
+}
+
 func TestParseAck(t *testing.T) {
 	for text, want := range map[string]uint64{
 		`{"type":"ack","id":7}`: 7, "{\"type\":\"ack\",\"id\":8}\n": 8, `{ "id": 9, "type": "ack", "x": 1 }`: 9,
