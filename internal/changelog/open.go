@@ -36,7 +36,7 @@ type Opening struct {
 
 // Opened is what a consumer's requests start from.
 type Opened struct {
-	Consumer store.Consumer // without its Spec
+	Consumer store.Consumer // without its Spec, and with the Holder from before
 	From     Position
 	// Head is the log's. A replica that has it has all of the consumer's marks.
 	Head       uint64

@@ -32,6 +32,7 @@ type acks struct {
 type shardAcks struct {
 	open         bool
 	connection   store.Connection
+	former       store.Connection // that had the consumer before
 	acked, saved changelog.Position
 	sent         uint64 // the position after the last items
 }
@@ -55,10 +56,18 @@ func (sub *Subscription) Ack(c Cursor) {
 }
 
 // opened lets a shard's acks be saved.
-func (a *acks) opened(shard int, c store.Connection) {
+func (a *acks) opened(shard int, o changelog.Opened) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.shards[shard].open, a.shards[shard].connection = true, c
+	s := &a.shards[shard]
+	s.open, s.connection, s.former = true, o.Connection, o.Consumer.Holder
+}
+
+// Connection returns the subscription's connection in a shard, and the one that had the consumer until then. Both are zero until it is open there.
+func (sub *Subscription) Connection(shard int) (own, former store.Connection) {
+	sub.acks.mu.Lock()
+	defer sub.acks.mu.Unlock()
+	return sub.acks.shards[shard].connection, sub.acks.shards[shard].former
 }
 
 // unsaved returns a shard's ack, whether it has yet to be saved, and whether the saved one covers all that was sent.

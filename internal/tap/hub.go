@@ -3,6 +3,7 @@ package tap
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 // hub keeps the queue filled from the logs, and saves its acks.
 type hub struct {
 	queue  *queue
+	sub    *feed.Subscription
 	places []places // by shard
 	ctx    context.Context
 	stop   context.CancelCauseFunc
@@ -47,11 +50,12 @@ type lease struct {
 func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	if h := s.hub.Load(); h != nil {
-		if err := s.checkConsumer(ctx, h); err != nil || h.ctx.Err() == nil {
-			return h, err
+	last := s.hub.Load()
+	if last != nil {
+		if err := s.checkConsumer(ctx, last); err != nil || last.ctx.Err() == nil {
+			return last, err
 		}
-		h.done.Wait()
+		last.done.Wait()
 	}
 	lead := s.node.Cluster().Replicas().Lead(hubShard)
 	if lead == nil || s.closed {
@@ -72,11 +76,13 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 		h.stop(err)
 		return nil, err
 	}
+	h.sub = sub
 	var filling sync.WaitGroup
 	for shard := range h.places {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
 		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.LogShift()}
-		filling.Go(func() { h.stop(s.fill(h, reader, r)) })
+		left := last.legacy(shard)
+		filling.Go(func() { h.stop(s.fill(h, reader, r, left)) })
 		filling.Go(func() { s.audit(h, shard) })
 	}
 	h.done.Go(func() {
@@ -88,6 +94,20 @@ func (s *Service) ownHub(ctx context.Context) (*hub, error) {
 	return h, nil
 }
 
+// legacy is what a hub leaves of one shard to the next. It is void if another came between them, which may have repeated some of those events.
+type legacy struct {
+	of      store.Connection
+	handled *handled
+}
+
+func (h *hub) legacy(shard int) legacy {
+	if h == nil || !errors.Is(context.Cause(h.ctx), errShedEventsDue) {
+		return legacy{}
+	}
+	own, _ := h.sub.Connection(shard)
+	return legacy{own, h.queue.handled(shard)}
+}
+
 // checkKept refuses a filter that asks for what the mirror does not keep now.
 func (s *Service) checkKept(ctx context.Context) error {
 	if len(s.cfg.Collections) == 0 {
@@ -97,7 +117,7 @@ func (s *Service) checkKept(ctx context.Context) error {
 }
 
 // fill reads one shard until it fails or the hub stops.
-func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer) error {
+func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer, left legacy) error {
 	idle := time.NewTicker(idleEvery)
 	defer idle.Stop()
 	for h.ctx.Err() == nil {
@@ -117,11 +137,14 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 			return fmt.Errorf("shard %d: %w", r.shard, err)
 		}
 		p.end = slotAfter(chunk.Next)
-		h.queue.add(r.shard, p)
+		if _, former := h.sub.Connection(r.shard); former == left.of {
+			p.handled = left.handled
+		}
+		claims := h.queue.add(r.shard, p)
 		if !chunk.More {
 			h.places[r.shard].add(chunk.Next)
 		}
-		for _, c := range p.claims {
+		for _, c := range claims {
 			h.done.Go(func() {
 				if verified := s.handles.check(h.ctx, c.did, c.handle); h.ctx.Err() == nil {
 					h.queue.decide(c, verified)

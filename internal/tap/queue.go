@@ -66,10 +66,12 @@ type client struct {
 
 // repoQueue keeps one repo's events in order. It exists while any is in flight.
 type repoQueue struct {
-	group   uint64
-	open    int // runs of group that are ready or sent
-	waiting []*run
-	shed    bool // its later runs are dropped, for as long as the queue lasts
+	shard    int
+	group    uint64
+	open     int // runs of group that are ready or sent
+	waiting  []*run
+	shed     bool   // its later runs are dropped, for as long as the queue lasts
+	shedFrom uint64 // the first slot of those
 }
 
 // window is the part of one shard's log that is in memory.
@@ -77,6 +79,7 @@ type window struct {
 	runs        []*run // by slot; those that are done stay until the next sweep
 	end         uint64 // the slot after them
 	shedFrom    uint64 // the slot of the first item with a run that was shed, or 0
+	beyond      uint64 // is above the slot of every event that it has had
 	ready, held int    // bytes
 	room        sync.Cond
 }
@@ -129,11 +132,17 @@ func (q *queue) locked(fn func()) {
 	fn()
 }
 
-// add takes the next page of a shard.
-func (q *queue) add(shard int, p page) {
+// add takes the next page of a shard, and returns the claims that must be decided.
+func (q *queue) add(shard int, p page) []uncheckedHandle {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w := &q.windows[shard]
+	if n := len(p.runs); n > 0 {
+		w.beyond = p.runs[n-1].first + uint64(len(p.runs[n-1].events))
+	}
+	if p.handled != nil {
+		p.handled.leaveOut(&p)
+	}
 	w.runs, w.end = append(w.runs, p.runs...), p.end
 	claims := p.claims
 	for _, r := range p.runs {
@@ -149,6 +158,7 @@ func (q *queue) add(shard int, p page) {
 			q.checking[r.did], claims = claims[0], claims[1:]
 		}
 	}
+	return p.claims
 }
 
 // decide sends the identity event that a claim has turned out to call for.
@@ -183,7 +193,7 @@ func (q *queue) decideLocked(did string, chosen *run) {
 func (q *queue) enterLocked(r *run) {
 	l := q.repoQueues[r.did]
 	if l == nil {
-		l = &repoQueue{group: r.group}
+		l = &repoQueue{shard: r.shard, group: r.group}
 		q.repoQueues[r.did] = l
 	}
 	if l.shed {

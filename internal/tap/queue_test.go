@@ -46,6 +46,7 @@ type rig struct {
 	handles   *handles
 	queue     *queue
 	renderers []*renderer
+	handled   map[int]*handled // by the queue before, if it stopped for shed events
 	claims    []uncheckedHandle
 	client    *client
 	now       time.Time
@@ -60,6 +61,12 @@ func newRig(t testing.TB, shards int, filter ...string) *rig {
 
 // restart goes back to the start of the change that has each slot.
 func (r *rig) restart(from []uint64) {
+	r.handled = map[int]*handled{}
+	for shard := range from {
+		if r.queue != nil && r.queue.owes() {
+			r.handled[shard] = r.queue.handled(shard)
+		}
+	}
 	r.queue, r.renderers, r.next, r.claims, r.client = newQueue(len(from)), nil, nil, nil, new(client)
 	for shard, slot := range from {
 		log := r.logs[shard]
@@ -97,8 +104,8 @@ func (r *rig) read(shard, n int) {
 	if r.next[shard], p.end = r.next[shard]+n, r.ends[shard]; n < len(items) {
 		p.end = items[n].Slot
 	}
-	r.queue.add(shard, p)
-	r.claims = append(r.claims, p.claims...)
+	p.handled = r.handled[shard]
+	r.claims = append(r.claims, r.queue.add(shard, p)...)
 }
 
 func (r *rig) take(c *client) (events []wireEvent) {
@@ -228,7 +235,7 @@ func TestARepoThatIsNeverAckedLeavesRoomForTheOthers(t *testing.T) {
 	require.True(t, r.queue.owes())
 	saved, _ := r.queue.sweep(r.now)
 	r.restart(saved)
-	require.Len(t, r.drain(), 19+1)
+	require.Equal(t, 19, len(r.drain()), "all that was shed, and nothing that was acked")
 }
 
 func TestReadingStopsAheadOfTheClients(t *testing.T) {

@@ -50,6 +50,8 @@ type page struct {
 	runs   []*run
 	claims []uncheckedHandle
 	end    uint64 // the slot after them
+	// handled, if set, says which of them need not be sent again.
+	handled *handled
 }
 
 func (r *renderer) render(items []changelog.Item) (out page, err error) {

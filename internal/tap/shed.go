@@ -9,6 +9,7 @@ import (
 // A repo's later events wait behind one that the app fails on, and would fill their shard's window. So once that is
 // full and the event has timed out, they are shed, and so are all that follow. The shard's saved position stays
 // before them. If the app ever acks that event, the hub starts again from there, since only that gives the same ids.
+// It leaves out what has been acked, or an app that is slow over that event would never get past it.
 
 var errShedEventsDue = errors.New("a repo's events that were dropped behind a late one are due, so its shard is read again")
 
@@ -27,6 +28,8 @@ func (q *queue) shedLocked(late *run) {
 func (q *queue) dropLocked(r *run) {
 	w := &q.windows[r.shard]
 	w.shedFrom = min(cmp.Or(w.shedFrom, r.resume), r.resume)
+	l := q.repoQueues[r.did]
+	l.shedFrom = min(cmp.Or(l.shedFrom, r.first), r.first)
 	q.unacked -= r.left
 	q.setLocked(r, done)
 }
@@ -35,4 +38,47 @@ func (q *queue) dropLocked(r *run) {
 func (q *queue) owes() (due bool) {
 	q.locked(func() { due = q.due })
 	return due
+}
+
+// handled is what a queue's clients have acked of one shard: the events before a slot, and for some repos only those before an earlier one.
+type handled struct {
+	before uint64
+	repos  map[string]uint64
+}
+
+func (q *queue) handled(shard int) *handled {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	h := &handled{before: q.windows[shard].beyond, repos: map[string]uint64{}}
+	for did, l := range q.repoQueues {
+		if l.shedFrom != 0 && l.shard == shard {
+			h.repos[did] = l.shedFrom
+		}
+	}
+	for _, r := range q.windows[shard].runs {
+		if r.state != done {
+			h.repos[r.did] = min(h.limit(r.did), r.first)
+		}
+	}
+	return h
+}
+
+func (h *handled) limit(did string) uint64 { return cmp.Or(h.repos[did], h.before) }
+
+// leaveOut takes those events out of a page. The two forms of an identity event go or stay together.
+func (h *handled) leaveOut(p *page) {
+	p.runs = slices.DeleteFunc(p.runs, func(r *run) bool {
+		limit := h.limit(r.did)
+		if r.identity && r.change+slotVerified >= limit {
+			return false
+		}
+		for i, frame := range r.events {
+			if frame != nil && r.first+uint64(i) < limit {
+				r.events[i] = nil
+				r.left--
+			}
+		}
+		return r.left == 0
+	})
+	p.claims = slices.DeleteFunc(p.claims, func(c uncheckedHandle) bool { return c.verified.left == 0 })
 }

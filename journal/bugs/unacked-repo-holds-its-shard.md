@@ -9,7 +9,7 @@ A second reader for one repo would give other ids. The list of positions is thin
 
 **Wrong guess.** The first attempt was given up because such a restart repeats every repo's events each time the window drains. Dropping only behind an event that has timed out makes that rare, and an event that is never acked causes none.
 
-**Cost.** The other repos wait for up to one ack timeout, and a late ack brings repeats.
+**Cost.** The other repos wait for up to one ack timeout.
 
 **Left.** The saved position still stands, so the consumer lapses once the log has moved on, and is told. A repo that writes faster than one event for each of the client's round trips still slows its shard.
 
