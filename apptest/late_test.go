@@ -28,6 +28,26 @@ func TestJetstreamSendsABackdatedCommitThatItsFirstLoadOvertook(t *testing.T) {
 	require.Contains(t, subscribe(t, m)(), "backdated")
 }
 
+func TestJetstreamSendsAnOvertakenCommitThatComesAfterARepair(t *testing.T) {
+	m := Start(t, atmirror.Config{Shards: 1})
+	a := &Account{DID: DID("late"), m: m, repo: verifytest.NewRepo(DID("late")), handle: "handle.invalid"}
+	commit := a.sign([]Write{{"app.test.note/" + m.NewKey(), `{"text": "backdated"}`}})
+	m.server.update(func() { m.server.accounts[a.DID] = a })
+	require.NoError(t, m.Track(t.Context(), []string{a.DID}))
+	a.awaitMirror()
+	m.server.update(func() { a.sign([]Write{{"app.test.note/" + m.NewKey(), `{"text": "repaired"}`}}) })
+	m.server.send(a.repo.SyncFrame)
+	a.awaitMirror()
+	m.server.send(commit.Frame)
+	a.Create("app.test.note", `{"text": "last"}`)
+
+	next, sent := subscribe(t, m), ""
+	for !strings.Contains(sent, `"last"`) {
+		sent += next()
+	}
+	require.Contains(t, sent, "backdated")
+}
+
 // subscribe returns a function that reads Jetstream's next message, from the start.
 func subscribe(t *testing.T, m *Mirror) (next func() string) {
 	dialer := websocket.Dialer{NetDialContext: m.Client.Transport.(*http.Transport).DialContext}

@@ -16,8 +16,8 @@ type InLog struct {
 	// Streamed is the earliest date in the revisions and keys of the commits that came while it had no copy, or 0.
 	// With Ahead, it is the date from which the log has its records as news, or 0 if it has none.
 	Streamed atp.Rev
-	// Ahead is set from a first load until the next revision, since the stream may yet bring commits that the load had.
-	Ahead bool
+	// Ahead is the revision of a first load until the next commit applies, since the stream may yet bring commits that the load had.
+	Ahead atp.Rev
 	// Untold is set from when one of those has moved Streamed back, until the log says so. Retold is set from then on.
 	Untold, Retold bool
 }

@@ -20,8 +20,8 @@ func (r *Repo) noteStreamed(ev *verify.Event) {
 // all readers the repo's records, so the second time reaches back to the very first.
 func (r *Repo) noteOvertaken(ev *verify.Event) {
 	in := &r.InLog
-	if !in.Ahead {
-		return
+	if in.Ahead == 0 || ev.Rev > in.Ahead {
+		return // A repair has told of it, or it is a repeat.
 	}
 	if oldest := max(oldestDate(ev), 1); in.Streamed == 0 || oldest < in.Streamed {
 		if in.Streamed, in.Untold = oldest, true; in.Retold {

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func TestOvertakenCommitsMakeALoadNewsTwiceAtMost(t *testing.T) {
 	}
 	_, untold := judge(2010)
 	require.False(t, untold, "the stream has passed the load, so this is a repeat")
-	g.InLog.Ahead = true
+	g.InLog.Ahead = math.MaxInt64
 	date, untold := judge(2005)
 	require.True(t, untold)
 	require.Equal(t, date, g.InLog.Streamed)
@@ -51,4 +52,18 @@ func TestOvertakenCommitsMakeALoadNewsTwiceAtMost(t *testing.T) {
 		_, untold := judge(c.year)
 		require.Equal(t, c.untold, untold, c.year)
 	}
+}
+
+func TestAfterARepairOnlyTheCommitsOfTheFirstLoadMakeItNews(t *testing.T) {
+	g := newRig(t)
+	inLoad := g.frames(1)
+	g.sweep(1)
+	g.InLog.Ahead = g.Rev
+	inRepair := g.frames(1)
+	g.sweep(1)
+	g.inStep()
+	g.deliver(inRepair...)
+	require.False(t, g.InLog.Untold)
+	g.deliver(inLoad...)
+	require.True(t, g.InLog.Untold)
 }

@@ -35,12 +35,16 @@ func TestAStalledReaderGetsNothingFromMemoryThatHasGoneOutOfReach(t *testing.T) 
 	}
 }
 
-// The commits that a repair covers are offered again afterwards, and must not pass for some that the first load had.
-func TestARepairEndsTheTimeInWhichALoadCanHaveOvertakenCommits(t *testing.T) {
+// A repair says nothing of where the stream is. The commits that it covers must not pass for some that the first load had.
+func TestALoadCanHaveOvertakenItsOwnCommitsUntilTheNextApplies(t *testing.T) {
 	const did = "did:web:a.test"
 	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
 	s.Change(app.Snapshot, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("loaded")})
-	require.True(t, s.State(did).InLog.Ahead)
+	loaded := s.State(did).Rev
+	require.Equal(t, loaded, s.State(did).InLog.Ahead)
 	s.Change(app.Snapshot, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("repaired")})
-	require.False(t, s.State(did).InLog.Ahead)
+	require.Greater(t, s.State(did).Rev, loaded)
+	require.Equal(t, loaded, s.State(did).InLog.Ahead)
+	s.Change(app.Commit, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("committed")})
+	require.Zero(t, s.State(did).InLog.Ahead)
 }

@@ -114,7 +114,7 @@ func (m *mirror) act() {
 		m.Update(func(u changelog.Update, _ *changelog.Consumers) {
 			changelog.NoteUnloaded(u, did, &actor.State{Status: actor.Deactivated}, &actor.State{})
 		})
-	case s.Loaded() && s.InLog.Ahead && m.chance(4):
+	case s.Loaded() && s.InLog.Ahead != 0 && m.chance(4):
 		m.Retell(did, 1)
 	case s.Rev != 0 && (!s.Active() && m.chance(2) || m.chance(8)):
 		status := ""

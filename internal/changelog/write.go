@@ -103,12 +103,14 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 		}
 		e.returned = repo.Load != 0
 		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
-		if repo.Ahead = e.form == formLoad && !e.returned; repo.Ahead && e.newSince != 0 {
-			repo.Streamed = atp.RevAt(TimeOf(e.newSince), 0)
+		if e.form == formLoad && !e.returned {
+			if repo.Ahead = p.Rev; e.newSince != 0 {
+				repo.Streamed = atp.RevAt(TimeOf(e.newSince), 0)
+			}
 		}
 		w.PutLoad(store.Load{Number: repo.Load, DID: p.DID, Returned: e.returned})
-	} else if (p.Kind == app.Commit || p.Kind == app.Snapshot && p.Rev != p.Since) && !repo.Untold {
-		repo.Ahead, repo.Retold, repo.Streamed = false, false, 0
+	} else if p.Kind == app.Commit && !repo.Untold {
+		repo.Ahead, repo.Retold, repo.Streamed = 0, false, 0
 	}
 	log.Bytes += uint64(len(d.item)) + d.bytes + rowBytes
 	e.before, e.end = *repo, log.Bytes

@@ -128,8 +128,8 @@ func (c *codec) state(s *actor.State) {
 		s.AdoptFormat2()
 		return
 	}
-	numbers(c, &s.InLog.Streamed)
-	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice, &s.InLog.Ahead, &s.InLog.Untold, &s.InLog.Retold, &s.Own)
+	numbers(c, &s.InLog.Streamed, &s.InLog.Ahead)
+	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice, &s.InLog.Untold, &s.InLog.Retold, &s.Own)
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Displaced, &s.Unplaced)

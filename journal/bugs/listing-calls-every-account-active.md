@@ -9,6 +9,8 @@ A part is 64 repos, or as many as take 2.5% of the allowance. A host that has sh
 
 **What is left.** A larger host takes one round for each part, so over ten minutes. With 1,000 repos and 10 requests a second that is 16 rounds, up to about two hours.
 Only a question for each account can tell, and a greater share would fall on every honest host that happens to have no inactive account.
+For the test's host that share is a fifth of the allowance, and each round would stand 100 s ahead of its repairs. Not tried: a greater share only for a host whose own answer has contradicted its listing.
+That would still miss such a host's first inactive account.
 
 **Cost.** Those requests.
 

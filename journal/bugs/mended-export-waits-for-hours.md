@@ -13,6 +13,7 @@ The first fix stopped at 32 MiB. We looked for a cheap sign that a larger one is
 the account for six hours. The second fetch now waits four minutes, as it already did if the export was said to be missing. The account stays hidden meanwhile, unless an event calls it active.
 
 **What is left.** A refusal that outlasts both fetches still waits six hours. Only a third fetch could show its end, and `TestAnExportThatIsAlwaysRefusedIsAskedForOnlyOnNews` forbids one.
+Until it asks again, the mirror cannot tell the hosts of the two tests apart, so no change passes both.
 
 **Test.** `virtual.TestStories`: "an export is mended after long", "getRepo comes back after long". `actor.TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes`, `actor.TestAFirstLoadOutlastsAShortRefusal`.
 `actor.TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn` is expected to fail.
