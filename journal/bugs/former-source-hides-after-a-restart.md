@@ -8,8 +8,6 @@
 
 **Fix.** A source that lists no hosts and whose `getRepo` is out of order counts as one. So does one that answers nothing, as it did before. Either way the DID must have named it.
 
-**Left.** The first such announcement after a restart still hides the account until the source has been asked, so the feed has two false changes of status. The finder's script fails on those.
-
-**Cost.** An account that once named a relay as its host escapes that relay's takedown while the relay fails in one of those ways.
+**That was half a fix.** The first such announcement after a restart still hid the account for a moment, and a failing relay passed for a host. [The state is now saved](a-sources-kind-was-guessed.md), and the guess is gone.
 
 **Test.** `virtual.TestStories`: "after a restart a former host that is a source takes its copy down, and its exports fail".
