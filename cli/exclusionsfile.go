@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ func readExclusions(path string) (query.Exclusions, error) {
 type exclusionsFile struct {
 	all    query.Exclusions
 	titles []string // of the columns, in lower case
+	comma  rune     // between them
 	buffer *bufio.Reader
 }
 
@@ -49,7 +51,8 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	if start := strings.TrimLeftFunc(line, isSeparator); start == "" {
 		return len(line), nil
 	} else if start[0] == '#' {
-		if cells, _ := f.parseLine(line); f.statusColumn() > 0 && !isName(cellAt(cells, 0)) && isStatus(cellAt(cells, f.statusColumn())) {
+		asRow, _, _ := f.parse(text, false)
+		if asLine, _ := f.parseLine(line); f.hasLaterStatus(asRow) || f.hasLaterStatus(asLine) {
 			return 0, errors.New("this may be a comment or an entry; delete the line or its #")
 		}
 		return len(line), nil
@@ -67,7 +70,8 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	} else if size > len(line) && slices.ContainsFunc(cells, holdsARow) {
 		return 0, errors.New("a quotation mark is left open, and would make a note of the lines that follow")
 	}
-	if f.takeTitles(cells) {
+	if comma := f.delimiter(text); f.takeTitles(cells) {
+		f.comma = comma
 		return size, nil
 	}
 	status, name, err := f.entry(cells)
@@ -77,19 +81,35 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	return size, addExclusion(&f.all, status, name)
 }
 
-// parse reads one CSV record. Each has the delimiter that comes first in it, since people add lines to what a program wrote.
+// hasLaterStatus reports whether cells are an entry that begins with a note.
+func (f *exclusionsFile) hasLaterStatus(cells []string) bool {
+	return f.statusColumn() > 0 && !isName(cellAt(cells, 0)) && isStatus(cellAt(cells, f.statusColumn()))
+}
+
+// delimiter is that of the titles, if it gives the first row of text all their columns.
+// Otherwise it is the first in the row, since people add lines to what a program wrote.
+func (f *exclusionsFile) delimiter(text string) (first rune) {
+	quoted, columns := false, 1
+	for _, c := range text {
+		if quoted = quoted != (c == '"'); !quoted && c == '\n' {
+			break
+		} else if !quoted && isDelimiter(c) {
+			if first = cmp.Or(first, c); c == f.comma {
+				columns++
+			}
+		}
+	}
+	if columns > 1 && columns == len(f.titles) {
+		return f.comma
+	}
+	return cmp.Or(first, ',')
+}
+
+// parse reads one CSV record.
 func (f *exclusionsFile) parse(text string, lazy bool) (cells []string, size int, err error) {
 	f.buffer.Reset(strings.NewReader(text))
 	r := csv.NewReader(f.buffer)
-	quoted := false
-	for _, c := range text {
-		if quoted = quoted != (c == '"'); !quoted && (isDelimiter(c) || c == '\n') {
-			if c != '\n' {
-				r.Comma = c
-			}
-			break
-		}
-	}
+	r.Comma = f.delimiter(text)
 	r.TrimLeadingSpace, r.LazyQuotes = r.Comma != '\t', lazy
 	cells, err = r.Read()
 	return cells, int(r.InputOffset()), err
@@ -105,15 +125,16 @@ func (f *exclusionsFile) parseLine(line string) ([]string, error) {
 }
 
 // shiftsColumns reports whether a line's status or name would be another if its stray quotation marks counted.
-// That takes a second name, and a third column: with two, entry refuses any further name.
+// That takes a third column.
 func (f *exclusionsFile) shiftsColumns(line string, cells []string) bool {
-	names := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isName(cell) })
-	if len(names) < 2 || len(f.titles) <= 2 {
+	if len(f.titles) <= 2 {
 		return false
 	}
+	// A mark that is never closed only empties the later columns, which leaves no doubt about a single name.
+	oneName := len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isName(cell) })) < 2
 	quoted, _, err := f.parse(line, true)
 	for i := range f.titles {
-		if (f.isForNames(i) || i == f.statusColumn()) && cellAt(cells, i) != cellAt(quoted, i) {
+		if other := cellAt(quoted, i); (f.isForNames(i) || i == f.statusColumn()) && other != cellAt(cells, i) && (other != "" || !oneName) {
 			return true
 		}
 	}
@@ -133,7 +154,7 @@ func (f *exclusionsFile) takeTitles(cells []string) bool {
 	// A line that names a handle in place of a DID may have the word in its note.
 	isEntry := slices.ContainsFunc(all[:min(2, len(all))], func(word string) bool { return isStatus(word) || strings.Contains(strings.Trim(word, "."), ".") })
 	repeats := slices.Equal(titles, f.titles) || strings.EqualFold(strings.Join(all, ","), exclusionsTitle)
-	if isEntry || f.all.Len() > 0 && !repeats {
+	if isEntry || isStatus(cellAt(cells, f.statusColumn())) || f.all.Len() > 0 && !repeats {
 		return false
 	}
 	f.titles = titles
@@ -190,7 +211,7 @@ func (f *exclusionsFile) rival(cells []string, name string) string {
 		case i < at:
 			doubt = f.isForNames(i) || likeAnAccount(cell)
 		case !isDID(name):
-			doubt = (f.isForNames(i) || cellAt(f.titles, i) == "handle" || cellAt(f.titles, at) == "host") && likeAnAccount(cellAt(cells, i))
+			doubt = (f.isForNames(i) || f.hasTitle(i, "handle", "user", "username", "who", "person")) && likeAnAccount(cellAt(cells, i))
 		}
 		if doubt && cell != "" {
 			return cell
@@ -201,9 +222,11 @@ func (f *exclusionsFile) rival(cells []string, name string) string {
 
 // isForNames reports whether a column's title says that it holds names.
 func (f *exclusionsFile) isForNames(column int) bool {
-	return column < len(f.titles) && slices.ContainsFunc(words(f.titles[column]), func(word string) bool {
-		return slices.Contains([]string{"name", "did", "account", "repo", "host"}, word)
-	})
+	return f.hasTitle(column, "name", "did", "account", "repo", "host")
+}
+
+func (f *exclusionsFile) hasTitle(column int, anyOf ...string) bool {
+	return slices.ContainsFunc(words(cellAt(f.titles, column)), func(word string) bool { return slices.Contains(anyOf, word) })
 }
 
 func addExclusion(all *query.Exclusions, word, name string) error {

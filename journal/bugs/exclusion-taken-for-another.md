@@ -17,4 +17,7 @@ A note of several lines is refused if any of them looks like a row or a part of 
 **That fix erased the wrong account,** as its own test showed. A line with a stray quotation mark was read with all its marks dropped, so a comma in a sound quoted cell shifted the columns,
 and a reporter's DID came under `did`. Such a line is now also read with its marks, and refused unless both readings give one status and name. A handle in any column after `host` is refused too.
 
+**The test of that found two more.** The comparison was skipped for a row with one name, so a shifted status erased where it should have blocked. And the rule for columns after `host` refused a sound
+list with `jane.smith` or `report.pdf` in it, which stopped an upgraded node. Now every such row is compared, and only a column whose title names a person counts.
+
 **Tests.** `TestNoRowOfExclusionsIsDroppedOrTakenForAnother` and `TestAListOfExclusionsIsReadAsPeopleSaveIt` in `cli`.
