@@ -26,7 +26,7 @@ var ErrStillNeeded = errors.New("the damaged block may hold a copy that is in us
 type BadBlocks struct {
 	Shard         Shard
 	tag           byte
-	before, after uint64 // the nearest copies that it may not, or not wholly, cover
+	before, after uint64 // the nearest copies that can be read without it
 }
 
 // FindBadBlocks returns those of a table, up to the first damage that lies in other rows.
@@ -98,6 +98,10 @@ func badBlocksAfter(it sstable.Iterator, last, end []byte) (b BadBlocks, ok bool
 	}
 	width = width/2 + 1 + sort.Search(width-width/2-1, func(n int) bool { return isPast(width/2 + 1 + n) })
 	b.after = b.before + uint64(width)
+	if kv := it.SeekLT(b.start(b.before+1), 0); b.before > 0 && (it.Error() != nil || kv != nil && bytes.Compare(kv.K.UserKey, last) > 0) {
+		b.before-- // They begin inside that copy, so its reads fail, and it must be repaired first.
+		return b, true
+	}
 	// A copy with no key in this table may lie beside the blocks. No read of it fails, so no repair would replace it.
 	for b.before+1 < b.after && it.SeekLT(b.start(b.before+2), 0) != nil {
 		b.before++
