@@ -72,8 +72,8 @@ func (r *Repo) mayMissNewer(w World, id Identity, log *Log) bool {
 // It may also show that key at a host that it has never had.
 func (r *Repo) mendsSite(id Identity) bool {
 	held, doc := r.held().marks(), id.marks()
-	if n := len(r.Retired) - len(doc); r.isWeb() && held == blank+blank && n >= 0 && id.Host != "" && !r.Retired.has(doc.host()) {
-		return r.Retired[n:].key() == doc.key()
+	if r.isWeb() && held == blank+blank && id.Host != "" && !r.Retired.has(doc.host()) {
+		return r.LastKey == doc.key()
 	}
 	var lacked Marks
 	for _, part := range []func(Marks) Marks{Marks.key, Marks.host} {

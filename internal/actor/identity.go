@@ -253,6 +253,11 @@ func (r *Repo) adopt(id Identity) {
 		}
 		r.Seen = r.Rev
 	}
+	if id.Key != "" {
+		r.LastKey = ""
+	} else if r.Key != "" && r.isWeb() {
+		r.LastKey = r.held().marks().key()
+	}
 	if id.Gone {
 		r.Key, r.Host = "", ""
 		r.decide(ByDirectory, Deleted)

@@ -73,6 +73,25 @@ func TestA404DoesNotBringADIDWebsRetiredKeyBack(t *testing.T) {
 	require.NotEqual(t, d.log[0].id.Key, d.Key)
 }
 
+func TestA404DoesNotBringBackAKeyThatWasRetiredWhileTheSiteHadNoHost(t *testing.T) {
+	d := newDirectoryRig(t, false)
+	d.becomeWeb()
+	d.sweep(10)
+	retired := d.Key
+	d.document = &Identity{Key: retired}
+	d.sweep(10)
+	d.change(d.rotateQuietly)
+	for _, d.document = range []*Identity{{Key: d.truth.id.Key}, {}} {
+		d.announce()
+		d.sweep(10)
+		require.Equal(t, d.document.Key, d.Key)
+	}
+	d.document = &Identity{Key: retired, Host: "https://two.test"}
+	d.announce()
+	d.sweep(20)
+	require.NotEqual(t, retired, d.Key)
+}
+
 func TestAnIdleAccountThatMovesIsFollowedWhileLogsFail(t *testing.T) {
 	for _, dated := range []bool{false, true} {
 		for _, key := range []string{"kept", "new", "new, and has signed"} {

@@ -108,6 +108,7 @@ type State struct {
 	Logged       Marks // of that entry, unless it has the held key and host
 	Retired      Marks // keys, hosts and handles that have been seen replaced
 	Displaced    Marks // the handle that a document has replaced, for the next entry to retire
+	LastKey      Marks // of a did:web whose document now has none
 	Unplaced     Marks // of documents that may be newer than the held one
 	ChangedAt    Time  // when one was last retired, or a document last brought news
 	OperatedAt   Time  // the directory's date for the newest operation that has been seen

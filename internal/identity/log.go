@@ -61,7 +61,7 @@ var errExportBehind = errors.New("the export shows nothing from that date on")
 // The directory's operator can remove an operation, and then nothing is added to say so.
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
-	lines, cut, err := r.fetchLines(ctx, at.after())
+	lines, _, err := r.fetchLines(ctx, at.after())
 	if err == nil && !slices.ContainsFunc(lines, func(l exportLine) bool { return !l.made().Before(made) }) {
 		return false, errExportBehind
 	}
@@ -79,7 +79,7 @@ func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time
 		}
 		earlier = earlier || l.made().Sub(made) < time.Millisecond
 	}
-	if earlier && err == nil && (cut || len(lines) >= pageLines) {
+	if earlier && err == nil {
 		return false, errDatedEarlier
 	}
 	return false, err

@@ -84,10 +84,12 @@ func TestTheExportHasAnOperationThatLeftNoKeyAndNoHost(t *testing.T) {
 }
 
 func TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved(t *testing.T) {
-	r := exportOf(`{"type":"plc_tombstone"}`, pageLines-1)
-	_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
-	require.Error(t, err)
-	has, err := r.Exports(t.Context(), "did:plc:other", aliceDoc, exportedAt)
-	require.NoError(t, err, "the page lacks the operation of that date")
-	require.False(t, has)
+	for _, size := range []int{pageLines, 500, 1} { // A short page need not be the last.
+		r := exportOf(`{"type":"plc_tombstone"}`, size-1)
+		_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
+		require.Error(t, err)
+		has, err := r.Exports(t.Context(), "did:plc:other", aliceDoc, exportedAt)
+		require.NoError(t, err, "the page lacks the operation of that date")
+		require.False(t, has)
+	}
 }

@@ -132,7 +132,7 @@ func (c *codec) state(s *actor.State) {
 	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice, &s.InLog.Untold, &s.InLog.Retold, &s.Own)
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
-	texts(c, &s.Displaced, &s.Unplaced)
+	texts(c, &s.Displaced, &s.Unplaced, &s.LastKey)
 	flags(c, &s.Disavowed)
 	numbers(c, &s.Rival)
 }

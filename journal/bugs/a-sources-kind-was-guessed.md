@@ -6,6 +6,8 @@
 - After a restart, a former host that is also a source hid a moved account by taking its own copy down, until a check had undone that.
 - An account that had once named a relay as its host escaped that relay's takedown, if the relay answered no question, or lacked `listHosts` and failed `getRepo`.
 
+The test of the guess found two more ways: a former host that closed with 403, 404 or 410 hid the account for good, and ten seconds of 503 lifted a relay's takedown for good.
+
 **Cause.** What a node had learnt about a source was in its memory alone. To make up for that, a source that was out of order was taken for a host.
 
 **Fix.** The source's saved state has three facts: it has listed other hosts, it has listed none, and it has answered `getRepo` itself. Nodes report the last with their poll.

@@ -6,4 +6,7 @@
 
 **Fix.** The last key at a host that the DID has never had also counts. An older key still does not.
 
+**That fix let an older key back,** as its test showed. It took the last two retired marks for a key and a host, but a site that had dropped its host before it changed its key has two keys there.
+The last key is now stored by itself (`LastKey`). `actor.TestA404DoesNotBringBackAKeyThatWasRetiredWhileTheSiteHadNoHost` shows it.
+
 **Test.** `actor.TestADIDWebThatMovesAfterA404IsFollowed`.
