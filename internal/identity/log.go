@@ -61,7 +61,7 @@ var errExportBehind = errors.New("the export shows nothing from that date on")
 // The directory's operator can remove an operation, and then nothing is added to say so.
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
-	lines, _, err := r.fetchLines(ctx, at.after())
+	lines, cut, err := r.fetchLines(ctx, at.after())
 	if err == nil && !slices.ContainsFunc(lines, func(l exportLine) bool { return !l.made().Before(made) }) {
 		return false, errExportBehind
 	}
@@ -79,8 +79,14 @@ func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time
 		}
 		earlier = earlier || l.made().Sub(made) < time.Millisecond
 	}
-	if earlier && err == nil {
-		return false, errDatedEarlier
+	if !earlier || err != nil {
+		return false, err
+	}
+	// A short page need not be the last.
+	at.Time = lines[len(lines)-1].made()
+	next, _, err := r.fetchLines(ctx, at.after())
+	if err == nil && (cut || len(lines) >= pageLines || slices.ContainsFunc(next, func(l exportLine) bool { return l.made().After(at.Time) })) {
+		err = errDatedEarlier
 	}
 	return false, err
 }

@@ -84,12 +84,22 @@ func TestTheExportHasAnOperationThatLeftNoKeyAndNoHost(t *testing.T) {
 }
 
 func TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved(t *testing.T) {
-	for _, size := range []int{pageLines, 500, 1} { // A short page need not be the last.
-		r := exportOf(`{"type":"plc_tombstone"}`, size-1)
-		_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
-		require.Error(t, err)
-		has, err := r.Exports(t.Context(), "did:plc:other", aliceDoc, exportedAt)
-		require.NoError(t, err, "the page lacks the operation of that date")
-		require.False(t, has)
-	}
+	r := exportOf(`{"type":"plc_tombstone"}`, pageLines-1)
+	_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
+	require.Error(t, err)
+	has, err := r.Exports(t.Context(), "did:plc:other", aliceDoc, exportedAt)
+	require.NoError(t, err, "the page lacks the operation of that date")
+	require.False(t, has)
+}
+
+func TestAShortPageIsNotTakenForTheExportsEnd(t *testing.T) {
+	r := NewResolver(directory, func(_ context.Context, url string, _ bool) (*http.Response, error) {
+		second := "51"
+		if strings.Contains(url, "52%3A51") {
+			second = "59"
+		}
+		return reply(http.StatusOK, `{"did":"`+alice+`","createdAt":"2026-01-05T10:52:`+second+`.000Z","operation":{"type":"plc_tombstone"}}`)
+	})
+	_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
+	require.ErrorIs(t, err, errDatedEarlier)
 }
