@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"

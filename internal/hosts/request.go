@@ -205,7 +205,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	case err != nil:
 		c.report(budget.Failed, budget.Headers{}, took)
 	default:
-		c.report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, now), took)
+		c.report(outcomeOf(resp.StatusCode), headersOf(resp, now), took)
 		if trusted && s.cfg.OnTrustedReply != nil {
 			s.cfg.OnTrustedReply(host, resp.Header)
 		}
@@ -217,6 +217,12 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 const slowReply = 5 * time.Second
 
 var clockOrigin = time.Now()
+
+func headersOf(resp *http.Response, now time.Time) budget.Headers {
+	headers := budget.ParseHeaders(resp.Header, now)
+	headers.StandIn = outcomeOf(resp.StatusCode) == budget.Succeeded && strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
+	return headers
+}
 
 func outcomeOf(status int) budget.Outcome {
 	switch {

@@ -51,6 +51,15 @@ func TestAHostWhoseProxyCannotReachItIsLeftAlone(t *testing.T) {
 	}
 }
 
+func TestOnlyAWebPageThatSucceedsStandsInForAHost(t *testing.T) {
+	standsIn := func(status int, kind string) bool {
+		return headersOf(&http.Response{StatusCode: status, Header: http.Header{"Content-Type": {kind}}}, time.Now()).StandIn
+	}
+	require.True(t, standsIn(http.StatusOK, "text/html; charset=utf-8"))
+	require.False(t, standsIn(http.StatusOK, "application/json"))
+	require.False(t, standsIn(http.StatusTooManyRequests, "text/html"))
+}
+
 func TestABanBreaksOffTheListingUnderWay(t *testing.T) {
 	t.Parallel()
 	var banned, asked, brokenOff atomic.Bool

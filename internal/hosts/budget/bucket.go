@@ -127,6 +127,8 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 		if b.pace.ceiling == 0 && b.ledger.limit > 0 {
 			b.pace.rate = min(max(b.pace.rate, b.ledger.rate()), b.ledger.topRate())
 		}
+	case r.StandIn:
+		b.ledger.uncounted(standInCost, granted)
 	case r.Outcome == Succeeded:
 		b.ledger.bareSuccess(granted)
 	case r.Outcome != Refused:

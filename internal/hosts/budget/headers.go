@@ -28,6 +28,8 @@ type Headers struct {
 	Reset      int64
 	ResetIn    time.Duration // the window ends no later than this; zero if unknown
 	RetryAfter time.Duration
+	// StandIn is set for a success that is a web page. A proxy shows those in a host's place, and they say nothing of its limit.
+	StandIn bool
 }
 
 // ParseHeaders reads RateLimit-* and Retry-After, ignoring what it cannot use.

@@ -116,6 +116,7 @@ type world struct {
 	retryAfter time.Duration       // the next request is refused, with only this header
 	spoilt     map[uint32]Outcome  // if set, requests have subjects and are retried, and these always fare so
 	nodes      uint64              // requests come from this many, numbered from 1
+	standIn    bool                // requests are counted, but a web page answers them
 	flaky      float64             // the share of requests that fail at random
 	banned     uint64              // this node is always refused
 	byAddress  map[uint64]*limiter // if set, each node has a copy of the one limiter
@@ -154,7 +155,11 @@ func (w *world) answer(r Report) (Outcome, Headers) {
 	if w.banned > 0 && r.Node == w.banned {
 		return Refused, Headers{}
 	}
-	return l.serve(w.now)
+	outcome, headers := l.serve(w.now)
+	if w.standIn && outcome == Succeeded {
+		headers = Headers{StandIn: true}
+	}
+	return outcome, headers
 }
 
 // ask picks the node and the subject of the next request.

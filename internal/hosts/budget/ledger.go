@@ -16,6 +16,9 @@ const (
 
 	// A host that names no limit in this many successes running has none.
 	forgetAfter = 16
+	// A page that stands in for the host counts as so many requests. With no count to go by, parts of several
+	// windows that are assumed, by this owner or the last, can fall into one of the host's.
+	standInCost = 4
 	// An overstated limit is tested again after this many requests or windows.
 	retestRequests = 1000
 	retestWindows  = 60

@@ -135,3 +135,22 @@ func TestASlowLimiterThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
 		w.check(t, time.Hour, 0.5)
 	})
 }
+
+// Such pages show no count, so the windows that the mirror assumes drift from the host's.
+func TestAHostBehindAMaintenancePageKeepsItsLimit(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: {limit: 50, window: 5 * time.Second, aligned: true}})
+		w.urgent = true
+		w.run(20 * time.Second)
+		w.standIn = true
+		for round := range 10 {
+			w.stalled = true
+			w.run(w.upTo(6 * time.Second))
+			w.stalled = false
+			w.run(10 * time.Second)
+			if w.refused > 0 {
+				t.Fatalf("seed %d, round %d: %d refused", seed, round, w.refused)
+			}
+		}
+	}
+}
