@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -16,7 +17,8 @@ const (
 	nodeFileName = "cluster.json"
 	raftDir      = "raft"
 	// format is the version of the node file, the layout and the calls between nodes.
-	format = 3
+	format       = 3
+	summedFormat = 3
 )
 
 // nodeFile is what a node remembers about its cluster.
@@ -26,6 +28,13 @@ type nodeFile struct {
 	// Founding is set until a founder has created all its groups.
 	Founding bool    `json:"founding,omitempty"`
 	Layout   *layout `json:"layout,omitempty"` // nil until it is a member
+	// Sum is the checksum of the rest, from format 3 on. A false layout with a high version would spread to every node.
+	Sum *uint32 `json:"sum,omitempty"`
+}
+
+func (file *nodeFile) checksum() uint32 {
+	text, _ := json.Marshal(nodeFile{Node: file.Node, Founding: file.Founding, Layout: file.Layout}) // Its types cannot fail.
+	return crc32.ChecksumIEEE(text)
 }
 
 // StoredShards returns the shard count of the cluster that a directory belongs to, or 0 if that
@@ -57,6 +66,8 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 	}
 	if l := file.Layout; err == nil && (file.Node == 0 || l != nil && (l.Shards < 1 || len(l.Place) != l.Shards+1 || len(l.Founders) == 0)) {
 		err = errors.New("parts are missing")
+	} else if err == nil && (file.Sum == nil && file.Format >= summedFormat || file.Sum != nil && *file.Sum != file.checksum()) {
+		err = errors.New("its checksum is wrong")
 	}
 	if err != nil {
 		return file, fmt.Errorf("%s is damaged: %w", path, err)
@@ -66,7 +77,7 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 
 // write replaces the file atomically and durably.
 func (file *nodeFile) write(fsys vfs.FS, dir string) error {
-	file.Format = format
+	file.Format, file.Sum = format, new(file.checksum())
 	return replica.WriteJSON(fsys, dir, nodeFileName, file)
 }
 

@@ -264,6 +264,8 @@ func TestMistakesAreRefusedWithTheirCause(t *testing.T) {
 		{copyOf(own), func(c *cluster.Config) { c.Listener.Close(); c.Listener, c.Join = nil, nil }, "belongs to a cluster of 3 nodes"},
 		{edited(`"format":3`, `"format":4`), nil, "run a newer version"},
 		{edited(`"place"`, `"pl`), nil, "is damaged"},
+		{edited(`"version":`, `"version":9`), nil, "is damaged"},
+		{edited(`"sum"`, `"suo"`), nil, "is damaged"},
 		{without("/data/cluster.json"), nil, "not from the same node"},
 		{other.Nodes[0].FS, nil, "cluster"},
 	} {

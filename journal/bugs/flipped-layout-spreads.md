@@ -1,0 +1,13 @@
+# One flipped bit in a node's copy of the layout spread to the cluster
+
+**Found by** the third independent test of the operator's tools.
+
+**How it showed.** The layout's version in one `cluster.json` went from 10 to 90. That node ignored every later layout, so a rebuild stopped half way. After a restart of all, every node had the false one, and shards had no leader.
+
+**Cause.** The file had no checksum, and nodes take the layout with the highest version from each other.
+
+**Fix.** The file has a checksum from format 3 on. A node whose file fails it does not start, and names the file. The operator empties its directory, as for any lost disk.
+
+**Cost.** A flip that would have done no harm now stops that node too. A file of format 2 is believed once, at the upgrade.
+
+**Test.** `cluster.TestMistakesAreRefusedWithTheirCause`.
