@@ -30,7 +30,7 @@ const (
 	patience = time.Minute
 	// healWait is the first pause after a shard's copy has proved damaged. Each is three times the last.
 	healWait = 2 * time.Second
-	// fullWait is how long a whole backup waits for a leader with a full disk to write, or to hand over.
+	// fullWait is how long a whole backup waits for a shard with full disks to write, or to find another leader.
 	fullWait = time.Second
 	// ackedWait is how long a backup waits at its start to hear where the shards' acks stand.
 	ackedWait = 5 * time.Second
@@ -38,7 +38,7 @@ const (
 
 var (
 	errDamaged = errors.New("the copy that was read is damaged")
-	errFull    = errors.New("its leader's disk is full, so the logs cannot be cleared of deleted accounts first: free some space, or add --salvage to copy them as they are")
+	errFull    = errors.New("its disks are full, so the logs cannot be cleared of deleted accounts first: free some space, or add --salvage to copy them as they are")
 )
 
 // Leaders is what a backup needs of the shards that this node leads.
@@ -76,7 +76,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logg
 	})
 	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
 	s.salvage = rpc.RegisterStream(c.Calls(), "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
-		return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
+		return s.writeShard(ctx, shard, nil, w, (*store.Backup).FindUnreadable)
 	})
 	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged)
 	return s
@@ -183,16 +183,19 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 			return err
 		}
 	}
-	beginning := ctx
-	if base == nil && host.Health().DiskFull {
-		var cancel context.CancelFunc
-		beginning, cancel = context.WithTimeout(ctx, fullWait)
-		defer cancel()
-	}
+	beginning, begun := context.WithCancel(ctx)
+	defer begun()
+	go func() {
+		for base == nil && syncx.Sleep(beginning, fullWait) {
+			if host.Health().DiskFull || lead.WaitsForRoom() {
+				begun()
+			}
+		}
+	}()
 	err = s.leaders.Commit(beginning, shard, func(stack *store.Stack, w *store.Writes) { stack.BeginBackup(w, base) })
 	if err != nil && beginning.Err() != nil && ctx.Err() == nil {
 		return s.writeFull(ctx, shard, w)
-	} else if err != nil {
+	} else if begun(); err != nil {
 		return err
 	} else if _, err := w.Write(nil); err != nil { // This ends the caller's wait for a leader.
 		return err
@@ -218,7 +221,7 @@ func (s *Source) writeFull(ctx context.Context, shard int, w io.Writer) error {
 	} else if len(retired)+len(erasures) > 0 {
 		return errFull
 	}
-	return s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
+	return s.writeShard(ctx, shard, nil, w, (*store.Backup).FindUnreadable)
 }
 
 func readBase(host *replica.Host, shard int, note []byte) (*store.BackupNote, error) {

@@ -63,6 +63,24 @@ func TestAFullDiskIsBackedUpUnlessThatWouldKeepAPurgedAccount(t *testing.T) {
 	fill(false)
 }
 
+func TestAClusterWhoseOnlyRoomIsOnItsLeaderIsBackedUp(t *testing.T) {
+	w := newWorld(t, small(25, 4), quiet, func(c *Config) { c.Shards = 1 })
+	nodes := w.grow(3, func(c *Config) { c.FS = &fillable{FS: vfs.Default} })
+	w.converge()
+	for _, other := range nodes[1:] {
+		disk := other.cfg.FS.(*fillable)
+		disk.full.Store(true)
+		defer disk.full.Store(false)
+		w.eventually(func() error {
+			stats := other.node.Stats()
+			return unless(stats.Disk.DiskFull && stats.Leads == 0, "it still takes writes")
+		})
+	}
+	var file bytes.Buffer
+	require.NoError(t, nodes[0].node.Backups().Write(t.Context(), &file, nil))
+	require.NoError(t, Restore(t.Context(), Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}))
+}
+
 // impatientFile gives up on a backup once that has said that a shard begins again.
 type impatientFile struct {
 	bytes.Buffer
@@ -120,6 +138,34 @@ func TestADamagedRepoThatCannotBeFetchedStopsNoBackup(t *testing.T) {
 		}
 	}
 	require.Positive(t, damaged)
+}
+
+// Nothing can mark a repo as damaged in a shard that has no majority.
+func TestASalvageOutlastsDamageThatNothingHasMarked(t *testing.T) {
+	disk := &nearlyFull{FS: vfs.Default}
+	w := newWorld(t, sized(27, 4, 2000), quiet, func(c *Config) { c.Shards = 1 })
+	w.converge()
+	w.flip(".blob")
+	disk.full.Store(true) // That too keeps the mark from being stored.
+	w.start(func(c *Config) { c.FS = disk })
+	var file bytes.Buffer
+	w.eventually(func() error { _, err := w.node.cluster.FurthestReplicas(t.Context()); return err })
+	err := w.node.Backups().Salvage(t.Context(), &file)
+	disk.full.Store(false)
+	require.NoError(t, err)
+
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
+	require.NoError(t, Restore(t.Context(), restored))
+	w.start(scrubbing, func(c *Config) { c.Dir = restored.Dir })
+	for _, repo := range w.repos() {
+		w.eventually(func() error {
+			have, err := w.exported(repo.DID())
+			if err == nil {
+				require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), have)
+			}
+			return err
+		})
+	}
 }
 
 // watchedFile calls begun at its first write.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -40,6 +41,7 @@ type Lead struct {
 	term   uint64
 	ctx    context.Context
 	cancel context.CancelFunc
+	noRoom atomic.Bool
 
 	mu        sync.Mutex
 	count     uint32
@@ -100,6 +102,9 @@ func (l *Lead) Strained() bool {
 	return l.group.strained.Load() || l.group.host.strained()
 }
 
+// WaitsForRoom reports whether proposals are held because this disk, or too many of the others, are full.
+func (l *Lead) WaitsForRoom() bool { return l.noRoom.Load() }
+
 // Resign ends the Lead. The group elects again at once, most likely this node.
 func (l *Lead) Resign() {
 	l.cancel()
@@ -148,7 +153,11 @@ func (g *group) propose() {
 	if len(g.held) == 0 {
 		return
 	}
-	if g.transferring() || g.diskFull() || g.shortOfRoom() {
+	noRoom := g.diskFull() || g.shortOfRoom()
+	if g.lead != nil {
+		g.lead.noRoom.Store(noRoom)
+	}
+	if noRoom || g.transferring() {
 		g.touch()
 		return
 	}

@@ -91,7 +91,7 @@ type Backup struct {
 	noteRow    []byte
 	list       layerList // as the restored shard is to have it
 	sent       []sentLayer
-	// unreadable are the copies of damaged repos of which some packs are left out. A repair, which gives a new copy, may need the rest.
+	// unreadable are the copies of which some packs cannot be read. A repair, which gives a new copy, may need the rest.
 	unreadable *roaring64.Bitmap
 }
 
@@ -105,8 +105,8 @@ func (v View) NewBackup(base *BackupNote) (*Backup, error) {
 		if s.Copy != 0 {
 			b.note.copies.Add(s.Copy)
 		}
-		if s.Damaged && IsBadFile(v.scanValues(v.Shard.key(tagPack).u64(s.Copy), nil, func(_, _ []byte) error { return nil })) {
-			b.unreadable.Add(s.Copy)
+		if s.Damaged {
+			b.tryToRead(s.Copy)
 		}
 		return true
 	})
@@ -121,6 +121,20 @@ func (v View) NewBackup(base *BackupNote) (*Backup, error) {
 	c.backupNote(b.note, new(string(copies)))
 	b.noteRow = c.out
 	return b, err
+}
+
+func (b *Backup) tryToRead(copyID uint64) {
+	if IsBadFile(b.view.scanValues(b.view.Shard.key(tagPack).u64(copyID), nil, func(_, _ []byte) error { return nil })) {
+		b.unreadable.Add(copyID)
+	}
+}
+
+// FindUnreadable is for a shard that takes no write, and so cannot mark the damage that the backup meets. It reads every copy.
+func (b *Backup) FindUnreadable() error {
+	for all := b.note.copies.Iterator(); all.HasNext(); {
+		b.tryToRead(all.Next())
+	}
+	return nil
 }
 
 // Record lets the backup serve as a base. It goes through the log after the snapshot, so a shard that has it has all that the backup has.
@@ -202,13 +216,21 @@ func (b *Backup) writePacks(out *backupWriter) {
 	writeNew()
 }
 
-// writeReadable writes the packs of a damaged copy that can be read.
+// lostPack stands for a pack that could not be read. It cannot be decoded, so its records read as damaged and not as absent.
+var lostPack = []byte("\x00lost")
+
+// writeReadable writes the packs of a damaged copy.
 func (b *Backup) writeReadable(out *backupWriter, id uint64) {
 	prefix := b.view.Shard.key(tagPack).u64(id).clip()
 	for from := []byte(nil); out.err == nil; {
-		rest, pack, err := b.view.firstReadable(prefix, from)
+		rest, pack, read, err := b.view.tryFirst(prefix, from)
 		if out.fail(b.unlessExcused(id, err)); rest == nil {
+			if last := []byte{0xff}; err != nil && bytes.Compare(from, last) <= 0 {
+				out.add(append(prefix, last...), lostPack) // A pack's key is its last path.
+			}
 			return
+		} else if !read {
+			pack = lostPack
 		}
 		out.add(append(prefix, rest...), pack)
 		from = append(rest, 0)

@@ -117,19 +117,26 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 // firstReadable is first, but passes over values that cannot be read. Only a failure to find the next key is an error.
 func (v View) firstReadable(prefix key, from []byte) (rest, value []byte, err error) {
 	for {
-		var found, read bool
-		err := v.scan(prefix, from, func(r []byte, it *pebble.Iterator) error {
-			b, err := it.ValueAndErr()
-			found, read, rest, value = true, err == nil, bytes.Clone(r), bytes.Clone(b)
-			return errStop
-		})
-		if !found {
-			return nil, nil, err
-		} else if read {
-			return rest, value, nil
+		rest, value, read, err := v.tryFirst(prefix, from)
+		if rest == nil || read {
+			return rest, value, err
 		}
 		from = append(rest, 0)
 	}
+}
+
+// tryFirst is first, but also returns a key whose value cannot be read.
+func (v View) tryFirst(prefix key, from []byte) (rest, value []byte, read bool, err error) {
+	found := false
+	err = v.scan(prefix, from, func(r []byte, it *pebble.Iterator) error {
+		b, err := it.ValueAndErr()
+		found, read, rest, value = true, err == nil, bytes.Clone(r), bytes.Clone(b)
+		return errStop
+	})
+	if found {
+		err = nil
+	}
+	return rest, value, read, err
 }
 
 // DeleteDamagedCopy removes a copy without reading it.
