@@ -37,10 +37,10 @@ func (h *hand) locked(fn func()) {
 	fn()
 }
 
-// sent notes an event by its frame.
-func (h *hand) sent(frame []byte) {
+// sent notes an event by its frame. The first round goes out before the client can be known.
+func (h *hand) sent(frame []byte, firstRound bool) {
 	h.locked(func() {
-		if h.heed {
+		if h.heed || firstRound {
 			_, rest, _ := bytes.Cut(frame, []byte(idPrefix))
 			digits, _, _ := bytes.Cut(rest, []byte(","))
 			id, _ := strconv.ParseUint(string(digits), 10, 64)

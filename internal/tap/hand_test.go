@@ -16,6 +16,7 @@ import (
 // It returns the longest such stop. handle says whether to ack.
 func runLikeNPM(t *testing.T, events int, handle func(id int) bool) (longest time.Duration) {
 	conn, inHand := backfill(t, events), make(chan int, handSize)
+	synctest.Wait() // The first round is written before the ping can arrive.
 	require.NoError(t, conn.WriteControl(websocket.PingMessage, nil, time.Time{}))
 	var round []int
 	answer := conn.PingHandler()

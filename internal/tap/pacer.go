@@ -105,7 +105,7 @@ func (p *pacer) write(frames []byte) (rest []byte, err error) {
 	n := 0
 	for ; n < len(frames) && n < pieceBytes && p.room > 0; p.room-- {
 		size := frameSize(frames[n:])
-		p.hand.sent(frames[n : n+size])
+		p.hand.sent(frames[n:n+size], p.rounds == 0)
 		n += size
 	}
 	controls := []byte{finalPong, 0}
