@@ -107,7 +107,8 @@ func (s *Service) stats(r *http.Request) (any, error) {
 			"resync-buffer": {"resync_buffer": p.Behind},
 		}[name], err
 	case "outbox-buffer":
-		reply, err := s.ack.Call(r.Context(), hubShard, ackRequest{})
+		home := firstOf(s.look.CallWithin(r.Context(), struct{}{}, lookPatience), 0)
+		reply, err := s.ack.Call(r.Context(), home, ackRequest{})
 		return map[string]int{"outbox_buffer": reply.Unacked}, err
 	case "cursors":
 		cursors := map[string]atp.Seq{}

@@ -7,8 +7,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -23,6 +26,10 @@ var errLeaseOver = errors.New("the hub has not been heard from, and may have giv
 // with an event on it would wait.
 type attachment struct {
 	io.ReadCloser
+	home int // the shard whose leader it has asked
+	// ctx bounds the stream, and the calls that carry its acks. It outlasts Close, until the attachment is replaced.
+	ctx     context.Context
+	end     context.CancelFunc
 	id      uint64
 	renewed atomic.Pointer[time.Time] // no later than the hub has it
 	closed  atomic.Bool
@@ -30,12 +37,43 @@ type attachment struct {
 	batch   []byte
 }
 
+// attach asks the leader of shard 0, and while it gets no answer, that of the first shard which gives one.
 func (s *Service) attach(ctx context.Context) (*attachment, error) {
-	a, began := &attachment{id: rand.Uint64()}, time.Now()
-	a.renewed.Store(&began)
-	var err error
-	a.ReadCloser, err = s.events.Open(ctx, hubShard, a.id)
-	return a, err
+	for home := 0; ; {
+		a, began := &attachment{home: home, id: rand.Uint64()}, time.Now()
+		a.renewed.Store(&began)
+		a.ctx, a.end = context.WithCancel(ctx)
+		waiting, answered := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		watching.Go(func() {
+			if home = s.awaitOtherHome(waiting, a.home); home != a.home {
+				a.end()
+			}
+		})
+		var err error
+		a.ReadCloser, err = s.events.Open(a.ctx, a.home, a.id)
+		answered()
+		watching.Wait()
+		switch {
+		case home == a.home && err == nil:
+			return a, nil
+		case home == a.home:
+			a.end()
+			return nil, err
+		case err == nil:
+			a.Close()
+		}
+	}
+}
+
+// awaitOtherHome returns the first shard that answers, once that is not home. It returns home if ctx ends.
+func (s *Service) awaitOtherHome(ctx context.Context, home int) int {
+	for syncx.Sleep(ctx, lookPatience) {
+		if first := firstOf(s.look.CallWithin(ctx, struct{}{}, lookPatience), home); first != home && ctx.Err() == nil {
+			return first
+		}
+	}
+	return home
 }
 
 // next returns a batch of whole frames, which is valid until the next call. A

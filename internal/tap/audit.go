@@ -3,6 +3,8 @@ package tap
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,16 +22,19 @@ const (
 	erasurePatience = 2 * time.Second
 	// firstLookPatience keeps a shard without a leader from holding a new hub up.
 	firstLookPatience = 500 * time.Millisecond
+	// lookPatience is how long a shard may be silent before it counts as having no leader.
+	lookPatience = 2 * time.Second
 )
 
 var (
-	errDropped = errors.New("the consumer has been dropped")
-	errErased  = errors.New("the queue may hold events of an account that has been erased")
+	errNotHeld     = errors.New("the consumer has been dropped, or another hub has taken it over")
+	errEarlierHome = errors.New("an earlier shard answers, so its leader is to run the hub")
+	errErased      = errors.New("the queue may hold events of an account that has been erased")
 )
 
 // shardState is what a hub must know of a shard.
 type shardState struct {
-	Consumer uint32 // 0 if there is none, or it is being dropped
+	Holder   store.Connection // of the consumer; zero if there is none, or it is being dropped
 	Erasures uint32
 	Head     uint64
 }
@@ -40,13 +45,10 @@ func readShardState(v store.View, _ struct{}) (shardState, error) {
 		return shardState{}, err
 	}
 	state := shardState{Erasures: header.Erasures, Head: header.Changes.Head}
-	if v.Shard != hubShard {
-		return state, nil
-	}
 	consumers, err := v.Consumers()
 	for _, c := range consumers {
 		if c.Name == Consumer && c.Dropped == 0 {
-			state.Consumer = c.ID
+			state.Holder = c.Holder
 		}
 	}
 	return state, err
@@ -58,27 +60,48 @@ type auditedShard struct {
 	rid   atomic.Uint32 // The hub holds nothing of the erasures up to this number.
 }
 
-// beginAudit is for a hub that has read nothing yet.
-func (s *Service) beginAudit(h *hub) {
+// beginAudit is for a hub that has read nothing yet. It returns the answers of the shards that gave one.
+func (s *Service) beginAudit(h *hub) map[int]shardState {
 	h.shards = make([]auditedShard, len(h.places))
-	for shard, state := range s.look.CallWithin(h.ctx, struct{}{}, firstLookPatience) { // Without an answer, every erasure counts as new.
+	answers := s.look.CallWithin(h.ctx, struct{}{}, firstLookPatience)
+	for shard, state := range answers { // Without an answer, every erasure counts as new.
 		h.shards[shard].rid.Store(state.Erasures)
 	}
 	s.recent.Store(h, nil)
 	context.AfterFunc(h.ctx, func() { time.AfterFunc(leaseFor, func() { s.recent.Delete(h) }) })
+	return answers
 }
 
-// checkConsumer stops a hub whose consumer is gone. A drop reaches every shard, so one will do.
-func (s *Service) checkConsumer(ctx context.Context, h *hub) error {
+// firstOf returns the first shard that has answered, or else none.
+func firstOf(answers map[int]shardState, none int) int {
+	if len(answers) == 0 {
+		return none
+	}
+	return slices.Min(slices.Collect(maps.Keys(answers)))
+}
+
+// checkHeld stops a hub unless each shard that it has opened says that the consumer is still its own.
+// The client that asks may have been at another hub meanwhile, and must not be sent older events now.
+func (s *Service) checkHeld(ctx context.Context, h *hub) error {
 	if h.ctx.Err() != nil {
-		return nil //nolint:nilerr // It has stopped already.
+		return nil // It has stopped already.
 	}
-	state, err := s.look.Call(ctx, hubShard, struct{}{})
-	if err != nil {
-		return err
+	opened := map[int]struct{}{}
+	for shard := range h.shards {
+		if own, _ := h.sub.Connection(shard); own.Opened != 0 {
+			opened[shard] = struct{}{}
+		}
 	}
-	if h.consumer.CompareAndSwap(0, state.Consumer); state.Consumer == 0 || state.Consumer != h.consumer.Load() {
-		h.stop(errDropped)
+	asking, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	states, _ := s.look.CallEach(asking, opened)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for shard := range opened {
+		if own, _ := h.sub.Connection(shard); states[shard].Holder != own {
+			h.stop(errNotHeld)
+		}
 	}
 	return nil
 }
@@ -87,11 +110,14 @@ func (s *Service) checkConsumer(ctx context.Context, h *hub) error {
 func (s *Service) audit(h *hub, shard int) {
 	own := &h.shards[shard]
 	for syncx.Sleep(h.ctx, auditEvery) {
+		held, _ := h.sub.Connection(shard)
 		state, err := s.look.Call(h.ctx, shard, struct{}{})
 		switch {
 		case err != nil: // The shard is asked again.
-		case shard == hubShard && state.Consumer != h.consumer.Load():
-			h.stop(errDropped)
+		case shard < h.home:
+			h.stop(errEarlierHome)
+		case held.Opened != 0 && state.Holder != held:
+			h.stop(errNotHeld)
 		case state.Erasures <= own.rid.Load():
 		case syncx.Sleep(h.ctx, erasurePatience) && own.acked.Load() >= state.Head:
 			own.rid.Store(state.Erasures)

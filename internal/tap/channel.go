@@ -87,7 +87,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	c.current.Store(events)
 	var acking, sending sync.WaitGroup
 	acking.Go(func() { cancel(c.readAcks()) })
-	acking.Go(func() { c.forwardAcks(attached) })
+	acking.Go(func() { c.forwardAcks() })
 	sending.Go(func() { cancel(c.sendEvents(ctx, attached)) })
 	<-ctx.Done()
 	s.cfg.Logger.Info("/channel connection ended", "reason", context.Cause(ctx))
@@ -129,7 +129,7 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 			events.Close()
 			time.Sleep(reattachWait)
 			if events, err = c.attach(attached); err == nil {
-				c.current.Store(events)
+				c.current.Swap(events).end()
 			}
 		}
 		if err != nil {
@@ -200,7 +200,7 @@ func parseAck(msg []byte) (uint64, bool) {
 }
 
 // forwardAcks sends whatever gathered during the last call, and so renews the lease.
-func (c *connection) forwardAcks(ctx context.Context) {
+func (c *connection) forwardAcks() {
 	tick := time.NewTicker(renewEvery)
 	defer tick.Stop()
 	for ids := []uint64{}; ; ids = ids[:0] {
@@ -216,7 +216,9 @@ func (c *connection) forwardAcks(ctx context.Context) {
 		}
 		events, began := c.current.Load(), time.Now()
 		// A lost ack is only a repeated event.
-		if reply, _ := c.ack.Call(ctx, hubShard, ackRequest{events.id, ids, events.written.Load()}); reply.Renewed {
+		ctx, cancel := context.WithTimeout(events.ctx, leaseFor)
+		reply, _ := c.ack.Call(ctx, events.home, ackRequest{events.id, ids, events.written.Load()})
+		if cancel(); reply.Renewed {
 			events.renewed.Store(&began)
 		} else {
 			events.Close()

@@ -10,7 +10,8 @@
 // the consumer is sent, so it is the same each time, on any node.
 //
 // All clients share one queue, so there is one [hub], on the node that leads
-// shard 0. The node that a client connects to only passes on bytes: finished
-// WebSocket frames one way, and batches of acks the other. When the lead moves,
-// it attaches to the new hub and the client keeps its connection.
+// shard 0, or else the first shard that has a leader. A new hub takes the consumer
+// over in each shard, which ends any other. The node that a client connects to only
+// passes on bytes: finished WebSocket frames one way, and batches of acks the other.
+// When the hub moves, it attaches to the new one and the client keeps its connection.
 package tap

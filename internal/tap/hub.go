@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// hubShard is the shard whose leader runs the hub.
-	hubShard   = 0
 	idleEvery  = 500 * time.Millisecond
 	sweepEvery = 100 * time.Millisecond
 	// A batch of frames is led by its length.
@@ -36,8 +33,9 @@ type hub struct {
 	// leases has a lease for each attachment, by its ID.
 	leases sync.Map
 
-	consumer atomic.Uint32 // its ID in hubShard
-	shards   []auditedShard
+	// home is the shard whose leader runs it: the first that answers.
+	home   int
+	shards []auditedShard
 }
 
 type lease struct {
@@ -47,31 +45,30 @@ type lease struct {
 
 // ownHub returns this node's hub, and starts it if need be. It outlives its
 // clients, so that one which reconnects is sent only what it has not acked.
-func (s *Service) ownHub(ctx context.Context) (*hub, error) {
+func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	last := s.hub.Load()
 	if last != nil {
-		if err := s.checkConsumer(ctx, last); err != nil || last.ctx.Err() == nil {
+		if err := s.checkHeld(ctx, last); err != nil || last.ctx.Err() == nil {
 			return last, err
 		}
 		last.done.Wait()
 	}
-	lead := s.node.Cluster().Replicas().Lead(hubShard)
+	lead := s.node.Cluster().Replicas().Lead(uint16(home))
 	if lead == nil || s.closed {
 		return nil, rpc.ErrRetry
 	}
-	h := &hub{queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
+	h := &hub{home: home, queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
-	s.beginAudit(h)
+	if answers := s.beginAudit(h); firstOf(answers, home) < home {
+		abort()
+		h.stop(errEarlierHome)
+		return nil, rpc.ErrRetry
+	}
 	// A channel that exists goes on, since it is owed the deletes of what is no longer kept.
 	sub, err := s.feed.Open(h.ctx, feed.Options{Name: Consumer, Spec: feed.Spec{Detail: changelog.New}, Numbered: true, NoDeletes: true, Existing: s.checkKept(ctx) != nil})
-	if err == nil {
-		if err = s.checkConsumer(h.ctx, h); err != nil {
-			sub.Close()
-		}
-	}
 	if abort(); err != nil {
 		h.stop(err)
 		return nil, err
@@ -182,8 +179,8 @@ func (s *Service) tend(h *hub, sub *feed.Subscription) {
 }
 
 // serveEvents writes one client's share of the queue as batches of frames.
-func (s *Service) serveEvents(ctx context.Context, _ int, id uint64, w io.Writer) error {
-	h, err := s.ownHub(ctx)
+func (s *Service) serveEvents(ctx context.Context, home int, id uint64, w io.Writer) error {
+	h, err := s.ownHub(ctx, home)
 	if err != nil {
 		return err
 	}
