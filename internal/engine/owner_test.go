@@ -254,16 +254,17 @@ func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
 	require.Equal(t, o.Entries(), w.entries(o.DID))
 }
 
-func TestARepoMendsOnceItsDiskCanBeReadAgain(t *testing.T) {
+// unreadable restarts the node with blob files that give errors until mend is called. change comes in between.
+func unreadable(t *testing.T, change func(o *owner, paths []string)) (o *owner, w *world, mend func()) {
 	var failing atomic.Bool
 	var paths []string
 	for range 2000 {
 		paths = append(paths, notes+"/"+rand.Text())
 	}
-	o, w := newOwner(t, paths...)
+	o, w = newOwner(t, paths...)
 	require.NoError(t, errors.Join(w.node.db.Flush(), w.node.Close()))
 	failing.Store(true)
-	o.write(verifytest.Delete(paths[0]))
+	change(o, paths)
 	w.start(func(c *Config) {
 		c.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
@@ -272,8 +273,25 @@ func TestARepoMendsOnceItsDiskCanBeReadAgain(t *testing.T) {
 			return nil
 		}))
 	})
+	return o, w, func() { failing.Store(false) }
+}
+
+func TestARepoMendsOnceItsDiskCanBeReadAgain(t *testing.T) {
+	o, w, mend := unreadable(t, func(o *owner, paths []string) { o.write(verifytest.Delete(paths[0])) })
 	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "that we cannot read") })
-	failing.Store(false)
+	mend()
 	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev })
 	require.Equal(t, []int64{1999, 0}, w.sums(notes, "broken"))
+}
+
+// No export leads back across the gap, so only the copy itself can end the damage.
+func TestARepoWithAGapMendsOnceItsDiskCanBeReadAgain(t *testing.T) {
+	o, w, mend := unreadable(t, func(o *owner, paths []string) {
+		o.Commit(verifytest.Delete(paths[0]))
+		o.write(verifytest.Delete(paths[1]))
+	})
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
+	mend()
+	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev })
+	require.Equal(t, []int64{1998, 0}, w.sums(notes, "broken"))
 }

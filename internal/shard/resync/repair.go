@@ -41,10 +41,38 @@ type treeStep struct {
 // restored gives way to the export, as a difference from what can be read.
 func (j *Job) repair(x *verify.Export, head verify.Commit, state *actor.State) error {
 	err := j.goBack(x, head, state)
-	if stuck, _ := irreparable(err); stuck && state.Forced && head.Rev > state.Rev {
+	switch stuck, _ := irreparable(err); {
+	case !stuck:
+	case j.shard.RunBulk(j.ctx, j.reprieve(state)) == nil:
+		return nil
+	case state.Forced && head.Rev > state.Rev:
 		return j.land(x, head)
 	}
 	return err
+}
+
+// reprieve keeps a copy that gives its root after all, since its disk had only failed for a while.
+func (j *Job) reprieve(state *actor.State) change.Bulk {
+	return j.mending(state, func(p *change.Prepared, base *actor.State) (change.Update, error) {
+		if err := j.shard.View.Check(j.did, base, j.ctx.Err); err != nil {
+			return nil, err
+		}
+		p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
+		return func(r *actor.Repo, w actor.World) {
+			r.Repaired(w, base.Commit)
+			r.EndFetch()
+		}, nil
+	})
+}
+
+// mending is a change that holds only while the repo is still damaged at the same root.
+func (j *Job) mending(state *actor.State, build func(*change.Prepared, *actor.State) (change.Update, error)) change.Bulk {
+	return change.Bulk{DID: j.did, Class: actor.Repair, Build: build, Check: func(r *actor.Repo, _ bool) error {
+		if r.Void(j.attempt) || !r.Damaged || r.Root != state.Root {
+			return actor.ErrVoid
+		}
+		return nil
+	}}
 }
 
 // goBack rewrites the held revision from an export.
@@ -103,41 +131,32 @@ func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]treeStep) (roo
 // restore writes the held revision as a new copy, with no change for the apps.
 func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo map[string]atp.CID, state *actor.State) change.Bulk {
 	s := j.shard
-	return change.Bulk{
-		DID: j.did, Class: actor.Repair,
-		Check: func(r *actor.Repo, _ bool) error {
-			if r.Void(j.attempt) || !r.Damaged || r.Root != state.Root {
-				return actor.ErrVoid
+	return j.mending(state, func(p *change.Prepared, base *actor.State) (change.Update, error) {
+		commit := base.Commit
+		// A waiting commit would replace a bad block too, but it might never apply.
+		if store.CheckCommit(j.did, base) != nil {
+			if head.DID != j.did || head.Rev != base.Rev || head.Data != base.Root || head.Verify(base.Key) != nil {
+				return nil, fmt.Errorf("%w: its commit", errRecordLost)
 			}
-			return nil
-		},
-		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
-			commit := base.Commit
-			// A waiting commit would replace a bad block too, but it might never apply.
-			if store.CheckCommit(j.did, base) != nil {
-				if head.DID != j.did || head.Rev != base.Rev || head.Data != base.Root || head.Verify(base.Key) != nil {
-					return nil, fmt.Errorf("%w: its commit", errRecordLost)
-				}
-				commit = string(head.Block)
-			}
-			var tree verify.RootBuilder
-			copyID := p.NewID()
-			packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
-				return s.undone(x, root, undo, base, p.Keeps, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
-			})
-			if err != nil {
-				return nil, err
-			} else if tree.Root() != base.Root {
-				return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
-			}
-			p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
-			return func(r *actor.Repo, w actor.World) {
-				r.Packed(copyID, packed)
-				r.Repaired(w, commit)
-				r.EndFetch()
-			}, p.DeleteCopy(base)
-		},
-	}
+			commit = string(head.Block)
+		}
+		var tree verify.RootBuilder
+		copyID := p.NewID()
+		packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
+			return s.undone(x, root, undo, base, p.Keeps, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
+		})
+		if err != nil {
+			return nil, err
+		} else if tree.Root() != base.Root {
+			return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
+		}
+		p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
+		return func(r *actor.Repo, w actor.World) {
+			r.Packed(copyID, packed)
+			r.Repaired(w, commit)
+			r.EndFetch()
+		}, p.DeleteCopy(base)
+	})
 }
 
 // undone passes fn the entries under root with undo applied. A record that the

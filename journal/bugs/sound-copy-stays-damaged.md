@@ -1,0 +1,13 @@
+# A second of read errors left sound repos refused for good
+
+**Found by** the third independent test of the operator's tools.
+
+**How it showed.** A lone node's blob files gave `EIO` for a second while some repos had a gap. Six of eight stayed `damaged` after the disk had recovered, and only the lossy `resync` helped.
+
+**Cause.** A repair goes back from the host's export by undoing the commits that wait, and a gap leaves no way back. Nothing read the marked copy again.
+
+**Fix.** A repair that is stuck first checks the held copy against its root. If that passes, the mark is lifted and the gap is fetched as usual. This also comes before a `resync` gives up any record.
+
+**Cost.** One read of the copy for each stuck repair. It needs the host to be up, since it runs after the fetch.
+
+**Test.** `engine.TestARepoWithAGapMendsOnceItsDiskCanBeReadAgain`.
