@@ -21,6 +21,9 @@ const (
 	summedFormat = 3
 )
 
+// ErrChecksum means that the node's file can be read, but is not what was written.
+var ErrChecksum = errors.New("its checksum is wrong")
+
 // nodeFile is what a node remembers about its cluster.
 type nodeFile struct {
 	Format int    `json:"format"`
@@ -67,7 +70,7 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 	if l := file.Layout; err == nil && (file.Node == 0 || l != nil && (l.Shards < 1 || len(l.Place) != l.Shards+1 || len(l.Founders) == 0)) {
 		err = errors.New("parts are missing")
 	} else if err == nil && (file.Sum == nil && file.Format >= summedFormat || file.Sum != nil && *file.Sum != file.checksum()) {
-		err = errors.New("its checksum is wrong")
+		err = ErrChecksum
 	}
 	if err != nil {
 		return file, fmt.Errorf("%s is damaged: %w", path, err)

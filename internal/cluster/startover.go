@@ -56,7 +56,7 @@ func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (s
 func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 	cfg.fillDefaults()
 	file, err := readNodeFile(cfg.FS, cfg.Dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrChecksum) { // The peers refuse a cluster or a node that is misnamed.
 		return err
 	}
 	var note startOver

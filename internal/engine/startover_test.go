@@ -74,6 +74,10 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 		"a missing table":     {"data/*.sst", os.Remove},
 		"a missing blob file": {"data/*.blob", os.Remove},
 		"the manifest":        {"data/MANIFEST-*", flipMiddle},
+		"the layout's version": {"cluster.json", func(path string) error {
+			text, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), `"version":`, `"version":9`, 1)), 0o600))
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newWorld(t, sized(33, 8, 1000), quiet).trio()

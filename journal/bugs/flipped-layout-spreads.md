@@ -6,8 +6,8 @@
 
 **Cause.** The file had no checksum, and nodes take the layout with the highest version from each other.
 
-**Fix.** The file has a checksum from format 3 on. A node whose file fails it does not start, and names the file. The operator empties its directory, as for any lost disk.
+**Fix.** The file has a checksum from format 3 on. A node whose file fails it [starts over](damaged-member-never-starts.md) if its peers can spare it, and otherwise refuses to start.
 
-**Cost.** A flip that would have done no harm now stops that node too. A file of format 2 is believed once, at the upgrade.
+**Cost.** A flip that would have done no harm now costs a rebuild, or stops a lone node. A file of format 2 is believed once, at the upgrade.
 
-**Test.** `cluster.TestMistakesAreRefusedWithTheirCause`.
+**Test.** `cluster.TestMistakesAreRefusedWithTheirCause`, `engine.TestAMemberHealsWhicheverFileIsDamaged`.
