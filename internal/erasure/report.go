@@ -70,6 +70,9 @@ func (s *Service) describeNode(_ context.Context, e erasure) (waitingFor string,
 		return waitingFor, nil
 	}
 	s.asked.Raise()
+	if s.cfg.Cluster.Replicas().Health().DiskLow {
+		return "free space on its disk, and then " + s.waitingFor.Load().(string), nil
+	}
 	return s.waitingFor.Load().(string), nil
 }
 

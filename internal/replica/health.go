@@ -73,6 +73,7 @@ func (h *Host) checkHealth() {
 		// Log kept for others gives way before anything else has to.
 		room = h.log.Bytes() + int64(usage.AvailBytes) - 2*int64(reserve)
 	}
+	health.DiskFull = health.DiskFull || refusesWrites(h.cfg.FS)
 	h.gauges.logRoom.Store(room)
 	if h.log.Stalled() > stalledAfter {
 		h.gauges.stalledUntil = h.now() + stalledTicks

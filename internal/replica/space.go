@@ -35,10 +35,17 @@ type PatientFS struct {
 	logger   *slog.Logger
 	warnedAt atomic.Int64
 	waiting  atomic.Int32
+	refused  atomic.Int32 // those of waiting that lack space, and not a file descriptor
 }
 
 // Waiting reports whether some write is waiting for space.
 func (p *PatientFS) Waiting() bool { return p.waiting.Load() > 0 }
+
+// refusesWrites reports whether a disk is full by its own word. A quota, or a lack of inodes, leaves bytes free.
+func refusesWrites(fs vfs.FS) bool {
+	p, ok := fs.(*PatientFS)
+	return ok && (p.refused.Load() > 0 || refusesWrites(p.FS))
+}
 
 func (p *PatientFS) retry(name string, op func() error) error {
 	for first := true; ; first = false {
@@ -52,6 +59,10 @@ func (p *PatientFS) retry(name string, op func() error) error {
 		if first {
 			p.waiting.Add(1)
 			defer p.waiting.Add(-1)
+			if !files.Short(err) {
+				p.refused.Add(1)
+				defer p.refused.Add(-1)
+			}
 		}
 		if now, last := clock.Steady(time.Now()).UnixNano(), p.warnedAt.Load(); now-last > int64(spaceWarning) && p.warnedAt.CompareAndSwap(last, now) {
 			p.logger.Error(problem, "file", name)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -166,6 +167,17 @@ func readKey(r pebble.Reader, key []byte, v any) error {
 func readApplied(r pebble.Reader, group uint16) (a applied, err error) {
 	err = readKey(r, ownKey(group, keyState), &a)
 	return a, err
+}
+
+// rereadApplied is for a running replica, which cannot go on without it. A disk may fail a read only now and then.
+func rereadApplied(r pebble.Reader, group uint16) (applied, error) {
+	const tries, pause = 20, 50 * time.Millisecond
+	for try := 1; ; try++ {
+		if a, err := readApplied(r, group); err == nil || try == tries {
+			return a, err
+		}
+		time.Sleep(pause)
+	}
 }
 
 // store commits b, with the state that it leads to, and closes it.

@@ -66,7 +66,7 @@ var rules = []struct {
 		raise(n.Disk.DiskFull, "node %s is out of disk space, and takes no writes", name)
 	})},
 	{"DiskLow", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
-		raise(n.Disk.DiskLow && !n.Disk.DiskFull, "node %s is nearly out of disk space, so backfill has stopped", name)
+		raise(n.Disk.DiskLow && !n.Disk.DiskFull, "node %s is nearly out of disk space, so backfill has stopped, and wipes and changes of collections wait", name)
 	})},
 	{"DiskDamaged", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(len(n.Scrub.Damage) > 0, "node %s has damaged rows that it has not rebuilt: %s", name, strings.Join(n.Scrub.Damage, "; "))
