@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -40,7 +41,7 @@ type hub struct {
 
 type lease struct {
 	*time.Timer
-	client *client
+	flow *flow
 }
 
 // ownHub returns this node's hub, and starts it if need be. It outlives its
@@ -185,15 +186,16 @@ func (s *Service) serveEvents(ctx context.Context, home int, id uint64, w io.Wri
 		return err
 	}
 	c := &client{reports: true}
-	leave := func() { h.queue.leave(c) }
+	f, left := &flow{client: c, reported: syncx.NewSignal()}, make(chan struct{})
+	leave := sync.OnceFunc(func() { h.queue.leave(c); close(left) })
 	defer leave()
 	defer context.AfterFunc(ctx, leave)()
 	defer context.AfterFunc(h.ctx, leave)()
-	held := lease{time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() }), c}
+	held := lease{time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() }), f}
 	h.leases.Store(id, held)
 	defer held.Reset(0)
 	_, err = w.Write(nil)
-	for batch := make([]byte, batchHeaderBytes); err == nil && h.queue.await(c); {
+	for batch := make([]byte, batchHeaderBytes); err == nil && f.await(left) && h.queue.await(c); {
 		batch = h.queue.take(c, batch[:batchHeaderBytes], time.Now())
 		binary.BigEndian.PutUint32(batch, uint32(len(batch)-batchHeaderBytes))
 		_, err = w.Write(batch)
@@ -216,7 +218,9 @@ func (s *Service) serveAcks(_ context.Context, _ int, req ackRequest) (reply ack
 	if h := s.hub.Load(); h != nil && h.ctx.Err() == nil {
 		reply.Unacked = h.queue.ack(req.IDs)
 		if held, ok := h.leases.Load(req.Attachment); ok {
-			held.(lease).client.written.Store(req.Written)
+			f := held.(lease).flow
+			f.client.written.Store(req.Written)
+			f.reported.Raise()
 			reply.Renewed = held.(lease).Reset(leaseFor)
 		}
 	}

@@ -81,8 +81,12 @@ func consumerSpec(t *testing.T, s *Service) []byte {
 }
 
 func startTwoShards(t *testing.T) *Service {
+	return startWith(t, sim.ReposConfig{Count: 20, MaxRecords: 5})
+}
+
+func startWith(t *testing.T, repos sim.ReposConfig) *Service {
 	t.Parallel()
-	network, err := sim.Start(t.Context(), sim.Config{Seed: 8, Repos: sim.ReposConfig{Count: 20, MaxRecords: 5}})
+	network, err := sim.Start(t.Context(), sim.Config{Seed: 8, Repos: repos})
 	require.NoError(t, err)
 	t.Cleanup(func() { network.Close() })
 	quiet := slog.New(slog.DiscardHandler)

@@ -1,10 +1,13 @@
 package tap
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/sim"
 )
 
 func TestAnEventIsNotLateBeforeItHasBeenWrittenToItsClient(t *testing.T) {
@@ -18,4 +21,14 @@ func TestAnEventIsNotLateBeforeItHasBeenWrittenToItsClient(t *testing.T) {
 	require.Empty(t, late, "its time has only now begun")
 	_, late = q.sweep(time.Now().Add(time.Minute))
 	require.NotEmpty(t, late)
+}
+
+// The stream to another node takes megabytes, and a live event cannot overtake what is in it.
+func TestAHubSendsLittleMoreThanHasBeenWrittenToTheClient(t *testing.T) {
+	s := startWith(t, sim.ReposConfig{Count: 1, BigRecords: 5000})
+	var stream bytes.Buffer
+	for stream.Len() == 0 {
+		require.NoError(t, s.serveEvents(t.Context(), 0, 1, &stream)) // It ends with its lease.
+	}
+	require.Less(t, stream.Len(), 6*batchBytes)
 }
