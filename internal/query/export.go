@@ -40,8 +40,13 @@ func (q *Service) Export(ctx context.Context, did string) (io.ReadCloser, error)
 	if err := q.gate.reserve(ctx, downloadBytes+rpc.MaxUnread, oneShard(shard)); err != nil {
 		return nil, err
 	}
-	car, err := q.calls.export.Open(ctx, shard, exportRequest{did, claim.Stranger()})
+	streaming, end := context.WithCancel(ctx)
+	car, err := watched(ctx, q.gate, oneShard(shard), func(opening context.Context) (io.ReadCloser, error) {
+		defer context.AfterFunc(opening, end)()
+		return q.calls.export.Open(streaming, shard, exportRequest{did, claim.Stranger()})
+	})
 	if err != nil {
+		end()
 		claim.Add(-downloadBytes - rpc.MaxUnread)
 		return nil, err
 	}
@@ -50,7 +55,7 @@ func (q *Service) Export(ctx context.Context, did string) (io.ReadCloser, error)
 		claim.Add(-rpc.MaxUnread)
 		held = downloadBytes
 	}
-	return chargedExport{car, sync.OnceFunc(func() { claim.Add(-held) })}, nil
+	return chargedExport{car, sync.OnceFunc(func() { end(); claim.Add(-held) })}, nil
 }
 
 // chargedExport gives its memory back when it is closed.

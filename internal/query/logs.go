@@ -116,5 +116,5 @@ func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int,
 	} else if shard < 0 || shard >= r.q.cluster.Shards() {
 		return LogPage{}, fmt.Errorf("%w shard %d", ErrInvalid, shard)
 	}
-	return r.q.calls.readLog.Call(ctx, shard, logRequest{ref, after, maxBytes, wait})
+	return readShard(ctx, r.q.gate, r.q.calls.readLog, shard, logRequest{ref, after, maxBytes, wait})
 }

@@ -266,10 +266,7 @@ func (q *Service) ListRepos(ctx context.Context, cursor string, limit int) (repo
 		s = q.cluster.ShardOf(cursor)
 	}
 	for limit = pageSize(limit); s < q.cluster.Shards(); s, cursor = s+1, "" {
-		if err := q.gate.await(ctx, oneShard(s)); err != nil {
-			return nil, "", err
-		}
-		page, err := q.calls.listRepos.Call(ctx, s, listReposRequest{cursor, limit - len(repos)})
+		page, err := readShard(ctx, q.gate, q.calls.listRepos, s, listReposRequest{cursor, limit - len(repos)})
 		if err != nil {
 			return nil, "", err
 		}

@@ -72,7 +72,7 @@ func (r *Reader) app(ctx context.Context) (AppRef, error) {
 	if err := r.q.gate.await(ctx, r.q.allShards); err != nil {
 		return AppRef{}, err
 	}
-	versions, err := r.q.Apps(ctx)
+	versions, err := watched(ctx, r.q.gate, r.q.allShards, r.q.Apps)
 	if err != nil {
 		return AppRef{}, err
 	}
@@ -103,7 +103,9 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 		return nil, err
 	}
 	defer claim.Add(-size)
-	shares, err := r.q.calls.sum.CallAll(ctx, appRequest[[][]byte]{ref, keys})
+	shares, err := watched(ctx, r.q.gate, r.q.allShards, func(ctx context.Context) ([][]int64, error) {
+		return r.q.calls.sum.CallAll(ctx, appRequest[[][]byte]{ref, keys})
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -60,11 +60,7 @@ type RepoInfo struct {
 
 // Repo describes a repo.
 func (q *Service) Repo(ctx context.Context, did string) (RepoInfo, error) {
-	shard := q.cluster.ShardOf(did)
-	if err := q.gate.await(ctx, oneShard(shard)); err != nil {
-		return RepoInfo{}, err
-	}
-	return q.calls.repo.Call(ctx, shard, did)
+	return readShard(ctx, q.gate, q.calls.repo, q.cluster.ShardOf(did), did)
 }
 
 func readRepo(v store.View, did string) (RepoInfo, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -62,7 +63,7 @@ func New(cfg Config) *Service {
 	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views}
 	q.cluster.Calls().KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
 	reach := OnReplica(q.views, "reach", func(store.View, none) (none, error) { return none{}, nil })
-	q.gate = &gate{led: q.cluster.Led, reach: func(ctx context.Context, s int) error {
+	q.gate = &gate{led: q.cluster.Led, places: int64(files.Clients / 4), reach: func(ctx context.Context, s int) error {
 		_, err := reach.Call(ctx, s, none{})
 		return err
 	}}

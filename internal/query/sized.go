@@ -106,7 +106,9 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		if err := m.gate.reserve(ctx, reserved, maps.Keys(asking)); err != nil {
 			return nil, err
 		}
-		answers, err := m.method.CallEach(ctx, asking)
+		answers, err := watched(ctx, m.gate, maps.Keys(asking), func(ctx context.Context) (map[int]sizedAnswer[Resp], error) {
+			return m.method.CallEach(ctx, asking)
+		})
 		wanted := 0
 		for s, answer := range answers {
 			if r := asking[s]; answer.Used > r.Room {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 )
 
@@ -23,6 +26,10 @@ type gate struct {
 	led   func(shard int) bool
 	reach func(ctx context.Context, shard int) error
 
+	// places is how many reads may be late whatever the reason.
+	places int64
+
+	late    atomic.Int64
 	outages sync.Map // shard -> outage
 }
 
@@ -45,11 +52,72 @@ func (g *gate) await(ctx context.Context, shards iter.Seq[int]) error {
 	if len(doubted) == 0 {
 		return nil
 	}
+	_, err := watched(ctx, g, slices.Values(doubted), func(ctx context.Context) (none, error) {
+		return none{}, forEachShard(ctx, slices.Values(doubted), g.awaitShard)
+	})
+	return err
+}
+
+func forEachShard(ctx context.Context, shards iter.Seq[int], fn func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, s := range doubted {
-		group.Go(func() error { return g.awaitShard(ctx, s) })
+	for s := range shards {
+		group.Go(func() error { return fn(ctx, s) })
 	}
 	return group.Wait()
+}
+
+// watched makes a call for a client. A node learns only after some seconds that a shard has stopped, and each read that
+// waits meanwhile keeps a socket. So once too many are late, the next goes on only if its shards answer a trial read.
+func watched[T any](ctx context.Context, g *gate, shards iter.Seq[int], call func(context.Context) (T, error)) (T, error) {
+	if memory.ClaimOf(ctx) == nil {
+		return call(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	verdict := make(chan error, 1)
+	timer := time.AfterFunc(stoppedPatience, func() {
+		err := g.watchLate(ctx, shards)
+		cancel()
+		verdict <- err
+	})
+	answer, err := call(ctx)
+	if cancel(); !timer.Stop() {
+		if why := <-verdict; why != nil && err != nil {
+			err = why
+		}
+	}
+	return answer, err
+}
+
+// watchLate returns why a late read must give up, or nil once it has ended.
+func (g *gate) watchLate(ctx context.Context, shards iter.Seq[int]) error {
+	if g.late.Add(1) <= g.places {
+		defer g.late.Add(-1)
+	} else {
+		g.late.Add(-1)
+		trial, cancel := context.WithTimeout(ctx, stoppedPatience)
+		defer cancel()
+		if err := forEachShard(trial, shards, g.try); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (g *gate) try(ctx context.Context, s int) error {
+	if err := g.reach(ctx, s); err != nil {
+		return fmt.Errorf("shard %d has no leader that this node can reach: %w", s, err)
+	}
+	return nil
+}
+
+// readShard makes a client's call to one shard, with nothing reserved.
+func readShard[Req, Resp any](ctx context.Context, g *gate, m *rpc.Method[Req, Resp], s int, req Req) (resp Resp, err error) {
+	if err := g.await(ctx, oneShard(s)); err != nil {
+		return resp, err
+	}
+	return watched(ctx, g, oneShard(s), func(ctx context.Context) (Resp, error) { return m.Call(ctx, s, req) })
 }
 
 func (g *gate) awaitShard(ctx context.Context, s int) error {
@@ -63,8 +131,8 @@ func (g *gate) awaitShard(ctx context.Context, s int) error {
 		ctx, cancel = context.WithTimeout(ctx, stoppedPatience)
 		defer cancel()
 	}
-	if err := g.reach(ctx, s); err != nil {
-		return fmt.Errorf("shard %d has no leader that this node can reach: %w", s, err)
+	if err := g.try(ctx, s); err != nil {
+		return err
 	}
 	g.outages.Delete(s)
 	return nil

@@ -16,7 +16,7 @@ func TestReadsWaitThroughAFailoverButNotForAStoppedShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 15 * time.Second
 		var back time.Time
-		g := &gate{led: func(s int) bool { return s != 0 }, reach: func(ctx context.Context, _ int) error {
+		g := &gate{places: 1, led: func(s int) bool { return s != 0 }, reach: func(ctx context.Context, _ int) error {
 			syncx.Sleep(ctx, time.Until(back))
 			return ctx.Err()
 		}}
@@ -55,4 +55,44 @@ func TestReadsWaitThroughAFailoverButNotForAStoppedShard(t *testing.T) {
 		time.Sleep(time.Minute) // It comes back and fails again while nobody reads.
 		requireFailover()
 	})
+}
+
+func TestFewReadsWaitForAShardThatHasJustStopped(t *testing.T) {
+	for name, noticed := range map[string]bool{"unnoticed": false, "noticed": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const places, timeout = 10, 15 * time.Second
+				g := &gate{places: places, led: func(s int) bool { return s != 0 || !noticed }, reach: func(ctx context.Context, s int) error {
+					if s == 0 {
+						<-ctx.Done()
+					}
+					return ctx.Err()
+				}}
+				read := func(s int) error {
+					ctx, cancel := context.WithTimeout(memory.WithClaim(t.Context(), memory.NewPool(1<<20).Open()), timeout)
+					defer cancel()
+					if err := g.await(ctx, oneShard(s)); err != nil {
+						return err
+					}
+					_, err := watched(ctx, g, oneShard(s), func(ctx context.Context) (none, error) {
+						syncx.Sleep(ctx, timeout/3)
+						return none{}, g.reach(ctx, s)
+					})
+					return err
+				}
+				const reads = 100
+				failed := make(chan error, reads)
+				for range reads {
+					go func() { failed <- read(0) }()
+				}
+				time.Sleep(2 * stoppedPatience)
+				synctest.Wait()
+				require.Len(t, failed, reads-places)
+				require.ErrorContains(t, <-failed, "shard 0 has no leader")
+				require.NoError(t, read(1), "a slow read of a healthy shard")
+				time.Sleep(timeout)
+				require.Zero(t, g.late.Load())
+			})
+		})
+	}
 }
