@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -17,7 +18,7 @@ func (m *Merger) DropPurged(ctx context.Context, s Shard) (dropped bool, err err
 	failures := m.failures.Load()
 	newest := actor.Time(-1) // of the layers with a purge at the start
 	for first := true; ; first = false {
-		var c candidate
+		c := candidate{planner: planner{pressed: true}}
 		if err := c.read(View{s, m.DB}); err != nil {
 			return false, err
 		}
@@ -26,7 +27,7 @@ func (m *Merger) DropPurged(ctx context.Context, s Shard) (dropped bool, err err
 			if l.apps&purgeBit != 0 && (first || l.since <= newest) {
 				left, newest = true, max(newest, l.since)
 			}
-			left = left || l.apps&^c.apps != 0
+			left = left || c.hasDropped(l)
 		}
 		if !left {
 			return true, nil
@@ -36,6 +37,28 @@ func (m *Merger) DropPurged(ctx context.Context, s Shard) (dropped bool, err err
 			return false, ctx.Err()
 		}
 	}
+}
+
+// layersWithDropped looks into the layers for rows of other apps than these, once there have been more apps than bits.
+func (r *AppRows) layersWithDropped(apps []App) map[layerID]bool {
+	h, err := r.view.Header()
+	if r.fail(err); h.LastApp <= appBits {
+		return nil
+	}
+	found := map[layerID]bool{}
+	var rows layerCursor
+	for _, l := range r.list.closed {
+		rows.reset(l)
+		for from := (key{1}); l.inBlocks() && rows.start(r, span{lo: from}, leastAhead); {
+			id := appOf(rows.rows[rows.at].key)
+			if !slices.ContainsFunc(apps, func(a App) bool { return a.ID == id }) {
+				found[l.layerID] = true
+				break
+			}
+			from = key{}.app(id).end()
+		}
+	}
+	return found
 }
 
 // isPressed reports whether somebody waits in DropPurged.

@@ -40,11 +40,14 @@ type Layer struct {
 // purgeBit is app 0's, which has the marks of purged repos.
 const purgeBit = 1
 
+// appBits is how many bits the other apps share.
+const appBits = 63
+
 func appBit(app uint32) uint64 {
 	if app == 0 {
 		return purgeBit
 	}
-	return 2 << (app % 63)
+	return 2 << (app % appBits)
 }
 
 func (c *codec) layer(l *Layer) {

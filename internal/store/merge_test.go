@@ -254,3 +254,34 @@ func TestADeletionWaitsForNoLongerThanAWeek(t *testing.T) {
 	p.layers = p.layers[:1]
 	require.Empty(t, p.choose(rewrite, math.MaxInt64).inputs)
 }
+
+func TestAnErasureFindsADroppedAppThatSharesItsBit(t *testing.T) {
+	t.Parallel()
+	for _, gone := range testApps {
+		m := newAppModel(newDisk(t, 1)).lead()
+		m.fill()
+		m.mergeAll()
+		twin := gone + 10*appBits
+		m.write(func(w *Writes) {
+			w.PutHeader(&Header{Format: Format, LastApp: twin})
+			w.PutApp(App{ID: twin})
+		})
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		dropped, err := m.merger.DropPurged(ended, m.Shard)
+		require.NoError(t, err)
+		require.True(t, dropped, "every app is there")
+
+		m.write(func(w *Writes) { w.DeleteApp(gone) })
+		m.merger.SpareRate.Store(-1)
+		running, stop := context.WithCancel(t.Context())
+		var merger sync.WaitGroup
+		merger.Go(func() { m.merger.Run(running, int(m.Shard)+1) })
+		dropped, err = m.merger.DropPurged(t.Context(), m.Shard)
+		stop()
+		merger.Wait()
+		require.NoError(t, err)
+		require.True(t, dropped)
+		require.Zero(t, m.layers()[0].apps&appBit(gone), "its rows are left")
+	}
+}

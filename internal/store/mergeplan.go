@@ -61,7 +61,8 @@ func (p plan) worth() float64 { return float64(len(p.inputs)-1) / float64(p.byte
 type planner struct {
 	layers  []Layer
 	busy    map[layerID]bool
-	apps    uint64 // appBit of each app that exists
+	apps    uint64           // appBit of each app that exists
+	hidden  map[layerID]bool // while pressed: layers with a dropped app's rows, which their bits may not show
 	now     actor.Time
 	shards  int
 	cuts    cuts
@@ -136,13 +137,16 @@ func (p *planner) upToCut(layers []Layer) int {
 	return len(layers)
 }
 
+// hasDropped reports whether a layer is known to have rows of a dropped app.
+func (p *planner) hasDropped(l Layer) bool { return l.apps&^p.apps != 0 || p.hidden[l.layerID] }
+
 func (p *planner) toRewrite() []Layer {
 	// Below the cuts, a purge waits no longer than it takes to earn the rewrite as a spare merge.
 	earned := time.Duration(planOf(p.layers).bytes*int64(p.shards)/spareRate) * time.Second
 	uncut := p.upToCut(p.layers)
 	for i, l := range p.layers {
 		switch {
-		case l.tag == tagApp || l.apps&^p.apps != 0:
+		case l.tag == tagApp || p.hasDropped(l):
 			return p.layers[i : i+1]
 		// A merged layer at the bottom holds no deletions.
 		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now,

@@ -196,15 +196,18 @@ func (c *candidate) read(v View) error {
 	} else {
 		c.format1 = len(c.layers) > 0 && c.layers[0].tag == tagApp
 	}
-	if err := r.Close(); err != nil || len(c.layers) == 0 {
-		return err
+	if len(c.layers) == 0 {
+		return r.Close()
 	}
 	apps, err := v.Apps() // An app in a layer was added before, so it is here unless it has been dropped.
 	c.apps = purgeBit
 	for _, a := range apps {
 		c.apps |= appBit(a.ID)
 	}
-	return err
+	if r.fail(err); r.err == nil && c.pressed {
+		c.hidden = r.layersWithDropped(apps)
+	}
+	return r.Close()
 }
 
 func (m *Merger) busyIn(s Shard) map[layerID]bool {
