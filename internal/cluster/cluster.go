@@ -60,6 +60,7 @@ type Cluster struct {
 	distrusted syncx.Signal              // raised when that list is filled again
 	controller atomic.Pointer[controller]
 	gauge      gauge
+	imported   atomic.Int64                // shards that this node's restore has loaded
 	claim      atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
 
 	viewMu   sync.Mutex // orders changes of view
@@ -129,6 +130,9 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	c.busy.Go(c.stayInTouch)
 	c.busy.Go(c.saveLayouts)
 	c.busy.Go(c.awaitTrust)
+	if c.cfg.Restore != nil {
+		c.busy.Go(c.watchRestore)
+	}
 	return nil
 }
 

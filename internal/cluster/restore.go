@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -14,10 +16,14 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-const importMethod = "cluster.import"
+const (
+	importMethod = "cluster.import"
+	// strandedAfter is far longer than an election takes.
+	strandedAfter = 30 * time.Second
+)
 
 // Restore describes the backup that a new cluster is to hold. The cluster serves nothing until Import has been
-// called for each shard, and then EndRestore.
+// called for each shard in order, and then EndRestore.
 type Restore struct {
 	Cluster string // that the backup is of
 	Shards  int
@@ -29,10 +35,55 @@ type Restore struct {
 func (c *Cluster) Import(ctx context.Context, shard int, r io.Reader) error {
 	ctx, cancel := syncx.Within(ctx, c.ctx)
 	defer cancel()
-	if node := c.view.Load().founding(shard)[0]; node != c.id {
-		return c.importAt(ctx, node, shard, r)
+	conn, err := c.openImport(ctx, shard)
+	if conn != nil {
+		err = c.sendImport(conn, r)
+	} else if err == nil {
+		err = c.host.Import(ctx, uint16(shard), r)
 	}
-	return c.host.Import(ctx, uint16(shard), r)
+	if err != nil {
+		return cmp.Or(c.Err(), err)
+	}
+	c.imported.Store(int64(shard) + 1)
+	return nil
+}
+
+// watchRestore stops the node that restores once a lost disk has left a group without a leader for good.
+// The backup is a stream, so what that disk held cannot be loaded again.
+func (c *Cluster) watchRestore() {
+	sound := time.Now()
+	for syncx.Sleep(c.ctx, surveyEvery) && c.Restoring() {
+		err := c.stranded(c.survey(c.ctx, c.view.Load().layout, noBriefing))
+		if err == nil {
+			sound = time.Now()
+		} else if time.Since(sound) > min(strandedAfter, c.cfg.DeadAfter) {
+			c.fail(err)
+		}
+	}
+}
+
+// stranded describes a group that has no leader, if a disk has been replaced and all other nodes answer.
+func (c *Cluster) stranded(p *picture) error {
+	slot := p.metaSlot()
+	if p.groups[slot] != nil {
+		if slot = slices.Index(p.groups[:c.imported.Load()], nil); slot < 0 {
+			return nil
+		}
+	}
+	var replaced []NodeID
+	for id := range p.errs {
+		// Without a majority of the membership group, the layout does not learn of the new disk.
+		if !p.lost(id) {
+			if g := c.greet(c.ctx, []string{p.member(id).Addr})[0]; g.err != nil || g.ID == id {
+				return nil
+			}
+		}
+		replaced = append(replaced, id)
+	}
+	if len(replaced) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s was lost with the disk of node %s, which has been replaced", p.slotName(slot), strings.Join(p.names(replaced...), " and "))
 }
 
 // EndRestore waits until every shard has all its copies, and then lets the cluster serve.
@@ -41,7 +92,7 @@ func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
 	defer cancel()
 	for !c.survey(ctx, c.view.Load().layout, noBriefing).allSettled() {
 		if !syncx.Sleep(ctx, busySurvey) {
-			return ctx.Err()
+			return cmp.Or(c.Err(), ctx.Err())
 		}
 	}
 	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound, HasList: c.cfg.Restore.HasList})
@@ -101,13 +152,9 @@ func (p *picture) allSettled() bool {
 	return true
 }
 
-// importAt sends one shard's export and waits
+// sendImport sends one shard's export and waits
 // for the verdict. It waits even when r fails, so that tries do not overlap.
-func (c *Cluster) importAt(ctx context.Context, node NodeID, shard int, r io.Reader) error {
-	conn, err := c.openImport(ctx, node, shard)
-	if err != nil {
-		return err
-	}
+func (c *Cluster) sendImport(conn *peer.Stream, r io.Reader) error {
 	defer conn.Close()
 	_, copyErr := io.CopyBuffer(conn, r, make([]byte, 1<<20))
 	_ = conn.EndWrite() // if the stream has ended, the verdict says why
@@ -117,9 +164,24 @@ func (c *Cluster) importAt(ctx context.Context, node NodeID, shard int, r io.Rea
 	return copyErr
 }
 
-// openImport waits until the node, which may be a moment behind in starting, takes the stream.
-func (c *Cluster) openImport(ctx context.Context, node NodeID, shard int) (*peer.Stream, error) {
+// importer is the first of a shard's nodes that has not been given up, or else self.
+func (l *layout) importer(shard int, self NodeID) NodeID {
+	for _, id := range l.Place[shard] {
+		if !l.dead(id) {
+			return id
+		}
+	}
+	return self
+}
+
+// openImport waits until the shard's node, which may be a moment behind in starting, takes the stream.
+// It returns none if that is this node.
+func (c *Cluster) openImport(ctx context.Context, shard int) (*peer.Stream, error) {
 	for {
+		node := c.view.Load().importer(shard, c.id)
+		if node == c.id {
+			return nil, nil
+		}
 		conn, err := c.calls.Offer(ctx, node, importMethod, shard)
 		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, surveyEvery) {
 			return conn, err
