@@ -39,6 +39,8 @@ const (
 var (
 	errDamaged = errors.New("the copy that was read is damaged")
 	errFull    = errors.New("its disks are full, so the logs cannot be cleared of deleted accounts first: free some space, or add --salvage to copy them as they are")
+	// errLeadMoved does not count as a try. The wait for an erasure, which comes before the copy, can outlast many leads.
+	errLeadMoved = errors.New("its lead moved before the copy began")
 )
 
 // Leaders is what a backup needs of the shards that this node leads.
@@ -138,6 +140,8 @@ func (s *Source) write(ctx context.Context, w io.Writer, info Info, export expor
 			began, err := copyShard(ctx, shard, out, export)
 			if err == nil {
 				break
+			} else if errors.Is(err, errLeadMoved) {
+				try--
 			}
 			if !began || try == tries || out.err != nil || ctx.Err() != nil {
 				return out.fail(fmt.Errorf("backing up shard %d: %w", shard, err))
@@ -164,7 +168,10 @@ func copyShard(ctx context.Context, shard int, out *writer, export exporter) (be
 	}
 	defer r.Close()
 	return true, out.shard(func() error {
-		_, err := io.CopyBuffer(out, r, make([]byte, maxFrame))
+		n, err := io.CopyBuffer(out, r, make([]byte, maxFrame))
+		if n == 0 && rpc.IsRetry(err) {
+			return fmt.Errorf("%w: %w", errLeadMoved, err)
+		}
 		return err
 	})
 }

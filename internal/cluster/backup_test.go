@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	rows "github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -187,4 +189,34 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	r := newRestoring(t, 1, saved.Bytes())
 	require.NoError(t, r.restore())
 	require.Equal(t, 30, r.total(0))
+}
+
+// restless loses its lead while it waits for an erasure, so many times.
+type restless struct {
+	leaders
+	losses *atomic.Int32
+}
+
+func (r restless) AwaitErasure(context.Context, int, uint64) error {
+	if r.losses.Add(-1) >= 0 {
+		return rpc.ErrRetry
+	}
+	return nil
+}
+
+func TestABackupOutlastsAnyNumberOfLeads(t *testing.T) {
+	t.Parallel()
+	var losses atomic.Int32
+	s := newStore(t, clustertest.Options{Nodes: 2, Shards: 1})
+	s.leaders = restless{losses: &losses}
+	s.StartAll()
+	s.write(0, 10)
+	for node := range s.Nodes { // The leader, and the other.
+		losses.Store(20)
+		var saved bytes.Buffer
+		require.NoError(t, s.at(node).backups.Write(s.Context(), &saved, nil))
+		r := newRestoring(t, 1, saved.Bytes())
+		require.NoError(t, r.restore())
+		require.Equal(t, 10, r.total(0))
+	}
 }

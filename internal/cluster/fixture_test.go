@@ -40,6 +40,7 @@ type store struct {
 	t       testing.TB
 	methods sync.Map // node index to *storeMethods
 	written atomic.Int64
+	leaders backup.Leaders
 }
 
 type storeMethods struct {
@@ -49,10 +50,10 @@ type storeMethods struct {
 }
 
 func newStore(t testing.TB, opts clustertest.Options) *store {
-	s := &store{t: t}
+	s := &store{t: t, leaders: leaders{}}
 	register := opts.Register
 	opts.Register = func(n *clustertest.Node) {
-		s.methods.Store(n.Index, registerStore(n.Cluster))
+		s.methods.Store(n.Index, registerStore(n.Cluster, s.leaders))
 		if register != nil {
 			register(n)
 		}
@@ -72,7 +73,7 @@ func shardKey(shard int, key string) []byte {
 	return append(binary.BigEndian.AppendUint16(nil, uint16(shard)), key...)
 }
 
-func registerStore(c *cluster.Cluster) *storeMethods {
+func registerStore(c *cluster.Cluster, leaders backup.Leaders) *storeMethods {
 	put := func(ctx context.Context, shard int, key string) (none struct{}, _ error) {
 		lead := c.Replicas().Lead(uint16(shard))
 		if lead == nil {
@@ -110,7 +111,7 @@ func registerStore(c *cluster.Cluster) *storeMethods {
 	}
 	return &storeMethods{
 		rpc.Register(c.Calls(), "put", rpc.Leader, put), rpc.Register(c.Calls(), "count", rpc.Leader, count),
-		backup.Register(c, leaders{}, nil, slog.New(slog.DiscardHandler)),
+		backup.Register(c, leaders, nil, slog.New(slog.DiscardHandler)),
 	}
 }
 

@@ -45,6 +45,12 @@ type failure struct {
 func (f *failure) Error() string   { return f.Text }
 func (f *failure) Unwrap() []error { return f.wraps }
 
+// IsRetry reports whether a stream ended with an error for which a call would have been routed again.
+func IsRetry(err error) bool {
+	f, ok := errors.AsType[*failure](err)
+	return ok && f.Retry
+}
+
 // Detail is a value that an error wraps for its receiver to act on.
 // errors.As still finds it on another node.
 type Detail string
