@@ -133,7 +133,7 @@ func (pl *planner) candidate(slot int, needed bool) (best NodeID) {
 			continue
 		}
 		// A leftover replica may be being dropped just now, so it must be gone first.
-		if r := pl.reports[m.ID]; r.Health.DiskFull || slices.Contains(r.Held, slot) {
+		if r := pl.reports[m.ID]; r.Health.DiskFull || slices.Contains(r.Held, slot) || !needed && !pl.fits(slot, m.ID) {
 			continue
 		}
 		if best == 0 || pl.load[m.ID] < pl.load[best] {
@@ -144,6 +144,18 @@ func (pl *planner) candidate(slot int, needed bool) (best NodeID) {
 		return 0
 	}
 	return best
+}
+
+// fits reports whether a node's disk can take a shard, beside those on their way to it.
+// The size is the least of its holders' averages, since a disk keeps deleted copies for a while.
+func (pl *planner) fits(slot int, to NodeID) bool {
+	var sizes []int64
+	for _, id := range pl.Place[slot] {
+		if r := pl.reports[id]; r != nil && r.shards(pl.layout) > r.Arriving {
+			sizes = append(sizes, r.Space.Used/int64(r.shards(pl.layout)-r.Arriving))
+		}
+	}
+	return slot == pl.metaSlot() || len(sizes) == 0 || int64(pl.incoming[to]+1)*slices.Min(sizes) <= pl.reports[to].Space.Spare
 }
 
 // hasRoom reports whether a node outside place could take a replica, now or when it returns.

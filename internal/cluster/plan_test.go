@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -9,21 +10,25 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 // model is a cluster with no I/O: Raft groups reduced to their members, driven
 // by the real planner and the real steps.
 type model struct {
-	t      *testing.T
-	rng    *rand.Rand
-	layout *layout
-	groups []*ledGroup
-	held   map[NodeID]map[int]bool // true once the replica has the data
-	down   map[NodeID]bool
-	full   map[NodeID]bool
-	apps   map[NodeID][]string
-	nextID NodeID
-	copied int // replicas built
+	t       *testing.T
+	rng     *rand.Rand
+	layout  *layout
+	groups  []*ledGroup
+	held    map[NodeID]map[int]bool // true once the replica has the data
+	down    map[NodeID]bool
+	full    map[NodeID]bool
+	room    map[NodeID]int // so many shards fill its disk
+	apps    map[NodeID][]string
+	nextID  NodeID
+	copied  int // replicas built
+	refills int // those of them that left a disk full
 }
 
 func newModel(t *testing.T, seed uint64, nodes, shards, replicas int) *model {
@@ -65,9 +70,11 @@ func (m *model) picture() *picture {
 			continue
 		}
 		r := &report{Version: m.layout.Version, Apps: m.apps[n.ID]}
-		r.Health.DiskFull = m.full[n.ID]
-		for slot := range m.held[n.ID] {
-			r.Held = append(r.Held, slot)
+		r.Health.DiskFull, r.Space = m.full[n.ID] || m.space(n.ID).Spare < 0, m.space(n.ID)
+		for slot, built := range m.held[n.ID] {
+			if r.Held = append(r.Held, slot); !built {
+				r.Unready, r.Arriving = r.Unready+1, r.Arriving+1
+			}
 		}
 		for _, g := range m.groups {
 			if m.refresh(g); g.Leader == n.ID {
@@ -77,6 +84,17 @@ func (m *model) picture() *picture {
 		p.add(n.ID, r)
 	}
 	return p
+}
+
+// space counts each shard as one byte.
+func (m *model) space(id NodeID) (s replica.Space) {
+	for slot, built := range m.held[id] {
+		if built && slot != m.layout.metaSlot() {
+			s.Used++
+		}
+	}
+	s.Spare = int64(cmp.Or(m.room[id], 1<<20)) - 1 - s.Used
+	return s
 }
 
 func (m *model) refresh(g *ledGroup) {
@@ -127,7 +145,9 @@ func (m *model) step(g *ledGroup) {
 	for _, id := range g.Learners {
 		if !m.down[id] && !m.held[id][g.Slot] && m.rng.IntN(2) == 0 {
 			m.held[id][g.Slot] = true
-			m.copied++
+			if m.copied++; m.space(id).Spare < 0 {
+				m.refills++
+			}
 		}
 	}
 	m.refresh(g)
@@ -351,5 +371,20 @@ func TestLeadsStayAwayFromALogThatHasBeenStalled(t *testing.T) {
 		require.True(t, ctl.nodes[2].ready(now))
 		pass(tt.atMost-tt.atLeast, false)
 		require.True(t, ctl.nodes[1].ready(now), "after a stall of %v", tt.stalled)
+	}
+}
+
+func TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModel(t, seed, 2, 8, 2)
+		m.room = map[NodeID]int{1: 8, 2: 8}
+		for _, g := range m.groups {
+			g.Leader = 2 // Its disk was the last to fill.
+		}
+		m.join("")
+		s := m.settle()
+		require.Empty(t, s.Problems)
+		require.LessOrEqual(t, spread(s, replicasOf), 1)
+		require.Zero(t, m.refills, "a move filled a disk")
 	}
 }

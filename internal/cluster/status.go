@@ -123,7 +123,7 @@ func (p *picture) status() Status {
 		if r := p.reports[m.ID]; r != nil {
 			n.Apps, n.Health = r.Apps, &r.Health
 			// Its own word, which also covers shards that have no leader.
-			n.Replicas = len(slices.DeleteFunc(slices.Clone(r.Held), func(slot int) bool { return slot == p.metaSlot() }))
+			n.Replicas = r.shards(p.layout)
 			unready += r.Unready
 			if r.Rival != "" {
 				problem("%s is also called by %s, which is in another cluster and expects a member there", n.Name, r.Rival)

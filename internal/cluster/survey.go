@@ -54,6 +54,7 @@ type report struct {
 	Stalled  bool   // its log is
 	Rival    string // a node of another cluster that takes this address for one of its own
 	Health   replica.Health
+	Space    replica.Space
 	Work     workload
 	Held     []int      // slots with a replica there
 	Unready  int        // replicas that are not caught up
@@ -61,6 +62,14 @@ type report struct {
 	Led      []ledGroup // groups that it leads
 	Awaited  []NodeID   // nodes that its restarted replicas must hear from before they vote
 	Pairs    []pair     `cbor:",omitempty"`
+}
+
+// shards counts the node's replicas, but for the membership group's.
+func (r *report) shards(l *layout) int {
+	if slices.Contains(r.Held, l.metaSlot()) {
+		return len(r.Held) - 1
+	}
+	return len(r.Held)
 }
 
 // ledGroup is a group as its leader sees it.
@@ -113,7 +122,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		c.briefed.Store(new(time.Now()))
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Work: c.workload()}
+	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type gauges struct {
 	applyBacklog atomic.Int64 // bytes
 	leads        atomic.Int64
 	health       atomic.Pointer[Health]
+	space        atomic.Pointer[Space]
 	logRoom      atomic.Int64 // how large the log may grow on this disk
 	stalledUntil int64        // a tick; belongs to checkHealth
 	flushedAt    int64        // the tick at which tidy last saw, or asked for, a flush
@@ -51,6 +53,12 @@ func (h *Host) Health() (health Health) {
 	return health
 }
 
+// Space is what a node's replicas take of its disk, and what more they can take before it is nearly full, in bytes.
+type Space struct{ Used, Spare int64 }
+
+// Space is as of a moment ago.
+func (h *Host) Space() Space { return *cmp.Or(h.gauges.space.Load(), &Space{}) }
+
 // Stalled reports whether this node's log is so slow that its replicas are behind their groups.
 func (h *Host) Stalled() bool { return h.flags.Load()&flagStalled != 0 }
 
@@ -61,7 +69,7 @@ func (h *Host) strained() bool {
 
 func (h *Host) checkHealth() {
 	var health Health
-	room, brim := int64(math.MaxInt64), false
+	room, spare, brim := int64(math.MaxInt64), int64(math.MaxInt64), false
 	if usage, err := h.cfg.FS.GetDiskUsage(h.cfg.Dir); err == nil {
 		reserve := min(usage.TotalBytes/10, strainedFreeBytes)
 		full := reserve / 4
@@ -69,7 +77,7 @@ func (h *Host) checkHealth() {
 			full = reserve / 2 // What one flush frees is no recovery.
 		}
 		health.FreeBytes, health.DiskFull, health.DiskLow = usage.AvailBytes, usage.AvailBytes < full, usage.AvailBytes < reserve
-		brim = usage.AvailBytes < reserve/8
+		spare, brim = int64(usage.AvailBytes)-int64(reserve), usage.AvailBytes < reserve/8
 		// Log kept for others gives way before anything else has to.
 		room = h.log.Bytes() + int64(usage.AvailBytes) - 2*int64(reserve)
 	}
@@ -80,6 +88,7 @@ func (h *Host) checkHealth() {
 	}
 	stalled := h.now() < h.gauges.stalledUntil
 	metrics := h.cfg.DB.Metrics()
+	h.gauges.space.Store(&Space{Used: metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize), Spare: spare})
 	switch {
 	case health.DiskFull:
 		health.Strain = "the disk is full"
