@@ -3,11 +3,14 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -89,5 +92,29 @@ func TestANodeWithNoBlockFreeAnswersARestartedOne(t *testing.T) {
 			}
 			m.up().wait(4 * idleTicks)
 		}
+	})
+}
+
+func TestADroppedReplicaFreesAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		// The real store may find none due for as long as it takes no writes.
+		net.options = func() *pebble.Options { return &pebble.Options{DisableAutomaticCompactions: true} }
+		machines := net.add(3)
+		found(t, 1, machines...)
+		leader, _ := net.leader(0)
+		full := others(machines, leader)[0]
+		value := make([]byte, 100<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		net.set(0, "bulk", value)
+		full.shows(0, "bulk", string(value))
+		n := full.up()
+		require.NoError(t, n.db.Flush())
+		setFree(full, justFull)
+		net.eventually("the disk is full", func() bool { return n.Health().DiskFull && n.Space().Used > int64(len(value)) })
+		net.onLeader(0, func(ctx context.Context, leader *node) error { return leader.Remove(ctx, 0, n.ID()) })
+		require.NoError(t, n.DropRemoved(t.Context(), 0, math.MaxUint64, 0))
+		n.wait(2)
+		require.Less(t, n.db.Metrics().Table.Local.LiveSize, uint64(len(value)))
 	})
 }
