@@ -18,7 +18,7 @@ import (
 type clusterCmd struct {
 	Status    clusterStatusCmd `cmd:"" default:"withargs" help:"List the nodes."`
 	Drain     drainCmd         `cmd:"" help:"Move leads and replicas off a node, and wait until that is done."`
-	Resume    resumeCmd        `cmd:"" help:"Let a drained node take its share again."`
+	Resume    resumeCmd        `cmd:"" help:"Let a drained node take its share again, or an empty node join at a removed one's address."`
 	Remove    removeCmd        `cmd:"" help:"Drain a node, alive or not, and take it out of the cluster for good."`
 	TrustDisk trustDiskCmd     `cmd:"" help:"Let the node at --node vote without hearing from its peers. If its disk is an old copy, writes are lost."`
 }

@@ -67,6 +67,7 @@ var verbs = map[string]func(n *node, group []int) error{
 
 	"drain":             func(n *node, _ []int) error { return n.administer("drain") },
 	"remove":            func(n *node, _ []int) error { return n.administer("remove") },
+	"readmit":           func(n *node, _ []int) error { return n.administer("resume") },
 	"backup":            func(n *node, _ []int) error { return n.takeBackup(n.index) },
 	"backup-changes":    func(n *node, _ []int) error { return n.takeBackup((n.index+1)%nodeCount, "--base", n.backup()) },
 	"export-exclusions": func(n *node, _ []int) error { return n.exportExclusions() },

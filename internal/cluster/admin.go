@@ -33,7 +33,7 @@ const (
 type change struct {
 	Kind changeKind
 	Node NodeID
-	Addr string // for changeJoin
+	Addr string // for changeJoin, or a barred one for changeResume
 
 	Rewound time.Duration `cbor:",omitempty"` // for changeRestored
 	HasList bool          `cbor:",omitempty"` // likewise
@@ -87,10 +87,16 @@ func (ch change) apply(l *layout) error {
 		l.Restoring, l.Rewound, l.AwaitsList = false, ch.Rewound, ch.HasList
 	case ch.Kind == changeListTaken:
 		l.AwaitsList = false
+	case ch.Kind == changeResume && slices.Contains(l.Barred, ch.Addr):
+		l.unbar(ch.Addr)
+	case ch.Kind == changeResume && ch.Node == 0: // A repeat of that.
 	case removed && ch.Kind == changeRemove:
 	case removed:
 		return ErrRemoved
+	case ch.Kind == changeJoin && m == nil && slices.Contains(l.Barred, ch.Addr):
+		return fmt.Errorf("the node at %s was removed: to let a node join there again, run `atmirror cluster resume %[1]s`", ch.Addr)
 	case ch.Kind == changeJoin:
+		l.unbar(ch.Addr)
 		for i := range l.Nodes {
 			if old := &l.Nodes[i]; old.Addr == ch.Addr && old.ID != ch.Node {
 				old.Addr, old.Dead = "", true
@@ -136,7 +142,7 @@ func (c *Cluster) Remove(ctx context.Context, node string) error {
 	return c.administer(ctx, changeRemove, node, func(p *picture, id NodeID) bool { return p.member(id) == nil })
 }
 
-// Resume undoes Drain, or a Remove that has not finished.
+// Resume undoes Drain, or a Remove that has not finished. After one that has, it lets an empty node join at that address.
 func (c *Cluster) Resume(ctx context.Context, node string) error {
 	return c.administer(ctx, changeResume, node, func(*picture, NodeID) bool { return true })
 }
@@ -145,11 +151,12 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 	if err := c.await(ctx); err != nil {
 		return err
 	}
-	id, err := c.view.Load().find(node)
-	if err != nil {
+	known := c.view.Load()
+	id, err := known.find(node)
+	if err != nil && (kind != changeResume || !slices.Contains(known.Barred, node)) {
 		return err
 	}
-	if _, err := c.request(ctx, change{Kind: kind, Node: id}); err != nil {
+	if _, err := c.request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
 		return err
 	}
 	for {

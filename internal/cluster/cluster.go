@@ -23,7 +23,7 @@ var (
 	// ErrClosed is what calls return once the node has stopped.
 	ErrClosed = errors.New("this node has stopped")
 	// ErrRemoved is what Start and Err return for a node that an operator has removed.
-	ErrRemoved = errors.New("this node was removed from its cluster: to bring the machine back, empty its data directory")
+	ErrRemoved = errors.New("this node was removed from its cluster: to bring the machine back, empty its data directory and run `atmirror cluster resume` with its peer address")
 
 	errStarting  = errors.New("this node has not joined a cluster yet")
 	errRestoring = errors.New("a backup is being restored; if that was interrupted, empty every node's data directory and restore again")

@@ -232,7 +232,9 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 		switch {
 		case m.Leaving && p.unneeded(m.ID):
 			log.Info("node removed", "node", m.ID, "addr", m.Addr)
-			next.Removed = append(next.Removed, m.ID)
+			if next.Removed = append(next.Removed, m.ID); m.Addr != "" {
+				next.Barred = append(next.Barred, m.Addr)
+			}
 			continue
 		case m.Dead && m.Addr == "" && p.unneeded(m.ID):
 			continue // replaced at its address; should its disk come back, it joins again

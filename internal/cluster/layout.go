@@ -54,6 +54,8 @@ type layout struct {
 	Founders []NodeID `json:"founders"`
 	Nodes    []member `json:"nodes"`
 	Removed  []NodeID `json:"removed,omitempty"` // never admitted again
+	// Barred has the addresses of removed nodes. No new node joins at one before the operator resumes it.
+	Barred []string `json:"barred,omitempty"`
 	// Place is where each group should be. It is indexed by slot: the shards, then the meta group.
 	Place [][]NodeID `json:"place"`
 }
@@ -96,9 +98,16 @@ func (l *layout) copies(slot, nodes int) int {
 	return min(3, nodes)
 }
 
+func (l *layout) unbar(addr string) {
+	if i := slices.Index(l.Barred, addr); i >= 0 {
+		l.Barred = slices.Delete(l.Barred, i, i+1)
+	}
+}
+
 func (l *layout) clone() *layout {
 	next := *l
 	next.Nodes, next.Removed, next.Place = slices.Clone(l.Nodes), slices.Clone(l.Removed), slices.Clone(l.Place)
+	next.Barred = slices.Clone(l.Barred)
 	for slot := range next.Place {
 		next.Place[slot] = slices.Clone(next.Place[slot])
 	}

@@ -1,23 +1,29 @@
 package cluster_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
-// See journal/bugs/removed-node-keeps-the-secret.md.
 func TestARemovedMachineCannotComeBackByItself(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		s := startStore(t, clustertest.Options{Nodes: 4, Shards: 1})
-		removed := s.Nodes[3]
-		removed.Kill()
-		require.NoError(t, s.Nodes[0].Remove(s.Context(), removed.Addr))
-		removed.Wipe()
-		require.Error(t, removed.TryStart(s.Context()), "it is a member again, with nothing but the secret that it had")
-	})
+	s := startStore(t, clustertest.Options{Nodes: 4, Shards: 1})
+	removed := s.Nodes[3]
+	removed.Kill()
+	require.NoError(t, s.Nodes[0].Remove(s.Context(), removed.Addr))
+	removed.Wipe()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	require.ErrorIs(t, removed.TryStart(ctx), context.DeadlineExceeded, "it is a member again, with nothing but the secret that it had")
+	require.Len(t, s.AwaitBalance().Nodes, 3)
+
+	require.NoError(t, s.Nodes[0].Resume(s.Context(), removed.Addr))
+	removed.Start()
+	s.Await("four members", func(status cluster.Status) bool { return status.Balanced && len(status.Nodes) == 4 })
 }
