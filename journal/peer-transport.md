@@ -30,7 +30,7 @@ a healthy node as down. Now probing goes on by itself while there is demand, and
 
 The secret is stretched with PBKDF2 into an Ed25519 key. Every node presents the self-signed certificate of that key and trusts only it, so
 the standard library's ordinary verification does all the work, with no custom callback. Nodes do not differ by key: a removed node is kept out by
-its id, which holds against mistakes and not against someone who has the secret.
+its id and its address, which holds against mistakes and not against someone who has the secret.
 
 ## What a sum costs
 

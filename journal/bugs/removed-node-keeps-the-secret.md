@@ -1,11 +1,15 @@
-# A removed machine can come back (open)
+# A removed machine came back by itself
 
 **Found by** the list of known bugs.
 
-**How it shows.** A node is removed, its data directory is emptied, and it starts with its old settings. It joins under a new id and is given data.
+**How it showed.** A node is removed, its data directory is emptied, and it starts with its old settings, as a container without a lasting volume does. It joined under a new id and was given data.
 
-**Cause.** All nodes prove themselves with [one secret](../peer-transport.md#one-secret), and a removal bars only an id.
+**Cause.** All nodes prove themselves with [one secret](../peer-transport.md#one-secret), and a removal barred only an id.
 
-**Why it is open.** A fix needs a key for each node and an operator's consent to each join, or a way to change the secret. None was built. An emptied directory is also the documented way to bring a machine back.
+**Fix.** A removal also bars the node's address. An empty node there waits, and logs why, until the operator runs `cluster resume` with that address.
 
-**Test.** `cluster.TestARemovedMachineCannotComeBackByItself`, expected to fail.
+**Cost.** Bringing a machine back takes that command, and so does a new machine that is given the address. The drill's step `rejoin` now runs it.
+
+**Left.** Whoever has the secret can still join from another address. That is what the secret grants, and nothing tells such a node from a new one. Removals by earlier versions bar no address.
+
+**Test.** `cluster.TestARemovedMachineCannotComeBackByItself`.

@@ -12,6 +12,6 @@ It waits with a real call. What a node has heard is not enough to refuse on: wit
 
 **Cost.** A shard that returns after over 15 s is no longer waited for. A node without a controller makes one more call for each such shard of a read.
 
-**Left.** In an outage's first half minute, the reads that came early still hold their memory or sockets for 15 s each. Tails of the apps' logs and the operator's lists wait as before.
+**Left.** In an outage's first half minute, the reads that came early still hold their memory for 15 s each. [Their sockets are bounded](early-reads-take-the-sockets.md). The operator's lists and lookups of identities wait as before.
 
 **Tests.** `TestAReadReservesNothingWhileItsShardIsStopped`, `TestReadsWaitThroughAFailoverButNotForAStoppedShard`.

@@ -11,6 +11,6 @@
 **That was not enough:** the test's script still failed in 4 runs of 9. The wipe waited only for the merge of the purge. If that came before the version was dropped, its counters stayed until a later merge.
 The wipe now also waits until no layer has rows of a dropped app.
 
-**Left.** A layer knows its apps by 63 bits, so a dropped one that shares its bit with a live one goes unnoticed.
+A layer knows its apps by 63 bits, so a dropped one that shared its bit with a live one still went unnoticed. Once a shard has had more apps than that, a wipe looks into each layer, with one seek for each app.
 
-**Tests.** `engine.TestAnErasureTakesThePersonFromAStoppedVersion`, `store.TestAnErasureWaitsForTheRowsOfADroppedApp`.
+**Tests.** `engine.TestAnErasureTakesThePersonFromAStoppedVersion`, `store.TestAnErasureWaitsForTheRowsOfADroppedApp`, `store.TestAnErasureFindsADroppedAppThatSharesItsBit`.

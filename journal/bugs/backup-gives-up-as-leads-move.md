@@ -1,0 +1,11 @@
+# A backup gave up after five changes of lead
+
+**Found by** a reading of the backup's retries.
+
+**Cause.** A shard's copy outlasts a change of lead, but the wait for an erasure before it does not. Each such change counted as one of the shard's five tries.
+
+**Fix.** A lead that moves before the first byte is not counted. Broken copies still are.
+
+**Cost.** The backup waits for as long as leads move faster than the erasure ends.
+
+**Test.** `cluster.TestABackupOutlastsAnyNumberOfLeads`.
