@@ -73,10 +73,8 @@ func (c *Cluster) stranded(p *picture) error {
 	var replaced []NodeID
 	for id := range p.errs {
 		// Without a majority of the membership group, the layout does not learn of the new disk.
-		if !p.lost(id) {
-			if g := c.greet(c.ctx, []string{p.member(id).Addr})[0]; g.err != nil || g.ID == id {
-				return nil
-			}
+		if !p.lost(id) && !c.displaced(*p.member(id)) {
+			return nil
 		}
 		replaced = append(replaced, id)
 	}
@@ -84,6 +82,12 @@ func (c *Cluster) stranded(p *picture) error {
 		return nil
 	}
 	return fmt.Errorf("%s was lost with the disk of node %s, which has been replaced", p.slotName(slot), strings.Join(p.names(replaced...), " and "))
+}
+
+// displaced reports whether another node answers at a member's address.
+func (c *Cluster) displaced(m member) bool {
+	g := c.greet(c.ctx, []string{m.Addr})[0]
+	return g.err == nil && g.ID != m.ID
 }
 
 // EndRestore waits until every shard has all its copies, and then lets the cluster serve.
