@@ -23,6 +23,7 @@ type consumerCalls struct {
 	resume         *rpc.Method[string, none]
 	doubtAcks      *rpc.Method[uint64, none]
 	dropConsumer   *rpc.Method[dropRequest, none]
+	settle         *rpc.Method[none, none]
 	deleteConsumer *rpc.Method[dropRequest, none]
 	consumers      *rpc.Method[none, []changelog.Progress]
 	connections    *rpc.NodeMethod[none, map[string]int]
@@ -90,6 +91,9 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		doubtAcks: onConsumers(n, "consumer.doubt", func(u update, cs consumers, trusted uint64) (none, error) {
 			cs.DoubtAcks(u, trusted)
 			return none{}, nil
+		}),
+		settle: onOrder(n, "consumer.settle", func(ctx context.Context, l *shard.Leader, _ none, placed func()) (none, error) {
+			return none{}, orderConsumers(ctx, l, placed, func(update, consumers) error { return nil })
 		}),
 		dropConsumer: onOrder(n, "consumer.drop", func(ctx context.Context, l *shard.Leader, r dropRequest, placed func()) (none, error) {
 			return none{}, orderConsumers(ctx, l, placed, func(u update, cs consumers) error {

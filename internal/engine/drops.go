@@ -35,6 +35,15 @@ func (n *Node) outlast(ctx context.Context, drop func(headers []store.Header) er
 	}
 }
 
+// SettledConsumers is Consumers, once every creation that is on its way has happened or can no longer.
+// A connection that has hung up may have left one.
+func (n *Node) SettledConsumers(ctx context.Context) ([]Consumer, error) {
+	if _, err := n.calls.settle.CallAll(ctx, none{}); err != nil {
+		return nil, err
+	}
+	return n.Consumers(ctx)
+}
+
 // DropConsumer removes a consumer. If this node fails midway, a shard that has had the order sees it through.
 func (n *Node) DropConsumer(ctx context.Context, name string) error {
 	return n.outlast(ctx, func(headers []store.Header) error { return n.dropConsumer(name, headers) })

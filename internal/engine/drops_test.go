@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -54,4 +55,24 @@ func TestADropThatHasNotBegunEndsWithItsCaller(t *testing.T) {
 	time.Sleep(2 * readGrace)
 	_, err := w.node.OpenConsumer(t.Context(), 0, changelog.Opening{Name: "kept", Existing: true})
 	require.NoError(t, err)
+}
+
+func TestADropSeesAConsumerWhoseCreationIsOnItsWay(t *testing.T) {
+	disk := &nearlyFull{FS: vfs.Default}
+	w := newWorld(t, small(14, 3), quiet, func(c *Config) { c.FS, c.Shards = disk, 1 })
+	w.converge()
+	disk.full.Store(true)
+	defer disk.full.Store(false)
+	w.eventually(func() error { return unless(w.node.cluster.Replicas().Health().DiskFull, "it has not noticed") })
+	brief, hangUp := context.WithTimeout(t.Context(), time.Second) // If either wait is too short, the test only proves less.
+	defer hangUp()
+	_, _ = w.node.OpenConsumer(brief, 0, changelog.Opening{Name: "late"})
+	time.AfterFunc(500*time.Millisecond, func() { disk.full.Store(false) })
+	seen, err := w.node.SettledConsumers(t.Context())
+	require.NoError(t, err)
+
+	require.NoError(t, w.node.AddConsumer(t.Context(), "later", nil))
+	all, err := w.node.Consumers(t.Context())
+	require.NoError(t, err)
+	require.Len(t, all, len(seen)+1)
 }

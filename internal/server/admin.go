@@ -36,7 +36,7 @@ func (s *Server) adminRoutes() {
 	})
 	s.json("POST /v1/collections", s.setCollections)
 
-	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(byName(s.node.Consumers, s.node.DropConsumer)))
+	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(byName(s.node.SettledConsumers, s.node.DropConsumer)))
 	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
 	s.remedyRoutes()
 }
