@@ -269,6 +269,7 @@ scan:
 				if gap > r.Rev && ev.Rev > gap || r.Parked() {
 					break scan
 				}
+				r.l.awaitDate(ev.Rev)
 				checked[i]()
 				if outcome = r.offer(ev, &row.Stored, time.Time{}); outcome == actor.Gap {
 					gap = ev.Rev

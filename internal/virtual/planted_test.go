@@ -53,7 +53,7 @@ var plantedBugs = map[string]struct {
 		{File: "../firehose/catchup.go", From: "time.Since(c.fruitlessSince) >= patience", To: "patience < 0"},
 	}},
 	"a slow clock rejects commits after a start": {func(p Plan) bool { return p.Machines.Skew > 5*minute }, []plant.Edit{
-		{File: "../shard/stream.go", From: "l.awaitDate(ev.Rev)", To: ""},
+		{File: "../shard/stream.go", From: "\tl.awaitDate(ev.Rev)", To: ""},
 	}},
 	"a copy that waits to be dropped is scrubbed without end": {hasStep("join"), []plant.Edit{
 		{File: "../scrub/scrub.go", From: "case !held:", To: "case false:"},
