@@ -131,7 +131,7 @@ type LogPage struct {
 	// After is the position before the first item, and Head the end of the log.
 	After, Head uint64
 	// Omitted has the DID of each hidden or deleted account whose items were passed over. Those of a withdrawal always
-	// are. Forget these accounts before you use Items. "" stands for deleted accounts that the log no longer names.
+	// are. Forget these accounts before you use Items. "" stands for erased items, whose account is named at its purge.
 	Omitted []string
 }
 

@@ -92,3 +92,31 @@ func TestJetstreamHasAClientForgetAnUntrackedAccount(t *testing.T) {
 	}
 	require.Contains(t, message, `"status":"deleted"`)
 }
+
+func TestJetstreamSendsAllOfAnAccountThatWasGoneBeforeItsFirstLoad(t *testing.T) {
+	for _, how := range []string{"deleted", "untracked"} {
+		t.Run(how, func(t *testing.T) {
+			m := Start(t, atmirror.Config{Shards: 1})
+			a := &Account{DID: DID("away"), m: m, repo: verifytest.NewRepo(DID("away")), handle: "handle.invalid", status: "deactivated"}
+			a.sign([]Write{{"app.test.note/" + m.NewKey(), `{"text": "backdated"}`}})
+			m.server.update(func() { m.server.accounts[a.DID] = a })
+			require.NoError(t, m.Track(t.Context(), []string{a.DID}))
+			a.awaitMirror()
+			if how == "deleted" {
+				a.SetStatus("deleted")
+			} else {
+				require.NoError(t, m.Untrack(t.Context(), []string{a.DID}))
+				require.NoError(t, m.Track(t.Context(), []string{a.DID}))
+			}
+			a.SetStatus("")
+			a.Create("app.test.note", `{"text": "last"}`)
+
+			next, sent := subscribe(t, m), ""
+			for !strings.Contains(sent, `"last"`) {
+				sent += next()
+			}
+			require.Regexp(t, `(?s)"status":"deleted".*"active":true.*backdated`, sent)
+			require.Equal(t, 1, strings.Count(sent, `"active":true`), sent)
+		})
+	}
+}

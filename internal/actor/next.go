@@ -5,7 +5,7 @@ import "strings"
 // Task is work that the shard's leader does without the repo's host.
 type Task uint8
 
-// The tasks, in the order in which they are asked for.
+// The tasks.
 const (
 	Idle         Task = iota
 	Lookup            // resolve the DID: BeginLookup, then Resolved or LookupFailed
@@ -28,14 +28,14 @@ func (r *Repo) Next(w World) Task {
 		return Purge
 	case r.TellStatus:
 		return TellStatus
+	case r.NeedsWithdrawal():
+		return Withdraw
 	case r.TellIdentity:
 		return TellIdentity
 	case r.Review && !r.blocked():
 		return ReviewInbox
 	case r.Served() && r.Skipped != "" && !r.Damaged:
 		return Replay
-	case r.NeedsWithdrawal():
-		return Withdraw
 	}
 	return Idle
 }

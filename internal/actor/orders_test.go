@@ -41,3 +41,12 @@ func TestCommitsApplyOneByOneDuringAResyncOfAHealthyRepo(t *testing.T) {
 	g.inStep()
 	require.Empty(t, g.Problem)
 }
+
+func TestAParkedRepoTellsOfItsHidingAndRemovalAtOnce(t *testing.T) {
+	g := loadedRig(t)
+	for _, order := range []func(){func() { g.Hide(g.w, true) }, g.Untrack} {
+		g.do(func() { g.Park(g.w, errDown) })
+		g.do(order)
+	}
+	require.Equal(t, []string{Blocked, "purge"}, g.changes)
+}

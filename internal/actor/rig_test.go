@@ -180,6 +180,7 @@ func (g *rig) perform(task Task) {
 		})
 	case TellStatus:
 		g.TellStatus, g.hidden = false, !g.Active()
+		g.Told("")
 		g.changes = append(g.changes, cmp.Or(g.Status, "active"))
 	case TellIdentity:
 		g.TellIdentity = false

@@ -96,7 +96,7 @@ type State struct {
 
 	Apps    uint32 // every app with an ID up to this one has seen the repo...
 	Skipped AppSet // ...but for these, which wait until the account is active
-	// Withdraw is set while the account is hidden and an app that wants only active ones still has its records.
+	// Withdraw is set from a change of status until no app that wants only active accounts has the records from before it.
 	Withdraw bool
 	InLog    InLog
 

@@ -4,14 +4,15 @@ import "encoding/binary"
 
 // An app may ask for active accounts only. It then loses a hidden account's records, and
 // counts among State.Skipped, so that a replay gives them back when the account returns.
+// A return does not call that off: readers of the app's log may have been told to forget the account.
 
 // NeedsWithdrawal reports whether such an app is to lose the records now. A damaged copy is no
-// reason to wait, since a hidden account is not fetched and so cannot be repaired.
-func (s *State) NeedsWithdrawal() bool { return s.Withdraw && !s.Active() }
+// reason to wait while the account is hidden, since it is not fetched and so cannot be repaired.
+func (s *State) NeedsWithdrawal() bool { return s.Withdraw && (!s.Active() || !s.Damaged) }
 
 // Told follows each time that the apps hear of the account. activeOnly are the apps of that kind.
 func (r *Repo) Told(activeOnly AppSet) {
-	r.Withdraw = r.Loaded() && !r.Active() && r.holders(activeOnly) != ""
+	r.Withdraw = r.Loaded() && (r.Withdraw || !r.Active()) && r.holders(activeOnly) != ""
 }
 
 // Withdrawn records that they have lost the records.

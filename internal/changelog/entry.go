@@ -35,7 +35,7 @@ type Entry struct {
 	form form
 	// newSince, unless it is 0, is the date from which the repo's records are news.
 	newSince uint64
-	// returned marks the first load or commit of an account that had been purged.
+	// returned marks the first load or commit of an account that had been gone.
 	returned bool
 	// end is the size of the log up to and with this entry.
 	end uint64

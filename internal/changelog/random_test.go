@@ -47,6 +47,8 @@ type mirror struct {
 	sound, losses bool
 	// hidesEarly lets accounts be inactive before their first load.
 	hidesEarly bool
+	// met, if it is kept, is brought up to date by meetings.
+	met meetings
 }
 
 func eachSeed(t *testing.T, test func(*mirror)) {
@@ -201,13 +203,15 @@ type repo struct {
 	rev     atp.Rev
 	hidden  bool
 	records records
+	status  string // as it was last told
 }
 
 // holding is all that a consumer has at a position.
 type holding struct {
 	at    changelog.Position
 	repos map[string]repo
-	sent  int // changes so far
+	sent  int      // changes so far
+	met   meetings // the mirror's, when it gave out the position
 }
 
 // consumer checks each change against what it holds and against the truth.
@@ -243,7 +247,7 @@ func (m *mirror) addConsumer(replace bool) {
 func (c *consumer) connect() error {
 	opened, err := c.m.Open(changelog.Opening{Name: c.name, From: c.saved.at, Replace: c.replace})
 	c.req = changelog.Request{Consumer: opened.Consumer, Filter: c.Filter, Replace: c.replace, From: opened.From}
-	c.held, c.parts, c.atEnd = holding{opened.From, maps.Clone(c.saved.repos), c.saved.sent}, nil, false
+	c.held, c.parts, c.atEnd = holding{opened.From, maps.Clone(c.saved.repos), c.saved.sent, c.m.meetings()}, nil, false
 	return err
 }
 
@@ -259,7 +263,7 @@ func (c *consumer) step() {
 }
 
 func (c *consumer) ack() {
-	c.saved = holding{c.held.at, maps.Clone(c.held.repos), c.held.sent}
+	c.saved = holding{c.held.at, maps.Clone(c.held.repos), c.held.sent, c.held.met}
 	c.m.Update(func(u changelog.Update, cs *changelog.Consumers) {
 		cs.Ack(u, changelog.Acked{Name: c.name, Position: c.saved.at})
 	})
@@ -300,7 +304,7 @@ func (c *consumer) read() (page changelog.Page) {
 	}
 	require.Equal(m.t, page.Path != "", c.parts != nil)
 	if c.req.From, c.req.Path = page.Next, page.Path; c.parts == nil {
-		c.held.at = page.Next
+		c.held.at, c.held.met = page.Next, m.meetings()
 	}
 	if page.AtEnd && (page.Next.Loads < page.Loads || m.chance(4)) {
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) {
@@ -363,7 +367,7 @@ func (c *consumer) take() {
 			slot++
 		}))
 	}
-	switch h.records, h.hidden = next, !head.Active; {
+	switch h.records, h.hidden, h.status = next, !head.Active, head.Status; {
 	case head.Kind == app.Purge:
 		require.Empty(t, next, told)
 		h.rev = 0
@@ -468,6 +472,39 @@ func TestAPurgedRepoLeavesTheLogOnceEveryConsumerHasAckedIt(t *testing.T) {
 	})
 }
 
+func TestAConsumerHearsOfTheErasureOfAnAccountWhoseReturnItWasNotSent(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		did, stranger := m.dids[0], m.dids[1]
+		purge := func(did, status string) {
+			m.setUnloaded(did, status)
+			m.Change(app.Purge, did, nil)
+		}
+		m.commit(did)
+		c := m.keeper()
+		c.replace = false
+		require.NoError(m.t, c.connect())
+		c.catchUp()
+		purge(did, actor.Deleted)
+		c.catchUp()
+		for c.req.From.Loads >= m.State(stranger).InLog.Load {
+			m.setUnloaded(stranger, "")
+			m.commit(stranger)
+			purge(stranger, actor.Deleted)
+		}
+		m.setUnloaded(did, "")
+		m.commit(did)
+		if m.chance(2) {
+			m.setUnloaded(did, actor.Deactivated)
+			m.Change(app.Status, did, nil)
+			c.catchUp()
+		}
+		m.commit(m.dids[2])
+		purge(did, actor.Erased)
+		c.catchUp()
+		require.Equal(m.t, actor.Erased, c.held.repos[did].status)
+	})
+}
+
 func TestAConsumerThatTheLogHasLeftIsSentOnlyTheReposThatChanged(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
 		m.faults = m.chance(2)
@@ -537,7 +574,7 @@ func TestAConsumerOfFormat1GoesOnFromTheMiddleOfItsSnapshots(t *testing.T) {
 					}
 				}
 				if s.AdoptFormat1(); s.HasSeen(appID) {
-					c.saved.repos[did] = repo{1, !s.Active(), c.wanted(next)}
+					c.saved.repos[did] = repo{1, !s.Active(), c.wanted(next), s.Status}
 				}
 			})
 		}

@@ -218,6 +218,8 @@ func (r *reader) take(e *Entry) (err error) {
 		err = r.takeNews(e)
 	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):
 		err = r.takeChange(e)
+	case r.Next.Stale == 0:
+		err = r.takeUnsent(e)
 	}
 	if err == nil && r.Page.Path == "" {
 		r.Next.Log = e.At
@@ -259,7 +261,7 @@ func (r *reader) takeChange(e *Entry) error {
 	case mark.MaybeSent && !e.part.Active && !r.Replace && e.form != formRepaired:
 		// It must stop showing what it may have.
 	case withheld && !e.part.Active && !r.Replace:
-		return nil
+		return r.takeUnsent(e)
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
 		return r.give(load, e.At, r.Replace)
 	case e.form == formLoad:
@@ -272,6 +274,23 @@ func (r *reader) takeChange(e *Entry) error {
 		return lacksDeletes(e)
 	}
 	return r.sendEntry(e)
+}
+
+// takeUnsent deals with an entry of a load that the consumer has not been sent. If the
+// account had an earlier one, the consumer may still name it, and must hear of its erasure.
+func (r *reader) takeUnsent(e *Entry) error {
+	if e.part.Kind != app.Purge || e.part.Status != actor.Erased {
+		return nil
+	} else if r.view.Reader == nil {
+		return errNeedsStore
+	}
+	loads, err := r.view.Loads(r.log, e.before.Load-1, e.before.Load, 1)
+	if err != nil || len(loads) == 0 || !loads[0].Returned {
+		return err
+	}
+	head := e.part
+	head.Since = 0
+	return r.send(head, e.At, decodeOps(nil), fromRow)
 }
 
 // lacksDeletes says why a change cannot be sent with all its ops.

@@ -2,6 +2,7 @@ package changelog_test
 
 import (
 	"errors"
+	"maps"
 	"testing"
 	"time"
 
@@ -18,10 +19,36 @@ import (
 type backup struct {
 	*pebble.Snapshot
 	cluster uint32
+	met     meetings
+}
+
+// meetings has the accounts that a mirror has loaded or seen inactive, each with the cluster that first did.
+type meetings map[string]uint32
+
+func (m *mirror) meetings() meetings {
+	if m.met == nil {
+		return nil
+	}
+	for _, did := range m.dids {
+		if s := m.State(did); m.met[did] == 0 && (s.Rev != 0 || s.InLog.Hidden != 0) {
+			m.met[did] = m.era.Cluster
+		}
+	}
+	return maps.Clone(m.met)
+}
+
+// covers reports whether a holding's cursor shows that the mirror had met no account since the backup.
+func (b backup) covers(h holding) bool {
+	for did, cluster := range h.met {
+		if b.met[did] != cluster {
+			return false
+		}
+	}
+	return !h.at.IsZero() && (h.at.Cluster == b.cluster || len(h.met) == len(b.met))
 }
 
 func (m *mirror) backup() backup {
-	b := backup{m.db.NewSnapshot(), m.era.Cluster}
+	b := backup{m.db.NewSnapshot(), m.era.Cluster, m.meetings()}
 	m.t.Cleanup(func() { b.Close() })
 	return b
 }
@@ -41,6 +68,7 @@ func (m *mirror) rewind(backup backup) {
 // restore puts a new cluster in the mirror's place, and marks the consumers' cursors as the old one's.
 func (m *mirror) restore(backup backup) {
 	m.rewind(backup)
+	m.met = maps.Clone(backup.met)
 	for _, c := range m.consumers {
 		if at := &c.saved.at; at.Cluster == 0 && *at != (changelog.Position{}) {
 			at.Cluster = m.era.Cluster
@@ -82,7 +110,7 @@ func (c *consumer) catchUp() {
 // The network repeats nothing of what the restores take back.
 func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
-		m.hidesEarly = true
+		m.hidesEarly, m.met = true, meetings{}
 		for range 3 {
 			m.addConsumer(true)
 			m.run(1<<m.rng.IntN(8), nil)
@@ -103,28 +131,71 @@ func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
 			if m.chance(2) {
 				backups = append(backups, m.backup())
 			}
-			m.restore(backups[m.rng.IntN(len(backups))])
+			backup := backups[m.rng.IntN(len(backups))]
+			m.restore(backup)
 			for _, c := range m.consumers {
-				c.replace = false
-				if c.saved.at != changelog.Empty && !c.saved.at.IsZero() {
-					require.Error(m.t, c.connect())
-				}
-				if c.replace = true; m.chance(6) {
-					c.saved.at = changelog.Position{} // It goes on from its ack.
-				}
-				if err := c.connect(); err != nil {
-					require.ErrorIs(m.t, err, changelog.ErrRestored)
-					c.saved = holding{at: changelog.Empty, repos: map[string]repo{}}
-					require.NoError(m.t, c.connect())
-				}
+				c.recoverFrom(backup)
 			}
 			if m.chance(2) {
-				m.settle()
+				m.settleStatuses()
 			}
 		}
 		m.run(1<<m.rng.IntN(8), nil)
-		m.settle()
+		m.settleStatuses()
+		for _, did := range m.dids {
+			if s := m.State(did); s.Active() && !s.Loaded() {
+				m.commit(did)
+			}
+		}
+		m.settleStatuses()
 	})
+}
+
+// recoverFrom checks that the consumer is refused just where it must be, and then does as the refusal says.
+func (c *consumer) recoverFrom(b backup) {
+	m, saved := c.m, c.saved
+	c.replace, c.saved.at = false, changelog.Position{}
+	require.ErrorIs(m.t, c.connect(), changelog.ErrRestored, "without a cursor or replace")
+	if c.saved = saved; !saved.at.IsZero() {
+		require.ErrorIs(m.t, c.connect(), changelog.ErrOtherCluster, "without replace")
+	}
+	if c.replace = true; m.chance(6) {
+		c.saved.at = changelog.Position{} // It goes on from its ack.
+	}
+	if b.covers(c.saved) || c.saved.at.IsZero() && c.saved.at.Stale == changelog.Empty.Stale {
+		require.NoError(m.t, c.connect())
+		return
+	}
+	for range 2 {
+		require.ErrorIs(m.t, c.connect(), changelog.ErrRestored)
+	}
+	if c.saved = (holding{at: changelog.Empty, repos: map[string]repo{}}); m.chance(2) {
+		c.saved.at = changelog.Position{}
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) {
+			cs.Drop(u, c.name, u.Header.Changes.Head)
+			require.NoError(m.t, cs.Delete(u, m.View, c.name))
+		})
+	}
+	require.NoError(m.t, c.connect())
+}
+
+// settleStatuses is settle that also compares each status which a consumer has. Only a load says that an
+// account is back, so the consumer keeps its last reason to hide one whose next load is awaited or withheld.
+func (m *mirror) settleStatuses() {
+	m.settle()
+	for _, c := range m.consumers {
+		for did, h := range c.held.repos {
+			s := m.State(did)
+			loads, err := m.View.Loads(store.ChangeLog{}, s.InLog.Load-1, s.InLog.Load, 1)
+			require.NoError(m.t, err)
+			require.Len(m.t, loads, 1, "%s has %s, which no recovery visits", c.name, did)
+			if s.Active() && !s.Loaded() || !s.Active() && h.rev == 0 && loads[0].Returned {
+				require.True(m.t, h.hidden, "%s shows %s", c.name, did)
+			} else {
+				require.Equal(m.t, s.Status, h.status, "%s of %s", c.name, did)
+			}
+		}
+	}
 }
 
 func TestARestoreStopsNoConsumerWhoseAccountsTheBackupNames(t *testing.T) {

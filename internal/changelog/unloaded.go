@@ -11,7 +11,7 @@ import (
 
 // NoteUnloaded must see each state before it is stored, with the one that it replaces.
 func NoteUnloaded(u Update, did string, was, s *actor.State) {
-	if s.Loaded() || s.Status == actor.Untracked {
+	if s.Loaded() {
 		return
 	}
 	note := func(kind app.Kind) {
@@ -23,7 +23,10 @@ func NoteUnloaded(u Update, did string, was, s *actor.State) {
 		u.PutChange(e.At, append(e.append(nil), head...))
 	}
 	if s.Rev == 0 && s.Status != was.Status { // A purged account has ordinary entries.
-		note(app.Status)
+		// A reader forgets an account that is gone. Its load says that it is back, and brings all its records.
+		if s.InLog.Forgotten = s.InLog.Forgotten || was.Gone() || s.Gone(); !s.InLog.Forgotten || !s.Active() {
+			note(app.Status)
+		}
 	}
 	// A first lookup is no news, unless a change was announced.
 	if changed := s.Handle != was.Handle || s.Key != was.Key || s.Host != was.Host; changed && s.Known && !s.Gone() && (was.Key != "" || was.AnnouncedAt != 0) {

@@ -101,7 +101,7 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 		if log.Loads++; repo.Load == 0 && repo.Hidden == 0 {
 			log.Named = e.At
 		}
-		e.returned = repo.Load != 0
+		e.returned = repo.Load != 0 || repo.Forgotten && p.Rev != 0
 		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
 		if e.form == formLoad && !e.returned {
 			if repo.Ahead = p.Rev; e.newSince != 0 {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
@@ -99,8 +102,14 @@ func TestAnAppsLogNamesWhomItLeavesOut(t *testing.T) {
 	require.Empty(t, page.Omitted)
 }
 
-func TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt(t *testing.T) {
-	counter := app.Config{Name: "counter", Version: 1, ActiveOnly: true, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+// counter logs each record that it gains or loses, unless before fails.
+func counter(before func(*app.Change) error) app.Config {
+	return app.Config{Name: "counter", Version: 1, ActiveOnly: true, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+		if before != nil {
+			if err := before(c); err != nil {
+				return err
+			}
+		}
 		for op := range c.Ops {
 			if len(op.Old) > 0 {
 				b.Append([]byte("-" + c.DID))
@@ -111,24 +120,115 @@ func TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt(t *testing.T
 		}
 		return nil
 	})}
-	w := newWorld(t, sized(26, 3, 5), quiet, versions(counter), oneShard)
+}
+
+// logReader counts one account's records from the counter's log.
+type logReader struct {
+	did   string
+	at    uint64
+	holds int
+}
+
+func (w *world) step(f *logReader) (ended bool) {
+	page, err := w.node.Reader("counter").Log(w.t.Context(), 0, f.at, 1, 0)
+	require.NoError(w.t, err)
+	require.True(w.t, len(page.Items) > 0 || page.After == page.Head, "the log has stalled")
+	if f.at = page.After; slices.Contains(page.Omitted, f.did) {
+		f.holds = 0
+	}
+	for _, item := range page.Items {
+		f.at, f.holds = item.End, f.holds+map[string]int{"+" + f.did: 1, "-" + f.did: -1}[string(item.Data)]
+	}
+	return f.at == page.Head
+}
+
+func (w *world) follow(f *logReader) (holds int64) {
+	for !w.step(f) {
+	}
+	return int64(f.holds)
+}
+
+func (w *world) awaitStored(did, what string, is func(actor.State) bool) {
+	w.t.Helper()
+	w.eventually(func() error { return unless(is(w.storedState(did)), "%s is not %s", did, what) })
+}
+
+func givenBack(s actor.State) bool {
+	return s.Served() && !s.TellStatus && !s.Withdraw && s.Skipped == ""
+}
+
+func TestAReaderOfAnAppsLogEndsExactIfAnAccountReturnsWhileParked(t *testing.T) {
+	for _, kind := range []app.Kind{app.Status, app.Withdraw} {
+		t.Run(kind.String(), func(t *testing.T) {
+			var mended atomic.Bool
+			w := newWorld(t, sized(27, 3, 5), quiet, oneShard, versions(counter(func(c *app.Change) error {
+				return unless(c.Kind != kind || mended.Load(), "not today")
+			})))
+			w.converge()
+			f := &logReader{did: w.net.Repo(0).DID()}
+			require.NoError(t, w.node.Hide(t.Context(), []string{f.did}))
+			w.awaitStored(f.did, "parked", func(s actor.State) bool { return s.Parked() })
+			require.Zero(t, w.follow(f))
+			require.NoError(t, w.node.Unhide(t.Context(), []string{f.did}))
+			mended.Store(true)
+			w.awaitStored(f.did, "given back", givenBack)
+			require.Equal(t, w.storedState(f.did).Records, w.follow(f))
+		})
+	}
+}
+
+func TestAnAppsLogNamesADeletedAccountAfterItsItemsAreErased(t *testing.T) {
+	var firsts atomic.Int32
+	w := newWorld(t, sized(28, 1, 5), quiet, oneShard, versions(counter(func(c *app.Change) error {
+		if c.Since == 0 {
+			firsts.Add(1)
+		}
+		return nil
+	})))
+	w.converge()
+	repo := w.net.Repo(0)
+	f := &logReader{did: repo.DID()}
+	require.Positive(t, w.follow(f))
+	w.setStatus("delete", repo)
+	w.awaitStored(f.did, "purged", func(s actor.State) bool { return s.Gone() })
+	w.eventually(func() error {
+		retired, err := w.node.local(0).Retired()
+		return errors.Join(err, unless(len(retired) == 0, "the items are not erased"))
+	})
+	recent, err := w.node.Reader("counter").Recent(t.Context(), 1<<20)
+	require.NoError(t, err)
+	require.Empty(t, recent)
+	w.setStatus("activate", repo)
+	w.awaitStored(f.did, "given back", givenBack)
+	assert.Equal(t, w.storedState(f.did).Records, w.follow(f))
+	assert.EqualValues(t, 2, firsts.Load(), "each load has one first change")
+}
+
+func TestAChangeThatFailsAfterAnAccountsRemovalDoesNotHoldItsPurge(t *testing.T) {
+	var stalls atomic.Bool
+	stalled, release := make(chan struct{}), make(chan struct{})
+	w := newWorld(t, sized(29, 1, 5), quiet, oneShard, versions(counter(func(c *app.Change) error {
+		if c.Kind != app.Withdraw || !stalls.CompareAndSwap(false, true) {
+			return nil
+		}
+		close(stalled)
+		<-release
+		return errors.New("not today")
+	})))
+	w.converge()
+	did := w.net.Repo(0).DID()
+	assert.NoError(t, w.node.Hide(t.Context(), []string{did}))
+	<-stalled
+	assert.NoError(t, w.node.Untrack(t.Context(), []string{did}))
+	close(release)
+	w.awaitStored(did, "purged", func(s actor.State) bool { return s.Gone() })
+	require.Zero(t, w.node.Stats().Parks)
+}
+
+func TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt(t *testing.T) {
+	w := newWorld(t, sized(26, 3, 5), quiet, versions(counter(nil)), oneShard)
 	w.converge()
 	ctx, did := t.Context(), w.net.Repo(0).DID()
-	type follower struct {
-		at    uint64
-		holds int
-	}
-	step := func(f *follower) (ended bool) {
-		page, err := w.node.Reader("counter").Log(ctx, 0, f.at, 1, 0)
-		require.NoError(t, err)
-		if f.at = page.After; slices.Contains(page.Omitted, did) {
-			f.holds = 0
-		}
-		for _, item := range page.Items {
-			f.at, f.holds = item.End, f.holds+map[string]int{"+" + did: 1, "-" + did: -1}[string(item.Data)]
-		}
-		return f.at == page.Head
-	}
 	await := func(seen bool) {
 		w.eventually(func() error {
 			s := w.storedState(did)
@@ -139,16 +239,14 @@ func TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt(t *testing.T
 	w.converge()
 	require.NoError(t, w.node.Hide(ctx, []string{did}))
 	await(false)
-	followers := []follower{{}}
-	for f, ended := (follower{}), false; !ended; followers = append(followers, f) {
-		ended = step(&f)
+	readers := []logReader{{did: did}}
+	for f, ended := (logReader{did: did}), false; !ended; readers = append(readers, f) {
+		ended = w.step(&f)
 	}
 	require.NoError(t, w.node.Unhide(ctx, []string{did}))
 	await(true)
-	for i, f := range followers {
-		for !step(&f) {
-		}
-		require.EqualValues(t, w.storedState(did).Records, f.holds, "after %d pages", i)
+	for i, f := range readers {
+		require.Equal(t, w.storedState(did).Records, w.follow(&f), "after %d pages", i)
 	}
 }
 

@@ -92,7 +92,7 @@ func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
 			page.After, page.Omitted = page.Head, append(page.Omitted, "")
 			break
 		}
-		tail, err := v.TailOf(a, all, page.After-shift)
+		tail, err := v.TailOf(all, page.After-shift)
 		if err != nil {
 			return LogPage{}, err
 		}

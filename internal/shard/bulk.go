@@ -89,8 +89,19 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 	if !published {
 		p.Abandon()
 	}
+	if failure != nil {
+		failure = failedUnder{failure, base.Status}
+	}
 	return errors.Join(err, failure)
 }
+
+// failedUnder is the failure of a large change, with the account's status as it began.
+type failedUnder struct {
+	error
+	status string
+}
+
+func (f failedUnder) Unwrap() error { return f.error }
 
 // freeze makes the repo's commits wait, and returns its state once the store shows it.
 func (l *Leader) freeze(b change.Bulk) (base actor.State, err error) {

@@ -57,7 +57,7 @@ func (r *repo) tell(task actor.Task) {
 	}
 	err := r.l.log.Wait(r.l.ctx, r.barrier)
 	if err == nil {
-		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.HasSeen(app) },
+		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.Loaded() && r.HasSeen(app) },
 			func(p *change.Prepared, _ actor.World) {
 				r.ToldNews(task)
 				r.Told(p.ActiveOnly())

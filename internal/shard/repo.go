@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -360,6 +361,9 @@ func (l *Leader) park(r *actor.Repo, err error) {
 		return
 	}
 	l.reportDamage(r.DID, err)
+	if failed := (failedUnder{}); errors.As(err, &failed) && failed.status != r.Status {
+		return // The new status must not wait. The change is made again if it is still due.
+	}
 	r.Park(l.world(), err)
 	l.env.Stats.Parks.Add(1)
 	l.logger.Warn("a repo is parked and will be tried again", "did", r.DID,

@@ -60,7 +60,7 @@ func blankItems(items []byte, repos map[uint32]bool) (found bool) {
 	for c := (codec{in: items}); len(c.in) > 0; {
 		start := c.in
 		head, data := c.readUint(), c.readBytes()
-		if repo := uint32(head >> itemRepoShift); head&itemErased == 0 && (repo == 0 || repos[repo]) {
+		if repo := uint32(head >> itemRepoShift); head&(itemErased|itemNamesPurged) == 0 && (repo == 0 || repos[repo]) {
 			start[0] |= itemErased
 			clear(data)
 			found = true

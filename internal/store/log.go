@@ -10,7 +10,7 @@ import (
 )
 
 // An app's log is a string of bytes, and a position is an offset in it. Each
-// item is a head (its repo and three flags), its length and its data. The string
+// item is a head (its repo and four flags), its length and its data. The string
 // is stored in segments, each under the position of its end. The items of a
 // large change are written ahead as a run; its segment then holds only the
 // run's ID and length.
@@ -22,10 +22,11 @@ const (
 
 // An item's head.
 const (
-	itemMore      = 1 // its change goes on
-	itemErased    = 2 // see erase.go
-	itemRepoShift = 2
-	itemWithdraws = 1 << (itemRepoShift + 32) // its change is a withdrawal
+	itemMore        = 1 // its change goes on
+	itemErased      = 2 // see erase.go
+	itemRepoShift   = 2
+	itemWithdraws   = 1 << (itemRepoShift + 32) // its change is a withdrawal
+	itemNamesPurged = itemWithdraws << 1        // it is not the app's, but holds the DID of a purged repo
 )
 
 // ErrLogPosition reports a position that is not the end of a stored item.
@@ -49,12 +50,19 @@ func (s *Items) Continue() {
 
 // Append adds an item that ends its change.
 func (s *Items) Append(item []byte) {
-	s.last = len(s.Bytes)
-	head := uint64(s.Repo) << itemRepoShift
 	if s.Withdrawal {
-		head |= itemWithdraws
+		s.append(itemWithdraws, item)
+	} else {
+		s.append(0, item)
 	}
-	s.Bytes = binary.AppendUvarint(s.Bytes, head)
+}
+
+// NamePurged adds the item that outlasts the erasure of the repo's own, so that a reader learns whose they were.
+func (s *Items) NamePurged(did string) { s.append(itemNamesPurged, []byte(did)) }
+
+func (s *Items) append(flags uint64, item []byte) {
+	s.last = len(s.Bytes)
+	s.Bytes = binary.AppendUvarint(s.Bytes, uint64(s.Repo)<<itemRepoShift|flags)
 	s.Bytes = append(binary.AppendUvarint(s.Bytes, uint64(len(item))), item...)
 }
 
@@ -95,9 +103,10 @@ type LogItem struct {
 	End  uint64 // the position after it
 	More bool   // the next item belongs to the same change
 
-	start     uint64
-	repo      uint32
-	withdraws bool
+	start       uint64
+	repo        uint32
+	withdraws   bool
+	namesPurged bool
 }
 
 // ReadLog returns the items after a position, until they fill maxBytes. If
@@ -141,7 +150,7 @@ func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact
 		if exact && start < from && pos > from {
 			return nil, ErrLogPosition
 		} else if start >= from && head&itemErased == 0 {
-			items = append(items, LogItem{data, pos, head&itemMore != 0, start, uint32(head >> itemRepoShift), head&itemWithdraws != 0})
+			items = append(items, LogItem{data, pos, head&itemMore != 0, start, uint32(head >> itemRepoShift), head&itemWithdraws != 0, head&itemNamesPurged != 0})
 		}
 	}
 	return items, nil

@@ -117,28 +117,20 @@ func TestAPurgedReposItemsAreLeftOutUnderItsName(t *testing.T) {
 			name  string
 		}{{func(w *Writes) { w.Retire(repo, did) }, did}, {func(w *Writes) { w.Erased(repo) }, ""}} {
 			d.write(step.write)
-			tail, err := d.TailOf(App{}, all, 1)
+			tail, err := d.TailOf(all, 1)
 			require.NoError(t, err)
 			require.Equal(t, Tail{Omitted: []string{step.name}, After: 4}, tail)
 		}
 	})
 }
 
-func TestATailWaitsForAWithdrawalThatMayBeCalledOff(t *testing.T) {
+func TestATailPassesAnAccountWhoseWithdrawalIsDue(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, d *disk) {
 		const did = "did:web:hidden.example"
-		all := []LogItem{{start: 1, End: 4, repo: 7}}
-		var was actor.State
-		for _, step := range []struct {
-			due  bool
-			want Tail
-		}{{true, Tail{After: 1}}, {false, Tail{Omitted: []string{did}, After: 4}}} {
-			s := actor.State{ID: 7, Rev: 1, Root: atp.SumCID(atp.CodecCBOR, nil), Apps: 1, Status: actor.Deactivated, Withdraw: step.due}
-			d.write(func(w *Writes) { w.PutState(did, &was, &s) })
-			was = s
-			tail, err := d.TailOf(App{ID: 1, ActiveOnly: true}, all, 1)
-			require.NoError(t, err)
-			require.Equal(t, step.want, tail)
-		}
+		s := actor.State{ID: 7, Rev: 1, Root: atp.SumCID(atp.CodecCBOR, nil), Apps: 1, Status: actor.Deactivated, Withdraw: true}
+		d.write(func(w *Writes) { w.PutState(did, &actor.State{}, &s) })
+		tail, err := d.TailOf([]LogItem{{start: 1, End: 4, repo: 7}}, 1)
+		require.NoError(t, err)
+		require.Equal(t, Tail{Omitted: []string{did}, After: 4}, tail)
 	})
 }

@@ -27,8 +27,8 @@ type Tail struct {
 // TailOf takes the items that were read after a position, as far as it can tell of them in that order.
 //
 // A reader forgets an omitted repo. So a withdrawal is omitted even after the repo's return, or it would be
-// taken off twice. And one that is still due is waited for: if it is called off, nothing brings the records again.
-func (v View) TailOf(a App, all []LogItem, from uint64) (Tail, error) {
+// taken off twice.
+func (v View) TailOf(all []LogItem, from uint64) (Tail, error) {
 	t, owners := Tail{After: from}, itemOwners{}
 	given, omitted := map[uint32]bool{}, map[uint32]bool{}
 	for _, item := range all {
@@ -43,12 +43,7 @@ func (v View) TailOf(a App, all []LogItem, from uint64) (Tail, error) {
 			t.Items, given[item.repo] = append(t.Items, item), true
 		case given[item.repo]:
 			return t, nil
-		case !omitted[item.repo]:
-			if a.ActiveOnly && owner.did != "" {
-				if s, err := v.State(owner.did); err != nil || s.ID == item.repo && s.NeedsWithdrawal() && s.HasSeen(a.ID) {
-					return t, err
-				}
-			}
+		case !omitted[item.repo] || item.namesPurged:
 			t.Omitted, omitted[item.repo] = append(t.Omitted, owner.did), true
 		}
 		if len(t.Items) == 0 {
@@ -67,6 +62,9 @@ type itemOwner struct {
 type itemOwners map[uint32]itemOwner
 
 func (known itemOwners) of(v View, item LogItem) (owner itemOwner, err error) {
+	if item.namesPurged {
+		return itemOwner{did: string(item.Data)}, nil
+	}
 	owner, ok := known[item.repo]
 	if ok {
 		return owner, nil

@@ -14,6 +14,6 @@ An item without data would break readers that decode each one. A page that retur
 **That was not enough,** as its own test showed. A reader that had forgotten an account, and read on after its return, got the withdrawal too and ended at zero.
 A withdrawal's items now carry a flag and are always omitted, and a page that has an account's items ends before its withdrawal. A reader also waits at an account whose withdrawal is still due, since a quick return calls it off.
 
-**Cost.** A reader that keeps state must use the new field. A withdrawal's items take four bytes more. While an app fails on a withdrawal, readers of its log wait at that account's items.
+**Cost.** A reader that keeps state must use the new field. A withdrawal's items take four bytes more. The wait was a bug of its own, and [is gone](log-stalls-or-loses-a-parked-account.md).
 
-**Test.** `engine.TestAnAppsLogNamesWhomItLeavesOut`, `engine.TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt`, `store.TestATailWaitsForAWithdrawalThatMayBeCalledOff`, `store.TestAPurgedReposItemsAreLeftOutUnderItsName`.
+**Test.** `engine.TestAnAppsLogNamesWhomItLeavesOut`, `engine.TestAReaderOfAnAppsLogEndsExactWhereverAnAccountsReturnFindsIt`, `store.TestAPurgedReposItemsAreLeftOutUnderItsName`.

@@ -15,11 +15,23 @@ type Output struct {
 	To          *Version
 	Run, Length uint64
 	Items       store.Items
+
+	ifUsed bool // it is left out of an empty log
+}
+
+// Purged returns what tells the readers of a version's log, if it has one, to forget a repo.
+func Purged(a *Version, repo uint32, did string) Output {
+	out := Output{To: a, Items: store.Items{Repo: repo}, ifUsed: true}
+	out.Items.NamePurged(did)
+	return out
 }
 
 // Append gives the items their place in the log.
 func (out *Output) Append(e *entry.Entry) {
 	a := out.To
+	if out.ifUsed && a.head == a.row.Start {
+		return
+	}
 	if out.Run != 0 {
 		a.closeSegment(e.Writes)
 		a.head += out.Length

@@ -66,6 +66,9 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	}
 	if change.Kind == app.Purge {
 		draft.Purge()
+		for a := range p.apps.Fed {
+			p.logs = append(p.logs, apps.Purged(a, base.ID, change.DID))
+		}
 	}
 	p.stages, err = draft.Finish(!p.paced)
 	return err
