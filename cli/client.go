@@ -41,11 +41,17 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusUnauthorized {
-		return nil, fmt.Errorf("%s wants its password: set ATMIRROR_PASSWORD to the one it runs with", req.URL.Host)
+		return nil, refusal{fmt.Errorf("%s wants its password: set ATMIRROR_PASSWORD to the one it runs with", req.URL.Host)}
 	}
 	_, message := nodeapi.Refusal(resp)
-	return nil, errors.New(printable(message))
+	if err = errors.New(printable(message)); resp.StatusCode < http.StatusInternalServerError {
+		err = refusal{err}
+	}
+	return nil, err
 }
+
+// refusal is the error of a request that the node has turned down. After any other, it may have done some of it.
+type refusal struct{ error }
 
 // call is open for a quick request. The reply is decoded into out, unless that is nil.
 func (c client) call(ctx context.Context, method, path string, in, out any) error {

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -23,8 +25,10 @@ import (
 
 const (
 	manifestName = "export.json"
-	// exportPatience is the longest wait for a node's next frame.
-	exportPatience   = 60 * export.Heartbeat
+	// exportPatience is the longest silence of a node.
+	exportPatience = 60 * export.Heartbeat
+	// exportGrace is how long an interrupted export waits to hear whether it has a consumer.
+	exportGrace      = 3 * time.Second
 	maxExportWorkers = 256
 )
 
@@ -83,22 +87,43 @@ func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
 
 // download also reports whether the node has created the consumer.
 func (c *exportCmd) download(ctx context.Context, dir, consumer string) (m manifest, created bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	request, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	silence := time.AfterFunc(exportPatience, func() { cancel(errors.New("the node has fallen silent")) })
 	defer silence.Stop()
 	m.Collections = trimmed(c.Only)
-	frames, err := c.open(ctx, http.MethodPost, export.Path+url.PathEscape(consumer), export.Request{Version: export.Version, Detail: c.Detail, Collections: m.Collections})
+	var connected atomic.Bool
+	request = httptrace.WithClientTrace(request, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	stop := func() { cancel(context.Cause(ctx)) }
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(exportGrace, stop) })()
+	frames, err := c.open(request, http.MethodPost, export.Path+url.PathEscape(consumer), export.Request{Version: export.Version, Detail: c.Detail, Collections: m.Collections})
 	if err != nil {
+		if connected.Load() && !errors.As(err, new(refusal)) {
+			// It is not dropped here: the name may be another's, or the node may still be creating it.
+			err = fmt.Errorf("%w\nthe export's consumer may be left over, so unless something else uses that name run `consumers drop %s`", err, consumer)
+		}
 		return m, false, err
 	}
 	defer frames.Close()
+	defer context.AfterFunc(ctx, stop)()
+	heard := func() { silence.Reset(exportPatience) }
 	options := files.Options{Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), Zstd: c.Zstd}
-	sum, err := files.Write(dir, frames, options, func() { silence.Reset(exportPatience) })
+	sum, err := files.Write(dir, watchedReader{frames, heard}, options, heard)
 	if m.Repos, m.Records = sum.Repos, sum.Records; c.Consumer != "" {
 		m.Consumer, m.Detail, m.Cursor = consumer, c.Detail, sum.Cursor
 	}
 	return m, true, err
+}
+
+// watchedReader reports each read, since one frame may take long on a slow link.
+type watchedReader struct {
+	io.Reader
+	heard func()
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	defer r.heard()
+	return r.Reader.Read(p)
 }
 
 func publish(partial, dir string, m manifest) error {

@@ -17,6 +17,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -30,7 +31,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/nodeapi"
 )
 
-// patience is the longest wait for a node. A healthy one sends something every second.
+// patience is the longest silence of a node. A healthy one sends something every second.
 const patience = 10 * time.Second
 
 // EmptyCursor is the cursor of a program that holds nothing. It starts from snapshots, also on a mirror that has been
@@ -232,9 +233,6 @@ func explain(resp *http.Response) error {
 
 // Next waits for a message. After an error the connection is of no further use.
 func (c *Conn) Next() (Message, error) {
-	if err := c.socket.SetReadDeadline(time.Now().Add(patience)); err != nil {
-		return Message{}, err
-	}
 	var msg struct {
 		Message
 		Error  string `json:"error"`
@@ -256,14 +254,32 @@ func (c *Conn) Next() (Message, error) {
 
 // read decodes the next message, in a third of the time that encoding/json takes.
 func (c *Conn) read(msg any) error {
+	if err := c.extendWait(); err != nil {
+		return err
+	}
 	_, r, err := c.socket.NextReader()
 	if c.text.Reset(); err == nil {
-		_, err = c.text.ReadFrom(r)
+		_, err = c.text.ReadFrom(arriving{c, r})
 	}
 	if err != nil {
 		return err
 	}
 	return jsonv2.Unmarshal(c.text.Bytes(), msg, jsontext.AllowDuplicateNames(true))
+}
+
+func (c *Conn) extendWait() error { return c.socket.SetReadDeadline(time.Now().Add(patience)) }
+
+// arriving is a message that may take any time, so long as its bytes keep coming.
+type arriving struct {
+	conn *Conn
+	text io.Reader
+}
+
+func (a arriving) Read(p []byte) (int, error) {
+	if err := a.conn.extendWait(); err != nil {
+		return 0, err
+	}
+	return a.text.Read(p)
 }
 
 // Ack tells the mirror that everything up to a cursor is done with.

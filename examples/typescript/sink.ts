@@ -41,6 +41,8 @@ const feed = new WebSocket(`ws://${node}/v1/feed/${consumer}?collections=app.bsk
 async function* messages(): AsyncGenerator<Message> {
   const watch = () => setTimeout(() => feed.terminate(), 10_000); // A healthy node is never silent for a second.
   let silence = watch();
+  // Any byte counts, since a large message may take minutes on a slow link.
+  feed.once("upgrade", ({ socket }) => feed.once("open", () => socket.on("data", () => silence.refresh())));
   for await (const data of createWebSocketStream(feed, { readableObjectMode: true })) {
     clearTimeout(silence);
     yield JSON.parse(data);
