@@ -22,31 +22,38 @@ type exclusionsCmd struct {
 
 type exclusionsExportCmd struct{ client }
 
-// eachExclusion passes every name in the mirror's list to fn.
-func (c *client) eachExclusion(ctx context.Context, fn func(status, name string)) error {
+// exclusions returns the mirror's whole list.
+func (c *client) exclusions(ctx context.Context) (all query.Exclusions, err error) {
 	for cursor, more := "", true; more; more = cursor != "" {
 		var page query.ExclusionsPage
 		if err := c.call(ctx, http.MethodGet, "/v1/exclusions?cursor="+url.QueryEscape(cursor), nil, &page); err != nil {
-			return err
+			return all, err
 		}
-		for _, list := range listsOf(&page.Exclusions) {
-			for _, name := range *list.names {
-				fn(list.status, name)
-			}
+		for i, list := range listsOf(&all) {
+			*list.names = append(*list.names, *listsOf(&page.Exclusions)[i].names...)
 		}
 		cursor = page.Cursor
 	}
-	return nil
+	return all, nil
 }
 
 // Run prints nothing unless it has the whole list, so that a failure leaves no file that looks complete.
 func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
-	text := bytes.NewBufferString(exclusionsTitle + "\n")
-	if err := c.eachExclusion(ctx, func(status, name string) { fmt.Fprintf(text, "%s,%s\n", status, name) }); err != nil {
-		return err
+	all, err := c.exclusions(ctx)
+	if err == nil {
+		_, err = io.WriteString(out, exportedText(all))
 	}
-	_, err := text.WriteTo(out)
 	return err
+}
+
+func exportedText(all query.Exclusions) string {
+	text := bytes.NewBufferString(exclusionsTitle + "\n")
+	for _, list := range listsOf(&all) {
+		for _, name := range slices.Sorted(slices.Values(*list.names)) {
+			fmt.Fprintf(text, "%s,%s\n", list.status, name)
+		}
+	}
+	return text.String()
 }
 
 type exclusionsImportCmd struct {

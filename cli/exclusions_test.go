@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -215,4 +217,33 @@ func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {
 	servesNone(seeded)
 	require.Contains(t, must(t, "exclusions", "import", listFile(t, text), "--node", unaware.Addr()), "Erased: 1. Untracked: 1. Blocked: 1 accounts and 1 hosts.")
 	servesNone(unaware)
+}
+
+func TestAMistypedDIDIsRefusedAndOneThatGotInSpoilsNoList(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, sim.Config{Seed: 5, Repos: sim.ReposConfig{Count: 1, MaxRecords: 10}}, atmirror.Config{Shards: 1})
+	node, short, key, capitals := client{Node: m.Addr()}, alice[:20], "did:key:z6Mk", "did:plc:"+strings.ToUpper(alice[8:])
+	export := func() string {
+		var out bytes.Buffer
+		require.NoError(t, Program{}.Run(t.Context(), []string{"exclusions", "export", "--node", m.Addr()}, &out, io.Discard))
+		return out.String()
+	}
+	for _, verb := range []string{"erase", "hide", "untrack"} {
+		for _, did := range []string{short, key, capitals} {
+			assert.ErrorContains(t, node.call(t.Context(), http.MethodPost, "/v1/repos/"+verb, map[string][]string{"dids": {alice, did}}, nil), did)
+		}
+	}
+	require.Equal(t, exclusionsTitle+"\n", export())
+
+	// The last release took such orders, and wrote them into its lists.
+	old := exclusionsTitle + "\nerased," + alice + "\nuntracked," + key + "\nblocked," + capitals + "\nblocked," + short + "\n"
+	must(t, "exclusions", "import", listFile(t, old), "--node", m.Addr())
+	require.Equal(t, old, export())
+	fails(t, "did:plc", "exclusions", "import", listFile(t, old+"erased,"+short+"\n"), "--node", m.Addr())
+
+	fails(t, "is mistyped", "unhide", short+"a", "--node", m.Addr())
+	must(t, "unhide", short, "--node", m.Addr())
+	must(t, "unhide", capitals, "--node", m.Addr())
+	must(t, "track", key, "--node", m.Addr())
+	require.Equal(t, exclusionsTitle+"\nerased,"+alice+"\n", export())
 }

@@ -45,25 +45,10 @@ func readDIDs(path string) ([]string, error) {
 	}
 	var dids []string
 	for number, line := range entryLines(text) {
-		if err := checkDID(line); err != nil {
+		if err := atp.CheckDID(line); err != nil {
 			return nil, fmt.Errorf("%s line %d: %w; give one DID a line, and start any other line with #", path, number, err)
 		}
 		dids = append(dids, line)
 	}
 	return dids, nil
-}
-
-// checkDID accepts the DIDs that can be resolved. One that is merely well formed
-// would be waited for in vain.
-func checkDID(did string) error {
-	id, plc := strings.CutPrefix(did, "did:plc:")
-	switch {
-	case atp.ValidHandle(strings.TrimPrefix(did, "@")):
-		return fmt.Errorf("%.80q is a handle, not a DID", did)
-	case !atp.ValidDID(did) || !plc && !strings.HasPrefix(did, "did:web:"):
-		return fmt.Errorf("%.80q is not a did:plc or a did:web", did)
-	case plc && (len(id) != 24 || strings.Trim(id, "abcdefghijklmnopqrstuvwxyz234567") != ""):
-		return fmt.Errorf("%.80q is mistyped: a did:plc ends in 24 characters of a-z and 2-7", did)
-	}
-	return nil
 }

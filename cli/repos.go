@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
@@ -87,14 +87,15 @@ func (c *trackCmd) Run(ctx context.Context, out io.Writer) error {
 	}
 	slices.Sort(dids)
 	dids = slices.Compact(dids)
-	erased := 0
-	err = c.eachExclusion(ctx, func(status, did string) {
-		if _, named := slices.BinarySearch(dids, did); named && status == actor.Erased {
-			erased++
-		}
-	})
+	excluded, err := c.exclusions(ctx)
 	if err != nil {
 		return err
+	}
+	erased := 0
+	for _, did := range excluded.Erased {
+		if _, named := slices.BinarySearch(dids, did); named {
+			erased++
+		}
 	}
 	report := fmt.Sprintf("Repos tracked: %d.", len(dids)-erased)
 	if erased > 0 {
@@ -112,13 +113,24 @@ func (c *untrackCmd) Run(ctx context.Context, out io.Writer) error {
 	return err
 }
 
+// checkDID lets a mistyped DID pass only to lift an order that the mirror holds about it.
+func (c *didList) checkDID(ctx context.Context, verb, did string) error {
+	err := atp.CheckDID(did)
+	if err != nil && atp.ValidDID(did) && slices.Contains([]string{"track", "unerase", "unhide"}, verb) {
+		if all, _ := c.exclusions(ctx); slices.Contains(slices.Concat(all.Erased, all.Untracked, all.Blocked), did) {
+			return nil
+		}
+	}
+	return err
+}
+
 // post gives an order about all the repos, and returns them.
 func (c *didList) post(ctx context.Context, verb string) (dids []string, err error) {
 	if c.File != "" {
 		dids, err = readDIDs(c.File)
 	}
 	for _, did := range c.DIDs {
-		dids, err = append(dids, did), errors.Join(err, checkDID(did))
+		dids, err = append(dids, did), errors.Join(err, c.checkDID(ctx, verb, did))
 	}
 	if err == nil && len(dids) == 0 {
 		err = errors.New("name some DIDs, or a --file that holds some")

@@ -1,6 +1,9 @@
 package atp
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // Longest identifiers, in bytes.
 const (
@@ -55,6 +58,21 @@ func ValidDID(s string) bool {
 	method, id, _ := strings.Cut(rest, ":")
 	return ok && len(s) <= MaxDIDBytes && lowerChars.spells(method, MaxDIDBytes) &&
 		didChars.spells(id, MaxDIDBytes) && s[len(s)-1] != ':' && s[len(s)-1] != '%'
+}
+
+// CheckDID accepts the DIDs that can be resolved. One that is merely well formed
+// would be waited for in vain.
+func CheckDID(did string) error {
+	id, plc := strings.CutPrefix(did, "did:plc:")
+	switch {
+	case ValidHandle(strings.TrimPrefix(did, "@")):
+		return fmt.Errorf("%.80q is a handle, not a DID", did)
+	case !ValidDID(did) || !plc && !strings.HasPrefix(did, "did:web:"):
+		return fmt.Errorf("%.80q is not a did:plc or a did:web", did)
+	case plc && (len(id) != 24 || strings.Trim(id, "abcdefghijklmnopqrstuvwxyz234567") != ""):
+		return fmt.Errorf("%.80q is mistyped: a did:plc ends in 24 characters of a-z and 2-7", did)
+	}
+	return nil
 }
 
 // ValidNSID reports whether s has the syntax of a collection name.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -47,4 +48,19 @@ func TestALoadCanHaveOvertakenItsOwnCommitsUntilTheNextApplies(t *testing.T) {
 	require.Equal(t, loaded, s.State(did).InLog.Ahead)
 	s.Change(app.Commit, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("committed")})
 	require.Zero(t, s.State(did).InLog.Ahead)
+}
+
+func TestARecordOfNoBytesHasItsCIDInHistory(t *testing.T) {
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
+	s.Change(app.Snapshot, "did:web:a.test", changelogtest.Records{"a.b.c/d": ""})
+	for _, detail := range []changelog.Detail{changelog.Full, changelog.Ops} {
+		page, err := s.Read(changelog.Request{Filter: changelog.Filter{Detail: detail}, MaxBytes: 1 << 20})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 1)
+		part, err := changelog.DecodePart(page.Items[0].Data)
+		require.NoError(t, err)
+		var cids []atp.CID
+		require.NoError(t, part.EachOp(func(op *atp.Op) { cids = append(cids, op.CID) }))
+		require.Equal(t, []atp.CID{atp.SumCID(atp.CodecCBOR, nil)}, cids)
+	}
 }

@@ -118,7 +118,7 @@ func storedRecords(copies *store.Copies, copyID uint64, r pathRange) opSeq {
 	return func(yield func(*rawOp, error) bool) {
 		op := &rawOp{action: atp.Create}
 		for s, err := range copies.Records(copyID, r.lo, r.hi) {
-			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR {
+			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR || len(s.Record) == 0 {
 				cid := atp.SumCID(s.Codec, s.Record)
 				op.now.cid = cid[:]
 			}

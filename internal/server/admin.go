@@ -27,7 +27,7 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/repos/{did}/resync", httpjson.WithDID(s.resyncRepo))
 	s.json("POST /v1/identities", s.identities)
 	s.json("POST /v1/repos/track", withDIDs(s.node.Track))
-	s.json("POST /v1/repos/untrack", withDIDs(s.node.Untrack))
+	s.json("POST /v1/repos/untrack", s.rulingOut(s.node.Untrack))
 	s.json("POST /v1/hosts/resync", s.resyncHost)
 
 	s.json("GET /v1/collections", func(r *http.Request) (any, error) {

@@ -2,11 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -23,17 +26,33 @@ type HiddenHost struct {
 
 // exclusionRoutes erase and hide, and carry the list of what is ruled out.
 func (s *Server) exclusionRoutes() {
-	s.json("POST /v1/repos/erase", withDIDs(s.node.Erase))
+	s.json("POST /v1/repos/erase", s.rulingOut(s.node.Erase))
 	s.json("POST /v1/repos/unerase", withDIDs(s.node.Unerase))
 	s.json("GET /v1/repos/{did}/erasure", httpjson.WithDID(func(ctx context.Context, did string) (any, error) {
 		return s.node.Erasures().Report(ctx, did)
 	}))
-	s.json("POST /v1/repos/hide", withDIDs(s.node.Hide))
+	s.json("POST /v1/repos/hide", s.rulingOut(s.node.Hide))
 	s.json("POST /v1/repos/unhide", withDIDs(s.node.Unhide))
 	s.Mux.Handle("POST /v1/hosts/hide", bodiless(s.hideHost(true)).Within(hostOrderTimeout))
 	s.Mux.Handle("POST /v1/hosts/unhide", bodiless(s.hideHost(false)).Within(hostOrderTimeout))
 	s.json("GET /v1/exclusions", s.listExclusions)
 	s.Mux.Handle("POST /v1/exclusions", explained(s.exclude).Within(hostOrderTimeout))
+}
+
+// rulingOut refuses a mistyped DID, unless the mirror has a repo of that name. Success would leave the account that was meant in place.
+func (s *Server) rulingOut(order func(context.Context, []string) error) httpjson.Handler {
+	return withDIDs(func(ctx context.Context, dids []string) error {
+		for _, did := range dids {
+			if typo := atp.CheckDID(did); typo != nil && atp.ValidDID(did) { // The order itself refuses an invalid one.
+				if _, err := s.node.Repo(ctx, did); errors.Is(err, query.ErrUnknownRepo) {
+					return fmt.Errorf("%w DID: %w", query.ErrInvalid, typo)
+				} else if err != nil {
+					return err
+				}
+			}
+		}
+		return order(ctx, dids)
+	})
 }
 
 func (s *Server) hideHost(hidden bool) httpjson.Handler {
