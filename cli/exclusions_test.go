@@ -219,7 +219,7 @@ func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {
 	servesNone(unaware)
 }
 
-func TestAMistypedDIDIsRefusedAndOneThatGotInSpoilsNoList(t *testing.T) {
+func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	m := mirrortest.Start(t, sim.Config{Seed: 5, Repos: sim.ReposConfig{Count: 1, MaxRecords: 10}}, atmirror.Config{Shards: 1})
 	node, short, key, capitals := client{Node: m.Addr()}, alice[:20], "did:key:z6Mk", "did:plc:"+strings.ToUpper(alice[8:])
@@ -237,9 +237,10 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInSpoilsNoList(t *testing.T) {
 
 	// The last release took such orders, and wrote them into its lists.
 	old := exclusionsTitle + "\nerased," + alice + "\nuntracked," + key + "\nblocked," + capitals + "\nblocked," + short + "\n"
-	must(t, "exclusions", "import", listFile(t, old), "--node", m.Addr())
+	orders := query.Exclusions{Erased: []string{alice}, Untracked: []string{key}, Blocked: []string{capitals, short}}
+	require.NoError(t, node.call(t.Context(), http.MethodPost, "/v1/exclusions", orders, nil))
 	require.Equal(t, old, export())
-	fails(t, "did:plc", "exclusions", "import", listFile(t, old+"erased,"+short+"\n"), "--node", m.Addr())
+	fails(t, "line 3", "exclusions", "import", listFile(t, old), "--node", m.Addr()) // A person writes just such a file.
 
 	fails(t, "is mistyped", "unhide", short+"a", "--node", m.Addr())
 	must(t, "unhide", short, "--node", m.Addr())

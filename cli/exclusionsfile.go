@@ -6,7 +6,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,28 +25,8 @@ func readExclusions(path string) (query.Exclusions, error) {
 	} else if strings.TrimSpace(text) == "" {
 		return query.Exclusions{}, fmt.Errorf("%s is empty, as after an export that failed; a list of nothing has the line %s", path, exclusionsTitle)
 	}
-	text = lineEnds.Replace(text)
-	all, err := parseExclusions(path, text, atp.CheckDID)
-	if err == nil {
-		return all, nil
-	}
-	// A mirror may hold an order about a mistyped DID, and its own list must still be good. A line that a person has added is another matter.
-	own, ownErr := parseExclusions(path, text, func(did string) error {
-		if atp.ValidDID(did) {
-			return nil
-		}
-		return atp.CheckDID(did)
-	})
-	if ownErr != nil || text != exportedText(own) {
-		return query.Exclusions{}, err
-	}
-	slog.Warn("taking an exported list with an entry that names no account; check who was meant", "problem", errors.Unwrap(err), "file", path)
-	return own, nil
-}
-
-func parseExclusions(path, text string, checkDID func(string) error) (query.Exclusions, error) {
-	f := exclusionsFile{buffer: bufio.NewReader(nil), checkDID: checkDID}
-	for number, rest := 1, text; rest != ""; {
+	f := exclusionsFile{buffer: bufio.NewReader(nil)}
+	for number, rest := 1, lineEnds.Replace(text); rest != ""; {
 		size, err := f.readRow(rest)
 		if err != nil {
 			return query.Exclusions{}, fmt.Errorf("%s line %d: %w; a line is like erased,did:plc:..., and a comment starts with #", path, number, err)
@@ -62,8 +41,6 @@ type exclusionsFile struct {
 	titles []string // of the columns, in lower case
 	comma  rune     // between them
 	buffer *bufio.Reader
-
-	checkDID func(string) error
 }
 
 // readRow takes the row that text begins with, and returns its size.
@@ -102,7 +79,7 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return size, f.add(status, name)
+	return size, addExclusion(&f.all, status, name)
 }
 
 // hasLaterStatus reports whether cells are an entry that begins with a note.
@@ -253,10 +230,10 @@ func (f *exclusionsFile) hasTitle(column int, anyOf ...string) bool {
 	return slices.ContainsFunc(words(cellAt(f.titles, column)), func(word string) bool { return slices.Contains(anyOf, word) })
 }
 
-func (f *exclusionsFile) add(word, name string) error {
+func addExclusion(all *query.Exclusions, word, name string) error {
 	status := strings.ToLower(word)
 	isHost := status == actor.Blocked && strings.Contains(name, "://")
-	lists := listsOf(&f.all)
+	lists := listsOf(all)
 	at := slices.IndexFunc(lists, func(l exclusionList) bool { return l.status == status && l.hosts == isHost })
 	if at < 0 {
 		return fmt.Errorf("%.40q is not erased, untracked or blocked", word)
@@ -269,7 +246,7 @@ func (f *exclusionsFile) add(word, name string) error {
 	case status == actor.Blocked && !isName(name):
 		return fmt.Errorf("%.80q is neither a DID nor a host's URL with its https://", name)
 	}
-	return f.checkDID(name)
+	return atp.CheckDID(name)
 }
 
 // holdsARow reports whether a cell of several lines may be a row, or a part of one, between two stray quotation marks.

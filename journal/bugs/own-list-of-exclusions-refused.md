@@ -4,8 +4,10 @@
 
 **Cause.** The server checked only a DID's syntax, and the commands checked that it can resolve.
 
-**Fix.** Both use `atp.CheckDID` for `erase`, `hide` and `untrack`. Older lists, `POST /v1/exclusions` and Tap's `/repos/remove` can still bring such an entry, so a file that is byte for byte an export is taken with it. `unhide`, `unerase` and `track` accept a DID that the mirror lists.
+**Fix.** Both use `atp.CheckDID` for `erase`, `hide` and `untrack`. `unhide`, `unerase` and `track` accept a mistyped DID that the mirror lists, so that it can be removed.
 
-**Cost.** A hand-written list with the export's title, order and spelling cannot be told from one. A mistyped DID in it gets a warning, where it was refused.
+**A wrong step.** The first fix took a file with such a line, with a warning, if it was byte for byte as an export is. But that is just how a person writes a short list, and the one who was meant would then stay served. It was undone.
 
-**Test.** `cli.TestAMistypedDIDIsRefusedAndOneThatGotInSpoilsNoList`.
+**Left.** An earlier release, `POST /v1/exclusions` and Tap's `/repos/remove` can still bring such an entry. The list is then refused, with its line, until the entry is removed.
+
+**Test.** `cli.TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved`.
