@@ -15,7 +15,7 @@ Three faults had one cause: a shard treated every registered app alike.
 A shard knows only whether a version is complete in that shard. An empty or small shard completes at once, so "complete here" would
 have made version 5 live in some shards within the three seconds. The leader of shard 0 therefore looks at all shards once a second, and
 clears the flag `Building` when all are complete. The flag is stored inverted so that format 1's rows, which lack it, read as live.
-An app's first version in an empty shard is live at once: there is nothing to build, and its failures must park repos from the start.
+An app's first version in a new mirror is live at once: there is nothing to build, and its failures must park repos from the start.
 
 ## What happens to a version that fails
 

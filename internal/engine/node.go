@@ -182,6 +182,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { memory.Watch(n.ctx) })
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.watchShards)
+	n.wg.Go(n.retireApps)
 	if !cfg.Chosen {
 		n.wg.Go(n.followDirectory)
 	}

@@ -3,10 +3,14 @@ package engine
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -50,6 +54,38 @@ func (n *Node) promoteApps(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// retireApps has the shards that this node leads drop each Previous version that no member reads any more.
+func (n *Node) retireApps() {
+	for len(app.WithPrevious(n.cfg.Apps)) > len(n.cfg.Apps) && syncx.Sleep(n.ctx, time.Second) {
+		members := sync.OnceValues(func() (cluster.Status, error) { return n.cluster.Status(n.ctx) })
+		lacked := func(name string, version int) bool {
+			status, err := members()
+			return err != nil || slices.ContainsFunc(status.Nodes, func(m cluster.NodeStatus) bool { return mayLack(m, name, version) })
+		}
+		n.leaders.Range(func(_, l any) bool {
+			if l := l.(*shard.Leader); l.CheckStarted() == nil {
+				_ = l.Apps().Retire(lacked) // It fails only when the lead has ended.
+			}
+			return true
+		})
+	}
+}
+
+// mayLack reports whether a member has only earlier versions of an app, or is silent and may return with such.
+func mayLack(m cluster.NodeStatus, name string, version int) bool {
+	if m.Health == nil {
+		return m.State != "dead"
+	}
+	var own []int
+	for _, a := range m.Apps {
+		if text, ok := strings.CutPrefix(a, name+"@"); ok {
+			v, _ := strconv.Atoi(text)
+			own = append(own, v)
+		}
+	}
+	return len(own) > 0 && slices.Max(own) < version
 }
 
 // DropApp removes one version of a Go app, or all, with its state. This node must no

@@ -181,3 +181,44 @@ func TestAnErasureTakesThePersonFromAStoppedVersion(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, apps[1].WaitingFor, "will be built again")
 }
+
+func TestANewAppIsNotLiveInAShardThatIsEmpty(t *testing.T) {
+	w := newWorld(t, small(86, 12), quiet, func(c *Config) { c.Chosen, c.WholeNetwork, c.Shards = true, false, 4 })
+	repos := w.repos()
+	require.NoError(t, w.node.Track(t.Context(), []string{repos[0].DID()}))
+	w.converge(repos[0])
+	w.awaitApps(1, "ledger 1 complete")
+
+	faulty := faultyLedger(1, func(*app.Change) bool { return true })
+	faulty.Name = "new"
+	w.start(versions(ledgerAt(1), faulty))
+	w.awaitApps(1, "ledger 1 complete", "new 1 loading")
+	for _, repo := range repos {
+		require.NoError(t, w.node.Track(t.Context(), []string{repo.DID()}))
+		w.awaitRepo(repo.DID(), func(info query.RepoInfo) bool { return info.Loaded || info.State == query.StateParked })
+	}
+	require.Zero(t, w.node.Stats().Parks)
+
+	w.start(versions(ledgerAt(1)))
+	w.awaitApps(1, "ledger 1 complete")
+	w.converge()
+}
+
+func TestAPreviousVersionStaysWhileAMemberHasNoOther(t *testing.T) {
+	w := newWorld(t, small(87, 8), quiet, versions(ledgerAt(1)))
+	nodes := w.trio()
+	w.converge()
+	// No member has the other app's first version alone, so its end shows that the ledger's was due.
+	named := func(version int) app.Config { c := ledgerAt(version); c.Name = "other"; return c }
+	next, other := ledgerAt(2), named(2)
+	next.Previous, other.Previous = new(ledgerAt(1)), new(named(1))
+	nodes[1].start(versions(ledgerAt(1), named(1)))
+	w.awaitApps(1, "ledger 1 complete", "other 1 complete")
+	nodes[1].start(versions(next, other))
+	w.awaitApps(2, "ledger 1 complete", "ledger 2 complete", "other 2 complete")
+	w.audit()
+
+	nodes[2].start(versions(next, other))
+	w.start(versions(next, other))
+	w.awaitApps(2, "ledger 2 complete", "other 2 complete")
+}

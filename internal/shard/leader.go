@@ -82,7 +82,8 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	if err != nil {
 		return nil, err
 	}
-	if header.Format == 0 {
+	isNew := header.Format == 0
+	if isNew {
 		header.Collections = env.Collections
 	}
 	l.scope = env.scopeFor(header.Scope)
@@ -110,7 +111,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	l.states = store.NewStateCache(memory.Share(stateCacheBytes, 16) / int64(max(1, env.Shards)))
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
 	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.Spacing, OnLag: env.Pacer.Observe}, header)
-	l.apps, err = apps.Load(l.log, l.view, apps.Config{Program: env.Apps, Overtaken: overtaken, Logger: l.logger}, rows, header.LastApp)
+	l.apps, err = apps.Load(l.log, l.view, apps.Config{Program: env.Apps, Overtaken: overtaken, NewShard: isNew, Logger: l.logger}, rows, header.LastApp)
 	if err != nil {
 		l.cancel(err)
 		return nil, err

@@ -65,16 +65,15 @@ func (r *Registry) Tend() (err error) {
 		switch {
 		case row.Dropping:
 			err = r.finishDrop(a)
-		case row.Lapsed && !a.previous:
+		case row.Lapsed && a.previous:
+			err = r.Drop(r.ctx, a.name, a.version, a.id)
+		case row.Lapsed:
 			err = r.rebuild(a)
 		case row.Inexact > 0 && !row.Lapsed:
 			err = r.mendFormat2(a)
 		case head > row.Start+2*appLogBytes:
 			// Trimming in large steps keeps range tombstones few.
 			err = r.trim(r.ctx, a, head-appLogBytes)
-		}
-		if err == nil && a.previous && !row.Dropping {
-			err = r.retire(a)
 		}
 		if err != nil {
 			return err

@@ -75,7 +75,9 @@ type Config struct {
 	Program []app.Config
 	// Overtaken reports whether another node is known to have newer ones.
 	Overtaken func() bool
-	Logger    *slog.Logger
+	// NewShard is set for the shard's first leader, and so only in a new mirror.
+	NewShard bool
+	Logger   *slog.Logger
 }
 
 // Load takes the apps' stored rows, and the highest ID ever given.
@@ -196,8 +198,9 @@ func (r *Registry) add(e *entry.Entry, row store.App) *Version {
 	e.Header.LastApp++
 	row.ID, row.Start, row.Acked = e.Header.LastApp, e.Header.LogFloor+1, e.Header.LogFloor+1
 	row.Complete = e.Header.LastRepo == 0
-	// An app's first version in an empty shard has nothing to be built from, and nothing to fall back on.
-	row.Building = !row.Complete || slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) })
+	// An app's first version in a new mirror has nothing to be built from, and nothing to fall back on.
+	// Later on, an empty shard cannot tell what the others hold.
+	row.Building = !r.config.NewShard || !row.Complete || slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) })
 	// The floor keeps its positions apart from those of dropped versions only.
 	for slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) && a.row.Lane == row.Lane }) {
 		row.Lane++

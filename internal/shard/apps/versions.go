@@ -26,6 +26,9 @@ const maxRebuildWait = time.Hour
 // retireAfter lets every node's readers turn to the newer version first.
 const retireAfter = 3 * time.Second
 
+// FailedOn begins the problem of a version that was stopped for its own failure.
+const FailedOn = "it failed on "
+
 // ErrVersionStopped means that a change must be prepared again, without the version that failed.
 var ErrVersionStopped = errors.New("a version of an app was stopped")
 
@@ -35,23 +38,40 @@ func (a *Version) built() bool { return a.row.Complete && !a.row.Building && !a.
 // isLive needs the log's lock.
 func (s *Set) isLive(a *Version) bool { return a.built() && !s.supersedes(a) }
 
-func (s *Set) supersedes(a *Version) bool {
-	return slices.ContainsFunc(s.list, func(b *Version) bool { return b.is(a.name) && b.version > a.version && b.built() })
+func (s *Set) supersedes(a *Version) bool { return s.successor(a) != nil }
+
+// successor returns the newest version that has been built, if that is newer than a.
+func (s *Set) successor(a *Version) (next *Version) {
+	for _, b := range s.list {
+		if b.is(a.name) && b.version > cmp.Or(next, a).version && b.built() {
+			next = b
+		}
+	}
+	return next
 }
 
-// retire drops a version that the program has only as a Previous, once it is of no more use.
-func (r *Registry) retire(a *Version) error {
-	var due bool
-	r.log.Locked(func(*store.Header) {
-		if a.supersededAt.IsZero() && r.set.Load().supersedes(a) {
-			a.supersededAt = time.Now()
+// Retire drops the versions that the program has only as a Previous, once they are of no more use.
+// lacked reports whether some node may be unable to read the version that has taken their place.
+func (r *Registry) Retire(lacked func(name string, version int) bool) error {
+	for _, a := range r.list() {
+		if !a.previous {
+			continue
 		}
-		due = a.row.Lapsed || !a.supersededAt.IsZero() && time.Since(a.supersededAt) > retireAfter
-	})
-	if !due {
-		return nil
+		var next *Version
+		var due bool
+		r.log.Locked(func(*store.Header) {
+			if next = r.set.Load().successor(a); next == nil || a.supersededAt.IsZero() {
+				a.supersededAt = time.Now()
+			}
+			due = next != nil && !a.row.Dropping && time.Since(a.supersededAt) > retireAfter
+		})
+		if due && !lacked(next.name, next.version) {
+			if err := r.Drop(r.ctx, a.name, a.version, a.id); err != nil {
+				return err
+			}
+		}
 	}
-	return r.Drop(r.ctx, a.name, a.version, a.id)
+	return nil
 }
 
 // Promote records that a version is complete in every shard.
@@ -79,7 +99,7 @@ func (r *Registry) Failed(a *Version, did string, cause error) error {
 		r.stop(e, a)
 		r.update(e, a, func(row *store.App) {
 			row.Failures++
-			row.Problem = actor.Shorten(fmt.Sprintf("it failed on %s, and will be built again: %v", did, cause))
+			row.Problem = actor.Shorten(fmt.Sprintf(FailedOn+"%s, and will be built again: %v", did, cause))
 		})
 		r.config.Logger.Warn("a version of an app that is not live has failed; this shard will build it again",
 			"app", a.name, "version", a.version, "did", did, "in", rebuildWait(a.row.Failures), "err", cause)
