@@ -47,14 +47,15 @@ type session struct {
 	committed bool
 	// unplaced counts the sink's workers whose stored cursors go on from the last ack.
 	unplaced *atomic.Int32
+	turns    *turns
 
 	messages chan client.Message
 	readErr  error // set before messages is closed
 }
 
 // runWorkers runs a session for each worker until one of them fails, and always returns an
-// error. The first session's connection holds the lock for all.
-func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string) (committed bool, err error) {
+// error. The first session's connection holds the lock for all. conflicted says that the last run ended in a conflict.
+func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string, conflicted bool) (committed bool, err error) {
 	ctx = context.WithValue(ctx, consumerKey{}, s.Feed.Name)
 	sessions, unplaced := make([]*session, s.Workers), new(atomic.Int32)
 	for i := range sessions {
@@ -76,7 +77,9 @@ func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string)
 		}
 		defer other.db.Close(ctx)
 	}
+	turns := newTurns(conflicted)
 	for i, session := range sessions {
+		session.turns = turns
 		if session.cursor = cursors[i]; fromLastAck(session.cursor) {
 			unplaced.Add(1)
 		}
@@ -204,6 +207,7 @@ func (s *session) transact(ctx context.Context) error {
 			return err
 		}
 	}
+	defer s.turns.take()()
 	err = pgx.BeginFunc(ctx, s.db, func(tx pgx.Tx) (err error) {
 		// This comes first, so that a rival waits here and not in the app's tables.
 		fence, err := tx.Exec(ctx, `SELECT FROM atmirror_cursors WHERE consumer = $1 AND cursor = $2 FOR UPDATE`, s.rowName(s.worker), s.cursor)

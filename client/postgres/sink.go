@@ -89,8 +89,9 @@ func (s Sink) Run(ctx context.Context) error {
 	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
 	cfg.DialFunc = watchfulDialer(cfg.ConnectTimeout).DialContext
 	s.Logger = cmp.Or(s.Logger, slog.Default())
-	for try, wait := 0, firstRetry; ; try++ {
-		committed, err := s.runWorkers(ctx, cfg, s.Nodes[try%len(s.Nodes)])
+	for try, wait, conflicted := 0, firstRetry, false; ; try++ {
+		committed, err := s.runWorkers(ctx, cfg, s.Nodes[try%len(s.Nodes)], conflicted)
+		conflicted = isConflict(err)
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The error is only that of being stopped.
 		}

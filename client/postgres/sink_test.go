@@ -216,3 +216,40 @@ func TestTextIsTrueWhateverTheDatabasesClientEncoding(t *testing.T) {
 	s.commit(s.run("a", 1), "a", change("snapshot", "x", "create 1 café"))
 	require.Equal(t, "x/1=café", s.value(allRecords))
 }
+
+func TestWorkersThatDeadlockTakeTurns(t *testing.T) {
+	s := startScripted(t)
+	s.exec("ALTER DATABASE postgres SET deadlock_timeout = '10ms'")
+	s.exec("CREATE TABLE totals AS SELECT unnest(ARRAY['1/2', '2/2']) AS part, 0 AS n")
+	// Unlike the script, this node sends a worker's change again until it is committed.
+	mux := http.NewServeMux()
+	mux.HandleFunc("/v1/consumers", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") })
+	mux.HandleFunc("/v1/feed/a", func(w http.ResponseWriter, r *http.Request) {
+		conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		if r.FormValue("cursor") != "done" {
+			_ = conn.WriteJSON(client.Message{Changes: []client.Change{change("commit", r.FormValue("part"))}, Cursor: "done"})
+		}
+		for conn.ReadJSON(new(any)) == nil {
+		}
+	})
+	node := httptest.NewServer(mux)
+	t.Cleanup(node.Close)
+	// The pauses let the workers meet, and keep a deadlock's winner from committing at once.
+	apply := func(ctx context.Context, tx pgx.Tx, changes []client.Change) error {
+		_, err := tx.Exec(ctx, fmt.Sprintf(`UPDATE totals SET n = n + 1 WHERE part = '%s'; SELECT pg_sleep(0.5);
+			UPDATE totals SET n = n + 1 WHERE part <> '%[1]s'; SELECT pg_sleep(0.5)`, changes[0].DID))
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() {
+		ended <- Sink{
+			Database: s.database, Nodes: []string{node.URL}, Feed: client.Feed{Name: "a"}, Workers: 2,
+			Apply: apply, Logger: slog.New(slog.DiscardHandler),
+		}.Run(t.Context())
+	}()
+	s.await(ended, "SELECT array_agg(n) FROM totals", "{2,2}")
+}
