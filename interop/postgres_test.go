@@ -301,6 +301,38 @@ func TestSinkRefusesWhatWouldLoseData(t *testing.T) {
 	refused("UnknownConsumer")
 }
 
+func TestTypeScriptExampleRefusesANewDatabaseForAConsumerThatHasAcked(t *testing.T) {
+	t.Parallel()
+	node := testenv.InstallNode(t)
+	s := startSunk(t, sim.Config{Seed: 7, Repos: sim.ReposConfig{Count: 5, MaxRecords: 10}}, 1)
+	start := func() *testenv.Process {
+		cmd := node.Command(t, "../examples/typescript/sink.ts", strings.TrimPrefix(s.nodes[0].URL, "http://"), s.pg.URL)
+		cmd.Env = append(cmd.Environ(), "ATMIRROR_PASSWORD="+simPassword)
+		return testenv.Start(t, cmd)
+	}
+	p := start()
+	s.await("an ack", func() error {
+		if _, body := s.call(s.nodes[0], http.MethodGet, "/v1/consumers", ""); !strings.Contains(string(body), `"acked_at":"2`) {
+			return fmt.Errorf("the consumers are %s", body)
+		}
+		return nil
+	})
+	require.Error(t, p.Stop(syscall.SIGKILL))
+	db, err := pgx.Connect(t.Context(), s.pg.URL)
+	require.NoError(t, err)
+	defer db.Close(t.Context())
+	_, err = db.Exec(t.Context(), "SELECT pg_advisory_lock(hashtext('posts')); DROP TABLE place, authors, posts; SELECT pg_advisory_unlock_all()")
+	require.NoError(t, err)
+
+	p = start()
+	select {
+	case <-p.Done():
+	case <-time.After(testenv.Patience):
+		t.Fatal("it runs on without the earlier posts")
+	}
+	require.Contains(t, p.Log(), "CursorLapsed")
+}
+
 func TestTypeScriptExampleIsExactThroughKills(t *testing.T) {
 	t.Parallel()
 	node := testenv.InstallNode(t)

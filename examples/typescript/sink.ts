@@ -31,7 +31,8 @@ async function apply({ did, status, ops }: Change): Promise<void> {
   }
 }
 
-let saved: string = (await db.query("SELECT cursor FROM place WHERE consumer = $1", [consumer])).rows[0]?.cursor ?? "";
+// "empty" asks for all from the start. The node refuses it if another database has acked under this name.
+let saved: string = (await db.query("SELECT cursor FROM place WHERE consumer = $1", [consumer])).rows[0]?.cursor ?? "empty";
 const password = process.env.ATMIRROR_PASSWORD;
 const feed = new WebSocket(`ws://${node}/v1/feed/${consumer}?collections=app.bsky.feed.post&cursor=${saved}`, {
   auth: password && `admin:${password}`,
