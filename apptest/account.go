@@ -199,6 +199,7 @@ func (a *Account) awaitMirror() {
 		}
 		return nil
 	})
+	a.m.checkVersions()
 }
 
 func (a *Account) isShownBy(info atmirror.RepoInfo) bool {

@@ -23,6 +23,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
 )
 
 const (
@@ -76,7 +80,7 @@ func Start(t testing.TB, cfg atmirror.Config) *Mirror {
 }
 
 // Restart stops the node and starts it on the same data with another configuration, as an upgrade
-// does. It returns once the newest version of each app has been given all that the mirror holds.
+// does. It returns once the newest version of each app has been given all that the mirror holds, and is live.
 func (m *Mirror) Restart(cfg atmirror.Config) {
 	m.t.Helper()
 	m.stop()
@@ -100,6 +104,10 @@ func (m *Mirror) start(cfg atmirror.Config) {
 	m.await(m.server.subscribed)
 	for _, app := range cfg.Apps {
 		m.await(func() error {
+			isLive := func(v query.AppVersion) bool { return v.Name == app.Name && v.Version >= app.Version && v.Live }
+			if versions := m.checkVersions(); !slices.ContainsFunc(versions, isLive) {
+				return fmt.Errorf("version %d of app %s is not live yet: %+v", app.Version, app.Name, versions)
+			}
 			reader := engine.Reader(app.Name)
 			if version, err := reader.Version(m.t.Context()); err != nil || version < app.Version {
 				return fmt.Errorf("app %s is not at version %d yet: %w", app.Name, app.Version, cmp.Or(err, atmirror.ErrLoading))
@@ -108,6 +116,18 @@ func (m *Mirror) start(cfg atmirror.Config) {
 			return err
 		})
 	}
+}
+
+// checkVersions lists the apps' versions, and fails the test if one has failed. One that is not live parks no repo.
+func (m *Mirror) checkVersions() (versions []query.AppVersion) {
+	m.t.Helper()
+	m.Get("/v1/apps", &versions)
+	for _, v := range versions {
+		if strings.HasPrefix(v.WaitingFor, apps.FailedOn) {
+			m.t.Fatalf("apptest: version %d of app %s: %s", v.Version, v.Name, v.WaitingFor)
+		}
+	}
+	return versions
 }
 
 func (m *Mirror) stop() {

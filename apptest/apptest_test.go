@@ -149,6 +149,47 @@ func (r *recorder) Fatalf(format string, args ...any) {
 	runtime.Goexit()
 }
 
+func (r *recorder) reasonOf(mistake func()) string {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		r.reason = ""
+		mistake()
+	}()
+	<-ended
+	return r.reason
+}
+
+func TestAnyVersionsFailureAfterARestartFailsTheTest(t *testing.T) {
+	t.Parallel()
+	failingOn := func(version int, action atmirror.Action) atmirror.AppConfig {
+		return atmirror.AppConfig{Name: "history", Version: version, App: atmirror.AppFunc(func(_ context.Context, c *atmirror.Change, _ *atmirror.Batch) error {
+			for op := range c.Ops {
+				if op.Action == action {
+					return errors.New("the app's bug")
+				}
+			}
+			return nil
+		})}
+	}
+	for name, apps := range map[string][]atmirror.AppConfig{
+		"in the build":    {failingOn(2, atmirror.Create)},
+		"after the build": {failingOn(2, atmirror.Delete)},
+		"an older one":    {failingOn(1, atmirror.Delete), config(2, false).Apps[0]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := &recorder{T: t}
+			m := apptest.Start(r, config(1, false))
+			alice := m.Load("alice", note("a", "a"))
+			require.Contains(t, r.reasonOf(func() {
+				m.Restart(atmirror.Config{Apps: apps})
+				alice.Delete(notes + "/a")
+			}), "the app's bug")
+		})
+	}
+}
+
 func TestMistakesFailTheTestAndSayWhy(t *testing.T) {
 	t.Parallel()
 	r := &recorder{T: t}
@@ -173,13 +214,6 @@ func TestMistakesFailTheTestAndSayWhy(t *testing.T) {
 		"is not a did:plc":     func() { m.Account("did:web:example.com") },
 		"since it is takendow": func() { hidden.Create(notes, `{}`) },
 	} {
-		ended := make(chan struct{})
-		go func() {
-			defer close(ended)
-			r.reason = ""
-			mistake()
-		}()
-		<-ended
-		require.Contains(t, r.reason, want)
+		require.Contains(t, r.reasonOf(mistake), want)
 	}
 }
