@@ -2,6 +2,7 @@ package larkfeed
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"net/http"
@@ -56,11 +57,11 @@ func (s service) top(r *http.Request) (any, error) {
 	}
 	page := frontPage{Top: []*post{}, Latest: []*post{}}
 	// Some of the leaders will be gone, or not loaded yet.
-	err = s.each(r.Context(), leaders(reactions, 5*topCount), func(_ int, p *post) bool {
+	err = s.eachKept(r.Context(), leaders(reactions, 5*topCount), func(_ int, p *post) bool {
 		page.Top = append(page.Top, p)
 		return len(page.Top) < topCount
 	})
-	if err != nil && !errors.Is(err, atmirror.ErrNotKept) { // A mirror may keep likes and no posts.
+	if err != nil {
 		return nil, err
 	}
 
@@ -70,7 +71,7 @@ func (s service) top(r *http.Request) (any, error) {
 		uris = append(uris, p.uri)
 	}
 	uses, size := map[string]int{}, 0
-	err = s.each(r.Context(), uris, func(_ int, p *post) bool {
+	err = s.eachKept(r.Context(), uris, func(_ int, p *post) bool {
 		for _, tag := range hashtags(p.Text) {
 			uses[tag]++
 		}
@@ -80,6 +81,14 @@ func (s service) top(r *http.Request) (any, error) {
 	})
 	page.Hashtags = topHashtags(uses)
 	return page, err
+}
+
+// eachKept is each for a mirror that may keep likes and no posts, or may have dropped the posts that its log names.
+func (s service) eachKept(ctx context.Context, uris []string, fn func(int, *post) bool) error {
+	if err := s.each(ctx, uris, fn); !errors.Is(err, atmirror.ErrNotKept) {
+		return err
+	}
+	return nil
 }
 
 func topHashtags(uses map[string]int) []hashtag {

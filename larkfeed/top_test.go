@@ -24,3 +24,12 @@ func TestTheFrontPageHasPostsWhoseKeysCannotBePacked(t *testing.T) {
 	require.Len(t, page.Latest, 2)
 	require.Equal(t, []string{odd, usual, odd}, []string{page.Top[0].URI, page.Latest[0].URI, page.Latest[1].URI})
 }
+
+func TestTheFrontPageAnswersAfterPostsAreDropped(t *testing.T) {
+	m := apptest.Start(t, atmirror.Config{Apps: []atmirror.AppConfig{Config}, Routes: Routes})
+	m.Account("author").Create(posts, `{"text": "hello"}`)
+	require.NoError(t, m.SetCollections(t.Context(), []string{likes}))
+	var page frontPage
+	require.Equal(t, http.StatusOK, m.Get("/larkfeed/top", &page))
+	require.Empty(t, page.Latest)
+}
