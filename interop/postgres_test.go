@@ -312,7 +312,7 @@ func TestTypeScriptExampleRefusesANewDatabaseForAConsumerThatHasAcked(t *testing
 	}
 	p := start()
 	s.await("an ack", func() error {
-		if _, body := s.call(s.nodes[0], http.MethodGet, "/v1/consumers", ""); !strings.Contains(string(body), `"acked_at":"2`) {
+		if _, body := s.call(s.nodes[0], http.MethodGet, "/v1/consumers", ""); !strings.Contains(body, `"acked_at":"2`) {
 			return fmt.Errorf("the consumers are %s", body)
 		}
 		return nil

@@ -39,7 +39,7 @@ const (
 
 	// Adding a column with no default rewrites nothing, so earlier rows have nulls.
 	addColumns = `ALTER TABLE records ADD IF NOT EXISTS rev text COLLATE "C", ADD IF NOT EXISTS arrived_at timestamptz`
-	hasColumns = `SELECT count(*) = 2 FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname IN ('rev', 'arrived_at')`
+	hasColumns = `SELECT count(*) = 2 FROM pg_attribute WHERE attrelid = to_regclass(quote_ident(current_schema()) || '.' || $1) AND attname IN ('rev', 'arrived_at')`
 
 	createVisible = `CREATE OR REPLACE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
 

@@ -253,3 +253,11 @@ func TestWorkersThatDeadlockTakeTurns(t *testing.T) {
 	}()
 	s.await(ended, "SELECT array_agg(n) FROM totals", "{2,2}")
 }
+
+func TestASecondSchemaGetsItsOwnViewWithTheFirstOnItsPath(t *testing.T) {
+	s := startScripted(t)
+	s.commit(s.run("b", 1), "b", change("snapshot", "x", "create 1 first"))
+	s.exec(`CREATE SCHEMA "Second"; ALTER DATABASE postgres SET search_path = "Second", public; SET search_path = "Second"`)
+	s.commit(s.run("c", 1), "c", change("snapshot", "y", "create 1 second"))
+	require.Equal(t, "second", s.value(`SELECT string_agg(record->>'text', ' ') FROM visible_records`))
+}
