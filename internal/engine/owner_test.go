@@ -291,7 +291,9 @@ func TestARepoWithAGapMendsOnceItsDiskCanBeReadAgain(t *testing.T) {
 		o.write(verifytest.Delete(paths[1]))
 	})
 	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return strings.Contains(info.Why, "are missing") })
+	unread := w.storedState(o.DID).Copy
 	mend()
 	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev })
 	require.Equal(t, []int64{1998, 0}, w.sums(notes, "broken"))
+	require.NotEqual(t, unread, w.storedState(o.DID).Copy, "a backup of changes would take that copy for saved")
 }

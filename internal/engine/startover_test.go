@@ -64,20 +64,29 @@ var (
 )
 
 // No client reads and no scrub is due, so the node has to notice by itself whatever it must.
+func replaceLast(old, replacement string) func(path string) error {
+	return func(path string) error {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		at := strings.LastIndex(string(text), old)
+		return os.WriteFile(path, []byte(string(text[:at])+replacement+string(text[at+len(old):])), 0o600)
+	}
+}
+
 func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 	t.Parallel()
 	for name, tt := range map[string]struct {
 		pattern string
 		spoil   func(path string) error
 	}{
-		"a table's metadata":  {"data/*.sst", flipMetadata},
-		"a missing table":     {"data/*.sst", os.Remove},
-		"a missing blob file": {"data/*.blob", os.Remove},
-		"the manifest":        {"data/MANIFEST-*", flipMiddle},
-		"the layout's version": {"cluster.json", func(path string) error {
-			text, err := os.ReadFile(path)
-			return errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), `"version":`, `"version":9`, 1)), 0o600))
-		}},
+		"a table's metadata":   {"data/*.sst", flipMetadata},
+		"a missing table":      {"data/*.sst", os.Remove},
+		"a missing blob file":  {"data/*.blob", os.Remove},
+		"the manifest":         {"data/MANIFEST-*", flipMiddle},
+		"the layout's version": {"cluster.json", replaceLast(`"version":`, `"version":9`)},
+		"a peer's address":     {"cluster.json", replaceLast(`127.0.0.1:`, `127.0.0.1;`)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newWorld(t, sized(33, 8, 1000), quiet).trio()

@@ -298,6 +298,9 @@ func takedownStories() []story {
 		m.escape(map[string]int{"listHosts": http.StatusNotFound, "getRepo": http.StatusNotFound})
 	}}, {"an account has once named a relay that lists no hosts, and whose exports fail", func(m *mirror) {
 		m.escape(map[string]int{"listHosts": http.StatusNotFound, "getRepo": http.StatusInternalServerError})
+	}}, {"an account has once named a relay that lists no hosts, and has a web page for exports", func(m *mirror) {
+		m.relays[0].hasPage = true
+		m.escape(map[string]int{"listHosts": http.StatusNotFound})
 	}}, {"an account has once named a relay that only streams", func(m *mirror) {
 		m.escape(map[string]int{"listHosts": http.StatusServiceUnavailable, "getRepo": http.StatusServiceUnavailable, "getRepoStatus": http.StatusServiceUnavailable})
 	}}, {"a former host that is a source takes its copy down while the mirror is stopped, and then only streams", func(m *mirror) {

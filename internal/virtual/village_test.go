@@ -57,6 +57,7 @@ type server struct {
 	unlisted  bool               // a host lists none of its accounts
 	cuts      bool               // a host's exports break off
 	redirect  *server            // a host sends every request there
+	hasPage   bool               // a relay answers getRepo with a web page
 	listsAll  bool               // a relay lists those that are not active too
 	slowList  time.Duration      // before a listing is answered
 	says      map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
@@ -335,6 +336,10 @@ func (v *village) asRelay(s *server, method string, r *http.Request) (int, any) 
 		return http.StatusOK, map[string]any{"hosts": []any{map[string]any{"hostname": v.hosts[0].url}, map[string]any{"hostname": v.hosts[1].url}}}
 	case method == "listRepos":
 		return v.list(statusOf)
+	case method == "getRepo" && s.hasPage:
+		return http.StatusOK, []byte("<html>Back soon.</html>")
+	case method == "getRepo" && p != nil:
+		return http.StatusOK, p.Export()
 	case p != nil:
 		status, _ := statusOf(p)
 		return http.StatusOK, row(p, status)

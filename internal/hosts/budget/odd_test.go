@@ -154,3 +154,13 @@ func TestAHostBehindAMaintenancePageKeepsItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaintenancePageDoesNotPartAHostsRoutes(t *testing.T) {
+	shared := &limiter{limit: 900, window: 5 * time.Minute}
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: shared, General: shared})
+	w.run(20 * time.Second)
+	w.standIn = true
+	if w.run(10 * time.Minute); w.refused > 0 {
+		t.Fatalf("%d of %d refused", w.refused, w.sent)
+	}
+}
