@@ -154,6 +154,8 @@ func (f *exclusionsFile) takeTitles(cells []string) bool {
 	}
 	// A line that names a handle in place of a DID may have the word in its note.
 	isEntry := slices.ContainsFunc(all[:min(2, len(all))], func(word string) bool { return isStatus(word) || strings.Contains(strings.Trim(word, "."), ".") })
+	// Or its note may hide the rest of it as a comment.
+	isEntry = isEntry || !slices.Contains(titles, "status") && slices.ContainsFunc(cells, func(cell string) bool { return isDID(cell) || isHostURL(cell) })
 	repeats := slices.Equal(titles, f.titles) || strings.EqualFold(strings.Join(all, ","), exclusionsTitle)
 	if isEntry || isStatus(cellAt(cells, f.statusColumn())) || f.all.Len() > 0 && !repeats {
 		return false
@@ -212,7 +214,8 @@ func (f *exclusionsFile) rival(cells []string, name string) string {
 		case i < at:
 			doubt = f.isForNames(i) || likeAnAccount(cell)
 		case !isDID(name):
-			doubt = (f.isForNames(i) || f.hasTitle(i, "handle", "user", "username", "who", "person")) && likeAnAccount(cellAt(cells, i))
+			doubt = likeAnAccount(cellAt(cells, i)) && (f.isForNames(i) || strings.Contains(cellAt(f.titles, i), "handle") ||
+				cellAt(f.titles, at) == "host" && (cell[0] == '@' || f.hasTitle(i, "user", "username", "who", "person", "author", "profile", "subject")))
 		}
 		if doubt && cell != "" {
 			return cell

@@ -228,7 +228,11 @@ func (s *Source) writeFull(ctx context.Context, shard int, w io.Writer) error {
 	} else if len(retired)+len(erasures) > 0 {
 		return errFull
 	}
-	return s.writeShard(ctx, shard, nil, w, (*store.Backup).FindUnreadable)
+	err = s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
+	if errors.Is(err, errDamaged) {
+		return fmt.Errorf("%w; full disks keep it from healing, so free some space, or add --salvage to do without those records", err)
+	}
+	return err
 }
 
 func readBase(host *replica.Host, shard int, note []byte) (*store.BackupNote, error) {

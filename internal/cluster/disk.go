@@ -21,8 +21,8 @@ const (
 	summedFormat = 3
 )
 
-// ErrChecksum means that the node's file can be read, but is not what was written.
-var ErrChecksum = errors.New("its checksum is wrong")
+// ErrDamagedFile means that the node's file can be read, but is not what was written.
+var ErrDamagedFile = errors.New("is damaged")
 
 // nodeFile is what a node remembers about its cluster.
 type nodeFile struct {
@@ -70,10 +70,10 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 	if l := file.Layout; err == nil && (file.Node == 0 || l != nil && (l.Shards < 1 || len(l.Place) != l.Shards+1 || len(l.Founders) == 0)) {
 		err = errors.New("parts are missing")
 	} else if err == nil && (file.Sum == nil && file.Format >= summedFormat || file.Sum != nil && *file.Sum != file.checksum()) {
-		err = ErrChecksum
+		err = errors.New("its checksum is wrong")
 	}
 	if err != nil {
-		return file, fmt.Errorf("%s is damaged: %w", path, err)
+		return file, fmt.Errorf("%s %w: %w", path, ErrDamagedFile, err)
 	}
 	return file, nil
 }

@@ -56,7 +56,8 @@ func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (s
 func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 	cfg.fillDefaults()
 	file, err := readNodeFile(cfg.FS, cfg.Dir)
-	if err != nil && !errors.Is(err, ErrChecksum) { // The peers refuse a cluster or a node that is misnamed.
+	doubted := errors.Is(err, ErrDamagedFile) // The peers refuse a cluster or a node that is misnamed.
+	if err != nil && !doubted {
 		return err
 	}
 	var note startOver
@@ -84,7 +85,10 @@ func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 		errs := syncx.Together(note.Peers, func(addr string) error {
 			return c.calls.InvokeAt(ctx, addr, peer.Header{Format: format, Cluster: file.Layout.Cluster}, spareMethod, file.Node, new(struct{}))
 		})
-		if slices.Contains(errs, nil) {
+		if i := slices.Index(errs, nil); i >= 0 {
+			if doubted {
+				note.Peers = note.Peers[i : i+1] // Another may be no address at all.
+			}
 			return note.empty(cfg.FS, cfg.Dir, storeDir)
 		} else if ctx.Err() == nil || refusal == nil {
 			refusal = errs[0]

@@ -127,7 +127,7 @@ func (s *Service) getRepo(ctx context.Context, c *call, host, did string, since 
 		c.url += "&since=" + since.String()
 	}
 	body, err := s.query(ctx, c)
-	if _, verdict := errors.AsType[*RepoError](err); s.views[host] != nil && !c.redirected && (err == nil || verdict) {
+	if _, verdict := errors.AsType[*RepoError](err); s.views[host] != nil && !c.redirected && (err == nil && !c.standIn || verdict) {
 		s.views[host].exports.Store(true)
 	}
 	return body, err

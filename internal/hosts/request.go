@@ -49,6 +49,7 @@ type call struct {
 	// Set by do, of the last request.
 	sent       time.Time
 	redirected bool // it went to another server than the first, or asked another question
+	standIn    bool // a web page answered it
 }
 
 // Get makes a guarded, budgeted request, following redirects and waiting out
@@ -205,7 +206,9 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	case err != nil:
 		c.report(budget.Failed, budget.Headers{}, took)
 	default:
-		c.report(outcomeOf(resp.StatusCode), headersOf(resp, now), took)
+		headers := headersOf(resp, now)
+		c.standIn = headers.StandIn
+		c.report(outcomeOf(resp.StatusCode), headers, took)
 		if trusted && s.cfg.OnTrustedReply != nil {
 			s.cfg.OnTrustedReply(host, resp.Header)
 		}

@@ -20,4 +20,7 @@ and a reporter's DID came under `did`. Such a line is now also read with its mar
 **The test of that found two more.** The comparison was skipped for a row with one name, so a shifted status erased where it should have blocked. And the rule for columns after `host` refused a sound
 list with `jane.smith` or `report.pdf` in it, which stopped an upgraded node. Now every such row is compared, and only a column whose title names a person counts.
 
+**And the test of that, two more.** Five exact titles were too few: `user_handle` let a handle's row hide its whole host again. Any title with "handle", a few more words, and a leading `@` now count.
+A first entry with a mistyped status could still pass for titles, so no row with a name for a cell does, unless it has a cell `status`.
+
 **Tests.** `TestNoRowOfExclusionsIsDroppedOrTakenForAnother` and `TestAListOfExclusionsIsReadAsPeopleSaveIt` in `cli`.

@@ -10,4 +10,7 @@
 
 **Cost.** A flip that would have done no harm now costs a rebuild, or stops a lone node. A file of format 2 is believed once, at the upgrade.
 
+**Its test found that a flip in a peer's address emptied the node, which then never started:** the address went into the note of whom to join. Only a peer that has answered is now kept from such a file.
+A flip that breaks the JSON still stops the node, now with advice.
+
 **Test.** `cluster.TestMistakesAreRefusedWithTheirCause`, `engine.TestAMemberHealsWhicheverFileIsDamaged`.

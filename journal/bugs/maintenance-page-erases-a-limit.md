@@ -12,4 +12,7 @@
 
 **Cost.** A host that labels its JSON as HTML, and stops stating a limit that it once stated, gets a quarter of that limit.
 
+**Its test found a second way.** With a long window, a page on one route looked like proof that the routes are counted apart, which emptied both ledgers: 8,100 requests where 30 were due.
+Pages are no evidence of that now (`TestAMaintenancePageDoesNotPartAHostsRoutes`).
+
 **Test.** `budget.TestAHostBehindAMaintenancePageKeepsItsLimit`, which also fails with a charge of one.

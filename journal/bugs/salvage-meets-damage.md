@@ -10,6 +10,8 @@
 
 **Fix.** Such a backup first reads every copy. A pack that cannot be read is saved as bytes that cannot be decoded. The restored mirror refuses those records, finds the damage as it would any other, and repairs the repo from its host.
 
-**Cost.** A salvage, and a backup of full disks, read the records twice. Damage in other rows still ends them.
+**A wrong step.** A plain backup of full disks did the same at first. Its test showed that it then left out, in silence, records that two other replicas held. It fails again, and names `--salvage`.
+
+**Cost.** A salvage reads the records twice, and does not say how many packs it lost. Damage in other rows still ends it: 17 of 25 flips in a table did.
 
 **Test.** `engine.TestASalvageOutlastsDamageThatNothingHasMarked`.

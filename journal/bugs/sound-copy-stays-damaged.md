@@ -10,4 +10,7 @@
 
 **Cost.** One read of the copy for each stuck repair. It needs the host to be up, since it runs after the fetch.
 
+**The first fix lost records from backups,** as its test showed. It kept the copy under its id. A backup made during the errors had that copy with holes, and later backups of changes took it for saved.
+One restored repo listed 3,052 of 5,102 records with no error. The copy is now written anew, as after any other repair.
+
 **Test.** `engine.TestARepoWithAGapMendsOnceItsDiskCanBeReadAgain`.

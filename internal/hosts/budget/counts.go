@@ -54,7 +54,7 @@ func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
 	if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {
 		h.apart = none
 	}
-	if r.Outcome != Succeeded {
+	if r.Outcome != Succeeded || r.StandIn && r.Limit == 0 {
 		return
 	}
 	this := &h.routes[r.Route]

@@ -52,17 +52,44 @@ func (j *Job) repair(x *verify.Export, head verify.Commit, state *actor.State) e
 }
 
 // reprieve keeps a copy that gives its root after all, since its disk had only failed for a while.
+// It is written anew, as a backup may have saved the old one with holes, and a later one would not send that again.
 func (j *Job) reprieve(state *actor.State) change.Bulk {
 	return j.mending(state, func(p *change.Prepared, base *actor.State) (change.Update, error) {
 		if err := j.shard.View.Check(j.did, base, j.ctx.Err); err != nil {
 			return nil, err
 		}
-		p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
-		return func(r *actor.Repo, w actor.World) {
-			r.Repaired(w, base.Commit)
-			r.EndFetch()
-		}, nil
+		return j.rewrite(p, base, base.Commit, func(fn func(atp.Entry) error) error {
+			for e, err := range j.shard.View.Records(base.Copy, "", "", false) {
+				if err == nil {
+					err = fn(e)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	})
+}
+
+// rewrite replaces a damaged copy with the entries of walk, which must give the held root.
+func (j *Job) rewrite(p *change.Prepared, base *actor.State, commit string, walk func(func(atp.Entry) error) error) (change.Update, error) {
+	var tree verify.RootBuilder
+	copyID := p.NewID()
+	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
+		return walk(func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
+	})
+	if err != nil {
+		return nil, err
+	} else if tree.Root() != base.Root {
+		return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
+	}
+	p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
+	return func(r *actor.Repo, w actor.World) {
+		r.Packed(copyID, packed)
+		r.Repaired(w, commit)
+		r.EndFetch()
+	}, p.DeleteCopy(base)
 }
 
 // mending is a change that holds only while the repo is still damaged at the same root.
@@ -140,22 +167,7 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			}
 			commit = string(head.Block)
 		}
-		var tree verify.RootBuilder
-		copyID := p.NewID()
-		packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
-			return s.undone(x, root, undo, base, p.Keeps, func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
-		})
-		if err != nil {
-			return nil, err
-		} else if tree.Root() != base.Root {
-			return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
-		}
-		p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
-		return func(r *actor.Repo, w actor.World) {
-			r.Packed(copyID, packed)
-			r.Repaired(w, commit)
-			r.EndFetch()
-		}, p.DeleteCopy(base)
+		return j.rewrite(p, base, commit, func(fn func(atp.Entry) error) error { return s.undone(x, root, undo, base, p.Keeps, fn) })
 	})
 }
 
