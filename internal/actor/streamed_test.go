@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
@@ -66,4 +67,18 @@ func TestAfterARepairOnlyTheCommitsOfTheFirstLoadMakeItNews(t *testing.T) {
 	require.False(t, g.InLog.Untold)
 	g.deliver(inLoad...)
 	require.True(t, g.InLog.Untold)
+}
+
+func TestAForgedOldFrameMakesNoLoadNews(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		g := newRig(t)
+		forger := g.truth.repo.Clone()
+		forger.Rotate()
+		forged := forger.Commit(verifytest.Put("app.test.note/forged", map[string]any{})).Frame(1)
+		g.frames(3)
+		g.sweep(1)
+		g.InLog.Ahead = g.Rev
+		g.deliver(forged)
+		require.False(t, g.InLog.Untold)
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 type backup struct {
@@ -109,46 +110,57 @@ func (c *consumer) catchUp() {
 
 // The network repeats nothing of what the restores take back.
 func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
-	eachSeed(t, func(m *mirror) {
-		m.hidesEarly, m.met = true, meetings{}
-		for range 3 {
-			m.addConsumer(true)
-			m.run(1<<m.rng.IntN(8), nil)
-		}
-		backups := []backup{m.backup()}
-		m.addConsumer(true)
-		for range 3 {
-			m.run(1<<m.rng.IntN(8), nil)
-			if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.chance(2) {
-				m.setUnloaded(did, actor.Untracked)
-				m.Change(app.Purge, did, nil)
-			}
-			for _, c := range m.consumers {
-				if !m.chance(4) {
-					c.catchUp()
-				}
-			}
-			if m.chance(2) {
-				backups = append(backups, m.backup())
-			}
-			backup := backups[m.rng.IntN(len(backups))]
-			m.restore(backup)
-			for _, c := range m.consumers {
-				c.recoverFrom(backup)
-			}
-			if m.chance(2) {
-				m.settleStatuses()
-			}
-		}
-		m.run(1<<m.rng.IntN(8), nil)
-		m.settleStatuses()
-		for _, did := range m.dids {
-			if s := m.State(did); s.Active() && !s.Loaded() {
-				m.commit(did)
-			}
-		}
-		m.settleStatuses()
+	eachSeed(t, (*mirror).playRestores)
+}
+
+func TestAConsumerKnowsWhyAnAccountIsHiddenWhoseLoadIsWithheld(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		eachSeed(t, func(m *mirror) {
+			m.everyReason = true
+			m.playRestores()
+		})
 	})
+}
+
+func (m *mirror) playRestores() {
+	m.hidesEarly, m.met = true, meetings{}
+	for range 3 {
+		m.addConsumer(true)
+		m.run(1<<m.rng.IntN(8), nil)
+	}
+	backups := []backup{m.backup()}
+	m.addConsumer(true)
+	for range 3 {
+		m.run(1<<m.rng.IntN(8), nil)
+		if did := m.dids[m.rng.IntN(len(m.dids))]; !m.State(did).Root.IsZero() && m.chance(2) {
+			m.setUnloaded(did, actor.Untracked)
+			m.Change(app.Purge, did, nil)
+		}
+		for _, c := range m.consumers {
+			if !m.chance(4) {
+				c.catchUp()
+			}
+		}
+		if m.chance(2) {
+			backups = append(backups, m.backup())
+		}
+		backup := backups[m.rng.IntN(len(backups))]
+		m.restore(backup)
+		for _, c := range m.consumers {
+			c.recoverFrom(backup)
+		}
+		if m.chance(2) {
+			m.settleStatuses()
+		}
+	}
+	m.run(1<<m.rng.IntN(8), nil)
+	m.settleStatuses()
+	for _, did := range m.dids {
+		if s := m.State(did); s.Active() && !s.Loaded() {
+			m.commit(did)
+		}
+	}
+	m.settleStatuses()
 }
 
 // recoverFrom checks that the consumer is refused just where it must be, and then does as the refusal says.
@@ -189,7 +201,7 @@ func (m *mirror) settleStatuses() {
 			loads, err := m.View.Loads(store.ChangeLog{}, s.InLog.Load-1, s.InLog.Load, 1)
 			require.NoError(m.t, err)
 			require.Len(m.t, loads, 1, "%s has %s, which no recovery visits", c.name, did)
-			if s.Active() && !s.Loaded() || !s.Active() && h.rev == 0 && loads[0].Returned {
+			if s.Active() && !s.Loaded() || !s.Active() && h.rev == 0 && loads[0].Returned && !m.everyReason {
 				require.True(m.t, h.hidden, "%s shows %s", c.name, did)
 			} else {
 				require.Equal(m.t, s.Status, h.status, "%s of %s", c.name, did)

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
@@ -169,15 +169,13 @@ func readApplied(r pebble.Reader, group uint16) (a applied, err error) {
 	return a, err
 }
 
-// rereadApplied is for a running replica, which cannot go on without it. A disk may fail a read only now and then.
-func rereadApplied(r pebble.Reader, group uint16) (applied, error) {
-	const tries, pause = 20, 50 * time.Millisecond
-	for try := 1; ; try++ {
-		if a, err := readApplied(r, group); err == nil || try == tries {
-			return a, err
-		}
-		time.Sleep(pause)
-	}
+// rereadApplied is for a running replica, which cannot go on without it.
+func rereadApplied(r pebble.Reader, group uint16) (a applied, err error) {
+	err = files.Reread(func() (err error) {
+		a, err = readApplied(r, group)
+		return err
+	})
+	return a, err
 }
 
 // store commits b, with the state that it leads to, and closes it.

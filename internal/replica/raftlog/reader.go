@@ -1,6 +1,13 @@
 package raftlog
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/files"
+)
 
 // reader has one segment open at a time. A full log has hundreds, which is too many to keep open.
 type reader struct {
@@ -9,7 +16,17 @@ type reader struct {
 	file    vfs.File
 }
 
-func (r *reader) readAt(b []byte, s slot) (int, error) {
+func (r *reader) readAt(b []byte, s slot) (n int, err error) {
+	_ = files.Reread(func() error {
+		if n, err = r.readOnce(b, s); errors.Is(err, syscall.EIO) {
+			return err
+		}
+		return nil
+	})
+	return n, err
+}
+
+func (r *reader) readOnce(b []byte, s slot) (int, error) {
 	if r.file == nil || r.segment != s.segment {
 		r.close()
 		f, err := r.log.opts.FS.Open(r.log.path(s.segment, segmentSuffix))
