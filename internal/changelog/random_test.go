@@ -53,9 +53,10 @@ type mirror struct {
 	met meetings
 }
 
-func eachSeed(t *testing.T, test func(*mirror)) {
+func eachSeed(t *testing.T, test func(*mirror)) { eachSeedFrom(t, *firstSeed, test) }
+
+func eachSeedFrom(t *testing.T, first uint64, test func(*mirror)) {
 	t.Parallel()
-	first := *firstSeed
 	if first == 0 {
 		first = rand.Uint64N(1 << 40)
 	}

@@ -115,7 +115,7 @@ func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
 
 func TestAConsumerKnowsWhyAnAccountIsHiddenWhoseLoadIsWithheld(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) {
-		eachSeed(t, func(m *mirror) {
+		eachSeedFrom(t, 9, func(m *mirror) { // One seed in about 25 shows it.
 			m.everyReason = true
 			m.playRestores()
 		})
