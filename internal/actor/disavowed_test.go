@@ -32,7 +32,13 @@ func TestARepoThatHoldsAThiefsCommitIsNotCalledSynchronized(t *testing.T) {
 func TestAThiefsCommitIsWithheldUntilTheOwnersNext(t *testing.T) {
 	for name, tell := range map[string]func(*directoryRig, []byte){
 		"on the stream": func(d *directoryRig, frame []byte) { d.deliver(frame); d.run(time.Second) },
-		"in silence":    func(d *directoryRig, _ []byte) { d.sweep(4) },
+		"just after an announcement": func(d *directoryRig, frame []byte) {
+			d.announce()
+			d.run(30 * time.Second)
+			d.deliver(frame)
+			d.run(5 * time.Second)
+		},
+		"in silence": func(d *directoryRig, _ []byte) { d.sweep(4) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := robbedRig(t)

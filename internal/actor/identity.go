@@ -168,6 +168,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	r.Answered, r.ResolvedAt = asked, w.Now
 	r.LookupAt, r.LookupFailures = 0, 0
 	r.Review = r.Inbox > 0
+	r.Check = r.Check || r.Disavowed && r.Inbox > 0 // The owner may have committed while the key was in doubt.
 	if strings.HasPrefix(r.Problem, aboutDID) {
 		r.Problem = ""
 	}

@@ -13,5 +13,7 @@
 **What is left.** The owner's records are not served meanwhile, and an app that keeps hidden accounts keeps the thief's. The copy is also served from the owner's next commit until the fetch that follows succeeds,
 since no change applies to a hidden account. A purge would mend the last two. It cannot be undone, though, and a former host that is wrongly believed could cause one.
 
+**Its test found** that an owner's commit within five minutes of the recovery did not end the hiding, for up to 280 s. It had waited for a lookup, after which nothing asked the host. Now a lookup does, if a commit waits.
+
 **Tests.** `actor.TestAThiefsCommitIsWithheldUntilTheOwnersNext` and its neighbours, and `virtual.TestStories`: "a thief commits, and the owner takes the DID back".
 `TestAThiefsCommitIsUndoneBeforeTheOwnersNext` and `TestAThiefsCommitIsNotServedWhileTheOwnersNextIsFetched` are expected to fail.
