@@ -162,16 +162,7 @@ func (h *Host) DropRemoved(ctx context.Context, group uint16, term, commit uint6
 	if err != nil {
 		return err
 	}
-	if err := h.Drop(group); err != nil || !h.Health().DiskLow {
-		return err
-	}
-	// Tables that hold other keys too are freed only by a compaction, and a disk that takes no writes starts none.
-	for _, span := range dataSpans(group) {
-		if err := h.cfg.DB.Compact(h.ctx, span.Start, span.End, false); err != nil {
-			return err
-		}
-	}
-	return nil
+	return h.Drop(group)
 }
 
 // Drop deletes the local replica, once the group has removed it.

@@ -1,4 +1,4 @@
-# With two copies and all disks full, one new node resumed nothing
+# With two copies and all disks full, one new node resumed nothing (open)
 
 **Found by** the list of known issues, and reproduced on two nodes with disks of 600 MB.
 
@@ -7,8 +7,13 @@
 1. A deleted copy's tables stayed. A node with no copy left still had all its 113 MB, since its store took no writes and found no compaction due.
 2. If the space did come back, the plan moved all the other full node's copies there, and filled that disk to its last block.
 
-**Fix.** A node that is nearly full compacts the keys of a copy that it deletes. A move that no lost copy depends on goes only to a disk that can hold the shard and keep its reserve.
-The same run then resumed within 16 s, with 8, 5 and 3 copies on the three nodes.
+**Fixed: the second.** A move that no lost copy depends on goes only to a disk that can hold the shard and keep its reserve.
+
+**Tried and undone: the first.** A node that was nearly full compacted the keys of each copy that it deleted, and the run above then resumed within 16 s. But the independent test of that fix filled a disk with 12 MB free
+to its last block, for good: the compaction rewrites other shards' rows too, and waits for space while it holds its output. Where it did fit, it freed 0 and 11 MB of 41, as most bytes lie in shared blob files.
+That takes only three copies and one full disk, so it was worse than the bug, which a second new node cures.
+
+**Also open.** That test saw a drain fill a receiving disk of 1.6 times the data, with 64 shards and one copy. By inference the arrived tables are compacted together, which needs their size again. It has no test yet.
 
 **Cost.** A drain waits, and copies stay uneven, while no disk has that room. A shard's size is taken as its holders' average.
 
@@ -16,4 +21,4 @@ The same run then resumed within 16 s, with 8, 5 and 3 copies on the three nodes
 
 **A wrong guess.** Cutting the keys out of the tables freed nothing.
 
-**Tests.** `cluster.TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain`, `replica.TestADroppedReplicaFreesAFullDisk`.
+**Tests.** `cluster.TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain`, and `replica.TestADroppedReplicaFreesAFullDisk`, which is expected to fail.
