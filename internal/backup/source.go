@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -169,7 +170,7 @@ func copyShard(ctx context.Context, shard int, out *writer, export exporter) (be
 	defer r.Close()
 	return true, out.shard(func() error {
 		n, err := io.CopyBuffer(out, r, make([]byte, maxFrame))
-		if n == 0 && rpc.IsRetry(err) {
+		if n == 0 && (rpc.IsRetry(err) || errors.Is(err, peer.ErrUnreachable)) {
 			return fmt.Errorf("%w: %w", errLeadMoved, err)
 		}
 		return err

@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	rows "github.com/larkfeed/atmirror/internal/store"
 )
@@ -195,20 +196,35 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 type restless struct {
 	leaders
 	losses *atomic.Int32
+	with   error
 }
 
 func (r restless) AwaitErasure(context.Context, int, uint64) error {
 	if r.losses.Add(-1) >= 0 {
-		return rpc.ErrRetry
+		return r.with
 	}
 	return nil
+}
+
+// A lone node passes the error on as it is, which is how a broken connection shows.
+func TestABackupOutlastsAnyNumberOfKilledLeaders(t *testing.T) {
+	t.Parallel()
+	var losses atomic.Int32
+	losses.Store(20)
+	s := newStore(t, clustertest.Options{Nodes: 1, Shards: 1})
+	s.leaders = restless{losses: &losses, with: peer.ErrUnreachable}
+	s.StartAll()
+	s.write(0, 10)
+	var saved bytes.Buffer
+	require.NoError(t, s.at(0).backups.Write(s.Context(), &saved, nil))
+	require.Negative(t, losses.Load())
 }
 
 func TestABackupOutlastsAnyNumberOfLeads(t *testing.T) {
 	t.Parallel()
 	var losses atomic.Int32
 	s := newStore(t, clustertest.Options{Nodes: 2, Shards: 1})
-	s.leaders = restless{losses: &losses}
+	s.leaders = restless{losses: &losses, with: rpc.ErrRetry}
 	s.StartAll()
 	s.write(0, 10)
 	for node := range s.Nodes { // The leader, and the other.

@@ -8,4 +8,6 @@
 
 **Cost.** The backup waits for as long as leads move faster than the erasure ends.
 
+**Its test found** that a leader which was killed still used up a try, since it sends no verdict. A broken connection before the first byte now counts as a change of lead (`TestABackupOutlastsAnyNumberOfKilledLeaders`).
+
 **Test.** `cluster.TestABackupOutlastsAnyNumberOfLeads`.
