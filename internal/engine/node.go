@@ -107,6 +107,7 @@ type Node struct {
 	damage   *scrub.Reports
 	scrub    *scrub.Service
 	eraser   store.Eraser
+	brake    store.Brake
 	erasures *erasure.Service
 	merger   *store.Merger
 	backups  *backup.Source
@@ -139,7 +140,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk,
-		Cache: cache, Eraser: &n.eraser, Logger: cfg.Logger, OnCorruption: n.damage.AddFile,
+		Cache: cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger, OnCorruption: n.damage.AddFile,
 	})
 	if err != nil {
 		return nil, err
@@ -341,7 +342,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 // Close hands the node's leads over and stops it.
 func (n *Node) Close() error { return n.close() }
 
-func (n *Node) stop() error { return errors.Join(n.stopWork(), n.db.Close()) }
+func (n *Node) stop() error { return errors.Join(n.stopWork(), n.brake.Close(n.db)) }
 
 // stopWork leaves only the store running.
 func (n *Node) stopWork() error {

@@ -56,6 +56,7 @@ type Options struct {
 	// OnCorruption is told of a file that fails its checksum. The read fails too.
 	OnCorruption func(pebble.DataCorruptionInfo)
 	Eraser       *Eraser // optional
+	Brake        *Brake  // optional
 }
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
@@ -77,8 +78,11 @@ func Open(o Options) (*pebble.DB, error) {
 	}
 	blobs := &blobCheckingFS{FS: manifestNotingFS{markerSyncingFS{eraser.fs}}, report: damaged}
 	rewrites := &rewriteGuardingFS{FS: blobs}
+	brake := cmp.Or(o.Brake, new(Brake))
+	brake.on.Store(true)
+	defer brake.on.Store(false)
 	opts := &pebble.Options{
-		FS:                          &bufferedFS{rewrites}, // A pointer, as Ingest compares it.
+		FS:                          &bufferedFS{brakingFS{rewrites, brake}}, // A pointer, as Ingest compares it.
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      sumMerger,
