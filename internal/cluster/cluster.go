@@ -172,8 +172,8 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	c.id = NodeID(c.host.ID())
 	fresh = c.file.Node == 0
 	if !fresh && c.file.Node != c.id || l == nil && c.host.ClusterID() != "" {
-		return false, fmt.Errorf("%s and the raft directory in %s are not from the same node: put back the whole data directory, or empty all of it",
-			nodeFileName, cfg.Dir)
+		return false, fmt.Errorf("%s and the raft directory in %s are not from the same node: put back the whole data directory, %s",
+			nodeFileName, cfg.Dir, replica.StartAfresh)
 	}
 	if l != nil {
 		c.publish(l)

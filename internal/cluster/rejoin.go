@@ -47,7 +47,7 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		}
 	}
 	if foreign != nil && len(witnesses) == 0 {
-		return nil, fmt.Errorf("%s holds data of cluster %s, but %s is in cluster %s: correct --data or --join, or empty the directory to join that cluster",
+		return nil, fmt.Errorf("%s holds data of cluster %s, but %s is in cluster %s: correct --data or --join, or join that cluster with another, empty directory",
 			c.cfg.Dir, c.ID(), foreign.at, foreign.Cluster)
 	}
 	return witnesses, ctx.Err()

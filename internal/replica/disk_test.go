@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"encoding/json"
+	"regexp"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -156,4 +158,20 @@ func TestSmallFirstMemtablesAreNoStrain(t *testing.T) {
 	}
 	n.checkHealth()
 	require.Empty(t, n.Health().Strain)
+}
+
+func TestTheAdviceForADamagedIdentityLosesNothing(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t)
+	m := net.add(1)[0]
+	found(t, 1, m)
+	net.set(0, "a", []byte("1"))
+	m.stop()
+	require.NoError(t, WriteJSON(m.fs, "/node/log", identityFile, "damage"))
+	_, err := m.open()
+	require.ErrorContains(t, err, "may hold the only copy")
+	text := regexp.MustCompile(`\{.*\}`).FindString(err.Error())
+	require.NoError(t, WriteJSON(m.fs, "/node/log", identityFile, json.RawMessage(text)))
+	m.start()
+	m.shows(0, "a", "1")
 }

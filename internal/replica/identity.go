@@ -15,10 +15,10 @@ import (
 // formatVersion covers the log, this package's keys in the data store, and exports.
 const formatVersion = 1
 
-const (
-	identityFile = "identity.json"
-	startAfresh  = "empty the whole data directory to rejoin as a new node"
-)
+const identityFile = "identity.json"
+
+// StartAfresh ends the advice for a directory that cannot be used as it is.
+const StartAfresh = "else keep the directory, which may hold the only copy, and use an empty one: to rejoin if other nodes have all the data, or to restore a backup"
 
 // identity ties a disk to one node of one cluster. It lives beside the log, so that losing the log,
 // and with it the node's votes, always makes a new node.
@@ -38,11 +38,14 @@ func loadIdentity(cfg Config) (id identity, unclaimed bool, err error) {
 	id, err = readIdentity(cfg)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && owner != 0:
-		err = fmt.Errorf("the data store belongs to node %d, but its Raft log in %s is missing; put the log back, or %s", owner, cfg.Dir, startAfresh)
+		err = fmt.Errorf("the data store belongs to node %d, but its Raft log in %s is missing; put the log back, %s", owner, cfg.Dir, StartAfresh)
 	case errors.Is(err, fs.ErrNotExist):
 		// Ids stay below 2^53, so that any JSON reader keeps them exact.
 		id = identity{Format: formatVersion, Node: 1 + rand.Uint64N(1<<53-1)}
 		err = WriteJSON(cfg.FS, cfg.Dir, identityFile, id)
+	case errors.Is(err, errDamaged) && owner != 0:
+		err = fmt.Errorf(`%s %w; if the Raft log beside it belongs with this data store, replace the file's text with {"format":%d,"node":%d}, %s`,
+			cfg.FS.PathJoin(cfg.Dir, identityFile), errDamaged, formatVersion, owner, StartAfresh)
 	case err != nil:
 	case id.Format != formatVersion:
 		err = fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
@@ -55,7 +58,7 @@ func loadIdentity(cfg Config) (id identity, unclaimed bool, err error) {
 // claimStore marks a new data store as this node's, which happens before any group is written.
 func (h *Host) claimStore() error {
 	if len(h.log.Groups()) > 0 {
-		return fmt.Errorf("the data store is empty, but the Raft log in %s is not; put the data store back, or %s", h.cfg.Dir, startAfresh)
+		return fmt.Errorf("the data store is empty, but the Raft log in %s is not; put the data store back, %s", h.cfg.Dir, StartAfresh)
 	}
 	if err := h.cfg.DB.Set(ownKey(MetaGroup, keyNode), encode(h.id), pebble.NoSync); err != nil {
 		return err
@@ -70,8 +73,10 @@ func readIdentity(cfg Config) (id identity, err error) {
 	return id, err
 }
 
+var errDamaged = errors.New("is damaged")
+
 func damaged(cfg Config, file string) error {
-	return fmt.Errorf("%s is damaged; %s", cfg.FS.PathJoin(cfg.Dir, file), startAfresh)
+	return fmt.Errorf("%s %w; put a sound copy of it back, %s", cfg.FS.PathJoin(cfg.Dir, file), errDamaged, StartAfresh)
 }
 
 func readJSON(cfg Config, file string, v any) error {
@@ -145,7 +150,7 @@ func (h *Host) BindCluster(id string) error {
 		return nil
 	}
 	if h.cluster != "" {
-		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, or %s", h.cfg.Dir, h.cluster, id, startAfresh)
+		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, %s", h.cfg.Dir, h.cluster, id, StartAfresh)
 	}
 	if err := WriteJSON(h.cfg.FS, h.cfg.Dir, identityFile, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
 		return err
