@@ -62,6 +62,9 @@ type Config struct {
 	OnUnreadable func(shard uint16, err error)
 	Overloaded   func() bool
 	Strain       func() string
+	// ReadWhole, if set, returns nil once every row of the local replica of a shard has been read. A call that runs
+	// out of time is made again.
+	ReadWhole func(ctx context.Context, shard int) error
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 

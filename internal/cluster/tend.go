@@ -69,6 +69,11 @@ func (c *Cluster) tend(ctx context.Context, group uint16) {
 func (c *Cluster) take(ctx context.Context, group uint16, s step) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if s.unreplaced && c.cfg.ReadWhole != nil {
+		if err := c.cfg.ReadWhole(ctx, int(group)); err != nil {
+			return err
+		}
+	}
 	switch node := uint64(s.node); s.kind {
 	case stepAdd:
 		return c.host.AddLearner(ctx, group, node)
@@ -98,6 +103,8 @@ const (
 type step struct {
 	kind          stepKind
 	node, replace NodeID
+	// unreplaced is set if a live copy of a shard goes, and perhaps no new one has shown that the rest can be read.
+	unreplaced bool
 }
 
 // nextStep decides one change of a group's members. A live voter leaves only
@@ -155,7 +162,8 @@ func nextStep(l *layout, g *ledGroup) step {
 	case heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
 		return step{kind: stepWait}
 	case surplus != 0:
-		return step{kind: stepRemove, node: surplus}
+		fewer := g.Slot != l.metaSlot() && len(slices.DeleteFunc(slices.Clone(want), l.dead)) < l.Replicas
+		return step{kind: stepRemove, node: surplus, unreplaced: fewer && slices.Contains(g.Live, surplus)}
 	}
 	return step{kind: stepTransfer, node: heir}
 }

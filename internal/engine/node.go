@@ -229,6 +229,7 @@ func (n *Node) wire() {
 			n.scrub.FoundBadFile(int(s), err)
 		}
 	}
+	member.ReadWhole = func(ctx context.Context, s int) error { return n.scrub.ReadWhole(ctx, s) }
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	n.cluster = cluster.New(member)
 	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Logger)

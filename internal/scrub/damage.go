@@ -1,12 +1,14 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -40,10 +42,10 @@ type rebuild struct {
 
 // examine checks this node's replica.
 func (sv *Service) examine(ctx context.Context, who suspect) (f finding, err error) {
-	if err := sv.Committed(who.Shard, func(store.View) error { return nil }); err != nil {
-		return f, err // Waiting for a replica that is being rebuilt would hold the verdict up.
+	if err := sv.catchUp(ctx, who.Shard); err != nil {
+		return f, err
 	}
-	err = sv.Confirmed(ctx, who.Shard, func(v store.View) error {
+	err = sv.Committed(who.Shard, func(v store.View) error {
 		damage, _ := sv.cfg.Reports.badRows.Load(who.Shard)
 		failure, _ := damage.(error)
 		if who.DID != "" {
@@ -62,6 +64,24 @@ func (sv *Service) examine(ctx context.Context, who suspect) (f finding, err err
 		return nil
 	})
 	return f, err
+}
+
+// catchUp waits until this node's replica has all that was committed, but not for a rebuild, even one that begins
+// meanwhile. Its source may be the very replica that awaits the verdict.
+func (sv *Service) catchUp(ctx context.Context, s int) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for ready := true; ready; ready = syncx.Sleep(ctx, 100*time.Millisecond) {
+			if !sv.cfg.Cluster.Replicas().Ready(uint16(s)) {
+				giveUp(replica.ErrNotReady)
+			}
+		}
+	}()
+	if err := sv.cfg.Cluster.Replicas().Confirm(ctx, uint16(s)); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // treatReports runs until the node stops.

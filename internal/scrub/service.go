@@ -51,6 +51,7 @@ type Service struct {
 	examined  *rpc.NodeMethod[suspect, finding]
 	readWhole *rpc.NodeMethod[int, bool]
 
+	turn     chan none       // is held by ReadWhole
 	readings sync.Map        // shard -> reading
 	hurry    sync.Map        // shard -> none: begin a new check of the roots
 	hurrying map[int]bool    // the running check was begun that way; belongs to checkRoots
@@ -61,7 +62,7 @@ type Service struct {
 
 // New must be called before the cluster starts. The service lasts as long as ctx.
 func New(ctx context.Context, cfg Config) *Service {
-	sv := &Service{cfg: cfg, ctx: ctx, hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
+	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
 	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
 	sv.readWhole = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.read", sv.readsWhole)
 	return sv

@@ -42,6 +42,21 @@ func (sv *Service) readsWhole(ctx context.Context, s int) (bool, error) {
 	return err == nil, err
 }
 
+// ReadWhole is readsWhole for a caller that can wait: it reads one shard at a time.
+func (sv *Service) ReadWhole(ctx context.Context, s int) error {
+	select {
+	case sv.turn <- none{}:
+		defer func() { <-sv.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	whole, err := sv.readsWhole(ctx, s)
+	if err == nil && !whole {
+		return errors.New("this node's replica is damaged")
+	}
+	return err
+}
+
 // readAll reads every row of this node's replica. After a failure it first tries that place again.
 func (sv *Service) readAll(ctx context.Context, s int) error {
 	stored, _ := sv.readings.Load(s)

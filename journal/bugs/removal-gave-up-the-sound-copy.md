@@ -1,0 +1,18 @@
+# A removal gave up a shard's only sound copy
+
+**Found by** a lead of the independent test of disks, and reproduced with two nodes and with three.
+
+**How it showed.** The nodes that were to stay each had a flipped byte that no scrub had met. `cluster remove` of the sound one succeeded. With the host gone, those records were lost.
+
+**Cause.** A move copies the shard, which proves that a whole copy remains. When too few nodes are left nothing is copied, and "caught up" was taken for "sound".
+
+**Fix.** Before a live voter leaves a shard with fewer than `--replicas` copies, the leader reads all of its own. If that fails it is rebuilt as usual, from the leaving node if need be.
+
+**A second bug.** One run in about twelve of the new test then hung. A damaged leader asked all replicas to check themselves. One was discarded just then, and waited to catch up, which needed a snapshot from that leader.
+The check now gives up as soon as its replica is not ready. No test forces that order; 80 runs passed.
+
+**Cost.** Such a removal reads the data once, a shard at a time on each node, and waits while every copy is damaged.
+
+**Left.** A node that is down when its turn comes is removed unchecked. It can be no source, and its directory is not touched.
+
+**Test.** `engine.TestARemovalDoesNotGiveUpTheOnlySoundCopy`.
