@@ -36,7 +36,8 @@ type placing uint8
 const (
 	newest placing = iota
 	outdated
-	open // no key is used, and the DID is looked up again
+	open     // no key is used, and the DID is looked up again
+	rivalled // it is open, and if the answer is right, the held copy is a thief's
 )
 
 // shownBy returns the later of an answer's document and log, which may come from different replicas.
@@ -142,8 +143,9 @@ func (r *Repo) hearsFormerHost(w World, a Answer) bool {
 
 func (r *Repo) place(w World, id Identity, a Answer) placing {
 	// To overrule an answer is to go on with the held key, which the export may have retired.
+	// A did:web has nothing but its document to speak for that key.
 	behind := open
-	if r.goesBack(id, a.Log) && !r.showsRetired(r.held()) && !r.mayMissNewer(w, id, a.Log) {
+	if !r.isWeb() && r.goesBack(id, a.Log) && !r.showsRetired(r.held()) && !r.mayMissNewer(w, id, a.Log) {
 		behind = outdated
 	}
 	if r.namesFormerHost(id, a.Log) && !r.hearsFormerHost(w, a) {
@@ -169,7 +171,7 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 		if r.holdsTombstone() && a.Head.Rev >= r.Rev {
 			return newest // The export lacks the tombstone, and no key that replaced this one is given up.
 		}
-		return r.placeSigned(w, id, a.Head, behind)
+		return r.placeSigned(w, id, a.Head)
 	case a.Head != nil || a.Refused || a.Log.served() || r.vouched(w):
 		return behind
 	}
@@ -177,14 +179,18 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 }
 
 // placeSigned places an identity whose host's newest commit has its key.
-func (r *Repo) placeSigned(w World, id Identity, head *verify.Commit, behind placing) placing {
+func (r *Repo) placeSigned(w World, id Identity, head *verify.Commit) placing {
+	unsure := open
+	if r.isDisavowedBy(*head, id.Key) {
+		unsure = rivalled
+	}
 	switch {
 	case head.Rev > r.Rev || At(head.Rev.Time())+w.Ahead > r.ChangedAt.Add(dateMargin) && r.ChangedAt != 0:
 		return newest
 	case head.Rev < r.Rev && id.Host != r.Host:
-		return behind // It is the copy that the account left there.
+		return unsure // The account may have left this copy there, or a thief have led us away from it.
 	case w.Now < r.ChangedAt.Add(longLag):
-		return open // A host need not sign anew when the key changes.
+		return unsure // A host need not sign anew when the key changes.
 	}
 	return newest
 }

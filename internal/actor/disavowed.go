@@ -26,16 +26,21 @@ type Disavowal struct {
 // restored from a backup disavows nothing: the account's key still bears the copy out.
 func (r *Repo) olderExport(w World, c verify.Commit) error {
 	why := ErrNotNewer
-	if held, err := verify.ParseCommit([]byte(r.Commit)); err == nil && c.Data != r.Root && r.Signed(w, c) == nil && held.Verify(r.Key) != nil {
+	if r.Signed(w, c) == nil && r.isDisavowedBy(c, r.Key) {
 		why = errDisavowed
 	}
 	return fmt.Errorf("%w: it is at %s, before %s", why, c.Rev, r.Rev)
 }
 
-// disavow hides the copy, unless the export is merely late.
-func (r *Repo) disavow(w World) {
-	if r.Newest() <= r.Rev {
-		r.Disavowal = Disavowal{true, r.HintHead}
+// isDisavowedBy reports whether a commit that has some key is earlier than the held one, which lacks that key and has other records.
+func (r *Repo) isDisavowedBy(c verify.Commit, key verify.Key) bool {
+	held, err := verify.ParseCommit([]byte(r.Commit))
+	return err == nil && c.Rev < r.Rev && c.Data != r.Root && held.Verify(key) != nil
+}
+
+// disavow hides the copy. Any other reason for hiding it stands.
+func (r *Repo) disavow(w World, rival atp.ShortCID) {
+	if r.Disavowed, r.Rival = true, rival; r.saidActive() {
 		r.withhold()
 		r.poll(w)
 	}

@@ -168,6 +168,9 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 	switch r.place(w, id, a) {
 	case outdated:
 		return true, nil
+	case rivalled:
+		r.disavow(w, a.Head.CID.Short())
+		fallthrough
 	case open:
 		if r.replacedBy(id) && !r.goesBack(id, a.Log) && !r.Unplaced.has(id.mark()) {
 			r.Unplaced, r.ChangedAt = r.Unplaced.with(id.mark()), w.Now

@@ -89,8 +89,8 @@ func (r *Repo) NotNewer(w World, a Attempt, err error) {
 	switch {
 	case r.NeedsFetch() && r.Claimed:
 		r.fruitless(w, err, latePatience)
-		if errors.Is(err, errDisavowed) && r.Rev == a.Rev {
-			r.disavow(w)
+		if errors.Is(err, errDisavowed) && r.Rev == a.Rev && r.Newest() <= r.Rev { // Otherwise the export is merely late.
+			r.disavow(w, r.HintHead)
 		}
 	case r.NeedsFetch():
 		r.FetchFailed(w, err, false)

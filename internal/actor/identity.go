@@ -13,6 +13,8 @@ const (
 	doubtEvery = 2 * time.Second
 	// webExpiry is how long a did:web document is believed. It has no change feed.
 	webExpiry = 5 * time.Minute
+	// webLimit is the age at which a commit waits for the document to be read. A listing has that done sooner, if there is one.
+	webLimit = webExpiry + 10*time.Minute
 	// strayEvery spaces the lookups caused by a host that the DID does not name.
 	strayEvery = RetryCap
 	// lagGrace is how long after an #identity event frames are kept for a key that has yet to show.
@@ -227,9 +229,10 @@ func (r *Repo) expectsChange(w World) bool {
 // mayHaveMoved reports whether a purge must wait for that.
 func (r *Repo) mayHaveMoved(w World) bool { return r.expectsChange(w) && (!r.Shown || r.Twice) }
 
-// mayBeReplaced reports whether an announced change can have reached the documents since the last lookup.
+// mayBeReplaced reports whether an announced change can have reached the documents since the last
+// lookup, or nothing has had a did:web looked up for too long.
 func (r *Repo) mayBeReplaced(w World) bool {
-	return r.expectsChange(w) && r.ResolvedAt.Add(doubtEvery) < w.Now
+	return r.expectsChange(w) && r.ResolvedAt.Add(doubtEvery) < w.Now || r.isWeb() && r.LookupFailures == 0 && r.ResolvedAt.Add(webLimit) <= w.Now
 }
 
 // LookupFailed takes a lookup that gave no verdict.

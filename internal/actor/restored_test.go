@@ -1,0 +1,109 @@
+package actor
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+)
+
+// robAndRestore has a thief commit at some host. Then the first document is back, with nothing to date it, and the owner does not post.
+func (d *directoryRig) robAndRestore(host string, after time.Duration) (loot []byte) {
+	owner, id, versions := d.truth.repo, d.truth.id, len(d.truth.versions)
+	d.truth.repo = d.steal(func(id *Identity) { id.Host = host })
+	d.truth.id = *d.document
+	d.catchUp()
+	d.announce()
+	d.deliver(d.frames(1)...)
+	d.run(after)
+	d.inStep()
+	loot = d.truth.repo.Commit(verifytest.Put("app.test.note/stolen", map[string]any{})).Frame(1)
+	d.truth.repo, d.truth.id, d.truth.versions = owner, id, d.truth.versions[:versions]
+	d.remove()
+	return loot
+}
+
+func loadedWebRig(t *testing.T) *directoryRig {
+	d := newDirectoryRig(t, false)
+	d.becomeWeb()
+	d.sweep(10)
+	return d
+}
+
+func TestAThiefSignsNothingOnceTheFirstDocumentIsBack(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *directoryRig{"did:web": loadedWebRig, "removed": followedRig, "removed, chosen": chosenRig} {
+		for _, host := range []string{"https://one.test", "https://thief.test"} {
+			for _, after := range []time.Duration{16 * time.Second, 2 * time.Hour} {
+				t.Run(fmt.Sprint(name, " ", host, " ", after), func(t *testing.T) {
+					d := start(t)
+					loot := d.robAndRestore(host, after)
+					stolen := d.Rev
+					d.announce()
+					for _, minutes := range []int{9, 120} {
+						d.sweep(minutes)
+						d.deliver(loot)
+						d.run(time.Minute)
+						require.Equal(t, stolen, d.Rev)
+						require.False(t, d.Served())
+					}
+					d.truth.repo.SetRev(stolen)
+					d.deliver(d.frames(1)...)
+					d.sweep(10)
+					d.inStep()
+				})
+			}
+		}
+	}
+}
+
+func TestADIDWebsThiefSignsNothingWhateverTheOwnersHostSays(t *testing.T) {
+	for name, edit := range map[string]func(*Identity){
+		"it refuses":                func(id *Identity) { id.Host = "https://closed.test" },
+		"it signs with another key": func(*Identity) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := loadedWebRig(t)
+			d.change(d.rotateQuietly)
+			d.sweep(10)
+			loot := d.robAndRestore("https://thief.test", time.Minute)
+			d.document = new(d.truth.id)
+			edit(d.document)
+			d.announce()
+			d.run(9 * time.Minute)
+			d.deliver(loot)
+			d.run(time.Minute)
+			require.False(t, d.HasKey(d.w))
+		})
+	}
+}
+
+func TestADIDWebIsReadAgainAlthoughNoHostListsIt(t *testing.T) {
+	d := loadedWebRig(t)
+	loot := d.robAndRestore("https://thief.test", time.Minute)
+	stolen := d.Rev
+	d.run(15 * time.Minute)
+	d.deliver(loot)
+	d.run(time.Minute)
+	require.Equal(t, stolen, d.Rev)
+}
+
+// The former host has yet to close its copy.
+func TestAnAccountThatAStaleDocumentHasHiddenReturns(t *testing.T) {
+	for _, commits := range []int{0, 2} {
+		d := loadedWebRig(t)
+		left := d.truth.head().head
+		d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+		d.deliver(d.frames(1)...)
+		d.sweep(1)
+		d.document, d.elsewhere = &d.log[0].id, &left
+		d.sweep(120)
+		require.Equal(t, d.log[1].id, d.held())
+		d.deliver(d.frames(commits)...)
+		d.document = nil
+		d.sweep(6)
+		d.inStep()
+	}
+}
