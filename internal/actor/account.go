@@ -216,7 +216,7 @@ func (r *Repo) denied(w World, c Claim, by Party) {
 }
 
 func (r *Repo) confirmed(w World, c Claim, by Party) {
-	r.endDisavowal()
+	r.reconsider(c)
 	if r.Refusals == 1 && r.Status == Deleted {
 		r.FetchAt = r.FetchedAt.Add(RetryCap) // The host is failing, and the last try must not meet the same outage.
 	}

@@ -9,18 +9,27 @@ import (
 )
 
 // A thief's commits are sound while the directory shows their key. Once the owner has the DID back, its host
-// is at an earlier revision, to which the mirror cannot go. So the copy is hidden until the host has a later one.
+// is at an earlier revision, to which the mirror cannot go. So the copy is hidden until a later one has replaced it.
 
 // errDisavowed is the ErrNotNewer of an export that has the DID's key, which the held commit lacks.
 var errDisavowed = fmt.Errorf("%w", ErrNotNewer)
 
-const disavowedCopy = aboutHiding + "its copy was signed with a key that has been replaced, and its host is at an earlier revision"
+const (
+	disavowedCopy = aboutHiding + "its copy was signed with a key that has been replaced, and its host is at an earlier revision"
+	outdoneCopy   = aboutHiding + "its copy was signed with a key that has been replaced, and its host's has yet to be fetched"
+)
 
 // Disavowal is why a copy is hidden although its host calls the account active.
 type Disavowal struct {
 	Disavowed bool
 	Rival     atp.ShortCID // what the host named in place of the held commit
+	// Outdone is set while the host may have a later revision, and nobody hides the account. It then
+	// counts as active for all who speak of it, and is shown by the fetch that replaces the copy.
+	Outdone bool
 }
+
+// showable reports whether the account is active, or will be once a fetch has landed.
+func (s *State) showable() bool { return s.Active() || s.Outdone && s.Status != Blocked }
 
 // olderExport says why an export of an earlier revision is not taken. A host that was
 // restored from a backup disavows nothing: the account's key still bears the copy out.
@@ -61,10 +70,22 @@ func (r *Repo) staysDisavowed(c Claim) bool {
 	return cmp.Or(c.Head, r.HintHead) == r.Rival
 }
 
-// endDisavowal has the copy replaced at once.
-func (r *Repo) endDisavowal() {
-	if r.Disavowed {
-		r.Disavowal, r.FetchAt, r.Strikes = Disavowal{}, 0, 0
+// reconsider takes the word of a host that calls the account active, unless it staysDisavowed.
+func (r *Repo) reconsider(c Claim) {
+	if r.Disavowed && !r.Outdone {
+		r.FetchAt, r.Strikes = 0, 0
 		r.endFailures()
+		r.explain(outdoneCopy)
+	}
+	if r.Disavowed && r.isAt(c) {
+		r.endDisavowal()
+		r.Problem = ""
+	}
+}
+
+func (r *Repo) endDisavowal() {
+	outdone := r.Outdone
+	if r.Disavowal = (Disavowal{}); outdone {
+		r.setStatus("")
 	}
 }

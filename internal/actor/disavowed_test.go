@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,17 +69,85 @@ func TestAThiefsCommitIsWithheldUntilTheOwnersNext(t *testing.T) {
 	}
 }
 
-func TestAWithheldCopyReturnsOnlyIfItsHostNamesAnotherCommit(t *testing.T) {
+func TestAThiefsCommitIsNotServedWhileTheOwnersNextIsFetched(t *testing.T) {
+	d := robbedRig(t)
+	stolen := d.Rev
+	d.truth.repo.SetRev(stolen)
+	d.deliver(d.frames(1)...)
+	require.True(t, d.begin())
+	d.end(false)
+	require.False(t, d.Served() && d.Rev == stolen)
+
+	d.changes = nil
+	for range 10 {
+		d.pass(RetryCap)
+		d.failOver()
+		require.True(t, d.begin())
+		d.end(true)
+		require.False(t, d.Served())
+	}
+	d.pass(RetryCap)
+	require.True(t, d.begin() && d.Fetching)
+	for range 10 { // No listing calls a long download off.
+		d.list()
+		d.pass(time.Minute)
+	}
+	d.end(false)
+	d.told(fmt.Sprint("snapshot ", len(d.truth.versions)-1), "active")
+	d.inStep()
+}
+
+func TestTheFetchThatReplacesAThiefsCopyUndoesNoOtherHiding(t *testing.T) {
+	for name, hide := range map[string]func(*directoryRig){
+		"host":     func(d *directoryRig) { d.Account(d.w, Claim{Status: Deactivated}) },
+		"listing":  func(d *directoryRig) { d.Listed(d.w, d.Host, Claim{Status: Desynchronized}) },
+		"relay":    func(d *directoryRig) { d.Relayed(d.w, Claim{Status: Takendown, Relay: relayA}) },
+		"ban":      func(d *directoryRig) { d.Banned(d.w) },
+		"operator": func(d *directoryRig) { d.Hide(d.w, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := robbedRig(t)
+			stolen := d.Rev
+			d.truth.repo.SetRev(stolen)
+			d.deliver(d.frames(1)...)
+			d.begin()
+			d.end(false)
+			require.True(t, d.begin() && d.Fetching)
+			d.do(func() { hide(d) })
+			d.end(false)
+			require.False(t, d.Served())
+			d.do(func() { d.Hide(d.w, false) })
+			require.False(t, d.Served())
+			d.sweep(10)
+			d.inStep()
+		})
+	}
+}
+
+func TestAFalseHopeOfALaterRevisionShowsNoThiefsCopy(t *testing.T) {
+	d := robbedRig(t)
+	d.changes = nil
+	d.do(func() { d.Decided(d.w, Claim{Active: true, Rev: d.Rev + 2}, ByHost) })
+	d.sweep(1)
+	d.fetches = 0
+	d.sweep(120)
+	d.told()
+	require.Zero(t, d.fetches)
+	require.Equal(t, disavowedCopy, d.Problem)
+}
+
+func TestAWithheldCopyReturnsOnlyIfItsHostNamesItAndIsFetchedIfThatNamesAnother(t *testing.T) {
 	d := robbedRig(t)
 	own, state := d.truth.claim(d.Host), d.State
 	for name, c := range map[string]struct {
-		rev   atp.Rev
-		head  atp.ShortCID
-		shown bool
+		rev            atp.Rev
+		head           atp.ShortCID
+		shown, fetched bool
 	}{
 		"nothing":                      {},
 		"the same head":                {head: own.Head},
-		"another head":                 {head: own.Head + 1, shown: true},
+		"another head":                 {head: own.Head + 1, fetched: true},
+		"a later revision":             {rev: d.Rev + 2, fetched: true},
 		"another earlier revision":     {rev: own.Rev + 1, head: own.Head + 1},
 		"the held revision":            {rev: d.Rev, shown: true},
 		"the held commit":              {rev: d.Rev, head: d.Head(), shown: true},
@@ -87,6 +156,7 @@ func TestAWithheldCopyReturnsOnlyIfItsHostNamesAnotherCommit(t *testing.T) {
 		d.State = state
 		d.Decided(d.w, Claim{Active: true, Rev: c.rev, Head: c.head}, ByHost)
 		require.Equal(t, c.shown, d.Served(), name)
+		require.Equal(t, c.fetched, d.NeedsFetch() && !c.shown, name)
 	}
 }
 

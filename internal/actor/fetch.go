@@ -77,6 +77,7 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 	// schedules the next fetch.
 	r.Behind, r.Forced, r.Damaged, r.FetchAt, r.VerifiedAt = false, false, false, 0, w.Wall()
 	r.endFailures()
+	r.endDisavowal()
 	r.advance(w, c)
 	r.Review = true
 }
@@ -85,6 +86,7 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 func (r *Repo) NotNewer(w World, a Attempt, err error) {
 	r.followed(a)
 	r.Forced = false
+	r.Check = r.Check || r.Outdone // The host says whether the copy is its own after all, or there is no later one.
 	r.catchUp()
 	switch {
 	case r.NeedsFetch() && r.Claimed:

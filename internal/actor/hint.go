@@ -53,7 +53,7 @@ func (r *Repo) answeredAt(w World, c Claim) {
 // compare reports false if the claim names no commit, or an earlier one than is held.
 func (r *Repo) compare(w World, c Claim) bool {
 	switch {
-	case c.Rev == r.Rev && c.Head == 0 || r.holds(c.Head):
+	case r.isAt(c):
 		if r.Claimed {
 			r.dropHint()
 			r.catchUp()
@@ -68,6 +68,9 @@ func (r *Repo) compare(w World, c Claim) bool {
 	}
 	return true
 }
+
+// isAt reports whether a claim names the held commit, as far as it says.
+func (s *State) isAt(c Claim) bool { return c.Rev == s.Rev && c.Head == 0 || s.holds(c.Head) }
 
 // holds reports whether head names the held commit or, as some hosts have it, its tree.
 func (s *State) holds(head atp.ShortCID) bool {

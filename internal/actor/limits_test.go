@@ -68,18 +68,7 @@ func TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) { passingTombstone(t, false) })
 }
 
+// See journal/bugs/thiefs-commit-is-served.md.
 func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })
-}
-
-func TestAThiefsCommitIsNotServedWhileTheOwnersNextIsFetched(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := robbedRig(t)
-		stolen := d.Rev
-		d.truth.repo.SetRev(stolen)
-		d.deliver(d.frames(1)...)
-		require.True(t, d.begin())
-		d.end(false)
-		require.False(t, d.Served() && d.Rev == stolen)
-	})
 }

@@ -85,7 +85,7 @@ func (r *Repo) Banned(w World) {
 	if r.Removed() || !r.Loaded() && !r.HasKey(w) {
 		return // Its DID may yet name another host.
 	}
-	if r.Active() {
+	if r.showable() {
 		r.decide(ByRelay, Takendown)
 		r.explain(aboutHiding + "a relay bans its host")
 	}

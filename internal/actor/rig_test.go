@@ -360,8 +360,8 @@ func (g *rig) fetch(claim Claim) func(bool) {
 		case !claim.Active:
 			g.Decided(g.w, claim, ByExport)
 		case err == nil:
-			g.show("snapshot", export)
 			g.Fetched(g.w, attempt, export.head)
+			g.show("snapshot", export)
 		case errors.Is(err, ErrNotNewer):
 			g.NotNewer(g.w, attempt, err)
 		default:

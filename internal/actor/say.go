@@ -56,8 +56,12 @@ func (r *Repo) decide(by Party, status string) {
 }
 
 // setStatus puts the operator's hiding on top of what has been said. That never keeps a purge away.
+// Nobody's word shows a disavowed copy.
 func (r *Repo) setStatus(said string) {
 	status := said
+	if r.Outdone = r.Disavowed && said == ""; r.Outdone {
+		status = Desynchronized
+	}
 	if r.Beneath = ""; (r.Hidden || r.HostHidden) && !isGone(said) {
 		status, r.Beneath = Blocked, said
 	}
@@ -69,9 +73,11 @@ func (r *Repo) setStatus(said string) {
 	r.Epoch++
 }
 
-// said is the status that the account would have if the operator had not hidden it.
+// said is the status that the account would have if the operator had not hidden it, and its copy did not wait to be replaced.
 func (s *State) said() string {
-	if s.Status == Blocked {
+	if s.Outdone {
+		return ""
+	} else if s.Status == Blocked {
 		return s.Beneath
 	}
 	return s.Status

@@ -216,7 +216,7 @@ func (s *State) NeedsFetch() bool { return s.outOfStep() || s.Lacks() }
 
 // outOfStep is NeedsFetch for any reason but a change of the mirror's collections.
 func (s *State) outOfStep() bool {
-	return s.Active() && (s.Loaded() && (s.Behind || s.Forced || s.Damaged) || !s.Loaded() && s.Known)
+	return s.showable() && (s.Loaded() && (s.Behind || s.Forced || s.Damaged || s.Outdone) || !s.Loaded() && s.Known)
 }
 
 // Wanted says whether there is a request to make now, and how urgent it is.

@@ -133,6 +133,6 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Displaced, &s.Unplaced, &s.LastKey)
-	flags(c, &s.Disavowed, &s.InLog.Forgotten)
+	flags(c, &s.Disavowed, &s.InLog.Forgotten, &s.Outdone)
 	numbers(c, &s.Rival)
 }

@@ -143,7 +143,7 @@ func stories() []story {
 		}})
 }
 
-// rob ends with a commit of the owner's that no event tells of.
+// rob ends with a commit of the owner's that no event tells of, and whose export breaks off for a while.
 func (m *mirror) rob() {
 	m.load()
 	p := m.people[0]
@@ -161,14 +161,20 @@ func (m *mirror) rob() {
 	})
 	withheld := func() error { return pick(m.info(p).Status == "desynchronized", nil, fmt.Errorf("%+v", m.info(p))) }
 	m.promised(withheld)
-	for range 20 * 60 {
-		time.Sleep(time.Second)
-		require.NoError(m.t, withheld())
+	staysWithheld := func(d time.Duration) {
+		for range d / time.Second {
+			time.Sleep(time.Second)
+			require.NoError(m.t, withheld())
+		}
 	}
+	staysWithheld(20 * time.Minute)
 	m.silently(func() {
+		p.host.cuts = true
 		p.SetRev(stolen)
 		m.commit(p)
 	})
+	staysWithheld(12 * time.Minute)
+	m.with(func() { p.host.cuts = false })
 }
 
 // mendExports keeps a repair from working for long, and mends the host just after an attempt.

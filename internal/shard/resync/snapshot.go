@@ -54,6 +54,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			}
 			c := change.Describe(app.Snapshot, j.did, base)
 			c.Rev, c.Root = head.Rev, head.Data
+			c.Active, c.Status = true, "" // A disavowed copy is hidden until this very change.
 			if err := p.LogChange(c, ops); err != nil {
 				return nil, err
 			}
