@@ -86,7 +86,9 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 func (r *Repo) NotNewer(w World, a Attempt, err error) {
 	r.followed(a)
 	r.Forced = false
-	r.Check = r.Check || r.Outdone // The host says whether the copy is its own after all, or there is no later one.
+	if r.Outdone {
+		r.Check, r.CheckAt = true, 0 // The host says whether the copy is its own after all, or there is no later one.
+	}
 	r.catchUp()
 	switch {
 	case r.NeedsFetch() && r.Claimed:
