@@ -39,6 +39,9 @@ type Config struct {
 	Dir string
 	// Relays are the URLs of the stream's sources: relays, or hosts.
 	Relays []string
+	// RelayIsHost names those of Relays that are only hosts, and so have no say over an account
+	// that has left them. It is needed only for one that cannot show that itself.
+	RelayIsHost []string
 	// PLC is the URL of the identity directory.
 	PLC string
 	// PLCExport, if set, is the URL of the directory whose export is followed. PLC then
@@ -174,7 +177,7 @@ func (c Config) engine() engine.Config {
 		seedLogin = url.UserPassword(nodeapi.AdminUser, c.SeedPassword)
 	}
 	return engine.Config{
-		Dir: c.Dir, Relays: c.Relays, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
+		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,

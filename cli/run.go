@@ -28,6 +28,7 @@ type runCmd struct {
 	LogJSON       bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
 
 	Relay        []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
+	RelayIsHost  []string `group:"Network" placeholder:"URL" help:"A --relay that is only a host, if it cannot show that itself."`
 	PLC          string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
 	PLCExport    string   `group:"Network" name:"plc-export" placeholder:"URL" help:"Directory to read the export from, if not that one."`
 	Contact      string   `group:"Network" placeholder:"TEXT" help:"Your email address or URL, sent in the User-Agent. Some hosts require it."`
@@ -99,7 +100,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, ReadPassword: c.ReadPassword, Public: trimmed(c.Public),
 		CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
-		Relays: trimmed(c.Relay), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
+		Relays: trimmed(c.Relay), RelayIsHost: trimmed(c.RelayIsHost), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
 		IgnoreBans: c.IgnoreBans, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),

@@ -60,10 +60,7 @@ func (c *Config) env() (*shard.Env, error) {
 		}
 	}
 	for _, relay := range c.Relays {
-		if rest, ok := strings.CutPrefix(relay, "ws"); ok && (strings.HasPrefix(rest, "://") || strings.HasPrefix(rest, "s://")) {
-			relay = "http" + rest
-		}
-		origin, err := hosts.Name(relay)
+		origin, err := sourceName(relay)
 		if err != nil {
 			return nil, fmt.Errorf("the relay's URL: %w", err)
 		}
@@ -71,7 +68,23 @@ func (c *Config) env() (*shard.Env, error) {
 			env.Sources = append(env.Sources, shard.Source{Origin: origin})
 		}
 	}
+	for _, host := range c.RelayIsHost {
+		origin, _ := sourceName(host) // No source has the empty name.
+		i := slices.IndexFunc(env.Sources, func(s shard.Source) bool { return s.Origin == origin })
+		if i < 0 {
+			return nil, fmt.Errorf("relay-is-host names %.80q, which is not among the relays", host)
+		}
+		env.Sources[i].IsHost = true
+	}
 	return env, nil
+}
+
+// sourceName is hosts.Name for a URL that may be a WebSocket's.
+func sourceName(source string) (string, error) {
+	if rest, ok := strings.CutPrefix(source, "ws"); ok && (strings.HasPrefix(rest, "://") || strings.HasPrefix(rest, "s://")) {
+		source = "http" + rest
+	}
+	return hosts.Name(source)
 }
 
 // SetEntrySpacing is for [Config.Register]. Zero keeps the usual time between a shard's log entries.

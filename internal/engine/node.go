@@ -47,13 +47,14 @@ type Config struct {
 	CacheBytes, IdentityCacheBytes int64
 	Logger                         *slog.Logger
 
-	Relays     []string
-	PLC        string
-	PLCExport  string
-	Contact    string
-	IgnoreBans bool
-	AllowNet   []netip.Prefix
-	SeedFrom   string
+	Relays      []string
+	RelayIsHost []string
+	PLC         string
+	PLCExport   string
+	Contact     string
+	IgnoreBans  bool
+	AllowNet    []netip.Prefix
+	SeedFrom    string
 	// SeedLogin is sent to the seed, and to no other host.
 	SeedLogin *url.Userinfo
 
@@ -237,13 +238,15 @@ func (n *Node) wire() {
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)
 	}
-	var relays []string
+	var relays, areHosts []string
 	for _, src := range env.Sources {
-		relays = append(relays, src.Origin)
+		if relays = append(relays, src.Origin); src.IsHost {
+			areHosts = append(areHosts, src.Origin)
+		}
 	}
 	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
-		Relayed:        listings{n}.relayed,
+		Relayed: listings{n}.relayed, AreHosts: areHosts, Residence: n.residence,
 		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed, Net: cfg.Net,

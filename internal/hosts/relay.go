@@ -48,6 +48,7 @@ type RelayState struct {
 	ListsOthers bool `cbor:"11,keyasint,omitempty"` // it has given a list of other hosts
 	ListsNone   bool `cbor:"12,keyasint,omitempty"` // it has given another, or refused the question
 	Exports     bool `cbor:"13,keyasint,omitempty"` // it has answered getRepo itself
+	Houses      bool `cbor:"14,keyasint,omitempty"` // the accounts that it lists live there
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }

@@ -20,8 +20,6 @@ const (
 	relayPoll, firstRelayPoll = time.Second, 50 * time.Millisecond
 	// bansPatience is how long a node that has started waits to learn which hosts are banned.
 	bansPatience = 35 * time.Second
-	// viewPatience is how long it holds up one account to learn whether a source is a host.
-	viewPatience = 5 * time.Second
 	// readingPatience is how long it waits for the list of a relay that cannot be asked.
 	readingPatience = 2 * time.Minute
 
@@ -132,38 +130,6 @@ func (s *Service) mayList(host string) bool {
 	default:
 		return false
 	}
-}
-
-// KnownHost reports whether a source of the stream has been found to be a host: it lists
-// no other hosts, and answers getRepo itself. A relay or its proxy may just lack that list.
-// On a node that has just started, it waits a moment for what was found before.
-func (s *Service) KnownHost(source string) bool {
-	return s.mayBeHost(source) && (s.Relay(source).Exports || s.views[source].exports.Load())
-}
-
-func (s *Service) mayBeHost(source string) bool {
-	v := s.views[source]
-	select {
-	case <-v.seen:
-	default:
-		defer time.AfterFunc(viewPatience, v.markSeen).Stop()
-		<-v.seen
-	}
-	state := s.Relay(source)
-	return state.ListsNone && !state.ListsOthers
-}
-
-// IsHost is KnownHost that asks the source if need be, about an account that it has spoken of.
-// A source that cannot show that it is a host counts as a relay.
-func (s *Service) IsHost(ctx context.Context, source, did string) bool {
-	if s.mayBeHost(source) && !s.KnownHost(source) {
-		ctx, cancel := context.WithTimeout(ctx, relayProbe)
-		defer cancel()
-		if body, err := s.getRepo(ctx, &call{class: Repair}, source, did, 0); err == nil {
-			body.Close()
-		}
-	}
-	return s.KnownHost(source)
 }
 
 // AwaitReading gives the reading of a relay's list some time to end, unless it is failing.

@@ -104,6 +104,7 @@ type Resolver interface {
 type Source struct {
 	// Origin is its host name, under which cursors are stored.
 	Origin    string
+	IsHost    bool // by the operator's word
 	Subscribe func(shard int, after atp.Seq, mark firehose.Mark) Tail
 }
 

@@ -49,10 +49,8 @@ func TestMuteRelayChild(t *testing.T) {
 }
 
 func TestNoAccountEscapesARelayThatListsNoHostsAndServesExports(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		out, err := play(t.Context(), os.Args[0], "TestHostLikeRelayChild", 0, t.TempDir())
-		require.NoError(t, err, "%s", out)
-	})
+	out, err := play(t.Context(), os.Args[0], "TestHostLikeRelayChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
 }
 
 func TestHostLikeRelayChild(t *testing.T) {
@@ -325,6 +323,42 @@ func takedownStories() []story {
 		time.Sleep(time.Minute)
 		require.True(m.t, m.serves(m.people[0]))
 		m.with(func() { clear(m.hosts[1].fails) })
+	}}, {"a relay that lists no hosts has at first only an account that names it as its host", func(m *mirror) {
+		p, relay, all := m.people[0], m.relays[0], m.people
+		relay.fails["listHosts"], m.people, p.host = http.StatusNotFound, all[:1], relay
+		m.operate(p)
+		m.choose(p)
+		m.load()
+		m.with(func() {
+			m.people = all
+			m.move(p, "")
+		})
+		time.Sleep(time.Hour)
+		m.with(func() { m.hold(relay, p, "takendown") })
+		time.Sleep(time.Minute)
+	}}, {"a host that is a source took an account down, which moved before the mirror began", func(m *mirror) {
+		m.follow(m.hosts...)
+		m.move(m.people[0], "takendown")
+		m.start()
+	}}, {"all have left a host that is a source, which later takes their copies down", func(m *mirror) {
+		m.follow(m.hosts...)
+		m.load()
+		m.with(func() {
+			for i := 0; i < len(m.people); i += 2 {
+				m.move(m.people[i], "")
+			}
+		})
+		time.Sleep(time.Hour)
+		m.with(func() { m.hold(m.hosts[0], m.people[0], "takendown") })
+		time.Sleep(time.Minute)
+	}}, {"a source that never showed what it is has closed, and the operator says that it was a host", func(m *mirror) {
+		m.hideByAClosedSource()
+		m.cfg.RelayIsHost = []string{m.hosts[0].url + "/"}
+		m.start()
+	}}, {"a source that never showed what it is has closed, and is no longer followed", func(m *mirror) {
+		m.hideByAClosedSource()
+		m.follow(m.hosts[1])
+		m.start()
 	}}, {"a former host that is a source takes its copy down", func(m *mirror) {
 		m.follow(m.hosts...)
 		m.load()
@@ -345,6 +379,26 @@ func takedownStories() []story {
 		})
 		time.Sleep(time.Minute)
 	}}}
+}
+
+// hideByAClosedSource leaves what an upgrade can find: a former host's takedown, and no record that it is a host.
+func (m *mirror) hideByAClosedSource() {
+	p, former := m.people[0], m.hosts[0]
+	former.fails["listHosts"] = http.StatusBadGateway
+	m.load()
+	m.follow(m.hosts...)
+	m.with(func() { m.move(p, "deactivated") })
+	m.load()
+	m.with(func() { m.hold(former, p, "takendown") })
+	time.Sleep(time.Minute)
+	m.with(func() {
+		for i := 2; i < len(m.people); i += 2 {
+			m.move(m.people[i], deleted)
+		}
+		former.fails[""] = http.StatusGone
+	})
+	time.Sleep(2 * time.Hour)
+	require.False(m.t, m.serves(p), "it could as well be a relay")
 }
 
 // escape has a relay take down an account that has once named it as its host.

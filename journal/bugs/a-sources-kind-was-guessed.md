@@ -15,10 +15,8 @@ Only these count, and a source that has shown nothing is a relay. A node that ha
 
 **Cost.** A former host from which the mirror has never had an export, and whose exports fail, hides the moved account until they work. After a start, that one account's events can wait 5 s.
 
-**What is left.** A relay that lacks `listHosts` and serves exports itself answers each question as a host does. Its stream differs, as it carries other hosts' commits. That was not used:
-any user with one key at two hosts can make a host's stream do the same, and would so give that host a say over everybody who has left it.
+**What was left** is in `a-relay-passed-for-a-host.md`.
 
 **Its test found** that one maintenance page in answer to `getRepo` made such a relay a host for good. A web page no longer counts as an export.
 
 **Tests.** `virtual.TestStories`: the three that begin "an account has once named", and "... while the mirror is stopped, and then only streams".
-`virtual.TestNoAccountEscapesARelayThatListsNoHostsAndServesExports` is expected to fail.
