@@ -47,8 +47,11 @@ func (l *Leader) BeginPass(host string, number uint64) error {
 	})
 }
 
-// EndPass has the host confirm each loaded repo that the listing left out, or a part of those if it has failed.
+// EndPass has the host confirm each loaded repo that the listing left out, or a part of those if it has failed or is in doubt.
 func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part hosts.Part) error {
+	if part.Doubted {
+		return l.eachOfHost(ctx, host, part.Has, func(r *repo) { r.ListingDoubted() })
+	}
 	p := &l.passes
 	p.mu.Lock()
 	began, ok := p.open[host]

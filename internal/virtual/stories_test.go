@@ -269,6 +269,20 @@ func takedownStories() []story {
 		})
 		time.Sleep(time.Minute)
 		m.with(func() { require.Less(m.t, m.relays[0].asked["getRepoStatus"], len(m.people)/2) })
+	}}, {"a large, slow host that lists every account as active takes some down in silence, while it is listed often", func(m *mirror) {
+		m.grow(1400)
+		m.hosts[0].allActive, m.hosts[0].slowStatus, m.people[1].status = true, 3*time.Second, "deactivated"
+		m.load()
+		m.silently(func() {
+			for i := 0; i < len(m.people); i += 14 {
+				m.setStatus(m.people[i], "takendown")
+			}
+		})
+		m.promised(func() error {
+			m.with(func() { m.commit(m.people[2]) }) // A listing follows each.
+			time.Sleep(time.Second)
+			return m.wrongs()
+		})
 	}}, {"a backup has the list as read, and lacks a row", func(m *mirror) {
 		m.relays[0].listsAll, m.people[1].status = true, "deactivated"
 		m.load()

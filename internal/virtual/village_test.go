@@ -51,20 +51,22 @@ type operation struct {
 
 // server is a host, a relay or the directory.
 type server struct {
-	url       string
-	fails     map[string]int     // by method, or for all under ""
-	evades    int                // a host's reply about an account that it lacks, in place of RepoNotFound
-	unlisted  bool               // a host lists none of its accounts
-	cuts      bool               // a host's exports break off
-	redirect  *server            // a host sends every request there
-	hasPage   bool               // a relay answers getRepo with a web page
-	listsAll  bool               // a relay lists those that are not active too
-	slowList  time.Duration      // before a listing is answered
-	says      map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
-	frames    [][]byte
-	forgotten int           // so many frames cannot be replayed
-	sent      chan struct{} // closed at the next frame
-	asked     map[string]int
+	url        string
+	fails      map[string]int     // by method, or for all under ""
+	evades     int                // a host's reply about an account that it lacks, in place of RepoNotFound
+	unlisted   bool               // a host lists none of its accounts
+	allActive  bool               // a host lists every account as active
+	slowStatus time.Duration      // before getRepoStatus is answered
+	cuts       bool               // a host's exports break off
+	redirect   *server            // a host sends every request there
+	hasPage    bool               // a relay answers getRepo with a web page
+	listsAll   bool               // a relay lists those that are not active too
+	slowList   time.Duration      // before a listing is answered
+	says       map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
+	frames     [][]byte
+	forgotten  int           // so many frames cannot be replayed
+	sent       chan struct{} // closed at the next frame
+	asked      map[string]int
 }
 
 func newVillage(t *testing.T, people int) *village {
@@ -112,7 +114,7 @@ func (v *village) serve(answer func(s *server, method string, r *http.Request) (
 			s.asked[method]++
 			if code = cmp.Or(s.fails[method], s.fails[""]); code == 0 && method != "subscribeRepos" {
 				code, body = answer(s, method, r)
-				delay = pick(method == "listRepos", s.slowList, 0)
+				delay = pick(method == "listRepos", s.slowList, pick(method == "getRepoStatus", s.slowStatus, 0))
 			}
 		})
 		if s.redirect != nil {
@@ -302,7 +304,7 @@ func (v *village) list(statusOf func(*person) (status string, listed bool)) (int
 func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 	statusOf := func(p *person) (string, bool) {
 		status := pick(p.host == s, p.status, cmp.Or(s.says[p], deleted))
-		return status, status != deleted && (method != "listRepos" || !s.unlisted)
+		return pick(s.allActive && method == "listRepos", "", status), status != deleted && (method != "listRepos" || !s.unlisted)
 	}
 	p := v.find(r.FormValue("did"))
 	if method == "listRepos" {

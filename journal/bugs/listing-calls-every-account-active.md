@@ -4,15 +4,17 @@
 
 **Cause.** A row that matched the held state stood in for any question to the host. If the stream lost the event, nothing ever asked.
 
-**Fix.** A listing with no inactive row proves nothing about status. After one, at most every four minutes, the host is asked about a part of its loaded repos, in turn.
-A part is 64 repos, or as many as take 2.5% of the allowance. A host that has shown one inactive account is not asked.
+**Fix.** A listing with no inactive row proves nothing about status. So the host is asked about each loaded repo in turn, on a schedule of its own (`sweep/doubts.go`).
+A host that has shown one inactive account is not asked.
 
-**What is left.** A larger host takes one round for each part, so over ten minutes. With 1,000 repos and 10 requests a second that is 16 rounds, up to about two hours.
-Only a question for each account can tell, and a greater share would fall on every honest host that happens to have no inactive account.
-For the test's host that share is a fifth of the allowance, and each round would stand 100 s ahead of its repairs. Not tried: a greater share only for a host whose own answer has contradicted its listing.
-That would still miss such a host's first inactive account.
+**The first fix fell short** in three ways.
+- It asked about 64 repos after a listing, at most every four minutes, since a whole round would stand ahead of repairs. A host of 1,000 took two hours. The parts are still that small, but now follow each other, so that a quiet host's turn takes six minutes.
+- The next listing's row cancelled each question that was still queued, though that row was the thing in doubt. A slow host that was listed often was hardly asked at all.
+- A listing just short of four minutes put the next round off to the listing after it, up to twelve minutes.
 
-**Cost.** Those requests.
+**Where ten minutes cannot be met.** Such a host gives the same listing whether or not an account is taken down, and no method tells of two accounts at once. So each account costs one request.
+With more accounts than ten minutes of its allowance, either the limit or the ten minutes must give. The mirror keeps the limit, and a tenth of it free. A node also hurries only 200 questions a second, as each is two writes to the log.
 
-**Tests.** `virtual.TestASilentChangeIsFoundOnAHostThatListsEveryAccountAsActive`, `sweep.TestAHostThatListsEveryAccountAsActiveIsAskedAboutEachInTurn`. `virtual.TestLookSeeds` no longer skips such hosts.
-`sweep.TestALargeHostThatListsEveryAccountAsActiveIsAskedAboutEachWithinACycle` is expected to fail.
+**Cost.** An honest host with no inactive account gets one request for each repo every six minutes: 28% of the allowance for 1,000 repos at 10 requests a second, and up to 90%. A repair there can wait six seconds.
+
+**Tests.** `virtual.TestASilentChangeIsFoundOnAHostThatListsEveryAccountAsActive`, `virtual.TestStories` ("a large, slow host that lists every account as active ..."), and `sweep/doubts_test.go`. `virtual.TestLookSeeds` no longer skips such hosts.

@@ -17,13 +17,20 @@ const (
 	// Repairs queue with them, so a larger host is asked about a part at a time.
 	leastPolled = 1000
 	pollShare   = 0.25
-	// A listing that calls every account active may say so of any. Its repos are asked about too, in smaller rounds.
-	leastDoubted = 64
-	doubtShare   = 0.025
 )
 
 // Part is one of Of equal parts of a host's repos. The zero value stands for a listing that has come to its end.
-type Part struct{ Index, Of uint32 }
+type Part struct {
+	Index, Of uint32
+	// Doubted says that the listing itself is in doubt, so that no row can answer. Such a part belongs to no pass.
+	Doubted bool
+}
+
+// partOf returns the part whose turn it is, of parts with at most so many repos.
+func partOf(repos, most int64, turn uint32) Part {
+	of := uint32(1 + max(repos-1, 0)/most)
+	return Part{Index: turn % of, Of: of}
+}
 
 // Has reports whether the repo with this number in its shard belongs to the part.
 func (p Part) Has(repo uint32) bool { return p.Of == 0 || repo%p.Of == p.Index }
@@ -41,7 +48,7 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 	if s.Began.IsZero() && len(s.Ranges) > 0 {
 		repos = s.Ranges[0].Repos
 	}
-	part := h.nextPartLocked(repos, leastPolled, pollShare)
+	part := partOf(repos, max(leastPolled, int64(pollShare*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds())), s.Polls)
 	since := h.facts.covered
 	if outage && !givenUp {
 		since = h.lastPage // The listing will go on from there.
@@ -59,28 +66,6 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 	h.start = time.Time{}
 	h.mu.Unlock()
 	return h.poll(ctx, part, open)
-}
-
-// pollBesides follows a listing that has come to its end.
-func (h *Host) pollBesides(ctx context.Context) error {
-	h.mu.Lock()
-	s := &h.saved
-	due := s.Repos > 0 && s.Active == s.Repos && time.Since(cmp.Or(h.polled, h.since)) >= pollAfter
-	part := h.nextPartLocked(min(s.Repos, cmp.Or(h.chosen, s.Repos)), leastDoubted, doubtShare)
-	if due {
-		h.pass++
-	}
-	h.mu.Unlock()
-	if !due {
-		return nil
-	}
-	return h.poll(ctx, part, false)
-}
-
-func (h *Host) nextPartLocked(repos, least int64, share float64) Part {
-	most := max(least, int64(share*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds()))
-	of := uint32(1 + max(repos-1, 0)/most)
-	return Part{Index: h.saved.Polls % of, Of: of}
 }
 
 // poll ends a pass, which it first begins unless it is open.

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // requireLookedAt demands, for some hours, that no repo goes longer than limit without being listed or asked about.
@@ -78,32 +76,6 @@ func TestALargeHostThatLosesItsListingIsAskedAboutAPartAtATime(t *testing.T) {
 				}
 				require.LessOrEqual(t, lately, leastPolled)
 			})
-		})
-	})
-}
-
-func TestAHostThatListsEveryAccountAsActiveIsAskedAboutEachInTurn(t *testing.T) {
-	withRig(t, 3, leastDoubted, 10, func(t *testing.T, r *rig) {
-		r.until(t, time.Minute, func() bool { return r.passes > 0 })
-		for range 3 {
-			r.with(func() { clear(r.asked) })
-			time.Sleep(3 * cycle)
-			r.with(func() { require.Len(t, r.asked, len(r.dids)) })
-		}
-		for range 60 {
-			r.with(func() { clear(r.asked) })
-			time.Sleep(pollAfter - time.Second)
-			r.with(func() { require.LessOrEqual(t, len(r.asked), leastDoubted) })
-		}
-	})
-}
-
-func TestALargeHostThatListsEveryAccountAsActiveIsAskedAboutEachWithinACycle(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		withRig(t, 2, 500, 10, func(t *testing.T, r *rig) {
-			r.until(t, time.Minute, func() bool { return r.passes > 0 })
-			time.Sleep(cycle)
-			r.with(func() { require.Equal(t, len(r.dids), len(r.asked)) }) //nolint:testifylint // Len would print them all.
 		})
 	})
 }

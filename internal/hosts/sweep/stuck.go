@@ -30,7 +30,7 @@ func (e pageError) Unwrap() error { return e.error }
 func (h *Host) attempt(ctx context.Context) error {
 	err := h.list(ctx)
 	if err == nil {
-		return h.pollBesides(ctx)
+		return nil
 	}
 	if page, ok := errors.AsType[pageError](err); ok && h.stuckAt(ctx, page.cursor) {
 		if err = fmt.Errorf("%w: %w", errStuck, err); !h.saved.Opened {

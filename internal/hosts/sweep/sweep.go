@@ -101,6 +101,7 @@ type Node struct {
 
 	origin     time.Time
 	stream     atomic.Int64 // from origin to the latest event of any owned host
+	hurried    atomic.Int64 // from origin until when the room for questions is taken
 	gentle     *rate.Limiter
 	starts     *rate.Limiter
 	delivering *semaphore.Weighted
@@ -144,7 +145,8 @@ type Saved struct {
 	Held  bool   `cbor:"50,keyasint,omitempty"` // the mirror has loaded one of its repos
 	Polls uint32 `cbor:"51,keyasint,omitempty"` // counts the parts that were asked about in place of a listing
 
-	Relayed bool `cbor:"52,keyasint,omitempty"` // a relay has listed it
+	Relayed bool   `cbor:"52,keyasint,omitempty"` // a relay has listed it
+	Doubts  uint32 `cbor:"53,keyasint,omitempty"` // counts the parts that were asked about besides the listings
 }
 
 // Host keeps one host listed. Its owner calls Tick a few times a second.
@@ -169,8 +171,9 @@ type Host struct {
 	start      time.Time // of the listing under way; zero if an earlier owner began it, or its pass has ended
 	lastPage   time.Time
 	polled     time.Time // when the host was last asked about its repos instead
-	cancel     func()    // set while a goroutine works on it
-	restarts   float64   // since a listing last ended; an early one counts as a part of one
+	doubts     doubts
+	cancel     func()  // set while a goroutine works on it
+	restarts   float64 // since a listing last ended; an early one counts as a part of one
 	abandon    bool
 	skipped    bool // some shard since the last Relist
 	lastGentle time.Time
@@ -220,6 +223,7 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 	h.rate, h.down = o.Rate, o.Down
 	f.now, f.stream = now, n.origin.Add(time.Duration(n.stream.Load()))
 	f.cost, f.hosts, f.loading = h.costLocked(), o.Hosts, o.Loading
+	h.doubtLocked(ctx, wg, now)
 	first := h.saved.Began.IsZero()
 	switch {
 	case h.cancel != nil:

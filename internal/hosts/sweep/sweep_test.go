@@ -160,9 +160,12 @@ func (r *rig) Listed(_ context.Context, _ string, repos []Listed) error {
 func (r *rig) EndPass(_ context.Context, _ string, _ uint64, part Part) error {
 	r.with(func() {
 		for i, did := range r.dids {
-			if !r.inPass[did] && part.Has(uint32(i)) {
+			if (part.Doubted || !r.inPass[did]) && part.Has(uint32(i)) {
 				r.asked[did] = time.Now()
 			}
+		}
+		if part.Doubted {
+			return
 		}
 		if part.Of > 0 {
 			r.covered = r.began

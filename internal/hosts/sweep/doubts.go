@@ -1,0 +1,69 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+)
+
+// A listing that calls every account active may say so of any. So the host is also asked about
+// each loaded repo. Repairs queue with those questions, which therefore come in small parts.
+
+const (
+	// A part has this many repos, or as many as take doubtTime of the allowance.
+	leastDoubted = 64
+	doubtTime    = 6 * time.Second
+	// A quiet host is asked about all parts in doubtTurn, if it allows that. A busy one is asked about one.
+	// A new owner begins after firstDoubt, so that no part waits longer than a cycle.
+	doubtTurn  = 6 * time.Minute
+	firstDoubt = cycle - doubtTurn
+	// The questions take at most doubtShare of the allowance, and only pollShare if even so they would outlast MaxCost.
+	doubtShare = 0.9
+	// doubtRate is how many a node hurries in a second, over all its hosts.
+	doubtRate = 200
+)
+
+// doubts is how the questions stand under this owner.
+type doubts struct {
+	last time.Time // when the latest part began
+	busy bool
+}
+
+// doubtLocked has the next part asked about, if that is due. While the listing fails, pollInstead does the asking.
+func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Time) {
+	s, d := &h.saved, &h.doubts
+	if d.busy || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || now.Sub(h.since) < firstDoubt || h.pollsAreCheaperLocked() {
+		return
+	}
+	repos, rate := min(s.Repos, cmp.Or(h.chosen, s.Repos)), cmp.Or(h.rate, unlimitedRate)
+	part := partOf(repos, max(leastDoubted, int64(rate*doubtTime.Seconds())), s.Doubts)
+	part.Doubted = true
+	turn := max(doubtTurn.Seconds(), float64(repos)/(doubtShare*rate))
+	if turn > MaxCost.Seconds() {
+		turn = float64(repos) / (pollShare * rate)
+	}
+	waited := now.Sub(d.last)
+	if waited < doubtTurn && (h.facts.busy() || waited.Seconds() < turn/float64(part.Of) || !h.node.hurry(now, repos/int64(part.Of))) ||
+		!h.node.starts.AllowN(now, 1) {
+		return
+	}
+	d.last, d.busy = now, true
+	wg.Go(func() {
+		err := h.node.mirror.EndPass(ctx, h.name, 0, part)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if d.busy = false; err != nil {
+			d.last = time.Now().Add(firstRetry - doubtTurn)
+		} else if part.Of > 1 {
+			h.dirty, s.Doubts = true, s.Doubts+1
+		}
+	})
+}
+
+// hurry reports whether the node has room for so many questions, and takes it.
+func (n *Node) hurry(now time.Time, questions int64) bool {
+	free, at := n.hurried.Load(), int64(now.Sub(n.origin))
+	// A second's worth may be made up, since hosts come only once a tick.
+	return at >= free && n.hurried.CompareAndSwap(free, max(free, at-int64(time.Second))+questions*int64(time.Second)/doubtRate)
+}

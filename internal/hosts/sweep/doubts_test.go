@@ -1,0 +1,76 @@
+package sweep
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (r *rig) askedWithin(d time.Duration) (repos int) {
+	r.with(func() {
+		for _, at := range r.asked {
+			if time.Since(at) < d {
+				repos++
+			}
+		}
+	})
+	return repos
+}
+
+func TestALargeHostThatListsEveryAccountAsActiveIsAskedAboutEachWithinACycle(t *testing.T) {
+	withRig(t, 2, 500, 10, func(t *testing.T, r *rig) {
+		r.until(t, time.Minute, func() bool { return r.passes > 0 })
+		time.Sleep(cycle)
+		r.with(func() { require.Equal(t, len(r.dids), len(r.asked)) }) //nolint:testifylint // Len would print them all.
+	})
+}
+
+func TestAHostThatListsEveryAccountAsActiveIsAskedAboutEachInTurn(t *testing.T) {
+	for repos, turn := range map[int]time.Duration{10: cycle, 200: cycle, 3000: cycle, 5000: MaxCost, 10_000: 4200 * time.Second} {
+		t.Run(fmt.Sprint(repos), func(t *testing.T) {
+			withRig(t, 10, repos/10, 10, func(t *testing.T, r *rig) {
+				time.Sleep(firstDoubt + turn)
+				for range 300 {
+					time.Sleep(5 * time.Second)
+					require.Equal(t, repos, r.askedWithin(turn))
+					require.LessOrEqual(t, r.askedWithin(doubtTime), leastDoubted, "so many stand ahead of a repair")
+				}
+			})
+		})
+	}
+}
+
+func TestABusyHostThatListsEveryAccountAsActiveIsAskedAboutOnePartInATurn(t *testing.T) {
+	withRig(t, 3, leastDoubted, 10, func(t *testing.T, r *rig) {
+		for range 3 * cycle / time.Second {
+			r.with(func() { r.event = time.Now() })
+			time.Sleep(time.Second)
+			require.LessOrEqual(t, r.askedWithin(pollAfter), leastDoubted)
+		}
+		require.Equal(t, len(r.dids), r.askedWithin(3*cycle))
+	})
+}
+
+func TestANewOwnerGoesOnWithTheQuestions(t *testing.T) {
+	withRig(t, 2, 500, 10, func(t *testing.T, r *rig) {
+		for range 5 {
+			time.Sleep(firstDoubt + doubtTurn/4)
+			r.failOver(t)
+		}
+		require.Equal(t, len(r.dids), r.askedWithin(time.Hour))
+	})
+}
+
+func TestANodeHurriesOnlySoManyQuestions(t *testing.T) {
+	n, hurried := NewNode(nil, nil, nil), 0
+	for at := time.Duration(0); at < time.Minute; at += 250 * time.Millisecond {
+		for range 100 {
+			if n.hurry(n.origin.Add(at), 10) {
+				hurried += 10
+			}
+		}
+	}
+	require.InEpsilon(t, 60*doubtRate, hurried, 0.02)
+}
