@@ -127,12 +127,12 @@ func TestTrialsOfALimiterThatRefusesWith503BecomeRare(t *testing.T) {
 }
 
 // The trials that let an unwell host recover cost a true limiter some refusals.
-func TestASlowLimiterThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
+func TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) {
-		l := &limiter{limit: 30, window: time.Minute, bare: true, refusal: Unavailable}
+		l := &limiter{limit: 1, window: time.Second, bucket: true, bare: true, refusal: Unavailable}
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
 		w.run(time.Minute)
-		w.check(t, time.Hour, 0.5)
+		w.check(t, time.Hour, 1)
 	})
 }
 

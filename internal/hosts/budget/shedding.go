@@ -56,6 +56,9 @@ func (h *Host) sheds(now Time, b *bucket, outcome Outcome, retry bool) bool {
 		s.beginTrial(now, b.pace.rate)
 		h.forgetPace(b, b.pace.rate)
 	}
+	if b.spells.observe(now, outcome, h.Down()); s.on || b.ledger.limit > 0 {
+		b.spells = spells{} // There is a better way to know the limit.
+	}
 	onTrial := now < s.trial.ends
 	if outcome != Unavailable && outcome != Succeeded || b.ledger.limit > 0 || retry && !s.on && !onTrial {
 		return false

@@ -1,0 +1,20 @@
+# A limiter with a long window that refuses with 503 passed for one outage after another
+
+**Found by** the independent test of this round's fixes.
+
+**How it showed.** In the budget's model, a host that allows 30 requests a minute refused 14 to 21% in the hour after its first minute. One that allows 10 refused over half. 0.5% is promised.
+
+**Cause.** A 503 counted as a refusal only with successes in between, and such a host has none until its window ends. Each window was a new outage, with a dozen probes. Once the limit was learnt by chance, each trial forgot it again.
+
+**Fix.** A limiter serves the same number each time (`budget/spells.go`). When a host that was down has served that many again, one more request goes alone. If it fails, the number is kept to, and tried again after 1, 4, 16 and 64 windows.
+Those hosts now refuse four requests in that hour.
+
+**A wrong step.** Setting the pace from two equal counts also passed the test. But 9 of 600 hosts that went up and down at fixed intervals then stayed slow after they were well, and a trial of the pace costs too many refusals to be made early.
+The present rule never touches the pace, and none of the 600 stays slow.
+
+**Cost.** The first window still costs a dozen refusals. A window of an unusual length is taken for the next usual one, so 45 s is used to 75%. A limit that is lifted can go unnoticed for 64 windows. A new owner learns it afresh.
+
+**What is left.** A limiter that serves between its failures is [put to trials](unwell-host-taken-for-a-limiter.md) of about ten refusals each. In its first hour a token bucket of two requests a second refuses 0.9%, one of a request a second 1.3%,
+and one of 30 a minute 3 to 5%. A sliding minute refuses 1.7%, as do 3,000 in five minutes, whose replies overtake each other. A fix may be possible; cheaper trials are the thing to try.
+
+**Tests.** `budget/spells_test.go`. `budget.TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour` is expected to fail.
