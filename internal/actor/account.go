@@ -64,8 +64,8 @@ type Testimony struct {
 const heardActive, heardUnlisted = "\xffa", "\xffu"
 
 const (
-	// maxRefusals is how often an export is asked for from a host that calls the
-	// account active and then refuses it.
+	// maxRefusals is how often an account is fetched from a host that calls it
+	// active and then refuses its export.
 	maxRefusals = 2
 	// disputeEvery spaces the checks for a listing that is always wrong.
 	disputeEvery = 2 * time.Minute
@@ -148,6 +148,11 @@ func (s *State) Refused(w World, rev atp.Rev) bool {
 	return s.Refusals >= maxRefusals && !s.saidActive() && rev <= s.RefusedRev && w.Now < s.FetchedAt.Add(GiveUpCap)
 }
 
+// RefusalIsOld reports whether a check should also ask for the start of the export. Nothing else would show that the host gives it again.
+func (s *State) RefusalIsOld(w World, rev atp.Rev) bool {
+	return s.Refused(w, rev) && s.FetchedAt.Add(RetryCap) <= w.Now
+}
+
 // Hearsay stands in for the answer of a host that gives none of its own. other is
 // what a server that it redirects to has said, if anything.
 func (s *State) Hearsay(other Claim) Claim {
@@ -189,7 +194,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 		}
 	case r.staysDisavowed(c):
 		r.withhold()
-	case r.Refused(w, c.Rev):
+	case by != ByExport && r.Refused(w, c.Rev):
 		r.explain(refusedExport)
 	case r.Refusals == 1 && by == ByHost && !r.saidActive() && r.Status != Deleted && w.Now < r.FetchedAt.Add(RetryCap):
 		r.PollAt = r.FetchedAt.Add(RetryCap) // The last try must not meet the same outage.

@@ -76,16 +76,14 @@ func TestAFirstLoadOutlastsAShortRefusal(t *testing.T) {
 }
 
 func TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		g := newRig(t)
-		listAlwaysActive(g, 10*time.Minute, func(checking bool) {
-			if checking {
-				g.Decided(g.w, g.truth.claim(g.Host), ByHost)
-			} else {
-				g.Decided(g.w, Claim{Status: Deactivated}, ByExport)
-			}
-		})
-		g.sweep(10)
-		g.inStep()
+	g := newRig(t)
+	listAlwaysActive(g, 10*time.Minute, func(checking bool) {
+		if checking {
+			g.Decided(g.w, g.truth.claim(g.Host), ByHost)
+		} else {
+			g.Decided(g.w, Claim{Status: Deactivated}, ByExport)
+		}
 	})
+	g.sweep(10)
+	g.inStep()
 }

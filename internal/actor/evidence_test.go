@@ -76,6 +76,9 @@ func (d *directoryRig) hasOperation(export []operation, id Identity) (stands, fa
 		}
 		failed = failed || op.at == d.OperatedAt && !d.quiet
 	}
+	if from, until := d.TombstoneDates(d.w); failed && id.Gone { // ExportsTombstone follows.
+		return slices.ContainsFunc(export, func(op operation) bool { return op.id.Gone && from <= op.at && op.at <= until }), false
+	}
 	return false, failed
 }
 

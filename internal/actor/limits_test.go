@@ -63,11 +63,6 @@ func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {
 	})
 }
 
-// See journal/bugs/undated-move-lets-the-former-host-back.md.
-func TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) { passingTombstone(t, false) })
-}
-
 // See journal/bugs/thiefs-commit-is-served.md.
 func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })

@@ -126,6 +126,22 @@ func TestARotationIsFollowedWhileLogsFail(t *testing.T) {
 
 func TestAnIdleAccountReturnsFromATombstoneThatNoLogHas(t *testing.T) { passingTombstone(t, true) }
 
+func TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory(t *testing.T) { passingTombstone(t, false) }
+
+func TestATombstoneThatWasTakenWhileLogsLaggedOutlastsAStaleReplica(t *testing.T) {
+	d := chosenRig(t)
+	stale := d.logUpTo(d.truth.id)
+	d.logUpTo = func(Identity) *Log { return stale }
+	d.steal(func(id *Identity) { *id = Identity{Gone: true} })
+	d.pass(lookUpEvery + maxLag)
+	d.announce()
+	d.run(time.Second)
+	require.False(t, d.Loaded())
+	d.document = &d.log[0].id
+	d.sweep(120)
+	require.False(t, d.Loaded())
+}
+
 func passingTombstone(t *testing.T, quiet bool) {
 	d := chosenRig(t)
 	d.quiet, d.document = quiet, &Identity{Gone: true}

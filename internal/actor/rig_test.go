@@ -329,6 +329,8 @@ func (g *rig) begin() bool {
 			g.request = func(failed bool) {
 				if g.Epoch == epoch && failed {
 					g.CheckFailed(g.w, errDown)
+				} else if g.Epoch == epoch && claim.Active && g.RefusalIsOld(g.w, claim.Rev) {
+					g.Decided(g.w, claim, ByExport)
 				} else if g.Epoch == epoch {
 					g.Decided(g.w, claim, ByHost)
 				}

@@ -70,11 +70,7 @@ func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time
 		if l.DID != did || l.made().Before(made) {
 			continue
 		}
-		op := parseOperation(l.operation)
-		if state.Handle == "" {
-			op.Handle = ""
-		}
-		if op == state || state.Gone && op.Key == "" && op.Host == "" {
+		if l.gives(state) {
 			return true, err
 		}
 		earlier = earlier || l.made().Sub(made) < time.Millisecond
@@ -86,10 +82,35 @@ func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time
 	at.Time = lines[len(lines)-1].made()
 	next, _, err := r.fetchLines(ctx, at.after())
 	if err == nil && (cut || len(lines) >= pageLines || slices.ContainsFunc(next, func(l exportLine) bool { return l.made().After(at.Time) })) {
-		err = errDatedEarlier
+		err = ErrDatedEarlier
 	}
 	return false, err
 }
 
-// errDatedEarlier means that the state was taken while its own operation's date could not be had, so that may lie anywhere after.
-var errDatedEarlier = errors.New("the date is an earlier operation's")
+// ErrDatedEarlier means that the state was taken while its own operation's date could not be had, so that may lie anywhere after.
+var ErrDatedEarlier = errors.New("the date is an earlier operation's")
+
+// ExportsTombstone is Exports for a tombstone whose date is only known to lie between two.
+func (r *Resolver) ExportsTombstone(ctx context.Context, did string, from, until time.Time) (bool, error) {
+	for at := from; !at.After(until); {
+		// The next page may have more of the last date.
+		lines, _, err := r.fetchLines(ctx, (&follower{position: position{Time: at.Add(-time.Millisecond)}}).after())
+		if slices.ContainsFunc(lines, func(l exportLine) bool { return l.DID == did && !l.made().Before(from) && l.gives(Doc{Gone: true}) }) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		} else if len(lines) == 0 || !lines[len(lines)-1].made().After(at) {
+			return false, errExportBehind
+		}
+		at = lines[len(lines)-1].made()
+	}
+	return false, nil
+}
+
+func (l exportLine) gives(state Doc) bool {
+	op := parseOperation(l.operation)
+	if state.Handle == "" {
+		op.Handle = ""
+	}
+	return op == state || state.Gone && op.Key == "" && op.Host == ""
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -101,5 +102,33 @@ func TestAShortPageIsNotTakenForTheExportsEnd(t *testing.T) {
 		return reply(http.StatusOK, `{"did":"`+alice+`","createdAt":"2026-01-05T10:52:`+second+`.000Z","operation":{"type":"plc_tombstone"}}`)
 	})
 	_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
-	require.ErrorIs(t, err, errDatedEarlier)
+	require.ErrorIs(t, err, ErrDatedEarlier)
+}
+
+func TestATombstoneWithoutADateIsSearchedForPageByPage(t *testing.T) {
+	second := func(n int) time.Time { return exportedAt.Add(time.Duration(n) * time.Second) }
+	r := NewResolver(directory, func(_ context.Context, target string, _ bool) (*http.Response, error) {
+		query, err := url.Parse(target)
+		require.NoError(t, err)
+		after, err := time.Parse(time.RFC3339, query.Query().Get("after"))
+		require.NoError(t, err)
+		var lines []string
+		for i := 0; i < 60 && len(lines) < 5; i++ { // Each date has two, and a page ends between them.
+			did := "did:plc:" + strings.Repeat("b", 24)
+			if i == 21 {
+				did = alice
+			}
+			if made := second(i / 2); made.After(after) {
+				lines = append(lines, `{"did":"`+did+`","createdAt":"`+made.Format(time.RFC3339)+`","operation":{"type":"plc_tombstone"}}`)
+			}
+		}
+		return reply(http.StatusOK, strings.Join(lines, "\n"))
+	})
+	for from := range 15 {
+		has, err := r.ExportsTombstone(t.Context(), alice, second(from), second(20))
+		require.NoError(t, err)
+		require.Equal(t, from <= 10, has, from)
+	}
+	_, err := r.ExportsTombstone(t.Context(), alice, second(11), second(29))
+	require.ErrorIs(t, err, errExportBehind)
 }

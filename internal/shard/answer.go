@@ -35,7 +35,12 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (a act
 	}
 	held, host, search := r.Contested(l.world(), a)
 	if search && r.OperatedAt != 0 {
-		if a.Stands, err = l.env.Resolver.Exports(ctx, r.DID, identity.Doc(held), r.OperatedAt.Std()); err != nil {
+		a.Stands, err = l.env.Resolver.Exports(ctx, r.DID, identity.Doc(held), r.OperatedAt.Std())
+		if held.Gone && errors.Is(err, identity.ErrDatedEarlier) {
+			from, until := r.TombstoneDates(l.world())
+			a.Stands, err = l.env.Resolver.ExportsTombstone(ctx, r.DID, from.Std(), until.Std())
+		}
+		if err != nil {
 			a.SearchFailed = true
 			l.logger.Debug("the export could not be searched for an operation", "did", r.DID, "err", err)
 		}

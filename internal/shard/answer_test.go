@@ -40,6 +40,10 @@ func (a *oneAccount) Exports(context.Context, string, identity.Doc, time.Time) (
 	return false, nil
 }
 
+func (a *oneAccount) ExportsTombstone(context.Context, string, time.Time, time.Time) (bool, error) {
+	return false, nil
+}
+
 func (a *oneAccount) Export(context.Context, string, string, atp.Rev) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(a.repo.Export())), nil
 }

@@ -134,11 +134,58 @@ func stories() []story {
 		m.converge()
 		m.silently(func() { m.setStatus(m.people[0], "") })
 		m.with(func() { m.commit(m.people[0]) })
+	}}, story{"a host refuses an export for long", (*mirror).refuseExport}, story{"a host refuses an export for long, chosen", func(m *mirror) {
+		m.choose(m.people[:4]...)
+		m.refuseExport()
+	}}, story{"a host without status methods refuses an export for long", func(m *mirror) {
+		m.hosts[0].fails = map[string]int{"getRepoStatus": http.StatusNotImplemented, "getLatestCommit": http.StatusNotImplemented}
+		m.refuseExport()
+	}}, story{"a busy directory takes a tombstone back", (*mirror).bury}, story{"a busy directory takes a tombstone back, chosen", func(m *mirror) {
+		m.choose(m.people[:4]...)
+		m.bury()
 	}}, story{"a thief commits, and the owner takes the DID back", (*mirror).rob},
 		story{"a thief commits, and the owner takes the DID back, chosen", func(m *mirror) {
 			m.choose(m.people[:4]...)
 			m.rob()
 		}})
+}
+
+// refuseExport ends the refusal with no sign. Once it has lasted, the account is not shown meanwhile.
+func (m *mirror) refuseExport() {
+	m.load()
+	p := m.people[0]
+	m.silently(func() {
+		p.host.refuses = p
+		m.commit(p)
+	})
+	time.Sleep(20 * time.Minute)
+	for range 20 * 60 {
+		time.Sleep(time.Second)
+		require.False(m.t, m.serves(p))
+	}
+	m.with(func() { p.host.refuses = nil })
+}
+
+// bury has a document alone call a DID dead for a moment, among other people's operations.
+func (m *mirror) bury() {
+	m.load()
+	p := m.people[0]
+	bustle := func(minutes int) {
+		for range 6 * minutes {
+			time.Sleep(10 * time.Second)
+			m.with(func() { m.operate(m.people[11]) })
+		}
+	}
+	bustle(20)
+	m.with(func() {
+		m.directory.buries = p
+		m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+	})
+	time.Sleep(10 * time.Second)
+	require.False(m.t, m.info(p).Loaded)
+	m.with(func() { m.directory.buries = nil })
+	bustle(10)
+	require.NoError(m.t, m.wrongs())
 }
 
 // rob ends with a commit of the owner's that no event tells of, and whose export breaks off for a while.

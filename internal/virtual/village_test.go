@@ -46,6 +46,7 @@ const deleted = "deleted"
 
 type operation struct {
 	of   *person
+	made time.Time
 	line map[string]any
 }
 
@@ -58,6 +59,8 @@ type server struct {
 	allActive  bool               // a host lists every account as active
 	slowStatus time.Duration      // before getRepoStatus is answered
 	cuts       bool               // a host's exports break off
+	refuses    *person            // a host calls this account active, and gives no export of it
+	buries     *person            // the directory calls this DID dead, with no operation to show for it
 	redirect   *server            // a host sends every request there
 	hasPage    bool               // a relay answers getRepo with a web page
 	listsAll   bool               // a relay lists those that are not active too
@@ -246,7 +249,7 @@ func (v *village) move(p *person, left string) {
 func (v *village) operate(p *person) {
 	type object = map[string]any
 	known := slices.ContainsFunc(v.operations, func(op operation) bool { return op.of == p })
-	v.operations = append(v.operations, operation{p, object{
+	v.operations = append(v.operations, operation{p, time.Now(), object{
 		"seq": len(v.operations) + 1, "did": p.DID, "createdAt": time.Now().UTC().Format(time.RFC3339Nano), "operation": object{
 			"type": "plc_operation", "prev": pick[any](known, "earlier", nil), "verificationMethods": object{"atproto": "did:key:" + p.Key().String()},
 			"services": object{"atproto_pds": object{"type": "AtprotoPersonalDataServer", "endpoint": p.host.url}},
@@ -261,16 +264,20 @@ func (v *village) find(did string) *person {
 	return nil
 }
 
-func (v *village) asDirectory(_ *server, method string, r *http.Request) (int, any) {
+func (v *village) asDirectory(s *server, method string, r *http.Request) (int, any) {
 	p := v.find(strings.Split(r.URL.Path, "/")[1])
 	var log []any
 	var export []byte
 	after, _ := strconv.Atoi(r.FormValue("after"))
+	since, err := time.Parse(time.RFC3339, r.FormValue("after"))
+	dated, lines := err == nil, 0
 	for i, op := range v.operations {
 		if op.of == p {
 			log = append(log, op.line)
 		}
-		if method == "export" && i >= after {
+		// A search by date gets short pages, as if the directory were busy.
+		if method == "export" && i >= after && (!dated || op.made.After(since) && lines < 16) {
+			lines++
 			line, _ := json.Marshal(op.line)
 			export = append(append(export, line...), '\n')
 		}
@@ -282,6 +289,8 @@ func (v *village) asDirectory(_ *server, method string, r *http.Request) (int, a
 		return http.StatusNotFound, map[string]any{"message": "DID not registered: " + method}
 	case method == "audit":
 		return http.StatusOK, log
+	case p == s.buries:
+		return http.StatusGone, map[string]any{"message": "DID not available: " + method}
 	}
 	return http.StatusOK, fmt.Appendf(nil, `{"id":%q,"verificationMethod":[{"id":"#atproto","type":"Multikey","controller":%[1]q,"publicKeyMultibase":%q}],
 		"service":[{"id":"#atproto_pds","type":"AtprotoPersonalDataServer","serviceEndpoint":%q}]}`, p.DID, p.Key().String(), p.host.url)
@@ -323,6 +332,9 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 		return http.StatusBadRequest, map[string]any{"error": "Repo" + strings.ToUpper(status[:1]) + status[1:]}
 	case method == "getLatestCommit":
 		return http.StatusOK, map[string]any{"cid": p.Head().CID.String(), "rev": p.Head().Rev.String()}
+	}
+	if p == s.refuses {
+		return http.StatusBadRequest, map[string]any{"error": "RepoDeactivated"}
 	}
 	export := p.Export()
 	return http.StatusOK, export[:pick(s.cuts, len(export)/2, len(export))]

@@ -12,8 +12,9 @@ The first fix stopped at 32 MiB. We looked for a cheap sign that a larger one is
 **A short refusal.** A random run (`TestSeeds`, seed 577) had a host refuse an export for 13 s while it called the account active. That used up both of the fetches that such a host is promised, and hid
 the account for six hours. The second fetch now waits four minutes, as it already did if the export was said to be missing. The account stays hidden meanwhile, unless an event calls it active.
 
-**What is left.** A refusal that outlasts both fetches still waits six hours. Only a third fetch could show its end, and `TestAnExportThatIsAlwaysRefusedIsAskedForOnlyOnNews` forbids one.
-Until it asks again, the mirror cannot tell the hosts of the two tests apart, so no change passes both.
+**A long refusal** outlasted both fetches, and still waited six hours. A third fetch seemed the only cure, and each fetch shows the account and hides it again.
+But the host's status is being checked anyway, every few minutes. From four minutes after the last fetch, such a check now also asks `getRepo` and reads only the header. The account stays hidden until that succeeds.
+The cost is one more request for each check, so up to 720 a day for each such account, where `getRepo` was asked four times.
 
 **Test.** `virtual.TestStories`: "an export is mended after long", "getRepo comes back after long". `actor.TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes`, `actor.TestAFirstLoadOutlastsAShortRefusal`.
-`actor.TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn` is expected to fail.
+`actor.TestAnExportThatWasRefusedTwiceIsLoadedWithinTenMinutesOfItsReturn`, and the stories "a host refuses an export for long".

@@ -9,10 +9,9 @@ The actor's rig searched the whole export, and could not show it.
 
 **Fix.** A full page that has another operation of the DID at that date proves nothing, so the search fails and the former host is not heard.
 
-**Cost.** If the directory really removes such a move, the repo stays at it until the DID's next operation. So does a tombstone that only a document showed: the account stays purged.
-The other choice would let a lagging replica bring back an account that was really tombstoned while logs failed.
+**Cost.** If the directory really removes such a move, the repo stays at it until the DID's next operation.
 
 **Its test found a way round.** A page of under 1,000 lines was taken for the export's end, but a directory may give pages of any size. Now the next page must be empty too (`identity.TestAShortPageIsNotTakenForTheExportsEnd`).
 
 **Test.** `identity.TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved`. The rig now reads one page of a busy directory too.
-That showed the tombstone's case, and `actor.TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory` is expected to fail.
+That showed that the fix had left [a false tombstone in force](false-tombstone-stays.md).

@@ -31,6 +31,11 @@ func (j *Job) check(state *actor.State) func(*actor.Repo) {
 func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	status, err := j.turn.Status(j.ctx, j.did, state.Claimed)
 	other, silent := ClaimOf(status), errors.Is(err, hosts.ErrNoAnswer)
+	if (silent || err == nil && other.Active) && state.RefusalIsOld(j.shard.World(), other.Rev) {
+		if export, err := j.exports(state, other); err == nil && export.Active {
+			return export, actor.ByExport, nil
+		}
+	}
 	// A host that is not listed would never leave an account out.
 	omitted := state.Loaded() && (state.Omitted() || j.shard.World().Chosen)
 	if !silent && (!omitted || !hosts.IsEvasion(err)) {
@@ -39,7 +44,7 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	// Only the export can show whether it serves the account, or at which commit.
 	inDoubt := !other.Active || !state.Active() || state.Heard != ""
 	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
-		export, failure := j.turn.Exports(j.ctx, j.did, state.Rev)
+		export, failure := j.exports(state, other)
 		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && state.SaidDeleted
 		if omitted && (passedOn || !other.Redirected && hosts.IsEvasion(failure)) {
 			if claim, is := j.disowned(state, passedOn); is {
@@ -47,14 +52,20 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 			}
 		}
 		if silent && !errors.Is(failure, hosts.ErrNoAnswer) || failure == nil {
-			export.Rev, export.Head = other.Rev, cmp.Or(other.Head, export.Head)
-			return ClaimOf(export), actor.ByExport, failure
+			return export, actor.ByExport, failure
 		}
 	}
 	if !silent {
 		return other, actor.ByHost, err
 	}
 	return state.Hearsay(other), actor.ByHearsay, nil
+}
+
+// exports asks for the start of the export, and adds what the host has said of its commit.
+func (j *Job) exports(state *actor.State, said actor.Claim) (actor.Claim, error) {
+	export, err := j.turn.Exports(j.ctx, j.did, state.Rev)
+	export.Rev, export.Head = said.Rev, cmp.Or(said.Head, export.Head)
+	return ClaimOf(export), err
 }
 
 // disowned reports whether a host that evades every question about an account does so only for those
