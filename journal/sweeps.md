@@ -42,8 +42,8 @@ as activity. An idle host's interval grows to eight minutes: 30,000 of them cost
 | `quiet/long-listing`, seed 1 | **608 s, a failure**: each window began 550 ms late; see [host-budgets](host-budgets.md) |
 | The same after the fix, seed 5, with pages of 300 ms to shorten the first listing | 581 s, of which 560 s are pages and 15 s are 30 repairs |
 
-Not done: a new owner does not know the cursors of a first listing's earlier pages, so after such a failover
-the second listing reads that part in one range. The status shows the resulting cost.
+A new owner did not know the cursors of a first listing's earlier pages, so after such a failover
+the second listing read that part in one range. That was [fixed later](bugs/second-listing-in-one-range.md).
 
 ## A host that was never swept again
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	MaxPages      = 400_000
 	maxEmptyPages = 1000 // running
 	maxRanges     = 128
+	maxMilestones = 2 * maxRanges
 	marksPerRange = 4
 	pageTries     = 3
 	// Some hosts take the cursor of a deleted account for the start. So a cursor that comes
@@ -38,7 +40,35 @@ type Range struct {
 	Active int64    `cbor:"7,keyasint,omitempty"`
 	Digest uint64   `cbor:"8,keyasint,omitempty"`
 
+	// Milestones are evenly spread pages of a listing that has only one range, by which a later owner can divide the next.
+	Milestones []Milestone `cbor:"9,keyasint,omitempty"`
+
 	trail []string // the cursors of the pages that this owner has read
+}
+
+// Milestone is the cursor of one page of a range.
+type Milestone struct {
+	Page   int    `cbor:"1,keyasint,omitempty"`
+	Cursor string `cbor:"2,keyasint,omitempty"`
+}
+
+// noteMilestone takes the page that has just been read, before it is counted.
+func (r *Range) noteMilestone() {
+	stride := 1 << bits.Len(uint(r.Pages/maxMilestones)) //nolint:gosec // It is not negative.
+	if r.Pages%stride == 0 {
+		// A state that is being saved may share the old list.
+		kept := slices.DeleteFunc(slices.Clone(r.Milestones), func(m Milestone) bool { return m.Page%stride != 0 })
+		r.Milestones = append(kept, Milestone{r.Pages, r.Cursor})
+	}
+}
+
+// cursors returns each page's cursor, or "" where that is unknown.
+func (r *Range) cursors() []string {
+	all := append(make([]string, r.Pages-len(r.trail)), r.trail...)
+	for _, m := range r.Milestones {
+		all[m.Page] = m.Cursor
+	}
+	return all
 }
 
 // borders tells each range where the later ones start. The values are indexes.
@@ -171,7 +201,9 @@ func (h *Host) advance(r *Range, repos []Listed, cursor string, done bool) {
 	h.stalls.Store(0)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	r.trail = append(r.trail, r.Cursor)
+	if r.trail = append(r.trail, r.Cursor); len(h.saved.Ranges) == 1 {
+		r.noteMilestone()
+	}
 	r.Cursor, r.Done = cursor, done
 	r.Pages++
 	r.Repos += int64(len(repos))
@@ -239,7 +271,7 @@ func (h *Host) complete() {
 		s.Active += r.Active
 		s.Longest = max(s.Longest, r.Pages)
 		digest += r.Digest
-		trail = append(append(trail, make([]string, r.Pages-len(r.trail))...), r.trail...)
+		trail = append(trail, r.cursors()...)
 	}
 	if len(old.Ranges) == 1 || !h.start.IsZero() {
 		h.recutLocked(trail)

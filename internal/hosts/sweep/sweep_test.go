@@ -446,3 +446,17 @@ func TestANodeThatIsStartingDoesNotTakeItsOwnSilenceForCalm(t *testing.T) {
 		r.until(t, time.Minute, func() bool { return r.passes == 2 })
 	})
 }
+
+func TestAFailoverInTheFirstListingLeavesTheNextWithinTenMinutes(t *testing.T) {
+	withRig(t, 4000, 1, 10, func(t *testing.T, r *rig) {
+		for _, pages := range []int{1500, 3500} {
+			r.until(t, time.Hour, func() bool { return r.requests >= pages })
+			r.failOver(t)
+		}
+		r.until(t, time.Hour, func() bool { return len(r.read) == len(r.dids) })
+		took := r.goQuiet(t)
+		t.Log("after the first listing:", took)
+		assert.Less(t, took, 10*time.Minute)
+		r.with(func() { assert.Zero(t, r.missed) })
+	})
+}
