@@ -58,7 +58,7 @@ func (r *reader) checkAck() error {
 	switch {
 	case !r.Consumer.AckInDoubt || !r.Connection.FromAck:
 		return nil
-	case r.Connection.Opened > r.log.Trusted:
+	case r.Connection.Opened > r.log.Trusted && !r.FromEmpty:
 		return ErrRewound
 	}
 	return ErrAckDoubted

@@ -56,8 +56,12 @@ func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsKnownToBeNew(t *t
 		placed.catchUp()
 		resumed.catchUp()
 		trusted := m.tick()
+		early, err := m.Open(changelog.Opening{Name: "empty", From: changelog.Empty, Sole: true})
+		require.NoError(m.t, err)
 		m.doubtAcks(trusted)
-		for _, from := range []changelog.Position{changelog.Empty, {}} {
+		_, err = m.Read(changelog.Request{Consumer: early.Consumer, Connection: early.Connection, FromEmpty: early.FromEmpty, From: early.From})
+		require.ErrorIs(m.t, err, changelog.ErrAckDoubted, "it came before the shard was told, and must only come again")
+		for _, from := range []changelog.Position{early.From, changelog.Empty, {}} {
 			_, err := m.Open(changelog.Opening{Name: "empty", From: from})
 			require.NoError(m.t, err)
 		}

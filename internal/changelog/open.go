@@ -41,6 +41,7 @@ type Opened struct {
 	// Head is the log's. A replica that has it has all of the consumer's marks.
 	Head       uint64
 	Connection store.Connection // zero unless it is Sole or Numbered
+	FromEmpty  bool             // see [Request]
 }
 
 // FromNow reports whether the consumer did without the repos that were held when it began.
@@ -79,7 +80,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if o.Hold && err == nil {
 		c.hold(u)
 	}
-	opened := Opened{Consumer: c.Consumer, From: from}
+	opened := Opened{Consumer: c.Consumer, From: from, FromEmpty: o.From.isEmpty()}
 	if o.Sole && err == nil {
 		opened.Connection = store.Connection{Opened: Tick(log, u.Now), FromAck: o.From.IsZero()}
 		if c.opens++; o.From.IsZero() {

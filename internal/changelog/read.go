@@ -25,7 +25,9 @@ type Request struct {
 	// Consumer needs no Spec. If it has no ID, the reader gets only the news, and only of accounts that are shown.
 	Consumer   store.Consumer
 	Connection store.Connection
-	Filter     Filter
+	// FromEmpty says that the connection began at [Empty], and so has relied on no ack.
+	FromEmpty bool
+	Filter    Filter
 	// Replace lets a consumer that the log no longer reaches be sent the repos that may differ.
 	Replace bool
 	// NoDeletes says that a purge means as much to the reader without its ops.

@@ -33,3 +33,17 @@ func TestAnEmptyCursorWithFromNowStillBeginsNow(t *testing.T) {
 	require.Empty(t, until(t, conn, hasCursor).Changes)
 	node.requireCommits(t, conn, dids, map[string]int{})
 }
+
+func TestAnEmptyCursorThatCameBeforeItsShardHeardOfATrustIsNotRefused(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 1)
+	dids, dial := node.load(3, 1), serve(t, node)
+	var trusted uint64
+	node.shards[0].Update(func(u changelog.Update, _ *changelog.Consumers) { trusted = changelog.Tick(&u.Header.Changes, u.Now) })
+	conn := dial("c?cursor=empty")
+	hear(t, conn, len(dids))
+	node.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.DoubtAcks(u, trusted) })
+	require.Equal(t, "Unavailable", until(t, conn, func(m wireMessage) bool { return m.Error != "" }).Error)
+	heard, _ := hear(t, dial("c?cursor=empty"), len(dids))
+	require.Equal(t, dids, heard)
+}

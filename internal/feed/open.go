@@ -62,6 +62,7 @@ func (op *opener) ask(l *shardFeed, existing bool) {
 		opened, err := sub.service.node.OpenConsumer(sub.ctx, l.shard, opening)
 		if err == nil {
 			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
+			l.req.FromEmpty = opened.FromEmpty
 			sub.acks.opened(l.shard, opened)
 			close(l.opened)
 		} else if !existing || !l.from.IsZero() || !errors.Is(err, changelog.ErrUnknownConsumer) {
