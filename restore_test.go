@@ -189,7 +189,8 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 	}
 	require.Empty(t, o.channel())
 
-	// Neither the same backup again nor one of a restored cluster brings an id back.
+	// Neither the same backup again, nor one of a restored cluster, nor the first after that brings an id back.
+	first := backup
 	for range 2 {
 		o.restore(backup)
 		stopped()
@@ -197,6 +198,9 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 		o.order(http.MethodDelete, "/v1/consumers/tap")
 		require.Empty(t, o.channel())
 	}
+	o.restore(first)
+	o.order(http.MethodPost, "/v1/consumers/tap/resume")
+	require.Empty(t, o.channel())
 }
 
 func TestANodeThatWaitsToTakeItsListLetsAMissingAppBeDropped(t *testing.T) {

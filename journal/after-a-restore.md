@@ -48,7 +48,7 @@ The restored cluster cannot know which positions the old one went on to use, and
 | Count restores in the high bits | Two restores of one backup get the same count. |
 | A random offset | Two full-size mirrors would overlap 0.4% of the time. |
 | The clock, at 8 MB/s for 35 years | A replay runs at 140 MB/s, and overtakes it. |
-| The backup's age, at 256 MB/s (kept) | One channel has not been seen to carry that much, and the later of two restores starts higher. The range lasts for 400 days that are taken back. |
+| The backup's age, at 256 MB/s (kept, until [it proved wrong](bugs/tap-ids-after-a-chain-of-restores.md)) | One channel has not been seen to carry that much, and the later of two restores starts higher. The range lasts for 400 days that are taken back. |
 
 The shift is added where positions leave the engine. A gap in the stored log would have counted as backlog, and been trimmed with all before it.
 

@@ -45,12 +45,26 @@ func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logg
 		return c.Import(ctx, shard, export)
 	})
 	if err == nil {
-		err = c.EndRestore(ctx, b.Rewound+undone(time.Since(b.Began)))
+		err = c.EndRestore(ctx, rewound(b.Info, time.Now()))
 	}
 	if err != nil {
 		return fmt.Errorf("the restore failed, so empty every node's data directory before the next try: %w", err)
 	}
 	return nil
+}
+
+// undatable is a sum of [undone] times that has taken Tap's ids about as far as the date would.
+const undatable = 150 * 24 * time.Hour
+
+// IsDate reports whether a cluster's Rewound is the time from 1970 to its restore. Formats 1 and 2 added up [undone] times.
+func IsDate(rewound time.Duration) bool { return rewound > 10*365*24*time.Hour }
+
+// rewound returns the restored cluster's [cluster.Cluster.Rewound]. Only the date orders restores that know nothing of each other.
+func rewound(b Info, now time.Time) time.Duration {
+	if sum := b.Rewound + undone(now.Sub(b.Began)); sum >= undatable && !IsDate(b.Rewound) {
+		return sum
+	}
+	return max(time.Duration(now.UnixNano()), time.Duration(b.Began.UnixNano()), b.Rewound+time.Millisecond)
 }
 
 // undone is how long a backup's cluster can have run on after it. A day is added

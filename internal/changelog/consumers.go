@@ -35,6 +35,8 @@ type Era struct {
 	// From is the cluster of its backup, or 0.
 	From    uint32
 	Rewound time.Duration
+	// DatedShards is the number of shards if slots keep to the date, and otherwise 0. See [Consumers.Permit].
+	DatedShards int
 }
 
 // Update is one atomic write of a shard, with its header as of then.
@@ -94,7 +96,8 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		log.Loads, log.Format1Loads = u.Header.LastRepo, u.Header.LastRepo
 		log.Began, log.AllNumbered = Tick(log, u.Now), u.Header.LastRepo == 0
 	}
-	if log.Rewound != cs.era.Rewound {
+	restored := log.Rewound != cs.era.Rewound
+	if restored {
 		noteRestore(u)
 	}
 	log.Cluster, log.Rewound = cs.era.Cluster, cs.era.Rewound
@@ -112,7 +115,10 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		c.put(u)
 	}
 	for _, c := range cs.byName {
-		if c.Rewound != cs.era.Rewound && !c.Restored {
+		if restored {
+			cs.shift(u, c, 0)
+		}
+		if restored || c.Rewound != cs.era.Rewound && !c.Restored {
 			c.Restored = true
 			u.PutConsumer(c.Consumer)
 		}
@@ -127,6 +133,7 @@ func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {
 		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began, Rewound: cs.era.Rewound},
 		Ack{Position: Position{Log: began, Slot: u.Header.LogFloor + 1}}, 0,
 	}
+	cs.shift(u, c, 0)
 	cs.byName[name] = c
 	return c
 }
@@ -218,7 +225,7 @@ func (cs *Consumers) Delete(u Update, v store.View, name string) error {
 	if c.Own != nil {
 		slot = max(slot, c.Own.Head)
 	}
-	if c.givesOutSlots() {
+	if c.givesOutSlots() && cs.era.DatedShards == 0 {
 		u.Header.LogFloor = max(u.Header.LogFloor, slot+c.SlotShift+unackedSlots)
 	}
 	u.DeleteConsumer(c.ID)

@@ -42,7 +42,7 @@ func (cs *Consumers) DoubtAcks(u Update, trusted uint64) {
 	u.Header.LogFloor += lostSlots
 	for _, c := range cs.byName {
 		if c.givesOutSlots() {
-			c.SlotShift += lostSlots
+			cs.shift(u, c, lostSlots)
 		}
 		c.AckInDoubt = true
 		u.PutConsumer(c.Consumer)

@@ -139,7 +139,7 @@ func (r *reader) readOwnLog() error {
 		r.Page.Path = "/" // The position alone says where to go on.
 	}
 	for _, item := range items {
-		r.Items = append(r.Items, Item{Data: item.Data, More: item.More, Slot: item.End - uint64(len(item.Data))})
+		r.Items = append(r.Items, Item{Data: item.Data, More: item.More, Slot: item.End - uint64(len(item.Data)), Shift: r.Consumer.SlotShift})
 		r.Next.Own = item.End
 	}
 	return err

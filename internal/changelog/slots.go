@@ -16,7 +16,7 @@ var errRenumbered = fmt.Errorf("%w: a repo was erased or damaged, so the items h
 func (cs *Consumers) Renumber(u Update, upTo uint64) {
 	for _, c := range cs.byName {
 		if p := c.ack.Position; c.givesOutSlots() && p.Log < upTo && !p.lapsed(u.Header.Changes, c.Consumer) {
-			c.SlotShift += unackedSlots
+			cs.shift(u, c, unackedSlots)
 			u.PutConsumer(c.Consumer)
 		}
 	}

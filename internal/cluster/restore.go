@@ -139,9 +139,8 @@ func (c *Cluster) FurthestReplicas(ctx context.Context) ([]NodeID, error) {
 	return best, nil
 }
 
-// Rewound is about how much time restores have taken back from this data, in
-// all. It is zero without one, rises with each, and is higher for the later of
-// two restores of one backup. It is fixed once the cluster serves.
+// Rewound is zero for data that was never restored, and otherwise higher
+// for the later of two restores. It is fixed once the cluster serves.
 func (c *Cluster) Rewound() time.Duration { return c.view.Load().Rewound }
 
 // RestoredFrom returns the cluster that the backup was of, or "".

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -46,6 +47,9 @@ func (n *Node) era() changelog.Era {
 	if from := n.RestoredFrom(); from != "" {
 		era.From = changelog.ClusterMark(from)
 	}
+	if backup.IsDate(era.Rewound) {
+		era.DatedShards = n.Shards()
+	}
 	return era
 }
 
@@ -59,6 +63,7 @@ type changeCalls struct {
 	putMarks    *rpc.Method[marksRequest, uint64]
 	noteRewound *rpc.Method[store.Consumer, none]
 	tickLog     *rpc.Method[none, uint64]
+	permitSlots *rpc.Method[changelog.Wish, uint64]
 	newsTurns   *semaphore.Weighted
 }
 
@@ -83,6 +88,9 @@ func (n *Node) registerChangeCalls() changeCalls {
 		noteRewound: onConsumers(n, "consumer.rewound", func(u changelog.Update, cs *changelog.Consumers, c store.Consumer) (none, error) {
 			cs.NoteRewound(u, c)
 			return none{}, nil
+		}),
+		permitSlots: onConsumers(n, "consumer.permit", func(u changelog.Update, cs *changelog.Consumers, w changelog.Wish) (uint64, error) {
+			return cs.Permit(u, w)
 		}),
 		tickLog: onConsumers(n, "changes.tick", func(u changelog.Update, _ *changelog.Consumers, _ none) (uint64, error) {
 			return changelog.Tick(&u.Header.Changes, u.Now), nil

@@ -5,25 +5,54 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // logsPace is more than a log grows in a millisecond, over all shards: 256 MB/s.
-// Tap's ids are positions times the shard count, and must stay below 2^53. At
-// this pace they do so until restores have taken back 400 days.
 const logsPace = 256_000
 
-// LogShift is added to the positions of apps' logs, and to Tap's slots. A restore winds
+// leastSlotWait spaces the writes of a reader that is as fast as the date.
+const leastSlotWait = 50 * time.Millisecond
+
+// LogShift is added to the positions of apps' logs. A restore winds
 // the logs back, to be written differently, so it moves all their positions past
 // any that the old cluster can have given out.
 func (n *Node) LogShift() uint64 {
 	return uint64(n.cluster.Rewound().Milliseconds()) * logsPace / uint64(n.Shards())
+}
+
+// SlotShift is added to Tap's slots, unless they keep to the date. Its ids then stay below 2^53 until restores have taken back 400 days.
+func (n *Node) SlotShift() uint64 {
+	if backup.IsDate(n.cluster.Rewound()) {
+		return 0
+	}
+	return n.LogShift()
+}
+
+// AwaitSlots returns once a reader may give out the shifted slots below one, and how many it may then.
+func (n *Node) AwaitSlots(ctx context.Context, shard int, wish changelog.Wish, below uint64) (permitted uint64, _ error) {
+	era := n.era()
+	if era.DatedShards == 0 {
+		return math.MaxUint64, nil
+	}
+	for {
+		at, err := n.calls.permitSlots.Call(ctx, shard, wish)
+		if permitted = era.SlotAt(at); err != nil || permitted >= below {
+			return permitted, err
+		}
+		wait := min(max(time.Duration(era.Permitting(below)-at)*time.Microsecond, leastSlotWait), time.Second)
+		if wish.AtLeast = at + uint64(wait.Microseconds()); !syncx.Sleep(ctx, wait) {
+			return 0, ctx.Err()
+		}
+	}
 }
 
 // waitWhile returns once something that this node knows of its cluster has ceased to hold.

@@ -78,7 +78,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	var filling sync.WaitGroup
 	for shard := range h.places {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
-		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.LogShift()}
+		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.SlotShift()}
 		left := last.legacy(shard)
 		filling.Go(func() { h.stop(s.fill(h, reader, r, left)) })
 		filling.Go(func() { s.audit(h, shard) })
@@ -118,7 +118,7 @@ func (s *Service) checkKept(ctx context.Context) error {
 func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer, left legacy) error {
 	idle := time.NewTicker(idleEvery)
 	defer idle.Stop()
-	for h.ctx.Err() == nil {
+	for permitted := uint64(0); h.ctx.Err() == nil; {
 		h.queue.awaitRoom(h.ctx, r.shard)
 		chunk, ok, err := reader.Next(idle.C)
 		if err != nil {
@@ -135,8 +135,15 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 			return fmt.Errorf("shard %d: %w", r.shard, err)
 		}
 		p.end = slotAfter(chunk.Next)
-		if _, former := h.sub.Connection(r.shard); former == left.of {
+		own, former := h.sub.Connection(r.shard)
+		if former == left.of {
 			p.handled = left.handled
+		}
+		if p.beyond() > permitted {
+			wish := changelog.Wish{Name: Consumer, Connection: own, Shift: chunk.Value[0].Shift}
+			if permitted, err = s.node.AwaitSlots(h.ctx, r.shard, wish, p.beyond()); err != nil {
+				return err
+			}
 		}
 		claims := h.queue.add(r.shard, p)
 		if !chunk.More {

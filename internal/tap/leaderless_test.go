@@ -89,10 +89,14 @@ func startWith(t *testing.T, repos sim.ReposConfig) *Service {
 	network, err := sim.Start(t.Context(), sim.Config{Seed: 8, Repos: repos})
 	require.NoError(t, err)
 	t.Cleanup(func() { network.Close() })
+	return startOn(t, network, t.TempDir())
+}
+
+func startOn(t *testing.T, network *sim.Network, dir string) *Service {
 	quiet := slog.New(slog.DiscardHandler)
 	s := New(Config{Logger: quiet})
 	node, err := engine.Start(t.Context(), engine.Config{
-		Dir: t.TempDir(), Shards: 2, Relays: []string{network.RelayURL()}, PLC: network.DirectoryURL(),
+		Dir: dir, Shards: 2, Relays: []string{network.RelayURL()}, PLC: network.DirectoryURL(),
 		AllowNet: []netip.Prefix{netip.MustParsePrefix(network.AllowNet())}, Logger: quiet, Register: s.Register,
 	})
 	require.NoError(t, err)

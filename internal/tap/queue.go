@@ -137,9 +137,7 @@ func (q *queue) add(shard int, p page) []uncheckedHandle {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w := &q.windows[shard]
-	if n := len(p.runs); n > 0 {
-		w.beyond = p.runs[n-1].first + uint64(len(p.runs[n-1].events))
-	}
+	w.beyond = cmp.Or(p.beyond(), w.beyond)
 	if p.handled != nil {
 		p.handled.leaveOut(&p)
 	}

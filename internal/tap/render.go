@@ -54,6 +54,15 @@ type page struct {
 	handled *handled
 }
 
+// beyond is above the slot of each of its events.
+func (p *page) beyond() uint64 {
+	if len(p.runs) == 0 {
+		return 0
+	}
+	last := p.runs[len(p.runs)-1]
+	return last.first + uint64(len(last.events))
+}
+
 func (r *renderer) render(items []changelog.Item) (out page, err error) {
 	for _, item := range items {
 		part, err := changelog.DecodePart(item.Data)

@@ -11,7 +11,6 @@ The shift is kept apart from the ack. Added to the ack, it could be overtaken by
 
 **Cost.** Events without an ack come again under new ids, so a client that drops repeats by id handles them twice. With 64 shards, each has room for two million shifts below 2^53.
 
-**[Still open](tap-ids-after-a-chain-of-restores.md).** Ids can fall if an old backup is restored after a chain of restores, since each restore adds a day's margin. The docs said that they rise, and no longer do.
-They stay distinct unless two such ranges happen to meet: a range of 10^10 events covers 40 seconds of the clock that they are taken from.
+Restores had [a like bug](tap-ids-after-a-chain-of-restores.md).
 
 **Tests.** `TestNoIDNamesAnotherEventAfterAnErasure`, `TestDamageGivesANumberedConsumersItemsNewIDs`.

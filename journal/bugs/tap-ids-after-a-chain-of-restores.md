@@ -1,17 +1,20 @@
-# Tap's ids can fall after a chain of restores (open)
+# Tap's ids could fall when two backups were restored in turn
 
-**Found by** the review of the change log, by reading.
+**Found by** the review of the change log, by reading. Restore a backup, back the result up and restore that, and then restore the first backup again: the shift of the ids fell by half.
+So it did when a newer backup followed an older one. The ids could then grow into a range that was given out, and a client that drops repeats by id would lose those events. Positions in apps' logs had the same shift.
 
-**How it shows.** Restore a backup, back the result up and restore that, and then restore the first backup again. The shift of the ids falls by half.
-The ids can then grow into a range that was given out, and a client that drops repeats by id would lose those events. Positions in apps' logs have the same shift. The test shows the fall, not a repeat.
+**Cause.** A restore added the backup's age and a day to the shift that the backup had. A backup knows nothing of other restores.
 
-**Cause.** A restore adds the backup's age and a day to the shift that the backup has. The old backup knows nothing of the days that the chain added.
+**Fix** (`internal/changelog/dated.go`). All that restores share is the date. A restored mirror's ids begin at twice the Unix time in microseconds, which is past the releases' ids and below 2^53 until 2112.
+No id goes out before its time: the hub has each shard's leader permit a range. So an erasure, a drop and `trust-disk` need no large jump, and go to the present too.
+A mirror that was never restored keeps its small ids. Apps' logs are shifted by the date at their old pace, since they have 64 bits.
 
-**Why it is open.** A shift taken from the date alone would not depend on the backup, but at the present pace it would pass 2^53 in 400 days. At a pace that lasts, it leaves no margin between two restores in a row for what the later backup's slots lack, which makes the common case worse.
-Tap could begin its slots anew at a number taken from the date. But each erasure and `trust-disk` moves ids ahead of any such clock, by minutes or hours, and apps' logs need the fast pace. An old backup cannot know how many jumps came after it.
-It takes no chain either: restoring a backup and then a newer one of the same cluster lowers the shift too, so no margin in the shift mends it.
-Only a clock that all restores share can order them. For ids to stay behind one, Tap would have to reserve its slots in small steps, so that an erasure needs no large jump. That was not built.
+**Wrong guesses.** A shift from the date alone fails, since the backups' own slots differ. Beginning the slots anew fails too, while each erasure jumps half an hour ahead of the clock.
 
-**How likely.** The ids repeat only if the backup's age at the second restore happens to put them within the range that the chain used. A day's jump is 22 trillion ids, so each billion used is a window of four seconds.
+**Cost.** A restored mirror's channel carries at most two million ids a second. Just after a jump, a repo of 100,000 records takes 3 s with 64 shards, and the shard's other events wait behind it.
+The day's margin for wrong clocks is gone. That matters only if the ids had caught up with the date to within the clock's error.
 
-**Test.** `engine.TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores`, expected to fail.
+**Left.** Data whose jumps in the releases add up to 150 days may be past the date already, and keeps the old rule.
+Apps' positions are not permitted one by one. They could meet if two restores were closer in time than the logs' whole length takes at 256 MB/s.
+
+**Tests.** `engine.TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores`, `changelog.TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts`, `tap.TestARestoredMirrorGivesNoIDBeforeItsTime`, and on `/channel` itself `TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn`.

@@ -1,0 +1,56 @@
+package changelog
+
+import (
+	"cmp"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// A backup cannot know what was given out after it, nor by other restores. All that they share is the date.
+// So once a mirror has been restored, no slot is given out before its time, and each shift goes to the present.
+
+// idsPerPosition is how many slots a microsecond has, over all shards. They pass 2^53 in the year 2112.
+const idsPerPosition = 2
+
+// SlotAt returns the first shifted slot that a position does not permit.
+func (e Era) SlotAt(position uint64) uint64 {
+	return position * idsPerPosition / uint64(e.DatedShards)
+}
+
+// Permitting returns a position that permits all shifted slots below one.
+func (e Era) Permitting(slot uint64) uint64 {
+	return slot*uint64(e.DatedShards)/idsPerPosition + 1
+}
+
+// shift moves a consumer's slots past all that have been given out, which are at most used beyond its ack.
+func (cs *Consumers) shift(u Update, c *consumer, used uint64) {
+	if cs.era.DatedShards == 0 {
+		c.SlotShift += used
+		return
+	}
+	now, next := cs.era.SlotAt(max(u.Header.Changes.Head, PositionAt(u.Now))), cmp.Or(c.ack.Position.Own, c.ack.Position.Slot)
+	c.SlotShift = max(c.SlotShift+1, now-min(now, next))
+}
+
+// Wish is a reader's, to give out more slots.
+type Wish struct {
+	Name       string
+	Connection store.Connection
+	Shift      uint64
+	// AtLeast is an earlier answer plus the time since. It keeps a log that is ahead of the leader's clock moving.
+	AtLeast uint64
+}
+
+// Permit returns the position up to which a reader may give out slots. Every later shift goes past those.
+func (cs *Consumers) Permit(u Update, w Wish) (uint64, error) {
+	switch c := cs.byName[w.Name]; {
+	case c == nil || c.Dropped != 0:
+		return 0, ErrUnknownConsumer
+	case c.Holder != w.Connection:
+		return 0, ErrTakenOver
+	case c.SlotShift != w.Shift:
+		return 0, errRenumbered
+	}
+	u.Header.Changes.Head = max(u.Header.Changes.Head, w.AtLeast)
+	return Tick(&u.Header.Changes, u.Now), nil
+}
