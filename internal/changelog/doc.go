@@ -23,6 +23,7 @@
 // its next entry that shows it. A mark remembers that, unless the repo has been hidden
 // since before the consumer began, which its entries show. If an earlier reading may have
 // sent a repo that is out of reach now, the mark says so, and the reader lapses at its next change.
+// Marks belong to a branch of the consumer's positions, which each recovery leaves for a new one.
 //
 // After a purge, [Erase] follows the repo's entries back and removes them.
 package changelog

@@ -39,7 +39,7 @@ func (r *reader) takeGrant(e *Entry) error {
 	}
 	r.Next.Log, r.Next.Loads, r.full = e.At, max(r.Next.Loads, e.upTo), true
 	if r.Next.Loads >= e.loads {
-		r.Next.Stale, r.Next.StaleLoads = 0, 0
+		r.Next.Stale, r.Next.StaleLoads, r.Next.StaleBranch = 0, 0, 0
 	}
 	return nil
 }
@@ -55,11 +55,28 @@ func (r *reader) scan(load store.Load, at uint64) error {
 	case stale == 0 && had:
 		return nil
 	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
-		return nil
+		return r.inheritMark(load.Number, at)
 	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
 	}
 	return r.givePast(p, load.Number, at, stale != 0 || r.Next.Doubt != 0)
+}
+
+// inheritMark is for a repo that a recovery leaves as the consumer has it.
+func (r *reader) inheritMark(load uint32, at uint64) error {
+	if !r.Consumer.Marked {
+		return nil
+	}
+	m, err := r.view.LastMark(r.Consumer.ID, r.Next.StaleBranch, load, at)
+	if m.Withheld {
+		r.mark(m)
+	}
+	return err
+}
+
+func (r *reader) mark(m store.Mark) {
+	m.Branch = r.Next.Branch
+	r.Marks = append(r.Marks, m)
 }
 
 // give sends a repo as it was at a position, or withholds it.
@@ -88,15 +105,15 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 			return fmt.Errorf("%s: %w", p.head.DID, err)
 		}
 		if mark.Withheld && r.Page.Path == "" {
-			r.Marks = append(r.Marks, store.Mark{Load: load, At: at})
+			r.mark(store.Mark{Load: load, At: at})
 		}
 		return nil
 	case r.Page.Path != "":
 		return ErrInterrupted
 	case p.lost && !decided:
-		r.Marks = append(r.Marks, store.Mark{Load: load, At: at, Withheld: true, MaybeSent: mark.MaybeSent || !r.Numbered && r.Connection.Opened > at})
+		r.mark(store.Mark{Load: load, At: at, Withheld: true, MaybeSent: mark.MaybeSent || !r.Numbered && r.Connection.Opened > at})
 	case !mark.Withheld && !r.neverShown(p.place):
-		r.Marks = append(r.Marks, store.Mark{Load: load, At: at, Withheld: true})
+		r.mark(store.Mark{Load: load, At: at, Withheld: true})
 	}
 	if !replace || r.neverShown(p.place) && r.Next.Doubt == 0 {
 		return nil

@@ -135,8 +135,8 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		from = afterRestore(log) // Another shard may yet refuse it, so it counts as restored until it acks.
 	case from.recovers() && o.Replace:
 	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0:
-		if !o.FromNow { // It may have begun past the repos that were held.
-			c.ack.Position.Loads = 0
+		if p := &c.ack.Position; !o.FromNow && p.Loads != 0 { // It has begun past the repos that were held.
+			p.Loads, p.Branch = 0, p.branchAt(log.Head)
 		}
 		restart(c.ack.Position)
 	case from.isEmpty() && o.Replace:

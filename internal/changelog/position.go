@@ -18,6 +18,9 @@ type Position struct {
 	// has the repos up to StaleLoads, as they were at the position Stale.
 	Stale      uint64
 	StaleLoads uint32
+	// Branch names its marks. Each recovery begins a new one, since other cursors of the consumer go on holding what
+	// they held. StaleBranch is the one that it had at Stale.
+	Branch, StaleBranch uint32
 	// Doubt is set after a restore. It may then hold something of a repo that the mirror has yet to load.
 	Doubt uint64
 	// Cluster is set in a position that another cluster gave out, and identifies that one.
@@ -49,7 +52,7 @@ func (p Position) After(q Position) bool {
 func (p Position) Append(dst []byte, base uint64) []byte {
 	fields := [positionFields]uint64{
 		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.Doubt, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Cluster), 11: p.Own, 12: p.Asked,
-		15: uint64(p.Lineage),
+		15: uint64(p.Lineage), 16: uint64(p.Branch), 17: uint64(p.StaleBranch),
 	}
 	if p.Named <= base {
 		fields[13] = distance(base, p.Named)
@@ -69,7 +72,7 @@ func (p Position) Append(dst []byte, base uint64) []byte {
 	return dst
 }
 
-const positionFields = 16
+const positionFields = 18
 
 // distance turns a position into one more than its distance from base, and back. It keeps 0.
 func distance(base, n uint64) uint64 {
@@ -91,6 +94,7 @@ func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) 
 	p = Position{
 		Log: distance(base, f[0]), Loads: uint32(f[1]), Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]),
 		Cluster: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]), Lineage: uint32(f[15]),
+		Branch: uint32(f[16]), StaleBranch: uint32(f[17]),
 	}
 	if f[14] != 0 {
 		p.Named = base + f[14]

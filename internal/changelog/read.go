@@ -312,7 +312,7 @@ func (r *reader) neverShown(place actor.InLog) bool {
 // lastMark also knows the marks of this page.
 func (r *reader) lastMark(load uint32, position uint64) (m store.Mark, err error) {
 	if r.Consumer.Marked {
-		m, err = r.view.LastMark(r.Consumer.ID, load, position)
+		m, err = r.view.LastMark(r.Consumer.ID, r.Next.Branch, load, position)
 	}
 	for _, own := range r.Marks {
 		if own.Load == load && own.At <= position && own.At >= m.At {

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"cmp"
+	"hash/crc32"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
@@ -27,11 +28,21 @@ func (p Position) isEmpty() bool { return p.IsZero() && p.Stale == allStale }
 
 // recovering returns the position from which a consumer at p is sent the repos that may differ.
 func (p Position) recovering(log store.ChangeLog) Position {
-	next := Position{Log: log.Head, Stale: cmp.Or(p.Stale, p.Log), StaleLoads: max(p.StaleLoads, p.Loads), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage}
-	if p.Own != 0 {
+	next := Position{Log: log.Head, Branch: p.branchAt(log.Head), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage}
+	switch {
+	case p.Own != 0:
 		next.Stale = allStale
+	case p.Stale != 0:
+		next.Stale, next.StaleLoads, next.StaleBranch = p.Stale, p.StaleLoads, p.StaleBranch
+	default:
+		next.Stale, next.StaleLoads, next.StaleBranch = p.Log, p.Loads, p.Branch
 	}
 	return next
+}
+
+// branchAt returns the Branch of a consumer that leaves p while the log has some head. It is never 0.
+func (p Position) branchAt(head uint64) uint32 {
+	return crc32.ChecksumIEEE(appendUvarints(nil, head, p.Log, uint64(p.Loads), uint64(p.Branch))) | 1
 }
 
 // afterRestore returns where a consumer goes on that may hold anything of any repo that the shard names.

@@ -124,6 +124,17 @@ type Mark struct {
 	Withheld bool
 	// MaybeSent is set with Withheld if an earlier connection may have sent the repo there.
 	MaybeSent bool
+	// Branch is that of the positions which it is about. Format 2 had only 0.
+	Branch uint32
+}
+
+// marksOf is the prefix of a load's marks.
+func (s Shard) marksOf(consumer, branch, load uint32) key {
+	const branched = 1 << 31 // above every load number
+	if branch == 0 {
+		return s.key(tagMark).u32(consumer).u32(load)
+	}
+	return s.key(tagMark).u32(consumer).u32(branched).u32(branch).u32(load)
 }
 
 // PutMark writes one.
@@ -135,15 +146,15 @@ func (w *Writes) PutMark(consumer uint32, m Mark) {
 	if m.MaybeSent {
 		value = append(value, 1)
 	}
-	w.set(w.Shard.key(tagMark).u32(consumer).u32(m.Load).u64(m.At), value)
+	w.set(w.Shard.marksOf(consumer, m.Branch, m.Load).u64(m.At), value)
 }
 
 // LastMark returns a load's last mark at or before a position, or the zero Mark.
-func (v View) LastMark(consumer, load uint32, position uint64) (m Mark, err error) {
-	prefix := v.Shard.key(tagMark).u32(consumer).u32(load).clip()
+func (v View) LastMark(consumer, branch, load uint32, position uint64) (m Mark, err error) {
+	prefix := v.Shard.marksOf(consumer, branch, load).clip()
 	err = v.last(prefix, prefix.u64(position+1), func(it *pebble.Iterator) error {
 		value, err := it.ValueAndErr()
-		m = Mark{Load: load, At: binary.BigEndian.Uint64(it.Key()[len(prefix):]), Withheld: len(value) > 0, MaybeSent: len(value) > 1}
+		m = Mark{Load: load, At: binary.BigEndian.Uint64(it.Key()[len(prefix):]), Withheld: len(value) > 0, MaybeSent: len(value) > 1, Branch: branch}
 		return err
 	})
 	return m, err

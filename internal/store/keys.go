@@ -43,7 +43,7 @@ const (
 	tagAdmitted  = 'D' // name -> a mark of when an operator dropped or resumed that consumer
 	tagErasure   = 'E' // position of a purge -> the newest of the repo's entries that is left
 	tagLoad      = 'L' // load number -> DID
-	tagMark      = 'M' // consumer, load number, position -> withheld or not
+	tagMark      = 'M' // consumer, any branch, load number, position -> withheld or not
 	tagConsumer  = 'N' // consumer -> Consumer
 	tagChangeRun = 'R' // position -> ID of the run with the entry's ops, whose keys end in last paths
 )
