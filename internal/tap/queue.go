@@ -55,6 +55,8 @@ type run struct {
 	end    uint64    // among the bytes that the client has taken
 }
 
+func isDone(r *run) bool { return r.state == done }
+
 // client is one attachment to the queue.
 type client struct {
 	gone bool
@@ -322,7 +324,8 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	defer q.mu.Unlock()
 	for shard := range q.windows {
 		w := &q.windows[shard]
-		w.runs = slices.DeleteFunc(w.runs, func(r *run) bool { return r.state == done })
+		w.runs = slices.DeleteFunc(w.runs, isDone)
+		var due []*run
 		for _, r := range w.runs {
 			if r.state == sent && r.client.reports && r.client.written.Load() < r.end {
 				r.sentAt = time.Now()
@@ -331,12 +334,17 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 				if !r.client.gone || r.since.Before(deadline) { // It may be what ends each connection.
 					late, r.late = r.did, true
 				}
-				q.setLocked(r, ready)
-			}
-			if r.late && q.fullLocked(w) {
-				q.shedLocked(r)
+				due = append(due, r)
 			}
 		}
+		for _, r := range due {
+			q.offerAgainLocked(r)
+		}
+		if len(due) > 0 {
+			w.runs = slices.DeleteFunc(w.runs, isDone)
+			slices.SortFunc(w.runs, func(a, b *run) int { return cmp.Compare(a.first, b.first) })
+		}
+		q.makeRoomLocked(w)
 		if acked = append(acked, w.end); len(w.runs) > 0 {
 			acked[shard] = w.runs[0].resume
 		}

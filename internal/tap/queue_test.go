@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -369,5 +370,59 @@ func TestParseAck(t *testing.T) {
 		id, ok := parseAck([]byte(text))
 		require.Equal(t, want != 0, ok, text)
 		require.True(t, !ok || id == want, text)
+	}
+}
+
+func TestFailedEventsOfABackfillLeaveRoomForTheOthers(t *testing.T) {
+	const records = 8000
+	for name, c := range map[string]struct {
+		oneIn  uint64
+		handle string
+	}{
+		"some fail": {oneIn: 50},
+		"all fail":  {oneIn: 1},
+		"one fails, and the rest wait behind the handle": {oneIn: records, handle: "alice.example.com"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 64)
+			r.queue.windowBytes = 1 << 20
+			var ops []atp.Op
+			for i := range records {
+				ops = append(ops, put(t, atp.Create, fmt.Sprintf("a.b.c/%05d", i), map[string]any{"text": strings.Repeat("x", 200)}))
+			}
+			r.append(0, app.Change{Kind: app.Snapshot, DID: alice, Rev: 1, Handle: c.handle}, ops...)
+			r.append(0, app.Change{Kind: app.Commit, DID: "did:web:bob.test", Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{}))
+			handled, saved := map[string]bool{}, []uint64(nil)
+			run := func(failing bool, until func() bool) {
+				for round := 0; !until(); round++ {
+					require.Less(t, round, 200, "the shard is read no further")
+					if r.queue.owes() {
+						r.restart(saved)
+					} else if !r.queue.fullLocked(&r.queue.windows[0]) {
+						r.read(0, 1)
+					}
+					for ; len(r.claims) > 0; r.claims = r.claims[1:] {
+						r.queue.decide(r.claims[0], true)
+					}
+					for events := r.take(r.client); len(events) > 0; events = r.take(r.client) {
+						for _, e := range events {
+							if e.Record != nil {
+								if key, err := strconv.ParseUint(e.Record.RKey, 10, 64); failing && err == nil && key%c.oneIn == 0 {
+									continue
+								}
+								handled[e.Record.RKey] = true
+							}
+							r.queue.ack([]uint64{e.ID})
+						}
+					}
+					saved, _ = r.queue.sweep(r.now.Add(time.Second))
+				}
+			}
+			run(true, func() bool { return handled["d"] })
+			if c.oneIn == 50 {
+				require.Len(t, handled, 1+records-records/50)
+			}
+			run(false, func() bool { return len(handled) == 1+records })
+		})
 	}
 }

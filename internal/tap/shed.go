@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -12,6 +13,60 @@ import (
 // It leaves out what has been acked, or an app that is slow over that event would never get past it.
 
 var errShedEventsDue = errors.New("a repo's events that were dropped behind a late one are due, so its shard is read again")
+
+// offerAgainLocked takes back a run that was sent. If it has timed out, each event without
+// an ack becomes a run at the end of the window, so that it does not hold the others' memory.
+func (q *queue) offerAgainLocked(r *run) {
+	if !r.late || len(r.events) == 1 {
+		q.setLocked(r, ready)
+		return
+	}
+	w, l, events := &q.windows[r.shard], q.repoQueues[r.did], r.events
+	for i, frame := range events {
+		if frame != nil {
+			one := *r
+			one.first, one.events, one.left, one.size = r.first+uint64(i), [][]byte{bytes.Clone(frame)}, 1, len(frame)
+			w.runs, w.held, l.open = append(w.runs, &one), w.held+one.size, l.open+1
+			q.setLocked(&one, ready)
+		}
+	}
+	q.leaveLocked(r)
+}
+
+// makeRoomLocked sheds what fills a window because of events that have timed out.
+func (q *queue) makeRoomLocked(w *window) {
+	if !q.fullLocked(w) {
+		return
+	}
+	first := map[string]*run{} // the late run of each repo that stays
+	for _, r := range w.runs {
+		if r.late && r.state != done && first[r.did] == nil {
+			if first[r.did] = r; q.fullLocked(w) {
+				q.shedLocked(r)
+			}
+		}
+	}
+	if !q.fullLocked(w) {
+		return
+	}
+	// The late changes are too large by themselves. Half a window of them stays, in case the app is only slow.
+	for _, r := range slices.Backward(w.runs) {
+		if stays := first[r.did]; stays == nil || r.first <= stays.first || r.identity || r.state != waiting && (!r.late || r.state == done) {
+			continue
+		} else if w.held <= q.windowBytes/2 {
+			break
+		}
+		l := q.repoQueues[r.did]
+		if l.shed = true; r.state != waiting {
+			l.open--
+		}
+		q.dropLocked(r)
+	}
+	for did := range first {
+		l := q.repoQueues[did]
+		l.waiting = slices.DeleteFunc(l.waiting, isDone)
+	}
+}
 
 // shedLocked drops what waits behind a run that has timed out. It keeps the rest of that run's change, which would come again whole.
 func (q *queue) shedLocked(late *run) {
