@@ -233,16 +233,21 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 		require.NoError(t, Program{}.Run(t.Context(), []string{"exclusions", "export", "--node", m.Addr()}, &out, io.Discard))
 		return out.String()
 	}
-	for _, verb := range []string{"erase", "hide", "untrack"} {
-		for _, did := range []string{short, key, capitals} {
-			assert.ErrorContains(t, node.call(t.Context(), http.MethodPost, "/v1/repos/"+verb, map[string][]string{"dids": {alice, did}}, nil), did)
+	for _, did := range []string{short, key, capitals} {
+		for _, path := range []string{"/v1/repos/erase", "/v1/repos/hide", "/v1/repos/untrack", "/repos/remove"} {
+			assert.ErrorContains(t, node.call(t.Context(), http.MethodPost, path, map[string][]string{"dids": {alice, did}}, nil), did, path)
+		}
+		for _, status := range []string{"erased", "blocked", "untracked"} {
+			assert.ErrorContains(t, node.call(t.Context(), http.MethodPost, "/v1/exclusions", map[string][]string{status: {alice, did}}, nil), did, status)
 		}
 	}
 	require.Equal(t, exclusionsTitle+"\n", export())
 
 	// The last release took such orders, and wrote them into its lists.
 	old := exclusionsTitle + "\nerased," + alice + "\nuntracked," + key + "\nblocked," + capitals + "\nblocked," + short + "\n"
-	orders := query.Exclusions{Erased: []string{alice}, Untracked: []string{key}, Blocked: []string{capitals, short}}
+	require.NoError(t, m.Untrack(t.Context(), []string{key}))
+	require.NoError(t, m.Track(t.Context(), []string{capitals, short})) // The mirror has repos of these names.
+	orders := query.Exclusions{Erased: []string{alice}, Blocked: []string{capitals, short}}
 	require.NoError(t, node.call(t.Context(), http.MethodPost, "/v1/exclusions", orders, nil))
 	require.Equal(t, old, export())
 	fails(t, "line 3", "exclusions", "import", listFile(t, old), "--node", m.Addr()) // A person writes just such a file.

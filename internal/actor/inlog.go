@@ -22,6 +22,8 @@ type InLog struct {
 	Ahead atp.Rev
 	// Untold is set from when one of those has moved Streamed back, until the log says so. Retold is set from then on.
 	Untold, Retold bool
+	// HasStatus is set if the log was given the present status while the repo was parked, ahead of the apps.
+	HasStatus bool
 }
 
 // HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.

@@ -68,6 +68,7 @@ func (r *Repo) setStatus(said string) {
 	if status != r.Status {
 		r.TellStatus = r.TellStatus || r.Rev != 0 && !r.Removed() // Its next load tells of a repo that is tracked again.
 		r.Status, r.Withdraw = status, r.Loaded()
+		r.InLog.HasStatus = false
 		r.RetryAt, r.Review = 0, r.Inbox > 0 // The change that an app failed on must not hold this one up.
 	}
 	r.Epoch++

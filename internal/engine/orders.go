@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
@@ -88,6 +89,23 @@ func (n *Node) order(ctx context.Context, order shard.Order, dids []string) erro
 		})
 	}
 	return g.Wait()
+}
+
+// RefusingTypos has an order that rules accounts out refuse a mistyped DID, unless the
+// mirror has a repo of that name. Success would leave the account that was meant in place.
+func (n *Node) RefusingTypos(order func(context.Context, []string) error) func(context.Context, []string) error {
+	return func(ctx context.Context, dids []string) error {
+		for _, did := range dids {
+			if typo := atp.CheckDID(did); typo != nil && atp.ValidDID(did) { // The order itself refuses an invalid one.
+				if _, err := n.Repo(ctx, did); errors.Is(err, query.ErrUnknownRepo) {
+					return fmt.Errorf("%w DID: %w", ErrInvalid, typo)
+				} else if err != nil {
+					return err
+				}
+			}
+		}
+		return order(ctx, dids)
+	}
 }
 
 func checkDIDs(dids []string) error {

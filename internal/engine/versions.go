@@ -78,22 +78,41 @@ func mayLack(m cluster.NodeStatus, name string, version int) bool {
 	if m.Health == nil {
 		return m.State != "dead"
 	}
-	var own []int
+	own := versionsOf(m, name)
+	return len(own) > 0 && slices.Max(own) < version
+}
+
+// versionsOf returns those of an app that a member which answers has, without Previous ones.
+func versionsOf(m cluster.NodeStatus, name string) (own []int) {
+	if m.Health == nil {
+		return nil
+	}
 	for _, a := range m.Apps {
 		if text, ok := strings.CutPrefix(a, name+"@"); ok {
 			v, _ := strconv.Atoi(text)
 			own = append(own, v)
 		}
 	}
-	return len(own) > 0 && slices.Max(own) < version
+	return own
 }
 
-// DropApp removes one version of a Go app, or all, with its state. This node must no
-// longer have that, or it would be added again.
+// DropApp removes one version of a Go app, or all, with its state. No node that is up may
+// still have that, or it would be added again.
 func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 	for _, a := range n.cfg.Apps {
 		if a.Name == name && (version == AllVersions || version == a.Version) {
 			return fmt.Errorf("%w: version %d of app %s is part of this program; remove it there first", ErrInvalid, a.Version, name)
+		}
+	}
+	status, err := n.cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, m := range status.Nodes {
+		for _, own := range versionsOf(m, name) {
+			if m.Name != status.Node && (version == AllVersions || version == own) {
+				return fmt.Errorf("%w: version %d of app %s is part of the program of node %s; remove it there first", ErrInvalid, own, name, m.Name)
+			}
 		}
 	}
 	return n.outlast(ctx, func(headers []store.Header) error {

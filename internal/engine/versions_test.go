@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/sim"
@@ -221,4 +222,20 @@ func TestAPreviousVersionStaysWhileAMemberHasNoOther(t *testing.T) {
 	nodes[2].start(versions(next, other))
 	w.start(versions(next, other))
 	w.awaitApps(2, "ledger 2 complete", "other 2 complete")
+}
+
+// That node would build it again.
+func TestAnAppThatAnotherNodeHasIsNotDropped(t *testing.T) {
+	w := newWorld(t, small(84, 3), quiet, versions(ledgerAt(1)))
+	nodes := w.trio()
+	w.converge()
+	nodes[1].start(versions())
+	w.eventually(func() error {
+		status, err := nodes[1].node.cluster.Status(t.Context())
+		silent := slices.ContainsFunc(status.Nodes, func(m cluster.NodeStatus) bool { return m.Health == nil })
+		return errors.Join(err, unless(!silent, "a node does not answer"))
+	})
+	for _, version := range []int{AllVersions, 1} {
+		require.ErrorIs(t, nodes[1].node.DropApp(t.Context(), "ledger", version), ErrInvalid)
+	}
 }

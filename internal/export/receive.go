@@ -3,6 +3,7 @@ package export
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 )
 
@@ -16,12 +17,17 @@ func Receive(frames io.Reader, dir string, arrived func(), take func(*Frame) err
 		for did := range r.waiting {
 			err = errors.Join(err, r.discard(did))
 		}
+		for _, s := range r.whole {
+			err = errors.Join(err, remove(s.file))
+		}
 	}()
 	for {
 		f, cursor, err := readFrame(frames)
 		if f == nil {
 			if err == nil && len(r.waiting) > 0 {
 				return "", errBadFrame
+			} else if err == nil {
+				err = r.replay(math.MaxInt)
 			}
 			return cursor, err
 		}
@@ -30,15 +36,29 @@ func Receive(frames io.Reader, dir string, arrived func(), take func(*Frame) err
 		} else {
 			err = r.sort(f)
 		}
+		if err == nil {
+			err = r.replay(replayedAtOnce)
+		}
 		if err != nil {
 			return "", err
 		}
 	}
 }
 
+// replayedAtOnce is how many kept frames are passed on after each new one. That outruns
+// the keeping, and yet the node, which cuts off a client that stops reading, hardly waits.
+const replayedAtOnce = 2
+
+// spool is the kept frames of a snapshot that has come whole.
+type spool struct {
+	file *os.File
+	rest *io.LimitedReader
+}
+
 type receiver struct {
 	dir     string
 	waiting map[string]*os.File // frames, by DID
+	whole   []spool
 	take    func(*Frame) error
 }
 
@@ -73,22 +93,32 @@ func (r *receiver) keep(did string, items []byte) (err error) {
 	return err
 }
 
-// release passes on the earlier parts of the frame's first snapshot.
+// release queues the earlier parts of the frame's first snapshot.
 func (r *receiver) release(last *Frame) error {
 	did, err := last.firstDID()
 	file := r.waiting[did]
 	if err != nil || file == nil {
 		return err
 	}
-	left, err := file.Seek(0, io.SeekCurrent)
-	for parts := io.NewSectionReader(file, 0, left); err == nil && left > 0; {
+	size, err := file.Seek(0, io.SeekCurrent)
+	delete(r.waiting, did)
+	r.whole = append(r.whole, spool{file, &io.LimitedReader{R: io.NewSectionReader(file, 0, size), N: size}})
+	return err
+}
+
+// replay passes on up to n frames from that queue.
+func (r *receiver) replay(n int) (err error) {
+	for ; err == nil && n > 0 && len(r.whole) > 0; n-- {
+		s := r.whole[0]
 		var f *Frame
-		if f, _, err = readFrame(parts); err == nil {
-			left -= int64(len(f.data))
+		if f, _, err = readFrame(s.rest); err == nil {
 			err = r.take(f)
 		}
+		if s.rest.N == 0 {
+			r.whole, err = r.whole[1:], errors.Join(err, remove(s.file))
+		}
 	}
-	return errors.Join(err, r.discard(did))
+	return err
 }
 
 func (r *receiver) discard(did string) error {
@@ -97,5 +127,7 @@ func (r *receiver) discard(did string) error {
 		return errBadFrame
 	}
 	delete(r.waiting, did)
-	return errors.Join(file.Close(), os.Remove(file.Name()))
+	return remove(file)
 }
+
+func remove(file *os.File) error { return errors.Join(file.Close(), os.Remove(file.Name())) }

@@ -130,6 +130,25 @@ func (c *Claim) Take(ctx context.Context, n int64) error {
 	}
 }
 
+// TakeIfAmple reserves n bytes if that leaves at least half of what such a claim could have to others.
+func (c *Claim) TakeIfAmple(n int64) (taken bool) {
+	c.locked(func() {
+		if taken = c.pool.held+n <= c.limitLocked(n)/2; taken {
+			c.addLocked(n)
+		}
+	})
+	return taken || c == nil
+}
+
+// limitLocked is how full the pool may be once the claim has taken n bytes more.
+func (c *Claim) limitLocked(n int64) int64 {
+	limit := c.pool.size - c.spare
+	if c.held+n > smallClaim {
+		limit -= c.pool.size / 4
+	}
+	return limit
+}
+
 // countWaiting reports whether too much waits: half of the pool, or a quarter for strangers.
 func (c *Claim) countWaiting(n int64) (crowded bool) {
 	c.locked(func() {
@@ -148,11 +167,7 @@ func (c *Claim) try(n int64, last bool) (freed <-chan struct{}, err error) {
 	p := c.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	limit := p.size - c.spare
-	if c.held+n > smallClaim {
-		limit -= p.size / 4
-	}
-	switch {
+	switch limit := c.limitLocked(n); {
 	case p.held+n <= limit, c.held+n <= smallClaim && c.spare == 0 && p.small+n <= p.size/4:
 		c.addLocked(n)
 		return nil, nil

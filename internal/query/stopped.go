@@ -138,12 +138,17 @@ func (g *gate) awaitShard(ctx context.Context, s int) error {
 	return nil
 }
 
-// reserve charges the client for an answer of some shards, once it need not wait for them.
+// reserve charges the client for an answer of some shards, once it need not wait for them. One may have
+// stopped unnoticed, so the second half of the memory is only for shards that answer a trial read.
 func (g *gate) reserve(ctx context.Context, bytes int64, shards iter.Seq[int]) error {
-	if err := g.await(ctx, shards); err != nil {
+	claim := memory.ClaimOf(ctx)
+	if err := g.await(ctx, shards); err != nil || claim.TakeIfAmple(bytes) {
 		return err
 	}
-	return memory.ClaimOf(ctx).Take(ctx, bytes)
+	if _, err := watched(ctx, g, shards, func(ctx context.Context) (none, error) { return none{}, forEachShard(ctx, shards, g.try) }); err != nil {
+		return err
+	}
+	return claim.Take(ctx, bytes)
 }
 
 func oneShard(s int) iter.Seq[int] { return func(yield func(int) bool) { yield(s) } }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestReadsWaitThroughAFailoverButNotForAStoppedShard(t *testing.T) {
@@ -99,31 +98,29 @@ func TestFewReadsWaitForAShardThatHasJustStopped(t *testing.T) {
 }
 
 func TestDownloadsFromAShardThatHasJustStoppedLeaveMemoryForOthers(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const downloads = 100
-			pool := memory.NewPool(downloads / 2 * downloadBytes)
-			g := &gate{places: downloads, led: func(int) bool { return true }, reach: func(ctx context.Context, s int) error {
-				if s == 0 {
-					<-ctx.Done()
-				}
-				return ctx.Err()
-			}}
-			download := func(s int) error {
-				claim := pool.Open()
-				defer claim.Close()
-				ctx := memory.WithClaim(t.Context(), claim)
-				if err := g.reserve(ctx, downloadBytes, oneShard(s)); err != nil {
-					return err
-				}
-				_, err := watched(ctx, g, oneShard(s), func(ctx context.Context) (none, error) { return none{}, g.reach(ctx, s) })
+	synctest.Test(t, func(t *testing.T) {
+		const downloads = 100
+		pool := memory.NewPool(downloads / 2 * downloadBytes)
+		g := &gate{places: downloads, led: func(int) bool { return true }, reach: func(ctx context.Context, s int) error {
+			if s == 0 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}}
+		download := func(s int) error {
+			claim := pool.Open()
+			defer claim.Close()
+			ctx := memory.WithClaim(t.Context(), claim)
+			if err := g.reserve(ctx, downloadBytes, oneShard(s)); err != nil {
 				return err
 			}
-			for range downloads {
-				go func() { _ = download(0) }()
-			}
-			time.Sleep(5 * time.Second)
-			require.NoError(t, download(1))
-		})
+			_, err := watched(ctx, g, oneShard(s), func(ctx context.Context) (none, error) { return none{}, g.reach(ctx, s) })
+			return err
+		}
+		for range downloads {
+			go func() { _ = download(0) }()
+		}
+		time.Sleep(5 * time.Second)
+		require.NoError(t, download(1))
 	})
 }

@@ -2,14 +2,12 @@ package server
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/httpjson"
-	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -39,20 +37,8 @@ func (s *Server) exclusionRoutes() {
 	s.Mux.Handle("POST /v1/exclusions", explained(s.exclude).Within(hostOrderTimeout))
 }
 
-// rulingOut refuses a mistyped DID, unless the mirror has a repo of that name. Success would leave the account that was meant in place.
 func (s *Server) rulingOut(order func(context.Context, []string) error) httpjson.Handler {
-	return withDIDs(func(ctx context.Context, dids []string) error {
-		for _, did := range dids {
-			if typo := atp.CheckDID(did); typo != nil && atp.ValidDID(did) { // The order itself refuses an invalid one.
-				if _, err := s.node.Repo(ctx, did); errors.Is(err, query.ErrUnknownRepo) {
-					return fmt.Errorf("%w DID: %w", query.ErrInvalid, typo)
-				} else if err != nil {
-					return err
-				}
-			}
-		}
-		return order(ctx, dids)
-	})
+	return withDIDs(s.node.RefusingTypos(order))
 }
 
 func (s *Server) hideHost(hidden bool) httpjson.Handler {
@@ -101,5 +87,6 @@ func (s *Server) exclude(r *http.Request) (any, error) {
 	} else if list.Len() == 0 {
 		return nil, httpjson.BadRequest("give some of erased, untracked, blocked and blocked_hosts")
 	}
-	return okReply, s.node.Exclude(r.Context(), list)
+	exclude := s.node.RefusingTypos(func(ctx context.Context, _ []string) error { return s.node.Exclude(ctx, list) })
+	return okReply, exclude(r.Context(), slices.Concat(list.Erased, list.Untracked, list.Blocked))
 }

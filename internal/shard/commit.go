@@ -68,6 +68,19 @@ func (r *repo) tell(task actor.Task) {
 	}
 }
 
+// logStatus gives consumers a status that an app has failed on. A purge is only a hiding
+// until it is made, since the account may yet return with the records that it has.
+func (r *repo) logStatus() error {
+	if !r.Parked() || !r.TellStatus || r.InLog.HasStatus || r.Frozen || !r.Loaded() {
+		return nil
+	}
+	c := change.Describe(app.Status, r.DID, &r.State)
+	if r.NeedsPurge() {
+		c.Status, c.Handle, c.Host = actor.Deactivated, "", ""
+	}
+	return r.apply(c, nil, func(uint32) bool { return false }, func(*change.Prepared, actor.World) { r.InLog.HasStatus = true })
+}
+
 // apply runs the apps on the queue, and publishes their writes with what
 // update makes of the state.
 func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, update func(*change.Prepared, actor.World)) error {
@@ -75,7 +88,7 @@ func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, up
 	for {
 		p := r.l.changes.Prepare(r.l.ctx, &r.State, actor.Repair, false)
 		err := r.findOld(ops)
-		if err == nil {
+		if err == nil && (c.Kind != app.Status || !r.InLog.HasStatus) {
 			err = p.LogChange(c, change.OpsOf(ops))
 		}
 		if err == nil {

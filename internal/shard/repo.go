@@ -204,6 +204,7 @@ func (r *repo) advance() {
 		w.LookupQueued = queued
 		switch task := r.Next(w); task {
 		case actor.Idle:
+			r.l.fail(r.logStatus())
 			return
 		case actor.Lookup:
 			r.queueLookup()

@@ -129,7 +129,7 @@ func (c *codec) state(s *actor.State) {
 		return
 	}
 	numbers(c, &s.InLog.Streamed, &s.InLog.Ahead)
-	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice, &s.InLog.Untold, &s.InLog.Retold, &s.Own)
+	flags(c, &s.Unsure, &s.SaidDeleted, &s.Shown, &s.Twice, &s.InLog.Untold, &s.InLog.Retold, &s.Own, &s.InLog.HasStatus)
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Displaced, &s.Unplaced, &s.LastKey)

@@ -22,7 +22,7 @@ type Mux interface {
 
 func (s *Service) adminRoutes(mux Mux) {
 	mux.Handle("POST /repos/add", order(s.node.Track))
-	mux.Handle("POST /repos/remove", order(s.node.Untrack))
+	mux.Handle("POST /repos/remove", order(s.node.RefusingTypos(s.node.Untrack)))
 	mux.Handle("GET /resolve/{did}", httpjson.WithDID(s.resolve))
 	mux.Handle("GET /info/{did}", httpjson.WithDID(s.info))
 	mux.Handle("GET /stats/{name}", httpjson.Handler(s.stats))
