@@ -226,7 +226,8 @@ func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {
 
 func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 	t.Parallel()
-	m := mirrortest.Start(t, sim.Config{Seed: 5, Repos: sim.ReposConfig{Count: 1, MaxRecords: 10}}, atmirror.Config{Shards: 1})
+	network := sim.Config{Seed: 5, Repos: sim.ReposConfig{Count: 1, MaxRecords: 10}}
+	m := mirrortest.Start(t, network, atmirror.Config{Shards: 1})
 	node, short, key, capitals := client{Node: m.Addr()}, alice[:20], "did:key:z6Mk", "did:plc:"+strings.ToUpper(alice[8:])
 	export := func() string {
 		var out bytes.Buffer
@@ -245,10 +246,8 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 
 	// The last release took such orders, and wrote them into its lists.
 	old := exclusionsTitle + "\nerased," + alice + "\nuntracked," + key + "\nblocked," + capitals + "\nblocked," + short + "\n"
-	require.NoError(t, m.Untrack(t.Context(), []string{key}))
-	require.NoError(t, m.Track(t.Context(), []string{capitals, short})) // The mirror has repos of these names.
-	orders := query.Exclusions{Erased: []string{alice}, Blocked: []string{capitals, short}}
-	require.NoError(t, node.call(t.Context(), http.MethodPost, "/v1/exclusions", orders, nil))
+	orders := atmirror.Exclusions{Erased: []string{alice}, Untracked: []string{key}, Blocked: []string{capitals, short}}
+	m = mirrortest.Start(t, network, atmirror.Config{Shards: 1, Exclusions: orders})
 	require.Equal(t, old, export())
 	fails(t, "line 3", "exclusions", "import", listFile(t, old), "--node", m.Addr()) // A person writes just such a file.
 

@@ -39,7 +39,7 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &past{place: s.InLog, head: Part{Kind: app.Snapshot, DID: load.DID, Rev: s.Rev, Status: s.Status, Handle: s.Handle, Host: s.Host, returns: load.Returned}}
+	p := &past{place: s.InLog, head: Part{Kind: app.Snapshot, DID: load.DID, Rev: s.Rev, Status: s.Status, Handle: s.Handle, Host: s.Host, returns: load.Returned && !r.History}}
 	loaded := s.Loaded() && s.InLog.Load == load.Number
 	if loaded {
 		p.copy = s.Copy
@@ -69,7 +69,7 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 		p.place.Hidden = 0
 	}
 	p.lost = p.place.Hidden == 0 && damaged || erased && (p.place.Hidden == 0 || p.place.Load != load.Number)
-	p.readable = p.place.Hidden == 0 && loaded && !damaged
+	p.readable = p.place.Hidden == 0 && loaded && !damaged && (!r.History || s.Status != actor.Erased)
 	if p.head.Status = ""; p.place.Hidden != 0 || !loaded && !damaged {
 		p.head.Status = cmp.Or(s.Status, actor.Deactivated) // If it is back since, the reason is lost.
 	}

@@ -478,21 +478,17 @@ func TestAPurgedRepoLeavesTheLogOnceEveryConsumerHasAckedIt(t *testing.T) {
 func TestAConsumerHearsOfTheErasureOfAnAccountWhoseReturnItWasNotSent(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
 		did, stranger := m.dids[0], m.dids[1]
-		purge := func(did, status string) {
-			m.setUnloaded(did, status)
-			m.Change(app.Purge, did, nil)
-		}
 		m.commit(did)
 		c := m.keeper()
 		c.replace = false
 		require.NoError(m.t, c.connect())
 		c.catchUp()
-		purge(did, actor.Deleted)
+		m.purge(did, actor.Deleted)
 		c.catchUp()
 		for c.req.From.Loads >= m.State(stranger).InLog.Load {
 			m.setUnloaded(stranger, "")
 			m.commit(stranger)
-			purge(stranger, actor.Deleted)
+			m.purge(stranger, actor.Deleted)
 		}
 		m.setUnloaded(did, "")
 		m.commit(did)
@@ -502,7 +498,7 @@ func TestAConsumerHearsOfTheErasureOfAnAccountWhoseReturnItWasNotSent(t *testing
 			c.catchUp()
 		}
 		m.commit(m.dids[2])
-		purge(did, actor.Erased)
+		m.purge(did, actor.Erased)
 		c.catchUp()
 		require.Equal(m.t, actor.Erased, c.held.repos[did].status)
 	})

@@ -32,6 +32,8 @@ type Request struct {
 	Replace bool
 	// NoDeletes says that a purge means as much to the reader without its ops.
 	NoDeletes bool
+	// History says that the reader wants only snapshots for an export, of accounts that it has never heard of.
+	History bool
 	// Numbered says that the reader gives out the items' slots as IDs.
 	Numbered bool
 
@@ -281,7 +283,7 @@ func (r *reader) takeChange(e *Entry) error {
 // takeUnsent deals with an entry of a load that the consumer has not been sent. If the
 // account had an earlier one, the consumer may still name it, and must hear of its erasure.
 func (r *reader) takeUnsent(e *Entry) error {
-	if e.part.Kind != app.Purge || e.part.Status != actor.Erased {
+	if e.part.Kind != app.Purge || e.part.Status != actor.Erased || r.History {
 		return nil
 	} else if r.view.Reader == nil {
 		return errNeedsStore

@@ -101,7 +101,7 @@ func (sub *Subscription) makeLanes(o Options) {
 		if !o.Part.Has(shard) {
 			continue
 		}
-		l := &shardFeed{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace, NoDeletes: o.NoDeletes, Numbered: o.Numbered}}
+		l := &shardFeed{shard: shard, opened: make(chan struct{}), req: changelog.Request{Filter: o.Spec, Replace: o.Replace, NoDeletes: o.NoDeletes, Numbered: o.Numbered, History: o.HistoryOnly}}
 		if len(o.Spec.DIDs) > 0 {
 			// Only the shard's own need travel with its requests. An empty list would mean all.
 			l.req.Filter.DIDs = append([]string{noRepo}, dids[shard]...)
