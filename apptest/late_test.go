@@ -10,35 +10,36 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
-// Only this package can have a download overtake the stream.
-func TestJetstreamSendsABackdatedCommitThatItsFirstLoadOvertook(t *testing.T) {
+// startOvertaken loads an account, and returns the frame of a commit that the load had. Only this package can have a download overtake the stream.
+func startOvertaken(t *testing.T) (*Mirror, *Account, func(atp.Seq) []byte) {
 	m := Start(t, atmirror.Config{Shards: 1})
 	a := &Account{DID: DID("late"), m: m, repo: verifytest.NewRepo(DID("late")), handle: "handle.invalid"}
 	commit := a.sign([]Write{{"app.test.note/" + m.NewKey(), `{"text": "backdated"}`}})
 	m.server.update(func() { m.server.accounts[a.DID] = a })
 	require.NoError(t, m.Track(t.Context(), []string{a.DID}))
 	a.awaitMirror()
-	m.server.send(commit.Frame)
+	return m, a, commit.Frame
+}
+
+func TestJetstreamSendsABackdatedCommitThatItsFirstLoadOvertook(t *testing.T) {
+	m, a, frame := startOvertaken(t)
+	m.server.send(frame)
 	a.Create("app.test.note", `{"text": "next"}`)
 
 	require.Contains(t, subscribe(t, m)(), "backdated")
 }
 
 func TestJetstreamSendsAnOvertakenCommitThatComesAfterARepair(t *testing.T) {
-	m := Start(t, atmirror.Config{Shards: 1})
-	a := &Account{DID: DID("late"), m: m, repo: verifytest.NewRepo(DID("late")), handle: "handle.invalid"}
-	commit := a.sign([]Write{{"app.test.note/" + m.NewKey(), `{"text": "backdated"}`}})
-	m.server.update(func() { m.server.accounts[a.DID] = a })
-	require.NoError(t, m.Track(t.Context(), []string{a.DID}))
-	a.awaitMirror()
+	m, a, frame := startOvertaken(t)
 	m.server.update(func() { a.sign([]Write{{"app.test.note/" + m.NewKey(), `{"text": "repaired"}`}}) })
 	m.server.send(a.repo.SyncFrame)
 	a.awaitMirror()
-	m.server.send(commit.Frame)
+	m.server.send(frame)
 	a.Create("app.test.note", `{"text": "last"}`)
 
 	next, sent := subscribe(t, m), ""
