@@ -26,4 +26,7 @@ In general, any two sets of nodes that may ask one host must have a node in comm
 | Keep two keepers from spending one allowance | Lose the learnt limits and the pauses at each change of keeper, unless those too were kept in that group. A host's `Retry-After` would be broken. |
 | | Not bring back those hosts' listings, whose state is in the stopped shard |
 
+A stand-in that waits out the longest `Retry-After`, 330 s, would keep the pauses. It still needs the lease, since the owner in the second case must have stopped. And it is too late for the test, which wants a request within 8 s:
+the owner may have been told to wait in its last moment, before any other node heard of it.
+
 **Test.** `hosts.TestAHostIsAskedWhileItsOwnersShardHasNoLeader` is expected to fail.
