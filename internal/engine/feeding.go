@@ -2,6 +2,8 @@ package engine
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -13,6 +15,7 @@ import (
 // feeding carries what hosts and the directory say to the repos' shards.
 type feeding struct {
 	beginPass, endPass *rpc.Method[passRequest, none]
+	repairing          *rpc.Method[string, bool]
 	listed             *rpc.Method[listedRequest, none]
 	relayed            *rpc.Method[relayedRequest, none]
 	exported           *rpc.Method[exportedRequest, none]
@@ -53,6 +56,13 @@ func (n *Node) registerFeeding() feeding {
 		endPass: onLeader(n, "pass.end", func(ctx context.Context, l *shard.Leader, r passRequest) error {
 			return l.EndPass(ctx, r.Host, r.Pass, r.Part)
 		}),
+		repairing: rpc.Register(n.cluster.Calls(), "pass.repairing", rpc.Leader, func(ctx context.Context, s int, host string) (waits bool, err error) {
+			err = n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) (err error) {
+				waits, err = l.Repairing(host)
+				return err
+			})
+			return waits, err
+		}),
 		listed: onLeader(n, "pass.listed", func(ctx context.Context, l *shard.Leader, r listedRequest) error {
 			return l.Listed(ctx, r.Host, r.Rows)
 		}),
@@ -88,6 +98,13 @@ func (m listings) BeginPass(ctx context.Context, host string, pass uint64) error
 func (m listings) EndPass(ctx context.Context, host string, pass uint64, part hosts.Part) error {
 	_, err := deal(ctx, m.n, m.n.calls.endPass, forAll(m.n, passRequest{host, pass, part}))
 	return err
+}
+
+func (m listings) Repairing(ctx context.Context, host string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	waits, _ := m.n.calls.repairing.CallEach(ctx, forAll(m.n, host)) // A shard without a leader asks for nothing.
+	return slices.Contains(slices.Collect(maps.Values(waits)), true)
 }
 
 func (m listings) Listed(ctx context.Context, host string, rows []hosts.Listed) error {

@@ -114,6 +114,8 @@ func (c *testCluster) EndPass(_ context.Context, host string, _ uint64, _ Part) 
 	return nil
 }
 
+func (*testCluster) Repairing(context.Context, string) bool { return false }
+
 func (c *testCluster) Listed(_ context.Context, host string, repos []Listed) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

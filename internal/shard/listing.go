@@ -69,6 +69,12 @@ func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part h
 	return l.eachOfHost(ctx, host, func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo && part.Has(repo) }, step)
 }
 
+// Repairing reports whether a repair or a question waits for the host.
+func (l *Leader) Repairing(host string) (bool, error) {
+	dids, err := l.view.Wanted(store.Queue{Host: host, Class: actor.Repair}, "", 1)
+	return len(dids) > 0, err
+}
+
 // eachOfHost runs step for those of a host's loaded repos that pick chooses.
 func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(repo uint32) bool, step func(*repo)) error {
 	var dids []string

@@ -330,6 +330,19 @@ func takedownStories() []story {
 			time.Sleep(time.Second)
 			return m.wrongs()
 		})
+	}}, {"a host that lists every account as active is too slow for its questions, and a repo needs repair", func(m *mirror) {
+		m.grow(4000)
+		m.hosts[0].allActive, m.people[1].status = true, "deactivated"
+		m.load()
+		m.with(func() { m.hosts[0].slowStatus = 25 * time.Second })
+		time.Sleep(12 * time.Minute)
+		for i := 0; i < 40; i += 2 {
+			m.silently(func() { m.commit(m.people[i]) })
+			m.with(func() { m.commit(m.people[i]) })
+		}
+		time.Sleep(4 * time.Minute) // One part takes that long.
+		require.NoError(m.t, m.wrongs())
+		m.with(func() { m.hosts[0].slowStatus = 0 })
 	}}, {"a backup has the list as read, and lacks a row", func(m *mirror) {
 		m.relays[0].listsAll, m.people[1].status = true, "deactivated"
 		m.load()

@@ -22,18 +22,21 @@ const (
 	doubtShare = 0.9
 	// doubtRate is how many a node hurries in a second, over all its hosts.
 	doubtRate = 200
+	// doubtRetry is the wait after a part could not be begun.
+	doubtRetry = 500 * time.Millisecond
 )
 
 // doubts is how the questions stand under this owner.
 type doubts struct {
-	last time.Time // when the latest part began
-	busy bool
+	last    time.Time // when the latest part began
+	busy    bool
+	retryAt time.Time
 }
 
 // doubtLocked has the next part asked about, if that is due. While the listing fails, pollInstead does the asking.
 func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Time) {
 	s, d := &h.saved, &h.doubts
-	if d.busy || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || now.Sub(h.since) < firstDoubt || h.pollsAreCheaperLocked() {
+	if d.busy || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || now.Sub(h.since) < firstDoubt || h.pollsAreCheaperLocked() {
 		return
 	}
 	repos, rate := min(s.Repos, cmp.Or(h.chosen, s.Repos)), cmp.Or(h.rate, unlimitedRate)
@@ -43,19 +46,24 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 	if turn > MaxCost.Seconds() {
 		turn = float64(repos) / (pollShare * rate)
 	}
-	waited := now.Sub(d.last)
-	if waited < doubtTurn && (h.facts.busy() || waited.Seconds() < turn/float64(part.Of) || !h.node.hurry(now, repos/int64(part.Of))) ||
-		!h.node.starts.AllowN(now, 1) {
+	waited, hurried := now.Sub(d.last), int64(0)
+	if waited < doubtTurn {
+		if hurried = repos / int64(part.Of); h.facts.busy() || waited.Seconds() < turn/float64(part.Of) || !h.node.hurry(now, hurried) {
+			return
+		}
+	} else if !h.node.starts.AllowN(now, 1) {
 		return
 	}
-	d.last, d.busy = now, true
+	d.busy = true
 	wg.Go(func() {
-		err := h.node.mirror.EndPass(ctx, h.name, 0, part)
+		// A host may be slower than its allowance. Then parts would pile up ahead of its repairs.
+		begun := (hurried == 0 || !h.node.mirror.Repairing(ctx, h.name)) && h.node.mirror.EndPass(ctx, h.name, 0, part) == nil
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if d.busy = false; err != nil {
-			d.last = time.Now().Add(firstRetry - doubtTurn)
-		} else if part.Of > 1 {
+		if d.busy = false; !begun {
+			d.retryAt = time.Now().Add(doubtRetry)
+			h.node.hurried.Add(-roomFor(hurried))
+		} else if d.last = now; part.Of > 1 {
 			h.dirty, s.Doubts = true, s.Doubts+1
 		}
 	})
@@ -65,5 +73,7 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 func (n *Node) hurry(now time.Time, questions int64) bool {
 	free, at := n.hurried.Load(), int64(now.Sub(n.origin))
 	// A second's worth may be made up, since hosts come only once a tick.
-	return at >= free && n.hurried.CompareAndSwap(free, max(free, at-int64(time.Second))+questions*int64(time.Second)/doubtRate)
+	return at >= free && n.hurried.CompareAndSwap(free, max(free, at-int64(time.Second))+roomFor(questions))
 }
+
+func roomFor(questions int64) int64 { return questions * int64(time.Second) / doubtRate }

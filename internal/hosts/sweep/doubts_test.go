@@ -53,6 +53,17 @@ func TestABusyHostThatListsEveryAccountAsActiveIsAskedAboutOnePartInATurn(t *tes
 	})
 }
 
+func TestQuestionsDoNotPileUpAtAHostThatIsSlowerThanItsAllowance(t *testing.T) {
+	withRig(t, 2, 500, 10, func(t *testing.T, r *rig) {
+		r.answerTime = time.Minute
+		for range 20 * 60 {
+			time.Sleep(time.Second)
+			require.LessOrEqual(t, r.askedWithin(r.answerTime), leastDoubted)
+		}
+		require.Equal(t, len(r.dids), r.askedWithin(time.Hour))
+	})
+}
+
 func TestANewOwnerGoesOnWithTheQuestions(t *testing.T) {
 	withRig(t, 2, 500, 10, func(t *testing.T, r *rig) {
 		for range 5 {

@@ -82,6 +82,8 @@ type Mirror interface {
 	// EndPass has the host asked about the loaded repos that were not listed since
 	// BeginPass. If the listing has failed or is in doubt, it names the part of them to ask about.
 	EndPass(ctx context.Context, host string, pass uint64, part Part) error
+	// Repairing reports whether a repair or a question waits for the host in any shard that answers.
+	Repairing(ctx context.Context, host string) bool
 	// LastEvent is when this node last saw a commit of the host on the stream,
 	// or zero. It is called for each owned host a few times a second.
 	LastEvent(host string) time.Time

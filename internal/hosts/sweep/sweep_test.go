@@ -23,6 +23,8 @@ import (
 
 // rig is one host, its owner and a mirror, on synctest's clock.
 type rig struct {
+	answerTime time.Duration // that a part of the questions takes
+
 	limiter   *rate.Limiter
 	latency   time.Duration
 	breaksOff bool // a request ends with its context
@@ -156,6 +158,8 @@ func (r *rig) Listed(_ context.Context, _ string, repos []Listed) error {
 	})
 	return nil
 }
+
+func (r *rig) Repairing(context.Context, string) bool { return r.askedWithin(r.answerTime) > 0 }
 
 func (r *rig) EndPass(_ context.Context, _ string, _ uint64, part Part) error {
 	r.with(func() {
