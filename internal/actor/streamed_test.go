@@ -69,6 +69,7 @@ func TestAfterARepairOnlyTheCommitsOfTheFirstLoadMakeItNews(t *testing.T) {
 	require.True(t, g.InLog.Untold)
 }
 
+// See journal/bugs/forged-old-frame-repeats-a-load.md.
 func TestAForgedOldFrameMakesNoLoadNews(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) {
 		g := newRig(t)
