@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
 func TestJoinedCursorsGiveEachShardsFurthestPosition(t *testing.T) {
@@ -37,4 +39,19 @@ func TestJoinedCursorsGiveEachShardsFurthestPosition(t *testing.T) {
 			require.Equal(t, log > 90, got[shard].Cluster != 0, name)
 		}
 	}
+}
+
+func TestARecoveringConsumerOfManyShardsCanAck(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 2048)
+	conn := serve(t, node)("c")
+	until(t, conn, hasCursor)
+	cursor := make(Cursor, node.Shards())
+	for shard := range cursor {
+		cursor[shard] = changelog.Position{Log: 1 << 50, Loads: 1 << 20, Stale: 1 << 49, StaleLoads: 1 << 20, Branch: 1 << 31, StaleBranch: 1 << 31, Named: 1 << 49}
+	}
+	text := Scope{Cluster: node.ClusterID(), Consumer: "c", Shards: node.Shards()}.AppendCursor(nil, cursor)
+	require.NoError(t, conn.WriteJSON(map[string]string{"ack": string(text)}))
+	require.NoError(t, conn.WriteJSON(map[string]string{"not": "an ack"}))
+	require.Contains(t, until(t, conn, hasError).Message, "the only message", "the connection must last until the second")
 }

@@ -30,8 +30,10 @@ const (
 	messageBytes = 256 << 10
 	// linger gathers small changes, so that a busy stream does not cost the
 	// consumer a message and a cursor for every commit.
-	linger      = 2 * time.Millisecond
-	maxAckBytes = 64 << 10
+	linger = 2 * time.Millisecond
+	// An ack may take maxAckBytes, and positionBytes more for each shard.
+	maxAckBytes   = 64 << 10
+	positionBytes = 128
 )
 
 var (
@@ -256,7 +258,7 @@ func (s *session) write(msg []byte) error {
 
 // readAcks returns why it stopped.
 func (s *session) readAcks() error {
-	s.conn.SetReadLimit(maxAckBytes)
+	s.conn.SetReadLimit(maxAckBytes + int64(s.Service.node.Shards())*positionBytes)
 	defer AnswerPings(s.conn)()
 	var data bytes.Buffer
 	var cursor Cursor

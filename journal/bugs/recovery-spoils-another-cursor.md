@@ -10,5 +10,6 @@ So does `empty` on a consumer that began `from=now`. Voiding the other cursors w
 
 **Cost.** A cursor grows by about six bytes for each shard that has recovered. Each recovery stores a mark for each withheld repo, until the consumer is dropped.
 A recovery that lapses again sends once more the repos that it had added.
+The limit on an ack now grows with the shards, since such a cursor passed 64 KB at about 1,500 of them (`feed.TestARecoveringConsumerOfManyShardsCanAck`).
 
 **Tests.** `TestARebuildKeepsNoPurgeFromTheConsumersOtherCursors`, and at random `TestARecoveryLeavesWhatFollowsTheConsumersOtherCursors`.
