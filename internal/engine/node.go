@@ -140,7 +140,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	env.Era, env.FinishDrop = n.era, n.finishDrop
 	cache := store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
-		Dir: filepath.Join(cfg.Dir, "data"), FS: disk,
+		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,
 		Cache: cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger, OnCorruption: n.damage.AddFile,
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
@@ -67,11 +68,14 @@ func (h *Host) strained() bool {
 	return h.flags.Load()&flagStrained != 0 || h.log.Backlog() > strainedBacklog || h.gauges.applyBacklog.Load() > strainedBacklog
 }
 
+// Reserve is the free space under which a disk is nearly full.
+func Reserve(disk vfs.DiskUsage) uint64 { return min(disk.TotalBytes/10, strainedFreeBytes) }
+
 func (h *Host) checkHealth() {
 	var health Health
 	room, spare, brim := int64(math.MaxInt64), int64(math.MaxInt64), false
 	if usage, err := h.cfg.FS.GetDiskUsage(h.cfg.Dir); err == nil {
-		reserve := min(usage.TotalBytes/10, strainedFreeBytes)
+		reserve := Reserve(usage)
 		full := reserve / 4
 		if h.flags.Load()&flagFull != 0 {
 			full = reserve / 2 // What one flush frees is no recovery.

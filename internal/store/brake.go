@@ -1,13 +1,19 @@
 package store
 
 import (
+	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+const (
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// pebbleBufferBytes is the most that Pebble writes as it finishes a file.
+	pebbleBufferBytes = 4096
+)
 
 // Brake calls a store's compactions off. Pebble waits for them as it opens and as it closes, and one can take minutes.
 type Brake struct{ on atomic.Bool }
@@ -18,35 +24,74 @@ func (b *Brake) Close(db *pebble.DB) error {
 	return db.Close()
 }
 
-// brakingFS fails the writes of compactions while its brake is on.
+// brakingFS fails the writes of compactions while its brake is on, or if they lack room.
 type brakingFS struct {
-	vfs.FS
+	bufferedFS
 	brake *Brake
+	room  *room
 }
 
-func (fs brakingFS) Unwrap() vfs.FS { return fs.FS }
+func (fs brakingFS) Unwrap() vfs.FS { return fs.bufferedFS }
 
 func (fs brakingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category != compactionCategory {
-		return fs.FS.Create(name, category)
-	} else if fs.brake.on.Load() {
+	if category != compactionCategory && category != rewriteCategory {
+		return fs.bufferedFS.Create(name, category)
+	}
+	for fs.room.resting() && !fs.brake.on.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if fs.brake.on.Load() {
 		return nil, pebble.ErrCancelledCompaction
 	}
-	f, err := fs.FS.Create(name, category)
+	f, err := fs.bufferedFS.Create(name, category)
 	if err != nil {
 		return nil, err
 	}
-	return &brakingFile{f, fs.brake}, nil
+	return &brakingFile{bufferedFile: f.(*bufferedFile), fs: fs, name: name, blob: strings.HasSuffix(name, blobSuffix)}, nil
 }
 
+// brakingFile allows for two faults of Pebble 2.1. It panics if a write fails as it finishes
+// a blob file, and leaves the file on the disk if an earlier one does.
 type brakingFile struct {
-	vfs.File
-	brake *Brake
+	*bufferedFile
+	fs        brakingFS
+	name      string
+	blob      bool
+	unclaimed int // bytes that the room has not been told of
+	err       error
 }
 
 func (f *brakingFile) Write(p []byte) (int, error) {
-	if f.brake.on.Load() {
-		return 0, pebble.ErrCancelledCompaction
+	switch f.unclaimed += len(p); {
+	case f.err != nil || f.blob && len(p) <= pebbleBufferBytes:
+	case f.fs.brake.on.Load():
+		f.err = pebble.ErrCancelledCompaction
+	case f.unclaimed >= claimBytes:
+		f.err, f.unclaimed = f.fs.room.claim(f.name, f.unclaimed), 0
 	}
-	return f.File.Write(p)
+	if f.err != nil {
+		f.discard()
+		return 0, f.err
+	}
+	return f.bufferedFile.Write(p)
+}
+
+// SyncTo only hurries the writing, so it is left out while the brake is on.
+func (f *brakingFile) SyncTo(length int64) (fullSync bool, err error) {
+	if f.fs.brake.on.Load() {
+		return false, nil
+	}
+	return f.bufferedFile.SyncTo(length)
+}
+
+func (f *brakingFile) Close() error {
+	if f.err == nil {
+		_ = f.fs.room.claim(f.name, f.unclaimed) // The compaction's next file finds out.
+		return f.bufferedFile.Close()
+	}
+	err := f.bufferedFile.Close()
+	if f.blob {
+		_ = f.fs.Remove(f.name) // Else the next start does.
+	}
+	return err
 }

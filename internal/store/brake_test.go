@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -78,6 +79,63 @@ func TestAStoreOpensAndClosesWithoutWaitingForACompaction(t *testing.T) {
 				require.NoError(t, closer.Close())
 			}
 			require.NoError(t, o.Brake.Close(db))
+		})
+	}
+}
+
+// brakeOnceFS puts a brake on from a compaction's first blob file until a table is deleted.
+type brakeOnceFS struct {
+	vfs.FS
+	brake *Brake
+	used  *atomic.Bool
+}
+
+func (fs brakeOnceFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory && strings.HasSuffix(name, blobSuffix) && !fs.used.Swap(true) {
+		fs.brake.on.Store(true)
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs brakeOnceFS) Remove(name string) error {
+	if strings.HasSuffix(name, ".sst") {
+		fs.brake.on.Store(false)
+	}
+	return fs.FS.Remove(name)
+}
+
+// fillTwice writes rows of noise in two tables that overlap.
+func fillTwice(t *testing.T, db *pebble.DB, rows, size int) {
+	noise, value := rand.NewChaCha8([32]byte{}), make([]byte, size)
+	for first := range 2 {
+		for i := first; i < rows; i += 2 {
+			_, _ = noise.Read(value)
+			require.NoError(t, db.Set(imageKey(i), value, pebble.NoSync))
+		}
+		require.NoError(t, db.Flush())
+	}
+}
+
+// Pebble panics if a blob file's last write fails, and forgets the file if another does.
+func TestACompactionThatIsCalledOffInABlobFileLeavesNothing(t *testing.T) {
+	t.Parallel()
+	for _, rows := range []int{3, 20, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			o := image{}.mount(t)
+			o.Brake, o.Eraser = new(Brake), new(Eraser)
+			used := new(atomic.Bool)
+			o.FS = brakeOnceFS{o.FS, o.Brake, used}
+			db, err := Open(o)
+			require.NoError(t, err)
+			defer db.Close()
+			fillTwice(t, db, rows, 1100)
+			o.Eraser.rewriting.Store(true)
+			require.NoError(t, db.Compact(t.Context(), []byte{0}, endOfKeys, false)) // Pebble begins it again.
+			require.True(t, used.Load())
+			synctest.Wait()
+			oldest, newest, err := o.Eraser.numbered("", blobSuffix)
+			require.NoError(t, err)
+			require.Equal(t, newest, oldest, "a blob file has been left behind")
 		})
 	}
 }

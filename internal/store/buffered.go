@@ -43,6 +43,13 @@ func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
 	return f.File.SyncTo(length)
 }
 
+// discard drops what has not been written yet.
+func (f *bufferedFile) discard() {
+	if f.w != nil {
+		f.w.Reset(f.File)
+	}
+}
+
 func (f *bufferedFile) Close() error {
 	var err error
 	if f.w != nil {

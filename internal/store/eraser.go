@@ -73,6 +73,8 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 		worked = true
 		if p.From, err = e.rewrite(ctx, db, p.From); ctx.Err() != nil {
 			return false, ctx.Err()
+		} else if errors.Is(err, ErrNoRoom) {
+			return false, err // The step is made again.
 		}
 		p.Failed = p.Failed || err != nil
 	case p.Began == 0 || p.Began > now:

@@ -57,6 +57,8 @@ type Options struct {
 	OnCorruption func(pebble.DataCorruptionInfo)
 	Eraser       *Eraser // optional
 	Brake        *Brake  // optional
+	// Reserve, if set, gives the free space under which a disk is nearly full. Compactions then fail rather than fill it.
+	Reserve func(vfs.DiskUsage) uint64
 }
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
@@ -81,8 +83,9 @@ func Open(o Options) (*pebble.DB, error) {
 	brake := cmp.Or(o.Brake, new(Brake))
 	brake.on.Store(true)
 	defer brake.on.Store(false)
+	room := &room{fs: eraser.fs, dir: o.Dir, reserve: o.Reserve, outputs: map[string]output{}}
 	opts := &pebble.Options{
-		FS:                          &bufferedFS{brakingFS{rewrites, brake}}, // A pointer, as Ingest compares it.
+		FS:                          &brakingFS{bufferedFS{rewrites}, brake, room}, // A pointer, as Ingest compares it.
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      sumMerger,
@@ -97,7 +100,11 @@ func Open(o Options) (*pebble.DB, error) {
 		MaxOpenFiles:                files.Store,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener: &pebble.EventListener{
-			DataCorruption: damaged, BackgroundError: backgroundErrors(o.Logger), BlobFileRewriteBegin: rewrites.begin, BlobFileRewriteEnd: rewrites.end,
+			DataCorruption: damaged, BackgroundError: backgroundErrors(o.Logger), BlobFileRewriteBegin: rewrites.begin,
+			TableCreated:       func(info pebble.TableCreateInfo) { room.created(info.JobID, info.Reason, info.Path) },
+			BlobFileCreated:    func(info pebble.BlobFileCreateInfo) { room.created(info.JobID, info.Reason, info.Path) },
+			CompactionEnd:      func(info pebble.CompactionInfo) { room.ended(info.JobID) },
+			BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) { room.ended(info.JobID); rewrites.end(info) },
 		},
 	}
 	for i := range opts.Levels {

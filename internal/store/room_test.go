@@ -1,0 +1,102 @@
+package store
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// smallDisk has a size, and notes the least that was ever free.
+type smallDisk struct {
+	vfs.FS
+	size, least atomic.Int64
+}
+
+func (d *smallDisk) used() (bytes int64) {
+	names, _ := d.List("data")
+	for _, name := range names {
+		if info, err := d.Stat("data/" + name); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+func (d *smallDisk) free() int64 { return d.size.Load() - d.used() }
+
+func (d *smallDisk) leave(free int64) { d.size.Store(d.used() + free); d.least.Store(free) }
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: uint64(d.size.Load()), AvailBytes: uint64(max(d.free(), 0))}, nil
+}
+
+func (d *smallDisk) Remove(name string) error {
+	d.least.Store(min(d.least.Load(), d.free()))
+	return d.FS.Remove(name)
+}
+
+const testReserve = 4 << 20
+
+// crampedStore has 12 MB that one compaction would write again.
+func crampedStore(t *testing.T, valueBytes int) (*pebble.DB, *smallDisk, *Eraser) {
+	o := image{}.mount(t)
+	disk := &smallDisk{FS: o.FS}
+	disk.leave(1 << 30)
+	o.FS, o.Brake, o.Eraser, o.Reserve = disk, new(Brake), new(Eraser), func(vfs.DiskUsage) uint64 { return testReserve }
+	db, err := Open(o)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, o.Brake.Close(db)) })
+	fillTwice(t, db, 12<<20/valueBytes, valueBytes)
+	synctest.Wait()
+	return db, disk, o.Eraser
+}
+
+func TestACompactionGivesUpBeforeItFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	for _, valueBytes := range []int{500, 4000} { // kept in the tables, and in blob files
+		for free, least := range map[int64]int64{10 << 20: testReserve / 2, 1 << 20: 1 << 19} {
+			synctest.Test(t, func(t *testing.T) {
+				db, disk, eraser := crampedStore(t, valueBytes)
+				eraser.rewriting.Store(true)
+				compact := func() error { defer synctest.Wait(); return db.Compact(t.Context(), []byte{0}, endOfKeys, false) }
+				disk.leave(free)
+				require.ErrorIs(t, compact(), ErrNoRoom)
+				require.Greater(t, disk.least.Load(), least-5*claimBytes)
+				require.Greater(t, disk.free(), free-claimBytes, "its output has stayed")
+
+				disk.leave(12<<20 + testReserve)
+				began := time.Now()
+				require.NoError(t, compact())
+				require.GreaterOrEqual(t, time.Since(began), roomRest)
+			})
+		}
+	}
+}
+
+func TestAPassSkipsNothingForLackOfRoom(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		db, disk, eraser := crampedStore(t, 4000)
+		require.NoError(t, eraser.BeginWipe(t.Context(), db, Wipes{Doing: map[int]uint32{0: 1}}))
+		step := func() (bool, error) { return eraser.Step(t.Context(), db, actor.At(time.Now()), EraseEvery) }
+		disk.leave(testReserve)
+		_, err := step()
+		require.ErrorIs(t, err, ErrNoRoom)
+		disk.leave(1 << 30)
+		for worked := true; worked; {
+			worked, err = step()
+			require.NoError(t, err)
+		}
+		synctest.Wait()
+		oldest, _, err := eraser.numbered("", blobSuffix)
+		require.NoError(t, err)
+		require.Greater(t, oldest, ReadWipes(db).LastBlob)
+	})
+}
