@@ -15,8 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/testenv"
-
 	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
@@ -97,9 +95,7 @@ func TestANodeWithNoBlockFreeAnswersARestartedOne(t *testing.T) {
 	})
 }
 
-func TestADroppedReplicaFreesAFullDisk(t *testing.T) { testenv.ExpectFailure(t, dropOnAFullDisk) }
-
-func dropOnAFullDisk(t *testing.T) {
+func TestADroppedReplicaFreesAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		net := newNetwork(t)
 		// The real store may find none due for as long as it takes no writes.

@@ -61,6 +61,8 @@ type Host struct {
 	adminMu syncx.LongMutex
 	cluster string
 
+	unreclaimed sync.Map // the dropped groups whose data may still take space
+
 	workers syncx.Gate
 	closed  sync.Once
 }
@@ -132,6 +134,7 @@ func (h *Host) Start(witnesses ...uint64) {
 		h.workers.Go(func() { h.every(1, h.ping) })
 		h.workers.Go(func() { h.every(1, h.checkHealth) })
 		h.workers.Go(func() { h.every(5, h.tidy) })
+		h.workers.Go(func() { h.every(1, h.reclaim) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var (
@@ -37,6 +38,9 @@ func (h *Host) restore(id uint16) error {
 	if state.Condition == whole && state.Index < base.Index && h.alone(state) {
 		return fmt.Errorf("the data store is older than the Raft log in %s, and no other node has what lies between; "+
 			"put back the data store and the log of one moment, or restore a backup into an empty directory", h.cfg.Dir)
+	}
+	if state.Condition == dropped {
+		h.unreclaimed.Store(id, nil)
 	}
 	if state.Condition == importing {
 		return h.erase(id, applied{})
@@ -179,8 +183,31 @@ func (h *Host) Drop(group uint16) error {
 	<-g.stopped
 	h.groups.Delete(group)
 	h.broadcast(group).Fire()
+	defer h.unreclaimed.Store(group, nil)
 	// The members stay, to point a replica with a very old disk to those who know more.
 	return h.erase(group, applied{Condition: dropped, Members: g.latestMembers()})
+}
+
+// reclaimTicks is the wait after a compaction that has failed, as one does that lacks room.
+const reclaimTicks = 100
+
+// reclaim compacts the keys of dropped replicas while the store is larger than the disk's spare room. Tables that hold
+// other keys too are freed only by a compaction, and a store that takes no writes may find none due.
+func (h *Host) reclaim() {
+	for id := range h.unreclaimed.Range {
+		if space := h.Space(); space.Spare >= space.Used {
+			return
+		} else if h.unreclaimed.Delete(id); h.Ready(id.(uint16)) {
+			continue // It has come back.
+		}
+		for _, span := range dataSpans(id.(uint16)) {
+			if h.cfg.DB.Compact(h.ctx, span.Start, span.End, false) != nil { // The data store logs why.
+				h.unreclaimed.Store(id, nil)
+				syncx.Sleep(h.ctx, reclaimTicks*h.cfg.Tick)
+				return
+			}
+		}
+	}
 }
 
 // erase deletes a stopped group's log and data. Its term and vote stay, in case it comes back.

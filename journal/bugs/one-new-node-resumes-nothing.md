@@ -1,4 +1,4 @@
-# With two copies and all disks full, one new node resumed nothing (open)
+# With two copies and all disks full, one new node resumed nothing
 
 **Found by** the list of known issues, and reproduced on two nodes with disks of 600 MB.
 
@@ -13,12 +13,13 @@
 to its last block, for good: the compaction rewrites other shards' rows too, and waits for space while it holds its output. Where it did fit, it freed 0 and 11 MB of 41, as most bytes lie in shared blob files.
 That takes only three copies and one full disk, so it was worse than the bug, which a second new node cures.
 
-**Also open.** That test saw a drain fill a receiving disk of 1.6 times the data, with 64 shards and one copy. By inference the arrived tables are compacted together, which needs their size again. It has no test yet.
+**Fixed: the first.** [No compaction can fill a disk now](compaction-fills-the-disk.md), so that one is back, in the background, and is tried again after a failure or a restart.
+The test's disk with 12 MB free kept 9 at the least, lost all four copies and stopped cleanly. It was still full 25 s later, as the compaction did not fit.
 
 **Cost.** A drain waits, and copies stay uneven, while no disk has that room. A shard's size is taken as its holders' average.
 
 **Left.** If other programs' files keep the old disks full, one new disk cannot hold two copies. It takes two nodes, which worked. A repair still goes to any disk that is not full.
 
-**A wrong guess.** Cutting the keys out of the tables freed nothing.
+**A wrong guess.** Cutting the keys out of the tables freed nothing. Compacting only while the disk was nearly full stopped just above that mark, with no room for a shard to return. It now goes on while the spare room is less than the store.
 
-**Tests.** `cluster.TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain`, and `replica.TestADroppedReplicaFreesAFullDisk`, which is expected to fail.
+**Tests.** `cluster.TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain`, and `replica.TestADroppedReplicaFreesAFullDisk`.
