@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/backup"
@@ -23,7 +24,7 @@ type backupCmd struct {
 
 // Run checks the backup as it arrives, and gives the file its name only once it
 // is whole and on disk.
-func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
+func (c *backupCmd) Run(ctx context.Context, out io.Writer, logs logOutput) error {
 	var bases *backup.Chain
 	if c.Base != "" {
 		var err error
@@ -36,7 +37,7 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 		}
 	}
 	if c.File == "-" {
-		return c.copyTo(ctx, out, bases)
+		return c.copyTo(ctx, out, logs, bases)
 	}
 	if info, err := os.Lstat(c.File); err == nil && info.IsDir() {
 		return usageError{fmt.Errorf("%s is a directory; name a file, like %s", c.File, filepath.Join(c.File, "mirror.backup"))}
@@ -53,7 +54,7 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer f.Close()
-	if err = c.copyTo(ctx, f, bases); err == nil {
+	if err = c.copyTo(ctx, f, logs, bases); err == nil {
 		err = f.Sync()
 	}
 	if err != nil {
@@ -87,7 +88,7 @@ func (c *backupCmd) name(finished string) error {
 }
 
 // copyTo writes a whole backup if bases is nil.
-func (c *backupCmd) copyTo(ctx context.Context, w io.Writer, bases *backup.Chain) (err error) {
+func (c *backupCmd) copyTo(ctx context.Context, w, warnings io.Writer, bases *backup.Chain) (err error) {
 	method, path, request := http.MethodGet, "/v1/backup", any(nil)
 	if c.Salvage {
 		path += "?salvage=1"
@@ -108,15 +109,19 @@ func (c *backupCmd) copyTo(ctx context.Context, w io.Writer, bases *backup.Chain
 		return err
 	}
 	defer body.Close()
+	var info backup.Info
 	if bases != nil {
 		err = bases.Extend(w, body)
 	} else {
-		_, err = backup.Verify(io.TeeReader(body, w))
+		info, err = backup.Verify(io.TeeReader(body, w))
 	}
 	if err != nil {
 		return fmt.Errorf("the backup failed: %w", err)
+	} else if loss := info.Loss; loss.Repos > 0 {
+		_, err = fmt.Fprintf(warnings, "Warning: some records of %d repos could not be read, and are missing: %s\n"+
+			"After a restore those repos are damaged until their hosts repair them. Keep the old data directories until then.\n", loss.Repos, printable(strings.Join(loss.First, ", ")))
 	}
-	return nil
+	return err
 }
 
 type restoreCmd struct {

@@ -47,6 +47,8 @@ type Info struct {
 	Rewound time.Duration `json:"rewound,omitempty"`
 	// Base is set if it holds only the changes since another.
 	Base *Reference `json:"base,omitempty"`
+	// Loss is set only by a salvage.
+	Loss Loss `json:"loss,omitzero"`
 }
 
 // Reference names a backup by its checksum. The rest helps a person to find it.

@@ -63,7 +63,8 @@ type Source struct {
 
 	acked   *rpc.Method[struct{}, uint64]
 	export  *rpc.Stream[exportRequest]
-	salvage *rpc.Stream[struct{}]
+	inspect *rpc.NodeMethod[int, map[uint64]string]
+	salvage *rpc.Stream[[]uint64]
 }
 
 type exportRequest struct {
@@ -78,9 +79,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logg
 		return leaders.Acked(ctx, shard)
 	})
 	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
-	s.salvage = rpc.RegisterStream(c.Calls(), "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, _ struct{}, w io.Writer) error {
-		return s.writeShard(ctx, shard, nil, w, (*store.Backup).FindUnreadable)
-	})
+	s.registerSalvage()
 	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged)
 	return s
 }
@@ -112,18 +111,6 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 			upTo = math.MaxUint64
 		}
 		return s.export.Open(ctx, shard, exportRequest{notes[shard], upTo})
-	})
-}
-
-// Salvage is a whole backup of a cluster that has lost most of some shard's disks for good. It needs no leader, and
-// takes each shard from the surviving replica that has applied the most. The last acknowledged writes may be missing.
-func (s *Source) Salvage(ctx context.Context, w io.Writer) error {
-	nodes, err := s.cluster.FurthestReplicas(ctx)
-	if err != nil {
-		return err
-	}
-	return s.write(ctx, w, s.describe(), func(ctx context.Context, shard int) (io.ReadCloser, error) {
-		return s.salvage.OpenOn(ctx, nodes[shard], shard, struct{}{})
 	})
 }
 

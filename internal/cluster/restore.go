@@ -118,22 +118,26 @@ func (c *Cluster) ListTaken(ctx context.Context) error {
 	return nil
 }
 
-// FurthestReplicas returns, for each shard, the node that has applied the most of it. It needs no leader.
-func (c *Cluster) FurthestReplicas(ctx context.Context) ([]NodeID, error) {
+// FurthestReplicas returns, for each shard, the nodes that have applied the most of it. It needs no leader.
+func (c *Cluster) FurthestReplicas(ctx context.Context) ([][]NodeID, error) {
 	if err := c.await(ctx); err != nil {
 		return nil, err
 	}
 	p := c.survey(ctx, c.view.Load().layout, noBriefing)
-	best, applied := make([]NodeID, p.Shards), make([]uint64, p.Shards)
+	best, applied := make([][]NodeID, p.Shards), make([]uint64, p.Shards)
 	ids := slices.Collect(maps.Keys(p.reports))
 	for i, result := range c.own.replicas.CallEach(ctx, ids, func(NodeID) struct{} { return struct{}{} }) {
 		for _, s := range result.Resp {
-			if int(s.Group) < p.Shards && !s.Installing && s.Applied > applied[s.Group] {
-				best[s.Group], applied[s.Group] = ids[i], s.Applied
+			switch {
+			case int(s.Group) >= p.Shards || s.Installing:
+			case s.Applied > applied[s.Group]:
+				best[s.Group], applied[s.Group] = []NodeID{ids[i]}, s.Applied
+			case s.Applied == applied[s.Group]:
+				best[s.Group] = append(best[s.Group], ids[i])
 			}
 		}
 	}
-	if shard := slices.Index(best, 0); shard >= 0 {
+	if shard := slices.Index(applied, 0); shard >= 0 {
 		return nil, fmt.Errorf("no node that is up has a copy of shard %d", shard)
 	}
 	return best, nil

@@ -24,12 +24,14 @@ import (
 // nearlyFull is a disk that can say that it is full, while it still has its reserve.
 type nearlyFull struct {
 	vfs.FS
-	full atomic.Bool
+	full, low atomic.Bool
 }
 
 func (f *nearlyFull) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if f.full.Load() {
 		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 20, UsedBytes: 1<<40 - 1<<20}, nil
+	} else if f.low.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 3 << 30, UsedBytes: 1<<40 - 3<<30}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39, UsedBytes: 1 << 39}, nil
 }
@@ -153,6 +155,10 @@ func TestASalvageOutlastsDamageThatNothingHasMarked(t *testing.T) {
 	err := w.node.Backups().Salvage(t.Context(), &file)
 	disk.full.Store(false)
 	require.NoError(t, err)
+	info, err := backup.Verify(bytes.NewReader(file.Bytes()))
+	require.NoError(t, err)
+	require.Positive(t, info.Loss.Repos, "it is silent about what it has lost")
+	require.Len(t, info.Loss.First, info.Loss.Repos)
 
 	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
 	require.NoError(t, Restore(t.Context(), restored))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -129,13 +130,24 @@ func (b *Backup) tryToRead(copyID uint64) {
 	}
 }
 
-// FindUnreadable is for a shard that takes no write, and so cannot mark the damage that the backup meets. It reads every copy.
-func (b *Backup) FindUnreadable() error {
-	for all := b.note.copies.Iterator(); all.HasNext(); {
-		b.tryToRead(all.Next())
-	}
-	return nil
+// FindUnreadable is for a shard that takes no write, and so cannot mark the damage that the backup meets. It reads every copy,
+// and returns the DIDs by copy of those that the backup will not have whole.
+func (b *Backup) FindUnreadable(ctx context.Context) (map[uint64]string, error) {
+	found := map[uint64]string{}
+	err := b.view.States("", func(did string, s *actor.State) bool {
+		if s.Copy != 0 {
+			b.tryToRead(s.Copy)
+		}
+		if b.unreadable.Contains(s.Copy) {
+			found[s.Copy] = did
+		}
+		return ctx.Err() == nil
+	})
+	return found, errors.Join(err, ctx.Err())
 }
+
+// Excuse lets the backup do without what cannot be read of some copies.
+func (b *Backup) Excuse(copies []uint64) { b.unreadable.AddMany(copies) }
 
 // Record lets the backup serve as a base. It goes through the log after the snapshot, so a shard that has it has all that the backup has.
 func (b *Backup) Record(w *Writes) { w.set(w.Shard.backupKey(b.noteRow), nil) }

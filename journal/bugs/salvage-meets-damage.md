@@ -12,6 +12,6 @@
 
 **A wrong step.** A plain backup of full disks did the same at first. Its test showed that it then left out, in silence, records that two other replicas held. It fails again, and names `--salvage`.
 
-**Cost.** A salvage reads the records twice, and does not say how many packs it lost. Damage in other rows still ends it: 17 of 25 flips in a table did.
+**Cost.** A salvage reads the records twice. It [now says what it lost](salvage-is-silent-about-its-losses.md). Damage in other rows still ends it: 17 of 25 flips in a table did.
 
 **Test.** `engine.TestASalvageOutlastsDamageThatNothingHasMarked`.
