@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +56,21 @@ func keptBy(shards []shardProgress) Kept {
 	k.Checked /= float64(len(shards))
 	k.Changing = k.Changes > 0 && (k.Checked < 1 || k.ToFetch > 0)
 	return k
+}
+
+// lowDisks names the nodes whose lack of space holds a change of collections, or returns "".
+func (q *Service) lowDisks(ctx context.Context) string {
+	status, _ := q.cluster.Status(ctx) // Without one, no node is named.
+	var names []string
+	for _, n := range status.Nodes {
+		if n.Health != nil && n.Replicas > 0 && (n.Health.DiskLow || n.Health.DiskFull) {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "free space on the disk of node " + strings.Join(names, ", ")
 }
 
 // keptCheck returns a function that refuses a collection which the mirror does not keep. It reads the shard's header once at most.

@@ -73,7 +73,9 @@ func (q *Service) Progress(ctx context.Context, hosts ...string) (Progress, erro
 	if err != nil {
 		return p, err
 	}
-	p.Kept = keptBy(shards)
+	if p.Kept = keptBy(shards); p.Kept.Changing && p.Kept.WaitingFor == "" {
+		p.Kept.WaitingFor = q.lowDisks(ctx)
+	}
 	for _, s := range shards {
 		p.add(s.Header.Repos, s.Scrub.Whole)
 		p.Records += s.Header.Records - s.Header.Unkept

@@ -6,4 +6,4 @@
 `engine.TestADiskThatRefusesWritesIsFullWhateverItsFreeBytes` shows it.
 
 **Low on space.** An erasure's wipe and a change of collections waited, with no reason given. The wait is right, since both write before they free anything.
-The erasure's report now names it (`engine.TestAnErasureSaysThatItWaitsForSpace`), and the `DiskLow` alert names both. The progress of `collections` still gives no reason of its own.
+The erasure's report now names it (`engine.TestAnErasureSaysThatItWaitsForSpace`), and the `DiskLow` alert names both. The progress of `collections` names the nodes (`engine.TestAChangeOfCollectionsSaysThatItWaitsForSpace`).
