@@ -31,6 +31,9 @@ func (c *clusterStatusCmd) Run(ctx context.Context, out io.Writer) error {
 		for _, problem := range s.Problems {
 			t.row("Problem: " + problem)
 		}
+		for _, addr := range s.Barred {
+			t.row("Removed: " + addr + ", where no node joins until you resume it")
+		}
 	})
 }
 
@@ -91,20 +94,37 @@ const spareWait = 5 * time.Second
 
 // needed counts the groups that would stop with the node.
 func (m member) needed(ctx context.Context) (int, error) {
+	n, err := m.status(ctx)
+	return n.Needed, err
+}
+
+var errNoMember = errors.New("it is no longer a member")
+
+func (m member) status(ctx context.Context) (cluster.NodeStatus, error) {
 	var s cluster.Status
 	if err := m.call(ctx, http.MethodGet, "/v1/cluster", nil, &s); err != nil {
-		return 0, err
+		return cluster.NodeStatus{}, err
 	}
 	for _, n := range s.Nodes {
 		if m.Member == n.Name || m.Member == n.ID.String() {
-			return n.Needed, nil
+			return n, nil
 		}
 	}
-	return 0, errors.New("it is no longer a member")
+	return cluster.NodeStatus{}, errNoMember
 }
 
 func (c *resumeCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.move(ctx, out, "resume", "will take its share again")
+	if err := c.move(ctx, io.Discard, "resume", ""); err != nil {
+		return err
+	}
+	outcome := "will take its share again"
+	if _, err := c.status(ctx); errors.Is(err, errNoMember) {
+		outcome = "has been removed, and its data directory cannot return. A node with an empty one may now join at that address"
+	} else if err != nil {
+		return fmt.Errorf("%s is resumed, but it is not known whether it had been removed by then: %w", c.Member, err)
+	}
+	_, err := fmt.Fprintf(out, "%s %s.\n", c.Member, outcome)
+	return err
 }
 
 func (c *removeCmd) Run(ctx context.Context, out io.Writer) error {

@@ -59,6 +59,8 @@ func runUntilRemoved(ctx context.Context, t *testing.T, p Program) (args []strin
 		if n.Name != status.Node {
 			fails(t, "is drained, but must keep running", "cluster", "drain", n.Name) // One of two is no majority.
 			must(t, "cluster", "remove", n.Name)
+			require.Contains(t, must(t, "cluster", "status"), "Removed: "+n.Name)
+			require.Contains(t, must(t, "cluster", "resume", n.Name), "has been removed")
 		}
 	}
 	require.NoError(t, <-ended)

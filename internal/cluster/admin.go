@@ -95,6 +95,8 @@ func (ch change) apply(l *layout) error {
 		return ErrRemoved
 	case ch.Kind == changeJoin && m == nil && slices.Contains(l.Barred, ch.Addr):
 		return fmt.Errorf("the node at %s was removed: to let a node join there again, run `atmirror cluster resume %[1]s`", ch.Addr)
+	case ch.Kind == changeJoin && m == nil && slices.ContainsFunc(l.Nodes, func(old member) bool { return old.Leaving && old.Addr == ch.Addr }):
+		return fmt.Errorf("the node at %s is being removed: to let a node join there instead, run `atmirror cluster resume %[1]s`", ch.Addr)
 	case ch.Kind == changeJoin:
 		l.unbar(ch.Addr)
 		for i := range l.Nodes {

@@ -133,7 +133,7 @@ func (pl *planner) candidate(slot int, needed bool) (best NodeID) {
 			continue
 		}
 		// A leftover replica may be being dropped just now, so it must be gone first.
-		if r := pl.reports[m.ID]; r.Health.DiskFull || slices.Contains(r.Held, slot) || !needed && !pl.fits(slot, m.ID) {
+		if slices.Contains(pl.reports[m.ID].Held, slot) || !pl.accepts(slot, m.ID, needed) {
 			continue
 		}
 		if best == 0 || pl.load[m.ID] < pl.load[best] {
@@ -144,6 +144,11 @@ func (pl *planner) candidate(slot int, needed bool) (best NodeID) {
 		return 0
 	}
 	return best
+}
+
+// accepts reports whether a node's disk allows a move to it. One that is needed takes any disk that is not full.
+func (pl *planner) accepts(slot int, to NodeID, needed bool) bool {
+	return !pl.reports[to].Health.DiskFull && (needed || pl.fits(slot, to))
 }
 
 // fits reports whether a node's disk can take a shard, beside those on their way to it.

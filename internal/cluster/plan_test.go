@@ -388,3 +388,25 @@ func TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain(t *testing.T) {
 		require.Zero(t, m.refills, "a move filled a disk")
 	}
 }
+
+func TestADrainThatCannotFitIsNotBalanced(t *testing.T) {
+	m := newModel(t, 1, 1, 8, 1)
+	m.room = map[NodeID]int{2: 6}
+	m.join("")
+	m.apply(change{Kind: changeDrain, Node: 1})
+	s := m.settle()
+	require.False(t, s.Balanced)
+	require.Equal(t, []string{"n1:1 is being drained, but no other disk has room for 3 of its copies"}, s.Problems)
+	m.room = nil
+	require.True(t, m.settle().Balanced)
+}
+
+// A voter whose disk is full is sent nothing, and so stays behind.
+func TestALeaderMovesAwayWhileAnotherVoterIsBehind(t *testing.T) {
+	l := newModel(t, 1, 4, 1, 3).layout
+	l.Place[0] = []NodeID{4, 2, 3}
+	g := &ledGroup{Leader: 1, Voters: []NodeID{1, 2, 3}, Learners: []NodeID{4}, Live: []NodeID{1, 2, 3, 4}, CaughtUp: []NodeID{1, 2, 4}}
+	require.Equal(t, step{kind: stepTransfer, node: 2}, nextStep(l, g))
+	g.Leader = 2
+	require.Equal(t, step{kind: stepPromote, node: 4, replace: 1}, nextStep(l, g))
+}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestARemovedMachineCannotComeBackByItself(t *testing.T) {
@@ -32,21 +31,19 @@ func TestARemovedMachineCannotComeBackByItself(t *testing.T) {
 
 func TestAMachineThatStartsEmptyDuringItsRemovalStaysOut(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		s := startStore(t, clustertest.Options{Nodes: 4, Shards: 32})
-		removed := s.Nodes[3]
-		removed.Wipe()
-		done := make(chan error, 1)
-		go func() { done <- s.Nodes[0].Remove(s.Context(), removed.Addr) }()
-		s.Await("the removal has begun", func(status cluster.Status) bool {
-			return slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool {
-				return slices.Contains(shard.Voters, removed.Addr) && !slices.Contains(shard.Wanted, removed.Addr)
-			})
+	s := startStore(t, clustertest.Options{Nodes: 4, Shards: 32})
+	removed := s.Nodes[3]
+	removed.Wipe()
+	done := make(chan error, 1)
+	go func() { done <- s.Nodes[0].Remove(s.Context(), removed.Addr) }()
+	s.Await("the removal has begun", func(status cluster.Status) bool {
+		return slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool {
+			return slices.Contains(shard.Voters, removed.Addr) && !slices.Contains(shard.Wanted, removed.Addr)
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		_ = removed.TryStart(ctx)
-		require.NoError(t, <-done)
-		require.Len(t, s.AwaitBalance().Nodes, 3)
 	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_ = removed.TryStart(ctx)
+	require.NoError(t, <-done)
+	require.Len(t, s.AwaitBalance().Nodes, 3)
 }

@@ -22,6 +22,8 @@ type Status struct {
 	Problems []string      `json:"problems,omitempty"`
 	Nodes    []NodeStatus  `json:"nodes"`
 	Shards   []ShardStatus `json:"shards"`
+	// Barred has the addresses of removed nodes, at which none joins until it is resumed.
+	Barred []string `json:"barred,omitempty"`
 }
 
 // NodeStatus is one member.
@@ -61,7 +63,7 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 }
 
 func (p *picture) status() Status {
-	s := Status{Cluster: p.Cluster, Replicas: p.Replicas}
+	s := Status{Cluster: p.Cluster, Replicas: p.Replicas, Barred: p.Barred}
 	problem := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
 	if p.Restoring {
 		problem("%v", errRestoring)
@@ -131,6 +133,9 @@ func (p *picture) status() Status {
 			if behind := r.Unready - r.Arriving; behind > 0 {
 				problem("%s has %d copies that are catching up", n.Name, behind)
 			}
+			if stuck := p.stuckOn(m); stuck > 0 {
+				problem("%s is being drained, but no other disk has room for %d of its copies", n.Name, stuck)
+			}
 			if r.Health.DiskFull {
 				problem("%s has a full disk", n.Name)
 			}
@@ -149,6 +154,21 @@ func (p *picture) status() Status {
 
 	s.Balanced = len(s.Problems) == 0 && moving == 0 && unready == 0 && p.atRest()
 	return s
+}
+
+// stuckOn counts the copies that a draining node could hand to others, if their disks had room.
+func (p *picture) stuckOn(m member) (copies int) {
+	pl := planner{picture: p}
+	for slot, place := range p.Place[:p.Shards] {
+		if !m.Draining || !slices.Contains(place, m.ID) {
+			continue
+		}
+		takers := slices.DeleteFunc(slices.Clone(p.Nodes), func(to member) bool { return to.Draining || !p.up(to.ID) || slices.Contains(place, to.ID) })
+		if len(takers) > 0 && !slices.ContainsFunc(takers, func(to member) bool { return pl.accepts(slot, to.ID, m.Leaving) }) {
+			copies++
+		}
+	}
+	return copies
 }
 
 // needing counts the groups that might stop if a node did.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -136,7 +137,7 @@ func nextStep(l *layout, g *ledGroup) step {
 			surplus = id
 		}
 	}
-	var heir NodeID
+	var heir, newcomer NodeID
 	sound := true // every wanted replica that can be a caught-up voter is one
 	for _, id := range want {
 		voter, caughtUp := slices.Contains(g.Voters, id), slices.Contains(g.CaughtUp, id)
@@ -149,12 +150,17 @@ func nextStep(l *layout, g *ledGroup) step {
 		case !slices.Contains(g.Learners, id):
 			return step{kind: stepAdd, node: id}
 		case caughtUp:
-			return step{kind: stepPromote, node: id, replace: surplus}
+			newcomer = cmp.Or(newcomer, id)
 		default:
 			waiting = true
 		}
 	}
 	switch {
+	case newcomer != 0 && surplus == 0 && !wanted(g.Leader) && !sound && heir != 0:
+		// Only in exchange for another does a voter leave while one is behind, which on a full disk is for good.
+		return step{kind: stepTransfer, node: heir}
+	case newcomer != 0:
+		return step{kind: stepPromote, node: newcomer, replace: surplus}
 	case waiting:
 		return step{kind: stepWait}
 	case surplus == 0 && wanted(g.Leader):

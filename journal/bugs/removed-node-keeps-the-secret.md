@@ -12,7 +12,7 @@
 
 **Left.** Whoever has the secret can still join from another address. That is what the secret grants, and nothing tells such a node from a new one. Removals by earlier versions bar no address.
 
-**Open.** The test of this fix found that the address is barred only when the removal ends. A node that starts empty before that is taken for a new disk, and stays. Refusing it needs care, since with two voters
-the newcomer is what lets the other go on. `cluster.TestAMachineThatStartsEmptyDuringItsRemovalStaysOut` is expected to fail. No status lists the barred addresses.
+**A second fix.** The test of the first found that the address was barred only when the removal ended. A node that started empty before that was taken for a new disk, and stayed. It is now refused from the command on.
+A membership group of two still goes on when it knocks, as that precedes the refusal. The status lists the barred addresses, and a `resume` that comes too late says so.
 
-**Test.** `cluster.TestARemovedMachineCannotComeBackByItself`.
+**Tests.** `cluster.TestARemovedMachineCannotComeBackByItself`, `cluster.TestAMachineThatStartsEmptyDuringItsRemovalStaysOut` and `cli.TestARemovedNodeEndsWithoutAnError`.
