@@ -60,7 +60,7 @@ func (r *room) claim(path string, bytes int) error {
 		r.outputs[path] = output{o.job, o.bytes + uint64(bytes)}
 	}
 	if err != nil || r.reserve == nil || usage.AvailBytes >= r.reserve(usage)/2 {
-		return nil //nolint:nilerr // A disk that does not tell its size sets no limit.
+		return nil // A disk that does not tell its size sets no limit.
 	}
 	var held uint64
 	for _, o := range r.outputs {
