@@ -8,6 +8,23 @@ consumers were up to 21 s behind, and four accounts were shown again after 7 to 
 **What is known.** The first node used 1.9 of its 2 cores before the others joined. It then also sent about 160 snapshots and every shard's log, and had 36 of the 64 leads after 25 s.
 Its oldest event was never over 3 s old in the samples, and the alert `Unavailable` stood for much of that time. So a commit may wait mostly in a change of lead. That was not proved, and no fix was tried.
 
+**At full load,** `drill --steps pause,old,wipe` ran on a 32-core virtual machine with nothing else on it, in turn on the release and on deb6f00. Its host had other tenants.
+
+| Seed | Build | Longest lag in the growth | Commits over 5 s | Seconds that the run's CPUs waited for the host's |
+|---|---|---|---|---|
+| 60611 | 587801a | 13.8 s | 1,370 | 289 |
+| 60611 | deb6f00 | 12.5 s | 25,746 | 163 |
+| 60612 | 587801a | 4.2 s | 0 | 29 |
+| 60612 | deb6f00 | 9.7 s | 320 | 259 |
+| 60613 | 587801a | 13.7 s | 50,949 | 438 |
+| 60613 | deb6f00 | 5.02 s | 1 | 6 |
+
+So the two builds do not differ, and the two runs that got their CPUs were at or near the limit. The first node used 6.4 to 6.8 of its 8 cores ten seconds into the growth, and the median lag stayed under 0.15 s.
+That leaves little margin, but does not show that the hardware could not have kept the promise: a few shards wait far longer than the rest.
+The wipe after an old disk took at most 3.7 s on the release and 2.0 s on deb6f00.
+
+A whole `faults` at 4cdbad4 was also run beside builds and tests, with about 2.5 cores a node. Lags reached 137 s, and the clone lost to its original since its [start waited](start-waits-for-a-compaction.md). Of 8.2M commits none gave a wrong answer.
+
 **Test.** None but the drill, since it takes a node that is short of CPU.
 
 **Related, and open.** Twice an account whose takedown was lifted near the loss of a node was shown after 5.1 and 5.9 s (K11). In the first, the return came 0.7 s before the loss. The return needs a request to its host,
