@@ -65,3 +65,16 @@ CPU is the one figure that was worse in every pair, by 1 to 6%, and its ranges d
 
 On two seeds the builds' counts of records differ by about 0.1%. The script reads that count from `/v1/status` as soon as the loads number 24,000, so it may
 miss the last ones. That was not confirmed. In `burst`, whose checker does the counting, each pair's counts are equal.
+
+## `crowd`, at 4ea10ed
+
+The same machine and method, on seeds 7201 to 7203. All six runs kept every promise, so none of the thousand consumers reconnected. The seven reconnections that were seen earlier (K59) were on three small machines, and have not been tried there again.
+
+| Measure | 587801a | 4ea10ed |
+|---|---|---|
+| p99 lag in the worst 10 s, s | 0.091; 0.047; 0.048 | **0.91; 0.55; 0.39** |
+| Greatest lag, s | 0.20; 0.07; 0.08 | **1.28; 0.88; 0.64** |
+| Backfill, records/s | 178,000; 188,000; 172,000 | 188,000; 191,000; 167,000 |
+| CPU of the whole run, s | 834; 694; 693 | 836; 850; 787 |
+
+**This is a real cost.** Each time, the worst window of 4ea10ed was the first, in which the thousand connect. We suspect that a `from=now` consumer is now [created in every shard first](bugs/from-now-during-a-failover.md), but took no profile.
