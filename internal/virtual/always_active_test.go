@@ -17,6 +17,7 @@ var unlistedChanges = []string{"deactivate", "migrate"}
 
 // See journal/bugs/listing-calls-every-account-active.md.
 func TestASilentChangeIsFoundOnAHostThatListsEveryAccountAsActive(t *testing.T) {
+	t.Parallel()
 	for i, kind := range unlistedChanges {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

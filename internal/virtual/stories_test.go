@@ -23,6 +23,7 @@ type story struct {
 
 // Each story takes minutes of virtual time, and ends with the mirror matching its village.
 func TestStories(t *testing.T) {
+	t.Parallel()
 	for i, s := range stories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +50,7 @@ func TestMuteRelayChild(t *testing.T) {
 }
 
 func TestNoAccountEscapesARelayThatListsNoHostsAndServesExports(t *testing.T) {
+	t.Parallel()
 	out, err := play(t.Context(), os.Args[0], "TestHostLikeRelayChild", 0, t.TempDir())
 	require.NoError(t, err, "%s", out)
 }

@@ -53,6 +53,7 @@ func play(ctx context.Context, program, test string, seed uint64, dir string) (o
 func TestSeeds(t *testing.T) { playSeeds(t, "TestChild", defaultSeeds()) }
 
 func playSeeds(t *testing.T, test string, usual int) {
+	t.Parallel()
 	count, parent := cmp.Or(*seeds, usual), t.Name()
 	for i := range count * *repeat {
 		seed := *from + uint64(i%count)
