@@ -19,6 +19,8 @@ const (
 	// format is the version of the node file, the layout and the calls between nodes.
 	format       = 3
 	summedFormat = 3
+	// emptyFormat is that of a node which is no member yet. If older peers refuse it, their program can use its directory.
+	emptyFormat = 2
 )
 
 // ErrDamagedFile means that the node's file can be read, but is not what was written.
@@ -81,6 +83,9 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 // write replaces the file atomically and durably.
 func (file *nodeFile) write(fsys vfs.FS, dir string) error {
 	file.Format, file.Sum = format, new(file.checksum())
+	if file.Layout == nil {
+		file.Format = emptyFormat
+	}
 	return replica.WriteJSON(fsys, dir, nodeFileName, file)
 }
 

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"testing"
@@ -11,26 +12,41 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
+func readNodeFile(t *testing.T, node *clustertest.Node) (file map[string]json.RawMessage) {
+	f, err := node.FS.Open("/data/cluster.json")
+	require.NoError(t, err)
+	defer f.Close()
+	text, err := io.ReadAll(f)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &file))
+	return file
+}
+
 // An earlier program reads this file before it opens the Raft log, which it would cut.
 func TestAnUpgradedNodeShutsEarlierProgramsOutBeforeItRuns(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, clustertest.Options{}).Nodes[0]
-	read := func() (file map[string]json.RawMessage) {
-		f, err := node.FS.Open("/data/cluster.json")
-		require.NoError(t, err)
-		defer f.Close()
-		text, err := io.ReadAll(f)
-		require.NoError(t, err)
-		require.NoError(t, json.Unmarshal(text, &file))
-		return file
-	}
 	node.Stop()
-	file := read()
+	file := readNodeFile(t, node)
 	current := string(file["format"])
 	file["format"] = json.RawMessage("2")
 	require.NoError(t, replica.WriteJSON(node.FS, "/data", "cluster.json", file))
 
 	node.Start()
 	node.Kill()
-	require.Equal(t, current, string(read()["format"]))
+	require.Equal(t, current, string(readNodeFile(t, node)["format"]))
+}
+
+func TestANodeThatNeverJoinedShutsNoEarlierProgramOut(t *testing.T) {
+	t.Parallel()
+	net := clustertest.New(t, clustertest.Options{Nodes: 2})
+	node := net.Nodes[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorContains(t, node.TryStart(ctx), "not yet a member")
+	require.Equal(t, "2", string(readNodeFile(t, node)["format"]))
+
+	net.StartAll()
+	node.Kill()
+	require.Equal(t, "3", string(readNodeFile(t, node)["format"]))
 }
