@@ -24,9 +24,10 @@ import (
 const maxFilterBytes = 4 << 10
 
 type collectionCalls struct {
-	orderCollections  *rpc.Method[collections.Filter, none]
+	orderCollections  *rpc.Method[collectionsOrder, none]
 	followCollections *rpc.Method[collectionsOrder, none]
 	header            *rpc.Method[none, store.Header]
+	shardFilters      *rpc.Method[none, []collections.Filter]
 	filters           *rpc.NodeMethod[none, []collections.Filter]
 }
 
@@ -38,13 +39,14 @@ type collectionsOrder struct {
 func (n *Node) registerCollectionCalls() collectionCalls {
 	n.cluster.Calls().KeepErrors(shard.ErrTooManyFilters)
 	return collectionCalls{
-		orderCollections: onOrder(n, "collections.order", func(ctx context.Context, l *shard.Leader, filter collections.Filter, _ func()) (none, error) {
-			return none{}, l.OrderCollections(ctx, filter)
+		orderCollections: onOrder(n, "collections.order", func(ctx context.Context, l *shard.Leader, o collectionsOrder, _ func()) (none, error) {
+			return none{}, l.OrderCollections(ctx, o.Filter, o.Order)
 		}),
 		followCollections: onLeader(n, "collections.follow", func(ctx context.Context, l *shard.Leader, o collectionsOrder) error {
 			return l.FollowCollections(ctx, o.Filter, o.Order)
 		}),
-		header: query.OnReplica(n.views, "shard.header", func(v store.View, _ none) (store.Header, error) { return v.Header() }),
+		header:       query.OnReplica(n.views, "shard.header", func(v store.View, _ none) (store.Header, error) { return v.Header() }),
+		shardFilters: query.OnReplica(n.views, "shard.filters", func(v store.View, _ none) ([]collections.Filter, error) { return filtersOf(v) }),
 		filters: rpc.RegisterNode(n.cluster.Calls(), "collections.filters", func(context.Context, none) ([]collections.Filter, error) {
 			return n.localFilters(), nil
 		}),
@@ -62,7 +64,11 @@ func (n *Node) SetCollections(ctx context.Context, patterns []string) error {
 	case len(text) > maxFilterBytes:
 		return fmt.Errorf("%w collections: the list may take %d bytes at most; use prefixes", query.ErrInvalid, maxFilterBytes)
 	}
-	if _, err := n.calls.orderCollections.Call(ctx, 0, filter); errors.Is(err, shard.ErrTooManyFilters) {
+	before, err := n.Progress(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := n.calls.orderCollections.Call(ctx, 0, collectionsOrder{filter, before.Kept.Changes}); errors.Is(err, shard.ErrTooManyFilters) {
 		return fmt.Errorf("%w collections: %w", query.ErrInvalid, err)
 	} else if err != nil {
 		return err
@@ -129,12 +135,18 @@ func (n *Node) storedCollections() (kept collections.Filter, stored bool) {
 // localFilters returns every list of collections that this node's shards have had.
 func (n *Node) localFilters() (all []collections.Filter) {
 	for s := range n.Shards() {
-		if h, err := n.local(s).Header(); err == nil && h.Format != 0 {
-			filters, _ := n.local(s).Filters(&h) // A row that cannot be read says nothing.
-			all = append(all, slices.DeleteFunc(filters, func(f collections.Filter) bool { return hasFilter(all, f) })...)
-		}
+		filters, _ := filtersOf(n.local(s)) // A row that cannot be read says nothing.
+		all = append(all, slices.DeleteFunc(filters, func(f collections.Filter) bool { return hasFilter(all, f) })...)
 	}
 	return all
+}
+
+func filtersOf(v store.View) ([]collections.Filter, error) {
+	h, err := v.Header()
+	if err != nil || h.Format == 0 {
+		return nil, err
+	}
+	return v.Filters(&h)
 }
 
 func hasFilter(all []collections.Filter, filter collections.Filter) bool {
@@ -142,21 +154,43 @@ func hasFilter(all []collections.Filter, filter collections.Filter) bool {
 }
 
 // checkCollections refuses a setting that the mirror has never had, since whoever gave it expects a change.
-// An earlier one will do, so that a node can restart unattended.
-func (n *Node) checkCollections(ctx context.Context) error {
-	had, setting := n.localFilters(), n.env.Collections
-	if hasFilter(had, setting) {
-		return nil
+// An earlier one will do, so that a node can restart unattended. A start that is refused already does not wait to be sure.
+func (n *Node) checkCollections(ctx context.Context, refused bool) error {
+	name := func(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
+	for setting := n.env.Collections; ; {
+		had, all := n.askFilters(ctx, setting)
+		if len(had) == 0 || hasFilter(had, setting) {
+			return nil
+		} else if all || refused {
+			return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
+				name(had[0]), name(setting))
+		}
+		n.cfg.Logger.Warn("waiting for the other nodes to say whether the mirror has had this list of collections; its first list needs no wait",
+			"setting", name(setting), "first", name(had[0]))
+		if !syncx.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		} else if err := n.cluster.Err(); err != nil {
+			return err
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, scopePatience)
+}
+
+// askFilters collects the lists that the mirror has had, until it finds the one sought, and reports whether they are all.
+// Any node may have missed an order, but not the first shard.
+func (n *Node) askFilters(ctx context.Context, sought collections.Filter) (had []collections.Filter, all bool) {
+	if had = n.localFilters(); hasFilter(had, sought) || n.cluster.Size() == 1 {
+		return had, true
+	}
+	asking, cancel := context.WithTimeout(ctx, scopePatience)
 	defer cancel()
-	for _, peer := range n.calls.filters.CallNodes(ctx, none{}) {
+	for _, peer := range n.calls.filters.CallNodes(asking, none{}) {
 		had = append(had, peer.Resp...)
 	}
-	if len(had) == 0 || hasFilter(had, setting) {
-		return nil
+	if len(had) == 0 || hasFilter(had, sought) {
+		return had, false
 	}
-	name := func(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
-	return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
-		name(had[0]), name(setting))
+	asking, cancel = context.WithTimeout(ctx, scopePatience)
+	defer cancel()
+	first, err := n.calls.shardFilters.Call(asking, 0, none{})
+	return append(had, first...), err == nil
 }

@@ -173,7 +173,11 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if env.Shards = n.cluster.Shards(); stored == 0 {
 		n.loadIdentities(ctx, env.Shards)
 	}
-	if err := errors.Join(n.checkShards(), n.checkScope(ctx), n.checkCollections(ctx)); err != nil {
+	if err := n.cluster.Replicas().AwaitReplay(ctx); err != nil {
+		return nil, err
+	}
+	refusal := errors.Join(n.checkShards(), n.checkScope(ctx))
+	if err := errors.Join(refusal, n.checkCollections(ctx, refusal != nil)); err != nil {
 		return nil, err
 	}
 	n.openStreams()

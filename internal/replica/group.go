@@ -26,6 +26,7 @@ type group struct {
 	logger  *slog.Logger
 	changed *syncx.Broadcast
 	applier applier
+	found   struct{ commit, last uint64 } // in the log, when the replica was added
 
 	ctx     context.Context // ends when the replica is dropped or the Host closes
 	cancel  context.CancelFunc
@@ -97,6 +98,7 @@ func newGroup(h *Host, id uint16) (*group, error) {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(h.ctx)
+	g.found.commit, g.found.last = g.hard.Commit, g.last.Index
 	g.doubt.begin(g.hard.Commit, h.Incarnation(h.id))
 	g.publish()
 	return g, nil

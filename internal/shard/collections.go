@@ -33,9 +33,10 @@ type fitting struct {
 }
 
 // OrderCollections makes a new change of the mirror's collections. Only the first shard takes these.
-func (l *Leader) OrderCollections(ctx context.Context, filter collections.Filter) error {
+// latest is the highest order of any shard, which after a restore may be above the first one's.
+func (l *Leader) OrderCollections(ctx context.Context, filter collections.Filter, latest uint64) error {
 	var refusal error
-	err := l.log.Commit(ctx, func(e *entry.Entry) { refusal = l.setCollections(e, filter, e.Header.Fitting.Order+1) })
+	err := l.log.Commit(ctx, func(e *entry.Entry) { refusal = l.setCollections(e, filter, max(e.Header.Fitting.Order, latest)+1) })
 	return cmp.Or(err, refusal)
 }
 
