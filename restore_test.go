@@ -203,6 +203,21 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 	require.Empty(t, o.channel())
 }
 
+func TestARestoredMirrorAdmitsANameThatHasNeverConnected(t *testing.T) {
+	t.Parallel()
+	o := &outsider{Mirror: mirrortest.Start(t, mirrortest.Small(3, 0), atmirror.Config{}), t: t}
+	_, backup := o.Get("/v1/backup")
+	o.restore(backup)
+	o.order(http.MethodDelete, "/v1/consumers/dropped")
+	o.order(http.MethodDelete, "/v1/consumers/tap")
+	o.order(http.MethodPost, "/v1/consumers/resumed/resume")
+	require.Empty(t, o.channel())
+	for name, want := range map[string]string{"dropped": "", "resumed": "", "other": "Restored"} {
+		_, refusal := o.first(name, "")
+		require.Equal(t, want, refusal, name)
+	}
+}
+
 func TestANodeThatWaitsToTakeItsListLetsAMissingAppBeDropped(t *testing.T) {
 	t.Parallel()
 	idle := atmirror.AppFunc(func(context.Context, *atmirror.Change, *atmirror.Batch) error { return nil })

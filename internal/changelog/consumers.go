@@ -152,9 +152,12 @@ func (cs *Consumers) Resume(u Update, name string) {
 	}
 }
 
+// RefusesNewNames reports whether a shard may have lost consumers, which it cannot tell from new ones.
+func RefusesNewNames(log store.ChangeLog) bool { return log.Backup != 0 || log.Trusted != 0 }
+
 // admit records an operator's word that a consumer of this name may be created.
 func (cs *Consumers) admit(u Update, name string) {
-	if log := u.Header.Changes; log.Backup != 0 || log.Trusted != 0 {
+	if log := u.Header.Changes; RefusesNewNames(log) {
 		u.PutAdmitted(name, cs.admission(log))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -42,6 +43,12 @@ func (n *Node) SettledConsumers(ctx context.Context) ([]Consumer, error) {
 		return nil, err
 	}
 	return n.Consumers(ctx)
+}
+
+// RefusesNewConsumers reports whether a new name must be dropped or resumed before it may connect.
+func (n *Node) RefusesNewConsumers(ctx context.Context) (bool, error) {
+	headers, err := n.calls.header.CallAll(ctx, none{})
+	return slices.ContainsFunc(headers, func(h store.Header) bool { return changelog.RefusesNewNames(h.Changes) }), err
 }
 
 // DropConsumer removes a consumer. If this node fails midway, a shard that has had the order sees it through.

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
@@ -36,8 +37,8 @@ func (s *Server) adminRoutes() {
 	})
 	s.json("POST /v1/collections", s.setCollections)
 
-	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(byName(s.node.SettledConsumers, s.node.DropConsumer)))
-	s.json("POST /v1/consumers/{name}/resume", byName(s.node.Consumers, s.node.ResumeConsumer))
+	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(s.byName(s.node.SettledConsumers, s.node.DropConsumer)))
+	s.json("POST /v1/consumers/{name}/resume", s.byName(s.node.Consumers, s.node.ResumeConsumer))
 	s.remedyRoutes()
 }
 
@@ -123,15 +124,21 @@ func (s *Server) dropApp(r *http.Request) (any, error) {
 }
 
 // byName acts on the consumer that the path names. The engine takes an
-// unknown name for a repeat, but from a person it is a slip.
-func byName(list func(context.Context) ([]engine.Consumer, error), act func(context.Context, string) error) httpjson.Handler {
+// unknown name for a repeat, but from a person it is a slip, unless the name needs admitting.
+func (s *Server) byName(list func(context.Context) ([]engine.Consumer, error), act func(context.Context, string) error) httpjson.Handler {
 	return func(r *http.Request) (any, error) {
 		name := r.PathValue("name")
 		all, err := list(r.Context())
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(all, func(c engine.Consumer) bool { return c.Name == name }) {
+		meant := slices.ContainsFunc(all, func(c engine.Consumer) bool { return c.Name == name })
+		if !meant && feed.CheckName(name) == nil {
+			if meant, err = s.node.RefusesNewConsumers(r.Context()); err != nil {
+				return nil, err
+			}
+		}
+		if !meant {
 			return nil, httpjson.Errorf(http.StatusNotFound, "NotFound", "there is none named %.80q", name)
 		}
 		return okReply, act(r.Context(), name)
