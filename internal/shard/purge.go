@@ -24,15 +24,17 @@ const (
 // purge deletes what is held of an account that is gone: its records, its inbox, and
 // the apps' private keys. Only its revision, status, key and host remain, under a new ID.
 func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
-	var erased bool // as it began
+	var erased, untracked bool // as it began
 	return change.Bulk{
 		DID: did, Class: actor.Repair,
 		Settled: true, // The inbox is cleared as the store shows it.
 		Check: func(r *actor.Repo, publishing bool) error {
-			if !due(&r.State) || publishing && erased != (r.Status == actor.Erased) {
+			// Tap says nothing of an untracked account's purge, so that cannot stand for a deletion.
+			outdated := erased != (r.Status == actor.Erased) || untracked && r.Loaded() && r.Status != actor.Untracked
+			if !due(&r.State) || publishing && outdated {
 				return actor.ErrVoid
 			}
-			erased = r.Status == actor.Erased
+			erased, untracked = r.Status == actor.Erased, r.Status == actor.Untracked
 			return nil
 		},
 		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) {
