@@ -212,7 +212,7 @@ func (cs *Consumers) Drop(u Update, name string, ordered uint64) {
 	}
 }
 
-// unackedSlots is more than a reader can have used past its last ack.
+// unackedSlots is how many a reader may use past its last ack without [Consumers.Permit].
 const unackedSlots = 1 << 26
 
 // Delete is the second step. v finds the consumer's own log.
@@ -229,7 +229,7 @@ func (cs *Consumers) Delete(u Update, v store.View, name string) error {
 		slot = max(slot, c.Own.Head)
 	}
 	if c.givesOutSlots() && cs.era.DatedShards == 0 {
-		u.Header.LogFloor = max(u.Header.LogFloor, slot+c.SlotShift+unackedSlots)
+		u.Header.LogFloor = max(u.Header.LogFloor, slot+c.SlotShift+unackedSlots, c.Permitted)
 	}
 	u.DeleteConsumer(c.ID)
 	delete(cs.byName, name)

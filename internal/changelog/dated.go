@@ -22,13 +22,14 @@ func (e Era) Permitting(slot uint64) uint64 {
 	return slot*uint64(e.DatedShards)/idsPerPosition + 1
 }
 
-// shift moves a consumer's slots past all that have been given out, which are at most used beyond its ack.
+// shift moves a consumer's slots past all that have been given out, which are permitted, or at most used beyond its ack.
 func (cs *Consumers) shift(u Update, c *consumer, used uint64) {
+	next := cmp.Or(c.ack.Position.Own, c.ack.Position.Slot)
 	if cs.era.DatedShards == 0 {
-		c.SlotShift += used
+		c.SlotShift = max(c.SlotShift+used, c.Permitted-min(c.Permitted, next))
 		return
 	}
-	now, next := cs.era.SlotAt(max(u.Header.Changes.Head, PositionAt(u.Now))), cmp.Or(c.ack.Position.Own, c.ack.Position.Slot)
+	now := cs.era.SlotAt(max(u.Header.Changes.Head, PositionAt(u.Now)))
 	c.SlotShift = max(c.SlotShift+1, now-min(now, next))
 }
 
@@ -39,9 +40,14 @@ type Wish struct {
 	Shift      uint64
 	// AtLeast is an earlier answer plus the time since. It keeps a log that is ahead of the leader's clock moving.
 	AtLeast uint64
+	// Acked is a slot that the saved ack has reached. Below is the shifted slot to be permitted. Slots that keep to the date need neither.
+	Acked, Below uint64
 }
 
-// Permit returns the position up to which a reader may give out slots. Every later shift goes past those.
+// Unasked returns the shifted slot below which the reader needs no permit, unless slots keep to the date.
+func (w Wish) Unasked() uint64 { return w.Acked + w.Shift + unackedSlots }
+
+// Permit returns the position up to which a reader may give out slots, or notes the wish's Below. Every later shift goes past those.
 func (cs *Consumers) Permit(u Update, w Wish) (uint64, error) {
 	switch c := cs.byName[w.Name]; {
 	case c == nil || c.Dropped != 0:
@@ -50,6 +56,9 @@ func (cs *Consumers) Permit(u Update, w Wish) (uint64, error) {
 		return 0, ErrTakenOver
 	case c.SlotShift != w.Shift:
 		return 0, errRenumbered
+	case cs.era.DatedShards == 0:
+		c.Permitted = max(c.Permitted, w.Below)
+		u.PutConsumer(c.Consumer)
 	}
 	u.Header.Changes.Head = max(u.Header.Changes.Head, w.AtLeast)
 	return Tick(&u.Header.Changes, u.Now), nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"path/filepath"
 	"time"
 
@@ -41,7 +40,7 @@ func (n *Node) SlotShift() uint64 {
 func (n *Node) AwaitSlots(ctx context.Context, shard int, wish changelog.Wish, below uint64) (permitted uint64, _ error) {
 	era := n.era()
 	if era.DatedShards == 0 {
-		return math.MaxUint64, nil
+		return n.reserveSlots(ctx, shard, wish, below)
 	}
 	for {
 		at, err := n.calls.permitSlots.Call(ctx, shard, wish)
@@ -53,6 +52,20 @@ func (n *Node) AwaitSlots(ctx context.Context, shard int, wish changelog.Wish, b
 			return 0, ctx.Err()
 		}
 	}
+}
+
+// slotsAtOnce spaces the writes of a reader that is far past its ack.
+const slotsAtOnce = 1 << 24
+
+// reserveSlots is AwaitSlots for slots that do not keep to the date.
+func (n *Node) reserveSlots(ctx context.Context, shard int, wish changelog.Wish, below uint64) (permitted uint64, _ error) {
+	shift := n.SlotShift()
+	if permitted = wish.Unasked() + shift; permitted >= below {
+		return permitted, nil
+	}
+	wish.Below = below - shift + slotsAtOnce
+	_, err := n.calls.permitSlots.Call(ctx, shard, wish)
+	return wish.Below + shift, err
 }
 
 // waitWhile returns once something that this node knows of its cluster has ceased to hold.

@@ -34,6 +34,8 @@ type Consumer struct {
 	Numbered bool `cbor:"13,keyasint,omitempty"`
 	// SlotShift is added to those slots.
 	SlotShift uint64 `cbor:"30,keyasint,omitempty"`
+	// Permitted is above the shifted slots that its readers have asked for, unless slots keep to the date.
+	Permitted uint64 `cbor:"34,keyasint,omitempty"`
 	// Marked is set once it has a [Mark].
 	Marked bool `cbor:"15,keyasint,omitempty"`
 	// HeldUntil is the time, in Unix microseconds, until which the log is kept for it whatever its limits.

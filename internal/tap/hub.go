@@ -118,7 +118,7 @@ func (s *Service) checkKept(ctx context.Context) error {
 func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer, left legacy) error {
 	idle := time.NewTicker(idleEvery)
 	defer idle.Stop()
-	for permitted := uint64(0); h.ctx.Err() == nil; {
+	for permitted, acked := uint64(0), uint64(0); h.ctx.Err() == nil; {
 		h.queue.awaitRoom(h.ctx, r.shard)
 		chunk, ok, err := reader.Next(idle.C)
 		if err != nil {
@@ -139,8 +139,11 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 		if former == left.of {
 			p.handled = left.handled
 		}
+		if acked == 0 && len(chunk.Value) > 0 {
+			acked = chunk.Value[0].Slot // The reader began at the saved ack.
+		}
 		if p.beyond() > permitted {
-			wish := changelog.Wish{Name: Consumer, Connection: own, Shift: chunk.Value[0].Shift}
+			wish := changelog.Wish{Name: Consumer, Connection: own, Shift: chunk.Value[0].Shift, Acked: acked}
 			if permitted, err = s.node.AwaitSlots(h.ctx, r.shard, wish, p.beyond()); err != nil {
 				return err
 			}
