@@ -51,6 +51,9 @@ type Feed struct {
 	DIDs []string
 	// FromNow has a new consumer do without the repos that the mirror holds already.
 	FromNow bool
+	// Existing never creates the consumer, so one that was dropped is refused with "UnknownConsumer" instead of being
+	// sent snapshots again. Set it once you hold data, if you connect without a cursor. It overrides FromNow.
+	Existing bool
 	// Replace accepts changes of the kind "replace". With it, a consumer that has fallen behind
 	// the mirror's log is sent the repos that may differ, and goes on. So does one whose mirror was
 	// restored, unless it may hold an account that is newer than the backup.
@@ -160,7 +163,9 @@ func (f Feed) query(cursor string) url.Values {
 	if f.AllRepos {
 		q.Set("repos", "all")
 	}
-	if f.FromNow {
+	if f.Existing {
+		q.Set("from", "ack")
+	} else if f.FromNow {
 		q.Set("from", "now")
 	}
 	if f.Replace {

@@ -66,3 +66,9 @@ func TestOnlySilenceEndsTheWaitForAMessage(t *testing.T) {
 		require.Equal(t, 50*time.Second+patience, time.Since(began))
 	})
 }
+
+func TestAnExistingConsumerIsNeverCreated(t *testing.T) {
+	require.Equal(t, "ack", Feed{Existing: true}.query("").Get("from"))
+	require.Equal(t, "ack", Feed{Existing: true, FromNow: true}.query("").Get("from"))
+	require.Equal(t, "now", Feed{FromNow: true}.query("").Get("from"))
+}
