@@ -47,8 +47,6 @@ type mirror struct {
 	sound, losses bool
 	// hidesEarly lets accounts be inactive before their first load.
 	hidesEarly bool
-	// everyReason has statuses compared also for accounts whose next load is withheld.
-	everyReason bool
 	// met, if it is kept, is brought up to date by meetings.
 	met meetings
 }

@@ -281,9 +281,11 @@ func (r *reader) takeChange(e *Entry) error {
 }
 
 // takeUnsent deals with an entry of a load that the consumer has not been sent. If the
-// account had an earlier one, the consumer may still name it, and must hear of its erasure.
+// account had an earlier one, the consumer may still name it, and must hear why it is hidden now, and of its erasure.
 func (r *reader) takeUnsent(e *Entry) error {
-	if e.part.Kind != app.Purge || e.part.Status != actor.Erased || r.History {
+	erased := e.part.Kind == app.Purge && e.part.Status == actor.Erased
+	hides := !e.part.Active && (e.part.Kind == app.Purge || e.part.Kind == app.Status && e.form != formRepaired)
+	if r.History || !erased && (!hides || r.neverShown(e.before)) {
 		return nil
 	} else if r.view.Reader == nil {
 		return errNeedsStore
@@ -293,7 +295,9 @@ func (r *reader) takeUnsent(e *Entry) error {
 		return err
 	}
 	head := e.part
-	head.Since = 0
+	if head.Since = 0; !erased {
+		head.Kind, head.Rev = app.Status, 0 // The consumer has no revision of it.
+	}
 	return r.send(head, e.At, decodeOps(nil), fromRow)
 }
 

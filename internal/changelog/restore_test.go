@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 type backup struct {
@@ -114,11 +113,36 @@ func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
 }
 
 func TestAConsumerKnowsWhyAnAccountIsHiddenWhoseLoadIsWithheld(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		eachSeedFrom(t, 9, func(m *mirror) { // One seed in about 25 shows it.
-			m.everyReason = true
-			m.playRestores()
-		})
+	eachSeedFrom(t, 9, (*mirror).playRestores) // One seed in about 25 has such an account.
+}
+
+func TestAConsumerWithoutReplacementsHearsEachReasonToHideAnAccountThatHasReturned(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		did, stranger := m.dids[0], m.dids[1]
+		m.commit(did)
+		c := m.keeper()
+		c.replace = false
+		require.NoError(m.t, c.connect())
+		c.catchUp()
+		m.purge(did, actor.Deleted)
+		c.catchUp()
+		for c.req.From.Loads >= m.State(stranger).InLog.Load {
+			m.setUnloaded(stranger, "")
+			m.commit(stranger)
+			m.purge(stranger, actor.Deleted)
+		}
+		m.setUnloaded(did, "")
+		m.commit(did)
+		for _, status := range []string{actor.Deactivated, actor.Takendown} { // before its turn, and after it
+			m.setUnloaded(did, status)
+			m.Change(app.Status, did, nil)
+			c.catchUp()
+			require.Equal(m.t, status, c.held.repos[did].status)
+		}
+		m.purge(did, actor.Deleted)
+		c.catchUp()
+		require.Equal(m.t, actor.Deleted, c.held.repos[did].status)
+		m.settle()
 	})
 }
 
@@ -192,7 +216,7 @@ func (c *consumer) recoverFrom(b backup) {
 }
 
 // settleStatuses is settle that also compares each status which a consumer has. Only a load says that an
-// account is back, so the consumer keeps its last reason to hide one whose next load is awaited or withheld.
+// account is back, so the consumer keeps its last reason to hide one whose next load is awaited.
 func (m *mirror) settleStatuses() {
 	m.settle()
 	for _, c := range m.consumers {
@@ -201,7 +225,7 @@ func (m *mirror) settleStatuses() {
 			loads, err := m.View.Loads(store.ChangeLog{}, s.InLog.Load-1, s.InLog.Load, 1)
 			require.NoError(m.t, err)
 			require.Len(m.t, loads, 1, "%s has %s, which no recovery visits", c.name, did)
-			if s.Active() && !s.Loaded() || !s.Active() && h.rev == 0 && loads[0].Returned && !m.everyReason {
+			if s.Active() && !s.Loaded() {
 				require.True(m.t, h.hidden, "%s shows %s", c.name, did)
 			} else {
 				require.Equal(m.t, s.Status, h.status, "%s of %s", c.name, did)
