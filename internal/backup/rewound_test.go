@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestARestoreIsDatedUnlessEarlierOnesMayHavePassedTheDate(t *testing.T) {
@@ -17,4 +19,13 @@ func TestARestoreIsDatedUnlessEarlierOnesMayHavePassedTheDate(t *testing.T) {
 	require.Greater(t, rewound(Info{Began: now, Rewound: first}, now.Add(-day)), first, "the clock is behind")
 	require.Equal(t, 201*day, rewound(Info{Began: now, Rewound: 200 * day}, now))
 	require.False(t, IsDate(400*day))
+}
+
+func TestRestoresRiseAlsoAfterThoseOfEarlierReleasesCameTo150Days(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		const day = 24 * time.Hour
+		now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+		newer, older := Info{Began: now, Rewound: 200 * day}, Info{Began: now.Add(-day), Rewound: 160 * day}
+		require.Greater(t, rewound(older, now.Add(day)), rewound(newer, now), "Tap's ids fall")
+	})
 }

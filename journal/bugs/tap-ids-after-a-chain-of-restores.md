@@ -16,5 +16,6 @@ The day's margin for wrong clocks is gone. That matters only if the ids had caug
 
 **Left.** Data whose jumps in the releases add up to 150 days may be past the date already, and keeps the old rule.
 Apps' positions are not permitted one by one. They could meet if two restores were closer in time than the logs' whole length takes at 256 MB/s.
+`backup.TestRestoresRiseAlsoAfterThoseOfEarlierReleasesCameTo150Days` and `engine.TestAnAppsPositionsRiseWhenAnOlderBackupSoonFollowsThatOfALongLog` show these, and are expected to fail.
 
 **Tests.** `engine.TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores`, `changelog.TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts`, `tap.TestARestoredMirrorGivesNoIDBeforeItsTime`, and on `/channel` itself `TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn`.
