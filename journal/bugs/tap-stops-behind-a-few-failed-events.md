@@ -12,3 +12,5 @@ So the shard also stopped if an app failed on every record of one large repo, or
 **Left.** One late event of each repo stays, so about 10,000 such repos fill a shard's window. Nothing else would remember that they wait.
 
 **Test.** `TestFailedEventsOfABackfillLeaveRoomForTheOthers`.
+
+`tap.TestManyReposWithoutAnAckLeaveRoomForTheOthers` shows what is left, and is expected to fail.
