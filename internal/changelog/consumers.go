@@ -105,6 +105,7 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		c := cs.add(u, o.App.Name, o.App.Spec)
 		c.Own, c.HiddenBy, c.Rewound = &store.OwnLog{App: o.App.ID, Start: o.App.Start, Head: o.Head}, 0, o.App.Rewound
 		c.ack.Position = Position{Own: min(max(o.App.Acked, o.App.Start), o.Head)}
+		c.SlotShift = 0 // It was for the ack that this one replaces.
 		if o.App.Lapsed {
 			c.Own.Start = o.Head + 1
 		}
@@ -118,8 +119,9 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		if restored {
 			cs.shift(u, c, 0)
 		}
-		if restored || c.Rewound != cs.era.Rewound && !c.Restored {
-			c.Restored = true
+		// An old restore of format 1 is new to the log, but not to a consumer that has gone on since.
+		if behind := c.Rewound != cs.era.Rewound && !c.Restored; behind || restored {
+			c.Restored = c.Restored || behind
 			u.PutConsumer(c.Consumer)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // The reader uses all that it is permitted, and acks some of it.
@@ -58,5 +59,31 @@ func TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts(t *testing.T) {
 				require.Error(t, err, "the old reader goes on")
 			}
 		})
+	}
+}
+
+// The reader would wait for the date to catch up with all that it had ever acked.
+func TestAConsumerOfFormat1GoesOnAtTheDateAfterARestore(t *testing.T) {
+	const acked = 1 << 40
+	era := changelog.Era{Cluster: 1, Rewound: 1, DatedShards: 64}
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, era, changelog.Format1Consumer{App: store.App{ID: 1, Name: "tap", Start: 1, Acked: acked}, Head: acked})
+	s.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap") })
+	opened, err := s.Open(changelog.Opening{Name: "tap", Numbered: true})
+	require.NoError(t, err)
+	next := opened.From.Own + opened.Consumer.SlotShift
+	require.LessOrEqual(t, next, era.SlotAt(opened.Head))
+	require.GreaterOrEqual(t, next, era.SlotAt(opened.Consumer.Began))
+}
+
+func TestAnUpgradeStopsOnlyTheConsumersThatARestoreOfFormat1HadStopped(t *testing.T) {
+	era := changelog.Era{Cluster: 1, Rewound: 24 * time.Hour}
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, era,
+		changelog.Format1Consumer{App: store.App{ID: 1, Name: "stopped", Start: 1, Acked: 1}, Head: 1},
+		changelog.Format1Consumer{App: store.App{ID: 2, Name: "running", Start: 1, Acked: 1, Rewound: era.Rewound}, Head: 1})
+	for _, from := range []changelog.Position{{}, {Own: 1}} {
+		_, err := s.Open(changelog.Opening{Name: "running", From: from})
+		require.NoError(t, err)
+		_, err = s.Open(changelog.Opening{Name: "stopped", From: from})
+		require.ErrorIs(t, err, changelog.ErrRestored)
 	}
 }
