@@ -268,6 +268,11 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.takeUnsent(e)
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
 		return r.give(load, e.At, r.Replace)
+	case e.form == formLoad && !e.part.Active && r.Next.Doubt == 0:
+		if err := r.give(load, e.At, false); err != nil { // It is withheld.
+			return err
+		}
+		return r.takeUnsent(e)
 	case e.form == formLoad:
 		return r.give(load, e.At, r.Next.Doubt != 0)
 	case e.form == formRepaired:
@@ -284,7 +289,7 @@ func (r *reader) takeChange(e *Entry) error {
 // account had an earlier one, the consumer may still name it, and must hear why it is hidden now, and of its erasure.
 func (r *reader) takeUnsent(e *Entry) error {
 	erased := e.part.Kind == app.Purge && e.part.Status == actor.Erased
-	hides := !e.part.Active && (e.part.Kind == app.Purge || e.part.Kind == app.Status && e.form != formRepaired)
+	hides := !e.part.Active && (e.form == formLoad || e.part.Kind == app.Purge || e.part.Kind == app.Status && e.form != formRepaired)
 	if r.History || !erased && (!hides || r.neverShown(e.before)) {
 		return nil
 	} else if r.view.Reader == nil {

@@ -26,8 +26,8 @@ func TestAnAccountThatIsTrackedAndDeletedDuringItsPurgeIsToldAsDeleted(t *testin
 	w.told()
 	require.NoError(t, w.node.Untrack(t.Context(), []string{did}))
 	<-stalled
-	w.causeSilently("delete", 0)
 	require.NoError(t, w.node.Track(t.Context(), []string{did}))
+	w.cause("tombstone", 0)
 	w.awaitStored(did, "deleted", func(s actor.State) bool { return s.Status == actor.Deleted })
 	release()
 	w.awaitStored(did, "purged", func(s actor.State) bool { return !s.Loaded() })

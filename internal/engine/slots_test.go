@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"context"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard"
 )
 
 // One event without an ack keeps the saved position still, while a whole backfill goes out.
@@ -26,10 +28,12 @@ func TestNewIDsPassThoseThatWereGivenFarBeyondTheLastAck(t *testing.T) {
 		require.GreaterOrEqual(t, permitted, used)
 	}
 	useMany()
-	w.start()
-	did := w.net.Repo(0).DID()
-	require.NoError(t, w.node.Erase(t.Context(), []string{did}))
-	w.awaitStored(did, "erased", func(s actor.State) bool { return s.ErasedAs != 0 })
+	require.NoError(t, w.node.withLeader(t.Context(), 0, func(ctx context.Context, l *shard.Leader) error {
+		return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error {
+			cs.Renumber(u, math.MaxUint64) // as an erasure does
+			return nil
+		})
+	}))
 	useMany()
 	require.NoError(t, w.node.DropConsumer(t.Context(), "tap"))
 	useMany()
