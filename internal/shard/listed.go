@@ -19,7 +19,11 @@ const (
 type listedHosts struct{ byHost sync.Map }
 
 // listedHost has when rows last came, and when a listing last ended.
-type listedHost struct{ read, ended atomic.Pointer[time.Time] }
+// Rows reach only the shards that they belong to, and an end reaches all.
+type listedHost struct {
+	read, ended atomic.Pointer[time.Time]
+	exhausted   atomic.Bool // a listing has shown all that it will
+}
 
 func (h *listedHosts) of(host string) *listedHost {
 	return syncx.LoadOrNew[listedHost](&h.byHost, host)
@@ -29,6 +33,12 @@ func (h *listedHosts) of(host string) *listedHost {
 func (h *listedHosts) whole(host string) bool {
 	found, ok := h.byHost.Load(host)
 	return ok && found.(*listedHost).read.Load() != nil && found.(*listedHost).ended.Load() != nil
+}
+
+// exhausted reports whether only a question can find an account that the host has not listed so far.
+func (h *listedHosts) exhausted(host string) bool {
+	found, ok := h.byHost.Load(host)
+	return ok && found.(*listedHost).exhausted.Load() || h.whole(host)
 }
 
 // standsFor is how much longer the host's repos need no polls.

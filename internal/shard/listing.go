@@ -62,6 +62,9 @@ func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part h
 	if part.Of <= 1 {
 		l.env.listed.of(host).ended.Store(new(time.Now()))
 	}
+	if part == (hosts.Part{}) || part.Exhausted {
+		l.env.listed.of(host).exhausted.Store(true)
+	}
 	step := func(r *repo) { r.Vanished() }
 	if part != (hosts.Part{}) {
 		step = func(r *repo) { r.Unlistable() }

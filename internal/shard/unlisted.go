@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// The states are searched after a rest that grows with their number.
 	searchRest     = 2 * time.Second
 	searchRestEach = 20 * time.Millisecond
+	// A new leader cannot know how long the last had rested, so it waits only until the hosts have been listed.
+	firstSearchRest = wholeListingLasts
 )
 
 // probes is how the search stands for one host in one shard.
@@ -44,10 +47,10 @@ func (l *Leader) searchUnlisted() error {
 	if err != nil {
 		return err
 	}
-	for resting := map[string]time.Time{}; ; {
+	for resting, most := map[string]time.Time{}, firstSearchRest; ; most = math.MaxInt64 {
 		var repos uint32
 		l.log.Locked(func(h *store.Header) { repos = h.LastRepo })
-		if !syncx.Sleep(l.ctx, searchRest+time.Duration(repos)*searchRestEach) {
+		if !syncx.Sleep(l.ctx, min(searchRest+time.Duration(repos)*searchRestEach, most)) {
 			return nil
 		}
 		dids, err := l.unlisted(resting)
@@ -71,7 +74,7 @@ func (l *Leader) unlisted(resting map[string]time.Time) (dids []string, err erro
 		if s.Unconfirmed() {
 			l.env.Hosts.Add(s.Host)
 		}
-		if s.Probed || s.Unconfirmed() && l.env.listed.whole(s.Host) {
+		if s.Probed || s.Unconfirmed() && l.env.listed.exhausted(s.Host) {
 			if byHost[s.Host] == nil {
 				byHost[s.Host] = new(probes)
 			}

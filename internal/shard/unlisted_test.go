@@ -107,3 +107,32 @@ func TestAHostIsAskedAboutEveryUnlistedDIDButSlowlyOnceThatIsInVain(t *testing.T
 		}
 	})
 }
+
+func probed(t *testing.T, l *Leader) bool {
+	s, err := l.view.State(verifytest.DID(0))
+	require.NoError(t, err)
+	return s.Probed
+}
+
+func TestANodeThatGotNoRowOfAListingAsksAboutUnlistedDIDs(t *testing.T) {
+	for part, asks := range map[hosts.Part]bool{{}: true, {Of: 2, Exhausted: true}: true, {Of: 1}: false} {
+		withNamedHost(t, 1, func(t *testing.T, l *Leader, _ func() *sync.Map) {
+			require.NoError(t, l.EndPass(t.Context(), namedHost, 1, part))
+			time.Sleep(time.Minute)
+			require.Equal(t, asks, probed(t, l), "after %+v", part)
+		})
+	}
+}
+
+func TestANewLeaderOfALargeShardSearchesWithoutAWholeRest(t *testing.T) {
+	withNamedHost(t, 1, func(t *testing.T, l *Leader, _ func() *sync.Map) {
+		time.Sleep(time.Minute)
+		l.log.Locked(func(h *store.Header) { h.LastRepo = 1_000_000 })
+		time.Sleep(time.Minute) // Its own search has begun a rest of hours.
+		require.NoError(t, l.Listed(t.Context(), namedHost, nil))
+		require.NoError(t, l.EndPass(t.Context(), namedHost, 1, hosts.Part{}))
+		go func() { _ = l.searchUnlisted() }() // As a new leader does.
+		time.Sleep(firstSearchRest + time.Minute)
+		require.True(t, probed(t, l))
+	})
+}

@@ -136,6 +136,11 @@ func stories() []story {
 		m.converge()
 		m.silently(func() { m.setStatus(m.people[0], "") })
 		m.with(func() { m.commit(m.people[0]) })
+	}}, story{"no host lists a silent account, nor does the relay", func(m *mirror) {
+		m.hosts[0].unlisted, m.hosts[1].fails["listRepos"], m.relays[0].fails["listRepos"] = true, http.StatusNotImplemented, http.StatusNotImplemented
+		m.start()
+		time.Sleep(10 * time.Second)
+		m.with(func() { m.commit(m.people[1]) }) // It shows that the second is a host.
 	}}, story{"a host refuses an export for long", (*mirror).refuseExport}, story{"a host refuses an export for long, chosen", func(m *mirror) {
 		m.choose(m.people[:4]...)
 		m.refuseExport()

@@ -24,6 +24,8 @@ type Part struct {
 	Index, Of uint32
 	// Doubted says that the listing itself is in doubt, so that no row can answer. Such a part belongs to no pass.
 	Doubted bool
+	// Exhausted says that the listing was given up, of a host that does have accounts.
+	Exhausted bool
 }
 
 // partOf returns the part whose turn it is, of parts with at most so many repos.
@@ -49,6 +51,7 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 		repos = s.Ranges[0].Repos
 	}
 	part := partOf(repos, max(leastPolled, int64(pollShare*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds())), s.Polls)
+	part.Exhausted = givenUp && (s.Held || repos > 0)
 	since := h.facts.covered
 	if outage && !givenUp {
 		since = h.lastPage // The listing will go on from there.
