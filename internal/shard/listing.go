@@ -12,7 +12,7 @@ import (
 )
 
 // passes finds the repos that a host's listing leaves out, at one bit a repo
-// and no write. The bits die with the leader, which then sits the pass out.
+// and no write. The bits die with the leader, which then sits the pass out unless the listing fails.
 type passes struct {
 	mu      sync.Mutex
 	open    map[string]pass // by host
@@ -65,11 +65,12 @@ func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part h
 	if part == (hosts.Part{}) || part.Exhausted {
 		l.env.listed.of(host).exhausted.Store(true)
 	}
-	step := func(r *repo) { r.Vanished() }
-	if part != (hosts.Part{}) {
-		step = func(r *repo) { r.Unlistable() }
+	leftOut := func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo }
+	if part == (hosts.Part{}) {
+		return l.eachOfHost(ctx, host, leftOut, func(r *repo) { r.Vanished() })
 	}
-	return l.eachOfHost(ctx, host, func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo && part.Has(repo) }, step)
+	// A leader that did not see the pass begin cannot tell which were listed. These questions accuse nobody, so it asks about all.
+	return l.eachOfHost(ctx, host, func(repo uint32) bool { return (leftOut(repo) || !ok) && part.Has(repo) }, func(r *repo) { r.Unlistable() })
 }
 
 // Repairing reports whether a repair or a question waits for the host.

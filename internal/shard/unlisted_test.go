@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/pace"
@@ -135,4 +136,19 @@ func TestANewLeaderOfALargeShardSearchesWithoutAWholeRest(t *testing.T) {
 		time.Sleep(firstSearchRest + time.Minute)
 		require.True(t, probed(t, l))
 	})
+}
+
+func TestALeaderThatMissedTheStartOfAPassAsksOnlyIfTheListingFailed(t *testing.T) {
+	for part, asks := range map[hosts.Part]bool{{}: false, {Of: 1}: true} {
+		withNamedHost(t, 1, func(t *testing.T, l *Leader, _ func() *sync.Map) {
+			did := verifytest.DID(0)
+			_, err := l.call(did, func(r *repo) { r.Known, r.ID, r.Rev, r.Root = true, 1, 5, atp.SumCID(atp.CodecCBOR, nil) })
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			require.NoError(t, l.EndPass(t.Context(), namedHost, 1, part))
+			s, err := l.view.State(did)
+			require.NoError(t, err)
+			require.Equal(t, asks, s.Check, "after %+v", part)
+		})
+	}
 }

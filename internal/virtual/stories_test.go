@@ -141,6 +141,19 @@ func stories() []story {
 		m.start()
 		time.Sleep(10 * time.Second)
 		m.with(func() { m.commit(m.people[1]) }) // It shows that the second is a host.
+	}}, story{"a listing fails, and the node restarts every three minutes", func(m *mirror) {
+		m.people[2].status = "deactivated" // So the listing itself is not in doubt.
+		m.load()
+		m.silently(func() {
+			m.hosts[0].fails["listRepos"] = http.StatusInternalServerError
+			m.commit(m.people[0])
+		})
+		for range 3 {
+			time.Sleep(3 * time.Minute)
+			m.start()
+		}
+		time.Sleep(30 * time.Second)
+		require.NoError(m.t, m.wrongs())
 	}}, story{"a host refuses an export for long", (*mirror).refuseExport}, story{"a host refuses an export for long, chosen", func(m *mirror) {
 		m.choose(m.people[:4]...)
 		m.refuseExport()

@@ -15,7 +15,7 @@ const (
 	leastDoubted = 64
 	doubtTime    = 6 * time.Second
 	// A quiet host is asked about all parts in doubtTurn, if it allows that. A busy one is asked about one.
-	// A new owner begins after firstDoubt, so that no part waits longer than a cycle.
+	// The first comes after firstDoubt. A new owner waits no longer either, since the last one's clock may have been wrong.
 	doubtTurn  = 6 * time.Minute
 	firstDoubt = cycle - doubtTurn
 	// The questions take at most doubtShare of the allowance, and only pollShare if even so they would outlast MaxCost.
@@ -33,10 +33,19 @@ type doubts struct {
 	retryAt time.Time
 }
 
+// resumeDoubts takes over an earlier owner's schedule, after a moment for the stream to begin.
+func (h *Host) resumeDoubts() {
+	wait := firstDoubt
+	if at := h.saved.DoubtAt; !at.IsZero() {
+		wait = max(min(at.Sub(h.since), wait), 0)
+	}
+	h.saved.DoubtAt, h.doubts.retryAt = h.since.Add(wait), h.since.Add(startUp)
+}
+
 // doubtLocked has the next part asked about, if that is due. While the listing fails, pollInstead does the asking.
 func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Time) {
 	s, d := &h.saved, &h.doubts
-	if d.busy || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || now.Sub(h.since) < firstDoubt || h.pollsAreCheaperLocked() {
+	if d.busy || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || h.pollsAreCheaperLocked() {
 		return
 	}
 	repos, rate := min(s.Repos, cmp.Or(h.chosen, s.Repos)), cmp.Or(h.rate, unlimitedRate)
@@ -46,9 +55,10 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 	if turn > MaxCost.Seconds() {
 		turn = float64(repos) / (pollShare * rate)
 	}
-	waited, hurried := now.Sub(d.last), int64(0)
-	if waited < doubtTurn {
-		if hurried = repos / int64(part.Of); h.facts.busy() || waited.Seconds() < turn/float64(part.Of) || !h.node.hurry(now, hurried) {
+	var hurried int64
+	if now.Before(s.DoubtAt) {
+		inTurn := part.Of > 1 && s.Doubts > 0 && now.Sub(d.last).Seconds() >= turn/float64(part.Of)
+		if hurried = repos / int64(part.Of); h.facts.busy() || !inTurn || !h.node.hurry(now, hurried) {
 			return
 		}
 	} else if !h.node.starts.AllowN(now, 1) {
@@ -63,8 +73,8 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 		if d.busy = false; !begun {
 			d.retryAt = time.Now().Add(doubtRetry)
 			h.node.hurried.Add(-roomFor(hurried))
-		} else if d.last = now; part.Of > 1 {
-			h.dirty, s.Doubts = true, s.Doubts+1
+		} else {
+			d.last, h.dirty, s.Doubts, s.DoubtAt = now, true, s.Doubts+1, now.Add(doubtTurn)
 		}
 	})
 }

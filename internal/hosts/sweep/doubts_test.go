@@ -85,3 +85,24 @@ func TestANodeHurriesOnlySoManyQuestions(t *testing.T) {
 	}
 	require.InEpsilon(t, 60*doubtRate, hurried, 0.02)
 }
+
+func TestNewOwnersDoNotPutOffTheQuestions(t *testing.T) {
+	for _, repos := range []int{10, 1000} {
+		withRig(t, 2, repos/2, 10, func(t *testing.T, r *rig) {
+			for minute := range 60 {
+				time.Sleep(time.Minute)
+				if r.failOver(t); minute >= 10 {
+					require.Equal(t, repos, r.askedWithin(cycle), "in minute %d", minute)
+				}
+			}
+		})
+	}
+}
+
+func TestAWrongClockDoesNotPutOffTheNextOwnersQuestions(t *testing.T) {
+	withRig(t, 1, 10, 10, func(t *testing.T, r *rig) {
+		r.stop()
+		r.own(2, Saved{DoubtAt: time.Now().Add(time.Hour)})
+		r.until(t, firstDoubt+time.Second, func() bool { return len(r.asked) == len(r.dids) })
+	})
+}

@@ -281,7 +281,7 @@ func (h *Host) complete() {
 	}
 	// A listing that an earlier owner began is of unknown age, so another follows.
 	if s.Began = cmp.Or(h.start, h.since); !h.start.IsZero() {
-		h.facts.covered, s.Took = h.start, time.Since(h.start)
+		h.facts.covered, h.lastWhole, s.Took = h.start, h.start, time.Since(h.start)
 	}
 	s.Forced = h.facts.forcedSince(h.facts.covered)
 	h.restarts = 0

@@ -13,6 +13,8 @@ const (
 	// That begins after so long without a listing, and is spaced likewise. The waits between attempts are no longer,
 	// so it happens within a cycle.
 	pollAfter = cycle - maxAbsence
+	// A new owner cannot know how long that has been, so it waits only for a failure to outlast a hiccup.
+	firstPoll = 15 * time.Second
 	// One round asks about this many repos, or as many as take a quarter of the allowance.
 	// Repairs queue with them, so a larger host is asked about a part at a time.
 	leastPolled = 1000
@@ -52,7 +54,7 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 	}
 	part := partOf(repos, max(leastPolled, int64(pollShare*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds())), s.Polls)
 	part.Exhausted = givenUp && (s.Held || repos > 0)
-	since := h.facts.covered
+	since := h.lastWhole
 	if outage && !givenUp {
 		since = h.lastPage // The listing will go on from there.
 	}

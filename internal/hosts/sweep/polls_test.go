@@ -97,3 +97,22 @@ func TestATrickleOfCommitsDoesNotKeepAListingFromEnding(t *testing.T) {
 		})
 	}
 }
+
+func TestNewOwnersDoNotPutOffThePolls(t *testing.T) {
+	for _, failure := range []error{errors.New("host answered 500"), ErrBadCursor, ErrHopeless} {
+		for repos, limit := range map[int]time.Duration{10: cycle, 2 * leastPolled: 2 * cycle} {
+			withRig(t, 2, repos/2, 10, func(t *testing.T, r *rig) {
+				r.until(t, time.Minute, func() bool { return r.passes > 0 })
+				r.stop()
+				r.own(2, Saved{Began: time.Now(), Repos: int64(repos)}) // None is active, so only polls ask.
+				// Commits keep the host from counting as absent.
+				r.with(func() { r.busy, r.twist = true, func(string) (string, error) { return "", failure } })
+				for range limit / time.Minute {
+					time.Sleep(time.Minute)
+					r.failOver(t)
+				}
+				require.Equal(t, repos, r.askedWithin(limit), "after %v", failure)
+			})
+		}
+	}
+}

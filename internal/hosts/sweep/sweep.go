@@ -149,6 +149,8 @@ type Saved struct {
 
 	Relayed bool   `cbor:"52,keyasint,omitempty"` // a relay has listed it
 	Doubts  uint32 `cbor:"53,keyasint,omitempty"` // counts the parts that were asked about besides the listings
+
+	DoubtAt time.Time `cbor:"54,keyasint,omitzero"` // when the next such part is due, unless it is hurried
 }
 
 // Host keeps one host listed. Its owner calls Tick a few times a second.
@@ -172,6 +174,7 @@ type Host struct {
 	pass       uint64
 	start      time.Time // of the listing under way; zero if an earlier owner began it, or its pass has ended
 	lastPage   time.Time
+	lastWhole  time.Time // when the latest complete listing began
 	polled     time.Time // when the host was last asked about its repos instead
 	doubts     doubts
 	cancel     func()  // set while a goroutine works on it
@@ -195,7 +198,11 @@ func (n *Node) Host(name string, epoch uint32, saved Saved) *Host {
 	h.facts = facts{covered: h.since.Add(-busyPeriod / 2), event: h.since, changed: h.since}
 	if h.lastPage = h.since; !saved.Failing.IsZero() {
 		h.lastPage = h.since.Add(-pollAfter)
+	} else if saved.Held || !saved.Began.IsZero() {
+		h.lastPage = h.since.Add(firstPoll - pollAfter)
 	}
+	h.lastWhole = h.lastPage
+	h.resumeDoubts()
 	if saved.Forced {
 		h.facts.forced = h.since
 	}
