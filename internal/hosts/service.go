@@ -105,7 +105,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)
 	s.sweeps = sweep.NewNode(s.listOwnRepos, mirror, s.log)
-	s.sweeps.Chosen = cfg.Chosen
+	s.sweeps.Chosen, s.sweeps.Answers = cfg.Chosen, s.answers
 	for _, relay := range cfg.Relays {
 		if name, ok := s.trust(relay); ok {
 			s.relays, s.views[name] = append(s.relays, name), newRelayView(s.slots.questions(len(cfg.Relays)))

@@ -154,6 +154,19 @@ func stories() []story {
 		}
 		time.Sleep(30 * time.Second)
 		require.NoError(m.t, m.wrongs())
+	}}, story{"only getRepoStatus fails, at a host that lists every account as active", func(m *mirror) {
+		m.grow(80)
+		m.load()
+		m.with(func() { m.hosts[0].fails["getRepoStatus"] = http.StatusBadGateway })
+		time.Sleep(3 * time.Minute)
+		m.silently(func() {
+			for _, p := range m.people[:10] {
+				m.commit(p)
+			}
+		})
+		m.with(func() { m.commit(m.people[20]) }) // A listing follows.
+		time.Sleep(90 * time.Second)
+		require.NoError(m.t, m.wrongs())
 	}}, story{"a host refuses an export for long", (*mirror).refuseExport}, story{"a host refuses an export for long, chosen", func(m *mirror) {
 		m.choose(m.people[:4]...)
 		m.refuseExport()

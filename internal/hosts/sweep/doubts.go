@@ -11,7 +11,7 @@ import (
 // each loaded repo. Repairs queue with those questions, which therefore come in small parts.
 
 const (
-	// A part has this many repos, or as many as take doubtTime of the allowance.
+	// A part has this many repos, or as many as take doubtTime of the allowance, if that is known.
 	leastDoubted = 64
 	doubtTime    = 6 * time.Second
 	// A quiet host is asked about all parts in doubtTurn, if it allows that. A busy one is asked about one.
@@ -24,6 +24,8 @@ const (
 	doubtRate = 200
 	// doubtRetry is the wait after a part could not be begun.
 	doubtRetry = 500 * time.Millisecond
+	// trialRetry is the wait after the host has failed the question that precedes a part.
+	trialRetry = time.Minute
 )
 
 // doubts is how the questions stand under this owner.
@@ -31,6 +33,7 @@ type doubts struct {
 	last    time.Time // when the latest part began
 	busy    bool
 	retryAt time.Time
+	sample  string // a DID from the latest page
 }
 
 // resumeDoubts takes over an earlier owner's schedule, after a moment for the stream to begin.
@@ -45,11 +48,11 @@ func (h *Host) resumeDoubts() {
 // doubtLocked has the next part asked about, if that is due. While the listing fails, pollInstead does the asking.
 func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Time) {
 	s, d := &h.saved, &h.doubts
-	if d.busy || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || h.pollsAreCheaperLocked() {
+	if d.busy || d.sample == "" || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || h.pollsAreCheaperLocked() {
 		return
 	}
 	repos, rate := min(s.Repos, cmp.Or(h.chosen, s.Repos)), cmp.Or(h.rate, unlimitedRate)
-	part := partOf(repos, max(leastDoubted, int64(rate*doubtTime.Seconds())), s.Doubts)
+	part := partOf(repos, max(leastDoubted, int64(h.rate*doubtTime.Seconds())), s.Doubts)
 	part.Doubted = true
 	turn := max(doubtTurn.Seconds(), float64(repos)/(doubtShare*rate))
 	if turn > MaxCost.Seconds() {
@@ -65,13 +68,19 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 		return
 	}
 	d.busy = true
+	sample := d.sample
 	wg.Go(func() {
 		// A host may be slower than its allowance. Then parts would pile up ahead of its repairs.
-		begun := (hurried == 0 || !h.node.mirror.Repairing(ctx, h.name)) && h.node.mirror.EndPass(ctx, h.name, 0, part) == nil
+		begun, retry := hurried == 0 || !h.node.mirror.Repairing(ctx, h.name), doubtRetry
+		// A queue of questions that fail would have the host taken for down, and keep its repairs from showing that it is not.
+		if begun && h.node.Answers != nil && !h.node.Answers(ctx, h.name, sample) {
+			begun, retry = false, trialRetry
+		}
+		begun = begun && h.node.mirror.EndPass(ctx, h.name, 0, part) == nil
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if d.busy = false; !begun {
-			d.retryAt = time.Now().Add(doubtRetry)
+			d.retryAt = time.Now().Add(retry)
 			h.node.hurried.Add(-roomFor(hurried))
 		} else {
 			d.last, h.dirty, s.Doubts, s.DoubtAt = now, true, s.Doubts+1, now.Add(doubtTurn)

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -104,5 +105,19 @@ func TestAWrongClockDoesNotPutOffTheNextOwnersQuestions(t *testing.T) {
 		r.stop()
 		r.own(2, Saved{DoubtAt: time.Now().Add(time.Hour)})
 		r.until(t, firstDoubt+time.Second, func() bool { return len(r.asked) == len(r.dids) })
+	})
+}
+
+func TestAHostWithNoKnownLimitGetsSmallParts(t *testing.T) {
+	withRig(t, 1, 500, 10, func(t *testing.T, r *rig) {
+		r.until(t, time.Minute, func() bool { return r.passes > 0 })
+		r.stop()
+		var wg sync.WaitGroup
+		r.host.mu.Lock()
+		r.host.rate = 0
+		r.host.doubtLocked(t.Context(), &wg, time.Now().Add(firstDoubt))
+		r.host.mu.Unlock()
+		wg.Wait()
+		require.InDelta(t, leastDoubted-1, r.askedWithin(time.Hour), 1)
 	})
 }

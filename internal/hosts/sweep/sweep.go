@@ -96,6 +96,8 @@ type Lister func(ctx context.Context, host, cursor string, class priority.Class)
 type Node struct {
 	// Chosen, if set before the first host, counts the repos that are chosen from a host.
 	Chosen func(ctx context.Context, host string) (int64, error)
+	// Answers, likewise, reports whether a host replies to a question about an account.
+	Answers func(ctx context.Context, host, did string) bool
 
 	list   Lister
 	mirror Mirror
