@@ -8,7 +8,7 @@
 
 **Fix.** The owner asks one question itself before each part, and queues nothing if that fails. A part has 64 repos while the allowance is unknown.
 
-**Still open.** Questions that are already queued when the method begins to fail, or that have another reason, can hold up a host in the same way.
+**Still open.** Questions that are already queued when the method begins to fail, or that have another reason, can hold up a host in the same way (`virtual.TestQueuedQuestionsThatFailHoldUpNoRepair`, expected to fail).
 The questions also meet limits that a small host's first load did not reveal: on one node and with a tenth of the traffic, `stampede` has 0.57% of its requests refused, against 0.41% before them and a limit of 0.5%.
 
 **Cost.** One more request for each part. A busy host with no known limit is asked about 64 repos in six minutes, not 600.
