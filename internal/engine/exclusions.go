@@ -87,7 +87,7 @@ func (n *Node) Exclude(ctx context.Context, list query.Exclusions) error {
 	if err = errors.Join(err, checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))); err != nil {
 		return err
 	}
-	return errors.Join(n.Erase(ctx, list.Erased), n.order(ctx, shard.KeepOut, list.Untracked), n.Hide(ctx, list.Blocked), n.HideHosts(ctx, list.BlockedHosts, true))
+	return errors.Join(n.Erase(ctx, list.Erased), n.Untrack(ctx, list.Untracked), n.Hide(ctx, list.Blocked), n.HideHosts(ctx, list.BlockedHosts, true))
 }
 
 // excludeOnce takes the list that the node was started with, unless the cluster has. So a

@@ -262,3 +262,17 @@ func TestANodeThatMissedAChangeOfScopeDoesNotUndoIt(t *testing.T) {
 	require.ErrorIs(t, err, errMixedScope)
 	w.awaitScope(store.WholeNetwork)
 }
+
+func TestAnUntrackOfADIDThatIsNotHeldYetKeepsItOut(t *testing.T) {
+	w := newWorld(t, small(48, 2), quiet, func(c *Config) { c.Chosen, c.Shards = true, 1 })
+	out, added := w.net.Repo(0), w.net.Repo(1)
+	require.NoError(t, w.node.Untrack(t.Context(), []string{out.DID()}))
+	page, err := w.node.Exclusions(t.Context(), "", 10)
+	require.NoError(t, err)
+	require.Equal(t, []string{out.DID()}, page.Untracked)
+	w.start(func(c *Config) { c.DIDs = []string{out.DID(), added.DID()} })
+	w.converge(added)
+	require.Equal(t, actor.Untracked, w.storedState(out.DID()).Status)
+	require.NoError(t, w.node.Track(t.Context(), []string{out.DID()}))
+	w.converge()
+}

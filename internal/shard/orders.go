@@ -18,8 +18,6 @@ const (
 	Unerase
 	Hide
 	Unhide
-	// KeepOut is Untrack, but is recorded even in a mirror of chosen repos that does not have the DID.
-	KeepOut
 	// Introduce is Track for the repos in a node's settings. It undoes no Untrack.
 	Introduce
 )
@@ -43,9 +41,6 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed f
 			r.Unerase()
 		case order == Hide, order == Unhide:
 			r.Hide(w, order == Hide)
-		case order == KeepOut:
-			r.Untrack()
-		case w.Chosen && r.ID == 0:
 		case order == Untrack:
 			r.Untrack()
 		default:
