@@ -23,3 +23,21 @@ func (r *Repo) PlanPoll(w World) {
 		r.PollAt = w.Now
 	}
 }
+
+// IsLeftOver reports whether a repo that nobody chose still waits for its host, from when the mirror was of the whole network.
+func (r *Repo) IsLeftOver(w World) bool { return r.unchosen(w) && (r.Known || r.Check) }
+
+// DropLeftOver ends that wait. Call it before every event.
+func (r *Repo) DropLeftOver(w World) {
+	if r.IsLeftOver(w) {
+		r.callOff()
+		r.Seeded, r.Review = false, r.Inbox > 0
+	}
+}
+
+// AdoptChoice takes a repo of format 1 or 2, which did not note who had asked for a first load. So each that is due counts as
+// chosen, as does one whose DID did not resolve. unchosen is format 2's mark on a state that was made only to hide the account.
+func (s *State) AdoptChoice(unchosen bool) {
+	awaitsDID := s.Class <= Hot && s.Origin == Resolved && (s.Key == "" || s.Host == "")
+	s.Tracked = s.Rev == 0 && !unchosen && (s.Known || awaitsDID)
+}

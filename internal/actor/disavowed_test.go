@@ -103,7 +103,7 @@ func TestTheFetchThatReplacesAThiefsCopyUndoesNoOtherHiding(t *testing.T) {
 		"listing":  func(d *directoryRig) { d.Listed(d.w, d.Host, Claim{Status: Desynchronized}) },
 		"relay":    func(d *directoryRig) { d.Relayed(d.w, Claim{Status: Takendown, Relay: relayA}) },
 		"ban":      func(d *directoryRig) { d.Banned(d.w) },
-		"operator": func(d *directoryRig) { d.Hide(d.w, true) },
+		"operator": func(d *directoryRig) { d.Hide(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := robbedRig(t)
@@ -116,7 +116,7 @@ func TestTheFetchThatReplacesAThiefsCopyUndoesNoOtherHiding(t *testing.T) {
 			d.do(func() { hide(d) })
 			d.end(false)
 			require.False(t, d.Served())
-			d.do(func() { d.Hide(d.w, false) })
+			d.do(func() { d.Hide(false) })
 			require.False(t, d.Served())
 			d.sweep(10)
 			d.inStep()

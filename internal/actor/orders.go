@@ -6,8 +6,8 @@ type Orders struct {
 	// account is gone, and Beneath is the one that others' words give it meanwhile.
 	Hidden, HostHidden bool
 	Beneath            string
-	// Unchosen is set if a mirror of chosen repos has the state only to keep Hidden.
-	Unchosen bool
+	// Tracked is set if the operator has asked for the repo before its first load.
+	Tracked bool
 	// ErasedAs numbers an erasure within its shard, once no row holds anything of the account.
 	ErasedAs uint32
 }
@@ -23,22 +23,15 @@ func (s *State) Removed() bool { return IsRemoval(s.Status) }
 // Erasing reports whether rows may still hold something of an erased account.
 func (s *State) Erasing() bool { return s.Status == Erased && s.ErasedAs == 0 }
 
-// unchosen also holds for a DID that a mirror of the whole network had only from the directory.
-func (r *Repo) unchosen(w World) bool {
-	return w.Chosen && (r.ID == 0 || r.Unchosen || !r.Known && r.Rev == 0 && !r.awaitsDID())
-}
-
-// awaitsDID reports whether a repo that was asked for has had to wait, since its DID does not resolve.
-func (s *State) awaitsDID() bool {
-	return !s.Known && s.Rev == 0 && s.Class <= Hot && s.Origin == Resolved && (s.Key == "" || s.Host == "")
-}
+// unchosen reports whether a mirror of chosen repos has neither loaded the repo nor been asked for it.
+func (r *Repo) unchosen(w World) bool { return w.Chosen && r.Rev == 0 && !r.Tracked }
 
 // Track adds a repo on the operator's word, unless it is erased.
 func (r *Repo) Track(w World) {
 	if r.Status == Erased {
 		return
 	}
-	r.Unchosen = false
+	r.Tracked = r.Tracked || r.Rev == 0
 	if !r.Known {
 		r.Known, r.Class = true, Hot
 		if r.Host == "" {
@@ -90,8 +83,13 @@ func (r *Repo) Erase() {
 func (r *Repo) remove(status string) {
 	if r.Status != Erased {
 		r.decide(ByOperator, status)
-		r.Known, r.Check, r.CheckAt, r.PollAt, r.FetchAt = false, false, 0, 0, 0
+		r.callOff()
 	}
+}
+
+// callOff drops every request that is planned for the repo's host.
+func (s *State) callOff() {
+	s.Tracked, s.Known, s.Check, s.CheckAt, s.PollAt, s.FetchAt = false, false, false, 0, 0, 0
 }
 
 // Unerase leaves an account untracked, once its erasure has been carried out.
@@ -103,9 +101,9 @@ func (r *Repo) Unerase() {
 }
 
 // Hide hides the account on the operator's word, or takes that word back.
-func (r *Repo) Hide(w World, hidden bool) {
+func (r *Repo) Hide(hidden bool) {
 	if r.Hidden != hidden {
-		r.Hidden, r.Unchosen = hidden, r.unchosen(w)
+		r.Hidden = hidden
 		r.setStatus(r.said())
 	}
 }

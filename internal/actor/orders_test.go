@@ -44,9 +44,24 @@ func TestCommitsApplyOneByOneDuringAResyncOfAHealthyRepo(t *testing.T) {
 
 func TestAParkedRepoTellsOfItsHidingAndRemovalAtOnce(t *testing.T) {
 	g := loadedRig(t)
-	for _, order := range []func(){func() { g.Hide(g.w, true) }, g.Untrack} {
+	for _, order := range []func(){func() { g.Hide(true) }, g.Untrack} {
 		g.do(func() { g.Park(g.w, errDown) })
 		g.do(order)
 	}
 	require.Equal(t, []string{Blocked, "purge"}, g.changes)
+}
+
+func TestARepoThatWasHiddenWhileNotChosenIsFollowedOnceItIsLoaded(t *testing.T) {
+	g := newRig(t)
+	g.w.Chosen = true
+	g.do(func() { g.Hide(true) })
+	g.do(func() { g.Hide(false) })
+	g.sweep(1)
+	require.False(t, g.Loaded())
+	g.w.Chosen = false
+	g.sweep(1)
+	g.w.Chosen = true
+	g.deliver(g.frames(1)...)
+	g.run(time.Minute)
+	g.inStep()
 }

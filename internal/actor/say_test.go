@@ -45,10 +45,10 @@ func TestWhoMayHideShowAndPurge(t *testing.T) {
 			// Under the operator's hiding each has the same effect, which shows once that is lifted.
 			for _, claim := range []Claim{{Active: true}, {Status: Takendown}, {Status: Deleted}} {
 				g := loadedRig(t)
-				g.do(func() { g.Hide(g.w, true) })
+				g.do(func() { g.Hide(true) })
 				g.do(func() { c.say(g, claim) })
 				require.False(t, g.Active())
-				g.do(func() { g.Hide(g.w, false) })
+				g.do(func() { g.Hide(false) })
 				want := after(false, claim)
 				require.Equal(t, []any{want.Status, want.Loaded(), want.Check}, []any{g.Status, g.Loaded(), g.Check})
 			}

@@ -14,6 +14,8 @@ const (
 	chosenRate = 200
 	// The states are searched after a rest that grows with their number.
 	chosenRest, chosenRestEach = 30 * time.Second, time.Millisecond
+	// leftOverRate is how many waiting repos a second a narrowed cluster drops.
+	leftOverRate = 20_000
 )
 
 // tendChosen sees to it that each chosen repo is polled, and its DID looked up now and then.
@@ -33,4 +35,14 @@ func (l *Leader) tendChosen() error {
 			return err
 		}
 	}
+}
+
+// dropLeftOvers reaches the repos that nobody chose without waiting for their turn at a host, which may never come.
+func (l *Leader) dropLeftOvers() error {
+	leftOver := func(r *actor.Repo) bool { return r.IsLeftOver(l.world()) }
+	_, err := l.visitSlowly("", leftOverRate, leftOver, func(did string) (bool, error) {
+		_, err := l.call(did, func(*repo) {}) // Any step drops it.
+		return true, err
+	})
+	return err
 }

@@ -199,6 +199,7 @@ func (l *Leader) start() error {
 	l.spawn(l.settleUnsure)
 	if l.Chosen() {
 		l.spawn(l.tendChosen)
+		l.spawn(l.dropLeftOvers)
 	} else {
 		l.spawn(l.searchUnlisted)
 		l.spawn(l.tendKeyless)

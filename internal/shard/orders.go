@@ -40,7 +40,7 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed f
 		case order == Unerase:
 			r.Unerase()
 		case order == Hide, order == Unhide:
-			r.Hide(w, order == Hide)
+			r.Hide(order == Hide)
 		case order == Untrack:
 			r.Untrack()
 		default:

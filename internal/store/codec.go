@@ -111,6 +111,7 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.RefusedRev)
 	if !c.writing && len(c.in) == 0 {
 		s.AdoptFormat1()
+		s.AdoptChoice(false)
 		return
 	}
 	numbers(c, &s.InLog.Load, &s.InLog.Had)
@@ -121,11 +122,13 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.AnnouncedFor)
 	flags(c, &s.Withdraw)
 	texts(c, &s.Filters)
-	flags(c, &s.Hidden, &s.HostHidden, &s.Unchosen)
+	var unchosen bool
+	flags(c, &s.Hidden, &s.HostHidden, &unchosen)
 	texts(c, &s.Beneath)
 	numbers(c, &s.ErasedAs)
 	if !c.writing && len(c.in) == 0 {
 		s.AdoptFormat2()
+		s.AdoptChoice(unchosen)
 		return
 	}
 	numbers(c, &s.InLog.Streamed, &s.InLog.Ahead)
@@ -133,6 +136,6 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Displaced, &s.Unplaced, &s.LastKey)
-	flags(c, &s.Disavowed, &s.InLog.Forgotten, &s.Outdone)
+	flags(c, &s.Disavowed, &s.InLog.Forgotten, &s.Outdone, &s.Tracked)
 	numbers(c, &s.Rival)
 }

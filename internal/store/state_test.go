@@ -58,6 +58,20 @@ func TestARowOfFormat2IsUnsureIfItsIdentityHasChanged(t *testing.T) {
 	}
 }
 
+func TestARowOfFormat2ThatWaitsForItsLoadCountsAsChosen(t *testing.T) {
+	for old, tracked := range map[actor.State]bool{
+		{Known: true}: true,
+		{Class: actor.Hot, Origin: actor.Resolved}:      true,
+		{Class: actor.Backfill, Origin: actor.Exported}: false,
+	} {
+		var s actor.State
+		old.ErasedAs = 0x7f
+		row := encodeState(&old)
+		require.NoError(t, decodeState(row[:slices.Index(row, 0x7f)+1], &s))
+		require.Equal(t, tracked, s.Tracked)
+	}
+}
+
 func (d *disk) state(id uint32) actor.State {
 	either := func() bool { return d.rng.IntN(2) == 0 }
 	rarely := func() bool { return d.rng.IntN(4) == 0 }

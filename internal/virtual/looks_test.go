@@ -49,7 +49,8 @@ func TestLooksChild(t *testing.T) {
 
 type lookingRun struct {
 	*trio
-	known []sim.Repo // those that the mirror has ever been asked to hold
+	known  []sim.Repo      // those that the mirror has been asked to hold
+	listed map[string]bool // of those, the ones that it has kept under an earlier list
 }
 
 func startLookingRun(ctx context.Context, t *testing.T, d dice) *lookingRun {
@@ -63,7 +64,7 @@ func startLookingRun(ctx context.Context, t *testing.T, d dice) *lookingRun {
 		cfg.Faults = append(cfg.Faults, sim.Fault{Kind: kind, Host: strconv.Itoa(host), Early: true})
 	}
 	t.Log(p.Scenario.Cluster, cfg.Relay, cfg.Faults)
-	r := new(lookingRun)
+	r := &lookingRun{listed: map[string]bool{}}
 	startTrio(ctx, t, p, cfg, func(started *trio) {
 		r.trio = started
 		r.setScope(d)
@@ -104,15 +105,8 @@ func (r *lookingRun) upset(ctx context.Context, d dice) {
 		}
 		return
 	}
-	if what == "scope" && len(r.nodes.chosen) == 0 {
-		// A mirror that is narrowed keeps the repos that it has heard of, and looks for no others.
-		deadline := time.Now().Add(convergence)
-		for _, repo := range r.known {
-			for r.call(ctx, 0, "/v1/repos/"+repo.DID(), nil, new(struct{})) != nil {
-				require.True(r.t, time.Now().Before(deadline), "BROKEN: repo %d is never heard of", repo.Index)
-				time.Sleep(time.Second)
-			}
-		}
+	if what == "scope" {
+		r.known = slices.DeleteFunc(r.known, func(repo sim.Repo) bool { return !r.awaitKept(ctx, repo) })
 	}
 	for _, n := range r.nodes.nodes {
 		require.NoError(r.t, oneOf(d, n.Kill, n.CutPower, n.Stop)())
@@ -125,5 +119,20 @@ func (r *lookingRun) upset(ctx context.Context, d dice) {
 	}
 	for _, n := range r.nodes.nodes {
 		require.NoError(r.t, n.Start())
+	}
+}
+
+// awaitKept waits until a repo would outlast a change of scope: it is loaded, or the mirror has taken it from its list.
+// It reports false for one that cannot be loaded, since its account is not active.
+func (r *lookingRun) awaitKept(ctx context.Context, repo sim.Repo) bool {
+	for deadline := time.Now().Add(convergence); ; time.Sleep(time.Second) {
+		var held struct{ Loaded bool }
+		if r.call(ctx, 0, "/v1/repos/"+repo.DID(), nil, &held) == nil {
+			if kept := held.Loaded || len(r.nodes.chosen) > 0 || r.listed[repo.DID()]; kept || repo.State().Status != active {
+				r.listed[repo.DID()] = r.listed[repo.DID()] || len(r.nodes.chosen) > 0
+				return kept
+			}
+		}
+		require.True(r.t, time.Now().Before(deadline), "BROKEN: repo %d is never heard of, or never loaded", repo.Index)
 	}
 }

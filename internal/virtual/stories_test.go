@@ -180,7 +180,7 @@ func stories() []story {
 		story{"a thief commits, and the owner takes the DID back, chosen", func(m *mirror) {
 			m.choose(m.people[:4]...)
 			m.rob()
-		}})
+		}}, story{"a mirror is narrowed during its first load", (*mirror).narrowEarly})
 }
 
 // refuseExport ends the refusal with no sign. Once it has lasted, the account is not shown meanwhile.
@@ -551,4 +551,41 @@ func chosenStories() []story {
 		time.Sleep(time.Minute)
 		m.silently(func() { m.commit(m.people[0]) })
 	}}}
+}
+
+// narrowEarly narrows a mirror that has listed its hosts and loaded nothing. One repo is chosen before that, and one by it.
+func (m *mirror) narrowEarly() {
+	before, by, after := m.people[0], m.people[1], m.people[2]
+	exports := func(code int) {
+		m.with(func() {
+			for _, host := range m.hosts {
+				host.fails["getRepo"] = code
+			}
+		})
+	}
+	exports(http.StatusInternalServerError)
+	m.start()
+	m.promised(func() error {
+		if p, err := m.node.Progress(m.ctx); err != nil || int(p.Known) != len(m.people) {
+			return fmt.Errorf("%d repos are known: %w", p.Known, err)
+		}
+		return nil
+	})
+	m.track(before, true)
+	m.stop()
+	exports(0)
+	m.choose(by)
+	m.start()
+	time.Sleep(10 * time.Minute)
+	for _, p := range m.people {
+		require.Equal(m.t, p == before || p == by, m.serves(p))
+	}
+	progress, err := m.node.Progress(m.ctx)
+	require.NoError(m.t, err)
+	require.EqualValues(m.t, 2, progress.Known)
+
+	m.track(after, true)
+	m.promised(func() error { return m.differs(after) })
+	m.cfg.Chosen, m.cfg.WholeNetwork, m.cfg.DIDs = false, true, nil
+	m.start()
 }
