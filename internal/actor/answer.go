@@ -204,14 +204,14 @@ func (r *Repo) placeSigned(w World, id Identity, head *verify.Commit) placing {
 
 // showsRetiredHandle reports whether an entry has replaced the handle. Documents retire none.
 func (r *Repo) showsRetiredHandle(w World, id Identity) bool {
-	return !w.Chosen && r.Handle != "" && id.Handle != "" && id.Handle != r.Handle && r.Retired.has(mark(id.Handle))
+	return !w.Chosen && !id.isBlank() && id.Handle != r.Handle && r.Retired.has(handleMark(id.Handle))
 }
 
 func (r *Repo) handleReturns(w World, id Identity, a Answer) bool {
 	switch {
 	case recent(w, r.ChangedAt) || a.Log == nil:
 		return false
-	case a.Log.endsAt(id) && !r.isAheadOf(a.Log) && slices.Contains(a.Log.Ops, r.held()):
+	case a.Log.endsAt(id) && !r.isAheadOf(a.Log) && (r.Handle == "" || slices.Contains(a.Log.Ops, r.held())):
 		return true
 	}
 	return !a.Stands && r.ChangedAt.Add(longLag) <= w.Now

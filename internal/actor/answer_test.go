@@ -3,6 +3,7 @@ package actor
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -268,6 +269,57 @@ func TestAHandleThatADocumentShowedFirstDoesNotGoBack(t *testing.T) {
 		d.deliver(event)
 		d.run(10 * time.Second)
 		require.Equal(t, d.truth.id, d.held())
+	}
+}
+
+func TestALateDocumentUndoesNoChangeOfHandle(t *testing.T) {
+	for _, handles := range [][2]string{{"", "new.test"}, {"old.test", ""}, {"old.test", "new.test"}} {
+		for _, first := range []string{"the export", "a document", "the export, while the account is deleted"} {
+			t.Run(fmt.Sprint(handles, " ", first), func(t *testing.T) {
+				d := newDirectoryRig(t, true)
+				d.truth.id.Handle, d.log[0].id.Handle = handles[0], handles[0]
+				d.catchUp()
+				d.sweep(10)
+				deleted := strings.HasSuffix(first, "deleted")
+				if deleted {
+					d.deliver(d.setStatus(Deleted))
+					d.run(time.Minute)
+					d.do(func() { d.Forget(d.w, true) })
+					require.True(t, d.Gone())
+				}
+				event := d.change(func(a *account) { a.id.Handle = handles[1] })[0]
+				if first == "a document" {
+					d.deliver(event)
+					d.run(2 * time.Second)
+				}
+				d.catchUp()
+				d.document = &d.log[0].id
+				if deleted {
+					d.do(func() { d.Forget(d.w, true) })
+					d.deliver(d.setStatus(""))
+					d.run(time.Second)
+					d.do(func() { d.Forget(d.w, true) })
+				} else {
+					d.deliver(event)
+				}
+				d.run(10 * time.Second)
+				require.True(t, d.Handle == handles[1] || deleted && d.Handle == "", "it is %q", d.Handle)
+				d.document = nil
+				d.run(6 * time.Minute)
+				require.Equal(t, d.truth.id, d.held())
+
+				d.run(maxLag)
+				d.deliver(d.change(func(a *account) { a.id.Handle = handles[0] })[0])
+				d.run(time.Second)
+				d.catchUp()
+				d.run(time.Second)
+				require.Equal(t, d.truth.id, d.held(), "an entry brings the first one back at once")
+				d.run(2 * maxLag)
+				lookups := d.lookups
+				d.run(time.Hour)
+				require.Equal(t, lookups, d.lookups)
+			})
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -56,16 +57,17 @@ func (r *Repo) Exported(w World, e Entry) {
 	}
 	held, entry := r.held(), id.marks()
 	r.Unplaced = r.Unplaced.without(id.mark())
-	if r.Displaced != "" && !e.Repeated && id.Handle != "" {
-		r.retire(w, r.Displaced, mark(id.Handle))
+	if r.Displaced != "" && !e.Repeated && !id.Gone {
+		r.retire(w, r.Displaced, handleMark(id.Handle))
 		r.Displaced, r.OperatedAt = "", max(r.OperatedAt, e.Made)
 	}
 	differs := entry != held.marks() || !id.Gone && id.Handle != held.Handle || id.Gone && r.Status != Deleted
 	// While older entries are still to come, even one that brings no news must leave its place.
-	if !differs && r.Logged == "" && r.Origin != Unresolved && !r.Retired.has(mark(id.Handle)) && !w.DirectoryPartial {
+	returns := r.Retired.has(mark(id.Handle)) || !id.Gone && r.Retired.has(handleMark(id.Handle))
+	if !differs && r.Logged == "" && r.Origin != Unresolved && !returns && !w.DirectoryPartial {
 		return
 	}
-	newest := r.entryIsNewest(w, e)
+	newest, first := r.entryIsNewest(w, e), r.holdsNothing()
 	switch {
 	case e.Repeated:
 	// An export that has left out the DID's beginning may have left out the held identity. One that has yet to reach it will tell.
@@ -75,8 +77,8 @@ func (r *Repo) Exported(w World, e Entry) {
 		r.retire(w, r.logged(), entry)
 		r.retire(w, held.marks(), entry)
 	}
-	if !e.Repeated && held.Handle != "" && id.Handle != "" {
-		r.retire(w, mark(held.Handle), mark(id.Handle))
+	if !e.Repeated && !first && !id.Gone {
+		r.retire(w, handleMark(held.Handle), handleMark(id.Handle))
 	}
 	r.DirectorySeq, r.OperatedAt = e.Seq, max(r.OperatedAt, e.Made)
 	if r.LookupFailures > 0 {
@@ -191,8 +193,8 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 	if a.Log.endsAt(id) && (r.replacedBy(id) || a.Log.Made > r.OperatedAt) {
 		r.OperatedAt = a.Log.Made
 	}
-	if r.Displaced == "" && r.Handle != "" && id.Handle != "" && id.Handle != r.Handle && !w.Chosen && !r.isWeb() {
-		r.Displaced = mark(r.Handle)
+	if id.Handle != r.Handle && !id.isBlank() && !r.holdsNothing() {
+		r.displaceHandle(w)
 	}
 	logged, held := r.logged(), r.held().marks()
 	if r.retire(w, held, id.marks()); held != id.marks() {
@@ -211,6 +213,13 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 		return false, errUnplaced
 	}
 	return false, nil
+}
+
+// displaceHandle leaves the held handle for the next entry to retire, unless an earlier one waits for that.
+func (r *Repo) displaceHandle(w World) {
+	if r.Displaced == "" && !w.Chosen && !r.isWeb() {
+		r.Displaced = handleMark(r.Handle)
+	}
 }
 
 // retire notes that each of a list of marks has given way to its like in another.
@@ -261,8 +270,14 @@ type Marks string
 // maxLag for all but an owner who changes everything at every chance.
 const markBytes, maxMarks = 8, 16
 
-// blank is the mark of any value that is absent.
+// blank is the mark of an absent key or host.
 var blank = Marks(make([]byte, markBytes))
+
+// handleMark gives the lack of a handle a mark of its own, since that is replaced like any handle.
+func handleMark(handle string) Marks { return mark(cmp.Or(handle, "no handle")) }
+
+// isBlank reports whether the DID is unknown or dead, which says nothing of its handle.
+func (id Identity) isBlank() bool { return id == Identity{Gone: id.Gone} }
 
 func mark(value string) Marks {
 	if value == "" {

@@ -213,7 +213,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		{3, change(d.rotate)},
 		{2, change(func(a *account) { a.id.Host = fmt.Sprintf("https://%d.test", rng.IntN(3)); d.rotate(a) })},
 		{1, change(func(a *account) { a.id.Host = fmt.Sprintf("https://%d.test", rng.IntN(3)); a.rotateInPlace() })},
-		{1, change(func(a *account) { a.id.Handle = fmt.Sprintf("h%d.test", rng.IntN(3)); a.rotateInPlace() })},
+		{1, change(func(a *account) { a.id.Handle = []string{"", "h1.test", "h2.test"}[rng.IntN(3)]; a.rotateInPlace() })},
 		{2, func() {
 			// An owner takes no key back that a thief is using.
 			if op := d.log[rng.IntN(len(d.log))]; !stolen[op.id.Key] && !op.id.Gone {

@@ -9,6 +9,9 @@ func isGone(status string) bool { return status == Deleted || IsRemoval(status) 
 // has it looked up again when the account returns. wasGone is Gone before the event.
 func (r *Repo) Forget(w World, wasGone bool) {
 	if r.Gone() {
+		if r.Handle != "" {
+			r.displaceHandle(w)
+		}
 		r.Handle = ""
 		if r.Status == Erased {
 			r.forgetIdentity()

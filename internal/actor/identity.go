@@ -190,7 +190,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	if r.Asked > r.Answered && r.Distrusted <= r.Answered && r.LookupAt == 0 {
 		r.LookupAt = w.Now.Add(doubtEvery)
 	}
-	if r.Unsure = false; r.Asked == r.Answered && !r.agreesWith(a.Identity) {
+	if r.Unsure = false; r.Asked == r.Answered && (!r.agreesWith(a.Identity) || r.awaitsHandle(w)) {
 		r.doubt(w, maxLag) // Should the document be right after all, nothing else may ever say so.
 	}
 	if r.Key != "" && r.Host != "" || id.Gone && !overruled || r.Status == Deleted && overruled {
@@ -210,6 +210,11 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 
 func (r *Repo) agreesWith(id Identity) bool {
 	return id.marks() == r.held().marks() && (id.Handle == r.Handle || r.Gone())
+}
+
+// awaitsHandle reports whether an entry has lately given a handle that is not held, as while the account was gone.
+func (r *Repo) awaitsHandle(w World) bool {
+	return r.Handle == "" && !r.Gone() && recent(w, r.ChangedAt) && r.Retired.has(handleMark(""))
 }
 
 // lookAgain plans another lookup for an announced change, ever more rarely.
