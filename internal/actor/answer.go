@@ -179,6 +179,8 @@ func (r *Repo) place(w World, id Identity, a Answer) placing {
 			return newest // The export lacks the tombstone, and no key that replaced this one is given up.
 		}
 		return r.placeSigned(w, id, a.Head)
+	case r.isWeb() && r.isDisownedBy(a, id.Key):
+		return rivalled
 	case a.Head != nil || a.Refused || a.Log.served() || r.vouched(w):
 		return behind
 	}

@@ -43,8 +43,25 @@ func (r *Repo) olderExport(w World, c verify.Commit) error {
 
 // isDisavowedBy reports whether a commit that has some key is earlier than the held one, which lacks that key and has other records.
 func (r *Repo) isDisavowedBy(c verify.Commit, key verify.Key) bool {
+	return c.Rev < r.Rev && c.Data != r.Root && r.copyLacks(key)
+}
+
+func (r *Repo) copyLacks(key verify.Key) bool {
 	held, err := verify.ParseCommit([]byte(r.Commit))
-	return err == nil && c.Rev < r.Rev && c.Data != r.Root && held.Verify(key) != nil
+	return err == nil && held.Verify(key) != nil
+}
+
+// isDisownedBy reports whether neither a document's key nor the host that it names bears the copy out.
+func (r *Repo) isDisownedBy(a Answer, key verify.Key) bool {
+	return a.Refused && r.copyLacks(key) || a.Head != nil && r.isDisavowedBy(*a.Head, key)
+}
+
+// rivalIn returns the commit that an answer's host has named. If it named none, that is the held one, which ends the hiding when it is named.
+func (r *Repo) rivalIn(a Answer) atp.ShortCID {
+	if a.Head == nil {
+		return r.Head()
+	}
+	return a.Head.CID.Short()
 }
 
 // disavow hides the copy. Any other reason for hiding it stands.

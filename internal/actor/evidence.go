@@ -171,7 +171,7 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 	case outdated:
 		return true, nil
 	case rivalled:
-		r.disavow(w, a.Head.CID.Short())
+		r.disavow(w, r.rivalIn(a))
 		fallthrough
 	case open:
 		if r.replacedBy(id) && !r.goesBack(id, a.Log) && !r.Unplaced.has(id.mark()) {

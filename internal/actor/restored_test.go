@@ -76,6 +76,14 @@ func TestADIDWebsThiefSignsNothingWhateverTheOwnersHostSays(t *testing.T) {
 			d.deliver(loot)
 			d.run(time.Minute)
 			require.False(t, d.HasKey(d.w))
+			require.False(t, d.Served())
+
+			d.document = nil
+			d.truth.repo.RotateTo(verifytest.NewRepo(verifytest.DID(100 + 1))) // rotateQuietly gave the document its key.
+			d.truth.repo.SetRev(d.Rev)
+			d.deliver(d.frames(1)...)
+			d.sweep(10)
+			d.inStep()
 		})
 	}
 }
@@ -90,20 +98,24 @@ func TestADIDWebIsReadAgainAlthoughNoHostListsIt(t *testing.T) {
 	require.Equal(t, stolen, d.Rev)
 }
 
-// The former host has yet to close its copy.
+// The former host has yet to close its copy, or has done so.
 func TestAnAccountThatAStaleDocumentHasHiddenReturns(t *testing.T) {
-	for _, commits := range []int{0, 2} {
-		d := loadedWebRig(t)
-		left := d.truth.head().head
-		d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
-		d.deliver(d.frames(1)...)
-		d.sweep(1)
-		d.document, d.elsewhere = &d.log[0].id, &left
-		d.sweep(120)
-		require.Equal(t, d.log[1].id, d.held())
-		d.deliver(d.frames(commits)...)
-		d.document = nil
-		d.sweep(6)
-		d.inStep()
+	for _, closed := range []bool{false, true} {
+		for _, commits := range []int{0, 2} {
+			d := loadedWebRig(t)
+			left := d.truth.head().head
+			d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+			d.deliver(d.frames(1)...)
+			d.sweep(1)
+			if d.document = &d.log[0].id; !closed {
+				d.elsewhere = &left
+			}
+			d.sweep(120)
+			require.Equal(t, d.log[1].id, d.held())
+			d.deliver(d.frames(commits)...)
+			d.document = nil
+			d.sweep(6)
+			d.inStep()
+		}
 	}
 }
