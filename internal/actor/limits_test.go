@@ -67,3 +67,23 @@ func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {
 func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })
 }
+
+// See journal/bugs/undated-move-lets-the-former-host-back.md.
+func TestAnUndatedMoveThatABusyDirectoryTakesBackIsUndone(t *testing.T) { testenv.ExpectFailure(t, takeUndatedMoveBack) }
+
+func takeUndatedMoveBack(t *testing.T) {
+	d := chosenRig(t)
+	logs := d.logUpTo
+	d.logUpTo = func(Identity) *Log { return nil }
+	owner, id, versions := d.truth.repo.Clone(), d.truth.id, len(d.truth.versions)
+	d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+	d.sweep(10)
+	require.Equal(t, d.truth.id, d.held())
+	d.truth.repo, d.truth.id, d.truth.versions, d.logUpTo = owner, id, d.truth.versions[:versions], logs
+	d.remove()
+	owner.SetRev(d.Rev)
+	d.announce()
+	d.deliver(d.frames(1)...)
+	d.sweep(120)
+	require.Equal(t, id, d.held())
+}
