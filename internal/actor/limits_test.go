@@ -69,7 +69,9 @@ func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
 }
 
 // See journal/bugs/undated-move-lets-the-former-host-back.md.
-func TestAnUndatedMoveThatABusyDirectoryTakesBackIsUndone(t *testing.T) { testenv.ExpectFailure(t, takeUndatedMoveBack) }
+func TestAnUndatedMoveThatABusyDirectoryTakesBackIsUndone(t *testing.T) {
+	testenv.ExpectFailure(t, takeUndatedMoveBack)
+}
 
 func takeUndatedMoveBack(t *testing.T) {
 	d := chosenRig(t)
