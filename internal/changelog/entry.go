@@ -146,6 +146,11 @@ func (e *Entry) plain() bool {
 	return e.form == formChange && e.part.Kind == app.Commit && e.before.Hidden == 0 && e.run == 0 && !e.returned
 }
 
+// showsAgain reports whether a change of records is what ends a hiding.
+func (e *Entry) showsAgain() bool {
+	return e.part.Active && e.before.Hidden != 0 && e.changesRecords()
+}
+
 func (e *Entry) changesRecords() bool {
 	return e.part.Kind != app.Status && e.part.Kind != app.Identity
 }

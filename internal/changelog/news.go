@@ -61,10 +61,8 @@ func (r *reader) takeNews(e *Entry) error {
 	if now.Gone() || now.Removed() {
 		head.Handle, head.Host = "", ""
 	}
-	if (e.returned || e.part.Kind == app.Status && e.form != formRepaired) && r.Page.Path == "" {
-		status := head
-		status.Kind = app.Status
-		if err := r.send(status, e.At, decodeOps(nil), fromRow); err != nil {
+	if e.returned || e.showsAgain() || e.part.Kind == app.Status && e.form != formRepaired {
+		if err := r.sendStatus(head, e.At); err != nil {
 			return err
 		}
 	}

@@ -281,6 +281,10 @@ func (r *reader) takeChange(e *Entry) error {
 		return nil // Its next load says that a purged account is back. If that is withheld, nothing would take this back.
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
+	case r.Numbered && e.showsAgain(): // Tap's record events carry no status.
+		if err := r.sendStatus(e.part, e.At); err != nil {
+			return err
+		}
 	}
 	return r.sendEntry(e)
 }

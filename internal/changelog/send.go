@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -36,6 +37,15 @@ func (r *reader) sendEntry(e *Entry) error {
 	head := e.part
 	head.returns = e.returned && r.Consumer.ID != 0
 	return r.send(head, e.At, e.ops(r.view, r.Page.Path), from)
+}
+
+// sendStatus sends a change's status by itself, unless the change is under way.
+func (r *reader) sendStatus(head Part, at uint64) error {
+	if r.Page.Path != "" {
+		return nil
+	}
+	head.Kind = app.Status
+	return r.send(head, at, decodeOps(nil), fromRow)
 }
 
 // opsOrigin is where a change's ops come from.

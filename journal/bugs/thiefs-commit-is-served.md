@@ -11,7 +11,7 @@
 **Cost.** An account that moves to a new host and key at an earlier revision is hidden until its revision passes the held one. Format 3 has three more fields.
 
 **The first fix left a window.** The copy was shown again at the owner's next commit, and served until a fetch succeeded. Now the fetch is made while the account is hidden, and its write shows it (`Outdone`).
-Meanwhile the account counts as active for hosts and relays, so their hiding still calls the fetch off and no listing does. The difference comes before the `Status`, so no consumer shows the thief's records again either. A client that drops the records of inactive accounts would miss it.
+Meanwhile the account counts as active for hosts and relays, so their hiding still calls the fetch off and no listing does. The difference comes before the `Status`, so no consumer shows the thief's records again either. Tap and Jetstream [get the status first](records-before-the-return.md).
 A purge would also have done, but it cannot be undone, and a former host that is wrongly believed could cause one.
 
 **The owner's earlier records cannot be served.** Two promises contradict here. One says that the mirror matches the host within ten minutes. The other says that a repo's changes come in revision order, with none repeated.
