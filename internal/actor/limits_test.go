@@ -76,7 +76,7 @@ func TestAnUndatedMoveThatABusyDirectoryTakesBackIsUndone(t *testing.T) {
 func takeUndatedMoveBack(t *testing.T) {
 	d := chosenRig(t)
 	logs := d.logUpTo
-	d.logUpTo = func(Identity) *Log { return nil }
+	d.logUpTo = func(Identity) *Log { return new(Log) }
 	owner, id, versions := d.truth.repo.Clone(), d.truth.id, len(d.truth.versions)
 	d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
 	d.sweep(10)
@@ -88,4 +88,44 @@ func takeUndatedMoveBack(t *testing.T) {
 	d.deliver(d.frames(1)...)
 	d.sweep(120)
 	require.Equal(t, id, d.held())
+}
+
+// See journal/bugs/what-the-fixes-of-thefts-left.md.
+func TestAThiefsCopyThatWasTakenDownIsNotShownAgain(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := followedRig(t)
+		owner, versions := d.truth.repo, len(d.truth.versions)
+		d.truth.repo = d.steal(func(*Identity) {})
+		d.catchUp()
+		d.deliver(d.frames(1)...)
+		d.run(time.Minute)
+		d.deliver(d.setStatus(Takendown))
+		d.run(time.Minute)
+		d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
+		d.change(func(*account) {})
+		d.catchUp()
+		d.deliver(d.setStatus(""))
+		for range 20 {
+			d.answer(false)
+			d.begin()
+			d.end(d.Fetching) // The host answers questions, but gives no export.
+			d.pass(time.Second)
+			require.False(t, d.Served(), "the thief's records are served")
+		}
+	})
+}
+
+// See journal/bugs/what-the-fixes-of-thefts-left.md.
+func TestADIDWebWhoseSiteIsDownAfterAStopGetsItsCommits(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		d := loadedWebRig(t)
+		held := d.Rev
+		d.pass(20 * time.Minute)
+		d.deliver(d.frames(1)...)
+		for range 600 {
+			d.answer(true)
+			d.pass(time.Second)
+		}
+		require.Greater(t, d.Rev, held, "its commit still waits")
+	})
 }

@@ -55,7 +55,7 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 	var root atp.CID
 	if err == nil {
 		header := car.FromStream(io.LimitReader(body, maxErrorBytes), make([]byte, 256))
-		root, _ = header.Root() // Without one, the status is still known.
+		root, err = header.Root() // A web page says nothing of the account.
 		body.Close()
 	}
 	switch {

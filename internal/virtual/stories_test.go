@@ -196,7 +196,12 @@ func (m *mirror) refuseExport() {
 		time.Sleep(time.Second)
 		require.False(m.t, m.serves(p))
 	}
-	m.with(func() { p.host.refuses = nil })
+	m.with(func() { p.host.fails["getRepo"] = http.StatusOK }) // as from a proxy's web page
+	for range 10 * 60 {
+		time.Sleep(time.Second)
+		require.False(m.t, m.serves(p), "a reply that is no export has shown it")
+	}
+	m.with(func() { p.host.refuses, p.host.fails["getRepo"] = nil, 0 })
 }
 
 // bury has a document alone call a DID dead for a moment, among other people's operations.
