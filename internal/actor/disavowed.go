@@ -77,6 +77,12 @@ func (r *Repo) withhold() {
 	r.explain(disavowedCopy)
 }
 
+// awaitsLookup reports whether the host must be asked about a disavowed copy once a lookup succeeds: the document that hid it may
+// have been stale, or the owner have committed. A waiting commit does not count while the host denies the account, as each denial causes a lookup.
+func (r *Repo) awaitsLookup() bool {
+	return r.Disavowed && (r.Distrusted > r.Answered || r.Inbox > 0 && r.Problem == disavowedCopy)
+}
+
 // staysDisavowed reports whether the host, which calls the account active, still has nothing that could replace the copy.
 func (r *Repo) staysDisavowed(c Claim) bool {
 	if !r.Disavowed || r.Newest() > r.Rev || c.Rev > r.Rev || r.holds(c.Head) {

@@ -183,3 +183,18 @@ func TestALateExportAfterAReturnToAnEarlierKeyHidesNothing(t *testing.T) {
 	d.sweep(60)
 	require.True(t, d.Served() && d.Behind)
 }
+
+func TestARobbedAccountThatItsHostHidesIsNotAskedAboutForEver(t *testing.T) {
+	for _, status := range []string{Takendown, Deactivated, Desynchronized} {
+		t.Run(status, func(t *testing.T) {
+			d := robbedRig(t)
+			d.truth.repo.SetRev(d.Rev)
+			d.deliver(d.truth.forgery())
+			d.deliver(d.setStatus(status))
+			d.sweep(10)
+			d.lookups = 0
+			d.sweep(10)
+			require.Zero(t, d.lookups)
+		})
+	}
+}

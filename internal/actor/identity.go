@@ -162,6 +162,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	}
 	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
 	chosen := w.Chosen && !r.ignores(w)
+	recheck := r.awaitsLookup()
 	overruled, err := r.takeDocument(w, a)
 	if err != nil {
 		return err
@@ -170,7 +171,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	r.Answered, r.ResolvedAt = asked, w.Now
 	r.LookupAt, r.LookupFailures = 0, 0
 	r.Review = r.Inbox > 0
-	r.Check = r.Check || r.Disavowed && r.Inbox > 0 // The owner may have committed while the key was in doubt.
+	r.Check = r.Check || recheck
 	if strings.HasPrefix(r.Problem, aboutDID) {
 		r.Problem = ""
 	}

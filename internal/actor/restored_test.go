@@ -119,3 +119,19 @@ func TestAnAccountThatAStaleDocumentHasHiddenReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestOneStaleReadOfADIDWebHidesItOnlyUntilTheNext(t *testing.T) {
+	d := loadedWebRig(t)
+	left := d.truth.head().head
+	d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+	d.deliver(d.frames(1)...)
+	d.sweep(10)
+	d.document, d.elsewhere = &d.log[0].id, &left
+	d.do(func() { d.doubt(d.w, 0) })
+	d.pass(time.Second)
+	d.answer(false)
+	require.True(t, d.Disavowed)
+	d.document = nil
+	d.run(10 * time.Second)
+	d.inStep()
+}
