@@ -53,18 +53,34 @@ func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logg
 	return nil
 }
 
-// undatable is a sum of [undone] times that has taken Tap's ids about as far as the date would.
-const undatable = 150 * 24 * time.Hour
+// Formats 1 and 2 moved Tap's ids by a sum of [undone] times. From undatable on, that has taken them about as far as
+// the date would. So the ids of such data keep to a date that is idsAhead later, which passes sums of up to unpassable.
+// No room is left above larger ones. The two dates' ids do not meet before the higher pass 2^53, in 2064.
+const (
+	year       = 365 * 24 * time.Hour
+	undatable  = 150 * 24 * time.Hour
+	unpassable = 290 * 24 * time.Hour
+	idsAhead   = 48 * year
+	// aheadMark is added to the Rewound of such data.
+	aheadMark = 150 * year
+)
 
-// IsDate reports whether a cluster's Rewound is the time from 1970 to its restore. Formats 1 and 2 added up [undone] times.
-func IsDate(rewound time.Duration) bool { return rewound > 10*365*24*time.Hour }
+// IsDate reports whether a cluster's Rewound has the date of its restore. Formats 1 and 2 added up [undone] times.
+func IsDate(rewound time.Duration) bool { return rewound > 10*year }
+
+// DateOf returns that date.
+func DateOf(rewound time.Duration) time.Time { return time.Unix(0, int64(rewound%aheadMark)) }
+
+// IDsAhead returns how far ahead of the date Tap's ids are in such a cluster.
+func IDsAhead(rewound time.Duration) time.Duration { return rewound / aheadMark * idsAhead }
 
 // rewound returns the restored cluster's [cluster.Cluster.Rewound]. Only the date orders restores that know nothing of each other.
 func rewound(b Info, now time.Time) time.Duration {
-	if sum := b.Rewound + undone(now.Sub(b.Began)); sum >= undatable && !IsDate(b.Rewound) {
-		return sum
+	date := max(time.Duration(now.UnixNano()), time.Duration(b.Began.UnixNano()), b.Rewound%aheadMark+time.Millisecond)
+	if sum := b.Rewound + undone(now.Sub(b.Began)); b.Rewound >= aheadMark || sum >= undatable && sum < unpassable {
+		return date + aheadMark
 	}
-	return max(time.Duration(now.UnixNano()), time.Duration(b.Began.UnixNano()), b.Rewound+time.Millisecond)
+	return date
 }
 
 // undone is how long a backup's cluster can have run on after it. A day is added

@@ -37,6 +37,8 @@ type Era struct {
 	Rewound time.Duration
 	// DatedShards is the number of shards if slots keep to the date, and otherwise 0. See [Consumers.Permit].
 	DatedShards int
+	// Ahead is how many microseconds those slots are ahead of the date.
+	Ahead uint64
 }
 
 // Update is one atomic write of a shard, with its header as of then.

@@ -14,12 +14,12 @@ const idsPerPosition = 2
 
 // SlotAt returns the first shifted slot that a position does not permit.
 func (e Era) SlotAt(position uint64) uint64 {
-	return position * idsPerPosition / uint64(e.DatedShards)
+	return (position + e.Ahead) * idsPerPosition / uint64(e.DatedShards)
 }
 
 // Permitting returns a position that permits all shifted slots below one.
 func (e Era) Permitting(slot uint64) uint64 {
-	return slot*uint64(e.DatedShards)/idsPerPosition + 1
+	return max(slot*uint64(e.DatedShards)/idsPerPosition, e.Ahead) - e.Ahead + 1
 }
 
 // shift moves a consumer's slots past all that have been given out, which are permitted, or at most used beyond its ack.

@@ -19,7 +19,7 @@ func TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts(t *testing.T) {
 	for seed := range uint64(8) {
 		synctest.Test(t, func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
-			m := &mirror{t: t, db: changelogtest.NewStore(t), era: changelog.Era{Cluster: 1, Rewound: 1, DatedShards: 1 + r.IntN(64)}}
+			m := &mirror{t: t, db: changelogtest.NewStore(t), era: changelog.Era{Cluster: 1, Rewound: 1, DatedShards: 1 + r.IntN(64), Ahead: seed % 2 << 50}}
 			m.Shard = changelogtest.Lead(t, m.db, 0, m.era)
 			backups := []backup{m.backup()}
 			var used uint64

@@ -48,7 +48,7 @@ func (n *Node) era() changelog.Era {
 		era.From = changelog.ClusterMark(from)
 	}
 	if backup.IsDate(era.Rewound) {
-		era.DatedShards = n.Shards()
+		era.DatedShards, era.Ahead = n.Shards(), uint64(backup.IDsAhead(era.Rewound).Microseconds())
 	}
 	return era
 }

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
@@ -36,7 +38,7 @@ func (n *Node) wireReads() {
 	}
 	n.views = query.NewViews(n.cluster, n.scrub)
 	n.Service = query.New(query.Config{
-		Views: n.views, Apps: apps, LogShift: n.LogShift, Identities: n.identitiesOf,
+		Views: n.views, Apps: apps, Positions: logPositions{n, sync.OnceValue(time.Now)}, Identities: n.identitiesOf,
 		Admit: n.env.Pacer.Query, FavourReaders: n.env.Pacer.FavourReaders,
 	})
 }

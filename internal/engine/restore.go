@@ -15,18 +15,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// logsPace is more than a log grows in a millisecond, over all shards: 256 MB/s.
-const logsPace = 256_000
-
 // leastSlotWait spaces the writes of a reader that is as fast as the date.
 const leastSlotWait = 50 * time.Millisecond
-
-// LogShift is added to the positions of apps' logs. A restore winds
-// the logs back, to be written differently, so it moves all their positions past
-// any that the old cluster can have given out.
-func (n *Node) LogShift() uint64 {
-	return uint64(n.cluster.Rewound().Milliseconds()) * logsPace / uint64(n.Shards())
-}
 
 // SlotShift is added to Tap's slots, unless they keep to the date. Its ids then stay below 2^53 until restores have taken back 400 days.
 func (n *Node) SlotShift() uint64 {

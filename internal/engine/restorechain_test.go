@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores(t *testing.T) {
@@ -46,32 +47,57 @@ func TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores(t *testing.T) {
 	require.Less(t, id, uint64(1)<<53)
 }
 
+// restoreDiarist restores a backup, and returns the first answer of the diarist's log once the app is complete.
+func (w *world) restoreDiarist(backup *bytes.Buffer) (query.LogPage, error) {
+	restored := w.cfg
+	restored.Dir, restored.Restore = w.t.TempDir(), backup
+	require.NoError(w.t, Restore(w.t.Context(), restored))
+	w.start(func(c *Config) { c.Dir, c.Apps = restored.Dir, append(c.Apps[:1], diarist(1)) })
+	w.eventually(func() error {
+		_, err := w.node.Reader("diarist").Sum(w.t.Context(), [][]byte{[]byte("any")})
+		return err
+	})
+	return w.node.Reader("diarist").Log(w.t.Context(), 0, 0, 1, 0)
+}
+
 func TestAnAppsPositionsRiseWhenAnOlderBackupSoonFollowsThatOfALongLog(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		w := newWorld(t, small(70, 2), quiet, oneShard)
-		w.converge()
-		var older, newer bytes.Buffer
-		require.NoError(t, w.node.Backups().Write(t.Context(), &older, nil))
+	w := newWorld(t, small(70, 2), quiet, oneShard)
+	w.converge()
+	grownBy := func(length uint64) *bytes.Buffer {
 		require.NoError(t, w.node.withLeader(t.Context(), 0, func(ctx context.Context, l *shard.Leader) error {
 			return l.UpdateConsumers(ctx, func(u changelog.Update, _ *changelog.Consumers) error {
-				u.Header.LogFloor = 1 << 40 // as if a log had grown by a terabyte
+				u.Header.LogFloor = length
 				return nil
 			})
 		}))
-		require.NoError(t, w.node.Backups().Write(t.Context(), &newer, nil))
-		headAfter := func(backup *bytes.Buffer) (head uint64) {
-			restored := w.cfg
-			restored.Dir, restored.Restore = t.TempDir(), backup
-			require.NoError(t, Restore(t.Context(), restored))
-			w.start(func(c *Config) { c.Dir, c.Apps = restored.Dir, append(c.Apps[:1], diarist(1)) })
-			w.eventually(func() error {
-				page, err := w.node.Reader("diarist").Log(t.Context(), 0, 0, 1, 0)
-				head = page.Head
-				return err
-			})
-			return head
+		var file bytes.Buffer
+		require.NoError(t, w.node.Backups().Write(t.Context(), &file, nil))
+		return &file
+	}
+	older, newer, newest := grownBy(0), grownBy(1<<29), grownBy(1<<40)
+	used, err := w.restoreDiarist(newest)
+	require.ErrorIs(t, err, query.ErrLoading, "the date takes an hour to pass a terabyte")
+	require.Zero(t, used)
+
+	used, err = w.restoreDiarist(newer)
+	w.eventually(func() error {
+		if err != nil {
+			used, err = w.node.Reader("diarist").Log(t.Context(), 0, 0, 1, 0)
 		}
-		used := headAfter(&newer)
-		require.Greater(t, headAfter(&older), used, "the positions have fallen, and may grow into those that were given out")
+		return err
 	})
+	page, err := w.restoreDiarist(older)
+	require.NoError(t, err)
+	require.Greater(t, page.After, used.Head, "the positions have fallen, and may grow into those that were given out")
+}
+
+func TestNoLaterRestoreReachesThePositionsOfAnotherVersionOfAnApp(t *testing.T) {
+	w := newWorld(t, small(71, 2), quiet, oneShard)
+	w.converge()
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(t.Context(), &file, nil))
+	_, err := w.restoreDiarist(&file)
+	require.NoError(t, err)
+	in2111 := uint64(time.Date(2111, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()) * logsPace
+	require.Greater(t, logPositions{Node: w.node}.Shift(1), in2111)
 }

@@ -33,8 +33,13 @@ type logRequest struct {
 	Wait     time.Duration
 }
 
-// laneWidth keeps the positions of an app's versions apart. No log grows that long.
-const laneWidth = 1 << 50
+// Positions keeps those that readers see from being used twice.
+type Positions interface {
+	// Shift is added to the stored ones of an app's version.
+	Shift(lane uint32) uint64
+	// Await returns nil once a reader may be given all up to one.
+	Await(ctx context.Context, position uint64) error
+}
 
 // tailLog waits for items.
 func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPage, err error) {
@@ -55,9 +60,15 @@ func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPag
 		omitted = append(omitted, page.Omitted...)
 		return len(page.Items) > 0, nil
 	})
+	if err == nil {
+		err = q.cfg.Positions.Await(ctx, page.Head)
+	}
+	if err != nil {
+		return LogPage{}, err
+	}
 	slices.Sort(omitted)
 	page.Omitted = slices.Compact(omitted)
-	return page, err
+	return page, nil
 }
 
 // readLog takes and gives positions as readers see them.
@@ -70,7 +81,7 @@ func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
 	if err != nil {
 		return LogPage{}, err
 	}
-	shift := q.cfg.LogShift() + uint64(a.Lane)*laneWidth
+	shift := q.cfg.Positions.Shift(a.Lane)
 	page := LogPage{After: cmp.Or(r.After, a.Start+shift), Head: head + shift}
 	switch {
 	case a.Lapsed:

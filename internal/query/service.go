@@ -26,8 +26,8 @@ type Config struct {
 	// Admit makes a costly read yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
 	Admit         func(context.Context) (release func(), err error)
 	FavourReaders func(count int)
-	// LogShift is added to the positions of the apps' logs.
-	LogShift func() uint64
+	// Positions are those of the apps' logs.
+	Positions Positions
 	// Identities returns a shard's identities in memory.
 	Identities func(shard int) *store.IdentityCache
 }

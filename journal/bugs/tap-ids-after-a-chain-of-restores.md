@@ -14,8 +14,6 @@ A mirror that was never restored keeps its small ids. Apps' logs are shifted by 
 **Cost.** A restored mirror's channel carries at most two million ids a second. Just after a jump, a repo of 100,000 records takes 3 s with 64 shards, and the shard's other events wait behind it.
 The day's margin for wrong clocks is gone. That matters only if the ids had caught up with the date to within the clock's error.
 
-**Left.** Data whose jumps in the releases add up to 150 days may be past the date already, and keeps the old rule.
-Apps' positions are not permitted one by one. They could meet if two restores were closer in time than the logs' whole length takes at 256 MB/s.
-`backup.TestRestoresRiseAlsoAfterThoseOfEarlierReleasesCameTo150Days` and `engine.TestAnAppsPositionsRiseWhenAnOlderBackupSoonFollowsThatOfALongLog` show these, and are expected to fail.
+What this left is in [positions-ahead-of-the-date.md](positions-ahead-of-the-date.md).
 
 **Tests.** `engine.TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores`, `changelog.TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts`, `tap.TestARestoredMirrorGivesNoIDBeforeItsTime`, and on `/channel` itself `TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn`.
