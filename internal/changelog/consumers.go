@@ -118,6 +118,10 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		c.put(u)
 	}
 	for _, c := range cs.byName {
+		if p := &c.ack.Position; restored && p.Slot == 0 && cs.era.DatedShards != 0 {
+			p.Slot = p.Own // The date has too few slots to give one to each byte.
+			c.ack.Put(u.Writes, c.ID)
+		}
 		if restored {
 			cs.shift(u, c, 0)
 		}

@@ -1,10 +1,6 @@
 package changelog
 
-import (
-	"cmp"
-
-	"github.com/larkfeed/atmirror/internal/store"
-)
+import "github.com/larkfeed/atmirror/internal/store"
 
 // A backup cannot know what was given out after it, nor by other restores. All that they share is the date.
 // So once a mirror has been restored, no slot is given out before its time, and each shift goes to the present.
@@ -24,7 +20,7 @@ func (e Era) Permitting(slot uint64) uint64 {
 
 // shift moves a consumer's slots past all that have been given out, which are permitted, or at most used beyond its ack.
 func (cs *Consumers) shift(u Update, c *consumer, used uint64) {
-	next := cmp.Or(c.ack.Position.Own, c.ack.Position.Slot)
+	next := c.ack.Position.NextSlot()
 	if cs.era.DatedShards == 0 {
 		c.SlotShift = max(c.SlotShift+used, c.Permitted-min(c.Permitted, next))
 		return

@@ -1,14 +1,18 @@
 package changelog_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -86,4 +90,63 @@ func TestAnUpgradeStopsOnlyTheConsumersThatARestoreOfFormat1HadStopped(t *testin
 		_, err = s.Open(changelog.Opening{Name: "stopped", From: from})
 		require.ErrorIs(t, err, changelog.ErrRestored)
 	}
+}
+
+// Slots that keep to the date are too few for one to each byte.
+func TestABacklogOfFormat1TakesASlotForEachEventAfterARestore(t *testing.T) {
+	const changes, start = 20, 1 << 30
+	db, source := changelogtest.NewStore(t), changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{})
+	for i := range changes {
+		ops := changelogtest.Diff(changelogtest.Records{}, changelogtest.Records{"a.b.c/d": changelogtest.Text(strings.Repeat("x", 1000))})
+		source.Log(&app.Change{Kind: app.Commit, DID: fmt.Sprintf("did:web:%d.test", i), Since: 1, Rev: 2, Active: true, Ops: slices.Values(ops)})
+	}
+	filter := changelog.Filter{Detail: changelog.New}
+	made, err := source.Read(changelog.Request{Filter: filter, From: changelog.Position{Log: 1}, MaxBytes: 1 << 20})
+	require.NoError(t, err)
+	require.Len(t, made.Items, changes)
+	head, segments := uint64(start), map[uint64][]byte{}
+	for _, item := range made.Items {
+		var own store.Items
+		own.Append(item.Data)
+		head += uint64(len(own.Bytes))
+		segments[head] = own.Bytes
+	}
+	s := changelogtest.Lead(t, db, 0, changelog.Era{Cluster: 1}, changelog.Format1Consumer{App: store.App{ID: 1, Name: "tap", Start: start}, Head: head})
+	s.Update(func(u changelog.Update, _ *changelog.Consumers) {
+		for end, segment := range segments {
+			u.PutSegment(1, end, segment)
+		}
+	})
+
+	// read returns the shifted slots of the items after the ack, and then that of the log which follows. It acks some items.
+	read := func(acks int) (slots []uint64) {
+		s.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap") })
+		opened, err := s.Open(changelog.Opening{Name: "tap", Numbered: true})
+		require.NoError(t, err)
+		req := changelog.Request{Consumer: opened.Consumer, Connection: opened.Connection, Numbered: true, Filter: filter, From: opened.From, MaxBytes: 1}
+		for req.From.Own != 0 {
+			page, err := s.Read(req)
+			require.NoError(t, err)
+			for _, item := range page.Items {
+				slots = append(slots, item.Slot+item.Shift)
+			}
+			if req.From = page.Next; len(slots) <= acks {
+				s.Update(func(u changelog.Update, cs *changelog.Consumers) {
+					cs.Ack(u, changelog.Acked{Name: "tap", Connection: opened.Connection, Position: page.Next})
+				})
+			}
+		}
+		return append(slots, req.From.Slot+opened.Consumer.SlotShift)
+	}
+	require.Equal(t, head, read(2)[changes], "an upgrade alone keeps the ids")
+
+	era := changelog.Era{Cluster: 3, Rewound: 1, DatedShards: 64}
+	s = changelogtest.Lead(t, db, 0, era)
+	slots := read(5)
+	require.Len(t, slots, changes-2+1)
+	for i, slot := range slots {
+		require.Equal(t, slots[0]+uint64(i)*(changelog.HeadSlots+1), slot)
+	}
+	s = changelogtest.Lead(t, db, 0, era)
+	require.Equal(t, slots[5:], read(0), "a new leader gives other ids")
 }

@@ -33,6 +33,7 @@ type Position struct {
 	// Own is its place in the log that it had in format 1, until it has read that to the end.
 	Own uint64
 	// Slot is the next item's. Cursors leave it out, so only a reader that acks positions itself can use it.
+	// In the log of format 1 it is 0 until a restore, and each byte has a slot, as it had then.
 	Slot uint64
 
 	// Asked says which ack it stands for: the one at that time, when a connection without a cursor
@@ -42,6 +43,9 @@ type Position struct {
 
 // IsZero reports whether p stands for an ack.
 func (p Position) IsZero() bool { return p.Log == 0 && p.Own == 0 }
+
+// NextSlot returns a slot between those of the items before and after p.
+func (p Position) NextSlot() uint64 { return cmp.Or(p.Slot, p.Own) }
 
 // After reports whether p is further on than q.
 func (p Position) After(q Position) bool {

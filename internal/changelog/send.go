@@ -130,7 +130,7 @@ func (r *reader) readOwnLog() error {
 	own := r.Consumer.Own
 	r.full, r.Page.Path = true, ""
 	if r.Next.Own == own.Head {
-		r.Next = Position{Log: r.Consumer.Began, Slot: own.Head, Named: r.Next.Named, Lineage: r.Next.Lineage}
+		r.Next = Position{Log: r.Consumer.Began, Slot: r.Next.NextSlot(), Named: r.Next.Named, Lineage: r.Next.Lineage}
 		return nil
 	}
 	items, err := r.view.ReadLog(own.App, r.Next.Own, r.MaxBytes, true)
@@ -149,8 +149,32 @@ func (r *reader) readOwnLog() error {
 		r.Page.Path = "/" // The position alone says where to go on.
 	}
 	for _, item := range items {
-		r.Items = append(r.Items, Item{Data: item.Data, More: item.More, Slot: item.End - uint64(len(item.Data)), Shift: r.Consumer.SlotShift})
+		slot := item.End - uint64(len(item.Data))
+		if r.Numbered && r.Next.Slot != 0 {
+			slots, err := slotsOf(item.Data)
+			if err != nil {
+				return err
+			}
+			slot, r.Next.Slot = r.Next.Slot, r.Next.Slot+slots
+		}
+		r.Items = append(r.Items, Item{Data: item.Data, More: item.More, Slot: slot, Shift: r.Consumer.SlotShift})
 		r.Next.Own = item.End
 	}
 	return err
+}
+
+// slotsOf returns how many an item takes.
+func slotsOf(item []byte) (uint64, error) {
+	part, err := DecodePart(item)
+	if err != nil {
+		return 0, err
+	}
+	slots := uint64(HeadSlots)
+	for _, err := range decodeOps(part.ops) {
+		if err != nil {
+			return 0, err
+		}
+		slots++
+	}
+	return slots, nil
 }

@@ -134,7 +134,7 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", r.shard, err)
 		}
-		p.end = slotAfter(chunk.Next)
+		p.end = chunk.Next.NextSlot()
 		own, former := h.sub.Connection(r.shard)
 		if former == left.of {
 			p.handled = left.handled

@@ -1,7 +1,6 @@
 package tap
 
 import (
-	"cmp"
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -16,13 +15,10 @@ type places struct {
 	list []changelog.Position
 }
 
-// slotAfter returns a slot between those of the items before and after a position.
-func slotAfter(p changelog.Position) uint64 { return cmp.Or(p.Own, p.Slot) }
-
 func (ps *places) add(p changelog.Position) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if n := len(ps.list); n > 0 && slotAfter(ps.list[n-1]) == slotAfter(p) {
+	if n := len(ps.list); n > 0 && ps.list[n-1].NextSlot() == p.NextSlot() {
 		ps.list = ps.list[:n-1]
 	}
 	if len(ps.list) == maxPlaces {
@@ -38,7 +34,7 @@ func (ps *places) add(p changelog.Position) {
 func (ps *places) before(slot uint64) (p changelog.Position) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	for len(ps.list) > 0 && slotAfter(ps.list[0]) <= slot {
+	for len(ps.list) > 0 && ps.list[0].NextSlot() <= slot {
 		p, ps.list = ps.list[0], ps.list[1:]
 	}
 	return p

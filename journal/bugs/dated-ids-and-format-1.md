@@ -8,7 +8,9 @@ The fix had begun to mark every consumer whenever the log saw one. It is again t
 **Tap's channel was silent after a backup of format 1 was restored,** for a second for each 31 KB that it had ever acked in a shard. Its ids were moved to the date for a first ack,
 which was then replaced by a byte position far ahead. The shift is now worked out from the ack that stays.
 
-**Cost, which stays.** In a backlog of format 1 each byte takes an id. So what Tap had yet to read of it comes at 2 MB a second over all shards after a restore, and live events wait behind it.
-Ids ahead of the date could be given again by the next restore, which is worse. Dropping the consumer avoids the wait.
+**A backlog of format 1 came at 2 MB a second** over all shards after a restore, and live events waited behind it, since each of its bytes took an id.
+A restore gives every event a new id anyway, so from then on that log's ids are counted by event, like any other's (`internal/changelog/send.go`). An upgrade alone keeps them.
 
-**Tests.** `changelog.TestAnUpgradeStopsOnlyTheConsumersThatARestoreOfFormat1HadStopped` and `TestAConsumerOfFormat1GoesOnAtTheDateAfterARestore`.
+**A lead that was no bug.** Records that `--tap-collections` leaves out take ids too, so a restored mirror passes over at most two million a second. They must, or a change of that filter would give one id to two events.
+
+**Tests.** `changelog.TestAnUpgradeStopsOnlyTheConsumersThatARestoreOfFormat1HadStopped`, `TestAConsumerOfFormat1GoesOnAtTheDateAfterARestore` and `TestABacklogOfFormat1TakesASlotForEachEventAfterARestore`.
