@@ -143,16 +143,44 @@ func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
 	}
 }
 
-func TestACursorOfFormat1RecoversFromARestore(t *testing.T) {
-	t.Parallel()
-	const from, name = "testdata/consumers-1", "following"
-	old := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
-	backup, err := http.Get("http://" + old.Addr() + "/v1/backup")
+// restoredCopy starts a restore of an engine's backup.
+func restoredCopy(t *testing.T, of *atmirror.Engine) *atmirror.Engine {
+	backup, err := http.Get("http://" + of.Addr() + "/v1/backup")
 	require.NoError(t, err)
 	defer backup.Body.Close()
 	cfg := atmirror.Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	require.NoError(t, atmirror.Restore(t.Context(), cfg, backup.Body))
-	conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), startOffline(t.Context(), t, cfg).Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
+	return startOffline(t.Context(), t, cfg)
+}
+
+// The sink starts again at Restored, and stops at InvalidCursor.
+func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
+	t.Parallel()
+	const from, name = "testdata/consumers-1", "following"
+	saved := readConsumersFixture(t, from).Consumers
+	engine := restoredCopy(t, restoredCopy(t, startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})))
+	refusal := func(cursor string) string {
+		conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), engine.Addr(), cursor)
+		if err == nil {
+			defer conn.Close()
+			_, err = conn.Next()
+		}
+		var refusal *client.Refusal
+		require.ErrorAs(t, err, &refusal)
+		return refusal.Name
+	}
+	own, strangers := saved[name].Cursor, saved["loading"].Cursor
+	require.Equal(t, "Restored", refusal(own))
+	for _, bad := range []string{strangers, own[1:], own + "," + strangers} {
+		require.Equal(t, "InvalidCursor", refusal(bad))
+	}
+}
+
+func TestACursorOfFormat1RecoversFromARestore(t *testing.T) {
+	t.Parallel()
+	const from, name = "testdata/consumers-1", "following"
+	restored := restoredCopy(t, startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)}))
+	conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), restored.Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
 	require.NoError(t, err)
 	defer conn.Close()
 	var msg client.Message

@@ -29,6 +29,9 @@ var (
 // ClusterMark shortens a cluster's ID for positions and consumers' rows. It is never 0.
 func ClusterMark(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) | 1 }
 
+// Lineage returns the mark of the earliest cluster that a log knows of, or 0.
+func Lineage(log store.ChangeLog) uint32 { return cmp.Or(log.Lineage, log.Former, log.Cluster) }
+
 // Era tells a cluster from those that it was restored from.
 type Era struct {
 	Cluster uint32
@@ -87,7 +90,7 @@ type Format1Consumer struct {
 // and notes where the log stands if the shard has just been restored.
 func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
-	log.Lineage = cmp.Or(log.Lineage, log.Former, log.Cluster, cs.era.From, cs.era.Cluster)
+	log.Lineage = cmp.Or(Lineage(*log), cs.era.From, cs.era.Cluster)
 	if log.Named == 0 {
 		log.Named = namedBefore(u.Header)
 		cs.Renumber(u, math.MaxUint64) // Format 2 made other items of some entries.

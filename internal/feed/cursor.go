@@ -30,6 +30,7 @@ type Cursor []changelog.Position
 type Scope struct {
 	Cluster  string
 	Former   string // that it was restored from
+	Lineage  uint32 // the mark of the first cluster in that chain, if it is needed
 	Consumer string
 	Shards   int
 	Part     Part
@@ -130,14 +131,34 @@ func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position
 		return s.parse(raw[:n], take)
 	case binary.BigEndian.Uint32(raw[n:]) == sum(s.Cluster+"/"+s.Consumer, raw[:n]):
 		return s.parseFormat1(raw[:n], take)
-	case s.Former != "" && binary.BigEndian.Uint32(raw[n:]) == sum(s.Former+"/"+s.Consumer, raw[:n]):
-		s.Shift = 0 // No shard goes on from these places.
-		return s.parseFormat1(raw[:n], func(shard int, p changelog.Position) {
-			p.Cluster = changelog.ClusterMark(s.Former)
-			take(shard, p)
-		})
+	default:
+		if cluster := s.earlierIssuer(raw[:n], binary.BigEndian.Uint32(raw[n:])); cluster != 0 {
+			s.Shift = 0 // No shard goes on from these places.
+			return s.parseFormat1(raw[:n], func(shard int, p changelog.Position) {
+				p.Cluster = cluster
+				take(shard, p)
+			})
+		}
 	}
 	return false
+}
+
+// earlierIssuer returns the mark of the cluster before a restore that gave out a cursor of format 1, or 0.
+// Its checksum began with the cluster's ID, and a mark is that much of the checksum but for its last bit.
+func (s Scope) earlierIssuer(places []byte, checksum uint32) uint32 {
+	var begun []uint32
+	if s.Former != "" {
+		begun = append(begun, sum(s.Former, nil))
+	}
+	if s.Lineage != 0 {
+		begun = append(begun, s.Lineage, s.Lineage&^1)
+	}
+	for _, crc := range begun {
+		if crc32.Update(crc, crc32.IEEETable, append([]byte("/"+s.Consumer), places...)) == checksum {
+			return crc | 1
+		}
+	}
+	return 0
 }
 
 func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {

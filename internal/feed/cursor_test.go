@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -54,4 +57,19 @@ func TestARecoveringConsumerOfManyShardsCanAck(t *testing.T) {
 	require.NoError(t, conn.WriteJSON(map[string]string{"ack": string(text)}))
 	require.NoError(t, conn.WriteJSON(map[string]string{"not": "an ack"}))
 	require.Contains(t, until(t, conn, hasError).Message, "the only message", "the connection must last until the second")
+}
+
+// A mark has lost the last bit of its cluster's checksum.
+func TestACursorOfFormat1IsKnownByTheMarkOfAnyCluster(t *testing.T) {
+	for i := range 8 {
+		first, places := fmt.Sprint("cluster", i), []byte{5}
+		text := base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(places, sum(first+"/c", places)))
+		scope := Scope{Cluster: "third", Former: "second", Lineage: changelog.ClusterMark("stranger"), Consumer: "c", Shards: 1}
+		_, err := scope.ParseCursor(text)
+		require.ErrorIs(t, err, ErrBadCursor)
+		scope.Lineage = changelog.ClusterMark(first)
+		cursor, err := scope.ParseCursor(text)
+		require.NoError(t, err)
+		require.Equal(t, Cursor{{Own: 5, Cluster: scope.Lineage}}, cursor)
+	}
 }

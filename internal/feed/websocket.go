@@ -130,7 +130,7 @@ func (s *session) open(ctx context.Context, query url.Values) error {
 	}
 	s.scope = s.Service.Scope(s.name, o.Part)
 	if text := query.Get("cursor"); text != "" {
-		if o.From, err = s.scope.ParseCursor(text); err != nil {
+		if o.From, err = s.Service.parseCursor(ctx, s.scope, text); err != nil {
 			return err
 		}
 	}

@@ -8,4 +8,4 @@
 
 **A lead that was no bug.** A first connection can get a cursor before any shard has created the consumer, and `from=ack` is then refused. That cursor works without `from=ack`. Changes come only from a shard that has the consumer, so a program that holds data is never refused so.
 
-**Test.** `client.TestAnExistingConsumerIsNeverCreated`.
+**Test.** `client.TestAnExistingConsumerIsNeverCreated`, which fails with the fix undone.
