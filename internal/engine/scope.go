@@ -45,21 +45,42 @@ func evidenceIn(h store.Header) scopeEvidence {
 	return scopeEvidence{Unrecorded: h.Format != 0}
 }
 
-// localScope is what this node's setting and shards say. A header that cannot be read says nothing.
+// localScope is what this node's setting and shards say.
 func (n *Node) localScope(context.Context, none) (scopeEvidence, error) {
+	return n.scopeBy(n.lastHeader), nil
+}
+
+// scopeBy reads each shard's header in some way. One that cannot be read says nothing.
+func (n *Node) scopeBy(read func(shard int) (store.Header, error)) scopeEvidence {
 	found := scopeEvidence{ToldChosen: n.cfg.Chosen, ToldWhole: !n.cfg.Chosen}
 	for s := range n.Shards() {
-		if header, err := n.local(s).Header(); err == nil {
+		if header, err := read(s); err == nil {
 			found.add(evidenceIn(header))
 		}
 	}
-	return found, nil
+	return found
+}
+
+func (n *Node) storedHeader(s int) (store.Header, error) { return n.local(s).Header() }
+
+// lastHeader is a shard's header as of the end of its log. After a crash the last entries take an election,
+// which a start cannot wait for: it may need trust-disk, and so the node's routes.
+func (n *Node) lastHeader(s int) (store.Header, error) {
+	for batch := range n.cluster.Replicas().Unreplayed(uint16(s)) {
+		if header, found := store.Shard(s).HeaderIn(batch); found {
+			return header, nil
+		}
+	}
+	return n.storedHeader(s)
 }
 
 // checkScope refuses a change of scope that nobody asked for, or that only some of the nodes were asked for.
 func (n *Node) checkScope(ctx context.Context) error {
-	found, _ := n.localScope(ctx, none{})
-	switch asked := n.cfg.Chosen || n.cfg.WholeNetwork; {
+	found, asked := n.scopeBy(n.lastHeader), n.cfg.Chosen || n.cfg.WholeNetwork
+	if asked {
+		found.add(n.scopeBy(n.storedHeader)) // The log's end may yet be given up, and the setting is then a change.
+	}
+	switch {
 	case asked && (n.cfg.Chosen && found.Whole || n.cfg.WholeNetwork && found.Chosen):
 		// Its shards are about to change, so it must know that its peers want that too.
 		for !n.askScope(ctx, &found) {
@@ -76,7 +97,7 @@ func (n *Node) checkScope(ctx context.Context) error {
 	switch mixed := found.ToldChosen && found.ToldWhole; {
 	case n.cfg.Chosen && mixed && found.Whole, n.cfg.WholeNetwork && mixed && (found.Chosen || !found.Whole):
 		return errMixedScope
-	case n.cfg.Chosen || n.cfg.WholeNetwork:
+	case asked:
 	case found.Chosen || found.ToldChosen && !found.Whole:
 		return errChosenMirror
 	case found.ToldChosen:
@@ -89,7 +110,7 @@ func (n *Node) checkScope(ctx context.Context) error {
 
 // scopeHasChanged reports whether the cluster has changed a shard's scope while this node was away.
 func (n *Node) scopeHasChanged(s int) bool {
-	header, err := n.local(s).Header()
+	header, err := n.storedHeader(s)
 	return err == nil && n.keepsScope && header.Scope != 0 && (header.Scope == store.ChosenRepos) != n.cfg.Chosen
 }
 

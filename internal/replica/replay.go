@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"iter"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -38,4 +39,21 @@ func (g *group) replaying() (applied uint64, more bool) {
 	applied = g.appliedTo.Load()
 	s := g.status.Load() // Its voters are at least as new.
 	return applied, !s.Installing && (applied < g.found.commit || applied < g.found.last && g.host.soleVoter(s.Voters))
+}
+
+// Unreplayed yields, last first, the batches that a group's log held at the start and that have yet to be applied.
+// They may have been committed. It ends at an entry that it cannot read, and the caller must not change them.
+func (h *Host) Unreplayed(group uint16) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		g := h.group(group)
+		if g == nil {
+			return
+		}
+		for index := g.found.last; index > g.appliedTo.Load(); index-- {
+			entries, err := g.log.Entries(index, index+1, 0)
+			if err != nil || isProposal(entries[0]) && !yield(entries[0].Data) {
+				return
+			}
+		}
+	}
 }

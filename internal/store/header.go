@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -76,6 +79,20 @@ func (v View) Header() (h Header, err error) {
 		err = fmt.Errorf("the data has format %d, and this version reads formats up to %d: run a newer version", h.Format, Format)
 	}
 	return h, err
+}
+
+// HeaderIn returns the header that a batch writes, if it writes one that can be read.
+func (s Shard) HeaderIn(batch []byte) (h Header, found bool) {
+	want := s.key(tagHeader)
+	for r := batchrepr.Read(batch); ; {
+		kind, k, value, more, _ := r.Next()
+		if !more {
+			return h, found
+		} else if kind == pebble.InternalKeyKindSet && bytes.Equal(k, want) {
+			h = Header{}
+			found = cbor.Unmarshal(value, &h) == nil
+		}
+	}
 }
 
 // PutHeader writes the header.

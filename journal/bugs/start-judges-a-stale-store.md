@@ -12,6 +12,8 @@ A member of a cluster refuses a list only after a linearizable read of the first
 
 **Cost.** After a crash the node opens its routes, and leads any shard, only once all have replayed. A member with a wrong list waits and warns, where it exited, while the first shard has no majority.
 
-**Left.** A cluster's last entries need an election. If a change of scope is the very last entry of every shard at a kill, the next start is still judged by the scope before it.
+**The log's end.** A cluster's last entries need an election, so a change of scope that was the last entry of every shard at a kill was still missed. That was found by reading.
+A start now takes the scope from the last header in each shard's log. Waiting for the election lost: it may need `trust-disk`, which needs the node's routes.
+The entry may yet be given up, so a setting that differs from either the store or the log counts as a change, and asks the peers.
 
-**Tests.** `engine.TestAStartAfterAPowerCutIsJudgedByWhatWasAcknowledged` and `engine.TestANodeThatMissedAListWaitsForItsPeersToKnowIt`.
+**Tests.** `engine.TestAStartAfterAPowerCutIsJudgedByWhatWasAcknowledged`, `engine.TestAStartIsJudgedByAChangeOfScopeAtTheEndOfTheLog` and `engine.TestANodeThatMissedAListWaitsForItsPeersToKnowIt`.
