@@ -57,11 +57,12 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// OnWrite, OnUnreadable, Overloaded and Strain are as in package replica.
+	// OnWrite, OnUnreadable, Overloaded, Strain and Borrowed are as in package replica.
 	OnWrite      func(shard uint16, batch []byte)
 	OnUnreadable func(shard uint16, err error)
 	Overloaded   func() bool
 	Strain       func() string
+	Borrowed     func() uint64
 	// ReadWhole, if set, returns nil once every row of the local replica of a shard has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error

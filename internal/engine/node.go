@@ -236,6 +236,7 @@ func (n *Node) wire() {
 	}
 	member.ReadWhole = func(ctx context.Context, s int) error { return n.scrub.ReadWhole(ctx, s) }
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
+	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)
 	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Logger)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}

@@ -78,6 +78,8 @@ type Stats struct {
 
 	// UnheardRelays may have taken down accounts that are being served.
 	UnheardRelays []string `json:"unheard_relays,omitempty"`
+	// ErasingStuck says why deleted data cannot leave the disk, if it cannot.
+	ErasingStuck string `json:"erasing_stuck,omitempty"`
 	// Directory is set on the node that reads the directory's export.
 	Directory *identity.Progress `json:"directory,omitempty"`
 
@@ -101,7 +103,7 @@ func (n *Node) Stats() Stats {
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
 		Disk: n.cluster.Replicas().Health(), DataBytes: store.DiskBytes(n.db), Scrub: n.scrub.Stats(), Layers: n.merger.Status(),
 	}
-	s.Scrub.Folds = c.Folds.Load()
+	s.Scrub.Folds, s.ErasingStuck = c.Folds.Load(), n.erasures.Stuck()
 	s.Directory, s.UnheardRelays = n.resolver.Progress(), n.hosts.Unheard()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.Pace = n.env.Pacer.State()

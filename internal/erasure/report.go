@@ -70,7 +70,7 @@ func (s *Service) describeNode(_ context.Context, e erasure) (waitingFor string,
 		return waitingFor, nil
 	}
 	s.asked.Raise()
-	if s.cfg.Cluster.Replicas().Health().DiskLow {
+	if s.cfg.Cluster.Replicas().Health().DiskLow || s.cramped.Load() {
 		return "free space on its disk, and then " + s.waitingFor.Load().(string), nil
 	}
 	return s.waitingFor.Load().(string), nil

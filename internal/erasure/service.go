@@ -15,6 +15,7 @@ package erasure
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,8 @@ type Service struct {
 
 	passDue, asked syncx.Signal
 	waitingFor     atomic.Value // string
+	// These say that the last step of a pass had no room, and that the last try to merge the apps' rows failed.
+	cramped, unmerged atomic.Bool
 
 	mu     sync.Mutex
 	caches []Cache
@@ -86,6 +89,17 @@ func (s *Service) Await(c Cache) {
 	s.caches = append(s.caches, c)
 }
 
+// Stuck says why deleted data cannot leave this node's disk, or returns "".
+func (s *Service) Stuck() string {
+	switch {
+	case s.cramped.Load():
+		return "the disk has too little room to write its files anew"
+	case s.unmerged.Load():
+		return errUnmerged.Error()
+	}
+	return ""
+}
+
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
@@ -97,9 +111,11 @@ func (s *Service) Run(ctx context.Context) {
 // makePasses writes the store's files anew whenever that is due. It rests and yields as the scrub does.
 func (s *Service) makePasses(ctx context.Context) {
 	every := cmp.Or(s.cfg.Every, store.EraseEvery)
+	s.cfg.Eraser.Resume(s.cfg.DB)
 	for rest := time.Duration(0); pause(ctx, rest, s.passDue) && s.cfg.Yield() == nil; {
 		began := time.Now()
 		worked, err := s.cfg.Eraser.Step(ctx, s.cfg.DB, actor.At(began), every)
+		s.cramped.Store(errors.Is(err, store.ErrNoRoom))
 		if rest = scrub.Rest * time.Since(began); !worked || err != nil {
 			rest = min(every, time.Minute)
 		}

@@ -28,7 +28,10 @@ const (
 // The store's files are new and the Raft log's are not: the next start must go on, and report nothing as done before.
 var midway = crashpoint.New("wipe-midway")
 
-var errBehind = errors.New("its copy of a shard to catch up")
+var (
+	errBehind   = errors.New("its copy of a shard to catch up")
+	errUnmerged = errors.New("the apps' rows could not be merged, as when the disk lacks room")
+)
 
 func (s *Service) watch(ctx context.Context) {
 	for rest := time.Duration(0); pause(ctx, rest, s.asked); {
@@ -92,6 +95,7 @@ func (s *Service) plan(ctx context.Context, w *store.Wipes) (leftOut error) {
 			w.Doing[shard] = count
 		}
 	}
+	s.unmerged.Store(errors.Is(leftOut, errUnmerged))
 	return leftOut
 }
 
@@ -132,7 +136,7 @@ func (s *Service) dropAppRows(ctx context.Context, w *store.Wipes, e erasure) er
 	if merged, err := s.cfg.Merger.DropPurged(ctx, shard); err != nil {
 		return err
 	} else if !merged {
-		return fmt.Errorf("the apps' rows of shard %d could not be merged, as when the disk lacks room", shard)
+		return fmt.Errorf("in shard %d %w", shard, errUnmerged)
 	}
 	if guard(func() error { return store.SetErasuresDropped(s.cfg.DB, shard, e.Count) }) != nil {
 		return errBehind

@@ -76,6 +76,8 @@ type Config struct {
 	Overloaded func() bool
 	// Strain, if set, gives a reason of the caller's own why backfill must yield to this node, or "".
 	Strain func() string
+	// Borrowed, if set, says how much of the disk the data store is about to give back, as a compaction does when it ends.
+	Borrowed func() uint64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

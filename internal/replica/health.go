@@ -79,6 +79,9 @@ func (h *Host) checkHealth() {
 		full := reserve / 4
 		if h.flags.Load()&flagFull != 0 {
 			full = reserve / 2 // What one flush frees is no recovery.
+		} else if h.cfg.Borrowed != nil {
+			// Nor is a passing dip a full disk. Compactions and merges take at most half of what was free.
+			full -= min(h.cfg.Borrowed(), full/2)
 		}
 		health.FreeBytes, health.DiskFull, health.DiskLow = usage.AvailBytes, usage.AvailBytes < full, usage.AvailBytes < reserve
 		spare, brim = int64(usage.AvailBytes)-int64(reserve), usage.AvailBytes < reserve/8

@@ -68,6 +68,9 @@ var rules = []struct {
 	{"DiskLow", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.DiskLow && !n.Disk.DiskFull, "node %s is nearly out of disk space, so backfill has stopped, and wipes and changes of collections wait", name)
 	})},
+	{"ErasingStuck", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.ErasingStuck != "", "node %s cannot take deleted data off its disk: %s", name, n.ErasingStuck)
+	})},
 	{"DiskDamaged", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(len(n.Scrub.Damage) > 0, "node %s has damaged rows that it has not rebuilt: %s", name, strings.Join(n.Scrub.Damage, "; "))
 	})},

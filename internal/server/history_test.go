@@ -154,3 +154,8 @@ func TestARelayWhoseTakedownsAreUnknownIsAnAlert(t *testing.T) {
 	node.UnheardRelays = []string{"relay.test"}
 	require.Equal(t, "TakedownsUnknown", alerts(&Status{Nodes: map[string]NodeStats{"a": node}})[0].Name)
 }
+
+func TestAWipeThatIsStuckIsAnAlert(t *testing.T) {
+	s := &Status{Nodes: map[string]NodeStats{"a": {Stats: engine.Stats{ErasingStuck: "no room"}}}}
+	require.Equal(t, []Alert{{"ErasingStuck", Warning, "node a cannot take deleted data off its disk: no room"}}, alerts(s))
+}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// mostGarbage is the part of the blob files that may be dead before Pebble rewrites some.
-	mostGarbage = 0.2
+	// See [Eraser.mostGarbage].
+	usualGarbage, tightGarbage = 0.2, 0.05
 	// rewriteRest is how long no file is rewritten after a failure. Pebble would try the same one again at once.
 	rewriteRest = time.Minute
 
@@ -42,11 +42,11 @@ func (g *rewriteGuardingFS) end(info pebble.BlobFileRewriteInfo) {
 }
 
 // garbageRatio is Pebble's TargetGarbageRatio for now.
-func (g *rewriteGuardingFS) garbageRatio() float64 {
+func (g *rewriteGuardingFS) garbageRatio(wanted float64) float64 {
 	if time.Since(time.Unix(0, g.failed.Load())).Abs() < rewriteRest {
 		return 1
 	}
-	return mostGarbage
+	return wanted
 }
 
 func (g *rewriteGuardingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -16,7 +16,13 @@ const (
 )
 
 // Brake calls a store's compactions off. Pebble waits for them as it opens and as it closes, and one can take minutes.
-type Brake struct{ on atomic.Bool }
+type Brake struct {
+	on   atomic.Bool
+	room *room
+}
+
+// Borrowed is about how much of the disk the open store's compactions will soon give back.
+func (b *Brake) Borrowed() uint64 { return b.room.borrowed() }
 
 // Close closes the store that has this brake, and discards what its running compactions have written.
 func (b *Brake) Close(db *pebble.DB) error {

@@ -21,7 +21,7 @@ const (
 	// EraseEvery is the time from the start of one pass to the next. With RewriteAfter and two days for
 	// the pass itself, it keeps the time that a purged record stays on a disk under 30 days.
 	EraseEvery = 21 * 24 * time.Hour
-	// eraseTables is how many tables of the last level make one step.
+	// eraseTables is how many tables of the last level make one step, if the disk has room for them.
 	eraseTables = 16
 )
 
@@ -29,7 +29,10 @@ const (
 // much is written, and rewrites only the blob files with much garbage. A pass writes every table and blob file
 // anew, which also gathers the many small blob files that flushes leave. The zero value is ready for Open.
 type Eraser struct {
-	rewriting atomic.Bool // compactions copy the values in blob files
+	rewriting atomic.Bool               // compactions copy the values in blob files
+	passing   atomic.Bool               // a pass is under way
+	fences    atomic.Pointer[[2][]byte] // where new tables end during a step
+	room      *room
 	fs        vfs.FS
 	dir       string
 	mu        syncx.LongMutex // is held to change the erasure
@@ -71,6 +74,7 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 	switch {
 	case p.From != nil:
 		worked = true
+		e.passing.Store(true)
 		if p.From, err = e.rewrite(ctx, db, p.From); ctx.Err() != nil {
 			return false, ctx.Err()
 		} else if errors.Is(err, ErrNoRoom) {
@@ -84,7 +88,20 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 	default:
 		return false, nil
 	}
+	e.passing.Store(p.From != nil)
 	return worked, errors.Join(err, saveOwn(db, erasureKey, p))
+}
+
+// Resume has a pass from before the start free its garbage, for which its next Step may be waiting.
+func (e *Eraser) Resume(db *pebble.DB) { e.passing.Store(readOwn[erasure](db, erasureKey).From != nil) }
+
+// mostGarbage is the part of the blob files that may be dead before Pebble rewrites some. A pass copies
+// values long before it is done with their files, so on a tight disk it needs that room back sooner.
+func (e *Eraser) mostGarbage() float64 {
+	if e.passing.Load() && e.room.tight() {
+		return tightGarbage
+	}
+	return usualGarbage
 }
 
 // rewrite returns the key to go on from, or nil at the end.
@@ -95,11 +112,13 @@ func (e *Eraser) rewrite(ctx context.Context, db *pebble.DB, from []byte) (next 
 	}
 	to := endOfKeys
 	if last := levels[len(levels)-1]; len(last) > eraseTables {
-		next = bytes.Clone(last[eraseTables].Smallest.UserKey)
-		to = next
+		to = justAfter(last[eraseTables-1].Largest.UserKey)
 	}
-	// This brings the deletions to their rows.
-	if err := db.Compact(ctx, from, to, false); err != nil {
+	defer e.fences.Store(nil)
+	if to, err = e.settle(ctx, db, from, to); !bytes.Equal(to, endOfKeys) {
+		next = to
+	}
+	if err != nil {
 		return next, err
 	}
 	if levels, err = db.SSTables(pebble.WithKeyRangeFilter(from, to)); err != nil {
@@ -111,12 +130,60 @@ func (e *Eraser) rewrite(ctx context.Context, db *pebble.DB, from []byte) (next 
 	// Merged layers are deleted whole, and have no blob files. A virtual table is what is left of a file with several.
 	for _, table := range slices.Concat(levels...) {
 		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != tagMerged || table.Virtual {
+			if bytes.Compare(k, from) < 0 {
+				k = from
+			}
 			if err := touch(db, k, table.Largest.UserKey); err != nil {
 				return next, err
 			}
 		}
 	}
 	return next, db.Compact(ctx, from, to, false)
+}
+
+// settle brings the deletions in a range to their rows, and returns the end of as much of it as can be written anew.
+func (e *Eraser) settle(ctx context.Context, db *pebble.DB, from, to []byte) (end []byte, err error) {
+	for to = e.narrow(db, from, to); ; to = end {
+		// Else a table of live writes would take all that it lies on into the step. Compact includes its last key.
+		e.fences.Store(&[2][]byte{from, justAfter(to)})
+		if err := db.Compact(ctx, from, to, false); err != nil {
+			return to, err
+		}
+		if end = e.narrow(db, from, to); bytes.Equal(end, to) {
+			return to, nil
+		}
+	}
+}
+
+// narrow leaves tables out at the end of a range until the rest takes half of a compaction's room, or only one is left.
+func (e *Eraser) narrow(db *pebble.DB, from, to []byte) []byte {
+	levels, err := db.SSTables(pebble.WithKeyRangeFilter(from, to))
+	if err != nil {
+		return to
+	}
+	most := e.room.available() / 2
+	for last := levels[len(levels)-1]; len(last) > 1; last = last[:len(last)-1] {
+		if size, err := db.EstimateDiskUsage(from, to); err != nil || size <= most {
+			break
+		}
+		to = justAfter(last[len(last)-2].Largest.UserKey)
+	}
+	return to
+}
+
+func justAfter(k []byte) []byte { return append(bytes.Clone(k), 0) }
+
+// spanPolicy is the store's, and also ends tables at the fences.
+func (e *Eraser) spanPolicy(first []byte) (pebble.SpanPolicy, []byte, error) {
+	policy, end := spanPolicy(first)
+	if fences := e.fences.Load(); fences != nil {
+		for _, fence := range fences {
+			if bytes.Compare(first, fence) < 0 && (end == nil || bytes.Compare(fence, end) < 0) {
+				end = fence
+			}
+		}
+	}
+	return policy, end, nil
 }
 
 // touch writes something between two keys, or on the first, that changes no row.

@@ -54,7 +54,8 @@ type Merger struct {
 	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
 	failures atomic.Int64
 	merged   atomic.Bool // since the last reclaiming
-	oldRows  oldRows     // belongs to the one worker that rewrites
+	loan     loan
+	oldRows  oldRows // belongs to the one worker that rewrites
 
 	// The rest belongs to Run.
 	shards  []*candidate
@@ -248,6 +249,8 @@ func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
 			start(job, c.guard)
 		}
 	}
+	// The inputs stay until a flush and the next reclaiming.
+	m.loan.note(uint64(m.runningBytes()), 2*reclaimEvery)
 	status.Merges = len(m.running)
 	m.status.Store(&status)
 }
@@ -262,13 +265,17 @@ func (m *Merger) mostRoom() int64 {
 }
 
 // room returns what the running merges leave of that.
-func (m *Merger) room() int64 {
-	room := m.mostRoom()
+func (m *Merger) room() int64 { return m.mostRoom() - m.runningBytes() }
+
+func (m *Merger) runningBytes() (bytes int64) {
 	for job := range m.running {
-		room -= planOf(job.inputs).bytes
+		bytes += planOf(job.inputs).bytes
 	}
-	return room
+	return bytes
 }
+
+// Borrowed is the most of the disk that merges will soon give back.
+func (m *Merger) Borrowed() uint64 { return m.loan.bytes() }
 
 // choose returns the first candidate's plan, or for spare merges the best of all.
 func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, best plan) {

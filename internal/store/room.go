@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	claimBytes = 64 << 10
 	// roomRest is how long compactions wait after one has lacked room. Pebble would try it again at once.
 	roomRest = 15 * time.Second
+	// compactionLingers allows for the deletion of a compaction's files after its end.
+	compactionLingers = 5 * time.Second
 )
 
 // ErrNoRoom ends a compaction, which deletes what it has written.
@@ -29,6 +32,7 @@ type room struct {
 	mu        sync.Mutex
 	outputs   map[string]output // of the running compactions, by path
 	refusedAt time.Time
+	ending    loan // of those that have just ended
 }
 
 type output struct {
@@ -48,29 +52,58 @@ func (r *room) created(job int, reason, path string) {
 func (r *room) ended(job int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.ending.note(r.held(), compactionLingers)
 	maps.DeleteFunc(r.outputs, func(_ string, o output) bool { return o.job == job })
 }
 
 // claim adds to a file's size, and returns ErrNoRoom if its compaction must give up.
 func (r *room) claim(path string, bytes int) error {
-	usage, err := r.fs.GetDiskUsage(r.dir)
+	free, reserve := r.free()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if o, known := r.outputs[path]; known {
 		r.outputs[path] = output{o.job, o.bytes + uint64(bytes)}
 	}
-	if err != nil || r.reserve == nil || usage.AvailBytes >= r.reserve(usage)/2 {
-		return nil // A disk that does not tell its size sets no limit.
-	}
-	var held uint64
-	for _, o := range r.outputs {
-		held += o.bytes
-	}
-	if held < usage.AvailBytes {
+	if free >= reserve/2 || r.held() < free {
 		return nil
 	}
 	r.refusedAt = time.Now()
 	return ErrNoRoom
+}
+
+// held is what the running compactions have written. mu is held.
+func (r *room) held() (bytes uint64) {
+	for _, o := range r.outputs {
+		bytes += o.bytes
+	}
+	return bytes
+}
+
+func (r *room) borrowed() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(r.held(), r.ending.bytes())
+}
+
+// free returns the disk's free space and its reserve. A disk that sets no limit has plenty.
+func (r *room) free() (free, reserve uint64) {
+	usage, err := r.fs.GetDiskUsage(r.dir)
+	if err != nil || r.reserve == nil { // Some do not tell their size.
+		return math.MaxUint64, 0
+	}
+	return usage.AvailBytes, r.reserve(usage)
+}
+
+// available is how much a compaction could write.
+func (r *room) available() uint64 {
+	free, reserve := r.free()
+	return free - min(free, reserve)/2
+}
+
+// tight reports whether the disk is within a reserve of being nearly full.
+func (r *room) tight() bool {
+	free, reserve := r.free()
+	return free < 2*reserve
 }
 
 func (r *room) resting() bool {

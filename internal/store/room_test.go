@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +19,14 @@ import (
 type smallDisk struct {
 	vfs.FS
 	size, least atomic.Int64
+	compacting  atomic.Pointer[func()] // is called as a compaction creates a file
+}
+
+func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fn := d.compacting.Load(); fn != nil && category == compactionCategory {
+		(*fn)()
+	}
+	return d.FS.Create(name, category)
 }
 
 func (d *smallDisk) used() (bytes int64) {
@@ -80,6 +90,18 @@ func TestACompactionGivesUpBeforeItFillsTheDisk(t *testing.T) {
 	}
 }
 
+func TestACompactionsRoomIsBorrowedUntilItsFilesAreGone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		db, disk, eraser := crampedStore(t, 500)
+		disk.leave(2 << 20)
+		require.ErrorIs(t, db.Compact(t.Context(), []byte{0}, endOfKeys, false), ErrNoRoom)
+		require.GreaterOrEqual(t, eraser.room.borrowed(), uint64(1<<20))
+		time.Sleep(compactionLingers)
+		require.Zero(t, eraser.room.borrowed())
+	})
+}
+
 func TestAPassSkipsNothingForLackOfRoom(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -98,5 +120,50 @@ func TestAPassSkipsNothingForLackOfRoom(t *testing.T) {
 		oldest, _, err := eraser.numbered("", blobSuffix)
 		require.NoError(t, err)
 		require.Greater(t, oldest, ReadWipes(db).LastBlob)
+	})
+}
+
+// A pass writes values anew long before their blob files die, and live writes lie over all the tables.
+func TestAPassFitsItsStepsToTheDisk(t *testing.T) {
+	t.Parallel()
+	const rows, valueBytes, flushes, reserve = 6 << 10, 16 << 10, 12, 24 << 20
+	synctest.Test(t, func(t *testing.T) {
+		o := image{}.mount(t)
+		disk := &smallDisk{FS: o.FS}
+		disk.leave(1 << 30)
+		o.FS, o.Brake, o.Eraser, o.Reserve = disk, new(Brake), new(Eraser), func(vfs.DiskUsage) uint64 { return reserve }
+		db, err := Open(o)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, o.Brake.Close(db)) }()
+		noise, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+		for first := range flushes {
+			for i := first; i < rows; i += flushes {
+				_, _ = noise.Read(value)
+				require.NoError(t, db.Set(imageKey(i), value, pebble.NoSync))
+			}
+			require.NoError(t, db.Flush())
+		}
+		write := func() {
+			require.NoError(t, errors.Join(db.Set(imageKey(0), nil, pebble.NoSync), db.Set(imageKey(rows), nil, pebble.NoSync)))
+		}
+		disk.compacting.Store(&write)
+		defer disk.compacting.Store(nil)
+		synctest.Wait()
+		disk.leave(reserve + 16<<20)
+
+		require.NoError(t, o.Eraser.BeginWipe(t.Context(), db, Wipes{Doing: map[int]uint32{0: 1}}))
+		for turn := 0; readOwn[erasure](db, erasureKey).From != nil; turn++ {
+			require.Less(t, turn, 30, "the pass does not end")
+			if disk.free() >= reserve { // Else it yields.
+				_, err := o.Eraser.Step(t.Context(), db, actor.At(time.Now()), EraseEvery)
+				require.NoError(t, err)
+			}
+			time.Sleep(time.Minute)
+			write()
+			require.NoError(t, db.Flush())
+			synctest.Wait()
+		}
+		require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db), unhurried))
+		require.Less(t, disk.used(), int64(rows*valueBytes*21/20))
 	})
 }

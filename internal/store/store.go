@@ -84,6 +84,7 @@ func Open(o Options) (*pebble.DB, error) {
 	brake.on.Store(true)
 	defer brake.on.Store(false)
 	room := &room{fs: eraser.fs, dir: o.Dir, reserve: o.Reserve, outputs: map[string]output{}}
+	eraser.room, brake.room = room, room
 	opts := &pebble.Options{
 		FS:                          &brakingFS{bufferedFS{rewrites}, brake, room}, // A pointer, as Ingest compares it.
 		DisableWAL:                  true,
@@ -114,7 +115,7 @@ func Open(o Options) (*pebble.DB, error) {
 	}
 	opts.Levels[len(opts.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // No read consults the last level's.
 	opts.Experimental.L0CompactionConcurrency = 5
-	opts.Experimental.SpanPolicyFunc = spanPolicy
+	opts.Experimental.SpanPolicyFunc = eraser.spanPolicy
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		depth := math.MaxInt32 // A repo's packs lie together anyway, so copying them for locality gains nothing.
@@ -123,7 +124,7 @@ func Open(o Options) (*pebble.DB, error) {
 		}
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: depth,
-			RewriteMinimumAge: time.Minute, TargetGarbageRatio: rewrites.garbageRatio(),
+			RewriteMinimumAge: time.Minute, TargetGarbageRatio: rewrites.garbageRatio(eraser.mostGarbage()),
 		}
 	}
 	var db *pebble.DB
@@ -144,21 +145,21 @@ func Open(o Options) (*pebble.DB, error) {
 
 // spanPolicy ends tables with each span, and with each merged layer. A table that reached across one of those
 // would take it along in its compactions.
-func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte) {
 	const layerPrefix = 3 + 8
 	for _, next := range []uint16{stageSpan, mergedSpan, spansEnd} {
 		if end = binary.BigEndian.AppendUint16(nil, next); bytes.Compare(first, end) >= 0 {
 			continue
 		} else if next != spansEnd {
-			return pebble.SpanPolicy{}, end, nil
+			return pebble.SpanPolicy{}, end
 		}
 		within := layerPrefix
 		if len(first) <= layerPrefix { // Only a deletion of the whole span starts here. It must not get a table for each possible layer.
 			within = min(len(first), 2)
 		}
-		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, key(first[:within]).end(), nil
+		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, key(first[:within]).end()
 	}
-	return pebble.SpanPolicy{}, nil, nil
+	return pebble.SpanPolicy{}, nil
 }
 
 // DiskBytes is the size of the store's files.
