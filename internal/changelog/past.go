@@ -71,10 +71,23 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	p.lost = p.place.Hidden == 0 && damaged || erased && (p.place.Hidden == 0 || p.place.Load != load.Number)
 	p.readable = p.place.Hidden == 0 && loaded && !damaged && (!r.History || s.Status != actor.Erased)
 	if p.head.Status = ""; p.place.Hidden != 0 || !loaded && !damaged {
-		p.head.Status = cmp.Or(s.Status, actor.Deactivated) // If it is back since, the reason is lost.
+		var then string
+		if s.InLog.Last > at && !erased {
+			then, err = r.statusAt(p.place.Last)
+		}
+		p.head.Status = cmp.Or(then, s.Status, actor.Deactivated) // If that entry has been trimmed, the reason is lost.
 	}
 	p.head.Active = p.head.Status == ""
-	return p, nil
+	return p, err
+}
+
+// statusAt returns why an entry says that its account is hidden, or "".
+func (r *reader) statusAt(position uint64) (string, error) {
+	e, found, err := entryAt(r.view, position)
+	if !found || e.part.Active {
+		return "", err
+	}
+	return e.part.Status, err
 }
 
 // takeBack adds an entry that is older than those before it.

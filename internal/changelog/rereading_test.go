@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // eraseAll removes the entries of all purged repos in one write, whatever has been acked.
@@ -393,4 +395,57 @@ func TestAnAckThatLandsAfterTheNextConnectionHasOpenedCutsNoReplayShort(t *testi
 	k.ack()
 	k.connect(changelog.Position{})
 	require.Equal(t, k.acked.Log, k.req.From.Log)
+}
+
+// replacedStatuses hides a repo before a consumer's turn for it, and changes the reason. It returns
+// the statuses that the consumer reads from one position, before and after the account is back.
+func replacedStatuses(t *testing.T, trim bool) (first, second []string) {
+	const did = "did:web:alice.test"
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
+	say := func(status string) {
+		s.Edit(did, func(_ changelog.Update, state *actor.State) { state.Status = status })
+		s.Change(app.Status, did, nil)
+	}
+	s.Change(app.Snapshot, did, changelogtest.Records{"a.b.c/d": changelogtest.Text("x")})
+	k := newKeeper(t, s)
+	say(actor.Blocked)
+	if k.req.Replace, k.req.From.Stale = true, 1; trim {
+		k.req.From.Log = s.State(did).InLog.Last
+		s.Update(func(u changelog.Update, _ *changelog.Consumers) {
+			var err error
+			u.Header.Changes, err = changelog.Trim(s.View, u.Writes, u.Header.Changes, changelog.Retention{}, u.Now.Add(time.Hour))
+			require.NoError(t, err)
+		})
+	}
+	k.grant(changelog.AllLoads)
+	read := func() (statuses []string) {
+		for req, atEnd := k.req, false; !atEnd; {
+			page, err := s.Read(req)
+			require.NoError(t, err)
+			for _, item := range page.Items {
+				part, err := changelog.DecodePart(item.Data)
+				require.NoError(t, err)
+				statuses = append(statuses, part.Status)
+			}
+			req.From, atEnd = page.Next, page.AtEnd
+		}
+		return statuses
+	}
+	first = read()
+	say("suspended")
+	say("")
+	return first, read()
+}
+
+func TestAReplacementHasTheSameStatusAtASecondReading(t *testing.T) {
+	first, second := replacedStatuses(t, false)
+	require.Equal(t, []string{actor.Blocked}, first)
+	require.Equal(t, []string{actor.Blocked, "suspended", ""}, second)
+}
+
+func TestAReplacementHasTheSameStatusWhenTheHidingHasLeftTheLog(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		first, second := replacedStatuses(t, true)
+		require.Equal(t, first, second[:1])
+	})
 }
