@@ -11,6 +11,8 @@ A second writer is [noticed otherwise](two-sinks-share-the-tables.md).
 What else a repo controls was checked by reading. A key is at most 261 + 317 + 512 bytes, within a B-tree's 2,704, since only DIDs that resolve have records. A record is at most 1 MB and 32 deep, with valid UTF-8
 and integers of 53 bits, which `jsonb` takes. NULs are replaced in records, handles, hosts and statuses. Tap passes a second create on as it is, and needs no deletes with a purge. Its npm client parsed all of 15,000 random odd records, paths and handles that the mirror accepts.
 
+**A lead that was no bug,** by reading: that a hidden repo's row keeps an old `rev`. The sink writes each change's revision, that of a `status` too. A hidden account's commits wait, so the row names the revision of the records that it holds.
+
 **Cost.** Two more round trips for each batch with creates. A batch with a double create is written twice, and PostgreSQL logs the violation.
 
 **Test.** `TestOpsThatMisstateWhatIsHeldLeaveTheRowsRight`.
