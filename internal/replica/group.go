@@ -61,9 +61,10 @@ type group struct {
 	role          raft.StateType
 	leader        uint64
 	members       members
-	applying      uint64           // the last entry handed to the applier
-	applied       raftlog.Position // the last entry that it finished
-	changingAt    uint64           // the last change of members that this replica proposed
+	applying      uint64            // the last entry handed to the applier
+	applied       raftlog.Position  // the last entry that it finished
+	changingAt    uint64            // the last change of members that this replica proposed
+	appliedBy     map[uint64]uint64 // each follower's applied, as of its last answer to a heartbeat
 	hollow        bool
 	fetch         *fetch
 	fetchFailures int  // in a row; it belongs to fetch
@@ -91,7 +92,7 @@ type mailbox struct {
 func newGroup(h *Host, id uint16) (*group, error) {
 	g := &group{
 		host: h, id: id, log: h.log.Group(id), logger: h.cfg.Logger.With("group", id), changed: h.broadcast(id),
-		stopped: make(chan struct{}), wake: syncx.NewSignal(),
+		stopped: make(chan struct{}), wake: syncx.NewSignal(), appliedBy: map[uint64]uint64{},
 	}
 	g.applier.group = g
 	if err := g.load(); err != nil {
@@ -406,6 +407,8 @@ func (g *group) send(m *pb.Message) {
 	case pb.MsgHeartbeatResp:
 		if g.hollow {
 			m.LogTerm, m.Index = new(g.applied.Term), new(g.applied.Index)
+		} else {
+			m.Commit = new(g.applied.Index)
 		}
 	case pb.MsgSnap:
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term

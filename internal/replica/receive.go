@@ -69,6 +69,7 @@ func (g *group) receive(m *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeatResp:
+		g.appliedBy[m.GetFrom()] = m.GetCommit()
 		if g.established() || !g.learnCommit(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 			g.stepHeartbeatResp(m)
 		}

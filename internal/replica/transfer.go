@@ -10,9 +10,15 @@ import (
 
 func (g *group) transferring() bool { return g.node.BasicStatus().LeadTransferee != 0 }
 
+// hasMembers reports whether a follower has applied every change of members, and none is to come. Until then Raft
+// has it ignore an offer of the lead, and the leader would hold its proposals for quorumTicks.
+func (g *group) hasMembers(node uint64) bool {
+	return !g.members.joint() && g.appliedBy[node] >= max(g.changingAt, g.members.Since)
+}
+
 func (g *group) ableToLead(node uint64) bool {
 	pr, ok := g.followers()[node]
-	return ok && !pr.IsLearner && g.caughtUp(node, pr) && g.fit(g.host.peer(node).flags.Load())
+	return ok && !pr.IsLearner && g.caughtUp(node, pr) && g.hasMembers(node) && g.fit(g.host.peer(node).flags.Load())
 }
 
 // successor picks a voter that could lead at once, or returns 0.

@@ -50,6 +50,7 @@ const (
 // message is a Raft message of one group. In a heartbeat, Index is the last entry that all replicas
 // have. In a MsgSnap, Index and LogTerm name the entry before the leader's first, and there is no snapshot.
 // In a hollow replica's answer to a heartbeat, they name the entry that its snapshot must include.
+// In any other's, Commit is the last entry that it has applied.
 type message struct {
 	group uint16
 	*pb.Message
