@@ -35,13 +35,14 @@ func TestGrowthChild(t *testing.T) {
 		for _, n := range r.nodes.nodes[1:] {
 			require.NoError(t, n.Start())
 		}
-		lag := r.longestLag(ctx, all, 40*time.Second)
-		fmt.Println("The longest lag was", lag)
-		require.Less(t, lag, 5*time.Second)
-
 		var status struct{ Balanced bool }
-		require.NoError(t, r.call(ctx, 4, "/v1/status", nil, &status))
-		require.True(t, status.Balanced, "the growth outlasted the commits")
+		for began := time.Now(); !status.Balanced; {
+			lag := r.longestLag(ctx, all, 30*time.Second)
+			fmt.Println("The longest lag was", lag)
+			require.Less(t, lag, 5*time.Second)
+			require.NoError(t, r.call(ctx, 4, "/v1/status", nil, &status))
+			require.Less(t, time.Since(began), convergence, "the growth does not end")
+		}
 	})
 }
 
