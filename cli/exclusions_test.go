@@ -251,9 +251,15 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 	require.Equal(t, old, export())
 	fails(t, "line 3", "exclusions", "import", listFile(t, old), "--node", m.Addr()) // A person writes just such a file.
 
+	// The mirror has repos of these names, so orders about them are taken.
+	more := map[string][]string{"erased": {alice}, "untracked": {short}, "blocked": {capitals, short}}
+	require.NoError(t, client{Node: m.Addr()}.call(t.Context(), http.MethodPost, "/v1/exclusions", more, nil))
+	require.ElementsMatch(t, strings.Split(old+"untracked,"+short+"\n", "\n"), strings.Split(export(), "\n"))
+
 	fails(t, "is mistyped", "unhide", short+"a", "--node", m.Addr())
 	must(t, "unhide", short, "--node", m.Addr())
 	must(t, "unhide", capitals, "--node", m.Addr())
 	must(t, "track", key, "--node", m.Addr())
+	must(t, "track", short, "--node", m.Addr())
 	require.Equal(t, exclusionsTitle+"\nerased,"+alice+"\n", export())
 }

@@ -73,13 +73,13 @@ func TestAfterARepairOnlyTheCommitsOfTheFirstLoadMakeItNews(t *testing.T) {
 func TestAForgedOldFrameMakesNoLoadNews(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) {
 		g := newRig(t)
-		forger := g.truth.repo.Clone()
-		forger.Rotate()
-		forged := forger.Commit(verifytest.Put("app.test.note/forged", map[string]any{})).Frame(1)
+		// The commit and its signature are true, and the stream is long past it. Only the list of operations is forged.
+		wrapped := g.truth.commit()
+		wrapped.Ops[0].Path = "app.test.note/" + atp.RevAt(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC), 0).String()
 		g.frames(3)
 		g.sweep(1)
 		g.InLog.Ahead = g.Rev
-		g.deliver(forged)
+		g.deliver(wrapped.Frame(1))
 		require.False(t, g.InLog.Untold)
 	})
 }

@@ -13,4 +13,4 @@ That is just how the forgery looks. To ignore it would lose a true commit for Je
 | Check that the load has the records that the frame names | Those are public too. |
 | Wait for the `#identity` event of the change of key | It is not signed, and can be lost. |
 
-**Test.** `actor.TestAForgedOldFrameMakesNoLoadNews` is expected to fail. `TestOvertakenCommitsMakeALoadNewsTwiceAtMost` holds the bound.
+**Test.** `actor.TestAForgedOldFrameMakesNoLoadNews` wraps a true commit, and is expected to fail. `TestOvertakenCommitsMakeALoadNewsTwiceAtMost` holds the bound.
