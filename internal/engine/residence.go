@@ -14,7 +14,7 @@ func (n *Node) residence(ctx context.Context, did, server string) hosts.Residenc
 	doc, err := n.resolver.Resolve(ctx, did, false)
 	switch {
 	case errors.Is(err, identity.ErrNotFound), err == nil && doc.Gone:
-		return hosts.Departed
+		return hosts.Unknown
 	case err != nil:
 		return hosts.Unresolved
 	case doc.Host == server:

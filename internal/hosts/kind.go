@@ -28,7 +28,8 @@ const (
 	Unresolved Residence = iota // the lookup has failed
 	Resident                    // it names the server as its host
 	Stranger                    // it names another, and is not known ever to have named this one
-	Departed                    // it has named the server before, or does not exist, which shows nothing
+	Departed                    // it has named the server before
+	Unknown                     // it does not exist, which shows nothing
 )
 
 // KnownHost reports whether a source of the stream is only a host. Either the operator says so, or it lists no other
@@ -72,8 +73,7 @@ func (r *relay) sampleAccounts(ctx context.Context) {
 		if !r.get().ListsNone {
 			continue
 		}
-		count := r.sample(ctx)
-		if houses := count[Resident] > count[Stranger]+count[Unresolved]; houses || count[Stranger] >= max(1, count[Resident]+count[Unresolved]) {
+		if houses, shown := r.sample(ctx); shown {
 			r.update(func(s *RelayState) { s.Houses = houses })
 			syncx.Sleep(ctx, sampleEvery)
 		} else {
@@ -83,18 +83,31 @@ func (r *relay) sampleAccounts(ctx context.Context) {
 	}
 }
 
-// sample counts where some active accounts from the start of the source's list live.
-func (r *relay) sample(ctx context.Context) map[Residence]int {
+// sample judges the source by where some accounts from the start of its list live.
+func (r *relay) sample(ctx context.Context) (houses, shown bool) {
 	s := r.o.s
 	page, err := s.listRepos(ctx, r.name, "", Hot)
 	if err != nil {
-		return nil
+		return false, false
 	}
-	rows := slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active })
+	rows, count := page.Repos, map[Residence]int{}
 	rand.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
-	count := map[Residence]int{}
-	for _, row := range rows[:min(len(rows), sampled)] {
-		count[s.cfg.Residence(ctx, row.DID, r.name)]++
+	lookUp := func(active bool) {
+		left := sampled
+		for _, row := range rows {
+			if row.Active == active && left > 0 {
+				left--
+				count[s.cfg.Residence(ctx, row.DID, r.name)]++
+			}
+		}
 	}
-	return count
+	if lookUp(true); count[Resident]+count[Stranger]+count[Unresolved] > 0 {
+		houses = count[Resident] > count[Stranger]+count[Unresolved]
+		return houses, houses || count[Stranger] >= max(1, count[Resident]+count[Unresolved])
+	}
+	// Nobody active lives there or is foreign to it, as at a host that all have left. Its former accounts can
+	// then speak for it. They never speak against it, since an account that is moving in has yet to name it.
+	lookUp(false)
+	houses = count[Resident]+count[Departed] > count[Stranger]+count[Unresolved]
+	return houses, houses
 }

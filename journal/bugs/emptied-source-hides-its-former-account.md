@@ -1,11 +1,15 @@
-# A source with no active account hides one that has left it (open)
+# A source with no active account hid one that had left it
 
-**Found by** the independent test of the latest fixes to hosts. This round's rule that a source must prove to be a host caused it.
+**Found by** the independent test of the latest fixes to hosts. The rule that a source must prove to be a host caused it.
 
 **How it showed.** A PDS is a `--relay`, and its only account moved away before the mirror began. A takedown of the old copy hid the account.
 
-**Cause.** The proof is a sample of the source's active accounts, and there is none. So it counts as a relay.
+**Cause.** The proof was a sample of the source's active accounts, and there was none. So it counted as a relay. So did a host that still listed as active only accounts that had left.
 
-**Not fixed.** It was found too late for an attempt. The rule stays, since without it an account can escape a relay's takedown. `--relay-is-host` cures the case.
+**Fix** (`hosts/kind.go`). If no active account of the sample lives there or is foreign to it, nine inactive ones are looked up too. The source is a host if more have named it, now or before, than never have. A relay's inactive accounts are foreign to it, so it keeps its say.
 
-**Test.** `virtual.TestASourceWithNoActiveAccountHasNoSayOverOneThatLeftIt`, expected to fail.
+**Where the mirror cannot know.** A host whose listing is empty looks like a relay that lists only active accounts. It still needs `--relay-is-host`.
+
+**Cost.** Up to 18 more lookups for each sample of such a source.
+
+**Tests.** `virtual.TestASourceWithNoActiveAccountHasNoSayOverOneThatLeftIt` and `TestARelayWithNoActiveAccountKeepsItsSay`.
