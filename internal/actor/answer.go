@@ -120,13 +120,6 @@ func (r *Repo) Contested(w World, a Answer) (held Identity, host string, search 
 	}
 }
 
-// TombstoneDates bounds the directory's date for a held tombstone that only a document has shown: it
-// was made before that lookup, and at worst as long before the previous one as a document can lag.
-func (r *Repo) TombstoneDates(w World) (from, until Time) {
-	seen := r.ChangedAt - w.Ahead
-	return seen.Add(-PollEvery - maxLag), seen.Add(dateMargin)
-}
-
 func (r *Repo) holdsTombstone() bool { return r.Key == "" && r.Host == "" && !r.isWeb() }
 
 // mayHaveLeft reports whether the account is hidden as one is that has moved away from the held host.

@@ -305,6 +305,8 @@ func TestALateDocumentUndoesNoChangeOfHandle(t *testing.T) {
 				d.run(10 * time.Second)
 				require.True(t, d.Handle == handles[1] || deleted && d.Handle == "", "it is %q", d.Handle)
 				d.document = nil
+				d.run(15 * time.Second)
+				require.Equal(t, handles[1], d.Handle, "the document has caught up")
 				d.run(6 * time.Minute)
 				require.Equal(t, d.truth.id, d.held())
 

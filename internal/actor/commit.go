@@ -80,6 +80,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Wait}
 	case r.mayBeReplaced(w):
 		r.distrust(w)
+		r.Aged = !r.expectsChange(w)
 		return Verdict{Outcome: Wait}
 	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}

@@ -26,6 +26,8 @@ type Disavowal struct {
 	// Outdone is set while the host may have a later revision, and nobody hides the account. It then
 	// counts as active for all who speak of it, and is shown by the fetch that replaces the copy.
 	Outdone bool
+	// Shunned is set from a takedown until the account is active again, whatever status it has in between.
+	Shunned bool
 }
 
 // showable reports whether the account is active, or will be once a fetch has landed.
@@ -37,6 +39,8 @@ func (r *Repo) olderExport(w World, c verify.Commit) error {
 	why := ErrNotNewer
 	if r.Signed(w, c) == nil && r.isDisavowedBy(c, r.Key) {
 		why = errDisavowed
+	} else if c.Data == r.Root {
+		why = errSameRecords
 	}
 	return fmt.Errorf("%w: it is at %s, before %s", why, c.Rev, r.Rev)
 }
@@ -49,6 +53,14 @@ func (r *Repo) isDisavowedBy(c verify.Commit, key verify.Key) bool {
 func (r *Repo) copyLacks(key verify.Key) bool {
 	held, err := verify.ParseCommit([]byte(r.Commit))
 	return err == nil && held.Verify(key) != nil
+}
+
+// doubtCopy precedes the return of a hidden account whose host may have another commit. A copy that
+// lacks the present key may be a thief's, so it waits until the host has named it, or an export has decided.
+func (r *Repo) doubtCopy() {
+	if !r.Disavowed && r.Loaded() && r.Key != "" && r.copyLacks(r.Key) {
+		r.Disavowed, r.Rival = true, r.Head()
+	}
 }
 
 // isDisownedBy reports whether neither a document's key nor the host that it names bears the copy out.
@@ -95,6 +107,11 @@ func (r *Repo) staysDisavowed(c Claim) bool {
 
 // reconsider takes the word of a host that calls the account active, unless it staysDisavowed.
 func (r *Repo) reconsider(c Claim) {
+	// Each ordinary move brings a later commit under a new key, so that alone is no cause for doubt.
+	shunned := r.Shunned || (Claim{Status: r.said()}).TakenDown() // Earlier formats have only the status.
+	if !r.Active() && !r.isAt(c) && (shunned || c.Rev != 0 && c.Rev < r.Rev) {
+		r.doubtCopy()
+	}
 	if r.Disavowed && !r.Outdone {
 		r.FetchAt, r.Strikes = 0, 0
 		r.endFailures()

@@ -198,3 +198,114 @@ func TestARobbedAccountThatItsHostHidesIsNotAskedAboutForEver(t *testing.T) {
 		})
 	}
 }
+
+// refuseExports lets time go by while the host answers questions, but gives no export. Nothing may be served.
+func (d *directoryRig) refuseExports(seconds int) {
+	for second := range seconds {
+		if second%60 == 59 {
+			d.list()
+			d.failOver()
+		}
+		d.answer(false)
+		d.begin()
+		d.end(d.Fetching)
+		d.pass(time.Second)
+		require.False(d.t, d.Served(), "the thief's records are served after %d s", second)
+	}
+}
+
+func TestAThiefsCopyThatWasTakenDownIsNotShownAgain(t *testing.T) {
+	says := func(statuses ...string) func(*directoryRig) {
+		return func(d *directoryRig) {
+			for _, status := range statuses {
+				d.deliver(d.setStatus(status))
+				if status != "" {
+					d.run(time.Minute)
+				}
+			}
+		}
+	}
+	hidesHost := func(hidden bool) func(*directoryRig) {
+		return func(d *directoryRig) { d.do(func() { d.HideHost(hidden) }) }
+	}
+	for name, c := range map[string]struct {
+		hide, show func(*directoryRig)
+		posts      bool
+	}{
+		"taken down":                           {says(Takendown), says(""), false},
+		"taken down, and the owner has posted": {says(Takendown), says(""), true},
+		"and then deactivated":                 {says(Takendown, Deactivated), says(""), true},
+		"only deactivated":                     {says(Deactivated), says(""), false},
+		"its host was hidden":                  {hidesHost(true), hidesHost(false), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := followedRig(t)
+			owner, id, versions := d.truth.repo, d.truth.id, len(d.truth.versions)
+			d.truth.repo = d.steal(func(id *Identity) { id.Host = "https://thief.test" })
+			d.truth.id = *d.document
+			d.catchUp()
+			d.deliver(d.frames(1)...)
+			d.run(time.Minute)
+			d.inStep()
+			c.hide(d)
+			d.truth.repo, d.truth.id, d.truth.versions, d.document = owner, id, d.truth.versions[:versions], nil
+			d.change(func(*account) {})
+			if owner.SetRev(d.Rev); c.posts {
+				d.frames(1)
+			}
+			d.catchUp()
+			c.show(d)
+			d.refuseExports(600)
+			if !c.posts {
+				d.sweep(10)
+				require.False(t, d.Served())
+				d.deliver(d.frames(1)...)
+			}
+			d.sweep(10)
+			d.inStep()
+		})
+	}
+}
+
+func TestAnAccountWhoseKeyChangedWhileItWasTakenDownReturns(t *testing.T) {
+	for name, spoil := range map[string]func(*Claim){
+		"the host names the held commit": func(*Claim) {},
+		"it names none":                  func(c *Claim) { c.Rev, c.Head = 0, 0 },
+		"it gives a wrong revision":      func(c *Claim) { c.Rev, c.Head = c.Rev+1000, 0 },
+		"it gives an earlier one":        func(c *Claim) { c.Rev, c.Head = c.Rev-1000, 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := followedRig(t)
+			d.deliver(d.setStatus(Takendown))
+			d.change(d.rotateQuietly)
+			d.catchUp()
+			d.run(time.Minute)
+			d.truth.status = ""
+			claim := d.truth.claim(d.Host)
+			spoil(&claim)
+			d.do(func() { d.Decided(d.w, claim, ByHost) })
+			if !d.Served() {
+				require.True(t, d.begin() && d.Fetching)
+				d.end(false)
+			}
+			require.True(t, d.Served())
+			require.Zero(t, d.Disavowal)
+		})
+	}
+}
+
+func TestAThiefsRevisionFromTheFutureIsHiddenAsSoonAsAnother(t *testing.T) {
+	d := followedRig(t)
+	owner, versions := d.truth.repo, len(d.truth.versions)
+	d.truth.repo = d.steal(func(*Identity) {})
+	d.catchUp()
+	d.truth.repo.SetRev(atp.RevAt(d.w.Now.Add(MaxFuture-time.Second).Std(), 0))
+	d.deliver(d.frames(1)...)
+	d.run(time.Second)
+	d.inStep()
+	d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
+	d.change(func(*account) {})
+	d.catchUp()
+	d.sweep(1)
+	require.False(t, d.Served())
+}

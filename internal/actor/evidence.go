@@ -193,6 +193,11 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 	if a.Log.endsAt(id) && (r.replacedBy(id) || a.Log.Made > r.OperatedAt) {
 		r.OperatedAt = a.Log.Made
 	}
+	if a.Log.endsAt(id) {
+		r.LackedAt = 0
+	} else if r.replacedBy(id) {
+		r.LackedAt = r.ResolvedAt
+	}
 	if id.Handle != r.Handle && !id.isBlank() && !r.holdsNothing() {
 		r.displaceHandle(w)
 	}

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,13 +24,14 @@ type operation struct {
 // directoryRig adds a directory whose export and documents lag, each in its own way.
 type directoryRig struct {
 	*rig
-	log       []operation
-	exported  int  // entries delivered
-	unread    int  // of those, the oldest, which are still to come backwards
-	follows   bool // there is an export
-	quiet     bool // one page reaches its end
-	strangers int
-	removed   int
+	log         []operation
+	exported    int  // entries delivered
+	unread      int  // of those, the oldest, which are still to come backwards
+	follows     bool // there is an export
+	quiet       bool // one page reaches its end
+	exportEnded bool // it has had no entry since before the last change
+	strangers   int
+	removed     int
 
 	// What the evidence so far proves: the log has reached this operation, and these keys were in it.
 	proven int
@@ -76,10 +78,14 @@ func (d *directoryRig) hasOperation(export []operation, id Identity) (stands, fa
 		}
 		failed = failed || op.at == d.OperatedAt && !d.quiet
 	}
-	if from, until := d.TombstoneDates(d.w); failed && id.Gone { // ExportsTombstone follows.
-		return slices.ContainsFunc(export, func(op operation) bool { return op.id.Gone && from <= op.at && op.at <= until }), false
+	if !failed || d.ExportLacksHeld(d.w, Answer{Identity: *cmp.Or(d.document, &d.truth.id)}) {
+		return false, false
 	}
-	return false, failed
+	from, until := d.HeldDates(d.w) // ExportsUndated follows.
+	stands = slices.ContainsFunc(export, func(op operation) bool {
+		return op.id.marks() == id.marks() && from <= op.at && op.at <= until
+	})
+	return stands, !stands && !d.TrustsExportsEnd(d.w) && (d.exportEnded || d.follows && d.exported < len(d.log))
 }
 
 func (d *directoryRig) becomeWeb() {

@@ -23,8 +23,12 @@ type Attempt struct {
 	Rev   atp.Rev
 }
 
-// errUnchanged is the ErrNotNewer of an export that is just what we hold, which needs no explaining.
-var errUnchanged = fmt.Errorf("%w", ErrNotNewer)
+var (
+	// errSameRecords is the ErrNotNewer of an export that has the records that we hold.
+	errSameRecords = fmt.Errorf("%w", ErrNotNewer)
+	// ErrUnchanged is that of one which has the held revision too, and needs no explaining.
+	ErrUnchanged = fmt.Errorf("%w", errSameRecords)
+)
 
 // BeginFetch makes the repo keep its stream events from now on.
 func (r *Repo) BeginFetch() Attempt {
@@ -54,7 +58,7 @@ func (r *Repo) Admit(w World, a Attempt, c verify.Commit) error {
 	case c.Rev == r.Rev && r.Loaded() && c.Data != r.Root:
 		return fmt.Errorf("%w: it has other contents under the same revision %s", ErrNotNewer, c.Rev)
 	case c.Rev == r.Rev && r.Loaded() && !r.Lacks():
-		return errUnchanged
+		return ErrUnchanged
 	case string(c.Block) == r.Commit && r.Lacks():
 		return nil // Its key may have been retired since it was verified.
 	}
@@ -86,7 +90,10 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 func (r *Repo) NotNewer(w World, a Attempt, err error) {
 	r.followed(a)
 	r.Forced = false
-	if r.Outdone {
+	if r.Outdone && r.Rival == r.Head() && errors.Is(err, errSameRecords) { // No export had spoken against the copy.
+		r.endDisavowal()
+		r.Problem = ""
+	} else if r.Outdone {
 		r.Check, r.CheckAt = true, 0 // The host says whether the copy is its own after all, or there is no later one.
 	}
 	r.catchUp()
@@ -100,7 +107,7 @@ func (r *Repo) NotNewer(w World, a Attempt, err error) {
 		r.FetchFailed(w, err, false)
 	default:
 		r.strike(w)
-		if !errors.Is(err, errUnchanged) && r.Rev == a.Rev {
+		if !errors.Is(err, ErrUnchanged) && r.Rev == a.Rev {
 			r.explain(err.Error())
 		}
 	}

@@ -60,13 +60,20 @@ func (r *Repo) compare(w World, c Claim) bool {
 		}
 	case c.Rev > r.Rev:
 		r.expect(w, c.Rev, c.Head)
-	case w.Wall() < At(r.Rev.Time()).Add(overtakenFor):
+	case r.mayHaveOvertaken(w):
 	case (c.Rev == 0 || c.Rev == r.Rev) && c.Head != 0:
 		r.expect(w, r.Rev+1, c.Head)
 	default:
 		return false
 	}
 	return true
+}
+
+// mayHaveOvertaken reports whether the held commit may be later than the host's word. Its
+// signer chose its date, so that counts for nothing once their key has been replaced.
+func (r *Repo) mayHaveOvertaken(w World) bool {
+	changed := r.ChangedAt != 0 && w.Now < r.ChangedAt.Add(MaxFuture+overtakenFor)
+	return w.Wall() < At(r.Rev.Time()).Add(overtakenFor) && (!changed || r.Key == "" || !r.copyLacks(r.Key))
 }
 
 // isAt reports whether a claim names the held commit, as far as it says.

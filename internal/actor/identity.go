@@ -15,6 +15,8 @@ const (
 	webExpiry = 5 * time.Minute
 	// webLimit is the age at which a commit waits for the document to be read. A listing has that done sooner, if there is one.
 	webLimit = webExpiry + 10*time.Minute
+	// webTries is how many lookups must fail before such a commit stops waiting. That takes at least 15 s.
+	webTries = 5
 	// strayEvery spaces the lookups caused by a host that the DID does not name.
 	strayEvery = RetryCap
 	// lagGrace is how long after an #identity event frames are kept for a key that has yet to show.
@@ -74,7 +76,7 @@ func (r *Repo) AnnouncedOn(w World, date Time) {
 // distrust stops the use of the held key until a new lookup has answered.
 func (r *Repo) distrust(w World) {
 	r.Asked++
-	r.Distrusted = r.Asked
+	r.Distrusted, r.Aged = r.Asked, false
 	r.NeedKey(w)
 }
 
@@ -163,6 +165,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	held, confirms := r.held(), r.Origin == Exported && recent(w, r.ChangedAt)
 	chosen := w.Chosen && !r.ignores(w)
 	recheck := r.awaitsLookup()
+	r.Aged = false
 	overruled, err := r.takeDocument(w, a)
 	if err != nil {
 		return err
@@ -191,7 +194,9 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	if r.Asked > r.Answered && r.Distrusted <= r.Answered && r.LookupAt == 0 {
 		r.LookupAt = w.Now.Add(doubtEvery)
 	}
-	if r.Unsure = false; r.Asked == r.Answered && (!r.agreesWith(a.Identity) || r.awaitsHandle(w)) {
+	if r.Unsure = false; r.Asked == r.Answered && r.awaitsHandle(w) {
+		r.doubt(w, lagGrace)
+	} else if r.Asked == r.Answered && !r.agreesWith(a.Identity) {
 		r.doubt(w, maxLag) // Should the document be right after all, nothing else may ever say so.
 	}
 	if r.Key != "" && r.Host != "" || id.Gone && !overruled || r.Status == Deleted && overruled {
@@ -245,6 +250,13 @@ func (r *Repo) mayBeReplaced(w World) bool {
 func (r *Repo) LookupFailed(w World, err error) {
 	r.LookupAt = w.Now.Add(backoff(r.LookupFailures, time.Minute))
 	r.LookupFailures = more(r.LookupFailures)
+	if r.Aged && r.LookupFailures >= webTries {
+		// The site is down, and nothing speaks against its last document. The lookups go on.
+		r.Distrusted, r.Aged, r.Review = r.Answered, false, r.Inbox > 0
+		if strings.HasPrefix(r.Problem, aboutDID) {
+			r.Problem = ""
+		}
+	}
 	if !r.HasKey(w) {
 		r.explain(aboutDID + "could not be looked up: " + err.Error())
 	}

@@ -18,7 +18,7 @@ func (r *Repo) NeedsLog(w World, id Identity) bool {
 		return false
 	case r.showsRetired(id):
 		return !recent(w, r.ChangedAt)
-	case w.Chosen && r.OperatedAt == 0 && id.Key != "":
+	case w.Chosen && (r.OperatedAt == 0 || r.LackedAt != 0) && id.Key != "":
 		return true // With no export, only its date can place an older document.
 	case r.replacedBy(id), r.Unplaced != "", r.showsRetiredHandle(w, id) && !recent(w, r.ChangedAt):
 		return true

@@ -135,3 +135,44 @@ func TestOneStaleReadOfADIDWebHidesItOnlyUntilTheNext(t *testing.T) {
 	d.run(10 * time.Second)
 	d.inStep()
 }
+
+// failLookups lets time go by while no lookup gets an answer.
+func (d *directoryRig) failLookups(seconds int) {
+	for range seconds {
+		d.answer(true)
+		d.pass(time.Second)
+	}
+}
+
+func TestADIDWebWhoseSiteIsDownAfterAStopGetsItsCommits(t *testing.T) {
+	d := loadedWebRig(t)
+	held := d.Rev
+	d.pass(20 * time.Minute)
+	d.deliver(d.frames(1)...)
+	d.failLookups(10)
+	require.Equal(t, held, d.Rev, "the site is given some tries")
+	d.failOver()
+	d.failLookups(10)
+	d.inStep()
+	d.deliver(d.frames(1)...)
+	d.inStep()
+}
+
+func TestASiteThatIsDownEndsNoOtherWait(t *testing.T) {
+	for name, warn := range map[string]func(*directoryRig, []byte){
+		"an event before the commit": func(d *directoryRig, loot []byte) { d.announce(); d.deliver(loot) },
+		"an event after it":          func(d *directoryRig, loot []byte) { d.deliver(loot); d.announce() },
+		"the site answered once":     func(d *directoryRig, loot []byte) { d.deliver(loot); d.answer(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := loadedWebRig(t)
+			loot := d.robAndRestore("https://thief.test", time.Minute)
+			stolen := d.Rev
+			d.pass(20 * time.Minute)
+			warn(d, loot)
+			d.failLookups(3600)
+			require.Equal(t, stolen, d.Rev)
+			require.False(t, d.HasKey(d.w))
+		})
+	}
+}

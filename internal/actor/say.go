@@ -59,6 +59,7 @@ func (r *Repo) decide(by Party, status string) {
 // Nobody's word shows a disavowed copy.
 func (r *Repo) setStatus(said string) {
 	status := said
+	r.Shunned = said != "" && r.Loaded() && (r.Shunned || Claim{Status: said}.TakenDown())
 	if r.Outdone = r.Disavowed && said == ""; r.Outdone {
 		status = Desynchronized
 	}

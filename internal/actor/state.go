@@ -112,6 +112,7 @@ type State struct {
 	Unplaced     Marks // of documents that may be newer than the held one
 	ChangedAt    Time  // when one was last retired, or a document last brought news
 	OperatedAt   Time  // the directory's date for the newest operation that has been seen
+	LackedAt     Time  // if no log has dated the held key and host, when a lookup last showed the ones before
 	Unsure       bool  // format 2 may have missed an operation, so the key waits for a lookup
 	AnnouncedAt  Time  // of a change that no document may have shown yet
 	AnnouncedFor Time  // the date that its announcer gave it
@@ -123,6 +124,7 @@ type State struct {
 	Asked, Answered, Distrusted uint32
 	LookupAt                    Time // no lookup before
 	LookupFailures              uint8
+	Aged                        bool // nothing but the age of a did:web's document has caused that distrust
 
 	Status       string // "" while active
 	Upstream     bool   // a relay has told of a takedown that may be its own

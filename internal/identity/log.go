@@ -90,16 +90,33 @@ func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time
 // ErrDatedEarlier means that the state was taken while its own operation's date could not be had, so that may lie anywhere after.
 var ErrDatedEarlier = errors.New("the date is an earlier operation's")
 
-// ExportsTombstone is Exports for a tombstone whose date is only known to lie between two.
-func (r *Resolver) ExportsTombstone(ctx context.Context, did string, from, until time.Time) (bool, error) {
-	for at := from; !at.After(until); {
+// A search for an undated operation reads nearPages from the DID's last dated one on, and maxPages in all.
+const nearPages, maxPages = 8, 128
+
+var errLongSearch = errors.New("too much of the export would have to be read")
+
+// ErrExportEnds means that the export has been searched to its end, which comes too early. It is behind, or the directory is quiet.
+var ErrExportEnds = fmt.Errorf("%w", errExportBehind)
+
+// ExportsUndated is Exports for an operation that was made between since and until. If
+// the export has much in that time, only its start is searched, and the part from likely on.
+func (r *Resolver) ExportsUndated(ctx context.Context, did string, state Doc, since, likely, until time.Time) (bool, error) {
+	for page, at := 0, since; !at.After(until); page++ {
+		if page == maxPages {
+			return false, errLongSearch
+		} else if page == nearPages && at.Before(likely) {
+			at = likely
+		}
 		// The next page may have more of the last date.
 		lines, _, err := r.fetchLines(ctx, (&follower{position: position{Time: at.Add(-time.Millisecond)}}).after())
-		if slices.ContainsFunc(lines, func(l exportLine) bool { return l.DID == did && !l.made().Before(from) && l.gives(Doc{Gone: true}) }) {
+		if slices.ContainsFunc(lines, func(l exportLine) bool { return l.DID == did && !l.made().Before(since) && l.gives(state) }) {
 			return true, nil
 		} else if err != nil {
 			return false, err
 		} else if len(lines) == 0 || !lines[len(lines)-1].made().After(at) {
+			if page > 0 && len(lines) < pageLines {
+				return false, ErrExportEnds
+			}
 			return false, errExportBehind
 		}
 		at = lines[len(lines)-1].made()

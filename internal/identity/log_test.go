@@ -125,10 +125,46 @@ func TestATombstoneWithoutADateIsSearchedForPageByPage(t *testing.T) {
 		return reply(http.StatusOK, strings.Join(lines, "\n"))
 	})
 	for from := range 15 {
-		has, err := r.ExportsTombstone(t.Context(), alice, second(from), second(20))
+		has, err := r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(from), second(from), second(20))
 		require.NoError(t, err)
 		require.Equal(t, from <= 10, has, from)
 	}
-	_, err := r.ExportsTombstone(t.Context(), alice, second(11), second(29))
+	_, err := r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(11), second(11), second(29))
 	require.ErrorIs(t, err, errExportBehind)
+	require.ErrorIs(t, err, ErrExportEnds)
+	_, err = r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(30), second(30), second(40))
+	require.ErrorIs(t, err, errExportBehind)
+	require.NotErrorIs(t, err, ErrExportEnds, "it lacks even the operation that has a date")
+}
+
+func TestASearchOfALongExportReadsItsStartAndTheLikelyPart(t *testing.T) {
+	second := func(n int) time.Time { return exportedAt.Add(time.Duration(n) * time.Second) }
+	search := func(made, likely, until int) (has bool, pages int, err error) {
+		r := NewResolver(directory, func(_ context.Context, target string, _ bool) (*http.Response, error) {
+			query, err := url.Parse(target)
+			require.NoError(t, err)
+			after, err := time.Parse(time.RFC3339, query.Query().Get("after"))
+			require.NoError(t, err)
+			var lines []string
+			for at := after.Add(time.Millisecond); len(lines) < 11; at = at.Add(time.Second) {
+				did := "did:plc:" + strings.Repeat("b", 24)
+				if at.Equal(second(made)) {
+					did = alice
+				}
+				lines = append(lines, `{"did":"`+did+`","createdAt":"`+at.Format(time.RFC3339)+`","operation":{"type":"plc_tombstone"}}`)
+			}
+			pages++
+			return reply(http.StatusOK, strings.Join(lines, "\n"))
+		})
+		has, err = r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(0), second(likely), second(until))
+		return has, pages, err
+	}
+	for made, want := range map[int]bool{75: true, 9000: true, 9100: true, 9500: false} {
+		has, pages, err := search(made, 9000, 9100)
+		require.NoError(t, err)
+		require.Equal(t, want, has, made)
+		require.Less(t, pages, 20)
+	}
+	_, _, err := search(9000, 0, 9100)
+	require.ErrorIs(t, err, errLongSearch)
 }

@@ -35,12 +35,7 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (a act
 	}
 	held, host, search := r.Contested(l.world(), a)
 	if search && r.OperatedAt != 0 {
-		a.Stands, err = l.env.Resolver.Exports(ctx, r.DID, identity.Doc(held), r.OperatedAt.Std())
-		if held.Gone && errors.Is(err, identity.ErrDatedEarlier) {
-			from, until := r.TombstoneDates(l.world())
-			a.Stands, err = l.env.Resolver.ExportsTombstone(ctx, r.DID, from.Std(), until.Std())
-		}
-		if err != nil {
+		if a.Stands, err = l.exports(ctx, r, identity.Doc(held), a); err != nil {
 			a.SearchFailed = true
 			l.logger.Debug("the export could not be searched for an operation", "did", r.DID, "err", err)
 		}
@@ -50,6 +45,22 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (a act
 		_, a.Refused = errors.AsType[*hosts.RepoError](err)
 	}
 	return a, nil
+}
+
+// exports reports whether the directory's export has the operation that is held, which an answer contests.
+func (l *Leader) exports(ctx context.Context, r *actor.Repo, held identity.Doc, a actor.Answer) (bool, error) {
+	stands, err := l.env.Resolver.Exports(ctx, r.DID, held, r.OperatedAt.Std())
+	if !errors.Is(err, identity.ErrDatedEarlier) {
+		return stands, err
+	} else if r.ExportLacksHeld(l.world(), a) {
+		return false, nil
+	}
+	from, until := r.HeldDates(l.world())
+	stands, err = l.env.Resolver.ExportsUndated(ctx, r.DID, held, r.OperatedAt.Std(), from.Std(), until.Std())
+	if errors.Is(err, identity.ErrExportEnds) && r.TrustsExportsEnd(l.world()) {
+		return false, nil
+	}
+	return stands, err
 }
 
 // readLog returns nil if it fails.

@@ -40,7 +40,7 @@ func (a *oneAccount) Exports(context.Context, string, identity.Doc, time.Time) (
 	return false, nil
 }
 
-func (a *oneAccount) ExportsTombstone(context.Context, string, time.Time, time.Time) (bool, error) {
+func (a *oneAccount) ExportsUndated(context.Context, string, identity.Doc, time.Time, time.Time, time.Time) (bool, error) {
 	return false, nil
 }
 

@@ -98,7 +98,7 @@ type Resolver interface {
 	Resolve(ctx context.Context, did string, urgent bool) (identity.Doc, error)
 	Log(ctx context.Context, did string, urgent bool) (states []identity.Doc, last time.Time, err error)
 	Exports(ctx context.Context, did string, state identity.Doc, made time.Time) (bool, error)
-	ExportsTombstone(ctx context.Context, did string, from, until time.Time) (bool, error)
+	ExportsUndated(ctx context.Context, did string, state identity.Doc, since, likely, until time.Time) (bool, error)
 }
 
 // Source is one stream of events.

@@ -173,9 +173,17 @@ func stories() []story {
 	}}, story{"a host without status methods refuses an export for long", func(m *mirror) {
 		m.hosts[0].fails = map[string]int{"getRepoStatus": http.StatusNotImplemented, "getLatestCommit": http.StatusNotImplemented}
 		m.refuseExport()
-	}}, story{"a busy directory takes a tombstone back", (*mirror).bury}, story{"a busy directory takes a tombstone back, chosen", func(m *mirror) {
+	}}, story{"a busy directory takes a tombstone back", func(m *mirror) {
+		m.bury(10, 0)
+	}}, story{"a busy directory takes a tombstone back, chosen", func(m *mirror) {
 		m.choose(m.people[:4]...)
-		m.bury()
+		m.bury(10, 0)
+	}}, story{"a directory takes a tombstone back, and has gone quiet", func(m *mirror) {
+		m.choose(m.people[:4]...)
+		m.bury(0, 70)
+	}}, story{"a busy directory takes a move back", (*mirror).misplace}, story{"a busy directory takes a move back, chosen", func(m *mirror) {
+		m.choose(m.people[:4]...)
+		m.misplace()
 	}}, story{"a thief commits, and the owner takes the DID back", (*mirror).rob},
 		story{"a thief commits, and the owner takes the DID back, chosen", func(m *mirror) {
 			m.choose(m.people[:4]...)
@@ -205,16 +213,10 @@ func (m *mirror) refuseExport() {
 }
 
 // bury has a document alone call a DID dead for a moment, among other people's operations.
-func (m *mirror) bury() {
+func (m *mirror) bury(busy, quiet int) {
 	m.load()
 	p := m.people[0]
-	bustle := func(minutes int) {
-		for range 6 * minutes {
-			time.Sleep(10 * time.Second)
-			m.with(func() { m.operate(m.people[11]) })
-		}
-	}
-	bustle(20)
+	m.bustle(20)
 	m.with(func() {
 		m.directory.buries = p
 		m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
@@ -222,7 +224,34 @@ func (m *mirror) bury() {
 	time.Sleep(10 * time.Second)
 	require.False(m.t, m.info(p).Loaded)
 	m.with(func() { m.directory.buries = nil })
-	bustle(10)
+	m.bustle(busy)
+	time.Sleep(time.Duration(quiet) * time.Minute)
+	require.NoError(m.t, m.wrongs())
+}
+
+// bustle keeps the directory busy.
+func (m *mirror) bustle(minutes int) {
+	for range 6 * minutes {
+		time.Sleep(10 * time.Second)
+		m.with(func() { m.operate(m.people[11]) })
+	}
+}
+
+// misplace has a document show a move that no log has, and take it back.
+func (m *mirror) misplace() {
+	m.load()
+	p := m.people[0]
+	m.bustle(20)
+	for _, misplaced := range []*person{p, nil} {
+		m.with(func() {
+			m.hosts[1].says[p], m.directory.misplaces = "deactivated", misplaced
+			m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+		})
+		m.bustle(1)
+		require.False(m.t, m.serves(p))
+	}
+	m.with(func() { m.commit(p) })
+	m.bustle(9)
 	require.NoError(m.t, m.wrongs())
 }
 

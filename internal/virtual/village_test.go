@@ -61,6 +61,7 @@ type server struct {
 	cuts       bool               // a host's exports break off
 	refuses    *person            // a host calls this account active, and gives no export of it
 	buries     *person            // the directory calls this DID dead, with no operation to show for it
+	misplaces  *person            // the directory gives this DID the second host, likewise
 	redirect   *server            // a host sends every request there
 	hasPage    bool               // a relay answers getRepo with a web page
 	listsAll   bool               // a relay lists those that are not active too
@@ -293,7 +294,7 @@ func (v *village) asDirectory(s *server, method string, r *http.Request) (int, a
 		return http.StatusGone, map[string]any{"message": "DID not available: " + method}
 	}
 	return http.StatusOK, fmt.Appendf(nil, `{"id":%q,"verificationMethod":[{"id":"#atproto","type":"Multikey","controller":%[1]q,"publicKeyMultibase":%q}],
-		"service":[{"id":"#atproto_pds","type":"AtprotoPersonalDataServer","serviceEndpoint":%q}]}`, p.DID, p.Key().String(), p.host.url)
+		"service":[{"id":"#atproto_pds","type":"AtprotoPersonalDataServer","serviceEndpoint":%q}]}`, p.DID, p.Key().String(), pick(p == s.misplaces, v.hosts[1], p.host).url)
 }
 
 func row(p *person, status string) any {

@@ -18,6 +18,6 @@ But after a theft the owner's host is exactly that. A real move with a stale doc
 - Only its host's word had a `did:web` read again, so a thief whose host listed nothing was believed until an event came. Now a commit waits for a document that is 15 minutes old to be read.
 
 **Cost.** While a `did:web` serves a stale document, its commits wait. If the former host still serves the account too, it is hidden. Each such repo costs a lookup and the start of an export every minute.
-If its site is down when a commit has it read, the commits wait for the site.
+If its site is down when a commit has it read, the commits wait [for five tries](what-the-fixes-of-thefts-left.md).
 
 **Tests.** `internal/actor/restored_test.go`.

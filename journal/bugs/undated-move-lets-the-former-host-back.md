@@ -9,9 +9,7 @@ The actor's rig searched the whole export, and could not show it.
 
 **Fix.** A full page that has another operation of the DID at that date proves nothing, so the search fails and the former host is not heard.
 
-**Cost.** If the directory really removes such a move, the repo stays at it until the DID's next operation. That is **still open**: `actor.TestAnUndatedMoveThatABusyDirectoryTakesBackIsUndone` is expected to fail.
-The search that finds an undated tombstone does not carry over. It covers the ten minutes before the change was taken, but a move without a log is taken only once its host has answered, which has no bound.
-A search that missed a real move would let the former host sign again. A fix must store when a document first showed the move, and when one last lacked it.
+**Cost.** If the directory really removed such a move, the repo stayed at it. That has [its own fix](undated-move-stays.md).
 
 **Its test found a way round.** A page of under 1,000 lines was taken for the export's end, but a directory may give pages of any size. Now the next page must be empty too (`identity.TestAShortPageIsNotTakenForTheExportsEnd`).
 

@@ -104,7 +104,7 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 	head, err := j.download(x, since)
 	switch {
 	case since != 0 && head.CID == atp.SumCID(atp.CodecCBOR, []byte(state.Commit)):
-		return actor.ErrNotNewer // The host names our commit, and need not send it.
+		return actor.ErrUnchanged // The host names our commit, and need not send it.
 	case err != nil:
 		return err
 	case state.Damaged:
