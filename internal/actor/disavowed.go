@@ -2,6 +2,7 @@ package actor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -26,12 +27,14 @@ type Disavowal struct {
 	// Outdone is set while the host may have a later revision, and nobody hides the account. It then
 	// counts as active for all who speak of it, and is shown by the fetch that replaces the copy.
 	Outdone bool
+	// Doubted is set while no export has spoken against the copy. The account keeps the status that hid it.
+	Doubted bool
 	// Shunned is set from a takedown until the account is active again, whatever status it has in between.
 	Shunned bool
 }
 
 // showable reports whether the account is active, or will be once a fetch has landed.
-func (s *State) showable() bool { return s.Active() || s.Outdone && s.Status != Blocked }
+func (s *State) showable() bool { return s.Active() || s.Outdone && !s.Hidden && !s.HostHidden }
 
 // olderExport says why an export of an earlier revision is not taken. A host that was
 // restored from a backup disavows nothing: the account's key still bears the copy out.
@@ -59,7 +62,7 @@ func (r *Repo) copyLacks(key verify.Key) bool {
 // lacks the present key may be a thief's, so it waits until the host has named it, or an export has decided.
 func (r *Repo) doubtCopy() {
 	if !r.Disavowed && r.Loaded() && r.Key != "" && r.copyLacks(r.Key) {
-		r.Disavowed, r.Rival = true, r.Head()
+		r.Disavowed, r.Doubted = true, true
 	}
 }
 
@@ -78,7 +81,7 @@ func (r *Repo) rivalIn(a Answer) atp.ShortCID {
 
 // disavow hides the copy. Any other reason for hiding it stands.
 func (r *Repo) disavow(w World, rival atp.ShortCID) {
-	if r.Disavowed, r.Rival = true, rival; r.saidActive() {
+	if r.Disavowed, r.Doubted, r.Rival = true, false, rival; r.saidActive() {
 		r.withhold()
 		r.poll(w)
 	}
@@ -97,7 +100,7 @@ func (r *Repo) awaitsLookup() bool {
 
 // staysDisavowed reports whether the host, which calls the account active, still has nothing that could replace the copy.
 func (r *Repo) staysDisavowed(c Claim) bool {
-	if !r.Disavowed || r.Newest() > r.Rev || c.Rev > r.Rev || r.holds(c.Head) {
+	if !r.Disavowed || r.Doubted || r.Newest() > r.Rev || c.Rev > r.Rev || r.holds(c.Head) {
 		return false
 	} else if c.Rev != 0 {
 		return c.Rev < r.Rev || c.Head != 0
@@ -120,6 +123,16 @@ func (r *Repo) reconsider(c Claim) {
 	if r.Disavowed && r.isAt(c) {
 		r.endDisavowal()
 		r.Problem = ""
+	}
+}
+
+// settleDoubt takes an export that is no later than a doubted copy.
+func (r *Repo) settleDoubt(err error) {
+	if errors.Is(err, errSameRecords) {
+		r.endDisavowal()
+		r.Problem = ""
+	} else {
+		r.Doubted, r.Rival = false, r.HintHead
 	}
 }
 

@@ -258,7 +258,7 @@ func TestAThiefsCopyThatWasTakenDownIsNotShownAgain(t *testing.T) {
 			d.refuseExports(600)
 			if !c.posts {
 				d.sweep(10)
-				require.False(t, d.Served())
+				require.Equal(t, Desynchronized, d.Status)
 				d.deliver(d.frames(1)...)
 			}
 			d.sweep(10)
@@ -272,6 +272,7 @@ func TestAnAccountWhoseKeyChangedWhileItWasTakenDownReturns(t *testing.T) {
 		"the host names the held commit": func(*Claim) {},
 		"it names none":                  func(c *Claim) { c.Rev, c.Head = 0, 0 },
 		"it gives a wrong revision":      func(c *Claim) { c.Rev, c.Head = c.Rev+1000, 0 },
+		"it has signed it anew":          func(c *Claim) { c.Head++ },
 		"it gives an earlier one":        func(c *Claim) { c.Rev, c.Head = c.Rev-1000, 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -280,15 +281,17 @@ func TestAnAccountWhoseKeyChangedWhileItWasTakenDownReturns(t *testing.T) {
 			d.change(d.rotateQuietly)
 			d.catchUp()
 			d.run(time.Minute)
-			d.truth.status = ""
+			d.truth.status, d.changes = "", nil
 			claim := d.truth.claim(d.Host)
 			spoil(&claim)
-			d.do(func() { d.Decided(d.w, claim, ByHost) })
+			for range 2 {
+				d.do(func() { d.Decided(d.w, claim, ByHost) })
+			}
 			if !d.Served() {
 				require.True(t, d.begin() && d.Fetching)
 				d.end(false)
 			}
-			require.True(t, d.Served())
+			d.told("active")
 			require.Zero(t, d.Disavowal)
 		})
 	}

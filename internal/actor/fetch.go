@@ -90,10 +90,10 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 func (r *Repo) NotNewer(w World, a Attempt, err error) {
 	r.followed(a)
 	r.Forced = false
-	if r.Outdone && r.Rival == r.Head() && errors.Is(err, errSameRecords) { // No export had spoken against the copy.
-		r.endDisavowal()
-		r.Problem = ""
-	} else if r.Outdone {
+	if r.Doubted {
+		r.settleDoubt(err)
+	}
+	if r.Outdone {
 		r.Check, r.CheckAt = true, 0 // The host says whether the copy is its own after all, or there is no later one.
 	}
 	r.catchUp()

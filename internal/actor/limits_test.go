@@ -29,7 +29,7 @@ func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T)
 		d.catchUp()
 		d.run(time.Hour)
 		d.exports = exportsNothing
-		d.leaveBehind(0)
+		d.leaveBehind()
 		d.announce()
 		d.run(time.Minute)
 		require.Equal(t, d.truth.id, d.held())

@@ -29,12 +29,12 @@ func (d *directoryRig) rotateQuietly(a *account) {
 	a.id.Key = verifytest.NewRepo(verifytest.DID(100 + d.strangers)).Key()
 }
 
-// leaveBehind has the documents show an earlier operation, whose host goes on signing with its key.
-func (d *directoryRig) leaveBehind(op int) {
-	copied := d.log[op].signer.Clone()
+// leaveBehind has the documents show the first operation, whose host goes on signing with its key.
+func (d *directoryRig) leaveBehind() {
+	copied := d.log[0].signer.Clone()
 	copied.SetRev(d.Rev + 1)
 	copied.Commit(verifytest.Put("app.test.note/stolen", map[string]any{}))
-	d.document, d.elsewhere = &d.log[op].id, new(copied.Head())
+	d.document, d.elsewhere = &d.log[0].id, new(copied.Head())
 }
 
 func webRig(t *testing.T) *directoryRig {
@@ -198,7 +198,7 @@ func TestAStaleReplicaAndAFormerHostUndoNoMove(t *testing.T) {
 			d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
 			d.run(time.Hour)
 			then(d)
-			d.leaveBehind(0)
+			d.leaveBehind()
 			d.announce()
 			d.run(2 * time.Hour)
 			require.Equal(t, d.log[1].id.Key, d.Key)

@@ -62,6 +62,9 @@ func (r *Repo) setStatus(said string) {
 	r.Shunned = said != "" && r.Loaded() && (r.Shunned || Claim{Status: said}.TakenDown())
 	if r.Outdone = r.Disavowed && said == ""; r.Outdone {
 		status = Desynchronized
+		if r.Doubted && !r.Active() && !isGone(r.Status) {
+			status = r.Status
+		}
 	}
 	if r.Beneath = ""; (r.Hidden || r.HostHidden) && !isGone(said) {
 		status, r.Beneath = Blocked, said

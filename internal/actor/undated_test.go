@@ -56,7 +56,7 @@ func TestAnUndatedMoveThatStandsOutlastsAStaleReplica(t *testing.T) {
 			if d.logUpTo = logs; logsReturn {
 				d.lookUpFor(lookUpEvery)
 			}
-			d.leaveBehind(0)
+			d.leaveBehind()
 			d.announce()
 			d.run(2 * time.Hour)
 			require.Equal(t, d.truth.id, d.held())
@@ -78,7 +78,7 @@ func TestAnExportThatHasYetToReachAnUndatedMoveClearsNoFormerHost(t *testing.T) 
 	d.logUpTo, d.w.ExportedUntil, d.exportEnded = noLog, d.w.Now.Add(-time.Second), true
 	d.deliver(d.change(d.move)...)
 	d.sweep(10)
-	d.leaveBehind(0)
+	d.leaveBehind()
 	d.announce()
 	d.run(2 * time.Hour)
 	require.Equal(t, d.truth.id, d.held())

@@ -136,7 +136,7 @@ func (c *codec) state(s *actor.State) {
 	numbers(c, &s.Omissions, &s.CheckStrikes)
 	numbers(c, &s.OperatedAt)
 	texts(c, &s.Displaced, &s.Unplaced, &s.LastKey)
-	flags(c, &s.Disavowed, &s.InLog.Forgotten, &s.Outdone, &s.Tracked, &s.Shunned, &s.Aged)
+	flags(c, &s.Disavowed, &s.InLog.Forgotten, &s.Outdone, &s.Tracked, &s.Shunned, &s.Aged, &s.Doubted)
 	numbers(c, &s.Rival)
 	numbers(c, &s.LackedAt)
 }
