@@ -107,7 +107,7 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.State = StateDamaged
 	case phase == actor.PhaseParked:
 		info.State = StateParked
-	case s.Status == actor.Blocked:
+	case s.Status == actor.Blocked && (s.Hidden || s.HostHidden):
 		info.State, info.Why = StateInactive, whyBlocked(s)
 	case !s.Active():
 		info.State, info.Why = StateInactive, cmp.Or(s.Problem, "the account is "+s.Status)
