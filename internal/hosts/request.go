@@ -43,11 +43,13 @@ type call struct {
 	class    Class
 	maxBytes int64
 	patient  bool           // waits for a host that is down
+	hostIsUp bool           // so a bare 502 to 504 is the fault of this method
 	permit   *permit.Permit // in hand, or nil; the call uses or returns it
 	shared   *permit.Permit // likewise, of the host's server
 
 	// Set by do, of the last request.
 	sent       time.Time
+	outcome    budget.Outcome
 	redirected bool // it went to another server than the first, or asked another question
 	standIn    bool // a web page answered it
 }

@@ -64,6 +64,12 @@ func (s *Service) renewPermits(ctx context.Context, c *call, host string, route 
 
 // report says what became of c's permits. A server's budget hears of no failure, which may be one name's alone.
 func (c *call) report(outcome budget.Outcome, headers budget.Headers, took time.Duration) {
+	if outcome != budget.Unused {
+		c.outcome = outcome
+	}
+	if c.hostIsUp && outcome == budget.Unavailable && headers.RetryAfter == 0 {
+		outcome = budget.Abandoned
+	}
 	if c.permit != nil {
 		c.permit.Report(outcome, headers, took)
 	}
@@ -71,7 +77,7 @@ func (c *call) report(outcome budget.Outcome, headers budget.Headers, took time.
 		if c.permit != nil {
 			c.shared.Page, c.shared.Subject = c.permit.Page, c.permit.Subject
 		}
-		if outcome == budget.Failed || outcome == budget.Unavailable {
+		if outcome.IsFailure() {
 			outcome = budget.Abandoned
 		}
 		c.shared.Report(outcome, headers, took)

@@ -66,6 +66,9 @@ const (
 	Answered                   // any other reply
 )
 
+// IsFailure reports whether enough such outcomes have a host taken for down.
+func (o Outcome) IsFailure() bool { return o == Failed || o == Unavailable }
+
 // Ticket names the permits that were granted on one route at one time.
 type Ticket uint64
 
