@@ -94,15 +94,25 @@ func listAlwaysActive(g *rig, d time.Duration, answer func(checking bool)) (chec
 
 func TestAnExportThatIsAlwaysRefusedIsAskedForOnlyOnNews(t *testing.T) {
 	g := newRig(t)
+	var headers int
+	var exportedAt Time // when getRepo was last called, for a fetch or for a header
 	contradict := func(checking bool) {
-		if checking {
-			g.Decided(g.w, g.truth.claim(g.Host), ByHost)
-		} else {
+		if !checking {
+			exportedAt = g.w.Now
 			g.Decided(g.w, Claim{Status: Deactivated}, ByExport)
+			return
 		}
+		claim := g.truth.claim(g.Host)
+		if g.RefusalIsOld(g.w, claim.Rev) {
+			require.GreaterOrEqual(t, g.w.Now, exportedAt.Add(2*time.Minute))
+			require.GreaterOrEqual(t, g.w.Now, g.FetchedAt.Add(4*time.Minute))
+			headers, exportedAt = headers+1, g.w.Now
+		}
+		g.Decided(g.w, claim, ByHost)
 	}
 	checks, fetches := listAlwaysActive(g, 5*time.Hour, contradict)
 	require.Equal(t, 2, fetches)
+	require.InDelta(t, (5*60-8)/2, headers, 1)
 	require.LessOrEqual(t, checks, 155)
 
 	g.truth.commit()

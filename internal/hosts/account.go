@@ -32,10 +32,16 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	silent := c.redirected || lacksMethod(err)
 	reply, _ := errors.AsType[*HTTPError](err)
 	broken := reply != nil && reply.Code == http.StatusInternalServerError
+	if !silent && err == nil {
+		t.s.standIns.Remove(t.job.Host)
+	}
 	if !silent && !broken && (!status.Active || status.Rev != 0 && !needHead) {
 		return status, err
 	}
 	latest, failure := t.s.latestCommit(ctx, t.begin(), t.job.Host, did)
+	if t.routine && lacksMethod(err) && !c.redirected {
+		t.s.noteStandIn(t.job.Host, latest, failure)
+	}
 	switch {
 	case failure == nil && !latest.Redirected && (silent || broken):
 		return latest, nil

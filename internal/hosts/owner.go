@@ -196,7 +196,7 @@ func (o *owner) tick(wg *sync.WaitGroup) {
 		case name == o.s.cfg.Seed && !status.LastBegan.IsZero() && !status.Partial:
 			// A seed offers only first fetches. Later repos come from their own hosts.
 		default:
-			h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Down: standing.Down, Hosts: all})
+			h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Down: standing.Down, Refuses: standing.Refuses, Hosts: all})
 		}
 	}
 }

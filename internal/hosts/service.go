@@ -53,7 +53,8 @@ type Service struct {
 	maxHosts   int
 	refused    *lru.Cache[subject, time.Time] // until when each must not be asked for
 	servers    *lru.Cache[string, string]     // by host, where its last request went
-	knocks     *lru.Cache[string, int]        // by host whose latest question has failed, how many more go before a knock
+	failing    *lru.Cache[string, failing]    // by host whose latest question has failed
+	standIns   *lru.Cache[string, standIn]    // by host that lacks getRepoStatus
 	plainHosts sync.Map                       // the names of those found not to be relays
 	suspicions suspicions
 	views      map[string]*relayView // by relay
@@ -102,7 +103,8 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
 	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
 	s.servers, _ = lru.New[string, string](maxServers)
-	s.knocks, _ = lru.New[string, int](maxRemembered)
+	s.failing, _ = lru.New[string, failing](maxRemembered)
+	s.standIns, _ = lru.New[string, standIn](maxRemembered)
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)

@@ -50,6 +50,8 @@ type Turn struct {
 	s      *Service
 	job    *dispatch.Job
 	permit atomic.Pointer[permit.Permit]
+	// routine says that the account is taken for active. Of one that is gone, a host may say what it says of a method that it lacks.
+	routine bool
 }
 
 // Class is the class under which the repo was wanted.

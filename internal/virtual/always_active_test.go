@@ -3,6 +3,7 @@ package virtual
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -48,5 +49,54 @@ func TestAlwaysActiveChild(t *testing.T) {
 		r.inject(sim.Fault{Kind: unlistedChanges[*from], Silent: true}, chosen[0])
 		time.Sleep(time.Minute) // An account that has moved has written at its new host.
 		r.awaitTruth(ctx, convergence, chosen, "a change that nothing announced")
+	})
+}
+
+// askedHosts list every account as active, and have little room for questions.
+var askedHosts = []struct {
+	name   string
+	repos  int
+	limits sim.Limits
+	lacks  string // a fault
+}{
+	{name: "no status methods", repos: 450, limits: sim.Limits{Limit: 10}, lacks: "host-no-status"},
+	{name: "an unstated limit", repos: 36, limits: sim.Limits{Limit: 20, NoHeaders: true}},
+}
+
+func TestAHostIsAskedAboutEachAccountInTimeAndRefusesNoQuestion(t *testing.T) {
+	t.Parallel()
+	for i, c := range askedHosts {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			out, err := play(t.Context(), os.Args[0], "TestAskedHostChild", uint64(i), t.TempDir())
+			require.NoError(t, err, "%s", out[:min(len(out), 2<<10)])
+		})
+	}
+}
+
+func TestAskedHostChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		d, c := dice{rand.New(rand.NewPCG(1, 4))}, askedHosts[*from]
+		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: 1}}}
+		c.limits.Window = sim.Duration(10 * time.Second)
+		faults := []sim.Fault{{Kind: "host-lists-active", Host: "0", Early: true}}
+		if c.lacks != "" {
+			faults = append(faults, sim.Fault{Kind: c.lacks, Host: "0", Early: true})
+		}
+		r := startTrio(ctx, t, p, sim.Config{
+			Seed: 1, Hosts: []sim.HostGroup{{Limits: c.limits, Latency: sim.Duration(50 * time.Millisecond)}},
+			Repos: sim.ReposConfig{Count: c.repos, MedianRecords: 1, MaxRecords: 2}, Faults: faults,
+		})
+		r.awaitTruth(ctx, convergence, r.repos(), "the start")
+		time.Sleep(time.Minute)
+		loaded := time.Now()
+		time.Sleep(5 * time.Minute)
+		for i := 0; i < c.repos; i += 15 {
+			r.inject(sim.Fault{Kind: "deactivate", Silent: true}, r.world.Repo(i))
+		}
+		r.awaitTruth(ctx, convergence, r.repos(), "a change that nothing announced")
+		for _, asked := range r.world.Hosts()[0].Requests() {
+			require.False(t, asked.At.After(loaded) && asked.Status == http.StatusTooManyRequests, "%+v", asked)
+		}
 	})
 }

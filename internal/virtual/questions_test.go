@@ -63,3 +63,58 @@ func TestFailingQuestionsChild(t *testing.T) {
 		require.NoError(t, m.wrongs())
 	})
 }
+
+func TestAHostWithoutGetRepoStatusIsAskedOnceAboutEachAccount(t *testing.T) {
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestStandInChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
+}
+
+func TestStandInChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		m.grow(240)
+		host := m.hosts[0]
+		host.allActive, host.fails["getRepoStatus"] = true, http.StatusNotImplemented
+		m.load()
+		m.silently(func() { m.setStatus(m.people[0], "takendown") })
+		time.Sleep(8 * time.Minute)
+		require.NoError(t, m.wrongs())
+		m.with(func() {
+			require.GreaterOrEqual(t, host.asked["getLatestCommit"], 120)
+			require.Less(t, host.asked["getRepoStatus"], 50)
+		})
+	})
+}
+
+// A host calls an account active, and refuses its export. Only the export's header can show that this is over.
+func TestARefusedExportIsAskedForOnlyNowAndThen(t *testing.T) {
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestRefusedExportChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
+}
+
+func TestRefusedExportChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		m.people[2].status = "deactivated" // So the listing itself is not in doubt.
+		m.load()
+		p := m.people[0]
+		m.silently(func() {
+			p.host.refuses = p
+			m.commit(p)
+			clear(p.host.asked)
+		})
+		for range 20 * 2 {
+			time.Sleep(30 * time.Second)
+			m.with(func() { m.commit(m.people[4]) }) // A listing follows each.
+		}
+		require.False(t, m.serves(p))
+		m.with(func() {
+			require.Greater(t, p.host.asked["listRepos"], 40)
+			require.LessOrEqual(t, p.host.asked["getRepo"], 2+6, "two fetches four minutes apart, and from four minutes later a header every two")
+		})
+	})
+}

@@ -8,9 +8,15 @@
 
 **Fix.** The owner asks one question itself before each part, and queues nothing if that fails. A part has 64 repos while the allowance is unknown.
 
-**Still open.** Questions that are already queued when the method begins to fail, or that have another reason, can hold up a host in the same way (`virtual.TestQueuedQuestionsThatFailHoldUpNoRepair`, expected to fail).
-The questions also meet limits that a small host's first load did not reveal: on one node and with a tenth of the traffic, `stampede` has 0.57% of its requests refused, against 0.41% before them and a limit of 0.5%.
+**That fix fell short.** Questions that were already queued when the method began to fail, or that had another reason, held up a host in the same way.
+Now, once a host's questions have failed for 5 s, each first asks `getRepo` for an account that nobody has (`hosts/knock.go`). If that is answered, the question's failure is not held against the host.
 
-**Cost.** One more request for each part. A busy host with no known limit is asked about 64 repos in six minutes, not 600.
+| Other ways | Why not |
+|---|---|
+| Take `getLatestCommit`'s word, as after a 500 | After any outage, the method that knows less would decide on takedowns and purges. |
+| Knock after the first failure | A limiter that refuses with 503 was no longer learnt, and refused up to four times as many requests. |
+| Count the question's failure all the same | After an outage, the mix passed for such a limiter, and the host got a request every ten seconds. |
 
-**Tests.** `virtual.TestStories` ("only getRepoStatus fails ...") and `sweep.TestAHostWithNoKnownLimitGetsSmallParts`.
+**Cost.** One more request for each part. A busy host with no known limit is asked about 64 repos in six minutes, not 600. While the method fails, a question is two requests. After an outage of everything, two more probes may pass before the first knock.
+
+**Tests.** `virtual.TestQueuedQuestionsThatFailHoldUpNoRepair`, `virtual.TestStories` ("only getRepoStatus fails ...") and `sweep.TestAHostWithNoKnownLimitGetsSmallParts`.

@@ -132,7 +132,8 @@ type Host struct {
 	downUntil Time
 	essential bool
 
-	Refusals int64 // 429 replies
+	Refusals int64 // 429 replies, and failures that were taken for such
+	Refuses  bool  // there has been a true 429
 }
 
 type route struct {
@@ -287,6 +288,7 @@ func (h *Host) Observe(now Time, r Report) {
 		h.company.observe(r.Route, tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
 	}
 	h.noteStrays(now, r, open, granted)
+	h.Refuses = h.Refuses || r.Outcome == Refused
 	if _, retry := h.blame.marks[r.Subject]; h.sheds(now, &h.buckets[h.Bucket(r.Route)], r.Outcome, retry) {
 		r.Outcome, r.Subject = Refused, 0 // Most subjects have failed twice by now, through no fault of their own.
 	}

@@ -161,7 +161,7 @@ type Standing struct {
 	FetchRate, ListRate float64 // zero while no limit is known
 	Shared              bool
 	Paused              time.Duration
-	Down                bool
+	Down, Refuses       bool
 	Failure             budget.Outcome // the latest
 	Unfetched           int64          // of the listed repos
 	Loading             bool           // backfill is taking much of the allowance
@@ -194,7 +194,7 @@ func (a *account) standing(now budget.Time) Standing {
 	b := a.budget
 	return Standing{
 		FetchRate: b.Rate(budget.Repo), ListRate: b.Rate(budget.General), Shared: b.Queue(budget.Repo) == budget.General,
-		Paused: max(b.Paused(now, budget.Repo), b.Paused(now, budget.General)), Down: b.Down(), Failure: b.Failure(),
+		Paused: max(b.Paused(now, budget.Repo), b.Paused(now, budget.General)), Down: b.Down(), Refuses: b.Refuses, Failure: b.Failure(),
 		Loading: a.loadingUntil > now, Fetches: a.fetches, Refusals: b.Refusals, Unfetched: a.unfetched(), Backlog: a.backlog(),
 	}
 }

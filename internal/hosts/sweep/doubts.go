@@ -20,8 +20,10 @@ const (
 	firstDoubt = cycle - doubtTurn
 	// The questions take at most doubtShare of the allowance, and only pollShare if even so they would outlast MaxCost.
 	doubtShare = 0.9
-	// doubtRate is how many a node hurries in a second, over all its hosts.
-	doubtRate = 200
+	// A host that has sent a 429 may do so at any burst. Its parts have fewDoubted repos, unless that makes more than gentleParts.
+	fewDoubted, gentleParts = 8, 16
+	// A part that is late by up to this much does not put off the next.
+	doubtSlip = 2 * time.Second
 	// doubtRetry is the wait after a part could not be begun.
 	doubtRetry = 500 * time.Millisecond
 	// trialRetry is the wait after the host has failed the question that precedes a part.
@@ -30,7 +32,7 @@ const (
 
 // doubts is how the questions stand under this owner.
 type doubts struct {
-	last    time.Time // when the latest part began
+	last    time.Time // when the latest part was due
 	busy    bool
 	retryAt time.Time
 	sample  string // a DID from the latest page
@@ -52,18 +54,24 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 		return
 	}
 	repos, rate := min(s.Repos, cmp.Or(h.chosen, s.Repos)), cmp.Or(h.rate, unlimitedRate)
-	part := partOf(repos, max(leastDoubted, int64(h.rate*doubtTime.Seconds())), s.Doubts)
-	part.Doubted = true
+	whole := partOf(repos, max(leastDoubted, int64(h.rate*doubtTime.Seconds())), 0).Of
+	part := Part{Doubted: true, Index: s.Doubts, Of: whole}
+	if h.refuses {
+		part.Of = max(whole, min(partOf(repos, fewDoubted, 0).Of, gentleParts))
+	}
 	turn := max(doubtTurn.Seconds(), float64(repos)/(doubtShare*rate))
 	if turn > MaxCost.Seconds() {
 		turn = float64(repos) / (pollShare * rate)
 	}
 	var hurried int64
+	due := now
 	if now.Before(s.DoubtAt) {
-		inTurn := part.Of > 1 && s.Doubts > 0 && now.Sub(d.last).Seconds() >= turn/float64(part.Of)
-		if hurried = repos / int64(part.Of); h.facts.busy() || !inTurn || !h.node.hurry(now, hurried) {
+		next := d.last.Add(time.Duration(turn / float64(part.Of) * float64(time.Second)))
+		inTurn := part.Of > 1 && s.Doubts > 0 && !now.Before(next)
+		if hurried = repos / int64(part.Of); h.facts.busy() || !inTurn || !h.node.room.take(now, repos, hurried) {
 			return
 		}
+		due = now.Add(-min(now.Sub(next), doubtSlip))
 	} else if !h.node.starts.AllowN(now, 1) {
 		return
 	}
@@ -81,18 +89,9 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 		defer h.mu.Unlock()
 		if d.busy = false; !begun {
 			d.retryAt = time.Now().Add(retry)
-			h.node.hurried.Add(-roomFor(hurried))
+			h.node.room.giveBack(repos, hurried)
 		} else {
-			d.last, h.dirty, s.Doubts, s.DoubtAt = now, true, s.Doubts+1, now.Add(doubtTurn)
+			d.last, h.dirty, s.Doubts, s.DoubtAt = due, true, part.end(), now.Add(doubtTurn/time.Duration(part.Of)*time.Duration(whole))
 		}
 	})
 }
-
-// hurry reports whether the node has room for so many questions, and takes it.
-func (n *Node) hurry(now time.Time, questions int64) bool {
-	free, at := n.hurried.Load(), int64(now.Sub(n.origin))
-	// A second's worth may be made up, since hosts come only once a tick.
-	return at >= free && n.hurried.CompareAndSwap(free, max(free, at-int64(time.Second))+roomFor(questions))
-}
-
-func roomFor(questions int64) int64 { return questions * int64(time.Second) / doubtRate }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 func (r *rig) askedWithin(d time.Duration) (repos int) {
@@ -29,14 +30,23 @@ func TestALargeHostThatListsEveryAccountAsActiveIsAskedAboutEachWithinACycle(t *
 }
 
 func TestAHostThatListsEveryAccountAsActiveIsAskedAboutEachInTurn(t *testing.T) {
-	for repos, turn := range map[int]time.Duration{10: cycle, 200: cycle, 3000: cycle, 5000: MaxCost, 10_000: 4200 * time.Second} {
+	// The load is in questions a second: each repo once in six minutes, nine tenths of the allowance, or a quarter of it.
+	for repos, c := range map[int]struct {
+		turn time.Duration
+		load float64
+	}{10: {cycle, 10.0 / 360}, 200: {cycle, 200.0 / 360}, 3000: {cycle, 3000.0 / 360}, 5000: {MaxCost, 9}, 10_000: {4200 * time.Second, 2.5}} {
+		turn := c.turn
 		t.Run(fmt.Sprint(repos), func(t *testing.T) {
 			withRig(t, 10, repos/10, 10, func(t *testing.T, r *rig) {
 				time.Sleep(firstDoubt + turn)
-				for range 300 {
+				r.with(func() { r.questions = 0 })
+				for at := 5 * time.Second; at <= 1500*time.Second; at += 5 * time.Second {
 					time.Sleep(5 * time.Second)
 					require.Equal(t, repos, r.askedWithin(turn))
 					require.LessOrEqual(t, r.askedWithin(doubtTime), leastDoubted, "so many stand ahead of a repair")
+					r.with(func() {
+						require.LessOrEqual(t, r.questions, min(repos, 64)+int(c.load*(at+2*time.Second).Seconds()), "after %s", at)
+					})
 				}
 			})
 		})
@@ -79,7 +89,7 @@ func TestANodeHurriesOnlySoManyQuestions(t *testing.T) {
 	n, hurried := NewNode(nil, nil, nil), 0
 	for at := time.Duration(0); at < time.Minute; at += 250 * time.Millisecond {
 		for range 100 {
-			if n.hurry(n.origin.Add(at), 10) {
+			if n.room.take(n.origin.Add(at), 1000, 10) {
 				hurried += 10
 			}
 		}
@@ -119,5 +129,49 @@ func TestAHostWithNoKnownLimitGetsSmallParts(t *testing.T) {
 		r.host.mu.Unlock()
 		wg.Wait()
 		require.InDelta(t, leastDoubted-1, r.askedWithin(time.Hour), 1)
+	})
+}
+
+func TestLargeHostsLeaveSmallOnesTheirQuestions(t *testing.T) {
+	type host struct {
+		repos, part, asked int64
+		next               time.Time
+	}
+	n, hosts := NewNode(nil, nil, nil), []*host{{repos: 400_000, part: 6000}, {repos: 300_000, part: 6000}, {repos: 3200, part: 64}}
+	for at := time.Duration(0); at < doubtTurn; at += 200 * time.Millisecond {
+		for _, h := range hosts {
+			if now := n.origin.Add(at); !now.Before(h.next) && n.room.take(now, h.repos, h.part) {
+				h.asked, h.next = h.asked+h.part, now.Add(doubtTurn/time.Duration(h.repos/h.part))
+			}
+		}
+	}
+	require.Equal(t, hosts[2].repos, hosts[2].asked)
+	require.InDelta(t, doubtRate*doubtTurn.Seconds(), hosts[0].asked+hosts[1].asked+hosts[2].asked, 6000)
+}
+
+// An allowance that is found by trial keeps changing, and the size of the parts with it.
+func TestNoRepoMissesItsTurnWhenThePartsChangeInSize(t *testing.T) {
+	withRig(t, 3, 1000, 20, func(t *testing.T, r *rig) {
+		time.Sleep(cycle)
+		for i := range 100 {
+			r.limiter.SetLimit(rate.Limit(15 + i*7%11))
+			time.Sleep(20 * time.Second)
+			require.Equal(t, len(r.dids), r.askedWithin(doubtTurn+15*time.Second))
+		}
+	})
+}
+
+func TestARestartPutsNoQuestionOffBeyondTenMinutes(t *testing.T) {
+	withRig(t, 10, 520, 10, func(t *testing.T, r *rig) {
+		time.Sleep(firstDoubt + MaxCost)
+		for range 600 {
+			time.Sleep(time.Second)
+			require.Equal(t, len(r.dids), r.askedWithin(MaxCost), "the parts' delays have added up")
+		}
+		r.failOver(t)
+		for range 600 {
+			time.Sleep(time.Second)
+			require.Equal(t, len(r.dids), r.askedWithin(10*time.Minute))
+		}
 	})
 }

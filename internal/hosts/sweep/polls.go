@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 )
 
@@ -25,6 +26,7 @@ const (
 type Part struct {
 	Index, Of uint32
 	// Doubted says that the listing itself is in doubt, so that no row can answer. Such a part belongs to no pass.
+	// It is a stretch of a circle of the repos, and Index is where it begins. So the next may have another size, and miss none.
 	Doubted bool
 	// Exhausted says that the listing was given up, of a host that does have accounts.
 	Exhausted bool
@@ -37,7 +39,18 @@ func partOf(repos, most int64, turn uint32) Part {
 }
 
 // Has reports whether the repo with this number in its shard belongs to the part.
-func (p Part) Has(repo uint32) bool { return p.Of == 0 || repo%p.Of == p.Index }
+func (p Part) Has(repo uint32) bool {
+	if p.Doubted {
+		return repo*scatter-p.Index <= math.MaxUint32/p.Of
+	}
+	return p.Of == 0 || repo%p.Of == p.Index
+}
+
+// scatter spreads any run of numbers evenly round the circle.
+const scatter = 0x9e3779b1
+
+// end is where the doubted part after this one begins. It is never 0, which is no repo's place.
+func (p Part) end() uint32 { return max(p.Index+math.MaxUint32/p.Of+1, 1) }
 
 // pollInstead follows a failed attempt at a listing.
 func (h *Host) pollInstead(ctx context.Context, failure error) error {

@@ -105,7 +105,7 @@ type Node struct {
 
 	origin     time.Time
 	stream     atomic.Int64 // from origin to the latest event of any owned host
-	hurried    atomic.Int64 // from origin until when the room for questions is taken
+	room       room
 	gentle     *rate.Limiter
 	starts     *rate.Limiter
 	delivering *semaphore.Weighted
@@ -150,7 +150,7 @@ type Saved struct {
 	Polls uint32 `cbor:"51,keyasint,omitempty"` // counts the parts that were asked about in place of a listing
 
 	Relayed bool   `cbor:"52,keyasint,omitempty"` // a relay has listed it
-	Doubts  uint32 `cbor:"53,keyasint,omitempty"` // counts the parts that were asked about besides the listings
+	Doubts  uint32 `cbor:"53,keyasint,omitempty"` // where the next part begins that is asked about besides the listings
 
 	DoubtAt time.Time `cbor:"54,keyasint,omitzero"` // when the next such part is due, unless it is hurried
 }
@@ -170,6 +170,7 @@ type Host struct {
 	facts     facts
 	rate      float64
 	down      bool
+	refuses   bool
 	digest    uint64
 	lastEvent time.Time // as the mirror gave it
 
@@ -216,6 +217,7 @@ type Outlook struct {
 	Rate    float64 // the listing's allowance in requests a second; zero if unknown
 	Loading bool    // backfill needs the allowance
 	Down    bool    // it answers no request
+	Refuses bool    // it has answered one with 429
 	Hosts   int     // about how many the cluster has
 }
 
@@ -231,7 +233,7 @@ func (h *Host) Tick(ctx context.Context, wg *sync.WaitGroup, now time.Time, o Ou
 		h.heardLocked(now)
 		n.stream.Store(int64(now.Sub(n.origin)))
 	}
-	h.rate, h.down = o.Rate, o.Down
+	h.rate, h.down, h.refuses = o.Rate, o.Down, o.Refuses
 	f.now, f.stream = now, n.origin.Add(time.Duration(n.stream.Load()))
 	f.cost, f.hosts, f.loading = h.costLocked(), o.Hosts, o.Loading
 	h.doubtLocked(ctx, wg, now)

@@ -33,23 +33,24 @@ type rig struct {
 	stop      func()
 	chosen    func(context.Context, string) (int64, error)
 
-	mu       sync.Mutex
-	dids     []string // sorted
-	offsets  bool     // cursors are positions, which shift
-	twist    func(cursor string) (string, error)
-	onBegin  func() // runs once, as the next pass begins
-	busy     bool
-	event    time.Time
-	requests int
-	read     map[string]time.Time
-	asked    map[string]time.Time // when a pass last ended without it
-	longest  time.Duration        // between two readings of one DID
-	inPass   map[string]bool
-	newest   string // when the pass began
-	passes   int
-	missed   int // accounts that an ended pass had not listed
-	began    time.Time
-	covered  time.Time
+	mu        sync.Mutex
+	dids      []string // sorted
+	offsets   bool     // cursors are positions, which shift
+	twist     func(cursor string) (string, error)
+	onBegin   func() // runs once, as the next pass begins
+	busy      bool
+	event     time.Time
+	requests  int
+	questions int
+	read      map[string]time.Time
+	asked     map[string]time.Time // when a pass last ended without it
+	longest   time.Duration        // between two readings of one DID
+	inPass    map[string]bool
+	newest    string // when the pass began
+	passes    int
+	missed    int // accounts that an ended pass had not listed
+	began     time.Time
+	covered   time.Time
 }
 
 func withRig(t *testing.T, pages, pageSize int, perSecond float64, fn func(*testing.T, *rig)) {
@@ -161,11 +162,18 @@ func (r *rig) Listed(_ context.Context, _ string, repos []Listed) error {
 
 func (r *rig) Repairing(context.Context, string) bool { return r.askedWithin(r.answerTime) > 0 }
 
+const unscatter = 0x0e8b2f51 // times scatter is 1
+
 func (r *rig) EndPass(_ context.Context, _ string, _ uint64, part Part) error {
 	r.with(func() {
 		for i, did := range r.dids {
-			if (part.Doubted || !r.inPass[did]) && part.Has(uint32(i)) {
+			number := uint32(i)
+			if part.Doubted {
+				number = uint32((2*i+1)<<31/len(r.dids)) * unscatter // So parts are as even as can be.
+			}
+			if (part.Doubted || !r.inPass[did]) && part.Has(number) {
 				r.asked[did] = time.Now()
+				r.questions++
 			}
 		}
 		if part.Doubted {

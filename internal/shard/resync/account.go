@@ -29,6 +29,13 @@ func (j *Job) check(state *actor.State) func(*actor.Repo) {
 }
 
 func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
+	if state.Loaded() && state.Active() && state.Heard == "" && !state.Omitted() {
+		if status, byExport := j.turn.StillActive(j.ctx, j.did, state.Rev); status.Active && byExport {
+			return ClaimOf(status), actor.ByExport, nil
+		} else if status.Active {
+			return ClaimOf(status), actor.ByHost, nil
+		}
+	}
 	status, err := j.turn.Status(j.ctx, j.did, state.Claimed)
 	other, silent := ClaimOf(status), errors.Is(err, hosts.ErrNoAnswer)
 	if (silent || err == nil && other.Active) && state.RefusalIsOld(j.shard.World(), other.Rev) {

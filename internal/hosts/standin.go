@@ -1,0 +1,64 @@
+package hosts
+
+import (
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// A host without getRepoStatus costs two or three requests for each account, and may have to be asked about all in a few minutes.
+// So a node remembers which method stands in. That alone can only confirm that nothing has changed: any other reply is asked for in full.
+
+const (
+	// A host lacks a method once it has said so of this many accounts running, and for this long after the latest.
+	lacksAfter = 8
+	lacksFor   = time.Minute // Halfway through, one account is asked about in full.
+)
+
+// standIn is what answers for a host that lacks getRepoStatus.
+type standIn struct {
+	export   bool // it lacks getLatestCommit too
+	running  int
+	at       time.Time
+	renewing bool
+}
+
+// noteStandIn takes the reply to getLatestCommit of a host that has just lacked getRepoStatus.
+func (s *Service) noteStandIn(host string, latest RepoStatus, err error) {
+	export := lacksMethod(err)
+	if !export && (!latest.Active || latest.Redirected) {
+		return
+	}
+	known, _ := s.standIns.Peek(host)
+	if known.export != export {
+		known.running = 0
+	}
+	s.standIns.Add(host, standIn{export: export, running: known.running + 1, at: time.Now()})
+}
+
+// StillActive is a short cut for Status, and for Exports after it, about an account that nobody has called anything but active.
+// If the answer is not Active, there is none, and those must be asked.
+func (t *Turn) StillActive(ctx context.Context, did string, since atp.Rev) (status RepoStatus, byExport bool) {
+	t.routine = true
+	known, _ := t.s.standIns.Peek(t.job.Host)
+	if known.running < lacksAfter || time.Since(known.at) > lacksFor {
+		return RepoStatus{}, false
+	}
+	if !known.renewing && time.Since(known.at) > lacksFor/2 {
+		known.renewing = true
+		t.s.standIns.Add(t.job.Host, known)
+		return RepoStatus{}, false
+	}
+	var err error
+	if known.export {
+		status, err = t.Exports(ctx, did, since)
+	} else {
+		status, err = t.s.latestCommit(ctx, t.begin(), t.job.Host, did)
+		t.end(err, 0)
+	}
+	if err != nil || status.Redirected {
+		return RepoStatus{}, false
+	}
+	return status, known.export
+}
