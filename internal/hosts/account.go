@@ -62,7 +62,8 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 	c := t.begin()
 	body, err := t.getRepo(ctx, c, did, since)
 	var root atp.CID
-	if err == nil {
+	answered := err == nil
+	if answered {
 		header := car.FromStream(io.LimitReader(body, maxErrorBytes), make([]byte, 256))
 		root, err = header.Root() // A web page says nothing of the account.
 		body.Close()
@@ -70,7 +71,7 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 	switch {
 	case ctx.Err() == nil && c.redirected:
 		return RepoStatus{Active: err == nil, Redirected: true}, ErrNoAnswer
-	case ctx.Err() == nil && lacksMethod(err) && since != 0:
+	case ctx.Err() == nil && since != 0 && (lacksMethod(err) || answered && err != nil): // An empty difference may have no root.
 		return t.Exports(ctx, did, 0)
 	case ctx.Err() == nil && lacksMethod(err):
 		return RepoStatus{}, ErrNoMethod

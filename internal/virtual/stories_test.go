@@ -170,6 +170,13 @@ func stories() []story {
 	}}, story{"a host refuses an export for long", (*mirror).refuseExport}, story{"a host refuses an export for long, chosen", func(m *mirror) {
 		m.choose(m.people[:4]...)
 		m.refuseExport()
+	}}, story{"an account returns at a host without status methods, whose empty differences have no root", func(m *mirror) {
+		m.hosts[0].fails = map[string]int{"getRepoStatus": http.StatusNotImplemented, "getLatestCommit": http.StatusNotImplemented}
+		m.hosts[0].terse = true
+		m.load()
+		m.with(func() { m.setStatus(m.people[0], "deactivated") })
+		m.converge()
+		m.with(func() { m.setStatus(m.people[0], "") })
 	}}, story{"a host without status methods refuses an export for long", func(m *mirror) {
 		m.hosts[0].fails = map[string]int{"getRepoStatus": http.StatusNotImplemented, "getLatestCommit": http.StatusNotImplemented}
 		m.refuseExport()

@@ -59,6 +59,7 @@ type server struct {
 	allActive  bool               // a host lists every account as active
 	slowStatus time.Duration      // before getRepoStatus is answered
 	cuts       bool               // a host's exports break off
+	terse      bool               // a host answers with no bytes if it has nothing after since
 	refuses    *person            // a host calls this account active, and gives no export of it
 	buries     *person            // the directory calls this DID dead, with no operation to show for it
 	misplaces  *person            // the directory gives this DID the second host, likewise
@@ -336,6 +337,9 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 	}
 	if p == s.refuses {
 		return http.StatusBadRequest, map[string]any{"error": "RepoDeactivated"}
+	}
+	if s.terse && r.FormValue("since") == p.Head().Rev.String() {
+		return http.StatusOK, nil
 	}
 	export := p.Export()
 	return http.StatusOK, export[:pick(s.cuts, len(export)/2, len(export))]

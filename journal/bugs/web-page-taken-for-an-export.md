@@ -10,4 +10,6 @@
 
 **Cost.** On a host with no status methods and garbled exports, a hidden account stays hidden.
 
-**Test.** The story "a host refuses an export for long" in `internal/virtual`.
+**Its test found** that an account never returned at such a host whose empty difference has no root, or no bytes. A reply to `since` that has no header is now followed by a request without it.
+
+**Tests.** The stories "a host refuses an export for long" and "an account returns at a host without status methods ..." in `internal/virtual`.
