@@ -24,14 +24,26 @@ func (r *Repo) PlanPoll(w World) {
 	}
 }
 
-// IsLeftOver reports whether a repo that nobody chose still waits for its host, from when the mirror was of the whole network.
-func (r *Repo) IsLeftOver(w World) bool { return r.unchosen(w) && (r.Known || r.Check) }
+// IsLeftOver reports whether a repo that nobody chose still waits for its host, or counts on hearing
+// of a takedown, from when the mirror was of the whole network.
+func (r *Repo) IsLeftOver(w World) bool {
+	return r.unchosen(w) && (r.Known || r.Check || r.Relay != "" && !r.Upstream)
+}
 
-// DropLeftOver ends that wait. Call it before every event.
+// DropLeftOver ends that wait. Call it before every event. The repo's events are ignored from
+// now on, so it also drops all that would spare the repo a question if the mirror is widened again.
 func (r *Repo) DropLeftOver(w World) {
-	if r.IsLeftOver(w) {
-		r.callOff()
-		r.Seeded, r.Review = false, r.Inbox > 0
+	if !r.IsLeftOver(w) {
+		return
+	}
+	r.callOff()
+	r.Seeded, r.Review = false, r.Inbox > 0
+	r.Probed, r.Strikes, r.Disputes, r.Refusals = false, 0, 0, 0
+	if !r.Upstream {
+		r.Relay = ""
+	}
+	if r.isWeb() {
+		r.distrust(w) // No export will bring it up to date.
 	}
 }
 
