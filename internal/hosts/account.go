@@ -29,7 +29,7 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	status, err = t.s.status(ctx, c, t.job.Host, did)
 	t.s.noteQuestion(t.job.Host, c.outcome)
 	defer func() { t.end(err, 0) }()
-	silent := c.redirected || lacksMethod(err)
+	silent := c.redirected || c.unserved(err)
 	reply, _ := errors.AsType[*HTTPError](err)
 	broken := reply != nil && reply.Code == http.StatusInternalServerError
 	if !silent && err == nil {
@@ -38,9 +38,10 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	if !silent && !broken && (!status.Active || status.Rev != 0 && !needHead) {
 		return status, err
 	}
-	latest, failure := t.s.latestCommit(ctx, t.begin(), t.job.Host, did)
-	if t.routine && lacksMethod(err) && !c.redirected {
-		t.s.noteStandIn(t.job.Host, latest, failure)
+	second := t.begin()
+	latest, failure := t.s.latestCommit(ctx, second, t.job.Host, did)
+	if t.routine && silent && !c.redirected {
+		t.s.noteStandIn(t.job.Host, latest, second.unserved(failure))
 	}
 	switch {
 	case failure == nil && !latest.Redirected && (silent || broken):
@@ -55,6 +56,9 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	}
 	return status, cmp.Or(err, ctx.Err())
 }
+
+// unserved reports whether a host has no such method. Some give a web page for every path that they do not know.
+func (c *call) unserved(err error) bool { return lacksMethod(err) || err != nil && c.standIn }
 
 // Exports asks a host that has no other way to say so whether it serves an account,
 // and at which commit. Only the export's header is read.
@@ -173,7 +177,7 @@ func (s *Service) status(ctx context.Context, c *call, host, did string) (RepoSt
 func (s *Service) answers(ctx context.Context, host, did string) bool {
 	c := &call{class: Repair}
 	_, err := s.status(ctx, c, host, did)
-	return err == nil || c.redirected || lacksMethod(err) || IsEvasion(err)
+	return err == nil || c.redirected || c.unserved(err) || IsEvasion(err)
 }
 
 func (s *Service) latestCommit(ctx context.Context, c *call, host, did string) (RepoStatus, error) {

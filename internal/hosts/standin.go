@@ -24,9 +24,8 @@ type standIn struct {
 	renewing bool
 }
 
-// noteStandIn takes the reply to getLatestCommit of a host that has just lacked getRepoStatus.
-func (s *Service) noteStandIn(host string, latest RepoStatus, err error) {
-	export := lacksMethod(err)
+// noteStandIn takes the reply to getLatestCommit of a host that has just lacked getRepoStatus. export says that it lacks both.
+func (s *Service) noteStandIn(host string, latest RepoStatus, export bool) {
 	if !export && (!latest.Active || latest.Redirected) {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,5 +117,62 @@ func TestRefusedExportChild(t *testing.T) {
 			require.Greater(t, p.host.asked["listRepos"], 40)
 			require.LessOrEqual(t, p.host.asked["getRepo"], 2+6, "two fetches four minutes apart, and from four minutes later a header every two")
 		})
+	})
+}
+
+// oddHosts answer some methods in a way that says nothing.
+var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
+	m.answerWithPages("getRepoStatus")
+}}, {"a web page for both status methods", func(m *mirror) {
+	m.answerWithPages("getRepoStatus", "getLatestCommit")
+}}, {"a listing that always fails, a restart, and a silent new account", func(m *mirror) {
+	m.load()
+	m.with(func() { m.hosts[0].fails["listRepos"], m.relays[0].fails["listRepos"] = 500, http.StatusNotImplemented })
+	m.start()
+	time.Sleep(5 * time.Second)
+	m.with(func() { m.grow(len(m.people) + 1) })
+}}}
+
+// answerWithPages has an account leave and return at a host that gives a web page for some methods, and for a while for all.
+func (m *mirror) answerWithPages(methods ...string) {
+	var closed bool
+	front := m.serve(func(s *server, method string, r *http.Request) (int, any) {
+		if closed || slices.Contains(methods, method) {
+			return http.StatusOK, []byte("<html>Hello</html>")
+		}
+		return m.asHost(s, method, r)
+	})
+	m.hosts[0] = front
+	m.grow(len(m.people) + 4)
+	m.load()
+	p := m.people[len(m.people)-2]
+	m.with(func() { m.setStatus(p, "deactivated") })
+	m.converge()
+	m.with(func() {
+		closed = true
+		m.setStatus(p, "")
+	})
+	time.Sleep(time.Minute)
+	require.False(m.t, m.serves(p), "the host has confirmed nothing")
+	m.with(func() { closed = false })
+}
+
+func TestOddHosts(t *testing.T) {
+	t.Parallel()
+	for i, s := range oddHosts {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			out, err := play(t.Context(), os.Args[0], "TestOddHostChild", uint64(i), t.TempDir())
+			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
+		})
+	}
+}
+
+func TestOddHostChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		oddHosts[*from].play(m)
+		m.converge()
 	})
 }

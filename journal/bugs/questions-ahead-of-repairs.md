@@ -17,6 +17,10 @@ Now, once a host's questions have failed for 5 s, each first asks `getRepo` for 
 | Knock after the first failure | A limiter that refuses with 503 was no longer learnt, and refused up to four times as many requests. |
 | Count the question's failure all the same | After an outage, the mix passed for such a limiter, and the host got a request every ten seconds. |
 
+**It also caused two bugs**, which the independent test of the late fixes found.
+- One account whose status failed stopped all questions, if it was alone on the listing's last page. The owner now tries three accounts, from earlier pages if need be.
+- Parts of 64 were too slow for 40,000 repos on a host with no limit and 250 ms away: a round took 21 minutes. A part now has as many as the host would answer in six seconds, going by the last.
+
 **Cost.** One more request for each part. A busy host with no known limit is asked about 64 repos in six minutes, not 600. While the method fails, a question is two requests. After an outage of everything, two more probes may pass before the first knock.
 
-**Tests.** `virtual.TestQueuedQuestionsThatFailHoldUpNoRepair`, `virtual.TestStories` ("only getRepoStatus fails ...") and `sweep.TestAHostWithNoKnownLimitGetsSmallParts`.
+**Tests.** `virtual.TestQueuedQuestionsThatFailHoldUpNoRepair`, `virtual.TestStories` ("only getRepoStatus fails ..."). In `sweep`: `TestAHostWithNoKnownLimitGetsSmallParts`, `TestPartsGrowAtAHostWithNoKnownLimitOnlyIfItKeepsUp` and `TestAnAccountWhoseStatusFailsStopsNoOtherQuestion`.

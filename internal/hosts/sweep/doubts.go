@@ -3,6 +3,8 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -11,7 +13,7 @@ import (
 // each loaded repo. Repairs queue with those questions, which therefore come in small parts.
 
 const (
-	// A part has this many repos, or as many as take doubtTime of the allowance, if that is known.
+	// A part has this many repos, or as many as take doubtTime of the allowance, or else at the pace of the last part.
 	leastDoubted = 64
 	doubtTime    = 6 * time.Second
 	// A quiet host is asked about all parts in doubtTurn, if it allows that. A busy one is asked about one.
@@ -26,16 +28,37 @@ const (
 	doubtSlip = 2 * time.Second
 	// doubtRetry is the wait after a part could not be begun.
 	doubtRetry = 500 * time.Millisecond
-	// trialRetry is the wait after the host has failed the question that precedes a part.
-	trialRetry = time.Minute
+	// A question precedes each part. If it fails for so many accounts, the part waits for trialRetry.
+	trialSamples = 3
+	trialRetry   = time.Minute
 )
 
 // doubts is how the questions stand under this owner.
 type doubts struct {
 	last    time.Time // when the latest part was due
+	began   time.Time // and when it began
+	size    int64
 	busy    bool
 	retryAt time.Time
-	sample  string // a DID from the latest page
+	samples []string // DIDs from the latest pages
+}
+
+// sample takes some of a page's rows, and not always the same.
+func (d *doubts) sample(rows []Listed) {
+	var dids []string
+	for range min(len(rows), trialSamples) {
+		i := rand.IntN(len(rows)) //nolint:gosec // Any will do.
+		for tries := trialSamples; tries > 0 && slices.Contains(dids, rows[i].DID); tries-- {
+			i = (i + 1) % len(rows)
+		}
+		dids = append(dids, rows[i].DID)
+	}
+	for _, did := range d.samples {
+		if len(dids) < trialSamples && !slices.Contains(dids, did) {
+			dids = append(dids, did)
+		}
+	}
+	d.samples = dids
 }
 
 // resumeDoubts takes over an earlier owner's schedule, after a moment for the stream to begin.
@@ -50,11 +73,12 @@ func (h *Host) resumeDoubts() {
 // doubtLocked has the next part asked about, if that is due. While the listing fails, pollInstead does the asking.
 func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Time) {
 	s, d := &h.saved, &h.doubts
-	if d.busy || d.sample == "" || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || h.pollsAreCheaperLocked() {
+	if d.busy || len(d.samples) == 0 || now.Before(d.retryAt) || s.Repos == 0 || s.Active != s.Repos || h.down || h.err != nil || h.pollsAreCheaperLocked() {
 		return
 	}
 	repos, rate := min(s.Repos, cmp.Or(h.chosen, s.Repos)), cmp.Or(h.rate, unlimitedRate)
-	whole := partOf(repos, max(leastDoubted, int64(h.rate*doubtTime.Seconds())), 0).Of
+	pace := cmp.Or(h.rate, min(float64(d.size)/max(now.Sub(d.began).Seconds(), 1), unlimitedRate))
+	whole := partOf(repos, max(leastDoubted, int64(pace*doubtTime.Seconds())), 0).Of
 	part := Part{Doubted: true, Index: s.Doubts, Of: whole}
 	if h.refuses {
 		part.Of = max(whole, min(partOf(repos, fewDoubted, 0).Of, gentleParts))
@@ -76,22 +100,29 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 		return
 	}
 	d.busy = true
-	sample := d.sample
+	samples := d.samples
 	wg.Go(func() {
 		// A host may be slower than its allowance. Then parts would pile up ahead of its repairs.
 		begun, retry := hurried == 0 || !h.node.mirror.Repairing(ctx, h.name), doubtRetry
-		// A queue of questions that fail would have the host taken for down, and keep its repairs from showing that it is not.
-		if begun && h.node.Answers != nil && !h.node.Answers(ctx, h.name, sample) {
-			begun, retry = false, trialRetry
+		// Questions that fail are asked again and again, so they would pile up too.
+		answered := 0
+		if begun && h.node.Answers != nil {
+			if answered = slices.IndexFunc(samples, func(did string) bool { return h.node.Answers(ctx, h.name, did) }); answered < 0 {
+				begun, retry = false, trialRetry
+			}
 		}
 		begun = begun && h.node.mirror.EndPass(ctx, h.name, 0, part) == nil
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		if answered > 0 {
+			d.samples = slices.Concat(samples[answered:], samples[:answered])
+		}
 		if d.busy = false; !begun {
 			d.retryAt = time.Now().Add(retry)
 			h.node.room.giveBack(repos, hurried)
 		} else {
-			d.last, h.dirty, s.Doubts, s.DoubtAt = due, true, part.end(), now.Add(doubtTurn/time.Duration(part.Of)*time.Duration(whole))
+			d.last, d.began, d.size = due, now, repos/int64(part.Of)
+			h.dirty, s.Doubts, s.DoubtAt = true, part.end(), now.Add(doubtTurn/time.Duration(part.Of)*time.Duration(whole))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -174,4 +175,35 @@ func TestARestartPutsNoQuestionOffBeyondTenMinutes(t *testing.T) {
 			require.Equal(t, len(r.dids), r.askedWithin(10*time.Minute))
 		}
 	})
+}
+
+func TestPartsGrowAtAHostWithNoKnownLimitOnlyIfItKeepsUp(t *testing.T) {
+	withRig(t, 12, 1000, 10, func(t *testing.T, r *rig) {
+		r.unlimited, r.answerTime = true, 4*time.Second
+		r.failOver(t)
+		time.Sleep(cycle + time.Minute)
+		require.Equal(t, len(r.dids), r.askedWithin(cycle))
+	})
+	withRig(t, 12, 1000, 10, func(t *testing.T, r *rig) {
+		r.unlimited, r.answerTime = true, 20*time.Second
+		r.failOver(t)
+		for range 60 {
+			time.Sleep(10 * time.Second)
+			require.LessOrEqual(t, r.askedWithin(r.answerTime), leastDoubted)
+		}
+	})
+}
+
+func TestAnAccountWhoseStatusFailsStopsNoOtherQuestion(t *testing.T) {
+	for _, repos := range []int{2, 101} {
+		withRig(t, 2, 100, 10, func(t *testing.T, r *rig) {
+			r.dids = r.dids[:repos]
+			r.answers = func(_ context.Context, _, did string) bool { return did != r.dids[repos-1] }
+			r.failOver(t)
+			for range 10 {
+				time.Sleep(cycle)
+				require.Equal(t, repos, r.askedWithin(doubtTurn+time.Second))
+			}
+		})
+	}
 }

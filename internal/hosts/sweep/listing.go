@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -249,9 +248,7 @@ func (h *Host) readPage(ctx context.Context, rangeIndex int, cursor string) (*Pa
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(page.Repos) > 0 {
-		h.doubts.sample = page.Repos[rand.IntN(len(page.Repos))].DID //nolint:gosec // Any will do, but not always the same.
-	}
+	h.doubts.sample(page.Repos)
 	took := page.Took + time.Since(start)
 	mean := cmp.Or(h.saved.PageTime, took)
 	h.saved.PageTime = mean + (min(took, 4*mean)-mean)/8

@@ -28,7 +28,7 @@ type Part struct {
 	// Doubted says that the listing itself is in doubt, so that no row can answer. Such a part belongs to no pass.
 	// It is a stretch of a circle of the repos, and Index is where it begins. So the next may have another size, and miss none.
 	Doubted bool
-	// Exhausted says that the listing was given up, of a host that does have accounts.
+	// Exhausted says that the listing was given up or keeps failing, of a host that is up and does have accounts.
 	Exhausted bool
 }
 
@@ -66,7 +66,7 @@ func (h *Host) pollInstead(ctx context.Context, failure error) error {
 		repos = s.Ranges[0].Repos
 	}
 	part := partOf(repos, max(leastPolled, int64(pollShare*cmp.Or(h.rate, unlimitedRate)*pollAfter.Seconds())), s.Polls)
-	part.Exhausted = givenUp && (s.Held || repos > 0)
+	part.Exhausted = (givenUp || outage && !h.down) && (s.Held || repos > 0)
 	since := h.lastWhole
 	if outage && !givenUp {
 		since = h.lastPage // The listing will go on from there.

@@ -31,6 +31,8 @@ type rig struct {
 	pageSize  int
 	host      *Host
 	stop      func()
+	unlimited bool // its owner knows of no limit
+	answers   func(context.Context, string, string) bool
 	chosen    func(context.Context, string) (int64, error)
 
 	mu        sync.Mutex
@@ -69,11 +71,16 @@ func (r *rig) own(epoch uint32, saved Saved) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	h := NewNode(r.list, r, slog.New(slog.DiscardHandler)).Host("h", epoch, saved)
-	h.node.Chosen = r.chosen
+	h.node.Chosen, h.node.Answers = r.chosen, r.answers
+	known := !r.unlimited
 	r.host, r.stop = h, func() { cancel(); wg.Wait() }
 	wg.Go(func() {
 		for syncx.Sleep(ctx, 200*time.Millisecond) {
-			h.Tick(ctx, &wg, time.Now(), Outlook{Rate: float64(r.limiter.Limit()), Hosts: 1})
+			o := Outlook{Hosts: 1}
+			if known {
+				o.Rate = float64(r.limiter.Limit())
+			}
+			h.Tick(ctx, &wg, time.Now(), o)
 		}
 	})
 }
