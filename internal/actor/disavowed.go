@@ -12,7 +12,7 @@ import (
 // A thief's commits are sound while the directory shows their key. Once the owner has the DID back, its host
 // is at an earlier revision, to which the mirror cannot go. So the copy is hidden until a later one has replaced it.
 
-// errDisavowed is the ErrNotNewer of an export that has the DID's key, which the held commit lacks.
+// errDisavowed is the ErrNotNewer of an export that has other records than the held commit, which lacks the DID's key.
 var errDisavowed = fmt.Errorf("%w", ErrNotNewer)
 
 const (
@@ -38,9 +38,11 @@ func (s *State) showable() bool { return s.Active() || s.Outdone && !s.Hidden &&
 
 // olderExport says why an export of an earlier revision is not taken. A host that was
 // restored from a backup disavows nothing: the account's key still bears the copy out.
+// An export that the host has named need not have that key, since an owner who recovers with a new one may not sign anew.
 func (r *Repo) olderExport(w World, c verify.Commit) error {
 	why := ErrNotNewer
-	if r.Signed(w, c) == nil && r.isDisavowedBy(c, r.Key) {
+	named := r.HintHead == 0 || r.HintHead == c.CID.Short() || r.HintHead == c.Data.Short()
+	if r.HasKey(w) && r.Key != "" && (named || c.Verify(r.Key) == nil) && r.isDisavowedBy(c, r.Key) {
 		why = errDisavowed
 	} else if c.Data == r.Root {
 		why = errSameRecords
@@ -48,7 +50,7 @@ func (r *Repo) olderExport(w World, c verify.Commit) error {
 	return fmt.Errorf("%w: it is at %s, before %s", why, c.Rev, r.Rev)
 }
 
-// isDisavowedBy reports whether a commit that has some key is earlier than the held one, which lacks that key and has other records.
+// isDisavowedBy reports whether a commit is earlier than the held one, which lacks some key and has other records.
 func (r *Repo) isDisavowedBy(c verify.Commit, key verify.Key) bool {
 	return c.Rev < r.Rev && c.Data != r.Root && r.copyLacks(key)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
 // robbedRig holds a commit that a thief signed while the directory showed their key. The owner has recovered the DID.
@@ -311,4 +312,43 @@ func TestAThiefsRevisionFromTheFutureIsHiddenAsSoonAsAnother(t *testing.T) {
 	d.catchUp()
 	d.sweep(1)
 	require.False(t, d.Served())
+}
+
+func TestAThiefsCopyIsHiddenAlthoughTheOwnersNewKeyHasSignedNothing(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *directoryRig{"did:web": loadedWebRig, "did:plc": followedRig} {
+		t.Run(name, func(t *testing.T) {
+			d := start(t)
+			owner, versions := d.truth.repo, len(d.truth.versions)
+			d.truth.repo = d.steal(func(*Identity) {})
+			d.catchUp()
+			d.announce()
+			d.deliver(d.frames(1)...)
+			d.run(time.Minute)
+			d.inStep()
+			d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
+			d.change(d.rotateQuietly)
+			d.catchUp()
+			d.announce()
+			d.sweep(3)
+			require.Equal(t, Desynchronized, d.Status)
+
+			owner.RotateTo(verifytest.NewRepo(verifytest.DID(100 + d.strangers))) // rotateQuietly gave the document its key.
+			owner.SetRev(d.Rev)
+			d.deliver(d.frames(1)...)
+			d.sweep(1)
+			d.inStep()
+		})
+	}
+}
+
+func TestALateExportAfterARotationHidesNothingAtAHostThatGivesNoRevision(t *testing.T) {
+	d := followedRig(t)
+	d.export = new(d.truth.head())
+	d.deliver(d.frames(1)...)
+	d.change(d.rotate)
+	d.truth.commit()
+	d.catchUp()
+	d.listAs(func(c *Claim) { c.Rev = 0 })
+	d.run(10 * time.Minute)
+	require.True(t, d.Served() && d.Behind)
 }
