@@ -157,6 +157,11 @@ func (c Config) Validate() error {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
 	errs = append(errs, hosts.CheckContact(c.Contact), c.access().Validate())
+	if len(c.Public) > 0 {
+		routes := server.Routes()
+		tap.ListRoutes(routes)
+		errs = append(errs, routes.CheckPublic(c.access()))
+	}
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
 	}
@@ -250,9 +255,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	if cfg.Routes != nil {
 		cfg.Routes(srv.Mux.Apps, e)
 	}
-	if err := listener.Serve(srv); err != nil {
-		return nil, errors.Join(err, e.Close())
-	}
+	listener.Serve(srv)
 	return e, nil
 }
 

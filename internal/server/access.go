@@ -129,8 +129,8 @@ func publishable(pattern string) bool {
 	return strings.Contains(pattern, protocolPath) || pattern == "GET "+jetstream.Path
 }
 
-// checkPublic refuses a path that is meant to open routes which never can be.
-func (m *Mux) checkPublic(a Access) error {
+// CheckPublic refuses a path that is meant to open routes which never can be.
+func (m *Mux) CheckPublic(a Access) error {
 	for _, p := range a.Public {
 		for _, pattern := range m.own {
 			route := pattern[strings.Index(pattern, "/"):]

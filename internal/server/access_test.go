@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
 	"reflect"
 	"regexp"
 	"slices"
@@ -145,11 +146,16 @@ func TestAccessThatCannotWorkIsRefused(t *testing.T) {
 		"no wildcard":               {Password: "root", Public: []string{"/xrpc/*"}},
 		"/metrics cannot be public": {Password: "root", Public: []string{"/metrics"}},
 		"/v1/feed/{name} cannot":    {Password: "root", Public: []string{"/v1/feed/x"}},
+		"/channel cannot be public": {Password: "root", Public: []string{"/channel"}},
 	} {
 		cfg.Dir, cfg.Listen, cfg.Shards, cfg.Relays, cfg.PLC = t.TempDir(), "127.0.0.1:0", 1, []string{empty.URL}, empty.URL
 		cfg.Logger = slog.New(slog.DiscardHandler)
 		_, err := atmirror.Start(t.Context(), cfg)
 		require.ErrorContains(t, err, want)
+		require.ErrorContains(t, cfg.Validate(), want)
+		written, err := os.ReadDir(cfg.Dir)
+		require.NoError(t, err)
+		require.Empty(t, written, "the refused start has founded or joined a cluster")
 	}
 }
 

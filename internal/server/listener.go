@@ -77,14 +77,8 @@ func Listen(network machine.Network, addr string, access Access, logger *slog.Lo
 // Addr returns the address that was bound.
 func (l *Listener) Addr() net.Addr { return l.addr }
 
-// Serve hands requests to s from now on. It fails if a public path names routes that cannot be public.
-func (l *Listener) Serve(s *Server) error {
-	err := s.Mux.checkPublic(l.access)
-	if err == nil {
-		l.route(s.Mux.needs, s)
-	}
-	return err
-}
+// Serve hands requests to s from now on.
+func (l *Listener) Serve(s *Server) { l.route(s.Mux.needs, s) }
 
 // ServeRemedies lets the operator act on a node that waits for its shards before it serves anything else.
 func (l *Listener) ServeRemedies(node *engine.Node, logger *slog.Logger) {

@@ -47,6 +47,17 @@ type Server struct {
 func New(node *engine.Node, logger *slog.Logger) *Server {
 	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, log: logger}
 	node.Erasures().Await(s.Feed.HoldsErased)
+	s.routes()
+
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.done.Go(func() { s.history.run(ctx, node) })
+	return s
+}
+
+// routes uses the node only when a request comes.
+func (s *Server) routes() {
+	node, logger := s.node, s.log
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
 	s.Mux.HandleFunc("GET /v1/feed/{name}", func(w http.ResponseWriter, r *http.Request) {
 		feed.Handler{Service: s.Feed, Kept: node.Collections(r.Context()), Logger: logger}.ServeHTTP(w, r)
@@ -65,11 +76,13 @@ func New(node *engine.Node, logger *slog.Logger) *Server {
 	s.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	s.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	s.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
 
-	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
-	s.done.Go(func() { s.history.run(ctx, node) })
-	return s
+// Routes returns a Mux that lists the routes of every node, and can serve none.
+func Routes() *Mux {
+	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, node: new(engine.Node)}
+	s.routes()
+	return s.Mux
 }
 
 func (s *Server) json(pattern string, fn httpjson.Handler) { s.Mux.Handle(pattern, explained(fn)) }

@@ -76,6 +76,9 @@ func (s *Service) Routes(mux Mux) {
 	s.adminRoutes(mux)
 }
 
+// ListRoutes is Routes for a Mux that serves nothing.
+func ListRoutes(mux Mux) { (&Service{node: new(engine.Node)}).Routes(mux) }
+
 // Close saves the last acks. Call it before the node's Close.
 func (s *Service) Close() {
 	s.starting.Lock()
