@@ -64,7 +64,7 @@ func (r *Repo) retrack(w World) {
 		r.Relay = ""
 	}
 	r.Check, r.Behind = r.Loaded() || r.Upstream, r.Loaded()
-	r.TellStatus = r.TellStatus || r.Loaded()
+	r.TellStatus = r.TellStatus || r.Loaded() || r.Rev != 0 && !r.Active() // No load will tell of a hidden one.
 	r.Announced(w)
 }
 

@@ -65,3 +65,12 @@ func TestARepoThatWasHiddenWhileNotChosenIsFollowedOnceItIsLoaded(t *testing.T) 
 	g.run(time.Minute)
 	g.inStep()
 }
+
+// No load will tell of it, and Tap's clients have kept its records.
+func TestAHidingWhileUntrackedIsToldOnceTheRepoIsTracked(t *testing.T) {
+	g := loadedRig(t)
+	g.do(g.Untrack)
+	g.do(func() { g.Hide(true) })
+	g.do(func() { g.Track(g.w) })
+	require.Equal(t, []string{"purge", Blocked}, g.changes)
+}
