@@ -157,8 +157,11 @@ func (c *consumer) put(u Update) {
 // Resume lets a consumer go on from its last ack in the backup, or from its start in a shard that lacks it.
 func (cs *Consumers) Resume(u Update, name string) {
 	if c := cs.byName[name]; c == nil {
-		cs.admit(u, name)
+		cs.admit(u, name, byResume)
 	} else if c.Restored || c.AckInDoubt || c.Refused {
+		if c.Restored { // After a trusted disk, the operator says that nothing was lost.
+			c.Resumed = Tick(&u.Header.Changes, u.Now)
+		}
 		cs.resume(u, c)
 	}
 }
@@ -166,10 +169,16 @@ func (cs *Consumers) Resume(u Update, name string) {
 // RefusesNewNames reports whether a shard may have lost consumers, which it cannot tell from new ones.
 func RefusesNewNames(log store.ChangeLog) bool { return log.Backup != 0 || log.Trusted != 0 }
 
+// One bit of an admission is flipped if it was a resume.
+const (
+	byDrop   = 0
+	byResume = 1 << 31
+)
+
 // admit records an operator's word that a consumer of this name may be created.
-func (cs *Consumers) admit(u Update, name string) {
+func (cs *Consumers) admit(u Update, name string, by uint32) {
 	if log := u.Header.Changes; RefusesNewNames(log) {
-		u.PutAdmitted(name, cs.admission(log))
+		u.PutAdmitted(name, cs.admission(log)^by)
 	}
 }
 
@@ -214,9 +223,9 @@ func (cs *Consumers) Mark(u Update, of store.Consumer, marks []store.Mark) (uint
 // the second. From then on the consumer is refused. One that began after the order is spared.
 func (cs *Consumers) Drop(u Update, name string, ordered uint64) {
 	if c := cs.byName[name]; c == nil {
-		cs.admit(u, name)
+		cs.admit(u, name, byDrop)
 	} else if c.Dropped == 0 && c.Began <= ordered {
-		cs.admit(u, name)
+		cs.admit(u, name, byDrop)
 		c.Dropped = max(c.Began, PositionAt(u.Now))
 		u.PutConsumer(c.Consumer)
 		notify(u, c.ID, 0)

@@ -59,7 +59,11 @@ func (r *reader) scan(load store.Load, at uint64) error {
 	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
 	}
-	return r.givePast(p, load.Number, at, stale != 0 || r.Next.Doubt != 0)
+	replace := stale != 0 || r.Next.Doubt != 0
+	if err := r.givePast(p, load.Number, at, replace); err != nil || replace || p.head.Active || !r.resumed() {
+		return err
+	}
+	return r.sendHiding(p.head, at)
 }
 
 // inheritMark is for a repo that a recovery leaves as the consumer has it.
@@ -115,7 +119,7 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	case !mark.Withheld && !r.neverShown(p.place):
 		r.mark(store.Mark{Load: load, At: at, Withheld: true})
 	}
-	if !replace || r.neverShown(p.place) && r.Next.Doubt == 0 {
+	if !replace || r.neverShown(p.place) && r.Next.Doubt == 0 && !r.resumed() {
 		return nil
 	}
 	p.head.Rev, p.head.Handle, p.head.Host = 0, "", "" // The consumer is left with nothing.

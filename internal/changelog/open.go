@@ -105,7 +105,11 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 		u.PutAdmitted(o.Name, 0)
 	}
 	log, c := &u.Header.Changes, cs.add(u, o.Name, o.Spec)
-	unknown := admitted != cs.admission(*log)
+	resumed := admitted == cs.admission(*log)^byResume
+	if resumed && log.Backup != 0 {
+		c.Resumed = c.Began
+	}
+	unknown := !resumed && admitted != cs.admission(*log)
 	c.Numbered, c.Restored, c.AckInDoubt = o.Numbered, unknown && log.Backup != 0, unknown && log.Trusted != 0
 	if o.FromNow {
 		c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)

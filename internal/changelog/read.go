@@ -223,7 +223,7 @@ func (r *reader) take(e *Entry) (err error) {
 	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):
 		err = r.takeChange(e)
 	case r.Next.Stale == 0:
-		err = r.takeUnsent(e)
+		err = r.takeUnsent(e, false) // A resumed consumer is told at its turn.
 	}
 	if err == nil && r.Page.Path == "" {
 		r.Next.Log = e.At
@@ -252,7 +252,7 @@ func (r *reader) takeChange(e *Entry) error {
 	}
 	load := store.Load{Number: e.before.Load, DID: e.part.DID}
 	mark, err := r.lastMark(load.Number, e.At-1)
-	load.Returned = e.returned || mark.Withheld
+	load.Returned = e.returned || mark.Withheld || r.resumed() && r.neverShown(e.before)
 	switch withheld := mark.Withheld || r.neverShown(e.before); {
 	case err != nil:
 		return err
@@ -265,14 +265,14 @@ func (r *reader) takeChange(e *Entry) error {
 	case mark.MaybeSent && !e.part.Active && !r.Replace && e.form != formRepaired:
 		// It must stop showing what it may have.
 	case withheld && !e.part.Active && !r.Replace:
-		return r.takeUnsent(e)
+		return r.takeUnsent(e, r.resumed())
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
 		return r.give(load, e.At, r.Replace)
 	case e.form == formLoad && !e.part.Active && r.Next.Doubt == 0:
 		if err := r.give(load, e.At, false); err != nil { // It is withheld.
 			return err
 		}
-		return r.takeUnsent(e)
+		return r.takeUnsent(e, r.resumed())
 	case e.form == formLoad:
 		return r.give(load, e.At, r.Next.Doubt != 0)
 	case e.form == formRepaired:
@@ -281,7 +281,14 @@ func (r *reader) takeChange(e *Entry) error {
 		return nil // Its next load says that a purged account is back. If that is withheld, nothing would take this back.
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
-	case r.Numbered && e.showsAgain(): // Tap's record events carry no status.
+	case r.mayHaveForgotten(e):
+		return r.sendWithRepo(e, load)
+	}
+	return r.sendChange(e)
+}
+
+func (r *reader) sendChange(e *Entry) error {
+	if r.Numbered && e.showsAgain() { // Tap's record events carry no status.
 		if err := r.sendStatus(e.part, e.At); err != nil {
 			return err
 		}
@@ -289,25 +296,36 @@ func (r *reader) takeChange(e *Entry) error {
 	return r.sendEntry(e)
 }
 
-// takeUnsent deals with an entry of a load that the consumer has not been sent. If the
-// account had an earlier one, the consumer may still name it, and must hear why it is hidden now, and of its erasure.
-func (r *reader) takeUnsent(e *Entry) error {
+// takeUnsent deals with an entry of a load that the consumer has not been sent. If the account had an earlier one, or
+// the consumer may hold it anyway, it must hear why it is hidden now, and of its erasure.
+func (r *reader) takeUnsent(e *Entry, mayHold bool) error {
 	erased := e.part.Kind == app.Purge && e.part.Status == actor.Erased
 	hides := !e.part.Active && (e.form == formLoad || e.part.Kind == app.Purge || e.part.Kind == app.Status && e.form != formRepaired)
-	if r.History || !erased && (!hides || r.neverShown(e.before)) {
+	neverShown := !mayHold && r.neverShown(e.before)
+	if r.History || !erased && (!hides || neverShown) {
 		return nil
 	} else if r.view.Reader == nil {
 		return errNeedsStore
 	}
-	loads, err := r.view.Loads(r.log, e.before.Load-1, e.before.Load, 1)
-	if err != nil || len(loads) == 0 || !loads[0].Returned {
-		return err
+	// Format 2 did not record a return, so an erasure does not wait for that.
+	if !mayHold && (!erased || neverShown) {
+		loads, err := r.view.Loads(r.log, e.before.Load-1, e.before.Load, 1)
+		if err != nil || len(loads) == 0 || !loads[0].Returned {
+			return err
+		}
+	}
+	if !erased {
+		return r.sendHiding(e.part, e.At)
 	}
 	head := e.part
-	if head.Since = 0; !erased {
-		head.Kind, head.Rev = app.Status, 0 // The consumer has no revision of it.
-	}
+	head.Since, head.Handle, head.Host = 0, "", ""
 	return r.send(head, e.At, decodeOps(nil), fromRow)
+}
+
+// sendHiding sends the status of a repo of which the consumer has no revision.
+func (r *reader) sendHiding(head Part, at uint64) error {
+	head.Kind, head.Since, head.Rev = app.Status, 0, 0
+	return r.send(head, at, decodeOps(nil), fromRow)
 }
 
 // lacksDeletes says why a change cannot be sent with all its ops.

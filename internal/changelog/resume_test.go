@@ -1,0 +1,154 @@
+package changelog_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+func (m *mirror) say(did, status string) {
+	m.setUnloaded(did, status)
+	if m.State(did).Rev != 0 {
+		m.Change(app.Status, did, nil)
+	}
+}
+
+// resume has a consumer go on from the backup's ack. It keeps only its statuses, since records come again.
+func (c *consumer) resume() {
+	c.m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, c.name) })
+	for did, h := range c.saved.repos {
+		c.saved.repos[did] = repo{hidden: h.hidden, status: h.status}
+	}
+	c.saved.at, c.saved.sent, c.history = changelog.Position{}, 0, nil
+	require.NoError(c.m.t, c.connect())
+}
+
+func TestAResumedConsumerHearsOfAnAccountThatItGotOnlyAfterTheBackup(t *testing.T) {
+	for i := range 16 {
+		loaded, inBackup, replace, erase := i&1 != 0, i&2 != 0, i&4 != 0, i&8 != 0
+		t.Run(fmt.Sprintf("loaded %v, consumer in the backup %v, replace %v, erase %v", loaded, inBackup, replace, erase), func(t *testing.T) {
+			m, did := mirrorOfOne(t)
+			if loaded {
+				m.commit(did)
+			}
+			m.say(did, actor.Deactivated)
+			backup := m.backup()
+			c := m.keeper()
+			if c.catchUp(); inBackup {
+				backup = m.backup()
+			}
+			m.say(did, "")
+			m.commit(did)
+			c.catchUp()
+			require.NotEmpty(t, c.held.repos[did].records)
+
+			m.restore(backup)
+			m.say(did, actor.Takendown)
+			c.replace, c.Collections = replace, collections.Filter{"x.y.none"} // Its return has no matching op.
+			c.resume()
+			c.catchUp()
+			require.Equal(t, actor.Takendown, c.held.repos[did].status)
+			want := actor.Erased
+			switch {
+			case !erase:
+				want = ""
+				m.say(did, want)
+				m.commit(did)
+			case loaded:
+				m.purge(did, want)
+			default:
+				m.say(did, want)
+			}
+			c.catchUp()
+			require.Equal(t, want, c.held.repos[did].status)
+		})
+	}
+}
+
+func mirrorOfOne(t *testing.T) (m *mirror, did string) {
+	did = alice
+	m = &mirror{t: t, rng: rand.New(rand.NewPCG(1, 0)), db: changelogtest.NewStore(t), era: changelog.Era{Cluster: 1}}
+	m.dids, m.truth = slices.Repeat([]string{did}, 7), map[string]map[atp.Rev]records{did: {}}
+	m.Shard = changelogtest.Lead(t, m.db, 0, m.era)
+	return m, did
+}
+
+// The relay repeats the deletion, which the host denies by now.
+func TestAResumedConsumerIsSentAgainAnAccountThatWasDeletedInTheLostTime(t *testing.T) {
+	for _, byChange := range []bool{false, true} {
+		for _, pageBytes := range []int{1, 1 << 20} {
+			m, _ := mirrorOfOne(t)
+			m.Change(app.Snapshot, alice, numbered(0, 300, 1000))
+			k := newKeeper(t, m.Shard)
+			k.readToEnd()
+			k.ack()
+			m.restore(m.backup())
+			m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+			m.say(alice, actor.Deactivated)
+			if m.setUnloaded(alice, ""); byChange {
+				m.Change(app.Snapshot, alice, numbered(150, 450, 1000))
+			} else {
+				m.Change(app.Status, alice, nil)
+			}
+			for _, forgot := range []bool{true, false} {
+				again := &keeper{t: t, shard: m.Shard, held: map[string]map[string]bool{}, hidden: map[string]bool{}}
+				if !forgot {
+					again.held[alice] = maps.Clone(k.held[alice])
+				}
+				again.connect(changelog.Position{})
+				again.req.MaxBytes = pageBytes
+				again.readToEnd()
+				again.requireExact(alice)
+				require.False(t, again.hidden[alice])
+			}
+		}
+	}
+}
+
+// No relay repeats the deletion, so the restored mirror sees just what it would if the account had stayed.
+func TestAResumedConsumerGetsBackAnAccountWhoseDeletionNoRelayRepeats(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		m, did := mirrorOfOne(t)
+		m.commit(did)
+		c := m.keeper()
+		c.catchUp()
+		backup := m.backup()
+		m.purge(did, actor.Deleted)
+		c.catchUp()
+		m.restore(backup)
+		c.resume()
+		c.catchUp()
+		require.NotEmpty(t, c.held.repos[did].records)
+	})
+}
+
+// Format 2 did not record that a load was an account's return.
+func TestAConsumerHearsOfTheErasureOfAnAccountThatReturnedInFormat2(t *testing.T) {
+	m, did := mirrorOfOne(t)
+	m.commit(did)
+	c := m.keeper()
+	c.catchUp()
+	m.purge(did, actor.Deleted)
+	c.catchUp()
+	m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Loads += 200 })
+	m.say(did, "")
+	m.commit(did)
+	load := store.Load{Number: m.State(did).InLog.Load, DID: did}
+	m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.PutLoad(load) })
+	m.purge(did, actor.Erased)
+	c.catchUp()
+	require.Equal(t, actor.Erased, c.held.repos[did].status)
+}

@@ -1,0 +1,11 @@
+# A resumed consumer never heard of an account's takedown or erasure
+
+**Found by** the independent test of the outlets. An account was hidden in the backup, and returned in the lost time, so Tap and the feed got its records. After a restore and `consumers resume` they went on showing it, though it was taken down and then erased.
+
+**Cause.** The log says nothing of a repo that it has withheld from a consumer, which it takes to hold nothing of it.
+
+**Fix** (`internal/changelog/resume.go`). The consumer's row notes the resume, also where the backup lacks the name. Such a consumer is told of each hidden account at its turn, and of every later reason.
+
+**Cost.** One more field in the row. A resumed consumer gets a status for accounts that it never had.
+
+**Test.** `changelog.TestAResumedConsumerHearsOfAnAccountThatItGotOnlyAfterTheBackup`.
