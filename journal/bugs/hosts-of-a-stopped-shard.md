@@ -18,7 +18,12 @@ proves no death, since a firewall sends the same. So the owner in the second cas
 Nor does it help to keep a part of the allowance free for C, D and E. The host may have told A to stay away for five minutes, or have lowered its limit, and they cannot hear of that.
 In general, any two sets of nodes that may ask one host must have a node in common. Two shards' majorities need not. So wherever budgets are kept, some fault leaves a whole shard unable to ask.
 
-**A trade is possible, and was not built.** It would cure the case that was reproduced, since the membership group has five voters from five nodes up. Each owner would need a lease from the membership group's leader as well, who would stand in for the shards whose lease has run out.
+Nor does taking turns by the clock help. Let A, B and C hold one shard and C, D and E another, and let both keep needing repairs at one host.
+To repair within ten minutes, each side must ask at least every 600 s when the other is dead, and so also when it is only cut off.
+Then some request of one side follows one of the other within 300 s. If the host answered the earlier with `Retry-After: 330`, the later breaks it.
+So no design both obeys `Retry-After` and repairs every shard that has a majority in time.
+
+**For fewer faults a trade is possible, and was not built.** It would cure the case that was reproduced, since the membership group has five voters from five nodes up. Each owner would need a lease from the membership group's leader as well, who would stand in for the shards whose lease has run out.
 
 | It would | But |
 |---|---|

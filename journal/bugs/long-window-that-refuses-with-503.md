@@ -15,6 +15,18 @@ The present rule never touches the pace, and none of the 600 stays slow.
 **Cost.** The first window still costs a dozen refusals. A window of an unusual length is taken for the next usual one, so 45 s is used to 75%. A limit that is lifted can go unnoticed for 64 windows. A new owner learns it afresh.
 
 **What is left.** A limiter that serves between its failures is [put to trials](unwell-host-taken-for-a-limiter.md) of about ten refusals each. In its first hour a token bucket of two requests a second refuses 0.9%, one of a request a second 1.3%,
-and one of 30 a minute 3 to 5%. A sliding minute refuses 1.7%, as do 3,000 in five minutes, whose replies overtake each other. A fix may be possible; cheaper trials are the thing to try.
+and one of 30 a minute 3 to 5%. A sliding minute refuses 1.7%, as do 3,000 in five minutes, whose replies overtake each other.
+
+**Cheaper trials were tried, and not kept.** Two failures among a trial's first six replies brought the old pace back, without learning it again. The figures are for the hour after the first minute, with three seeds each.
+
+| Limiter | Refused | With cheap trials | With 429s, and so no trials |
+|---|---|---|---|
+| Bucket of 1 a second | 1.2 to 1.3% | 0.47 to 0.53% | 0.17 to 0.29% |
+| Bucket of 2 a second | 0.8 to 0.9% | 0.31 to 0.34% | 0.17% |
+| Bucket of 30 a minute | 2.9 to 5.3% | 1.4 to 3.2% | 0.66% |
+| Sliding, 60 a minute | 2.0 to 5.0% | 2.0 to 4.5% | 0.54 to 0.60% |
+
+The first row was used to only 93 or 94%, so the test still failed. And of 300 hosts with no limit that went on failing 15% of requests after an illness, 4 were still slow five minutes later, where none had been.
+Nothing shows that a fix is impossible. The last column says that it would also have to change how a slow limit is probed.
 
 **Tests.** `budget/spells_test.go`. `budget.TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour` is expected to fail.

@@ -31,7 +31,8 @@ before its first reply: fifty new names send fifty first requests. A server that
 | After a refusal, one request at a time, and a pause as soon as the count is half spent | 163 | 0.9% | A host whose count another program half spends would get about one request a minute, and miss the ten minutes with room to spare. Three addresses were used to 61%. |
 
 No rule can prevent the first refusals, of which the test allows five. Before their first replies, fifty addresses of one server look like fifty servers, and the limit may be as low as one request in five minutes.
-To be safe the mirror would have to meet new hosts one at a time and that far apart, which is ten days for 3,000. Fewer refusals after that are possible, but no way was found that does not harm other hosts.
+To be safe the mirror would have to meet new hosts one at a time and that far apart, which is ten days for 3,000. So the first refusals have no fix.
+The lasting 10% is not shown to have none. A request to one address lowers the count at the others, which experiments could reveal. That was not built, and each simpler way harmed other hosts.
 
 **Cost.** A request under such a name waits for two more exchanges with owners, about 20 ms. If another program shares the mirror's address, hosts on
 one platform that it also reads share one allowance.

@@ -12,6 +12,9 @@ There were five causes. The times are the longest between two questions about on
 | 3,200 repos, beside two hosts of over 300,000 | The large ones took all of the node's 200 questions a second. | Smaller hosts go first (`sweep/room.go`). | No hurried part | All in 6 min |
 | No stated limit; 36 repos at 20 requests in 10 s | Each round was one burst, and the pace learnt from bursts is too high. | A host that has sent a 429 gets parts of 8. | 1 to 3 refusals a round | None |
 
+That small `stampede` (one node, a tenth of the traffic) now had 0.18, 0.21 and 0.23% refused, and 0.46% in a run that shared its cores with a load of 40,000 repos. Just before, it had 0.33 and 0.41%.
+A host that refused nothing during its load still refuses about four questions of its first round.
+
 **A wrong step.** Small parts were at first also given to a limiter that refuses with 503. They are too short to learn its limit from, and it refused up to three times as many.
 
 **Cost.** Where small hosts fill the 200 questions a second, a large one gets only its part every six minutes. A host that regains `getRepoStatus` can go unasked by it for 30 s.
