@@ -101,6 +101,9 @@ func (r *relay) attach(c *consumer, cursor int64) (outdated, future bool) {
 	}
 	r.consumers[c] = struct{}{}
 	r.net.stats.consumers.Add(1)
+	if cursor == 0 && dropped {
+		r.expiries = append(r.expiries, time.Now()) // It is the cursor of a reader that has yet to get a frame.
+	}
 	if cursor <= 0 {
 		return false, false
 	}

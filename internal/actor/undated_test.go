@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func noLog(Identity) *Log { return new(Log) }
@@ -43,25 +45,34 @@ func TestAnUndatedMoveThatStandsOutlastsAStaleReplica(t *testing.T) {
 		"it showed late":         func(d *directoryRig) bool { d.lookUpFor(50 * time.Minute); return false },
 		"it showed hours late, and a log has dated it since": func(d *directoryRig) bool { d.lookUpFor(3 * time.Hour); return true },
 	} {
-		t.Run(name, func(t *testing.T) {
-			d := chosenRig(t)
-			logs := d.logUpTo
-			events := d.change(d.move)
-			d.logUpTo, d.document = noLog, &d.log[0].id
-			logsReturn := late(d)
-			d.document = nil
-			d.deliver(events...)
-			d.sweep(10)
-			require.Equal(t, d.truth.id, d.held())
-			if d.logUpTo = logs; logsReturn {
-				d.lookUpFor(lookUpEvery)
-			}
-			d.leaveBehind()
-			d.announce()
-			d.run(2 * time.Hour)
-			require.Equal(t, d.truth.id, d.held())
-		})
+		t.Run(name, func(t *testing.T) { moveLate(t, late) })
 	}
+}
+
+// See journal/bugs/undated-move-stays.md.
+func TestAMoveThatShowedHoursLateAndInNoLogOutlastsAStaleReplica(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		moveLate(t, func(d *directoryRig) bool { d.lookUpFor(3 * time.Hour); return false })
+	})
+}
+
+func moveLate(t *testing.T, late func(*directoryRig) (logsReturn bool)) {
+	d := chosenRig(t)
+	logs := d.logUpTo
+	events := d.change(d.move)
+	d.logUpTo, d.document = noLog, &d.log[0].id
+	logsReturn := late(d)
+	d.document = nil
+	d.deliver(events...)
+	d.sweep(10)
+	require.Equal(t, d.truth.id, d.held())
+	if d.logUpTo = logs; logsReturn {
+		d.lookUpFor(lookUpEvery)
+	}
+	d.leaveBehind()
+	d.announce()
+	d.run(2 * time.Hour)
+	require.Equal(t, d.truth.id, d.held())
 }
 
 // lookUpFor makes a chosen repo's routine lookups.

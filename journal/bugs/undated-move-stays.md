@@ -12,7 +12,7 @@
 
 **Cost.** One more number in each repo's state, and up to 128 pages for each contested lookup. A longer search fails, and the move stays.
 The search misses a real move if every document hid it for over an hour and no log has shown it since. A replica that still lacks it then lets the former host sign. Only the whole export could rule that out, and the public one takes 18 hours.
-The old bug was worse: an operation that is removed is most likely a thief's, whose key went on signing.
+That is **still open**, and `actor.TestAMoveThatShowedHoursLateAndInNoLogOutlastsAStaleReplica` is expected to fail. The old bug was worse: an operation that is removed is most likely a thief's, whose key went on signing.
 
 ## Two leads about tombstones
 
