@@ -2,7 +2,9 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -174,4 +176,35 @@ func TestTheAdviceForADamagedIdentityLosesNothing(t *testing.T) {
 	require.NoError(t, WriteJSON(m.fs, "/node/log", identityFile, json.RawMessage(text)))
 	m.start()
 	m.shows(0, "a", "1")
+}
+
+func TestEveryFlipInTheIdentityIsHarmlessOrGetsAdvice(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t)
+	m := net.add(1)[0]
+	found(t, 1, m)
+	require.NoError(t, m.up().BindCluster("red"))
+	sound, err := json.Marshal(identity{Format: formatVersion, Node: m.up().ID(), Cluster: "red"})
+	require.NoError(t, err)
+	m.stop()
+	openWith := func(text []byte) error {
+		f, err := m.fs.Create("/node/log/"+identityFile, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = f.Write(text)
+		require.NoError(t, errors.Join(err, f.Close()))
+		n, err := m.open()
+		if err != nil {
+			return err
+		}
+		defer n.close()
+		return n.BindCluster("red")
+	}
+	for i := range sound {
+		flipped := slices.Clone(sound)
+		flipped[i] ^= 2
+		if err := openWith(flipped); err != nil {
+			require.ErrorContains(t, err, identityFile, "%s", flipped)
+			require.NoError(t, openWith(regexp.MustCompile(`\{.*\}`).Find([]byte(err.Error()))), "%v", err)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -116,5 +117,12 @@ func TestADroppedReplicaFreesAFullDisk(t *testing.T) {
 		require.NoError(t, n.DropRemoved(t.Context(), 0, math.MaxUint64, 0))
 		n.wait(2)
 		require.Less(t, n.db.Metrics().Table.Local.LiveSize, uint64(len(value)))
+
+		// It does so once, although later tables lie across those keys.
+		require.NoError(t, errors.Join(n.db.Set(ownKey(0, keyUnused), nil, pebble.NoSync), n.db.Set(key(1, "a"), value, pebble.NoSync)))
+		full.stop()
+		n = full.start()
+		n.wait(4)
+		require.Zero(t, n.db.Metrics().Compact.Count)
 	})
 }

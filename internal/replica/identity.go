@@ -44,15 +44,23 @@ func loadIdentity(cfg Config) (id identity, unclaimed bool, err error) {
 		id = identity{Format: formatVersion, Node: 1 + rand.Uint64N(1<<53-1)}
 		err = WriteJSON(cfg.FS, cfg.Dir, identityFile, id)
 	case errors.Is(err, errDamaged) && owner != 0:
-		err = fmt.Errorf(`%s %w; if the Raft log beside it belongs with this data store, replace the file's text with {"format":%d,"node":%d}, %s`,
-			cfg.FS.PathJoin(cfg.Dir, identityFile), errDamaged, formatVersion, owner, StartAfresh)
+		err = fmt.Errorf("%s %w; if the Raft log beside it belongs with this data store, %s", cfg.FS.PathJoin(cfg.Dir, identityFile), errDamaged, mending(cfg, owner))
 	case err != nil:
 	case id.Format != formatVersion:
 		err = fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it, or a later one", cfg.Dir, id.Format, formatVersion)
+		if owner != 0 {
+			err = fmt.Errorf("%w; if no later version has run here, %s", err, mending(cfg, owner))
+		}
 	case owner != 0 && owner != id.Node:
-		err = fmt.Errorf("the data store belongs to node %d, but the Raft log in %s to node %d; they must come from the same data directory", owner, cfg.Dir, id.Node)
+		err = fmt.Errorf("the data store belongs to node %d, but the Raft log in %s to node %d; they must come from the same data directory; if they do, %s",
+			owner, cfg.Dir, id.Node, mending(cfg, owner))
 	}
 	return id, owner == 0, err
+}
+
+// mending is the advice for an identity that may be damaged. The file has no checksum, so damage can read as another value.
+func mending(cfg Config, node uint64) string {
+	return fmt.Sprintf(`replace the text of %s with {"format":%d,"node":%d}, %s`, cfg.FS.PathJoin(cfg.Dir, identityFile), formatVersion, node, StartAfresh)
 }
 
 // claimStore marks a new data store as this node's, which happens before any group is written.
@@ -150,7 +158,8 @@ func (h *Host) BindCluster(id string) error {
 		return nil
 	}
 	if h.cluster != "" {
-		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join, %s", h.cfg.Dir, h.cluster, id, StartAfresh)
+		return fmt.Errorf("%s holds data of cluster %s, not of cluster %s; check the addresses to join; if it has never been in another cluster, %s",
+			h.cfg.Dir, h.cluster, id, mending(h.cfg, h.id))
 	}
 	if err := WriteJSON(h.cfg.FS, h.cfg.Dir, identityFile, identity{Format: formatVersion, Node: h.id, Cluster: id}); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
@@ -39,7 +40,7 @@ func (h *Host) restore(id uint16) error {
 		return fmt.Errorf("the data store is older than the Raft log in %s, and no other node has what lies between; "+
 			"put back the data store and the log of one moment, or restore a backup into an empty directory", h.cfg.Dir)
 	}
-	if state.Condition == dropped {
+	if state.Condition == dropped && !h.reclaimed(id) {
 		h.unreclaimed.Store(id, nil)
 	}
 	if state.Condition == importing {
@@ -207,7 +208,12 @@ func (h *Host) reclaim() {
 				return
 			}
 		}
+		must(h.cfg.DB.Set(ownKey(id.(uint16), keyReclaimed), encode(true), pebble.NoSync))
 	}
+}
+
+func (h *Host) reclaimed(id uint16) (done bool) {
+	return readKey(h.cfg.DB, ownKey(id, keyReclaimed), &done) == nil && done
 }
 
 // erase deletes a stopped group's log and data. Its term and vote stay, in case it comes back.

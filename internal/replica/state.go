@@ -19,11 +19,12 @@ import (
 
 // This package's own keys in the data store are a group's prefix, 0, and one of these.
 const (
-	keyState    = 's' // applied
-	keyProgress = 'p' // fetchProgress
-	keyUnused   = 'u' // never set; deleting it marks a moment
-	keyNode     = 'n' // the node's id; in MetaGroup only
-	keyExtent   = 'x' // true once the log has an extent; in MetaGroup only
+	keyState     = 's' // applied
+	keyProgress  = 'p' // fetchProgress
+	keyUnused    = 'u' // never set; deleting it marks a moment
+	keyReclaimed = 'r' // set once a dropped group's keys have been compacted away
+	keyNode      = 'n' // the node's id; in MetaGroup only
+	keyExtent    = 'x' // true once the log has an extent; in MetaGroup only
 )
 
 func ownKey(group uint16, name byte) []byte { return []byte{byte(group >> 8), byte(group), 0, name} }
@@ -204,7 +205,7 @@ func (h *Host) wipe(group uint16, remains applied) {
 			must(b.DeleteRange(s.Start, s.End, nil))
 		}
 	}
-	must(b.Delete(ownKey(group, keyProgress), nil))
+	must(errors.Join(b.Delete(ownKey(group, keyProgress), nil), b.Delete(ownKey(group, keyReclaimed), nil)))
 	h.store(b, group, remains)
 	h.wrote(group, all.Repr())
 }
