@@ -157,7 +157,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 		return false, errors.New("an empty node with --peer-listen needs --join: list the cluster's nodes, or only this one to create a cluster of one")
 	}
 	c.host, err = replica.Open(replica.Config{
-		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB,
+		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB, Format1: c.file.Format == 1,
 		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, OnWrite: cfg.OnWrite, OnUnreadable: cfg.OnUnreadable,
 		Overloaded: cfg.Overloaded, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Logger: c.log,
 		OnOutdated: func() {

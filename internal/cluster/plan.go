@@ -35,7 +35,7 @@ func (p *picture) plan() [][]NodeID {
 		}
 	}
 	pl.giveUpLost()
-	for _, pass := range []func(slot int){pl.repair, pl.makeRoom, pl.drain, pl.balance} {
+	for _, pass := range []func(slot int){pl.callOff, pl.repair, pl.makeRoom, pl.drain, pl.balance} {
 		for slot := p.metaSlot(); slot >= 0; slot-- {
 			if p.groups[slot] != nil {
 				pass(slot)
@@ -48,6 +48,27 @@ func (p *picture) plan() [][]NodeID {
 func (pl *planner) count(slot int, id NodeID, n int) {
 	if slot != pl.metaSlot() {
 		pl.load[id] += n
+	}
+}
+
+// callOff ends the moves to a node that is down and is being removed, which would keep their groups from ever being calm.
+// The voter that it was to replace stays.
+func (pl *planner) callOff(slot int) {
+	voters := pl.groups[slot].Voters
+	for _, id := range slices.Clone(pl.place[slot]) {
+		if !pl.lost(id) || pl.dead(id) || slices.Contains(voters, id) {
+			continue
+		}
+		if i := slices.IndexFunc(voters, func(voter NodeID) bool {
+			m := pl.member(voter)
+			return m != nil && !m.Leaving && !m.Dead && !slices.Contains(pl.place[slot], voter)
+		}); i >= 0 {
+			pl.place[slot][slices.Index(pl.place[slot], id)] = voters[i]
+			pl.count(slot, id, -1)
+			pl.count(slot, voters[i], 1)
+		} else if !pl.shed(slot, id) {
+			pl.move(slot, id, pl.candidate(slot, true))
+		}
 	}
 }
 

@@ -410,3 +410,27 @@ func TestALeaderMovesAwayWhileAnotherVoterIsBehind(t *testing.T) {
 	g.Leader = 2
 	require.Equal(t, step{kind: stepPromote, node: 4, replace: 1}, nextStep(l, g))
 }
+
+func TestANodeThatWentDownBeforeItsCopiesCameIsRemovedAtOnce(t *testing.T) {
+	t.Parallel()
+	for nodes := 1; nodes <= 5; nodes++ {
+		m := newModel(t, 1, nodes, 16, 3)
+		m.join("")
+		late := m.nextID
+		m.layout.Place = m.picture().plan()
+		m.down[late] = true
+		for _, g := range m.groups {
+			m.step(g)
+		}
+		m.layout.member(late).Draining, m.layout.member(late).Leaving = true, true
+		for range 10 { // It is never declared dead.
+			m.layout.Place = m.picture().plan()
+			for _, g := range m.groups {
+				m.step(g)
+				require.GreaterOrEqual(t, len(g.Voters), m.layout.copies(g.Slot, nodes))
+			}
+		}
+		require.True(t, m.picture().unneeded(late), "%d nodes", nodes)
+		require.LessOrEqual(t, m.copied, 1, "only the membership group may have grown meanwhile")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
@@ -35,6 +36,29 @@ func TestAnUpgradedNodeShutsEarlierProgramsOutBeforeItRuns(t *testing.T) {
 	node.Start()
 	node.Kill()
 	require.Equal(t, current, string(readNodeFile(t, node)["format"]))
+}
+
+// A start that old peers refuse leaves the log's extent behind. Format 1 then trims the files that it names.
+func TestAnUpgradeFromFormat1IgnoresWhatARefusedStartLeft(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, clustertest.Options{}).Nodes[0]
+	node.Stop()
+	// The extent of a later run also names a file that the log lacks.
+	const extent = "/data/raft/synced"
+	disk := node.CopyDisk()
+	node.Start()
+	node.Stop()
+	require.NoError(t, vfs.CopyAcrossFS(node.FS, extent, disk, extent))
+	node.FS = disk
+	require.ErrorContains(t, node.TryStart(t.Context()), "is damaged", "in a later format that is damage")
+
+	file := readNodeFile(t, node)
+	file["format"] = json.RawMessage("1")
+	require.NoError(t, replica.WriteJSON(node.FS, "/data", "cluster.json", file))
+	for range 2 {
+		node.Start()
+		node.Stop()
+	}
 }
 
 func TestANodeThatNeverJoinedShutsNoEarlierProgramOut(t *testing.T) {

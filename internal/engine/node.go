@@ -93,6 +93,7 @@ type Node struct {
 
 	cfg      Config
 	db       *pebble.DB
+	cache    *store.Cache
 	cluster  *cluster.Cluster
 	env      *shard.Env
 	hosts    *hosts.Service
@@ -138,17 +139,18 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), damage: scrub.NewReports()}
 	env.OnDamage, env.Wall.Machine = n.damage.Add, cfg.Clock
 	env.Era, env.FinishDrop = n.era, n.finishDrop
-	cache := store.NewCache(cfg.CacheBytes)
+	n.cache = store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
-		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,
-		Cache: cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger, OnCorruption: n.damage.AddFile,
+		Dir: cfg.dataDir(), FS: disk, Reserve: replica.Reserve,
+		Cache: n.cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger,
+		OnCorruption: n.damage.AddFile, OnBadCompaction: n.damage.AddCompaction,
 	})
 	if err != nil {
 		return nil, err
 	}
 	env.DB = n.db
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.wg.Go(func() { cache.Keep(n.ctx, n.db) })
+	n.wg.Go(func() { n.cache.Keep(n.ctx, n.db) })
 	n.wire()
 	n.close = sync.OnceValue(func() error { return unlessDiskFull(disk, n.stop) })
 	defer func() {
@@ -208,6 +210,8 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(n.introduce)
 	return n, nil
 }
+
+func (cfg *Config) dataDir() string { return filepath.Join(cfg.Dir, "data") }
 
 // member describes the node to its cluster.
 func (cfg *Config) member(db *pebble.DB) cluster.Config {

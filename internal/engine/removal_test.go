@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -53,4 +56,45 @@ func TestARemovalDoesNotGiveUpTheOnlySoundCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheCheckBeforeARemovalReadsTheDiskAndNotTheCache(t *testing.T) {
+	for place, offset := range map[string]func(size int) int{"a block": func(int) int { return 20 }, "the footer": func(size int) int { return size - 20 }} {
+		t.Run(place, func(t *testing.T) {
+			w := newWorld(t, small(27, 4), quiet, oneShard, func(c *Config) { c.CacheBytes = 32 << 20 })
+			w.converge()
+			w.awaitFirstScrub()
+			require.NoError(t, w.node.db.Compact(t.Context(), []byte{0}, []byte{1}, false))
+			for from, first := []byte(nil), true; first || from != nil; first = false {
+				var err error
+				from, err = w.node.local(0).ReadThrough(from, true)
+				require.NoError(t, err)
+			}
+			firstTable := func() string {
+				levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{1}))
+				require.NoError(t, err)
+				return filepath.Join(w.cfg.Dir, "data", levels[len(levels)-1][0].BackingSSTNum.String()+".sst")
+			}
+			pinned, err := w.node.db.NewIter(nil) // It keeps the file from being deleted.
+			require.NoError(t, err)
+			defer pinned.Close()
+			table := firstTable()
+			flipInPlace(t, table, offset)
+			// A compaction may have written the table anew from memory, which mends it.
+			if err := w.node.scrub.ReadWhole(t.Context(), 0); firstTable() == table {
+				require.ErrorContains(t, err, "damaged")
+			}
+		})
+	}
+}
+
+// flipInPlace changes a byte of a file that may be open.
+func flipInPlace(t *testing.T, path string, offset func(size int) int) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	at := offset(len(data))
+	_, err = f.WriteAt([]byte{data[at] ^ 4}, int64(at))
+	require.NoError(t, errors.Join(err, f.Close()))
 }

@@ -78,6 +78,8 @@ type Config struct {
 	Strain func() string
 	// Borrowed, if set, says how much of the disk the data store is about to give back, as a compaction does when it ends.
 	Borrowed func() uint64
+	// Format1 says that a program of that format can still use the directory, and so may have done since the last Open.
+	Format1 bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

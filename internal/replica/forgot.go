@@ -31,7 +31,7 @@ func (h *Host) openLog() error {
 	h.forgot.Store(err == nil)
 	opts := raftlog.Options{
 		FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: min(maxSegmentBytes, cfg.LogBytes/16), MaxEntries: int(cfg.LogBytes / logBytesPerEntry),
-		Pause: h.pause(), OnDamage: h.onLogDamage,
+		Pause: h.pause(), OnDamage: h.onLogDamage, StaleExtent: cfg.Format1,
 	}
 	if err := readKey(cfg.DB, ownKey(MetaGroup, keyExtent), &opts.HasExtent); err != nil {
 		return err

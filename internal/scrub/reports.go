@@ -17,11 +17,12 @@ type suspect struct {
 
 // Reports holds the damage that has been met and not yet dealt with. It exists before the store is opened.
 type Reports struct {
-	queue    chan suspect
-	suspects sync.Map // suspect -> none, until its report has been dealt with
-	badRows  sync.Map // shard -> error: a checksum has failed, and no rebuild has followed
-	files    chan pebble.DataCorruptionInfo
-	badFiles sync.Map // path -> none
+	queue       chan suspect
+	suspects    sync.Map // suspect -> none, until its report has been dealt with
+	badRows     sync.Map // shard -> error: a checksum has failed, and no rebuild has followed
+	files       chan pebble.DataCorruptionInfo
+	badFiles    sync.Map // path -> none
+	compactions failures
 }
 
 // NewReports returns an empty set.

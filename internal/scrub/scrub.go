@@ -54,6 +54,9 @@ func (sv *Service) Stats() Stats {
 		stats.Damage = append(stats.Damage, fmt.Sprintf("shard %d: %.200v", s, err))
 		return true
 	})
+	if err := sv.cfg.Reports.compactions.lasting(); err != nil {
+		stats.Damage = append(stats.Damage, fmt.Sprintf("its compactions keep failing: %.200v", err))
+	}
 	slices.Sort(stats.Damage)
 	return stats
 }

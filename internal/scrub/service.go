@@ -22,6 +22,9 @@ type Config struct {
 	Cluster *cluster.Cluster
 	DB      *pebble.DB
 	FS      vfs.FS // under DB
+	Dir     string // of DB
+	Cache   *store.Cache
+	Eraser  *store.Eraser
 	Reports *Reports
 	Logger  *slog.Logger
 	Every   time.Duration // DefaultEvery if zero

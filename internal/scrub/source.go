@@ -69,7 +69,7 @@ func (sv *Service) readAll(ctx context.Context, s int) error {
 	for ctx.Err() == nil {
 		var next []byte
 		var failure error
-		if err := sv.Committed(s, func(v store.View) error { next, failure = v.ReadThrough(r.from, true); return nil }); err != nil {
+		if err := sv.Committed(s, func(v store.View) error { next, failure = sv.readFrom(ctx, v, r); return nil }); err != nil {
 			r = reading{}
 			return err
 		}
@@ -87,6 +87,18 @@ func (sv *Service) readAll(ctx context.Context, s int) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// readFrom makes one step of a reading. The first sees to it that the disk is read, and not what memory has of it.
+func (sv *Service) readFrom(ctx context.Context, v store.View, r reading) (next []byte, err error) {
+	if r.from == nil {
+		if err := v.Shard.CheckTables(ctx, sv.cfg.DB, sv.cfg.FS, sv.cfg.Dir); err != nil {
+			return nil, err
+		} else if !r.failed {
+			sv.cfg.Cache.Empty()
+		}
+	}
+	return v.ReadThrough(r.from, true)
 }
 
 // findSource returns nil once another node leads a shard and has read all of it.

@@ -15,6 +15,11 @@ const maxCutOutWait = 10 * time.Minute
 
 // cutOut removes a table's damaged blocks once their repos have been fetched again, unless the table goes first.
 func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
+	if store.InOwnRows(info) {
+		err := sv.cfg.Eraser.DropOwnRows(sv.ctx, sv.cfg.DB)
+		sv.cfg.Logger.Warn("this node's notes of its scrubs and wipes are damaged, so it begins those again", "file", info.Path, "err", err)
+		return
+	}
 	left := store.FindBadBlocks(sv.ctx, sv.cfg.FS, info)
 	for wait := time.Second; len(left) > 0 && syncx.Sleep(sv.ctx, wait); wait = min(wait*3/2, maxCutOutWait) {
 		if _, err := sv.cfg.FS.Stat(info.Path); err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,6 +53,9 @@ func NewScaledCache(divide int64) *Cache {
 func newCache(least, most, memTable, divide int64) *Cache {
 	return &Cache{blocks: pebble.NewCache(least + usualMemTables*memTable), memTableBytes: memTable, least: least, most: most, divide: divide, takeBack: func() {}}
 }
+
+// Empty evicts every block, so that what is read next comes from the files.
+func (c *Cache) Empty() { c.blocks.Reserve(math.MaxInt >> 1)() }
 
 // Keep follows db's size, and makes up for its extra memtables, until ctx ends.
 func (c *Cache) Keep(ctx context.Context, db *pebble.DB) {

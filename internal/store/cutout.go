@@ -34,18 +34,8 @@ func FindBadBlocks(ctx context.Context, fs vfs.FS, info pebble.DataCorruptionInf
 	if !strings.HasSuffix(info.Path, ".sst") {
 		return nil
 	}
-	f, err := fs.Open(info.Path)
+	table, err := openTable(ctx, fs, info.Path)
 	if err != nil {
-		return nil
-	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		f.Close()
-		return nil
-	}
-	table, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{Merger: sumMerger})
-	if err != nil {
-		readable.Close()
 		return nil
 	}
 	defer table.Close()

@@ -46,6 +46,8 @@ type erasure struct {
 	Failed bool `cbor:"3,keyasint,omitempty"`
 }
 
+func newPass(now actor.Time) erasure { return erasure{Began: now, From: []byte{0}} }
+
 // readOwn decodes one of the node's own rows. It leaves a zero value if that fails, since saving it again is the cure.
 func readOwn[T any](db *pebble.DB, k []byte) (row T) {
 	if _, err := (View{Reader: db}).get(k, func(value []byte) error { return cbor.Unmarshal(value, &row) }); err != nil {
@@ -84,7 +86,7 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 	case p.Began == 0 || p.Began > now:
 		p.Began = now
 	case p.Began.Add(every) <= now:
-		p, worked = erasure{Began: now, From: []byte{0}}, true
+		p, worked = newPass(now), true
 	default:
 		return false, nil
 	}

@@ -102,6 +102,17 @@ func TestACompactionsRoomIsBorrowedUntilItsFilesAreGone(t *testing.T) {
 	})
 }
 
+func TestAWipeThatHasLostItsRowsIsNotTakenForDone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		db, _, eraser := crampedStore(t, 500)
+		require.NoError(t, eraser.BeginWipe(t.Context(), db, Wipes{Doing: map[int]uint32{0: 1}}))
+		w := ReadWipes(db)
+		require.NoError(t, db.Excise(t.Context(), ownRows))
+		require.ErrorIs(t, eraser.AwaitPass(t.Context(), db, w, unhurried), errPassIncomplete)
+	})
+}
+
 func TestAPassSkipsNothingForLackOfRoom(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -55,8 +55,10 @@ type Options struct {
 	Logger *slog.Logger
 	// OnCorruption is told of a file that fails its checksum. The read fails too.
 	OnCorruption func(pebble.DataCorruptionInfo)
-	Eraser       *Eraser // optional
-	Brake        *Brake  // optional
+	// OnBadCompaction is told each time that such a file stops a compaction.
+	OnBadCompaction func(error)
+	Eraser          *Eraser // optional
+	Brake           *Brake  // optional
 	// Reserve, if set, gives the free space under which a disk is nearly full. Compactions then fail rather than fill it.
 	Reserve func(vfs.DiskUsage) uint64
 }
@@ -101,7 +103,7 @@ func Open(o Options) (*pebble.DB, error) {
 		MaxOpenFiles:                files.Store,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener: &pebble.EventListener{
-			DataCorruption: damaged, BackgroundError: backgroundErrors(o.Logger), BlobFileRewriteBegin: rewrites.begin,
+			DataCorruption: damaged, BackgroundError: o.backgroundErrors(), BlobFileRewriteBegin: rewrites.begin,
 			TableCreated:       func(info pebble.TableCreateInfo) { room.created(info.JobID, info.Reason, info.Path) },
 			BlobFileCreated:    func(info pebble.BlobFileCreateInfo) { room.created(info.JobID, info.Reason, info.Path) },
 			CompactionEnd:      func(info pebble.CompactionInfo) { room.ended(info.JobID) },
@@ -194,9 +196,14 @@ func varint(b []byte) int64 {
 }
 
 // backgroundErrors logs one in ten seconds, since Pebble tries a failed compaction again at once.
-func backgroundErrors(log *slog.Logger) func(error) {
+func (o Options) backgroundErrors() func(error) {
 	seldom := &rate.Sometimes{Interval: 10 * time.Second}
-	return func(err error) { seldom.Do(func() { log.Error("data store: background work has failed", "err", err) }) }
+	return func(err error) {
+		seldom.Do(func() { o.Logger.Error("data store: background work has failed", "err", err) })
+		if o.OnBadCompaction != nil && IsBadFile(err) {
+			o.OnBadCompaction(err)
+		}
+	}
 }
 
 type pebbleLogger struct{ log *slog.Logger }

@@ -68,7 +68,7 @@ func (e *Eraser) BeginWipe(ctx context.Context, db *pebble.DB, w Wipes) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return errors.Join(saveOwn(db, erasureKey, erasure{Began: actor.At(time.Now()), From: []byte{0}}), saveOwn(db, wipesKey, w))
+	return errors.Join(saveOwn(db, erasureKey, newPass(actor.At(time.Now()))), saveOwn(db, wipesKey, w))
 }
 
 // AwaitPass returns once Step has ended the pass, and the files that it replaced are deleted. After an error, begin again.
@@ -93,7 +93,9 @@ func (e *Eraser) AwaitPass(ctx context.Context, db *pebble.DB, w Wipes, hurry fu
 		return err
 	}
 	oldest, _, err := e.numbered("", ".blob")
-	if err == nil && (pass.Failed || oldest != 0 && oldest <= w.LastBlob) {
+	// If the wipe's row is lost, so may the pass's have been, which then only seemed to end.
+	kept, unread := View{Reader: db}.get(wipesKey, func([]byte) error { return nil })
+	if err == nil && (pass.Failed || !kept || unread != nil || oldest != 0 && oldest <= w.LastBlob) {
 		return errPassIncomplete
 	}
 	return err

@@ -11,8 +11,13 @@
 **A second bug.** One run in about twelve of the new test then hung. A damaged leader asked all replicas to check themselves. One was discarded just then, and waited to catch up, which needed a snapshot from that leader.
 The check now gives up as soon as its replica is not ready. No test forces that order; 80 runs passed.
 
-**Cost.** Such a removal reads the data once, a shard at a time on each node, and waits while every copy is damaged.
+**A third.** The independent test of the operator's tools flipped a bit after a backup had read that block. The check read it from the block cache, and the removal lost the apps' rows.
+A reading now begins by emptying that cache, and by opening the shard's tables afresh, since the store keeps their metadata too. The choice of a source for a rebuild uses the same reading.
+Checking whole files lost: blob files mix all shards, so each shard would read the whole store.
+
+**Cost.** Such a removal reads the data once, a shard at a time on each node, and waits while every copy is damaged. Each shard's reading leaves the node's block cache cold. Emptying 860 MB of it took 0.2 to 0.3 s, in two runs.
 
 **Left.** A node that is down when its turn comes is removed unchecked. It can be no source, and its directory is not touched.
+The check still trusts the system's page cache, and the footers of blob files that are open.
 
-**Test.** `engine.TestARemovalDoesNotGiveUpTheOnlySoundCopy`.
+**Tests.** `engine.TestARemovalDoesNotGiveUpTheOnlySoundCopy` and `engine.TestTheCheckBeforeARemovalReadsTheDiskAndNotTheCache`.

@@ -38,6 +38,9 @@ func (l *Log) SetBackedUp(backed bool) { l.backed.Store(backed) }
 func (l *Log) extentPath() string { return l.opts.FS.PathJoin(l.opts.Dir, extentName) }
 
 func (l *Log) readExtent() error {
+	if l.opts.StaleExtent {
+		return l.opts.FS.RemoveAll(l.extentPath())
+	}
 	f, err := l.opts.FS.Open(l.extentPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

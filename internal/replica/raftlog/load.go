@@ -45,7 +45,7 @@ func (l *Log) load() error {
 	if damage == nil && next <= want.last && want.writes > 0 {
 		damage = fmt.Errorf("%s is missing: %w", l.path(next, segmentSuffix), ErrDamaged)
 	}
-	if damage == nil && want.writes == 0 && l.opts.HasExtent {
+	if damage == nil && want.writes == 0 && l.opts.HasExtent && !l.opts.StaleExtent {
 		damage = fmt.Errorf("%s is missing or unreadable, so the log's end cannot be checked: %w", l.extentPath(), ErrDamaged)
 	}
 	for _, id := range l.Groups() {

@@ -51,6 +51,8 @@ type Options struct {
 	Pause time.Duration
 	// HasExtent says that Open has succeeded here since format 2, so that a missing extent is damage.
 	HasExtent bool
+	// StaleExtent says that format 1, which keeps no extent, may have used the log since. The extent is then made anew.
+	StaleExtent bool
 	// OnDamage is told if Open finds that acknowledged records are gone. If it returns nil, the log
 	// goes back to the time before the first of them. Otherwise, or if it is nil, Open fails.
 	OnDamage func(error) error
