@@ -25,7 +25,23 @@ The wipe after an old disk took at most 3.7 s on the release and 2.0 s on deb6f0
 
 A whole `faults` at 4cdbad4 was also run beside builds and tests, with about 2.5 cores a node. Lags reached 137 s, and the clone lost to its original since its [start waited](start-waits-for-a-compaction.md). Of 8.2M commits none gave a wrong answer.
 
-**Test.** None but the drill, since it takes a node that is short of CPU.
+**A fix was tried, and did not end it.** A growth in virtual time, where CPU is free, showed that [a lead was offered to a voter that had to ignore it](lead-offered-too-early.md).
+That is mended, and such a growth now takes at most about 2 s from a commit, also with migrations. At full load it made no difference that three runs can show.
+These are of `drill --steps healthy`, in turn on the commits before and after, on a 32-core virtual machine with other tenants:
+
+| Seed | Build | Longest lag in the growth | Commits over 5 s | Seconds that the run's CPUs waited for the host's |
+|---|---|---|---|---|
+| 60611 | e235720 | 6.4 s | 85 | 29 |
+| 60611 | 3a2d50d | 10.5 s | 396 | 76 |
+| 60612 | e235720 | 3.2 s | 0 | 3 |
+| 60612 | 3a2d50d | 2.5 s | 0 | 12 |
+| 60613 | e235720 | 5.3 s | 6 | 7 |
+| 60613 | 3a2d50d | 7.7 s | 484 | 123 |
+
+All six drills exited with 1. For the two with no late commit we do not know why, as only the head of each verdict was kept.
+A busy repo there has about 37 commits a second, so a few hundred late ones are a repo or two, and not a shard. That points to a lookup or a host's budget, which was not traced.
+
+**Test.** `virtual.TestGrowthSeeds` guards the five seconds where CPU is free. Only the drill shows the bug, since it takes a node that is short of CPU.
 
 **Related, and open.** Twice an account whose takedown was lifted near the loss of a node was shown after 5.1 and 5.9 s (K11). In the first, the return came 0.7 s before the loss. The return needs a request to its host,
 and most hosts there allow 1.3 a second. A [budget's new owner](../../docs/hosts.md) waits longer for such a host, which would explain it. That was not traced.
