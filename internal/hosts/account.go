@@ -51,7 +51,9 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	case failure == nil && silent && err != nil:
 		status = latest
 	}
-	if silent && ctx.Err() == nil {
+	if silent && ctx.Err() == nil && !c.redirected && c.standIn {
+		return status, ErrWebPage
+	} else if silent && ctx.Err() == nil {
 		return status, ErrNoAnswer
 	}
 	return status, cmp.Or(err, ctx.Err())

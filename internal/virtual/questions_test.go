@@ -125,6 +125,8 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	m.answerWithPages("getRepoStatus")
 }}, {"a web page for both status methods", func(m *mirror) {
 	m.answerWithPages("getRepoStatus", "getLatestCommit")
+}}, {"web pages for a while, and no export", func(m *mirror) {
+	m.loseBehindPages()
 }}, {"a listing that always fails, a restart, and a silent new account", func(m *mirror) {
 	m.load()
 	m.with(func() { m.hosts[0].fails["listRepos"], m.relays[0].fails["listRepos"] = 500, http.StatusNotImplemented })
@@ -133,7 +135,7 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	m.with(func() { m.grow(len(m.people) + 1) })
 }}}
 
-// answerWithPages has an account leave and return at a host that gives a web page for some methods, and for a while for all.
+// answerWithPages has an account leave, return and be deleted at a host that gives a web page for some methods, and for a while for all.
 func (m *mirror) answerWithPages(methods ...string) {
 	var closed bool
 	front := m.serve(func(s *server, method string, r *http.Request) (int, any) {
@@ -155,6 +157,35 @@ func (m *mirror) answerWithPages(methods ...string) {
 	time.Sleep(time.Minute)
 	require.False(m.t, m.serves(p), "the host has confirmed nothing")
 	m.with(func() { closed = false })
+	m.converge()
+	m.silently(func() { m.setStatus(p, deleted) })
+}
+
+// loseBehindPages has a host deny its exports during maintenance, while one repo needs a repair and another a question.
+func (m *mirror) loseBehindPages() {
+	var unwell bool
+	m.hosts[0] = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+		if unwell && method == "getRepo" {
+			return http.StatusBadRequest, map[string]any{"error": "RepoNotFound"}
+		} else if unwell {
+			return http.StatusOK, []byte("<html>Back soon.</html>")
+		}
+		return m.asHost(s, method, r)
+	})
+	m.grow(len(m.people) + 4)
+	m.load()
+	behind, hidden := m.people[len(m.people)-2], m.people[len(m.people)-4]
+	m.silently(func() {
+		unwell = true
+		m.commit(behind)
+	})
+	m.with(func() {
+		m.commit(behind)
+		m.setStatus(hidden, "deactivated")
+	})
+	time.Sleep(10 * time.Minute)
+	require.True(m.t, m.serves(behind) && m.info(hidden).Loaded)
+	m.with(func() { unwell = false })
 }
 
 func TestOddHosts(t *testing.T) {

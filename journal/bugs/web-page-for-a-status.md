@@ -8,4 +8,7 @@
 
 **Fix.** A web page for a status method counts as a 404 does, so `getLatestCommit` or the export's header answers. A host that gives pages for everything still confirms nothing. A relay's page remains a failure.
 
+**That fix caused a bug**, which its independent test found. A host in maintenance gave pages for the status methods and `RepoNotFound` for `getRepo`, and an account was purged.
+After a page, that reply now counts only if the listing has left the account out, or the stream has announced its deletion.
+
 **Test.** `virtual.TestOddHosts`.

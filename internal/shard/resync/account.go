@@ -52,6 +52,9 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	inDoubt := !other.Active || !state.Active() || state.Heard != ""
 	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
 		export, failure := j.exports(state, other)
+		if errors.Is(err, hosts.ErrWebPage) && export.Status == actor.Deleted && !state.Omitted() && !state.SaidDeleted {
+			return other, actor.ByHost, err // Nothing bears the export out.
+		}
 		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && state.SaidDeleted
 		if omitted && (passedOn || !other.Redirected && hosts.IsEvasion(failure)) {
 			if claim, is := j.disowned(state, passedOn); is {
@@ -89,10 +92,10 @@ func (j *Job) disowned(state *actor.State, passedOn bool) (actor.Claim, bool) {
 }
 
 // confirmsLoss reports whether a host that has no export of an account says nothing else of it either.
-// One that still has a status for it is failing, and its word purges nothing.
+// One that still has a status for it, or gives a web page, may be failing, and its word purges nothing.
 func (j *Job) confirmsLoss() bool {
 	status, err := j.turn.Status(j.ctx, j.did, false)
-	return errors.Is(err, hosts.ErrNoAnswer) || err == nil && ClaimOf(status).Status == actor.Deleted
+	return errors.Is(err, hosts.ErrNoAnswer) && !errors.Is(err, hosts.ErrWebPage) || err == nil && ClaimOf(status).Status == actor.Deleted
 }
 
 // verdict takes the word of the host, or of what stands in for it, unless the repo
