@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,7 +50,8 @@ type Leaders interface {
 	// Acked returns the position up to which every consumer has acked the shard's change log.
 	Acked(ctx context.Context, shard int) (uint64, error)
 	// AwaitErasure returns once the shard's logs have nothing that they need not keep of the repos purged up to a position.
-	AwaitErasure(ctx context.Context, shard int, upTo uint64) error
+	// The acks have stood there since a time, if that is not zero.
+	AwaitErasure(ctx context.Context, shard int, upTo uint64, since time.Time) error
 	// Commit puts what fn writes through the shard's log, and waits until it is applied.
 	Commit(ctx context.Context, shard int, fn func(*store.Stack, *store.Writes)) error
 }
@@ -70,6 +72,8 @@ type Source struct {
 type exportRequest struct {
 	Note  []byte // the base's, if there is one
 	Acked uint64 // when the backup began
+	// Ago is how long it has known that, or 0. A new leader would otherwise begin the acks' grace anew.
+	Ago time.Duration
 }
 
 // Register must be called on every node, before its cluster starts.
@@ -105,12 +109,20 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 	}
 	// Each ack of a purge has a grace. A backup that waited for later acks too would wait in one shard after another.
 	acked := s.acked.CallWithin(ctx, struct{}{}, ackedWait)
+	heardAt, tried := slices.Repeat([]time.Time{time.Now()}, info.Shards), -1
 	return s.write(ctx, w, info, func(ctx context.Context, shard int) (io.ReadCloser, error) {
 		upTo, heard := acked[shard]
-		if !heard {
-			upTo = math.MaxUint64
+		if !heard && tried == shard { // It has had a leader since.
+			var err error
+			if upTo, err = s.acked.Call(ctx, shard, struct{}{}); err != nil {
+				return nil, err
+			}
+			acked[shard], heardAt[shard], heard = upTo, time.Now(), true
 		}
-		return s.export.Open(ctx, shard, exportRequest{notes[shard], upTo})
+		if tried = shard; !heard {
+			return s.export.Open(ctx, shard, exportRequest{Note: notes[shard], Acked: math.MaxUint64})
+		}
+		return s.export.Open(ctx, shard, exportRequest{notes[shard], upTo, time.Since(heardAt[shard])})
 	})
 }
 
@@ -165,6 +177,10 @@ func copyShard(ctx context.Context, shard int, out *writer, export exporter) (be
 }
 
 func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, w io.Writer) (err error) {
+	var since time.Time
+	if req.Ago > 0 {
+		since = time.Now().Add(-req.Ago)
+	}
 	host := s.cluster.Replicas()
 	lead := host.Lead(uint16(shard))
 	if lead == nil {
@@ -194,7 +210,7 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 		return err
 	} else if _, err := w.Write(nil); err != nil { // This ends the caller's wait for a leader.
 		return err
-	} else if err := s.leaders.AwaitErasure(ctx, shard, req.Acked); err != nil {
+	} else if err := s.leaders.AwaitErasure(ctx, shard, req.Acked, since); err != nil {
 		return err
 	}
 	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {

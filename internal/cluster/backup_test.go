@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +28,7 @@ type leaders struct{}
 
 func (leaders) Acked(context.Context, int) (uint64, error) { return 0, nil }
 
-func (leaders) AwaitErasure(context.Context, int, uint64) error { return nil }
+func (leaders) AwaitErasure(context.Context, int, uint64, time.Time) error { return nil }
 
 func (leaders) Commit(context.Context, int, func(*rows.Stack, *rows.Writes)) error { return nil }
 
@@ -199,11 +200,29 @@ type restless struct {
 	with   error
 }
 
-func (r restless) AwaitErasure(context.Context, int, uint64) error {
+func (r restless) AwaitErasure(context.Context, int, uint64, time.Time) error {
 	if r.losses.Add(-1) >= 0 {
 		return r.with
 	}
 	return nil
+}
+
+// fleeting loses its lead until it is told that the acks have had their grace.
+type fleeting struct{ leaders }
+
+func (fleeting) AwaitErasure(_ context.Context, _ int, _ uint64, since time.Time) error {
+	if since.IsZero() || time.Since(since) < 200*time.Millisecond {
+		return rpc.ErrRetry
+	}
+	return nil
+}
+
+func TestABackupTellsEachLeaderHowLongItHasWaited(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, clustertest.Options{Nodes: 1, Shards: 1})
+	s.leaders = fleeting{}
+	s.StartAll()
+	require.NoError(t, s.at(0).backups.Write(s.Context(), new(bytes.Buffer), nil))
 }
 
 // A lone node passes the error on as it is, which is how a broken connection shows.

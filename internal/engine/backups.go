@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -19,8 +20,8 @@ func (b backupLeaders) Acked(ctx context.Context, s int) (position uint64, err e
 	return position, err
 }
 
-func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64) error {
-	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, upTo) })
+func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64, since time.Time) error {
+	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, upTo, since) })
 }
 
 func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*store.Stack, *store.Writes)) error {

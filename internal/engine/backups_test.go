@@ -240,3 +240,19 @@ func TestABackupWaitsOnlyForThePurgesThatWereAckedBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+// This leader has only just seen the ack, as one does that has taken the shard over.
+func TestANewLeaderDoesNotBeginABackupsGraceAnew(t *testing.T) {
+	w := newWorld(t, small(28, 12), quiet, func(c *Config) { c.Shards, c.LogLimits.Grace = 2, time.Hour })
+	purge, ack := w.purgeInLastShard()
+	purge()
+	ack()
+	await := func(patience, ago time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		return backupLeaders{w.node}.AwaitErasure(ctx, 1, math.MaxUint64, time.Now().Add(-ago))
+	}
+	require.Error(t, await(200*time.Millisecond, time.Minute))
+	require.NoError(t, await(testenv.Patience, time.Hour))
+	require.Empty(t, w.erasuresIn(1))
+}

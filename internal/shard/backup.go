@@ -20,14 +20,17 @@ func (l *Leader) Acked() (position uint64) {
 
 // AwaitErasure returns once the purged repos are gone from the apps' logs, and from the change log if their purge
 // is at or before a position and acked. A shard that stands still for lack of an app is left as it is.
-func (l *Leader) AwaitErasure(ctx context.Context, upTo uint64) error {
+// The acks have stood at that position since a time, if that is not zero.
+func (l *Leader) AwaitErasure(ctx context.Context, upTo uint64, since time.Time) error {
 	if l.apps.Missing() != nil {
 		return nil
 	} else if err := l.apps.EraseLogs(); err != nil {
 		return err
 	}
 	for {
-		upTo = min(upTo, l.Acked())
+		if upTo = min(upTo, l.Acked()); !since.IsZero() && time.Since(since) >= l.env.Limits.Grace {
+			l.acked.graced.Store(max(upTo, l.acked.graced.Load()))
+		}
 		if due, err := l.view.Erasures(upTo, 1); len(due) == 0 || err != nil {
 			return err
 		} else if !syncx.Sleep(ctx, erasurePoll) {

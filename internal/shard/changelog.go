@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -65,8 +66,12 @@ func (l *Leader) DeleteConsumer(ctx context.Context, name string) error {
 	return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error { return cs.Delete(u, l.view, name) })
 }
 
-// ackedPast is where all consumers' acks stood at some times, oldest first.
-type ackedPast []ackedThen
+// ackedPast is where all consumers' acks stood at some times.
+type ackedPast struct {
+	seen []ackedThen // oldest first
+	// graced is where a backup saw them a whole grace ago, perhaps under another leader.
+	graced atomic.Uint64
+}
 
 type ackedThen struct {
 	at       time.Time
@@ -75,10 +80,10 @@ type ackedThen struct {
 
 // since notes where the acks stand now, and returns where they stood at a time, or 0.
 func (past *ackedPast) since(then time.Time, now ackedThen) (position uint64) {
-	for *past = append(*past, now); len(*past) > 0 && !(*past)[0].at.After(then); *past = (*past)[1:] {
-		position = (*past)[0].position
+	for past.seen = append(past.seen, now); len(past.seen) > 0 && !past.seen[0].at.After(then); past.seen = past.seen[1:] {
+		position = past.seen[0].position
 	}
-	return position
+	return max(position, past.graced.Load())
 }
 
 // tendLog trims the change log, and removes from it what no consumer needs any more.

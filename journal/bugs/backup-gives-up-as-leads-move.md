@@ -6,7 +6,7 @@
 
 **Fix.** A lead that moves before the first byte is not counted. Broken copies still are.
 
-**Cost.** The backup waits for as long as leads move faster than the erasure ends.
+**Cost.** The backup waited for as long as leads moved faster than the erasure ended, [until that was fixed too](backup-starves-while-a-node-restarts.md).
 
 **Its test found** that a leader which was killed still used up a try, since it sends no verdict. A broken connection before the first byte now counts as a change of lead (`TestABackupOutlastsAnyNumberOfKilledLeaders`).
 
