@@ -20,7 +20,7 @@ import (
 type consumersCmd struct {
 	List   listConsumersCmd  `cmd:"" default:"withargs" help:"List the consumers."`
 	Drop   dropConsumerCmd   `cmd:"" help:"Remove a consumer."`
-	Resume resumeConsumerCmd `cmd:"" help:"After a restore, let a consumer go on from its last ack in the backup."`
+	Resume resumeConsumerCmd `cmd:"" help:"Let a consumer go on from its last ack after a restore, or Tap's after the resync of a damaged repo."`
 }
 
 type listConsumersCmd struct{ showFlags }

@@ -155,6 +155,7 @@ func (c *consumer) put(u Update) {
 }
 
 // Resume lets a consumer go on from its last ack in the backup, or from its start in a shard that lacks it.
+// One that only [checkSure] stops goes on from where it is.
 func (cs *Consumers) Resume(u Update, name string) {
 	if c := cs.byName[name]; c == nil {
 		cs.admit(u, name, byResume)
@@ -163,6 +164,9 @@ func (cs *Consumers) Resume(u Update, name string) {
 			c.Resumed = Tick(&u.Header.Changes, u.Now)
 		}
 		cs.resume(u, c)
+	} else if log := u.Header.Changes; checkSure(log, c.Consumer, c.givesOutSlots()) != nil {
+		c.Excused = log.Unsure
+		u.PutConsumer(c.Consumer)
 	}
 }
 

@@ -115,7 +115,7 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	case r.Page.Path != "":
 		return ErrInterrupted
 	case p.lost && !decided:
-		r.mark(store.Mark{Load: load, At: at, Withheld: true, MaybeSent: mark.MaybeSent || !r.Numbered && r.Connection.Opened > at})
+		r.mark(store.Mark{Load: load, At: at, Withheld: true, MaybeSent: mark.MaybeSent || r.Connection.Opened > at})
 	case !mark.Withheld && !r.neverShown(p.place):
 		r.mark(store.Mark{Load: load, At: at, Withheld: true})
 	}

@@ -135,6 +135,11 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		return from, ErrOtherCluster
 	case foreign && from.Cluster == log.Former && from.Log != 0 && from.Log < c.Began && c.Began <= log.Backup:
 		return from, ErrOtherCluster // It is from before a drop.
+	case foreign && !from.IsZero() && c.ack.At == 0 && c.HiddenBy == 0:
+		// It began now, and has acked in the lost time. If it has to start again, it must not begin now once more.
+		c.ack.At = PositionAt(u.Now)
+		c.ack.Put(u.Writes, c.ID)
+		return cs.resolve(u, c, o)
 	case foreign && from.namedInBackup(log):
 		from = afterRestore(log) // Another shard may yet refuse it, so it counts as restored until it acks.
 	case from.recovers() && o.Replace:
@@ -160,7 +165,7 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		from = afterRestore(log)
 	}
 	from.Named, from.Lineage = log.Named, log.Lineage
-	return from, Check(log, c.Consumer, from, o.Replace)
+	return from, cmp.Or(Check(log, c.Consumer, from, o.Replace), checkSure(log, c.Consumer, o.Numbered))
 }
 
 // ackFor returns the ack that an opening without a position goes on from. It keeps

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
@@ -195,7 +196,7 @@ func (r *reader) begin() (err error) {
 	} else if ousts(r.Consumer.Holder, r.Connection) {
 		return ErrTakenOver
 	}
-	if err := cmp.Or(r.checkAck(), Check(r.log, r.Consumer, r.Next, r.Replace), r.checkSlots(began)); err != nil {
+	if err := cmp.Or(r.checkAck(), Check(r.log, r.Consumer, r.Next, r.Replace), checkSure(r.log, r.Consumer, r.Numbered), r.checkSlots(began)); err != nil {
 		return err
 	}
 	if r.Next.lapsed(r.log, r.Consumer) {
@@ -260,7 +261,10 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, true)
 	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
 		// An earlier reading may have sent the repo.
-	case mark.MaybeSent && !r.Replace && e.changesRecords() && r.Filter.Detail != Heads:
+	case mark.MaybeSent && r.Numbered && e.part.Active && e.part.Since != 0 && e.form != formRepaired:
+		// Tap's events do no harm to an app that lacks the repo.
+		return r.sendThen(e, func() error { return r.give(load, e.At, false) })
+	case mark.MaybeSent && !r.Replace && !r.Numbered && e.changesRecords() && r.Filter.Detail != Heads:
 		return fmt.Errorf("%w: %s may have been sent before, and has been damaged or deleted since", ErrLapsed, e.part.DID)
 	case mark.MaybeSent && !e.part.Active && !r.Replace && e.form != formRepaired:
 		// It must stop showing what it may have.
@@ -282,9 +286,27 @@ func (r *reader) takeChange(e *Entry) error {
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
 	case r.mayHaveForgotten(e):
-		return r.sendWithRepo(e, load)
+		return r.sendThen(e, func() error { return r.sendAgain(load, e.At) })
 	}
 	return r.sendChange(e)
+}
+
+// inRepo begins the Path of a page that ends in the repo which follows a change. No record's path begins so.
+const inRepo = "/"
+
+// sendThen sends a change, for its status and deletes, and then has sendRepo send what that has left.
+func (r *reader) sendThen(e *Entry, sendRepo func() error) error {
+	path, begun := strings.CutPrefix(r.Page.Path, inRepo)
+	if r.Page.Path = path; !begun {
+		if err := r.sendChange(e); err != nil || r.Page.Path != "" {
+			return err
+		}
+	}
+	err := sendRepo()
+	if r.Page.Path != "" {
+		r.Page.Path = inRepo + r.Page.Path
+	}
+	return err
 }
 
 func (r *reader) sendChange(e *Entry) error {

@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -14,9 +13,6 @@ import (
 // lostTimeRepeats is how long after a resume a hiding may be a relay's repeat of the lost time.
 const lostTimeRepeats = 72 * time.Hour
 
-// inRepo begins the Path of a page that ends in the repo which follows a change. No record's path begins so.
-const inRepo = "/"
-
 func (r *reader) resumed() bool { return r.Consumer.Resumed != 0 }
 
 // mayHaveForgotten reports whether an entry ends a hiding that the consumer may know as a deletion.
@@ -25,19 +21,13 @@ func (r *reader) mayHaveForgotten(e *Entry) bool {
 	return r.resumed() && e.part.Active && hidden != 0 && hidden < r.Consumer.Resumed+uint64(lostTimeRepeats.Microseconds())
 }
 
-// sendWithRepo sends a change, for its status and deletes, and then the repo as that has left it.
-func (r *reader) sendWithRepo(e *Entry, load store.Load) error {
-	path, begun := strings.CutPrefix(r.Page.Path, inRepo)
-	if r.Page.Path = path; !begun {
-		if err := r.sendChange(e); err != nil || r.Page.Path != "" {
-			return err
-		}
-	}
-	p, err := r.pastOf(load, e.At)
+// sendAgain sends a repo that is not withheld, if it can be read.
+func (r *reader) sendAgain(load store.Load, at uint64) error {
+	p, err := r.pastOf(load, at)
 	switch {
 	case err != nil:
 		return err
-	case !p.readable && begun:
+	case !p.readable && r.Page.Path != "":
 		return ErrInterrupted
 	case !p.readable:
 		return nil
@@ -45,8 +35,5 @@ func (r *reader) sendWithRepo(e *Entry, load store.Load) error {
 		p.head.Kind = Replace
 	}
 	r.work += repoWork
-	if err = r.send(p.head, e.At, r.records(p), fromCopy); r.Page.Path != "" {
-		r.Page.Path = inRepo + r.Page.Path
-	}
-	return err
+	return r.send(p.head, at, r.records(p), fromCopy)
 }

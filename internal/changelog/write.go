@@ -118,6 +118,9 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 	if e.run != 0 {
 		w.PutChangeRun(e.At, e.run)
 	}
+	if e.form == formUnsure && p.Kind == app.Snapshot && p.Since != 0 {
+		log.Unsure = e.At
+	}
 	if p.Kind == app.Purge {
 		w.PutErasure(store.Erasure{Purge: e.At, Next: e.At})
 		if repo.Load <= log.Format1Loads {

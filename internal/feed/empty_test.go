@@ -2,6 +2,7 @@ package feed
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,5 +46,23 @@ func TestAnEmptyCursorThatCameBeforeItsShardHeardOfATrustIsNotRefused(t *testing
 	node.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.DoubtAcks(u, trusted) })
 	require.Equal(t, "Unavailable", until(t, conn, func(m wireMessage) bool { return m.Error != "" }).Error)
 	heard, _ := hear(t, dial("c?cursor=empty"), len(dids))
+	require.Equal(t, dids, heard)
+}
+
+// The backup lacks the consumer, and one shard hears of its cursor only after another has refused it.
+func TestAConsumerThatBeganNowInTheLostTimeStartsAgainFromSnapshots(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 2)
+	dids, former := node.load(12, 1), changelog.ClusterMark("former")
+	for _, shard := range node.shards {
+		shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
+			u.Header.Changes.Backup, u.Header.Changes.Former = u.Header.Changes.Head, former
+		})
+	}
+	lost := changelog.Position{Log: 1 << 60, Named: 1 << 60, Cluster: former}
+	time.AfterFunc(100*time.Millisecond, node.takeDown(1))
+	_, err := NewService(node).Open(t.Context(), Options{Name: "c", Spec: Spec{Detail: changelog.Full}, From: Cursor{lost, lost}, FromNow: true, Replace: true, Sole: true})
+	require.ErrorIs(t, err, changelog.ErrRestored)
+	heard, _ := hear(t, serve(t, node)("c?from=now&cursor=empty&replace=true"), len(dids))
 	require.Equal(t, dids, heard)
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -59,7 +60,14 @@ func (op *opener) ask(l *shardFeed, existing bool) {
 	opening.From, opening.Existing = l.from, existing
 	op.waiting++
 	sub.done.Go(func() {
-		opened, err := sub.service.node.OpenConsumer(sub.ctx, l.shard, opening)
+		ctx := sub.ctx
+		if l.from.Cluster != 0 && opening.FromNow { // Each shard must see the cursor, though another has refused it.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
+			defer cancel()
+			defer context.AfterFunc(sub.ctx, func() { time.AfterFunc(lastAckTimeout, cancel) })()
+		}
+		opened, err := sub.service.node.OpenConsumer(ctx, l.shard, opening)
 		if err == nil {
 			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
 			l.req.FromEmpty = opened.FromEmpty

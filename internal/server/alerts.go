@@ -76,7 +76,7 @@ var rules = []struct {
 	})},
 	{"ConsumerLapsed", Critical, func(s *Status, raise raiser) {
 		for _, c := range s.Consumers {
-			raise(c.Lapsed, "consumer %s has fallen behind the log, and must take replacements or start again", c.Name)
+			raise(c.Lapsed, "consumer %s has fallen behind the log, and must take replacements or start again; or it is Tap's, and a damaged repo was resynced", c.Name)
 		}
 	}},
 	{"ConsumerRestored", Critical, func(s *Status, raise raiser) {

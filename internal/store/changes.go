@@ -45,6 +45,8 @@ type ChangeLog struct {
 	BackupNamed uint64 `cbor:"23,keyasint,omitempty"`
 	// Lineage is the earliest cluster that the log knows itself to come from. Restores keep it.
 	Lineage uint32 `cbor:"25,keyasint,omitempty"`
+	// Unsure is the position of the last resync of a damaged copy, which may lack deletes.
+	Unsure uint64 `cbor:"36,keyasint,omitempty"`
 	// AllNumbered is set once every account that a consumer may hold has a load number.
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }

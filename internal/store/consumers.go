@@ -28,6 +28,8 @@ type Consumer struct {
 	AckInDoubt bool `cbor:"32,keyasint,omitempty"`
 	// Refused is set if its last connection was stopped because of a trusted disk.
 	Refused bool `cbor:"33,keyasint,omitempty"`
+	// Excused is the last [ChangeLog.Unsure] past which an operator has let it go on.
+	Excused uint64 `cbor:"36,keyasint,omitempty"`
 	// Resumed is the position at which an operator last let it go on after a restore, or 0. It may then hold any repo.
 	Resumed uint64 `cbor:"35,keyasint,omitempty"`
 

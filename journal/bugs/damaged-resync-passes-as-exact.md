@@ -6,7 +6,7 @@
 
 **Cause.** Only a purge's entry was checked for being unsure. And the walk back through a repo's entries passed an unsure one, and then took an older commit as a sign that the copy could be undone.
 
-**Fix.** Every unsure entry with ops stops a plain consumer with `CursorLapsed`. Tap is spared, or one repo would restart its whole channel. Behind an unsure entry the repo counts as damaged, and is withheld until then.
+**Fix.** Every unsure entry with ops stops a plain consumer with `CursorLapsed`. Tap was spared, [at first](tap-and-a-damaged-copy.md). Behind an unsure entry the repo counts as damaged, and is withheld until then.
 
 **Cost.** A consumer without `replace=true` stops when the operator resyncs a damaged repo.
 
