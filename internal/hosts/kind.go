@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -31,6 +32,14 @@ const (
 	Departed                    // it has named the server before
 	Unknown                     // it does not exist, which shows nothing
 )
+
+// of allows for a did:web's having no log. One that a source lists as inactive is taken to have lived there.
+func (r Residence) of(row Listed) Residence {
+	if r == Stranger && !row.Active && strings.HasPrefix(row.DID, "did:web:") {
+		return Departed
+	}
+	return r
+}
 
 // KnownHost reports whether a source of the stream is only a host. Either the operator says so, or it lists no other
 // hosts, its accounts live there, and it answers getRepo itself. A relay can pass the first and the last.
@@ -97,7 +106,7 @@ func (r *relay) sample(ctx context.Context) (houses, shown bool) {
 		for _, row := range rows {
 			if row.Active == active && left > 0 {
 				left--
-				count[s.cfg.Residence(ctx, row.DID, r.name)]++
+				count[s.cfg.Residence(ctx, row.DID, r.name).of(row)]++
 			}
 		}
 	}
