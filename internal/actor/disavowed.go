@@ -61,9 +61,9 @@ func (r *Repo) copyLacks(key verify.Key) bool {
 }
 
 // doubtCopy precedes the return of a hidden account whose host may have another commit. A copy that
-// lacks the present key may be a thief's, so it waits until the host has named it, or an export has decided.
-func (r *Repo) doubtCopy() {
-	if !r.Disavowed && r.Loaded() && r.Key != "" && r.copyLacks(r.Key) {
+// lacks the key in its document may be a thief's, so it waits until the host has named it, or an export has decided.
+func (r *Repo) doubtCopy(key verify.Key) {
+	if !r.Disavowed && r.Loaded() && key != "" && r.copyLacks(key) {
 		r.Disavowed, r.Doubted = true, true
 	}
 }
@@ -113,9 +113,9 @@ func (r *Repo) staysDisavowed(c Claim) bool {
 // reconsider takes the word of a host that calls the account active, unless it staysDisavowed.
 func (r *Repo) reconsider(c Claim) {
 	// Each ordinary move brings a later commit under a new key, so that alone is no cause for doubt.
-	shunned := r.Shunned || (Claim{Status: r.said()}).TakenDown() // Earlier formats have only the status.
+	shunned := r.Shunned || r.Status == Blocked || (Claim{Status: r.said()}).TakenDown() // Earlier formats have only the status.
 	if !r.Active() && !r.isAt(c) && (shunned || c.Rev != 0 && c.Rev < r.Rev) {
-		r.doubtCopy()
+		r.doubtCopy(r.Key)
 	}
 	if r.Disavowed && !r.Outdone {
 		r.FetchAt, r.Strikes = 0, 0

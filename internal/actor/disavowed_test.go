@@ -352,3 +352,64 @@ func TestALateExportAfterARotationHidesNothingAtAHostThatGivesNoRevision(t *test
 	d.run(10 * time.Minute)
 	require.True(t, d.Served() && d.Behind)
 }
+
+func TestUnhideServesAnAccountWhoseHostIsDown(t *testing.T) {
+	for name, hide := range map[string]func(*Repo, bool){"account": (*Repo).Hide, "host": (*Repo).HideHost} {
+		t.Run(name, func(t *testing.T) {
+			d := followedRig(t)
+			d.change(d.rotateQuietly)
+			d.catchUp()
+			d.do(func() { d.Resync(d.w) })
+			d.begin()
+			d.end(true)
+			for _, hidden := range []bool{true, false} {
+				d.do(func() { hide(&d.Repo, hidden) })
+			}
+			require.True(t, d.Served())
+		})
+	}
+}
+
+func TestUnhideShowsNoThiefsCopyAfterARecoveryAtTheSameHost(t *testing.T) {
+	for _, c := range [][2]bool{{false, false}, {false, true}, {true, false}, {true, true}} {
+		d, posts, newKey := chosenRig(t), c[0], c[1]
+		owner, versions := d.truth.repo, len(d.truth.versions)
+		d.truth.repo = d.steal(func(*Identity) {})
+		d.announce()
+		d.deliver(d.frames(1)...)
+		d.run(time.Minute)
+		d.inStep()
+		d.do(func() { d.Hide(true) })
+		d.truth.repo, d.truth.versions, d.document = owner, d.truth.versions[:versions], nil
+		if newKey {
+			d.change(d.rotate)
+		} else {
+			d.change(func(*account) {})
+		}
+		if owner.SetRev(d.Rev); posts {
+			d.frames(1)
+		}
+		d.announce()
+		d.run(10 * time.Second)
+		d.do(func() { d.Hide(false) })
+		require.False(t, d.Served(), c)
+		d.refuseExports(600)
+		d.deliver(d.frames(1)...)
+		d.sweep(10)
+		d.inStep()
+	}
+}
+
+func TestAStaleDocumentKeepsAnAccountBlockedOnlyUntilItCatchesUp(t *testing.T) {
+	d := chosenRig(t)
+	d.deliver(d.change(d.rotate)...)
+	d.run(time.Minute)
+	d.do(func() { d.Hide(true) })
+	d.document = &d.log[0].id
+	d.announce()
+	d.run(2 * time.Second)
+	d.do(func() { d.Hide(false) })
+	d.document = nil
+	d.run(20 * time.Second)
+	d.inStep()
+}

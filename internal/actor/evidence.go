@@ -177,6 +177,9 @@ func (r *Repo) takeDocument(w World, a Answer) (overruled bool, err error) {
 		if r.replacedBy(id) && !r.goesBack(id, a.Log) && !r.Unplaced.has(id.mark()) {
 			r.Unplaced, r.ChangedAt = r.Unplaced.with(id.mark()), w.Now
 		}
+		if r.Status == Blocked && id.Key != r.Key {
+			r.doubtCopy(id.Key) // No host is asked while the order is open, and the hiding may end meanwhile.
+		}
 		r.Distrusted = r.Asked
 		return false, ErrOutdated
 	case newest:

@@ -303,7 +303,14 @@ func (r *Repo) adopt(id Identity) {
 		r.Disputes, r.Refusals, r.Omissions, r.SaidDeleted = 0, 0, 0, false
 		r.Check, r.CheckAt = r.Check || r.Rev != 0 || !r.Active(), 0
 	}
+	rekeyed := id.Key != r.Key
 	r.Key, r.Host, r.Handle = id.Key, id.Host, id.Handle
+	if r.Status == Blocked && r.Loaded() && rekeyed {
+		r.Check = true // An owner may have it back from a thief, which must be known before the hiding ends.
+	}
+	if r.Status == Blocked && r.HostHidden && moved {
+		r.doubtCopy(r.Key) // It ends with this move, before any host can be asked.
+	}
 }
 
 // Signed checks a commit's signature against the held key.

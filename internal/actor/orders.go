@@ -104,16 +104,8 @@ func (r *Repo) Unerase() {
 func (r *Repo) Hide(hidden bool) {
 	if r.Hidden != hidden {
 		r.Hidden = hidden
-		r.restate()
+		r.setStatus(r.said())
 	}
-}
-
-// restate follows a change of the operator's hiding. That of a host also ends when an owner takes the account back from there.
-func (r *Repo) restate() {
-	if r.Status == Blocked && !r.Hidden && !r.HostHidden && (r.Check || r.Claimed || r.Behind) {
-		r.doubtCopy()
-	}
-	r.setStatus(r.said())
 }
 
 // HideHost says whether the operator has hidden the repo's host. Call it around every event.
@@ -121,7 +113,7 @@ func (r *Repo) HideHost(hidden bool) {
 	// Until the DID is resolved, Host is only who listed it.
 	if hidden = hidden && (r.Loaded() || r.Origin != Unresolved); r.HostHidden != hidden {
 		r.HostHidden = hidden
-		r.restate()
+		r.setStatus(r.said())
 	}
 }
 

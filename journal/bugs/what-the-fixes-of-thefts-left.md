@@ -14,6 +14,9 @@ The account keeps its old status meanwhile. A first try called it `desynchronize
 
 **Siblings,** fixed: the operator had hidden the thief's host, and the owner's move away ended that hiding at once. The same went for `unhide`.
 
+**Its test found** two faults in that. Any pending check had caused a doubt at `unhide`, so an honest account whose host was down stayed blocked. With none pending, a thief's copy was shown.
+Now `unhide` doubts nothing. The host is asked when a blocked account's key changes, and only its answer, a move off a hidden host, or a document with another key that cannot be placed yet causes the doubt (`TestUnhideServesAnAccountWhoseHostIsDown` and its neighbour).
+
 **Not covered.** A copy that was only deactivated is shown if its host has a later revision, and is then behind like any other. Each ordinary move looks just so, and would cost a fetch and a false status.
 
 **Cost.** An account that changed its key and committed during a takedown returns only after a fetch.
