@@ -177,7 +177,8 @@ func (b *Backup) writeSmallRows(out *backupWriter) {
 		out.drop(from, end)
 	}
 	out.add(from, b.noteRow)
-	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagApp, tagPack, tagLayers, tagOpened} {
+	// tagDropped speaks of this replica's layers, and the base's may be from before an erasure.
+	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagApp, tagPack, tagLayers, tagOpened} {
 		out.each(from, s.key(tag), out.add)
 		if from = s.key(tag).end(); tag == tagLayers && b.list.open != 0 {
 			out.putHead(b.list.layerHead)

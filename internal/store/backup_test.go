@@ -216,3 +216,23 @@ func TestOnlyAnOverdueDeletionIsMergedAcrossABackup(t *testing.T) {
 	p.now = now.Add(RewriteAfter)
 	require.True(t, slices.Equal(p.layers[:3], p.choose(rewrite, math.MaxInt64).inputs))
 }
+
+// The chain keeps its base's layers, so the restored shard must make the erasure's merge again.
+func TestARestoredShardDoesNotTakeAnErasuresMergeForDone(t *testing.T) {
+	t.Parallel()
+	m := newAppModel(newDisk(t, 1)).lead()
+	m.fill()
+	chain := m.backUp(nil)
+	purge := m.begin(2)
+	purge.Purge()
+	purge.publish()
+	chain = m.backUp(chain)
+	m.mergeAll()
+	require.NoError(t, SetErasuresDropped(m.db, m.Shard, 1))
+
+	after := m.restored(m.backUp(chain)).lead()
+	require.True(t, slices.ContainsFunc(after.layers(), func(l Layer) bool { return l.apps&purgeBit != 0 }), "its rows have been merged away")
+	dropped, err := after.ErasuresDropped()
+	require.NoError(t, err)
+	require.Zero(t, dropped)
+}
