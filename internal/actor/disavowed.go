@@ -114,7 +114,7 @@ func (r *Repo) staysDisavowed(c Claim) bool {
 func (r *Repo) reconsider(c Claim) {
 	// Each ordinary move brings a later commit under a new key, so that alone is no cause for doubt.
 	shunned := r.Shunned || r.Status == Blocked || (Claim{Status: r.said()}).TakenDown() // Earlier formats have only the status.
-	if !r.Active() && !r.isAt(c) && (shunned || c.Rev != 0 && c.Rev < r.Rev) {
+	if !r.Active() && !r.isAt(c) && (shunned || c.Rev < r.Rev && (c.Rev != 0 || c.Head != 0)) {
 		r.doubtCopy(r.Key)
 	}
 	if r.Disavowed && !r.Outdone {

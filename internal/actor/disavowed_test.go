@@ -413,3 +413,21 @@ func TestAStaleDocumentKeepsAnAccountBlockedOnlyUntilItCatchesUp(t *testing.T) {
 	d.run(20 * time.Second)
 	d.inStep()
 }
+
+func TestAThiefsDeactivatedCopyIsNotShownByAHostThatGivesNoRevision(t *testing.T) {
+	d := followedRig(t)
+	owner, versions := d.truth.repo, len(d.truth.versions)
+	d.truth.repo = d.steal(func(*Identity) {})
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.deliver(d.setStatus(Deactivated))
+	d.run(time.Minute)
+	d.truth.repo, d.truth.versions, d.document, d.truth.status = owner, d.truth.versions[:versions], nil, ""
+	d.change(func(*account) {})
+	d.catchUp()
+	d.do(func() { d.Decided(d.w, Claim{Active: true, Head: d.truth.claim(d.Host).Head}, ByExport) })
+	require.False(t, d.Served())
+	d.run(time.Minute)
+	require.Equal(t, Desynchronized, d.Status)
+}

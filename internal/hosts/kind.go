@@ -116,6 +116,7 @@ func (r *relay) sample(ctx context.Context) (houses, shown bool) {
 	}
 	// Nobody active lives there or is foreign to it, as at a host that all have left. Its former accounts can
 	// then speak for it. They never speak against it, since an account that is moving in has yet to name it.
+	clear(count) // A relay too lists as active one that has once named it.
 	lookUp(false)
 	houses = count[Resident]+count[Departed] > count[Stranger]+count[Unresolved]
 	return houses, houses

@@ -47,3 +47,28 @@ func TestEmptiedRelayChild(t *testing.T) {
 		require.False(t, m.serves(m.people[0]), "it has escaped by once naming the relay")
 	})
 }
+
+func TestARelayWhoseOnlyAccountOnceNamedItKeepsItsSay(t *testing.T) {
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestRelayOfOneChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
+}
+
+func TestRelayOfOneChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		m.people = m.people[:1]
+		p, relay := m.people[0], m.relays[0]
+		relay.fails["listHosts"] = http.StatusNotFound
+		for _, p.host = range []*server{relay, p.host} {
+			m.operate(p)
+		}
+		m.choose(p)
+		m.load()
+		time.Sleep(5 * time.Minute)
+		m.with(func() { m.hold(relay, p, "takendown") })
+		time.Sleep(time.Minute)
+		require.False(t, m.serves(p), "it has escaped by once naming the relay")
+	})
+}

@@ -4,13 +4,13 @@
 
 **How it showed.** A PDS is a `--relay`, and its only account moved away before the mirror began. A takedown of the old copy hid the account.
 
-**Cause.** The proof was a sample of the source's active accounts, and there was none. So it counted as a relay. So did a host that still listed as active only accounts that had left.
+**Cause.** The proof was a sample of the source's active accounts, and there was none. So it counted as a relay.
 
-**Fix** (`hosts/kind.go`). If no active account of the sample lives there or is foreign to it, nine inactive ones are looked up too. The source is a host if more have named it, now or before, than never have. A relay's inactive accounts are foreign to it, so it keeps its say.
+**Fix** (`hosts/kind.go`). If no active account of the sample lives there or is foreign to it, nine inactive ones are looked up too. The source is a host if more of those have named it, now or before, than never have. A relay's inactive accounts are foreign to it, so it keeps its say.
 
 **Its test found** that a `did:web` never counted as having left, since it has no log. An inactive one now does (`hosts.TestAnInactiveDIDWebThatLivesElsewhereMayHaveLeft`).
 
-**Where the mirror cannot know.** A host whose listing is empty looks like a relay that lists only active accounts. It still needs `--relay-is-host`.
+**Where the mirror cannot know.** A host whose listing is empty, or has only former accounts and calls them active, looks like a relay that lists only active accounts (`TestARelayWhoseOnlyAccountOnceNamedItKeepsItsSay`). It still needs `--relay-is-host`.
 
 **Cost.** Up to 18 more lookups for each sample of such a source.
 

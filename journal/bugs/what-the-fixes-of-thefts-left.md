@@ -9,7 +9,7 @@
 **Cause.** Only an export disavowed a copy, but the host's `active` showed the account, although that answer named another commit.
 
 **Fix** (`doubtCopy` in `internal/actor/disavowed.go`). A returning copy that lacks the present key waits, as a disavowed one does, until the host names it or an export decides. An export with the same records ends the wait, so a host that misstates its revision hides nothing.
-The rule holds if the host names an earlier revision. After a takedown it holds for any other commit, and a stored flag carries that through a `deactivated` in between.
+The rule holds if the host names an earlier revision, or another commit with none. After a takedown it holds for any other commit, and a stored flag carries that through a `deactivated` in between.
 The account keeps its old status meanwhile. A first try called it `desynchronized`, and the random tests found that said of an innocent account which had moved during its takedown.
 
 **Siblings,** fixed: the operator had hidden the thief's host, and the owner's move away ended that hiding at once. The same went for `unhide`.
