@@ -162,6 +162,9 @@ func (cs *Consumers) Resume(u Update, name string) {
 	} else if c.Restored || c.AckInDoubt || c.Refused {
 		if c.Restored { // After a trusted disk, the operator says that nothing was lost.
 			c.Resumed = Tick(&u.Header.Changes, u.Now)
+			if c.Began > u.Header.Changes.Backup && c.Own == nil { // The backup lacks it, so its "now" was in the lost time.
+				c.ack.Position.Loads = 0
+			}
 		}
 		cs.resume(u, c)
 	} else if log := u.Header.Changes; checkSure(log, c.Consumer, c.givesOutSlots()) != nil {

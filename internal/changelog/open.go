@@ -106,8 +106,8 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 	}
 	log, c := &u.Header.Changes, cs.add(u, o.Name, o.Spec)
 	resumed := admitted == cs.admission(*log)^byResume
-	if resumed && log.Backup != 0 {
-		c.Resumed = c.Began
+	if resumed && log.Backup != 0 && !o.From.isEmpty() {
+		c.Resumed, o.FromNow = c.Began, false // Its "now" was in the lost time.
 	}
 	unknown := !resumed && admitted != cs.admission(*log)
 	c.Numbered, c.Restored, c.AckInDoubt = o.Numbered, unknown && log.Backup != 0, unknown && log.Trusted != 0
@@ -127,7 +127,7 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 	log, from := u.Header.Changes, o.From
 	restart := func(at Position) {
 		at.Slot = c.ack.Position.Slot
-		from, c.ack.Position = at, at
+		from, c.ack.Position, c.Resumed = at, at, 0
 		cs.resume(u, c)
 	}
 	switch foreign := from.Cluster != 0; {

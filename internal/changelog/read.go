@@ -347,6 +347,9 @@ func (r *reader) takeUnsent(e *Entry, mayHold bool) error {
 // sendHiding sends the status of a repo of which the consumer has no revision.
 func (r *reader) sendHiding(head Part, at uint64) error {
 	head.Kind, head.Since, head.Rev = app.Status, 0, 0
+	if r.resumed() && (head.Status == actor.Deleted || actor.IsRemoval(head.Status)) { // It may hold records.
+		head.Kind, head.Handle, head.Host = app.Purge, "", ""
+	}
 	return r.send(head, at, decodeOps(nil), fromRow)
 }
 

@@ -152,3 +152,62 @@ func TestAConsumerHearsOfTheErasureOfAnAccountThatReturnedInFormat2(t *testing.T
 	c.catchUp()
 	require.Equal(t, actor.Erased, c.held.repos[did].status)
 }
+
+// A status would tell it to keep the records.
+func TestAResumedConsumerGetsAPurgeOfAnAccountThatIsGone(t *testing.T) {
+	for _, status := range []string{actor.Deleted, actor.Erased} {
+		for _, loaded := range []bool{false, true} {
+			m, did := mirrorOfOne(t)
+			if loaded {
+				m.commit(did)
+			}
+			m.restore(m.backup())
+			if m.setUnloaded(did, status); loaded {
+				m.Change(app.Purge, did, nil)
+			}
+			m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+			k := newKeeper(t, m.Shard)
+			k.readToEnd()
+			require.Equal(t, []string{"purge " + did}, k.log)
+		}
+	}
+}
+
+func TestAResumedConsumerThatTheBackupLacksGetsSnapshotsThoughItBeganNow(t *testing.T) {
+	for _, refusedFirst := range []bool{false, true} {
+		m, did := mirrorOfOne(t)
+		m.commit(did)
+		m.restore(m.backup())
+		now := changelog.Opening{Name: "keeper", FromNow: true}
+		if refusedFirst {
+			_, err := m.Open(now)
+			require.ErrorIs(t, err, changelog.ErrRestored)
+		}
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+		_, err := m.Open(now)
+		require.NoError(t, err)
+		k := newKeeper(t, m.Shard)
+		k.readToEnd()
+		k.requireExact(did)
+	}
+}
+
+// An export is such a consumer, and takes nothing but snapshots.
+func TestAResumedNameThatHoldsNothingHearsOfNoHiddenAccount(t *testing.T) {
+	for _, refusedFirst := range []bool{false, true} {
+		m, did := mirrorOfOne(t)
+		m.commit(did)
+		m.say(did, actor.Takendown)
+		m.restore(m.backup())
+		if refusedFirst {
+			_, err := m.Open(changelog.Opening{Name: "keeper"})
+			require.ErrorIs(t, err, changelog.ErrRestored)
+		}
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+		k := &keeper{t: t, shard: m.Shard, held: map[string]map[string]bool{}, hidden: map[string]bool{}}
+		k.connect(changelog.Empty)
+		k.readToEnd()
+		require.NoError(t, k.err)
+		require.Empty(t, k.log)
+	}
+}
