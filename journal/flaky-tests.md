@@ -118,3 +118,8 @@ connection still held its head. It now allows those 64, and the bound on the byt
 
 `TestABackupThatFailsMidwaySaysWhy` failed under load when the node's first scrub was still due, and marked the repo before the backup met it. With a pause of 3 s it failed 3 of 3.
 The scene now waits for that scrub before the flip, and passed 12 of 12 with the pause.
+
+## A founder that had yet to hear the others
+
+`replica.TestAnOldDiskOutranksItsLaterRuns` once found no leader under the race detector. It killed one of three founders as soon as that one showed a write. The third had not heard it yet, and so
+rightly waited for it, by the [rule for old disks](old-disks.md). About five other tests remove a node as early. The harness's `found` now returns only when no founder is still hearing.

@@ -113,7 +113,8 @@ func (net *network) add(n int) (added []*machine) {
 	return added
 }
 
-// found creates groups 0 to groups-1 on the machines. The first leads them.
+// found creates groups 0 to groups-1 on the machines. The first leads them. It returns once each replica
+// has heard the others, since until then the loss of any one stops a group.
 func found(t testing.TB, groups int, machines ...*machine) {
 	var voters []uint64
 	for _, m := range machines {
@@ -124,6 +125,11 @@ func found(t testing.TB, groups int, machines ...*machine) {
 			if err := m.up().Create(g, voters); !errors.Is(err, ErrExists) {
 				require.NoError(t, err)
 			}
+		}
+	}
+	for _, m := range machines {
+		for g := range uint16(groups) {
+			m.net.eventually("the founders have heard each other", func() bool { return m.up().group(g).term.Load() != 0 })
 		}
 	}
 }
