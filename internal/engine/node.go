@@ -141,7 +141,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	env.Era, env.FinishDrop = n.era, n.finishDrop
 	n.cache = store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
-		Dir: cfg.dataDir(), FS: disk, Reserve: replica.Reserve,
+		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,
 		Cache: n.cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger,
 		OnCorruption: n.damage.AddFile, OnBadCompaction: n.damage.AddCompaction,
 	})
@@ -210,8 +210,6 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(n.introduce)
 	return n, nil
 }
-
-func (cfg *Config) dataDir() string { return filepath.Join(cfg.Dir, "data") }
 
 // member describes the node to its cluster.
 func (cfg *Config) member(db *pebble.DB) cluster.Config {

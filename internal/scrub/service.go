@@ -22,7 +22,6 @@ type Config struct {
 	Cluster *cluster.Cluster
 	DB      *pebble.DB
 	FS      vfs.FS // under DB
-	Dir     string // of DB
 	Cache   *store.Cache
 	Eraser  *store.Eraser
 	Reports *Reports

@@ -92,7 +92,7 @@ func (sv *Service) readAll(ctx context.Context, s int) error {
 // readFrom makes one step of a reading. The first sees to it that the disk is read, and not what memory has of it.
 func (sv *Service) readFrom(ctx context.Context, v store.View, r reading) (next []byte, err error) {
 	if r.from == nil {
-		if err := v.Shard.CheckTables(ctx, sv.cfg.DB, sv.cfg.FS, sv.cfg.Dir); err != nil {
+		if err := sv.cfg.Cache.CheckFiles(ctx, sv.cfg.DB, v.Shard); err != nil {
 			return nil, err
 		} else if !r.failed {
 			sv.cfg.Cache.Empty()

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,8 +27,9 @@ var errBadFile = errors.New("a file of the data store is missing or damaged")
 // It also takes a bad sector for damage, in a table too.
 type blobCheckingFS struct {
 	vfs.FS
-	report func(pebble.DataCorruptionInfo)
-	lost   []string // the names of the blob files that were missing at the start
+	report    func(pebble.DataCorruptionInfo)
+	lost      []string  // the names of the blob files that were missing at the start
+	openBlobs *sync.Map // *checkedFile -> its path
 }
 
 func (c blobCheckingFS) Unwrap() vfs.FS { return c.FS }
@@ -47,7 +49,7 @@ func (c blobCheckingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, err
 	if errors.Is(err, syscall.EIO) {
 		return nil, damaged(err)
 	} else if err == nil {
-		f = &checkedFile{File: f, damaged: damaged}
+		f = &checkedFile{File: f, damaged: damaged, openBlobs: c.openBlobs}
 	}
 	if !strings.HasSuffix(name, blobSuffix) {
 		return f, err
@@ -55,6 +57,7 @@ func (c blobCheckingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, err
 		var r *blob.FileReader
 		if r, err = newBlobReader(f); err == nil {
 			f.(*checkedFile).footer = int64(r.IndexHandle().Offset + r.IndexHandle().Length + block.TrailerLen)
+			c.openBlobs.Store(f, name)
 			return f, nil
 		}
 		f.Close()
@@ -70,6 +73,16 @@ func (c blobCheckingFS) damaged(name string, err error) error {
 	return fmt.Errorf("%w: %s", errBadFile, err.Error()) // Pebble must not recognise the cause.
 }
 
+func (c blobCheckingFS) checkFooter(path string) error {
+	f, err := c.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = newBlobReader(f)
+	return err
+}
+
 // newBlobReader checks the footer. Closing the reader would close f.
 func newBlobReader(f vfs.File) (*blob.FileReader, error) {
 	readable, err := sstable.NewSimpleReadable(f)
@@ -82,8 +95,14 @@ func newBlobReader(f vfs.File) (*blob.FileReader, error) {
 // checkedFile reports the reads that fail. One before a blob file's footer is of one block, which ends in its checksum.
 type checkedFile struct {
 	vfs.File
-	footer  int64 // 0 in a table
-	damaged func(error) error
+	footer    int64 // 0 in a table
+	damaged   func(error) error
+	openBlobs *sync.Map
+}
+
+func (f *checkedFile) Close() error {
+	f.openBlobs.Delete(f)
+	return f.File.Close()
 }
 
 func (f *checkedFile) ReadAt(p []byte, offset int64) (int, error) {

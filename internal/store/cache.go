@@ -38,6 +38,9 @@ type Cache struct {
 
 	added    int64 // for the data's size, and for memtables beyond the usual
 	takeBack func()
+
+	files *blobCheckingFS // of its store
+	dir   string
 }
 
 // NewCache returns a cache for one Open, which takes it over. Zero picks the default size.

@@ -80,7 +80,8 @@ func Open(o Options) (*pebble.DB, error) {
 			o.OnCorruption(info)
 		}
 	}
-	blobs := &blobCheckingFS{FS: manifestNotingFS{markerSyncingFS{eraser.fs}}, report: damaged}
+	blobs := &blobCheckingFS{FS: manifestNotingFS{markerSyncingFS{eraser.fs}}, report: damaged, openBlobs: new(sync.Map)}
+	o.Cache.files, o.Cache.dir = blobs, o.Dir
 	rewrites := &rewriteGuardingFS{FS: blobs}
 	brake := cmp.Or(o.Brake, new(Brake))
 	brake.on.Store(true)

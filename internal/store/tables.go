@@ -31,26 +31,64 @@ func openTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, 
 	return table, err
 }
 
-// CheckTables opens a shard's tables afresh, in the store's directory. The store keeps
-// their metadata while they are open, so it may meet damage there only at its next start.
-func (s Shard) CheckTables(ctx context.Context, db *pebble.DB, fsys vfs.FS, dir string) error {
+// CheckFiles opens a shard's files afresh. The store keeps them open, with their metadata,
+// so it may find only at its next start that one is damaged there, or is gone.
+func (c *Cache) CheckFiles(ctx context.Context, db *pebble.DB, s Shard) error {
+	tables, err := s.tables(db)
+	if err != nil {
+		return err
+	}
+	for _, info := range tables {
+		path := c.files.PathJoin(c.dir, info.BackingSSTNum.String()+".sst")
+		table, err := openTable(ctx, c.files.FS, path)
+		if err == nil {
+			table.Close()
+			continue
+		}
+		// A compaction may have replaced it.
+		if now, unknown := s.tables(db); unknown != nil || slices.ContainsFunc(now, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum == info.BackingSSTNum }) {
+			return reopenFailure(path, err)
+		}
+	}
+	for f, path := range c.files.openBlobs.Range { // The others are checked as they are opened.
+		err := c.files.checkFooter(path.(string))
+		if _, open := c.files.openBlobs.Load(f); err != nil && open && mayNeedBlob(db, tables, c.files.PathBase(path.(string))) {
+			return reopenFailure(path.(string), err)
+		}
+	}
+	return nil
+}
+
+func (s Shard) tables(db *pebble.DB) (all []pebble.SSTableInfo, _ error) {
 	for _, tag := range spanStarts {
 		prefix := s.key(tag)[:2]
 		levels, err := db.SSTables(pebble.WithKeyRangeFilter(prefix, prefix.end()))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for _, info := range slices.Concat(levels...) {
-			path := fsys.PathJoin(dir, info.BackingSSTNum.String()+".sst")
-			switch table, err := openTable(ctx, fsys, path); {
-			case err == nil:
-				table.Close()
-			case pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO):
-				return fmt.Errorf("%w: %s: %s", errBadFile, path, err.Error())
-			case !errors.Is(err, fs.ErrNotExist): // Else a compaction has replaced it.
-				return err
+		all = append(all, slices.Concat(levels...)...)
+	}
+	return all, nil
+}
+
+// mayNeedBlob reports whether some tables may have values in a blob file. Tables know
+// one that has been rewritten only by its first number, so that may be anybody's.
+func mayNeedBlob(db *pebble.DB, tables []pebble.SSTableInfo, name string) bool {
+	names := func(table pebble.SSTableInfo) bool {
+		for _, id := range table.GetBlobReferenceFiles() {
+			if fmt.Sprintf("%06d%s", uint64(id), blobSuffix) == name {
+				return true
 			}
 		}
+		return false
 	}
-	return nil
+	all, _ := db.SSTables() // If that fails, none names it.
+	return slices.ContainsFunc(tables, names) || !slices.ContainsFunc(slices.Concat(all...), names)
+}
+
+func reopenFailure(path string, err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s: %s", errBadFile, path, err.Error())
+	}
+	return err
 }
