@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -35,4 +36,15 @@ func TestAnErasureOutlastsDamageInTheNodesOwnRows(t *testing.T) {
 	w.converge()
 	w.damageBeside([]byte("\xff\xfeb"), []byte("\xff\xfex"))
 	w.eraseFromDisk(w.net.Repo(0).DID())
+}
+
+func TestAWipeThatDamageStopsSaysSo(t *testing.T) {
+	w := newWorld(t, small(28, 4), quiet, oneShard)
+	w.converge()
+	w.damageBeside([]byte("\x30\x00b"), []byte("\x30\x00x"))
+	w.erase(w.net.Repo(0).DID())
+	w.eventually(func() error {
+		stats := w.node.Stats() // A compaction of Pebble's own may meet it first, and hold the wipe's up.
+		return unless(strings.Contains(stats.ErasingStuck, "damaged") || len(stats.Scrub.Damage) > 0, "nothing is reported")
+	})
 }

@@ -94,6 +94,8 @@ func (s *Service) Stuck() string {
 	switch {
 	case s.cramped.Load():
 		return "the disk has too little room to write its files anew"
+	case s.cfg.Eraser.Failed():
+		return "some of its files could not be written anew, as when one is damaged"
 	case s.unmerged.Load():
 		return errUnmerged.Error()
 	}

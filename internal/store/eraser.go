@@ -21,6 +21,8 @@ const (
 	// EraseEvery is the time from the start of one pass to the next. With RewriteAfter and two days for
 	// the pass itself, it keeps the time that a purged record stays on a disk under 30 days.
 	EraseEvery = 21 * 24 * time.Hour
+	// failedEvery takes its place after a pass that has left files out.
+	failedEvery = 24 * time.Hour
 	// eraseTables is how many tables of the last level make one step, if the disk has room for them.
 	eraseTables = 16
 )
@@ -31,6 +33,7 @@ const (
 type Eraser struct {
 	rewriting atomic.Bool               // compactions copy the values in blob files
 	passing   atomic.Bool               // a pass is under way
+	failed    atomic.Bool               // a step has, and no pass has ended since in which none did
 	fences    atomic.Pointer[[2][]byte] // where new tables end during a step
 	room      *room
 	fs        vfs.FS
@@ -82,10 +85,12 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 		} else if errors.Is(err, ErrNoRoom) {
 			return false, err // The step is made again.
 		}
-		p.Failed = p.Failed || err != nil
+		if p.Failed = p.Failed || err != nil; p.Failed || p.From == nil {
+			e.failed.Store(p.Failed)
+		}
 	case p.Began == 0 || p.Began > now:
 		p.Began = now
-	case p.Began.Add(every) <= now:
+	case p.Began.Add(every) <= now, p.Failed && p.Began.Add(failedEvery) <= now:
 		p, worked = newPass(now), true
 	default:
 		return false, nil
@@ -94,8 +99,15 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 	return worked, errors.Join(err, saveOwn(db, erasureKey, p))
 }
 
-// Resume has a pass from before the start free its garbage, for which its next Step may be waiting.
-func (e *Eraser) Resume(db *pebble.DB) { e.passing.Store(readOwn[erasure](db, erasureKey).From != nil) }
+// Resume recalls a pass from before the start. It then frees its garbage, for which its next Step may be waiting.
+func (e *Eraser) Resume(db *pebble.DB) {
+	p := readOwn[erasure](db, erasureKey)
+	e.passing.Store(p.From != nil)
+	e.failed.Store(p.Failed)
+}
+
+// Failed reports whether a pass has left files out, and no later one has made up for that.
+func (e *Eraser) Failed() bool { return e.failed.Load() }
 
 // mostGarbage is the part of the blob files that may be dead before Pebble rewrites some. A pass copies
 // values long before it is done with their files, so on a tight disk it needs that room back sooner.

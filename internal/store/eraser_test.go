@@ -5,11 +5,15 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -110,4 +114,36 @@ func TestAPassRewritesATableOfOneKey(t *testing.T) {
 	have, err := View{Reader: db}.copyOf(imageKey(1))
 	require.NoError(t, err)
 	require.Equal(t, kept, have)
+}
+
+func TestAPassThatLeftFilesOutIsReportedUntilOneIsWhole(t *testing.T) {
+	t.Parallel()
+	o, broken := image{}.mount(t), new(atomic.Bool)
+	o.Eraser, o.FS = new(Eraser), errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, blobSuffix) && broken.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	db, err := Open(o)
+	require.NoError(t, err)
+	defer db.Close()
+	fillTwice(t, db, 10, 4000)
+	now := actor.At(time.Now())
+	passAfter := func(wait time.Duration) {
+		now = now.Add(wait)
+		for worked := true; worked; {
+			worked, _ = o.Eraser.Step(t.Context(), db, now, EraseEvery)
+		}
+	}
+	passAfter(0)
+	broken.Store(true)
+	passAfter(EraseEvery)
+	require.True(t, o.Eraser.Failed())
+	restarted := new(Eraser)
+	restarted.Resume(db)
+	require.True(t, restarted.Failed())
+	broken.Store(false)
+	passAfter(failedEvery)
+	require.False(t, o.Eraser.Failed())
 }

@@ -8,9 +8,10 @@
 
 **Fix.** The own rows only note progress. If a damaged table has nothing else, they are all cut out unread, and a new pass begins. A wipe that has lost its row begins again, and is not taken for done.
 For any other place, `DiskDamaged` is raised once compactions have failed on damage for a minute.
+The independent test of that fix showed that a pass meets the damage too seldom for this. So a step that fails raises `ErasingStuck` until a pass ends whole, and a pass that has failed is repeated after a day.
 
-**Cost.** Such a node repeats its scrub and one wipe.
+**Cost.** Such a node repeats its scrub and one wipe. With damage that stays, a node begins a pass daily, where it did so every three weeks.
 
 **Left.** Damage in a table that mixes own rows with others, or that only a compaction reads, is reported and not healed. The cure is an empty disk.
 
-**Tests.** `engine.TestAnErasureOutlastsDamageInTheNodesOwnRows` and `scrub.TestCompactionsThatKeepMeetingDamageAreReported`.
+**Tests.** `engine.TestAnErasureOutlastsDamageInTheNodesOwnRows`, `engine.TestAWipeThatDamageStopsSaysSo`, `store.TestAPassThatLeftFilesOutIsReportedUntilOneIsWhole` and `scrub.TestCompactionsThatKeepMeetingDamageAreReported`.
