@@ -22,7 +22,7 @@ func TestEveryRestoreIsDated(t *testing.T) {
 		require.True(t, IsDate(once) && DateOf(once).Equal(now))
 		require.Equal(t, once+day, rewound(Info{Began: now, Rewound: once}, now.Add(day)))
 		require.Less(t, firstID(once), int64(1)<<53)
-		if sum+day < unpassable {
+		if sum+day < 290*day {
 			require.Greater(t, firstID(once), firstID(sum+day), "the ids have fallen below the backup's own")
 		}
 	}
@@ -50,5 +50,13 @@ func TestARestorePassesTheIDsOfEarlierReleasesThatItsBackupNeverSaw(t *testing.T
 	testenv.ExpectFailure(t, func(t *testing.T) {
 		now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 		require.Greater(t, firstID(rewound(Info{Began: now}, now)), firstID(400*24*time.Hour), "Tap's ids fall")
+	})
+}
+
+// Too few ids are left above those.
+func TestARestorePassesTheIDsOfEarlierReleasesThatCameTo290Days(t *testing.T) {
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		now, sum := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), 400*24*time.Hour
+		require.Greater(t, firstID(rewound(Info{Began: now, Rewound: sum}, now)), firstID(sum), "Tap's ids fall")
 	})
 }

@@ -165,6 +165,7 @@ func (cs *Consumers) Resume(u Update, name string) {
 			if c.Began > u.Header.Changes.Backup && c.Own == nil { // The backup lacks it, so its "now" was in the lost time.
 				c.ack.Position.Loads = 0
 			}
+			c.review(u)
 		}
 		cs.resume(u, c)
 	} else if log := u.Header.Changes; checkSure(log, c.Consumer, c.givesOutSlots()) != nil {

@@ -48,7 +48,7 @@ type Entry struct {
 	// only is the collection of all the ops, if [Entry.Summarize] has found one.
 	only string
 
-	// The consumer is granted the loads up to upTo. loads was the last load at the time.
+	// The consumer is granted the loads up to upTo. loads was the last load at the time. See also [reviewing].
 	consumer, upTo, loads uint32
 	// found is the head before a notice for everyone.
 	found uint64

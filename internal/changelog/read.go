@@ -214,6 +214,8 @@ func (r *reader) take(e *Entry) (err error) {
 	switch {
 	case r.inGap(e):
 		return ErrRewound
+	case e.form == formNotice && e.consumer == r.Consumer.ID && e.upTo >= reviewing:
+		err = r.takeReview(e)
 	case e.form == formNotice && e.consumer == r.Consumer.ID:
 		return r.takeGrant(e)
 	case !wanted:

@@ -3,6 +3,7 @@ package changelog
 import (
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -36,4 +37,57 @@ func (r *reader) sendAgain(load store.Load, at uint64) error {
 	}
 	r.work += repoWork
 	return r.send(p.head, at, r.records(p), fromCopy)
+}
+
+const (
+	// reviewing is added to the upTo of a notice that grants nothing, and names the loads after that number, as far as its loads.
+	reviewing = AllLoads + 1
+	// reviewedAtOnce is how many those are, since no page ends among them.
+	reviewedAtOnce = 512
+)
+
+// review has the consumer told of the hidden accounts whose turn is past. It may have been sent their return.
+func (c *consumer) review(u Update) {
+	last := u.Header.Changes.Loads
+	if c.Own == nil {
+		last = min(last, c.ack.Position.Loads)
+	}
+	for after := uint32(0); after < last; after += reviewedAtOnce {
+		putNotice(u, c.ID, reviewing+after, min(after+reviewedAtOnce, last))
+	}
+}
+
+func (r *reader) takeReview(e *Entry) error {
+	if !r.resumed() || r.Next.Stale != 0 { // It has started again, or has its repos replaced.
+		return nil
+	} else if r.view.Reader == nil {
+		return errNeedsStore
+	}
+	loads, err := r.view.Loads(r.log, e.upTo-reviewing, e.loads, reviewedAtOnce)
+	if err != nil {
+		return err
+	}
+	for _, load := range loads {
+		if r.work += repoWork; r.Filter.wantsRepo(load.DID) {
+			if err := r.retellHiding(load, e.At); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reader) retellHiding(load store.Load, at uint64) error {
+	p, err := r.pastOf(load, at)
+	if err != nil || p.place.Hidden == 0 || p.place.Load != load.Number || load.Number > r.Next.Loads && !r.hadInFormat1(p.place) {
+		return err
+	}
+	mark, err := r.lastMark(load.Number, at)
+	if err != nil {
+		return err
+	} else if !p.loaded || mark.Withheld || r.neverShown(p.place) {
+		return r.sendHiding(p.head, at)
+	}
+	p.head.Kind, p.head.Since = app.Status, p.head.Rev
+	return r.send(p.head, at, decodeOps(nil), fromRow)
 }

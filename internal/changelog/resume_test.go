@@ -211,3 +211,49 @@ func TestAResumedNameThatHoldsNothingHearsOfNoHiddenAccount(t *testing.T) {
 		require.Empty(t, k.log)
 	}
 }
+
+// Its status never changes in the restored mirror, so it has no entry there.
+func TestAResumedConsumerHearsOfAnAccountThatIsHiddenAsItWasInTheBackup(t *testing.T) {
+	for _, had := range []bool{false, true} {
+		m, did := mirrorOfOne(t)
+		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Loads = 1023 }) // It ends a notice's range.
+		m.commit(did)
+		m.Change(app.Snapshot, bob, numbered(0, 1, 1))
+		if !had {
+			m.say(did, actor.Takendown)
+		}
+		k := newKeeper(t, m.Shard)
+		k.grant(2000)
+		if k.readToEnd(); had {
+			m.say(did, actor.Takendown)
+			k.readToEnd()
+		}
+		k.ack()
+		backup := m.backup()
+		m.say(did, "")
+		k.readToEnd()
+		require.False(t, k.hidden[did])
+
+		m.restore(backup)
+		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+		k.shard, k.log, k.acked = m.Shard, nil, changelog.Position{}
+		k.connect(changelog.Position{})
+		page, err := m.Read(k.req)
+		for ; err == nil && len(page.Items) == 0 && !page.AtEnd; page, err = m.Read(k.req) {
+			k.req.From = page.Next
+		}
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Items)
+		part, err := changelog.DecodePart(page.Items[0].Data)
+		require.NoError(t, err)
+		require.Equal(t, []bool{had, had}, []bool{part.Since != 0, part.Rev != 0}, "only a repo that this log has sent has a revision")
+		k.readToEnd()
+		require.Equal(t, []string{"status " + did}, k.log)
+		require.True(t, k.hidden[did])
+
+		m.say(did, "")
+		k.readToEnd()
+		require.False(t, k.hidden[did])
+		k.requireExact(did, bob)
+	}
+}

@@ -150,8 +150,10 @@ func NoteHiding(u Update, s *actor.State) {
 const rowBytes = 32
 
 // notify grants a consumer the loads up to a number. With 0 it only makes its readers look at its row again.
-func notify(u Update, consumer, upTo uint32) {
+func notify(u Update, consumer, upTo uint32) { putNotice(u, consumer, upTo, u.Header.Changes.Loads) }
+
+func putNotice(u Update, consumer, upTo, loads uint32) {
 	log := &u.Header.Changes
-	e := Entry{At: Tick(log, u.Now), form: formNotice, end: log.Bytes, consumer: consumer, upTo: upTo, loads: log.Loads}
+	e := Entry{At: Tick(log, u.Now), form: formNotice, end: log.Bytes, consumer: consumer, upTo: upTo, loads: loads}
 	u.PutChange(e.At, e.append(nil))
 }

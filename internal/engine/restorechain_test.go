@@ -92,12 +92,15 @@ func TestAnAppsPositionsRiseWhenAnOlderBackupSoonFollowsThatOfALongLog(t *testin
 }
 
 func TestNoLaterRestoreReachesThePositionsOfAnotherVersionOfAnApp(t *testing.T) {
-	w := newWorld(t, small(71, 2), quiet, oneShard)
+	w := newWorld(t, small(71, 2), quiet)
 	w.converge()
 	var file bytes.Buffer
 	require.NoError(t, w.node.Backups().Write(t.Context(), &file, nil))
 	_, err := w.restoreDiarist(&file)
 	require.NoError(t, err)
 	in2111 := uint64(time.Date(2111, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()) * logsPace
-	require.Greater(t, logPositions{Node: w.node}.Shift(1), in2111)
+	positions := logPositions{w.node, time.Now}
+	require.Greater(t, positions.Shift(1), in2111)
+	require.NoError(t, positions.Await(t.Context(), positions.Shift(1)+1), "that version's log cannot be read")
+	require.InDelta(t, time.Now().UnixMilli(), positions.Shift(0)/logsPace, float64(time.Hour.Milliseconds()), "the positions are not those of the date")
 }

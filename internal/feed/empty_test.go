@@ -49,20 +49,27 @@ func TestAnEmptyCursorThatCameBeforeItsShardHeardOfATrustIsNotRefused(t *testing
 	require.Equal(t, dids, heard)
 }
 
-// The backup lacks the consumer, and one shard hears of its cursor only after another has refused it.
+// The backup lacks the consumer, and one shard hears of its cursor only after another has refused it, or never.
 func TestAConsumerThatBeganNowInTheLostTimeStartsAgainFromSnapshots(t *testing.T) {
 	t.Parallel()
-	node := newMemNode(t, 2)
-	dids, former := node.load(12, 1), changelog.ClusterMark("former")
-	for _, shard := range node.shards {
-		shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
-			u.Header.Changes.Backup, u.Header.Changes.Former = u.Header.Changes.Head, former
-		})
+	for _, hears := range []bool{true, false} {
+		node := newMemNode(t, 2)
+		dids, former := node.load(12, 1), changelog.ClusterMark("former")
+		for _, shard := range node.shards {
+			shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
+				u.Header.Changes.Backup, u.Header.Changes.Former = u.Header.Changes.Head, former
+			})
+		}
+		lost, up := changelog.Position{Log: 1 << 60, Named: 1 << 60, Cluster: former}, node.takeDown(1)
+		if hears {
+			time.AfterFunc(100*time.Millisecond, up)
+		}
+		_, err := NewService(node).Open(t.Context(), Options{Name: "c", Spec: Spec{Detail: changelog.Full}, From: Cursor{lost, lost}, FromNow: true, Replace: true, Sole: true})
+		require.ErrorIs(t, err, changelog.ErrRestored)
+		if !hears {
+			up()
+		}
+		heard, _ := hear(t, serve(t, node)("c?from=now&cursor=empty&replace=true"), len(dids))
+		require.Equal(t, dids, heard)
 	}
-	lost := changelog.Position{Log: 1 << 60, Named: 1 << 60, Cluster: former}
-	time.AfterFunc(100*time.Millisecond, node.takeDown(1))
-	_, err := NewService(node).Open(t.Context(), Options{Name: "c", Spec: Spec{Detail: changelog.Full}, From: Cursor{lost, lost}, FromNow: true, Replace: true, Sole: true})
-	require.ErrorIs(t, err, changelog.ErrRestored)
-	heard, _ := hear(t, serve(t, node)("c?from=now&cursor=empty&replace=true"), len(dids))
-	require.Equal(t, dids, heard)
 }

@@ -26,6 +26,9 @@ type opener struct {
 	found   bool     // a shard has the consumer
 	created bool     // none had it, and one has been told to create it
 
+	// restarted is set if a shard has sent the consumer back to its first repo.
+	restarted bool
+
 	patience <-chan time.Time // nil once it has run out
 }
 
@@ -58,6 +61,9 @@ func (sub *Subscription) open(o Options) {
 func (op *opener) ask(l *shardFeed, existing bool) {
 	sub, opening := op.sub, op.opening
 	opening.From, opening.Existing = l.from, existing
+	if op.restarted && l.from == changelog.Empty { // This shard has not heard that the consumer began before.
+		opening.FromNow = false
+	}
 	op.waiting++
 	sub.done.Go(func() {
 		ctx := sub.ctx
@@ -125,5 +131,6 @@ func (op *opener) take(a answer) {
 	if !op.found && !op.created && a.feed.from != changelog.Empty {
 		op.opening.FromNow, op.opening.Began = a.opened.FromNow(), a.opened.Consumer.Began
 	}
+	op.restarted = op.restarted || a.opened.From.Branch != 0
 	op.found, op.placed = true, op.placed && a.feed.from.IsZero()
 }

@@ -6,6 +6,6 @@
 
 **Fix** (`internal/changelog/open.go`). A cursor from before the restore counts as an ack. The refusal waits up to 2 s for the other shards to see that cursor too.
 
-**Left.** A shard that has no leader for those 2 s does not hear of it.
+A shard that had no leader meanwhile still began now, as the independent test of this fix showed. It lacks the consumer, so it now follows the shards that have it (`internal/feed/open.go`).
 
 **Test.** `feed.TestAConsumerThatBeganNowInTheLostTimeStartsAgainFromSnapshots`.

@@ -9,7 +9,7 @@ The versions of an app were 2^50 apart, which later dates would have reached. In
 **Tap's ids.** Data that the releases had moved by 150 days kept their rule, which knows nothing of other restores, and passes 2^53 at 400 days.
 Now every restore is dated. Such data gets a date that is 48 years ahead, which passes sums of up to 290 days (`internal/backup/restore.go`). The two dates share no id before 2064.
 
-**Cost.** After a restore a shard's `Log` gives `ErrLoading` for a second for each 256 MB that the app has ever logged there. Data with over 290 days goes to the plain date, so its ids fall once.
+**Cost.** After a restore a shard's `Log` gives `ErrLoading` for a second for each 256 MB that the app has ever logged there. Data with over 290 days goes to the plain date, so its ids fall once, as `backup.TestARestorePassesTheIDsOfEarlierReleasesThatCameTo290Days` shows, which is expected to fail.
 
 **No fix is possible** for ids that the releases gave out ahead of the date, in restores that the backup never saw. It has the same bytes whether or not those followed,
 and they can have reached any id up to 2^53, above which the npm client rounds. `backup.TestARestorePassesTheIDsOfEarlierReleasesThatItsBackupNeverSaw` is expected to fail.

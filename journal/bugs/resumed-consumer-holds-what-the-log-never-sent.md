@@ -6,9 +6,9 @@
 
 **Fix** (`internal/changelog/resume.go`). The consumer's row notes the resume, also where the backup lacks the name. Such a consumer is told of each hidden account at its turn, and of every later reason.
 
-**The independent test of that fix** found three more. An account that is gone came as a `status`, which says to keep its records, and is now a `purge`. A `from=now` consumer that the backup lacks began now again, and now gets snapshots.
+**The independent test of that fix** found four more. An account that was hidden in the backup, shown, and hidden again for the same reason had no entry, so a resume now has the log go over the hidden accounts whose turn is past. An account that is gone came as a `status`, which says to keep its records, and is now a `purge`. A `from=now` consumer that the backup lacks began now again, and now gets snapshots.
 An export under a resumed name met those statuses and failed, so an empty cursor now ends the resume.
 
-**Cost.** One more field in the row. A resumed consumer gets a status for accounts that it never had.
+**Cost.** One more field in the row. A resumed consumer gets a status for accounts that it never had, and its live changes wait once while each repo's state is read.
 
 **Tests.** `changelog.TestAResumedConsumerHearsOfAnAccountThatItGotOnlyAfterTheBackup` and the others in `resume_test.go`.
