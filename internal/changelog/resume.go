@@ -48,12 +48,14 @@ const (
 
 // review has the consumer told of the hidden accounts whose turn is past. It may have been sent their return.
 func (c *consumer) review(u Update) {
-	last := u.Header.Changes.Loads
+	ack, last := c.ack.Position, u.Header.Changes.Loads
 	if c.Own == nil {
-		last = min(last, c.ack.Position.Loads)
+		last = min(last, ack.Loads)
+	} else if ack.Own != 0 && ack.Own != c.Own.Head {
+		return // Nothing says which hidings its backlog of format 1 has.
 	}
 	for after := uint32(0); after < last; after += reviewedAtOnce {
-		putNotice(u, c.ID, reviewing+after, min(after+reviewedAtOnce, last))
+		putNotice(u, Entry{consumer: c.ID, upTo: reviewing + after, loads: min(after+reviewedAtOnce, last), found: max(ack.Log, c.Began)})
 	}
 }
 
@@ -69,7 +71,7 @@ func (r *reader) takeReview(e *Entry) error {
 	}
 	for _, load := range loads {
 		if r.work += repoWork; r.Filter.wantsRepo(load.DID) {
-			if err := r.retellHiding(load, e.At); err != nil {
+			if err := r.retellHiding(load, e.found, e.At); err != nil {
 				return err
 			}
 		}
@@ -77,9 +79,10 @@ func (r *reader) takeReview(e *Entry) error {
 	return nil
 }
 
-func (r *reader) retellHiding(load store.Load, at uint64) error {
+// retellHiding leaves out a hiding since the ack, which the log has just told.
+func (r *reader) retellHiding(load store.Load, acked, at uint64) error {
 	p, err := r.pastOf(load, at)
-	if err != nil || p.place.Hidden == 0 || p.place.Load != load.Number || load.Number > r.Next.Loads && !r.hadInFormat1(p.place) {
+	if err != nil || p.place.Hidden == 0 || p.place.Hidden > acked || p.place.Load != load.Number || load.Number > r.Next.Loads && !r.hadInFormat1(p.place) {
 		return err
 	}
 	mark, err := r.lastMark(load.Number, at)

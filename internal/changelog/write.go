@@ -150,10 +150,12 @@ func NoteHiding(u Update, s *actor.State) {
 const rowBytes = 32
 
 // notify grants a consumer the loads up to a number. With 0 it only makes its readers look at its row again.
-func notify(u Update, consumer, upTo uint32) { putNotice(u, consumer, upTo, u.Header.Changes.Loads) }
+func notify(u Update, consumer, upTo uint32) {
+	putNotice(u, Entry{consumer: consumer, upTo: upTo, loads: u.Header.Changes.Loads})
+}
 
-func putNotice(u Update, consumer, upTo, loads uint32) {
+func putNotice(u Update, e Entry) {
 	log := &u.Header.Changes
-	e := Entry{At: Tick(log, u.Now), form: formNotice, end: log.Bytes, consumer: consumer, upTo: upTo, loads: loads}
+	e.At, e.form, e.end = Tick(log, u.Now), formNotice, log.Bytes
 	u.PutChange(e.At, e.append(nil))
 }

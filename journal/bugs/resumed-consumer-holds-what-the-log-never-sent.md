@@ -11,4 +11,6 @@ An export under a resumed name met those statuses and failed, so an empty cursor
 
 **Cost.** One more field in the row. A resumed consumer gets a status for accounts that it never had, and its live changes wait once while each repo's state is read.
 
+**Left.** That pass is left out in a shard where the consumer still has a backlog of format 1, of which it must get exactly the rest.
+
 **Tests.** `changelog.TestAResumedConsumerHearsOfAnAccountThatItGotOnlyAfterTheBackup` and the others in `resume_test.go`.
