@@ -70,6 +70,18 @@ func (r *Repo) Probe() {
 	}
 }
 
+// ProbeAbandoned reports whether the host failed every time that it was asked about the DID.
+func (s *State) ProbeAbandoned() bool {
+	return s.Probed && !s.Known && s.Rev == 0 && s.Active() && (!s.Check || s.Strikes >= probeTries) && strings.HasPrefix(s.Problem, aboutStatus)
+}
+
+// ForgetProbe lets such a DID be asked about again.
+func (r *Repo) ForgetProbe() {
+	if r.ProbeAbandoned() {
+		r.Probed, r.Check, r.CheckAt, r.Strikes, r.Problem = false, false, 0, 0, ""
+	}
+}
+
 func (r *Repo) abandonProbe() {
 	if r.Probed && !r.Known && r.Rev == 0 && r.Active() && r.Strikes >= probeTries {
 		r.Check, r.Strikes = false, 0

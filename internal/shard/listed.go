@@ -22,7 +22,9 @@ type listedHosts struct{ byHost sync.Map }
 // Rows reach only the shards that they belong to, and an end reaches all.
 type listedHost struct {
 	read, ended atomic.Pointer[time.Time]
-	exhausted   atomic.Bool // a listing has shown all that it will
+	exhausted   atomic.Bool  // a listing has shown all that it will
+	failing     atomic.Bool  // the latest was not whole
+	recoveries  atomic.Int64 // whole listings that followed such a one
 }
 
 func (h *listedHosts) of(host string) *listedHost {
@@ -39,6 +41,14 @@ func (h *listedHosts) whole(host string) bool {
 func (h *listedHosts) exhausted(host string) bool {
 	found, ok := h.byHost.Load(host)
 	return ok && found.(*listedHost).exhausted.Load() || h.whole(host)
+}
+
+// recoveries counts how often the host's listing has come back.
+func (h *listedHosts) recoveries(host string) int64 {
+	if found, ok := h.byHost.Load(host); ok {
+		return found.(*listedHost).recoveries.Load()
+	}
+	return 0
 }
 
 // standsFor is how much longer the host's repos need no polls.

@@ -65,6 +65,9 @@ func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part h
 	if part == (hosts.Part{}) || part.Exhausted {
 		l.env.listed.of(host).exhausted.Store(true)
 	}
+	if listed, whole := l.env.listed.of(host), part == (hosts.Part{}); listed.failing.Swap(!whole) && whole {
+		listed.recoveries.Add(1)
+	}
 	leftOut := func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo }
 	if part == (hosts.Part{}) {
 		return l.eachOfHost(ctx, host, leftOut, func(r *repo) { r.Vanished() })

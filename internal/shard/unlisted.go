@@ -32,6 +32,8 @@ type probes struct {
 	found, vain int
 	open        bool // the host has yet to answer one
 	next        []string
+	recoveries  int64
+	again       int
 }
 
 // searchUnlisted runs for as long as the shard is led.
@@ -47,15 +49,21 @@ func (l *Leader) searchUnlisted() error {
 	if err != nil {
 		return err
 	}
+	recovered := map[string]int64{}
 	for resting, most := map[string]time.Time{}, firstSearchRest; ; most = math.MaxInt64 {
 		var repos uint32
 		l.log.Locked(func(h *store.Header) { repos = h.LastRepo })
 		if !syncx.Sleep(l.ctx, min(searchRest+time.Duration(repos)*searchRestEach, most)) {
 			return nil
 		}
-		dids, err := l.unlisted(resting)
+		dids, again, err := l.unlisted(resting, recovered)
 		if err != nil {
 			return err
+		}
+		for some := range slices.Chunk(again, 1000) {
+			if err := l.each(l.ctx, some, func(_ int, r *repo) { r.ForgetProbe() }); err != nil {
+				return err
+			}
 		}
 		for some := range slices.Chunk(dids, 1000) {
 			if err := l.each(l.ctx, some, func(_ int, r *repo) { r.Probe() }); err != nil {
@@ -67,7 +75,8 @@ func (l *Leader) searchUnlisted() error {
 
 // unlisted returns the DIDs that their hosts are to be asked about next. resting has, for
 // each host, since when it has had no probes left.
-func (l *Leader) unlisted(resting map[string]time.Time) (dids []string, err error) {
+// again has those whose probes may have met an outage that has ended since the last search, as recovered tells.
+func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int64) (dids, again []string, err error) {
 	free := max(freeProbes/l.env.Shards, probesPerFind)
 	byHost := map[string]*probes{}
 	err = l.view.States("", func(did string, s *actor.State) bool {
@@ -76,11 +85,13 @@ func (l *Leader) unlisted(resting map[string]time.Time) (dids []string, err erro
 		}
 		if s.Probed || s.Unconfirmed() && l.env.listed.exhausted(s.Host) {
 			if byHost[s.Host] == nil {
-				byHost[s.Host] = new(probes)
+				byHost[s.Host] = &probes{recoveries: l.env.listed.recoveries(s.Host)}
 			}
 			switch p := byHost[s.Host]; {
 			case s.Probed && s.Known:
 				p.found++
+			case s.ProbeAbandoned() && p.recoveries > recovered[s.Host] && p.again < freeProbes:
+				p.again, again = p.again+1, append(again, did)
 			case s.Probed:
 				p.vain, p.open = p.vain+1, p.open || s.Check && s.Strikes == 0
 			case len(p.next) < freeProbes:
@@ -90,9 +101,12 @@ func (l *Leader) unlisted(resting map[string]time.Time) (dids []string, err erro
 		return l.ctx.Err() == nil
 	})
 	for host, p := range byHost {
+		if p.recoveries > 0 {
+			recovered[host] = p.recoveries
+		}
 		// The accounts that the host lists get its allowance first.
 		if tallies, err := l.view.Tallies(host); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if tallies[store.Waiting] > 0 {
 			continue
 		}
@@ -107,5 +121,5 @@ func (l *Leader) unlisted(resting map[string]time.Time) (dids []string, err erro
 		}
 		dids = append(dids, p.next[:min(allowed, len(p.next))]...)
 	}
-	return dids, err
+	return dids, again, err
 }

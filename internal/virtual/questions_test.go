@@ -127,6 +127,55 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	m.answerWithPages("getRepoStatus", "getLatestCommit")
 }}, {"web pages for a while, and no export", func(m *mirror) {
 	m.loseBehindPages()
+}}, {"a limiter with no burst, and a short outage", func(m *mirror) {
+	var down bool
+	var last time.Time
+	p := m.behind(func(string, *http.Request) int {
+		if down || time.Since(last) < 100*time.Millisecond {
+			return http.StatusServiceUnavailable
+		}
+		last = time.Now()
+		return 0
+	})
+	m.with(func() { m.setStatus(p, "deactivated") })
+	m.converge()
+	m.with(func() {
+		down = true
+		m.setStatus(p, "")
+	})
+	time.Sleep(5 * time.Second)
+	m.with(func() { down = false })
+	time.Sleep(time.Minute)
+	require.NoError(m.t, m.wrongs())
+}}, {"502 for getRepoStatus, and for any account that it lacks", func(m *mirror) {
+	var broken bool
+	p := m.behind(func(method string, r *http.Request) int {
+		return pick(broken && (method == "getRepoStatus" || method == "getRepo" && m.find(r.FormValue("did")) == nil), http.StatusBadGateway, 0)
+	})
+	m.with(func() { m.grow(120) })
+	m.converge()
+	m.with(func() {
+		broken = true
+		for i := len(m.people) - 2; i > 16; i -= 2 {
+			m.setStatus(m.people[i], "deactivated")
+		}
+	})
+	time.Sleep(3 * time.Minute)
+	m.silently(func() { m.commit(p) })
+	m.with(func() { m.commit(p) })
+	time.Sleep(30 * time.Second)
+	require.NoError(m.t, m.differs(p))
+	m.with(func() { broken = false })
+}}, {"500 for everything across a restart, and a new account that is not listed", func(m *mirror) {
+	m.load()
+	m.with(func() {
+		m.hosts[0].unlisted, m.hosts[0].fails[""], m.relays[0].fails["listRepos"] = true, 500, http.StatusNotImplemented
+	})
+	m.start()
+	time.Sleep(5 * time.Second)
+	m.with(func() { m.grow(len(m.people) + 1) })
+	time.Sleep(100 * time.Second)
+	m.with(func() { m.hosts[0].fails[""] = 0 })
 }}, {"a listing that always fails, a restart, and a silent new account", func(m *mirror) {
 	m.load()
 	m.with(func() { m.hosts[0].fails["listRepos"], m.relays[0].fails["listRepos"] = 500, http.StatusNotImplemented })
@@ -134,6 +183,19 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	time.Sleep(5 * time.Second)
 	m.with(func() { m.grow(len(m.people) + 1) })
 }}}
+
+// behind loads a new host, which answers with fail's code unless that is 0, and returns one of its accounts.
+func (m *mirror) behind(fail func(method string, r *http.Request) int) *person {
+	m.hosts[0] = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+		if code := fail(method, r); code != 0 {
+			return code, nil
+		}
+		return m.asHost(s, method, r)
+	})
+	m.grow(len(m.people) + 2)
+	m.load()
+	return m.people[len(m.people)-2]
+}
 
 // answerWithPages has an account leave, return and be deleted at a host that gives a web page for some methods, and for a while for all.
 func (m *mirror) answerWithPages(methods ...string) {
