@@ -70,9 +70,9 @@ func (r *Repo) Probe() {
 	}
 }
 
-// ProbeAbandoned reports whether the host failed every time that it was asked about the DID.
+// ProbeAbandoned reports whether the host was asked about the DID, and said neither that it has it nor that it does not.
 func (s *State) ProbeAbandoned() bool {
-	return s.Probed && !s.Known && s.Rev == 0 && s.Active() && (!s.Check || s.Strikes >= probeTries) && strings.HasPrefix(s.Problem, aboutStatus)
+	return s.Probed && !s.Known && s.Rev == 0 && s.Active() && (!s.Check || s.Strikes >= probeTries)
 }
 
 // ForgetProbe lets such a DID be asked about again.

@@ -167,15 +167,9 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	require.NoError(m.t, m.differs(p))
 	m.with(func() { broken = false })
 }}, {"500 for everything across a restart, and a new account that is not listed", func(m *mirror) {
-	m.load()
-	m.with(func() {
-		m.hosts[0].unlisted, m.hosts[0].fails[""], m.relays[0].fails["listRepos"] = true, 500, http.StatusNotImplemented
-	})
-	m.start()
-	time.Sleep(5 * time.Second)
-	m.with(func() { m.grow(len(m.people) + 1) })
-	time.Sleep(100 * time.Second)
-	m.with(func() { m.hosts[0].fails[""] = 0 })
+	m.growInOutage(http.StatusInternalServerError)
+}}, {"the same with 404", func(m *mirror) {
+	m.growInOutage(http.StatusNotFound)
 }}, {"a listing that always fails, a restart, and a silent new account", func(m *mirror) {
 	m.load()
 	m.with(func() { m.hosts[0].fails["listRepos"], m.relays[0].fails["listRepos"] = 500, http.StatusNotImplemented })
@@ -183,6 +177,18 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	time.Sleep(5 * time.Second)
 	m.with(func() { m.grow(len(m.people) + 1) })
 }}}
+
+func (m *mirror) growInOutage(code int) {
+	m.load()
+	m.with(func() {
+		m.hosts[0].unlisted, m.hosts[0].fails[""], m.relays[0].fails["listRepos"] = true, code, http.StatusNotImplemented
+	})
+	m.start()
+	time.Sleep(5 * time.Second)
+	m.with(func() { m.grow(len(m.people) + 1) })
+	time.Sleep(100 * time.Second)
+	m.with(func() { m.hosts[0].fails[""] = 0 })
+}
 
 // behind loads a new host, which answers with fail's code unless that is 0, and returns one of its accounts.
 func (m *mirror) behind(fail func(method string, r *http.Request) int) *person {
