@@ -41,7 +41,9 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	second := t.begin()
 	latest, failure := t.s.latestCommit(ctx, second, t.job.Host, did)
 	if t.routine && silent && !c.redirected {
-		t.s.noteStandIn(t.job.Host, latest, second.unserved(failure))
+		if t.lacksBoth = second.unserved(failure); failure == nil && !latest.Missing && !latest.Redirected {
+			t.s.noteStandIn(t.job.Host, false)
+		}
 	}
 	switch {
 	case failure == nil && !latest.Redirected && (silent || broken):
@@ -81,10 +83,15 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 		return t.Exports(ctx, did, 0)
 	case ctx.Err() == nil && lacksMethod(err):
 		return RepoStatus{}, ErrNoMethod
-	case err != nil:
-		return statusOf(err)
 	}
-	return RepoStatus{Active: true, Head: root.Short()}, nil
+	status := RepoStatus{Active: true, Head: root.Short()}
+	if err != nil {
+		status, err = statusOf(err)
+	}
+	if t.lacksBoth && err == nil && !status.Missing {
+		t.s.noteStandIn(t.job.Host, true)
+	}
+	return status, err
 }
 
 // IsEvasion reports whether a host has itself replied, in a way that some have for an account that they lack.

@@ -8,7 +8,7 @@ import (
 )
 
 // A host without getRepoStatus costs two or three requests for each account, and may have to be asked about all in a few minutes.
-// So a node remembers which method stands in. That alone can only confirm that nothing has changed: any other reply is asked for in full.
+// So a node remembers which method stands in. That alone can confirm an account or hide it. Any other reply is asked for in full.
 
 const (
 	// A host lacks a method once it has said so of this many accounts running, and for this long after the latest.
@@ -24,11 +24,9 @@ type standIn struct {
 	renewing bool
 }
 
-// noteStandIn takes the reply to getLatestCommit of a host that has just lacked getRepoStatus. export says that it lacks both.
-func (s *Service) noteStandIn(host string, latest RepoStatus, export bool) {
-	if !export && (!latest.Active || latest.Redirected) {
-		return
-	}
+// noteStandIn records that getLatestCommit, or else the export, has just answered in place of getRepoStatus.
+// A host that answers nothing is unwell, and may lack nothing.
+func (s *Service) noteStandIn(host string, export bool) {
 	known, _ := s.standIns.Peek(host)
 	if known.export != export {
 		known.running = 0
@@ -37,17 +35,17 @@ func (s *Service) noteStandIn(host string, latest RepoStatus, export bool) {
 }
 
 // StillActive is a short cut for Status, and for Exports after it, about an account that nobody has called anything but active.
-// If the answer is not Active, there is none, and those must be asked.
-func (t *Turn) StillActive(ctx context.Context, did string, since atp.Rev) (status RepoStatus, byExport bool) {
+// If there is no answer, those must be asked.
+func (t *Turn) StillActive(ctx context.Context, did string, since atp.Rev) (status RepoStatus, byExport, answered bool) {
 	t.routine = true
 	known, _ := t.s.standIns.Peek(t.job.Host)
 	if known.running < lacksAfter || time.Since(known.at) > lacksFor {
-		return RepoStatus{}, false
+		return RepoStatus{}, false, false
 	}
 	if !known.renewing && time.Since(known.at) > lacksFor/2 {
 		known.renewing = true
 		t.s.standIns.Add(t.job.Host, known)
-		return RepoStatus{}, false
+		return RepoStatus{}, false, false
 	}
 	var err error
 	if known.export {
@@ -56,8 +54,8 @@ func (t *Turn) StillActive(ctx context.Context, did string, since atp.Rev) (stat
 		status, err = t.s.latestCommit(ctx, t.begin(), t.job.Host, did)
 		t.end(err, 0)
 	}
-	if err != nil || status.Redirected {
-		return RepoStatus{}, false
+	if err != nil || status.Redirected || status.Missing || status.Status == "deleted" {
+		return RepoStatus{}, false, false
 	}
-	return status, known.export
+	return status, known.export, true
 }

@@ -52,6 +52,8 @@ type Turn struct {
 	permit atomic.Pointer[permit.Permit]
 	// routine says that the account is taken for active. Of one that is gone, a host may say what it says of a method that it lacks.
 	routine bool
+	// lacksBoth says that neither status method has answered about such an account.
+	lacksBoth bool
 }
 
 // Class is the class under which the repo was wanted.

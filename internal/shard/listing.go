@@ -50,7 +50,9 @@ func (l *Leader) BeginPass(host string, number uint64) error {
 // EndPass has the host confirm each loaded repo that the listing left out, or a part of those if it has failed or is in doubt.
 func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part hosts.Part) error {
 	if part.Doubted {
-		return l.eachOfHost(ctx, host, part.Has, func(r *repo) { r.ListingDoubted() })
+		// Every shard numbers its repos from 1, and those with one number must not all fall in one part.
+		has := func(repo uint32) bool { return part.Has(repo*uint32(l.env.Shards) + uint32(l.view.Shard)) }
+		return l.eachOfHost(ctx, host, has, func(r *repo) { r.ListingDoubted() })
 	}
 	p := &l.passes
 	p.mu.Lock()

@@ -54,19 +54,23 @@ func TestAlwaysActiveChild(t *testing.T) {
 
 // askedHosts list every account as active, and have little room for questions.
 var askedHosts = []struct {
-	name   string
-	repos  int
-	limits sim.Limits
-	lacks  string // a fault
+	name          string
+	repos, shards int
+	limits        sim.Limits
+	lacks         string // a fault
 }{
-	{name: "no status methods", repos: 450, limits: sim.Limits{Limit: 10}, lacks: "host-no-status"},
-	{name: "an unstated limit", repos: 36, limits: sim.Limits{Limit: 20, NoHeaders: true}},
+	{name: "no status methods", repos: 450, shards: 1, limits: sim.Limits{Limit: 10}, lacks: "host-no-status"},
+	{name: "an unstated limit", repos: 36, shards: 1, limits: sim.Limits{Limit: 20, NoHeaders: true}},
+	{name: "an unstated limit, and many shards", repos: 36, shards: 32, limits: sim.Limits{Limit: 20, NoHeaders: true}},
 }
 
 func TestAHostIsAskedAboutEachAccountInTimeAndRefusesNoQuestion(t *testing.T) {
 	t.Parallel()
 	for i, c := range askedHosts {
 		t.Run(c.name, func(t *testing.T) {
+			if testing.Short() && c.shards > 1 {
+				t.Skip("idle shards make it slow")
+			}
 			t.Parallel()
 			out, err := play(t.Context(), os.Args[0], "TestAskedHostChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 2<<10)])
@@ -77,7 +81,7 @@ func TestAHostIsAskedAboutEachAccountInTimeAndRefusesNoQuestion(t *testing.T) {
 func TestAskedHostChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		d, c := dice{rand.New(rand.NewPCG(1, 4))}, askedHosts[*from]
-		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: 1}}}
+		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: c.shards}}}
 		c.limits.Window = sim.Duration(10 * time.Second)
 		faults := []sim.Fault{{Kind: "host-lists-active", Host: "0", Early: true}}
 		if c.lacks != "" {

@@ -170,6 +170,29 @@ var oddHosts = []story{{"a web page for getRepoStatus", func(m *mirror) {
 	m.growInOutage(http.StatusInternalServerError)
 }}, {"the same with 404", func(m *mirror) {
 	m.growInOutage(http.StatusNotFound)
+}}, {"five seconds of web pages in a round of questions, and exports that ignore status", func(m *mirror) {
+	var from time.Time
+	m.hosts[0] = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+		if method == "getRepoStatus" && s.asked[method] == 2 {
+			from = time.Now()
+		}
+		if p := m.find(r.FormValue("did")); time.Since(from) < 5*time.Second {
+			return http.StatusOK, []byte("<html>Back soon.</html>")
+		} else if method == "getRepo" && p != nil {
+			return http.StatusOK, p.Export()
+		}
+		return m.asHost(s, method, r)
+	})
+	m.hosts[0].allActive = true
+	m.grow(60)
+	m.load()
+	m.silently(func() {
+		for i := 12; i < 60; i += 6 {
+			m.setStatus(m.people[i], "deactivated")
+		}
+	})
+	time.Sleep(4 * time.Minute)
+	require.NoError(m.t, m.wrongs())
 }}, {"a listing that always fails, a restart, and a silent new account", func(m *mirror) {
 	m.load()
 	m.with(func() { m.hosts[0].fails["listRepos"], m.relays[0].fails["listRepos"] = 500, http.StatusNotImplemented })

@@ -30,9 +30,9 @@ func (j *Job) check(state *actor.State) func(*actor.Repo) {
 
 func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	if state.Loaded() && state.Active() && state.Heard == "" && !state.Omitted() {
-		if status, byExport := j.turn.StillActive(j.ctx, j.did, state.Rev); status.Active && byExport {
+		if status, byExport, answered := j.turn.StillActive(j.ctx, j.did, state.Rev); answered && byExport {
 			return ClaimOf(status), actor.ByExport, nil
-		} else if status.Active {
+		} else if answered {
 			return ClaimOf(status), actor.ByHost, nil
 		}
 	}

@@ -40,7 +40,7 @@ type Leader interface {
 type Turn interface {
 	Class() actor.Class
 	Status(ctx context.Context, did string, needHead bool) (hosts.RepoStatus, error)
-	StillActive(ctx context.Context, did string, since atp.Rev) (status hosts.RepoStatus, byExport bool)
+	StillActive(ctx context.Context, did string, since atp.Rev) (status hosts.RepoStatus, byExport, answered bool)
 	Exports(ctx context.Context, did string, since atp.Rev) (hosts.RepoStatus, error)
 	ServesOthers(ctx context.Context, did string, whole bool) (hosts.Others, error)
 	GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error)
