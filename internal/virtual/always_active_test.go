@@ -91,7 +91,7 @@ func TestAskedHostChild(t *testing.T) {
 			Seed: 1, Hosts: []sim.HostGroup{{Limits: c.limits, Latency: sim.Duration(50 * time.Millisecond)}},
 			Repos: sim.ReposConfig{Count: c.repos, MedianRecords: 1, MaxRecords: 2}, Faults: faults,
 		})
-		r.awaitTruth(ctx, convergence, r.repos(), "the start")
+		r.awaitTruth(ctx, 13*time.Minute, r.repos(), "the start") // The load shares a small allowance with the first questions.
 		time.Sleep(time.Minute)
 		loaded := time.Now()
 		time.Sleep(5 * time.Minute)
