@@ -63,7 +63,7 @@ type Config struct {
 	Overloaded   func() bool
 	Strain       func() string
 	Borrowed     func() uint64
-	// ReadWhole, if set, returns nil once every row of the local replica of a shard has been read. A call that runs
+	// ReadWhole, if set, returns nil once every row of the local replica of a group has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error
 	// DeadAfter is how long a node may be silent before it is replaced.

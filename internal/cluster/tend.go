@@ -104,7 +104,7 @@ const (
 type step struct {
 	kind          stepKind
 	node, replace NodeID
-	// unreplaced is set if a live copy of a shard goes, and perhaps no new one has shown that the rest can be read.
+	// unreplaced is set if a live copy goes, and perhaps no new one has shown that the rest can be read.
 	unreplaced bool
 }
 
@@ -168,7 +168,7 @@ func nextStep(l *layout, g *ledGroup) step {
 	case heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
 		return step{kind: stepWait}
 	case surplus != 0:
-		fewer := g.Slot != l.metaSlot() && len(slices.DeleteFunc(slices.Clone(want), l.dead)) < l.Replicas
+		fewer := len(slices.DeleteFunc(slices.Clone(want), l.dead)) < l.Replicas
 		return step{kind: stepRemove, node: surplus, unreplaced: fewer && slices.Contains(g.Live, surplus)}
 	}
 	return step{kind: stepTransfer, node: heir}

@@ -236,7 +236,7 @@ func (n *Node) wire() {
 			n.scrub.FoundBadFile(int(s), err)
 		}
 	}
-	member.ReadWhole = func(ctx context.Context, s int) error { return n.scrub.ReadWhole(ctx, s) }
+	member.ReadWhole = n.readWhole
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
@@ -30,6 +31,19 @@ func (n *Node) wireScrub() {
 			}
 		},
 	})
+}
+
+// readWhole is the check before a removal gives up another node's copy of a group. A node that cannot start has no sound copy of any.
+func (n *Node) readWhole(ctx context.Context, group int) error {
+	if err := n.cache.CheckMembership(ctx, n.db); err != nil {
+		n.cfg.Logger.Error("the removal waits, since this node cannot read its copy of the membership: "+
+			"it may not start again, so take a backup now, and restore that", "err", err)
+		<-ctx.Done() // That spaces the tries.
+		return err
+	} else if group == int(replica.MetaGroup) {
+		return nil
+	}
+	return n.scrub.ReadWhole(ctx, group)
 }
 
 func (n *Node) wireReads() {

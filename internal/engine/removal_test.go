@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,6 +88,32 @@ func TestTheCheckBeforeARemovalReadsTheDiskAndNotTheCache(t *testing.T) {
 			}
 		})
 	}
+}
+
+// flipMembership changes a byte in each of the node's tables that has rows of the membership group.
+func (w *world) flipMembership() {
+	require.NoError(w.t, w.node.db.Flush())
+	pinned, err := w.node.db.NewIter(nil)
+	require.NoError(w.t, err)
+	defer pinned.Close()
+	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0xff, 0xff}, []byte{0xff, 0xff, 0xff}))
+	require.NoError(w.t, err)
+	for _, table := range slices.Concat(levels...) {
+		flipInPlace(w.t, filepath.Join(w.cfg.Dir, "data", table.BackingSSTNum.String()+".sst"), func(size int) int { return size - 20 })
+	}
+}
+
+func TestARemovalWaitsWhileTheLastCopyOfTheMembershipIsDamaged(t *testing.T) {
+	w := newWorld(t, small(27, 2), quiet, oneShard)
+	refused, refuse := context.WithTimeout(t.Context(), testenv.Patience)
+	defer refuse()
+	nodes := w.grow(2, func(c *Config) { c.Logger = slog.New(slog.NewTextHandler(onLine{"the removal waits", refuse}, nil)) })
+	w.flipMembership()
+	if w.node.Cluster().Remove(refused, nodes[1].cfg.PeerListen) == nil {
+		w.start() // A compaction has written those tables anew from memory.
+		return
+	}
+	require.ErrorIs(t, refused.Err(), context.Canceled)
 }
 
 // flipInPlace changes a byte of a file that may be open.

@@ -92,3 +92,27 @@ func reopenFailure(path string, err error) error {
 	}
 	return err
 }
+
+// CheckMembership reads the tables that have rows of the cluster's membership group, from the disk. Every start needs those.
+func (c *Cache) CheckMembership(ctx context.Context, db *pebble.DB) error {
+	pinned, err := db.NewIter(nil) // It keeps most tables from being deleted. For the others, the caller tries again.
+	if err != nil {
+		return err
+	}
+	defer pinned.Close()
+	levels, err := db.SSTables(pebble.WithKeyRangeFilter(ownRows.End, endOfKeys))
+	if err != nil {
+		return err
+	}
+	for _, info := range slices.Concat(levels...) {
+		path := c.files.PathJoin(c.dir, info.BackingSSTNum.String()+".sst")
+		table, err := openTable(ctx, c.files.FS, path)
+		if err == nil {
+			err = errors.Join(table.ValidateBlockChecksums(), table.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
