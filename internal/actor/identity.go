@@ -170,6 +170,9 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 	if err != nil {
 		return err
 	}
+	if r.Doubted && r.Status == Blocked && !overruled && r.Key != "" && !r.copyLacks(r.Key) {
+		r.endDisavowal() // The document that caused the doubt was stale.
+	}
 	r.Known = r.Known || chosen && r.Rev == 0
 	r.Answered, r.ResolvedAt = asked, w.Now
 	r.LookupAt, r.LookupFailures = 0, 0
@@ -306,7 +309,7 @@ func (r *Repo) adopt(id Identity) {
 	rekeyed := id.Key != r.Key
 	r.Key, r.Host, r.Handle = id.Key, id.Host, id.Handle
 	if r.Status == Blocked && r.Loaded() && rekeyed {
-		r.Check = true // An owner may have it back from a thief, which must be known before the hiding ends.
+		r.Check, r.CheckAt = true, 0 // An owner may have it back from a thief, which must be known before the hiding ends.
 	}
 	if r.Status == Blocked && r.HostHidden && moved {
 		r.doubtCopy(r.Key) // It ends with this move, before any host can be asked.

@@ -12,6 +12,7 @@
 
 **Where the mirror cannot know.** A host whose listing is empty, or has only former accounts and calls them active, looks like a relay that lists only active accounts (`TestARelayWhoseOnlyAccountOnceNamedItKeepsItsSay`). It still needs `--relay-is-host`.
 
-**Cost.** Up to 18 more lookups for each sample of such a source.
+**Cost.** A relay without `listHosts` that serves exports passes for a host if it lists no active account, and its inactive ones have mostly named it once. They then escape its takedowns. That is just how an emptied host looks.
+Up to 18 more lookups for each sample of such a source.
 
 **Tests.** `virtual.TestASourceWithNoActiveAccountHasNoSayOverOneThatLeftIt` and `TestARelayWithNoActiveAccountKeepsItsSay`.
