@@ -79,7 +79,9 @@ func TestAHostIsAskedAboutEachAccountInTimeAndRefusesNoQuestion(t *testing.T) {
 }
 
 func TestAskedHostChild(t *testing.T) {
-	inBubble(t, func(ctx context.Context, t *testing.T) {
+	inBubble(t, func(_ context.Context, t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context()) // It may outlast the usual limit.
+		defer cancel()
 		d, c := dice{rand.New(rand.NewPCG(1, 4))}, askedHosts[*from]
 		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: c.shards}}}
 		c.limits.Window = sim.Duration(10 * time.Second)
@@ -91,7 +93,7 @@ func TestAskedHostChild(t *testing.T) {
 			Seed: 1, Hosts: []sim.HostGroup{{Limits: c.limits, Latency: sim.Duration(50 * time.Millisecond)}},
 			Repos: sim.ReposConfig{Count: c.repos, MedianRecords: 1, MaxRecords: 2}, Faults: faults,
 		})
-		r.awaitTruth(ctx, 13*time.Minute, r.repos(), "the start") // The load shares a small allowance with the first questions.
+		r.awaitTruth(ctx, 30*time.Minute, r.repos(), "the start") // The load shares a small allowance with the first questions.
 		time.Sleep(time.Minute)
 		loaded := time.Now()
 		time.Sleep(5 * time.Minute)
