@@ -106,3 +106,27 @@ func TestAskedHostChild(t *testing.T) {
 		}
 	})
 }
+
+func TestARepairOnASlowHostWaitsForFewQuestions(t *testing.T) {
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestSlowAskedHostChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out[:min(len(out), 2<<10)])
+}
+
+func TestSlowAskedHostChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		p := Plan{Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: 1}}}
+		r := startTrio(ctx, t, p, sim.Config{
+			Seed: 1, Hosts: []sim.HostGroup{{Limits: sim.Limits{Limit: 13, Window: 10 * second}}},
+			Repos: sim.ReposConfig{Count: 80, MedianRecords: 1, MaxRecords: 2},
+		})
+		r.awaitTruth(ctx, convergence, r.repos(), "the start")
+		for i := range 25 { // These outlast a turn of the questions.
+			time.Sleep(15 * time.Second)
+			repo := r.world.Repo(i)
+			r.inject(sim.Fault{Kind: "drop"}, repo)
+			r.inject(sim.Fault{Kind: "commits", Count: 2}, repo)
+			r.awaitTruth(ctx, 5*time.Second, []sim.Repo{repo}, "a gap")
+		}
+	})
+}

@@ -24,6 +24,9 @@ const (
 	doubtShare = 0.9
 	// A host that has sent a 429 may do so at any burst. Its parts have fewDoubted repos, unless that makes more than gentleParts.
 	fewDoubted, gentleParts = 8, 16
+	// Below slowRate requests a second, repairs would wait long for such a part. So it takes only slowPart
+	// of the allowance, if a turn has room for the question that precedes each.
+	slowRate, slowPart = 8, 2 * time.Second
 	// A part that is late by up to this much does not put off the next.
 	doubtSlip = 2 * time.Second
 	// doubtRetry is the wait after a part could not be begun.
@@ -82,6 +85,9 @@ func (h *Host) doubtLocked(ctx context.Context, wg *sync.WaitGroup, now time.Tim
 	part := Part{Doubted: true, Index: s.Doubts, Of: whole}
 	if h.refuses {
 		part.Of = max(whole, min(partOf(repos, fewDoubted, 0).Of, gentleParts))
+	}
+	if fine := partOf(repos, max(2, int64(rate*slowPart.Seconds())), 0).Of; rate < slowRate && float64(repos)+float64(fine) < doubtShare*rate*doubtTurn.Seconds() {
+		part.Of = max(part.Of, fine)
 	}
 	turn := max(doubtTurn.Seconds(), float64(repos)/(doubtShare*rate))
 	if turn > MaxCost.Seconds() {
