@@ -45,15 +45,16 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 			t.s.noteStandIn(t.job.Host, false)
 		}
 	}
+	paged := err != nil && c.standIn || failure != nil && second.standIn
 	switch {
-	case failure == nil && !latest.Redirected && (silent || broken):
+	case failure == nil && !latest.Redirected && (silent || broken) && (!paged || !latest.Missing):
 		return latest, nil
 	case failure == nil && latest.Active && status.Active:
 		status.Rev, status.Head = latest.Rev, latest.Head
 	case failure == nil && silent && err != nil:
 		status = latest
 	}
-	if silent && ctx.Err() == nil && !c.redirected && c.standIn {
+	if silent && ctx.Err() == nil && paged {
 		return status, ErrWebPage
 	} else if silent && ctx.Err() == nil {
 		return status, ErrNoAnswer

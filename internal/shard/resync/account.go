@@ -52,8 +52,12 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 	inDoubt := !other.Active || !state.Active() || state.Heard != ""
 	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
 		export, failure := j.exports(state, other)
-		if errors.Is(err, hosts.ErrWebPage) && export.Status == actor.Deleted && !state.Omitted() && !state.SaidDeleted {
-			return other, actor.ByHost, err // Nothing bears the export out.
+		if errors.Is(err, hosts.ErrWebPage) && export.Status == actor.Deleted && !state.SaidDeleted {
+			if !omitted {
+				return other, actor.ByHost, err // Nothing bears the export out.
+			} else if !j.lacksItAlone(state) {
+				return actor.Claim{Status: actor.Deactivated}, actor.ByHost, nil // The host may be unwell, and a purge cannot be undone.
+			}
 		}
 		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && state.SaidDeleted
 		if omitted && (passedOn || !other.Redirected && hosts.IsEvasion(failure)) {
@@ -89,6 +93,12 @@ func (j *Job) disowned(state *actor.State, passedOn bool) (actor.Claim, bool) {
 	others, err := j.turn.ServesOthers(j.ctx, j.did, !state.Omitted())
 	sound := others.Served && (passedOn || !others.Redirected) || others.None && !passedOn && !others.Redirected
 	return claim, err == nil && sound && (state.Omitted() || others.Whole)
+}
+
+// lacksItAlone reports whether a host's listing leaves an account out, while the host serves another.
+func (j *Job) lacksItAlone(state *actor.State) bool {
+	others, err := j.turn.ServesOthers(j.ctx, j.did, !state.Omitted())
+	return err == nil && others.Served && !others.Redirected && (state.Omitted() || others.Whole)
 }
 
 // confirmsLoss reports whether a host that has no export of an account says nothing else of it either.
