@@ -1,11 +1,13 @@
 # The cost of the last fixes
 
-**Question.** Did the fixes between the release 587801a and e4b1cbe slow the lag in a burst, or a first load?
+**Question.** Did the fixes since the second release, 587801a, slow the lag in a burst, or a first load? It was asked at e4b1cbe, and [again at b6fb874](#again-at-b6fb874).
 
-**Hardly.** The load takes about 2% more CPU. Every other median of e4b1cbe in the tables below lies inside the release's range, or on its better side.
+**At b6fb874 the load shows no cost, and `burst` may show a small one:** 4% more memory, and 0.03 to 0.04 s on the greatest lag. One run of `stampede` took a fifth more CPU, which is not explained.
+
+**At e4b1cbe, hardly.** The load takes about 2% more CPU. Every other median of e4b1cbe in the tables below lies inside the release's range, or on its better side.
 Three runs each cannot rule out other costs of a few percent, and say nothing of any one fix's.
 
-Two things were not measured: the scenario `first-load`, which times a load against outside limits, and the commits after e4b1cbe.
+Two things were not measured: the scenario `first-load`, which times a load against outside limits, and the commits after 2710010.
 
 ## Method
 
@@ -21,7 +23,7 @@ bin/atsim run scenarios/burst.toml --bin bin/larkfeed --seed $seed --dir "$(mkte
 SEED=$seed scenarios/load.sh bin/atsim bin/larkfeed
 ```
 
-## `burst`
+## `burst`, at e4b1cbe
 
 All six runs ended with `ok`: no wrong answer, no limit of the scenario missed, and no needless fetch. Each cell gives the three seeds in order.
 
@@ -47,7 +49,7 @@ The lower lags are not shown to be a gain. The release's first two turns waited 
 The target of 0.1 s for the p99 was met in two of e4b1cbe's three runs, and in none of the release's.
 The slowest repair doubled on seed 7103 and more than halved on 7102. Both builds range from about 1 to 2 s, so no profile was taken.
 
-## The load
+## The load, at e4b1cbe
 
 `load.sh` loads 24,000 repos from hosts with no limits. It has no checker.
 
@@ -78,3 +80,83 @@ The same machine and method, on seeds 7201 to 7203. All six runs kept every prom
 | CPU of the whole run, s | 834; 694; 693 | 836; 850; 787 |
 
 **This is a real cost.** Each time, the worst window of 4ea10ed was the first, in which the thousand connect. We suspect that a `from=now` consumer is now [created in every shard first](bugs/from-now-during-a-failover.md), but took no profile.
+
+## Again, at b6fb874
+
+The method and the seeds are the same, on a fresh machine of the same kind. All six runs of `burst` ended with `ok`, with no needless fetch.
+
+| Measure | 587801a | b6fb874 | Medians |
+|---|---|---|---|
+| p99 lag, s | 0.154; 0.077; 0.094 | 0.135; 0.103; 0.095 | 0.094 to 0.103 |
+| The same, from when the relay had the frame | 0.096; 0.061; 0.056 | 0.095; 0.057; 0.076 | 0.061 to 0.076 |
+| The simulator's own lateness, p99 | 0.092; 0.045; 0.056 | 0.066; 0.060; 0.052 | 0.056 to 0.060 |
+| Median lag, s | 0.028; 0.027; 0.027 | 0.029; 0.028; 0.027 | 0.027 to 0.028 |
+| Greatest lag, s | 0.258; 0.153; 0.159 | 0.295; 0.186; 0.194 | 0.159 to 0.194 |
+| p99 while a node is killed, s | 0.227; 0.253; 0.288 | 0.482; 0.301; 0.242 | 0.253 to 0.301 |
+| Greatest lag then, s | 0.333; 0.360; 0.383 | 0.595; 0.400; 0.351 | 0.360 to 0.400 |
+| Slowest repair, s | 2.03; 2.04; 0.84 | 2.07; 0.85; 0.88 | 2.03 to 0.88 |
+| Backfill under traffic, records/s | 369,000; 379,000; 378,000 | 387,000; 374,000; 381,000 | +1% |
+| The whole backfill, records/s | 345,000; 347,000; 354,000 | 361,000; 346,000; 346,000 | 0% |
+| Share of the commits that were timed, % | 94.0; 96.3; 96.3 | 95.6; 96.1; 96.3 | 96.3 to 96.1 |
+| CPU for a record, with the traffic's, µs | 35.0; 32.3; 32.5 | 34.6; 34.9; 32.6 | +7% |
+| CPU for a commit, with the backfill's, µs | 1,585; 1,462; 1,485 | 1,615; 1,560; 1,486 | +5% |
+| On the disk for a record, B | 163; 164; 163 | 164; 166; 163 | 0% |
+| Peak memory of a node, MB | 1,381; 1,353; 1,333 | 1,410; 1,370; 1,408 | +4% |
+| The whole turn's wait for the host's CPUs, s | 24; 22; 54 | 68; 10; 25 | 24 to 25 |
+
+The greatest lag, the peak memory and the CPU for a commit were worse in every pair, the last by 0 to 7%. The medians of the memory and of both lags while a node is killed lie above the release's ranges.
+But the release's own runs in the first comparison reached 1,454 MB, and 0.54 and 0.64 s, so none of this is shown to be a cost. The worst lags of b6fb874 came in the turn that waited longest for the host.
+
+| Seed | Commit | Records | Records/s | CPU a record | Written | Kept | Peak memory |
+|---|---|---|---|---|---|---|---|
+| 7101 | 587801a | 50,451,723 | 826,000 | 18.3 µs | 420 B | 164 B | 2,272 MB |
+| 7101 | b6fb874 | 50,624,262 | 724,000 | 19.0 µs | 420 B | 147 B | 2,465 MB |
+| 7102 | 587801a | 49,309,953 | 689,000 | 19.5 µs | 450 B | 151 B | 2,530 MB |
+| 7102 | b6fb874 | 49,298,443 | 811,000 | 17.5 µs | 411 B | 159 B | 2,288 MB |
+| 7103 | 587801a | 48,719,348 | 621,000 | 20.2 µs | 448 B | 154 B | 2,563 MB |
+| 7103 | b6fb874 | 48,719,348 | 664,000 | 20.5 µs | 459 B | 154 B | 2,544 MB |
+| Change of the median | | | +5% | -3% | -6% | 0% | -3% |
+
+Every median of the load lies inside the release's range. The 2% of CPU seen at e4b1cbe did not show again, but these runs vary too much to rule it out.
+The release itself loaded 621,000 to 826,000 records/s here and 802,000 to 941,000 before, so only runs that alternate can be compared.
+
+## Three more scenarios, at 2710010
+
+That commit differs from b6fb874 only in a test and the journal. Three runs of each scenario did not fit the time, so **each is one pair,** the release first, on another fresh machine.
+
+```sh
+bin/atsim run scenarios/burst/wide.toml --bin bin/larkfeed --seed 7101
+bin/atsim run scenarios/chaos.toml --seed 7102   # it builds its own nodes, to skew their clocks
+bin/atsim run scenarios/stampede.toml --bin bin/larkfeed --nodes 3 --cores 8 --seed 7103
+```
+
+Each cell gives 587801a and then 2710010. No run had a wrong answer or a needless fetch.
+
+| Measure | `burst/wide` | `chaos` | `stampede` |
+|---|---|---|---|
+| Verdict | **Both fail** | Both `ok` | Both `ok` |
+| Share of the commits that were timed, % | **50.7; 56.5** | 92.9; 92.9 | 97.9; 97.6 |
+| p99 lag, s | 0.298; 0.244 | 0.045; 0.044 | 0.043; 0.123 |
+| The same, from when the relay had the frame | 0.175; 0.243 | 0.045; 0.042 | 0.043; 0.122 |
+| The simulator's own lateness, p99 | 0.258; 0.112 | 0.003; 0.003 | 0.004; 0.004 |
+| Greatest lag, s | 0.975; 0.318 | 0.087; 0.081 | 0.119; 0.192 |
+| p99 during a node's fault, s | 0.257; 0.207 | 3.20; 3.21 | |
+| Greatest lag then, s | 0.345; 0.301 | 3.52; 3.43 | |
+| Slowest repair, s | 0.71; 0.71 | 4.33; 4.69 | 0.68; 1.48 |
+| Backfill under traffic, records/s | 389,000; 459,000 | 39,800; 39,800 | 17,100; 16,800 |
+| The whole backfill, records/s | 499,000; 508,000 | 38,900; 37,800 | 16,900; 16,800 |
+| CPU for a record, with the traffic's, µs | 31.2; 31.1 | 266; 276 | 173; 215 |
+| CPU for a commit, with the backfill's, µs | 1,523; 1,732 | 750; 770 | 2,926; 3,635 |
+| On the disk for a record, B | 145; 144 | 277; 270 | 214; 226 |
+| Peak memory of a node, MB | 2,800; 2,845 | 1,475; 1,602 | 681; 738 |
+| Requests refused, % | 0; 0 | 0; 0 | 0.31; 0.29 |
+| Share of a big host's allowance that is used, % | | 95.4; 95.5 | 99.3; 101.6 |
+| A small host's overrun, s | | | 3.3; 3.9 |
+| CPU of the whole run, s | 4,232; 4,342 | 3,350; 3,272 | 831; 998 |
+| Wait for the host's CPUs, s | 29; 46 | 10; 24 | 3; 31 |
+
+`burst/wide` fails its limit of 75% timed on both builds, and nothing else, [as before](one-share.md#whole-runs-and-what-is-still-wrong).
+Its CPU for a commit is 14% higher, but that counts the backfill beside it, which ran 18% faster.
+
+**`stampede` may show a cost.** The nodes took 24% more CPU, the p99 nearly trebled and the slowest repair doubled, all within the scenario's limits. That run also waited eleven times as long for
+the host's CPUs, and one pair cannot tell the two causes apart. It was not repeated, and no profile was taken.
