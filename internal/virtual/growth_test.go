@@ -22,7 +22,9 @@ func TestGrowthChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		d := dice{rand.New(rand.NewPCG(*from, 6))}
 		m := d.machines()
-		m.Skew, m.LogBytes = 0, 0 // The files of a tiny log take more syncs than the slowest disk has time for.
+		if m.Skew = 0; m.SyncTime > 10*milli {
+			m.LogBytes = 0 // The files of a tiny log take more syncs than such a disk has time for.
+		}
 		p := Plan{Machines: m, Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "larkfeed", Nodes: 1, Shards: 16}}}
 		r := startTrio(ctx, t, p, sim.Config{
 			Seed: *from, Hosts: []sim.HostGroup{{Count: 4}}, Repos: sim.ReposConfig{Count: 40, MedianRecords: 2, MaxRecords: 5},
@@ -41,7 +43,7 @@ func TestGrowthChild(t *testing.T) {
 			fmt.Println("The longest lag was", lag)
 			require.Less(t, lag, 5*time.Second)
 			require.NoError(t, r.call(ctx, 4, "/v1/status", nil, &status))
-			require.Less(t, time.Since(began), convergence, "the growth does not end")
+			require.Less(t, time.Since(began), 3*time.Minute, "the growth does not end")
 		}
 	})
 }

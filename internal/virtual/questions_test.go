@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // failingQuestions are the ways in which a host begins to fail while questions wait for it.
@@ -37,13 +39,8 @@ func TestFailingQuestionsChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		m, c := newMirror(ctx, t), failingQuestions[*from]
 		defer m.close()
-		m.grow(120)
-		m.load()
-		host, before := m.hosts[0], 0
-		m.with(func() { host.slowStatus, before = 3*time.Second, host.asked["getRepoStatus"] })
-		for begun := false; !begun; time.Sleep(100 * time.Millisecond) {
-			m.with(func() { begun = host.asked["getRepoStatus"] > before+1 })
-		}
+		m.queueQuestions()
+		host := m.hosts[0]
 		m.with(func() { host.slowStatus, host.fails["getRepoStatus"] = 0, c.code })
 		if c.outage {
 			m.with(func() { host.fails[""] = c.code })
@@ -62,6 +59,41 @@ func TestFailingQuestionsChild(t *testing.T) {
 		m.with(func() { m.commit(m.people[pick(c.unlist, 0, 20)]) }) // The gap shows, or a listing follows.
 		time.Sleep(90 * time.Second)
 		require.NoError(t, m.wrongs())
+	})
+}
+
+// queueQuestions loads the mirror, and returns once many questions wait for its first host.
+func (m *mirror) queueQuestions() {
+	m.grow(120)
+	m.load()
+	host, before := m.hosts[0], 0
+	m.with(func() { host.slowStatus, before = 3*time.Second, host.asked["getRepoStatus"] })
+	for begun := false; !begun; time.Sleep(100 * time.Millisecond) {
+		m.with(func() { begun = host.asked["getRepoStatus"] > before+1 })
+	}
+}
+
+// See journal/bugs/listing-keeps-a-sick-host-asked.md.
+func TestAHostThatServesOnlyItsListingIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		out, err := play(t.Context(), os.Args[0], "TestOnlyAListingChild", 0, t.TempDir())
+		require.NoError(t, err, "%s", out)
+	})
+}
+
+func TestOnlyAListingChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		m.queueQuestions()
+		host := m.hosts[0]
+		m.with(func() {
+			host.slowStatus, host.fails["getRepoStatus"], host.fails["getRepo"] = 0, http.StatusBadGateway, http.StatusBadGateway
+			clear(host.asked)
+		})
+		time.Sleep(4 * time.Minute)
+		m.with(func() { require.Less(t, host.asked["getRepoStatus"], 50) })
 	})
 }
 

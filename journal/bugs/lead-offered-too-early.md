@@ -18,4 +18,4 @@ The other way was for the voter to keep the offer until it can act. That needs n
 **Result.** On 24 seeds the median of the longest lags fell from 1.3 s to about 0.7 s. At full load, [no gain was seen](growth-from-a-busy-node-is-late.md).
 
 **Tests.** `replica.TestNoLeadIsOfferedToAVoterThatHasYetToApplyAChangeOfMembers` failed in 10 of 10 runs without the fix. `virtual.TestGrowthSeeds` passes either way, as its limit is the promised 5 s.
-That test first drew logs of 256 KB too. With syncs of 40 ms their small files kept the disks stalled, and leads moved for as long as the traffic lasted, with and without the fix. It now uses the usual log.
+That test first drew logs of 256 KB too. With syncs of 40 ms their small files kept the disks stalled, and leads moved for as long as the traffic lasted, with and without the fix. Such disks now get the usual log.
