@@ -640,3 +640,46 @@ That is the likely cause, but it was not proved.
 
 The faults differ from the drill's timeline: they have no clone, and add the loss of three nodes and the destroyed machine. Growing passed with the fastest machine as the first node;
 [a first node without CPU to spare](../docs/guarantees.md#p4-five-seconds-at-15000-commits-a-second) can miss 5 s. The drill itself has not been run on this build.
+
+# The last round
+
+## The final checks
+
+| Check | Commit | Result |
+|---|---|---|
+| An independent tester's record of clients' requests under faults, with its own checker | 5a4ce58 | Of 152 promises 45 held, 75 held in part, 3 broke and 29 were not checked. Three of its four finds are fixed. |
+| The same script, on a new seed | ffcd525 | Every check held. It leaves out the fourth find, the silent cut from the relay. |
+| 1,000 fresh seeds of `TestSeeds`, from 900001 | a4313d4 | One failed: [a forgery after a lost window](bugs/forgery-after-a-lost-window.md). |
+| The testers' 75 scripts of the worst bugs, consumers, privacy and the cluster | a4313d4 | 71 passed. K14 and K22 are in the README's known issues. K63's script ignores the header that tells of the loss. `disks-1-grow` once could not set its scene, for no known reason, and then passed 18 tries. |
+| Their 30 scripts of sync | ffcd525 | 27 passed. K06 and K29 are in the known issues. `backup-3` could not set its scene on busy cores. |
+| Data, backups and cursors of both releases, by an independent tester | 5a4ce58 | All opened whole, but after a refused start beside nodes of format 1, which is fixed. |
+| `go test ./...` on two cores | 2710010 | Passed, in 15 minutes. |
+| The demo, from a clean clone | dcc4d8c | `ok` |
+
+The two slow scripts were not run again.
+
+## Earlier drills, as the manual gave them
+
+### On one machine, at full load
+
+These are three runs of `drill --steps pause,old,wipe` at deb6f00, on seeds 60611 to 60613, with 32 cores and nothing else running. No answer was wrong. **All three failed a limit of time.**
+
+| Step | Longest lag in each run | Commits over 5 s |
+|---|---|---|
+| Growth from one node to five | **12.5, 9.7 and 5.02 s** | 25,746, 320 and 1 |
+| A pause, an old disk, and a wipe | 2.4, 2.4 and 2.3 s | None |
+
+In the first run one consumer also got one change 5.1 s late, after the traffic. The [journal](bugs/growth-from-a-busy-node-is-late.md) compares them with the second release.
+
+### On one machine, at a reduced load
+
+These ran at 3f53d5b, but for `procedures`, which ran at ee7202d. All nodes and the recorder shared eight cores with other tests, or twelve in `procedures`. No record or count was wrong in any run.
+
+| Timeline and seed | Commits/s, repos, `--cores` | Longest lag where 5 s is promised | Verdict |
+|---|---|---|---|
+| `faults`, 60611 | 3,000, 12,000, 4 | 4.6 s | Passed |
+| `procedures`, 52604 | 3,000, 12,000, 4 | **5.7 s** | **Failed**: nine commits were late in the first half minute, and a consumer was 5.1 s behind in the drain. An account that was falsely said to be deleted stayed hidden for 6.8 s, and one search left it out meanwhile. |
+| `gap`, 52602 | 1,000, 5,000, 2 | 2.9 s | Passed |
+| `chain`, 52605 | 1,000, 5,000, 2 | 3.8 s | Passed |
+| Growth, and a wipe 6 s after an old disk, 52603 | 3,750, 15,000, 2 | **10.6 s** | **Failed**: commits, consumers and accounts were late during the growth from a node with no CPU to spare. One account took 5.9 s after the wipe. |
+
