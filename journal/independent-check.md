@@ -651,7 +651,7 @@ The faults differ from the drill's timeline: they have no clone, and add the los
 | The same script, on a new seed | ffcd525 | Every check held. It leaves out the fourth find, the silent cut from the relay. |
 | 1,000 fresh seeds of `TestSeeds`, from 900001 | a4313d4 | One failed: [a forgery after a lost window](bugs/forgery-after-a-lost-window.md). |
 | The testers' 75 scripts of the worst bugs, consumers, privacy and the cluster | a4313d4 | 71 passed. K14 and K22 are in the README's known issues. K63's script ignores the header that tells of the loss. `disks-1-grow` once could not set its scene, for no known reason, and then passed 18 tries. |
-| Their 30 scripts of sync | ffcd525 | 27 passed. K06 and K29 are in the known issues. `backup-3` could not set its scene on busy cores. |
+| Their 30 scripts of sync | ffcd525 | 28 passed, `backup-3` only on idle cores, which its scene needs. K06 and K29 are in the known issues. |
 | Data, backups and cursors of both releases, by an independent tester | 5a4ce58 | All opened whole, but after a refused start beside nodes of format 1, which is fixed. |
 | `go test ./...` on two cores | 2710010 | Passed, in 15 minutes. |
 | The demo, from a clean clone | dcc4d8c | `ok` |
