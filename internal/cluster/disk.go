@@ -17,7 +17,7 @@ const (
 	nodeFileName = "cluster.json"
 	raftDir      = "raft"
 	// format is the version of the node file, the layout and the calls between nodes.
-	format       = 3
+	format       = 4
 	summedFormat = 3
 	// emptyFormat is that of a node which is no member yet. If older peers refuse it, their program can use its directory.
 	emptyFormat = 2

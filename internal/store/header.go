@@ -15,7 +15,7 @@ import (
 )
 
 // Format is the version of the layout that this package writes.
-const Format = 3
+const Format = 4
 
 // Header is a shard's own state. It is written with every log entry.
 type Header struct {
