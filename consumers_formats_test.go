@@ -53,6 +53,12 @@ func TestConsumersOfFormat2GoOnFromTheirCursors(t *testing.T) {
 	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-2"), "testdata/consumers-2")
 }
 
+// The third release wrote testdata/consumers-3, with the same consumers. Their backlog also has a repair.
+func TestConsumersOfFormat3GoOnFromTheirCursors(t *testing.T) {
+	t.Parallel()
+	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-3"), "testdata/consumers-3")
+}
+
 // consumersFixture is the mirror's repos, and what each consumer has saved.
 type consumersFixture struct {
 	Repos     map[string]heldRepo

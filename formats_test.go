@@ -85,19 +85,24 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 	require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
 }
 
-// The second release made these of the node in testdata/formats/2, before its traffic and at the end.
+// Each release made its chain of the node in testdata/formats: first before the traffic, and last at the end.
 func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	t.Parallel()
-	chain, err := backup.OpenChain("testdata/backup-2/changes.backup")
-	require.NoError(t, err)
-	defer chain.Close()
-	var whole bytes.Buffer
-	require.NoError(t, errors.Join(chain.VerifyBases(), chain.WriteWhole(&whole)))
-	dir, want := t.TempDir(), contentsOf(t, "testdata/formats/2")
-	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, &whole))
-	engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
-	want.requireReplies(t, engine)
-	require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
+	for _, format := range []string{"2", "3"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			chain, err := backup.OpenChain("testdata/backup-" + format + "/changes.backup")
+			require.NoError(t, err)
+			defer chain.Close()
+			var whole bytes.Buffer
+			require.NoError(t, errors.Join(chain.VerifyBases(), chain.WriteWhole(&whole)))
+			dir, want := t.TempDir(), contentsOf(t, "testdata/formats/"+format)
+			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, &whole))
+			engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
+			want.requireReplies(t, engine)
+			require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
+		})
+	}
 }
 
 func resumedBacklog(t *testing.T, engine *atmirror.Engine, atLeast int) []string {

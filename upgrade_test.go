@@ -38,6 +38,7 @@ var releases = map[string]release{
 	"apps":        {"testdata/formats/1", withLarkfeed, servesContents},
 	"consumers":   {"testdata/consumers-1", withoutApps, consumersGoOn},
 	"consumers-2": {"testdata/consumers-2", withoutApps, consumersGoOn},
+	"consumers-3": {"testdata/consumers-3", withoutApps, consumersGoOn},
 }
 
 func TestAnUpgradeSurvivesKills(t *testing.T) {
