@@ -10,6 +10,8 @@ type InLog struct {
 	Last uint64
 	// Hidden is the position since which its entries have said that it is not active, or 0.
 	Hidden uint64
+	// Reason is the status that the log last gave it, or empty if it is shown.
+	Reason string
 	// Forgotten is set from when the account is deleted or removed before its first load, until that load.
 	Forgotten bool
 	// Had and HadNot are Apps and Skipped as format 1 left them. They say which consumers of that format have the repo.

@@ -196,6 +196,12 @@ type World struct {
 	// DirectoryPartial says that the log's older entries are still to come, newest first.
 	DirectoryPartial bool
 	LookupQueued     bool // the repo's lookup is waiting for its turn
+
+	GapAt Time // the last moment at which the shard may have missed an event
+	// The shard has had every operation that the directory made from VouchedFrom to VouchedUntil. VouchedFrom
+	// is 0 if the export is read from its start, in either direction. VouchedUntil is 0 until its end has been reached.
+	VouchedFrom, VouchedUntil Time
+	ExportAwaited             bool // it should vouch for the present within seconds, which will spare many lookups
 }
 
 // Wall is the true time, for comparing with other people's dates.

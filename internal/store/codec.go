@@ -84,6 +84,14 @@ func link(c *codec, f *atp.CID) {
 
 // state is the stored format of a repo's state. Only ever add to its end.
 func (c *codec) state(s *actor.State) {
+	if c.format3(s); !c.writing && len(c.in) == 0 && s.InLog.Hidden != 0 {
+		s.InLog.Reason = s.Status
+	} else {
+		texts(c, &s.InLog.Reason)
+	}
+}
+
+func (c *codec) format3(s *actor.State) {
 	flags(c, &s.Known, &s.Behind, &s.Review, &s.Check, &s.Forced, &s.Seeded, &s.TellStatus, &s.TellIdentity, &s.Damaged, &s.Upstream, new(bool))
 	numbers(c, &s.ID, &s.Apps, &s.Asked, &s.Answered, &s.Distrusted)
 	numbers(c, &s.Rev, &s.Seen, &s.Hint, &s.Tried)

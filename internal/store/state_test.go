@@ -34,7 +34,7 @@ func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 		case v.Kind() == reflect.String:
 			v.SetString("\x00\xff" + field.Name)
 		case field.Name == "InLog":
-			s.InLog = actor.InLog{Load: 1, Last: 2, Hidden: 3, Had: 4, HadNot: "5", Streamed: 6, Ahead: 7, Untold: true, Retold: true}
+			s.InLog = actor.InLog{Load: 1, Last: 2, Hidden: 3, Reason: "r", Had: 4, HadNot: "5", Streamed: 6, Ahead: 7, Untold: true, Retold: true}
 		default:
 			v.Set(reflect.ValueOf(verify.EmptyRoot))
 		}
