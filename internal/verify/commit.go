@@ -13,6 +13,7 @@ type Commit struct {
 	DID   string
 	Rev   atp.Rev
 	Data  atp.CID // the tree's root
+	Prev  atp.CID // the commit before it; none from most hosts
 	CID   atp.CID // of Block
 	Block []byte  // the signed encoding
 }
@@ -20,7 +21,7 @@ type Commit struct {
 // commitFields are slices of a commit block.
 type commitFields struct {
 	did, rev, sig       []byte
-	data                *atp.CID
+	data, prev          *atp.CID
 	beforeSig, afterSig []byte // the other entries, which are what is signed
 }
 
@@ -37,7 +38,7 @@ func splitCommit(block []byte) (f commitFields, err error) {
 	in.Expect("\x64data")
 	f.data = (*atp.CID)(in.Link())
 	in.Expect("\x64prev")
-	in.LinkOrNull()
+	f.prev = (*atp.CID)(in.LinkOrNull())
 	in.Expect("\x67version\x03")
 	if err := in.End(); err != nil {
 		return f, flaw.Malformed("not a version 3 commit: %w", err)
@@ -56,6 +57,9 @@ func parseCommit(block []byte, knownDID string) (Commit, error) {
 		return Commit{}, err
 	}
 	c := Commit{DID: knownDID, Data: *f.data, CID: atp.SumCID(atp.CodecCBOR, block), Block: block}
+	if f.prev != nil {
+		c.Prev = *f.prev
+	}
 	if knownDID == "" || knownDID != string(f.did) {
 		if c.DID = string(f.did); !atp.ValidDID(c.DID) {
 			return Commit{}, flaw.Malformed("commit's DID %.80q is not valid", c.DID)
