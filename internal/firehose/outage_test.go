@@ -55,6 +55,16 @@ func TestAShardIsBehindWhileItsStreamIsInterrupted(t *testing.T) {
 	}
 }
 
+// A new leader's cursor, or a replay that has overtaken the live connection, leaves such frames in the ring.
+func TestFramesThatAShardHasHadDoNotMakeItBehind(t *testing.T) {
+	r := newRelay(t)
+	s := startSource(t, r, func(s *Source) { s.time.progress = 0 })
+	r.emit(100)
+	awaitHead(t, s, r)
+	require.False(t, lead(t, s, 0, 100).sub.Behind())
+	require.True(t, lead(t, s, 1, 50).sub.Behind())
+}
+
 func TestALongOutageHoldsNothingBack(t *testing.T) {
 	r, brief := newRelay(t), testTiming
 	brief.outage = soon

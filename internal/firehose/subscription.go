@@ -184,10 +184,21 @@ func (sub *Subscription) behindLocked(now time.Time) bool {
 		return true
 	case sub.mode == replaying:
 		return now.Sub(sub.movedAt) < s.time.progress || s.status.Connected && sub.pos < l.floor
-	case sub.mode == adrift || sub.next >= l.end():
+	case sub.mode == adrift:
 		return false
 	}
-	return sub.next < l.first || now.Sub(l.entries[sub.next-l.first].At) > s.time.progress
+	unread := sub.unreadLocked()
+	return sub.pos < l.floor || len(unread) > 0 && now.Sub(unread[0].At) > s.time.progress
+}
+
+// unreadLocked returns the ring's entries that the shard has not had, from the ring or from a replay.
+func (sub *Subscription) unreadLocked() []entry {
+	l := sub.section()
+	rest := l.entries[max(sub.next-l.first, 0):]
+	for len(rest) > 0 && !rest[0].after(sub.pos) {
+		rest = rest[1:]
+	}
+	return rest
 }
 
 func (sub *Subscription) takeLocked() (Batch, bool) {
@@ -229,11 +240,7 @@ func (sub *Subscription) takeQueuedLocked() Batch {
 }
 
 func (sub *Subscription) takeFromRingLocked() Batch {
-	l := sub.section()
-	rest := l.entries[sub.next-l.first:]
-	for len(rest) > 0 && !rest[0].after(sub.pos) {
-		rest = rest[1:]
-	}
+	l, rest := sub.section(), sub.unreadLocked()
 	frames, _ := firstFrames(rest)
 	sub.next = l.end() - len(rest) + len(frames)
 	if len(frames) < len(rest) {
