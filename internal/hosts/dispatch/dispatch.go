@@ -137,7 +137,7 @@ type item struct {
 // New returns a dispatcher with no shards.
 func New(log *slog.Logger) *Dispatcher {
 	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[repoAtHost]*Job{}}
-	d.weights = [...]float64{priority.Repair: 1, priority.Hot: maxWeight, priority.Busy: maxWeight, priority.Backfill: 1}
+	d.weights = [...]float64{priority.Repair: 1, priority.Hot: maxWeight, priority.Busy: maxWeight, priority.Backfill: 1, priority.Question: 1}
 	d.repairs.size, d.long.size, d.short.size = slots, firstSlots, firstSlots
 	return d
 }

@@ -10,20 +10,21 @@ const (
 	Hot                   // a repo that is not loaded yet commits often
 	Busy                  // a repo that is not loaded yet has committed
 	Backfill              // every other repo that is not loaded yet
+	Question              // a routine check of a loaded account's status
 
-	NumClasses = 4
+	NumClasses = 5
 )
 
 func (c Class) String() string {
 	if c >= NumClasses {
 		return "unknown"
 	}
-	return [NumClasses]string{"repair", "hot", "busy", "backfill"}[c]
+	return [NumClasses]string{"repair", "hot", "busy", "backfill", "question"}[c]
 }
 
 // patience is how many turns in a row a waiting class lets others take. With
-// every class waiting, repairs get about three turns in four.
-var patience = [NumClasses]uint8{Repair: 255, Hot: 7, Busy: 11, Backfill: 15}
+// every class waiting, repairs get about two turns in three.
+var patience = [NumClasses]uint8{Repair: 255, Hot: 7, Busy: 11, Backfill: 15, Question: 15}
 
 // Picker gives turns to the most urgent class, except that no class starves.
 // The zero value is ready to use.
