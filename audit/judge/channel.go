@@ -4,7 +4,7 @@ import "github.com/larkfeed/atmirror/audit/record"
 
 // checkChannel replays Tap's channel as its one client got it. Events may come again, but an id names one event, a
 // repo's events first arrive in order, and applying them all in order of arrival gives the true records.
-// After an erasure an event may come again under a new id, behind those of later revisions.
+// Soon after an erasure an event may come again under a new id, behind those of later revisions.
 func (j *judge) checkChannel() {
 	type key struct {
 		repo int32
@@ -12,7 +12,7 @@ func (j *judge) checkChannel() {
 	}
 	byID, records := map[uint64]record.Event{}, map[key]record.Digest{}
 	latest, held := make([]int, len(j.rec.Repos)), make([]record.Digest, len(j.rec.Repos))
-	had, erased := map[record.Event]bool{}, j.firstErasure()
+	lastCame := map[record.Event]record.Time{}
 	for _, event := range j.rec.Channel {
 		j.Checked["channel events"]++
 		did := j.rec.Repos[event.Repo].DID
@@ -20,14 +20,14 @@ func (j *judge) checkChannel() {
 		first, again := byID[event.ID]
 		content := event
 		content.ID, content.At = 0, 0
-		renumbered := had[content] && erased < event.At
-		had[content] = true
+		before, had := lastCame[content]
+		lastCame[content] = event.At
 		switch first.At = event.At; {
 		case !ok || i < 0:
 			j.violate(Invented, event.At, "the channel: %s at %q", did, event.Rev)
 		case again && first != event:
 			j.violate(WrongChannel, event.At, "id %d names two events, the second of %s at %s", event.ID, did, event.Rev)
-		case !again && !renumbered && i < latest[event.Repo]:
+		case !again && i < latest[event.Repo] && (!had || !j.mayRenumber(before, event.At)):
 			j.violate(WrongChannel, event.At, "%s at %s first comes after a later revision", did, event.Rev)
 		default:
 			byID[event.ID], latest[event.Repo] = event, max(latest[event.Repo], i)

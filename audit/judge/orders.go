@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/audit/record"
@@ -9,6 +10,9 @@ import (
 
 // purgeTime is how long consumers get to read the purge of an erased account.
 const purgeTime = 30 * time.Second
+
+// renumberTime leaves room for a failover after that.
+const renumberTime = purgeTime + 10*time.Second
 
 // checkOrders demands that the operator's orders are taken, and that a consumer which starts from nothing after one is
 // sent none of the account's records while it stands. findHidden has the reads held to the order.
@@ -45,13 +49,11 @@ func (j *judge) missedPurge(held []sim.Rev, t record.Time) bool {
 	return false
 }
 
-// firstErasure returns when the operator first asked for one.
-func (j *judge) firstErasure() record.Time {
-	first := never
-	for _, repo := range j.rec.Repos {
-		if order := repo.Order; order != nil && order.Erase {
-			first = min(first, order.Given.Start)
-		}
-	}
-	return first
+// mayRenumber reports whether an erasure explains why an event that came at one time comes again under a new id.
+// The client acks at once, so only recent events come again, and only until the purge has left the log.
+func (j *judge) mayRenumber(before, again record.Time) bool {
+	return again.Sub(before) <= renumberTime && slices.ContainsFunc(j.rec.Repos, func(repo record.Repo) bool {
+		order := repo.Order
+		return order != nil && order.Erase && order.Given.Start < again && again.Sub(order.Given.End) <= renumberTime
+	})
 }

@@ -86,16 +86,18 @@ func TestAConsumerThatStartsAgainMayBeUnknownButNotLapsed(t *testing.T) {
 }
 
 func TestOnlyAnErasureLetsTheChannelGoBackUnderNewIDs(t *testing.T) {
-	replayed := func(erased float64, rev sim.Rev) []Rule {
+	replayed := func(erased, again float64, rev sim.Rev) []Rule {
 		r := full()
 		r.Repos[2].Order = &record.Order{Erase: true, Given: call(erased)}
 		r.Channel = []record.Event{
 			{ID: 1, Rev: 110, Path: 1, Digest: 10, At: at(11)}, {ID: 2, Rev: 120, Path: 1, Digest: 100, At: at(21)},
-			{ID: 3, Rev: rev, Path: 1, Digest: 10, At: at(26)}, {ID: 4, Rev: 120, Path: 1, Digest: 100, At: at(26)},
+			{ID: 3, Rev: rev, Path: 1, Digest: 10, At: at(again)}, {ID: 4, Rev: 120, Path: 1, Digest: 100, At: at(again)},
 		}
 		return broken(r)
 	}
-	require.NotContains(t, replayed(25, 110), WrongChannel)
-	require.Contains(t, replayed(27, 110), WrongChannel, "the erasure came later")
-	require.Contains(t, replayed(25, 100), WrongChannel, "it is no repeat")
+	require.NotContains(t, replayed(25, 26, 110), WrongChannel)
+	require.Contains(t, replayed(27, 26, 110), WrongChannel, "the erasure came later")
+	require.Contains(t, replayed(25, 26, 100), WrongChannel, "it is no repeat")
+	require.Contains(t, replayed(2, 45, 110), WrongChannel, "the erasure is long past")
+	require.Contains(t, replayed(55, 56, 110), WrongChannel, "the event was acked long before")
 }
