@@ -110,6 +110,8 @@ type Config struct {
 	Join []string
 	// Secret is shared by all nodes, and has 16 characters or more.
 	Secret string
+	// Zone names this node's zone or rack. Each shard's copies are spread over the zones. Empty makes the node a zone by itself.
+	Zone string
 	// Shards is the shard count of a new cluster. Zero means 64.
 	Shards int
 	// Replicas is the number of copies of each shard, given enough nodes. Zero means 3.
@@ -185,7 +187,7 @@ func (c Config) engine() engine.Config {
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions),
-		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret,
+		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: convert(c.Apps, AppConfig.inner), LogLimits: shard.LogLimits{Age: c.FeedAge, Bytes: uint64(c.FeedBytes)}, Logger: c.Logger,

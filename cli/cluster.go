@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -43,14 +45,34 @@ func printNodes(t *table, s cluster.Status) {
 		balance = "balanced"
 	}
 	t.row(fmt.Sprintf("Cluster %s: %d shards, %s", s.Cluster, len(s.Shards), balance))
-	t.row("NODE", "ID", "STATE", "LEADS", "REPLICAS", "FREE DISK")
+	t.row("NODE", "ID", "STATE", "LEADS", "REPLICAS", "FREE DISK", "ZONE")
 	for _, n := range s.Nodes {
 		free, note := "-", n.Error
 		if n.Health != nil {
 			free, note = humanize.Bytes(n.Health.FreeBytes), n.Health.Strain
 		}
-		t.row(n.Name, n.ID, n.State, n.Leads, n.Replicas, free, note)
+		t.row(n.Name, n.ID, n.State, n.Leads, n.Replicas, free, cmp.Or(n.Zone, "-"), note)
 	}
+	for _, z := range s.Zones {
+		t.row(fmt.Sprintf("Zone %s: %d of %d nodes up. %s", z.Name, z.Up, z.Nodes, zoneRisk(z)))
+	}
+}
+
+func zoneRisk(z cluster.ZoneStatus) string {
+	var harms []string
+	if z.Stops > 0 {
+		harms = append(harms, "stop "+english.Plural(z.Stops, "shard", ""))
+	}
+	if z.Destroys > 0 {
+		harms = append(harms, fmt.Sprintf("take every live copy of %d", z.Destroys))
+	}
+	if z.StopsMembership {
+		harms = append(harms, "stop all joins and moves")
+	}
+	if z.Up == 0 {
+		return "It is out."
+	}
+	return "Its loss would " + cmp.Or(english.WordSeries(harms, "and"), "stop nothing") + "."
 }
 
 type trustDiskCmd struct{ client }

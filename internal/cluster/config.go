@@ -48,6 +48,8 @@ type Config struct {
 	Join []string
 	// Secret is shared by all nodes, and needed with PeerListen.
 	Secret string
+	// Zone names the nodes that may fail together with this one, if any. See zones.go.
+	Zone string
 
 	// Shards and Replicas are fixed when a cluster is created. Zero means the
 	// cluster's own, or the default for a new one; any other value must match.
@@ -127,7 +129,7 @@ func (cfg *Config) check() error {
 			return fmt.Errorf("--join: %w", err)
 		}
 	}
-	return nil
+	return checkZone(cfg.Zone)
 }
 
 // checkAddr accepts a host and port that another node could dial.

@@ -51,6 +51,7 @@ type history struct {
 	heard   time.Time // its last answer, or when the controller first asked
 	steady  time.Time // since when it has answered, ready, from one process
 	rested  time.Time // when its log's stalls no longer count against it
+	zoneOut time.Time // when its whole zone was last silent
 	boot    string
 	version uint64
 }
@@ -209,6 +210,9 @@ func (ctl *controller) record(p *picture, now time.Time) {
 			h = &history{heard: now}
 			ctl.nodes[m.ID] = h
 		}
+		if p.zoneOut(m) || m.Expected && h.zoneOut.IsZero() {
+			h.zoneOut = now
+		}
 		r := p.reports[m.ID]
 		// Replicas keep arriving all the while that a cluster grows, which is when its old nodes most need relief.
 		if r == nil || r.Boot != h.boot || r.Unready > r.Arriving {
@@ -229,6 +233,9 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 	next.Nodes = next.Nodes[:0]
 	for _, m := range p.Nodes {
 		answered := p.reports[m.ID] != nil
+		if answered {
+			m.Zone = p.reports[m.ID].Zone
+		}
 		switch {
 		case m.Leaving && p.unneeded(m.ID):
 			log.Info("node removed", "node", m.ID, "addr", m.Addr)
@@ -242,15 +249,25 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 			log.Info("node is back", "node", m.ID, "addr", m.Addr)
 			m.Dead = false
 		case !m.Dead && !answered && now.Sub(ctl.nodes[m.ID].heard) > ctl.c.cfg.DeadAfter:
-			log.Warn("node is declared dead, and its replicas will be rebuilt elsewhere if there is room", "node", m.ID, "addr", m.Addr)
-			m.Dead = true
+			if m.Dead, m.Expected = true, ctl.expects(m, now); m.Expected {
+				log.Warn("node is out with its whole zone, so its replicas are not rebuilt elsewhere unless it is removed", "node", m.ID, "addr", m.Addr, "zone", m.Zone)
+			} else {
+				log.Warn("node is declared dead, and its replicas will be rebuilt elsewhere if there is room", "node", m.ID, "addr", m.Addr)
+			}
 		}
+		m.Expected = m.Expected && m.Dead && ctl.expects(m, now)
 		m.Outlived = m.Outlived || p.lost(m.ID) && p.outlived(m.ID)
 		next.Nodes = append(next.Nodes, m)
 	}
 	if slices.Equal(next.Nodes, p.Nodes) {
 		next.Place = p.plan()
 	}
+}
+
+// expects reports whether a silent node should come back with its zone. The nodes of a zone
+// do not return at the same moment, so each gets the usual time from when the first has.
+func (ctl *controller) expects(m member, now time.Time) bool {
+	return m.Addr != "" && !m.Draining && now.Sub(ctl.nodes[m.ID].zoneOut) <= ctl.c.cfg.DeadAfter
 }
 
 // order is what the controller asks of one node.

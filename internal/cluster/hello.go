@@ -35,6 +35,7 @@ type hello struct {
 
 	// What an empty node would found.
 	Join             []string `cbor:",omitempty"`
+	Zone             string   `cbor:",omitempty"`
 	Shards, Replicas int      `cbor:",omitempty"`
 	Restore          string   `cbor:",omitempty"` // the cluster whose backup it has
 }
@@ -44,7 +45,7 @@ func (c *Cluster) hello() hello {
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
-		h.Join, h.Shards, h.Replicas = c.cfg.Join, c.cfg.Shards, c.cfg.Replicas
+		h.Join, h.Zone, h.Shards, h.Replicas = c.cfg.Join, c.cfg.Zone, c.cfg.Shards, c.cfg.Replicas
 		if c.cfg.Restore != nil {
 			h.Restore = c.cfg.Restore.Cluster
 		}

@@ -124,7 +124,7 @@ func (c *Cluster) newCluster(founders []greeting) *layout {
 	var shards, replicas int
 	var restore string
 	for _, g := range founders {
-		nodes = append(nodes, member{ID: g.ID, Addr: g.Addr})
+		nodes = append(nodes, member{ID: g.ID, Addr: g.Addr, Zone: g.Zone})
 		shards, replicas, restore = cmp.Or(shards, g.Shards), cmp.Or(replicas, g.Replicas), cmp.Or(restore, g.Restore)
 	}
 	l := newLayout(strings.ToLower(rand.Text()[:16]), cmp.Or(shards, DefaultShards), cmp.Or(replicas, DefaultReplicas), nodes)
@@ -203,15 +203,16 @@ func (c *Cluster) createGroups(l *layout) error {
 		return nil
 	}
 	var slots []int
+	founding := l.founding()
 	for slot := range l.Place {
 		// A restore brings its own shards.
-		if slices.Contains(l.founding(slot), c.id) && (!l.Restoring || slot == l.metaSlot()) {
+		if slices.Contains(founding[slot], c.id) && (!l.Restoring || slot == l.metaSlot()) {
 			slots = append(slots, slot)
 		}
 	}
 	if err := errors.Join(syncx.Together(slots, func(slot int) error {
 		var voters []uint64
-		for _, id := range l.founding(slot) {
+		for _, id := range founding[slot] {
 			voters = append(voters, uint64(id))
 		}
 		if err := c.host.Create(l.group(slot), voters); !errors.Is(err, replica.ErrExists) {

@@ -17,6 +17,8 @@ type member struct {
 	ID NodeID `json:"id"`
 	// Addr is empty for a lone node, and for one whose address a new disk has taken.
 	Addr string `json:"addr,omitempty"`
+	// Zone is what the node last said of itself.
+	Zone string `json:"zone,omitempty"`
 	// Draining is the operator's wish that it lead nothing, and hold only the
 	// replicas that no other node can take. Leaving adds that it give up even
 	// those, and then be removed.
@@ -24,6 +26,8 @@ type member struct {
 	Leaving  bool `json:"leaving,omitempty"`
 	// Dead is the controller's verdict. It is lifted when the node answers.
 	Dead bool `json:"dead,omitempty"`
+	// Expected adds that it went with its whole zone, so that its replicas are not rebuilt elsewhere.
+	Expected bool `json:"expected,omitempty"`
 	// Outlived is set for good before any group of two goes on without the node (pairs.go).
 	Outlived bool `json:"outlived,omitempty"`
 }
@@ -51,9 +55,10 @@ type layout struct {
 	// AwaitsList is set then too, until the restore's list of exclusions has been carried out.
 	AwaitsList bool `json:"awaitsList,omitempty"`
 
-	Founders []NodeID `json:"founders"`
-	Nodes    []member `json:"nodes"`
-	Removed  []NodeID `json:"removed,omitempty"` // never admitted again
+	Founders  []NodeID `json:"founders"`
+	FoundedIn zoning   `json:"foundedIn,omitempty"` // their zones at that time
+	Nodes     []member `json:"nodes"`
+	Removed   []NodeID `json:"removed,omitempty"` // never admitted again
 	// Barred has the addresses of removed nodes. No new node joins at one before the operator resumes it.
 	Barred []string `json:"barred,omitempty"`
 	// Place is where each group should be. It is indexed by slot: the shards, then the meta group.
@@ -114,16 +119,22 @@ func (l *layout) clone() *layout {
 	return &next
 }
 
-// founding is where a slot starts, with its first leader first. Neighbours on
+// founding is where each slot starts, with its first leader first. Without zones, neighbours on
 // a ring share groups, so a node talks Raft to few others however many there are.
-func (l *layout) founding(slot int) []NodeID {
-	n := len(l.Founders)
-	first := slot * n / l.Shards
-	place := make([]NodeID, l.copies(slot, n))
-	for i := range place {
-		place[i] = l.Founders[(first+i)%n]
+func (l *layout) founding() (places [][]NodeID) {
+	if len(l.FoundedIn) > 0 {
+		return l.foundingInZones()
 	}
-	return place
+	for slot := range l.Shards + 1 {
+		places = append(places, slices.Clone(l.ring(slot)[:l.copies(slot, len(l.Founders))]))
+	}
+	return places
+}
+
+// ring lists the founders, beginning with the one whose turn a slot is.
+func (l *layout) ring(slot int) []NodeID {
+	first := slot * len(l.Founders) / l.Shards
+	return slices.Concat(l.Founders[first:], l.Founders[:first])
 }
 
 func newLayout(cluster string, shards, replicas int, nodes []member) *layout {
@@ -131,8 +142,9 @@ func newLayout(cluster string, shards, replicas int, nodes []member) *layout {
 	for _, m := range nodes {
 		l.Founders = append(l.Founders, m.ID)
 	}
-	for slot := range shards + 1 {
-		l.Place = append(l.Place, l.founding(slot))
+	if zones := l.zoning(); len(zones) > 0 {
+		l.FoundedIn = zones
 	}
+	l.Place = l.founding()
 	return l
 }

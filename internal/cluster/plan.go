@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // maxIncoming bounds the replicas that one node is being given at a time. It copies two at once, and the rest
 // wait their turn. Adding and promoting one takes most of a second, which a shorter queue would leave idle.
@@ -9,18 +12,19 @@ const maxIncoming = 32
 // planner decides where replicas should move next. It does no I/O.
 type planner struct {
 	*picture
+	zones    zoning
 	place    [][]NodeID     // the plan so far
 	load     map[NodeID]int // shards in it, by node
 	incoming map[NodeID]int // replicas in it that do not vote yet
 	staying  int            // nodes that can hold a replica, now or when they return
 }
 
-// plan returns the next placement. Repairs come before drains, and those before
-// balance, since all three share each node's allowance of incoming replicas.
+// plan returns the next placement. Repairs come before drains, those before zones, and those before
+// balance, since all share each node's allowance of incoming replicas.
 // Only a group with a leader is touched: nobody could act for the others, and
 // their old replicas may be the only ones. The exception is in pairs.go.
 func (p *picture) plan() [][]NodeID {
-	pl := planner{picture: p, place: p.clone().Place, load: map[NodeID]int{}, incoming: map[NodeID]int{}}
+	pl := planner{picture: p, zones: p.zoning(), place: p.clone().Place, load: map[NodeID]int{}, incoming: map[NodeID]int{}}
 	for _, m := range p.Nodes {
 		if !m.Leaving && !m.Dead {
 			pl.staying++
@@ -35,7 +39,7 @@ func (p *picture) plan() [][]NodeID {
 		}
 	}
 	pl.giveUpLost()
-	for _, pass := range []func(slot int){pl.callOff, pl.repair, pl.makeRoom, pl.drain, pl.balance} {
+	for _, pass := range []func(slot int){pl.callOff, pl.repair, pl.makeRoom, pl.drain, pl.spread, pl.balance} {
 		for slot := p.metaSlot(); slot >= 0; slot-- {
 			if p.groups[slot] != nil {
 				pass(slot)
@@ -67,7 +71,7 @@ func (pl *planner) callOff(slot int) {
 			pl.count(slot, id, -1)
 			pl.count(slot, voters[i], 1)
 		} else if !pl.shed(slot, id) {
-			pl.move(slot, id, pl.candidate(slot, true))
+			pl.move(slot, id, pl.candidate(slot, id, true))
 		}
 	}
 }
@@ -75,11 +79,11 @@ func (pl *planner) callOff(slot int) {
 // repair replaces dead replicas and adds missing ones.
 func (pl *planner) repair(slot int) {
 	for _, id := range slices.Clone(pl.place[slot]) {
-		if m := pl.member(id); m.Dead && (m.Addr != "" || !pl.shed(slot, id)) {
-			pl.move(slot, id, pl.candidate(slot, true))
+		if m := pl.member(id); m.Dead && !m.Expected && (m.Addr != "" || !pl.shed(slot, id)) {
+			pl.move(slot, id, pl.candidate(slot, id, true))
 		}
 	}
-	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot, true)) {
+	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot, 0, true)) {
 	}
 }
 
@@ -96,14 +100,14 @@ func (pl *planner) makeRoom(slot int) {
 			from = id
 		}
 	}
-	pl.move(slot, from, pl.candidate(slot, false))
+	pl.move(slot, from, pl.candidate(slot, from, false))
 }
 
 // drain moves one replica off a draining node.
 func (pl *planner) drain(slot int) {
 	for _, id := range pl.place[slot] {
 		if m := pl.member(id); m.Draining && pl.calm(slot, id) &&
-			(m.Leaving && pl.shed(slot, id) || pl.move(slot, id, pl.candidate(slot, m.Leaving))) {
+			(m.Leaving && pl.shed(slot, id) || pl.move(slot, id, pl.candidate(slot, id, m.Leaving))) {
 			return
 		}
 	}
@@ -111,7 +115,7 @@ func (pl *planner) drain(slot int) {
 
 // shed gives up a replica if the cluster has become too small to replace it.
 func (pl *planner) shed(slot int, id NodeID) bool {
-	rest := slices.DeleteFunc(slices.Clone(pl.place[slot]), func(other NodeID) bool { return other == id })
+	rest := without(pl.place[slot], id)
 	if len(slices.DeleteFunc(slices.Clone(rest), pl.dead)) < max(pl.copies(slot, pl.staying), 1) {
 		return false
 	}
@@ -120,21 +124,33 @@ func (pl *planner) shed(slot int, id NodeID) bool {
 	return true
 }
 
-// balance moves a shard from its fullest node to one that holds at least two fewer.
+// balance moves a shard to a node that holds at least two fewer, if it stays as well spread over the zones.
 func (pl *planner) balance(slot int) {
 	if slot == pl.metaSlot() || !pl.calm(slot, 0) {
 		return
 	}
-	leader := pl.groups[slot].Leader
-	from := leader
-	for _, id := range pl.place[slot] {
-		if pl.load[id] > pl.load[from] || pl.load[id] == pl.load[from] && from == leader {
-			from = id // of equals, a follower is the cheaper to move
+	for _, from := range pl.fullestFirst(slot) {
+		to := pl.candidate(slot, from, false)
+		if to != 0 && pl.load[from]-pl.load[to] >= 2 && pl.zones.neighbours(to, pl.place[slot], from) <= pl.zones.neighbours(from, pl.place[slot], 0) {
+			pl.move(slot, from, to)
+			return
 		}
 	}
-	if to := pl.candidate(slot, false); to != 0 && pl.load[from]-pl.load[to] >= 2 {
-		pl.move(slot, from, to)
+}
+
+// fullestFirst lists a slot's nodes. Of equals, a follower is the cheaper to move.
+func (pl *planner) fullestFirst(slot int) []NodeID {
+	leader := pl.groups[slot].Leader
+	return slices.SortedStableFunc(slices.Values(pl.place[slot]), func(a, b NodeID) int {
+		return cmp.Or(pl.load[b]-pl.load[a], oneIf(a == leader)-oneIf(b == leader))
+	})
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
 	}
+	return 0
 }
 
 // calm reports whether a group can afford a move: none is under way or planned,
@@ -144,24 +160,34 @@ func (pl *planner) calm(slot int, going NodeID) bool {
 		!slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id)) })
 }
 
-// candidate is the emptiest node that can take slot, or 0. If that node is busy
-// receiving, the slot waits for it rather than move twice. Where a copy is at
-// stake, a draining node will do if there is no other.
-func (pl *planner) candidate(slot int, needed bool) (best NodeID) {
+// candidate is the node that should take slot in place of from, or 0: of those with room, the emptiest in the zones that
+// have least of the group. The slot waits rather than move twice, if that node is busy receiving or one in a better
+// zone will soon do. Where a copy is at stake, a node that is short of room or draining will do if there is no other.
+func (pl *planner) candidate(slot int, from NodeID, needed bool) (best NodeID) {
 	lastResort := needed && !pl.hasRoom(pl.place[slot])
+	ordered := from != 0 && pl.member(from).Draining
+	var bestRank []int
+	soon := len(pl.place[slot]) // the fewest neighbours of a node that cannot take it just now
 	for _, m := range pl.Nodes {
-		if !pl.up(m.ID) || m.Dead || m.Leaving || m.Draining && !lastResort || slices.Contains(pl.place[slot], m.ID) {
+		if m.Dead && (!m.Expected || ordered) || m.Leaving || m.Draining && !lastResort || slices.Contains(pl.place[slot], m.ID) {
 			continue
 		}
-		// A leftover replica may be being dropped just now, so it must be gone first.
-		if slices.Contains(pl.reports[m.ID].Held, slot) || !pl.accepts(slot, m.ID, needed) {
-			continue
-		}
-		if best == 0 || pl.load[m.ID] < pl.load[best] {
-			best = m.ID
+		crowd := pl.zones.neighbours(m.ID, pl.place[slot], from)
+		switch {
+		case !pl.up(m.ID) || m.Dead:
+			soon = min(soon, crowd)
+		case slices.Contains(pl.reports[m.ID].Held, slot): // A leftover replica may be being dropped just now, so it must be gone first.
+			if !needed {
+				soon = min(soon, crowd)
+			}
+		case pl.accepts(slot, m.ID, needed):
+			rank := []int{oneIf(needed && !pl.fits(slot, m.ID)), crowd, pl.load[m.ID]}
+			if best == 0 || slices.Compare(rank, bestRank) < 0 {
+				best, bestRank = m.ID, rank
+			}
 		}
 	}
-	if pl.incoming[best] >= maxIncoming {
+	if pl.incoming[best] >= maxIncoming || soon < pl.zones.neighbours(best, pl.place[slot], from) {
 		return 0
 	}
 	return best

@@ -26,13 +26,18 @@ type model struct {
 	full    map[NodeID]bool
 	room    map[NodeID]int // so many shards fill its disk
 	apps    map[NodeID][]string
+	zones   zoning
 	nextID  NodeID
 	copied  int // replicas built
 	refills int // those of them that left a disk full
 }
 
 func newModel(t *testing.T, seed uint64, nodes, shards, replicas int) *model {
-	m := &model{t: t, rng: rand.New(rand.NewPCG(seed, 1)), held: map[NodeID]map[int]bool{}, down: map[NodeID]bool{}, apps: map[NodeID][]string{}}
+	return foundModel(t, seed, zoning{}, nodes, shards, replicas)
+}
+
+func foundModel(t *testing.T, seed uint64, zones zoning, nodes, shards, replicas int) *model {
+	m := &model{t: t, zones: zones, rng: rand.New(rand.NewPCG(seed, 1)), held: map[NodeID]map[int]bool{}, down: map[NodeID]bool{}, apps: map[NodeID][]string{}}
 	var members []member
 	for range nodes {
 		members = append(members, m.newNode(""))
@@ -53,7 +58,7 @@ func (m *model) newNode(addr string) member {
 	if addr == "" {
 		addr = fmt.Sprintf("n%d:1", m.nextID)
 	}
-	return member{ID: m.nextID, Addr: addr}
+	return member{ID: m.nextID, Addr: addr, Zone: m.zones[m.nextID]}
 }
 
 func (m *model) apply(ch change) { require.NoError(m.t, ch.apply(m.layout)) }
@@ -69,7 +74,7 @@ func (m *model) picture() *picture {
 		if m.down[n.ID] {
 			continue
 		}
-		r := &report{Version: m.layout.Version, Apps: m.apps[n.ID]}
+		r := &report{Version: m.layout.Version, Apps: m.apps[n.ID], Zone: m.zones[n.ID]}
 		r.Health.DiskFull, r.Space = m.full[n.ID] || m.space(n.ID).Spare < 0, m.space(n.ID)
 		for slot, built := range m.held[n.ID] {
 			if r.Held = append(r.Held, slot); !built {
@@ -119,8 +124,9 @@ func (m *model) round() {
 	p := m.picture()
 	ctl := &controller{c: New(Config{Logger: slog.New(slog.DiscardHandler)}), nodes: map[NodeID]*history{}}
 	for _, n := range p.Nodes {
-		ctl.nodes[n.ID] = &history{} // whatever is down has been so for ever
+		ctl.nodes[n.ID] = &history{zoneOut: time.Unix(0, 0)} // whatever is down or up has been so for ever
 	}
+	ctl.record(p, time.Now())
 	ctl.revise(m.layout, p, time.Now())
 	for _, moves := range p.planLeads(p.up) {
 		for _, move := range moves {
@@ -152,9 +158,6 @@ func (m *model) step(g *ledGroup) {
 	}
 	m.refresh(g)
 	before, s := m.good(g), nextStep(m.layout, g)
-	without := func(ids []NodeID, id NodeID) []NodeID {
-		return slices.DeleteFunc(slices.Clone(ids), func(other NodeID) bool { return other == id })
-	}
 	switch s.kind {
 	case stepAdd:
 		g.Learners, m.held[s.node][g.Slot] = append(slices.Clone(g.Learners), s.node), false
@@ -197,38 +200,43 @@ func spread(s Status, of func(NodeStatus) int) int {
 func replicasOf(n NodeStatus) int { return n.Replicas }
 func leadsOf(n NodeStatus) int    { return n.Leads }
 
+// live goes through some joins, wipes, deaths, returns, drains and removals.
+func (m *model) live(rng *rand.Rand) {
+	for range 8 {
+		active := slices.DeleteFunc(slices.Clone(m.layout.Nodes), func(n member) bool { return n.Draining || m.down[n.ID] })
+		n := active[rng.IntN(len(active))]
+		// A failure is survivable only from a cluster with three good copies of everything.
+		canFail := len(active) >= 3 && !slices.ContainsFunc(m.groups, func(g *ledGroup) bool { return m.good(g) < max(3, len(g.Voters)) })
+		switch event := rng.IntN(7); {
+		case event == 0 && canFail:
+			m.down[n.ID] = true
+		case event == 1 && canFail:
+			m.down[n.ID] = true
+			m.join(n.Addr)
+		case event == 2 && len(active) > 1:
+			m.apply(change{Kind: changeDrain, Node: n.ID})
+		case event == 3 && len(active) > 1:
+			m.apply(change{Kind: changeRemove, Node: n.ID})
+		case event == 4:
+			for _, n := range m.layout.Nodes {
+				m.down[n.ID] = n.Addr == ""
+				m.apply(change{Kind: changeResume, Node: n.ID})
+			}
+		default:
+			m.join("")
+		}
+		for range rng.IntN(12) { // so the next event may come in mid-move
+			m.round()
+		}
+	}
+}
+
 func TestAnyHistorySettlesWithoutLosingCopies(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			m := newModel(t, seed, 1+rng.IntN(6), 1+rng.IntN(32), []int{1, 3, 3, 3, 5}[rng.IntN(5)])
-			for range 8 {
-				active := slices.DeleteFunc(slices.Clone(m.layout.Nodes), func(n member) bool { return n.Draining || m.down[n.ID] })
-				n := active[rng.IntN(len(active))]
-				// A failure is survivable only from a cluster with three good copies of everything.
-				canFail := len(active) >= 3 && !slices.ContainsFunc(m.groups, func(g *ledGroup) bool { return m.good(g) < max(3, len(g.Voters)) })
-				switch event := rng.IntN(7); {
-				case event == 0 && canFail:
-					m.down[n.ID] = true
-				case event == 1 && canFail:
-					m.down[n.ID] = true
-					m.join(n.Addr)
-				case event == 2 && len(active) > 1:
-					m.apply(change{Kind: changeDrain, Node: n.ID})
-				case event == 3 && len(active) > 1:
-					m.apply(change{Kind: changeRemove, Node: n.ID})
-				case event == 4:
-					for _, n := range m.layout.Nodes {
-						m.down[n.ID] = n.Addr == ""
-						m.apply(change{Kind: changeResume, Node: n.ID})
-					}
-				default:
-					m.join("")
-				}
-				for range rng.IntN(12) { // so the next event may come in mid-move
-					m.round()
-				}
-			}
+			m.live(rng)
 			s := m.settle()
 			require.LessOrEqual(t, spread(s, replicasOf), 1, "%+v", s.Nodes)
 			if !slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.State == "dead" }) {

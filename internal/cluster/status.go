@@ -21,6 +21,7 @@ type Status struct {
 	// Problems are sentences for an operator.
 	Problems []string      `json:"problems,omitempty"`
 	Nodes    []NodeStatus  `json:"nodes"`
+	Zones    []ZoneStatus  `json:"zones,omitempty"`
 	Shards   []ShardStatus `json:"shards"`
 	// Barred has the addresses of removed nodes, at which none joins until it is resumed.
 	Barred []string `json:"barred,omitempty"`
@@ -30,6 +31,7 @@ type Status struct {
 type NodeStatus struct {
 	ID   NodeID `json:"id"`
 	Name string `json:"name"`
+	Zone string `json:"zone,omitempty"`
 	// State is up, stopping, draining, leaving, down or dead.
 	State    string   `json:"state"`
 	Error    string   `json:"error,omitempty"` // why it did not answer
@@ -63,7 +65,7 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 }
 
 func (p *picture) status() Status {
-	s := Status{Cluster: p.Cluster, Replicas: p.Replicas, Barred: p.Barred}
+	s := Status{Cluster: p.Cluster, Replicas: p.Replicas, Zones: p.zoneStatuses(), Barred: p.Barred}
 	problem := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
 	if p.Restoring {
 		problem("%v", errRestoring)
@@ -118,10 +120,18 @@ func (p *picture) status() Status {
 	if short > 0 {
 		problem("%d of %d shards have fewer than %d live copies", short, p.Shards, min(p.Replicas, staying))
 	}
+	for _, z := range s.Zones {
+		if slices.ContainsFunc(p.Nodes, func(m member) bool { return m.Zone == z.Name && m.Addr != "" && !m.Draining && p.zoneOut(m) }) {
+			problem("zone %s is out, and its copies are not rebuilt elsewhere: if it will not return, remove its nodes", z.Name)
+		}
+	}
+	if cramped := p.cramped(); cramped > 0 {
+		problem("%d of %d shards have too many copies in one zone, since no disk in another has room", cramped, p.Shards)
+	}
 
 	unready := 0
 	for _, m := range p.Nodes {
-		n := NodeStatus{ID: m.ID, Name: m.name(), State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID], Needed: p.needing(m.ID)}
+		n := NodeStatus{ID: m.ID, Name: m.name(), Zone: m.Zone, State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID], Needed: p.needing(m.ID)}
 		if r := p.reports[m.ID]; r != nil {
 			n.Apps, n.Health = r.Apps, &r.Health
 			// Its own word, which also covers shards that have no leader.

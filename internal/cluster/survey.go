@@ -49,6 +49,7 @@ type briefing struct {
 type report struct {
 	Version  uint64 // of its layout
 	Boot     string
+	Zone     string
 	Apps     []string
 	Stopping bool
 	Stalled  bool   // its log is
@@ -122,7 +123,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		c.briefed.Store(new(time.Now()))
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
+	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}

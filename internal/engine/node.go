@@ -66,7 +66,7 @@ type Config struct {
 
 	PeerListen, Advertise string
 	Join                  []string
-	Secret                string
+	Secret, Zone          string
 	Shards, Replicas      int
 	DeadAfter             time.Duration
 	CopyBytes, LogBytes   int64
@@ -219,7 +219,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 	}
 	return cluster.Config{
 		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, Logger: cfg.Logger,
-		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret,
+		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret, Zone: cfg.Zone,
 		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: apps,
 		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes,
 	}

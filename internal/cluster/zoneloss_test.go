@@ -1,0 +1,50 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+)
+
+func TestAClusterThatIsGivenZonesOutlivesOne(t *testing.T) {
+	t.Parallel()
+	zoned := false
+	s := startStore(t, clustertest.Options{Nodes: 6, Shards: 8, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+		if cfg.DeadAfter = 2 * time.Second; zoned {
+			cfg.Zone = string(rune('a' + n.Index/2))
+		}
+	}})
+	requireSpread := func() {
+		zones := s.AwaitBalance().Zones
+		require.Len(t, zones, 3)
+		for _, z := range zones {
+			require.Equal(t, cluster.ZoneStatus{Name: z.Name, Nodes: 2, Up: 2}, z)
+		}
+	}
+	s.write(0, 20)
+	zoned = true
+	for _, n := range s.Nodes {
+		n.Stop()
+		n.Start()
+	}
+	requireSpread()
+
+	s.Nodes[4].Wipe()
+	s.Nodes[5].Wipe()
+	s.write(0, 20)
+	status := s.Await("the zone to be taken for dead", func(status cluster.Status) bool {
+		return nodeStatus(status, s.Nodes[4]).State == "dead" && nodeStatus(status, s.Nodes[5]).State == "dead" &&
+			!slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) != 2 })
+	})
+	for _, n := range status.Nodes {
+		require.Equal(t, 4, n.Replicas, n.Name)
+	}
+	s.StartAll()
+	requireSpread()
+	s.requireAll(0, 4, 5)
+}
