@@ -72,5 +72,5 @@ func TestANodeThatNeverJoinedShutsNoEarlierProgramOut(t *testing.T) {
 
 	net.StartAll()
 	node.Kill()
-	require.Equal(t, "3", string(readNodeFile(t, node)["format"]))
+	require.Equal(t, "4", string(readNodeFile(t, node)["format"]))
 }
