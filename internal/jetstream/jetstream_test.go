@@ -290,9 +290,13 @@ func TestFiltersAndTheirUpdates(t *testing.T) {
 
 func TestBadRequestsAreRefused(t *testing.T) {
 	f := start(t, -1)
+	var tooMany strings.Builder
+	for i := range maxCollections + 1 {
+		fmt.Fprintf(&tooMany, "wantedCollections=a.b.c%d&", i)
+	}
 	for query, want := range map[string]string{
 		"cursor=yesterday": "microseconds", "wantedDids=alice.test": "not a DID", "wantedCollections=posts": "neither a collection",
-		"maxMessageSizeBytes=big": "must be a number", "compress=true": "zstd", strings.Repeat("wantedCollections=a.b.c&", 101): "up to 100",
+		"compress=true": "zstd", tooMany.String(): "up to 100",
 	} {
 		_, resp, err := websocket.DefaultDialer.Dial(f.url+query, nil)
 		require.ErrorIs(t, err, websocket.ErrBadHandshake)

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -46,17 +48,31 @@ func (f filter) memory() int64 {
 }
 
 func (w wishes) check() (f filter, err error) {
-	if len(w.Collections) > maxCollections || len(w.DIDs) > maxDIDs {
+	patterns, dids := distinct(w.Collections), distinct(w.DIDs)
+	if len(patterns) > maxCollections || len(dids) > maxDIDs {
 		return f, fmt.Errorf("a client can want up to %d collections and %d DIDs", maxCollections, maxDIDs)
 	}
-	dids := slices.DeleteFunc(w.DIDs, func(did string) bool { return did == "" })
 	if i := slices.IndexFunc(dids, func(did string) bool { return !atp.ValidDID(did) }); i >= 0 {
 		return f, fmt.Errorf("%.80q is not a DID", dids[i])
 	}
-	slices.Sort(dids)
-	f = filter{feed.Spec{Detail: changelog.New, DIDs: slices.Compact(dids)}, w.MaxBytes}
-	f.spec.Collections, err = collections.Parse(w.Collections)
+	// Jetstream takes any text for a prefix. One that no collection can have matches nothing.
+	possible := slices.DeleteFunc(slices.Clone(patterns), func(p string) bool {
+		_, err := collections.Parse([]string{p})
+		return err != nil && strings.HasSuffix(p, ".*")
+	})
+	f = filter{feed.Spec{Detail: changelog.New, DIDs: dids}, w.MaxBytes}
+	f.spec.Collections, err = collections.Parse(possible)
+	if len(possible) == 0 && len(patterns) > 0 {
+		f.spec.Collections = collections.Filter{".*"}
+	}
 	return f, err
+}
+
+// distinct sorts names, and drops repeats and the empty one.
+func distinct(names []string) []string {
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	slices.Sort(names)
+	return slices.Clone(slices.Compact(names)) // The repeats' memory is not kept.
 }
 
 // request is what a connection begins with.
@@ -68,7 +84,7 @@ type request struct {
 
 // parseRequest passes over parameters that it does not know, as the original does.
 func parseRequest(r *http.Request) (req request, err error) {
-	q := r.URL.Query()
+	q := parseQuery(r.URL.RawQuery)
 	if q.Get("compress") == "true" || r.Header.Get("Socket-Encoding") == "zstd" {
 		return req, errors.New("this server lacks Jetstream's zstd dictionary; turn that compression off, and offer permessage-deflate if you like")
 	}
@@ -79,12 +95,22 @@ func parseRequest(r *http.Request) (req request, err error) {
 		req.cursor = uint64(max(cursor, 1))
 	}
 	w := wishes{Collections: q["wantedCollections"], DIDs: q["wantedDids"]}
-	if w.MaxBytes, err = strconv.Atoi(cmp.Or(q.Get("maxMessageSizeBytes"), "0")); err != nil {
-		return req, errors.New("maxMessageSizeBytes must be a number")
-	}
+	w.MaxBytes, _ = strconv.Atoi(q.Get("maxMessageSizeBytes")) // To Jetstream, what is no number is no limit.
 	req.requireHello = q.Get("requireHello") == "true"
 	req.filter, err = w.check()
 	return req, err
+}
+
+// parseQuery reads one parameter at a time, since the library gives none at all of a query that has over 10,000.
+func parseQuery(raw string) url.Values {
+	all := url.Values{}
+	for parameter := range strings.SplitSeq(raw, "&") {
+		one, _ := url.ParseQuery(parameter) // Jetstream too passes over one that is malformed.
+		for key, values := range one {
+			all[key] = append(all[key], values...)
+		}
+	}
+	return all
 }
 
 // start returns the first position to send, and the time_us before the first event's.
