@@ -151,6 +151,11 @@ func (e *Entry) showsAgain() bool {
 	return e.part.Active && e.before.Hidden != 0 && e.changesRecords()
 }
 
+// mayLackDeletes reports whether the entry is the resync of a damaged copy.
+func (e *Entry) mayLackDeletes() bool {
+	return e.form == formUnsure && e.part.Kind == app.Snapshot && e.part.Since != 0
+}
+
 func (e *Entry) changesRecords() bool {
 	return e.part.Kind != app.Status && e.part.Kind != app.Identity
 }

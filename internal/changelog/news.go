@@ -45,6 +45,9 @@ func Retell(u Update, did string, s *actor.State) bool {
 
 // takeNews deals with an entry for a reader without a consumer.
 func (r *reader) takeNews(e *Entry) error {
+	if e.mayLackDeletes() && e.At > r.Excused {
+		return lacksDeletes(e)
+	}
 	makesUp := e.part.Active && (e.before.Hidden != 0 && e.before.Hidden <= r.Page.Denied ||
 		r.Page.Denied != 0 && (e.form == formRepaired && e.newSince == 0 || e.form == formUnsure))
 	if r.view.Reader == nil && (e.returned || makesUp || e.newSince != 0) {

@@ -45,6 +45,8 @@ type Request struct {
 	Path string
 	// Denied, for a reader without a consumer, says that it may lack records of the accounts that were hidden at that position.
 	Denied uint64
+	// Excused, for such a reader, is the position up to which it knows that deletes may be missing.
+	Excused uint64
 	// MaxBytes is the size at which a page takes no further change. It breaks one off at twice that.
 	MaxBytes int
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// The resync of a damaged copy may lack deletes. Other consumers are stopped at its entry, and can have the repo replaced.
+// The resync of a damaged copy may lack deletes. Other readers are stopped at its entry, and consumers can have the repo replaced.
 // Tap's channel cannot, and can refuse a client only as it connects. So it is stopped at once, until an operator has chosen.
 
 // checkSure refuses a numbered reader that such a resync may leave with a deleted record.

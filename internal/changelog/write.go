@@ -118,7 +118,7 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 	if e.run != 0 {
 		w.PutChangeRun(e.At, e.run)
 	}
-	if e.form == formUnsure && p.Kind == app.Snapshot && p.Since != 0 {
+	if e.mayLackDeletes() {
 		log.Unsure = e.At
 	}
 	if p.Kind == app.Purge {

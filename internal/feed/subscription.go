@@ -24,8 +24,8 @@ type Options struct {
 	// nothing in the mirror. It gets the news from Since on.
 	Name  string
 	Since time.Time
-	// Denied is as in [changelog.Request].
-	Denied uint64
+	// Denied and Excused are as in [changelog.Request].
+	Denied, Excused uint64
 
 	Spec Spec
 	Part Part
@@ -113,7 +113,7 @@ func (sub *Subscription) makeLanes(o Options) {
 		}
 		if o.Name == "" {
 			l.from.Log = max(l.from.Log, max(changelog.PositionAt(o.Since), 2)-1)
-			l.req.From, l.req.Denied = l.from, o.Denied
+			l.req.From, l.req.Denied, l.req.Excused = l.from, o.Denied, o.Excused
 			close(l.opened)
 		}
 		sub.feeds = append(sub.feeds, l)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -71,10 +72,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.unsent, s.stamp = req.start(time.Now())
 	var header http.Header
 	if req.cursor != 0 {
-		s.cursor, header = h.clamp(r.Context(), s.unsent)
+		s.cursor, s.lostUntil = h.clamp(r.Context())
 	}
-	if header != nil {
-		h.Logger.Warn("a Jetstream client's cursor is older than the change log, so it misses events", "client", r.RemoteAddr, "cursor", req.cursor)
+	if s.lostUntil != 0 && s.lostUntil >= s.unsent { // The protocol has no message for that.
+		header = http.Header{LostHeader: {strconv.FormatUint(s.lostUntil, 10)}}
+		h.Logger.Warn("the change log lacks events after a Jetstream client's cursor", "client", r.RemoteAddr, "cursor", req.cursor)
 	}
 	upgrader := websocket.Upgrader{EnableCompression: true, CheckOrigin: func(*http.Request) bool { return true }}
 	if s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, header); err != nil {
@@ -93,7 +95,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	cancel(s.run(ctx))
 	if err := context.Cause(ctx); errors.Is(err, changelog.ErrLapsed) {
-		h.Logger.Warn("a Jetstream client has fallen behind the change log, so it misses events", "client", r.RemoteAddr)
+		h.Logger.Warn("a Jetstream client misses events", "client", r.RemoteAddr, "reason", err)
 		s.sayWhy(errLapsed)
 	} else if !errors.Is(err, errHungUp) {
 		h.Logger.Debug("Jetstream connection ended", "reason", err)
@@ -122,6 +124,8 @@ type session struct {
 	cursor feed.Cursor
 	unsent uint64
 	stamp  uint64 // the last time_us
+	// lostUntil is the position up to which the handshake has owned up to missing events.
+	lostUntil uint64
 }
 
 // readUpdates hands run the first filter and each that replaces it. It returns why it stopped.
@@ -207,7 +211,7 @@ func (s *session) deliver(sel selection) error {
 		return err
 	}
 	defer s.claim.Add(-sel.memory())
-	options := feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Spec: sel.spec}
+	options := feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Excused: s.lostUntil, Spec: sel.spec}
 	if s.cursor != nil { // Nothing says what it was denied before.
 		options.Denied = changelog.PositionAt(time.Now().Add(clocksApart))
 	}

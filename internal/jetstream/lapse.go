@@ -3,9 +3,7 @@ package jetstream
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -13,18 +11,18 @@ import (
 )
 
 const (
-	// LostHeader is in the answer to a handshake whose cursor is older than the log, or than a restore. Its value is the time up to which events may be missing.
+	// LostHeader is in the answer to a handshake whose cursor is older than the log, than a restore, or than the resync of a damaged repo.
+	// Its value is the time up to which events may be missing.
 	LostHeader = "Jetstream-Lost-Until"
 	// clampPatience is how long a handshake waits for a shard once another has answered. One that answers later, and has lost events, ends the connection.
 	clampPatience = 500 * time.Millisecond
 )
 
 // errLapsed is a close frame's reason.
-var errLapsed = errors.New("CursorLapsed: the log has dropped events that you had yet to get; a new connection goes on without them")
+var errLapsed = errors.New("CursorLapsed: the log lacks events that you had yet to get; a new connection goes on without them")
 
-// clamp returns where each shard starts so as to send a position and all after it. The protocol
-// moves a cursor that is too old up to the log, and has no message for that, so a header says it.
-func (h *Handler) clamp(ctx context.Context, unsent uint64) (feed.Cursor, http.Header) {
+// clamp returns where each shard's log starts, and the position up to which events may be missing.
+func (h *Handler) clamp(ctx context.Context) (feed.Cursor, uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	starts := make(feed.Cursor, h.Node.Shards())
@@ -36,13 +34,9 @@ func (h *Handler) clamp(ctx context.Context, unsent uint64) (feed.Cursor, http.H
 			if err == nil { // Any shard knows when the mirror began, or was restored.
 				time.AfterFunc(clampPatience, cancel)
 			}
-			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began, tail.Log.RestoredAt)
+			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began, tail.Log.RestoredAt, tail.Log.Unsure)
 		})
 	}
 	asking.Wait()
-	lost := slices.Max(whole)
-	if lost == 0 || lost < unsent {
-		return starts, nil
-	}
-	return starts, http.Header{LostHeader: {strconv.FormatUint(lost, 10)}}
+	return starts, slices.Max(whole)
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // lose writes an event, drops it from the log, and returns its position.
@@ -76,4 +78,29 @@ func TestACursorFromBeforeARestoreIsToldOfItsLoss(t *testing.T) {
 	resp.Body.Close()
 	until, _ := strconv.ParseUint(resp.Header.Get(LostHeader), 10, 64)
 	require.Greater(t, until, cursor)
+}
+
+func TestAClientIsToldThatADamagedReposResyncMayLackDeletes(t *testing.T) {
+	f := start(t, -1)
+	f.shards[0].Change(app.Snapshot, didOf(0), posts("y", "z"))
+	cursor := wholeSeconds(changelog.PositionAt(time.Now())) + second
+	time.Sleep(time.Until(changelog.TimeOf(cursor + 1)))
+	live, other := f.dial(""), f.dial("wantedDids="+didOf(1))
+	f.shards[0].Resync(didOf(0), posts("a", "b"))
+	f.commit(1, create(post, "later", ""))
+
+	require.NoError(t, live.SetReadDeadline(time.Now().Add(testenv.Patience)))
+	var err error
+	for err == nil {
+		_, _, err = live.ReadMessage()
+	}
+	require.True(t, websocket.IsCloseError(err, websocket.ClosePolicyViolation), err)
+	require.Equal(t, "later", other.next().Commit.RKey)
+
+	conn, resp, err := websocket.DefaultDialer.Dial(fmt.Sprint(f.url, "wantedDids=", didOf(0), "&cursor=", cursor), nil)
+	require.NoError(t, err)
+	defer conn.Close()
+	resp.Body.Close()
+	require.Equal(t, fmt.Sprint(f.shards[0].State(didOf(0)).InLog.Last), resp.Header.Get(LostHeader))
+	require.Equal(t, "a", client{conn, t}.next().Commit.RKey, "it goes on with what the resync has")
 }
