@@ -82,7 +82,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 	want.requireReplies(t, engine)
 	awaitUpgrade(t, engine)
 	want.requireReplies(t, engine)
-	require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
+	requireResumed(t, engine, want.Feed)
 }
 
 // Each release made its chain of the node in testdata/formats: first before the traffic, and last at the end.
@@ -100,17 +100,21 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, &whole))
 			engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
 			want.requireReplies(t, engine)
-			require.Equal(t, want.Feed, resumedBacklog(t, engine, len(want.Feed)))
+			requireResumed(t, engine, want.Feed)
 		})
 	}
 }
 
-func resumedBacklog(t *testing.T, engine *atmirror.Engine, atLeast int) []string {
+// requireResumed expects the backlog, and besides only changes from nothing, since each repo has its turn again.
+func requireResumed(t *testing.T, engine *atmirror.Engine, want []string) {
 	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume", "", nil)
 	require.NoError(t, err)
 	resp.Body.Close()
 	require.Less(t, resp.StatusCode, 300)
-	return backlog(t, engine, atLeast)
+	got := backlog(t, engine, len(want)+1)
+	require.Subset(t, got, want)
+	fromNothing := func(change string) bool { return strings.Contains(change, " ..") }
+	require.Equal(t, slices.DeleteFunc(slices.Clone(want), fromNothing), slices.DeleteFunc(got, fromNothing))
 }
 
 func copyNode(t *testing.T, fixture string) (dir string) {

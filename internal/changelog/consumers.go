@@ -128,12 +128,17 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		if restored {
 			cs.shift(u, c, 0)
 		}
+		older := log.Format < 4
+		if older {
+			cs.upgradeToFormat4(u, c)
+		}
 		// An old restore of format 1 is new to the log, but not to a consumer that has gone on since.
-		if behind := c.Rewound != cs.era.Rewound && !c.Restored; behind || restored {
+		if behind := c.Rewound != cs.era.Rewound && !c.Restored; behind || restored || older {
 			c.Restored = c.Restored || behind
 			u.PutConsumer(c.Consumer)
 		}
 	}
+	log.Format = store.Format
 }
 
 func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {
@@ -154,7 +159,7 @@ func (c *consumer) put(u Update) {
 	c.ack.Put(u.Writes, c.ID)
 }
 
-// Resume lets a consumer go on from its last ack in the backup, or from its start in a shard that lacks it.
+// Resume lets a consumer go on from its last ack in the backup, or from its start in a shard that lacks it. See resume.go.
 // One that only [checkSure] stops goes on from where it is.
 func (cs *Consumers) Resume(u Update, name string) {
 	if c := cs.byName[name]; c == nil {
@@ -165,7 +170,7 @@ func (cs *Consumers) Resume(u Update, name string) {
 			if c.Began > u.Header.Changes.Backup && c.Own == nil { // The backup lacks it, so its "now" was in the lost time.
 				c.ack.Position.Loads = 0
 			}
-			c.review(u)
+			notify(u, c.ID, turnsAgain)
 		}
 		cs.resume(u, c)
 	} else if log := u.Header.Changes; checkSure(log, c.Consumer, c.givesOutSlots()) != nil {

@@ -48,9 +48,9 @@ type Entry struct {
 	// only is the collection of all the ops, if [Entry.Summarize] has found one.
 	only string
 
-	// The consumer is granted the loads up to upTo. loads was the last load at the time. See also [reviewing].
+	// The consumer is granted the loads up to upTo. loads was the last load at the time. See also [turnsAgain].
 	consumer, upTo, loads uint32
-	// found is the head before a notice for everyone, or the consumer's ack before a review.
+	// found is the head before a notice for everyone.
 	found uint64
 }
 
@@ -68,7 +68,7 @@ func (e *Entry) append(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, e.newSince)
 	}
 	if e.form == formNotice {
-		if dst = appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads)); e.consumer == everyone || e.upTo >= reviewing {
+		if dst = appendUvarints(dst, uint64(e.consumer), uint64(e.upTo), uint64(e.loads)); e.consumer == everyone || e.upTo >= turnsAgain {
 			dst = appendUvarints(dst, e.found)
 		}
 		return dst
@@ -105,7 +105,7 @@ func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	}
 	if e.form == formNotice {
 		e.consumer, e.upTo, e.loads = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
-		if e.consumer == everyone || e.upTo >= reviewing {
+		if e.consumer == everyone || e.upTo >= turnsAgain {
 			e.found = d.uvarint()
 		}
 		return e, d.err

@@ -52,18 +52,16 @@ func (r *reader) scan(load store.Load, at uint64) error {
 	}
 	had, stale := p.place.Load == load.Number && r.hadInFormat1(p.place), r.Next.Stale
 	switch {
-	case stale == 0 && had:
+	case stale == 0 && had && !r.resumed():
 		return nil
 	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
 		return r.inheritMark(load.Number, at)
 	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
+	case stale == 0 && r.resumed() && !r.replacesAll():
+		return r.giveAgain(p, load.Number, at, had || load.Number <= r.Next.StaleLoads)
 	}
-	replace := stale != 0 || r.Next.Doubt != 0
-	if err := r.givePast(p, load.Number, at, replace); err != nil || replace || p.head.Active || !r.resumed() {
-		return err
-	}
-	return r.sendHiding(p.head, at)
+	return r.givePast(p, load.Number, at, stale != 0 || r.replacesAll())
 }
 
 // inheritMark is for a repo that a recovery leaves as the consumer has it.

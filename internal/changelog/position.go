@@ -15,7 +15,8 @@ type Position struct {
 	Loads uint32
 
 	// Stale is set while it recovers, which begins again from load 0. It then also
-	// has the repos up to StaleLoads, as they were at the position Stale.
+	// has the repos up to StaleLoads, as they were at the position Stale. StaleLoads alone is
+	// set while those have their turns again after a resume, and it has them as they are.
 	Stale      uint64
 	StaleLoads uint32
 	// Branch names its marks. Each recovery begins a new one, since other cursors of the consumer go on holding what

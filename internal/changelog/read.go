@@ -205,6 +205,9 @@ func (r *reader) begin() (err error) {
 		if r.Page.Path != "" {
 			return ErrInterrupted
 		}
+		if r.Next.Log <= r.Consumer.Resumed { // It skips the notice that follows the resume.
+			r.Next.Stale, r.Next.StaleLoads = allStale, 0
+		}
 		r.Next = r.Next.recovering(r.log)
 	}
 	return nil
@@ -216,8 +219,8 @@ func (r *reader) take(e *Entry) (err error) {
 	switch {
 	case r.inGap(e):
 		return ErrRewound
-	case e.form == formNotice && e.consumer == r.Consumer.ID && e.upTo >= reviewing:
-		err = r.takeReview(e)
+	case e.form == formNotice && e.consumer == r.Consumer.ID && e.upTo >= turnsAgain:
+		err = r.beginTurnsAgain(e)
 	case e.form == formNotice && e.consumer == r.Consumer.ID:
 		return r.takeGrant(e)
 	case !wanted:
@@ -225,7 +228,7 @@ func (r *reader) take(e *Entry) (err error) {
 		err = r.takeUnloaded(e)
 	case r.Consumer.ID == 0:
 		err = r.takeNews(e)
-	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && r.hadInFormat1(e.before):
+	case e.before.Load <= r.Next.Loads || r.Next.Stale == 0 && (e.before.Load <= r.Next.StaleLoads || r.hadInFormat1(e.before)):
 		err = r.takeChange(e)
 	case r.Next.Stale == 0:
 		err = r.takeUnsent(e, false) // A resumed consumer is told at its turn.
@@ -248,7 +251,7 @@ func (r *reader) hadInFormat1(place actor.InLog) bool {
 
 // takeChange deals with an entry of a repo that the consumer has been granted.
 func (r *reader) takeChange(e *Entry) error {
-	doubted := r.Next.Doubt != 0 && e.part.Kind == app.Commit && e.part.Since == 0
+	doubted := r.replacesAll() && e.part.Kind == app.Commit && e.part.Since == 0
 	if r.view.Reader == nil {
 		if doubted || !e.plain() {
 			return errNeedsStore
@@ -258,6 +261,8 @@ func (r *reader) takeChange(e *Entry) error {
 	load := store.Load{Number: e.before.Load, DID: e.part.DID}
 	mark, err := r.lastMark(load.Number, e.At-1)
 	load.Returned = e.returned || mark.Withheld || r.resumed() && r.neverShown(e.before)
+	// A change does no harm to such a consumer, though it lacks the repo.
+	bearsRepeats := r.Numbered || r.resumed() && !r.Replace && e.form != formUnsure
 	switch withheld := mark.Withheld || r.neverShown(e.before); {
 	case err != nil:
 		return err
@@ -265,10 +270,9 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, true)
 	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
 		// An earlier reading may have sent the repo.
-	case mark.MaybeSent && r.Numbered && e.part.Active && e.part.Since != 0 && e.form != formRepaired:
-		// Tap's events do no harm to an app that lacks the repo.
+	case mark.MaybeSent && bearsRepeats && e.part.Active && e.part.Since != 0 && e.form != formRepaired:
 		return r.sendThen(e, func() error { return r.give(load, e.At, false) })
-	case mark.MaybeSent && !r.Replace && !r.Numbered && e.changesRecords() && r.Filter.Detail != Heads:
+	case mark.MaybeSent && !r.Replace && !bearsRepeats && e.changesRecords() && r.Filter.Detail != Heads:
 		return fmt.Errorf("%w: %s may have been sent before, and has been damaged or deleted since", ErrLapsed, e.part.DID)
 	case mark.MaybeSent && !e.part.Active && !r.Replace && e.form != formRepaired:
 		// It must stop showing what it may have.
@@ -282,15 +286,13 @@ func (r *reader) takeChange(e *Entry) error {
 		}
 		return r.takeUnsent(e, r.resumed())
 	case e.form == formLoad:
-		return r.give(load, e.At, r.Next.Doubt != 0)
+		return r.give(load, e.At, r.replacesAll())
 	case e.form == formRepaired:
 		return nil
 	case e.part.Kind == app.Status && e.part.Active && e.part.Since == 0:
 		return nil // Its next load says that a purged account is back. If that is withheld, nothing would take this back.
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
-	case r.mayHaveForgotten(e):
-		return r.sendThen(e, func() error { return r.sendAgain(load, e.At) })
 	}
 	return r.sendChange(e)
 }

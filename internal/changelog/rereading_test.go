@@ -57,6 +57,7 @@ type keeper struct {
 	acked  changelog.Position
 	held   map[string]map[string]bool
 	hidden map[string]bool
+	inside bool // a change
 	// log has a line for each item.
 	log []string
 }
@@ -101,10 +102,10 @@ func (k *keeper) read() bool {
 	for _, item := range page.Items {
 		part, err := changelog.DecodePart(item.Data)
 		require.NoError(k.t, err)
-		if k.hidden[part.DID] = !part.Active; k.held[part.DID] == nil {
+		if k.hidden[part.DID] = !part.Active; k.held[part.DID] == nil || part.Kind == changelog.Replace && !k.inside {
 			k.held[part.DID] = map[string]bool{}
 		}
-		k.log = append(k.log, part.KindName()+" "+part.DID)
+		k.log, k.inside = append(k.log, part.KindName()+" "+part.DID), item.More
 		require.NoError(k.t, part.EachOp(func(op *atp.Op) {
 			if k.held[part.DID][op.Path] = true; op.Action == atp.Delete {
 				delete(k.held[part.DID], op.Path)

@@ -16,7 +16,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func (m *mirror) say(did, status string) {
@@ -120,19 +119,104 @@ func TestAResumedConsumerIsSentAgainAnAccountThatWasDeletedInTheLostTime(t *test
 
 // No relay repeats the deletion, so the restored mirror sees just what it would if the account had stayed.
 func TestAResumedConsumerGetsBackAnAccountWhoseDeletionNoRelayRepeats(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
+	for _, deleted := range []bool{true, false} {
 		m, did := mirrorOfOne(t)
 		m.commit(did)
-		c := m.keeper()
-		c.catchUp()
+		k := newKeeper(t, m.Shard)
+		k.readToEnd()
+		k.ack()
 		backup := m.backup()
-		m.purge(did, actor.Deleted)
-		c.catchUp()
+		if deleted {
+			m.purge(did, actor.Deleted)
+		}
+		k.readToEnd()
+		require.Equal(t, deleted, len(k.held[did]) == 0)
 		m.restore(backup)
-		c.resume()
-		c.catchUp()
-		require.NotEmpty(t, c.held.repos[did].records)
+		k.resume(m.Shard)
+		k.readToEnd()
+		k.requireExact(did)
+	}
+}
+
+// resume has the keeper go on, with all that it holds, from the ack that a restored shard has.
+func (k *keeper) resume(restored *changelogtest.Shard) {
+	restored.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+	k.shard, k.log, k.acked = restored, nil, changelog.Position{}
+	k.connect(changelog.Position{})
+}
+
+// Without replacements it may keep a record that came in the lost time, and nothing else.
+func TestAResumedConsumerEndsWithEveryRecordAndStatus(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.faults, m.sound = true, true
+		k := newKeeper(m.t, m.Shard)
+		play := func() {
+			for range 1 << m.rng.IntN(9) {
+				if k.req.MaxBytes = 1 << m.rng.IntN(18); m.chance(3) {
+					k.read()
+					require.NoError(m.t, k.err)
+				} else {
+					m.act()
+				}
+			}
+			m.settle()
+			k.readToEnd()
+			require.NoError(m.t, k.err)
+			k.ack()
+		}
+		play()
+		backup, inBackup := m.backup(), map[string]records{}
+		for _, did := range m.dids {
+			inBackup[did] = m.Records(did)
+			maps.DeleteFunc(inBackup[did], func(path, _ string) bool { return !k.held[did][path] })
+		}
+		play()
+		cameLater := map[string]bool{}
+		for did, held := range k.held {
+			for path := range held {
+				cameLater[did+path] = inBackup[did][path] == ""
+			}
+		}
+		m.restore(backup)
+		k.resume(m.Shard)
+		k.req.Replace = m.chance(2)
+		play()
+		for _, did := range m.dids {
+			now := m.Records(did)
+			maps.DeleteFunc(k.held[did], func(path string, _ bool) bool {
+				return cameLater[did+path] && now[path] == "" && (!k.req.Replace || m.State(did).Rev == 0)
+			})
+		}
+		k.requireExact(m.dids...)
 	})
+}
+
+func TestAResumedConsumerWithABacklogOfFormat1HearsOfAnAccountThatIsHiddenAsBefore(t *testing.T) {
+	const appID = 1
+	m, did := mirrorOfOne(t)
+	m.Change(app.Commit, bob, nil)
+	k := newKeeper(t, m.Shard)
+	k.grant(1)
+	page, err := m.Read(k.req)
+	require.NoError(t, err)
+	var backlog store.Items
+	backlog.Append(page.Items[0].Data)
+
+	m, _ = mirrorOfOne(t)
+	old := changelog.Format1Consumer{App: store.App{ID: appID, Name: "keeper", Start: 1, Acked: 1}, Head: 1 + uint64(len(backlog.Bytes))}
+	m.Edit(did, func(u changelog.Update, s *actor.State) {
+		changelogtest.Store(u, s, 1, changelogtest.Diff(records{}, numbered(0, 2, 1)))
+		s.Status, s.Apps = actor.Takendown, appID
+		s.AdoptFormat1()
+		u.PutSegment(appID, old.Head, backlog.Bytes)
+	})
+	m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes = store.ChangeLog{} })
+	m.Shard = changelogtest.Lead(t, m.db, 0, m.era, old)
+	m.restore(m.backup())
+	k.held[did] = map[string]bool{"a.b.c/000": true} // It was shown in the lost time.
+	k.resume(m.Shard)
+	k.readToEnd()
+	k.requireExact(did)
 }
 
 // Format 2 did not record that a load was an account's return.
@@ -216,7 +300,7 @@ func TestAResumedNameThatHoldsNothingHearsOfNoHiddenAccount(t *testing.T) {
 func TestAResumedConsumerHearsOfAnAccountThatIsHiddenAsItWasInTheBackup(t *testing.T) {
 	for _, had := range []bool{false, true} {
 		m, did := mirrorOfOne(t)
-		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Loads = 1023 }) // It ends a notice's range.
+		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Loads = 1023 })
 		m.commit(did)
 		m.Change(app.Snapshot, bob, numbered(0, 1, 1))
 		if !had {
@@ -235,9 +319,8 @@ func TestAResumedConsumerHearsOfAnAccountThatIsHiddenAsItWasInTheBackup(t *testi
 		require.False(t, k.hidden[did])
 
 		m.restore(backup)
-		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
-		k.shard, k.log, k.acked = m.Shard, nil, changelog.Position{}
-		k.connect(changelog.Position{})
+		k.resume(m.Shard)
+		k.grant(2000)
 		page, err := m.Read(k.req)
 		for ; err == nil && len(page.Items) == 0 && !page.AtEnd; page, err = m.Read(k.req) {
 			k.req.From = page.Next
@@ -248,7 +331,7 @@ func TestAResumedConsumerHearsOfAnAccountThatIsHiddenAsItWasInTheBackup(t *testi
 		require.NoError(t, err)
 		require.Equal(t, []bool{had, had}, []bool{part.Since != 0, part.Rev != 0}, "only a repo that this log has sent has a revision")
 		k.readToEnd()
-		require.Equal(t, []string{"status " + did}, k.log)
+		require.Equal(t, []string{"status " + did, "snapshot " + bob}, k.log)
 		require.True(t, k.hidden[did])
 
 		m.say(did, "")

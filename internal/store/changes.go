@@ -15,6 +15,8 @@ import (
 
 // ChangeLog is the part of the header that describes the change log.
 type ChangeLog struct {
+	// Format is the one that its consumers' rows are in, or 0 before format 4.
+	Format uint8 `cbor:"37,keyasint,omitempty"`
 	// Head is the last position given out. Entries up to Start have been trimmed.
 	Head  uint64 `cbor:"1,keyasint,omitempty"`
 	Start uint64 `cbor:"2,keyasint,omitempty"`
