@@ -27,6 +27,7 @@ const (
 	allNewBit   = 0x80
 	returnedBit = 0x40
 	someNewBit  = 0x20
+	reasonBit   = 0x10
 )
 
 // Entry is one row of the log.
@@ -63,7 +64,13 @@ func (e *Entry) append(dst []byte) []byte {
 	if e.returned {
 		first |= returnedBit
 	}
+	if e.before.Reason != "" {
+		first |= reasonBit
+	}
 	dst = binary.AppendUvarint(append(dst, first), e.end)
+	if e.before.Reason != "" {
+		dst = appendSized(dst, e.before.Reason)
+	}
 	if e.newSince != 0 {
 		dst = binary.AppendUvarint(dst, e.newSince)
 	}
@@ -97,7 +104,10 @@ func appendUvarints(dst []byte, numbers ...uint64) []byte {
 func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 	d := decoder{rest: row}
 	first := d.take(1)[0]
-	e.At, e.form, e.end = position, form(first&^(allNewBit|someNewBit|returnedBit)), d.uvarint()
+	e.At, e.form, e.end = position, form(first&^(allNewBit|someNewBit|returnedBit|reasonBit)), d.uvarint()
+	if first&reasonBit != 0 {
+		e.before.Reason = string(d.sized())
+	}
 	if e.returned = first&returnedBit != 0; first&someNewBit != 0 {
 		e.newSince = d.uvarint()
 	} else if first&allNewBit != 0 { // format 2

@@ -76,17 +76,20 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	if p.head.Status = ""; p.place.Hidden != 0 || !loaded && !damaged {
 		var then string
 		if s.InLog.Last > at && !erased {
-			then, err = r.statusAt(p.place.Last)
+			then, err = r.statusAt(p.place)
 		}
-		p.head.Status = cmp.Or(then, s.Status, actor.Deactivated) // If that entry has been trimmed, the reason is lost.
+		p.head.Status = cmp.Or(then, s.Status, actor.Deactivated)
 	}
 	p.head.Active = p.head.Status == ""
 	return p, err
 }
 
-// statusAt returns why an entry says that its account is hidden, or "".
-func (r *reader) statusAt(position uint64) (string, error) {
-	e, found, err := entryAt(r.view, position)
+// statusAt returns why an account was hidden, or "". Before format 4 only its last entry said so.
+func (r *reader) statusAt(place actor.InLog) (string, error) {
+	if place.Reason != "" {
+		return place.Reason, nil
+	}
+	e, found, err := entryAt(r.view, place.Last)
 	if !found || e.part.Active {
 		return "", err
 	}

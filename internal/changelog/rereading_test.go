@@ -17,7 +17,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // eraseAll removes the entries of all purged repos in one write, whatever has been acked.
@@ -445,8 +444,6 @@ func TestAReplacementHasTheSameStatusAtASecondReading(t *testing.T) {
 }
 
 func TestAReplacementHasTheSameStatusWhenTheHidingHasLeftTheLog(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		first, second := replacedStatuses(t, true)
-		require.Equal(t, first, second[:1])
-	})
+	first, second := replacedStatuses(t, true)
+	require.Equal(t, first, second[:1])
 }

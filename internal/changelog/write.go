@@ -127,8 +127,8 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 			w.PutLoad(store.Load{Number: repo.Load, DID: p.DID}) // A repo of format 1 has had none.
 		}
 	}
-	if repo.Last, repo.Hidden = e.At, cmp.Or(repo.Hidden, e.At); p.Active {
-		repo.Hidden = 0
+	if repo.Last, repo.Hidden, repo.Reason = e.At, cmp.Or(repo.Hidden, e.At), p.Status; p.Active {
+		repo.Hidden, repo.Reason = 0, ""
 	}
 }
 
@@ -139,9 +139,9 @@ func NoteHiding(u Update, s *actor.State) {
 	switch log := &u.Header.Changes; {
 	case s.Active() || s.InLog.Hidden != 0:
 	case s.Loaded():
-		s.InLog.Hidden = Tick(log, u.Now)
+		s.InLog.Hidden, s.InLog.Reason = Tick(log, u.Now), s.Status
 	case s.InLog.Load == 0:
-		s.InLog.Hidden = Tick(log, u.Now)
+		s.InLog.Hidden, s.InLog.Reason = Tick(log, u.Now), s.Status
 		log.Named = log.Head
 	}
 }
