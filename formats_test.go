@@ -105,16 +105,21 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	}
 }
 
-// requireResumed expects the backlog, and besides only changes from nothing, since each repo has its turn again.
+// requireResumed expects the backlog, and besides only whole repos and statuses, since each repo has its turn again.
 func requireResumed(t *testing.T, engine *atmirror.Engine, want []string) {
 	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume", "", nil)
 	require.NoError(t, err)
 	resp.Body.Close()
 	require.Less(t, resp.StatusCode, 300)
 	got := backlog(t, engine, len(want)+1)
-	require.Subset(t, got, want)
-	fromNothing := func(change string) bool { return strings.Contains(change, " ..") }
-	require.Equal(t, slices.DeleteFunc(slices.Clone(want), fromNothing), slices.DeleteFunc(got, fromNothing))
+	for _, change := range want {
+		i := slices.Index(got, change)
+		require.GreaterOrEqual(t, i, 0, change)
+		got = slices.Delete(got, i, i+1)
+	}
+	for _, change := range got {
+		require.Regexp(t, ` snapshot \.\.| (status|purge) \S+ 0$`, change)
+	}
 }
 
 func copyNode(t *testing.T, fixture string) (dir string) {
