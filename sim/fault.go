@@ -38,9 +38,9 @@ type Fault struct {
 	// Repo is "active" (default: a random one with traffic), "idle" (one without), "big", a number,
 	// or "same": the first repo that the fault named by After hit.
 	Repo string `toml:"repo" json:"repo,omitempty"`
-	// Host is a number, "all", or by default a random host. It also narrows a random Repo.
+	// Host is a number, a range such as "10-19", "all", or by default a random host. It also narrows a random Repo.
 	Host string `toml:"host" json:"host,omitempty"`
-	// Delay is how far behind a lagging directory is.
+	// Delay is how far behind a lagging directory is, or how slow a slow host.
 	Delay Duration `toml:"delay" json:"delay,omitempty"`
 	// Silent keeps an account action off the stream.
 	Silent bool `toml:"silent" json:"silent,omitempty"`
@@ -107,6 +107,20 @@ func (f *fault) name() string {
 
 func (f Fault) count() int { return max(f.Count, 1) }
 
+// hostRange returns the first and last host that Host names by number.
+func (f Fault) hostRange() (first, last int, ok bool) {
+	if f.Host == "" || f.Host == "all" {
+		return 0, 0, false
+	}
+	from, to, isRange := strings.Cut(f.Host, "-")
+	if !isRange {
+		to = from
+	}
+	first, firstErr := strconv.Atoi(from)
+	last, lastErr := strconv.Atoi(to)
+	return first, last, firstErr == nil && lastErr == nil && first <= last
+}
+
 func (f Fault) validate(c Config, hosts int) error {
 	k, ok := kinds[f.Kind]
 	if !ok {
@@ -116,6 +130,7 @@ func (f Fault) validate(c Config, hosts int) error {
 		i, err := strconv.Atoi(text)
 		return err == nil && 0 <= i && i < n
 	}
+	_, lastHost, numbered := f.hostRange()
 	switch {
 	case min(f.At, f.For, f.Every, f.Until, f.Delay) < 0 || f.Count < 0 || f.Bandwidth < 0 || f.negative():
 		return errors.New("no setting may be negative")
@@ -131,8 +146,8 @@ func (f Fault) validate(c Config, hosts int) error {
 		return errors.New(`repo "same" needs after`)
 	case !slices.Contains([]string{"", "active", "idle", "big", "same"}, f.Repo) && !inRange(f.Repo, c.Repos.Count):
 		return fmt.Errorf("repo is %q, want active, idle, big, same or a number below %d", f.Repo, c.Repos.Count)
-	case f.Host != "" && f.Host != "all" && !inRange(f.Host, hosts):
-		return fmt.Errorf("host is %q, want all or a number below %d", f.Host, hosts)
+	case f.Host != "" && f.Host != "all" && (!numbered || lastHost >= hosts):
+		return fmt.Errorf("host is %q, want all, a number below %d, or a range such as 0-9", f.Host, hosts)
 	case strings.HasPrefix(f.Kind, "migrate") && hosts < 2:
 		return errors.New("a migration needs two hosts")
 	case f.After != "" && f.Early:
@@ -174,8 +189,14 @@ func (n *Network) Fired(name string) <-chan struct{} {
 
 // Inject applies a fault now, ignoring its At, Every and Early. It appears in Faults.
 func (n *Network) Inject(spec Fault) error {
+	_, err := n.InjectOnRepos(spec)
+	return err
+}
+
+// InjectOnRepos is Inject, and returns the first 1,000 repos on which the fault fired at once.
+func (n *Network) InjectOnRepos(spec Fault) ([]int, error) {
 	if len(n.remotes) > 0 {
-		return errRemoteFault
+		return nil, errRemoteFault
 	}
 	c, cause := n.cfg, n.named(spec.After)
 	c.Repos.Count = n.NumRepos()
@@ -183,11 +204,14 @@ func (n *Network) Inject(spec Fault) error {
 		c.Faults = []Fault{cause.Fault}
 	}
 	if err := spec.validate(c, len(n.hosts)); err != nil {
-		return err
+		return nil, err
 	}
 	f := n.register(spec)
 	f.cause = cause
-	return n.apply(f)
+	err := n.apply(f)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.report.Repos), err
 }
 
 // End undoes the fault with that Name now, as the end of its For would.
@@ -324,8 +348,8 @@ func (n *Network) applyToRepo(f *fault, act func(*Network, *fault, *account)) er
 }
 
 func (n *Network) pickHosts(f *fault) []*Host {
-	if i, err := strconv.Atoi(f.Host); err == nil {
-		return n.hosts[i : i+1]
+	if first, last, ok := f.hostRange(); ok {
+		return n.hosts[first : last+1]
 	}
 	if f.Host == "all" {
 		return n.hosts
@@ -353,8 +377,9 @@ func (n *Network) pickRepo(f *fault) (int, error) {
 		return f.cause.report.Repos[0], nil
 	}
 	first, count := 0, n.cfg.Repos.Count
-	if i, err := strconv.Atoi(f.Host); err == nil {
-		first, count = n.hosts[i].first, n.hosts[i].Repos
+	if from, to, ok := f.hostRange(); ok {
+		first = n.hosts[from].first
+		count = n.hosts[to].first + n.hosts[to].Repos - first
 	}
 	idle := cmp.Or(f.Repo, f.kind.defaultRepo) == "idle"
 	// The second half of the tries takes either sort, because a small network may have only one.
@@ -365,7 +390,7 @@ func (n *Network) pickRepo(f *fault) (int, error) {
 			i = n.active[f.intn(len(n.active))]
 		}
 		_, active := slices.BinarySearch(n.activeSorted, i)
-		if s := n.standing(i); s.writable() && !n.isBig(i) && (active != idle || try >= tries/2 && f.Repo == "") {
+		if s := n.standing(i); s.writable() && !n.hosts[s.host].dead() && !n.isBig(i) && (active != idle || try >= tries/2 && f.Repo == "") {
 			return i, nil
 		}
 	}
@@ -416,7 +441,8 @@ func (s *faultSet) of(kinds ...string) *fault {
 // draw returns the fault, if any, whose Share hits one commit or export of a host.
 func (s *faultSet) draw(what shared, host int, r *repo.Rand) *fault {
 	return s.find(func(f *fault) bool {
-		onHost := f.Host == "" || f.Host == "all" || f.Host == strconv.Itoa(host)
+		first, last, numbered := f.hostRange()
+		onHost := !numbered || first <= host && host <= last
 		return f.kind.shared == what && onHost && r.Float() < f.Share
 	})
 }

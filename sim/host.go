@@ -92,6 +92,8 @@ func (n *Network) layOutHosts() {
 	}
 }
 
+func (h *Host) dead() bool { return h.Group.Dead != "" }
+
 // firstHostOf returns where a repo was at the start.
 func (n *Network) firstHostOf(index int) int {
 	return sort.Search(len(n.hosts), func(i int) bool { return n.hosts[i].first+n.hosts[i].Repos > index })
@@ -128,6 +130,9 @@ func (h *Host) view(s standing) (standing, bool) {
 
 func (s standing) claimedRev() string { return cmp.Or(s.listedRev, s.rev.String()) }
 
+// defaultSlowness is what host-slow adds to each reply.
+const defaultSlowness = Duration(3 * time.Second)
+
 const syncPrefix = "/xrpc/com.atproto.sync."
 
 // target returns the sync endpoint of a request, and the repo that it names or -1.
@@ -148,6 +153,10 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 	x := h.gate.begin(w, r, endpoint, index, endpoint == "getRepo")
 	defer x.end()
 	n.stats.requests.Add(1)
+	if h.dead() {
+		<-r.Context().Done()
+		panic(http.ErrAbortHandler)
+	}
 	if f := h.faults.of("limits"); f != nil {
 		f.fire(-1)
 	}
@@ -163,7 +172,11 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 		}
 		panic(http.ErrAbortHandler)
 	}
-	if !x.admit(n, h.Group.Latency) || h.turnsAway(x, endpoint, index) || h.misanswers(x, endpoint, index) {
+	latency := h.Group.Latency
+	if f := h.faults.of("host-slow"); f.met(index) {
+		latency += cmp.Or(f.Delay, defaultSlowness)
+	}
+	if !x.admit(n, latency) || h.turnsAway(x, endpoint, index) || h.misanswers(x, endpoint, index) {
 		return
 	}
 	switch endpoint {

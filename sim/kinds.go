@@ -61,6 +61,7 @@ func init() {
 		"unlisted":            {repo: (*Network).hideFromListing, defaultRepo: "idle"},
 		"listed-rev":          {repo: (*Network).listWrongRev, defaultRepo: "idle"},
 
+		"gap":          {repo: func(n *Network, f *fault, a *account) { n.provokeFetch(a); f.fire(a.index) }, defaultRepo: "idle"},
 		"resync-race":  {network: (*Network).resyncRace},
 		"export-stale": {repo: (*Network).armExport},
 		"export-begin": {repo: (*Network).watchExport},
@@ -95,7 +96,7 @@ func init() {
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}
 	}
-	for _, name := range []string{"down", "reset", "hang", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "first-rev", "bare-rows"} {
+	for _, name := range []string{"down", "reset", "hang", "slow", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "first-rev", "bare-rows"} {
 		kinds["host-"+name] = kind{host: markHost}
 	}
 	for _, name := range []string{"down", "lag", "lag-documents", "lag-export", "lookup-500"} {

@@ -67,7 +67,7 @@ func (n *Network) addLockedAccount(h *Host, web net.Listener) *account {
 			} else {
 				http.NotFound(w, r)
 			}
-		}))
+		}), nil)
 	}
 	return a
 }
@@ -185,6 +185,9 @@ func (n *Network) migrate(f *fault, a *account) {
 		a.former.status = StatusActive
 	}
 	a.host = (a.host + 1 + f.intn(len(n.hosts)-1)) % len(n.hosts)
+	for n.hosts[a.host].dead() {
+		a.host = (a.host + 1) % len(n.hosts)
+	}
 	n.hosts[a.host].admit(a.index)
 	n.changeKey(a, a.keyNumber+1)
 	a.listedRev, a.unverifiable = a.nextRev(time.Now()).String(), f.Kind

@@ -103,11 +103,9 @@ func (h *Host) entry() object {
 }
 
 func (r *relay) hostStatus(x *exchange) {
-	for _, h := range r.net.hosts {
-		if h.URL == "http://"+x.param("hostname") && r.lists(h) {
-			writeJSON(x, http.StatusOK, h.entry())
-			return
-		}
+	if h := r.net.hostNamed(x.param("hostname")); h != nil && r.lists(h) {
+		writeJSON(x, http.StatusOK, h.entry())
+		return
 	}
 	x.fail(http.StatusNotFound, "HostNotFound", "host not found")
 }

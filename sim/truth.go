@@ -70,7 +70,7 @@ func (r Repo) DID() string {
 // State returns where the account stands now.
 func (r Repo) State() State {
 	s := r.net.standing(r.Index)
-	return State{Rev: s.rev, Status: s.status, Host: s.host, Unverifiable: s.unverifiable}
+	return State{Rev: s.rev, Status: s.status, Host: s.host, Unreachable: r.net.hosts[s.host].dead(), Unverifiable: s.unverifiable}
 }
 
 // Disowned reports whether a host that the account has left has told anyone that it is not active there.

@@ -79,6 +79,8 @@ type State struct {
 	Rev    Rev
 	Status string
 	Host   int
+	// Unreachable says that the host has been dead from the start.
+	Unreachable bool
 	// Unverifiable names the fault for which no correct mirror can hold Rev at present, or is empty.
 	Unverifiable string
 }

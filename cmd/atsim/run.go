@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim"
@@ -30,6 +31,8 @@ type runCmd struct {
 	GoMaxProcs *int          `name:"gomaxprocs" help:"Each node's GOMAXPROCS."`
 	Env        []string      `help:"Set NAME=value for every node." sep:"none"`
 	Converge   *sim.Duration `help:"Give up after waiting this long for repos to match their hosts."`
+	Deadline   *sim.Duration `help:"Fail after this long, with the figures so far."`
+	Skip       []string      `help:"Leave out the steps that have this measure." placeholder:"NAME"`
 	Untimed    bool          `help:"Skip the [speed] limits."`
 
 	Attach   []string `help:"Judge nodes that you start yourself, at these HTTP addresses." placeholder:"HOST:PORT"`
@@ -59,8 +62,15 @@ func (c *runCmd) Run(ctx context.Context) error {
 	override(&s.Cluster.FirstCore, c.FirstCore)
 	override(&s.Cluster.GoMaxProcs, c.GoMaxProcs)
 	override(&s.Check.Converge, c.Converge)
+	override(&s.Check.Deadline, c.Deadline)
 	override(&s.Network.Address, c.Address)
 	override(&s.Network.BasePort, c.BasePort)
+	for _, name := range c.Skip {
+		before := len(s.Steps)
+		if s.Steps = slices.DeleteFunc(s.Steps, func(step scenario.Step) bool { return step.Measure == name }); len(s.Steps) == before {
+			return fmt.Errorf("--skip: no step has measure = %q", name)
+		}
+	}
 	if len(c.Relays) > 0 {
 		s.Network.RemoteRelays, s.Network.Relay.Parts = c.Relays, len(c.Relays)
 	}
@@ -74,7 +84,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(os.Stderr, report.Summary())
+	fmt.Fprintln(os.Stderr, report.Limits()+report.Summary())
 	if err := json.NewEncoder(os.Stdout).Encode(report); err != nil || report.OK {
 		return err
 	}

@@ -22,6 +22,14 @@ type Span struct{ From, To time.Time }
 type Upsets struct {
 	Nodes  []Span // commits under way in these are timed apart
 	Stream []Span // the relay failed, so commits under way in these count as damaged
+	// Measured excuse nothing. Each gets the greatest lag of the timed commits that were under way in it.
+	Measured []NamedSpan
+}
+
+// NamedSpan is a span whose figures begin with its name.
+type NamedSpan struct {
+	Name string
+	Span
 }
 
 // Window is the lag over ten seconds' worth of timed commits. Seconds of the
@@ -136,6 +144,11 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 			if f.sent.After(inListingOrder[repo.Index]) {
 				listed[w]++
 			}
+			for _, m := range upsets.Measured {
+				if f.excuse == timed && f.meets(m.Span) {
+					fig.Raise(m.Name+"_lag_max_s", f.seen.Sub(f.sent).Seconds())
+				}
+			}
 			switch {
 			case f.excuse == timed && f.during(upsets.Nodes):
 				timedCommits++
@@ -235,7 +248,7 @@ func (l *Ledger) listingOrderLoads(end time.Time) []time.Time {
 // Backfill measures the first loads. Its rate runs from started to the last
 // repo's arrival, and is given again for the time in which traffic flowed.
 func (l *Ledger) Backfill(started time.Time, traffic Span, fig Figures) {
-	var records, during float64
+	var repos, records, during float64
 	var first, last time.Time
 	for i := range l.net.NumRepos() {
 		at := l.loadedAt(i, time.Time{})
@@ -243,7 +256,7 @@ func (l *Ledger) Backfill(started time.Time, traffic Span, fig Figures) {
 		if at.IsZero() || base == 0 {
 			continue
 		}
-		records += float64(size)
+		repos, records = repos+1, records+float64(size)
 		if at.After(traffic.From) && at.Before(traffic.To) {
 			during += float64(size)
 		}
@@ -255,6 +268,7 @@ func (l *Ledger) Backfill(started time.Time, traffic Span, fig Figures) {
 		}
 	}
 	fig["backfill_records"] = records
+	fig.Ratio("backfill_share", repos, float64(l.net.Reachable()))
 	if records > 0 {
 		fig["backfill_first_s"], fig["backfill_s"] = first.Sub(started).Seconds(), last.Sub(started).Seconds()
 		fig["backfill_records_per_s"] = records / fig["backfill_s"]

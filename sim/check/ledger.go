@@ -323,7 +323,7 @@ func (h held) latestAt(t time.Time) arrival {
 func (l *Ledger) Behind(repo sim.Repo) string {
 	h, truth := l.view(repo.Index), repo.State()
 	switch {
-	case truth.Unverifiable != "":
+	case truth.Unverifiable != "", truth.Unreachable && h.top == 0:
 		return ""
 	case truth.Status == sim.StatusActive:
 		if h.rev == truth.Rev && h.status == sim.StatusActive {

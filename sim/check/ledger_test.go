@@ -183,3 +183,18 @@ func TestRecordJSONIsHashed(t *testing.T) {
 	require.False(t, hashesTo(nil, wire.Sum(block)), "a missing body")
 	require.False(t, hashesTo(record("-1"), sim.CID{}), "a body on a delete")
 }
+
+func TestOnlyAHostThatWasAlwaysDeadExcusesItsRepos(t *testing.T) {
+	net, err := sim.Start(t.Context(), sim.Config{
+		Repos:  sim.ReposConfig{Count: 3, MaxRecords: 2},
+		Hosts:  []sim.HostGroup{{Count: 2}, {Dead: sim.DeadHangs}},
+		Faults: []sim.Fault{{Kind: "host-hang", Host: "1", Early: true}},
+	})
+	require.NoError(t, err)
+	defer net.Close()
+	l := NewLedger(net, "test", Heads, &Verdict{})
+	defer l.Close()
+	require.NotEmpty(t, l.Behind(net.Repo(0)))
+	require.NotEmpty(t, l.Behind(net.Repo(1)))
+	require.Empty(t, l.Behind(net.Repo(2)))
+}

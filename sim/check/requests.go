@@ -75,7 +75,9 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	fig.Ratio("refused_share", refused, requests)
 
 	fig["lookups"], fig["needless_lookups"], fig["directory_refused"] = 0, 0, 0
-	for _, r := range log.net.DirectoryRequests() {
+	directory := log.net.DirectoryRequests()
+	fig["directory_requests_per_s_max"] = peakRate(directory)
+	for _, r := range directory {
 		if r.Status == http.StatusTooManyRequests {
 			fig["directory_refused"]++
 		}
@@ -88,6 +90,18 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 			log.Culprits["needless_lookups"] = describe(log.net.Repo(r.Repo))
 		}
 	}
+}
+
+// peakRate returns the requests a second in the busiest window.
+func peakRate(requests []sim.Request) float64 {
+	first, most := 0, 0
+	for last, r := range requests {
+		for r.At.Sub(requests[first].At) >= windowSeconds*time.Second {
+			first++
+		}
+		most = max(most, last-first+1)
+	}
+	return float64(most) / windowSeconds
 }
 
 func isAccountEvent(e sim.Event) bool {

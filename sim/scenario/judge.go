@@ -49,7 +49,7 @@ func (r *run) readBack(ctx context.Context) error {
 // report works out the figures and the verdict. A run that was cut short is not
 // also blamed for the faults and limits that it never reached.
 func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Report {
-	report := &Report{Scenario: r.Name, Seed: r.Seed, Figures: r.figures, Fired: r.fired}
+	report := &Report{Scenario: r.Name, Seed: r.Seed, Figures: r.figures, Fired: r.fired, limits: []Limits{r.Limits, r.Speed}}
 	r.verdict.Fail(r.net.CollectRequests(ctx))
 	log := check.ReadRequests(r.net)
 	if r.played != nil {
@@ -66,7 +66,7 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 		}
 	}
 	r.figures["run_s"] = time.Since(r.began).Seconds()
-	if complete {
+	if maps.Copy(log.Culprits, r.culprits); complete {
 		r.enforce(r.figures, log.Culprits, &r.verdict)
 		if !r.opts.Untimed {
 			r.Speed.enforce(r.figures, log.Culprits, &r.verdict)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/larkfeed/atmirror/sim/check"
 )
 
@@ -28,6 +30,8 @@ type Report struct {
 	Figures check.Figures    `json:"-"`
 	Fired   map[string]int64 `json:"faults_fired"` // by kind
 	check.Timing
+
+	limits []Limits
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -85,5 +89,24 @@ func (r *Report) Summary() string {
 		line("broken", v)
 	}
 	fmt.Fprintf(&b, "FAILED: %s, seed %d, with %d violations. Logs and evidence.txt are in %s", r.Scenario, r.Seed, r.ViolationCount, r.Logs)
+	return b.String()
+}
+
+// Limits gives each of the scenario's limits with its figure, one a line, also if the run was cut short.
+func (r *Report) Limits() string {
+	var b strings.Builder
+	bounded := func(words string, limits map[string]float64) {
+		for _, name := range slices.Sorted(maps.Keys(limits)) {
+			got := "not measured"
+			if v, ok := r.Figures[name]; ok {
+				got = humanize.Ftoa(check.Round(v))
+			}
+			fmt.Fprintf(&b, "%-32s %12s  (%s %s)\n", name, got, words, humanize.Ftoa(limits[name]))
+		}
+	}
+	for _, limits := range r.limits {
+		bounded("at most", limits.AtMost)
+		bounded("at least", limits.AtLeast)
+	}
 	return b.String()
 }

@@ -55,8 +55,9 @@ type run struct {
 	// The steps' goroutine owns these.
 	ledgers     []*check.Ledger // lag, detail and any more
 	figures     check.Figures
-	started     time.Time // of the first nodes
-	restarted   time.Time // of the latest node
+	culprits    map[string]string // by figure, what set it
+	started     time.Time         // of the first nodes
+	restarted   time.Time         // of the latest node
 	traffic     check.Span
 	played      chan struct{}
 	stopPlaying context.CancelFunc
@@ -75,7 +76,7 @@ func Run(ctx context.Context, s *Scenario, opts Options) (report *Report, err er
 	}
 	r := &run{
 		Scenario: s, opts: opts, began: time.Now(), rng: rand.New(rand.NewPCG(s.Seed, 0)),
-		figures: check.Figures{}, fired: map[string]int64{},
+		figures: check.Figures{}, culprits: map[string]string{}, fired: map[string]int64{},
 	}
 	r.verdict.OnViolation = func(text string) { r.eventf("BROKEN: %s", text) }
 	if opts.Dir == "" {
@@ -173,6 +174,7 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 	r.background.Go(func() { r.watch(watchCtx) })
 
 	readCtx, stopReading := context.WithCancel(ctx)
+	keptDeadline := r.setDeadline()
 	err := r.start(ctx)
 	if err == nil {
 		for i := range r.Check.Readers {
@@ -185,6 +187,7 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 		r.enter("converging")
 		err = r.converge(ctx, Step{})
 	}
+	keptDeadline()
 	stopReading()
 	reading.Wait()
 	ended := time.Now()
@@ -210,6 +213,16 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 		}
 	}
 	return report, nil
+}
+
+// setDeadline has the run fail at its deadline, unless kept is called before.
+func (r *run) setDeadline() (kept func()) {
+	deadline := r.Check.Deadline.D()
+	if deadline == 0 {
+		return func() {}
+	}
+	timer := time.AfterFunc(deadline, func() { r.abort(fmt.Errorf("the run passed its deadline of %s", deadline)) })
+	return func() { timer.Stop() }
 }
 
 // start brings up the nodes and the consumers.
@@ -291,11 +304,20 @@ func (r *run) eventf(format string, args ...any) {
 
 // watch samples the nodes' costs and reports progress, until ctx ends.
 func (r *run) watch(ctx context.Context) {
+	unreachable := -r.net.Reachable()
+	for _, h := range r.net.Hosts() {
+		unreachable += h.Repos
+	}
 	for syncx.Sleep(ctx, 250*time.Millisecond) {
 		stats, totals := r.net.Stats(), r.lag.Totals()
 		r.meter.sample(r.processes, stats.Commits)
+		if bound := r.Check.GiveUpRSSMB; bound > 0 && r.processes.Usage().RSS > bound*1e6 {
+			r.abort(fmt.Errorf("a node grew past %d MB", bound))
+			r.processes.Close()
+			return
+		}
 		p := Progress{
-			Elapsed: time.Since(r.began), Repos: r.net.NumRepos(), ReposLoaded: totals.Loaded, ReposJudged: r.detail.Totals().Loaded,
+			Elapsed: time.Since(r.began), Repos: r.net.NumRepos() - unreachable, ReposLoaded: totals.Loaded, ReposJudged: r.detail.Totals().Loaded,
 			Records: stats.ExportRecords, Commits: totals.Commits, Repairs: totals.Repairs, Lag: r.lag.RecentLag(),
 		}
 		_, p.Violations = r.verdict.Violations()

@@ -69,6 +69,11 @@ type Check struct {
 	Converge  sim.Duration `toml:"converge"`   // how long each wait for the mirror to match the network may take
 	Settle    sim.Duration `toml:"settle"`
 	Unfired   bool         `toml:"unfired"` // a planned fault need not fire
+
+	// A run fails at once, with the figures that it has, when its steps and the wait for the mirror
+	// have taken Deadline, or when a node has grown to GiveUpRSSMB. Zero is no bound.
+	Deadline    sim.Duration `toml:"deadline"`
+	GiveUpRSSMB int64        `toml:"give_up_rss_mb"`
 }
 
 // Limits bound a report's figures by name. A figure that was not measured fails its limit.
@@ -175,7 +180,7 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("cluster.app is %q, want larkfeed or atmirror", c.App)
 	case c.Nodes < 1:
 		return fmt.Errorf("cluster.nodes is %d, want 1 or more", c.Nodes)
-	case min(c.Shards, c.Cores, c.FirstCore, c.GoMaxProcs, s.Check.Readers, s.Check.Parts) < 0 || s.Check.Converge <= 0 || s.Check.Settle < 0:
+	case min(c.Shards, c.Cores, c.FirstCore, c.GoMaxProcs, s.Check.Readers, s.Check.Parts) < 0 || s.Check.Converge <= 0 || min(s.Check.Settle, s.Check.Deadline) < 0:
 		return errors.New("no setting of [cluster] or [check] may be negative")
 	case !judgesContent(s.Check.Detail) && (s.Check.Detail != check.Heads || !slices.ContainsFunc(s.Steps, followsContent)):
 		return fmt.Errorf("check.detail is %q, want full or ops, or heads if a follow step has one of those", s.Check.Detail)

@@ -23,6 +23,8 @@ type Step struct {
 	At    sim.Duration `toml:"at"`    // not before this long after the traffic began
 	After sim.Duration `toml:"after"` // not before this long after the previous step ended
 	For   sim.Duration `toml:"for"`   // until a fault is undone; zero leaves a node down
+	// Measure, if set, begins the names of figures for the step's own time.
+	Measure string `toml:"measure"`
 
 	Node      string       `toml:"node"`      // a number, "all", "any", "majority", or by default the one that feeds the timing consumer
 	Env       []string     `toml:"env"`       // for the node's next life
@@ -33,12 +35,12 @@ type Step struct {
 	Direction string       `toml:"direction"` // of a partition: "in", "out", or by default both
 
 	Detail  check.Detail `toml:"detail"`  // for follow
-	Count   int          `toml:"count"`   // for follow: how many consumers; default 1
+	Count   int          `toml:"count"`   // for follow: how many consumers; for time-repairs: how many times; default 1
 	Repo    string       `toml:"repo"`    // for converge: "big"
-	Name    string       `toml:"name"`    // for await-fault
-	Fault   *sim.Fault   `toml:"fault"`   // for inject
+	Name    string       `toml:"name"`    // for await-fault and end-fault
+	Fault   *sim.Fault   `toml:"fault"`   // for inject and time-repairs
 	Choices []Step       `toml:"choices"` // for chaos
-	Gap     sim.Duration `toml:"gap"`     // for chaos: the mean time between faults
+	Gap     sim.Duration `toml:"gap"`     // for chaos and time-repairs: the mean time between faults
 }
 
 // action carries out one kind of step.
@@ -51,6 +53,10 @@ var actions = map[string]action{
 	"await-ready":    (*run).awaitReady,
 	"await-balanced": (*run).awaitBalanced,
 	"await-fault":    (*run).awaitFault,
+	"await-loaded":   (*run).awaitLoaded,
+	"wait":           (*run).wait,
+	"time-repairs":   (*run).timeRepairs,
+	"end-fault":      func(r *run, _ context.Context, s Step) error { return r.net.End(s.Name) },
 	"stop-traffic":   (*run).stopTraffic,
 	"converge":       (*run).converge,
 	"follow":         (*run).followMore,
@@ -77,13 +83,15 @@ func (s Step) validate(c Cluster) error {
 		return errors.New(`relay can only be "spare", and repo only "big"`)
 	case s.Do == "inject" && s.Fault == nil:
 		return errors.New(`inject needs a fault, such as fault = { kind = "drop" }`)
+	case s.Do == "time-repairs" && (s.Fault == nil || s.Measure == ""):
+		return errors.New(`time-repairs needs a fault and a name, such as fault = { kind = "gap" }, measure = "gap"`)
 	case s.Do == "follow" && !slices.Contains([]check.Detail{check.Heads, check.Ops, check.Full}, s.Detail):
 		return fmt.Errorf("detail is %q, want heads, ops or full", s.Detail)
 	case (s.Do == "partition" || s.Do == "cut-link") && !c.Proxies:
 		return errors.New("a partition needs proxies = true under [cluster]")
 	case s.Do == "crash" && len(s.Env) == 0:
 		return errors.New("crash needs the env that makes the node end")
-	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "chaos"}, s.Do):
+	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "chaos", "wait"}, s.Do):
 		return fmt.Errorf(`%s needs a length, such as for = "5s"`, s.Do)
 	case s.Do == "skew" && s.By.D().Abs() < minSkew:
 		return fmt.Errorf(`skew needs an amount of %s or more either way, such as by = "-2m"`, minSkew)
@@ -112,7 +120,11 @@ func (r *run) steps(ctx context.Context) error {
 		if !syncx.Sleep(ctx, max(s.After.D(), time.Until(r.traffic.From.Add(s.At.D())))) {
 			return context.Cause(ctx)
 		}
-		if err := r.do(ctx, s); err != nil {
+		do := r.do
+		if s.Measure != "" {
+			do = r.measure
+		}
+		if err := do(ctx, s); err != nil {
 			return fmt.Errorf("step %s: %w", s.Do, err)
 		}
 	}
