@@ -42,6 +42,7 @@ type Lead struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	noRoom atomic.Bool
+	round  atomic.Pointer[probeRound] // of Confirm, while it lasts
 
 	mu        sync.Mutex
 	count     uint32

@@ -76,11 +76,63 @@ func (p *peer) noteTerms(m *pb.Message) {
 // Confirm is a linearizable barrier: when it returns nil, this Lead was current at some moment
 // during the call, and all that was committed before it is applied here.
 func (l *Lead) Confirm(ctx context.Context) error {
+	g := l.group
+	commit := g.committed.Load()
+	if err := l.awaitRound(ctx); err != nil {
+		return err
+	}
+	return l.until(ctx, g.changed, func() bool { return g.applier.index.Load() >= commit })
+}
+
+// probeRound is one wait for a quorum's answers. All callers of a Lead that come before its probes have gone share it,
+// so an answer wakes a few goroutines for each group, however many calls there are.
+type probeRound struct {
+	status    *published
+	sent      uint64 // to all members together, before it began
+	done      chan struct{}
+	confirmed bool // set before done is closed
+}
+
+func (l *Lead) awaitRound(ctx context.Context) error {
+	for l.ctx.Err() == nil {
+		r, status := l.round.Load(), l.group.status.Load()
+		sent := l.group.host.probesSent(status.members)
+		if r != nil && r.status == status && r.sent == sent {
+			select {
+			case <-r.done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if r.confirmed {
+				return nil
+			}
+		} else if own := (&probeRound{status: status, sent: sent, done: make(chan struct{})}); l.round.CompareAndSwap(r, own) {
+			err := l.awaitQuorum(ctx, status.members)
+			own.confirmed = err == nil
+			l.round.CompareAndSwap(own, nil)
+			close(own.done)
+			return err
+		}
+	}
+	return ErrNotLeader
+}
+
+func (h *Host) probesSent(m members) (sent uint64) {
+	for _, voters := range [...][]uint64{m.Voters, m.Outgoing} {
+		for _, node := range voters {
+			if node != h.id {
+				sent += h.peer(node).probes.sent.Load()
+			}
+		}
+	}
+	return sent
+}
+
+func (l *Lead) awaitQuorum(ctx context.Context, members members) error {
 	g, h := l.group, l.group.host
-	commit, members := g.committed.Load(), g.status.Load().members
 	asked := make(map[uint64]uint64, 8)
 	probedAt := int64(-1)
-	err := l.until(ctx, &h.probed, func() bool {
+	return l.until(ctx, &h.probed, func() bool {
 		again := probedAt != h.now() // The last probe may be lost, or its answer from before the Lead's term.
 		probedAt = h.now()
 		return members.quorum(func(node uint64) bool {
@@ -98,10 +150,6 @@ func (l *Lead) Confirm(ctx context.Context) error {
 			return false
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return l.until(ctx, g.changed, func() bool { return g.applier.index.Load() >= commit })
 }
 
 // until waits for something that changes only before b fires, and fails if the Lead has ended.
