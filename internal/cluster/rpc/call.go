@@ -24,6 +24,7 @@ type Method[Req, Resp any] struct {
 	target  Target
 	handler func(context.Context, int, Ticket, Req) (Resp, error)
 	tickets *Method[struct{}, Ticket] // nil unless it is an order
+	running running
 }
 
 // batch is one node's share of a call.
@@ -242,6 +243,7 @@ func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) 
 func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp, []error) {
 	resps, errs := make([]Resp, len(b.Slots)), make([]error, len(b.Slots))
 	run := func(i int) {
+		defer m.running.leave(b.Slots[i])
 		errs[i] = m.c.runHere(ctx, b.Slots[i], m.target, func() (err error) {
 			resps[i], err = m.handler(ctx, b.Slots[i], b.ticket(i), b.req(i))
 			return err
@@ -249,14 +251,21 @@ func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp,
 	}
 	var wg sync.WaitGroup
 	var runner syncx.Runner
-	wg.Add(len(b.Slots) - 1)
-	for i := 1; i < len(b.Slots); i++ {
-		runner.Go(func() {
-			defer wg.Done()
+	shards := m.c.cluster.Shards()
+	for i, slot := range b.Slots {
+		switch {
+		case !m.running.enter(slot, shards):
+			errs[i] = &failure{Text: "too many such calls are running", Retry: true, Leader: m.c.cluster.Leader(slot)}
+		case i == len(b.Slots)-1:
 			run(i)
-		})
+		default:
+			wg.Add(1)
+			runner.Go(func() {
+				defer wg.Done()
+				run(i)
+			})
+		}
 	}
-	run(0)
 	wg.Wait()
 	return resps, errs
 }
