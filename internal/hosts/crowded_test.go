@@ -78,7 +78,7 @@ func TestHostsThatNeverEndTheirListingLeaveRoomForATrueOne(t *testing.T) {
 func TestHostsThatAreVouchedForNeitherFillTheTableNorLoseTheirPlace(t *testing.T) {
 	t.Parallel()
 	c := newCrowdedTable(t)
-	kept := []string{c.list(c.s.AddHeld, "loaded"), c.list(c.s.addFound, "relayed")}
+	kept := []string{c.list(func(host string) { c.s.Found(0, host, true) }, "loaded"), c.list(c.s.addFound, "relayed")}
 	for range 5 {
 		c.list(c.s.Add, "named")
 	}

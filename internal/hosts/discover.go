@@ -50,11 +50,17 @@ type finds struct {
 	pending []finding // their owners have not confirmed
 }
 
-// Add makes a host known that a DID names, so that it is listed. It does not block, and repeats are free.
+// Add makes a host known, so that it is listed. It does not block, and repeats are free.
 func (s *Service) Add(host string) { s.find(host, named) }
 
-// AddHeld is Add for a host that has a loaded repo.
-func (s *Service) AddHeld(host string) { s.find(host, held) }
+// Found is Add for a host that a repo of a shard names. loaded says whether that repo is loaded.
+func (s *Service) Found(_ int, host string, loaded bool) {
+	if loaded {
+		s.find(host, held)
+	} else {
+		s.find(host, named)
+	}
+}
 
 func (s *Service) find(host string, t tie) {
 	if !s.cfg.lists() {

@@ -103,7 +103,7 @@ func TestAFullTableStillTakesHostsThatMatter(t *testing.T) {
 		listed(s.Add, rows)
 	}
 	listed(s.addFound, repo)
-	listed(s.AddHeld, repo)
+	listed(func(host string) { s.Found(0, host, true) }, repo)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	require.Len(t, s.owners[0].hosts(), 4)

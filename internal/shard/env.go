@@ -84,8 +84,7 @@ type Env struct {
 type Hosts interface {
 	resync.Relays
 	Lead(ctx context.Context, id int, shard hosts.Shard) error
-	Add(host string)
-	AddHeld(host string)
+	Found(shard int, host string, loaded bool)
 	SeedDownFor() time.Duration
 	Notify(shard int, host string, class hosts.Class)
 	Banned(host string) bool

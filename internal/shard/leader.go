@@ -179,6 +179,7 @@ func (l *Leader) start() error {
 	l.spawn(l.indexTroubled)
 	l.spawn(l.hideBanned)
 	l.spawn(l.watchSeed)
+	l.spawn(l.announceHosts)
 	l.spawn(l.tendHiddenHosts)
 	for _, relay := range l.env.Hosts.Relays() {
 		l.spawn(func() error { return l.reviewRelay(relay) })

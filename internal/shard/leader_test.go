@@ -51,8 +51,7 @@ type mute struct{ Hosts }
 
 func (mute) Relays() []string                             { return nil }
 func (mute) Lead(context.Context, int, hosts.Shard) error { return nil }
-func (mute) AddHeld(string)                               {}
-func (mute) Add(string)                                   {}
+func (mute) Found(int, string, bool)                      {}
 func (mute) Notify(int, string, hosts.Class)              {}
 func (mute) Banned(string) bool                           { return false }
 

@@ -59,3 +59,15 @@ func (h *listedHosts) standsFor(host string) time.Duration {
 	l := h.of(host)
 	return min(listingLasts-time.Since(*l.read.Load()), wholeListingLasts-time.Since(*l.ended.Load()))
 }
+
+// foundHost tells a host's owner that a repo of this shard names it.
+func (l *Leader) foundHost(host string, loaded bool) { l.env.Hosts.Found(int(l.shard), host, loaded) }
+
+// announceHosts makes up for what the last leader had no time to tell.
+func (l *Leader) announceHosts() error {
+	return l.view.Hosts(func(host string, loaded bool) {
+		if loaded || !l.Chosen() {
+			l.foundHost(host, loaded)
+		}
+	})
+}

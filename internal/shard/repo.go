@@ -334,10 +334,10 @@ func (r *repo) afterSave() func() {
 		wake = 0
 	}
 	if r.Origin != actor.Unresolved && r.Host != "" && (r.Host != r.saved.Host || r.Origin != r.saved.Origin) {
-		l.env.Hosts.Add(r.Host)
+		l.foundHost(r.Host, false)
 	}
 	if r.Loaded() && (r.Host != r.saved.Host || !r.saved.Loaded()) {
-		l.env.Hosts.AddHeld(r.Host)
+		l.foundHost(r.Host, true)
 	}
 	return func() {
 		if wanted {

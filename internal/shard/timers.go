@@ -75,7 +75,6 @@ func (l *Leader) fireTimers() error {
 				w.StreamBehind = behind || l.env.streamBefore(r.Host, r.Hint)
 				if w.Chosen {
 					w.ListedUntil = w.Now.Add(l.env.listed.standsFor(r.Host))
-					l.env.Hosts.Add(r.Host) // Data of format 1 names no hosts to list.
 				}
 				r.Wake(w)
 			})

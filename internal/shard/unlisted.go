@@ -38,17 +38,6 @@ type probes struct {
 
 // searchUnlisted runs for as long as the shard is led.
 func (l *Leader) searchUnlisted() error {
-	// The last leader may have stopped before the hosts' owners had heard of them.
-	err := l.view.Hosts(func(host string, loaded bool) {
-		if loaded {
-			l.env.Hosts.AddHeld(host)
-		} else {
-			l.env.Hosts.Add(host)
-		}
-	})
-	if err != nil {
-		return err
-	}
 	recovered := map[string]int64{}
 	for resting, most := map[string]time.Time{}, firstSearchRest; ; most = math.MaxInt64 {
 		var repos uint32
@@ -81,7 +70,7 @@ func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int
 	byHost := map[string]*probes{}
 	err = l.view.States("", func(did string, s *actor.State) bool {
 		if s.Unconfirmed() {
-			l.env.Hosts.Add(s.Host)
+			l.foundHost(s.Host, false)
 		}
 		if s.Probed || s.Unconfirmed() && l.env.listed.exhausted(s.Host) {
 			if byHost[s.Host] == nil {

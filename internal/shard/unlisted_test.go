@@ -28,7 +28,7 @@ type announced struct {
 	hosts *sync.Map
 }
 
-func (a announced) Add(host string) { a.hosts.Store(host, true) }
+func (a announced) Found(_ int, host string, _ bool) { a.hosts.Store(host, true) }
 
 // withNamedHost runs a leader that has read of so many DIDs which name one host. restart replaces it as a crash would.
 func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, restart func() *sync.Map), options ...func(*Env)) {
