@@ -281,8 +281,12 @@ func (e *Engine) Addr() string { return e.addr }
 func (e *Engine) Reader(app string) *Reader { return &Reader{e.node.Reader(app)} }
 
 // Ready returns nil once the node can answer reads, and the replicas that it started
-// with have caught up. Otherwise it says what is missing.
+// with have caught up. Otherwise it says what is missing. Shards that have stopped for the
+// whole cluster do not count, unless all have.
 func (e *Engine) Ready() error { return e.node.Ready() }
+
+// SafeToRestart returns nil if this node is ready, and the cluster can spare any one node.
+func (e *Engine) SafeToRestart(ctx context.Context) error { return e.node.SafeToRestart(ctx) }
 
 // Shards returns the cluster's shard count.
 func (e *Engine) Shards() int { return e.node.Shards() }

@@ -187,7 +187,7 @@ func (n *node) awaitReady() error {
 	deadline := time.Now().Add(time.Minute)
 	for other := range nodeCount {
 		for {
-			_, err := get(httpAddress(other), "/readyz")
+			_, err := get(httpAddress(other), "/restartz")
 			if err == nil {
 				break
 			}

@@ -44,6 +44,7 @@ type Cluster struct {
 	boot      string     // tells this process from one that runs on a copy of its disk
 	pool      *peer.Pool // nil without a peer port
 	stopServe func()
+	startedAt time.Time // of the groups
 
 	ctx      context.Context // ends when the node stops; its cause says why
 	cancel   context.CancelCauseFunc
@@ -52,16 +53,17 @@ type Cluster struct {
 	busy     syncx.Gate    // background loops and local handlers, which return when ctx ends
 	halt     func() error
 
-	view       atomic.Pointer[view]      // nil until a member
-	leaders    []leaderHint              // by slot: hints, for groups with no replica here
-	briefed    atomic.Pointer[time.Time] // when the controller last called
-	lapsed     atomic.Pointer[time.Time] // the last such call that none followed for DeadAfter
-	untrusted  atomic.Pointer[[]int]     // slots that may lack this node's vote since it started or was taken for dead
-	distrusted syncx.Signal              // raised when that list is filled again
-	controller atomic.Pointer[controller]
-	gauge      gauge
-	imported   atomic.Int64                // shards that this node's restore has loaded
-	claim      atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
+	view         atomic.Pointer[view]      // nil until a member
+	leaders      []leaderHint              // by slot: hints, for groups with no replica here
+	briefed      atomic.Pointer[time.Time] // when the controller last called
+	inTouch      atomic.Pointer[time.Time] // when it did, or half of the members last answered this node's own survey
+	untrusted    atomic.Pointer[[]int]     // slots that may lack this node's vote since it started or was taken for dead
+	distrusted   syncx.Signal              // raised when that list is filled again
+	controller   atomic.Pointer[controller]
+	gauge        gauge
+	restartCheck restartCheck
+	imported     atomic.Int64                // shards that this node's restore has loaded
+	claim        atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
 
 	viewMu   sync.Mutex // orders changes of view
 	dropping sync.Mutex // held while leftover replicas are deleted
@@ -222,6 +224,7 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 		return err
 	}
 	c.untrusted.Store(new(c.startedWith()))
+	c.startedAt = time.Now()
 	close(c.started)
 	c.log.Info("member of the cluster", "cluster", l.Cluster, "node", c.id, "nodes", len(l.Nodes), "shards", l.Shards)
 	if l.Restoring && c.cfg.Restore == nil {

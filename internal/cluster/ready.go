@@ -13,11 +13,11 @@ import (
 
 const trustPoll = 20 * time.Millisecond
 
-// ErrLeaderless is why a node that is in touch with its cluster is not ready. No other node could do better.
+// ErrLeaderless means that a node serves all that any node could: some shards have stopped for the whole cluster.
 var ErrLeaderless = errors.New("shards have no leader")
 
 // Ready returns nil if this node knows a leader for every shard, and each replica that it started
-// with has caught up and votes again, or has been replaced, so that another node may be stopped. Otherwise
+// with has caught up and votes again, or has been replaced. Otherwise
 // it says what is missing. It overlooks a failover of the usual length, as calls do, and replicas that arrive later.
 func (c *Cluster) Ready() error {
 	if err := c.usable(); err != nil {
@@ -29,20 +29,8 @@ func (c *Cluster) Ready() error {
 	} else if c.stopping.Load() {
 		return errors.New("this node is stopping")
 	}
-	// A node that is cut off hears only later that it was taken for dead.
-	if last := c.briefed.Load(); last != nil && time.Since(*last) > c.cfg.DeadAfter && c.lapsed.Swap(last) != last {
-		c.distrust()
-	}
-	if slots := *c.untrusted.Load(); len(slots) > 0 {
-		var awaited []string
-		for _, slot := range slots {
-			s, _ := c.host.Status(l.group(slot))
-			awaited = append(awaited, l.names(nodeIDs(s.WaitingFor)...)...)
-		}
-		if slices.Sort(awaited); len(awaited) > 0 {
-			return fmt.Errorf("%d of this node's replicas do not vote until they hear from %s", len(slots), strings.Join(slices.Compact(awaited), ", "))
-		}
-		return fmt.Errorf("%d of this node's replicas are still catching up, or being rebuilt elsewhere", len(slots))
+	if c.outOfTouch() {
+		return errors.New("this node is out of touch with most of its cluster")
 	}
 	missing := 0
 	for shard := range l.Shards {
@@ -50,17 +38,44 @@ func (c *Cluster) Ready() error {
 			missing++
 		}
 	}
-	if missing > 0 && within(&c.briefed, hintLife/2) {
+	// Others could do no better for a group that has stopped, so it is no reason to turn clients away.
+	stopped := missing < l.Shards && time.Since(c.startedAt) > hintLife && within(&c.inTouch, hintLife)
+	behind := slices.DeleteFunc(slices.Clone(*c.untrusted.Load()), func(slot int) bool { return stopped && !c.Led(slot) })
+	switch {
+	case len(behind) > 0:
+		return c.whyBehind(behind)
+	case missing == 0:
+		return nil
+	case stopped:
 		return fmt.Errorf("%d of %d %w", missing, l.Shards, ErrLeaderless)
-	} else if missing > 0 {
-		return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
+	}
+	return fmt.Errorf("%d of %d shards have no leader that this node knows of", missing, l.Shards)
+}
+
+func (c *Cluster) whyBehind(slots []int) error {
+	l := c.view.Load()
+	var awaited []string
+	for _, slot := range slots {
+		s, _ := c.host.Status(l.group(slot))
+		awaited = append(awaited, l.names(nodeIDs(s.WaitingFor)...)...)
+	}
+	if slices.Sort(awaited); len(awaited) > 0 {
+		return fmt.Errorf("%d of this node's replicas do not vote until they hear from %s", len(slots), strings.Join(slices.Compact(awaited), ", "))
+	}
+	return fmt.Errorf("%d of this node's replicas are still catching up, or being rebuilt elsewhere", len(slots))
+}
+
+// CanServe is Ready, but passes while some shards have stopped for the whole cluster.
+func (c *Cluster) CanServe() error {
+	if err := c.Ready(); !errors.Is(err, ErrLeaderless) {
+		return err
 	}
 	return nil
 }
 
 // Led reports whether this node has heard of a shard's leader lately. The shard may have one even if not.
 func (c *Cluster) Led(shard int) bool {
-	return c.host.Leader(uint16(shard)) != 0 || within(&c.leaders[shard].seen, hintLife)
+	return c.host.Leader(c.view.Load().group(shard)) != 0 || within(&c.leaders[shard].seen, hintLife)
 }
 
 // startedWith lists the slots whose groups may count on this node.
@@ -71,6 +86,18 @@ func (c *Cluster) startedWith() (slots []int) {
 		}
 	}
 	return slots
+}
+
+// outOfTouch reports whether the node has been cut off for so long that it may have lost its votes.
+func (c *Cluster) outOfTouch() bool {
+	return c.inTouch.Load() != nil && c.Size() > 1 && !within(&c.inTouch, c.cfg.DeadAfter)
+}
+
+func (c *Cluster) noteContact() {
+	if c.outOfTouch() {
+		c.distrust()
+	}
+	c.inTouch.Store(new(time.Now()))
 }
 
 // distrust keeps the node from being ready until it has seen that its votes are still there, or back.

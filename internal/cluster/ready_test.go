@@ -71,8 +71,42 @@ func TestANodeTellsLeaderlessShardsFromBeingCutOff(t *testing.T) {
 		}
 	}
 	await(func(err error) bool { return errors.Is(err, cluster.ErrLeaderless) })
+	require.NoError(t, survivor.CanServe())
+	require.Error(t, survivor.SafeToRestart(s.Context()))
 	s.Isolate(survivor)
 	await(func(err error) bool { return err != nil && !errors.Is(err, cluster.ErrLeaderless) })
+	require.Error(t, survivor.CanServe())
+}
+
+func (s *store) awaitNil(what string, check func() error) {
+	s.t.Helper()
+	s.Await(what, func(cluster.Status) bool { return check() == nil })
+}
+
+func TestNoRestartIsSafeWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3})
+	safe := func() error { return s.Nodes[0].SafeToRestart(t.Context()) }
+	s.awaitNil("a restart to be safe", safe)
+	s.Nodes[2].Stop()
+	require.ErrorContains(t, safe(), "5 of 5 replica groups cannot spare a node")
+	require.NoError(t, s.Nodes[0].CanServe())
+	s.Nodes[2].Start()
+	s.awaitNil("a restart to be safe again", safe)
+	s.Nodes[1].Wipe()
+	s.write(0, 10)
+}
+
+// The membership group stops too, and the restarted node's copies of the stopped shards can never catch up.
+func TestANodeThatRestartsBesideStoppedShardsServesTheRest(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 2 }})
+	s.Nodes[2].Kill()
+	s.Nodes[1].Kill()
+	s.Nodes[1].Start()
+	s.Await("both to serve what is left", func(cluster.Status) bool {
+		return errors.Is(s.Nodes[0].Ready(), cluster.ErrLeaderless) && errors.Is(s.Nodes[1].Ready(), cluster.ErrLeaderless)
+	})
 }
 
 // requireFullShardsOnceReady waits until a node passes Ready, and checks that every shard could then spare a voter.

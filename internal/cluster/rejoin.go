@@ -91,7 +91,11 @@ func (c *Cluster) stayInTouch() {
 				logged = time.Now()
 				c.log.Warn("out of touch with the cluster", "err", err)
 			}
-			c.learnLeaders(c.survey(c.ctx, v.layout, noBriefing).leaders())
+			p := c.survey(c.ctx, v.layout, noBriefing)
+			c.learnLeaders(p.leaders())
+			if 2*len(p.reports) >= len(p.Nodes) {
+				c.noteContact()
+			}
 		}
 		if !syncx.Sleep(c.ctx, knockEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
 			return

@@ -188,10 +188,7 @@ func (p *picture) needing(id NodeID) (groups int) {
 			groups++
 			continue
 		}
-		working := slices.DeleteFunc(slices.Clone(g.Voters), func(voter NodeID) bool {
-			r := p.reports[voter]
-			return voter == id || !p.up(voter) || !slices.Contains(g.CaughtUp, voter) || r.Health.DiskFull || r.Unready > r.Arriving
-		})
+		working := without(p.working(g), id)
 		if slices.Contains(g.Voters, id) && (g.Changing || len(working) <= len(g.Voters)/2) {
 			groups++
 		}

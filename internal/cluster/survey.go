@@ -47,22 +47,23 @@ type briefing struct {
 
 // report is a node's answer to a survey.
 type report struct {
-	Version  uint64 // of its layout
-	Boot     string
-	Zone     string
-	Apps     []string
-	Stopping bool
-	Stalled  bool   // its log is
-	Rival    string // a node of another cluster that takes this address for one of its own
-	Health   replica.Health
-	Space    replica.Space
-	Work     workload
-	Held     []int      // slots with a replica there
-	Unready  int        // replicas that are not caught up
-	Arriving int        // those of them that are being added, and do not vote yet
-	Led      []ledGroup // groups that it leads
-	Awaited  []NodeID   // nodes that its restarted replicas must hear from before they vote
-	Pairs    []pair     `cbor:",omitempty"`
+	Version   uint64 // of its layout
+	Boot      string
+	Zone      string
+	Apps      []string
+	Stopping  bool
+	Stalled   bool   // its log is
+	Rival     string // a node of another cluster that takes this address for one of its own
+	Health    replica.Health
+	Space     replica.Space
+	Work      workload
+	Held      []int      // slots with a replica there
+	Unready   int        // replicas that are not caught up
+	Arriving  int        // those of them that are being added, and do not vote yet
+	Untrusted []int      `cbor:",omitempty"` // slots whose replicas have not caught up since it started
+	Led       []ledGroup // groups that it leads
+	Awaited   []NodeID   // nodes that its restarted replicas must hear from before they vote
+	Pairs     []pair     `cbor:",omitempty"`
 }
 
 // shards counts the node's replicas, but for the membership group's.
@@ -121,6 +122,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 			}
 		}
 		c.briefed.Store(new(time.Now()))
+		c.noteContact()
 	}
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
@@ -135,6 +137,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 			if !slices.Contains(s.Voters, uint64(c.id)) {
 				r.Arriving++
 			}
+		}
+		if !s.Trusted {
+			r.Untrusted = append(r.Untrusted, slot)
 		}
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))

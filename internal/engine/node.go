@@ -366,7 +366,12 @@ func (n *Node) stopWork() error {
 
 // Ready says why the node cannot answer, or returns nil.
 func (n *Node) Ready() error {
-	return cmp.Or(n.cluster.Ready(), n.missingApps(), n.stalls.err(time.Now()))
+	return cmp.Or(n.cluster.CanServe(), n.missingApps(), n.stalls.err(time.Now()))
+}
+
+// SafeToRestart says why no node should be stopped now, or returns nil.
+func (n *Node) SafeToRestart(ctx context.Context) error {
+	return cmp.Or(n.Ready(), n.cluster.SafeToRestart(ctx))
 }
 
 // Shards is the cluster's shard count.

@@ -104,7 +104,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 					method, path = http.MethodGet, pattern
 				}
 				url := m.URL + regexp.MustCompile(`{.*?}`).ReplaceAllString(path, "x") + "?seconds=1&node=none"
-				public, probe := slices.Contains(c.public, pattern), path == "/readyz"
+				public, probe := slices.Contains(c.public, pattern), path == "/readyz" || path == "/restartz"
 				for login, refusal := range map[string]int{
 					"": 401, "admin:": 401, "admin:wrong": 401, "reader:root": 401, "reader:look": 403, "admin:look": 403, "admin:root": 0,
 				} {

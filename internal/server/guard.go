@@ -75,7 +75,7 @@ func withMethod(r *http.Request, method string) *http.Request {
 
 func isProbe(r *http.Request) bool {
 	p := r.URL.EscapedPath()
-	return p == "/healthz" || p == "/readyz" && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	return p == "/healthz" || (p == "/readyz" || p == "/restartz") && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
 // followsLink reports whether a person is opening one of the pages, all of which

@@ -59,6 +59,7 @@ func New(node *engine.Node, logger *slog.Logger) *Server {
 func (s *Server) routes() {
 	node, logger := s.node, s.log
 	s.json("GET /readyz", func(*http.Request) (any, error) { return okReply, node.Ready() })
+	s.json("GET /restartz", func(r *http.Request) (any, error) { return okReply, node.SafeToRestart(r.Context()) })
 	s.Mux.HandleFunc("GET /v1/feed/{name}", func(w http.ResponseWriter, r *http.Request) {
 		feed.Handler{Service: s.Feed, Kept: node.Collections(r.Context()), Logger: logger}.ServeHTTP(w, r)
 	})
