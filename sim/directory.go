@@ -140,6 +140,7 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if endpoint == "lookup" {
 		n.stats.lookups.Add(1)
 	}
+	n.outages.of("directory-limits").met(index)
 	if f := n.outages.of("directory-down"); f != nil {
 		f.fire(index)
 		clear(x.Header())

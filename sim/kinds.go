@@ -74,6 +74,12 @@ func init() {
 			n.undo(f, func() { h.gate.setLimits(h.Group.Limits) })
 		}},
 
+		"directory-limits": {network: func(n *Network, f *fault) error {
+			n.directory.gate.setLimits(f.Limits)
+			n.undo(f, func() { n.directory.gate.setLimits(n.cfg.Directory.Limits) })
+			return markNetwork(n, f)
+		}},
+
 		"relay-disconnect": {network: (*Network).relayFault},
 		"relay-stall":      {network: (*Network).relayFault},
 		"relay-down":       {network: (*Network).relayFault},

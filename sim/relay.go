@@ -99,7 +99,7 @@ func (h *Host) entry() object {
 	if h.faults.of("host-banned").met(-1) {
 		status = "banned"
 	}
-	return object{"hostname": strings.TrimPrefix(h.URL, "http://"), "accountCount": h.Repos, "status": status, "seq": 0}
+	return object{"hostname": strings.TrimPrefix(h.URL, h.net.origin("")), "accountCount": h.Repos, "status": status, "seq": 0}
 }
 
 func (r *relay) hostStatus(x *exchange) {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"strconv"
@@ -19,6 +21,11 @@ type server struct {
 const firstHost = 3
 
 func (n *Network) startServers(ctx context.Context) (err error) {
+	if n.cfg.TLS {
+		if n.authority, err = newAuthority(); err != nil {
+			return err
+		}
+	}
 	n.directory = &directory{net: n, latest: map[int]*operation{}}
 	n.directory.gate.setLimits(n.cfg.Directory.Limits)
 	servers := []server{{0, &n.relays[0].url, n.relays[0]}, {1, &n.spare.url, n.spare}, {2, &n.directory.url, n.directory}}
@@ -57,7 +64,7 @@ func (n *Network) open(servers []server, prepare func() error) (err error) {
 	defer func() {
 		for i, listener := range listeners {
 			if err == nil && servers[i].handler != nil {
-				n.serve(listener, servers[i].handler, nil)
+				n.serve(n.secure(listener), servers[i].handler, nil)
 			} else {
 				listener.Close()
 			}
@@ -96,6 +103,9 @@ func (n *Network) serve(listener net.Listener, handler http.Handler, onState fun
 		IdleTimeout:       90 * time.Second,
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 	}
+	if n.cfg.TLS { // It would tell of each client that gives up during a handshake.
+		server.ErrorLog = log.New(io.Discard, "", 0)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.servers = append(n.servers, server)
@@ -111,7 +121,12 @@ func (n *Network) port(place int) int {
 }
 
 // origin returns the URL of the server at an IP address and port.
-func (n *Network) origin(address string) string { return "http://" + address }
+func (n *Network) origin(address string) string {
+	if n.cfg.TLS {
+		return "https://" + address
+	}
+	return "http://" + address
+}
 
 // hostNamed returns the host at an IP address and port, or nil.
 func (n *Network) hostNamed(address string) *Host {

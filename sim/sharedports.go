@@ -60,8 +60,8 @@ func (n *Network) openSharedPorts() (serve func(), err error) {
 		h.URL = n.origin(netip.AddrPortFrom(loopbackOf(h.Index), port).String())
 	}
 	return func() {
-		n.serveLive(listeners[""])
-		n.serveHanging(listeners[DeadHangs])
+		n.serveLive(n.secure(listeners[""]))
+		n.serveHanging(n.secure(listeners[DeadHangs]))
 	}, nil
 }
 

@@ -160,6 +160,18 @@ func (r Repo) History(from int) (events []Event) {
 	return events
 }
 
+// Timeline is the whole History without the ops of commits, which are most of its work.
+func (r Repo) Timeline() []Event {
+	h := r.history()
+	events := make([]Event, len(h.events))
+	for i, e := range h.events {
+		if events[i] = h.head(i); e.kind != EventCommit {
+			events[i] = h.event(i)
+		}
+	}
+	return events
+}
+
 // Commit finds the commit or sync event that made rev.
 func (r Repo) Commit(rev Rev) (Event, bool) {
 	h := r.history()

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim"
@@ -32,7 +34,7 @@ type runCmd struct {
 	Env        []string      `help:"Set NAME=value for every node." sep:"none"`
 	Converge   *sim.Duration `help:"Give up after waiting this long for repos to match their hosts."`
 	Deadline   *sim.Duration `help:"Fail after this long, with the figures so far."`
-	Skip       []string      `help:"Leave out the steps that have this measure." placeholder:"NAME"`
+	Skip       []string      `help:"Leave out the steps that have this measure, and their limits." placeholder:"NAME"`
 	Untimed    bool          `help:"Skip the [speed] limits."`
 
 	Attach   []string `help:"Judge nodes that you start yourself, at these HTTP addresses." placeholder:"HOST:PORT"`
@@ -70,6 +72,10 @@ func (c *runCmd) Run(ctx context.Context) error {
 		if s.Steps = slices.DeleteFunc(s.Steps, func(step scenario.Step) bool { return step.Measure == name }); len(s.Steps) == before {
 			return fmt.Errorf("--skip: no step has measure = %q", name)
 		}
+		for _, limits := range []map[string]float64{s.AtMost, s.AtLeast, s.Speed.AtMost, s.Speed.AtLeast} {
+			maps.DeleteFunc(limits, func(figure string, _ float64) bool { return strings.HasPrefix(figure, name+"_") })
+		}
+		s.Name += " without " + name
 	}
 	if len(c.Relays) > 0 {
 		s.Network.RemoteRelays, s.Network.Relay.Parts = c.Relays, len(c.Relays)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -72,9 +73,22 @@ func (c *serveCmd) serve(ctx context.Context, out, log io.Writer) error {
 		return err
 	}
 	defer network.Close()
+	trust := ""
+	if root := network.RootCertificate(); root != nil {
+		file, err := os.CreateTemp("", "atsim-*.pem")
+		if err != nil {
+			return err
+		}
+		defer os.Remove(file.Name())
+		_, err = file.Write(root)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		trust = "SSL_CERT_FILE=" + file.Name() + " "
+	}
 	fmt.Fprintf(log, "Serving %d repos with %d records on %d hosts. Mirror them with:\n\n"+
-		"  atmirror run --data ./data --relay %s --plc %s --allow-net %s\n\n",
-		network.NumRepos(), network.Records(), len(network.Hosts()), strings.Join(network.RelayURLs(), " --relay "), network.DirectoryURL(), network.AllowNet())
+		"  %satmirror run --data ./data --relay %s --plc %s --allow-net %s\n\n",
+		network.NumRepos(), network.Records(), len(network.Hosts()), trust, strings.Join(network.RelayURLs(), " --relay "), network.DirectoryURL(), network.AllowNet())
 	lines := json.NewEncoder(out)
 	if err := lines.Encode(map[string]string{
 		"relay": network.RelayURL(), "spare_relay": network.SpareRelayURL(), "plc": network.DirectoryURL(), "allow_net": network.AllowNet(),

@@ -22,7 +22,7 @@ type Span struct{ From, To time.Time }
 type Upsets struct {
 	Nodes  []Span // commits under way in these are timed apart
 	Stream []Span // the relay failed, so commits under way in these count as damaged
-	// Measured excuse nothing. Each gets the greatest lag of the timed commits that were under way in it.
+	// Measured excuse nothing, and get figures of their own.
 	Measured []NamedSpan
 }
 
@@ -125,7 +125,7 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 	inListingOrder := l.listingOrderLoads(run.To)
 	for _, repo := range l.net.Changed() {
 		h := l.view(repo.Index)
-		repoFates := fates(repo.History(0), h, log.exports[repo.Index], upsets.Stream, run.To)
+		repoFates := fates(repo.Timeline(), h, log.exports[repo.Index], upsets.Stream, run.To)
 		if a, folded, found := needlessSnapshot(repoFates, h); found {
 			l.verdict.Failf("feed %s: %s: snapshot %q..%q at %s folds %d commits that the stream brought intact, the first sent at %s",
 				l.name, describe(repo), a.since, a.rev, a.at.UTC().Format(clock), len(folded), folded[0].sent.UTC().Format(clock))
@@ -143,11 +143,6 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 			}
 			if f.sent.After(inListingOrder[repo.Index]) {
 				listed[w]++
-			}
-			for _, m := range upsets.Measured {
-				if f.excuse == timed && f.meets(m.Span) {
-					fig.Raise(m.Name+"_lag_max_s", f.seen.Sub(f.sent).Seconds())
-				}
 			}
 			switch {
 			case f.excuse == timed && f.during(upsets.Nodes):
@@ -201,6 +196,25 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 	fig.Ratio("loaded_share", loadedSum, commits)
 	fig.Ratio("loaded_share_over_listing_order", loadedSum-listedSum, commits)
 	return t
+}
+
+// LagDuring raises the figure of each measured span to the greatest lag of the timed commits that were under way in it.
+func (l *Ledger) LagDuring(end time.Time, upsets Upsets, log *RequestLog, fig Figures) {
+	if l.detail != Heads || len(upsets.Measured) == 0 {
+		return
+	}
+	worst := make([]time.Duration, len(upsets.Measured))
+	for _, repo := range l.net.Changed() {
+		for _, f := range fates(repo.Timeline(), l.view(repo.Index), log.exports[repo.Index], upsets.Stream, end) {
+			for i, m := range upsets.Measured {
+				if lag := f.seen.Sub(f.sent); lag > worst[i] && f.excuse == timed && f.meets(m.Span) {
+					if worst[i] = lag; fig.Raise(m.Name+"_lag_max_s", lag.Seconds()) {
+						log.Culprits[m.Name+"_lag_max_s"] = fmt.Sprintf("feed %s, %s sent %s", l.name, describe(repo), f.sent.UTC().Format(clock))
+					}
+				}
+			}
+		}
+	}
 }
 
 // summarise sets the worst p99 and the maximum, and returns the worst few

@@ -38,13 +38,22 @@ type Readers struct {
 	Counts  bool  // the nodes run Larkfeed
 	Watch   []int // repos that get half of the reads
 	Pause   time.Duration
+	// Healthy, if set, reports whether nothing is being done to the node at a URL.
+	Healthy func(url string) bool
 
 	answered, failed atomic.Int64
 	probes           sync.Map // by repo; see probesOf
 
-	mu     sync.Mutex
-	seen   map[int]sim.Rev
-	counts []countRead
+	mu         sync.Mutex
+	seen       map[int]sim.Rev
+	counts     []countRead
+	unanswered []failedRead
+}
+
+// failedRead is a read that healthy nodes did not answer.
+type failedRead struct {
+	Span
+	err error
 }
 
 // wrongAnswer is a read that broke a promise, as opposed to one that failed.
@@ -66,7 +75,13 @@ func (r *Readers) Run(ctx context.Context, rng *rand.Rand) {
 			repo = changed[rng.IntN(len(changed))]
 		}
 		urls := r.Client.URLs()
-		node := func() string { return urls[rng.IntN(len(urls))] }
+		var asked []string
+		healthy := r.Healthy != nil
+		node := func() string {
+			url := urls[rng.IntN(len(urls))]
+			asked, healthy = append(asked, url), healthy && r.Healthy(url)
+			return url
+		}
 
 		began := time.Now()
 		readCtx, cancel := context.WithTimeout(ctx, readPatience)
@@ -86,14 +101,29 @@ func (r *Readers) Run(ctx context.Context, rng *rand.Rand) {
 			r.Verdict.Failf("read of %s begun at %s: %v", describe(repo), began.UTC().Format(clock), err)
 		} else if err != nil {
 			r.failed.Add(1)
+			if healthy && ctx.Err() == nil && !slices.ContainsFunc(asked, func(url string) bool { return !r.Healthy(url) }) {
+				r.mu.Lock()
+				r.unanswered = append(r.unanswered, failedRead{Span{began, time.Now()}, fmt.Errorf("%s: %w", asked[len(asked)-1], err)})
+				r.mu.Unlock()
+			}
 		} else {
 			r.answered.Add(1)
 		}
 	}
 }
 
-// Figures reports how many reads were answered.
-func (r *Readers) Figures(fig Figures) {
+// Figures reports how many reads were answered, and how many failed at healthy nodes in each measured span.
+func (r *Readers) Figures(measured []NamedSpan, fig Figures, culprits map[string]string) {
+	for _, m := range measured {
+		name := m.Name + "_reads_failed"
+		fig[name] = 0
+		for _, read := range r.unanswered {
+			if read.From.Before(m.To) && read.To.After(m.From) {
+				fig[name]++
+				culprits[name] = fmt.Sprintf("at %s from %v", read.From.UTC().Format(clock), read.err)
+			}
+		}
+	}
 	fig["reads_answered"], fig["reads_failed"] = float64(r.answered.Load()), float64(r.failed.Load())
 }
 
@@ -126,7 +156,7 @@ func (r *Readers) observe(repo sim.Repo, read func() (sim.Rev, error)) (sim.Rev,
 }
 
 func everHidden(repo sim.Repo) bool {
-	return repo.Disowned() || slices.ContainsFunc(repo.History(0), func(e sim.Event) bool { return e.Status != sim.StatusActive })
+	return repo.Disowned() || slices.ContainsFunc(repo.Timeline(), func(e sim.Event) bool { return e.Status != sim.StatusActive })
 }
 
 func (r *Readers) latest(ctx context.Context, node string, repo sim.Repo) (sim.Rev, error) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/sim/check"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 	brokenPatience = 20 * time.Second
 	// probePatience bounds one request for a node's readiness or status.
 	probePatience = 3 * time.Second
+
+	// restartProbe may be absent, so that a release which has only /readyz can be measured.
+	restartProbe = "/restartz"
 
 	bigRepo = 0 // the simulator's number for the repo of repos.big_records
 )
@@ -55,6 +60,9 @@ func probe[T any](ctx context.Context, r *run, path string, judge func(T) error)
 			case !n.Running():
 			case judge == nil:
 				err = r.client.Call(ctx, n.URL+path, nil, nil)
+				if status, ok := errors.AsType[*check.StatusError](err); ok && status.Code == http.StatusNotFound && path == restartProbe {
+					err = nil
+				}
 			default:
 				if err = r.client.Call(ctx, n.URL+path, nil, &reply); err == nil {
 					err = judge(reply)
@@ -68,7 +76,24 @@ func probe[T any](ctx context.Context, r *run, path string, judge func(T) error)
 	})
 }
 
-func (r *run) allReady(ctx context.Context) error { return probe[any](ctx, r, "/readyz", nil) }
+// allReady waits until every running node can serve and, if all are running, says that one may be restarted.
+func (r *run) allReady(ctx context.Context) error {
+	paths := []string{"/readyz"}
+	if !slices.ContainsFunc(r.members(), func(n member) bool { return !n.Running() }) {
+		paths = append(paths, restartProbe)
+	}
+	for _, path := range paths {
+		if err := probe[any](ctx, r, path, nil); err != nil {
+			return err
+		}
+	}
+	for _, n := range r.members() {
+		if n.Running() {
+			r.harmed.Delete(n.URL)
+		}
+	}
+	return nil
+}
 
 func (r *run) awaitReady(ctx context.Context, _ Step) error {
 	err := r.allReady(ctx)

@@ -72,6 +72,7 @@ func (r *run) harm(ctx context.Context, s Step) error {
 	onTargets := func(fn func(*run, context.Context, Step, member) error) error {
 		var g errgroup.Group
 		for _, n := range targets {
+			r.harmed.Store(n.URL, true)
 			g.Go(func() error { return fn(r, ctx, s, n) })
 		}
 		r.restarted = time.Now()
@@ -104,7 +105,9 @@ func (r *run) targets(s Step) ([]member, error) {
 		err := r.nodes.Grow()
 		return r.members()[len(all):], err
 	}
-	eligible := slices.DeleteFunc(slices.Clone(all), func(n member) bool { return n.Running() == (s.Do == "start") })
+	eligible := slices.DeleteFunc(slices.Clone(all), func(n member) bool {
+		return n.Running() == (s.Do == "start") || s.Zone != "" && nodes.Zone(n.Index, r.Cluster.Zones) != s.Zone
+	})
 	number, err := strconv.Atoi(s.Node)
 	switch {
 	case len(eligible) == 0:
@@ -118,7 +121,7 @@ func (r *run) targets(s Step) ([]member, error) {
 	case s.Node == "majority":
 		r.rng.Shuffle(len(eligible), func(i, j int) { eligible[i], eligible[j] = eligible[j], eligible[i] })
 		return eligible[:len(eligible)/2+1], nil
-	case s.Node == "all" || s.Do == "start":
+	case s.Node == "all" || s.Zone != "" || s.Do == "start":
 		return eligible, nil
 	}
 	return []member{all[r.lagFeed.Node()]}, nil

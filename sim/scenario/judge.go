@@ -54,10 +54,13 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	log := check.ReadRequests(r.net)
 	if r.played != nil {
 		report.Timing = r.lag.Timing(check.Span{From: r.traffic.From, To: ended}, r.allUpsets(), log, r.figures)
+		for _, ledger := range r.ledgers {
+			ledger.LagDuring(ended, r.allUpsets(), log, r.figures)
+		}
 	}
 	r.lag.Backfill(r.started, r.traffic, r.figures)
 	log.Waste(r.lag, r.figures)
-	r.readers.Figures(r.figures)
+	r.readers.Figures(r.upsets.Measured, r.figures, r.culprits)
 	r.networkFigures(log)
 	r.costFigures()
 	for _, f := range r.net.Faults() {

@@ -19,15 +19,18 @@ const repairPoll = 10 * time.Millisecond
 
 // measure carries out a step, and gives the figures of its time under the step's Measure.
 func (r *run) measure(ctx context.Context, s Step) error {
-	began, cpu, requests := time.Now(), r.processes.Usage().CPU, r.net.Stats().Requests
+	began, cpu, stats, crossed := time.Now(), r.processes.Usage().CPU, r.net.Stats(), r.processes.BytesAcrossZones()
 	err := r.do(ctx, s)
 	span, seconds := check.Span{From: began, To: time.Now()}, time.Since(began).Seconds()
 	if _, harms := nodeFaults[s.Do]; harms {
 		span.To = span.To.Add(r.Check.Settle.D())
 	}
 	r.upsets.Measured = append(r.upsets.Measured, check.NamedSpan{Name: s.Measure, Span: span})
-	requests = r.net.Stats().Requests - requests
+	requests := r.net.Stats().Requests - stats.Requests
 	r.figures[s.Measure+"_requests"] = float64(requests)
+	if crossed > 0 {
+		r.figures.Ratio(s.Measure+"_zone_bytes_per_commit", float64(r.processes.BytesAcrossZones()-crossed), float64(r.net.Stats().Commits-stats.Commits))
+	}
 	if cpu > 0 {
 		r.figures.Ratio(s.Measure+"_cores", (r.processes.Usage().CPU - cpu).Seconds(), seconds)
 	}

@@ -50,6 +50,7 @@ type run struct {
 	crowd       crowd
 	readers     *check.Readers
 	meter       meter
+	harmed      sync.Map // the URLs of the nodes that have not been seen ready since a fault
 	background  sync.WaitGroup
 
 	// The steps' goroutine owns these.
@@ -134,14 +135,23 @@ func (r *run) prepareProcesses() (err error) {
 		args = append(args, "--shards", strconv.Itoa(c.Shards))
 	}
 	args = append(args, c.Args...)
+	env := slices.Concat(c.Env, r.opts.Env)
+	if root := r.net.RootCertificate(); root != nil {
+		file := filepath.Join(r.opts.Dir, "root.pem")
+		if err := os.WriteFile(file, root, 0o644); err != nil {
+			return err
+		}
+		env = append(env, "SSL_CERT_FILE="+file)
+		r.eventf("the nodes trust SSL_CERT_FILE=%s", file)
+	}
 	if len(r.opts.Attach) > 0 {
 		r.processes = nodes.Attach(r.opts.Attach)
 		r.eventf("start the nodes with: --relay %s %s", r.net.RelayURL(), strings.Join(args, " "))
 		return nil
 	}
 	r.processes, err = nodes.New(nodes.Config{
-		Bin: r.opts.Bin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: slices.Concat(c.Env, r.opts.Env),
-		Listen: r.opts.Listen, Proxies: c.Proxies, Cores: c.Cores, FirstCore: c.FirstCore, GoMaxProcs: c.GoMaxProcs,
+		Bin: r.opts.Bin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: env,
+		Listen: r.opts.Listen, Proxies: c.Proxies, Zones: c.Zones, Cores: c.Cores, FirstCore: c.FirstCore, GoMaxProcs: c.GoMaxProcs,
 		OnCrash: r.nodeEnded,
 	}, c.Nodes)
 	return err
@@ -153,6 +163,7 @@ func (r *run) conduct(outer context.Context) (*Report, error) {
 	r.abort = abort
 	r.lag, r.detail = r.newLedger("lag", check.Heads), r.newLedger("content", r.Check.Detail)
 	r.readers = &check.Readers{Net: r.net, Client: r.client, Feed: r.lag, Verdict: &r.verdict, Counts: r.Cluster.App == "larkfeed"}
+	r.readers.Healthy = func(url string) bool { _, harmed := r.harmed.Load(url); return !harmed }
 	r.readers.Pause = r.Check.ReadPause.D()
 	if r.Network.Repos.BigRecords > 0 {
 		r.readers.Watch = []int{bigRepo}

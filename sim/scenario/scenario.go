@@ -50,6 +50,7 @@ type Scenario struct {
 type Cluster struct {
 	App        string   `toml:"app"` // "larkfeed" or "atmirror"
 	Nodes      int      `toml:"nodes"`
+	Zones      int      `toml:"zones"`  // node i is in the zone with the letter i mod Zones, from "a"
 	Shards     int      `toml:"shards"` // 0 leaves the mirror's default
 	Cores      int      `toml:"cores"`  // pins each node to this many cores of its own
 	FirstCore  int      `toml:"first_core"`
@@ -180,6 +181,8 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("cluster.app is %q, want larkfeed or atmirror", c.App)
 	case c.Nodes < 1:
 		return fmt.Errorf("cluster.nodes is %d, want 1 or more", c.Nodes)
+	case c.Zones < 0 || c.Zones > 26:
+		return fmt.Errorf("cluster.zones is %d, want 26 at most", c.Zones)
 	case min(c.Shards, c.Cores, c.FirstCore, c.GoMaxProcs, s.Check.Readers, s.Check.Parts) < 0 || s.Check.Converge <= 0 || min(s.Check.Settle, s.Check.Deadline) < 0:
 		return errors.New("no setting of [cluster] or [check] may be negative")
 	case !judgesContent(s.Check.Detail) && (s.Check.Detail != check.Heads || !slices.ContainsFunc(s.Steps, followsContent)):

@@ -27,6 +27,7 @@ type Step struct {
 	Measure string `toml:"measure"`
 
 	Node      string       `toml:"node"`      // a number, "all", "any", "majority", or by default the one that feeds the timing consumer
+	Zone      string       `toml:"zone"`      // in place of Node: all of a zone's nodes
 	Env       []string     `toml:"env"`       // for the node's next life
 	Cold      bool         `toml:"cold"`      // drop the node's files from the page cache before it starts
 	Empty     bool         `toml:"empty"`     // for crash: wipe the disk first
@@ -77,6 +78,8 @@ func (s Step) validate(c Cluster) error {
 		return errors.New("no time may be negative")
 	case (err != nil || node < 0) && !slices.Contains([]string{"", "all", "any", "majority"}, s.Node):
 		return fmt.Errorf(`node is %q, want a number, "all", "any" or "majority"`, s.Node)
+	case s.Zone != "" && (s.Node != "" || len(s.Zone) != 1 || int(s.Zone[0]-'a') >= c.Zones):
+		return fmt.Errorf(`zone is %q, want one of the first %d letters, and no node`, s.Zone, c.Zones)
 	case !slices.Contains([]string{"", "in", "out"}, s.Direction):
 		return fmt.Errorf("direction is %q, want in or out, or none for both", s.Direction)
 	case s.Relay != "" && s.Relay != "spare", s.Repo != "" && s.Repo != "big":

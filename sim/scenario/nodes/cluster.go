@@ -31,7 +31,8 @@ type Config struct {
 	Args    []string // other flags for every node, such as --plc
 	Env     []string // NAME=value for every node
 	Listen  string   // HTTP address of node 0; empty picks a free port
-	Proxies bool     // route peer traffic through proxies, so that Cut works
+	Proxies bool     // route peer traffic through proxies, so that Cut and BytesAcrossZones work
+	Zones   int      // how many zones the nodes are dealt to; 0 gives them none
 
 	Cores      int // pin each node to this many cores of its own; 0 does not pin
 	FirstCore  int // the first core that Cores hands out
@@ -172,6 +173,17 @@ func (c *Cluster) Cut(from, to int) error {
 // Heal ends every Cut and returns how many of a node's transfers were held up
 // since its last Heal. Zero means that the partition did not touch it.
 func (c *Cluster) Heal(node int) int { return c.links.heal(node) }
+
+// Zone returns the name of a node's zone.
+func Zone(node, zones int) string { return string(rune('a' + node%zones)) }
+
+// BytesAcrossZones returns what the proxies have carried from one zone to another.
+func (c *Cluster) BytesAcrossZones() int64 {
+	if c.cfg.Zones == 0 {
+		return 0
+	}
+	return c.links.carried(func(a, b int) bool { return Zone(a, c.cfg.Zones) != Zone(b, c.cfg.Zones) })
+}
 
 // Usage sums the nodes' CPU time and takes the largest of their memory figures.
 func (c *Cluster) Usage() Usage {

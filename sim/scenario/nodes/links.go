@@ -22,6 +22,25 @@ type links struct {
 	cuts      map[[2]int]bool // from, to
 	held      map[int]int     // transfers held up, by the node at either end
 	listeners []net.Listener
+	meters    []linkMeter
+}
+
+// linkMeter counts the bytes of one connection, both ways.
+type linkMeter struct {
+	from, to int
+	bytes    *atomic.Int64
+}
+
+// carried sums the bytes that have passed between the pairs of nodes that match.
+func (l *links) carried(match func(a, b int) bool) (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, m := range l.meters {
+		if m.from >= 0 && match(m.from, m.to) {
+			bytes += m.bytes.Load()
+		}
+	}
+	return bytes
 }
 
 func newLinks(pids func() map[int]int) *links {
@@ -69,13 +88,17 @@ func (l *links) serve(client net.Conn, to int, target string) {
 		}
 		return -1
 	})
+	bytes := new(atomic.Int64)
 	l.identifying.RLock()
 	go func() {
 		defer l.identifying.RUnlock()
-		from()
+		meter := linkMeter{from(), to, bytes}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.meters = append(l.meters, meter)
 	}()
-	go l.pipe(client, server, func() [2]int { return [2]int{to, from()} })
-	l.pipe(server, client, func() [2]int { return [2]int{from(), to} })
+	go l.pipe(client, server, bytes, func() [2]int { return [2]int{to, from()} })
+	l.pipe(server, client, bytes, func() [2]int { return [2]int{from(), to} })
 }
 
 // ports names a connection to a proxy.
@@ -94,11 +117,12 @@ func (l *links) dialler(conn net.Conn) (node int, ok bool) {
 	return node, ok
 }
 
-func (l *links) pipe(dst, src net.Conn, link func() [2]int) {
+func (l *links) pipe(dst, src net.Conn, bytes *atomic.Int64, link func() [2]int) {
 	defer dst.Close()
 	buf := make([]byte, 128<<10)
 	for {
 		n, err := src.Read(buf)
+		bytes.Add(int64(n))
 		l.pass(link) // A close is held back too.
 		if err != nil {
 			return

@@ -113,6 +113,9 @@ func (n *Node) command(env []string) *exec.Cmd {
 	// The user's own settings could point a node at a real relay or data directory.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "ATMIRROR_") || strings.HasPrefix(v, "TAP_") })
 	cmd.Env = slices.Concat(cmd.Env, []string{"ATMIRROR_SECRET=" + c.secret}, cfg.Env, env)
+	if cfg.Zones > 0 {
+		cmd.Env = append(cmd.Env, "ATMIRROR_ZONE="+Zone(n.Index, cfg.Zones))
+	}
 	if cfg.GoMaxProcs > 0 {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(cfg.GoMaxProcs))
 	}
