@@ -64,7 +64,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	defer cancel()
 	o := &owner{
 		s: s, ctx: ctx, shard: shard, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{},
-		desk: permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] }),
+		desk: s.newDesk(id),
 	}
 	o.relays = map[string]*relay{}
 	for _, name := range s.relays {

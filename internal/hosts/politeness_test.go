@@ -81,7 +81,7 @@ func TestHostsThatHangLeaveSlotsForRepairsAndTheDirectory(t *testing.T) {
 	}
 	directory := serve(t, handler)
 	s := startCluster(t, 1, Config{AllowNet: loopback, Trusted: []string{directory}}).nodes[0]
-	s.slots = newSlots(sockets)
+	s.slots = newPools(sockets)
 	ctx, cancel := context.WithCancel(t.Context())
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -93,13 +93,13 @@ func TestHostsThatHangLeaveSlotsForRepairsAndTheDirectory(t *testing.T) {
 			assert.ErrorIs(t, err, context.Canceled)
 		})
 	}
-	require.Eventually(t, func() bool { return hanging.Load() >= 8 }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return hanging.Load() >= 4 }, patience, 10*time.Millisecond)
 	_, err := get(ctx, s, serve(t, handler))
 	require.NoError(t, err)
 	resp, err := s.Get(ctx, directory, Backfill)
 	require.NoError(t, err)
 	require.NoError(t, resp.Body.Close())
-	assert.EqualValues(t, 8, hanging.Load())
+	assert.EqualValues(t, 4, hanging.Load())
 }
 
 func TestQuestionsOfFirstLoadsDoNotFloodARelay(t *testing.T) {

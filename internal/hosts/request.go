@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/slots"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -42,10 +43,11 @@ type call struct {
 	url      string
 	class    Class
 	maxBytes int64
-	patient  bool           // waits for a host that is down
+	patient  bool           // waits out many refusals, and an outage of a relay or the directory
 	hostIsUp bool           // so a bare 502 to 504 is the fault of this method
 	permit   *permit.Permit // in hand, or nil; the call uses or returns it
 	shared   *permit.Permit // likewise, of the host's server
+	slot     *slots.Slot    // likewise
 
 	// Set by do, of the last request.
 	sent       time.Time
@@ -65,7 +67,7 @@ func (s *Service) Get(ctx context.Context, target string, class Class) (*http.Re
 }
 
 func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
-	defer c.returnPermits()
+	defer c.giveBack()
 	u, err := url.Parse(c.url)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %.80q is not a URL", ErrRefused, c.url)
@@ -180,18 +182,18 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	release, err := s.admit(ctx, c, host, routeOf(u))
-	if err != nil {
+	if err := s.admit(ctx, c, host, routeOf(u)); err != nil {
 		return nil, err
 	}
 	c.permit.Page, c.permit.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
 	c.sent = time.Now()
-	resp, err = s.client.Do(req, trusted, c.maxBytes)
+	resp, err = s.client.Do(req.WithContext(c.slot.Begin(req.Context())), trusted, c.maxBytes)
 	if err != nil {
-		release()
+		c.slot.Release()
 	} else {
-		resp.Body = slotBody{resp.Body, release}
+		resp.Body = c.slot.Replied(resp.Body)
 	}
+	c.slot = nil
 	if host == s.cfg.Seed && ctx.Err() == nil {
 		s.noteSeed(resp)
 	}
@@ -206,7 +208,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	case err != nil && ctx.Err() != nil && took < slowReply:
 		c.report(budget.Abandoned, budget.Headers{}, took)
 	case err != nil:
-		c.report(budget.Failed, budget.Headers{}, took)
+		c.report(budget.Failed, budget.Headers{}, now.Sub(c.sent))
 	default:
 		headers := headersOf(resp, now)
 		c.standIn = headers.StandIn

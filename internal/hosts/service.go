@@ -44,7 +44,7 @@ type Service struct {
 	trusted map[string]bool
 
 	client     *guard.Client
-	slots      *slots
+	slots      *pools
 	broker     *permit.Broker
 	dispatcher *dispatch.Dispatcher
 	sweeps     *sweep.Node
@@ -98,7 +98,7 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s := &Service{
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
-		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newSlots(files.Hosts), owners: map[int]*owner{},
+		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newPools(files.Hosts), owners: map[int]*owner{},
 	}
 	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
 	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
@@ -145,6 +145,13 @@ func (s *Service) start(send permit.Send) {
 	if s.cfg.lists() {
 		s.background.Go(func() { every(ctx, announceInterval, func() { s.announce(ctx) }) })
 	}
+}
+
+// newDesk returns the desk of a shard that this node has just come to lead.
+func (s *Service) newDesk(_ int) *permit.Desk {
+	d := permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] })
+	d.Shards = s.cluster.Shards()
+	return d
 }
 
 // Close stops the service's background work.

@@ -2,15 +2,13 @@ package hosts
 
 import (
 	"context"
-	"io"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/hosts/slots"
 )
 
 const (
@@ -20,38 +18,45 @@ const (
 	socketRetry = 200 * time.Millisecond
 )
 
-// slots bound a node's requests, so that each finds a socket. Hosts that hang
-// can take all of one kind, so the kinds that others wait for have their own.
-type slots struct {
-	named   *semaphore.Weighted // for the directory and the relays
-	repairs *semaphore.Weighted
-	rest    *semaphore.Weighted
+// pools bound a node's requests, so that each finds a socket. A host must have answered
+// within the last seconds to use those that loads depend on.
+type pools struct {
+	named     *slots.Pool // for the directory and the relays
+	repairs   *slots.Pool // unless the host is known to hang
+	answering *slots.Pool
+	unproven  *slots.Pool
 
 	share    int64 // the size of named
 	warnings rate.Sometimes
 }
 
-func newSlots(sockets int) *slots {
-	sixth := int64(max(1, sockets/guard.DialSockets/6))
-	return &slots{
-		named: semaphore.NewWeighted(sixth), repairs: semaphore.NewWeighted(sixth), rest: semaphore.NewWeighted(4 * sixth),
-		share: sixth, warnings: rate.Sometimes{Interval: time.Hour},
+func newPools(sockets int) *pools {
+	const s = time.Second
+	sixth := max(1, sockets/guard.DialSockets/6)
+	return &pools{
+		named:     slots.New(sixth, [...]time.Duration{30 * s, 30 * s, 30 * s}),
+		repairs:   slots.New(sixth, [...]time.Duration{budget.HangTime, budget.HangTime, budget.HangTime}),
+		answering: slots.New(2*sixth, [...]time.Duration{5 * s, 5 * s, 5 * s}),
+		unproven:  slots.New(2*sixth, [...]time.Duration{5 * s, 5 * s, 10 * s}),
+		share:     int64(sixth), warnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
 // questions is how many may be at each of so many relays. Half of the named slots stay for their lists and the directory.
-func (s *slots) questions(relays int) int64 {
-	return min(max(1, s.share/2/int64(relays)), maxQuestions)
+func (p *pools) questions(relays int) int64 {
+	return min(max(1, p.share/2/int64(relays)), maxQuestions)
 }
 
-func (s *Service) slotsFor(host string, class Class) *semaphore.Weighted {
+func (s *Service) poolFor(host string, class Class, health budget.Health) *slots.Pool {
 	switch {
 	case s.trusted[host] && host != s.cfg.Seed:
 		return s.slots.named
-	case class == Repair:
+	case class == Repair && health != budget.Hanging:
 		return s.slots.repairs
+	case health == budget.Answering:
+		return s.slots.answering
 	}
-	return s.slots.rest
+	return s.slots.unproven
 }
 
 func (s *Service) warnOfFiles() {
@@ -62,52 +67,45 @@ func (s *Service) warnOfFiles() {
 
 // admit gives c a permit and a slot. It waits long for neither with the other in
 // hand: a permit would lapse, and a host that is paused would keep slots from the rest.
-func (s *Service) admit(ctx context.Context, c *call, host string, route budget.Route) (release func(), err error) {
-	pool := s.slotsFor(host, c.class)
-	release = sync.OnceFunc(func() { pool.Release(1) })
+func (s *Service) admit(ctx context.Context, c *call, host string, route budget.Route) (err error) {
 	for {
+		if c.slot != nil {
+			brief, cancel := context.WithTimeout(ctx, slotPatience)
+			err := s.renewPermits(brief, c, host, route)
+			if cancel(); err == nil {
+				return nil
+			}
+			c.giveBack()
+		}
 		if err := s.renewPermits(ctx, c, host, route); err != nil {
-			return nil, err
-		} else if pool.TryAcquire(1) {
-			return release, nil
+			return err
 		}
-		c.returnPermits()
-		s.warnOfFiles()
-		if pool.Acquire(ctx, 1) != nil {
-			return nil, context.Cause(ctx)
+		health := c.permit.Health
+		pool := s.poolFor(host, c.class, health)
+		if c.slot = pool.TryTake(host); c.slot != nil {
+			return nil
 		}
-		brief, cancel := context.WithTimeout(ctx, slotPatience)
-		err := s.renewPermits(brief, c, host, route)
-		if cancel(); err == nil {
-			return release, nil
+		if c.returnPermits(); pool != s.slots.unproven {
+			s.warnOfFiles()
 		}
-		pool.Release(1)
+		if c.slot, err = pool.Take(ctx, host, int(health)); err != nil {
+			return err
+		}
 	}
 }
 
 func (s *Service) renewPermit(ctx context.Context, c *call, host string, route budget.Route) (err error) {
 	for err == nil && (c.permit == nil || !c.permit.Covers(host, route)) {
 		c.returnPermits()
-		c.permit, err = s.broker.Acquire(ctx, host, route, c.class, c.patient)
+		c.permit, err = s.broker.Acquire(ctx, host, route, c.class, c.patient && s.trusted[host])
 	}
 	return err
 }
 
-// slotBody gives its request's slot back once it has ended or is closed.
-type slotBody struct {
-	io.ReadCloser
-	release func()
-}
-
-func (b slotBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if err != nil {
-		b.release()
+// giveBack returns whatever c holds and has not used.
+func (c *call) giveBack() {
+	if c.returnPermits(); c.slot != nil {
+		c.slot.Release()
+		c.slot = nil
 	}
-	return n, err
-}
-
-func (b slotBody) Close() error {
-	defer b.release()
-	return b.ReadCloser.Close()
 }

@@ -22,24 +22,31 @@ type shardJobs struct {
 // Run starts the work only once a permit is in hand, so that no repo is taken
 // to be mid-fetch while its host is paused.
 func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
-	p, err := src.s.broker.Acquire(ctx, j.Host, budget.Repo, j.Class, true)
+	s, c := src.s, &call{class: j.Class}
+	err := s.renewPermit(ctx, c, j.Host, budget.Repo)
+	if err == nil && c.permit.Health != budget.Answering {
+		err = s.admit(ctx, c, j.Host, budget.Repo) // The wait for a slot may be long too.
+	}
 	if err != nil {
+		if down, ok := errors.AsType[*permit.DownError](err); ok {
+			j.PutOff(down.RetryIn())
+		}
 		return
 	}
-	t := &Turn{s: src.s, job: j}
-	t.permit.Store(p)
-	defer t.returnPermit()
+	t, p := &Turn{s: s, job: j}, c.permit
+	t.first.Store(c)
+	defer t.giveBack()
 	// Work may wait for the directory first. A permit that lapsed unreported
 	// would be charged as spent.
-	defer time.AfterFunc(p.Life(), t.returnPermit).Stop()
+	defer time.AfterFunc(p.Life(), t.giveBack).Stop()
 	if j.Share(p.Nodes); j.Admit(p.Backlog) {
 		src.Work(ctx, j.Host, j.DID, t)
 	}
 }
 
-func (t *Turn) returnPermit() {
-	if p := t.permit.Swap(nil); p != nil {
-		p.Return()
+func (t *Turn) giveBack() {
+	if c := t.first.Swap(nil); c != nil {
+		c.giveBack()
 	}
 }
 
@@ -47,9 +54,9 @@ func (t *Turn) returnPermit() {
 // concurrent use. Each request takes a permit and waits out 429s. Errors are
 // *RepoError, *HTTPError, ErrRefused, or else the transport's.
 type Turn struct {
-	s      *Service
-	job    *dispatch.Job
-	permit atomic.Pointer[permit.Permit]
+	s     *Service
+	job   *dispatch.Job
+	first atomic.Pointer[call] // holds what Run has obtained for the first request
 	// routine says that the account is taken for active. Of one that is gone, a host may say what it says of a method that it lacks.
 	routine bool
 	// lacksBoth says that neither status method has answered about such an account.
@@ -67,7 +74,10 @@ func (t *Turn) Stored() { t.job.Stored() }
 
 func (t *Turn) begin() *call {
 	t.job.Fetching()
-	return &call{class: t.job.Class, permit: t.permit.Swap(nil)}
+	if c := t.first.Swap(nil); c != nil {
+		return c
+	}
+	return &call{class: t.job.Class}
 }
 
 // end tells the dispatcher whether the host gave a whole answer, of any kind.

@@ -99,16 +99,7 @@ const (
 	// met one stall would pass for a longer path.
 	maxCreeps = 128
 	// How soon to ask again when only a report can change the answer.
-	awaitReport = 20 * time.Millisecond
-
-	// A host is down after so many failures running, and is then probed ever
-	// more rarely, but often enough to leave most of the ten minutes for repair.
-	downAfter      = 4
-	firstDownPause = 250 * time.Millisecond
-	maxDownPause   = time.Minute
-	// After so many failures, which take half an hour, it is probed at the longer interval.
-	goneAfter = 40
-	gonePause = 5 * time.Minute
+	awaitReport = 500 * time.Millisecond
 )
 
 // Host is the budget of one host.
@@ -126,6 +117,11 @@ type Host struct {
 	forgivenAt, waryUntil Time
 	forgavePause          bool // that one was a long pause that the host named
 
+	// OthersDown is about how many hosts of the whole network are down. The owner keeps it up to date.
+	OthersDown int
+
+	replied   Time // when the latest reply of any kind came
+	hangs     bool
 	failures  int
 	failure   Outcome // the latest
 	downSince Time    // when the latest pause began
@@ -226,14 +222,24 @@ func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 		}
 	}
 	switch {
-	case h.downUntil > now:
-		return h.downUntil
-	case h.Down() && all > 0, b.probing() && outstanding > 0:
+	case h.DownFor(now, r) > 0:
+		return now + h.DownFor(now, r)
+	case h.Down() && all > 0, !urgent && outstanding > 0 && h.Health(now) != Answering, b.probing() && outstanding > 0:
 		return max(now+awaitReport, b.paused)
 	case h.fronted(r) && h.front.even.next > now:
 		return h.front.even.next
 	}
 	return b.ready(now, outstanding, overdue, urgent, !h.HasCompany())
+}
+
+// Busy says whether any request may be under way.
+func (h *Host) Busy() bool {
+	for r := range h.routes {
+		if rt := &h.routes[r]; rt.outstanding+rt.strays.count+rt.unanswered > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // SetUnanswered says how many requests on each route have been waiting for long,
@@ -288,6 +294,7 @@ func (h *Host) Observe(now Time, r Report) {
 		h.company.observe(r.Route, tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
 	}
 	h.noteStrays(now, r, open, granted)
+	h.noteHealth(now, r)
 	h.Refuses = h.Refuses || r.Outcome == Refused
 	if _, retry := h.blame.marks[r.Subject]; h.sheds(now, &h.buckets[h.Bucket(r.Route)], r.Outcome, retry) {
 		r.Outcome, r.Subject = Refused, 0 // Most subjects have failed twice by now, through no fault of their own.
@@ -340,27 +347,6 @@ func (h *Host) giveBack(r Route) {
 		f.taken--
 	}
 }
-
-func (h *Host) failed(now, granted Time) {
-	if h.Down() && granted < h.downSince {
-		return
-	}
-	if h.failures++; h.Down() {
-		longest := maxDownPause
-		if h.essential {
-			longest = 2 * time.Second
-		} else if h.failures >= goneAfter {
-			longest = gonePause
-		}
-		h.downSince, h.downUntil = now, now+min(firstDownPause<<min(h.failures-downAfter, 16), longest)
-	}
-}
-
-// Down says whether the host has stopped answering.
-func (h *Host) Down() bool { return h.failures >= downAfter }
-
-// Failure is how the host last failed.
-func (h *Host) Failure() Outcome { return h.failure }
 
 // Paused is how much longer r's bucket is shut by a refusal or by failures.
 func (h *Host) Paused(now Time, r Route) time.Duration {

@@ -15,6 +15,9 @@ type Saved struct {
 
 	FrontLimit  int           `cbor:"3,keyasint,omitempty"`
 	FrontWindow time.Duration `cbor:"4,keyasint,omitempty"`
+
+	Down  bool `cbor:"5,keyasint,omitempty"`
+	Hangs bool `cbor:"6,keyasint,omitempty"`
 }
 
 // SavedBucket is one bucket of Saved.
@@ -34,7 +37,7 @@ type SavedBucket struct {
 
 // Save returns the state to replicate.
 func (h *Host) Save(now Time) Saved {
-	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window}
+	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window, Down: h.Down(), Hangs: h.Health(now) == Hanging}
 	for r := range h.buckets {
 		b, out := &h.buckets[r], &s.Buckets[r]
 		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
@@ -67,6 +70,9 @@ func roundDown(x, base float64) float64 {
 func (h *Host) Restore(start Time, s Saved) {
 	if s.Apart {
 		h.apart = otherCount
+	}
+	if h.hangs = s.Hangs; s.Down {
+		h.failures = downAfter
 	}
 	h.company = company{lastTake: start, calm: math.MinInt32} // The count holds the earlier owner's requests.
 	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}

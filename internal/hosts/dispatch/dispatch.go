@@ -16,6 +16,7 @@
 //
 // Repairs have a pool of slots of their own. So have the hosts with a long way
 // to go, whose allowance is lost for good if a crowd of small ones holds them up.
+// And so have the hosts that fail. The queue of one that is down is only a timer.
 package dispatch
 
 import (
@@ -77,7 +78,9 @@ type Dispatcher struct {
 	queues map[queueKey]*queue
 	claims map[repoAtHost]*Job
 
-	repairs, long, short pool
+	repairs, questions, long, short pool
+	// failing is for the queues whose hosts were down, with repairs apart since first loads may be paused.
+	failing, failingRepairs pool
 	// weights has the mean slots of each class's recent jobs.
 	weights [priority.NumClasses]float64
 }
@@ -92,7 +95,7 @@ type shard struct {
 type pool struct {
 	size float64 // in slots
 	held int
-	jobs int // admitted and not finished
+	jobs int // admitted and not finished, except those whose hosts keep silent
 
 	ready  [priority.NumClasses]readyList
 	picker priority.Picker
@@ -112,6 +115,8 @@ type queue struct {
 
 	listed  *pool // in whose readyList it is; an entry in another pool's is stale
 	reading bool
+	failing bool // its host was down, and no job has succeeded since
+	asleep  bool // until a timer says that its host may be tried again
 	level   uint8
 
 	jobs              int
@@ -138,8 +143,15 @@ type item struct {
 func New(log *slog.Logger) *Dispatcher {
 	d := &Dispatcher{log: log, shards: map[int]*shard{}, queues: map[queueKey]*queue{}, claims: map[repoAtHost]*Job{}}
 	d.weights = [...]float64{priority.Repair: 1, priority.Hot: maxWeight, priority.Busy: maxWeight, priority.Backfill: 1, priority.Question: 1}
-	d.repairs.size, d.long.size, d.short.size = slots, firstSlots, firstSlots
+	for _, p := range d.pools() {
+		p.size = firstSlots
+	}
+	d.repairs.size = slots
 	return d
+}
+
+func (d *Dispatcher) pools() [6]*pool {
+	return [...]*pool{&d.repairs, &d.short, &d.long, &d.questions, &d.failingRepairs, &d.failing}
 }
 
 // Attach lets Notify start jobs for a shard, under ctx. Call detach once ctx
@@ -188,6 +200,12 @@ func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
 
 func (d *Dispatcher) pool(q *queue) *pool {
 	switch {
+	case q.class == priority.Question:
+		return &d.questions
+	case q.failing && q.class == priority.Repair:
+		return &d.failingRepairs
+	case q.failing:
+		return &d.failing
 	case q.class == priority.Repair:
 		return &d.repairs
 	case q.level >= longLevel:
@@ -201,7 +219,7 @@ func (d *Dispatcher) canStartLocked(q *queue) bool {
 	if jobs := d.pool(q).jobs; jobs >= crowdedJobs/2 {
 		window = min(window, max(1, (crowdedJobs-jobs)/16))
 	}
-	return q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.rowCursors) > 0 && !q.reading)
+	return !q.asleep && q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.rowCursors) > 0 && !q.reading)
 }
 
 // reviewLocked must follow every change to a queue.
@@ -211,16 +229,16 @@ func (d *Dispatcher) reviewLocked(q *queue) {
 	case d.canStartLocked(q):
 		q.listed = d.pool(q)
 		q.listed.ready[q.class].push(q)
-	case q.listed == nil && q.jobs+len(q.next)+len(q.rowCursors) == 0:
+	case q.listed == nil && !q.asleep && q.jobs+len(q.next)+len(q.rowCursors) == 0:
 		delete(d.queues, q.queueKey)
 	}
 }
 
 // startLocked fills the free slots.
 func (d *Dispatcher) startLocked() {
-	d.fillLocked(&d.repairs)
-	d.fillLocked(&d.short)
-	d.fillLocked(&d.long)
+	for _, p := range d.pools() {
+		d.fillLocked(p)
+	}
 }
 
 func (d *Dispatcher) hasRoomLocked(p *pool) bool {

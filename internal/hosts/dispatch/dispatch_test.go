@@ -120,7 +120,7 @@ func TestEveryRowIsWorkedOnWheneverItAppears(t *testing.T) {
 		}
 		assert.Empty(t, r.d.queues)
 		assert.Empty(t, r.d.claims)
-		for _, p := range []*pool{&r.d.repairs, &r.d.long, &r.d.short} {
+		for _, p := range r.d.pools() {
 			assert.Zero(t, p.held)
 			assert.Zero(t, p.jobs)
 		}

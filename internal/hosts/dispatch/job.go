@@ -30,9 +30,11 @@ type Job struct {
 	timer *time.Timer
 
 	// Guarded by d.mu.
-	phase phase
-	holds int   // slots
-	bytes int64 // that the host has sent
+	phase     phase
+	counted   bool  // in its pool's jobs
+	receiving bool  // its host has begun to answer
+	holds     int   // slots
+	bytes     int64 // that the host has sent
 	// spent is the time that it has yielded, and worked until since.
 	spent time.Duration
 	since time.Time
@@ -88,6 +90,38 @@ func (j *Job) park() {
 		if j.phase <= atHost {
 			j.holdLocked(false)
 		}
+		if left := receiveGrace - time.Since(j.asked); j.phase == atHost && !j.receiving && left > 0 {
+			j.timer.Reset(left)
+		} else if j.phase == atHost && !j.receiving {
+			j.countLocked(false)
+		}
+	})
+}
+
+func (j *Job) countLocked(count bool) {
+	if count && !j.counted {
+		j.pool.jobs++
+	} else if j.counted && !count {
+		j.pool.jobs--
+	}
+	j.counted = count
+}
+
+// PutOff says, in place of Admit, that the host is down. Run must return, and the queue starts nothing for so long.
+func (j *Job) PutOff(wait time.Duration) {
+	d := j.d
+	j.change(func(q *queue) {
+		if q.asleep {
+			return
+		}
+		q.asleep, q.failing, q.maxAsking = true, true, 1
+		time.AfterFunc(wait, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			q.asleep = false
+			d.reviewLocked(q)
+			d.startLocked()
+		})
 	})
 }
 
@@ -110,7 +144,7 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 		}
 		j.phase, j.asked, admitted = atHost, time.Now(), true
 		q.asking--
-		p.jobs++
+		j.countLocked(true)
 		if j.holds == 0 {
 			j.holdLocked(true)
 		}
@@ -149,6 +183,8 @@ func (j *Job) Fetching() {
 func (j *Job) Receiving() {
 	j.change(func(*queue) {
 		if j.phase == atHost {
+			j.receiving = true
+			j.countLocked(true)
 			j.holdLocked(true)
 			j.timer.Reset(receiveGrace)
 		}
@@ -164,6 +200,8 @@ func (j *Job) Returned(ok bool, bytes int64) {
 		}
 		j.phase, j.bytes, j.since = working, j.bytes+bytes, time.Now()
 		j.timer.Stop()
+		j.receiving, q.failing = false, q.failing && !ok
+		j.countLocked(true)
 		j.holdLocked(true)
 		j.d.weights[j.Class] += (float64(j.holds) - j.d.weights[j.Class]) / 8
 		q.resize(ok, j.since.Sub(j.asked))
@@ -219,9 +257,8 @@ func (j *Job) finish() {
 		if j.phase == asking {
 			q.asking--
 			q.next = slices.Insert(q.next, 0, item{j.shard, j.DID})
-		} else {
-			j.pool.jobs--
 		}
+		j.countLocked(false)
 		for c, s := range j.again {
 			if s != nil {
 				d.notifyLocked(s, queueKey{j.Host, priority.Class(c)})

@@ -105,7 +105,7 @@ func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport 
 	}}
 	return &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return c.dial(ctx, dialer, address)
+			return connect(ctx, func(ctx context.Context) (net.Conn, error) { return c.dial(ctx, dialer, address) })
 		},
 		Proxy:                  refuseRepeat,
 		ForceAttemptHTTP2:      true,
@@ -144,7 +144,12 @@ func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Resp
 	} else if req.URL.Scheme == "https" {
 		transport = c.secure
 	}
-	return watch(transport, sendOnce(req), maxBytes)
+	req, abandon := watchSetup(req)
+	resp, err := watch(transport, sendOnce(req), maxBytes)
+	if err != nil {
+		abandon()
+	}
+	return resp, err
 }
 
 // Close drops the idle connections.

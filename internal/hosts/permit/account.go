@@ -27,7 +27,9 @@ type account struct {
 	budget  *budget.Host
 	demands []*demand // in the order of their turns
 	turns   [budget.NumRoutes]turns
-	next    budget.Time // nothing can be granted before this, unless news comes
+	due     budget.Time // nothing can be granted before this, unless news comes
+	place   int         // in the schedule, from 1; zero if nobody waits
+	down    bool        // as the desk has counted it
 	used    budget.Time
 
 	repos, fetches int64
@@ -51,6 +53,16 @@ func (d *Desk) accountLocked(host string) *account {
 		d.accounts[host] = a
 	}
 	return a
+}
+
+// countLocked keeps the count of hosts that are down.
+func (d *Desk) countLocked(a *account, down bool) {
+	if down && !a.down {
+		d.down++
+	} else if a.down && !down {
+		d.down--
+	}
+	a.down = down
 }
 
 // turns shares one queue among the classes.
@@ -120,6 +132,7 @@ func (d *Desk) Restore(host string, s Saved) {
 	a := d.accountLocked(host)
 	a.budget.Restore(d.opens, s.Budget)
 	a.fetches, a.saved = s.Fetches, s
+	d.countLocked(a, a.budget.Down())
 }
 
 // Unsaved returns the state that has changed since the last call. Nil means
@@ -142,7 +155,8 @@ func (d *Desk) Unsaved() map[string]*Saved {
 	}
 	d.swept = now
 	for host, a := range d.accounts {
-		if len(a.demands) == 0 && now-a.used > forgetTime {
+		if a.place == 0 && now-a.used > forgetTime {
+			d.countLocked(a, false)
 			delete(d.accounts, host)
 			delete(d.unsaved, a)
 			changed[host] = nil

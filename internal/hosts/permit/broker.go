@@ -13,8 +13,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// ErrDown means that the host has stopped answering and is being left alone.
-var ErrDown = errors.New("host is not answering, and will be tried again later")
+// DownError means that the host has stopped answering and is being left alone.
+type DownError struct{ until time.Time }
+
+func (*DownError) Error() string { return "host is not answering, and will be tried again later" }
+
+// RetryIn is how long it is of no use to ask again.
+func (e *DownError) RetryIn() time.Duration { return time.Until(e.until) }
 
 // A call for several shards is cut short, as one without a leader holds up the rest.
 const groupTimeout = 400 * time.Millisecond
@@ -36,8 +41,10 @@ type Broker struct {
 
 // conversation is the conversation with one desk.
 type conversation struct {
-	lines map[lineKey]*line
-	dirty map[lineKey]*line // those that the desk is out of date on
+	lines   map[lineKey]*line
+	dirty   map[lineKey]*line // those that the desk is out of date on
+	young   list.List         // of *Permit: those that are neither reported nor overdue, oldest first
+	waiters int
 
 	seq, session uint64
 	node         uint64 // that answered last; zero after a failure
@@ -51,28 +58,21 @@ type lineKey struct {
 }
 
 type line struct {
-	waiters [priority.NumClasses]list.List // of *waiter
+	link    *conversation
+	waiters [priority.NumClasses]list.List // of waiter
 	reports []budget.Report
 	replied []time.Time // for each report
 
-	out    list.List // of *Permit: those not reported yet, oldest first
-	stated int       // how many of them the desk was told are overdue
+	out     int // permits that are not reported yet
+	overdue int // those of them that the desk may not be counting
 }
 
-// overdue counts the requests that the desk of this session may not be counting.
-func (l *line) overdue(now time.Time, session uint64) (n int) {
-	for e := l.out.Front(); e != nil; e = e.Next() {
-		if p := e.Value.(*Permit); p.session == session && now.Sub(p.asked) < overdueAfter {
-			break
-		}
-		n++
-	}
-	return n
-}
+// A waiter is sent one answer.
+type waiter chan answer
 
-type waiter struct {
-	patient bool
-	answer  chan *Permit // nil means that the host is down
+type answer struct {
+	permit *Permit
+	err    error
 }
 
 // NewBroker returns the broker of a node. It works while Run does.
@@ -88,7 +88,8 @@ type Permit struct {
 	// Backlog is the least time that the host's first load still needs.
 	Backlog time.Duration
 	// Nodes is how many are fetching from the host.
-	Nodes int
+	Nodes  int
+	Health budget.Health
 	// Company says that others spend the host's allowance too.
 	Company bool
 	// Page and Subject are for the holder to set. See [budget.Report].
@@ -99,7 +100,7 @@ type Permit struct {
 	key     lineKey
 	ticket  budget.Ticket
 	session uint64
-	place   *list.Element // in its line's out
+	place   *list.Element // in its conversation's young; nil once it is overdue
 
 	asked, expires time.Time
 }
@@ -118,7 +119,11 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l := b.touchLocked(p.key)
-	l.out.Remove(p.place)
+	if l.out--; p.place == nil {
+		l.overdue--
+	} else {
+		l.link.young.Remove(p.place)
+	}
 	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Subject: p.Subject, Headers: headers})
 }
 
@@ -129,33 +134,46 @@ func (l *line) report(r budget.Report) {
 	l.reports, l.replied = append(l.reports, r), append(l.replied, time.Now())
 }
 
-// Acquire waits for a permit. Unless patient, it returns ErrDown rather than
+// Acquire waits for a permit. Unless patient, it returns a *DownError rather than
 // wait for a host that is down.
 func (b *Broker) Acquire(ctx context.Context, host string, route budget.Route, class priority.Class, patient bool) (*Permit, error) {
-	key, w := lineKey{host, route}, &waiter{patient: patient, answer: make(chan *Permit, 1)}
+	for {
+		p, err := b.acquire(ctx, lineKey{host, route}, class)
+		down, isDown := errors.AsType[*DownError](err)
+		if !isDown || !patient {
+			return p, err
+		}
+		syncx.Sleep(ctx, down.RetryIn())
+	}
+}
+
+func (b *Broker) acquire(ctx context.Context, key lineKey, class priority.Class) (*Permit, error) {
+	w := make(waiter, 1)
 	b.mu.Lock()
-	queue := &b.touchLocked(key).waiters[class]
-	place := queue.PushBack(w)
+	l := b.touchLocked(key)
+	place := l.waiters[class].PushBack(w)
+	l.link.waiters++
 	b.mu.Unlock()
 
 	select {
-	case p := <-w.answer:
-		if p == nil {
-			return nil, ErrDown
-		}
-		return p, nil
+	case a := <-w:
+		return a.permit, a.err
 	case <-ctx.Done():
 	}
 	b.mu.Lock()
-	queue.Remove(place)
-	b.touchLocked(key)
+	if len(w) == 0 {
+		b.touchLocked(key).answer(class, place, answer{})
+	}
 	b.mu.Unlock()
-	if len(w.answer) > 0 {
-		if p := <-w.answer; p != nil {
-			p.Return()
-		}
+	if a := <-w; a.permit != nil {
+		a.permit.Return()
 	}
 	return nil, context.Cause(ctx)
+}
+
+func (l *line) answer(class priority.Class, place *list.Element, a answer) {
+	l.link.waiters--
+	l.waiters[class].Remove(place).(waiter) <- a
 }
 
 // touchLocked returns a line, and sees to it that its desk hears of it.
@@ -168,7 +186,7 @@ func (b *Broker) touchLocked(key lineKey) *line {
 	}
 	l := k.lines[key]
 	if l == nil {
-		l = &line{}
+		l = &line{link: k}
 		k.lines[key] = l
 	}
 	k.dirty[key] = l
@@ -228,14 +246,19 @@ func (b *Broker) gather(now time.Time) (groups map[uint64]map[int]Request, waiti
 }
 
 func (k *conversation) news(now time.Time) []Want {
-	for key, l := range k.lines {
-		if n := l.overdue(now, k.session); n != l.stated {
-			l.stated, k.dirty[key] = n, l
+	for k.young.Len() > 0 {
+		p := k.young.Front().Value.(*Permit)
+		if p.session == k.session && now.Sub(p.asked) < overdueAfter {
+			break
 		}
+		k.young.Remove(p.place)
+		l := k.lines[p.key]
+		l.overdue++
+		p.place, k.dirty[p.key] = nil, l
 	}
 	wants := make([]Want, 0, len(k.dirty))
 	for key, l := range k.dirty {
-		w := Want{Host: key.host, Route: key.route, Unanswered: l.stated, Reports: l.reports}
+		w := Want{Host: key.host, Route: key.route, Unanswered: l.overdue, Reports: l.reports}
 		for i, at := range l.replied {
 			w.Reports[i].Age = max(0, now.Sub(at))
 		}
@@ -243,7 +266,7 @@ func (k *conversation) news(now time.Time) []Want {
 			w.Waiting[c] = l.waiters[c].Len()
 		}
 		l.reports, l.replied = nil, nil
-		if w.Waiting == [priority.NumClasses]int{} && l.out.Len() == 0 {
+		if w.Waiting == [priority.NumClasses]int{} && l.out == 0 {
 			delete(k.lines, key)
 		}
 		wants = append(wants, w)
@@ -280,9 +303,12 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 		for _, g := range reply.Grants {
 			if g.N > 0 {
 				b.deliverLocked(g, reply.Session, sent, sent.Add(reply.Valid))
-			} else if key := (lineKey{g.Host, g.Route}); k.lines[key] != nil && k.lines[key].turnAway() {
-				b.touchLocked(key)
+			} else if key := (lineKey{g.Host, g.Route}); k.lines[key] != nil {
+				b.touchLocked(key).turnAway(&DownError{time.Now().Add(g.Down)})
 			}
+		}
+		if k.waiters == 0 && reply.Node != 0 {
+			k.due = sent.Add(keepAlive)
 		}
 	}
 }
@@ -296,24 +322,17 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 			l.report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Company: g.Company, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
-		p.place = l.out.PushBack(p)
-		l.waiters[g.Class].Remove(first).(*waiter).answer <- p
+		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Health: g.Health, Company: g.Company, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p.place = l.link.young.PushBack(p)
+		l.out++
+		l.answer(g.Class, first, answer{permit: p})
 	}
 }
 
-// turnAway fails the impatient waiters, and says whether there were any.
-func (l *line) turnAway() (found bool) {
-	for c := range l.waiters {
-		for e := l.waiters[c].Front(); e != nil; {
-			next := e.Next()
-			if w := e.Value.(*waiter); !w.patient {
-				l.waiters[c].Remove(e)
-				w.answer <- nil
-				found = true
-			}
-			e = next
+func (l *line) turnAway(err error) {
+	for class := range priority.Class(priority.NumClasses) {
+		for l.waiters[class].Len() > 0 {
+			l.answer(class, l.waiters[class].Front(), answer{err: err})
 		}
 	}
-	return found
 }

@@ -28,6 +28,9 @@ const (
 
 // Desk grants the permits of the hosts that one shard owns.
 type Desk struct {
+	// Shards is how many desks the cluster has. Set it before Exchange.
+	Shards int
+
 	node      uint64
 	essential func(host string) bool
 	origin    time.Time
@@ -38,7 +41,8 @@ type Desk struct {
 	leaseEnd budget.Time
 	peers    map[uint64]*peer
 	accounts map[string]*account
-	wanted   map[*account]struct{}
+	wanted   schedule
+	down     int // accounts
 	unsaved  map[*account]struct{}
 	swept    budget.Time
 }
@@ -64,7 +68,7 @@ type demand struct {
 	// unanswered counts requests that may still reach the host, long after their permits.
 	unanswered int
 	seq        uint64 // of the request that stated it
-	told       bool   // that the host is down
+	granted    bool   // its peer holds a grant for it
 }
 
 // overdue is unanswered, unless the word that they had ended may have been lost.
@@ -75,14 +79,14 @@ func (m *demand) overdue() int {
 	return m.unanswered
 }
 
-func (m *demand) idle() bool { return m.waiting == [priority.NumClasses]int{} && m.overdue() == 0 }
+func (m *demand) waits() bool { return m.waiting != [priority.NumClasses]int{} }
 
 // NewDesk returns the desk of a shard that node has just come to lead. It
 // grants nothing unless KeepLease runs. essential is as for budget.New.
 func NewDesk(node uint64, essential func(host string) bool) *Desk {
 	d := &Desk{
 		node: node, essential: essential, origin: time.Now().Add(-time.Hour), renew: syncx.NewSignal(),
-		peers: map[uint64]*peer{}, accounts: map[string]*account{}, wanted: map[*account]struct{}{}, unsaved: map[*account]struct{}{},
+		peers: map[uint64]*peer{}, accounts: map[string]*account{}, unsaved: map[*account]struct{}{},
 	}
 	d.opens = d.now() + handover
 	return d
@@ -153,16 +157,17 @@ func (d *Desk) Exchange(req Request) Reply {
 	}
 	if len(d.wanted) == 0 || now >= d.opens && reply.Valid >= minLease {
 		reply.Wait = maxPoll
-		for a := range d.wanted {
-			if a.next <= now && !a.allot(now) {
-				delete(d.wanted, a)
-				continue
+		for _, a := range d.wanted.takeDue(now) {
+			if a.allot(now) {
+				d.wanted.set(a, a.due)
 			}
-			reply.Wait = min(reply.Wait, a.next-now)
+		}
+		if len(d.wanted) > 0 {
+			reply.Wait = min(maxPoll, d.wanted[0].due-now)
 		}
 	}
 	for _, h := range p.held {
-		reply.Grants = append(reply.Grants, h.Grant)
+		reply.Grants, h.demand.granted = append(reply.Grants, h.Grant), false
 	}
 	p.held = nil
 	return reply
@@ -170,7 +175,7 @@ func (d *Desk) Exchange(req Request) Reply {
 
 func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 	a := d.accountLocked(w.Host)
-	a.next, a.used = 0, now
+	a.used, a.budget.OthersDown = now, max(d.down-1, 0)*d.Shards
 	for _, r := range w.Reports {
 		r.Node = p.node
 		a.budget.Observe(now, r)
@@ -179,41 +184,52 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 		}
 		d.unsaved[a] = struct{}{}
 	}
+	d.countLocked(a, a.budget.Down())
 	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.peer == p && m.route == w.Route })
 	if i < 0 {
-		if w.Waiting == [priority.NumClasses]int{} && w.Unanswered == 0 {
-			return
-		}
 		i = len(a.demands)
 		a.demands = append(a.demands, &demand{peer: p, route: w.Route})
 	}
 	m := a.demands[i]
-	m.waiting, m.unanswered, m.seq, m.told = w.Waiting, w.Unanswered, p.seq, false
-	d.wanted[a] = struct{}{}
+	m.waiting, m.unanswered, m.seq = w.Waiting, w.Unanswered, p.seq
+	if a.dropStale(now); slices.ContainsFunc(a.demands, (*demand).waits) || a.place > 0 {
+		d.wanted.set(a, 0)
+	}
 }
 
-// allot grants what the host's budget allows, and says whether demand remains.
-func (a *account) allot(now budget.Time) bool {
+func (a *account) dropStale(now budget.Time) {
 	a.demands = slices.DeleteFunc(a.demands, func(m *demand) bool {
-		return now-m.peer.seen > sessionTime || m.idle() && len(m.peer.held) == 0
+		return now-m.peer.seen > sessionTime || !m.waits() && m.overdue() == 0 && !m.granted
 	})
+}
+
+// allot grants what the host's budget allows, and says whether anybody still waits.
+func (a *account) allot(now budget.Time) bool {
+	a.dropStale(now)
 	var unanswered [budget.NumRoutes]int
 	for _, m := range a.demands {
 		unanswered[m.route] += m.overdue()
 	}
 	a.budget.SetUnanswered(unanswered)
-	a.next = now + maxPoll
+	a.due = now + budget.MaxPause
 	for queue := range budget.Route(budget.NumRoutes) {
 		for a.grantOne(now, queue) {
 		}
 	}
+	if a.budget.Busy() {
+		a.due = min(a.due, now+sessionTime/2) // A permit can lapse, or its node die, with no news.
+	}
 	for _, m := range a.demands {
-		if !m.told && a.budget.Down() && a.budget.Paused(now, m.route) > 0 {
-			m.told = true
-			m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route}, m})
+		switch down := a.budget.DownFor(now, m.route); {
+		case !m.waits():
+		case down > 0:
+			m.waiting = [priority.NumClasses]int{}
+			m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route, Down: down}, m})
+		case now-m.peer.seen > silentTime || a.budget.Barred(m.route, m.peer.node) > now:
+			a.due = min(a.due, now+maxPoll)
 		}
 	}
-	return len(a.demands) > 0
+	return slices.ContainsFunc(a.demands, (*demand).waits)
 }
 
 // waitingClasses says which classes the demands that pass a test wait for.
@@ -241,7 +257,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 		if waiting := a.waitingClasses(func(m *demand) bool { return b.Bucket(m.route) == bucket && asks(m) }); waiting != [priority.NumClasses]bool{} {
 			at := b.Ready(now, bucket, waiting[priority.Repair])
 			if ready[bucket] = at <= now; at > now {
-				a.next = min(a.next, at)
+				a.due = min(a.due, at)
 			}
 		}
 	}
@@ -251,13 +267,14 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	live := func(m *demand) bool { return ready[b.Bucket(m.route)] && asks(m) }
 	class, ok := a.turns[queue].pick(now, a.waitingClasses(live), b.Rate(queue))
 	if !ok {
-		a.next = now
+		a.due = now
 		return false
 	}
 	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.waiting[class] > 0 && live(m) })
 	m := a.demands[i]
 	a.demands = append(slices.Delete(a.demands, i, i+1), m)
 	m.waiting[class]--
+	m.granted = true
 	if class == priority.Backfill && m.route == budget.Repo {
 		a.noteLoad(now)
 	}
@@ -266,7 +283,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {
-		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m), Company: b.HasCompany()}, m})
+		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m), Health: b.Health(now), Company: b.HasCompany()}, m})
 	}
 	return true
 }

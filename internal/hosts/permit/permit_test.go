@@ -314,7 +314,7 @@ func TestOnlyThePatientWaitForAHostThatIsDown(t *testing.T) {
 		r.demand(0, "h", priority.Backfill)
 		r.measure(time.Minute)
 		_, err := r.brokers[1].Acquire(r.ctx, "h", budget.Repo, priority.Repair, false)
-		require.ErrorIs(t, err, ErrDown)
+		require.ErrorAs(t, err, new(*DownError))
 		r.mu.Lock()
 		r.dead = false
 		r.mu.Unlock()

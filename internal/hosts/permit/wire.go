@@ -28,6 +28,8 @@ const (
 	// less often than maxPoll.
 	minPoll = 10 * time.Millisecond
 	maxPoll = 100 * time.Millisecond
+	// While it only has requests under way, it sends this often to keep its session.
+	keepAlive = sessionTime / 3
 	// A broker speaks of a request this long after it asked for the permit, which
 	// is before the desk gives up on the report.
 	overdueAfter = 2 * time.Second
@@ -75,5 +77,7 @@ type Grant struct {
 	N       int
 	Backlog time.Duration // the least time that the host's first load still needs
 	Nodes   int           // that have lately been given permits for its exports
+	Health  budget.Health
+	Down    time.Duration // with no permits: for how long to stay away
 	Company bool          // see [budget.Host.HasCompany]
 }
