@@ -264,6 +264,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 // Restore founds a new cluster from a backup, in an empty cfg.Dir, and returns once
 // every shard is in place. It uses only the directory, the cluster settings and the
 // Exclusions, which every node carries out before it serves. Start then runs the node.
+// A salvage that may have lost exclusions is refused without a list. For an empty one, set Erased to an empty slice.
 func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 	if cfg.Dir == "" {
 		return errors.New("a restore needs a data directory")

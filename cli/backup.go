@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/backup"
@@ -117,26 +116,36 @@ func (c *backupCmd) copyTo(ctx context.Context, w, warnings io.Writer, bases *ba
 	}
 	if err != nil {
 		return fmt.Errorf("the backup failed: %w", err)
-	} else if loss := info.Loss; loss.Repos > 0 {
-		_, err = fmt.Fprintf(warnings, "Warning: some records of %d repos could not be read, and are missing: %s\n"+
-			"After a restore those repos are damaged until their hosts repair them. Keep the old data directories until then.\n", loss.Repos, printable(strings.Join(loss.First, ", ")))
+	}
+	lines := info.Loss.Warnings()
+	for _, line := range lines {
+		fmt.Fprintln(warnings, "Warning:", printable(line))
+	}
+	if len(lines) > 0 {
+		_, err = fmt.Fprintln(warnings, "Keep the old data directories until the restored mirror has all its repos.")
 	}
 	return err
 }
 
 type restoreCmd struct {
 	runCmd
-	File  string `arg:"" help:"The backup; - is standard input. Its bases are looked for in its directory."`
-	Check bool   `help:"Only check that the backup and its bases are whole."`
+	File         string `arg:"" help:"The backup; - is standard input. Its bases are looked for in its directory."`
+	Check        bool   `help:"Only check that the backup and its bases are whole."`
+	NoExclusions bool   `group:"Network" help:"Say that nobody has been erased, untracked or hidden since the backup, so --exclusions is not needed."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs logOutput) (err error) {
 	if c.Data == "" && !c.Check {
 		return usageError{errors.New("missing --data, the empty directory to restore into")}
+	} else if c.Exclusions == "" && !c.NoExclusions && !c.Check {
+		return usageError{errors.New("a restore shows again whoever was erased, untracked or hidden after the backup: " +
+			"give --exclusions FILE with the latest list from `exclusions export`, or --no-exclusions if there was nobody")}
 	}
 	cfg := c.plain(p)
 	if cfg.Exclusions, err = c.exclusions(); err != nil {
 		return usageError{err}
+	} else if c.Exclusions != "" && cfg.Exclusions.Erased == nil {
+		cfg.Exclusions.Erased = []string{} // An empty list is still a list.
 	}
 	file := os.Stdin
 	if c.File != "-" {

@@ -89,7 +89,7 @@ func TestBackupsOfChanges(t *testing.T) {
 	fails(t, "needed to restore", "backup", "--node", m.Addr(), "--force", "--base", at("tuesday"), at("sunday"))
 
 	data := filepath.Join(t.TempDir(), "data")
-	restore := []string{"restore", at("tuesday"), "--data", data}
+	restore := []string{"restore", at("tuesday"), "--data", data, "--no-exclusions"}
 	idle := read(t, at("idle"))
 	for _, damage := range []struct {
 		at   int

@@ -110,11 +110,12 @@ func TestBackupAndRestoreBehindAPassword(t *testing.T) {
 
 	whole, err := os.ReadFile(file)
 	require.NoError(t, err)
-	_, err = command("restore", write(t, string(whole[:len(whole)-1])), "--data", data)
+	_, err = command("restore", write(t, string(whole[:len(whole)-1])), "--data", data, "--no-exclusions")
 	require.Error(t, err)
 	require.NoDirExists(t, data, "a damaged file is refused before anything is written")
-	must(t, "restore", file, "--data", data)
-	fails(t, "empty", "restore", file, "--data", data)
+	fails(t, "--no-exclusions", "restore", file, "--data", data)
+	must(t, "restore", file, "--data", data, "--no-exclusions")
+	fails(t, "empty", "restore", file, "--data", data, "--no-exclusions")
 
 	// With the network gone, all that the new node knows comes from the backup.
 	require.NoError(t, m.Close())

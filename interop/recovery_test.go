@@ -98,7 +98,7 @@ func sinkRecoversFromARestore(t *testing.T, afterBackup func(*sunk), flags ...st
 	s.await("some commits", s.is("SELECT count(DISTINCT xmin::text) > 30 FROM records", true))
 	require.NoError(t, n.Kill())
 	require.NoError(t, n.WipeDisk())
-	run("restore", "--data", n.Dir, file)
+	run("restore", "--no-exclusions", "--data", n.Dir, file)
 	require.NoError(t, n.Start())
 	s.awaitReply(n, "/v1/consumers", `"restored":false`)
 	stop()

@@ -72,7 +72,7 @@ var verbs = map[string]func(n *node, group []int) error{
 	"backup-changes":    func(n *node, _ []int) error { return n.takeBackup((n.index+1)%nodeCount, "--base", n.backup()) },
 	"export-exclusions": func(n *node, _ []int) error { return n.exportExclusions() },
 	"restore": func(n *node, _ []int) error {
-		return n.run(append([]string{"restore", n.backup(), "--data", n.disk.data()}, peerFlags(peerAddress(n.index))...)...)
+		return n.run(append([]string{"restore", n.backup(), "--no-exclusions", "--data", n.disk.data()}, peerFlags(peerAddress(n.index))...)...)
 	},
 }
 

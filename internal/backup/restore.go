@@ -15,6 +15,9 @@ import (
 // ErrNeedsBase refuses a stream that is not a whole backup.
 var ErrNeedsBase = errors.New("this backup holds only the changes since another: give `restore` the file's name, with its bases in the same directory")
 
+// ErrNeedsExclusions refuses to restore, without a list, a salvage that may have lost some of the operator's orders.
+var ErrNeedsExclusions = errors.New("this salvage may have lost orders to erase, untrack or hide, so it is restored only with a list of exclusions, even an empty one")
+
 // Restoring is a whole backup of which the start has been read.
 type Restoring struct{ r *reader }
 
@@ -31,6 +34,9 @@ func BeginRestore(r io.Reader) (*Restoring, error) {
 	}
 	return &Restoring{b}, nil
 }
+
+// LostExclusions reports whether the backup is a salvage that may lack some of the operator's orders.
+func (r *Restoring) LostExclusions() bool { return r.r.Loss.Exclusions }
 
 // Config is for the cluster that is to hold the backup.
 func (r *Restoring) Config() *cluster.Restore {

@@ -65,8 +65,8 @@ type Source struct {
 
 	acked   *rpc.Method[struct{}, uint64]
 	export  *rpc.Stream[exportRequest]
-	inspect *rpc.NodeMethod[int, map[uint64]string]
-	salvage *rpc.Stream[[]uint64]
+	survey  *rpc.NodeMethod[int, *store.Survey]
+	salvage *rpc.Stream[store.Salvage]
 }
 
 type exportRequest struct {
@@ -255,11 +255,14 @@ func (s *Source) writeShard(ctx context.Context, shard int, base *store.BackupNo
 		if err != nil {
 			return nil, err
 		}
-		scan := func(lo, hi []byte, fn func([]byte) error) error { return replica.ReadChunks(ctx, view, lo, hi, fn) }
-		return func(write func([]byte) error) error { return b.Write(scan, write) }, planned(b)
+		return func(write func([]byte) error) error { return b.Write(chunksOf(ctx, view), write) }, planned(b)
 	})
 	if store.IsDamage(err) {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return err
+}
+
+func chunksOf(ctx context.Context, view *pebble.Snapshot) store.ScanFunc {
+	return func(lo, hi []byte, fn func([]byte) error) error { return replica.ReadChunks(ctx, view, lo, hi, fn) }
 }

@@ -80,6 +80,8 @@ func Restore(ctx context.Context, cfg Config) error {
 	from, err := backup.BeginRestore(cfg.Restore)
 	if err != nil {
 		return err
+	} else if from.LostExclusions() && cfg.Exclusions.Len() == 0 && cfg.Exclusions.Erased == nil {
+		return backup.ErrNeedsExclusions
 	}
 	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	if err != nil {

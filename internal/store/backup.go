@@ -2,7 +2,7 @@ package store
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -98,11 +98,19 @@ type Backup struct {
 
 // NewBackup plans a backup of v, which must be a snapshot. Without a base it is whole.
 func (v View) NewBackup(base *BackupNote) (*Backup, error) {
-	b := &Backup{view: v, base: base, note: &BackupNote{nonce: rand.Text(), copies: roaring64.New()}, unreadable: roaring64.New()}
-	if base == nil {
-		b.base = &BackupNote{copies: roaring64.New()}
+	b := v.blankBackup(base)
+	return b, b.plan()
+}
+
+func (v View) blankBackup(base *BackupNote) *Backup {
+	return &Backup{
+		view: v, base: cmp.Or(base, &BackupNote{copies: roaring64.New()}),
+		note: &BackupNote{nonce: rand.Text(), copies: roaring64.New()}, unreadable: roaring64.New(),
 	}
-	err := v.States("", func(_ string, s *actor.State) bool {
+}
+
+func (b *Backup) plan() error {
+	err := b.view.States("", func(_ string, s *actor.State) bool {
 		if s.Copy != 0 {
 			b.note.copies.Add(s.Copy)
 		}
@@ -112,16 +120,20 @@ func (v View) NewBackup(base *BackupNote) (*Backup, error) {
 		return true
 	})
 	if err != nil {
-		return nil, err
+		return err
 	} else if err := b.planLayers(); err != nil {
-		return nil, err
+		return err
 	}
+	return b.encodeNote()
+}
+
+func (b *Backup) encodeNote() error {
 	b.note.copies.RunOptimize()
 	copies, err := b.note.copies.ToBytes()
 	c := codec{writing: true}
 	c.backupNote(b.note, new(string(copies)))
 	b.noteRow = c.out
-	return b, err
+	return err
 }
 
 func (b *Backup) tryToRead(copyID uint64) {
@@ -129,25 +141,6 @@ func (b *Backup) tryToRead(copyID uint64) {
 		b.unreadable.Add(copyID)
 	}
 }
-
-// FindUnreadable is for a shard that takes no write, and so cannot mark the damage that the backup meets. It reads every copy,
-// and returns the DIDs by copy of those that the backup will not have whole.
-func (b *Backup) FindUnreadable(ctx context.Context) (map[uint64]string, error) {
-	found := map[uint64]string{}
-	err := b.view.States("", func(did string, s *actor.State) bool {
-		if s.Copy != 0 {
-			b.tryToRead(s.Copy)
-		}
-		if b.unreadable.Contains(s.Copy) {
-			found[s.Copy] = did
-		}
-		return ctx.Err() == nil
-	})
-	return found, errors.Join(err, ctx.Err())
-}
-
-// Excuse lets the backup do without what cannot be read of some copies.
-func (b *Backup) Excuse(copies []uint64) { b.unreadable.AddMany(copies) }
 
 // Record lets the backup serve as a base. It goes through the log after the snapshot, so a shard that has it has all that the backup has.
 func (b *Backup) Record(w *Writes) { w.set(w.Shard.backupKey(b.noteRow), nil) }
@@ -159,6 +152,12 @@ type ScanFunc func(lo, hi []byte, fn func(batch []byte) error) error
 func (b *Backup) Write(scan ScanFunc, put func(batch []byte) error) error {
 	out := &backupWriter{scan: scan, put: put, Writes: b.view.Shard.NewWrites()}
 	b.writeSmallRows(out)
+	b.writeLargeRows(out)
+	return out.err
+}
+
+// writeLargeRows ends the first section, and writes the second.
+func (b *Backup) writeLargeRows(out *backupWriter) {
 	out.flush()
 	out.send()
 	b.writeLayers(out, tagApp)
@@ -167,7 +166,6 @@ func (b *Backup) Write(scan ScanFunc, put func(batch []byte) error) error {
 		b.writeLayers(out, tag)
 	}
 	out.flush()
-	return out.err
 }
 
 func (b *Backup) writeSmallRows(out *backupWriter) {
@@ -180,12 +178,18 @@ func (b *Backup) writeSmallRows(out *backupWriter) {
 	// tagDropped speaks of this replica's layers, and the base's may be from before an erasure.
 	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagApp, tagPack, tagLayers, tagOpened} {
 		out.each(from, s.key(tag), out.add)
-		if from = s.key(tag).end(); tag == tagLayers && b.list.open != 0 {
-			out.putHead(b.list.layerHead)
-			out.putOwnList(&b.list, b.list.closed)
+		if from = s.key(tag).end(); tag == tagLayers {
+			b.writeLayerList(out)
 		}
 	}
 	out.each(from, end, out.add)
+}
+
+func (b *Backup) writeLayerList(out *backupWriter) {
+	if b.list.open != 0 {
+		out.putHead(b.list.layerHead)
+		out.putOwnList(&b.list, b.list.closed)
+	}
 }
 
 // writePacks leaves out the copies that are not published.
@@ -298,13 +302,17 @@ func (w *backupWriter) each(lo, hi []byte, fn func(k, value []byte)) {
 }
 
 func (w *backupWriter) add(k, value []byte) {
-	if w.set(k, value); w.Len() >= backupBatchBytes {
-		w.flush()
-	}
+	w.set(k, value)
+	w.flushIfFull()
 }
 
 func (w *backupWriter) drop(lo, hi []byte) {
-	if w.deleteRange(lo, hi); w.Len() >= backupBatchBytes {
+	w.deleteRange(lo, hi)
+	w.flushIfFull()
+}
+
+func (w *backupWriter) flushIfFull() {
+	if w.Len() >= backupBatchBytes {
 		w.flush()
 	}
 }

@@ -28,14 +28,7 @@ func (e *Entry) SetState(saved *State, r *actor.Repo) {
 		saved.did, saved.before = r.DID, saved.State
 		e.states = append(e.states, saved)
 	}
-	e.Header.Records += r.Records - saved.Records
-	e.Header.Unkept += r.Unkept - saved.Unkept
-	if lacks := r.Lacks(); lacks && !saved.Lacks() {
-		e.Header.Fitting.Lacking++
-	} else if !lacks && saved.Lacks() {
-		e.Header.Fitting.Lacking--
-	}
-	e.Header.Repos.Move(&saved.State, &r.State)
+	e.Header.Count(&saved.State, &r.State)
 	saved.State = r.State
 }
 

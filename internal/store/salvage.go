@@ -1,0 +1,258 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// A salvage copies a replica whose only damage is in packs as any backup does. Of another it makes a sound shard that knows less:
+//
+//   - The rows that index repos are derived anew from the states, so damage there loses nothing.
+//   - A repo whose state is lost begins again, with the operator's orders about it.
+//   - The apps' rows are kept only if all are readable and no state is lost, since a counter sums over all repos.
+//     Without them the next leader builds each app anew.
+//   - The same goes for the change log, without which every consumer has lapsed.
+//   - The rows under any other tag are kept if all are readable. The shard must be able to do without them.
+//
+// Its rows are not in order, so it cannot be a base.
+var (
+	unsavedTags  = []byte{tagBackupNote, tagBackup, tagFolded, tagDropped}
+	derivedTags  = []byte{tagTally, tagIdentity, tagHostRepo, tagOwner, tagTimer, tagTroubled, tagWanted, tagExclusion}
+	repoTags     = []byte{tagState, tagPack, tagRow, tagInbox, tagLoad}
+	layerTags    = []byte{tagApp, tagLayers, tagOpened, tagStage, tagMerged}
+	appTags      = slices.Concat(layerTags, []byte{tagAppInfo, tagRetired, tagIntent, tagLog, tagOldPublished, tagOldStage})
+	logTags      = []byte{tagChange, tagErasure, tagChangeRun}
+	consumerTags = []byte{tagConsumer, tagAck, tagMark}
+)
+
+// LosesApps reports whether a salvage must do without the apps' rows.
+func (s *Survey) LosesApps() bool { return s.losesBoth() || s.lacks(appTags...) }
+
+// LosesLog reports whether it must do without the change log.
+func (s *Survey) LosesLog() bool {
+	return s.losesBoth() || s.lacks(logTags...) || s.lacks(consumerTags...)
+}
+
+// losesBoth covers the runs, which the two logs share.
+func (s *Survey) losesBoth() bool { return len(s.Holes) > 0 || s.lacks(tagRun, tagChangeRun) }
+
+// LosesExclusions reports whether an order about an account may be in no readable row.
+func (s *Survey) LosesExclusions() bool { return len(s.Holes) > 0 && s.lacks(tagExclusion) }
+
+// Salvage is a plan to save what a survey has found readable. Any other damage fails it.
+type Salvage struct {
+	Survey // with its Common filled from other shards
+	Now    time.Time
+}
+
+// Write is [Backup.Write] for a snapshot of the replica that was surveyed.
+func (s *Salvage) Write(ctx context.Context, v View, scan ScanFunc, put func([]byte) error) error {
+	b := v.blankBackup(nil)
+	b.unreadable.AddMany(slices.Collect(maps.Keys(s.Copies)))
+	if len(s.Tags)+len(s.Holes) == 0 {
+		if err := b.plan(); err != nil {
+			return err
+		}
+		return b.Write(scan, put)
+	}
+	w := &salvager{Salvage: s, b: b, v: v, out: &backupWriter{scan: scan, put: put, Writes: v.Shard.NewWrites()}}
+	if !s.LosesApps() {
+		w.out.fail(b.planLayers())
+	}
+	w.out.fail(b.encodeNote())
+	w.out.add(v.Shard.key(tagBackupNote), b.noteRow)
+	w.beginHeader()
+	w.writeRepos(ctx)
+	w.writeOtherRows()
+	w.out.PutHeader(&w.header)
+	b.writeLargeRows(w.out)
+	return w.out.err
+}
+
+type salvager struct {
+	*Salvage
+	b      *Backup
+	v      View
+	out    *backupWriter
+	header Header
+}
+
+// beginHeader leaves the counts of repos to putState.
+func (w *salvager) beginHeader() {
+	h, now := &w.header, uint64(w.Now.UnixMicro())
+	if !w.Headless {
+		var err error
+		*h, err = w.v.Header()
+		w.out.fail(err)
+	} else if from := w.Header; from != nil {
+		h.Format, h.Scope, h.Collections, h.Fitting.Order = from.Format, from.Scope, from.Collections, from.Fitting.Order
+	}
+	h.Repos, h.Records, h.Unkept, h.Fitting.Lacking = Tallies{}, 0, 0, 0
+	if log := &h.Changes; w.LosesLog() && (log.Head != 0 || w.Headless) { // A shard of format 1 has no log yet.
+		log.Head = max(log.Head+1, now)
+		log.Start, log.Trimmed = log.Head, log.Bytes
+	}
+	if len(w.Holes) > 0 {
+		h.Changes.Named = 1 // That of an empty shard: a consumer may hold repos that this one cannot name, and so cannot replace.
+	}
+}
+
+func (w *salvager) writeRepos(ctx context.Context) {
+	from := ""
+	for _, hole := range w.Holes {
+		if hole.After != "" {
+			w.keepRange(ctx, from, hole.After)
+		}
+		from = hole.Before
+	}
+	if from != "" || len(w.Holes) == 0 {
+		w.keepRange(ctx, from, "")
+	}
+	forgotten, err := w.v.forgotten(&w.Survey)
+	w.out.fail(err)
+	for _, did := range slices.Sorted(maps.Keys(forgotten)) {
+		w.beginAgain(did, forgotten[did])
+	}
+}
+
+// keepRange takes no step past the last DID, since that would read the damage.
+func (w *salvager) keepRange(ctx context.Context, first, last string) {
+	w.out.fail(w.v.scanValues(w.v.Shard.key(tagState), []byte(first), func(did, value []byte) error {
+		r := &actor.Repo{DID: string(did)}
+		w.out.fail(decodeState(value, &r.State))
+		w.keep(ctx, r)
+		return cmp.Or(w.out.err, ctx.Err(), stopUnless(r.DID != last))
+	}))
+}
+
+// keep writes a repo whose state can be read, all but its packs.
+func (w *salvager) keep(ctx context.Context, r *actor.Repo) {
+	s := w.v.Shard
+	if r.Copy != 0 {
+		w.b.note.copies.Add(r.Copy)
+		if !w.copyAll(ctx, s.key(tagRow).u64(r.Copy), w.Copies[r.Copy] != "") {
+			r.FoundDamaged("a salvage could not read its latest records") // Its packs alone would give older ones.
+		}
+	}
+	if r.Inbox > 0 && !w.copyAll(ctx, s.key(tagInbox).u32(r.ID), w.lacks(tagInbox)) {
+		r.Inbox, r.InboxBytes = 0, 0 // The sweep after the restore finds it behind.
+	}
+	if number := r.InLog.Load; number != 0 {
+		k := s.key(tagLoad).u32(number)
+		if _, err := w.v.get(k, func(value []byte) error { w.out.add(k, value); return nil }); IsDamage(err) {
+			w.out.PutLoad(Load{Number: number, DID: r.DID, Returned: true})
+		} else {
+			w.out.fail(err)
+		}
+	}
+	w.putState(r)
+}
+
+// copyAll writes the rows under a prefix. If they may be damaged and are, it writes none, and returns false.
+func (w *salvager) copyAll(ctx context.Context, prefix key, mayBeDamaged bool) bool {
+	if mayBeDamaged && IsDamage(w.v.readAll(ctx, prefix)) {
+		return false
+	}
+	w.out.fail(w.v.scanValues(prefix, nil, func(rest, value []byte) error {
+		w.out.add(slices.Concat(prefix, rest), value)
+		return errors.Join(w.out.err, ctx.Err())
+	}))
+	return true
+}
+
+// beginAgain writes a repo as if the mirror had only had the operator's orders about it.
+func (w *salvager) beginAgain(did string, lists []Exclusion) {
+	r := &actor.Repo{State: NewState(), DID: did}
+	w.header.LastRepo++
+	r.ID = w.header.LastRepo
+	switch {
+	case slices.Contains(lists, Erased):
+		r.Erase()
+	case slices.Contains(lists, Untracked):
+		r.Untrack()
+	default:
+		r.Track(actor.World{Now: max(w.header.Clock, actor.At(w.Now)), Chosen: w.header.Scope == ChosenRepos})
+	}
+	r.Hide(slices.Contains(lists, Hidden))
+	w.putState(r)
+}
+
+// putState writes a state with all that is derived from it.
+func (w *salvager) putState(r *actor.Repo) {
+	none := NewState()
+	w.out.PutState(r.DID, &none, &r.State)
+	w.out.flushIfFull()
+	w.header.Count(&none, &r.State)
+}
+
+func (w *salvager) writeOtherRows() {
+	s := w.v.Shard
+	skipped := slices.Concat(w.Tags, unsavedTags, derivedTags, repoTags, layerTags, []byte{tagHeader, tagRun})
+	if w.LosesApps() {
+		skipped = append(skipped, appTags...)
+	} else {
+		w.b.writeLayerList(w.out)
+	}
+	if w.LosesLog() {
+		skipped = append(skipped, logTags...)
+	}
+	if w.Headless || w.lacks(consumerTags...) {
+		skipped = append(skipped, consumerTags...)
+		w.writeLapsedConsumers()
+	}
+	for tag := byte(tagBackupNote); tag < math.MaxUint8 && !w.Headless; tag++ {
+		if !slices.Contains(skipped, tag) {
+			w.out.each(s.key(tag), s.key(tag).end(), w.out.add)
+		}
+	}
+	if !w.losesBoth() {
+		w.writeRuns()
+	}
+	if w.HiddenHosts != nil {
+		for _, host := range *w.HiddenHosts {
+			w.out.add(s.excluded(Excluded{HiddenHost, host}), nil)
+			w.out.add(s.excluded(Excluded{UnsettledHost, host}), nil)
+		}
+	}
+	if unsettled := s.excluded(Excluded{In: UnsettledHost}); !w.lacks(tagExclusion) {
+		w.out.each(unsettled, unsettled.end(), w.out.add)
+	}
+}
+
+// writeRuns keeps those of the logs that are kept.
+func (w *salvager) writeRuns() {
+	ofChanges, runs := roaring64.New(), w.v.Shard.key(tagRun)
+	w.out.fail(w.v.scanValues(w.v.Shard.key(tagChangeRun), nil, func(_, run []byte) error {
+		ofChanges.Add(binary.BigEndian.Uint64(run))
+		return nil
+	}))
+	w.out.each(runs, runs.end(), func(k, value []byte) {
+		if isChange := ofChanges.Contains(binary.BigEndian.Uint64(k[len(runs):])); isChange && !w.LosesLog() || !isChange && !w.LosesApps() {
+			w.out.add(k, value)
+		}
+	})
+}
+
+// writeLapsedConsumers gives them no acks. A shard that did not know a consumer would let it begin anew, on top of what it holds.
+func (w *salvager) writeLapsedConsumers() {
+	if w.Consumers == nil {
+		return
+	}
+	for _, c := range *w.Consumers {
+		log := &w.header.Changes
+		log.LastConsumer++
+		c.ID, c.Own, c.Marked = log.LastConsumer, nil, false
+		w.out.PutConsumer(c)
+		w.out.flushIfFull()
+	}
+}

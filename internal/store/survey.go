@@ -1,0 +1,190 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// NamedLosses bounds each list of DIDs that tells a person of a loss.
+const NamedLosses = 20
+
+// Survey says what cannot be read of one replica of a shard.
+type Survey struct {
+	// Tags are those, packs aside, under which some row cannot be read.
+	Tags []byte
+	// Copies has the DID of each copy that lacks some records.
+	Copies map[uint64]string
+	// Holes are the DIDs whose states are lost. Forgotten counts those that other rows name, and First has some.
+	Holes     []Hole
+	Forgotten int
+	First     []string
+	// Headless is set if the header is lost, and with it all states.
+	Headless bool
+	Common
+}
+
+// Common is what every shard has much the same, so that another can supply it. Each is nil if it cannot be read.
+type Common struct {
+	Header      *Header
+	HiddenHosts *[]string
+	Consumers   *[]Consumer
+}
+
+// Or returns c with what it lacks taken from other.
+func (c Common) Or(other Common) Common {
+	return Common{cmp.Or(c.Header, other.Header), cmp.Or(c.HiddenHosts, other.HiddenHosts), cmp.Or(c.Consumers, other.Consumers)}
+}
+
+// Hole is the keys between two that can be read. Either is empty if there is none on its side.
+type Hole struct {
+	After  string `json:"after"`
+	Before string `json:"before"`
+}
+
+func (h Hole) has(k string) bool { return k > h.After && (h.Before == "" || k < h.Before) }
+
+// Survey reads all of v, which must be a snapshot.
+func (v View) Survey(ctx context.Context) (*Survey, error) {
+	s := &Survey{Copies: map[uint64]string{}}
+	var failure error
+	damaged := func(err error) bool {
+		if !IsDamage(err) {
+			failure = errors.Join(failure, err)
+		}
+		return err != nil
+	}
+	for tag := byte(tagBackupNote); tag < math.MaxUint8 && failure == nil; tag++ {
+		if tag != tagPack && damaged(v.readAll(ctx, v.Shard.key(tag))) {
+			s.Tags = append(s.Tags, tag)
+		}
+	}
+	// The states name their filters by number, so they mean nothing without that list.
+	if h, err := v.Header(); !damaged(err) && (h.Fitting.Order == 0 || !s.lacks(tagFilters)) {
+		s.Header = &h
+	}
+	if entries, err := v.Exclusions(Excluded{In: HiddenHost}, HiddenHost, math.MaxInt); !damaged(err) {
+		s.HiddenHosts = &[]string{}
+		for _, e := range entries {
+			*s.HiddenHosts = append(*s.HiddenHosts, e.Name)
+		}
+	}
+	if consumers, err := v.Consumers(); !damaged(err) {
+		s.Consumers = new(append([]Consumer{}, consumers...))
+	}
+	var err error
+	if s.Holes, s.Headless = []Hole{{}}, s.Header == nil; !s.Headless {
+		s.Holes, err = v.scanAround(v.Shard.key(tagState), func(did, value []byte) error {
+			var state actor.State
+			if err := decodeState(value, &state); err != nil {
+				return err
+			}
+			for _, tag := range []byte{tagPack, tagRow} {
+				if state.Copy != 0 && (tag == tagPack || s.lacks(tag)) && damaged(v.readAll(ctx, v.Shard.key(tag).u64(state.Copy))) {
+					s.Copies[state.Copy] = string(did)
+				}
+			}
+			return failure
+		})
+	}
+	if err != nil || failure != nil {
+		return nil, errors.Join(err, failure)
+	}
+	forgotten, err := v.forgotten(s)
+	dids := slices.Sorted(maps.Keys(forgotten))
+	s.Forgotten, s.First = len(dids), dids[:min(len(dids), NamedLosses)]
+	return s, err
+}
+
+func (s *Survey) lacks(tags ...byte) bool {
+	return slices.ContainsFunc(tags, func(tag byte) bool { return slices.Contains(s.Tags, tag) })
+}
+
+// forgotten returns the loaded or excluded repos whose states are lost, each with the lists that it is in.
+func (v View) forgotten(s *Survey) (map[string][]Exclusion, error) {
+	repos := map[string][]Exclusion{}
+	if len(s.Holes) == 0 {
+		return repos, nil
+	}
+	note := func(did string, lists ...Exclusion) {
+		if slices.ContainsFunc(s.Holes, func(h Hole) bool { return h.has(did) }) {
+			repos[did] = append(repos[did], lists...)
+		}
+	}
+	_, ownersErr := v.scanAround(v.Shard.key(tagOwner), func(_, value []byte) error { note(string(value[1:])); return nil })
+	holes, err := v.scanAround(v.Shard.key(tagExclusion), func(rest, _ []byte) error {
+		if list := Exclusion(rest[0]); list <= Hidden {
+			note(string(rest[1:]), list)
+		}
+		return nil
+	})
+	if len(holes) > 0 && !s.lacks(tagExclusion) {
+		err = errors.New("the list of exclusions has become unreadable since the salvage began")
+	}
+	return repos, errors.Join(ownersErr, err)
+}
+
+func (v View) readAll(ctx context.Context, prefix key) error {
+	return v.scanValues(prefix, nil, func(_, _ []byte) error { return ctx.Err() })
+}
+
+// scanAround is scanValues that goes on past damage, whether a read or fn meets it.
+func (v View) scanAround(prefix key, fn func(rest, value []byte) error) (holes []Hole, err error) {
+	var from, reached, good []byte // fn has taken good, which is reached unless that one's value was damaged
+	for open := false; ; {
+		err := v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
+			reached = append(reached[:0], rest...)
+			value, err := it.ValueAndErr()
+			if err != nil {
+				return err
+			} else if err := fn(rest, value); err != nil {
+				return err
+			} else if good = append(good[:0], rest...); open {
+				holes[len(holes)-1].Before, open = string(rest), false
+			}
+			return nil
+		})
+		if !IsDamage(err) {
+			return holes, err
+		} else if !open {
+			holes, open = append(holes, Hole{After: string(good)}), true
+		}
+		if bytes.Compare(reached, from) < 0 {
+			reached = from
+		}
+		if from = v.pastDamage(prefix, reached); from == nil {
+			return holes, nil
+		}
+	}
+}
+
+// probedBytes is how much of a key tells neighbouring blocks apart: a DID's method, and four letters.
+const probedBytes = 12
+
+// pastDamage returns the first key that can be read after the damage that follows last, or nil. It doubles its
+// jump until a read succeeds, and walks back. Pebble searches a bad block for a flipped bit at each read, so failures must be few.
+func (v View) pastDamage(prefix key, last []byte) (next []byte) {
+	lo, start := slices.Concat(prefix, after(last)), last[:min(len(last), probedBytes)]
+	for jump, atEnd := big.NewInt(1), false; next == nil && !atEnd; jump.Lsh(jump, 1) {
+		hi, to := prefix.end(), new(big.Int).SetBytes(start)
+		if atEnd = to.Add(to, jump).BitLen() > 8*len(start); !atEnd {
+			hi = slices.Concat(prefix, to.FillBytes(make([]byte, len(start))))
+		}
+		rd := reading{view: v}
+		it := rd.open(lo, hi)
+		for ok := it != nil && it.Last(); ok; ok = it.Prev() {
+			next = append(next[:0], it.Key()[len(prefix):]...)
+		}
+		_ = rd.close() // It ends at the damage.
+	}
+	return next
+}
