@@ -98,23 +98,6 @@ func Limit(r *http.Request, usual, most int) (int, error) {
 	return n, nil
 }
 
-// WriteError sends err. Any but an [Error] or an answer too large to hold says nothing about the thing asked
-// for, so it becomes a 503, to be tried again here or on another node.
-func WriteError(w http.ResponseWriter, err error) {
-	e, ok := errors.AsType[*Error](err)
-	switch {
-	case ok:
-	case errors.Is(err, memory.ErrTooLarge):
-		e = &Error{http.StatusBadRequest, "AnswerTooLarge", err.Error()}
-	case errors.Is(err, memory.ErrBusy):
-		w.Header().Set("Retry-After", "1")
-		e = &Error{http.StatusServiceUnavailable, "Busy", err.Error()}
-	default:
-		e = &Error{http.StatusServiceUnavailable, "Unavailable", err.Error()}
-	}
-	Write(w, e.Code, e)
-}
-
 // Write sends v.
 func Write(w http.ResponseWriter, code int, v any) {
 	body, err := json.Marshal(v)

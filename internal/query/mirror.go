@@ -26,6 +26,9 @@ var (
 	ErrNotFetched  = errors.New("the mirror has begun to keep more collections, and has yet to fetch this repo's records of them")
 )
 
+// Inactive returns the ErrInactive of an account that has this status.
+func Inactive(status string) error { return fmt.Errorf("%w: %w", ErrInactive, rpc.Detail(status)) }
+
 // InactiveStatus returns the account's status, if err is an ErrInactive.
 func InactiveStatus(err error) (status string, ok bool) {
 	detail, ok := errors.AsType[rpc.Detail](err)
@@ -122,7 +125,7 @@ func served(v store.View, did string) (actor.State, error) {
 	case !known(&s):
 		return s, ErrUnknownRepo
 	case !s.Active():
-		return s, fmt.Errorf("%w: %w", ErrInactive, rpc.Detail(s.Status))
+		return s, Inactive(s.Status)
 	case !s.Loaded():
 		return s, ErrNotLoaded
 	case s.Damaged:

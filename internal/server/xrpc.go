@@ -80,7 +80,7 @@ func (s *Server) getLatestCommit(r *http.Request) (any, error) {
 	switch {
 	case err != nil:
 	case !repo.Active:
-		err = refuseHidden(repo.Status)
+		err = query.Inactive(repo.Status)
 	case !repo.Loaded:
 		err = errNotLoaded
 	}
