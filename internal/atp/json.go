@@ -15,7 +15,7 @@ import (
 
 // Limits on what AppendJSON converts.
 const (
-	MaxRecordDepth    = 32     // maps and arrays inside one another, the record included
+	MaxRecordDepth    = 512    // maps and arrays inside one another, the record included; twice what the reference PDS serves
 	MaxContainerItems = 131072 // in one map or array
 	MaxMapKeyBytes    = 8192
 	maxSafeInteger    = 1<<53 - 1 // JavaScript rounds anything larger

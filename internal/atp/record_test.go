@@ -246,3 +246,9 @@ func BenchmarkRecordField(b *testing.B) {
 		like.TextBytes("subject", "uri")
 	}
 }
+
+func TestTheDeepestRecordThatTheReferencePDSServesHasJSON(t *testing.T) {
+	text, err := nested(256).AppendJSON(nil)
+	require.NoError(t, err)
+	require.True(t, json.Valid(text))
+}
