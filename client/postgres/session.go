@@ -96,10 +96,14 @@ func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string,
 }
 
 func (s *session) connect(ctx context.Context, cfg *pgx.ConnConfig) (err error) {
+	cfg, names, values := takeSettings(cfg)
 	if s.db, err = pgx.ConnectConfig(ctx, cfg); err != nil {
 		return databaseError(nil, err)
 	}
-	if _, err = s.db.Exec(ctx, prepareSession); err != nil {
+	if _, err = s.db.Exec(ctx, `SELECT set_config(name, value, false) FROM unnest($1::text[], $2::text[]) AS given (name, value)`, names, values); err == nil {
+		_, err = s.db.Exec(ctx, prepareSession)
+	}
+	if err != nil {
 		defer s.db.Close(ctx)
 		return databaseError(s.db, err)
 	}

@@ -144,7 +144,7 @@ var passingCodes = []string{"08", "40", "53", "57", "55P03", "25006", "25P03"}
 // there is no connection.
 func databaseError(db *pgx.Conn, err error) error {
 	if state := sqlState(err); state != "" {
-		if slices.ContainsFunc(passingCodes, func(code string) bool { return strings.HasPrefix(state, code) }) {
+		if slices.ContainsFunc(passingCodes, func(code string) bool { return strings.HasPrefix(state, code) }) && !refusedByPooler(err) {
 			return passing{err}
 		}
 	} else if _, refused := errors.AsType[*client.Refusal](err); !refused && (db == nil || db.IsClosed()) {
