@@ -18,7 +18,7 @@ type account struct {
 	DisplayName string `json:"displayName,omitempty"`
 	Description string `json:"description,omitempty"`
 	Records     int64  `json:"records"`
-	Followers   int64  `json:"followers"`
+	Followers   count  `json:"followers"`
 	// Posts is absent if the mirror keeps none.
 	Posts []*post `json:"posts,omitzero"`
 	// MorePosts says that there are older ones.

@@ -4,8 +4,8 @@
 // Its rows are most of what a backfill writes, so it keeps few, and short ones.
 // A like, repost, reply or follow is one addition to a counter whose key is 24 bytes
 // or less, and the first three are an empty index entry of 36 bytes too. A post is one
-// of 12 bytes for each distinct word. No text is stored: search reads it from the
-// mirror, which also makes its results exact although words are only hashed.
+// of 12 bytes for each distinct word, or up to two for each letter of a script without spaces.
+// No text is stored: search reads it from the mirror, which also makes its results exact although words are only hashed.
 //
 // Updates and deletes carry the old record, so every row is undone by the code
 // that made it, and backfill, live commits, repairs and takedowns need no code of their own.
@@ -27,19 +27,11 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 3, App: app{listsReactions: true, words: words}, ActiveOnly: true, Previous: &version2}
-
-// A mirror that has an earlier version answers from it while it builds the present one.
-var (
-	// version2 cut words at combining marks.
-	version2 = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{listsReactions: true, words: fragments}, ActiveOnly: true, Previous: &version1}
-	// version1 also counted hidden accounts, and did not list who reacted to a post.
-	version1 = atmirror.AppConfig{Name: "larkfeed", Version: 1, App: app{words: fragments}}
-)
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: app{listsReactions: true, terms: terms}, ActiveOnly: true, Previous: &version3}
 
 type app struct {
 	listsReactions bool
-	words          func(text string) iter.Seq[string]
+	terms          func(text string) iter.Seq[string]
 }
 
 func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
@@ -113,7 +105,7 @@ func (w *writer) index(key []byte, delta int64) {
 
 func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 	text, _ := record.Text("text")
-	w.hashes = wordHashes(w.hashes[:0], w.words(text))
+	w.hashes = wordHashes(w.hashes[:0], w.terms(text))
 	for _, hash := range w.hashes {
 		w.key = indexKey(w.key[:0], hash, rkey)
 		w.index(w.key, delta)

@@ -29,7 +29,7 @@ func BenchmarkInterfaces(b *testing.B) {
 	m := mirrortest.Start(b, sim.Config{Seed: seed, Repos: sim.ReposConfig{Count: 2500, Active: 20, BigRecords: 1_000_000}},
 		atmirror.Config{Shards: 64, Apps: []atmirror.AppConfig{Config}, Routes: Routes})
 	big, small := m.Net.Repo(0), m.Net.Repo(1)
-	for i := 2; count(small) < 30 || count(small) > 60; i++ {
+	for i := 2; countRecords(small) < 30 || countRecords(small) > 60; i++ {
 		small = m.Net.Repo(i)
 	}
 	var rkeys, subjects []string
@@ -98,7 +98,7 @@ func fetch(b *testing.B, url string) {
 	require.NoError(b, err)
 }
 
-func count(r sim.Repo) int {
+func countRecords(r sim.Repo) int {
 	_, n := r.Base()
 	return n
 }

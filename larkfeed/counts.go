@@ -2,8 +2,11 @@ package larkfeed
 
 import (
 	"context"
+	"math"
 	"net/http"
+	"strconv"
 
+	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/httpjson"
 )
 
@@ -16,19 +19,38 @@ type subjects struct {
 	Collections []string `json:"collections"`
 }
 
+// count is a number of records, or notKept, which is null in JSON.
+type count int64
+
+const notKept count = math.MinInt64
+
+func countOf(kept atmirror.Collections, collection string, sum int64) count {
+	if !kept.Has(collection) {
+		return notKept
+	}
+	return count(sum)
+}
+
+func (c count) MarshalJSON() ([]byte, error) {
+	if c == notKept {
+		return []byte("null"), nil
+	}
+	return strconv.AppendInt(nil, int64(c), 10), nil
+}
+
 type reactions struct {
-	Likes   int64 `json:"likes"`
-	Reposts int64 `json:"reposts"`
+	Likes   count `json:"likes"`
+	Reposts count `json:"reposts"`
 }
 
 type audience struct {
-	Followers int64 `json:"followers"`
+	Followers count `json:"followers"`
 }
 
 type counts struct {
 	Posts       map[string]reactions `json:"posts"`
 	Accounts    map[string]audience  `json:"accounts"`
-	Collections map[string]int64     `json:"collections"`
+	Collections map[string]count     `json:"collections"`
 }
 
 func (s service) counts(r *http.Request) (any, error) {
@@ -61,19 +83,20 @@ func (s service) count(ctx context.Context, asked subjects) (counts, error) {
 	if err != nil {
 		return counts{}, err
 	}
-	next := func() (n int64) {
-		n, sums = sums[0], sums[1:]
+	kept := s.engine.Collections(ctx)
+	next := func(collection string) (n count) {
+		n, sums = countOf(kept, collection, sums[0]), sums[1:]
 		return n
 	}
-	c := counts{map[string]reactions{}, map[string]audience{}, map[string]int64{}}
+	c := counts{map[string]reactions{}, map[string]audience{}, map[string]count{}}
 	for _, uri := range asked.Posts {
-		c.Posts[uri] = reactions{next(), next()}
+		c.Posts[uri] = reactions{next(likes), next(reposts)}
 	}
 	for _, did := range asked.Accounts {
-		c.Accounts[did] = audience{next()}
+		c.Accounts[did] = audience{next(follows)}
 	}
 	for _, collection := range asked.Collections {
-		c.Collections[collection] = next()
+		c.Collections[collection] = next(collection)
 	}
 	return c, nil
 }

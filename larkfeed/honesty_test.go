@@ -34,6 +34,22 @@ func TestPageSaysWhenItIsLoadingOrNotLive(t *testing.T) {
 	b.Await(shows("live", "not live") + " && " + shows("exactness", "exact"))
 	freshness.Store(&atmirror.Freshness{Known: 6000, Live: true})
 	b.Await(shows("live", "● live"))
+	freshness.Store(&atmirror.Freshness{Known: 6000, Live: true, Changing: true})
+	b.Await(shows("live", "changing") + " && " + shows("exactness", "changing") + " && !" + shows("exactness", "exact"))
+	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 7, Live: true})
+	b.Await(shows("exactness", "5,993 of the 6,000"))
+}
+
+func TestPageSaysWhatIsNotKeptAndMarksWhatWasFound(t *testing.T) {
+	uri := postURI(alice, someTID)
+	b := openWith(t, map[string]any{
+		"/larkfeed/counts": counts{Posts: map[string]reactions{uri: {notKept, 0}}, Collections: map[string]count{posts: 1, likes: notKept, reposts: 0, follows: 0}},
+		"/larkfeed/search": results{Posts: []*post{{URI: uri, Text: "今日は東京で雨 cafe\u0301 cafés 新しいiPhoneと #東京タワー"}}},
+	})
+	b.Eval(`location.hash = "q=東京 caf\u00e9 iphone"`)
+	b.Await(shows("totals", "likes not kept") + " && " + shows("view", "likes not kept") + " && " + shows("view", "0 reposts"))
+	require.Equal(t, "東京,caf\u00e9,iPhone,東京", b.Eval("[...document.querySelectorAll('mark')].map(m => m.innerText).join()"))
+	b.Screenshot("not-kept")
 }
 
 func TestPageFadesWhenOnlyItsViewFails(t *testing.T) {
@@ -53,7 +69,7 @@ func TestPageFadesWhenOnlyItsViewFails(t *testing.T) {
 
 func TestPageSaysWhereItsListsStop(t *testing.T) {
 	p := &post{URI: postURI(alice, someTID), Text: "hello"}
-	many := reactionPage{Post: p, Totals: map[string]int64{"like": 2228}, Cursor: "more"}
+	many := reactionPage{Post: p, Totals: map[string]count{"like": 2228}, Cursor: "more"}
 	for i := range maxResults {
 		many.Reactions = append(many.Reactions, reaction{Kind: "like", DID: alice, URI: fmt.Sprintf("at://%s/%s/%d", alice, likes, i)})
 	}

@@ -30,7 +30,7 @@ type truth struct {
 }
 
 func truthOf(net *sim.Network) truth {
-	w := truth{counts{map[string]reactions{}, map[string]audience{}, map[string]int64{}}, map[string]string{}}
+	w := truth{counts{map[string]reactions{}, map[string]audience{}, map[string]count{}}, map[string]string{}}
 	for i := range net.NumRepos() {
 		repo := net.Repo(i)
 		state := repo.State()

@@ -25,7 +25,7 @@ func TestPage(t *testing.T) {
 	b := testenv.StartBrowser(t)
 	m := start(t, mirrortest.Small(rand.Uint64(), 3*time.Second))
 	awaitLikes := func() {
-		b.Await(fmt.Sprintf("document.querySelector('#totals > :nth-child(2) .figure')?.innerText === %q", humanize.Comma(truthOf(m.Net).Collections[likes])))
+		b.Await(fmt.Sprintf("document.querySelector('#totals > :nth-child(2) .figure')?.innerText === %q", humanize.Comma(int64(truthOf(m.Net).Collections[likes]))))
 	}
 	b.Open(m.URL)
 	awaitLikes()
@@ -51,7 +51,7 @@ func TestPage(t *testing.T) {
 	did := b.Eval("document.querySelector('.byline a').innerText")
 	b.Click(".byline a")
 	b.Await("document.querySelector('.profile')")
-	require.Equal(t, humanize.Comma(truthOf(m.Net).Accounts[did].Followers), b.Eval("document.querySelector('.followers b').innerText"))
+	require.Equal(t, humanize.Comma(int64(truthOf(m.Net).Accounts[did].Followers)), b.Eval("document.querySelector('.followers b').innerText"))
 	b.Screenshot("account")
 	require.Empty(t, b.Console())
 }

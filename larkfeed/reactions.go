@@ -3,7 +3,7 @@ package larkfeed
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"net/http"
 	"slices"
@@ -35,7 +35,7 @@ type reactionPage struct {
 	// Post is absent if it is deleted or hidden, or not in the mirror.
 	Post *post `json:"post,omitempty"`
 	// Totals counts all the post's reactions by kind.
-	Totals    map[string]int64 `json:"totals"`
+	Totals    map[string]count `json:"totals"`
 	Reactions []reaction       `json:"reactions"`
 	Cursor    string           `json:"cursor,omitempty"`
 	// Start is a cursor that gives this page again, without the reactions that have come since.
@@ -59,9 +59,9 @@ func (s service) reactions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	after, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
+	_, after, err := decodeCursor(r.URL.Query().Get("cursor"), 0)
 	if err != nil {
-		return nil, httpjson.BadRequest("the cursor is not one that this route gave")
+		return nil, err
 	}
 	if version, err := s.reader.Version(ctx); err != nil {
 		return nil, err
@@ -91,7 +91,16 @@ func (s service) listReactions(ctx context.Context, uri string, kinds []reaction
 	for i, kind := range kinds {
 		prefixes[i].Key = reactionPrefix(nil, postKey(nil, kind.tag, uri))
 	}
-	entries, next, err := s.reader.ScanMany(ctx, prefixes, atmirror.Range{After: after, Reverse: true, Limit: limit})
+	split := func(e atmirror.IndexEntry) (kind int, packedRKey []byte) {
+		kind = slices.IndexFunc(prefixes, func(p atmirror.Key) bool { return bytes.HasPrefix(e.Key, p.Key) })
+		return kind, e.Key[len(prefixes[kind].Key):]
+	}
+	entries, next, err := datedList{
+		scan: func(r atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
+			return s.reader.ScanMany(ctx, prefixes, r)
+		},
+		tidOf: func(e atmirror.IndexEntry) uint64 { _, packed := split(e); return binary.BigEndian.Uint64(packed) },
+	}.page(after, limit)
 	if err != nil {
 		return page, err
 	}
@@ -99,8 +108,8 @@ func (s service) listReactions(ctx context.Context, uri string, kinds []reaction
 	var replies []string
 	var places []int // of the replies in found
 	for i, e := range entries {
-		k := slices.IndexFunc(prefixes, func(p atmirror.Key) bool { return bytes.HasPrefix(e.Key, p.Key) })
-		rkey := unpackRKey(e.Key[len(prefixes[k].Key):])
+		k, packed := split(e)
+		rkey := unpackRKey(packed)
 		found[i] = reaction{Kind: kinds[k].name, DID: e.DID, URI: "at://" + e.DID + "/" + kinds[k].collection + "/" + rkey}
 		if kinds[k].tag == replyTag {
 			replies, places = append(replies, found[i].URI), append(places, i)
@@ -117,8 +126,8 @@ func (s service) listReactions(ctx context.Context, uri string, kinds []reaction
 	})
 	// A reply without its post has been deleted since the scan.
 	page.Reactions = slices.DeleteFunc(found, func(r reaction) bool { return r.Kind == "reply" && r.Reply == nil })
-	if page.Cursor = base64.RawURLEncoding.EncodeToString(next); len(entries) > 0 {
-		page.Start = base64.RawURLEncoding.EncodeToString(justAbove(entries[0].Cursor))
+	if page.Cursor = encodeCursor(nil, next); len(entries) > 0 {
+		page.Start = encodeCursor(nil, justAbove(entries[0].Cursor))
 	}
 	return page, err
 }
@@ -126,15 +135,15 @@ func (s service) listReactions(ctx context.Context, uri string, kinds []reaction
 // justAbove returns the place from which a scan in reverse begins with an entry.
 func justAbove(cursor []byte) []byte { return append(slices.Clone(cursor), 0) }
 
-func (s service) totalReactions(ctx context.Context, uri string) (map[string]int64, error) {
+func (s service) totalReactions(ctx context.Context, uri string) (map[string]count, error) {
 	var keys [][]byte
 	for _, kind := range reactionKinds {
 		keys = append(keys, postKey(nil, kind.tag, uri))
 	}
 	sums, err := s.reader.Sum(ctx, keys)
-	totals := map[string]int64{}
+	totals, kept := map[string]count{}, s.engine.Collections(ctx)
 	for i, sum := range sums {
-		totals[reactionKinds[i].name] = sum
+		totals[reactionKinds[i].name] = countOf(kept, reactionKinds[i].collection, sum)
 	}
 	return totals, err
 }

@@ -34,7 +34,7 @@ func get[T any](t *testing.T, m *apptest.Mirror, path string, params url.Values)
 // reactionsTo reads all pages, checks the totals against them, and returns the reactions' URIs.
 func reactionsTo(t *testing.T, m *apptest.Mirror, uri, kind string) (uris []string) {
 	t.Helper()
-	listed, page := map[string]int64{}, reactionPage{}
+	listed, page := map[string]count{}, reactionPage{}
 	for more := true; more; more = page.Cursor != "" {
 		page = get[reactionPage](t, m, "/larkfeed/reactions", url.Values{"post": {uri}, "kind": {kind}, "limit": {"2"}, "cursor": {page.Cursor}})
 		for _, r := range page.Reactions {
@@ -153,7 +153,7 @@ func TestSearchAndCountsFollowEdits(t *testing.T) {
 	bob.Create(likes, `{"subject": 7}`)
 	asked := url.Values{"account": {ann.DID}, "collection": {likes}}
 	have := get[counts](t, m, "/larkfeed/counts", asked)
-	require.Equal(t, []int64{1, 1}, []int64{have.Accounts[ann.DID].Followers, have.Collections[likes]})
+	require.Equal(t, []count{1, 1}, []count{have.Accounts[ann.DID].Followers, have.Collections[likes]})
 	bob.Delete(follow)
 	require.Zero(t, get[counts](t, m, "/larkfeed/counts", asked).Accounts[ann.DID].Followers)
 }

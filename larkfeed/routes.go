@@ -14,7 +14,7 @@ var web embed.FS
 
 // Routes adds Larkfeed's API and its page under /larkfeed/.
 func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
-	s := service{reader: engine.Reader(Config.Name), shards: engine.Shards()}
+	s := service{reader: engine.Reader(Config.Name), engine: engine}
 	mux.Handle("GET /larkfeed/counts", httpjson.Handler(s.counts))
 	mux.Handle("POST /larkfeed/counts", atmirror.ReadOnly(httpjson.Handler(s.counts)))
 	mux.Handle("GET /larkfeed/search", httpjson.Handler(s.search))
@@ -30,5 +30,5 @@ func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
 
 type service struct {
 	reader *atmirror.Reader
-	shards int
+	engine *atmirror.Engine
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
+	"encoding/binary"
 	"net/http"
 	"slices"
 
@@ -66,18 +66,18 @@ func (s service) search(r *http.Request) (any, error) {
 	if q.indexed, err = s.indexedAs(r.Context(), text); err != nil {
 		return nil, err
 	}
-	cursor, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
-	if err != nil || len(cursor) > 0 && int(cursor[0]) >= len(q.indexed) {
-		return nil, httpjson.BadRequest("the cursor does not belong to this query")
+	word, after, err := decodeCursor(r.URL.Query().Get("cursor"), 1)
+	if err != nil || word != nil && int(word[0]) >= len(q.indexed) {
+		return nil, errBadCursor
 	}
-	if len(cursor) == 0 {
+	if word == nil {
 		rarest, err := s.rarest(r.Context(), q.indexed)
 		if err != nil {
 			return nil, err
 		}
-		cursor = []byte{byte(rarest)}
+		word = []byte{byte(rarest)}
 	}
-	found, err := s.walk(r.Context(), q, int(cursor[0]), cursor[1:], limit)
+	found, err := s.walk(r.Context(), q, int(word[0]), after, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -93,14 +93,10 @@ func (s service) search(r *http.Request) (any, error) {
 // indexedAs returns a query's words as the version that answers has them.
 func (s service) indexedAs(ctx context.Context, text string) ([]string, error) {
 	version, err := s.reader.Version(ctx)
-	if version < wholeWordsSince {
-		return first(distinct(fragments(text)), maxQueryWords), err
+	if err == nil && version <= version3.Version {
+		return earlierTerms(version, text)
 	}
-	return distinctWords(text), err
-}
-
-func encodeCursor(word int, after []byte) string {
-	return base64.RawURLEncoding.EncodeToString(append([]byte{byte(word)}, after...))
+	return soughtTerms(distinctWords(text)), err
 }
 
 func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
@@ -120,7 +116,7 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 		err = s.each(ctx, uris, func(i int, p *post) bool {
 			if read += len(p.Text); q.matches(p.Text) {
 				if found.Start == "" {
-					found.Start = encodeCursor(word, justAbove(entries[i].Cursor))
+					found.Start = encodeCursor([]byte{byte(word)}, justAbove(entries[i].Cursor))
 				}
 				found.Posts, held = append(found.Posts, p), held+len(p.Text)
 			}
@@ -134,17 +130,22 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 		}
 		full = full || len(others) > 0 && len(entries) < step // The engine has been through enough posts.
 	}
-	found.Cursor = encodeCursor(word, after)
+	found.Cursor = encodeCursor([]byte{byte(word)}, after)
 	return found, nil
 }
 
 // newest returns a page of the posts that are indexed under a word, and under the others too.
 func (s service) newest(ctx context.Context, word string, others []string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
-	r := atmirror.Range{Prefix: wordPrefix(nil, wordHash(word)), After: after, Reverse: true, Limit: limit}
-	for _, other := range others {
-		r.With = append(r.With, wordPrefix(nil, wordHash(other)))
-	}
-	return s.reader.ScanPage(ctx, r)
+	return datedList{
+		scan: func(r atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
+			r.Prefix = wordPrefix(nil, wordHash(word))
+			for _, other := range others {
+				r.With = append(r.With, wordPrefix(nil, wordHash(other)))
+			}
+			return s.reader.ScanPage(ctx, r)
+		},
+		tidOf: func(e atmirror.IndexEntry) uint64 { return binary.BigEndian.Uint64(e.Key[hashBytes:]) },
+	}.page(after, limit)
 }
 
 // rarest returns the word whose newest posts are fewest, or reach furthest back.

@@ -41,16 +41,20 @@ type frontPage struct {
 // top makes the front page from the log of recent activity. The log holds only
 // keys, and every post is read afresh, so nothing deleted or hidden is shown.
 func (s service) top(r *http.Request) (any, error) {
-	items, err := s.reader.Recent(r.Context(), recentBytes/s.shards)
+	items, err := s.reader.Recent(r.Context(), recentBytes/s.engine.Shards())
 	if err != nil {
 		return nil, err
 	}
-	reactions := map[string]int{}
+	reactions, future := map[string]int{}, firstFutureTID()
 	var fresh []datedPost
 	for _, item := range items {
 		if uri, ok := unpackPost(item); ok && item[0] == postTag {
 			_, rkey, _ := splitPostURI(uri)
-			fresh = append(fresh, datedPost{parseTID(rkey), uri})
+			tid := parseTID(rkey)
+			if tid >= future {
+				tid = 0
+			}
+			fresh = append(fresh, datedPost{tid, uri})
 		} else if ok {
 			reactions[uri]++
 		}

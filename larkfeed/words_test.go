@@ -12,7 +12,7 @@ import (
 
 func TestAWordKeepsItsCombiningMarks(t *testing.T) {
 	const text = "#हिन्दी, #தமிழ் สวัสดี cafe\u0301 ❤\ufe0flove #\ufe0f\u20e3one"
-	require.Equal(t, []string{"हिन्दी", "தமிழ்", "สวัสดี", "cafe\u0301", "love", "one"}, slices.Collect(words(text)))
+	require.Equal(t, []string{"हिन्दी", "தமிழ்", "สวัสดี", "caf\u00e9", "love", "one"}, slices.Collect(words(text)))
 	require.Equal(t, []string{"हिन्दी", "தமிழ்"}, hashtags(text))
 }
 

@@ -4,10 +4,11 @@ import { api, button, byID, el, fill, keepFresh, keyed, link, meter, number, onS
 /**
  * @typedef {import("../ui/dom.js").Child} Child
  * @typedef {{uri: string, text: string, createdAt?: string}} Post
- * @typedef {{likes: number, reposts: number}} Reactions
+ * @typedef {number | null} Count is null if the mirror does not keep such records
+ * @typedef {{likes: Count, reposts: Count}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
  * @typedef {{top: Post[], latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
- * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: number, posts?: Post[], morePosts?: boolean}} Account
+ * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean}} Account
  */
 
 const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
@@ -43,6 +44,24 @@ function avatar(did) {
   return node;
 }
 
+/** The scripts in which a query's word may be any part of a post's. words.go has the same list. */
+const unspaced = "Hani Hira Kana Hang Bopo Yiii Thai Laoo Khmr Mymr Java Bali Bugi Tale Talu Lana Tavt".replace(/(\w+) ?/g, "\\p{sc=$1}") + "〆ーｰﾞﾟ";
+const isUnspaced = new RegExp(`^[${unspaced}]`, "u");
+const wordPattern = new RegExp(String.raw`((?:(?=[${unspaced}])[\p{L}\p{Nd}]\p{M}*)+|(?:(?![${unspaced}])[\p{L}\p{Nd}]\p{M}*)+)`, "gu");
+
+/**
+ * @param {string} text
+ * @param {string[]} marked words in lower case
+ * @returns {Child[]}
+ */
+function markWords(text, marked) {
+  if (!marked.length) return [text];
+  const anyOfThem = new RegExp(`(${marked.join("|")})(?!\\p{M})`, "u");
+  return text.split(wordPattern)
+    .flatMap((word) => (isUnspaced.test(word) ? word.split(anyOfThem) : word))
+    .map((piece) => (marked.includes(piece.toLowerCase()) ? el("mark", piece) : piece));
+}
+
 /**
  * Links a post's hashtags, and marks the words that were searched for.
  * @param {string} text
@@ -50,10 +69,8 @@ function avatar(did) {
  * @returns {Child[]}
  */
 function richText(text, marked) {
-  return text.slice(0, 3000).split(/((?<!\S)#(?:[\p{Nd}_]\p{M}*)*\p{L}[\p{L}\p{M}\p{Nd}_]*|[\p{L}\p{Nd}][\p{L}\p{M}\p{Nd}]*)/u).map((piece, i) => {
-    const shownAs = marked.includes(piece.replace("#", "").toLowerCase()) ? el("mark", piece) : piece;
-    return i % 2 && piece.startsWith("#") ? link(place("q", piece), shownAs) : shownAs;
-  });
+  return text.slice(0, 3000).normalize().split(/((?<!\S)#(?:[\p{Nd}_]\p{M}*)*\p{L}[\p{L}\p{M}\p{Nd}_]*)/u)
+    .flatMap((piece, i) => (i % 2 ? link(place("q", piece), ...markWords(piece, marked)) : markWords(piece, marked)));
 }
 
 /**
@@ -106,8 +123,12 @@ function card(uri, remark, ...body) {
 /** @type {(post: string, kind?: string) => string} */
 const reactionsPlace = (post, kind) => `#${new URLSearchParams(kind ? { post, kind } : { post })}`;
 
-/** @type {(plural: string, n: number) => HTMLElement} */
-const tally = (plural, n) => el(`span.${plural}`, el("b", number(n)), ` ${n === 1 ? plural.slice(0, -1) : plural}`);
+/** @type {(plural: string, n: Count) => HTMLElement} */
+const tally = (plural, n) => (n === null ? el(`span.${plural}`, `${plural} not kept`)
+  : el(`span.${plural}`, el("b", number(n)), ` ${n === 1 ? plural.slice(0, -1) : plural}`));
+
+/** @type {(n: Count) => string} */
+const figure = (n) => (n === null ? "–" : number(n));
 
 /**
  * @param {FrontPage} front
@@ -165,7 +186,7 @@ async function searchView(q, at) {
   return [
     el("h2", `Posts with “${q}”`),
     found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
-    ...(await postList(found.posts, empty, q.toLowerCase().match(/[\p{L}\p{Nd}][\p{L}\p{M}\p{Nd}]*/gu) ?? [])),
+    ...(await postList(found.posts, empty, q.normalize().toLowerCase().match(wordPattern) ?? [])),
     moreButton(at, found.posts.length, found.cursor),
   ];
 }
@@ -178,17 +199,18 @@ async function searchView(q, at) {
  * @returns {Promise<Child[]>}
  */
 async function reactionsView(uri, kind, at) {
-  /** @type {{post?: Post, totals: Record<string, number>, reactions: Reaction[], cursor?: string}} */
+  /** @type {{post?: Post, totals: Record<string, Count>, reactions: Reaction[], cursor?: string}} */
   const found = await fetchList("/larkfeed/reactions", { post: uri, kind }, "reactions", at);
   const tabs = Object.entries({ "": "All", like: "Likes", repost: "Reposts", reply: "Replies" }).map(([name, label]) =>
-    Object.assign(link(reactionsPlace(uri, name), name ? `${label} ${number(found.totals[name])}` : label), { ariaCurrent: name === kind ? "page" : null }));
+    Object.assign(link(reactionsPlace(uri, name), name ? `${label} ${figure(found.totals[name])}` : label), { ariaCurrent: name === kind ? "page" : null }));
+  const partial = kind ? found.totals[kind] === null : Object.values(found.totals).includes(null);
   const cards = found.reactions.map(({ kind, uri, reply }) => (reply
     ? card(uri, `replied ${when(reply.createdAt)}`, el("p.text", ...richText(reply.text, [])), el("div.reactions.muted", link(reactionsPlace(uri), "Reactions")))
     : card(uri, kind === "like" ? "liked this" : "reposted this")));
   return [
     ...(await postList(found.post ? [found.post] : [], "This post is deleted or hidden, or is not in the mirror.")),
     el("nav", ...tabs),
-    cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note("Nobody yet."),
+    cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note(partial ? "None that this mirror keeps." : "Nobody yet."),
     ...cards,
     moreButton(at, cards.length, found.cursor),
   ];
@@ -215,9 +237,10 @@ async function accountView(did) {
  * @returns {Promise<void>}
  */
 async function showSidebar(front) {
-  /** @type {{collections: Record<string, number>}} */
+  /** @type {{collections: Record<string, Count>}} */
   const { collections } = await api("/larkfeed/counts", { collections: Object.values(totals) });
-  fill("totals", ...Object.entries(totals).map(([name, nsid]) => el("div", el("div.figure", number(collections[nsid])), el("div.muted", name))));
+  fill("totals", ...Object.entries(totals).map(([name, nsid]) => el("div",
+    el("div.figure", figure(collections[nsid])), el("div.muted", collections[nsid] === null ? `${name} not kept` : name))));
   fill("hashtags",
     ...front.hashtags.map(({ tag, posts }) => keyed(tag, el("div",
       el("div.tag", link(place("q", `#${tag}`), `#${tag}`), el("span.muted", number(posts))),
@@ -270,12 +293,15 @@ function showSoon() {
  * @returns {Promise<string | void>} why the page is not live, if it is not
  */
 async function showFreshness() {
-  /** @type {{known: number, unloaded: number, live: boolean}} */
-  const { known, unloaded, live } = await api("/larkfeed/freshness");
+  /** @type {{known: number, unloaded: number, live: boolean, changing: boolean}} */
+  const { known, unloaded, live, changing } = await api("/larkfeed/freshness");
   const loading = !known || unloaded > known / 100;
-  fill("exactness", loading ? `The mirror is still loading: these counts are of ${number(known - unloaded)} of the ${number(known)} accounts that it knows of.`
+  const loaded = `${number(known - unloaded)} of the ${number(known)} accounts that it knows of`;
+  fill("exactness", changing ? "The mirror is changing which collections it keeps, so counts and lists are incomplete."
+    : loading ? `The mirror is still loading: these counts are of ${loaded}.`
+    : unloaded ? `The mirror has been able to load ${loaded}. These counts are exact for those.`
     : "Every count is exact, and comes from records whose signatures the mirror has checked.");
-  return loading ? "still loading" : live ? undefined : "not live";
+  return changing ? "changing collections" : loading ? "still loading" : live ? undefined : "not live";
 }
 
 /** @returns {Promise<string | void>} */
