@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -35,8 +36,8 @@ func (n *Node) wireScrub() {
 
 // readWhole is the check before a removal gives up another node's copy of a group. A node that cannot start has no sound copy of any.
 func (n *Node) readWhole(ctx context.Context, group int) error {
-	if err := n.cache.CheckMembership(ctx, n.db); err != nil {
-		n.cfg.Logger.Error("the removal waits, since this node cannot read its copy of the membership: "+
+	if err := errors.Join(n.cache.CheckStart(ctx, n.db), n.cluster.CheckFiles()); err != nil {
+		n.cfg.Logger.Error("the removal waits, since this node cannot read a file that every start needs: "+
 			"it may not start again, so take a backup now, and restore that", "err", err)
 		<-ctx.Done() // That spaces the tries.
 		return err

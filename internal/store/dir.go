@@ -26,16 +26,7 @@ func inspect(dir string, opts *pebble.Options) (lost []string, err error) {
 		return nil, err
 	}
 	defer opts.Lock.Close()
-	desc, err := pebble.Peek(dir, opts.FS)
-	if err != nil {
-		return nil, err
-	}
-	const noMarker = "%s has tables, but lacks the empty file marker.%s.*: put it back, as from the directory that this is a copy of"
-	if !desc.Exists {
-		return nil, fmt.Errorf(noMarker, dir, "manifest")
-	} else if desc.FormatMajorVersion == pebble.FormatDefault {
-		return nil, fmt.Errorf(noMarker, dir, "format-version")
-	} else if err := checkManifest(opts.FS, desc.ManifestFilename); err != nil {
+	if _, err := describe(opts.FS, dir); err != nil {
 		return nil, err
 	}
 	opts.ReadOnly = true
@@ -54,6 +45,21 @@ func inspect(dir string, opts *pebble.Options) (lost []string, err error) {
 		}
 	}
 	return lost, errors.Join(err, db.Close())
+}
+
+// describe checks a store's markers and its manifest.
+func describe(fsys vfs.FS, dir string) (*pebble.DBDesc, error) {
+	desc, err := pebble.Peek(dir, fsys)
+	if err != nil {
+		return nil, err
+	}
+	const noMarker = "%s has tables, but lacks the empty file marker.%s.*: put it back, as from the directory that this is a copy of"
+	if !desc.Exists {
+		return nil, fmt.Errorf(noMarker, dir, "manifest")
+	} else if desc.FormatMajorVersion == pebble.FormatDefault {
+		return nil, fmt.Errorf(noMarker, dir, "format-version")
+	}
+	return desc, checkManifest(fsys, desc.ManifestFilename)
 }
 
 func isDataFile(name string) bool {

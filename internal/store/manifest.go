@@ -70,6 +70,13 @@ func (f *manifestFile) Close() error { return errors.Join(f.File.Close(), f.exte
 
 // checkManifest refuses a manifest that has lost a record which was synced.
 func checkManifest(fsys vfs.FS, path string) error {
+	// Formats 1 and 2 have no extent, and one that is lost or torn says nothing. It is read first, since a manifest in use grows.
+	var synced int64
+	if extent, _ := readFile(fsys, fsys.PathJoin(fsys.PathDir(path), extentFile)); len(extent) > 8 {
+		if n := int64(binary.BigEndian.Uint64(extent)); bytes.Equal(extent, encodeExtent(fsys.PathBase(path), n)) {
+			synced = n
+		}
+	}
 	text, err := readFile(fsys, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s", errBadFile, err.Error())
@@ -84,13 +91,6 @@ func checkManifest(fsys vfs.FS, path string) error {
 		}
 		if err != nil {
 			break
-		}
-	}
-	// Formats 1 and 2 have no extent, and one that is lost or torn says nothing.
-	var synced int64
-	if extent, _ := readFile(fsys, fsys.PathJoin(fsys.PathDir(path), extentFile)); len(extent) > 8 {
-		if n := int64(binary.BigEndian.Uint64(extent)); bytes.Equal(extent, encodeExtent(fsys.PathBase(path), n)) {
-			synced = n
 		}
 	}
 	if sound == 0 || sound < synced || hasLaterRecord(text[sound:]) {

@@ -34,7 +34,11 @@ func openTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, 
 // CheckFiles opens a shard's files afresh. The store keeps them open, with their metadata,
 // so it may find only at its next start that one is damaged there, or is gone.
 func (c *Cache) CheckFiles(ctx context.Context, db *pebble.DB, s Shard) error {
-	tables, err := s.tables(db)
+	return c.reopen(ctx, db, s.tables)
+}
+
+func (c *Cache) reopen(ctx context.Context, db *pebble.DB, list func(*pebble.DB) ([]pebble.SSTableInfo, error)) error {
+	tables, err := list(db)
 	if err != nil {
 		return err
 	}
@@ -46,7 +50,7 @@ func (c *Cache) CheckFiles(ctx context.Context, db *pebble.DB, s Shard) error {
 			continue
 		}
 		// A compaction may have replaced it.
-		if now, unknown := s.tables(db); unknown != nil || slices.ContainsFunc(now, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum == info.BackingSSTNum }) {
+		if now, unknown := list(db); unknown != nil || slices.ContainsFunc(now, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum == info.BackingSSTNum }) {
 			return reopenFailure(path, err)
 		}
 	}
@@ -91,28 +95,4 @@ func reopenFailure(path string, err error) error {
 		return fmt.Errorf("%w: %s: %s", errBadFile, path, err.Error())
 	}
 	return err
-}
-
-// CheckMembership reads the tables that have rows of the cluster's membership group, from the disk. Every start needs those.
-func (c *Cache) CheckMembership(ctx context.Context, db *pebble.DB) error {
-	pinned, err := db.NewIter(nil) // It keeps most tables from being deleted. For the others, the caller tries again.
-	if err != nil {
-		return err
-	}
-	defer pinned.Close()
-	levels, err := db.SSTables(pebble.WithKeyRangeFilter(ownRows.End, endOfKeys))
-	if err != nil {
-		return err
-	}
-	for _, info := range slices.Concat(levels...) {
-		path := c.files.PathJoin(c.dir, info.BackingSSTNum.String()+".sst")
-		table, err := openTable(ctx, c.files.FS, path)
-		if err == nil {
-			err = errors.Join(table.ValidateBlockChecksums(), table.Close())
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	return nil
 }
