@@ -34,8 +34,16 @@ type Identity struct {
 }
 
 // HasKey reports whether the held key and host may be relied on.
-func (s *State) HasKey(w World) bool {
-	return s.Distrusted <= s.Answered && !s.Unsure && (s.Origin == Resolved || s.Origin == Exported && w.DirectoryRead)
+func (r *Repo) HasKey(w World) bool {
+	return r.Distrusted <= r.Answered && !r.Unsure && (r.Origin == Resolved || r.Origin == Exported && w.DirectoryRead) && r.KeyReadAt(w) >= w.GapAt
+}
+
+// KeyReadAt is when the held identity was last known to be current.
+func (r *Repo) KeyReadAt(w World) Time {
+	if r.isWeb() {
+		return r.ResolvedAt
+	}
+	return max(r.ResolvedAt, w.VouchedUntil)
 }
 
 // needsLookup leaves out the repos that nothing is waiting for: their first

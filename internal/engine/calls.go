@@ -14,6 +14,7 @@ import (
 // calls are the methods that nodes call on each other's shards.
 type calls struct {
 	feeding
+	directoryCalls
 	ordering
 	excluding
 	hostCalls
@@ -30,7 +31,7 @@ func (n *Node) register() {
 	n.cluster.Calls().KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
 		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge)
 	n.calls = calls{
-		n.registerFeeding(), n.registerOrdering(), n.registerExcluding(), n.registerHostCalls(),
+		n.registerFeeding(), n.registerDirectoryCalls(), n.registerOrdering(), n.registerExcluding(), n.registerHostCalls(),
 		n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerCollectionCalls(), n.registerStatusReads(),
 	}
 }

@@ -1,17 +1,17 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/gorilla/websocket"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/identity"
-	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -21,13 +21,75 @@ const (
 	exportPages, exportEntries = 16, 16000
 	// followerPoll is how often a node checks whether it should read the export.
 	followerPoll = 100 * time.Millisecond
+	hurryEvery   = 500 * time.Millisecond
+	// dateEvery is how long the export's stream may stand in for requests, which alone can vouch for a moment.
+	dateEvery = 15 * time.Second
 )
 
 var errShardReturned = errors.New("a shard that was left out has a leader again")
 
+// directoryCalls carry the directory's export to the shards.
+type directoryCalls struct {
+	exported     *rpc.Method[exportedRequest, none]
+	exportCursor *rpc.Method[none, string]
+	readClock    *rpc.Method[none, shard.Reading]
+	hurryExport  *rpc.NodeMethod[none, none]
+}
+
+type exportedRequest struct {
+	Entries       []shard.Exported
+	Read, Partial bool
+	// Cursor, unless empty, is a place before which every shard has the export.
+	Cursor string
+	// Asked, unless zero, is no later than the request that showed the export's end.
+	Asked shard.Reading
+}
+
+func (n *Node) registerDirectoryCalls() directoryCalls {
+	n.env.WantExport = syncx.NewSignal()
+	return directoryCalls{
+		exported: onLeader(n, "directory.exported", func(ctx context.Context, l *shard.Leader, r exportedRequest) error {
+			if r.Cursor != "" {
+				l.SaveDirectoryCursor(r.Cursor)
+			}
+			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
+			if err == nil {
+				l.Vouch(r.Asked)
+			}
+			return err
+		}),
+		exportCursor: rpc.Register(n.cluster.Calls(), "directory.cursor", rpc.Leader, func(ctx context.Context, s int, _ none) (cursor string, err error) {
+			err = n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) error {
+				cursor = l.DirectoryCursor()
+				return nil
+			})
+			return cursor, err
+		}),
+		readClock: rpc.Register(n.cluster.Calls(), "directory.clock", rpc.Leader, func(_ context.Context, s int, _ none) (shard.Reading, error) {
+			if l, ok := n.leaders.Load(s); ok {
+				return l.(*shard.Leader).ReadClock(), nil
+			}
+			return shard.Reading{}, rpc.ErrRetry
+		}),
+		hurryExport: rpc.RegisterNode(n.cluster.Calls(), "directory.hurry", func(context.Context, none) (none, error) {
+			n.resolver.Hurry()
+			return none{}, nil
+		}),
+	}
+}
+
+// hurryExport tells whichever node reads the export that shards here are waiting for it.
+func (n *Node) hurryExport() {
+	for n.env.WantExport.Wait(n.ctx) {
+		n.calls.hurryExport.CallNodes(n.ctx, none{})
+		syncx.Sleep(n.ctx, hurryEvery)
+	}
+}
+
 // followDirectory reads the directory's export whenever this node leads the first shard that has a
 // leader. Two nodes may do so for a while, which costs requests, since shards ignore repeats.
 func (n *Node) followDirectory() {
+	n.wg.Go(n.hurryExport)
 	for {
 		if l := n.firstLeader(); l != nil {
 			err := n.readExport(l)
@@ -40,13 +102,6 @@ func (n *Node) followDirectory() {
 			return
 		}
 	}
-}
-
-// dialDirectory opens the export's stream.
-func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, error) {
-	dialer := machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: time.Minute}, Net: n.cfg.Net, UserAgent: n.hosts.UserAgent()}
-	conn, _, err := dialer.Open(ctx, url) //nolint:bodyclose // Open has closed it.
-	return conn, err
 }
 
 // firstLeader returns the leader of the first shard that has one, if it is on this node.
@@ -96,23 +151,28 @@ func (n *Node) readExport(l *shard.Leader) error {
 // dealExport gives each shard its entries. A shard that has missed any gets no later ones, and the
 // saved cursor stays before what it missed. When it is back, the export is read again from there.
 func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut []int) error {
-	var announced time.Time // when the shards were last told of the export's end
-	var saved, dealt string // cursors
-	var partial bool        // as the shards were last told
+	var announced, dated time.Time // when the shards were last told of the export's end, and of when that was asked for
+	var saved, dealt string        // cursors
+	var partial bool               // as the shards were last told
 	for page := range pages {
-		entries := page.Entries
-		for len(pages) > 0 && len(entries) < exportEntries && page.Partial == partial {
-			page = <-pages
-			entries = append(slices.Clip(entries), page.Entries...)
-		}
+		page = withWaiting(page, pages, partial)
 		reqs := map[int]exportedRequest{}
-		if read := page.CaughtUp && time.Since(announced) >= shard.ExportNoticeEvery; read || dealt != saved || page.Partial != partial {
+		date := !page.AskedAt.IsZero() && (page.Hurried || time.Since(dated) >= shard.ExportNoticeEvery)
+		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || date || dealt != saved || page.Partial != partial {
 			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Cursor: dealt})
 			if saved, partial = dealt, page.Partial; read {
 				announced = time.Now()
 			}
 		}
-		for _, e := range entries {
+		if date {
+			dated = announced
+			if err := n.dateRequests(ctx, reqs, page.AskedAt); err != nil {
+				return err
+			}
+		} else if page.CaughtUp && time.Since(dated) >= dateEvery {
+			n.resolver.Hurry()
+		}
+		for _, e := range page.Entries {
 			s := n.cluster.ShardOf(e.DID)
 			req := reqs[s]
 			req.Partial = page.Partial
@@ -137,4 +197,26 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 		}
 	}
 	return nil
+}
+
+// withWaiting joins a page with those that wait behind it.
+func withWaiting(page identity.Page, pages chan identity.Page, partial bool) identity.Page {
+	for len(pages) > 0 && len(page.Entries) < exportEntries && page.Partial == partial {
+		next := <-pages
+		next.Entries = append(slices.Clip(page.Entries), next.Entries...)
+		next.AskedAt, next.Hurried = cmp.Or(next.AskedAt, page.AskedAt), next.Hurried || page.Hurried
+		page = next
+	}
+	return page
+}
+
+// dateRequests puts a past moment on each shard's own clock. Any delay of a call only makes it earlier.
+func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, at time.Time) error {
+	readings, _, err := gather(ctx, n, n.calls.readClock, forAll(n, none{}))
+	for s, reading := range readings {
+		req := reqs[s]
+		req.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(at))}
+		reqs[s] = req
+	}
+	return err
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"path/filepath"
@@ -258,13 +257,7 @@ func (n *Node) wire() {
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed, Net: cfg.Net,
 	}, n.cluster, listings{n})
-	n.resolver = identity.NewResolver(cfg.PLC, func(ctx context.Context, url string, urgent bool) (*http.Response, error) {
-		if urgent {
-			return n.hosts.Get(ctx, url, hosts.Repair)
-		}
-		return n.hosts.Get(ctx, url, hosts.Backfill)
-	})
-	n.resolver.Logger, n.resolver.Export, n.resolver.Dial = cfg.Logger, cfg.PLCExport, n.dialDirectory
+	n.resolver = n.newResolver()
 	env.Hosts, env.Resolver = n.hosts, n.resolver
 	n.wireScrub()
 	n.wireReads()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -187,11 +188,11 @@ func (r *Router) interrupted() bool {
 }
 
 // Tail is one shard's subscription, carried on across changes of reader. Only
-// Behind may be called concurrently.
+// Behind and Current may be called concurrently.
 type Tail struct {
 	router  *Router
 	shard   int
-	through atp.Seq
+	through atomic.Int64 // an atp.Seq
 	mark    Mark
 
 	mu   sync.Mutex
@@ -209,7 +210,9 @@ type batches interface {
 // Subscribe is like [Source.Subscribe], but with no cursor it covers only the
 // frames sent after its first batch.
 func (r *Router) Subscribe(shard int, after atp.Seq, mark Mark) *Tail {
-	return &Tail{router: r, shard: shard, through: after, mark: mark}
+	t := &Tail{router: r, shard: shard, mark: mark}
+	t.through.Store(int64(after))
+	return t
 }
 
 // Next is [Subscription.Next]. It fails only once ctx ends or the router stops.
@@ -218,7 +221,8 @@ func (t *Tail) Next(ctx context.Context) (Batch, error) {
 	for {
 		b, err := t.next(ctx)
 		if err == nil {
-			t.through, t.mark = b.Through, b.Mark
+			t.through.Store(int64(b.Through))
+			t.mark = b.Mark
 			return b, nil
 		}
 		t.Close()
@@ -241,10 +245,10 @@ func (t *Tail) next(ctx context.Context) (Batch, error) {
 func (t *Tail) attach() {
 	var from batches
 	e, _ := t.router.current()
-	if e.src != nil {
-		from = e.src.Subscribe(t.shard, t.through, t.mark)
+	if after := atp.Seq(t.through.Load()); e.src != nil {
+		from = e.src.Subscribe(t.shard, after, t.mark)
 	} else {
-		from = newRemote(e.ctx, t.router, Request{Shard: t.shard, After: t.through, Mark: t.mark})
+		from = newRemote(e.ctx, t.router, Request{Shard: t.shard, After: after, Mark: t.mark})
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -260,6 +264,12 @@ func (t *Tail) Behind() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.from == nil || t.from.Behind()
+}
+
+// Current reports whether the stream is known to have brought the shard all its frames up to a moment ago.
+func (t *Tail) Current() bool {
+	st := t.router.Status()
+	return st.Connected && !st.Resuming && st.Seq >= max(atp.Seq(t.through.Load()), origin) && !t.Behind()
 }
 
 // Close ends the subscription.

@@ -61,7 +61,7 @@ func (rd *reader) split(ctx context.Context, first []exportLine) bool {
 // search returns the page after a sequence number, or nothing.
 func (rd *reader) search(ctx context.Context, after int64) []exportLine {
 	for tries := 1; ; tries++ {
-		lines, _, err := rd.fetchLines(ctx, strconv.FormatInt(after, 10))
+		lines, _, err := rd.fetchPage(ctx, strconv.FormatInt(after, 10))
 		if err == nil && ascendsFrom(after, lines) {
 			return lines
 		}
@@ -91,7 +91,7 @@ func (rd *reader) readEarlier(ctx context.Context) (page rawPage, err error) {
 	from := max(rd.Below-rd.span, rd.Oldest-1)
 	var entries []Entry
 	for at := from; at < rd.Below; {
-		lines, cut, err := rd.fetchLines(ctx, strconv.FormatInt(at, 10))
+		lines, cut, err := rd.fetchPage(ctx, strconv.FormatInt(at, 10))
 		if err != nil {
 			return page, err
 		} else if len(lines) == 0 || !ascendsFrom(at, lines) {

@@ -51,6 +51,11 @@ type Page struct {
 	// is never set for an export that is empty, or in the old format without
 	// seq, which can skip operations. It can go back to false.
 	CaughtUp bool
+	// AskedAt is when the request that showed that began. It is zero for entries from the
+	// stream, which may have lain in a buffer for any time.
+	AskedAt time.Time
+	// Hurried says that the request answers a call of Hurry.
+	Hurried bool
 }
 
 // position is a cursor's content.

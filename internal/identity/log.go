@@ -8,50 +8,88 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/tidwall/gjson"
 )
 
-// Log returns the states that a did:plc has been in, oldest first and nullified ones too,
-// and the date of the last. It returns none if the directory does not serve that list.
+// Operation is a DID's state after one operation of its log.
+type Operation struct {
+	Doc
+	Made time.Time // by the directory's clock
+	// Nullified says that a recovery has struck it out.
+	Nullified bool
+	cid, prev string
+}
+
+// Log returns the states that a did:plc has been in, oldest first and nullified ones too, and the date of the last.
 func (r *Resolver) Log(ctx context.Context, did string, urgent bool) (states []Doc, last time.Time, err error) {
-	if !plcDID.MatchString(did) {
-		return nil, last, nil
+	ops, err := r.Operations(ctx, did, urgent)
+	for _, op := range ops {
+		states, last = append(states, op.Doc), op.Made
 	}
-	err = r.fetch(ctx, r.directory+"/"+did+"/log/audit", urgent, func(status int, body io.Reader) (err error) {
+	return states, last, err
+}
+
+// Operations returns a did:plc's log, oldest first. It is empty if the directory does not serve it.
+func (r *Resolver) Operations(ctx context.Context, did string, urgent bool) (ops []Operation, err error) {
+	if !plcDID.MatchString(did) {
+		return nil, nil
+	}
+	err = fetch(ctx, r.get, r.directory+"/"+did+"/log/audit", urgent, func(status int, body io.Reader) (err error) {
 		switch {
 		case status == http.StatusOK:
-			states, last, err = readLog(did, body)
+			ops, err = readLog(did, body)
 		case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
 			err = fmt.Errorf("HTTP %d", status)
 		}
 		return err
 	})
-	return states, last, err
+	return ops, err
 }
 
 // readLog keeps one operation's text at a time, since a log is not paged and grows for ever.
-func readLog(did string, body io.Reader) (states []Doc, last time.Time, err error) {
+func readLog(did string, body io.Reader) (ops []Operation, err error) {
 	in := json.NewDecoder(body)
 	if start, err := in.Token(); err != nil || start != json.Delim('[') {
-		return nil, last, errors.New("the log is not a JSON array")
+		return nil, errors.New("the log is not a JSON array")
 	}
 	for in.More() {
-		var op json.RawMessage
-		if err := in.Decode(&op); err != nil {
-			return nil, last, err
+		var text json.RawMessage
+		if err := in.Decode(&text); err != nil {
+			return nil, err
 		}
-		line, err := parseLine(string(op))
+		line, err := parseLine(string(text))
 		if err != nil {
-			return nil, last, err
+			return nil, err
 		} else if line.DID != did {
-			return nil, last, errors.New("the log is of another DID")
+			return nil, errors.New("the log is of another DID")
 		}
-		states, last = append(states, parseOperation(line.operation)), line.made()
+		ops = append(ops, Operation{
+			Doc: parseOperation(line.operation), Made: line.made(), Nullified: gjson.GetBytes(text, "nullified").Type == gjson.True,
+			cid: gjson.GetBytes(text, "cid").Str, prev: strings.Clone(line.operation.Get("prev").Str),
+		})
 	}
 	if _, err := in.Token(); err != nil {
-		return nil, last, fmt.Errorf("the log breaks off: %w", err)
+		return nil, fmt.Errorf("the log breaks off: %w", err)
 	}
-	return states, last, nil
+	markBypassed(ops)
+	return ops, nil
+}
+
+// markBypassed nullifies the operations that the last one's chain goes round, as far back as that can be followed.
+func markBypassed(ops []Operation) {
+	for at := len(ops) - 1; at > 0 && ops[at].prev != ""; {
+		prev := at - 1
+		for prev >= 0 && ops[prev].cid != ops[at].prev {
+			prev--
+		}
+		for i := prev + 1; prev >= 0 && i < at; i++ {
+			ops[i].Nullified = true
+		}
+		at = prev
+	}
 }
 
 var errExportBehind = errors.New("the export shows nothing from that date on")
@@ -61,9 +99,9 @@ var errExportBehind = errors.New("the export shows nothing from that date on")
 // The directory's operator can remove an operation, and then nothing is added to say so.
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
-	lines, cut, err := r.fetchLines(ctx, at.after())
+	lines, cut, err := r.fetchLines(ctx, r.get, at.after())
 	if err == nil && !slices.ContainsFunc(lines, func(l exportLine) bool { return !l.made().Before(made) }) {
-		return false, errExportBehind
+		return false, ErrExportEnds
 	}
 	earlier := false
 	for _, l := range lines {
@@ -80,7 +118,7 @@ func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time
 	}
 	// A short page need not be the last.
 	at.Time = lines[len(lines)-1].made()
-	next, _, err := r.fetchLines(ctx, at.after())
+	next, _, err := r.fetchLines(ctx, r.get, at.after())
 	if err == nil && (cut || len(lines) >= pageLines || slices.ContainsFunc(next, func(l exportLine) bool { return l.made().After(at.Time) })) {
 		err = ErrDatedEarlier
 	}
@@ -108,7 +146,7 @@ func (r *Resolver) ExportsUndated(ctx context.Context, did string, state Doc, si
 			at = likely
 		}
 		// The next page may have more of the last date.
-		lines, _, err := r.fetchLines(ctx, (&follower{position: position{Time: at.Add(-time.Millisecond)}}).after())
+		lines, _, err := r.fetchLines(ctx, r.get, (&follower{position: position{Time: at.Add(-time.Millisecond)}}).after())
 		if slices.ContainsFunc(lines, func(l exportLine) bool { return l.DID == did && !l.made().Before(since) && l.gives(state) }) {
 			return true, nil
 		} else if err != nil {

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -167,4 +168,30 @@ func TestASearchOfALongExportReadsItsStartAndTheLikelyPart(t *testing.T) {
 	}
 	_, _, err := search(9000, 0, 9100)
 	require.ErrorIs(t, err, errLongSearch)
+}
+
+func TestALogSaysWhichOperationsARecoveryNullified(t *testing.T) {
+	const did = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
+	for name, c := range map[string]struct {
+		prevs   []string
+		flagged int
+		want    []bool
+	}{
+		"by the flag":            {[]string{"null", "null", "null"}, 1, []bool{false, true, false}},
+		"by the chain":           {[]string{"null", `"0"`, `"1"`, `"0"`, `"3"`}, -1, []bool{false, true, true, false, false}},
+		"not by a broken chain":  {[]string{"null", `"junk"`, `"junk"`}, -1, []bool{false, false, false}},
+		"not by a missing chain": {[]string{"null", "null"}, -1, []bool{false, false}},
+	} {
+		var lines []string
+		for i, prev := range c.prevs {
+			lines = append(lines, fmt.Sprintf(`{"did":%q,"cid":"%d","nullified":%t,"createdAt":"2026-01-01T00:00:00Z","operation":{"prev":%s}}`, did, i, i == c.flagged, prev))
+		}
+		ops, err := readLog(did, strings.NewReader("["+strings.Join(lines, ",")+"]"))
+		require.NoError(t, err)
+		var got []bool
+		for _, op := range ops {
+			got = append(got, op.Nullified)
+		}
+		require.Equal(t, c.want, got, name)
+	}
 }

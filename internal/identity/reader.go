@@ -62,6 +62,9 @@ func (p *Progress) describe() string {
 // Progress returns nil unless Follow is running.
 func (r *Resolver) Progress() *Progress { return r.progress.Load() }
 
+// Hurry has Follow ask for the export's end ahead of its time.
+func (r *Resolver) Hurry() { r.hurried.Store(true) }
+
 func (r *Resolver) exportURL() string {
 	return cmp.Or(strings.TrimRight(r.Export, "/"), r.directory) + "/export"
 }
@@ -127,6 +130,8 @@ func (rd *reader) pollAt() time.Time {
 	switch {
 	case rd.more:
 		return time.Time{}
+	case rd.atEnd && rd.hurried.Load():
+		return rd.polledAt.Add(rd.poll / 4)
 	case !rd.atEnd || rd.Below == 0 && !rd.stream.isOpen():
 		return rd.polledAt.Add(rd.poll)
 	}
@@ -134,7 +139,8 @@ func (rd *reader) pollAt() time.Time {
 }
 
 func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
-	lines, cut, err := rd.fetchLines(ctx, rd.after())
+	askedAt := time.Now()
+	lines, cut, err := rd.fetchPage(ctx, rd.after())
 	if err != nil {
 		return page, err
 	}
@@ -146,15 +152,25 @@ func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
 		return page, err
 	}
 	rd.atEnd, rd.polledAt, rd.heardAt = page.CaughtUp, time.Now(), time.Now()
+	if page.CaughtUp {
+		page.AskedAt, page.Hurried = askedAt, rd.hurried.Swap(false)
+	}
 	if rd.Seq == 0 {
 		rd.stream.close() // It has the old numbering.
 	}
 	return page, nil
 }
 
-func (r *Resolver) fetchLines(ctx context.Context, after string) (lines []exportLine, cut bool, err error) {
+func (rd *reader) fetchPage(ctx context.Context, after string) (lines []exportLine, cut bool, err error) {
+	if rd.GetPage == nil {
+		return rd.fetchLines(ctx, rd.get, after)
+	}
+	return rd.fetchLines(ctx, rd.GetPage, after)
+}
+
+func (r *Resolver) fetchLines(ctx context.Context, get Get, after string) (lines []exportLine, cut bool, err error) {
 	query := url.Values{"after": {after}, "count": {strconv.Itoa(pageLines)}}
-	err = r.fetch(ctx, r.exportURL()+"?"+query.Encode(), false, func(status int, body io.Reader) (err error) {
+	err = fetch(ctx, get, r.exportURL()+"?"+query.Encode(), false, func(status int, body io.Reader) (err error) {
 		if status != http.StatusOK {
 			return fmt.Errorf("/export answered HTTP %d; is this a PLC directory?", status)
 		}

@@ -43,15 +43,17 @@ type Get = func(ctx context.Context, url string, urgent bool) (*http.Response, e
 // Resolver looks DIDs up. It is safe for concurrent use.
 type Resolver struct {
 	// These may be set before Follow.
-	Logger *slog.Logger // hears of export outages; nil discards
-	Export string       // the URL of the directory whose export is read, if it is another
-	Dial   Dial         // for the export's stream; without it the export is only polled
-	Held   func() bool  // says that a long log's older entries are to wait, while its end is followed
+	Logger  *slog.Logger // hears of export outages; nil discards
+	Export  string       // the URL of the directory whose export is read, if it is another
+	Dial    Dial         // for the export's stream; without it the export is only polled
+	GetPage Get          // makes Follow's requests, if set
+	Held    func() bool  // says that a long log's older entries are to wait, while its end is followed
 
 	directory string
 	get       Get
 	poll      time.Duration // between requests for the export once it has no more
 	progress  atomic.Pointer[Progress]
+	hurried   atomic.Bool
 
 	mu    sync.Mutex
 	lines map[lineKey]*line
@@ -196,10 +198,10 @@ func webURL(did string) string {
 }
 
 // fetch makes a request, and passes the reply to read.
-func (r *Resolver) fetch(ctx context.Context, url string, urgent bool, read func(status int, body io.Reader) error) error {
+func fetch(ctx context.Context, get Get, url string, urgent bool, read func(status int, body io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	resp, err := r.get(ctx, url, urgent)
+	resp, err := get(ctx, url, urgent)
 	if err != nil {
 		return err
 	}
@@ -209,7 +211,7 @@ func (r *Resolver) fetch(ctx context.Context, url string, urgent bool, read func
 }
 
 func (r *Resolver) fetchDocument(ctx context.Context, url string, urgent bool) (status int, text string, err error) {
-	err = r.fetch(ctx, url, urgent, func(code int, body io.Reader) error {
+	err = fetch(ctx, r.get, url, urgent, func(code int, body io.Reader) error {
 		data, err := io.ReadAll(io.LimitReader(body, maxDocumentBytes+1))
 		if err != nil {
 			return fmt.Errorf("reading the reply: %w", err)

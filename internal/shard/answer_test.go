@@ -73,7 +73,11 @@ func TestARepoThatFormat2LeftAtAThiefsKeyMends(t *testing.T) {
 			s, err := l.view.State(a.repo.DID)
 			require.NoError(t, err)
 			require.Equal(t, owner.Key, s.Key)
-			require.True(t, s.HasKey(l.world()))
+			require.True(t, (&actor.Repo{State: s}).HasKey(l.world()))
 		})
 	}
+}
+
+func (*oneAccount) Operations(context.Context, string, bool) ([]identity.Operation, error) {
+	return nil, nil
 }

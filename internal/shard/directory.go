@@ -2,17 +2,19 @@ package shard
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // ExportNoticeEvery is how often a shard is to hear that the export is at its end.
 // After three missed notices, it no longer counts on the export to tell of changes.
-const ExportNoticeEvery = 4 * time.Second
+const ExportNoticeEvery, exportLapses = 4 * time.Second, 16 * time.Second
 
 // Exported is an entry of the directory's export, in a form fit to send.
 type Exported struct {
@@ -28,28 +30,66 @@ type Exported struct {
 	Made         actor.Time
 }
 
+// directoryState is how much a leader knows of the directory as a whole. See actor.World.
+type directoryState struct {
+	read, partial atomic.Bool
+	news          syncx.Signal // raised when one of those two changes
+
+	until   moment // the directory's date for the newest entry
+	heardAt moment // when the export last brought anything
+	endedAt moment // when it was last at its end
+
+	gapAt, vouchedUntil moment
+	awaited             moment // the start of the lead, or the last gap since
+	hasPast             bool   // the shard had repos when the lead began
+	spot                spotChecks
+}
+
+// moment is an actor.Time that is safe for concurrent use.
+type moment struct{ ms atomic.Int64 }
+
+func (m *moment) get() actor.Time  { return actor.Time(m.ms.Load()) }
+func (m *moment) set(t actor.Time) { m.ms.Store(int64(t)) }
+
+func (l *Leader) loadDirectory(h store.Header) {
+	d := &l.directory
+	d.read.Store(h.DirectoryRead)
+	d.partial.Store(h.DirectoryPartial)
+	d.news, d.hasPast = syncx.NewSignal(), h.LastRepo > 0
+	d.heardAt.set(h.Clock)
+	d.gapAt.set(h.GapAt)
+	d.vouchedUntil.set(h.VouchedUntil)
+	d.awaited.set(h.Clock)
+}
+
+func (d *directoryState) describe(w *actor.World) {
+	w.DirectoryRead, w.DirectoryPartial = d.read.Load(), d.partial.Load()
+	w.ExportCurrent, w.ExportedUntil = w.Now < d.endedAt.get().Add(exportLapses), d.until.get()
+	w.GapAt, w.VouchedUntil = d.gapAt.get(), d.vouchedUntil.get()
+	w.ExportAwaited = d.awaitsExport(w.Now, w.Chosen)
+}
+
 // Export takes this shard's entries from a run of the directory's export. read
 // says that the export has no more after them, and partial that older ones are still to come.
 func (l *Leader) Export(ctx context.Context, entries []Exported, read, partial bool) error {
-	err := l.noteDirectory(ctx, l.directoryRead.Load(), partial || l.directoryPartial.Load())
-	if err == nil {
-		err = l.takeExport(ctx, entries)
+	d := &l.directory
+	if err := l.noteDirectory(ctx, d.read.Load(), partial || d.partial.Load()); err != nil {
+		return err
 	}
-	if err == nil {
-		err = l.noteDirectory(ctx, read || l.directoryRead.Load(), partial)
+	if err := l.takeExport(ctx, entries); err != nil {
+		return err
 	}
-	if err == nil && read {
-		l.exportEndedAt.Store(new(time.Now()))
+	if err := l.noteDirectory(ctx, read || d.read.Load(), partial); err != nil {
+		return err
 	}
-	if last := len(entries) - 1; err == nil && last >= 0 && !entries[last].Earlier {
-		l.exportedUntil.Store(int64(min(entries[last].Made, l.world().Wall()))) // A date in the future vouches for nothing to come.
+	w := l.world()
+	if d.heardAt.set(w.Now); read {
+		d.endedAt.set(w.Now)
 	}
-	return err
-}
-
-func (l *Leader) exportCurrent() bool {
-	at := l.exportEndedAt.Load()
-	return at != nil && time.Since(*at) < 4*ExportNoticeEvery
+	if last := len(entries) - 1; last >= 0 && !entries[last].Earlier {
+		d.until.set(min(entries[last].Made, w.Wall())) // A date in the future vouches for nothing to come.
+	}
+	return nil
 }
 
 func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
@@ -73,14 +113,14 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 
 // noteDirectory records how much of the export the shard has had.
 func (l *Leader) noteDirectory(ctx context.Context, read, partial bool) error {
-	if read == l.directoryRead.Load() && partial == l.directoryPartial.Load() {
+	if read == l.directory.read.Load() && partial == l.directory.partial.Load() {
 		return nil
 	}
 	return l.log.Commit(ctx, func(e *entry.Entry) {
 		e.Header.DirectoryRead, e.Header.DirectoryPartial = e.Header.DirectoryRead || read, partial
-		l.directoryPartial.Store(partial)
-		l.directoryRead.Store(e.Header.DirectoryRead)
-		l.directoryNews.Raise()
+		l.directory.partial.Store(partial)
+		l.directory.read.Store(e.Header.DirectoryRead)
+		l.directory.news.Raise()
 	})
 }
 

@@ -38,6 +38,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Env is what all the shards of a node share.
@@ -51,6 +52,8 @@ type Env struct {
 	Sources  []Source
 	Hosts    Hosts
 	Resolver Resolver
+	// WantExport is raised while a shard waits for the directory's export to vouch for its keys.
+	WantExport syncx.Signal
 	// Seed is the host name of the mirror that first fetches go to, or "".
 	Seed string
 
@@ -96,6 +99,7 @@ type Hosts interface {
 type Resolver interface {
 	Resolve(ctx context.Context, did string, urgent bool) (identity.Doc, error)
 	Log(ctx context.Context, did string, urgent bool) (states []identity.Doc, last time.Time, err error)
+	Operations(ctx context.Context, did string, urgent bool) ([]identity.Operation, error)
 	Exports(ctx context.Context, did string, state identity.Doc, made time.Time) (bool, error)
 	ExportsUndated(ctx context.Context, did string, state identity.Doc, since, likely, until time.Time) (bool, error)
 }
@@ -112,5 +116,6 @@ type Source struct {
 type Tail interface {
 	Next(context.Context) (firehose.Batch, error)
 	Behind() bool
+	Current() bool
 	Close()
 }

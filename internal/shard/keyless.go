@@ -49,13 +49,13 @@ func (l *Leader) tendKeyless() (err error) {
 	for busy := false; err == nil && l.ctx.Err() == nil; {
 		if !l.world().AwaitsExport() {
 			if err = l.releaseKeyless(); err == nil {
-				l.directoryNews.Wait(l.ctx)
+				l.directory.news.Wait(l.ctx)
 			}
 			continue
 		}
 		if !busy {
 			rest, cancel := context.WithTimeout(l.ctx, keylessRest)
-			l.directoryNews.Wait(rest)
+			l.directory.news.Wait(rest)
 			cancel()
 		}
 		busy, err = k.round()
@@ -153,7 +153,7 @@ func (k *keyless) lookUp(dids []string) error {
 	var group errgroup.Group
 	var failures atomic.Int32
 	for _, did := range dids {
-		if l.exportCurrent() || time.Since(k.began) < exportPatience {
+		if l.world().ExportCurrent || time.Since(k.began) < exportPatience {
 			syncx.Sleep(l.ctx, k.spacing.Reserve().Delay())
 		}
 		group.Go(func() error {

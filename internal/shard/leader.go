@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,26 +43,22 @@ type Leader struct {
 	// begin before, or a successor could start later than the export ends.
 	placed chan struct{}
 
-	directoryRead    atomic.Bool
-	directoryPartial atomic.Bool
-	directoryNews    syncx.Signal // raised when one of those two changes
-	exportedUntil    atomic.Int64 // an actor.Time
-	exportEndedAt    atomic.Pointer[time.Time]
-	streams          []*stream
-	timers           timers
-	passes           passes
-	expected         expected
-	reviews          reviews
-	backlog          backlog
-	fitting          fitting
-	stored           *stored
-	states           *store.StateCache
-	runner           syncx.Runner         // of the repos' queues
-	consumers        *changelog.Consumers // guarded by the log's lock
-	acked            ackedPast
-	folds            chan foldRequest
-	lookups          lookups
-	hiddenHosts      hiddenHosts
+	directory   directoryState
+	streams     []*stream
+	timers      timers
+	passes      passes
+	expected    expected
+	reviews     reviews
+	backlog     backlog
+	fitting     fitting
+	stored      *stored
+	states      *store.StateCache
+	runner      syncx.Runner         // of the repos' queues
+	consumers   *changelog.Consumers // guarded by the log's lock
+	acked       ackedPast
+	folds       chan foldRequest
+	lookups     lookups
+	hiddenHosts hiddenHosts
 
 	mu      sync.Mutex
 	repos   map[string]*repo // those with work in hand
@@ -123,9 +118,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
 	}
-	l.directoryRead.Store(header.DirectoryRead)
-	l.directoryPartial.Store(header.DirectoryPartial)
-	l.directoryNews = syncx.NewSignal()
+	l.loadDirectory(header)
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
 	for _, src := range env.Sources {
@@ -195,6 +188,7 @@ func (l *Leader) start() error {
 		}
 	}
 	placed.Wait()
+	l.judgeAbsence()
 	close(l.placed)
 	l.spawn(l.fireTimers)
 	l.spawn(l.settleUnsure)
@@ -230,11 +224,9 @@ func (l *Leader) Context() context.Context { return l.ctx }
 
 func (l *Leader) world() actor.World {
 	now := l.clock.now()
-	return actor.World{
-		Now: now, Ahead: now - actor.At(l.env.Wall.Now()), DirectoryRead: l.directoryRead.Load(), DirectoryPartial: l.directoryPartial.Load(),
-		Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Last(), ExportCurrent: l.exportCurrent(),
-		ExportedUntil: actor.Time(l.exportedUntil.Load()),
-	}
+	w := actor.World{Now: now, Ahead: now - actor.At(l.env.Wall.Now()), Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Last()}
+	l.directory.describe(&w)
+	return w
 }
 
 func (l *Leader) housekeep() error {

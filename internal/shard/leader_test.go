@@ -70,8 +70,9 @@ type replayed struct {
 	at     atp.Seq
 }
 
-func (*replayed) Behind() bool { return false }
-func (*replayed) Close()       {}
+func (*replayed) Behind() bool  { return false }
+func (*replayed) Current() bool { return true }
+func (*replayed) Close()        {}
 
 func (r *replayed) Next(ctx context.Context) (firehose.Batch, error) {
 	time.Sleep(3 * time.Millisecond)

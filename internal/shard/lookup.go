@@ -97,7 +97,7 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 	if err != nil || asked == 0 {
 		return false, err
 	}
-	answer, failure := l.resolve(l.ctx, &before, urgent)
+	answer, failure := l.resolveSinceGap(l.ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.holds--
 		r.EndLookup(false)
@@ -115,14 +115,18 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	var asked uint32
 	var before actor.Repo
+	earlier := l.world()
+	l.awaitExport(ctx)
 	_, err := l.call(did, func(r *repo) {
-		before = r.Repo
-		asked = r.BeginLookup()
+		if r.HasKey(earlier) || !r.HasKey(l.world()) {
+			before = r.Repo
+			asked = r.BeginLookup()
+		}
 	})
-	if err != nil {
+	if err != nil || asked == 0 {
 		return err
 	}
-	answer, failure := l.resolve(ctx, &before, urgent)
+	answer, failure := l.resolveSinceGap(ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.EndLookup(before.LookingUp)
 		if failure == nil {
@@ -130,6 +134,17 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 		}
 	})
 	return errors.Join(failure, err)
+}
+
+// resolveSinceGap asks again if a gap has come since its request, as the answer will count as newer than that.
+func (l *Leader) resolveSinceGap(ctx context.Context, r *actor.Repo, urgent bool) (actor.Answer, error) {
+	for {
+		gapAt := l.directory.gapAt.get()
+		syncx.Sleep(ctx, time.Duration(max(gapAt-l.clock.now(), 0))*time.Millisecond)
+		if answer, err := l.resolve(ctx, r, urgent); err != nil || l.directory.gapAt.get() == gapAt {
+			return answer, err
+		}
+	}
 }
 
 // unsureRate is how many repos a second the whole cluster looks up only because they are Unsure.

@@ -8,6 +8,7 @@ import (
 // suspectLoss has every host swept, without waiting for the hosts' owners. The debt is in the
 // header before the cursor passes the loss, so a successor orders the sweep again if need be.
 func (l *Leader) suspectLoss() {
+	l.noteGap()
 	var loss uint64
 	l.log.Note(func(h *store.Header) {
 		h.LastID++

@@ -89,6 +89,7 @@ func (s *stream) pump(placed func()) error {
 				s.finish(b)
 				continue
 			}
+			l.awaitExport(l.ctx)
 			l.awaitDate(ev.Rev)
 			if i == 0 && ev.Kind == verify.KindCommit {
 				l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
@@ -187,6 +188,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		}
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
+		r.checkOldKey(w)
 		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {
 			l.fail(r.buffer(ev, f.Data))
 		}

@@ -39,6 +39,10 @@ type Header struct {
 	Repos            Tallies `cbor:"14,keyasint"`
 	// SweepOwed names the latest suspected loss of events, until every host's owner has noted it.
 	SweepOwed uint64 `cbor:"11,keyasint,omitempty"`
+	// GapAt, VouchedFrom and VouchedUntil are as in actor.World.
+	GapAt        actor.Time `cbor:"120,keyasint,omitempty"`
+	VouchedFrom  actor.Time `cbor:"122,keyasint,omitempty"`
+	VouchedUntil actor.Time `cbor:"121,keyasint,omitempty"`
 	// Clock is a recent reading of the clock that the repos' deadlines are set by,
 	// and Ahead how far that is ahead of the date.
 	Clock actor.Time `cbor:"20,keyasint,omitempty"`

@@ -1,20 +1,137 @@
 package virtual
 
 import (
+	"context"
+	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
-// This seed retires a key in an outage that outlasts the relay's window. See journal/bugs/forgery-after-a-lost-window.md.
 func TestAKeyThatWasRetiredInAGapSignsNothing(t *testing.T) {
 	t.Parallel()
-	for range pick(testing.Short(), 1, 4) {
-		t.Run("", func(t *testing.T) {
+	for i, s := range gapStories() {
+		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			out, err := play(t.Context(), os.Args[0], "TestChild", 900216, t.TempDir())
-			require.NoError(t, err, "%s", out)
+			out, err := play(t.Context(), os.Args[0], "TestGapChild", uint64(i), t.TempDir())
+			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})
 	}
+}
+
+// A forgery that applied would leave the mirror above the host's revision for good.
+func TestGapChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		m := newMirror(ctx, t)
+		defer m.close()
+		gapStories()[*from].play(m)
+		time.Sleep(20 * time.Second)
+		m.converge()
+	})
+}
+
+func gapStories() []story {
+	stopped := func(m *mirror, meanwhile func()) {
+		m.settle()
+		m.stop()
+		var stolen *verifytest.Repo
+		m.inGap(func() { stolen = m.retire(m.people[0]); meanwhile() })
+		m.with(func() { m.forge(stolen) })
+		m.start()
+	}
+	return []story{
+		{"the node was stopped", func(m *mirror) { stopped(m, func() { m.failExport(2 * time.Second) }) }},
+		{"the export stays down", func(m *mirror) { stopped(m, func() { m.failExport(time.Minute) }) }},
+		{"the repo is chosen", func(m *mirror) {
+			m.choose(m.people[0])
+			stopped(m, func() { m.failExport(2 * time.Second); m.cfg.DIDs = nil }) // Naming it again would prompt a lookup.
+			m.choose(m.people[0])
+		}},
+		{"the node was running", func(m *mirror) {
+			m.settle()
+			var stolen *verifytest.Repo
+			m.inGap(func() { stolen = m.retire(m.people[0]); m.failExport(time.Second) })
+			m.with(func() { m.forge(stolen) })
+		}},
+		{"the relay is down, and the former host goes on writing", func(m *mirror) {
+			p := m.people[0]
+			served := p.Repo
+			m.with(func() {
+				p.host = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+					switch method {
+					case "getRepo":
+						return http.StatusOK, served.Export()
+					case "listRepos":
+						return http.StatusOK, map[string]any{"repos": []any{row(&person{Repo: served}, "")}}
+					case "getRepoStatus":
+						return http.StatusOK, row(&person{Repo: served}, "")
+					}
+					return m.asHost(s, method, r)
+				})
+				m.operate(p)
+			})
+			m.settle()
+			m.stop()
+			m.inGap(func() {
+				served = p.Clone()
+				m.move(p, "")
+				m.forge(served)
+				p.host.unlisted = true
+				m.failExport(6 * time.Minute)
+				m.relays[0].fails["subscribeRepos"] = http.StatusBadGateway
+			})
+			m.start()
+			time.Sleep(6 * time.Minute)
+		}},
+		{"there is no gap and no event, but the export is down", func(m *mirror) {
+			m.settle()
+			var stolen *verifytest.Repo
+			m.silently(func() { stolen = m.retire(m.people[0]); m.failExport(70 * time.Second) })
+			time.Sleep(time.Minute)
+			m.with(func() { m.forge(stolen) })
+		}},
+		{"a gap costs no lookup", func(m *mirror) {
+			m.settle()
+			m.stop()
+			m.inGap(func() { clear(m.directory.asked) })
+			for _, p := range m.people {
+				m.with(func() { m.commit(p) })
+			}
+			m.start()
+			time.Sleep(4 * time.Second)
+			require.NoError(m.t, m.wrongs())
+			for _, p := range m.people {
+				m.with(func() { require.Zero(m.t, m.directory.asked[p.DID]) })
+			}
+		}},
+	}
+}
+
+// retire gives an account a new key, and returns a copy of it that has the old one.
+func (v *village) retire(p *person) (stolen *verifytest.Repo) {
+	stolen = p.Clone()
+	p.Rotate()
+	v.operate(p)
+	v.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+	return stolen
+}
+
+func (v *village) forge(stolen *verifytest.Repo) {
+	v.send(stolen.Commit(verifytest.Put("app.test.note/forged", map[string]any{"forged": true})).Frame, v.relays...)
+}
+
+func (v *village) failExport(d time.Duration) {
+	v.directory.fails["export"] = http.StatusNotFound // It counts as no outage of the directory's, so lookups go on.
+	time.AfterFunc(d, func() { v.with(func() { delete(v.directory.fails, "export") }) })
+}
+
+// settle outlasts the lookups that a first load prompts.
+func (m *mirror) settle() {
+	m.load()
+	time.Sleep(6 * time.Minute)
 }

@@ -1,0 +1,35 @@
+package hosts
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+)
+
+// GetOwnerless asks a server that the operator named while no owner can give a permit for it.
+// The caller must be the only one in the cluster to do so, and must keep the pause before it asks again.
+func (s *Service) GetOwnerless(ctx context.Context, target string) (_ *http.Response, pause time.Duration, _ error) {
+	const usual, refused = time.Second, time.Minute
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return nil, usual, err
+	}
+	req.Header.Set("User-Agent", s.UserAgent())
+	resp, err := s.client.Do(req, true, maxExportBytes)
+	if err == nil && resp.StatusCode == http.StatusTooManyRequests {
+		return resp, max(refused, budget.ParseHeaders(resp.Header, time.Now()).RetryAfter), nil
+	}
+	return resp, usual, err
+}
+
+// OwnerOf returns the shard that keeps the budget of a URL's host.
+func (s *Service) OwnerOf(target string) int {
+	var host string
+	if u, err := url.Parse(target); err == nil {
+		host, _ = origin(u) // A request for a bad URL reports it.
+	}
+	return s.cluster.ShardOf(host)
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A gap in a stream can hide the #identity event that retires a key. So no key is used whose evidence
+// is older than the last gap. One reply of the directory's export renews that evidence for every did:plc,
+// and the shard waits a moment for it. Failing that, each repo with something to apply is looked up.
+
+const (
+	// exportLag is how long an operation may take to show in the export.
+	exportLag = time.Second
+	// The export is waited for until it has brought nothing for exportSilence, and for maxExportWait in all.
+	exportSilence, maxExportWait = 4 * time.Second, 2 * time.Minute
+	// A new leader also waits if the export last vouched over staleAfter ago. That moment is stored every storeEvery.
+	staleAfter, storeEvery = 40 * time.Second, 10 * time.Second
+	gapPoll                = 20 * time.Millisecond
+)
+
+// Reading is a moment by one leader's clock.
+type Reading struct{ Lead, At actor.Time }
+
+// ReadClock lets the export's reader date its requests without comparing two machines' clocks.
+func (l *Leader) ReadClock() Reading { return Reading{l.clock.start, l.clock.now()} }
+
+// Vouch says that the shard has been given all that the export had when it was asked.
+func (l *Leader) Vouch(asked Reading) {
+	if asked.Lead != l.clock.start {
+		return
+	}
+	note := l.log.Locked // An older value in the store only costs a successor a wait, so an idle shard seldom writes it.
+	d, at := &l.directory, asked.At.Add(-exportLag)
+	if was := d.vouchedUntil.get(); was < d.gapAt.get() || !was.Std().Truncate(storeEvery).Equal(at.Std().Truncate(storeEvery)) {
+		note = l.log.Note
+	}
+	note(func(h *store.Header) {
+		h.Clock, h.VouchedUntil = max(h.Clock, at), max(h.VouchedUntil, at)
+		d.vouchedUntil.set(h.VouchedUntil)
+	})
+}
+
+// noteGap outdates all evidence so far. The header has that before any cursor passes the gap.
+func (l *Leader) noteGap() {
+	l.log.Note(func(h *store.Header) {
+		h.GapAt = l.clock.now() + 1
+		h.Clock = h.GapAt
+		l.directory.awaited.set(h.GapAt)
+		l.directory.gapAt.set(h.GapAt)
+	})
+}
+
+// awaitExport waits while the export is about to vouch for the shard's keys, which spares a lookup for each busy repo.
+func (l *Leader) awaitExport(ctx context.Context) {
+	d := &l.directory
+	for d.awaitsExport(l.clock.now(), l.Chosen()) {
+		if l.wantExport(d.gapAt.get()); !syncx.Sleep(ctx, gapPoll) {
+			return
+		}
+	}
+}
+
+func (d *directoryState) awaitsExport(now actor.Time, chosen bool) bool {
+	since, heard := d.awaited.get(), d.heardAt.get()
+	lacks := d.vouchedUntil.get() < max(d.gapAt.get(), since.Add(-staleAfter))
+	worked := d.read.Load() && !chosen && since < heard.Add(exportLapses)
+	return lacks && worked && now < max(since, heard).Add(exportSilence) && now < since.Add(maxExportWait)
+}
+
+// wantExport asks for the export's end, if that would vouch for a moment.
+func (l *Leader) wantExport(at actor.Time) {
+	if l.clock.now() > at.Add(exportLag+gapPoll) {
+		l.env.WantExport.Raise()
+	}
+}
+
+// judgeAbsence runs before a leader's first fetch. The time without a leader counts as a gap,
+// unless every stream soon shows that it has brought all its events, or the export vouches for that time.
+func (l *Leader) judgeAbsence() {
+	d, began := &l.directory, l.clock.start
+	for d.hasPast && max(d.vouchedUntil.get(), d.gapAt.get()-1) < began && !l.streamsAreCurrent() {
+		if l.clock.now() >= began.Add(exportSilence) {
+			l.noteGap()
+		} else if l.wantExport(began); !syncx.Sleep(l.ctx, gapPoll) {
+			return
+		}
+	}
+}
+
+func (l *Leader) streamsAreCurrent() bool {
+	for _, s := range l.streams {
+		if sub := s.sub.Load(); sub == nil || !(*sub).Current() {
+			return false
+		}
+	}
+	return !l.streamBehind()
+}
