@@ -10,16 +10,17 @@ const (
 	Hot                   // a repo that is not loaded yet commits often
 	Busy                  // a repo that is not loaded yet has committed
 	Backfill              // every other repo that is not loaded yet
+	Keyless               // a repo that waits for its key, so that no host is asked for it
 	Question              // a routine check of a loaded account's status
 
-	NumClasses = 5
+	NumClasses = 6
 )
 
 func (c Class) String() string {
 	if c >= NumClasses {
 		return "unknown"
 	}
-	return [NumClasses]string{"repair", "hot", "busy", "backfill", "question"}[c]
+	return [NumClasses]string{"repair", "hot", "busy", "backfill", "keyless", "question"}[c]
 }
 
 // patience is how many turns in a row a waiting class lets others take. With

@@ -13,7 +13,7 @@ func TestUrgentClassesGoFirstAndNoneStarves(t *testing.T) {
 		c, _ := p.Pick([NumClasses]bool{true, true, true, true})
 		turns[c]++
 	}
-	assert.IsDecreasing(t, turns[:])
+	assert.IsDecreasing(t, turns[:Backfill+1])
 	assert.Greater(t, turns[Repair], 700)
 	assert.Greater(t, turns[Backfill], 50)
 	_, ok := p.Pick([NumClasses]bool{})
