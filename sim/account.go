@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,8 +137,23 @@ func (n *Network) account(index int) *account {
 	return n.slots[index].account.Load()
 }
 
+// baseStatus is an account's status at the start. A quarter of the inactive ones are taken down.
+func (n *Network) baseStatus(index int) string {
+	r := repo.NewRand(n.cfg.Seed, saltInactive, uint64(index))
+	if r.Float() >= n.cfg.Repos.Inactive || n.isBig(index) || index >= len(n.slots) {
+		return StatusActive
+	}
+	switch _, hasTraffic := slices.BinarySearch(n.activeSorted, index); {
+	case hasTraffic:
+		return StatusActive
+	case r.Intn(4) == 0:
+		return StatusTakendown
+	}
+	return StatusDeactivated
+}
+
 func (n *Network) baseStanding(index int) standing {
-	return standing{rev: n.world.Base(index).Rev(), status: StatusActive, identity: identity{host: n.firstHostOf(index)}}
+	return standing{rev: n.world.Base(index).Rev(), status: n.baseStatus(index), identity: identity{host: n.firstHostOf(index)}}
 }
 
 func (n *Network) baseHead(index int, tree repo.Tree) head {

@@ -118,23 +118,39 @@ func TestShapeIsRealistic(t *testing.T) {
 	require.NoError(t, n.Play(t.Context()))
 	encoder, err := zstd.NewWriter(nil)
 	require.NoError(t, err)
-	var pack []byte
-	var records, size, packed float64
+	type sums struct{ records, size, packed float64 }
+	var all, posts sums
+	var likes, newAuthors float64
 	for _, r := range n.Active()[:5] {
-		all, _ := r.Records(r.State().Rev)
-		for record := range all {
-			records, size = records+1, size+float64(len(record.Bytes))
+		var pack []byte
+		authors := map[string]bool{}
+		records, _ := r.Records(r.State().Rev)
+		for record := range records {
+			size, packed := float64(len(record.Bytes)), 0.0
 			if pack = append(append(pack, record.Path...), record.Bytes...); len(pack) >= 32<<10 {
-				packed, pack = packed+float64(len(encoder.EncodeAll(pack, nil))), pack[:0]
+				packed, pack = float64(len(encoder.EncodeAll(pack, nil))), pack[:0]
+			}
+			all = sums{all.records + 1, all.size + size, all.packed + packed}
+			switch record.Collection {
+			case "app.bsky.feed.post":
+				posts = sums{posts.records + 1, posts.size + size, posts.packed + packed}
+			case "app.bsky.feed.like":
+				likes, authors[string(record.Subject[:37])] = likes+1, true
 			}
 		}
+		newAuthors += float64(len(authors))
 	}
 	stats := n.Stats()
 	frame, meanRecords := float64(stats.FrameBytes)/float64(stats.Frames), float64(n.Records())/float64(n.NumRepos())
-	t.Logf("frame %.0f B, record %.1f B, in zstd packs of 32 KB %.1f B, %.0f records a repo", frame, size/records, packed/records, meanRecords)
+	t.Logf("frame %.0f B, %.0f records a repo, %.0f%% of likes name a new author", frame, meanRecords, 100*newAuthors/likes)
+	t.Logf("raw, and in zstd packs of 32 KB: a record %.0f and %.0f B, a post %.0f and %.0f B",
+		all.size/all.records, all.packed/all.records, posts.size/posts.records, posts.packed/posts.records)
 	require.InEpsilon(t, 5500, frame, 0.08)
-	require.InEpsilon(t, 213, size/records, 0.03)
-	require.InEpsilon(t, 80, packed/records, 0.04)
+	require.InEpsilon(t, 259, all.size/all.records, 0.03)
+	require.InEpsilon(t, 96, all.packed/all.records, 0.04)
+	require.InEpsilon(t, 612, posts.size/posts.records, 0.04)
+	require.InEpsilon(t, 253, posts.packed/posts.records, 0.04)
+	require.InDelta(t, 0.15, newAuthors/likes, 0.03)
 	require.InEpsilon(t, 470_000/340, meanRecords, 0.1)
 }
 

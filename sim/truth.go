@@ -94,6 +94,9 @@ func (r Repo) Base() (Rev, int) {
 	return base.Rev(), base.Len()
 }
 
+// BaseStatus returns the account's status at the start.
+func (r Repo) BaseStatus() string { return r.net.baseStatus(r.Index) }
+
 // BaseCollections iterates over the collections of the records at the start, one for each. It makes no record.
 func (r Repo) BaseCollections(yield func(string) bool) {
 	for key := range (history{base: r.net.world.Base(r.Index)}).keys(0) {

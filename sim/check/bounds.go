@@ -58,6 +58,9 @@ type step struct {
 // stepsOf returns every share that a repo ever had, oldest first. A deletion is
 // a step to nothing.
 func stepsOf(repo sim.Repo) []step {
+	if repo.State().Unreachable || repo.BaseStatus() != sim.StatusActive && len(repo.Timeline()) == 0 {
+		return nil // No host has ever served it.
+	}
 	base, _ := repo.Base()
 	now := step{rev: base}
 	for collection := range repo.BaseCollections {

@@ -288,7 +288,7 @@ func validCommit(repo sim.Repo, rev sim.Rev) (sim.Event, bool) {
 // call the account deactivated, so that no consumer erases it. It may do the same
 // on the word of a host that the account has left, until it has learnt of the move.
 func everClaimed(repo sim.Repo, status string) bool {
-	return status == sim.StatusDeactivated && repo.Disowned() || slices.ContainsFunc(repo.History(0), func(e sim.Event) bool {
+	return status == repo.BaseStatus() || status == sim.StatusDeactivated && repo.Disowned() || slices.ContainsFunc(repo.Timeline(), func(e sim.Event) bool {
 		return e.Status == status || e.Status == sim.StatusDeleted && status == sim.StatusDeactivated
 	})
 }

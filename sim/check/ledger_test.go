@@ -198,3 +198,23 @@ func TestOnlyAHostThatWasAlwaysDeadExcusesItsRepos(t *testing.T) {
 	require.NotEmpty(t, l.Behind(net.Repo(1)))
 	require.Empty(t, l.Behind(net.Repo(2)))
 }
+
+func TestAnAccountThatWasInactiveFromTheStartIsOwedOnceItReturns(t *testing.T) {
+	net, err := sim.Start(t.Context(), sim.Config{Repos: sim.ReposConfig{Count: 1000, MaxRecords: 2, Active: 200, Inactive: 0.25}})
+	require.NoError(t, err)
+	defer net.Close()
+	l := NewLedger(net, "test", Heads, &Verdict{})
+	defer l.Close()
+	var inactive []sim.Repo
+	for i := range net.NumRepos() {
+		if repo := net.Repo(i); l.Behind(repo) == "" {
+			require.NotEqual(t, sim.StatusActive, repo.State().Status)
+			require.Empty(t, stepsOf(repo), "it must count for nothing")
+			inactive = append(inactive, repo)
+		}
+	}
+	require.InDelta(t, 200, len(inactive), 40)
+	require.Equal(t, 1000-len(inactive), net.Reachable())
+	require.NoError(t, net.Inject(sim.Fault{Kind: "activate", Repo: strconv.Itoa(inactive[0].Index)}))
+	require.NotEmpty(t, l.Behind(inactive[0]))
+}

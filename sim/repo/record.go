@@ -2,7 +2,6 @@ package repo
 
 import (
 	"math"
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim/wire"
@@ -37,24 +36,30 @@ func OddityOf(rev wire.TID) Oddity { return Oddity(max(rev.Clock(), oddClock) - 
 
 // Record makes the record that a revision wrote at a key, in buf's memory.
 func (b Base) Record(buf []byte, key Key, rev wire.TID) Record {
-	g := generator{world: b.world, rand: NewRand(b.seed^uint64(key), uint64(rev)), b: buf[:0]}
+	g := generator{Base: b, micros: key.tid().Micros(), rand: NewRand(b.seed^uint64(key), uint64(rev)), b: buf[:0]}
 	c := key.Collection()
 	switch c {
 	case Profile:
 		g.profile()
 		return Record{Bytes: g.b}
 	case Post:
-		g.post(OddityOf(rev), key)
+		g.post(OddityOf(rev))
 		return Record{Bytes: g.b, Text: g.b[g.from:g.to]}
 	}
-	g.b = wire.AppendText(wire.AppendField(append(g.b, wire.Map|3), "$type", c.String()), "subject")
+	if g.chance(percentVia[c]) {
+		g.raw("\xa4\x63via")
+		g.via()
+	} else {
+		g.raw("\xa3")
+	}
+	g.b = wire.AppendText(wire.AppendField(g.b, "$type", c.String()), "subject")
 	if c == Follow {
 		var did [32]byte
 		g.text(g.world.AppendDID(did[:0], g.world.someone(g.rand.Zipf(accountsFollowed, 20))))
 	} else {
 		g.reference()
 	}
-	g.createdAt(key)
+	g.createdAt()
 	return Record{Bytes: g.b, Subject: g.b[g.from:g.to]}
 }
 
@@ -70,7 +75,16 @@ const (
 	viralPosts       = 200
 	accountsFollowed = 10_000_000
 	strangers        = 1 << 30 // DIDs from this number up belong to no repo
+
+	// Most of an account's likes and replies go to the same few hundred others, soon after they have posted.
+	acquaintances     = 1000
+	percentAcquainted = 85
+	postEvery         = 6 * 3600e6 // microseconds
 )
+
+// percentVia is the share of a collection's records that also name a repost. One real repo has
+// about 4% and 10%, and a sample of the stream 17% and 40%.
+var percentVia = [numCollections]int{Like: 9, Repost: 25}
 
 // someone returns the account with a rank: the most popular are in the network, and the rest are not.
 func (w *World) someone(rank int) int {
@@ -81,7 +95,8 @@ func (w *World) someone(rank int) int {
 }
 
 type generator struct {
-	world    *World
+	Base
+	micros   int64 // when the record was first written
 	rand     Rand
 	b        []byte
 	from, to int // the last text written
@@ -92,18 +107,54 @@ func (g *generator) text(s []byte) {
 	g.from, g.to = len(g.b)-len(s), len(g.b)
 }
 
-// reference writes a strong reference to a post, with a CID that is random but the same each time.
-func (g *generator) reference() {
+func (g *generator) raw(cbor string) { g.b = append(g.b, cbor...) }
+
+func (g *generator) chance(percent int) bool { return g.rand.Intn(100) < percent }
+
+// acquaintance returns one of the accounts that the repo's owner reads.
+func (g *generator) acquaintance() int {
+	r := NewRand(g.seed, uint64(g.rand.Zipf(acquaintances, 10)))
+	return g.world.someone(r.Zipf(accountsFollowed, 20))
+}
+
+// recentPost returns what an acquaintance last posted. Everyone who names that post draws the same numbers from r.
+func (g *generator) recentPost() (author int, key Key, r Rand) {
+	author, turn := g.acquaintance(), max(0, g.micros/postEvery-1)
+	r = NewRand(g.world.Seed^saltSubject, uint64(author)<<24|uint64(turn))
+	return author, NewKey(Post, wire.NewTID(turn*postEvery+int64(r.Intn(postEvery)), r.Uint64()&31)), r
+}
+
+// popularPost is recentPost for a post that anyone may have come across. The most popular exist.
+func (g *generator) popularPost() (author int, key Key, r Rand) {
 	rank := g.rand.Zipf(postsLiked, 100)
-	if g.rand.Intn(40) == 0 {
+	if g.rand.Intn(6) == 0 {
 		rank = g.rand.Zipf(viralPosts, 1)
 	}
-	r := NewRand(g.world.Seed, saltSubject, uint64(rank))
-	author := g.world.someone(rank / 4)
-	key := NewKey(Post, wire.NewTID(Epoch+int64(r.Intn(int(Span))), r.Uint64()&31))
+	r = NewRand(g.world.Seed, saltSubject, uint64(rank))
+	author = g.world.someone(rank / 4)
+	key = NewKey(Post, wire.NewTID(Epoch+int64(r.Intn(int(Span))), r.Uint64()&31))
 	if base := g.world.Base(author); base.first(Repost) > base.first(Post) {
 		key, _ = base.At(base.first(Post) + r.Intn(base.first(Repost)-base.first(Post)))
 	}
+	return author, key, r
+}
+
+// reference writes a strong reference to a post, with a CID that is random but the same each time.
+func (g *generator) reference() {
+	if g.chance(percentAcquainted) {
+		g.referTo(g.recentPost())
+	} else {
+		g.referTo(g.popularPost())
+	}
+}
+
+// via writes a reference to the repost through which a post was seen.
+func (g *generator) via() {
+	author, key, r := g.recentPost()
+	g.referTo(author, NewKey(Repost, key.tid()), r+1)
+}
+
+func (g *generator) referTo(author int, key Key, r Rand) {
 	var text [96]byte
 	g.b = append(g.b, "\xa2\x63cid"...)
 	g.text(r.CID().Append(text[:0]))
@@ -111,8 +162,8 @@ func (g *generator) reference() {
 	g.text(key.Append(append(g.world.AppendDID(append(text[:0], "at://"...), author), '/')))
 }
 
-func (g *generator) createdAt(key Key) {
-	g.b = AppendTime(append(g.b, "\x69createdAt"...), time.UnixMicro(key.tid().Micros()-int64(g.rand.Intn(900_000))))
+func (g *generator) createdAt() {
+	g.b = AppendTime(append(g.b, "\x69createdAt"...), time.UnixMicro(g.micros-int64(g.rand.Intn(900_000))))
 }
 
 // AppendTime appends a CBOR text in the form 2026-01-02T15:04:05.000Z.
@@ -122,55 +173,14 @@ func AppendTime(b []byte, t time.Time) []byte {
 	return append(b[:len(b)-1], '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10), 'Z')
 }
 
-func (g *generator) profile() {
+func (g *generator) sentence(words int) {
 	var text [512]byte
-	g.b = wire.AppendField(append(g.b, wire.Map|3), "$type", Profile.String())
-	g.b = wire.AppendText(wire.AppendText(g.b, "description"), g.words(text[:0], 4+g.rand.Intn(16)))
-	g.b = wire.AppendText(wire.AppendText(g.b, "displayName"), g.words(text[:0], 2))
+	g.text(g.words(text[:0], words))
 }
 
-func (g *generator) post(odd Oddity, key Key) {
-	fields := uint64(4)
-	reply, extra := g.rand.Intn(100) < 28, odd == Float || odd == DeepNesting
-	if reply {
-		fields++
-	}
-	if extra {
-		fields++
-	}
-	g.b = wire.AppendHead(g.b, wire.Map, fields)
-	switch odd {
-	case Float:
-		g.b = append(g.b, "\x63odd\xfb\x3f\xf8\x00\x00\x00\x00\x00\x00"...)
-	case DeepNesting:
-		g.b = append(append(append(g.b, "\x63odd"...), strings.Repeat("\x81", 20000)...), 0)
-	}
-
-	var buf [512]byte
-	text := g.words(buf[:0], 2+g.rand.Zipf(40, 8))
-	switch odd {
-	case BadUTF8:
-		text = append(text, " \xff\xfe"...)
-	case NUL:
-		text = append(text, " \x00"...)
-	}
-	for len(text) < g.world.PostBytes {
-		text = append(text, " padding"...)
-	}
-	g.b = append(g.b, "\x64text"...)
-	g.text(text)
-	from, to := g.from, g.to
-
-	g.b = append(wire.AppendField(g.b, "$type", Post.String()), "\x65langs\x81\x62en"...)
-	if reply {
-		g.b = append(g.b, "\x65reply\xa2\x64root"...)
-		g.reference()
-		g.b = append(g.b, "\x66parent"...)
-		g.reference()
-	}
-	if odd == FalseDate {
-		key = NewKey(Post, 0) // dates it to the start of Unix time
-	}
-	g.createdAt(key)
-	g.from, g.to = from, to
+func (g *generator) profile() {
+	g.typed(3, Profile.String(), "description")
+	g.sentence(4 + g.rand.Intn(16))
+	g.raw("\x6bdisplayName")
+	g.sentence(2)
 }
