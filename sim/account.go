@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unique"
 
 	"github.com/larkfeed/atmirror/sim/repo"
 	"github.com/larkfeed/atmirror/sim/wire"
@@ -78,15 +77,15 @@ type account struct {
 	superseded  []CID // blocks that writes have dropped since the first of them began
 }
 
-// event is an Event in the form that is kept: a long run makes tens of millions.
+// event is an Event in the form that is kept: a long run makes tens of millions, so it holds no pointer.
 type event struct {
-	rev, since Rev
-	highest    Rev // the account's at the time: unlike rev it never falls, so it can be searched
-	at         int64
-	labels     unique.Handle[labels]
-	opsEnd     uint32 // its ops follow the previous event's, up to here
-	late       uint16 // see noteLate
-	kind       EventKind
+	rev, since     Rev
+	highest        Rev // the account's at the time: unlike rev it never falls, so it can be searched
+	at             int64
+	opsEnd         uint32 // its ops follow the previous event's, up to here
+	late           uint16 // see noteLate
+	kind           EventKind
+	status, damage word
 }
 
 type labels struct{ status, damage string }
@@ -117,12 +116,12 @@ func (n *Network) plcDID(index int) string {
 
 // existing returns the state of a repo, or nil if it is idle.
 func (n *Network) existing(index int) *account {
-	if index < len(n.slots) {
-		return n.slots[index].account.Load()
+	if index < len(n.accounts) {
+		return n.accounts[index].Load()
 	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return n.created[index-len(n.slots)]
+	return n.created[index-len(n.accounts)]
 }
 
 // account returns the state of a repo, building it if need be.
@@ -133,14 +132,14 @@ func (n *Network) account(index int) *account {
 	a := &account{index: index, did: n.plcDID(index), base: n.world.Base(index), key: n.key(index, 0)}
 	a.standing = n.baseStanding(index)
 	a.setHead(n.baseHead(index, a.base.Tree()))
-	n.slots[index].account.CompareAndSwap(nil, a)
-	return n.slots[index].account.Load()
+	n.accounts[index].CompareAndSwap(nil, a)
+	return n.accounts[index].Load()
 }
 
 // baseStatus is an account's status at the start. A quarter of the inactive ones are taken down.
 func (n *Network) baseStatus(index int) string {
 	r := repo.NewRand(n.cfg.Seed, saltInactive, uint64(index))
-	if r.Float() >= n.cfg.Repos.Inactive || n.isBig(index) || index >= len(n.slots) {
+	if r.Float() >= n.cfg.Repos.Inactive || n.isBig(index) || index >= len(n.accounts) {
 		return StatusActive
 	}
 	switch _, hasTraffic := slices.BinarySearch(n.activeSorted, index); {
@@ -184,7 +183,7 @@ func (a *account) record(kind EventKind, since Rev, at time.Time, ops []repo.Op,
 	a.ops = append(a.ops, ops...)
 	a.events = append(a.events, event{
 		kind: kind, rev: a.rev, since: since, highest: a.highest, at: at.UnixNano(),
-		labels: unique.Make(l), opsEnd: uint32(len(a.ops)),
+		status: wordOf(l.status), damage: wordOf(l.damage), opsEnd: uint32(len(a.ops)),
 	})
 }
 

@@ -163,3 +163,13 @@ func BenchmarkDirectoryExport(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*n.cfg.Directory.Page)/b.Elapsed().Seconds(), "operations/s")
 }
+
+// BenchmarkListing reads pages of a host with 2.8M repos one after another.
+func BenchmarkListing(b *testing.B) {
+	n := mustStart(b, Config{Repos: ReposConfig{Count: 4_000_000, Inactive: 0.076}, Hosts: []HostGroup{{Share: 0.7}, {Count: 999}}})
+	for b.Loop() {
+		_, err := fetch(b.Context(), n.Hosts()[0].URL+syncPrefix+"listRepos?limit=1000")
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "pages/s")
+}

@@ -73,7 +73,7 @@ func (n *Network) document(index int, id identity) object {
 
 // genesis returns the operation that a repo had at the start, or nil if it came later.
 func (d *directory) genesis(index int) *operation {
-	if index >= len(d.net.slots) {
+	if index >= len(d.net.accounts) {
 		return nil
 	}
 	op := &operation{identity: identity{host: d.net.firstHostOf(index)}, repo: index, at: time.UnixMicro(repo.Epoch)}
@@ -135,7 +135,7 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if found, ok := n.Lookup(did); ok && strings.HasPrefix(did, "did:plc:") {
 		index = found.Index
 	}
-	x := d.gate.begin(w, r, endpoint, index, endpoint == "export")
+	x := d.gate.begin(&n.clock, w, r, endpoint, index, endpoint == "export")
 	defer x.end()
 	if endpoint == "lookup" {
 		n.stats.lookups.Add(1)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/repo"
+	"github.com/larkfeed/atmirror/sim/spare"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 // pastLength is the number of operations from before the start.
 func (d *directory) pastLength() int64 {
-	c, repos := d.net.cfg.Directory, int64(len(d.net.slots))
+	c, repos := d.net.cfg.Directory, int64(len(d.net.accounts))
 	if c.Rotated {
 		repos *= 2
 	}
@@ -33,7 +34,7 @@ func (d *directory) pastLength() int64 {
 
 // past returns one of those, from 0.
 func (d *directory) past(pos int64) *operation {
-	c, repos := d.net.cfg.Directory, int64(len(d.net.slots))
+	c, repos := d.net.cfg.Directory, int64(len(d.net.accounts))
 	if c.Rotated && pos < repos {
 		return d.genesis(int(pos)).prev
 	} else if c.Rotated {
@@ -73,6 +74,9 @@ func (d *directory) lines(after, count int64) [][]byte {
 	var group sync.WaitGroup
 	for from := 0; from < len(lines); from += linesPerTask {
 		group.Go(func() {
+			var core spare.Core
+			core.Take()
+			defer core.Give()
 			for i := from; i < min(from+linesPerTask, len(lines)); i++ {
 				if pos := after + int64(i); pos < first {
 					lines[i] = d.line(pos+1, d.past(pos))

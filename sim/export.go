@@ -20,6 +20,10 @@ const (
 	defaultTrickle   = 100     // bytes a second
 	maxDeadRecords   = 1_000_000
 	deadPerLiveBlock = 5
+
+	// Exports under way hold at most maxExportMemory, however many are asked for. Further ones wait their turn.
+	maxExportMemory = 2 << 30
+	heldPerRecord   = 1 << 10 // a record's part of an export, with room for its buffer's slack
 )
 
 func newBandwidth(bytesPerSecond int64) *rate.Limiter {
@@ -97,6 +101,14 @@ func (h *Host) getRepo(x *exchange, index int) {
 	if a := d.account; a != nil && a.armed.of("resync-race") != nil {
 		since = 0 // The race needs a download that lasts.
 	}
+	memory := int64(2 * chunkBytes)
+	if d.account == nil { // Its export is made whole before it is sent.
+		memory += heldPerRecord * int64(n.world.Base(index).Len())
+	}
+	if n.exportMemory.Acquire(x.request.Context(), memory) != nil {
+		return
+	}
+	defer n.exportMemory.Release(memory)
 	d.core.Take()
 	defer d.core.Give()
 	d.snapshot(h)

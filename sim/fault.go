@@ -71,7 +71,8 @@ type fault struct {
 	mu     sync.Mutex
 	rand   repo.Rand
 	report FaultReport
-	undos  []func() // each runs once
+	lost   []lostCommit // of a lose-last fault
+	undos  []func()     // each runs once
 }
 
 const maxReportedRepos = 1000
@@ -195,7 +196,7 @@ func (n *Network) Inject(spec Fault) error {
 
 // InjectOnRepos is Inject, and returns the first 1,000 repos on which the fault fired at once.
 func (n *Network) InjectOnRepos(spec Fault) ([]int, error) {
-	if len(n.remotes) > 0 {
+	if len(n.remotes) > 0 && (spec.Kind != "lose-last" || spec.Repo != "idle") {
 		return nil, errRemoteFault
 	}
 	c, cause := n.cfg, n.named(spec.After)
@@ -209,6 +210,9 @@ func (n *Network) InjectOnRepos(spec Fault) ([]int, error) {
 	f := n.register(spec)
 	f.cause = cause
 	err := n.apply(f)
+	if err == nil && n.cfg.RemoteHosts {
+		err = n.loseRemotely(f)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Clone(f.report.Repos), err

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -30,7 +29,6 @@ type Host struct {
 	gate      gate
 	bandwidth *rate.Limiter // nil if unlimited
 	faults    faultSet
-	collected atomic.Pointer[[]Request] // the log of a remote host
 
 	mu       sync.Mutex
 	arrivals []listing // accounts that have come since the start
@@ -43,13 +41,11 @@ type listing struct {
 	repo      int
 }
 
-// Requests returns the host's requests in order of arrival. One that is still being answered has no Took.
-func (h *Host) Requests() []Request {
-	if log := h.collected.Load(); log != nil {
-		return *log
-	}
-	return h.gate.requests()
-}
+// Log returns the host's log.
+func (h *Host) Log() *Log { return &h.gate.log }
+
+// Requests returns a copy of the host's log.
+func (h *Host) Requests() []Request { return h.Log().requests() }
 
 // LimitHistory returns the limits that the host has had, in order, with the Window filled in.
 func (h *Host) LimitHistory() []LimitChange {
@@ -150,7 +146,7 @@ func (n *Network) target(r *http.Request) (endpoint string, index int) {
 func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 	n := h.net
 	endpoint, index := n.target(r)
-	x := h.gate.begin(w, r, endpoint, index, endpoint == "getRepo")
+	x := h.gate.begin(&n.clock, w, r, endpoint, index, endpoint == "getRepo")
 	defer x.end()
 	n.stats.requests.Add(1)
 	if h.dead() {
@@ -240,11 +236,11 @@ func (n *Network) headOf(index int, s standing) CID {
 	if !s.commit.IsZero() {
 		return s.commit
 	}
-	slot := &n.slots[index]
-	if slot.head.Load() == nil {
-		slot.head.Store(new(n.baseHead(index, n.world.Base(index).Tree()).cid()))
+	head, known := n.idleHeads.Load(index)
+	if !known {
+		head, _ = n.idleHeads.LoadOrStore(index, n.baseHead(index, n.world.Base(index).Tree()).cid())
 	}
-	return *slot.head.Load()
+	return head.(CID)
 }
 
 // listedRepo is an entry of listRepos.

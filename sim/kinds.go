@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -98,7 +99,7 @@ func init() {
 	}
 	maps.Copy(kinds, refusalKinds)
 	maps.Copy(kinds, statusKinds)
-	kinds["lose-last"] = kind{repo: kinds["drop"].repo, defaultRepo: "idle"}
+	kinds["lose-last"] = kind{repo: (*Network).loseLast, defaultRepo: "idle"}
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}
 	}
@@ -107,6 +108,16 @@ func init() {
 	}
 	for _, name := range []string{"down", "lag", "lag-documents", "lag-export", "lookup-500"} {
 		kinds["directory-"+name] = kind{network: markNetwork}
+	}
+	reserveWords(slices.Collect(maps.Keys(kinds)))
+}
+
+func (n *Network) loseLast(f *fault, a *account) {
+	if at := time.Now(); a.writable() {
+		n.commit(a, at, f)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.lost = append(f.lost, lostCommit{a.index, at})
 	}
 }
 

@@ -10,7 +10,7 @@ const lateUnit = 100 * time.Microsecond
 
 // noteLate records how long after its time the account's last commit was handed to the relay. The account is locked.
 func (n *Network) noteLate(a *account, late time.Duration) {
-	a.events[len(a.events)-1].late = uint16(min(late/lateUnit, math.MaxUint16))
+	a.events[len(a.events)-1].late = uint16(min(max(late, 0)/lateUnit, math.MaxUint16))
 	for most := n.stats.maxLate.Load(); int64(late) > most; most = n.stats.maxLate.Load() {
 		n.stats.maxLate.CompareAndSwap(most, int64(late))
 	}

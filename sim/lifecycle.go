@@ -51,7 +51,7 @@ func (n *Network) addLockedAccount(h *Host, web net.Listener) *account {
 	a := &account{standing: standing{status: StatusActive, identity: identity{host: h.Index}}}
 	a.mu.Lock()
 	n.mu.Lock()
-	a.index = len(n.slots) + len(n.created)
+	a.index = len(n.accounts) + len(n.created)
 	a.did, a.base, a.key = n.plcDID(a.index), n.world.Base(a.index), n.key(a.index, 0)
 	a.head.tree = a.base.Tree()
 	if web != nil {

@@ -37,7 +37,7 @@ func (n *Network) endpoint(index int, id identity) string {
 }
 
 // RelayRequests returns the first relay's log.
-func (n *Network) RelayRequests() []Request { return n.relays[0].gate.requests() }
+func (n *Network) RelayRequests() []Request { return n.relays[0].gate.log.requests() }
 
 // turnsAway answers a request that the host will not serve, and reports whether it did.
 func (h *Host) turnsAway(x *exchange, endpoint string, index int) bool {

@@ -47,7 +47,7 @@ func (r *relay) lists(h *Host) bool { return r.carries(h.Index) && !h.Group.Unli
 func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	n := r.net
 	endpoint, index := n.target(req)
-	x := r.gate.begin(w, req, endpoint, index, false)
+	x := r.gate.begin(&n.clock, w, req, endpoint, index, false)
 	defer x.end()
 	if f := n.outages.of("relay-down", "relay-expire"); f != nil && r == n.relays[0] {
 		if f.Kind == "relay-down" {
@@ -153,7 +153,7 @@ func (r *relay) listRepos(x *exchange) {
 		page.Repos, x.line.records = append(page.Repos, longGone), 1
 	}
 	cursor, ok := pageRows(x, 500, n.NumRepos(), func(row int) bool {
-		if row < len(n.slots) {
+		if row < len(n.accounts) {
 			row = n.scatter(row)
 		}
 		s, luck := r.view(row), repo.NewRand(n.cfg.Seed, saltListed, uint64(row))

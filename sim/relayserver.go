@@ -15,9 +15,11 @@ import (
 const (
 	loadPath     = "/sim/load" // answered with the origins of the hosts that it serves, by number
 	playPath     = "/sim/play" // answered with its Stats when the traffic has ended
+	losePath     = "/sim/lose"
 	statsPath    = "/sim/stats"
 	requestsPath = "/sim/requests" // answered with its hosts' logs
 
+	clockHeader     = "Sim-Time"
 	maxRequestBytes = 1 << 20
 )
 
@@ -50,6 +52,9 @@ func (s *RelayServer) replace(l *loadedRelay) {
 func (s *RelayServer) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	var err error
 	l, body := s.loaded.Load(), json.NewDecoder(http.MaxBytesReader(w, req.Body, maxRequestBytes))
+	if told, err := time.Parse(time.RFC3339Nano, req.Header.Get(clockHeader)); err == nil && l != nil {
+		l.clock.hear(told)
+	}
 	switch path := req.URL.Path; {
 	case path == loadPath:
 		var hostURLs map[int]string
@@ -66,10 +71,12 @@ func (s *RelayServer) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 			err = l.play(req.Context(), start)
 		}
 	case path == requestsPath:
-		var now time.Time
-		if err = body.Decode(&now); err == nil {
-			_ = l.sendRequests(w, now) // fails only when the client has gone
-			return
+		_ = l.sendRequests(w) // fails only when the client has gone
+		return
+	case path == losePath:
+		var commits []lostCommit
+		if err = body.Decode(&commits); err == nil {
+			err = l.lose(commits)
 		}
 	case path == statsPath:
 	case path == syncPrefix+"subscribeRepos", l.cfg.RemoteHosts:

@@ -23,12 +23,12 @@ import (
 
 const (
 	remotePoll = 250 * time.Millisecond
-	// Machines' clocks drift apart by tens of milliseconds in a long run, and a commit that came before the truth
-	// had it would be taken for forged. So a Network that serves no host works its commits out this far ahead.
+	// A commit that came before the truth had it would be taken for forged. Relays follow the judge's clock, but
+	// that may be set forward. So a Network that serves no host works its commits out this far ahead.
 	clockDrift = time.Second
 )
 
-var errRemoteFault = errors.New("a network with remote relays can have no faults, and no hosts that tear")
+var errRemoteFault = errors.New("a network with remote relays can have no faults but an injected lose-last on idle repos, and no hosts that tear")
 
 // remote is a RelayServer, as the Network sees it.
 type remote struct {
@@ -46,6 +46,7 @@ func (r *remote) post(ctx context.Context, path string, request any, read func(i
 	if err != nil {
 		return err
 	}
+	req.Header.Set(clockHeader, time.Now().Format(time.RFC3339Nano))
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return fmt.Errorf("is atsim relay running at %s? %w", r.url, err)
@@ -129,6 +130,9 @@ func (n *Network) loadRemotes(ctx context.Context) error {
 			if n.cfg.RemoteHosts && n.relays[part].carries(h.Index) {
 				h.URL = hostURLs[h.Index]
 			}
+		}
+		if err := r.call(ctx, statsPath, nil); err != nil { // It sets the relay's clock.
+			return err
 		}
 		go func() {
 			for syncx.Sleep(n.ctx, remotePoll) {

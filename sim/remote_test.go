@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -70,15 +71,70 @@ func TestEachRelayCarriesItsHosts(t *testing.T) {
 	requireRelaysCarryTheTruth(t, small())
 }
 
-func TestRemoteRelaysMakeTheCommitsThatTheTruthHas(t *testing.T) {
-	t.Parallel()
-	cfg := small()
-	for range 3 {
+func startRelayServers(t *testing.T, count int) (urls []string) {
+	for range count {
 		relay := new(RelayServer)
 		server := httptest.NewServer(relay)
 		t.Cleanup(func() { relay.Close(); server.Close() })
-		cfg.RemoteRelays = append(cfg.RemoteRelays, server.URL)
+		urls = append(urls, server.URL)
 	}
+	return urls
+}
+
+func TestRemoteHostsServeTheCommitsThatWereLost(t *testing.T) {
+	t.Parallel()
+	cfg := small()
+	cfg.RemoteRelays, cfg.RemoteHosts = startRelayServers(t, 2), true
+	n := mustStart(t, cfg)
+	repos, err := n.InjectOnRepos(Fault{Kind: "lose-last", Repo: "idle", Count: 20})
+	require.NoError(t, err)
+	require.Len(t, repos, 20)
+	for _, index := range repos {
+		requireExportIsTruth(t, n.Repo(index))
+	}
+	require.Zero(t, n.Stats().Frames)
+	require.ErrorIs(t, n.Inject(Fault{Kind: "drop"}), errRemoteFault)
+}
+
+func TestALogOfSeveralChunksIsCollectedWhole(t *testing.T) {
+	relay := new(RelayServer)
+	server := httptest.NewServer(relay)
+	defer server.Close()
+	defer relay.Close()
+	cfg := small()
+	cfg.RemoteRelays, cfg.RemoteHosts = []string{server.URL}, true
+	n := mustStart(t, cfg)
+	there := relay.loaded.Load().hosts
+	for host, length := range []int{2 * logChunk, logChunk + 1} {
+		for i := range length {
+			there[host].Log().addRequest(Request{At: time.Unix(int64(i), 0), Endpoint: "getRepo", Repo: i, Whole: i%2 == 0})
+		}
+	}
+	require.NoError(t, n.CollectRequests(t.Context()))
+	for i, h := range n.hosts {
+		require.True(t, slices.Equal(there[i].Requests(), h.Requests()))
+		require.Equal(t, logChunk, h.Log().At(logChunk).Repo)
+	}
+}
+
+func TestExportsWaitForMemory(t *testing.T) {
+	n := mustStart(t, small())
+	r := mustInject(t, n, Fault{Kind: "export-hang", Repo: "1", Silent: true})
+	require.True(t, n.exportMemory.TryAcquire(maxExportMemory-2*chunkBytes))
+	hung, err := http.Get(r.url("getRepo"))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = fetch(ctx, r.url("getRepo"))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	hung.Body.Close()
+	requireExportIsTruth(t, r)
+}
+
+func TestRemoteRelaysMakeTheCommitsThatTheTruthHas(t *testing.T) {
+	t.Parallel()
+	cfg := small()
+	cfg.RemoteRelays = startRelayServers(t, 3)
 	requireRelaysCarryTheTruth(t, cfg)
 	cfg.Repos.MaxRecords = 200 // The same servers take another network.
 	cfg.RemoteHosts = true

@@ -53,42 +53,75 @@ func (n *Network) startHosts() (map[int]string, error) {
 	return urls, nil
 }
 
-// sendRequests writes each host's log, with its times moved to the clock of the machine that asked at now.
-// They come out early by the time that the question took, so none seems to follow what it caused.
-func (n *Network) sendRequests(w io.Writer, now time.Time) error {
-	ahead, out := time.Since(now), gob.NewEncoder(w)
+// sendRequests writes each host's log in parts, of which the last is short.
+func (n *Network) sendRequests(w io.Writer) error {
+	out := gob.NewEncoder(w)
 	for _, h := range n.hosts {
 		if !n.servesHost(h) {
 			continue
 		}
-		requests := h.Requests()
-		for i := range requests {
-			requests[i].At = requests[i].At.Add(-ahead)
+		var part []Request
+		for _, request := range h.Log().All() {
+			if part = append(part, request); len(part) == logChunk {
+				if err := out.Encode(part); err != nil {
+					return err
+				}
+				part = part[:0]
+			}
 		}
-		if err := out.Encode(requests); err != nil {
+		if err := out.Encode(part); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// CollectRequests fetches the logs of remote hosts. Until then, their Requests are empty.
+// lostCommit is a commit that only its host is to know of.
+type lostCommit struct {
+	Repo int
+	At   time.Time
+}
+
+// loseRemotely has the remote hosts make the commits that a lose-last fault has just made in the truth.
+func (n *Network) loseRemotely(f *fault) error {
+	return n.eachRemote(n.ctx, func(ctx context.Context, _ int, r *remote) error { return r.call(ctx, losePath, f.lost) })
+}
+
+func (n *Network) lose(commits []lostCommit) error {
+	for _, c := range commits {
+		if c.Repo < 0 || c.Repo >= len(n.accounts) {
+			return fmt.Errorf("the network has no repo %d", c.Repo)
+		}
+		if n.plays(c.Repo) {
+			a := n.account(c.Repo)
+			a.locked(func() { n.commitAs(a, c.At, "lose-last", nil) })
+		}
+	}
+	return nil
+}
+
+// CollectRequests fetches the logs of remote hosts, which are empty until then. Call it once.
 func (n *Network) CollectRequests(ctx context.Context) error {
 	if !n.cfg.RemoteHosts {
 		return nil
 	}
 	return n.eachRemote(ctx, func(ctx context.Context, part int, r *remote) error {
-		return r.post(ctx, requestsPath, time.Now(), func(body io.Reader) error {
+		return r.post(ctx, requestsPath, nil, func(body io.Reader) error {
 			in := gob.NewDecoder(body)
 			for _, h := range n.hosts {
 				if !n.relays[part].carries(h.Index) {
 					continue
 				}
-				var requests []Request
-				if err := in.Decode(&requests); err != nil {
-					return err
+				for more := true; more; {
+					var requests []Request
+					if err := in.Decode(&requests); err != nil {
+						return err
+					}
+					for _, request := range requests {
+						h.Log().addRequest(request)
+					}
+					more = len(requests) == logChunk
 				}
-				h.collected.Store(&requests)
 			}
 			return nil
 		})

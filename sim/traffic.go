@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 // It can be called once.
 func (n *Network) Play(ctx context.Context) error { return n.play(ctx, time.Now()) }
 
-// play dates the commits from start, which in a RelayServer is by another machine's clock.
+// play takes start by the network's clock.
 func (n *Network) play(ctx context.Context, start time.Time) error {
 	if n.played.Swap(true) {
 		return errors.New("sim: the network has been played already")
@@ -27,14 +28,15 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 		return n.playRemotely(ctx, start)
 	}
 
-	began, length, peak := start, time.Duration(0), 0.0
+	length, peak := time.Duration(0), 0.0
 	for _, phase := range n.cfg.Traffic {
 		length, peak = length+phase.For.D(), max(peak, phase.Rate)
 	}
 	if n.only != nil {
-		began, peak = time.Now(), peak/float64(len(n.relays))
+		own := len(slices.DeleteFunc(slices.Clone(n.active), func(i int) bool { return !n.plays(i) }))
+		peak *= float64(own) / float64(len(n.active))
 	}
-	end := began.Add(length)
+	end := start.Add(length)
 	n.mu.RLock()
 	faults := n.faults[:len(n.cfg.Faults)]
 	n.mu.RUnlock()
@@ -42,10 +44,10 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 	group, ctx := errgroup.WithContext(ctx)
 	players := min(1+int(peak/commitsPerPlayer), runtime.GOMAXPROCS(0))
 	for player := range players {
-		group.Go(func() error { return n.playTraffic(ctx, began, start, player, players) })
+		group.Go(func() error { return n.playTraffic(ctx, start, player, players) })
 	}
 	group.Go(func() error {
-		syncx.Sleep(ctx, time.Until(end))
+		syncx.Sleep(ctx, end.Sub(n.clock.now()))
 		return ctx.Err()
 	})
 	for _, f := range faults {
@@ -108,13 +110,13 @@ func (n *Network) plays(index int) bool { return n.only == nil || n.only.carries
 
 // playTraffic makes one player's part of the commits. Each player draws the whole schedule and keeps its
 // own repos, so the players need no queue between them, and a repo's commits keep their order.
-// The commits are made from began on, and dated from start.
-func (n *Network) playTraffic(ctx context.Context, began, start time.Time, player, players int) error {
+func (n *Network) playTraffic(ctx context.Context, start time.Time, player, players int) error {
 	for next := range n.traffic {
 		if next.rank%players != player || !n.plays(n.active[next.rank]) {
 			continue
 		}
-		if wait := next.after - time.Since(began); wait > 0 {
+		at := start.Add(next.after)
+		if wait := at.Sub(n.clock.now()); wait > 0 {
 			syncx.Sleep(ctx, max(wait, n.tick()))
 		}
 		if ctx.Err() != nil {
@@ -123,8 +125,8 @@ func (n *Network) playTraffic(ctx context.Context, began, start time.Time, playe
 		a := n.account(n.active[next.rank])
 		a.locked(func() {
 			if a.writable() {
-				n.commit(a, start.Add(next.after), n.ambient.draw(commits, a.host, &next.luck))
-				n.noteLate(a, time.Since(began)-next.after)
+				n.commit(a, at, n.ambient.draw(commits, a.host, &next.luck))
+				n.noteLate(a, n.clock.now().Sub(at))
 			}
 		})
 	}

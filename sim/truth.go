@@ -23,7 +23,7 @@ type Repo struct {
 func (n *Network) NumRepos() int {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return len(n.slots) + len(n.created)
+	return len(n.accounts) + len(n.created)
 }
 
 // Repo returns account i.
@@ -32,7 +32,7 @@ func (n *Network) Repo(i int) Repo { return Repo{Index: i, net: n} }
 // Lookup finds an account by DID.
 func (n *Network) Lookup(did string) (Repo, bool) {
 	if i, ok := n.world.Index(did); ok {
-		return n.Repo(i), i < len(n.slots) || i < n.NumRepos() && n.Repo(i).DID() == did
+		return n.Repo(i), i < len(n.accounts) || i < n.NumRepos() && n.Repo(i).DID() == did
 	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
@@ -82,12 +82,12 @@ func (r Repo) Disowned() bool {
 // OmitsSince reports whether the repo's first or present host leaves since out of its commits.
 func (r Repo) OmitsSince() bool {
 	hosts := r.net.hosts
-	return hosts[r.State().Host].Group.NullSince || r.Index < len(r.net.slots) && hosts[r.net.firstHostOf(r.Index)].Group.NullSince
+	return hosts[r.State().Host].Group.NullSince || r.Index < len(r.net.accounts) && hosts[r.net.firstHostOf(r.Index)].Group.NullSince
 }
 
 // Base returns the revision and record count at the start, both zero for an account created since.
 func (r Repo) Base() (Rev, int) {
-	if r.Index >= len(r.net.slots) {
+	if r.Index >= len(r.net.accounts) {
 		return 0, 0
 	}
 	base := r.net.world.Base(r.Index)
@@ -128,8 +128,8 @@ func (r Repo) LoadedAt() time.Time {
 func (r Repo) Exporting() int { return int(r.downloads().exporting.Load()) }
 
 func (r Repo) downloads() *downloads {
-	if r.Index < len(r.net.slots) {
-		return &r.net.slots[r.Index].downloads
+	if r.Index < len(r.net.accounts) {
+		return &r.net.downloads[r.Index]
 	}
 	return &r.net.existing(r.Index).downloads
 }
@@ -200,8 +200,7 @@ func (h history) find(rev Rev) (int, bool) {
 
 func (h history) head(i int) Event {
 	e := h.events[i]
-	l := e.labels.Value()
-	return Event{Kind: e.kind, Rev: e.rev, Since: e.since, At: time.Unix(0, e.at), Status: l.status, Damage: l.damage}
+	return Event{Kind: e.kind, Rev: e.rev, Since: e.since, At: time.Unix(0, e.at), Status: e.status.String(), Damage: e.damage.String()}
 }
 
 func (h history) event(i int) Event {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,7 @@ type runCmd struct {
 	Converge   *sim.Duration `help:"Give up after waiting this long for repos to match their hosts."`
 	Deadline   *sim.Duration `help:"Fail after this long, with the figures so far."`
 	Skip       []string      `help:"Leave out the steps that have this measure, and their limits." placeholder:"NAME"`
+	Profile    string        `help:"Write a CPU profile of the simulator and the checker to this file." type:"path"`
 	Untimed    bool          `help:"Skip the [speed] limits."`
 
 	Attach   []string `help:"Judge nodes that you start yourself, at these HTTP addresses." placeholder:"HOST:PORT"`
@@ -84,6 +86,17 @@ func (c *runCmd) Run(ctx context.Context) error {
 	opts := scenario.Options{Bin: c.Bin, Dir: c.Dir, Env: c.Env, Untimed: c.Untimed, Attach: c.Attach, Event: say, Progress: progressLines()}
 	if len(c.Attach) > 0 {
 		opts.Password = c.Password
+	}
+	if c.Profile != "" {
+		file, err := os.Create(c.Profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
 	}
 	go spare.CollectEarly(ctx)
 	report, err := scenario.Run(ctx, s, opts)

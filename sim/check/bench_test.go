@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -83,4 +84,38 @@ func benchmarkFeed(b *testing.B, net *sim.Network, detail Detail, changes []Chan
 		require.Empty(b, found)
 	}
 	b.ReportMetric(float64(b.N*items)/b.Elapsed().Seconds(), unit)
+}
+
+// BenchmarkMemory gives the heap for each repo that has been fetched, has come on two feeds, and has had its requests judged.
+func BenchmarkMemory(b *testing.B) {
+	const count = 500_000
+	for b.Loop() {
+		net, err := sim.Start(b.Context(), sim.Config{
+			Repos:   sim.ReposConfig{Count: count, MedianRecords: 1, MaxRecords: 3, Active: count / 40},
+			Hosts:   []sim.HostGroup{{Share: 0.7}, {Count: 99}},
+			Traffic: []sim.Phase{{For: 1}},
+		})
+		require.NoError(b, err)
+		var verdict Verdict
+		client, ledgers := NewClient(nil, ""), []*Ledger{NewLedger(net, "a", Heads, &verdict), NewLedger(net, "b", Heads, &verdict)}
+		require.NoError(b, each(b.Context(), count, func(i int) error {
+			repo := net.Repo(i)
+			for _, l := range ledgers {
+				l.Deliver([]Change{{Kind: KindSnapshot, DID: repo.DID(), Rev: repo.State().Rev.String(), At: time.Now()}})
+			}
+			return client.Call(b.Context(), net.Hosts()[repo.State().Host].URL+"/xrpc/com.atproto.sync.getRepo?did="+repo.DID(), nil, nil)
+		}))
+		for _, l := range ledgers {
+			l.Close()
+		}
+		log := ReadRequests(net)
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		b.ReportMetric(float64(stats.HeapAlloc)/count, "B/repo")
+		for _, l := range ledgers {
+			log.Waste(l, Figures{})
+		}
+		net.Close()
+	}
 }

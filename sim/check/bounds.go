@@ -88,7 +88,7 @@ func stepsOf(repo sim.Repo) []step {
 // older than the feed had shown when it began, and no newer than its end.
 func possible(steps []step, h held, read Span, out []tally) []tally {
 	seen := h.latestAt(read.From)
-	if seen.rev == 0 || seen.kind == KindPurge {
+	if seen.rev == 0 || seen.kind() == KindPurge {
 		out = append(out, tally{})
 	}
 	first, _ := slices.BinarySearchFunc(steps, seen.rev, func(s step, rev sim.Rev) int { return cmp.Compare(s.rev, rev) })

@@ -36,7 +36,7 @@ var eventNames = map[sim.EventKind]string{
 
 // Story writes all that is known of one repo in order of time: what the account
 // did, what its host and the directory were asked, and what came on the feed.
-func (l *Ledger) Story(w io.Writer, repo sim.Repo, log *RequestLog) {
+func (l *Ledger) Story(w io.Writer, repo sim.Repo, requests []sim.Request) {
 	type line struct {
 		at   time.Time
 		text string
@@ -45,16 +45,12 @@ func (l *Ledger) Story(w io.Writer, repo sim.Repo, log *RequestLog) {
 	for _, e := range repo.History(0) {
 		lines = append(lines, line{e.At, fmt.Sprintf("truth  %s %q..%q, %d ops, %s %s", eventNames[e.Kind], e.Since, e.Rev, len(e.Ops), e.Status, e.Damage)})
 	}
-	for _, requests := range append(slices.Clip(log.hosts), l.net.DirectoryRequests()) {
-		for _, r := range requests {
-			if r.Repo == repo.Index {
-				lines = append(lines, line{r.At, fmt.Sprintf("asked  %s: %d in %s, rev %q, %d records, since=%t whole=%t",
-					r.Endpoint, r.Status, r.Took.Round(time.Millisecond), r.Rev, r.Records, r.Since, r.Whole)})
-			}
-		}
+	for _, r := range requests {
+		lines = append(lines, line{r.At, fmt.Sprintf("asked  %s: %d in %s, rev %q, %d records, since=%t whole=%t",
+			r.Endpoint, r.Status, r.Took.Round(time.Millisecond), r.Rev, r.Records, r.Since, r.Whole)})
 	}
 	for _, a := range l.view(repo.Index).arrivals {
-		lines = append(lines, line{a.at, fmt.Sprintf("feed   %s %q..%q", a.kind, a.since, a.rev)})
+		lines = append(lines, line{a.at(), fmt.Sprintf("feed   %s %q..%q", a.kind(), a.since, a.rev)})
 	}
 	slices.SortStableFunc(lines, func(a, b line) int { return a.at.Compare(b.at) })
 	base, size := repo.Base()
@@ -64,18 +60,45 @@ func (l *Ledger) Story(w io.Writer, repo sim.Repo, log *RequestLog) {
 	}
 }
 
-// Refusals writes, for each host that refused a request, the requests that led up to the first refusal.
+// Refusals writes, for the first hosts that refused a request, the requests that led up to the first refusal.
 func (log *RequestLog) Refusals(w io.Writer) {
 	const before, after = 150, 20
-	for host, requests := range log.hosts {
-		first := slices.IndexFunc(requests, func(r sim.Request) bool { return r.Status == http.StatusTooManyRequests })
-		if first < 0 {
-			continue
+	written := 0
+	for _, host := range log.net.Hosts() {
+		requests := host.Log()
+		for first, r := range requests.All() {
+			if r.Status != http.StatusTooManyRequests {
+				continue
+			}
+			fmt.Fprintf(w, "\nhost %d refused its request %d\n", host.Index, first+1)
+			for i := max(0, first-before); i < min(first+after, requests.Len()); i++ {
+				r := requests.At(i)
+				fmt.Fprintf(w, "%s %d %s: %d in %s\n", r.At.UTC().Format(clock), i+1, r.Endpoint, r.Status, r.Took.Round(time.Millisecond))
+			}
+			written++
+			break
 		}
-		fmt.Fprintf(w, "\nhost %d refused its request %d\n", host, first+1)
-		for i := max(0, first-before); i < min(first+after, len(requests)); i++ {
-			r := requests[i]
-			fmt.Fprintf(w, "%s %d %s: %d in %s\n", r.At.UTC().Format(clock), i+1, r.Endpoint, r.Status, r.Took.Round(time.Millisecond))
+		if written == keptViolations {
+			return
 		}
 	}
+}
+
+// About returns, by repo, what the hosts and the directory were asked about some repos.
+func (log *RequestLog) About(repos []sim.Repo) map[int][]sim.Request {
+	found, logs := map[int][]sim.Request{}, []*sim.Log{log.net.DirectoryLog()}
+	for _, repo := range repos {
+		found[repo.Index] = nil
+	}
+	for _, host := range log.net.Hosts() {
+		logs = append(logs, host.Log())
+	}
+	for _, requests := range logs {
+		for _, r := range requests.All() {
+			if others, wanted := found[r.Repo]; wanted {
+				found[r.Repo] = append(others, r)
+			}
+		}
+	}
+	return found
 }

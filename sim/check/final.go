@@ -24,6 +24,7 @@ const (
 	// these reads check that the store agrees with it.
 	finalExportRecords = 2_000_000
 	finalExports       = 5_000
+	finalUnreachable   = 100
 	finalListings      = 20
 
 	// answerPatience is how long a quiet, whole cluster may fail to answer a read.
@@ -153,8 +154,13 @@ func (f *Final) sample() []sim.Repo {
 	for _, repo := range changed {
 		take(repo, finalExportRecords/4)
 	}
-	order := f.Rand.Perm(f.Net.NumRepos())
+	order, unreachable := f.Rand.Perm(f.Net.NumRepos()), 0
 	for _, i := range order[:min(len(order), finalExports)] {
+		if f.Net.Repo(i).State().Unreachable {
+			if unreachable++; unreachable > finalUnreachable {
+				continue
+			}
+		}
 		take(f.Net.Repo(i), 0)
 	}
 	return repos

@@ -125,10 +125,10 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 	inListingOrder := l.listingOrderLoads(run.To)
 	for _, repo := range l.net.Changed() {
 		h := l.view(repo.Index)
-		repoFates := fates(repo.Timeline(), h, log.exports[repo.Index], upsets.Stream, run.To)
+		repoFates := fates(repo.Timeline(), h, log.exportsOf(repo.Index), upsets.Stream, run.To)
 		if a, folded, found := needlessSnapshot(repoFates, h); found {
 			l.verdict.Failf("feed %s: %s: snapshot %q..%q at %s folds %d commits that the stream brought intact, the first sent at %s",
-				l.name, describe(repo), a.since, a.rev, a.at.UTC().Format(clock), len(folded), folded[0].sent.UTC().Format(clock))
+				l.name, describe(repo), a.since, a.rev, a.at().UTC().Format(clock), len(folded), folded[0].sent.UTC().Format(clock))
 		}
 		for _, f := range repoFates {
 			index := max(0, int(f.sent.Sub(run.From)/time.Second))
@@ -141,7 +141,7 @@ func (l *Ledger) Timing(run Span, upsets Upsets, log *RequestLog, fig Figures) T
 			if f.excuse != notLoaded {
 				loaded[w]++
 			}
-			if f.sent.After(inListingOrder[repo.Index]) {
+			if f.sent.UnixNano() > inListingOrder[repo.Index] {
 				listed[w]++
 			}
 			switch {
@@ -205,7 +205,7 @@ func (l *Ledger) LagDuring(end time.Time, upsets Upsets, log *RequestLog, fig Fi
 	}
 	worst := make([]time.Duration, len(upsets.Measured))
 	for _, repo := range l.net.Changed() {
-		for _, f := range fates(repo.Timeline(), l.view(repo.Index), log.exports[repo.Index], upsets.Stream, end) {
+		for _, f := range fates(repo.Timeline(), l.view(repo.Index), log.exportsOf(repo.Index), upsets.Stream, end) {
 			for i, m := range upsets.Measured {
 				if lag := f.seen.Sub(f.sent); lag > worst[i] && f.excuse == timed && f.meets(m.Span) {
 					if worst[i] = lag; fig.Raise(m.Name+"_lag_max_s", lag.Seconds()) {
@@ -235,28 +235,31 @@ func summarise(windows []Window, fig Figures, p99Name, maxName string) []Window 
 // loadedAt returns when a repo first came on the feed, or never.
 func (l *Ledger) loadedAt(repo int, never time.Time) time.Time {
 	if h := l.view(repo); len(h.arrivals) > 0 {
-		return h.arrivals[0].at
+		return h.arrivals[0].at()
 	}
 	return never
 }
 
 // listingOrderLoads deals each host's true load times out to its repos in the
 // order of its listing, which is the order of their numbers.
-func (l *Ledger) listingOrderLoads(end time.Time) []time.Time {
-	hostOf := make([]int, l.net.NumRepos())
-	times := map[int][]time.Time{}
+func (l *Ledger) listingOrderLoads(end time.Time) (unixNanos []int64) {
+	hostOf := make([]int32, l.net.NumRepos())
+	times := make([][]int64, len(l.net.Hosts()))
+	for i, host := range l.net.Hosts() {
+		times[i] = make([]int64, 0, host.Repos)
+	}
 	for i := range hostOf {
-		hostOf[i] = l.net.Repo(i).State().Host
-		times[hostOf[i]] = append(times[hostOf[i]], l.loadedAt(i, end))
+		hostOf[i] = int32(l.net.Repo(i).State().Host)
+		times[hostOf[i]] = append(times[hostOf[i]], l.loadedAt(i, end).UnixNano())
 	}
 	for _, t := range times {
-		slices.SortFunc(t, time.Time.Compare)
+		slices.Sort(t)
 	}
-	loads := make([]time.Time, len(hostOf))
+	unixNanos = make([]int64, len(hostOf))
 	for i, host := range hostOf {
-		loads[i], times[host] = times[host][0], times[host][1:]
+		unixNanos[i], times[host] = times[host][0], times[host][1:]
 	}
-	return loads
+	return unixNanos
 }
 
 // Backfill measures the first loads. Its rate runs from started to the last

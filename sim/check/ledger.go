@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +30,7 @@ type Ledger struct {
 
 type ledgerPart struct {
 	queue chan []delivery
-
-	mu    sync.Mutex
-	repos map[int]*held
+	repos holdings // by a repo's number divided by ledgerParts
 }
 
 type delivery struct {
@@ -41,30 +38,13 @@ type delivery struct {
 	change *Change
 }
 
-// held is the consumer's view of one repo.
-type held struct {
-	rev      sim.Rev // zero before the first change and after a purge
-	top      sim.Rev // the highest ever, which outlives a purge
-	status   string
-	since    time.Time // when the account was last hidden or shown, or first heard of
-	wrong    bool      // a violation was reported; one a repo is enough
-	arrivals []arrival // only ever appended to
-}
-
-// arrival is a change that moved a repo. Revisions never fall along a repo's
-// arrivals: a purge keeps the one that it erased.
-type arrival struct {
-	kind       string
-	since, rev sim.Rev
-	at         time.Time
-}
-
 // NewLedger starts judging the feed called name. Close it after the last Deliver.
 func NewLedger(net *sim.Network, name string, detail Detail, verdict *Verdict) *Ledger {
 	l := &Ledger{net: net, name: name, detail: detail, verdict: verdict}
 	for i := range l.parts {
 		p := &l.parts[i]
-		p.queue, p.repos = make(chan []delivery, 256), map[int]*held{}
+		p.queue = make(chan []delivery, 256)
+		p.repos = holdings{loads: make([]load, net.NumRepos()/ledgerParts+1), others: map[int]*held{}}
 		l.workers.Go(func() {
 			for batch := range p.queue {
 				for _, d := range batch {
@@ -109,15 +89,7 @@ func (l *Ledger) Close() {
 }
 
 // view returns a copy of what is held for a repo.
-func (l *Ledger) view(repo int) held {
-	p := &l.parts[repo%ledgerParts]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if h := p.repos[repo]; h != nil {
-		return *h
-	}
-	return held{}
-}
+func (l *Ledger) view(repo int) held { return l.parts[repo%ledgerParts].repos.get(repo / ledgerParts) }
 
 func (l *Ledger) take(p *ledgerPart, repo sim.Repo, c *Change) {
 	h := l.view(repo.Index) // Only this goroutine writes it.
@@ -143,18 +115,16 @@ func (l *Ledger) take(p *ledgerPart, repo sim.Repo, c *Change) {
 			l.repairs.Add(1)
 		}
 		h.rev, h.top = rev, max(h.top, rev)
-		h.arrivals = append(h.arrivals, arrival{c.Kind, since, h.top, c.At})
+		h.arrivals = append(h.arrivals, arrived(c.Kind, since, h.top, c.At))
 	case KindPurge:
 		h.rev = 0
-		h.arrivals = append(h.arrivals, arrival{c.Kind, since, h.top, c.At})
+		h.arrivals = append(h.arrivals, arrived(c.Kind, since, h.top, c.At))
 	}
 	if h.status == "" || (h.status == sim.StatusActive) != (statusOf(c) == sim.StatusActive) {
 		h.since = c.At
 	}
 	h.status = statusOf(c)
-	p.mu.Lock()
-	p.repos[repo.Index] = &h
-	p.mu.Unlock()
+	p.repos.put(repo.Index/ledgerParts, h)
 }
 
 // clock is how violations give a time, to be found in the nodes' logs.
@@ -298,24 +268,6 @@ func deletedSince(repo sim.Repo, rev sim.Rev) bool {
 	return slices.ContainsFunc(repo.History(0), func(e sim.Event) bool {
 		return e.Kind == sim.EventStatus && e.Status == sim.StatusDeleted && e.Rev >= rev
 	})
-}
-
-// arrivalOf returns the change that first brought the repo to rev or beyond.
-func (h held) arrivalOf(rev sim.Rev) (arrival, bool) {
-	i := sort.Search(len(h.arrivals), func(i int) bool { return h.arrivals[i].rev >= rev })
-	if i == len(h.arrivals) {
-		return arrival{}, false
-	}
-	return h.arrivals[i], true
-}
-
-// latestAt returns the last change that had arrived by t, or a zero one.
-func (h held) latestAt(t time.Time) arrival {
-	i := sort.Search(len(h.arrivals), func(i int) bool { return h.arrivals[i].at.After(t) })
-	if i == 0 {
-		return arrival{}
-	}
-	return h.arrivals[i-1]
 }
 
 // Behind says how the consumer's view of a repo differs from the network's

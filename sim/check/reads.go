@@ -65,7 +65,7 @@ func wrongf(format string, args ...any) error { return wrongAnswer{fmt.Errorf(fo
 func (r *Readers) Run(ctx context.Context, rng *rand.Rand) {
 	var changed []sim.Repo
 	for turn := 0; syncx.Sleep(ctx, cmp.Or(r.Pause, readPause)); turn++ {
-		if turn%100 == 0 {
+		if turn%(100+r.Net.NumRepos()/10_000+len(changed)/100) == 0 { // Finding them takes a look at every repo.
 			changed = r.Net.Changed()
 		}
 		repo := r.Net.Repo(rng.IntN(r.Net.NumRepos()))

@@ -20,34 +20,49 @@ type RequestLog struct {
 	Culprits map[string]string
 
 	net     *sim.Network
-	hosts   [][]sim.Request
-	exports map[int][]sim.Request // getRepo requests that were not refused, by repo, in order
+	exports []logged // the getRepo requests that were not refused, in order of their repos
 }
 
-// ReadRequests collects the simulator's logs as they stand.
+// logged is where a request for a repo stands in a host's log.
+type logged struct{ repo, host, line int32 }
+
+// ReadRequests indexes the simulator's logs as they stand.
 func ReadRequests(net *sim.Network) *RequestLog {
-	log := &RequestLog{Culprits: map[string]string{}, net: net, exports: map[int][]sim.Request{}}
+	log := &RequestLog{Culprits: map[string]string{}, net: net, exports: make([]logged, 0, net.Stats().Requests)}
 	for _, host := range net.Hosts() {
-		requests := host.Requests()
-		log.hosts = append(log.hosts, requests)
-		for _, r := range requests {
+		for i, r := range host.Log().All() {
 			if r.Endpoint == "getRepo" && r.Repo >= 0 && r.Status != http.StatusTooManyRequests {
-				log.exports[r.Repo] = append(log.exports[r.Repo], r)
+				log.exports = append(log.exports, logged{int32(r.Repo), int32(host.Index), int32(i)})
 			}
 		}
 	}
-	for _, exports := range log.exports { // A repo that migrated has them from two hosts.
-		slices.SortStableFunc(exports, func(a, b sim.Request) int { return a.At.Compare(b.At) })
-	}
+	slices.SortFunc(log.exports, func(a, b logged) int { return cmp.Or(cmp.Compare(a.repo, b.repo), cmp.Compare(a.line, b.line)) })
 	return log
+}
+
+// exportsOf returns a repo's getRepo requests in order of time.
+func (log *RequestLog) exportsOf(repo int) []sim.Request {
+	first, _ := slices.BinarySearchFunc(log.exports, repo, func(e logged, repo int) int { return cmp.Compare(int(e.repo), repo) })
+	return log.exportsFrom(first, repo)
+}
+
+func (log *RequestLog) exportsFrom(first, repo int) (exports []sim.Request) {
+	for _, e := range log.exports[first:] {
+		if int(e.repo) != repo {
+			break
+		}
+		exports = append(exports, log.net.Hosts()[e.host].Log().At(int(e.line)))
+	}
+	slices.SortStableFunc(exports, func(a, b sim.Request) int { return a.At.Compare(b.At) }) // It may have migrated.
+	return exports
 }
 
 // Waste counts requests that were refused, or that asked for what the feed had
 // already shown the mirror to have.
 func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	var requests, refused, needless, broken float64
-	for i, host := range log.hosts {
-		for _, r := range host {
+	for i, host := range log.net.Hosts() {
+		for _, r := range host.Log().All() {
 			requests++
 			if r.Status == http.StatusTooManyRequests {
 				refused++
@@ -55,13 +70,16 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 			}
 		}
 	}
-	for repo, exports := range log.exports {
+	for next := 0; next < len(log.exports); {
+		repo := int(log.exports[next].repo)
+		exports := log.exportsFrom(next, repo)
+		next += len(exports)
 		if fig.Raise("fetches_per_repo_max", float64(len(exports))) {
 			log.Culprits["fetches_per_repo_max"] = describe(log.net.Repo(repo))
 		}
 		h := l.view(repo)
 		for _, r := range exports {
-			if a := h.latestAt(r.At); r.Rev != 0 && a.kind != KindPurge && a.rev == r.Rev {
+			if a := h.latestAt(r.At); r.Rev != 0 && a.kind() != KindPurge && a.rev == r.Rev {
 				needless++
 				log.Culprits["needless_fetches"] = describe(log.net.Repo(repo))
 			}
@@ -75,9 +93,9 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	fig.Ratio("refused_share", refused, requests)
 
 	fig["lookups"], fig["needless_lookups"], fig["directory_refused"] = 0, 0, 0
-	directory := log.net.DirectoryRequests()
-	fig["directory_requests_per_s_max"] = peakRate(directory)
-	for _, r := range directory {
+	directory := log.net.DirectoryLog()
+	fig["directory_requests_per_s_max"], fig["lookups_per_s_max"] = peakRate(directory, ""), peakRate(directory, "lookup")
+	for _, r := range directory.All() {
 		if r.Status == http.StatusTooManyRequests {
 			fig["directory_refused"]++
 		}
@@ -92,14 +110,17 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	}
 }
 
-// peakRate returns the requests a second in the busiest window.
-func peakRate(requests []sim.Request) float64 {
-	first, most := 0, 0
-	for last, r := range requests {
-		for r.At.Sub(requests[first].At) >= windowSeconds*time.Second {
-			first++
+// peakRate returns the requests a second in the busiest window, of those to an endpoint, or of all if it is "".
+func peakRate(requests *sim.Log, endpoint string) float64 {
+	var window []time.Time
+	most := 0
+	for _, r := range requests.All() {
+		if endpoint == "" || r.Endpoint == endpoint {
+			for window = append(window, r.At); r.At.Sub(window[0]) >= windowSeconds*time.Second; {
+				window = window[1:]
+			}
+			most = max(most, len(window))
 		}
-		most = max(most, last-first+1)
 	}
 	return float64(most) / windowSeconds
 }
@@ -159,15 +180,15 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 		}
 	}
 	longest := slices.Max(floors)
-	if floor := max(longest, log.net.ExportFloor().Seconds()); floor > 0 {
+	if floor := max(longest, log.net.ExportFloor().Seconds()); floor > 0 && l.Totals().Loaded > 0 {
 		fig["load_floor_s"], fig["load_floor_ratio"] = floor, slices.MaxFunc(finished, time.Time.Compare).Sub(started).Seconds()/floor
 	}
 	for i, host := range hosts {
 		switch {
 		case floors[i] == 0 || finished[i].IsZero():
 		case floors[i] >= longest/2:
-			span, served := Span{log.hosts[i][0].At, finished[i]}, 0.0
-			for _, r := range log.hosts[i] {
+			span, served := Span{host.Log().At(0).At, finished[i]}, 0.0
+			for _, r := range host.Log().All() {
 				if r.At.Before(span.To) && r.Status != http.StatusTooManyRequests && (shared(host.Group.Limits) || r.Endpoint == "getRepo") {
 					served++
 				}
@@ -176,7 +197,7 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 			fig.Raise("big_host_floor_ratio", finished[i].Sub(started).Seconds()/floors[i])
 		case len(host.LimitHistory()) == 1:
 			if fig.Raise("small_host_overrun_s", finished[i].Sub(started).Seconds()-1.1*floors[i]) {
-				log.Culprits["small_host_overrun_s"] = fmt.Sprintf("host %d, %d repos, floor %.1f s, %d requests", i, host.Repos, floors[i], len(log.hosts[i]))
+				log.Culprits["small_host_overrun_s"] = fmt.Sprintf("host %d, %d repos, floor %.1f s, %d requests", i, host.Repos, floors[i], host.Log().Len())
 			}
 		}
 	}

@@ -69,7 +69,7 @@ func fates(history []sim.Event, h held, exports []sim.Request, outages []Span, e
 		}
 		f := fate{rev: e.Rev, sent: e.At, seen: end, foldable: e.At.Before(fetched)}
 		if a, ok := h.arrivalOf(e.Rev); ok {
-			f.seen, f.via = a.at, a.kind
+			f.seen, f.via = a.at(), a.kind()
 		}
 		harmed := e.Damage != "" || disturbed || e.Kind == sim.EventSync && len(e.Ops) > 0 || f.during(outages)
 		switch {
@@ -100,7 +100,7 @@ func loadTimes(h held, exports []sim.Request, end time.Time) (fetched, loaded ti
 	if len(h.arrivals) == 0 {
 		return end, end
 	}
-	loaded = h.arrivals[0].at
+	loaded = h.arrivals[0].at()
 	for _, r := range slices.Backward(exports) {
 		if r.Rev != 0 && r.At.Before(loaded) {
 			latest := r.At.Add(r.Took + loadGrace + time.Duration(r.Records)*loadGracePerRecord)
@@ -122,7 +122,7 @@ func needlessSnapshot(all []fate, h held) (needless arrival, folded []fate, foun
 			n++
 		}
 		folded, all = all[:n], all[n:]
-		if a.kind == KindSnapshot && a.since != 0 && n > 0 && !slices.ContainsFunc(folded, func(f fate) bool { return f.foldable }) {
+		if a.kind() == KindSnapshot && a.since != 0 && n > 0 && !slices.ContainsFunc(folded, func(f fate) bool { return f.foldable }) {
 			return a, folded, true
 		}
 	}

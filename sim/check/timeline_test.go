@@ -29,8 +29,8 @@ func TestOnlyTheSimulatorExcuses(t *testing.T) {
 		commit(40, ""), {Kind: sim.EventIdentity, Rev: 40, At: at(41)}, commit(50, ""), commit(60, ""), commit(70, ""),
 	}
 	h := held{arrivals: []arrival{
-		{KindSnapshot, 0, 2, at(5)}, {KindCommit, 2, 10, at(19)}, {KindSnapshot, 10, 22, at(25)}, {KindCommit, 22, 30, at(31)},
-		{KindSnapshot, 30, 40, at(43)}, {KindCommit, 40, 50, at(51)}, {KindCommit, 50, 60, at(61)},
+		arrived(KindSnapshot, 0, 2, at(5)), arrived(KindCommit, 2, 10, at(19)), arrived(KindSnapshot, 10, 22, at(25)), arrived(KindCommit, 22, 30, at(31)),
+		arrived(KindSnapshot, 30, 40, at(43)), arrived(KindCommit, 40, 50, at(51)), arrived(KindCommit, 50, 60, at(61)),
 	}}
 	all := fates(history, h, nil, nil, at(100))
 	require.Equal(t, []excuse{notLoaded, timed, damaged, waiting, timed, damaged, damaged, timed, timed}, excuses(all))
@@ -42,7 +42,7 @@ func TestOnlyTheSimulatorExcuses(t *testing.T) {
 }
 
 func TestSittingOnADownloadIsNoExcuse(t *testing.T) {
-	h := held{arrivals: []arrival{{KindSnapshot, 0, 1, at(60)}}}
+	h := held{arrivals: []arrival{arrived(KindSnapshot, 0, 1, at(60))}}
 	exports := []sim.Request{{At: at(1), Took: time.Second, Rev: 1, Whole: true}}
 	require.Equal(t, []excuse{notLoaded, timed}, excuses(fates([]sim.Event{commit(5, ""), commit(30, "")}, h, exports, nil, at(100))))
 }
@@ -84,7 +84,7 @@ func TestHalfOfAHugeChangeIsOutOfBounds(t *testing.T) {
 	for n, want := range map[int64]bool{14: false, 15: true, 17: true, 515: false, 1015: true, 1018: true, 1019: false, 5015: false} {
 		require.Equal(t, want, allowed(held{}, n), n)
 	}
-	loaded := held{arrivals: []arrival{{KindSnapshot, 0, 2, at(25)}}}
+	loaded := held{arrivals: []arrival{arrived(KindSnapshot, 0, 2, at(25))}}
 	require.False(t, allowed(loaded, 15), "the feed had shown the repo")
 	require.False(t, allowed(loaded, 1015), "the feed had shown its second revision")
 	require.True(t, allowed(loaded, 1016))

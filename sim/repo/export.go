@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -53,7 +54,7 @@ func (t *Tree) Export() *Export {
 
 // Export starts an export of the base. It takes half the time of Tree and its Export, but holds the whole file.
 func (b Base) Export() *Export {
-	blocks := runs.Get().(*run)
+	blocks := newRun(b.len)
 	root := b.builder(0, b.len, blocks).root()
 	return &Export{base: b, root: root.cid, queue: queue{blocks.sorted()}}
 }
@@ -64,7 +65,7 @@ func (e *Export) Root() wire.CID { return e.root }
 // Blocks iterates, once, over the commit and the blocks that were stored after since.
 func (e *Export) Blocks(commit []byte, rev, since wire.TID) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
-		blocks, cid := runs.Get().(*run), wire.Sum(commit)
+		blocks, cid := newRun(0), wire.Sum(commit)
 		blocks.add(rev, false, &cid, commit)
 		heap.Push(&e.queue, blocks.sorted())
 		var w walk
@@ -82,7 +83,7 @@ func (e *Export) Blocks(commit []byte, rev, since wire.TID) iter.Seq[Block] {
 			}
 			for _, r := range w.spent {
 				r.car, r.blocks = r.car[:0], r.blocks[:0]
-				runs.Put(r)
+				runs[r.class].Put(r)
 			}
 			w.group, w.spent, w.car = w.group[:0], w.spent[:0], w.car[:0]
 		}
@@ -121,7 +122,8 @@ func (e *Export) take(w *walk) {
 		w.buf = e.base.Record(w.buf, top.entry.key, top.entry.rev).Bytes
 		w.add(&top.entry.cid, true)
 	case top.node.stub():
-		blocks, lo, hi := runs.Get().(*run), int(top.node.lo), int(top.node.hi)
+		lo, hi := int(top.node.lo), int(top.node.hi)
+		blocks := newRun(hi - lo)
 		e.base.builder(lo, hi, blocks).build(lo, hi, top.node.layer)
 		e.queue[0] = blocks.sorted()
 	default:
@@ -144,6 +146,7 @@ func (e *Export) take(w *walk) {
 type run struct {
 	car    []byte
 	blocks []span
+	class  int // its pool
 }
 
 type span struct {
@@ -152,7 +155,19 @@ type span struct {
 	record   bool
 }
 
-var runs = sync.Pool{New: func() any { return new(run) }}
+// runs has a pool for each doubling of size. In a single one, every small export would come to hold a huge buffer.
+var runs [32]sync.Pool
+
+// usualBytes is a little more than a record and its share of the tree take in an export.
+const usualBytes = 420
+
+func newRun(records int) *run {
+	class := bits.Len(uint(records))
+	if r, ok := runs[class].Get().(*run); ok {
+		return r
+	}
+	return &run{class: class, car: make([]byte, 0, usualBytes<<class)}
+}
 
 func (r *run) add(rev wire.TID, record bool, cid *wire.CID, block []byte) {
 	from := len(r.car)

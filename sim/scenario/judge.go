@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/sim/check"
+	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
 
 const (
@@ -63,6 +64,10 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	r.readers.Figures(r.upsets.Measured, r.figures, r.culprits)
 	r.networkFigures(log)
 	r.costFigures()
+	r.meter.loadFigures(r.net.Reachable(), r.figures)
+	if own := nodes.OwnUsage(); own.PeakRSS > 0 {
+		r.figures["simulator_peak_rss_mb"], r.figures["simulator_cpu_s"] = float64(own.PeakRSS)/1e6, own.CPU.Seconds()
+	}
 	for _, f := range r.net.Faults() {
 		if r.fired[f.Fault.Kind] += f.Fired; f.Fired == 0 && complete && !r.Check.Unfired {
 			r.verdict.Failf("the planned fault %s at %s never fired", f.Fault.Kind, f.Fault.At.D())
@@ -210,9 +215,11 @@ func (r *run) saveEvidence(ctx context.Context, report *Report, log *check.Reque
 	for _, w := range report.Windows {
 		lines = append(lines, w.Slowest)
 	}
-	for _, repo := range check.Mentioned(r.net, lines) {
+	repos := check.Mentioned(r.net, lines)
+	requests := log.About(repos)
+	for _, repo := range repos {
 		out.WriteString("\n")
-		r.lag.Story(&out, repo, log)
+		r.lag.Story(&out, repo, requests[repo.Index])
 		if len(answering) > 0 && !quote(answering[0]+"/v1/repos/"+repo.DID()) {
 			answering = answering[1:]
 		}

@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
 	lookupBatch   = 1000
 	lookupClients = 8 // a node
+	lookupRetry   = 20 * time.Millisecond
 	// lookupStride is prime, so a batch repeats no account, and large, so it has no neighbours.
 	lookupStride = 1_000_003
 )
@@ -32,12 +35,13 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 		var replies [][]byte
 		for more := true; more; {
 			reply, err := r.askIdentities(ctx, n, rng.IntN(r.net.NumRepos()), batch)
-			if err != nil {
+			if err == nil {
+				replies = append(replies, reply)
+			} else if !s.Starting || !syncx.Sleep(ctx, lookupRetry) {
 				return fmt.Errorf("%s: %w", n, err)
 			}
-			replies = append(replies, reply)
 			left := time.Until(end)
-			if more = left > 0; more && left < measured {
+			if more = left > 0; more && left < measured && err == nil {
 				answered[n.Index].Add(int64(batch))
 				continue
 			}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/check"
 	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
@@ -18,18 +19,20 @@ type meter struct {
 }
 
 type sample struct {
-	at      time.Time
-	cpu     time.Duration // of all nodes
-	commits int64
+	at                time.Time
+	cpu               time.Duration // of all nodes
+	written           int64         // by all nodes, in their present lives
+	commits, requests int64
+	loaded            int // repos
 }
 
-func (m *meter) sample(cluster *nodes.Cluster, commits int64) {
+func (m *meter) sample(cluster *nodes.Cluster, stats sim.Stats, loaded int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s := sample{at: time.Now(), commits: commits}
+	s := sample{at: time.Now(), commits: stats.Commits, requests: stats.Requests, loaded: loaded}
 	for _, n := range cluster.Nodes() {
 		u := n.Usage()
-		s.cpu += u.CPU
+		s.cpu, s.written = s.cpu+u.CPU, s.written+u.Written
 		if mark, ok := m.marked[n.Index]; ok {
 			m.growth = max(m.growth, u.RSS-mark)
 		}
@@ -58,6 +61,43 @@ func (m *meter) during(span check.Span) (cpu time.Duration, commits int64) {
 	}
 	from, to := at(span.From), at(span.To)
 	return to.cpu - from.cpu, to.commits - from.commits
+}
+
+// loadStretch is how many of a load's first repos are compared with as many of its last, or a quarter if that is fewer.
+const loadStretch = 1_000_000
+
+// loadFigures gives what a repo cost in a load of so many.
+func (m *meter) loadFigures(repos int, fig check.Figures) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	reached := func(loaded int) int {
+		return sort.Search(len(m.samples), func(i int) bool { return m.samples[i].loaded >= loaded })
+	}
+	if len(m.samples) > 0 {
+		repos = min(repos, m.samples[len(m.samples)-1].loaded)
+	}
+	if repos == 0 || len(m.samples) == 0 {
+		return
+	}
+	stretch, end := min(loadStretch, repos/4), m.samples[reached(repos)]
+	fig["requests_per_loaded_repo"] = float64(end.requests) / float64(repos)
+	if end.cpu == 0 {
+		return
+	}
+	cost := func(name string, from, to sample) {
+		fig.Ratio(name+"_cpu_us", float64((to.cpu - from.cpu).Microseconds()), float64(to.loaded-from.loaded))
+		if to.written > from.written {
+			fig.Ratio(name+"_written_bytes", float64(to.written-from.written), float64(to.loaded-from.loaded))
+		}
+	}
+	cost("load_first", sample{}, m.samples[reached(stretch)])
+	cost("load_middle", m.samples[reached((repos-stretch)/2)], m.samples[reached((repos+stretch)/2)])
+	cost("load_last", m.samples[reached(repos-stretch)], end)
+	for name, unit := range map[string]string{"cpu": "cpu_us", "written": "written_bytes"} {
+		if last, ok := fig["load_last_"+unit]; ok {
+			fig.Ratio("load_"+name+"_growth", last, fig["load_first_"+unit])
+		}
+	}
 }
 
 // memoryGrowth returns the most that a node has grown since markMemory, if there was one.

@@ -35,13 +35,14 @@ type Step struct {
 	Relay     string       `toml:"relay"`     // "spare" starts nodes on the other relay from now on
 	Direction string       `toml:"direction"` // of a partition: "in", "out", or by default both
 
-	Detail  check.Detail `toml:"detail"`  // for follow
-	Count   int          `toml:"count"`   // for follow: how many consumers; for time-repairs: how many times; default 1
-	Repo    string       `toml:"repo"`    // for converge: "big"
-	Name    string       `toml:"name"`    // for await-fault and end-fault
-	Fault   *sim.Fault   `toml:"fault"`   // for inject and time-repairs
-	Choices []Step       `toml:"choices"` // for chaos
-	Gap     sim.Duration `toml:"gap"`     // for chaos and time-repairs: the mean time between faults
+	Detail   check.Detail `toml:"detail"`   // for follow
+	Count    int          `toml:"count"`    // for follow: how many consumers; for time-repairs: how many times; default 1
+	Starting bool         `toml:"starting"` // for lookups: the nodes are starting, so a failed request only lowers the rate
+	Repo     string       `toml:"repo"`     // for converge: "big"
+	Name     string       `toml:"name"`     // for await-fault and end-fault
+	Fault    *sim.Fault   `toml:"fault"`    // for inject and time-repairs
+	Choices  []Step       `toml:"choices"`  // for chaos
+	Gap      sim.Duration `toml:"gap"`      // for chaos and time-repairs: the mean time between faults
 }
 
 // action carries out one kind of step.

@@ -36,8 +36,34 @@ func NewKey(p256 bool, from ...uint64) Key {
 	return k
 }
 
+// A K-256 key is the sum of keyParts numbers, each chosen from 256 by a byte of its secret. Their points are
+// worked out once, so a public key takes five additions where a multiplication would take about sixty.
+const keyParts = 6
+
+func tabulate[T any](entry func(part, choice int) T) *[keyParts][256]T {
+	var table [keyParts][256]T
+	for part := range table {
+		for choice := range table[part] {
+			table[part][choice] = entry(part, choice)
+		}
+	}
+	return &table
+}
+
+var partScalars = tabulate(func(part, choice int) *secp256k1.Scalar {
+	d, _ := secp256k1.NewScalarFromBytes(new(sha256.Sum256([]byte{byte(part), byte(choice)})))
+	return d
+})
+
+var partPoints = tabulate(func(part, choice int) func() *secp256k1.Point {
+	return sync.OnceValue(func() *secp256k1.Point { return secp256k1.NewIdentityPoint().ScalarBaseMult(partScalars[part][choice]) })
+})
+
 func (k *Key) scalar() *secp256k1.Scalar {
-	d, _ := secp256k1.NewScalarFromBytes(&k.secret)
+	d := secp256k1.NewScalar()
+	for part := range keyParts {
+		d.Add(d, partScalars[part][k.secret[part]])
+	}
 	return d
 }
 
@@ -47,7 +73,10 @@ func (k *Key) Multikey() string {
 		point := must(k.nist().PublicKey.Bytes())
 		return "z" + base58.Encode(append([]byte{0x80, 0x24, 2 | point[64]&1}, point[1:33]...))
 	}
-	point := secp256k1.NewIdentityPoint().ScalarBaseMult(k.scalar())
+	point := secp256k1.NewIdentityPoint()
+	for part := range keyParts {
+		point.Add(point, partPoints[part][k.secret[part]]())
+	}
 	return "z" + base58.Encode(append([]byte{0xe7, 0x01}, point.CompressedBytes()...))
 }
 

@@ -35,7 +35,7 @@ type Config struct {
 	Zones   int      // how many zones the nodes are dealt to; 0 gives them none
 
 	Cores      int // pin each node to this many cores of its own; 0 does not pin
-	FirstCore  int // the first core that Cores hands out
+	FirstCore  int // the first core that Cores hands out, counted among those that this process may use
 	GoMaxProcs int // GOMAXPROCS of each node; 0 leaves it to the runtime
 
 	// OnCrash is told when a node ends without having been asked to.
@@ -49,6 +49,7 @@ type Cluster struct {
 	ip     string
 	join   []string
 	links  *links
+	cores  []int  // those that this process was allowed at first
 	unpin  func() // lets this process back on the nodes' cores; may be nil
 
 	mu    sync.Mutex
@@ -58,9 +59,9 @@ type Cluster struct {
 
 // New prepares count founding nodes and starts none of them.
 func New(cfg Config, count int) (*Cluster, error) {
-	if cfg.Cores > 0 && cfg.FirstCore+count*cfg.Cores > runtime.NumCPU() {
+	if cfg.Cores > 0 && cfg.FirstCore+count*cfg.Cores > len(allowedCores()) {
 		return nil, fmt.Errorf("%d nodes of %d cores from core %d do not fit on this machine's %d cores; --cores 0 turns pinning off",
-			count, cfg.Cores, cfg.FirstCore, runtime.NumCPU())
+			count, cfg.Cores, cfg.FirstCore, len(allowedCores()))
 	}
 	if cfg.Proxies && runtime.GOOS != "linux" {
 		return nil, errors.New("partitions need Linux's /proc to tell which node made a connection")
@@ -68,10 +69,10 @@ func New(cfg Config, count int) (*Cluster, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg, secret: rand.Text(), ip: ownLoopback(), relay: cfg.Relay}
+	c := &Cluster{cfg: cfg, secret: rand.Text(), ip: ownLoopback(), relay: cfg.Relay, cores: allowedCores()}
 	c.links = newLinks(c.pids)
 	if cfg.Cores > 0 {
-		c.unpin = keepOff(cfg.FirstCore, cfg.FirstCore+count*cfg.Cores)
+		c.unpin = keepOff(c.cores[cfg.FirstCore : cfg.FirstCore+count*cfg.Cores])
 	}
 	for range count {
 		n, err := c.Add()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,6 +46,7 @@ type process struct {
 // Usage is what nodes have cost. It is zero where there is no /proc.
 type Usage struct {
 	CPU          time.Duration // over all lives
+	Written      int64         // bytes sent to the disk in this life
 	RSS, PeakRSS int64         // bytes now, and at most in any life
 }
 
@@ -105,7 +105,7 @@ func (n *Node) command(env []string) *exec.Cmd {
 	if cfg.Cores > 0 {
 		cores := make([]string, cfg.Cores)
 		for i := range cores {
-			cores[i] = strconv.Itoa((cfg.FirstCore + n.Index*cfg.Cores + i) % runtime.NumCPU())
+			cores[i] = strconv.Itoa(c.cores[(cfg.FirstCore+n.Index*cfg.Cores+i)%len(c.cores)])
 		}
 		args = append([]string{"taskset", "-c", strings.Join(cores, ",")}, args...)
 	}
@@ -229,5 +229,8 @@ func (n *Node) Usage() Usage {
 	}
 	now := procUsage(n.proc.cmd.Process.Pid)
 	n.past.PeakRSS = max(n.past.PeakRSS, now.PeakRSS, now.RSS)
-	return Usage{CPU: n.past.CPU + now.CPU, RSS: now.RSS, PeakRSS: n.past.PeakRSS}
+	return Usage{CPU: n.past.CPU + now.CPU, Written: now.Written, RSS: now.RSS, PeakRSS: n.past.PeakRSS}
 }
+
+// OwnUsage is Usage for this process.
+func OwnUsage() Usage { return procUsage(os.Getpid()) }

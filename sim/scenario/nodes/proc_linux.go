@@ -21,16 +21,28 @@ func childAttr() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// keepOff moves this process off the cores from first to end, if that leaves it minOwnCores.
+// allowedCores returns the cores that this process may run on.
+func allowedCores() (cores []int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // With none, pinning is refused.
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+// keepOff moves this process off some cores, if that leaves it minOwnCores.
 // It would otherwise take them from the nodes whenever exports or its garbage collector could use them.
-func keepOff(first, end int) (undo func()) {
+func keepOff(cores []int) (undo func()) {
 	const minOwnCores = 4
 	var all unix.CPUSet
 	if unix.SchedGetaffinity(0, &all) != nil {
 		return nil
 	}
 	own := all
-	for core := first; core < end; core++ {
+	for _, core := range cores {
 		own.Clear(core)
 	}
 	if own.Count() < minOwnCores {
@@ -63,6 +75,9 @@ func procUsage(pid int) Usage {
 	}
 	if status, err := p.NewStatus(); err == nil {
 		u.RSS, u.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
+	}
+	if io, err := p.IO(); err == nil {
+		u.Written = int64(io.WriteBytes)
 	}
 	return u
 }

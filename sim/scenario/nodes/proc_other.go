@@ -9,7 +9,9 @@ import (
 
 func childAttr() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func keepOff(_, _ int) func() { return nil }
+func allowedCores() []int { return nil }
+
+func keepOff([]int) func() { return nil }
 
 func procUsage(int) Usage { return Usage{} }
 
