@@ -140,7 +140,7 @@ func (g *generator) linkCard() []byte {
 	var buf [160]byte
 	link := append(appendMadeUp(append(buf[:0], "https://"...), uint64(g.rand.Zipf(coreWords, 5))), ".example/news"...)
 	for range 2 + g.rand.Intn(8) {
-		link = appendMadeUp(append(link, '-'), uint64(g.rand.Zipf(coreWords, 350)))
+		link = appendMadeUp(append(link, '-'), uint64(coreRanks.draw(&g.rand)))
 	}
 	g.typed(2, "app.bsky.embed.external", "external")
 	g.raw("\xa4\x63uri")

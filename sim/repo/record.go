@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"math"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim/wire"
@@ -55,17 +54,12 @@ func (b Base) Record(buf []byte, key Key, rev wire.TID) Record {
 	g.b = wire.AppendText(wire.AppendField(g.b, "$type", c.String()), "subject")
 	if c == Follow {
 		var did [32]byte
-		g.text(g.world.AppendDID(did[:0], g.world.someone(g.rand.Zipf(accountsFollowed, 20))))
+		g.text(g.world.AppendDID(did[:0], g.world.someone(accountRanks.draw(&g.rand))))
 	} else {
 		g.reference()
 	}
 	g.createdAt()
 	return Record{Bytes: g.b, Subject: g.b[g.from:g.to]}
-}
-
-// Zipf returns a rank in [0, n) with a chance in proportion to 1/(rank+flat).
-func (r *Rand) Zipf(n int, flat float64) int {
-	return min(n-1, int(flat*math.Exp(r.Float()*math.Log(1+float64(n)/flat))-flat))
 }
 
 // Subjects are drawn from as many posts and accounts as a real network has, however small this one is.
@@ -80,6 +74,13 @@ const (
 	acquaintances     = 1000
 	percentAcquainted = 85
 	postEvery         = 6 * 3600e6 // microseconds
+)
+
+var (
+	accountRanks      = newZipfLaw(accountsFollowed, 20)
+	acquaintanceRanks = newZipfLaw(acquaintances, 10)
+	postRanks         = newZipfLaw(postsLiked, 100)
+	viralRanks        = newZipfLaw(viralPosts, 1)
 )
 
 // percentVia is the share of a collection's records that also name a repost. One real repo has
@@ -113,8 +114,8 @@ func (g *generator) chance(percent int) bool { return g.rand.Intn(100) < percent
 
 // acquaintance returns one of the accounts that the repo's owner reads.
 func (g *generator) acquaintance() int {
-	r := NewRand(g.seed, uint64(g.rand.Zipf(acquaintances, 10)))
-	return g.world.someone(r.Zipf(accountsFollowed, 20))
+	r := NewRand(g.seed, uint64(acquaintanceRanks.draw(&g.rand)))
+	return g.world.someone(accountRanks.draw(&r))
 }
 
 // recentPost returns what an acquaintance last posted. Everyone who names that post draws the same numbers from r.
@@ -126,9 +127,9 @@ func (g *generator) recentPost() (author int, key Key, r Rand) {
 
 // popularPost is recentPost for a post that anyone may have come across. The most popular exist.
 func (g *generator) popularPost() (author int, key Key, r Rand) {
-	rank := g.rand.Zipf(postsLiked, 100)
+	rank := postRanks.draw(&g.rand)
 	if g.rand.Intn(6) == 0 {
-		rank = g.rand.Zipf(viralPosts, 1)
+		rank = viralRanks.draw(&g.rand)
 	}
 	r = NewRand(g.world.Seed, saltSubject, uint64(rank))
 	author = g.world.someone(rank / 4)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"strings"
-	"sync"
 )
 
 // The vocabulary has the two slopes of written English. Up to coreWords a word's share falls with its
@@ -17,18 +16,17 @@ const (
 
 // words appends a sentence. One in seven ends with a hashtag.
 func (g *generator) words(b []byte, n int) []byte {
-	v := vocabulary()
 	for i := range n {
 		if i > 0 {
 			b = append(b, ' ')
 		}
 		switch percent := g.rand.Intn(100); {
 		case percent < 55:
-			b = append(b, v.common[g.rand.Zipf(len(v.common), 6)]...)
+			b = append(b, common[commonRanks.draw(&g.rand)]...)
 		case percent < 60:
-			b = append(b, v.topics[g.rand.Zipf(len(v.topics), 10)]...)
+			b = append(b, topics[topicRanks.draw(&g.rand)]...)
 		case percent < 92:
-			b = appendMadeUp(b, uint64(g.rand.Zipf(coreWords, 350)))
+			b = appendMadeUp(b, uint64(coreRanks.draw(&g.rand)))
 		default:
 			b = appendMadeUp(b, uint64(min(coreWords*math.Pow(g.rand.Float(), -1/(tailSlope-1)), 1<<40)))
 		}
@@ -38,7 +36,7 @@ func (g *generator) words(b []byte, n int) []byte {
 	}
 	b = append(b, ".!?."[g.rand.Intn(4)])
 	if g.rand.Intn(7) == 0 {
-		b = append(append(b, " #"...), v.topics[g.rand.Zipf(len(v.topics), 2)]...)
+		b = append(append(b, " #"...), topics[tagRanks.draw(&g.rand)]...)
 	}
 	return b
 }
@@ -62,10 +60,14 @@ mountains library museum theatre comics drawing pottery running swimming camping
 language design architecture bridges islands flowers mushrooms owls foxes whales bees cooking soup cheese
 guitar vinyl radio podcast puzzles programming robots climate election market snow fog harbour lighthouse`
 
-var vocabulary = sync.OnceValue(func() (v struct{ common, topics []string }) {
-	v.common, v.topics = strings.Fields(commonWords), strings.Fields(topicWords)
-	return v
-})
+var (
+	common, topics = strings.Fields(commonWords), strings.Fields(topicWords)
+
+	commonRanks = newZipfLaw(len(common), 6)
+	topicRanks  = newZipfLaw(len(topics), 10)
+	tagRanks    = newZipfLaw(len(topics), 2)
+	coreRanks   = newZipfLaw(coreWords, 350)
+)
 
 // appendMadeUp appends the word with a rank. Rarer words are longer.
 func appendMadeUp(b []byte, rank uint64) []byte {
