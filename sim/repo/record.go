@@ -163,8 +163,9 @@ func (g *generator) referTo(author int, key Key, r Rand) {
 	g.text(key.Append(append(g.world.AppendDID(append(text[:0], "at://"...), author), '/')))
 }
 
+// createdAt is up to 0.9 s before the key, and differs among the records of a commit, so that no two are the same.
 func (g *generator) createdAt() {
-	g.b = AppendTime(append(g.b, "\x69createdAt"...), time.UnixMicro(g.micros-int64(g.rand.Intn(900_000))))
+	g.b = AppendTime(append(g.b, "\x69createdAt"...), time.UnixMicro(g.micros-g.micros%450*2000))
 }
 
 // AppendTime appends a CBOR text in the form 2026-01-02T15:04:05.000Z.
