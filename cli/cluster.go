@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,7 +23,7 @@ type clusterCmd struct {
 	Drain     drainCmd         `cmd:"" help:"Move leads and replicas off a node, and wait until that is done."`
 	Resume    resumeCmd        `cmd:"" help:"Let a drained node take its share again, or an empty node join at a removed one's address."`
 	Remove    removeCmd        `cmd:"" help:"Drain a node, alive or not, and take it out of the cluster for good."`
-	TrustDisk trustDiskCmd     `cmd:"" help:"Let the node at --node vote without hearing from its peers. If its disk is an old copy, writes are lost."`
+	TrustDisk trustDiskCmd     `cmd:"" help:"Let every restarted node vote without hearing from its silent peers. If a disk is an old copy, writes are lost."`
 }
 
 type clusterStatusCmd struct{ showFlags }
@@ -78,7 +79,19 @@ func zoneRisk(z cluster.ZoneStatus) string {
 type trustDiskCmd struct{ client }
 
 func (c *trustDiskCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodPost, "/v1/cluster/trust-disk", "The node now trusts its disk, and votes. Consumers without a cursor, such as Tap's, stop until you drop or resume them.")
+	var t cluster.Trust
+	if err := c.call(ctx, http.MethodPost, "/v1/cluster/trust-disk", nil, &t); err != nil {
+		return err
+	}
+	text := "No node that is up waits to be trusted. If shards have no leader, `cluster status` says why.\n"
+	if len(t.Trusted) > 0 {
+		text = "These nodes now trust their disks, and vote: " + strings.Join(t.Trusted, ", ") + ".\nConsumers without a cursor, such as Tap's, stop until you drop or resume them.\n"
+	}
+	if len(t.Unreached) > 0 {
+		text += "Not reached: " + strings.Join(t.Unreached, ", ") + ".\n"
+	}
+	_, err := io.WriteString(out, text)
+	return err
 }
 
 // member holds the arguments of a command about one node.

@@ -129,7 +129,7 @@ func (ch change) apply(l *layout) error {
 func (c *Cluster) Drain(ctx context.Context, node string) error {
 	return c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
 		for slot, g := range p.groups {
-			if g == nil || g.Leader == id || g.has(id) && !p.settled(slot) || slices.Contains(p.Place[slot], id) && p.hasRoom(p.Place[slot]) {
+			if g == nil || g.Leader == id || g.has(id) && !p.still(slot) || slices.Contains(p.Place[slot], id) && p.hasRoom(p.Place[slot]) {
 				return false
 			}
 		}
@@ -157,6 +157,9 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 	id, err := known.find(node)
 	if err != nil && (kind != changeResume || !slices.Contains(known.Barred, node)) {
 		return err
+	}
+	if kind == changeRemove {
+		c.outliveController(ctx, id, false)
 	}
 	if _, err := c.request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
 		return err

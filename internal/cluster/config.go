@@ -68,6 +68,8 @@ type Config struct {
 	// ReadWhole, if set, returns nil once every row of the local replica of a group has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error
+	// OnTrust, if set, is called before this node's disk is trusted. An error keeps it from being so.
+	OnTrust func() error
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 

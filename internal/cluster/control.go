@@ -304,7 +304,7 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 		c.gauge.relieved(time.Now())
 	}
 	if c.view.Load().Version <= o.Version { // A later layout may have brought the lost node back.
-		syncx.Together(o.Survive, func(g pair) struct{} { c.survive(ctx, g); return struct{}{} })
+		c.survive(ctx, o.Survive)
 	}
 	c.moveLeads(ctx, o.Moves)
 	return struct{}{}, nil

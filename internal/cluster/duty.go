@@ -68,7 +68,7 @@ func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
 		slices.Sort(asked)
 		asked = slices.DeleteFunc(slices.Compact(asked), func(id NodeID) bool { return id == 0 })
 		callCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
-		for i, answer := range d.roll.CallEach(callCtx, asked, func(NodeID) struct{} { return struct{}{} }) {
+		for i, answer := range d.roll.CallEach(callCtx, asked, nothing) {
 			if !answer.Resp {
 				absent = append(absent, asked[i])
 			}

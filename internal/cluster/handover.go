@@ -38,7 +38,7 @@ func (h *Handover[Job, Req, Resp]) Offer(ctx context.Context, job int, better fu
 			result := h.trial.CallEach(ctx, []NodeID{heir}, func(NodeID) Req { return req })[0]
 			return result.Resp, result.Err
 		}) {
-			h.decline.CallEach(ctx, passed, func(NodeID) struct{} { return struct{}{} })
+			h.decline.CallEach(ctx, passed, nothing)
 			return true
 		}
 		passed = append(passed, heir)

@@ -180,7 +180,7 @@ func (c *Cluster) serveJoin(ctx context.Context, h peer.Header, m member) (*layo
 	if h.Cluster != "" && h.Cluster != c.ID() {
 		return nil, fmt.Errorf("%s is in cluster %s, not in %s", c.addr, c.ID(), h.Cluster)
 	}
-	c.outliveController(ctx, m)
+	c.outlivePredecessor(ctx, m)
 	return c.request(ctx, change{Kind: changeJoin, Node: m.ID, Addr: m.Addr})
 }
 

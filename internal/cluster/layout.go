@@ -91,6 +91,11 @@ func (l *layout) dead(id NodeID) bool {
 	return m == nil || m.Dead
 }
 
+func (l *layout) leaving(id NodeID) bool {
+	m := l.member(id)
+	return m == nil || m.Leaving
+}
+
 // copies is how many replicas slot should have, given so many nodes. The meta
 // group takes five where it can, so that two lost nodes do not stop repairs.
 func (l *layout) copies(slot, nodes int) int {

@@ -42,7 +42,7 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 			continue
 		}
 		forced := !p.fit(g.Leader, g)
-		if !forced && (slot == p.metaSlot() || !p.settled(slot)) {
+		if !forced && (slot == p.metaSlot() || !p.still(slot)) {
 			continue
 		}
 		var to NodeID

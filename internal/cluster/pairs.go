@@ -2,13 +2,17 @@ package cluster
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // A group of two voters stops when it loses one, and cannot even replace it. Once that node is known to be
-// gone for good, the other goes on alone (replica.Host.Survive). Only one of the two may ever do so. So the
+// gone for good, the other gives its vote to an heir (replica.Host.Survive). Only one of the two may ever do so. So the
 // controller first marks the lost node and takes it out of the group's place, and gives the order only to a node that is
 // in it. A survivor that was being moved away is put back, but a marked node gets back in only after its copy has been deleted.
 
@@ -16,14 +20,15 @@ import (
 type pair struct {
 	Slot  int
 	Other NodeID
+	Heir  NodeID `cbor:",omitempty"` // in an order
 }
 
-// otherVoter returns the voter that a leaderless replica waits for, if there is just one, or 0.
-func (c *Cluster) otherVoter(s replica.Status) NodeID {
-	if i := slices.Index(s.Voters, uint64(c.id)); s.Leader == 0 && len(s.Voters) == 2 && i >= 0 {
-		return NodeID(s.Voters[1-i])
+// missedPartners lists the voters without each of which a leaderless replica cannot have a leader.
+func missedPartners(s replica.Status) []NodeID {
+	if s.Leader != 0 {
+		return nil
 	}
-	return 0
+	return nodeIDs(s.Partners)
 }
 
 // lost reports whether a node is silent, and the operator has replaced its disk or asked to remove it.
@@ -32,7 +37,7 @@ func (p *picture) lost(id NodeID) bool {
 	return m != nil && p.reports[id] == nil && (m.Leaving || m.Dead && m.Addr == "")
 }
 
-// survives lists the groups in which a node is to go on alone.
+// survives lists the groups in which a node is to go on without its partner.
 func (p *picture) survives(id NodeID) []pair {
 	return slices.DeleteFunc(slices.Clone(p.reports[id].Pairs), func(g pair) bool {
 		placed := slices.Contains(p.Place[g.Slot], id) || !p.member(id).Outlived && slices.Contains(p.Place[g.Slot], g.Other)
@@ -50,44 +55,130 @@ func (p *picture) outlived(lost NodeID) bool {
 	return false
 }
 
-// giveUpLost takes lost nodes out of the places of such groups.
+// giveUpLost takes lost nodes out of the places of such groups, and finds each an heir if it needs one.
 func (pl *planner) giveUpLost() {
-	for id := range pl.reports {
+	for _, id := range slices.Sorted(maps.Keys(pl.reports)) {
 		for _, g := range pl.survives(id) {
-			if i := slices.Index(pl.place[g.Slot], g.Other); i >= 0 && !slices.Contains(pl.place[g.Slot], id) {
+			if slices.Contains(pl.place[g.Slot], g.Other) && !slices.Contains(pl.place[g.Slot], id) {
 				pl.move(g.Slot, g.Other, id)
-			} else if i >= 0 {
-				pl.place[g.Slot] = slices.Delete(pl.place[g.Slot], i, i+1)
-				pl.count(g.Slot, g.Other, -1)
+			}
+			for _, gone := range pl.place[g.Slot] {
+				if pl.lost(gone) {
+					pl.place[g.Slot] = without(pl.place[g.Slot], gone)
+					pl.count(g.Slot, gone, -1)
+				}
+			}
+			if !pl.leaving(g.Other) && pl.heir(g.Slot, pl.place[g.Slot], id) == 0 {
+				var down NodeID // makes way, if the place is full
+				if len(pl.place[g.Slot]) >= max(pl.Replicas, 2) {
+					down = without(pl.place[g.Slot], id)[0]
+				}
+				pl.move(g.Slot, down, pl.candidate(g.Slot, down, true))
 			}
 		}
 	}
 }
 
-// survivals is what a node can be ordered to do, now that the layout agrees.
-func (p *picture) survivals(id NodeID) []pair {
-	return slices.DeleteFunc(p.survives(id), func(g pair) bool {
-		return slices.Contains(p.Place[g.Slot], g.Other) || !p.member(g.Other).Outlived
-	})
+// heir picks a survivor's next partner from a place, or 0: a node that is up, and has a replica if any has.
+func (p *picture) heir(slot int, place []NodeID, survivor NodeID) (heir NodeID) {
+	for _, id := range place {
+		if id != survivor && p.up(id) && (heir == 0 || slices.Contains(p.reports[id].Held, slot)) {
+			heir = id
+		}
+	}
+	return heir
 }
 
-func (c *Cluster) survive(ctx context.Context, g pair) {
-	group := c.view.Load().group(g.Slot)
-	if err := c.host.Survive(ctx, group, uint64(g.Other)); err != nil {
-		c.log.Debug("cannot go on without a lost voter yet", "group", group, "err", err)
+// survivals is what a node can be ordered to do, now that the layout agrees. It goes on alone
+// only if an operator has removed its partner, and there is no other copy to go on with.
+func (p *picture) survivals(id NodeID) (orders []pair) {
+	for _, g := range p.survives(id) {
+		if slices.Contains(p.Place[g.Slot], g.Other) || !p.member(g.Other).Outlived {
+			continue
+		}
+		heir, ordered := p.heir(g.Slot, p.Place[g.Slot], id), p.leaving(g.Other)
+		if heir != 0 && (!ordered || slices.Contains(p.reports[heir].Held, g.Slot)) {
+			g.Heir = heir
+		}
+		if g.Heir != 0 || ordered {
+			orders = append(orders, g)
+		}
+	}
+	return orders
+}
+
+// survive carries out such orders.
+func (c *Cluster) survive(ctx context.Context, orders []pair) {
+	l := c.view.Load()
+	heirs := map[NodeID]rpc.Result[[]replica.Status]{0: {}}
+	for _, g := range orders {
+		if _, asked := heirs[g.Heir]; !asked {
+			heirs[g.Heir] = c.own.replicas.CallEach(ctx, []NodeID{g.Heir}, nothing)[0]
+		}
+	}
+	for i, err := range syncx.Together(orders, func(g pair) error {
+		if err := heirs[g.Heir].Err; err != nil {
+			return err
+		}
+		heir := replica.Heir{Node: uint64(g.Heir)}
+		for _, s := range heirs[g.Heir].Resp {
+			if s.Group == l.group(g.Slot) {
+				heir.Term, heir.Last = s.Term, s.Last
+			}
+		}
+		return c.host.Survive(ctx, l.group(g.Slot), uint64(g.Other), heir)
+	}) {
+		if err != nil {
+			c.log.Debug("cannot go on without a lost voter yet", "group", l.group(orders[i].Slot), "err", err)
+		}
 	}
 }
 
-// outliveController lets the membership group go on if a newcomer has taken the address of the other of its two voters,
-// as no controller could decide that. The replaced node cannot do the same: it has stopped, and after a start must hear this one.
-func (c *Cluster) outliveController(ctx context.Context, newcomer member) {
-	v := c.view.Load()
-	status, _ := c.host.Status(replica.MetaGroup)
-	other := v.member(c.otherVoter(status))
-	if other == nil || newcomer.Addr != other.Addr || newcomer.ID == other.ID {
+func nothing(NodeID) struct{} { return struct{}{} }
+
+// outliveController lets the membership group go on if one of its two voters is lost for good, as no controller
+// could decide that. It goes on alone only if mayBeAlone is set, and no third replica is up.
+func (c *Cluster) outliveController(ctx context.Context, lost NodeID, mayBeAlone bool) {
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	g := pair{Slot: p.metaSlot(), Other: lost}
+	if p.groups[g.Slot] != nil || p.reports[lost] != nil {
 		return
 	}
-	if g := c.greet(ctx, []string{newcomer.Addr})[0]; g.err == nil && g.ID == newcomer.ID {
-		c.survive(ctx, pair{v.metaSlot(), other.ID})
+	for id, r := range p.reports {
+		if heir := p.heir(g.Slot, p.Place[g.Slot], id); slices.Contains(r.Pairs, g) && (mayBeAlone || heir != 0 && !p.leaving(id)) {
+			o := order{Version: r.Version, Survive: []pair{{g.Slot, lost, heir}}}
+			c.own.order.CallEach(ctx, []NodeID{id}, func(NodeID) order { return o })
+		}
 	}
+}
+
+// outlivePredecessor does that if a newcomer has taken the voter's address. The replaced node cannot do
+// the same: it has stopped, and after a start must hear its partner.
+func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) {
+	for _, old := range c.view.Load().Nodes {
+		if old.Addr != newcomer.Addr || old.ID == newcomer.ID || within(&c.briefed, lonelyAfter) {
+			continue
+		}
+		if g := c.greet(ctx, []string{newcomer.Addr})[0]; g.err == nil && g.ID == newcomer.ID {
+			c.outliveController(ctx, old.ID, true)
+		}
+	}
+}
+
+// missedProblems tells the operator which silent nodes some groups cannot do without.
+func (p *picture) missedProblems() (problems []string) {
+	missed := map[NodeID]int{}
+	for _, r := range p.reports {
+		for _, g := range r.Pairs {
+			if p.groups[g.Slot] == nil && p.reports[g.Other] == nil {
+				missed[g.Other]++
+			}
+		}
+	}
+	for _, m := range p.Nodes {
+		if missed[m.ID] > 0 && !p.lost(m.ID) {
+			problems = append(problems, fmt.Sprintf("%d replica groups have only two voters, and wait for %s: start it, replace its disk or remove it", missed[m.ID], m.name()))
+		}
+	}
+	return problems
 }

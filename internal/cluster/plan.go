@@ -55,22 +55,21 @@ func (pl *planner) count(slot int, id NodeID, n int) {
 	}
 }
 
-// callOff ends the moves to a node that is down and is being removed, which would keep their groups from ever being calm.
-// The voter that it was to replace stays.
+// callOff ends the moves to a node that is dead, or down and being removed, which would keep their groups from
+// ever being calm. The replica that it was to replace stays.
 func (pl *planner) callOff(slot int) {
-	voters := pl.groups[slot].Voters
+	g := pl.groups[slot]
 	for _, id := range slices.Clone(pl.place[slot]) {
-		if !pl.lost(id) || pl.dead(id) || slices.Contains(voters, id) {
+		if !pl.lost(id) && !pl.dead(id) || slices.Contains(g.Voters, id) {
 			continue
 		}
-		if i := slices.IndexFunc(voters, func(voter NodeID) bool {
-			m := pl.member(voter)
-			return m != nil && !m.Leaving && !m.Dead && !slices.Contains(pl.place[slot], voter)
+		if i := slices.IndexFunc(g.Voters, func(voter NodeID) bool {
+			return !pl.dead(voter) && !pl.leaving(voter) && !slices.Contains(pl.place[slot], voter)
 		}); i >= 0 {
-			pl.place[slot][slices.Index(pl.place[slot], id)] = voters[i]
+			pl.place[slot][slices.Index(pl.place[slot], id)] = g.Voters[i]
 			pl.count(slot, id, -1)
-			pl.count(slot, voters[i], 1)
-		} else if !pl.shed(slot, id) {
+			pl.count(slot, g.Voters[i], 1)
+		} else if !pl.dead(id) && !pl.shed(slot, id) {
 			pl.move(slot, id, pl.candidate(slot, id, true))
 		}
 	}
@@ -156,7 +155,7 @@ func oneIf(b bool) int {
 // calm reports whether a group can afford a move: none is under way or planned,
 // and its replicas, but for the one that is to go, are up or given up on.
 func (pl *planner) calm(slot int, going NodeID) bool {
-	return pl.settled(slot) && slices.Equal(pl.place[slot], pl.Place[slot]) &&
+	return pl.still(slot) && slices.Equal(pl.place[slot], pl.Place[slot]) &&
 		!slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id)) })
 }
 
@@ -237,7 +236,7 @@ func (p *picture) leftovers(id NodeID) (slots []int) {
 	for _, slot := range p.reports[id].Held {
 		g := p.groups[slot]
 		if g != nil && !g.Changing && p.reports[g.Leader].Version >= p.Version &&
-			!slices.Contains(p.Place[slot], id) && !g.has(id) && !p.shortOfVoters(slot) {
+			!slices.Contains(p.Place[slot], id) && !g.has(id) && !p.shortOfVoters(g) {
 			slots = append(slots, slot)
 		}
 	}
@@ -245,8 +244,8 @@ func (p *picture) leftovers(id NodeID) (slots []int) {
 }
 
 // shortOfVoters reports whether a led group has fewer voters than it is about to get.
-func (p *picture) shortOfVoters(slot int) bool {
-	return len(p.groups[slot].Voters) < len(slices.DeleteFunc(slices.Clone(p.Place[slot]), p.dead))
+func (l *layout) shortOfVoters(g *ledGroup) bool {
+	return len(g.Voters) < len(slices.DeleteFunc(slices.Clone(l.Place[g.Slot]), l.dead))
 }
 
 func (g *ledGroup) has(id NodeID) bool {

@@ -23,6 +23,7 @@ type model struct {
 	groups  []*ledGroup
 	held    map[NodeID]map[int]bool // true once the replica has the data
 	down    map[NodeID]bool
+	patient bool // no node is taken for dead
 	full    map[NodeID]bool
 	room    map[NodeID]int // so many shards fill its disk
 	apps    map[NodeID][]string
@@ -105,6 +106,8 @@ func (m *model) space(id NodeID) (s replica.Space) {
 func (m *model) refresh(g *ledGroup) {
 	g.Live = slices.DeleteFunc(slices.Concat(g.Voters, g.Learners), func(id NodeID) bool { return m.down[id] })
 	g.CaughtUp = slices.DeleteFunc(slices.Clone(g.Live), func(id NodeID) bool { return !m.held[id][g.Slot] })
+	g.Whole = without(g.CaughtUp, g.Leader)
+	g.Away = slices.DeleteFunc(slices.Concat(g.Voters, g.Learners), func(id NodeID) bool { return !m.down[id] })
 	if m.down[g.Leader] {
 		g.Leader = g.Live[0]
 	}
@@ -125,6 +128,9 @@ func (m *model) round() {
 	ctl := &controller{c: New(Config{Logger: slog.New(slog.DiscardHandler)}), nodes: map[NodeID]*history{}}
 	for _, n := range p.Nodes {
 		ctl.nodes[n.ID] = &history{zoneOut: time.Unix(0, 0)} // whatever is down or up has been so for ever
+		if m.patient {
+			ctl.nodes[n.ID].heard = time.Now()
+		}
 	}
 	ctl.record(p, time.Now())
 	ctl.revise(m.layout, p, time.Now())
@@ -323,7 +329,7 @@ func stranded(t *testing.T) *picture {
 	m.join("n2:1")
 	m.down[2] = true
 	p := m.picture()
-	p.groups[0], p.reports[1].Pairs = nil, []pair{{0, 2}}
+	p.groups[0], p.reports[1].Pairs = nil, []pair{{Other: 2}}
 	return p
 }
 
@@ -340,7 +346,7 @@ func (p *picture) revised() *picture {
 func TestASurvivorThatWasBeingMovedAwayGoesOn(t *testing.T) {
 	p := stranded(t)
 	require.Empty(t, p.survivals(1), "the layout has not agreed yet")
-	require.Equal(t, []pair{{0, 2}}, p.revised().survivals(1))
+	require.Equal(t, []pair{{Other: 2, Heir: 3}}, p.revised().survivals(1))
 
 	p = stranded(t)
 	p.member(1).Outlived = true

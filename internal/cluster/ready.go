@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -90,7 +92,8 @@ func (c *Cluster) startedWith() (slots []int) {
 
 // outOfTouch reports whether the node has been cut off for so long that it may have lost its votes.
 func (c *Cluster) outOfTouch() bool {
-	return c.inTouch.Load() != nil && c.Size() > 1 && !within(&c.inTouch, c.cfg.DeadAfter)
+	away := replica.AwayTicks * cmp.Or(c.cfg.Tick, replica.DefaultTick) * 9 / 10
+	return c.inTouch.Load() != nil && c.Size() > 1 && !within(&c.inTouch, min(away, c.cfg.DeadAfter))
 }
 
 func (c *Cluster) noteContact() {

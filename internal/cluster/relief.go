@@ -99,7 +99,7 @@ func (r *relief) best(p *picture, from NodeID, ready func(NodeID) bool, now time
 	}
 	least := full.Work.Busy - spareGap
 	for _, g := range shards {
-		if at, moved := r.moved[g.Slot]; moved && now.Sub(at) < reliefRest || !p.settled(g.Slot) {
+		if at, moved := r.moved[g.Slot]; moved && now.Sub(at) < reliefRest || !p.still(g.Slot) {
 			continue
 		}
 		for _, id := range g.Voters {

@@ -15,6 +15,7 @@ const surveyTimeout = 1500 * time.Millisecond
 type ownMethods struct {
 	survey   *rpc.NodeMethod[*briefing, *report]
 	order    *rpc.NodeMethod[order, struct{}]
+	trust    *rpc.NodeMethod[struct{}, bool]
 	change   *rpc.Method[change, *layout]
 	replicas *rpc.NodeMethod[struct{}, []replica.Status]
 }
@@ -29,6 +30,7 @@ func (c *Cluster) registerOwn() {
 	c.own = ownMethods{
 		survey:   rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
 		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
+		trust:    rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
 		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
 		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
@@ -86,6 +88,8 @@ type ledGroup struct {
 	Changing bool
 	Live     []NodeID // the leader among them
 	CaughtUp []NodeID // likewise
+	Whole    []NodeID // followers that are live and need no snapshot
+	Away     []NodeID // as in package replica
 }
 
 func (c *Cluster) describe(slot int, s replica.Status) ledGroup {
@@ -94,6 +98,12 @@ func (c *Cluster) describe(slot int, s replica.Status) ledGroup {
 	for _, p := range s.Peers {
 		if p.Live {
 			g.Live = append(g.Live, NodeID(p.Node))
+		}
+		if p.Whole {
+			g.Whole = append(g.Whole, NodeID(p.Node))
+		}
+		if c.host.Away(p.Node) {
+			g.Away = append(g.Away, NodeID(p.Node))
 		}
 		if p.CaughtUp {
 			g.CaughtUp = append(g.CaughtUp, NodeID(p.Node))
@@ -144,8 +154,8 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))
 		}
-		if other := c.otherVoter(s); other != 0 {
-			r.Pairs = append(r.Pairs, pair{slot, other})
+		for _, other := range missedPartners(s) {
+			r.Pairs = append(r.Pairs, pair{Slot: slot, Other: other})
 		}
 		r.Awaited = append(r.Awaited, nodeIDs(s.WaitingFor)...)
 	}
@@ -206,7 +216,10 @@ func (p *picture) leaders() []NodeID {
 }
 
 // settled reports whether a group's members are as the layout wants them.
-func (p *picture) settled(slot int) bool {
+func (p *picture) settled(slot int) bool { return p.still(slot) && !p.shortOfVoters(p.groups[slot]) }
+
+// still reports whether they are so, but for the votes of nodes that are away.
+func (p *picture) still(slot int) bool {
 	g := p.groups[slot]
 	return g != nil && p.reports[g.Leader].Version >= p.Version && nextStep(p.layout, g).kind == stepDone
 }

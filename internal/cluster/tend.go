@@ -41,10 +41,10 @@ func (c *Cluster) onLead(group uint16, lead *replica.Lead) {
 }
 
 // tend steps a group that this node leads towards the layout. Once it is there,
-// it costs nothing until the layout changes.
+// it costs nothing until the layout changes, or a node goes away or comes back.
 func (c *Cluster) tend(ctx context.Context, group uint16) {
 	for {
-		v := c.view.Load()
+		v, awayChanged := c.view.Load(), c.host.AwayChanged()
 		status, _ := c.host.Status(group)
 		g := c.describe(v.slot(group), status)
 		var again <-chan time.Time
@@ -60,6 +60,7 @@ func (c *Cluster) tend(ctx context.Context, group uint16) {
 		}
 		select {
 		case <-again:
+		case <-awayChanged:
 		case <-v.replaced:
 		case <-ctx.Done():
 			return
@@ -96,7 +97,7 @@ const (
 	stepWait              // for a replica to catch up or answer
 	stepAdd               // node becomes a learner
 	stepPromote           // node becomes a voter, in place of replace if that is set
-	stepDemote            // node is dead but has no successor: as a learner, no restart waits for it
+	stepDemote            // node is away: as a learner, no restart waits for it
 	stepRemove            // node leaves
 	stepTransfer          // the leader is to leave, so node leads
 )
@@ -110,39 +111,41 @@ type step struct {
 
 // nextStep decides one change of a group's members. A live voter leaves only
 // when the wanted voters are there and caught up, so a move never lowers the
-// number of good copies.
+// number of good copies. Only an operator's removal does that.
 func nextStep(l *layout, g *ledGroup) step {
 	if g.Changing || len(g.Voters) == 0 {
 		return step{kind: stepWait}
 	}
-	want := l.Place[g.Slot]
+	if s := followPresence(l, g); s.kind != stepDone {
+		return s
+	}
+	want, short := l.Place[g.Slot], l.shortOfVoters(g)
 	wanted := func(id NodeID) bool { return slices.Contains(want, id) }
 	for _, id := range g.Learners {
-		if !wanted(id) {
+		// One that lost its vote while it was being moved away is still a copy.
+		if !wanted(id) && (!short || l.dead(id)) {
 			return step{kind: stepRemove, node: id}
 		}
 	}
 	var surplus NodeID // a voter, other than the leader, that is to leave
-	waiting := false
+	waiting := slices.ContainsFunc(g.Learners, func(id NodeID) bool { return !wanted(id) })
 	for _, id := range g.Voters {
-		live := slices.Contains(g.Live, id)
 		switch {
-		case l.dead(id) && !live && wanted(id):
-			return step{kind: stepDemote, node: id}
-		case l.dead(id) && !live:
-			return step{kind: stepRemove, node: id}
 		case l.dead(id) && wanted(id):
 			waiting = true // for the controller to agree that it lives, or this leader that it does not
-		case !wanted(id) && id != g.Leader && (surplus == 0 || !live):
+		case !wanted(id) && id != g.Leader && (surplus == 0 || !slices.Contains(g.Live, id)):
 			surplus = id
 		}
 	}
 	var heir, newcomer NodeID
 	sound := true // every wanted replica that can be a caught-up voter is one
+	away := false // some wanted replica has no vote, and is not there to get one
 	for _, id := range want {
 		voter, caughtUp := slices.Contains(g.Voters, id), slices.Contains(g.CaughtUp, id)
 		switch {
 		case l.dead(id):
+			going := cmp.Or(surplus, g.Leader)
+			away = away || !l.leaving(going) && !l.dead(going)
 		case voter && caughtUp:
 			heir = id
 		case voter:
@@ -151,11 +154,15 @@ func nextStep(l *layout, g *ledGroup) step {
 			return step{kind: stepAdd, node: id}
 		case caughtUp:
 			newcomer = cmp.Or(newcomer, id)
+		case slices.Contains(g.Away, id):
+			away = true
 		default:
 			waiting = true
 		}
 	}
 	switch {
+	case newcomer != 0 && short:
+		return step{kind: stepPromote, node: newcomer}
 	case newcomer != 0 && surplus == 0 && !wanted(g.Leader) && !sound && heir != 0:
 		// Only in exchange for another does a voter leave while one is behind, which on a full disk is for good.
 		return step{kind: stepTransfer, node: heir}
@@ -165,11 +172,36 @@ func nextStep(l *layout, g *ledGroup) step {
 		return step{kind: stepWait}
 	case surplus == 0 && wanted(g.Leader):
 		return step{kind: stepDone}
-	case heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
+	case away || heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
 		return step{kind: stepWait}
 	case surplus != 0:
 		fewer := len(slices.DeleteFunc(slices.Clone(want), l.dead)) < l.Replicas
 		return step{kind: stepRemove, node: surplus, unreplaced: fewer && slices.Contains(g.Live, surplus)}
 	}
 	return step{kind: stepTransfer, node: heir}
+}
+
+// followPresence takes a vote from a node that has gone, or gives it back.
+//
+// A restarted replica must hear every other voter, unless the rest are a quorum without it. So where they
+// would not be, a node that is away becomes a learner. Two voters always remain, and every write then needs
+// both, as it did already. journal/absent-votes.md has the argument and the price.
+func followPresence(l *layout, g *ledGroup) step {
+	away := func(id NodeID) bool { return slices.Contains(g.Away, id) }
+	present := len(slices.DeleteFunc(slices.Clone(g.Voters), away))
+	for _, id := range g.Voters {
+		switch dead := l.dead(id) && !slices.Contains(g.Live, id); {
+		case len(g.Voters) <= 2:
+		case dead && !slices.Contains(l.Place[g.Slot], id):
+			return step{kind: stepRemove, node: id}
+		case dead, away(id) && !canSpareOne(present, len(g.Voters)):
+			return step{kind: stepDemote, node: id}
+		}
+	}
+	for _, id := range g.Learners {
+		if len(g.Voters)%2 == 0 && l.shortOfVoters(g) && slices.Contains(g.Whole, id) && !l.dead(id) {
+			return step{kind: stepPromote, node: id}
+		}
+	}
+	return step{kind: stepDone}
 }

@@ -228,7 +228,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
-	member.OnLead, member.Overloaded = n.lead, env.Pacer.Overloaded
+	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
 	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
 	member.OnUnreadable = func(s uint16, err error) {
 		if store.IsBadFile(err) {

@@ -1,15 +1,16 @@
 package engine
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -18,19 +19,13 @@ import (
 // once they have leaders again, and the node may stop in between. So it tells them at every start, which does no harm.
 const trustFile = "trusted.json"
 
-// TrustDisk is [replica.Host.TrustDisk]. Nothing shows whether that gives writes up,
-// so it stops the consumers that have no cursor to show what they were sent.
-func (n *Node) TrustDisk() error {
-	replicas := n.cluster.Replicas()
-	if all := replicas.Statuses(); len(all) == 0 || slices.ContainsFunc(all, func(s replica.Status) bool { return !s.Trusted }) {
-		if err := n.noteTrust(); err != nil {
-			return err
-		}
-	}
-	replicas.TrustDisk()
-	return nil
+// TrustDisks is [cluster.Cluster.TrustDisks].
+func (n *Node) TrustDisks(ctx context.Context) (cluster.Trust, error) {
+	return n.cluster.TrustDisks(ctx)
 }
 
+// noteTrust stops the consumers that have no cursor to show what they were sent, since nothing shows
+// whether trusting this disk gives writes up.
 func (n *Node) noteTrust() error {
 	n.trusting.Lock()
 	defer n.trusting.Unlock()

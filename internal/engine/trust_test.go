@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,13 +24,11 @@ func TestATrustedDiskStopsAConsumerWithoutACursorUntilItIsResumed(t *testing.T) 
 	for _, node := range nodes {
 		require.NoError(t, node.node.Close())
 	}
-	var starting sync.WaitGroup
-	for _, node := range nodes[:2] {
-		starting.Go(func() { node.start() })
-	}
-	starting.Wait()
+	nodes[0].start()
 	// This order is never carried out, since one node is no majority. Its note must outlive the node all the same.
-	require.NoError(t, w.node.TrustDisk())
+	_, err := w.node.TrustDisks(t.Context())
+	require.NoError(t, err)
+	nodes[1].start()
 	w.start()
 	for _, node := range nodes[:2] {
 		node.node.cluster.Replicas().TrustDisk()

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
 // MetaGroup is the group that holds membership and placement. Shards are the groups from 0 up.
@@ -130,6 +132,8 @@ type Status struct {
 	Changing bool     `json:"changing,omitempty"`
 	Commit   uint64   `json:"commit"`
 	Applied  uint64   `json:"applied"`
+	// Last is the end of its log.
+	Last raftlog.Position `json:"last"`
 	// Ready is set once View answers.
 	Ready bool `json:"ready"`
 	// Trusted is set once the replica has caught up since the node started, and would vote for any
@@ -139,6 +143,8 @@ type Status struct {
 	Installing bool `json:"installing,omitempty"`
 	// WaitingFor lists the nodes that a restarted replica has yet to hear from before it may vote.
 	WaitingFor []uint64 `json:"waitingFor,omitempty"`
+	// Partners lists the voters with each of which this one makes a whole set of two, old or new.
+	Partners []uint64 `json:"partners,omitempty"`
 	// Peers has every other replica's progress, on the leader only.
 	Peers []Progress `json:"peers,omitempty"`
 }
@@ -149,6 +155,7 @@ type Progress struct {
 	Match    uint64 `json:"match"` // the last entry known to be on its disk
 	Learner  bool   `json:"learner,omitempty"`
 	Live     bool   `json:"live"`     // it and the leader have heard each other in the last second
+	Whole    bool   `json:"whole"`    // live, and has the data up to some entry
 	CaughtUp bool   `json:"caughtUp"` // live, taking entries, and at most about a second behind
 }
 

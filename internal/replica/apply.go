@@ -45,7 +45,7 @@ func (g *group) apply(m *pb.Message) {
 	g.touch()
 	task := applyTask{request: m, lead: g.lead}
 	for _, e := range m.Entries {
-		if e.GetType() == pb.EntryConfChangeV2 {
+		if changesMembers(e) {
 			g.changeMembers(e)
 			if task.members == nil {
 				task.members = map[uint64]members{}
@@ -65,6 +65,8 @@ func (g *group) apply(m *pb.Message) {
 	}
 	a.wake.Raise()
 }
+
+func changesMembers(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChangeV2 }
 
 func (g *group) changeMembers(e *pb.Entry) {
 	cc := new(pb.ConfChangeV2)

@@ -101,8 +101,8 @@ func (g *group) latestMembers() members {
 func (g *group) toHear() (nodes []uint64, known bool) {
 	latest := g.latestMembers()
 	nodes = latest.allVoters()
-	if placed := g.host.cfg.Placed; placed != nil && g.host.soleVoter(nodes) {
-		nodes = append(nodes, placed(g.id)...)
+	if g.host.soleVoter(nodes) {
+		nodes = append(nodes, g.host.placed(g.id)...)
 	}
 	for _, node := range g.doubt.witnesses {
 		if node != g.host.id && g.host.peer(node).silence() < witnessTicks {
@@ -163,6 +163,10 @@ func (g *group) standing() standing {
 func (g *group) answer(question *pb.Message) {
 	// An only voter has nobody else to learn of its commits from, and its writes here are about to end.
 	if !g.replayed() || g.writing > 0 && slices.Equal(g.members.allVoters(), []uint64{question.GetFrom()}) {
+		return
+	}
+	// Once it has stored the end of a change, the new voters may commit without it. It must name them.
+	if g.applying < g.membersDue {
 		return
 	}
 	g.host.tell(g.id, question, g.standing())

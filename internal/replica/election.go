@@ -76,6 +76,7 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 		p := h.peer(node)
 		if !p.live() {
 			g.node.ReportUnreachable(node)
+			delete(g.appliedBy, node) // It may return with less.
 			continue
 		}
 		quiet = quiet && pr.Match == g.last.Index
@@ -99,6 +100,12 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 }
 
 func (g *group) tickFollower(now int64) {
+	// Should this replica come to lead, it knows for how long each voter has been gone.
+	for _, node := range g.members.Voters {
+		if node != g.host.id {
+			g.host.peer(node).use()
+		}
+	}
 	if g.leader != 0 {
 		p := g.host.peer(g.leader)
 		p.use()

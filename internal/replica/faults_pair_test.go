@@ -53,7 +53,7 @@ func TestFullAndLostDisks(t *testing.T) {
 func (tr *trial) replaceInPairs(lost uint64, with *machine) {
 	survivor := others(tr.machines, with)[0]
 	for group := range uint16(faultGroups) {
-		tr.eventually("the survivor goes on", func() bool { return survivor.up().Survive(context.Background(), group, lost) == nil })
+		tr.eventually("the survivor goes on", func() bool { return survivor.up().Survive(context.Background(), group, lost, Heir{}) == nil })
 		tr.move(group, lost, with)
 	}
 }

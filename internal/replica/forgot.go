@@ -150,7 +150,7 @@ func (g *group) quorumForgot() bool {
 	if !g.doubt.warned {
 		g.doubt.warned = true
 		g.logger.Error("most of this group's Raft logs are damaged, so writes that readers have seen may be lost: " +
-			"restore a backup, or accept the loss with `atmirror cluster trust-disk` on each node")
+			"restore a backup, or accept the loss with `atmirror cluster trust-disk`")
 	}
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -64,6 +65,7 @@ type group struct {
 	applying      uint64            // the last entry handed to the applier
 	applied       raftlog.Position  // the last entry that it finished
 	changingAt    uint64            // the last change of members that this replica proposed
+	membersDue    uint64            // the commit index when a change of members last entered the log
 	appliedBy     map[uint64]uint64 // each follower's applied, as of its last answer to a heartbeat
 	hollow        bool
 	fetch         *fetch
@@ -327,6 +329,9 @@ func (g *group) advance() {
 		}
 		if n := len(rd.Entries); n > 0 {
 			g.last = positionOf(rd.Entries[n-1])
+		}
+		if slices.ContainsFunc(rd.Entries, changesMembers) {
+			g.membersDue = g.hard.Commit
 		}
 		if rd.SoftState != nil {
 			g.role, g.leader = rd.RaftState, rd.Lead

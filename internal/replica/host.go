@@ -38,14 +38,15 @@ type Host struct {
 	lock io.Closer
 	log  *raftlog.Log
 
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	started atomic.Bool
-	ticks   atomic.Int64
-	alarm   atomic.Bool // a node's state changed: tick the idle groups too
-	flags   atomic.Uint64
-	trusted atomic.Bool // TrustDisk was called
-	forgot  atomic.Bool // the log was damaged, and some replica has not caught up since
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+	started     atomic.Bool
+	ticks       atomic.Int64
+	alarm       atomic.Bool // a node's state changed: tick the idle groups too
+	flags       atomic.Uint64
+	awayChanged syncx.Broadcast
+	trusted     atomic.Bool // TrustDisk was called
+	forgot      atomic.Bool // the log was damaged, and some replica has not caught up since
 
 	groups  sync.Map // uint16 to *group
 	peers   sync.Map // uint64 to *peer
@@ -228,6 +229,9 @@ func (h *Host) tick() {
 	h.eachPeer(func(p *peer) {
 		silence := p.silence()
 		all = all || silentTicks <= silence && silence < 2*silentTicks
+		if away := silence >= AwayTicks; p.away.Swap(away) != away {
+			h.awayChanged.Fire()
+		}
 	})
 	for _, v := range h.groups.Range {
 		if g := v.(*group); all || !g.idle.Load() {

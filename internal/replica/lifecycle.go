@@ -140,7 +140,7 @@ func (h *Host) receiveForAbsent(m message) error {
 		hard, _, _ := h.log.Group(m.group).State()
 		h.tell(m.group, m.Message, standing{Term: hard.Term, Members: state.Members, Forgot: h.forgot.Load()})
 		return nil
-	case m.GetType() == pb.MsgPreVote && (state.Condition == dropped || m.GetIndex() <= foundingIndex):
+	case m.GetType() == pb.MsgPreVote && (state.Condition == dropped && !slices.Contains(h.placed(m.group), h.id) || m.GetIndex() <= foundingIndex):
 		// The sender is a leftover of a group that moved on, or Create is about to be called here.
 		return nil
 	}
@@ -149,6 +149,13 @@ func (h *Host) receiveForAbsent(m message) error {
 	}
 	h.group(m.group).post(m.Message)
 	return nil
+}
+
+func (h *Host) placed(group uint16) []uint64 {
+	if h.cfg.Placed == nil {
+		return nil
+	}
+	return h.cfg.Placed(group)
 }
 
 // DropRemoved is Drop on the word of a leader that had removed the replica by the given term and commit

@@ -30,7 +30,8 @@ func (h *Host) AddLearner(ctx context.Context, group uint16, node uint64) error 
 }
 
 // Promote waits until a learner has caught up and makes it a voter. If replace is not 0, that node
-// is removed in the same step.
+// is removed in the same step. One more beside an even number of voters makes no quorum larger,
+// so then it is enough that the learner is whole.
 func (h *Host) Promote(ctx context.Context, group uint16, node, replace uint64) error {
 	return h.reconfigure(ctx, group, func(m members) (changes []*pb.ConfChangeSingle, err error) {
 		if !m.has(node) || node == replace {
@@ -102,7 +103,7 @@ func (g *group) proposeChanges(changes []*pb.ConfChangeSingle) error {
 			return errOwnVote
 		case c.GetType() != pb.ConfChangeAddNode:
 			voters = slices.DeleteFunc(voters, func(v uint64) bool { return v == node })
-		case !g.caughtUp(node, g.followers()[node]):
+		case !g.caughtUp(node, g.followers()[node]) && (len(changes) > 1 || len(voters)%2 == 1 || !g.whole(node)):
 			return nil
 		default:
 			voters = append(voters, node)

@@ -18,9 +18,16 @@ import (
 
 var errNoSurvivor = errors.New("replica: this replica is not known to hold all that the group has committed")
 
-// Survive makes this node the only voter of a group whose one other voter is lost. The caller
-// guarantees that the lost node is never told to do the same with the data that it has now.
-func (h *Host) Survive(ctx context.Context, group uint16, lost uint64) error {
+// Heir is the node that is to get a lost voter's vote, and how far its replica has come, if it has one.
+type Heir struct {
+	Node, Term uint64
+	Last       raftlog.Position
+}
+
+// Survive takes a lost partner's vote away, and gives it to heir. Nothing is served or confirmed until
+// the heir has caught up. Without an heir, this node goes on alone. The caller guarantees that the lost
+// node is never told to do the same with the data that it has now.
+func (h *Host) Survive(ctx context.Context, group uint16, lost uint64, heir Heir) error {
 	g, err := h.find(group)
 	if err != nil {
 		return err
@@ -29,52 +36,87 @@ func (h *Host) Survive(ctx context.Context, group uint16, lost uint64) error {
 		switch g.advance(); {
 		case g.applied.Index < g.hard.Commit && !g.hollow:
 			return false, nil
-		case h.soleVoter(g.members.allVoters()):
+		case !slices.Contains(g.members.partners(h.id), lost):
 			return true, nil
-		case g.leader != 0 || h.Live(lost) || !g.inEveryQuorumWith(lost):
+		case g.leader != 0 || h.Live(lost) || !g.holdsAll(lost, heir):
 			return false, errNoSurvivor
 		}
-		var cc pb.ConfChangeV2 // An empty one ends a joint change.
-		if !g.members.joint() {
-			cc.Changes = append(cc.Changes, change(pb.ConfChangeRemoveNode, lost))
-		}
-		kind, data, err := pb.MarshalConfChange(&cc)
-		if err != nil {
-			return false, err
-		}
-		if g.hard.Commit < g.last.Index { // What is in the log comes first, as it may change the members too.
-			kind, data = pb.EntryNormal, nil
-		}
-		g.logger.Warn("the group's other voter is lost, so this replica goes on alone", "lost", lost)
-		g.reload(func() {
-			next := raftlog.Position{Term: g.hard.Term + 1, Index: g.last.Index + 1}
-			g.hard = raftlog.HardState{Term: next.Term, Vote: h.id, Commit: next.Index}
-			g.log.Write(g.hard, &pb.Entry{Term: &next.Term, Index: &next.Index, Type: &kind, Data: data})
-		})
-		g.publishHardState()
-		return false, nil
+		return false, g.goOnWithout(lost, heir)
 	})
 }
 
-// inEveryQuorumWith reports whether nothing can have been committed without this replica, and no third node has a say.
-func (g *group) inEveryQuorumWith(other uint64) bool {
-	self := g.host.id
-	if g.hollow || g.doubt.hearing || g.last.Before(g.doubt.floor) || g.latestMembers().Since > g.members.Since ||
-		!slices.Equal(g.members.allVoters(), union([]uint64{self, other})) || !slices.Contains(g.members.Voters, self) {
+// partners lists the voters with each of which a node makes up the old voters, or the new.
+func (m members) partners(node uint64) (others []uint64) {
+	for _, voters := range [...][]uint64{m.Voters, m.Outgoing} {
+		if i := slices.Index(voters, node); i >= 0 && len(voters) == 2 {
+			others = append(others, voters[1-i])
+		}
+	}
+	return others
+}
+
+// holdsAll reports whether no write can have been committed without this replica, which has a partner.
+func (g *group) holdsAll(lost uint64, heir Heir) bool {
+	self, m := g.host.id, g.members
+	switch {
+	case g.hollow || g.doubt.hearing || g.last.Before(g.doubt.floor) || g.latestMembers().Since > m.Since:
 		return false
-	}
-	// An only voter commits by itself until it has applied the change that adds this one.
-	if g.members.joint() && !slices.Contains(g.members.Outgoing, self) {
+	case !slices.Contains(m.Voters, self):
 		return false
+	case heir.Last.Term > g.hard.Term: // The partner has gone on with that heir.
+		return false
+	case len(m.Outgoing) <= 2:
+		// The old voters commit by themselves until they have applied the change.
+		return !m.joint() || slices.Contains(m.Outgoing, self)
 	}
-	if g.log.Write(g.hard); g.hard.Commit == g.last.Index {
-		return true
+	// A third voter is on its way out. It and the lost one may have committed more before they knew.
+	return slices.Equal(m.allVoters(), union([]uint64{self, lost, heir.Node})) && !g.last.Before(heir.Last)
+}
+
+// goOnWithout commits the log up to its next change of members, or else adds the changes that it needs and commits those.
+func (g *group) goOnWithout(lost uint64, heir Heir) (err error) {
+	var tail []*pb.Entry
+	if g.log.Write(g.hard); g.hard.Commit < g.last.Index {
+		if tail, err = g.log.Entries(g.hard.Commit+1, g.last.Index+1, math.MaxUint64); err != nil {
+			return err
+		}
 	}
-	// The other may have committed any change of members that this log holds.
-	entries, err := g.log.Entries(g.hard.Commit+1, g.last.Index+1, math.MaxUint64)
-	return err == nil && !slices.ContainsFunc(entries, func(e *pb.Entry) bool {
+	if i := slices.IndexFunc(tail, changesMembers); i >= 0 {
 		var cc pb.ConfChangeV2
-		return e.GetType() == pb.EntryConfChangeV2 && (proto.Unmarshal(e.Data, &cc) != nil ||
-			slices.ContainsFunc(cc.Changes, func(c *pb.ConfChangeSingle) bool { return c.GetNodeId() == self || c.GetType() == pb.ConfChangeAddNode }))
+		must(proto.Unmarshal(tail[i].Data, &cc))
+		if slices.ContainsFunc(cc.Changes, func(c *pb.ConfChangeSingle) bool { return c.GetNodeId() == g.host.id }) {
+			return errNoSurvivor
+		}
+		g.learnCommit(positionOf(tail[i]))
+		return nil
+	}
+	g.logger.Warn("the group's other voter is lost, so this replica goes on without it", "lost", lost, "heir", heir.Node)
+	g.reload(func() {
+		g.hard = raftlog.HardState{Term: max(g.hard.Term, heir.Term) + 1, Vote: g.host.id, Commit: g.last.Index}
+		var entries []*pb.Entry
+		for _, cc := range g.members.replacing(lost, heir.Node) {
+			kind, data, err := pb.MarshalConfChange(cc)
+			must(err)
+			g.hard.Commit++
+			entries = append(entries, &pb.Entry{Term: new(g.hard.Term), Index: new(g.hard.Commit), Type: &kind, Data: data})
+		}
+		g.log.Write(g.hard, entries...)
 	})
+	g.publishHardState()
+	return nil
+}
+
+// replacing lists the changes that take a voter out, and put in heir unless that is 0. An empty one ends a joint change.
+func (m members) replacing(lost, heir uint64) (steps []*pb.ConfChangeV2) {
+	if m.joint() {
+		steps = append(steps, new(pb.ConfChangeV2))
+	}
+	if !slices.Contains(m.Voters, lost) {
+		return steps
+	}
+	cc := &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointImplicit.Enum(), Changes: []*pb.ConfChangeSingle{change(pb.ConfChangeRemoveNode, lost)}}
+	if heir != 0 {
+		cc.Changes = append(cc.Changes, change(pb.ConfChangeAddNode, heir))
+	}
+	return append(steps, cc, new(pb.ConfChangeV2))
 }

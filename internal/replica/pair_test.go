@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -19,7 +20,7 @@ func TestTheSurvivorOfTwoVotersGoesOnAlone(t *testing.T) {
 	}{
 		"at rest":            {},
 		"during a demotion":  {unfinished: demote},
-		"during a promotion": {unfinished: promote, want: errNoSurvivor},
+		"during a promotion": {unfinished: promote},
 		"after a restart":    {restarts: true, want: errNoSurvivor}, // Its disk may be an old copy.
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -33,7 +34,7 @@ func TestTheSurvivorOfTwoVotersGoesOnAlone(t *testing.T) {
 				net.set(0, "a", []byte("1"))
 				third.shows(0, "a", "1")
 				id := lost.up().ID()
-				require.ErrorIs(t, survivor.up().Survive(t.Context(), 0, id), errNoSurvivor, "the other voter is in reach")
+				require.ErrorIs(t, survivor.up().Survive(t.Context(), 0, id, Heir{}), errNoSurvivor, "the other voter is in reach")
 
 				net.isolate(lost)
 				if tt.unfinished != nil {
@@ -44,15 +45,16 @@ func TestTheSurvivorOfTwoVotersGoesOnAlone(t *testing.T) {
 					survivor.start()
 				}
 				survivor.up().wait(4 * silentTicks)
-				require.ErrorIs(t, survivor.up().Survive(t.Context(), 0, id), tt.want)
+				require.ErrorIs(t, survivor.up().Survive(t.Context(), 0, id, Heir{}), tt.want)
 				if tt.want != nil {
 					return
 				}
-				net.set(0, "b", []byte("2"), survivor)
+				net.set(0, "b", []byte("2"), survivor, third)
+				net.onLeader(0, func(ctx context.Context, n *node) error { return n.Remove(ctx, 0, id) })
 				net.heal()
 				crash(powerLoss, survivor)
 				survivor.start()
-				net.set(0, "c", []byte("3"), survivor)
+				net.set(0, "c", []byte("3"), survivor, third)
 				for name, value := range map[string]string{"a": "1", "b": "2", "c": "3"} {
 					third.shows(0, name, value)
 				}
@@ -77,10 +79,42 @@ func TestAVoterThatIsOnlyJustJoiningIsNoSurvivor(t *testing.T) {
 		require.NoError(t, g.await(t.Context(), func() (bool, error) {
 			settled := g.members
 			defer func() { g.members = settled }()
-			assert.True(t, g.inEveryQuorumWith(id))
+			assert.True(t, g.holdsAll(id, Heir{}))
 			g.members.Outgoing = []uint64{id}
-			assert.False(t, g.inEveryQuorumWith(id))
+			assert.False(t, g.holdsAll(id, Heir{}))
 			return true, nil
 		}))
 	})
+}
+
+// Its partner may since have committed with the third voter alone, and then been rolled back.
+func TestAVoterThatIsSlowToApplyAPromotionDoesNotHideTheNewVoter(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t)
+	machines := net.add(2)
+	first, third := machines[0], machines[1]
+	var applying sync.RWMutex
+	net.configure = func(cfg *Config) {
+		cfg.OnWrite = func(uint16, []byte) { applying.RLock(); defer applying.RUnlock() }
+	}
+	slow := net.add(1)[0]
+	net.configure = func(*Config) {}
+	found(t, 1, first, slow)
+	net.onLeader(0, addLearner(third))
+	net.onLeader(0, transferTo(first))
+	net.set(0, "a", []byte("old"))
+	third.shows(0, "a", "old")
+	old := first.disk(killed)
+
+	applying.Lock()
+	defer applying.Unlock()
+	net.set(0, "ballast", make([]byte, applyingBytes+1), first)
+	net.onLeader(0, func(ctx context.Context, n *node) error { return n.Promote(ctx, 0, third.up().ID(), 0) })
+	net.isolate(slow)
+	net.set(0, "a", []byte("new"), first, third)
+	crash(killed, first, third)
+	net.heal()
+	first.fs = old
+	first.start().wait(5 * silentTicks)
+	require.NotEmpty(t, first.status(0).WaitingFor)
 }

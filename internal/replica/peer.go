@@ -21,6 +21,8 @@ const (
 	batchBytes = 1 << 20
 	// pingTicks is how long a peer is pinged after a group last wrote to it.
 	pingTicks = 100
+	// AwayTicks is the silence after which a node counts as away: longer than most restarts and hiccups.
+	AwayTicks = 100
 )
 
 // peer is another node: how it is doing, and the messages that wait for it.
@@ -33,6 +35,7 @@ type peer struct {
 	boot     atomic.Uint64 // 0 until it is heard
 	deaf     atomic.Int64  // how many ticks it had not heard us for, when it last spoke
 	refusing atomic.Bool   // its machine turned our last connection away, so its process has ended
+	away     atomic.Bool   // as of the last tick
 	flags    atomic.Uint64
 	digest   atomic.Uint64 // of its pins
 
@@ -91,6 +94,12 @@ func (p *peer) live() bool { return p.boot.Load() != 0 && p.silence() < silentTi
 
 // Live reports whether a node, which may be this one, is in reach.
 func (h *Host) Live(node uint64) bool { return node == h.id || h.peer(node).live() }
+
+// Away reports whether a node that shares a group with this one has been out of reach for AwayTicks.
+func (h *Host) Away(node uint64) bool { return node != h.id && h.peer(node).silence() >= AwayTicks }
+
+// AwayChanged returns a channel that is closed when a node next goes away or comes back.
+func (h *Host) AwayChanged() <-chan struct{} { return h.awayChanged.Wait() }
 
 // send queues a message of a group for the node in its To field.
 func (h *Host) send(group uint16, m *pb.Message) {

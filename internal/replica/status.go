@@ -57,8 +57,8 @@ type published struct {
 // publish lets other goroutines see the group's state. Indexes are up to a tick old.
 func (g *group) publish() {
 	s := &Status{
-		Group: g.id, Leader: g.leader, Term: g.hard.Term, Commit: g.hard.Commit, Applied: g.applied.Index,
-		Voters: g.members.allVoters(), Learners: g.members.Learners, Changing: g.members.joint(),
+		Group: g.id, Leader: g.leader, Term: g.hard.Term, Commit: g.hard.Commit, Applied: g.applied.Index, Last: g.last,
+		Voters: g.members.allVoters(), Learners: g.members.Learners, Changing: g.members.joint(), Partners: g.members.partners(g.host.id),
 		Ready: g.ready, Trusted: g.doubt.over, Installing: g.hollow,
 	}
 	if g.doubt.hearing && g.host.started.Load() {
@@ -66,13 +66,15 @@ func (g *group) publish() {
 	}
 	if g.leading() {
 		for node, pr := range g.followers() {
-			s.Peers = append(s.Peers, Progress{Node: node, Match: pr.Match, Learner: pr.IsLearner, Live: g.host.Live(node), CaughtUp: g.caughtUp(node, pr)})
+			s.Peers = append(s.Peers, Progress{Node: node, Match: pr.Match, Learner: pr.IsLearner, Live: g.host.Live(node), Whole: g.whole(node), CaughtUp: g.caughtUp(node, pr)})
 		}
 		slices.SortFunc(s.Peers, func(a, b Progress) int { return cmp.Compare(a.Node, b.Node) })
 	}
 	g.status.Store(&published{*s, g.members})
 	g.stale = false
 }
+
+func (g *group) whole(node uint64) bool { return g.host.Live(node) && g.appliedBy[node] > 0 }
 
 func (g *group) caughtUp(node uint64, pr tracker.Progress) bool {
 	return g.host.Live(node) && pr.State == tracker.StateReplicate && pr.Match+caughtUpEntries >= g.hard.Commit

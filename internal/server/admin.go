@@ -55,7 +55,7 @@ func (s *Server) remedyRoutes() {
 			return okReply, move(r.Context(), r.URL.Query().Get("node"))
 		}).Within(moveTimeout))
 	}
-	s.json("POST /v1/cluster/trust-disk", func(*http.Request) (any, error) { return okReply, s.node.TrustDisk() })
+	s.json("POST /v1/cluster/trust-disk", func(r *http.Request) (any, error) { return s.node.TrustDisks(r.Context()) })
 	s.Mux.HandleFunc("GET "+backupPath, s.backup)
 	s.Mux.HandleFunc("POST "+backupPath, s.backup)
 }

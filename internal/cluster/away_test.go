@@ -1,0 +1,87 @@
+package cluster_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// withOneAway kills the last of three nodes and waits until it has no vote. From then on no shard may be led by its only voter.
+func withOneAway(t *testing.T, before func(*store)) *store {
+	t.Parallel()
+	var member [3]atomic.Pointer[cluster.Cluster]
+	s := startStore(t, clustertest.Options{
+		Nodes:    3,
+		Register: func(n *clustertest.Node) { member[n.Index].Store(n.Cluster) },
+		Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+			cfg.Tick = 25 * time.Millisecond
+			cfg.OnLead = func(shard int, _ *replica.Lead) {
+				if status, _ := member[n.Index].Load().Replicas().Status(uint16(shard)); len(status.Voters) == 1 {
+					t.Errorf("shard %d confirms writes on one copy", shard)
+				}
+			}
+		},
+	})
+	s.write(0, 10)
+	before(s)
+	s.Nodes[2].Kill()
+	s.Await("the node to lose its votes", func(cluster.Status) bool {
+		return !slices.ContainsFunc(s.Nodes[0].Replicas().Statuses(), func(r replica.Status) bool { return len(r.Voters) != 2 })
+	})
+	s.write(0, 10)
+	return s
+}
+
+func TestARestartWhileANodeIsAwayNeedsNoTrust(t *testing.T) {
+	var rollBack func()
+	s := withOneAway(t, func(s *store) {
+		old := s.Nodes[1].CopyDisk()
+		rollBack = func() { s.Nodes[1].FS = old }
+	})
+	s.Nodes[0].Stop()
+	s.Nodes[0].Start()
+	s.write(0, 10)
+	s.Nodes[1].Kill()
+	rollBack()
+	s.Nodes[1].Start()
+	s.write(1, 10)
+	s.requireAll(0, 1)
+
+	s.Nodes[2].Start()
+	s.awaitNil("its votes to be back", s.Nodes[2].Ready)
+	s.Nodes[0].Wipe()
+	s.write(2, 10)
+	s.requireAll(1, 2)
+}
+
+func TestADiskThatIsLostWhileANodeIsAwayIsReplacedBeforeAnyWrite(t *testing.T) {
+	s := withOneAway(t, func(*store) {})
+	s.Nodes[1].Wipe()
+	s.Nodes[1].Start()
+	s.write(0, 10)
+	s.Nodes[2].Start()
+	require.Len(t, s.AwaitBalance().Nodes, 3)
+	s.requireAll(0, 1, 2)
+}
+
+func TestANodeThatDiesWhileAnotherIsAwayIsRemovedOnceThatIsBack(t *testing.T) {
+	s := withOneAway(t, func(*store) {})
+	s.Nodes[1].Kill()
+	s.Nodes[2].Start()
+	s.Await("the cure to be named", func(status cluster.Status) bool {
+		return slices.ContainsFunc(status.Problems, func(problem string) bool {
+			return strings.HasPrefix(problem, "5 replica groups have only two voters, and wait for "+s.Nodes[1].Addr)
+		})
+	})
+	require.NoError(t, s.Nodes[2].Remove(s.Context(), s.Nodes[1].Addr))
+	s.write(2, 10)
+	s.requireAll(0, 2)
+}

@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (m *model) rounds(n int) {
+	for range n {
+		m.round()
+	}
+}
+
+// Nodes go away while replicas are moving, and return before they are taken for dead.
+func TestVotesLeaveANodeThatIsAwayAndReturnWithIt(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 3))
+			replicas := []int{3, 3, 5}[seed%3]
+			m := newModel(t, seed, replicas+rng.IntN(3), 8, replicas)
+			m.patient = true
+			for range 3 {
+				m.join("")
+				m.rounds(rng.IntN(4))
+				for range replicas / 2 {
+					m.down[m.layout.Nodes[rng.IntN(len(m.layout.Nodes))].ID] = true
+				}
+				m.rounds(30)
+				for _, g := range m.groups {
+					require.True(t, m.good(g) == len(g.Voters) || canSpareOne(m.good(g), len(g.Voters)), "a restart would wait: %+v", g)
+				}
+				clear(m.down)
+				require.True(t, m.settle().Balanced)
+			}
+		})
+	}
+}
+
+func TestACopyThatIsBeingMovedAwayIsKeptThroughItsNodesAbsence(t *testing.T) {
+	l := newModel(t, 1, 4, 1, 3).layout
+	l.Place[0] = []NodeID{1, 2, 4}
+	g := &ledGroup{Leader: 1, Voters: []NodeID{1, 2}, Learners: []NodeID{3, 4}, Live: []NodeID{1, 2, 4}, CaughtUp: []NodeID{1, 2}, Away: []NodeID{3}}
+	require.Equal(t, step{kind: stepWait}, nextStep(l, g))
+	g.Live, g.Whole, g.Away = []NodeID{1, 2, 3, 4}, []NodeID{2, 3}, nil
+	require.Equal(t, step{kind: stepPromote, node: 3}, nextStep(l, g), "it need not catch up first")
+}
+
+func TestAMoveToANodeThatDiesNeverLeavesOneVoter(t *testing.T) {
+	m := inZones(t, "aabbcc", 1, 3)
+	m.setZone("c", true)
+	m.settle()
+	g := m.groups[0]
+	follower := without(g.Voters, g.Leader)[0]
+	m.layout.Place[0] = []NodeID{g.Leader, 5, 6}
+	require.Equal(t, step{kind: stepWait}, nextStep(m.layout, g))
+	m.settle()
+	require.True(t, slices.Contains(m.layout.Place[0], follower) && slices.Contains(g.Voters, follower))
+}

@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// Trust is the outcome of [Cluster.TrustDisks], with nodes by name.
+type Trust struct {
+	Trusted   []string `json:"trusted"`
+	Unreached []string `json:"unreached"`
+}
+
+// TrustDisks has every node that is up, and whose replicas wait for their peers, go on without the silent ones.
+// If such a node's disk is an old copy, acknowledged writes may be lost.
+func (c *Cluster) TrustDisks(ctx context.Context) (Trust, error) {
+	t := Trust{Trusted: []string{}, Unreached: []string{}}
+	if err := c.usable(); err != nil {
+		return t, err
+	}
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	up := []NodeID{c.id}
+	for _, m := range p.Nodes {
+		switch {
+		case m.ID == c.id:
+		case p.reports[m.ID] != nil:
+			up = append(up, m.ID)
+		default:
+			t.Unreached = append(t.Unreached, m.name())
+		}
+	}
+	var errs []error
+	for i, result := range c.own.trust.CallEach(ctx, up, nothing) {
+		if name := p.names(up[i])[0]; result.Err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, result.Err))
+		} else if result.Resp {
+			t.Trusted = append(t.Trusted, name)
+		}
+	}
+	slices.Sort(t.Trusted)
+	slices.Sort(t.Unreached)
+	return t, errors.Join(errs...)
+}
+
+func (c *Cluster) serveTrust(context.Context, struct{}) (trusted bool, err error) {
+	if all := c.host.Statuses(); len(all) > 0 && !slices.ContainsFunc(all, func(s replica.Status) bool { return !s.Trusted }) {
+		return false, nil
+	}
+	if c.cfg.OnTrust != nil {
+		if err := c.cfg.OnTrust(); err != nil {
+			return false, err
+		}
+	}
+	c.host.TrustDisk()
+	return true, nil
+}
