@@ -59,6 +59,7 @@ type Cluster struct {
 	inTouch      atomic.Pointer[time.Time] // when it did, or half of the members last answered this node's own survey
 	untrusted    atomic.Pointer[[]int]     // slots that may lack this node's vote since it started or was taken for dead
 	distrusted   syncx.Signal              // raised when that list is filled again
+	strangers    atomic.Pointer[[]string]  // addresses of which one must answer before the node acts alone
 	controller   atomic.Pointer[controller]
 	gauge        gauge
 	restartCheck restartCheck
@@ -160,7 +161,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	}
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB, Format1: c.file.Format == 1,
-		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, OnWrite: cfg.OnWrite, OnUnreadable: cfg.OnUnreadable,
+		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, MayHaveGrown: c.mayHaveGrown, OnWrite: cfg.OnWrite, OnUnreadable: cfg.OnUnreadable,
 		Overloaded: cfg.Overloaded, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Logger: c.log,
 		OnOutdated: func() {
 			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
@@ -250,6 +251,9 @@ func (c *Cluster) adopt(l *layout) {
 		}
 	}
 	c.publish(l)
+	if len(l.Nodes) > 1 {
+		c.strangers.Store(nil)
+	}
 	if c.running() && l.dead(c.id) {
 		c.distrust()
 	}

@@ -62,18 +62,42 @@ func TestADiskFromWhenTheNodeWasAloneRemembersThatItIsNot(t *testing.T) {
 	s.requireAll(0)
 }
 
-// See journal/bugs/what-a-disk-cannot-know.md for these two.
 func TestADiskFromWhenTheNodeWasAloneAndNoPeerInReach(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		s, first := rolledBackToAlone(t)
-		s.Nodes[1].Kill()
-		s.Nodes[2].Kill()
-		first.Start()
-		s.requireNoWrite(0)
-	})
+	s, first := rolledBackToAlone(t)
+	s.Nodes[1].Kill()
+	s.Nodes[2].Kill()
+	s.ListAll()
+	first.Start()
+	s.requireNoWrite(0)
+	require.ErrorContains(t, first.CanServe(), "the disk may be an old copy")
+	s.StartAll()
+	s.AwaitBalance()
+	s.requireAll(0)
 }
 
+func TestALoneNodeThatIsToGrowWaitsForOnePeerOrAnOrder(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Shards: 2})
+	first := s.Nodes[0]
+	s.Add()
+	s.Add()
+	s.ListAll()
+	first.Stop()
+	first.Start()
+	_, err := first.TrustDisks(s.Context())
+	require.NoError(t, err)
+	s.write(0, 10)
+
+	first.Stop()
+	first.Start()
+	require.ErrorContains(t, first.CanServe(), "the disk may be an old copy")
+	s.Nodes[1].Start()
+	s.write(0, 10)
+	s.requireAll(0, 1)
+}
+
+// See journal/bugs/what-a-disk-cannot-know.md.
 func TestAWipedNodeWithoutItsSettingsFoundsNoCluster(t *testing.T) {
 	t.Parallel()
 	testenv.ExpectFailure(t, func(t *testing.T) {

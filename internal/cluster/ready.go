@@ -31,7 +31,9 @@ func (c *Cluster) Ready() error {
 	} else if c.stopping.Load() {
 		return errors.New("this node is stopping")
 	}
-	if c.outOfTouch() {
+	if err := c.whyNotAlone(); err != nil {
+		return err
+	} else if c.outOfTouch() {
 		return errors.New("this node is out of touch with most of its cluster")
 	}
 	missing := 0

@@ -14,7 +14,7 @@ import (
 const (
 	// lonelyAfter is how long a member goes unsurveyed before it greets the others itself.
 	lonelyAfter = time.Second
-	knockEvery  = 250 * time.Millisecond
+	greetEvery  = 250 * time.Millisecond
 	// answerWait is how long a restarted node gives silent addresses that matter.
 	answerWait = 8 * time.Second
 )
@@ -29,7 +29,7 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		syncx.Sleep(ctx, claimWait)
 	}
 	greetings := c.greet(ctx, c.contacts())
-	for began := time.Now(); c.awaitsAnswer(greetings) && time.Since(began) < answerWait && syncx.Sleep(ctx, knockEvery); {
+	for began := time.Now(); c.awaitsAnswer(greetings) && time.Since(began) < answerWait && syncx.Sleep(ctx, greetEvery); {
 		greetings = c.greet(ctx, c.contacts())
 	}
 	if err := c.vet(greetings); err != nil {
@@ -50,19 +50,8 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		return nil, fmt.Errorf("%s holds data of cluster %s, but %s is in cluster %s: correct --data or --join, or join that cluster with another, empty directory",
 			c.cfg.Dir, c.ID(), foreign.at, foreign.Cluster)
 	}
+	c.noteStrangers(greetings)
 	return witnesses, ctx.Err()
-}
-
-// placed lists where the layout wants a group, without the dead. The layout may be newer than the rest of the disk.
-func (c *Cluster) placed(group uint16) (nodes []uint64) {
-	if v := c.view.Load(); v != nil {
-		for _, id := range v.Place[v.slot(group)] {
-			if !v.dead(id) {
-				nodes = append(nodes, uint64(id))
-			}
-		}
-	}
-	return nodes
 }
 
 // awaitsAnswer reports whether an address that neither answers nor refuses may only be slow,
@@ -87,7 +76,7 @@ func (c *Cluster) stayInTouch() {
 		me := v.member(c.id)
 		misplaced := me == nil || me.Addr != c.addr
 		if misplaced || !within(&c.briefed, lonelyAfter) {
-			if err := c.knock(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
+			if err := c.greetAgain(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
 				logged = time.Now()
 				c.log.Warn("out of touch with the cluster", "err", err)
 			}
@@ -97,15 +86,16 @@ func (c *Cluster) stayInTouch() {
 				c.noteContact()
 			}
 		}
-		if !syncx.Sleep(c.ctx, knockEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
+		if !syncx.Sleep(c.ctx, greetEvery+time.Duration(len(v.Nodes))*10*time.Millisecond) {
 			return
 		}
 	}
 }
 
-func (c *Cluster) knock(misplaced bool) (err error) {
+func (c *Cluster) greetAgain(misplaced bool) (err error) {
 	var ours []string
-	for _, g := range c.greet(c.ctx, c.contacts()) {
+	greetings := c.greet(c.ctx, c.contacts())
+	for _, g := range greetings {
 		if g.Cluster == c.ID() {
 			c.adopt(g.Layout)
 			ours = append(ours, g.at)
@@ -113,7 +103,7 @@ func (c *Cluster) knock(misplaced bool) (err error) {
 			err = fmt.Errorf("%s is in cluster %s, and this node in %s", g.at, g.Cluster, c.ID())
 		}
 	}
-	if !misplaced {
+	if c.meetStrangers(greetings); !misplaced {
 		return err
 	}
 	for _, addr := range append(ours, c.addr) {

@@ -93,7 +93,7 @@ func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 		} else if ctx.Err() == nil || refusal == nil {
 			refusal = errs[0]
 		}
-		if !syncx.Sleep(ctx, knockEvery) {
+		if !syncx.Sleep(ctx, greetEvery) {
 			return refusal
 		}
 	}

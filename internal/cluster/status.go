@@ -61,6 +61,9 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 	}
 	s := c.survey(ctx, c.view.Load().layout, noBriefing).status()
 	s.Node = c.Name()
+	if err := c.whyNotAlone(); err != nil {
+		s.Problems = append(s.Problems, err.Error())
+	}
 	return s, nil
 }
 

@@ -60,3 +60,12 @@ func TestAMoveToANodeThatDiesNeverLeavesOneVoter(t *testing.T) {
 	m.settle()
 	require.True(t, slices.Contains(m.layout.Place[0], follower) && slices.Contains(g.Voters, follower))
 }
+
+// A node takes only so many replicas at a time, so a disk that is copied during growth has shards with no second place.
+func TestASoleVoterHearsEveryMemberThatMayHaveGotItsShardSince(t *testing.T) {
+	m := newModel(t, 1, 1, 1, 3)
+	m.join("")
+	c := New(Config{})
+	c.publish(m.layout)
+	require.Equal(t, []uint64{1, 2}, c.placed(0))
+}

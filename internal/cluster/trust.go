@@ -55,6 +55,7 @@ func (c *Cluster) serveTrust(context.Context, struct{}) (trusted bool, err error
 			return false, err
 		}
 	}
+	c.strangers.Store(nil)
 	c.host.TrustDisk()
 	return true, nil
 }

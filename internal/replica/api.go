@@ -74,6 +74,8 @@ type Config struct {
 	// Placed, if set, lists the live nodes on which a group is meant to be. A restarted replica whose
 	// disk calls it the only voter hears those too, however long that takes.
 	Placed func(group uint16) []uint64
+	// MayHaveGrown, if set, keeps such a replica waiting for as long as it reports true.
+	MayHaveGrown func() bool
 	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
 	Overloaded func() bool
 	// Strain, if set, gives a reason of the caller's own why backfill must yield to this node, or "".

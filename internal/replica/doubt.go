@@ -211,6 +211,10 @@ func (g *group) resolveDoubt() {
 		g.doubt.begin(g.doubt.replay, run)
 		g.ask()
 	}
+	// This comes first: by the time that it is false, Placed names whom to hear.
+	if grown := g.host.cfg.MayHaveGrown; grown != nil && grown() && g.host.soleVoter(g.latestMembers().allVoters()) {
+		return
+	}
 	if nodes, known := g.unheard(); !known || len(nodes) > 0 || g.quorumForgot() {
 		return
 	}

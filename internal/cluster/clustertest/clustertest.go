@@ -91,6 +91,14 @@ func (n *Net) Add() *Node {
 	return node
 }
 
+// ListAll puts every machine in the join list, for the starts that follow.
+func (n *Net) ListAll() {
+	n.join = nil
+	for _, node := range n.Nodes {
+		n.join = append(n.join, node.Addr)
+	}
+}
+
 // StartAll starts every stopped node at once.
 func (n *Net) StartAll() {
 	n.t.Helper()

@@ -1,0 +1,65 @@
+package cluster
+
+// A disk that was copied while its node was alone believes that it still is, and would serve its old data.
+// Only the node's settings can show otherwise: they name peers that the disk has never met. Such a node
+// serves nothing until one of them has answered, as a member or as an empty node.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// noteStrangers takes the greetings of a start.
+func (c *Cluster) noteStrangers(greetings []greeting) {
+	l := c.view.Load()
+	var strangers []string
+	for _, g := range greetings {
+		if len(l.Nodes) == 1 && g.at != c.addr && g.Boot != c.boot && g.at != l.Nodes[0].Addr && !slices.Contains(l.Barred, g.at) {
+			strangers = append(strangers, g.at)
+		}
+	}
+	if len(strangers) > 0 {
+		c.strangers.Store(&strangers)
+	}
+	if c.meetStrangers(greetings); c.mayHaveGrown() {
+		c.log.Warn("nothing is served yet", "because", c.whyNotAlone())
+	}
+}
+
+// meetStrangers takes greetings whose layouts have been adopted.
+func (c *Cluster) meetStrangers(greetings []greeting) {
+	if slices.ContainsFunc(greetings, func(g greeting) bool {
+		return g.err == nil && g.ID != c.id && (g.Cluster == "" || g.Cluster == c.ID())
+	}) {
+		c.strangers.Store(nil)
+	}
+}
+
+func (c *Cluster) mayHaveGrown() bool { return c.strangers.Load() != nil }
+
+// whyNotAlone is nil unless the node waits for a stranger.
+func (c *Cluster) whyNotAlone() error {
+	strangers := c.strangers.Load()
+	if strangers == nil {
+		return nil
+	}
+	return fmt.Errorf("%s was alone when its disk was last written, but --join names %s, so the disk may be an old copy: "+
+		"start one of those nodes, take them out of --join, or run `atmirror cluster trust-disk`", c.Name(), strings.Join(*strangers, ", "))
+}
+
+// placed lists where a group may be, without the dead. The layout may be newer than the rest of the disk.
+// A group that still waits for its second replica may have got it on any member.
+func (c *Cluster) placed(group uint16) (nodes []uint64) {
+	v := c.view.Load()
+	if v == nil {
+		return nil
+	}
+	place := v.Place[v.slot(group)]
+	for _, m := range v.Nodes {
+		if !m.Dead && (slices.Contains(place, m.ID) || !m.Leaving && len(place) == 1 && v.copies(v.slot(group), 2) > 1) {
+			nodes = append(nodes, uint64(m.ID))
+		}
+	}
+	return nodes
+}
