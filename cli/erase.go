@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ const reportEvery = 500 * time.Millisecond
 
 type eraseCmd struct {
 	didList
+	Hurry  bool `help:"Give consumers only half a minute to read the deletes, and not a day. One that misses them and only counts must start again."`
 	NoWait bool `help:"Return once nothing is served, before the bytes have left the disks."`
 }
 
@@ -27,6 +29,13 @@ func (c *eraseCmd) Run(ctx context.Context, out io.Writer) error {
 	dids, err := c.post(ctx, "erase")
 	if err != nil {
 		return err
+	}
+	if c.Hurry {
+		for chunk := range slices.Chunk(dids, trackChunk) {
+			if err := c.call(ctx, http.MethodPost, "/v1/repos/hurry-erasure", map[string][]string{"dids": chunk}, nil); err != nil {
+				return err
+			}
+		}
 	}
 	fmt.Fprintf(out, "Accounts that are no longer served: %d. The erasure goes on by itself; run this again to see how far it is.\n", len(dids))
 	if c.NoWait {
@@ -53,6 +62,9 @@ func (c *eraseCmd) follow(ctx context.Context, out io.Writer, did string) (erasu
 		var report erasure.Report
 		if err := c.call(ctx, http.MethodGet, repoPath(did)+"/erasure", nil, &report); err != nil || report.Done {
 			return report, err
+		}
+		if len(report.Consumers) > 0 && !c.Hurry {
+			report.WaitingFor += ". Start or drop them, or add --hurry to go on without them"
 		}
 		lines := map[string]string{did: report.WaitingFor}
 		for _, node := range report.Nodes {

@@ -214,7 +214,10 @@ func (cs *Consumers) Grant(u Update, name string, upTo uint32) (uint64, error) {
 	if c == nil {
 		return 0, ErrUnknownConsumer
 	}
-	notify(u, c.ID, upTo)
+	if notify(u, c.ID, upTo); upTo > c.Granted {
+		c.Granted = upTo
+		u.PutConsumer(c.Consumer)
+	}
 	return u.Header.Changes.Head, nil
 }
 

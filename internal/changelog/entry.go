@@ -213,7 +213,11 @@ func pullRun(v store.View, run uint64, from string) pullOps {
 
 // entryAt returns the entry at a position, and whether there is one.
 func entryAt(v store.View, position uint64) (Entry, bool, error) {
-	row, err := v.Change(position)
+	return decodeFrom(v.Change, position)
+}
+
+func decodeFrom(rowAt func(uint64) ([]byte, error), position uint64) (Entry, bool, error) {
+	row, err := rowAt(position)
 	if row == nil || err != nil {
 		return Entry{}, false, err
 	}

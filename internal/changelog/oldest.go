@@ -1,15 +1,18 @@
 package changelog
 
 import (
-	"maps"
+	"iter"
 	"math"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // OldestErasures returns the oldest erasure that is left of each of some repos.
-func OldestErasures(v store.View, dids map[string]bool) (found []store.Erasure, err error) {
-	dids = maps.Clone(dids)
+func OldestErasures(v store.View, repos iter.Seq[string]) (found []store.Erasure, err error) {
+	dids := map[string]bool{}
+	for did := range repos {
+		dids[did] = true
+	}
 	all, err := v.Erasures(math.MaxUint64, math.MaxInt)
 	for _, erasure := range all {
 		e, _, err := entryAt(v, erasure.Purge)

@@ -22,8 +22,10 @@ type Opening struct {
 	// Began, with FromNow, is when that was, if the consumer has begun in other shards.
 	Began uint64
 	// Narrow, with FromNow, grants it all later loads at once, since few can be its own.
-	Narrow  bool
-	Replace bool // see [Request]
+	Narrow bool
+	// Replace and NoDeletes are as in [Request], and DIDs are those of its filter.
+	Replace, NoDeletes bool
+	DIDs               []string
 	// Numbered keeps a new consumer's slots from being used again after it is dropped. It also takes the consumer over at once.
 	Numbered bool
 	// Sole lets the connection take the consumer over from others that have it, and lose it to them.
@@ -77,6 +79,9 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if rewound := errors.Is(err, ErrRewound); rewound || err == nil {
 		c.setRefused(u, rewound)
 	}
+	if err == nil {
+		c.noteNeeds(u, o)
+	}
 	if o.Hold && err == nil {
 		c.hold(u)
 	}
@@ -91,7 +96,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if o.Numbered && err == nil {
 		opened.Connection = c.takeOver(u)
 	}
-	opened.Consumer.Spec, opened.Consumer.Answer, opened.Head = nil, nil, log.Head
+	opened.Consumer.Spec, opened.Consumer.Answer, opened.Consumer.Repos, opened.Head = nil, nil, nil, log.Head
 	return opened, err
 }
 

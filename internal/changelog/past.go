@@ -48,7 +48,7 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	}
 	damaged, erased := loaded && s.Damaged, false
 	for p.place.Last > at {
-		e, found, err := entryAt(r.view, p.place.Last)
+		e, found, err := r.entryAt(p.place.Last)
 		if err != nil {
 			return nil, err
 		} else if !found {
@@ -89,7 +89,7 @@ func (r *reader) statusAt(place actor.InLog) (string, error) {
 	if place.Reason != "" {
 		return place.Reason, nil
 	}
-	e, found, err := entryAt(r.view, place.Last)
+	e, found, err := r.entryAt(place.Last)
 	if !found || e.part.Active {
 		return "", err
 	}

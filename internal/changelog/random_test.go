@@ -221,6 +221,8 @@ type consumer struct {
 	name string
 	changelog.Filter
 	replace bool
+	// denied is a repo of which it must be sent no op.
+	denied string
 
 	req   changelog.Request
 	atEnd bool
@@ -299,6 +301,9 @@ func (c *consumer) read() (page changelog.Page) {
 		c.atEnd = page.AtEnd
 	}
 	for _, item := range page.Items {
+		if part, _ := changelog.DecodePart(item.Data); part.DID == c.denied {
+			require.NoError(m.t, part.EachOp(func(*atp.Op) { m.t.Fatal(c.name, "was sent a record of", part.DID) }))
+		}
 		if c.parts = append(c.parts, item); !item.More {
 			c.take()
 		}

@@ -114,6 +114,8 @@ type reader struct {
 	full   bool // the page takes no more
 	buf    []byte
 	size   int
+	// awaited remembers [reader.awaitedFor].
+	awaited map[string]bool
 }
 
 // Read returns the next page from a snapshot, whose log must have reached the request's From and Seen.
@@ -130,7 +132,7 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 	if r.Erasures = header.Erasures; r.Next.Own != 0 {
 		err = r.readOwnLog()
 	} else if r.Next.Log < r.log.Head {
-		err = v.Changes(r.Next.Log, func(position uint64, row []byte) (bool, error) {
+		err = r.changes(func(position uint64, row []byte) (bool, error) {
 			if r.Page.Path != "" && position != r.Next.Log+1 {
 				return false, nil
 			}

@@ -25,11 +25,12 @@ type Row struct {
 	Data []byte
 }
 
-// ReadTail returns the next rows after a position. It starts at the end if the log does not reach back that far.
+// ReadTail returns the next rows after a position. It starts at the end if the log does not reach back that far,
+// or may lack entries there that some consumer needs.
 func ReadTail(v store.View, after uint64) (Tail, error) {
 	h, err := v.Header()
 	t := Tail{After: after, Log: h.Changes, Erasures: h.Erasures}
-	if after == 0 || after < t.Log.Start {
+	if after == 0 || after < max(t.Log.Start, t.Log.SetAside) {
 		t.After = t.Log.Head
 	}
 	if t.After >= t.Log.Head || err != nil {

@@ -69,15 +69,18 @@ func sizeAt(v store.View, log store.ChangeLog, position uint64) (uint64, error) 
 	return e.end, err
 }
 
-// eraseRows bounds one step of erasing.
-const eraseRows = 2000
+// These bound one step of erasing.
+const (
+	eraseRows  = 2000
+	eraseBytes = 256 << 10
+)
 
 // Erase removes some of a purged repo's entries, and updates the erasure. It leaves
 // the purge without its ops, so that a reader who still needed them finds out. The newest
 // go first, so that no reader gets an entry without those before it. It stops at an
 // earlier purge, which has its own erasure and its own readers to tell.
 func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
-	for rows := w.Rows() + eraseRows; erasure.Next != 0 && w.Rows() < rows; {
+	for rows, size := w.Rows()+eraseRows, w.Len()+eraseBytes; erasure.Next != 0 && w.Rows() < rows && w.Len() < size; {
 		e, found, err := entryAt(v, erasure.Next)
 		if err != nil {
 			return err
@@ -85,7 +88,10 @@ func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
 			erasure.Next = 0
 			break
 		}
-		if e.run != 0 {
+		if erasure.SetAside {
+			row := append(e.part.appendHead(e.append(nil)), e.part.ops...)
+			w.SetAside(e.DID(), e.At, row, e.run, e.At == erasure.Purge)
+		} else if e.run != 0 {
 			if err := w.DeleteChangeRun(v, e.At, e.run); err != nil {
 				return err
 			}
@@ -99,4 +105,15 @@ func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
 	}
 	w.PutErasure(erasure)
 	return nil
+}
+
+// NoteErased goes with the writes of [Erase] for some erasures.
+func (cs *Consumers) NoteErased(u Update, erasures []store.Erasure) {
+	var last uint64
+	for _, erasure := range erasures {
+		if last = max(last, erasure.Purge); erasure.SetAside {
+			u.Header.Changes.SetAside = Tick(&u.Header.Changes, u.Now)
+		}
+	}
+	cs.Renumber(u, last)
 }

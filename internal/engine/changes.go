@@ -25,6 +25,7 @@ const (
 	logDiskShare    = 10
 	leastLogAge     = 10 * time.Minute
 	eraseGrace      = 30 * time.Second
+	erasureWait     = 24 * time.Hour
 	notePatience    = 10 * time.Second
 )
 
@@ -39,6 +40,7 @@ func (c *Config) logLimits() shard.LogLimits {
 		}
 	}
 	l.Age, l.Least, l.Grace = cmp.Or(l.Age, defaultLogAge), cmp.Or(l.Least, leastLogAge), cmp.Or(l.Grace, eraseGrace)
+	l.ErasureWait = cmp.Or(l.ErasureWait, erasureWait)
 	return l
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -26,6 +27,7 @@ type consumerCalls struct {
 	settle         *rpc.Method[none, none]
 	deleteConsumer *rpc.Method[dropRequest, none]
 	consumers      *rpc.Method[none, []changelog.Progress]
+	hurryErasures  *rpc.Method[[]string, none]
 	connections    *rpc.NodeMethod[none, map[string]int]
 }
 
@@ -108,6 +110,9 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			}
 			return none{}, err
 		}),
+		hurryErasures: onLeader(n, "consumer.hurry", func(ctx context.Context, l *shard.Leader, dids []string) error {
+			return l.HurryErasures(ctx, dids)
+		}),
 		consumers: query.OnReplica(n.views, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
 		connections: rpc.RegisterNode(n.cluster.Calls(), "consumer.connections", func(context.Context, none) (map[string]int, error) {
 			n.connected.mu.Lock()
@@ -162,6 +167,15 @@ func (n *Node) Connected(name string) (done func()) {
 // ResumeConsumer lets a consumer that a restore or a trusted disk has stopped go on from the last ack that the mirror has.
 func (n *Node) ResumeConsumer(ctx context.Context, name string) error {
 	_, err := n.calls.resume.CallAll(ctx, name)
+	return err
+}
+
+// HurryErasures has the erasures of some accounts wait for no consumer. It does nothing for one that is not being erased.
+func (n *Node) HurryErasures(ctx context.Context, dids []string) error {
+	if err := checkDIDs(dids); err != nil {
+		return err
+	}
+	_, err := n.calls.hurryErasures.CallEach(ctx, cluster.ByShard(n.cluster, dids, func(did string) string { return did }))
 	return err
 }
 

@@ -67,7 +67,7 @@ func (n *Node) Unerase(ctx context.Context, dids []string) error {
 		if report, err := n.erasures.Report(ctx, did); err != nil {
 			return err
 		} else if report.WaitingFor != "" {
-			return fmt.Errorf("%w: the erasure of %s is under way; try again in a minute", ErrInvalid, did)
+			return fmt.Errorf("%w: the erasure of %s is under way, and waits for %s", ErrInvalid, did, report.WaitingFor)
 		}
 	}
 	return n.order(ctx, shard.Unerase, dids)

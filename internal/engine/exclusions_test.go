@@ -16,9 +16,16 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
+// erase waits for no consumer.
 func (w *world) erase(did string) {
 	w.t.Helper()
 	require.NoError(w.t, w.node.Erase(w.t.Context(), []string{did}))
+	require.NoError(w.t, w.node.HurryErasures(w.t.Context(), []string{did}))
+	w.awaitErasure(did)
+}
+
+func (w *world) awaitErasure(did string) {
+	w.t.Helper()
 	w.eventually(func() error {
 		report, err := w.node.Erasures().Report(w.t.Context(), did)
 		return unless(err == nil && report.WaitingFor == "", "%+v: %v", report, err)
@@ -37,20 +44,23 @@ func (f *follower) recovers(did, why string) {
 	require.Empty(t, f.held[did])
 }
 
+// beforeErasure is what may have happened to an account.
+var beforeErasure = map[string]func(w *world, did string){
+	"active": func(*world, string) {},
+	"untracked": func(w *world, did string) {
+		require.NoError(w.t, w.node.Untrack(w.t.Context(), []string{did}))
+		w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
+	},
+	"loaded twice": func(w *world, did string) {
+		require.NoError(w.t, w.node.Untrack(w.t.Context(), []string{did}))
+		w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
+		require.NoError(w.t, w.node.Track(w.t.Context(), []string{did}))
+		w.converge()
+	},
+}
+
 func TestAConsumerThatIsBehindAnErasureReplacesThatRepo(t *testing.T) {
-	for name, before := range map[string]func(w *world, did string){
-		"active": func(*world, string) {},
-		"untracked": func(w *world, did string) {
-			require.NoError(w.t, w.node.Untrack(w.t.Context(), []string{did}))
-			w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
-		},
-		"loaded twice": func(w *world, did string) {
-			require.NoError(w.t, w.node.Untrack(w.t.Context(), []string{did}))
-			w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
-			require.NoError(w.t, w.node.Track(w.t.Context(), []string{did}))
-			w.converge()
-		},
-	} {
+	for name, before := range beforeErasure {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, small(170, 3), func(c *Config) { c.Shards, c.LogLimits.Grace = 1, time.Millisecond })
 			w.converge()

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -26,7 +29,9 @@ type Report struct {
 	Done bool `json:"done"`
 	// WaitingFor is set while the shard still has rows of it. Nodes is empty until then.
 	WaitingFor string `json:"waiting_for,omitempty"`
-	Nodes      []Node `json:"nodes,omitempty"`
+	// Consumers names those that have yet to ack the account's deletes, while the erasure waits for that.
+	Consumers []string `json:"consumers,omitempty"`
+	Nodes     []Node   `json:"nodes,omitempty"`
 }
 
 // Node is one member's part in a Report. One that is down wipes its disk when it returns.
@@ -40,6 +45,7 @@ type Node struct {
 type account struct {
 	Count      uint32
 	WaitingFor string
+	Consumers  []string
 }
 
 func readAccount(v store.View, did string) (account, error) {
@@ -54,9 +60,22 @@ func readAccount(v store.View, did string) (account, error) {
 	case s.NeedsPurge():
 		return account{WaitingFor: "its purge"}, nil
 	case s.Erasing():
-		return account{WaitingFor: "its removal from the logs, which consumers get half a minute to read"}, nil
+		names, err := changelog.Awaited(v, did)
+		if len(names) == 0 {
+			return account{WaitingFor: "its removal from the logs, which consumers get half a minute to read"}, err
+		}
+		return account{WaitingFor: "these consumers to ack its deletes, for up to a day: " + listOf(names), Consumers: names}, err
 	}
 	return account{Count: s.ErasedAs}, nil
+}
+
+// listOf joins names, and only counts those past the first few.
+func listOf(names []string) string {
+	const most = 20
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", listOf(names[:most]), len(names)-most)
+	}
+	return strings.Join(names, ", ")
 }
 
 // describeNode says what keeps an erasure on this node's disk, or "" if nothing is left.
@@ -80,7 +99,7 @@ func (s *Service) describeNode(_ context.Context, e erasure) (waitingFor string,
 func (s *Service) Report(ctx context.Context, did string) (Report, error) {
 	c := s.cfg.Cluster
 	a, err := s.account.Call(ctx, c.ShardOf(did), did)
-	report := Report{DID: did, WaitingFor: a.WaitingFor}
+	report := Report{DID: did, WaitingFor: a.WaitingFor, Consumers: a.Consumers}
 	if err != nil || a.Count == 0 {
 		return report, err
 	}

@@ -32,6 +32,8 @@ type Request struct {
 	Version     int      `json:"version"`
 	Detail      string   `json:"detail"`
 	Collections []string `json:"collections"`
+	// Temporary says that no feed will go on from the export.
+	Temporary bool `json:"temporary,omitempty"`
 }
 
 // Send gives write the frames of a subscription that reads only history, one at a time. Its error is write's.

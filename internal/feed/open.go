@@ -43,7 +43,8 @@ type answer struct {
 func (sub *Subscription) open(o Options) {
 	op := &opener{sub: sub, answers: make(chan answer, len(sub.feeds)), patience: time.After(openPatience), opening: changelog.Opening{
 		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
-		Replace: o.Replace, Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole, Hold: o.HistoryOnly, At: changelog.PositionAt(time.Now()),
+		Replace: o.Replace, NoDeletes: o.NoDeletes || o.Spec.Detail == changelog.Heads,
+		Numbered: o.Numbered, Existing: o.Existing, Sole: o.Sole, Hold: o.HistoryOnly, At: changelog.PositionAt(time.Now()),
 	}}
 	for _, l := range sub.feeds {
 		if l.start = l.from; l.from.IsZero() && l.from.Stale == 0 {
@@ -60,7 +61,7 @@ func (sub *Subscription) open(o Options) {
 // ask opens one shard in the background.
 func (op *opener) ask(l *shardFeed, existing bool) {
 	sub, opening := op.sub, op.opening
-	opening.From, opening.Existing = l.from, existing
+	opening.From, opening.Existing, opening.DIDs = l.from, existing, l.req.Filter.DIDs
 	if op.restarted && l.from == changelog.Empty { // This shard has not heard that the consumer began before.
 		opening.FromNow = false
 	}

@@ -25,6 +25,7 @@ type HiddenHost struct {
 // exclusionRoutes erase and hide, and carry the list of what is ruled out.
 func (s *Server) exclusionRoutes() {
 	s.json("POST /v1/repos/erase", s.rulingOut(s.node.Erase))
+	s.json("POST /v1/repos/hurry-erasure", withDIDs(s.node.HurryErasures))
 	s.json("POST /v1/repos/unerase", withDIDs(s.node.Unerase))
 	s.json("GET /v1/repos/{did}/erasure", httpjson.WithDID(func(ctx context.Context, did string) (any, error) {
 		return s.node.Erasures().Report(ctx, did)

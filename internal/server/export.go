@@ -39,7 +39,7 @@ func (s *Server) exportOptions(r *http.Request) (o feed.Options, err error) {
 	if err := httpjson.Read(r, &req); err != nil {
 		return o, err
 	}
-	o = feed.Options{Name: r.PathValue("name"), HistoryOnly: true, Recycle: true}
+	o = feed.Options{Name: r.PathValue("name"), HistoryOnly: true, Recycle: true, NoDeletes: req.Temporary}
 	o.Spec, err = feed.NewSpec(req.Detail, req.Collections, nil)
 	switch err = errors.Join(err, feed.CheckName(o.Name), s.node.Collections(r.Context()).CheckOverlap(o.Spec.Collections)); {
 	case req.Version != export.Version:

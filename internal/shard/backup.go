@@ -19,11 +19,13 @@ func (l *Leader) Acked() (position uint64) {
 }
 
 // AwaitErasure returns once the purged repos are gone from the apps' logs, and from the change log if their purge
-// is at or before a position and acked. A shard that stands still for lack of an app is left as it is.
+// is at or before a position and acked, or an erasure. A shard that stands still for lack of an app is left as it is.
 // The acks have stood at that position since a time, if that is not zero.
 func (l *Leader) AwaitErasure(ctx context.Context, upTo uint64, since time.Time) error {
 	if l.apps.Missing() != nil {
 		return nil
+	} else if err := l.clearErased(ctx); err != nil {
+		return err
 	} else if err := l.apps.EraseLogs(); err != nil {
 		return err
 	}

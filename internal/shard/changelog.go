@@ -25,6 +25,8 @@ type LogLimits struct {
 	// Grace is how long a purged repo's entries stay after the last consumer has acked
 	// the purge, for another connection of that consumer which is a little behind.
 	Grace time.Duration
+	// ErasureWait is how long an erasure waits for the consumers that need its deletes.
+	ErasureWait time.Duration
 }
 
 // loadConsumers also sorts those of format 1 out of the shard's apps.
@@ -139,18 +141,17 @@ func (l *Leader) eraseEntries(list func() ([]store.Erasure, error)) error {
 			return err
 		}
 		w := l.shard.NewWrites()
-		var last uint64
-		for _, erasure := range due {
-			last = max(last, erasure.Purge)
+		for i, erasure := range due {
 			if err := changelog.Erase(l.view, w, erasure); err != nil {
 				return err
 			} else if w.Len() >= entry.PartBytes {
+				due = due[:i+1]
 				break
 			}
 		}
 		err = l.log.Commit(l.ctx, func(e *entry.Entry) {
 			e.Take(w)
-			l.consumers.Renumber(e.Changes(), last)
+			l.consumers.NoteErased(e.Changes(), due)
 		})
 		if err != nil {
 			return err

@@ -56,6 +56,7 @@ type Leader struct {
 	runner      syncx.Runner         // of the repos' queues
 	consumers   *changelog.Consumers // guarded by the log's lock
 	acked       ackedPast
+	erasures    erasureRounds
 	folds       chan foldRequest
 	lookups     lookups
 	hiddenHosts hiddenHosts

@@ -175,9 +175,11 @@ func (b *Backup) writeSmallRows(out *backupWriter) {
 		out.drop(from, end)
 	}
 	out.add(from, b.noteRow)
+	add, err := b.view.withoutAsideRuns(out.add)
+	out.fail(err)
 	// tagDropped speaks of this replica's layers, and the base's may be from before an erasure.
-	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagApp, tagPack, tagLayers, tagOpened} {
-		out.each(from, s.key(tag), out.add)
+	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagAside, tagApp, tagPack, tagLayers, tagOpened} {
+		out.each(from, s.key(tag), add)
 		if from = s.key(tag).end(); tag == tagLayers {
 			b.writeLayerList(out)
 		}

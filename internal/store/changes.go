@@ -49,6 +49,8 @@ type ChangeLog struct {
 	Lineage uint32 `cbor:"25,keyasint,omitempty"`
 	// Unsure is the position of the last resync of a damaged copy, which may lack deletes.
 	Unsure uint64 `cbor:"36,keyasint,omitempty"`
+	// SetAside is the last position at which entries were set aside.
+	SetAside uint64 `cbor:"38,keyasint,omitempty"`
 	// AllNumbered is set once every account that a consumer may hold has a load number.
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }
@@ -117,7 +119,16 @@ func (w *Writes) TrimChanges(v View, start, upTo uint64) (uint64, error) {
 }
 
 // Erasure is a purge whose repo still has entries in the log. Next is the newest of them.
-type Erasure struct{ Purge, Next uint64 }
+type Erasure struct {
+	Purge, Next uint64
+	// SetAside, which is not stored, has the entries kept outside the log.
+	SetAside bool
+}
+
+// HasErasure reports whether there is one of the purge at a position.
+func (v View) HasErasure(purge uint64) (bool, error) {
+	return v.get(v.Shard.key(tagErasure).u64(purge), func([]byte) error { return nil })
+}
 
 // PutErasure writes one, or deletes it if it has no Next.
 func (w *Writes) PutErasure(e Erasure) {
@@ -131,7 +142,7 @@ func (w *Writes) PutErasure(e Erasure) {
 // Erasures returns the first n whose purges are at or before a position.
 func (v View) Erasures(upTo uint64, n int) (all []Erasure, err error) {
 	err = v.scanValues(v.Shard.key(tagErasure), nil, func(rest, next []byte) error {
-		e := Erasure{binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(next)}
+		e := Erasure{Purge: binary.BigEndian.Uint64(rest), Next: binary.BigEndian.Uint64(next)}
 		if e.Purge <= upTo {
 			all = append(all, e)
 		}

@@ -33,6 +33,13 @@ type Consumer struct {
 	// Resumed is the position at which an operator last let it go on after a restore, or 0. It may then hold any repo.
 	Resumed uint64 `cbor:"35,keyasint,omitempty"`
 
+	// NeedsDeletes is the position since which none of its connections could do without a purge's ops, or 0.
+	NeedsDeletes uint64 `cbor:"37,keyasint,omitempty"`
+	// Granted is the highest load number that it has been granted.
+	Granted uint32 `cbor:"38,keyasint,omitempty"`
+	// Repos has a hash of each DID that it wants of this shard, unless it wants all.
+	Repos []uint32 `cbor:"39,keyasint,omitempty"`
+
 	Own *OwnLog `cbor:"12,keyasint,omitempty"`
 	// Numbered is set if its reader gives out the items' slots as IDs.
 	Numbered bool `cbor:"13,keyasint,omitempty"`
@@ -116,6 +123,11 @@ func (w *Writes) ForgetApp(id uint32) { w.delete(w.Shard.key(tagAppInfo).u32(id)
 
 // PutAck writes a consumer's last acknowledgement.
 func (w *Writes) PutAck(consumer uint32, ack []byte) { w.set(w.Shard.key(tagAck).u32(consumer), ack) }
+
+// Ack returns it.
+func (v View) Ack(consumer uint32) ([]byte, error) {
+	return v.copyOf(v.Shard.key(tagAck).u32(consumer))
+}
 
 // Acks visits every consumer's. An ack is valid during the call.
 func (v View) Acks(fn func(consumer uint32, ack []byte) error) error {

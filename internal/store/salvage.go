@@ -26,7 +26,7 @@ import (
 //
 // Its rows are not in order, so it cannot be a base.
 var (
-	unsavedTags  = []byte{tagBackupNote, tagBackup, tagFolded, tagDropped}
+	unsavedTags  = []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagAside}
 	derivedTags  = []byte{tagTally, tagIdentity, tagHostRepo, tagOwner, tagTimer, tagTroubled, tagWanted, tagExclusion}
 	repoTags     = []byte{tagState, tagPack, tagRow, tagInbox, tagLoad}
 	layerTags    = []byte{tagApp, tagLayers, tagOpened, tagStage, tagMerged}
@@ -44,7 +44,7 @@ func (s *Survey) LosesLog() bool {
 }
 
 // losesBoth covers the runs, which the two logs share.
-func (s *Survey) losesBoth() bool { return len(s.Holes) > 0 || s.lacks(tagRun, tagChangeRun) }
+func (s *Survey) losesBoth() bool { return len(s.Holes) > 0 || s.lacks(tagRun, tagChangeRun, tagAside) }
 
 // LosesExclusions reports whether an order about an account may be in no readable row.
 func (s *Survey) LosesExclusions() bool { return len(s.Holes) > 0 && s.lacks(tagExclusion) }
@@ -236,9 +236,11 @@ func (w *salvager) writeRuns() {
 		ofChanges.Add(binary.BigEndian.Uint64(run))
 		return nil
 	}))
+	add, err := w.v.withoutAsideRuns(w.out.add)
+	w.out.fail(err)
 	w.out.each(runs, runs.end(), func(k, value []byte) {
 		if isChange := ofChanges.Contains(binary.BigEndian.Uint64(k[len(runs):])); isChange && !w.LosesLog() || !isChange && !w.LosesApps() {
-			w.out.add(k, value)
+			add(k, value)
 		}
 	})
 }

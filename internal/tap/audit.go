@@ -34,9 +34,9 @@ var (
 
 // shardState is what a hub must know of a shard.
 type shardState struct {
-	Holder   store.Connection // of the consumer; zero if there is none, or it is being dropped
-	Erasures uint32
-	Head     uint64
+	Holder         store.Connection // of the consumer; zero if there is none, or it is being dropped
+	Erasures       uint32
+	Head, SetAside uint64
 }
 
 func readShardState(v store.View, _ struct{}) (shardState, error) {
@@ -44,7 +44,7 @@ func readShardState(v store.View, _ struct{}) (shardState, error) {
 	if err != nil {
 		return shardState{}, err
 	}
-	state := shardState{Erasures: header.Erasures, Head: header.Changes.Head}
+	state := shardState{Erasures: header.Erasures, Head: header.Changes.Head, SetAside: header.Changes.SetAside}
 	consumers, err := v.Consumers()
 	for _, c := range consumers {
 		if c.Name == Consumer && c.Dropped == 0 {
@@ -58,6 +58,13 @@ func readShardState(v store.View, _ struct{}) (shardState, error) {
 type auditedShard struct {
 	acked atomic.Uint64 // a position of the log
 	rid   atomic.Uint32 // The hub holds nothing of the erasures up to this number.
+	// setAside is a position. The hub holds nothing that was set aside up to there.
+	setAside uint64
+}
+
+func (a *auditedShard) ridOf(state shardState) {
+	a.rid.Store(state.Erasures)
+	a.setAside = state.SetAside
 }
 
 // beginAudit is for a hub that has read nothing yet. It returns the answers of the shards that gave one.
@@ -65,7 +72,7 @@ func (s *Service) beginAudit(h *hub) map[int]shardState {
 	h.shards = make([]auditedShard, len(h.places))
 	answers := s.look.CallWithin(h.ctx, struct{}{}, firstLookPatience)
 	for shard, state := range answers { // Without an answer, every erasure counts as new.
-		h.shards[shard].rid.Store(state.Erasures)
+		h.shards[shard].ridOf(state)
 	}
 	s.recent.Store(h, nil)
 	context.AfterFunc(h.ctx, func() { time.AfterFunc(leaseFor, func() { s.recent.Delete(h) }) })
@@ -118,9 +125,9 @@ func (s *Service) audit(h *hub, shard int) {
 			h.stop(errEarlierHome)
 		case held.Opened != 0 && state.Holder != held:
 			h.stop(errNotHeld)
-		case state.Erasures <= own.rid.Load():
+		case state.Erasures <= own.rid.Load() && state.SetAside <= own.setAside:
 		case syncx.Sleep(h.ctx, erasurePatience) && own.acked.Load() >= state.Head:
-			own.rid.Store(state.Erasures)
+			own.ridOf(state)
 		default:
 			h.stop(errErased)
 		}

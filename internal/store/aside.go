@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// An erased account's entries are set aside while some consumers still need them. They are then
+// outside the change log, so only a reader that asks for them meets them, and no backup has them.
+const (
+	asideEntry   = 'e' // position -> entry
+	asideOfRepo  = 'r' // DID, 0, position -> the ID of the entry's run, or 0
+	asidePurge   = 'p' // DID, 0, position of an entry that is a purge
+	asideHurried = 'h' // DID: its erasure waits for no consumer
+)
+
+func (s Shard) aside(kind byte) key { return s.key(tagAside).tag(kind) }
+
+func (s Shard) asideOf(kind byte, did string) key { return s.aside(kind).str(did).tag(0).clip() }
+
+// SetAside keeps a copy of an entry, and takes its run, if it has one, from the log's.
+func (w *Writes) SetAside(did string, position uint64, entry []byte, run uint64, purge bool) {
+	w.set(w.Shard.aside(asideEntry).u64(position), entry)
+	w.set(w.Shard.asideOf(asideOfRepo, did).u64(position), key(nil).u64(run))
+	if run != 0 {
+		w.delete(w.Shard.key(tagChangeRun).u64(position))
+	}
+	if purge {
+		w.set(w.Shard.asideOf(asidePurge, did).u64(position), nil)
+	}
+}
+
+// AsideEntry returns the entry that was set aside from a position, or nil.
+func (v View) AsideEntry(position uint64) ([]byte, error) {
+	return v.copyOf(v.Shard.aside(asideEntry).u64(position))
+}
+
+// NextAside returns the first such entry after a position, or nil.
+func (v View) NextAside(after uint64) (position uint64, entry []byte, err error) {
+	rest, entry, err := v.first(v.Shard.aside(asideEntry), key(nil).u64(after+1))
+	if rest == nil {
+		return 0, nil, err
+	}
+	return binary.BigEndian.Uint64(rest), entry, err
+}
+
+// AsidePurges returns the positions of an account's purges that are set aside.
+func (v View) AsidePurges(did string) (positions []uint64, err error) {
+	err = v.scanValues(v.Shard.asideOf(asidePurge, did), nil, func(rest, _ []byte) error {
+		positions = append(positions, binary.BigEndian.Uint64(rest))
+		return nil
+	})
+	return positions, err
+}
+
+// DropAside deletes some of what is set aside of an account, its purges first, and reports whether that was all.
+func (w *Writes) DropAside(v View, did string) (all bool, err error) {
+	if err := w.deletePrefix(v, w.Shard.asideOf(asidePurge, did)); err != nil {
+		return false, err
+	}
+	all, prefix := true, w.Shard.asideOf(asideOfRepo, did)
+	err = v.scanValues(prefix, nil, func(rest, value []byte) error {
+		if all = w.Rows() < trimRows; !all {
+			return errStop
+		}
+		position, run := binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(value)
+		w.delete(prefix.u64(position))
+		w.delete(w.Shard.aside(asideEntry).u64(position))
+		if run == 0 {
+			return nil
+		}
+		return w.deletePrefix(v, w.Shard.key(tagRun).u64(run))
+	})
+	return all, err
+}
+
+// withoutAsideRuns wraps add, so that it is given no row of the runs that are set aside.
+func (v View) withoutAsideRuns(add func(k, value []byte)) (func(k, value []byte), error) {
+	runs, prefix := map[string]bool{}, v.Shard.key(tagRun)
+	err := v.scanValues(v.Shard.aside(asideOfRepo), nil, func(_, run []byte) error {
+		runs[string(run)] = true
+		return nil
+	})
+	return func(k, value []byte) {
+		if rest, isRun := bytes.CutPrefix(k, prefix); !isRun || !runs[string(rest[:8])] {
+			add(k, value)
+		}
+	}, err
+}
+
+// SetHurried says whether an account's erasure is to wait for no consumer.
+func (w *Writes) SetHurried(did string, hurried bool) {
+	k := w.Shard.aside(asideHurried).str(did)
+	w.move(!hurried, k, hurried, k)
+}
+
+// IsHurried reports that.
+func (v View) IsHurried(did string) (bool, error) {
+	return v.get(v.Shard.aside(asideHurried).str(did), func([]byte) error { return nil })
+}
+
+// Hurried returns the first n such accounts.
+func (v View) Hurried(n int) (dids []string, err error) {
+	err = v.scanValues(v.Shard.aside(asideHurried), nil, func(did, _ []byte) error {
+		dids = append(dids, string(did))
+		return stopUnless(len(dids) < n)
+	})
+	return dids, err
+}
