@@ -104,13 +104,14 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 
 type connection struct {
 	*Service
-	conn    *websocket.Conn
-	claim   *memory.Claim
-	pacer   *pacer
-	acks    chan uint64
-	acked   atomic.Int64
-	hungUp  atomic.Bool
-	current atomic.Pointer[attachment]
+	conn     *websocket.Conn
+	claim    *memory.Claim
+	pacer    *pacer
+	patience patience
+	acks     chan uint64
+	acked    atomic.Int64
+	hungUp   atomic.Bool
+	current  atomic.Pointer[attachment]
 }
 
 // sendEvents follows the hub from node to node until ctx ends.
@@ -141,21 +142,23 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 // sendBatch leaves the rest of a batch unsent once the hub may have taken it back.
 func (c *connection) sendBatch(ctx context.Context, events *attachment, batch []byte) (err error) {
 	for len(batch) > 0 && err == nil {
-		err = feed.Send(c.conn, c.claim, func() (err error) {
-			// What waits for a client that has stopped reading goes to the others. It attaches again once it reads on.
-			defer time.AfterFunc(c.cfg.AckTimeout, func() { events.Close() }).Stop()
-			if err = c.pacer.awaitRoom(ctx); err != nil || !events.held() {
-				batch = nil
-				events.Close()
-				return err
-			}
-			before := len(batch)
-			batch, err = c.pacer.write(batch)
-			events.written.Add(uint64(before - len(batch)))
-			return err
-		})
+		batch, err = c.sendSome(ctx, events, batch)
 	}
 	return err
+}
+
+func (c *connection) sendSome(ctx context.Context, events *attachment, batch []byte) (rest []byte, err error) {
+	// What waits for a client that has stopped goes to the others. It attaches again once it reads on.
+	defer c.patience.after(c.cfg.AckTimeout, func() { events.Close() })()
+	defer c.patience.after(feed.WriteTimeout, func() { c.conn.Close() })()
+	defer c.claim.Sending(func() { go c.conn.Close() })()
+	if err = c.pacer.awaitRoom(ctx); err != nil || !events.held() {
+		events.Close()
+		return nil, err
+	}
+	rest, err = c.pacer.write(batch)
+	events.written.Add(uint64(len(batch) - len(rest)))
+	return rest, err
 }
 
 // readAcks returns why it stopped. It never waits for a write, since a client
@@ -178,6 +181,7 @@ func (c *connection) readAcks() error {
 		}
 		if id, ok := parseAck(msg.Bytes()); ok {
 			c.pacer.acked(id)
+			c.patience.renew()
 			c.acks <- id
 		}
 	}

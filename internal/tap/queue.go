@@ -64,6 +64,13 @@ type client struct {
 	reports bool
 	taken   uint64
 	written atomic.Uint64
+	// workingAt is the lowest end of the runs that have had an ack from it since the last sweep, or 0.
+	workingAt uint64
+}
+
+// hasYetToReach reports whether a run is still on its way to the client, or waits there behind events that are being acked.
+func (c *client) hasYetToReach(r *run) bool {
+	return c.reports && c.written.Load() < r.end || c.workingAt != 0 && c.workingAt <= r.end
 }
 
 // repoQueue keeps one repo's events in order. It exists while any is in flight.
@@ -88,19 +95,22 @@ type window struct {
 
 // queue decides which event goes out when. It does no I/O.
 type queue struct {
+	now func() time.Time
+
 	mu           sync.Mutex
 	windows      []window
 	windowBytes  int
 	repoQueues   map[string]*repoQueue
 	checking     map[string]uncheckedHandle // by DID
 	urgent, bulk []*run                     // ready ones, and some that were acked meanwhile
+	working      []*client                  // those with a workingAt
 	unacked      int
 	due          bool // a repo that was shed has nothing in flight
 	work         sync.Cond
 }
 
 func newQueue(shards int) *queue {
-	q := &queue{windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]uncheckedHandle{}}
+	q := &queue{now: time.Now, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]uncheckedHandle{}}
 	q.work.L = &q.mu
 	for shard := range shards {
 		q.windows[shard].room.L = &q.mu
@@ -302,6 +312,11 @@ func (q *queue) ack(ids []uint64) (unacked int) {
 		if i := slot - r.first; r.client != nil && i < uint64(len(r.events)) && r.events[i] != nil {
 			r.events[i] = nil
 			q.unacked--
+			if c := r.client; c.workingAt == 0 {
+				c.workingAt, q.working = r.end, append(q.working, c)
+			} else {
+				c.workingAt = min(c.workingAt, r.end)
+			}
 			if r.left--; r.left == 0 {
 				q.leaveLocked(r)
 			}
@@ -327,8 +342,8 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		w.runs = slices.DeleteFunc(w.runs, isDone)
 		var due []*run
 		for _, r := range w.runs {
-			if r.state == sent && r.client.reports && r.client.written.Load() < r.end {
-				r.sentAt = time.Now()
+			if r.state == sent && r.client.hasYetToReach(r) {
+				r.sentAt = q.now()
 			}
 			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
 				if !r.client.gone || r.since.Before(deadline) { // It may be what ends each connection.
@@ -350,5 +365,9 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		}
 		acked[shard] = min(acked[shard], cmp.Or(w.shedFrom, w.end))
 	}
+	for _, c := range q.working {
+		c.workingAt = 0
+	}
+	q.working = nil
 	return acked, late
 }

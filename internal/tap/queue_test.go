@@ -70,6 +70,7 @@ func (r *rig) restart(from []uint64) {
 		}
 	}
 	r.queue, r.renderers, r.next, r.claims, r.client = newQueue(len(from)), nil, nil, nil, new(client)
+	r.queue.now = func() time.Time { return r.now }
 	for shard, slot := range from {
 		log := r.logs[shard]
 		next := sort.Search(len(log), func(i int) bool { return log[i].Slot >= slot })
