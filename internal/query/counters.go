@@ -18,6 +18,10 @@ type counterPage struct {
 	Stopped  []byte
 }
 
+// mostSharesRead bounds what all shards together read for one page, whatever its limit. A page is short
+// for that reason only if many shards add to the same counters.
+const mostSharesRead = 32 << 10
+
 func usualCounterBytes(r Range) int { return usualScanBytes(scanRequest{Range: r}) }
 
 func listCounters(v store.View, a store.App, r Range, room *room) (page counterPage, err error) {
@@ -48,9 +52,10 @@ func (r *Reader) Counters(ctx context.Context, rg Range) (counters []Counter, ne
 		return nil, nil, err
 	}
 	rg.Limit = pageSize(rg.Limit)
-	reqs := map[int]appRequest[Range]{}
+	reqs, share := map[int]appRequest[Range]{}, rg
+	share.Limit = min(rg.Limit, mostSharesRead/r.q.cluster.Shards())
 	for s := range r.q.cluster.Shards() {
-		reqs[s] = appRequest[Range]{ref, rg}
+		reqs[s] = appRequest[Range]{ref, share}
 	}
 	pages, err := r.q.calls.counters.CallEach(ctx, reqs)
 	if err != nil {
