@@ -1,11 +1,18 @@
 package scrub
 
 import (
+	"context"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// A compaction also reads what no replica's scan does, such as deleted rows. No rebuild follows from damage there.
+// A compaction also reads what no replica's scan does, such as deleted rows. So if one still fails when all
+// reports have been dealt with, the shards in its table are rebuilt one at a time, which cuts them out of it, until the failures end.
 
 const (
 	// stuckAfter gives a rebuild or a repair time to remove the damage.
@@ -40,4 +47,61 @@ func (f *failures) lasting() error {
 		return nil
 	}
 	return f.err
+}
+
+// tableSince returns the table that has stopped the last compaction, if that came after a time.
+func (f *failures) tableSince(t time.Time) *pebble.DataCorruptionInfo {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if info := pebble.ExtractDataCorruptionInfo(f.err); f.last.After(t) && info != nil && strings.HasSuffix(info.Path, ".sst") {
+		return info
+	}
+	return nil
+}
+
+// unblocking is how far a node is with such a table.
+type unblocking struct {
+	busyAt  time.Time // when damage was last being dealt with; earlier failures may have ended
+	rebuilt map[shardInTable]bool
+}
+
+type shardInTable struct {
+	shard int
+	path  string
+}
+
+// unblockCompactions begins one rebuild at most.
+func (sv *Service) unblockCompactions(u *unblocking) {
+	table := sv.cfg.Reports.compactions.tableSince(u.busyAt.Add(recheckEvery))
+	if table == nil {
+		return
+	}
+	defer func() { u.busyAt = time.Now() }()
+	if sv.treating() {
+		return
+	}
+	for s := range sv.cfg.Cluster.Shards() {
+		if which := (shardInTable{s, table.Path}); !u.rebuilt[which] && store.Shard(s).Overlaps(*table) && sv.cfg.Cluster.Holds(s) && sv.HasPeers(s) {
+			ctx, cancel := context.WithTimeout(sv.ctx, treatmentLimit)
+			err := sv.rebuild(ctx, s, "a compaction cannot read "+table.Path)
+			cancel()
+			if u.rebuilt[which] = err == nil; err != nil {
+				sv.cfg.Logger.Warn("damage could not be dealt with yet", "shard", s, "file", table.Path, "err", err)
+			}
+			return
+		}
+	}
+}
+
+// treating reports whether damage is being looked for or dealt with, or a replica is being rebuilt.
+func (sv *Service) treating() bool {
+	for range sv.cfg.Reports.suspects.Range {
+		return true
+	}
+	for s := range sv.cfg.Cluster.Shards() {
+		if sv.cfg.Cluster.Holds(s) && !sv.cfg.Cluster.Replicas().Ready(uint16(s)) {
+			return true
+		}
+	}
+	return len(sv.cfg.Reports.files) > 0 || sv.probing.Load()
 }

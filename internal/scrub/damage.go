@@ -87,10 +87,13 @@ func (sv *Service) catchUp(ctx context.Context, s int) error {
 // treatReports runs until the node stops.
 func (sv *Service) treatReports() {
 	d := sv.cfg.Reports
+	tables, tick := unblocking{rebuilt: map[shardInTable]bool{}}, time.Tick(recheckEvery)
 	for {
 		select {
 		case <-sv.ctx.Done():
 			return
+		case <-tick:
+			sv.unblockCompactions(&tables)
 		case who := <-d.queue:
 			err := errUnsettled
 			for try := 0; try < 4 && err != nil && syncx.Sleep(sv.ctx, time.Duration(try)*100*time.Millisecond); try++ {
@@ -116,12 +119,14 @@ func (sv *Service) treatReports() {
 	}
 }
 
+const treatmentLimit = 10 * time.Minute
+
 var errUnsettled = errors.New("the replicas checked different revisions")
 
 // treat settles one report. On the last try it stops waiting for the replicas
 // to catch a busy repo at the same revision.
 func (sv *Service) treat(who suspect, last bool) error {
-	ctx, cancel := context.WithTimeout(sv.ctx, 10*time.Minute)
+	ctx, cancel := context.WithTimeout(sv.ctx, treatmentLimit)
 	defer cancel()
 	if status, _ := sv.cfg.Cluster.Replicas().Status(uint16(who.Shard)); status.Installing {
 		sv.cfg.Reports.badRows.Delete(who.Shard)
@@ -192,7 +197,7 @@ func (sv *Service) probeFiles() {
 	for due := map[int]bool{}; ; {
 		var again <-chan time.Time
 		maps.DeleteFunc(due, func(s int, _ bool) bool { return sv.probe(s) == nil || !sv.cfg.Cluster.Holds(s) })
-		if len(due) > 0 {
+		if sv.probing.Store(len(due) > 0); len(due) > 0 {
 			again = time.After(time.Second)
 		}
 		select {
@@ -200,6 +205,7 @@ func (sv *Service) probeFiles() {
 			return
 		case <-again:
 		case info := <-sv.cfg.Reports.files:
+			sv.probing.Store(true)
 			sv.wg.Go(func() { sv.cutOut(info) })
 			for s := range sv.cfg.Cluster.Shards() {
 				if store.Shard(s).Overlaps(info) {

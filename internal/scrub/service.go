@@ -59,6 +59,8 @@ type Service struct {
 	hurrying map[int]bool    // the running check was begun that way; belongs to checkRoots
 	rebuilt  map[int]rebuild // belongs to treatReports
 
+	probing atomic.Bool // while probeFiles has shards to read
+
 	records, rebuilds, marked atomic.Int64
 }
 
