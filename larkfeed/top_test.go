@@ -30,6 +30,11 @@ func TestTheFrontPageAnswersAfterPostsAreDropped(t *testing.T) {
 	m.Account("author").Create(posts, `{"text": "hello"}`)
 	require.NoError(t, m.SetCollections(t.Context(), []string{likes}))
 	var page frontPage
-	require.Equal(t, http.StatusOK, m.Get("/larkfeed/top", &page))
+	for changing := true; changing; { // Shards take the order in the background.
+		freshness, err := m.Freshness(t.Context())
+		require.NoError(t, err)
+		changing = freshness.Changing
+		require.Equal(t, http.StatusOK, m.Get("/larkfeed/top", &page))
+	}
 	require.Empty(t, page.Latest)
 }
