@@ -57,6 +57,7 @@ type Salvage struct {
 
 // Write is [Backup.Write] for a snapshot of the replica that was surveyed.
 func (s *Salvage) Write(ctx context.Context, v View, scan ScanFunc, put func([]byte) error) error {
+	v.Reader = unfiltered{v.Reader}
 	b := v.blankBackup(nil)
 	b.unreadable.AddMany(slices.Collect(maps.Keys(s.Copies)))
 	if len(s.Tags)+len(s.Holes) == 0 {

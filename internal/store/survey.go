@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"math"
 	"math/big"
@@ -55,6 +56,7 @@ func (h Hole) has(k string) bool { return k > h.After && (h.Before == "" || k < 
 
 // Survey reads all of v, which must be a snapshot.
 func (v View) Survey(ctx context.Context) (*Survey, error) {
+	v.Reader = unfiltered{v.Reader}
 	s := &Survey{Copies: map[uint64]string{}}
 	var failure error
 	damaged := func(err error) bool {
@@ -187,4 +189,21 @@ func (v View) pastDamage(prefix key, last []byte) (next []byte) {
 		_ = rd.close() // It ends at the damage.
 	}
 	return next
+}
+
+// unfiltered finds single rows by a seek, which does without the tables' filters. A damaged one would fail every Get in its table.
+type unfiltered struct{ pebble.Reader }
+
+func (r unfiltered) Get(k []byte) ([]byte, io.Closer, error) {
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: k, UpperBound: after(k)})
+	if err != nil {
+		return nil, nil, err
+	} else if !it.First() {
+		return nil, nil, cmp.Or(it.Close(), pebble.ErrNotFound)
+	}
+	value, err := it.ValueAndErr()
+	if err != nil {
+		return nil, nil, cmp.Or(it.Close(), err)
+	}
+	return value, it, nil
 }

@@ -13,5 +13,6 @@ The independent test of that fix showed that a pass meets the damage too seldom 
 **Cost.** Such a node repeats its scrub and one wipe. With damage that stays, a node begins a pass daily, where it did so every three weeks.
 
 **Left.** Damage in a table that mixes own rows with others, or that only a compaction reads, is reported and not healed. The cure is an empty disk.
+Later, a node with peers was made to rebuild the shards in such a table, one at a time until compactions pass (`engine.TestDamageThatOnlyACompactionReadsIsHealed`).
 
 **Tests.** `engine.TestAnErasureOutlastsDamageInTheNodesOwnRows`, `engine.TestAWipeThatDamageStopsSaysSo`, `store.TestAPassThatLeftFilesOutIsReportedUntilOneIsWhole` and `scrub.TestCompactionsThatKeepMeetingDamageAreReported`.

@@ -11,7 +11,7 @@ and a shard whose records take over a minute to read failed as if it had no lead
 
 **Not changed.** A flip in any other row still ends a salvage with an error, and most of a small store's tables are such rows. States, counts and apps' rows cannot be fetched again or marked as missing,
 so a mirror restored without them would answer wrongly. The disk is left as it was.
-No fix has been tried. `engine.TestASalvageOutlastsDamageOutsideRecords` shows it, and is expected to fail.
+That was [mended later](../salvage-around-damage.md).
 
 **Cost.** Nothing is written until all records have been read once.
 

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestADamagedFilterCostsASalvageNothing(t *testing.T) {
+	dir, cache := t.TempDir(), NewCache(1<<20)
+	db, err := Open(Options{Dir: dir, Cache: cache, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer db.Close()
+	v, w, batch := View{Reader: db}, Shard(0).NewWrites(), db.NewBatch()
+	w.PutHeader(&Header{Format: Format})
+	require.NoError(t, errors.Join(batch.SetRepr(w.Repr()), batch.Commit(pebble.NoSync), db.Flush()))
+
+	tables, err := v.Shard.tables(db)
+	require.NoError(t, err)
+	path := filepath.Join(dir, tables[0].BackingSSTNum.String()+".sst")
+	table, err := openTable(t.Context(), vfs.Default, path)
+	require.NoError(t, err)
+	layout, err := table.Layout()
+	require.NoError(t, errors.Join(err, table.Close()))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[layout.Filter[0].Offset] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	cache.Empty()
+	_, err = v.Header()
+	require.True(t, IsBadFile(err))
+
+	found, err := v.Survey(t.Context())
+	require.NoError(t, err)
+	require.False(t, found.Headless || found.LosesApps() || found.LosesLog())
+}
