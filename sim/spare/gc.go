@@ -22,7 +22,17 @@ func CollectEarly(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for syncx.Sleep(ctx, 50*time.Millisecond) {
 		if metrics.Read(heap); heap[1].Value.Uint64() > 2*heap[0].Value.Uint64()+(256<<20) {
-			runtime.GC()
+			collect()
 		}
 	}
+}
+
+// collect counts the collector as bulk work. It takes a quarter of the cores for a second or more.
+func collect() {
+	for range min((runtime.GOMAXPROCS(0)+3)/4, cap(*cores.Load())-1) {
+		var core Core
+		core.Take()
+		defer core.Give()
+	}
+	runtime.GC()
 }
