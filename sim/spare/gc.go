@@ -6,7 +6,10 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -34,5 +37,14 @@ func collect() {
 		core.Take()
 		defer core.Give()
 	}
+	var done atomic.Bool
+	defer done.Store(true)
+	// The collector also fills every idle core, and gives one up for a goroutine that leaves
+	// a system call, but not for a timer. So this has the timers looked at.
+	go func() {
+		for !done.Load() {
+			_, _ = unix.Poll(nil, 1)
+		}
+	}()
 	runtime.GC()
 }
