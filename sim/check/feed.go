@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -189,19 +191,27 @@ func (c *Consumer) follow(ctx context.Context, node string, patience time.Durati
 	return err
 }
 
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // receive stamps each message as it arrives and has it decoded on the side.
 func (c *Consumer) receive(conn *websocket.Conn, patience time.Duration, out chan<- *message) error {
 	for ; ; patience = feedSilence {
 		_ = conn.SetReadDeadline(time.Now().Add(patience))
-		_, data, err := conn.ReadMessage()
+		_, text, err := conn.NextReader()
 		if err != nil {
+			return err
+		}
+		data := buffers.Get().(*bytes.Buffer)
+		data.Reset()
+		if _, err := data.ReadFrom(text); err != nil {
 			return err
 		}
 		m := &message{at: time.Now(), decoded: make(chan struct{})}
 		out <- m
 		go func() {
 			defer close(m.decoded)
-			c.Detail.work(func() { m.err = json.Unmarshal(data, m) })
+			defer buffers.Put(data)
+			c.Detail.work(func() { m.err = json.Unmarshal(data.Bytes(), m) })
 		}()
 	}
 }

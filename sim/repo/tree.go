@@ -48,6 +48,17 @@ func (b Base) Tree() Tree {
 	return Tree{base: b, root: b.builder(0, b.len, nil).root(), len: b.len}
 }
 
+// OpenEnds rebuilds the subtrees at the end of each collection, where new records go. A commit would have to otherwise.
+func (t Tree) OpenEnds() {
+	for c := Like; c < numCollections; c++ {
+		for n := t.root; n != nil; {
+			*n = *t.base.open(n)
+			i, _ := n.search(NewKey(c+1, 0))
+			n = *n.child(i)
+		}
+	}
+}
+
 // Root returns the CID of the tree.
 func (t Tree) Root() wire.CID { return t.root.cid }
 
