@@ -50,7 +50,7 @@ func (n *Node) isAbsent(s int) bool {
 // awaitReturn lets a shard take part again once it has a leader, and has the listings that it missed repeated.
 func (n *Node) awaitReturn(s int) {
 	for {
-		if _, err := n.calls.present.Call(n.ctx, s, true); err == nil {
+		if _, err := n.calls.present.Call(n.ctx, s, none{}); err == nil {
 			n.absent.Delete(s)
 			n.hosts.Relist()
 			return

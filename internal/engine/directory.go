@@ -107,7 +107,7 @@ func (n *Node) followDirectory() {
 // firstLeader returns the leader of the first shard that has one, if it is on this node.
 func (n *Node) firstLeader() (l *shard.Leader) {
 	for s := range n.Shards() {
-		skipped, err := deal(n.ctx, n, n.calls.present, map[int]bool{s: false})
+		skipped, err := deal(n.ctx, n, n.calls.present, map[int]none{s: {}})
 		if err != nil || len(skipped) == 0 {
 			found, _ := n.leaders.Load(s)
 			l, _ = found.(*shard.Leader)

@@ -58,7 +58,7 @@ func (n *Node) whileLed(ctx context.Context, s int) (_ context.Context, stop fun
 	watching, stop := context.WithCancel(ctx)
 	n.wg.Go(func() {
 		for syncx.Sleep(watching, followerPoll*5) {
-			if skipped, _ := deal(watching, n, n.calls.present, map[int]bool{s: false}); len(skipped) > 0 {
+			if skipped, _ := deal(watching, n, n.calls.present, map[int]none{s: {}}); len(skipped) > 0 {
 				cancel()
 			}
 		}

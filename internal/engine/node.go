@@ -253,7 +253,7 @@ func (n *Node) wire() {
 	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
 		Relayed: listings{n}.relayed, AreHosts: areHosts, Residence: n.residence,
-		OnTrustedReply: env.Wall.Observe, Chosen: n.chosenCounter(),
+		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed, Net: cfg.Net,
 	}, n.cluster, listings{n})

@@ -139,14 +139,3 @@ func (n *Node) describeScope() string {
 	}
 	return scope
 }
-
-// chosenCounter returns a way to count a host's repos, or nil in a mirror of the whole network.
-func (n *Node) chosenCounter() func(context.Context, string) (int64, error) {
-	if !n.cfg.Chosen {
-		return nil
-	}
-	return func(ctx context.Context, host string) (int64, error) {
-		p, err := n.Progress(ctx, host)
-		return p.Hosts[host].Known, err
-	}
-}

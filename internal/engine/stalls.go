@@ -39,7 +39,7 @@ func (n *Node) watchShards() {
 				continue
 			}
 			found, _ := n.leaders.Load(s)
-			if l, _ := found.(*shard.Leader); l == nil || l.Context().Err() != nil || l.Present(false) != nil {
+			if l, _ := found.(*shard.Leader); l == nil || l.Context().Err() != nil || l.Present() != nil {
 				events[s] = time.Time{}
 			} else if oldest := l.Oldest(); !oldest.IsZero() {
 				events[s] = oldest

@@ -183,13 +183,6 @@ func (s *Service) status(ctx context.Context, c *call, host, did string) (RepoSt
 	return RepoStatus{Active: l.Active, Status: l.Status, Rev: l.Rev, Redirected: c.redirected}, nil
 }
 
-// answers reports whether Status can get anywhere with a host, by getRepoStatus or by what stands in for it.
-func (s *Service) answers(ctx context.Context, host, did string) bool {
-	c := &call{class: Repair}
-	_, err := s.status(ctx, c, host, did)
-	return err == nil || c.redirected || c.unserved(err) || IsEvasion(err)
-}
-
 func (s *Service) latestCommit(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
 	c.url = host + getLatestPath + "?did=" + url.QueryEscape(did)
 	reply, err := s.queryJSON(ctx, c)

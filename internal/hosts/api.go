@@ -45,9 +45,8 @@ type Config struct {
 	AllowNet []netip.Prefix
 	// Discover turns on the search for hosts and the listing of their repos.
 	Discover bool
-	// Chosen, in place of Discover, counts the repos that are chosen from a host. One
-	// that is added is listed if that takes fewer requests than asking about each.
-	Chosen func(ctx context.Context, host string) (int64, error)
+	// Chosen, in place of Discover, has a host listed if that takes fewer requests than asking about each of its chosen repos.
+	Chosen bool
 	// IgnoreBans has the hosts that relays ban mirrored like any other.
 	IgnoreBans bool
 	// Relayed takes a page of a relay's listing to the repos' shards, and returns once its
@@ -68,7 +67,7 @@ type Config struct {
 }
 
 // lists reports whether any host is listed.
-func (c *Config) lists() bool { return c.Discover || c.Chosen != nil }
+func (c *Config) lists() bool { return c.Discover || c.Chosen }
 
 // Shard is a shard that this node leads.
 type Shard interface {
@@ -95,9 +94,6 @@ type Shard interface {
 
 // Mirror takes what listings find to the repos' shards.
 type Mirror = sweep.Mirror
-
-// Part is a part of a host's repos.
-type Part = sweep.Part
 
 // Listed is one row of a host's listing.
 type Listed = sweep.Listed

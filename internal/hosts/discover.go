@@ -38,37 +38,46 @@ const (
 )
 
 type finding struct {
-	Name string
-	Tie  tie
+	Name  string
+	Tie   tie
+	Shard int // whose repo names it, or noShard
+}
+
+const noShard = -1
+
+// sighting is a host as some shard has spelt it.
+type sighting struct {
+	host  string
+	shard int
 }
 
 // finds are the hosts that this node has come across.
 type finds struct {
 	mu      sync.RWMutex
-	seen    map[string]tie
+	seen    map[sighting]tie
 	since   time.Time
 	pending []finding // their owners have not confirmed
 }
 
 // Add makes a host known, so that it is listed. It does not block, and repeats are free.
-func (s *Service) Add(host string) { s.find(host, named) }
+func (s *Service) Add(host string) { s.find(noShard, host, named) }
 
 // Found is Add for a host that a repo of a shard names. loaded says whether that repo is loaded.
-func (s *Service) Found(_ int, host string, loaded bool) {
+func (s *Service) Found(shard int, host string, loaded bool) {
 	if loaded {
-		s.find(host, held)
+		s.find(shard, host, held)
 	} else {
-		s.find(host, named)
+		s.find(shard, host, named)
 	}
 }
 
-func (s *Service) find(host string, t tie) {
+func (s *Service) find(shard int, host string, t tie) {
 	if !s.cfg.lists() {
 		return
 	}
 	f := &s.found
 	f.mu.RLock()
-	was, seen := f.seen[host]
+	was, seen := f.seen[sighting{host, shard}]
 	f.mu.RUnlock()
 	if seen && was >= t {
 		return
@@ -80,11 +89,11 @@ func (s *Service) find(host string, t tie) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.seen == nil || len(f.seen) >= 2*MaxHosts {
-		f.seen, f.since = map[string]tie{}, time.Now()
+		f.seen, f.since = map[sighting]tie{}, time.Now()
 	}
 	if len(f.pending) < MaxHosts || t > named {
-		f.seen[strings.Clone(host)] = t
-		f.pending = append(f.pending, finding{name, t})
+		f.seen[sighting{strings.Clone(host), shard}] = t
+		f.pending = append(f.pending, finding{name, t, shard})
 	}
 }
 
@@ -153,7 +162,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 // addFound makes a relay's host known, unless only chosen repos' hosts are wanted.
 func (s *Service) addFound(host string) {
 	if s.cfg.Discover {
-		s.find(host, relayed)
+		s.find(noShard, host, relayed)
 	}
 }
 

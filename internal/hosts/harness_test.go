@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -101,22 +102,25 @@ func (c *testCluster) eventually(what string, cond func() bool) {
 	}, patience, 10*time.Millisecond, what)
 }
 
-func (*testCluster) Shards() int                { return testShards }
-func (*testCluster) ShardOf(key string) int     { return int(xxhash.Sum64String(key) % testShards) }
-func (*testCluster) LastEvent(string) time.Time { return time.Time{} }
+func (*testCluster) Shards() int            { return testShards }
+func (*testCluster) ShardOf(key string) int { return int(xxhash.Sum64String(key) % testShards) }
+func (*testCluster) Committed() []string    { return nil }
 
-func (*testCluster) BeginPass(context.Context, string, uint64) error { return nil }
-
-func (c *testCluster) EndPass(_ context.Context, host string, _ uint64, _ Part) error {
+func (c *testCluster) Ended(_ context.Context, host string, _ map[int]sweep.End) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ended[host]++
 	return nil
 }
 
-func (*testCluster) Repairing(context.Context, string) bool { return false }
+func (*testCluster) Recheck(context.Context, string) error               { return nil }
+func (*testCluster) Count(context.Context, string, []int) (int64, error) { return 0, nil }
 
-func (c *testCluster) Listed(_ context.Context, host string, repos []Listed) error {
+func (*testCluster) Held(context.Context, string, int, sweep.HeldQuery) ([]sweep.Held, error) {
+	return nil, nil
+}
+
+func (c *testCluster) Listed(_ context.Context, host string, repos []Listed) (map[int]sweep.Shown, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range repos {
@@ -125,7 +129,7 @@ func (c *testCluster) Listed(_ context.Context, host string, repos []Listed) err
 			sh.leader.Notify(sh.id, host, Backfill)
 		}
 	}
-	return nil
+	return map[int]sweep.Shown{}, nil
 }
 
 func (*testShard) Confirm(ctx context.Context) error { return ctx.Err() }

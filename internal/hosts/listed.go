@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
@@ -28,7 +29,19 @@ func (s *Service) listOwnRepos(ctx context.Context, host, cursor string, class C
 			return sweep.Page{}, refusal
 		}
 	}
-	return page, err
+	return page, markDown(err)
+}
+
+// markDown tells package sweep that a request was not made, since its host is down.
+func markDown(err error) error {
+	type downError interface {
+		error
+		RetryIn() time.Duration
+	}
+	if _, down := errors.AsType[downError](err); down {
+		return fmt.Errorf("%w: %w", sweep.ErrDown, err)
+	}
+	return err
 }
 
 // refuseRelay returns an error that wraps errRelay if host has a list of hosts, and is not on it.

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ const (
 	// MaxHosts is how many hosts a cluster lists on the word of DIDs alone. Each shard takes twice its share.
 	MaxHosts = 300_000
 
-	tickInterval = 200 * time.Millisecond
+	saveInterval = 200 * time.Millisecond
 	// Wanted rows are looked for this often, in case a Notify was missed.
 	rescanInterval = 2 * time.Minute
 	maxSaveBytes   = 512 << 10
@@ -45,6 +46,11 @@ type owner struct {
 	epoch  uint32
 	desk   *permit.Desk
 	relays map[string]*relay // those of the stream's sources that hash to the shard
+
+	tasks syncx.Gate // of its hosts
+
+	changedMu sync.Mutex // is taken after a host's
+	changed   map[string]bool
 
 	saveMu  syncx.LongMutex
 	unsaved map[string][]byte
@@ -72,6 +78,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 			o.relays[name] = &relay{o: o, name: name, gap: syncx.NewSignal()}
 		}
 	}
+	defer o.forgetAll()
 	if err := o.restore(); err != nil {
 		return fmt.Errorf("taking over the hosts of shard %d: %w", id, err)
 	}
@@ -91,13 +98,10 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 		})
 	}
 	wg.Go(func() { o.desk.KeepLease(ctx, shard.Confirm) })
-	loop(tickInterval, func() error { return o.save(ctx) })
+	loop(saveInterval, func() error { return o.save(ctx) })
 	loop(rescanInterval, func() error {
 		return shard.WantedHosts(func(host string, c Class) { s.Notify(id, host, c) })
 	})
-	if s.cfg.lists() {
-		wg.Go(func() { every(ctx, tickInterval, func() { o.tick(&wg) }) })
-	}
 	for _, r := range o.relays {
 		wg.Go(func() { s.discover(ctx, r) })
 		wg.Go(func() { r.readTakedowns(ctx) })
@@ -170,35 +174,58 @@ func (o *owner) restore() error {
 	if o.epoch++; rows == 0 {
 		o.desk.First()
 	}
-	for host, saved := range listings {
-		o.known[host] = o.s.sweeps.Host(host, o.epoch, saved)
+	if err := o.shard.Save(o.ctx, map[string][]byte{epochRow: encodeRow(o.epoch)}); err != nil {
+		return err
 	}
-	return o.shard.Save(o.ctx, map[string][]byte{epochRow: encodeRow(o.epoch)})
+	for host, saved := range listings {
+		o.known[host] = o.s.sweeps.Host(o, host, saved)
+	}
+	return nil
 }
 
 func (o *owner) hosts() map[string]*sweep.Host {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.known
+	return maps.Clone(o.known)
 }
 
-func (o *owner) tick(wg *sync.WaitGroup) {
-	hosts, now := o.hosts(), time.Now()
-	all := len(hosts) * o.s.cluster.Shards()
-	for name, h := range hosts {
-		status := h.Status()
-		standing := o.desk.Listed(name, status.Active)
-		switch {
-		case !o.s.mayList(name):
-			h.Pause()
-		case errors.Is(status.Err, errRelay):
-			o.forgetRelay(name)
-		case name == o.s.cfg.Seed && !status.LastBegan.IsZero() && !status.Partial:
-			// A seed offers only first fetches. Later repos come from their own hosts.
-		default:
-			h.Tick(o.ctx, wg, now, sweep.Outlook{Rate: standing.ListRate, Loading: standing.Loading, Down: standing.Down, Refuses: standing.Refuses, Hosts: all})
-		}
+func (o *owner) forgetAll() {
+	for _, h := range o.hosts() {
+		h.Forget()
 	}
+	o.tasks.Close()
+}
+
+// Go, Outlook and Changed make it a [sweep.Owner].
+
+func (o *owner) Go(fn func(context.Context)) context.CancelCauseFunc {
+	ctx, cancel := context.WithCancelCause(o.ctx)
+	o.tasks.Go(func() { fn(ctx) })
+	return cancel
+}
+
+func (o *owner) Outlook(host string, repos int64) sweep.Outlook {
+	standing := o.desk.Listed(host, repos)
+	return sweep.Outlook{
+		Rate: standing.ListRate, Loading: standing.Loading, Down: standing.Down, Paused: standing.Paused,
+		Barred: !o.s.mayList(host), Hosts: o.count() * o.s.cluster.Shards(),
+		Once: host == o.s.cfg.Seed, // It offers only first fetches. Later repos come from their own hosts.
+	}
+}
+
+func (o *owner) Changed(host string) {
+	o.changedMu.Lock()
+	defer o.changedMu.Unlock()
+	if o.changed == nil {
+		o.changed = map[string]bool{}
+	}
+	o.changed[host] = true
+}
+
+func (o *owner) count() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.known)
 }
 
 func (o *owner) listingRow(name string) string {
@@ -208,22 +235,34 @@ func (o *owner) listingRow(name string) string {
 	return sweepRow + name
 }
 
-// forgetRelay stops listing a server that is no host.
-func (o *owner) forgetRelay(name string) {
-	o.saveMu.Lock()
-	defer o.saveMu.Unlock()
+// collectListings puts the hosts that have changed among the unsaved rows. The caller holds saveMu.
+func (o *owner) collectListings() {
+	o.changedMu.Lock()
+	changed := o.changed
+	o.changed = nil
+	o.changedMu.Unlock()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.notHosts == nil || len(o.notHosts) >= o.s.hostsPerShard() {
-		o.notHosts = map[string]bool{}
+	for name := range changed {
+		h := o.known[name]
+		if h == nil {
+			continue
+		}
+		if errors.Is(h.Status().Err, errRelay) {
+			if o.notHosts == nil || len(o.notHosts) >= o.s.hostsPerShard() {
+				o.notHosts = map[string]bool{}
+			}
+			o.notHosts[name] = true
+			o.forgetLocked(name)
+		} else if saved, ok := h.Unsaved(time.Now()); ok {
+			o.unsaved[o.listingRow(name)] = encodeRow(saved)
+		}
 	}
-	o.known, o.notHosts[name] = maps.Clone(o.known), true
-	o.forgetLocked(name)
 }
 
 func (o *owner) forgetLocked(name string) {
 	if h := o.known[name]; h != nil {
-		h.Pause()
+		h.Forget()
 	}
 	delete(o.known, name)
 	o.unsaved[o.listingRow(name)] = nil
@@ -238,12 +277,7 @@ func (o *owner) save(ctx context.Context) error {
 			o.unsaved[budgetRow+host] = encodeRow(saved)
 		}
 	}
-	now := time.Now()
-	for name, h := range o.hosts() {
-		if saved, ok := h.Unsaved(now); ok {
-			o.unsaved[o.listingRow(name)] = encodeRow(saved)
-		}
-	}
+	o.collectListings()
 	for len(o.unsaved) > 0 {
 		rows, size := map[string][]byte{}, 0
 		for key, value := range o.unsaved {
@@ -275,16 +309,17 @@ func (s *Service) hostsPerShard() int { return 2 * s.maxHosts / s.cluster.Shards
 func (o *owner) add(_ context.Context, found []finding) (struct{}, error) {
 	o.saveMu.Lock()
 	o.mu.Lock()
-	// Readers keep the old map, so that none holds the lock while it works.
-	old := o.known
-	o.known = maps.Clone(old)
+	added := map[string]bool{}
 	for _, f := range found {
-		if o.notHosts[f.Name] {
+		if o.notHosts[f.Name] || o.ctx.Err() != nil {
 			continue
 		}
 		if o.known[f.Name] == nil {
-			o.known[f.Name] = o.s.sweeps.Host(f.Name, o.epoch, sweep.Saved{})
+			o.known[f.Name], added[f.Name] = o.s.sweeps.Host(o, f.Name, sweep.Saved{}), true
 			o.unsaved[o.listingRow(f.Name)] = encodeRow(sweep.Saved{})
+		}
+		if f.Shard != noShard {
+			o.known[f.Name].NamedBy(f.Shard)
 		}
 		switch f.Tie {
 		case held:
@@ -293,23 +328,23 @@ func (o *owner) add(_ context.Context, found []finding) (struct{}, error) {
 			o.known[f.Name].Relayed()
 		}
 	}
-	if len(o.known) > max(len(old), o.s.hostsPerShard()) {
-		o.trimLocked(old)
+	if len(added) > 0 && len(o.known) > o.s.hostsPerShard() {
+		o.trimLocked(added)
 	}
 	o.mu.Unlock()
 	o.saveMu.Unlock()
-	return struct{}{}, o.save(o.ctx)
+	return struct{}{}, cmp.Or(o.ctx.Err(), o.save(o.ctx))
 }
 
-// trimLocked keeps the hosts that nothing vouches for within the limit. The barren go first, and then those that were in old.
-func (o *owner) trimLocked(old map[string]*sweep.Host) {
+// trimLocked keeps the hosts that nothing vouches for within the limit. The barren go first, and then those that were not just added.
+func (o *owner) trimLocked(added map[string]bool) {
 	var barren, earlier, latest []string
 	for name, h := range o.known {
 		switch worth := h.Worth(); {
 		case worth == sweep.Vouched || name == o.s.cfg.Seed:
 		case worth == sweep.Barren:
 			barren = append(barren, name)
-		case old[name] != nil:
+		case !added[name]:
 			earlier = append(earlier, name)
 		default:
 			latest = append(latest, name)
@@ -334,7 +369,7 @@ func (o *owner) trimLocked(old map[string]*sweep.Host) {
 func (o *owner) force(_ context.Context, only string) (found bool, err error) {
 	for name, h := range o.hosts() {
 		if name != o.s.cfg.Seed && (only == "" || name == only) {
-			h.Force()
+			h.Force(only != "")
 			found = found || !h.Status().Polled
 		}
 	}

@@ -108,8 +108,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
 	s.dispatcher = dispatch.New(s.log)
-	s.sweeps = sweep.NewNode(s.listOwnRepos, mirror, s.log)
-	s.sweeps.Chosen, s.sweeps.Answers = cfg.Chosen, s.answers
+	s.sweeps = sweep.NewNode(sweep.Config{List: s.listOwnRepos, Ask: s.unchanged, Mirror: mirror, Log: s.log, Chosen: cfg.Chosen})
 	for _, relay := range cfg.Relays {
 		if name, ok := s.trust(relay); ok {
 			s.relays, s.views[name] = append(s.relays, name), newRelayView(s.slots.questions(len(cfg.Relays)))
@@ -143,6 +142,7 @@ func (s *Service) start(send permit.Send) {
 	s.background.Go(func() { s.deliverSuspicions(ctx) })
 	s.background.Go(func() { s.watchRelays(ctx) })
 	if s.cfg.lists() {
+		s.background.Go(func() { s.sweeps.Run(ctx) })
 		s.background.Go(func() { every(ctx, announceInterval, func() { s.announce(ctx) }) })
 	}
 }

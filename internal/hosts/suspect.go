@@ -2,17 +2,12 @@ package hosts
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
-
-// ErrSkipped is for a Mirror to return when it has left out the shards that have no leader.
-var ErrSkipped = sweep.ErrSkipped
 
 // suspectRetry is the pause after an owner has failed to note a suspicion.
 const suspectRetry = time.Second
@@ -86,13 +81,4 @@ func (s *Service) tellOwner(ctx context.Context, shard int, due syncx.Signal) {
 
 // Relist has those of this node's hosts listed again whose listings left a shard out.
 // A host that has changed owners since needs no order, as each new owner lists it.
-func (s *Service) Relist() {
-	s.mu.RLock()
-	owners := slices.Collect(maps.Values(s.owners))
-	s.mu.RUnlock()
-	for _, o := range owners {
-		for _, h := range o.hosts() {
-			h.Relist()
-		}
-	}
-}
+func (s *Service) Relist() { s.sweeps.Relist() }

@@ -44,7 +44,7 @@ func (l *Leader) AwaitErasure(ctx context.Context, upTo uint64, since time.Time)
 // CommitLayers puts what fn writes through the log, in order with the changes to the layers of app rows.
 func (l *Leader) CommitLayers(ctx context.Context, fn func(*store.Stack, *store.Writes)) error {
 	if l.apps.Missing() == nil {
-		if err := l.Present(false); err != nil {
+		if err := l.Present(); err != nil {
 			return err
 		}
 	}

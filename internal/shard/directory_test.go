@@ -103,7 +103,8 @@ func TestHeldBackfillStopsNoPageOfTheExportOrOfAListing(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			require.NoError(t, l.Export(ctx, []Exported{{DID: verifytest.DID(1), Seq: 1, Key: []byte("key"), Host: "https://host.test"}}, read, false))
-			require.NoError(t, l.Listed(ctx, "https://host.test", []hosts.Listed{{DID: verifytest.DID(2), Active: true}}))
+			_, err := l.Listed(ctx, "https://host.test", []hosts.Listed{{DID: verifytest.DID(2), Active: true}})
+			require.NoError(t, err)
 			require.NoError(t, l.Relayed(ctx, "https://relay.test", []hosts.Listed{{DID: verifytest.DID(3), Active: true}}, false, 0))
 			for i := 1; i <= 3; i++ {
 				s, err := l.view.State(verifytest.DID(i))

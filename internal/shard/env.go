@@ -79,6 +79,7 @@ type Env struct {
 	Spacing entry.Spacing
 
 	listed     listedHosts
+	committed  committedHosts
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit
 }

@@ -46,7 +46,6 @@ type Leader struct {
 	directory   directoryState
 	streams     []*stream
 	timers      timers
-	passes      passes
 	expected    expected
 	reviews     reviews
 	backlog     backlog

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -19,12 +20,25 @@ const (
 type listedHosts struct{ byHost sync.Map }
 
 // listedHost has when rows last came, and when a listing last ended.
-// Rows reach only the shards that they belong to, and an end reaches all.
+// Rows reach only the shards that they belong to, and an end reaches all that have named the host.
 type listedHost struct {
 	read, ended atomic.Pointer[time.Time]
 	exhausted   atomic.Bool  // a listing has shown all that it will
 	failing     atomic.Bool  // the latest was not whole
 	recoveries  atomic.Int64 // whole listings that followed such a one
+}
+
+func (h *listedHost) noteEnd(outcome sweep.Outcome) {
+	whole := outcome == sweep.Whole
+	if whole {
+		h.ended.Store(new(time.Now()))
+	}
+	if outcome != sweep.Failed {
+		h.exhausted.Store(true)
+	}
+	if h.failing.Swap(!whole) && whole {
+		h.recoveries.Add(1)
+	}
 }
 
 func (h *listedHosts) of(host string) *listedHost {

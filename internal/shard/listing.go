@@ -2,113 +2,19 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// passes finds the repos that a host's listing leaves out, at one bit a repo
-// and no write. The bits die with the leader, which then sits the pass out unless the listing fails.
-type passes struct {
-	mu      sync.Mutex
-	open    map[string]pass // by host
-	repoSet                 // those that have been listed
-}
-
-type pass struct {
-	number   uint64
-	lastRepo uint32 // later ones may have appeared behind the listing's cursor
-}
-
-// BeginPass notes the start of a whole listing of a host.
-func (l *Leader) BeginPass(host string, number uint64) error {
-	next := pass{number: number}
-	l.log.Locked(func(h *store.Header) { next.lastRepo = h.LastRepo })
-	p := &l.passes
-	p.mu.Lock()
-	last, abandoned := p.open[host]
-	if p.open == nil {
-		p.open = map[string]pass{}
-	}
-	if last.number != number || !abandoned {
-		p.open[host] = next
-	}
-	p.mu.Unlock()
-	if !abandoned || last.number == number {
-		return nil
-	}
-	return l.view.HostRepos(host, func(repo uint32) error {
-		p.take(repo)
-		return nil
-	})
-}
-
-// EndPass has the host confirm each loaded repo that the listing left out, or a part of those if it has failed or is in doubt.
-func (l *Leader) EndPass(ctx context.Context, host string, number uint64, part hosts.Part) error {
-	if part.Doubted {
-		// Every shard numbers its repos from 1, and those with one number must not all fall in one part.
-		has := func(repo uint32) bool { return part.Has(repo*uint32(l.env.Shards) + uint32(l.view.Shard)) }
-		return l.eachOfHost(ctx, host, has, func(r *repo) { r.ListingDoubted() })
-	}
-	p := &l.passes
-	p.mu.Lock()
-	began, ok := p.open[host]
-	if ok = ok && began.number == number; ok {
-		delete(p.open, host)
-	}
-	p.mu.Unlock()
-	if part.Of <= 1 {
-		l.env.listed.of(host).ended.Store(new(time.Now()))
-	}
-	if part == (hosts.Part{}) || part.Exhausted {
-		l.env.listed.of(host).exhausted.Store(true)
-	}
-	if listed, whole := l.env.listed.of(host), part == (hosts.Part{}); listed.failing.Swap(!whole) && whole {
-		listed.recoveries.Add(1)
-	}
-	leftOut := func(repo uint32) bool { return !p.take(repo) && ok && repo <= began.lastRepo }
-	if part == (hosts.Part{}) {
-		return l.eachOfHost(ctx, host, leftOut, func(r *repo) { r.Vanished() })
-	}
-	// A leader that did not see the pass begin cannot tell which were listed. These questions accuse nobody, so it asks about all.
-	return l.eachOfHost(ctx, host, func(repo uint32) bool { return (leftOut(repo) || !ok) && part.Has(repo) }, func(r *repo) { r.Unlistable() })
-}
-
-// Repairing reports whether a repair or a question waits for the host.
-func (l *Leader) Repairing(host string) (bool, error) {
-	dids, err := l.view.Wanted(store.Queue{Host: host, Class: actor.Repair}, "", 1)
-	return len(dids) > 0, err
-}
-
-// eachOfHost runs step for those of a host's loaded repos that pick chooses.
-func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(repo uint32) bool, step func(*repo)) error {
-	var dids []string
-	flush := func() error {
-		defer func() { dids = dids[:0] }()
-		return l.each(ctx, dids, func(_ int, r *repo) { step(r) })
-	}
-	err := l.view.HostRepos(host, func(repo uint32) error {
-		if !pick(repo) {
-			return nil
-		}
-		did, _, err := l.view.Owner(repo)
-		if dids = append(dids, did); err != nil || len(dids) < 1000 {
-			return err
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
 // Listed takes this shard's rows from a page of a host's listing.
-func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) error {
+func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) (shown sweep.Shown, err error) {
+	l.log.Locked(func(h *store.Header) { shown.Last = h.LastRepo })
 	claim := func(row hosts.Listed) actor.Claim {
 		return actor.Claim{Active: row.Active, Status: row.Status, Redirected: row.Redirected, Rev: row.Rev, Head: row.Head}
 	}
@@ -116,21 +22,98 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) e
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row hosts.Listed) bool {
 		repo, same := l.expected.match(row.DID, host, claim(row))
 		if same = same && host != l.env.Seed && !l.isBusy(row.DID); same {
-			l.passes.mark(repo)
+			shown.Repos = append(shown.Repos, repo)
 		}
 		return same
 	})
-	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
+	err = l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		if host == l.env.Seed {
 			r.Offered(l.world(), claim(rows[i]))
 		} else {
 			r.Listed(l.world(), host, claim(rows[i]))
 		}
 	}, func(s *actor.State) {
-		if s.ID != 0 && s.Host == host {
-			l.passes.mark(s.ID)
+		if s.ID != 0 {
+			shown.Repos = append(shown.Repos, s.ID)
 		}
 	})
+	return shown, err
+}
+
+// ListingEnded has the host confirm each loaded repo that its listing has left out.
+func (l *Leader) ListingEnded(ctx context.Context, host string, end sweep.End) error {
+	l.env.listed.of(host).noteEnd(end.Outcome)
+	if end.Last == 0 {
+		return nil
+	}
+	leftOut := func(id uint32) bool { return id <= end.Last && (end.Shown == nil || !end.Shown.Contains(id)) }
+	return l.eachOfHost(ctx, host, leftOut, func(r *repo) {
+		if r.Host == host {
+			r.Vanished()
+		}
+	})
+}
+
+// eachOfHost runs step for those of a host's loaded repos that pick chooses.
+func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(id uint32) bool, step func(*repo)) error {
+	const batch = 1000
+	for after := uint32(0); ; {
+		ids, dids, err := l.loadedFrom(host, after, batch, pick)
+		if err == nil {
+			err = l.each(ctx, dids, func(_ int, r *repo) { step(r) })
+		}
+		if err != nil || len(ids) < batch {
+			return err
+		}
+		after = ids[batch-1]
+	}
+}
+
+// Held returns some of the repos that are loaded from a host.
+func (l *Leader) Held(host string, q sweep.HeldQuery) (held []sweep.Held, err error) {
+	ids, dids, err := l.loadedFrom(host, q.After, q.Limit, func(id uint32) bool { return q.Except == nil || !q.Except.Contains(id) })
+	for i := 0; i < len(dids) && err == nil; i++ {
+		r := actor.Repo{DID: dids[i]}
+		r.State, err = l.state(r.DID)
+		held = append(held, sweep.Held{DID: r.DID, ID: ids[i], Rev: r.Rev, Head: r.Head(), Settled: r.Settled()})
+	}
+	return held, err
+}
+
+// CountRepos is how many of a host's repos the shard knows of.
+func (l *Leader) CountRepos(host string) (repos int64, err error) {
+	tallies, err := l.view.Tallies(host)
+	for _, n := range tallies {
+		repos += n
+	}
+	return repos, err
+}
+
+// Recheck has a repo's host asked about it.
+func (l *Leader) Recheck(ctx context.Context, did string) error {
+	return l.each(ctx, []string{did}, func(_ int, r *repo) { r.ListingDoubted() })
+}
+
+var errEnough = errors.New("enough repos")
+
+// loadedFrom returns the first n of a host's loaded repos after an ID that pick chooses.
+func (l *Leader) loadedFrom(host string, after uint32, n int, pick func(id uint32) bool) (ids []uint32, dids []string, err error) {
+	err = l.view.HostRepos(host, after+1, func(id uint32) error {
+		if len(ids) == n {
+			return errEnough
+		} else if !pick(id) {
+			return nil
+		}
+		did, _, err := l.view.Owner(id)
+		if did != "" { // It may just have been purged.
+			ids, dids = append(ids, id), append(dids, did)
+		}
+		return err
+	})
+	if errors.Is(err, errEnough) {
+		err = nil
+	}
+	return ids, dids, err
 }
 
 // bulkEvents gives n events to their repos. Each is first tried on a copy of

@@ -29,20 +29,12 @@ func (l *Leader) suspectLoss() {
 	})
 }
 
-// Present returns nil once the leader takes listings and the directory's export. If it has
-// missed pages, it sits out the listings under way, so that it takes no repo on them for vanished.
-func (l *Leader) Present(missedPages bool) error {
+// Present returns nil once the leader takes listings and the directory's export.
+func (l *Leader) Present() error {
 	select {
 	case <-l.running:
+		return nil
 	default:
 		return entry.ErrStopped
 	}
-	if missedPages {
-		l.passes.mu.Lock()
-		defer l.passes.mu.Unlock()
-		for host := range l.passes.open {
-			l.passes.open[host] = pass{}
-		}
-	}
-	return nil
 }

@@ -29,7 +29,8 @@ func TestReposLeaveASeedThatStaysDown(t *testing.T) {
 		for i := range rows {
 			rows[i] = hosts.Listed{DID: verifytest.DID(i), Active: true}
 		}
-		require.NoError(t, l.Listed(t.Context(), name, rows))
+		_, err := l.Listed(t.Context(), name, rows)
+		require.NoError(t, err)
 		waitingFor := func(host string) int {
 			time.Sleep(10 * time.Second)
 			dids, err := l.view.Wanted(store.Queue{Host: host, Class: actor.Backfill}, "", 2*repos)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +22,9 @@ type Stats struct {
 
 // lastCommit is the latest commit to have arrived from somewhere.
 type lastCommit struct {
-	rev atomic.Uint64
-	at  atomic.Int64 // Unix nanoseconds, by clock.Steady
+	rev   atomic.Uint64
+	at    atomic.Int64 // Unix nanoseconds, by clock.Steady
+	noted atomic.Bool  // its host is among Env.committed
 }
 
 func (c *lastCommit) set(rev atp.Rev, at time.Time) {
@@ -42,12 +44,36 @@ func (c *lastCommit) before(rev atp.Rev, date time.Time) bool {
 // isCounter reports whether a revision is no date. Some hosts write a sequence number there, which reads as one in 1970.
 func isCounter(rev atp.Rev) bool { return rev.Time().Before(time.Unix(0, 0).AddDate(20, 0, 0)) }
 
-// LastEvent returns when this node last saw a commit from a host's repo.
-func (e *Env) LastEvent(host string) time.Time {
-	if last, ok := e.lastByHost.Load(host); ok {
-		return time.Unix(0, last.(*lastCommit).at.Load())
+// committedHosts are those with a commit since Committed was last called.
+type committedHosts struct {
+	mu    sync.Mutex
+	hosts map[string]*lastCommit
+}
+
+// Committed returns the hosts of the commits that this node has seen since the last call.
+func (e *Env) Committed() (hosts []string) {
+	c := &e.committed
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for host, last := range c.hosts {
+		last.noted.Store(false)
+		hosts = append(hosts, host)
 	}
-	return time.Time{}
+	clear(c.hosts)
+	return hosts
+}
+
+func (c *committedHosts) note(host string, last *lastCommit) {
+	if last.noted.Load() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hosts == nil {
+		c.hosts = map[string]*lastCommit{}
+	}
+	c.hosts[host] = last
+	last.noted.Store(true)
 }
 
 // streamBefore reports whether commits are arriving that are no newer than rev.
@@ -69,6 +95,8 @@ func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
 		e.last.set(rev, at)
 	}
 	if host != "" {
-		syncx.LoadOrNew[lastCommit](&e.lastByHost, host).set(rev, at)
+		last := syncx.LoadOrNew[lastCommit](&e.lastByHost, host)
+		last.set(rev, at)
+		e.committed.note(host, last)
 	}
 }

@@ -12,9 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -90,8 +89,7 @@ func TestANewLeaderAnnouncesAHostThatOnlyTheDirectoryHasNamed(t *testing.T) {
 func TestAHostIsAskedAboutEveryUnlistedDIDButSlowlyOnceThatIsInVain(t *testing.T) {
 	const dids = 3 * freeProbes
 	withNamedHost(t, dids, func(t *testing.T, l *Leader, _ func() *sync.Map) {
-		require.NoError(t, l.Listed(t.Context(), namedHost, nil))
-		require.NoError(t, l.EndPass(t.Context(), namedHost, 1, hosts.Part{}))
+		require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{}))
 		asked := 0
 		for began := time.Now(); asked < dids; time.Sleep(10 * time.Second) {
 			var open []string
@@ -116,11 +114,11 @@ func probed(t *testing.T, l *Leader) bool {
 }
 
 func TestANodeThatGotNoRowOfAListingAsksAboutUnlistedDIDs(t *testing.T) {
-	for part, asks := range map[hosts.Part]bool{{}: true, {Of: 2, Exhausted: true}: true, {Of: 1}: false} {
+	for outcome, asks := range map[sweep.Outcome]bool{sweep.Whole: true, sweep.Exhausted: true, sweep.Failed: false} {
 		withNamedHost(t, 1, func(t *testing.T, l *Leader, _ func() *sync.Map) {
-			require.NoError(t, l.EndPass(t.Context(), namedHost, 1, part))
+			require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{Outcome: outcome}))
 			time.Sleep(time.Minute)
-			require.Equal(t, asks, probed(t, l), "after %+v", part)
+			require.Equal(t, asks, probed(t, l), "after outcome %d", outcome)
 		})
 	}
 }
@@ -130,25 +128,9 @@ func TestANewLeaderOfALargeShardSearchesWithoutAWholeRest(t *testing.T) {
 		time.Sleep(time.Minute)
 		l.log.Locked(func(h *store.Header) { h.LastRepo = 1_000_000 })
 		time.Sleep(time.Minute) // Its own search has begun a rest of hours.
-		require.NoError(t, l.Listed(t.Context(), namedHost, nil))
-		require.NoError(t, l.EndPass(t.Context(), namedHost, 1, hosts.Part{}))
+		require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{}))
 		go func() { _ = l.searchUnlisted() }() // As a new leader does.
 		time.Sleep(firstSearchRest + time.Minute)
 		require.True(t, probed(t, l))
 	})
-}
-
-func TestALeaderThatMissedTheStartOfAPassAsksOnlyIfTheListingFailed(t *testing.T) {
-	for part, asks := range map[hosts.Part]bool{{}: false, {Of: 1}: true} {
-		withNamedHost(t, 1, func(t *testing.T, l *Leader, _ func() *sync.Map) {
-			did := verifytest.DID(0)
-			_, err := l.call(did, func(r *repo) { r.Known, r.ID, r.Rev, r.Root = true, 1, 5, atp.SumCID(atp.CodecCBOR, nil) })
-			require.NoError(t, err)
-			time.Sleep(time.Second)
-			require.NoError(t, l.EndPass(t.Context(), namedHost, 1, part))
-			s, err := l.view.State(did)
-			require.NoError(t, err)
-			require.Equal(t, asks, s.Check, "after %+v", part)
-		})
-	}
 }

@@ -149,9 +149,9 @@ func (v View) Owner(repo uint32) (did string, served bool, err error) {
 	return did, served, err
 }
 
-// HostRepos visits the IDs of a host's loaded repos.
-func (v View) HostRepos(host string, fn func(repo uint32) error) error {
-	return v.scan(v.Shard.key(tagHostRepo).host(host), nil, func(rest []byte, _ *pebble.Iterator) error {
+// HostRepos visits the IDs of a host's loaded repos, from one on.
+func (v View) HostRepos(host string, from uint32, fn func(repo uint32) error) error {
+	return v.scan(v.Shard.key(tagHostRepo).host(host), key(nil).u32(from), func(rest []byte, _ *pebble.Iterator) error {
 		return fn(binary.BigEndian.Uint32(rest))
 	})
 }

@@ -147,7 +147,7 @@ func TestIndexesFollowTheStates(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, *want, have)
 			var repos []uint32
-			require.NoError(t, d.HostRepos(host, func(repo uint32) error { repos = append(repos, repo); return nil }))
+			require.NoError(t, d.HostRepos(host, 0, func(repo uint32) error { repos = append(repos, repo); return nil }))
 			require.Equal(t, loaded[host], repos)
 		}
 	})

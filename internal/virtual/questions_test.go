@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // failingQuestions are the ways in which a host begins to fail while questions wait for it.
@@ -76,10 +74,8 @@ func (m *mirror) queueQuestions() {
 // See journal/bugs/listing-keeps-a-sick-host-asked.md.
 func TestAHostThatServesOnlyItsListingIsLeftAlone(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		out, err := play(t.Context(), os.Args[0], "TestOnlyAListingChild", 0, t.TempDir())
-		require.NoError(t, err, "%s", out)
-	})
+	out, err := play(t.Context(), os.Args[0], "TestOnlyAListingChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
 }
 
 func TestOnlyAListingChild(t *testing.T) {

@@ -22,18 +22,15 @@ var errPollsAreCheaper = errors.New("asking about each chosen repo takes fewer r
 
 // countChosen precedes each attempt at a listing.
 func (h *Host) countChosen(ctx context.Context) error {
-	if h.node.Chosen == nil {
+	if !h.node.Chosen {
 		return nil
-	}
-	chosen, err := h.node.Chosen(ctx, h.name)
-	if err != nil {
+	} else if err := h.countRepos(ctx); err != nil {
 		return err
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.chosen = chosen
 	// Listings are to cost half as much as polls where they can, and never more.
-	share := min(2*float64(h.saved.Pages)/float64(max(chosen, 1)), 1)
+	share := min(2*float64(h.saved.Pages)/float64(max(h.known, 1)), 1)
 	h.facts.spacing = max(busyPeriod, time.Duration(share*float64(pollEvery)))
 	if h.pollsAreCheaperLocked() {
 		return errPollsAreCheaper
@@ -42,8 +39,5 @@ func (h *Host) countChosen(ctx context.Context) error {
 }
 
 func (h *Host) pollsAreCheaperLocked() bool {
-	if h.node.Chosen == nil {
-		return false
-	}
-	return h.chosen <= fewChosen || int64(max(h.saved.Pages, h.pagesReadLocked())) >= h.chosen
+	return h.node.Chosen && (h.known <= fewChosen || int64(max(h.saved.Pages, h.pagesReadLocked())) >= h.known)
 }

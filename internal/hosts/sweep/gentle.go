@@ -13,12 +13,10 @@ import (
 const (
 	// A gentle listing takes this share of its host's allowance, and all of a
 	// node's gentle listings together read this many rows a second, a page
-	// counting as at least pageRows. Beginning and ending one reaches every
-	// shard, and counts as passRows.
+	// counting as at least pageRows. A host with fewer repos than that is not counted.
 	gentleShare = 0.03
 	gentleRows  = 5000
 	pageRows    = 100
-	passRows    = 400
 
 	// One that would not end within steadyCycle at that pace takes up to steadyShare,
 	// whatever the node's other listings do. So a commit that is lost from a stream
@@ -69,26 +67,27 @@ func (h *Host) admit(ctx context.Context, rangeIndex int) (class priority.Class,
 func (h *Host) admitGentlyLocked(now time.Time) (admitted, shared bool) {
 	share := gentleShare
 	planned := float64(h.saved.Pages) * (h.runningLocked(now) - steadyLeeway).Seconds() / steadyCycle.Seconds()
-	late := !h.facts.loading && float64(h.pagesReadLocked()) < planned
+	late := !h.facts.Loading && float64(h.pagesReadLocked()) < planned
 	if late {
 		share = steadyShare
 	}
-	interval := time.Duration(float64(time.Second) / (share * cmp.Or(h.rate, unlimitedRate)))
+	interval := time.Duration(float64(time.Second) / (share * h.facts.allowance()))
 	next := h.lastGentle.Add(interval)
-	if now.Before(next) || !late && !h.node.gentle.AllowN(now, pageRows) {
+	shared = !late && h.saved.Repos >= pageRows
+	if now.Before(next) || shared && !h.node.gentle.AllowN(now, pageRows) {
 		return false, false
 	}
 	// A late listing makes up the time lost between two looks.
 	if h.lastGentle = next; !late || now.Sub(next) > admitEvery {
 		h.lastGentle = now
 	}
-	return true, !late
+	return true, shared
 }
 
 // mayBeginLocked says whether the node has room for a listing that is due.
 func (h *Host) mayBeginLocked(now time.Time) bool {
 	f := &h.facts
-	return f.full() || !f.loading && now.Sub(f.covered) > steadyGap || h.node.gentle.AllowN(now, passRows)
+	return f.full() || h.saved.Repos < pageRows || !f.Loading && now.Sub(f.covered) > steadyGap || h.node.gentle.AllowN(now, pageRows)
 }
 
 // pagesReadLocked counts those of the listing under way.

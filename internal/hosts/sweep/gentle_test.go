@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func TestUnderSteadyTrafficEveryPageIsReadWithinHalfAnHourAtATenthOfTheAllowance
 		r.with(func() { r.busy = true })
 		r.until(t, time.Hour, func() bool { return r.passes == 1 })
 		// The first listing only finds the repos. A quick one, as after a gap, leaves the longest wait.
-		r.host.Force()
+		r.host.Force(true)
 		r.until(t, time.Hour, func() bool { return r.passes == 2 })
 		r.with(func() { r.longest = 0 })
 		for window := range 18 {
@@ -40,18 +39,13 @@ func TestUnderSteadyTrafficEveryPageIsReadWithinHalfAnHourAtATenthOfTheAllowance
 
 func TestAHostOfChosenReposIsListedOnlyIfThatIsCheaperThanPolls(t *testing.T) {
 	withRig(t, 100, 1, 10, func(t *testing.T, r *rig) {
-		var chosen int64
-		r.stop()
-		r.chosen = func(context.Context, string) (n int64, _ error) {
-			r.with(func() { n = chosen })
-			return n, nil
-		}
-		r.own(2, Saved{})
+		r.chosen = true
+		r.failOver(t)
 		inAnHour := func(n int64) (requests int) {
-			r.with(func() { chosen, r.requests, r.longest = n, 0, 0 })
+			r.with(func() { r.known, r.requests, r.longest = n, 0, 0 })
 			for range 3600 / 5 {
 				time.Sleep(5 * time.Second)
-				r.with(func() { r.event = time.Now() }) // Each is followed by a quiet stream.
+				r.with(func() { r.committed = true }) // Each is followed by a quiet stream.
 			}
 			r.with(func() { requests = r.requests })
 			return requests

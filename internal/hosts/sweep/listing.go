@@ -24,9 +24,12 @@ const (
 	maxMilestones = 2 * maxRanges
 	marksPerRange = 4
 	pageTries     = 3
+	shortListing  = 4 // pages
 	// Some hosts take the cursor of a deleted account for the start. So a cursor that comes
 	// again does not show that a listing goes in circles, until it has come this often.
 	maxLaps = 3
+	// A first listing has only one range, so it is read this many pages ahead of their delivery.
+	readAhead = 8
 )
 
 // Range is one of the parts of a listing that are read side by side.
@@ -79,10 +82,7 @@ func (h *Host) list(ctx context.Context) error {
 	if err := h.countChosen(ctx); err != nil {
 		return err
 	}
-	ranges, err := h.begin(ctx)
-	if err != nil {
-		return err
-	}
+	ranges := h.begin()
 	// No range can tell where it ends until all have read their first page.
 	firsts := make([]*Page, len(ranges))
 	if err := h.open(ctx, ranges, firsts); err != nil {
@@ -101,10 +101,8 @@ func (h *Host) list(ctx context.Context) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	if !h.start.IsZero() {
-		if err := h.node.mirror.EndPass(ctx, h.name, h.pass, Part{}); err != nil {
-			return err
-		}
+	if err := h.tellEnd(ctx, Whole); err != nil {
+		return err
 	}
 	h.complete()
 	return nil
@@ -112,26 +110,19 @@ func (h *Host) list(ctx context.Context) error {
 
 // begin returns the listing's ranges. They change only under h.mu, and each
 // only in its own goroutine, which may therefore read it freely.
-func (h *Host) begin(ctx context.Context) ([]Range, error) {
-	if len(h.saved.Ranges) > 0 {
-		return h.saved.Ranges, nil
-	}
-	start := time.Now()
-	h.mu.Lock()
-	h.pass++
-	h.start, h.saved.Skipping = start, false
-	h.mu.Unlock()
-	if err := h.delivered(h.node.mirror.BeginPass(ctx, h.name, h.pass)); err != nil {
-		return nil, err
-	}
+func (h *Host) begin() []Range {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if len(h.saved.Ranges) > 0 {
+		return h.saved.Ranges
+	}
+	h.start, h.shown, h.saved.Skipping = time.Now(), nil, false
 	h.saved.Ranges = []Range{{}}
 	for _, cut := range h.saved.Cuts {
 		h.saved.Ranges = append(h.saved.Ranges, Range{Start: cut, Cursor: cut})
 	}
 	h.saved.Opened = len(h.saved.Cuts) == 0
-	return h.saved.Ranges, nil
+	return h.saved.Ranges
 }
 
 func (h *Host) open(ctx context.Context, ranges []Range, firsts []*Page) error {
@@ -162,11 +153,17 @@ func (h *Host) open(ctx context.Context, ranges []Range, firsts []*Page) error {
 // readRange reads range number i to its end. page is its next page, if that has
 // been read already.
 func (h *Host) readRange(ctx context.Context, r *Range, i int, b borders, page *Page) (err error) {
-	seen := map[string]int{r.Cursor: 1}
-	for empty := 0; !r.Done; page = nil {
+	var deliveries syncx.Window
+	defer deliveries.Discard()
+	ahead := 0
+	if h.saved.Began.IsZero() && !h.node.Chosen {
+		ahead = readAhead
+	}
+	cursor, seen := r.Cursor, map[string]int{r.Cursor: 1}
+	for pages, empty, done := r.Pages, 0, r.Done; !done; pages, page = pages+1, nil {
 		if page == nil {
-			if page, err = h.readPage(ctx, i, r.Cursor); err != nil {
-				return err
+			if page, err = h.readPage(ctx, i, cursor); err != nil {
+				break
 			}
 		}
 		own := page.Repos
@@ -177,14 +174,28 @@ func (h *Host) readRange(ctx context.Context, r *Range, i int, b borders, page *
 		if empty++; len(own) > 0 {
 			empty = 0
 		}
-		if empty > maxEmptyPages || r.Pages >= MaxPages {
-			return fmt.Errorf("%w: its listing is over %d pages long, or has %d empty ones running", ErrHopeless, MaxPages, maxEmptyPages)
+		if empty > maxEmptyPages || pages >= MaxPages {
+			err = fmt.Errorf("%w: its listing is over %d pages long, or has %d empty ones running", ErrHopeless, MaxPages, maxEmptyPages)
+			break
 		}
 		seen[page.Cursor]++
-		circles := page.Cursor == r.Cursor || seen[page.Cursor] > maxLaps
-		h.advance(r, own, page.Cursor, met >= 0 || page.Cursor == "" || circles || b.cursors[page.Cursor] > i)
+		circles := page.Cursor == cursor || seen[page.Cursor] > maxLaps
+		cursor, done = page.Cursor, met >= 0 || page.Cursor == "" || circles || b.cursors[page.Cursor] > i
+		read, last := page, done
+		deliveries.Go(func() func() error {
+			err := h.deliver(ctx, read)
+			return func() error {
+				if err == nil {
+					h.advance(r, own, read.Cursor, last)
+				}
+				return err
+			}
+		})
+		if err := deliveries.Conclude(ahead); err != nil {
+			return err
+		}
 	}
-	return nil
+	return cmp.Or(deliveries.Conclude(0), err)
 }
 
 func (h *Host) advance(r *Range, repos []Listed, cursor string, done bool) {
@@ -210,51 +221,30 @@ func (h *Host) advance(r *Range, repos []Listed, cursor string, done bool) {
 	r.Active += active
 	r.Digest += digest
 	// A short listing is cheaper to repeat than to record.
-	h.dirty = h.dirty || r.Pages*len(h.saved.Ranges) > 4
+	h.saveIfLocked(r.Pages*len(h.saved.Ranges) > shortListing)
 }
 
-// readPage fetches a page and hands it to the mirror.
+// readPage fetches a page. Only a host that was well until now gets more than one try.
 func (h *Host) readPage(ctx context.Context, rangeIndex int, cursor string) (*Page, error) {
-	n := h.node
-	var page Page
 	for try := 1; ; try++ {
 		class, shared, err := h.admit(ctx, rangeIndex)
 		if err != nil {
 			return nil, err
 		}
-		if page, err = n.list(ctx, h.name, cursor, class); err == nil {
+		page, err := h.node.List(ctx, h.name, cursor, class)
+		switch {
+		case err == nil:
 			if shared {
-				n.gentle.ReserveN(time.Now(), min(max(len(page.Repos)-pageRows, 0), gentleRows))
+				h.node.gentle.ReserveN(time.Now(), min(max(len(page.Repos)-pageRows, 0), gentleRows))
 			}
-			break
-		}
-		if errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless) {
+			h.gavePage()
+			return &page, nil
+		case errors.Is(err, ErrBadCursor) || errors.Is(err, ErrHopeless):
 			return nil, err
-		} else if try == pageTries || h.absent() || !syncx.Sleep(ctx, firstRetry/4<<try) {
+		case try == pageTries || errors.Is(err, ErrDown) || !h.wasWell(cursor) || !syncx.Sleep(ctx, firstRetry/4<<try):
 			return nil, pageError{err, cursor}
 		}
 	}
-	start := time.Now()
-	if len(page.Repos) > 0 {
-		if err := n.delivering.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		start = time.Now()
-		err := h.delivered(n.mirror.Listed(ctx, h.name, slices.Clone(page.Repos)))
-		n.delivering.Release(1)
-		if err != nil {
-			return nil, err
-		}
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.doubts.sample(page.Repos)
-	took := page.Took + time.Since(start)
-	mean := cmp.Or(h.saved.PageTime, took)
-	h.saved.PageTime = mean + (min(took, 4*mean)-mean)/8
-	h.err, h.backoff, h.lastPage = nil, h.backoff/2, time.Now()
-	h.heardLocked(time.Now())
-	return &page, nil
 }
 
 func (h *Host) complete() {
@@ -275,29 +265,54 @@ func (h *Host) complete() {
 		trail = append(trail, r.cursors()...)
 	}
 	if len(old.Ranges) == 1 || !h.start.IsZero() {
-		h.recutLocked(trail)
+		h.recutLocked(old.Ranges, trail)
 	}
 	if digest != h.digest {
 		h.digest, h.facts.changed = digest, time.Now()
 	}
 	// A listing that an earlier owner began is of unknown age, so another follows.
 	if s.Began = cmp.Or(h.start, h.since); !h.start.IsZero() {
-		h.facts.covered, h.lastWhole, s.Took = h.start, h.start, time.Since(h.start)
+		h.facts.covered, s.Took = h.start, time.Since(h.start)
 	}
 	s.Forced = h.facts.forcedSince(h.facts.covered)
-	h.restarts = 0
-	h.dirty = h.dirty || old.Began.IsZero() || s.Pages > 4 || s.Repos != old.Repos || s.Forced != old.Forced || s.Partial != old.Partial
+	h.restarts, h.shown = 0, nil
+	h.saveIfLocked(old.Began.IsZero() || s.Pages > shortListing || s.Repos != old.Repos || s.Active != old.Active || s.Forced != old.Forced || s.Partial != old.Partial)
+}
+
+// abandonLocked drops the listing under way. If its ranges have come equally far, the next
+// one's start where they stand. So the pages that have waited longest still come first.
+func (h *Host) abandonLocked() {
+	s := &h.saved
+	var cuts []string
+	least, most := math.MaxInt, 0
+	for i, r := range s.Ranges {
+		if most = max(most, r.Pages); !r.Done {
+			cuts, least = append(cuts, r.Cursor), min(least, r.Pages)
+		} else if i+1 < len(s.Ranges) {
+			cuts = append(cuts, s.Ranges[i+1].Start)
+		}
+	}
+	if slack := s.slack(); len(s.Ranges) > 1 && len(cuts) < 2*maxRanges && least > slack && most-least <= slack {
+		s.Cuts = cuts
+	}
+	s.Ranges, s.Opened = nil, false
 }
 
 // recutLocked divides the next listing into even ranges, unless the present
 // ones will do. trail holds each page's cursor, or "" where that is unknown.
-func (h *Host) recutLocked(trail []string) {
+func (h *Host) recutLocked(ranges []Range, trail []string) {
 	s := &h.saved
 	// Twice the ranges that the allowance could keep busy.
-	want := int(math.Ceil(min(2*cmp.Or(h.rate, unlimitedRate)*s.PageTime.Seconds(), maxRanges)))
+	want := int(math.Ceil(min(2*h.facts.allowance()*s.PageTime.Seconds(), maxRanges)))
 	want = max(1, min(want, len(trail)/2))
-	have := len(s.Cuts) + 1
-	if 3*have >= 2*want && have <= 3*want && s.Longest <= len(trail)*103/100/have+2 {
+	// Enough of them must last until the end, or its pages are read alone.
+	long := 0
+	for _, r := range ranges {
+		if r.Pages >= s.Longest-s.slack() {
+			long++
+		}
+	}
+	if 3*long >= 2*want && len(ranges) <= 3*want {
 		return
 	}
 	s.Cuts, s.Longest = nil, 0
@@ -309,3 +324,6 @@ func (h *Host) recutLocked(trail []string) {
 	}
 	s.Longest = max(s.Longest, len(trail)-last)
 }
+
+// slack is by how many pages two ranges may differ, and count as even.
+func (s *Saved) slack() int { return s.Longest*3/100 + 2 }

@@ -51,7 +51,7 @@ func TestEveryRepoIsLookedAtHoweverItsHostsListingFails(t *testing.T) {
 						return cursor, nil
 					}
 				})
-				r.host.Hold()
+				r.load()
 				r.requireLookedAt(t, cycle+10*time.Second, func(minute int) {
 					if minute%50 == 49 {
 						r.failOver(t)
@@ -62,21 +62,12 @@ func TestEveryRepoIsLookedAtHoweverItsHostsListingFails(t *testing.T) {
 	}
 }
 
-func TestALargeHostThatLosesItsListingIsAskedAboutAPartAtATime(t *testing.T) {
+func TestALargeHostThatLosesItsListingIsAskedAtAnEvenPace(t *testing.T) {
 	withRig(t, 5, 500, 10, func(t *testing.T, r *rig) {
+		r.load()
 		r.until(t, time.Minute, func() bool { return r.passes > 0 })
 		r.with(func() { r.twist = func(string) (string, error) { return "", ErrHopeless } })
-		r.requireLookedAt(t, 3*cycle+time.Minute, func(int) {
-			r.with(func() {
-				lately := 0
-				for _, at := range r.asked {
-					if time.Since(at) < pollAfter {
-						lately++
-					}
-				}
-				require.LessOrEqual(t, lately, leastPolled)
-			})
-		})
+		r.requireLookedAt(t, cycle, func(int) { require.LessOrEqual(t, r.askedWithin(10*time.Second), 91) })
 	})
 }
 
@@ -85,12 +76,12 @@ func TestATrickleOfCommitsDoesNotKeepAListingFromEnding(t *testing.T) {
 		withRig(t, 1, 2, 10, func(t *testing.T, r *rig) {
 			r.stop()
 			r.latency, r.breaksOff = 6*time.Second, true
-			r.own(2, Saved{})
+			r.own(Saved{})
 			r.until(t, time.Minute, func() bool { return r.passes > 0 })
 			for range 20 * time.Minute / period {
 				time.Sleep(period)
 				r.with(func() {
-					r.event = time.Now()
+					r.committed = true
 					require.Less(t, time.Since(r.covered), cycle, "with a commit every %v", period)
 				})
 			}
@@ -100,11 +91,11 @@ func TestATrickleOfCommitsDoesNotKeepAListingFromEnding(t *testing.T) {
 
 func TestNewOwnersDoNotPutOffThePolls(t *testing.T) {
 	for _, failure := range []error{errors.New("host answered 500"), ErrBadCursor, ErrHopeless} {
-		for repos, limit := range map[int]time.Duration{10: cycle, 2 * leastPolled: 2 * cycle} {
+		for repos, limit := range map[int]time.Duration{10: cycle, 2000: 2 * cycle} {
 			withRig(t, 2, repos/2, 10, func(t *testing.T, r *rig) {
 				r.until(t, time.Minute, func() bool { return r.passes > 0 })
 				r.stop()
-				r.own(2, Saved{Began: time.Now(), Repos: int64(repos)}) // None is active, so only polls ask.
+				r.own(Saved{Began: time.Now(), Repos: int64(repos), Held: true, Shards: []int{0}}) // None is active, so only the failure has it asked.
 				// Commits keep the host from counting as absent.
 				r.with(func() { r.busy, r.twist = true, func(string) (string, error) { return "", failure } })
 				for range limit / time.Minute {

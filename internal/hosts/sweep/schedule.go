@@ -28,12 +28,14 @@ type facts struct {
 	event   time.Time // the host's latest commit, or else when this owner began
 	stream  time.Time // any host's latest commit
 	changed time.Time // when a listing last differed from the one before
+	quiet   time.Time // when it was last seen not to be busy
 	forced  time.Time // when loss was last suspected
 
-	cost    time.Duration // of a listing at full speed
-	spacing time.Duration // the least between listings that nothing forces
-	hosts   int           // in the whole cluster
-	loading bool
+	cost     time.Duration // of a listing at full speed
+	spacing  time.Duration // the least between listings that nothing forces
+	newShard bool          // one has named the host since a listing last ended
+
+	Outlook
 }
 
 // busy says that the host's allowance has better uses, or that a listing would
@@ -41,7 +43,7 @@ type facts struct {
 // the host is quiet, so long as there is time to wait.
 func (f facts) busy() bool {
 	quietAfter := calmAfter + max(0, min(f.cost, MaxCost-f.cost)/10)
-	return f.loading || f.now.Sub(f.event) < quietAfter
+	return f.Loading || f.now.Sub(f.event) < quietAfter
 }
 
 // forcedSince counts a tie too: a coarse clock cannot tell which came first.
@@ -49,23 +51,23 @@ func (f facts) forcedSince(t time.Time) bool { return !f.forced.IsZero() && !f.f
 
 func (f facts) calm() bool { return f.now.Sub(f.stream) >= calmAfter }
 
-// due says whether a listing should begin.
-func (f facts) due() bool {
+// due is when a listing should begin, as things stand now.
+func (f facts) due() time.Time {
 	var period time.Duration
 	switch {
 	case f.forcedSince(f.covered):
-		return true
+		return f.now
 	case f.busy():
 		period = busyPeriod
 	// A lost commit leaves no trace of its host, so when the whole stream stops
 	// every host is in doubt.
-	case f.event.After(f.covered), f.calm() && f.stream.After(f.covered):
-		period = max(2*time.Second, time.Duration(f.hosts)*2*time.Millisecond)
+	case f.newShard, f.event.After(f.covered), f.calm() && f.stream.After(f.covered):
+		period = max(2*time.Second, time.Duration(f.Hosts)*2*time.Millisecond)
 	default:
 		idle := min(f.now.Sub(f.event), f.now.Sub(f.changed))
-		period = max(idle/2, 3*time.Second, 4*f.cost, time.Duration(f.hosts)*10*time.Millisecond)
+		period = max(idle/2, 3*time.Second, 4*f.cost, time.Duration(f.Hosts)*10*time.Millisecond)
 	}
-	return f.now.Sub(f.covered) >= min(max(period, f.spacing), cycle-f.cost)
+	return f.covered.Add(min(max(period, f.spacing), cycle-f.cost))
 }
 
 // full says whether a listing may use all the allowance that others leave.
@@ -75,7 +77,11 @@ func (f facts) full() bool {
 }
 
 // stale says whether a listing that began at start is better begun again, as
-// only a whole one can show that an account has vanished.
+// only a whole one can show that an account has vanished. An earlier owner's, whose start
+// is zero, is finished if there is time for another after it.
 func (f facts) stale(start time.Time) bool {
+	if start.IsZero() && 2*f.cost < cycle {
+		return false
+	}
 	return f.cost > restartCost && (f.forcedSince(start) || f.spacing == 0 && !f.busy() && f.event.After(start)) && f.full()
 }

@@ -29,17 +29,10 @@ func (e pageError) Unwrap() error { return e.error }
 // attempt works on a listing, and gives it up if it can get no further.
 func (h *Host) attempt(ctx context.Context) error {
 	err := h.list(ctx)
-	if err == nil {
-		return nil
-	}
 	if page, ok := errors.AsType[pageError](err); ok && h.stuckAt(ctx, page.cursor) {
 		if err = fmt.Errorf("%w: %w", errStuck, err); !h.saved.Opened {
 			h.dropDeadCuts(ctx)
-			return err
 		}
-	}
-	if failed := h.pollInstead(ctx, err); failed != nil {
-		return errors.Join(err, failed)
 	}
 	return err
 }
@@ -50,7 +43,7 @@ func (h *Host) stuckAt(ctx context.Context, cursor string) bool {
 }
 
 func (h *Host) serves(ctx context.Context, cursor string) bool {
-	_, err := h.node.list(ctx, h.name, cursor, priority.Backfill)
+	_, err := h.node.List(ctx, h.name, cursor, priority.Backfill)
 	return err == nil
 }
 

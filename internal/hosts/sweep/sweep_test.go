@@ -1,9 +1,12 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -23,34 +26,36 @@ import (
 
 // rig is one host, its owner and a mirror, on synctest's clock.
 type rig struct {
-	answerTime time.Duration // that a part of the questions takes
-
 	limiter   *rate.Limiter
 	latency   time.Duration
-	breaksOff bool // a request ends with its context
+	delivery  time.Duration // of a page to the shard
+	breaksOff bool          // a request ends with its context
 	pageSize  int
 	host      *Host
 	stop      func()
 	unlimited bool // its owner knows of no limit
-	answers   func(context.Context, string, string) bool
-	chosen    func(context.Context, string) (int64, error)
+	chosen    bool
+	lister    Lister // in place of its own
 
 	mu        sync.Mutex
 	dids      []string // sorted
 	offsets   bool     // cursors are positions, which shift
 	twist     func(cursor string) (string, error)
-	onBegin   func() // runs once, as the next pass begins
+	onBegin   func() // runs once, as the next listing begins
 	busy      bool
-	event     time.Time
+	committed bool  // once
+	known     int64 // of its repos, if they are chosen
+	answer    func(did string) (time.Duration, error)
+	open      int // questions
+	calls     int // to the shard
 	requests  int
 	questions int
 	read      map[string]time.Time
-	asked     map[string]time.Time // when a pass last ended without it
-	longest   time.Duration        // between two readings of one DID
-	inPass    map[string]bool
-	newest    string // when the pass began
+	asked     map[string]time.Time
+	longest   time.Duration // between two readings of one DID
+	newest    string        // when the listing began
 	passes    int
-	missed    int // accounts that an ended pass had not listed
+	missed    int // accounts that a whole listing had not listed
 	began     time.Time
 	covered   time.Time
 }
@@ -61,28 +66,50 @@ func withRig(t *testing.T, pages, pageSize int, perSecond float64, fn func(*test
 		for i := range pages * pageSize {
 			r.dids = append(r.dids, fmt.Sprintf("%08d", i))
 		}
-		r.own(1, Saved{})
+		r.own(Saved{})
 		defer func() { r.stop() }()
 		fn(t, r)
 	})
 }
 
-func (r *rig) own(epoch uint32, saved Saved) {
+// testOwner runs a node until it is stopped.
+type testOwner struct {
+	ctx     context.Context
+	wg      sync.WaitGroup
+	stop    func()
+	outlook func() Outlook
+}
+
+func newOwner(n *Node, outlook func() Outlook) *testOwner {
 	ctx, cancel := context.WithCancel(context.Background())
-	var wg sync.WaitGroup
-	h := NewNode(r.list, r, slog.New(slog.DiscardHandler)).Host("h", epoch, saved)
-	h.node.Chosen, h.node.Answers = r.chosen, r.answers
-	known := !r.unlimited
-	r.host, r.stop = h, func() { cancel(); wg.Wait() }
-	wg.Go(func() {
-		for syncx.Sleep(ctx, 200*time.Millisecond) {
-			o := Outlook{Hosts: 1}
-			if known {
-				o.Rate = float64(r.limiter.Limit())
-			}
-			h.Tick(ctx, &wg, time.Now(), o)
+	o := &testOwner{ctx: ctx, outlook: outlook}
+	o.stop = func() { cancel(); o.wg.Wait() }
+	o.wg.Go(func() { n.Run(ctx) })
+	return o
+}
+
+func (o *testOwner) Go(fn func(context.Context)) context.CancelCauseFunc {
+	ctx, cancel := context.WithCancelCause(o.ctx)
+	o.wg.Go(func() { fn(ctx) })
+	return cancel
+}
+
+func (o *testOwner) Outlook(string, int64) Outlook { return o.outlook() }
+func (*testOwner) Changed(string)                  {}
+
+func (r *rig) own(saved Saved) {
+	list := r.list
+	if r.lister != nil {
+		list = r.lister
+	}
+	n, known := NewNode(Config{List: list, Ask: r.ask, Mirror: r, Log: slog.New(slog.DiscardHandler), Chosen: r.chosen}), !r.unlimited
+	o := newOwner(n, func() Outlook {
+		if known {
+			return Outlook{Hosts: 1, Rate: float64(r.limiter.Limit())}
 		}
+		return Outlook{Hosts: 1}
 	})
+	r.with(func() { r.host, r.stop = n.Host(o, "h", saved), o.stop })
 }
 
 func (r *rig) failOver(t *testing.T) {
@@ -91,7 +118,7 @@ func (r *rig) failOver(t *testing.T) {
 	require.NoError(t, err)
 	var saved Saved
 	require.NoError(t, cbor.Unmarshal(data, &saved))
-	r.own(uint32(r.host.pass>>32)+1, saved)
+	r.own(saved)
 }
 
 func (r *rig) with(fn func()) {
@@ -111,6 +138,7 @@ func (r *rig) until(t *testing.T, limit time.Duration, cond func() bool) (took t
 }
 
 func (r *rig) list(ctx context.Context, _, cursor string, _ priority.Class) (page Page, err error) {
+	r.noteBeginning()
 	if err := r.limiter.Wait(ctx); err != nil {
 		return page, err
 	}
@@ -146,54 +174,45 @@ func (r *rig) list(ctx context.Context, _, cursor string, _ priority.Class) (pag
 	return page, nil
 }
 
-func (r *rig) BeginPass(context.Context, string, uint64) error {
-	r.with(func() {
-		r.inPass, r.began = map[string]bool{}, time.Now()
-		if r.onBegin != nil {
-			r.onBegin()
-			r.onBegin = nil
-		}
-		r.newest = r.dids[len(r.dids)-1]
-	})
-	return nil
+func (r *rig) noteBeginning() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.host.mu.Lock()
+	start := r.host.start
+	r.host.mu.Unlock()
+	if start.Equal(r.began) {
+		return
+	}
+	if r.began = start; r.onBegin != nil {
+		r.onBegin()
+		r.onBegin = nil
+	}
+	r.newest = r.dids[len(r.dids)-1]
 }
 
-func (r *rig) Listed(_ context.Context, _ string, repos []Listed) error {
-	r.with(func() {
-		for _, repo := range repos {
-			r.inPass[repo.DID] = true
-		}
-	})
-	return nil
+func idOf(did string) uint32 {
+	n, _ := strconv.Atoi(did)
+	return uint32(n + 1)
 }
 
-func (r *rig) Repairing(context.Context, string) bool { return r.askedWithin(r.answerTime) > 0 }
+func (r *rig) Listed(_ context.Context, _ string, repos []Listed) (map[int]Shown, error) {
+	time.Sleep(r.delivery)
+	shown := Shown{Last: math.MaxUint32}
+	for _, repo := range repos {
+		shown.Repos = append(shown.Repos, idOf(repo.DID))
+	}
+	return map[int]Shown{0: shown}, nil
+}
 
-const unscatter = 0x0e8b2f51 // times scatter is 1
-
-func (r *rig) EndPass(_ context.Context, _ string, _ uint64, part Part) error {
+func (r *rig) Ended(_ context.Context, _ string, ends map[int]End) error {
 	r.with(func() {
-		for i, did := range r.dids {
-			number := uint32(i)
-			if part.Doubted {
-				number = uint32((2*i+1)<<31/len(r.dids)) * unscatter // So parts are as even as can be.
-			}
-			if (part.Doubted || !r.inPass[did]) && part.Has(number) {
-				r.asked[did] = time.Now()
-				r.questions++
-			}
-		}
-		if part.Doubted {
-			return
-		}
-		if part.Of > 0 {
-			r.covered = r.began
+		if r.calls++; ends[0].Last == 0 {
 			return
 		}
 		r.passes++
 		r.covered = r.began
 		for _, did := range r.dids {
-			if !r.inPass[did] && did <= r.newest {
+			if !ends[0].Shown.Contains(idOf(did)) && did <= r.newest {
 				r.missed++
 			}
 		}
@@ -201,14 +220,64 @@ func (r *rig) EndPass(_ context.Context, _ string, _ uint64, part Part) error {
 	return nil
 }
 
-func (r *rig) LastEvent(string) (at time.Time) {
+func (r *rig) Held(_ context.Context, _ string, _ int, q HeldQuery) (held []Held, _ error) {
 	r.with(func() {
-		if r.busy {
-			r.event = time.Now()
+		r.calls++
+		from, _ := slices.BinarySearch(r.dids, fmt.Sprintf("%08d", q.After))
+		for _, did := range r.dids[from:] {
+			if len(held) == q.Limit {
+				return
+			} else if q.Except == nil || !q.Except.Contains(idOf(did)) {
+				held = append(held, Held{DID: did, ID: idOf(did), Settled: true})
+			}
 		}
-		at = r.event
 	})
-	return at
+	return held, nil
+}
+
+func (r *rig) Count(context.Context, string, []int) (n int64, _ error) {
+	r.with(func() {
+		if n = r.known; !r.chosen {
+			n = int64(len(r.dids))
+		}
+	})
+	return n, nil
+}
+
+func (*rig) Recheck(context.Context, string) error { return errors.New("every answer was the same") }
+
+func (r *rig) ask(ctx context.Context, _ string, repo Held, _ bool) (same bool, err error) {
+	if err := r.limiter.Wait(ctx); err != nil {
+		return false, err
+	}
+	took := r.latency
+	r.with(func() {
+		if r.questions, r.open = r.questions+1, r.open+1; r.answer != nil {
+			took, err = r.answer(repo.DID)
+		}
+	})
+	syncx.Sleep(ctx, took)
+	r.with(func() {
+		if r.open, err = r.open-1, cmp.Or(err, ctx.Err()); err == nil {
+			r.asked[repo.DID] = time.Now()
+		}
+	})
+	return true, err
+}
+
+func (r *rig) Committed() (hosts []string) {
+	r.with(func() {
+		if r.busy || r.committed {
+			hosts, r.committed = []string{"h"}, false
+		}
+	})
+	return hosts
+}
+
+// load has the mirror hold the host's repos.
+func (r *rig) load() {
+	r.host.NamedBy(0)
+	r.host.Hold()
 }
 
 // goQuiet stops the stream, and returns how long it takes until a whole listing
@@ -221,6 +290,7 @@ func (r *rig) goQuiet(t *testing.T) time.Duration {
 
 func TestP3AListingThatTakes560SecondsOfTheAllowance(t *testing.T) {
 	withRig(t, 28_000, 1, 50, func(t *testing.T, r *rig) {
+		r.load()
 		r.with(func() { r.busy = true })
 		r.until(t, 5*time.Hour, func() bool { return r.passes == 1 })
 		r.with(func() { r.requests = 0 })
@@ -259,7 +329,7 @@ func TestASmallHostIsQuickOnceQuietAndCheapOnceIdle(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		forced := time.Now()
-		r.host.Force()
+		r.host.Force(true)
 		r.until(t, 3*time.Second, func() bool { return r.covered.After(forced) })
 	})
 }
@@ -358,7 +428,7 @@ func TestANewOwnerCarriesOn(t *testing.T) {
 
 		began := time.Now()
 		r.with(func() { r.requests = 0 })
-		r.host.Force()
+		r.host.Force(true)
 		r.until(t, time.Minute, func() bool { return r.requests >= 100 })
 		r.failOver(t)
 		r.until(t, 13*time.Second, func() bool {
@@ -371,16 +441,15 @@ func TestANewOwnerCarriesOn(t *testing.T) {
 }
 
 func TestAListingOfEmptyPagesIsGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withRig(t, 1, 1, 10, func(t *testing.T, r *rig) {
 		pages := 0
-		h := NewNode(func(context.Context, string, string, priority.Class) (Page, error) {
+		r.lister = func(context.Context, string, string, priority.Class) (Page, error) {
 			pages++
 			return Page{Cursor: strconv.Itoa(pages)}, nil
-		}, &rig{dids: []string{"a"}, asked: map[string]time.Time{}}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{})
-		var wg sync.WaitGroup
-		h.Tick(t.Context(), &wg, time.Now(), Outlook{})
-		wg.Wait()
-		require.ErrorIs(t, h.Status().Err, ErrHopeless)
+		}
+		r.failOver(t)
+		time.Sleep(2 * tick)
+		require.ErrorIs(t, r.host.Status().Err, ErrHopeless)
 		assert.Equal(t, maxEmptyPages+1, pages)
 	})
 }
@@ -389,6 +458,7 @@ func TestAPageThatAlwaysFailsDoesNotStopTheOthersBeingRead(t *testing.T) {
 	for name, pages := range map[string]int{"one range": 3, "many": 100} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, pages, 5, 20, func(t *testing.T, r *rig) {
+				r.load()
 				r.until(t, time.Hour, func() bool { return r.passes == 2 })
 				r.with(func() {
 					r.twist = func(cursor string) (string, error) {
@@ -404,7 +474,7 @@ func TestAPageThatAlwaysFailsDoesNotStopTheOthersBeingRead(t *testing.T) {
 						require.Less(t, time.Since(r.read[did]), cycle, did)
 					}
 					assert.Less(t, r.requests, 3600+60*pages, "it is listed in a tight loop")
-					assert.Less(t, time.Since(r.covered), cycle, "the repos that were not listed are asked after")
+					assert.Less(t, time.Since(r.asked[r.dids[len(r.dids)-1]]), cycle, "the repos that were not listed are asked after")
 				})
 			})
 		})
@@ -439,18 +509,18 @@ func TestSavedCursorsThatFailAreGivenUpButNotInAnOutage(t *testing.T) {
 
 func TestAListingMayHaveMaxPagesAndNoMore(t *testing.T) {
 	for over, want := range []error{nil, ErrHopeless} {
-		synctest.Test(t, func(t *testing.T) {
+		withRig(t, 1, 1, 10, func(t *testing.T, r *rig) {
 			left := 3 + over
-			h := NewNode(func(context.Context, string, string, priority.Class) (page Page, _ error) {
+			r.lister = func(context.Context, string, string, priority.Class) (page Page, _ error) {
 				if left--; left > 0 {
 					page.Cursor = strconv.Itoa(left)
 				}
 				return page, nil
-			}, &rig{dids: []string{"a"}, asked: map[string]time.Time{}}, slog.New(slog.DiscardHandler)).Host("h", 1, Saved{Ranges: []Range{{Pages: MaxPages - 3}}, Opened: true})
-			var wg sync.WaitGroup
-			h.Tick(t.Context(), &wg, time.Now(), Outlook{})
-			wg.Wait()
-			require.ErrorIs(t, h.Status().Err, want)
+			}
+			r.stop()
+			r.own(Saved{Ranges: []Range{{Pages: MaxPages - 3}}, Opened: true})
+			time.Sleep(2 * tick)
+			require.ErrorIs(t, r.host.Status().Err, want)
 		})
 	}
 }
@@ -476,6 +546,37 @@ func TestAFailoverInTheFirstListingLeavesTheNextWithinTenMinutes(t *testing.T) {
 		took := r.goQuiet(t)
 		t.Log("after the first listing:", took)
 		assert.Less(t, took, 10*time.Minute)
+		r.with(func() { assert.Zero(t, r.missed) })
+	})
+}
+
+func TestP3HoldsUnderANewOwnerOfAListingThatTakes560Seconds(t *testing.T) {
+	withRig(t, 5600, 1, 10, func(t *testing.T, r *rig) {
+		r.with(func() { r.busy = true })
+		r.until(t, 5*time.Hour, func() bool { return r.passes == 1 })
+		time.Sleep(20 * time.Minute)
+		r.failOver(t)
+		time.Sleep(time.Second)
+		assert.Less(t, r.goQuiet(t), 570*time.Second, "after a gentle listing was taken over")
+
+		r.with(func() { r.longest = 0 })
+		for _, wait := range []time.Duration{300, 500, 100} {
+			time.Sleep(wait * time.Second)
+			r.failOver(t)
+		}
+		assert.Less(t, r.goQuiet(t), 580*time.Second, "until an account that has vanished shows")
+		time.Sleep(10 * time.Minute)
+		r.with(func() {
+			assert.Less(t, r.longest, 10*time.Minute)
+			assert.Zero(t, r.missed)
+		})
+	})
+}
+
+func TestAFirstListingIsReadAheadOfItsDelivery(t *testing.T) {
+	withRig(t, 100, 1, 100, func(t *testing.T, r *rig) {
+		r.with(func() { r.latency, r.delivery = 100*time.Millisecond, 500*time.Millisecond })
+		r.until(t, 12*time.Second, func() bool { return r.passes == 1 })
 		r.with(func() { assert.Zero(t, r.missed) })
 	})
 }

@@ -2,10 +2,13 @@ package sweep
 
 import (
 	"errors"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func parked(string) (string, error) { return "", errors.New("host's reply is not JSON") }
@@ -25,7 +28,7 @@ func TestADomainThatNeverAnsweredIsAskedEverMoreRarely(t *testing.T) {
 		r.failOver(t)
 		assert.LessOrEqual(t, r.requestsIn(2*time.Hour), 5, "a new owner knows of it")
 
-		r.with(func() { r.twist, r.event = nil, time.Now() })
+		r.with(func() { r.twist, r.committed = nil, true })
 		r.until(t, 5*time.Second, func() bool { return r.passes > 0 })
 	})
 }
@@ -38,5 +41,27 @@ func TestAHostThatWasListedIsFoundAgainWithinFiveMinutes(t *testing.T) {
 		assert.LessOrEqual(t, r.requestsIn(time.Hour), 16)
 		r.with(func() { r.twist, r.passes = nil, 0 })
 		r.until(t, 5*time.Minute, func() bool { return r.passes > 0 })
+	})
+}
+
+func TestDeadHostsAreOnlyTimers(t *testing.T) {
+	withRig(t, 1, 1, 1e6, func(t *testing.T, r *rig) {
+		r.with(func() { r.twist = parked })
+		idle, hosts := runtime.NumGoroutine(), make([]*Host, 1000)
+		for i := range hosts {
+			hosts[i] = r.host.node.Host(r.host.owner, strconv.Itoa(i), Saved{Shards: []int{0}})
+		}
+		time.Sleep(10 * time.Minute)
+		for _, h := range hosts {
+			h.Unsaved(time.Now())
+			h.Force(false)
+		}
+		assert.Less(t, r.requestsIn(time.Hour), 10*len(hosts))
+		for _, h := range hosts {
+			_, changed := h.Unsaved(time.Now())
+			require.False(t, changed)
+		}
+		r.until(t, 10*time.Second, func() bool { return runtime.NumGoroutine() <= idle })
+		r.with(func() { assert.Zero(t, r.calls) })
 	})
 }

@@ -1,0 +1,61 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/verify/car"
+)
+
+// unchanged is a [sweep.Asker]. It only sorts out the answers that are no news. The repo's shard asks again about any other, and judges.
+func (s *Service) unchanged(ctx context.Context, host string, repo sweep.Held, atCommit bool) (bool, error) {
+	const byStatus, byCommit, byExport = 0, 1, 2
+	ways := [...]func(*call) (RepoStatus, error){
+		byStatus: func(c *call) (RepoStatus, error) { return s.status(ctx, c, host, repo.DID) },
+		byCommit: func(c *call) (RepoStatus, error) { return s.latestCommit(ctx, c, host, repo.DID) },
+		byExport: func(c *call) (RepoStatus, error) { return s.exportedHead(ctx, c, host, repo) },
+	}
+	first := byStatus
+	if known, _ := s.standIns.Peek(host); known.running >= lacksAfter && time.Since(known.at) < lacksFor/2 {
+		if first = byCommit; known.export {
+			first = byExport
+		}
+	}
+	for way := first; way < len(ways); way++ {
+		c := &call{class: priority.Question, hostIsUp: !atCommit}
+		status, err := ways[way](c)
+		switch {
+		case c.redirected:
+			return false, nil
+		case c.unserved(err):
+			continue
+		case err != nil && (c.outcome == budget.Succeeded || IsEvasion(err)):
+			return false, nil
+		case err != nil:
+			return false, markDown(err)
+		case way == byStatus:
+			s.standIns.Remove(host)
+		case first == byStatus && !status.Missing:
+			s.noteStandIn(host, way == byExport)
+		}
+		sameCommit := status.Head == repo.Head || status.Head == 0 && status.Rev == repo.Rev
+		return status.Active && (sameCommit || !atCommit), nil
+	}
+	return false, nil
+}
+
+// exportedHead reads only the header of an export.
+func (s *Service) exportedHead(ctx context.Context, c *call, host string, repo sweep.Held) (RepoStatus, error) {
+	body, err := s.getRepo(ctx, c, host, repo.DID, repo.Rev)
+	if err != nil {
+		return statusOf(err)
+	}
+	header := car.FromStream(io.LimitReader(body, maxErrorBytes), make([]byte, 256))
+	root, err := header.Root()
+	return RepoStatus{Active: true, Head: root.Short()}, errors.Join(err, body.Close())
+}

@@ -1,0 +1,321 @@
+package sweep
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// Stands in for the allowance of a host with no known limit, in requests a second.
+	unlimitedRate = 100
+	saveInterval  = 2 * time.Second
+)
+
+var errStale = errors.New("the listing is better begun again")
+
+// Saved is the replicated state of one host. Keys 51 and 53 are taken by format 3.
+type Saved struct {
+	// Of the latest complete listing; Began is zero before the first.
+	Began   time.Time `cbor:"1,keyasint,omitzero"`
+	Pages   int       `cbor:"2,keyasint,omitempty"`
+	Repos   int64     `cbor:"3,keyasint,omitempty"`
+	Active  int64     `cbor:"4,keyasint,omitempty"`
+	Longest int       `cbor:"5,keyasint,omitempty"` // pages in the next listing's longest range
+
+	Took     time.Duration `cbor:"20,keyasint,omitempty"`
+	PageTime time.Duration `cbor:"6,keyasint,omitempty"`
+	Cuts     []string      `cbor:"7,keyasint,omitempty"` // where ranges after the first start
+	Forced   bool          `cbor:"8,keyasint,omitempty"`
+
+	Ranges []Range `cbor:"9,keyasint,omitempty"`  // of the listing under way
+	Opened bool    `cbor:"10,keyasint,omitempty"` // all of them have their Marks
+
+	Skipping bool `cbor:"30,keyasint,omitempty"` // the listing under way has not reached some shard
+	Partial  bool `cbor:"31,keyasint,omitempty"` // no complete listing has reached every shard
+
+	// Failing is since when the host has given no page, and had no commit on the stream. Dead says that this has lasted.
+	Failing time.Time `cbor:"40,keyasint,omitzero"`
+	Dead    bool      `cbor:"41,keyasint,omitempty"`
+	Failure failure   `cbor:"42,keyasint,omitempty"`
+
+	Held    bool  `cbor:"50,keyasint,omitempty"` // the mirror has loaded one of its repos
+	Relayed bool  `cbor:"52,keyasint,omitempty"` // a relay has listed it
+	Shards  []int `cbor:"55,keyasint,omitempty"` // that have named it or had its rows, in order
+
+	AskAt time.Time `cbor:"54,keyasint,omitzero"` // when the next round of questions is due
+	Asked Place     `cbor:"56,keyasint,omitzero"` // how far the round under way has come
+}
+
+// Owner is a host's owner, for as long as it leads the host's shard.
+type Owner interface {
+	// Go starts fn with a context that ends with the lead, unless that is over.
+	Go(fn func(context.Context)) (cancel context.CancelCauseFunc)
+	// Outlook is given how many repos the host has to fetch.
+	Outlook(host string, repos int64) Outlook
+	// Changed says that Unsaved may have something, or that a listing has failed. It must not call the host.
+	Changed(host string)
+}
+
+// Outlook is what the owner knows of a host.
+type Outlook struct {
+	Rate    float64       // the listing's allowance in requests a second; zero if unknown
+	Loading bool          // backfill needs the allowance
+	Down    bool          // it answers no request
+	Paused  time.Duration // it takes none for so long
+	Barred  bool          // it may be banned
+	Once    bool          // one whole listing is enough
+	Hosts   int           // about how many the cluster has
+}
+
+func (o Outlook) allowance() float64 { return cmp.Or(o.Rate, unlimitedRate) }
+
+// Host keeps one host listed.
+type Host struct {
+	node  *Node
+	owner Owner
+	name  string
+	since time.Time
+
+	timer  timer        // guarded by node.mu
+	stalls atomic.Int32 // failed attempts since a page was last read
+
+	mu      sync.Mutex
+	saved   Saved
+	dirty   bool
+	savedAt time.Time
+	facts   facts
+	digest  uint64 // of the latest listing
+	known   int64  // repos, as the shards last counted them
+
+	listing, questions task
+
+	start      time.Time   // of the listing under way; zero if an earlier owner began it
+	shown      map[int]End // by that listing, in each shard
+	restarts   float64     // since a listing last ended; an early one counts as a part of one
+	skipped    bool        // some shard since the last Relist
+	lastGentle time.Time
+	waiting    []int // the ranges that are in admit
+
+	err error // of the latest attempt, unless a page has come since
+}
+
+// task is work that a host has at most one goroutine for.
+type task struct {
+	cancel    context.CancelCauseFunc // set while it runs
+	notBefore time.Time
+	inLine    bool      // notBefore is its turn to start
+	failing   time.Time // since when its attempts have failed
+}
+
+// Host takes over a host, until Forget is called.
+func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
+	h := &Host{node: n, owner: owner, name: name, since: time.Now(), saved: saved}
+	// Nothing is known of the time before, so the host is due a listing; but not
+	// one so pressing that a failover makes all its hosts list at full speed.
+	h.facts = facts{covered: h.since.Add(-busyPeriod / 2), event: h.since, changed: h.since}
+	if saved.Forced {
+		h.facts.forced = h.since
+	}
+	// The last owner's clock may have been wrong.
+	if h.saved.AskAt = h.since.Add(firstRound); !saved.AskAt.IsZero() {
+		h.saved.AskAt = h.since.Add(min(max(saved.AskAt.Sub(h.since), 0), firstRound))
+	}
+	n.mu.Lock()
+	n.hosts[name] = h
+	n.mu.Unlock()
+	h.wakeAt(h.since)
+	return h
+}
+
+// Forget ends all work on the host.
+func (h *Host) Forget() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.listing.stop()
+	h.questions.stop()
+	n := h.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.hosts[h.name] == h {
+		delete(n.hosts, h.name)
+	}
+	if !h.timer.at.IsZero() {
+		heap.Remove(&n.timers, h.timer.index)
+	}
+}
+
+func (t *task) stop() {
+	if t.cancel != nil {
+		t.cancel(nil)
+	}
+}
+
+// tend starts what is due, sets the speed of what is under way, and sets the timer.
+func (h *Host) tend(now time.Time) {
+	outlook := h.owner.Outlook(h.name, h.Status().Active)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f := &h.facts
+	f.Outlook, f.now, f.stream = outlook, now, h.node.lastCommit()
+	if f.cost = h.costLocked(); !f.busy() {
+		f.quiet = now
+	}
+	switch {
+	case h.node.host(h.name) != h:
+	case f.Barred:
+		h.listing.stop()
+		h.questions.stop()
+		h.wakeAt(now)
+	case f.Once && !h.saved.Began.IsZero() && !h.saved.Partial:
+	default:
+		h.wakeAt(h.tendListingLocked(now))
+		h.wakeAt(h.tendQuestionsLocked(now))
+	}
+}
+
+// tendListingLocked returns when to look again. now stands for the next tick.
+func (h *Host) tendListingLocked(now time.Time) time.Time {
+	f, s, line := &h.facts, &h.saved, h.node.repeats
+	switch {
+	case h.listing.cancel != nil:
+		if !s.Began.IsZero() && len(s.Ranges) > 0 && h.restarts < maxRestarts && f.stale(h.start) {
+			h.listing.cancel(errStale)
+		}
+		return now
+	case !s.Failing.IsZero() || !h.listing.failing.IsZero():
+		line = h.node.retries
+	case s.Began.IsZero() || s.Pages > shortListing && len(s.Ranges) > 0:
+		line = h.node.firsts
+	case h.listing.inLine || len(s.Ranges) > 0:
+	case f.due().After(now) && f.busy():
+		return now
+	case f.due().After(now):
+		return f.due()
+	case !h.mayBeginLocked(now):
+		return now.Add(time.Second)
+	case s.Pages > shortListing: // It may have no time to lose.
+		line = h.node.firsts
+	}
+	return h.startLocked(&h.listing, line, now, func(ctx context.Context) { h.ended(ctx, h.attempt(ctx)) })
+}
+
+// startLocked starts a task if its turn in a line has come, and returns when to look again. run must end with finishLocked.
+func (h *Host) startLocked(t *task, line *rate.Limiter, now time.Time, run func(context.Context)) time.Time {
+	if !t.inLine && !now.Before(t.notBefore) {
+		if h.facts.Down && h.facts.Paused > 0 {
+			return now.Add(h.facts.Paused)
+		}
+		t.inLine, t.notBefore = true, now.Add(line.ReserveN(now, 1).DelayFrom(now))
+	}
+	if now.Before(t.notBefore) {
+		return t.notBefore
+	}
+	t.inLine, t.cancel = false, h.owner.Go(run)
+	return now
+}
+
+func (h *Host) finishLocked(t *task) {
+	t.stop()
+	t.cancel = nil
+	h.owner.Changed(h.name)
+	h.wakeAt(time.Now())
+}
+
+// costLocked is how long a listing takes at full speed.
+func (h *Host) costLocked() time.Duration {
+	cost := time.Duration(h.saved.Longest) * h.saved.PageTime
+	if rate := h.facts.Rate; rate > 0 {
+		cost = max(cost, time.Duration(min(float64(h.saved.Pages)/rate, 1e9)*float64(time.Second)))
+	}
+	return cost
+}
+
+// committed takes a commit of the host on the stream.
+func (h *Host) committed(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.facts.event = now
+	h.aliveLocked()
+	h.wakeAt(now)
+}
+
+// Force asks for a listing at full speed that begins after now. A dead host is left to its timer, unless evenIfDead is set.
+func (h *Host) Force(evenIfDead bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.forceLocked(evenIfDead)
+}
+
+func (h *Host) forceLocked(evenIfDead bool) {
+	h.saveIfLocked(!h.saved.Forced && !h.saved.Dead)
+	h.facts.forced, h.saved.Forced = time.Now(), true
+	if evenIfDead || !h.saved.Dead {
+		h.retryNowLocked()
+	}
+}
+
+// retryNowLocked ends the wait after a failed listing.
+func (h *Host) retryNowLocked() {
+	if !h.listing.inLine {
+		h.listing.notBefore = time.Time{}
+	}
+	h.wakeAt(time.Now())
+}
+
+func (h *Host) saveIfLocked(changed bool) {
+	if changed && !h.dirty {
+		h.dirty = true
+		h.owner.Changed(h.name)
+	}
+}
+
+// Unsaved returns the host's state if it should be replicated again.
+func (h *Host) Unsaved(now time.Time) (s Saved, ok bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.dirty {
+		return s, false
+	} else if now.Sub(h.savedAt) < saveInterval && h.listing.cancel != nil {
+		h.owner.Changed(h.name)
+		return s, false
+	}
+	h.dirty, h.savedAt = false, now
+	s = h.saved
+	s.Ranges, s.Shards = slices.Clone(s.Ranges), slices.Clone(s.Shards)
+	return s, true
+}
+
+// Status is how a host's listings stand.
+type Status struct {
+	Repos, Active int64
+	Running       bool
+	LastBegan     time.Time     // the latest complete listing; zero before the first
+	Partial       bool          // see Saved
+	Polled        bool          // it is not listed, since asking about each chosen repo is cheaper
+	Cost          time.Duration // of a listing at full speed
+	Takes         time.Duration // at the speed that it really has
+	Err           error
+}
+
+// Status reports on the host. During the first listing the counts are so far.
+func (h *Host) Status() Status {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := Status{Repos: h.saved.Repos, Active: h.saved.Active, Running: h.listing.cancel != nil, LastBegan: h.saved.Began, Partial: h.saved.Partial, Cost: h.costLocked(), Err: h.err}
+	s.Polled, s.Takes = h.pollsAreCheaperLocked(), h.takesLocked(time.Now())
+	if s.LastBegan.IsZero() && len(h.saved.Ranges) > 0 {
+		s.Repos, s.Active = h.saved.Ranges[0].Repos, h.saved.Ranges[0].Active
+	}
+	if h.node.Chosen {
+		s.Active = min(s.Active, h.known) // No others are fetched.
+	}
+	return s
+}
