@@ -2,7 +2,11 @@ package shard
 
 import (
 	"hash/maphash"
+	"maps"
+	"slices"
 	"sync"
+
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -18,7 +22,19 @@ type expected struct {
 	mu    sync.Mutex
 	rows  map[uint32]expectedRow // by a hash of the DID; a collision only costs a read
 	saves uint64
+	reads int // states that were learnt one by one
+	// written has, during a scan, the slots whose stored states may be out of date.
+	written map[uint32]bool
+	scan    sync.Once
 }
+
+const (
+	// A scan takes a twentieth of the time for each state that single reads do. It begins once listings
+	// have needed this part of the shard, so a leader that is sent few rows never makes one.
+	scanAfterShare, scanAfterLeast = 128, 256
+	// The whole cluster scans scanRate states a second, scanStep at a time.
+	scanRate, scanStep = 1_000_000, 500
+)
 
 type expectedRow struct {
 	repo   uint32
@@ -53,7 +69,9 @@ func (e *expected) match(did, host string, c actor.Claim) (repo uint32, ok bool)
 func (e *expected) saved(r *actor.Repo) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.saves++
+	if e.saves++; e.written != nil {
+		e.written[slotOf(r.DID)] = true
+	}
 	e.putLocked(r)
 }
 
@@ -68,7 +86,62 @@ func (e *expected) mark() uint64 {
 func (e *expected) learn(r *actor.Repo, mark uint64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.saves == mark {
+	if before := len(e.rows); e.saves == mark {
+		e.putLocked(r)
+		e.reads += len(e.rows) - before
+	}
+}
+
+// scanIfCheaper starts the leader's one scan, once single reads have shown the need.
+func (l *Leader) scanIfCheaper(repos uint32) {
+	e := &l.expected
+	e.mu.Lock()
+	due := e.reads >= max(scanAfterLeast, int(repos/scanAfterShare))
+	e.mu.Unlock()
+	if due {
+		e.scan.Do(func() { l.spawn(l.scanExpected) })
+	}
+}
+
+// scanExpected learns every stored state, in order. It yields to the stream.
+func (l *Leader) scanExpected() error {
+	e := &l.expected
+	e.watch(map[uint32]bool{})
+	defer e.watch(nil)
+	l.mu.Lock()
+	busy := slices.Collect(maps.Keys(l.repos)) // The store may lack writes of these that were noted before.
+	l.mu.Unlock()
+	e.mu.Lock()
+	for _, did := range busy {
+		e.written[slotOf(did)] = true
+	}
+	e.mu.Unlock()
+
+	pace := rate.NewLimiter(rate.Limit(scanRate/l.env.Shards), scanStep)
+	for after, read := "", scanStep; read == scanStep && pace.WaitN(l.ctx, scanStep) == nil && l.env.Pacer.Step(l.ctx) == nil; {
+		read = 0
+		err := l.view.States(after, func(did string, s *actor.State) bool {
+			e.scanned(&actor.Repo{DID: did, State: *s})
+			after, read = did, read+1
+			return read < scanStep
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *expected) watch(written map[uint32]bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.written = written
+}
+
+func (e *expected) scanned(r *actor.Repo) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.written[slotOf(r.DID)] {
 		e.putLocked(r)
 	}
 }

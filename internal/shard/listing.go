@@ -37,6 +37,7 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) (
 			shown.Repos = append(shown.Repos, s.ID)
 		}
 	})
+	l.scanIfCheaper(shown.Last)
 	return shown, err
 }
 
