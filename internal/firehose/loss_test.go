@@ -39,9 +39,39 @@ func eachCursorRule(t *testing.T, test func(*testing.T, *relay)) {
 func TestGapsAndReconnectsAreNoLoss(t *testing.T) {
 	eachCursorRule(t, func(t *testing.T, r *relay) {
 		_, l := following(t, r)
-		r.do(func() { r.disconnect(); r.seq += 500; r.add(20); r.seq += maxGap - 1; r.add(20) })
+		r.do(func() { r.disconnect(); r.seq += 50; r.add(20); r.seq += maxReplayGap - 1; r.add(20) })
+		l.requireExact(r, 100)
+		r.do(func() { r.add(20); r.seq += 500; r.add(20); r.seq += maxGap - 1; r.add(20) })
 		l.requireExact(r, 100)
 	})
+}
+
+func TestAReplayThatJumpsToTheLiveStreamIsALoss(t *testing.T) {
+	eachCursorRule(t, func(t *testing.T, r *relay) {
+		_, l := following(t, r)
+		r.do(func() { r.disconnect(); r.add(20); r.seq += maxReplayGap; r.add(20) })
+		require.Positive(t, l.reach(r.head()).losses)
+		require.Positive(t, lead(t, startSource(t, r), 1, 100).reach(r.head()).losses, "on a catch-up connection")
+	})
+}
+
+func TestASeqThatIsATimeIsNoLoss(t *testing.T) {
+	for _, unit := range []time.Duration{time.Millisecond, time.Microsecond} {
+		now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+		var tr tracker
+		see := func(after time.Duration) frameFit {
+			return tr.see(&verify.Header{Kind: verify.KindCommit, Seq: atp.Seq(now.Add(after).UnixNano() / int64(unit))}, now)
+		}
+		for _, after := range []time.Duration{0, time.Second, time.Hour} {
+			require.Equal(t, frameFit{use: true}, see(after))
+		}
+		tr.resume()
+		require.Equal(t, frameFit{}, see(time.Hour))
+		require.Equal(t, frameFit{use: true}, see(2*time.Hour))
+		head := tr.head
+		require.NotEmpty(t, see(1000*time.Hour).loss)
+		require.Equal(t, head, tr.head, "one corrupt seq is still no cursor")
+	}
 }
 
 func TestWindowThatStartsJustAfterTheCursorIsNoLoss(t *testing.T) {

@@ -7,12 +7,20 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 const (
 	// maxGap is the largest step in seq, on an unbroken connection, that counts as routine.
 	maxGap = 10_000
+	// In a replay it is maxReplayGap, since a relay can break one off and go on live. The replay is
+	// over once frames that are dated after its start have outnumbered the others by liveFrames.
+	maxReplayGap, liveFrames = 100, 8
+
+	// A seq from timeSeqs up is a time, in milliseconds or less, whose steps say nothing of what lay between.
+	// Whatever the unit, about a day is its share of one in daysSince1970.
+	timeSeqs, daysSince1970 = 1e12, 20_000
 
 	// Replaying a whole window pays only if it is short, and a real relay's is 72 h. Such a
 	// replay is abandoned if, after deepFrames frames, it is still more than deepAge behind.
@@ -52,6 +60,9 @@ type tracker struct {
 	leapt bool
 	// fellAt is when seq stopped rising; zero while it rises.
 	fellAt time.Time
+	// replayAt is when the connection's replay began, until that is over. fresh counts towards liveFrames.
+	replayAt time.Time
+	fresh    int
 	// window counts the frames of a replay that began at the start of the relay's window.
 	window int
 }
@@ -70,6 +81,9 @@ func markOf(h *verify.Header) Mark { return Mark(xxhash.Sum64(h.DID)<<8 | uint64
 
 func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
 	v := frameFit{use: true}
+	if t.resuming {
+		t.replayAt = clock.Steady(now)
+	}
 	switch {
 	case t.resuming && h.Seq <= t.head:
 		return t.seeOld(h)
@@ -87,13 +101,16 @@ func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
 		}
 		t.leapt = false
 		return frameFit{use: h.Seq < t.head}
-	case h.Seq > t.head+maxGap && t.head > 0:
+	case h.Seq > t.head+t.greatestStep() && t.head > 0:
 		v.loss = fmt.Sprintf("seq jumped from %d to %d", t.head, h.Seq)
 		if !t.leapt {
 			t.leapt = true
 			return v
 		}
+	case h.Seq > t.head+maxReplayGap && !t.replayAt.IsZero() && t.head < timeSeqs:
+		v.loss = fmt.Sprintf("the replay jumped from seq %d to %d", t.head, h.Seq)
 	}
+	t.noteAge(h)
 	t.head, t.mark, t.leapt, t.fellAt = h.Seq, markOf(h), false, time.Time{}
 	t.accepted++
 	if t.window > 0 {
@@ -102,6 +119,24 @@ func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
 		}
 	}
 	return v
+}
+
+func (t *tracker) greatestStep() atp.Seq {
+	if t.head >= timeSeqs {
+		return t.head / daysSince1970
+	}
+	return maxGap
+}
+
+func (t *tracker) noteAge(h *verify.Header) {
+	if t.replayAt.IsZero() {
+		return
+	}
+	if h.Time().Before(t.replayAt) {
+		t.fresh = max(t.fresh-1, 0)
+	} else if t.fresh++; t.fresh == liveFrames {
+		t.replayAt = time.Time{}
+	}
 }
 
 // seeOld judges a frame at or below head at the start of a connection.
