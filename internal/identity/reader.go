@@ -41,6 +41,8 @@ type Progress struct {
 	Streaming     bool    `json:"streaming"`
 	// Error is why the last request failed.
 	Error string `json:"error,omitempty"`
+	// FailingSeconds is how long ago the requests began to fail.
+	FailingSeconds float64 `json:"failing_s,omitempty"`
 }
 
 func (p *Progress) describe() string {
@@ -78,6 +80,7 @@ type reader struct {
 
 	more, atEnd       bool // as the last poll showed
 	polledAt, heardAt time.Time
+	workedAt          time.Time
 }
 
 func (rd *reader) run(ctx context.Context, pages chan<- rawPage) error {
@@ -171,8 +174,10 @@ func (rd *reader) fetchPage(ctx context.Context, after string) (lines []exportLi
 func (r *Resolver) fetchLines(ctx context.Context, get Get, after string) (lines []exportLine, cut bool, err error) {
 	query := url.Values{"after": {after}, "count": {strconv.Itoa(pageLines)}}
 	err = fetch(ctx, get, r.exportURL()+"?"+query.Encode(), false, func(status int, body io.Reader) (err error) {
-		if status != http.StatusOK {
-			return fmt.Errorf("/export answered HTTP %d; is this a PLC directory?", status)
+		if status == http.StatusNotFound || status == http.StatusNotImplemented {
+			return fmt.Errorf("the directory has no export (HTTP %d), as a replica has none: name one that has with --plc-export", status)
+		} else if status != http.StatusOK {
+			return fmt.Errorf("/export answered HTTP %d", status)
 		}
 		lines, cut, err = readExport(body)
 		return err
@@ -196,7 +201,9 @@ func (rd *reader) report(err error) {
 		p.State = Following
 	}
 	if err != nil {
-		p.Error = err.Error()
+		p.Error, p.FailingSeconds = err.Error(), time.Since(rd.workedAt).Seconds()
+	} else {
+		rd.workedAt = time.Now()
 	}
 	p.Summary = p.describe()
 	rd.progress.Store(&p)

@@ -106,6 +106,11 @@ var rules = []struct {
 	{"TakedownsUnknown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(len(n.UnheardRelays) > 0, "node %s cannot learn which accounts %s has taken down", name, strings.Join(n.UnheardRelays, " or "))
 	})},
+	{"ExportDown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		if p := n.Directory; p != nil {
+			raise(p.FailingSeconds > 60, "node %s has had nothing of the directory's export for %.0f s: %s", name, p.FailingSeconds, p.Error)
+		}
+	})},
 	{"ClockWrong", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		const format = "the clock of node %s is %.0f s %s the relay's and the directory's"
 		raise(n.ClockSeconds > clock.Tolerance.Seconds(), format, name, n.ClockSeconds, "ahead of")
