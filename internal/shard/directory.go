@@ -53,6 +53,8 @@ func (m *moment) set(t actor.Time) { m.ms.Store(int64(t)) }
 
 func (l *Leader) loadDirectory(h store.Header) {
 	d := &l.directory
+	l.env.lookups.share(1, l.env.Shards)
+	context.AfterFunc(l.ctx, func() { l.env.lookups.share(-1, l.env.Shards) })
 	d.read.Store(h.DirectoryRead)
 	d.partial.Store(h.DirectoryPartial)
 	d.news, d.hasPast = syncx.NewSignal(), h.LastRepo > 0

@@ -78,6 +78,7 @@ type Env struct {
 	Wall    clock.Wall
 	Spacing entry.Spacing
 
+	lookups    lookupBudget
 	listed     listedHosts
 	committed  committedHosts
 	last       lastCommit // from any stream

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -28,24 +27,18 @@ const (
 	// So they do not pile up before a slow directory, ahead of those that commits wait for.
 	maxKeyless   = 64
 	promptLookup = time.Second
-	// While the export works, or has had under exportPatience to show that, the cluster makes at most
-	// besideExport of them a second. A key costs both sides far less by the export.
-	besideExport, exportPatience = 300, 10 * time.Second
 )
 
 // keyless is a leader's way through its queues of that class.
 type keyless struct {
-	l       *Leader
-	after   map[store.Queue]string
-	atOnce  int
-	began   time.Time
-	spacing *rate.Limiter
+	l      *Leader
+	after  map[store.Queue]string
+	atOnce int
 }
 
 // tendKeyless looks repos up until the export has been read, and then gives those that it lacks to their hosts.
 func (l *Leader) tendKeyless() (err error) {
-	k := keyless{l: l, after: map[store.Queue]string{}, atOnce: 1, began: time.Now()}
-	k.spacing = rate.NewLimiter(besideExport/rate.Limit(max(1, l.env.Shards)), 1)
+	k := keyless{l: l, after: map[store.Queue]string{}, atOnce: 1}
 	for busy := false; err == nil && l.ctx.Err() == nil; {
 		if !l.world().AwaitsExport() {
 			if err = l.releaseKeyless(); err == nil {
@@ -153,9 +146,6 @@ func (k *keyless) lookUp(dids []string) error {
 	var group errgroup.Group
 	var failures atomic.Int32
 	for _, did := range dids {
-		if l.world().ExportCurrent || time.Since(k.began) < exportPatience {
-			syncx.Sleep(l.ctx, k.spacing.Reserve().Delay())
-		}
 		group.Go(func() error {
 			failed, err := l.lookUp(did, false, func(r *repo) bool { return r.Class == actor.Keyless && !r.LookingUp })
 			if failed {

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,9 +14,12 @@ import (
 // A shard has this many lookups in flight at most.
 const routineLookups, urgentLookups = 16, 128
 
-// maxQueuedLookups of each urgency wait in memory, over all shards, at about 100
-// bytes each. That is minutes of work, so the rest can wait on disk for queueFullWait.
-const maxQueuedLookups, queueFullWait = 1 << 20, time.Minute
+// So many lookups wait in memory over all shards, at about 100 bytes each: one for each busy repo of the
+// network, and five minutes of routine ones. The rest wait on disk until their turn.
+const maxUrgentQueued, maxRoutineQueued = 1 << 20, 300 * lookupRate
+
+// exportFirst is how long the export's first reading may take to bring the key of a repo that nothing waits for.
+const exportFirst = 24 * time.Hour
 
 const lookupTimeout = 30 * time.Second
 
@@ -28,6 +32,7 @@ type lookupQueue struct {
 	dids    []string
 	queued  map[string]bool
 	workers int
+	booked  actor.Time // the last turn that was given to a repo without a place
 }
 
 // add reports whether the DID has a place, and whether the caller must start a worker.
@@ -47,34 +52,56 @@ func (q *lookupQueue) add(did string, room, workers int) (placed, start bool) {
 	return true, start
 }
 
+// book returns how long a repo without a place is to wait. Each gets a turn of its own, so that it is woken once.
+func (q *lookupQueue) book(now actor.Time, each time.Duration) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.booked = max(q.booked, now.Add(time.Minute)).Add(each + time.Millisecond)
+	return q.booked.Std().Sub(now.Std())
+}
+
 // next gives a worker its next DID, or ends it.
 func (q *lookupQueue) next() (did string, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.dids) == 0 {
-		q.dids, q.queued = nil, nil // A map never shrinks.
-		q.workers--
+		if q.workers--; q.workers == 0 {
+			q.dids, q.queued = nil, nil // A map never shrinks.
+		}
 		return "", false
 	}
 	did, q.dids = q.dids[0], q.dids[1:]
-	delete(q.queued, did)
 	return did, true
+}
+
+// done lets a DID be queued again.
+func (q *lookupQueue) done(did string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	delete(q.queued, did)
 }
 
 // queueLookup has the repo's DID resolved beside the queue, when its turn comes.
 func (r *repo) queueLookup() {
 	l := r.l
-	q, workers, urgent := &l.lookups.routine, routineLookups, r.Rev != 0 || r.Inbox > 0
+	w, shards := l.world(), max(1, l.env.Shards)
+	q, room, workers, urgent := &l.lookups.routine, maxRoutineQueued, routineLookups, r.Rev != 0 || r.Inbox > 0
 	if urgent {
-		q, workers = &l.lookups.urgent, urgentLookups
+		q, room, workers = &l.lookups.urgent, maxUrgentQueued, urgentLookups
+	} else if r.Class >= actor.Backfill && r.Host == "" && w.DirectoryPartial && w.ExportCurrent && isPLC(r.DID) {
+		r.PutOffLookup(w, exportFirst)
+		return
 	}
-	switch placed, start := q.add(r.DID, maxQueuedLookups/max(1, l.env.Shards), workers); {
+	switch placed, start := q.add(r.DID, room/shards, workers); {
 	case !placed:
-		r.PutOffLookup(l.world(), queueFullWait)
+		r.PutOffLookup(w, q.book(w.Now, time.Duration(shards)*time.Second/lookupRate))
 	case start:
 		l.spawn(func() error {
 			for did, ok := q.next(); ok; did, ok = q.next() {
 				if _, err := l.lookUp(did, urgent, (*repo).LookupDue); err != nil {
+					return err
+				}
+				if _, err := l.call(did, func(*repo) { q.done(did) }); err != nil { // Any step queues it if need be.
 					return err
 				}
 			}
@@ -83,10 +110,35 @@ func (r *repo) queueLookup() {
 	}
 }
 
+func isPLC(did string) bool { return strings.HasPrefix(did, "did:plc:") }
+
+// awaitBudget waits for room for a lookup, or until the repo no longer needs one, as when the export has brought its key.
+func (l *Leader) awaitBudget(ctx context.Context, did string, urgent bool, due func(*repo) bool) (needed bool, err error) {
+	check := func() { _, err = l.call(did, func(r *repo) { needed = due(r) }) }
+	if check(); err != nil || !needed {
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	taken := make(chan error, 1)
+	go func() { taken <- l.env.lookups.take(ctx, urgent) }()
+	for ; err == nil && needed; check() {
+		select {
+		case err := <-taken:
+			return true, err
+		case <-time.After(2 * time.Second):
+		}
+	}
+	return false, err
+}
+
 // lookUp resolves a DID, if its repo still needs that.
 func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed bool, err error) {
 	var asked uint32
 	var before actor.Repo
+	if needed, err := l.awaitBudget(l.ctx, did, urgent, due); err != nil || !needed {
+		return false, err
+	}
 	_, err = l.call(did, func(r *repo) {
 		if due(r) {
 			asked = r.BeginLookup()
@@ -115,15 +167,20 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	var asked uint32
 	var before actor.Repo
-	earlier := l.world()
+	var hadKey bool
+	if _, err := l.call(did, func(r *repo) { hadKey = r.HasKey(l.world()) }); err != nil {
+		return err
+	}
 	l.awaitExport(ctx)
+	due := func(r *repo) bool { return hadKey || !r.HasKey(l.world()) }
+	if needed, err := l.awaitBudget(ctx, did, urgent, due); err != nil || !needed {
+		return err
+	}
 	_, err := l.call(did, func(r *repo) {
-		if r.HasKey(earlier) || !r.HasKey(l.world()) {
-			before = r.Repo
-			asked = r.BeginLookup()
-		}
+		before = r.Repo
+		asked = r.BeginLookup()
 	})
-	if err != nil || asked == 0 {
+	if err != nil {
 		return err
 	}
 	answer, failure := l.resolveSinceGap(ctx, &before, urgent)
@@ -158,30 +215,4 @@ func (l *Leader) settleUnsure() error {
 		return true, err
 	})
 	return err
-}
-
-// visitSlowly passes visit the repos after a DID that pick chooses, perSecond in the whole
-// cluster, while it returns true. It reports whether it came to the end.
-func (l *Leader) visitSlowly(after string, perSecond int, pick func(*actor.Repo) bool, visit func(did string) (bool, error)) (done bool, err error) {
-	const page = 256
-	pause := time.Duration(l.env.Shards) * time.Second / time.Duration(perSecond)
-	for scanned := page; scanned == page; {
-		var dids []string
-		scanned = 0
-		err := l.view.States(after, func(did string, s *actor.State) bool {
-			if after, scanned = did, scanned+1; pick(&actor.Repo{State: *s, DID: did}) {
-				dids = append(dids, did)
-			}
-			return scanned < page
-		})
-		if err != nil || l.ctx.Err() != nil {
-			return false, err
-		}
-		for _, did := range dids {
-			if more, err := visit(did); err != nil || !more || !syncx.Sleep(l.ctx, pause) {
-				return false, err
-			}
-		}
-	}
-	return true, nil
 }

@@ -60,6 +60,12 @@ func (l *Leader) hideBanned() error {
 	for done := map[string][]string{}; syncx.Sleep(l.ctx, time.Second); {
 		for _, relay := range l.env.Hosts.Relays() {
 			banned := l.env.Hosts.Relay(relay).Banned
+			if slices.Equal(banned, done[relay]) {
+				continue
+			}
+			if err := l.log.Settle(l.ctx); err != nil { // The store may lack a load from before the ban.
+				return err
+			}
 			for _, host := range banned {
 				if _, found := slices.BinarySearch(done[relay], host); !found {
 					if err := l.eachOfHost(l.ctx, host, served, (*repo).heedBans); err != nil {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
@@ -53,14 +52,14 @@ func (c *spotChecks) fail() {
 // checkOldKey runs before a live commit is judged.
 func (r *repo) checkOldKey(w actor.World) {
 	l := r.l
-	if w.ExportCurrent || !r.Loaded() || !r.HasKey(w) || !strings.HasPrefix(r.DID, "did:plc:") {
+	if w.ExportCurrent || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
 		return
 	}
 	readAt := r.KeyReadAt(w)
 	if readAt.Add(maxKeyAge) <= w.Now {
 		r.NeedKey(w)
 	}
-	if w.Now < max(readAt, l.clock.start).Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) {
+	if w.Now < max(readAt, l.clock.start).Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, spotTimeout)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 	// The states are searched after a rest that grows with their number.
 	searchRest     = 2 * time.Second
 	searchRestEach = 20 * time.Millisecond
-	// A new leader cannot know how long the last had rested, so it waits only until the hosts have been listed.
+	// A new leader keeps to the last one's plan, but gives the hosts up to this long to be listed.
 	firstSearchRest = wholeListingLasts
 )
 
@@ -39,12 +38,10 @@ type probes struct {
 // searchUnlisted runs for as long as the shard is led.
 func (l *Leader) searchUnlisted() error {
 	recovered := map[string]int64{}
-	for resting, most := map[string]time.Time{}, firstSearchRest; ; most = math.MaxInt64 {
-		var repos uint32
-		l.log.Locked(func(h *store.Header) { repos = h.LastRepo })
-		if !syncx.Sleep(l.ctx, min(searchRest+time.Duration(repos)*searchRestEach, most)) {
-			return nil
-		}
+	rest := func(h *store.Header) time.Duration { return searchRest + time.Duration(h.LastRepo)*searchRestEach }
+	var at actor.Time
+	l.log.Locked(func(h *store.Header) { at = max(h.SearchAt, l.clock.now().Add(min(rest(h), firstSearchRest))) })
+	for resting := map[string]time.Time{}; syncx.Sleep(l.ctx, at.Std().Sub(l.clock.now().Std())); {
 		dids, again, err := l.unlisted(resting, recovered)
 		if err != nil {
 			return err
@@ -59,7 +56,12 @@ func (l *Leader) searchUnlisted() error {
 				return err
 			}
 		}
+		l.log.Locked(func(h *store.Header) { // It goes out with the next entry.
+			at = l.clock.now().Add(rest(h))
+			h.SearchAt = at
+		})
 	}
+	return nil
 }
 
 // unlisted returns the DIDs that their hosts are to be asked about next. resting has, for
@@ -68,7 +70,7 @@ func (l *Leader) searchUnlisted() error {
 func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int64) (dids, again []string, err error) {
 	free := max(freeProbes/l.env.Shards, probesPerFind)
 	byHost := map[string]*probes{}
-	err = l.view.States("", func(did string, s *actor.State) bool {
+	_, err = l.scan("", func(did string, s *actor.State) {
 		if s.Unconfirmed() {
 			l.foundHost(s.Host, false)
 		}
@@ -87,8 +89,7 @@ func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int
 				p.next = append(p.next, did)
 			}
 		}
-		return l.ctx.Err() == nil
-	})
+	}, func() (bool, error) { return true, nil })
 	for host, p := range byHost {
 		if p.recoveries > 0 {
 			recovered[host] = p.recoveries

@@ -129,7 +129,8 @@ func TestANewLeaderOfALargeShardSearchesWithoutAWholeRest(t *testing.T) {
 		l.log.Locked(func(h *store.Header) { h.LastRepo = 1_000_000 })
 		time.Sleep(time.Minute) // Its own search has begun a rest of hours.
 		require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{}))
-		go func() { _ = l.searchUnlisted() }() // As a new leader does.
+		l.log.Locked(func(h *store.Header) { h.SearchAt = 0 })
+		go func() { _ = l.searchUnlisted() }() // As a new leader does whose search is due.
 		time.Sleep(firstSearchRest + time.Minute)
 		require.True(t, probed(t, l))
 	})

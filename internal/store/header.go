@@ -43,6 +43,8 @@ type Header struct {
 	GapAt        actor.Time `cbor:"120,keyasint,omitempty"`
 	VouchedFrom  actor.Time `cbor:"122,keyasint,omitempty"`
 	VouchedUntil actor.Time `cbor:"121,keyasint,omitempty"`
+	// SearchAt is when the states are next searched for accounts that no host lists.
+	SearchAt actor.Time `cbor:"123,keyasint,omitempty"`
 	// Clock is a recent reading of the clock that the repos' deadlines are set by,
 	// and Ahead how far that is ahead of the date.
 	Clock actor.Time `cbor:"20,keyasint,omitempty"`

@@ -12,10 +12,14 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // MaxWait bounds the wait between passes over a shard in which some repo is left.
 const MaxWait = time.Minute
+
+// idlePause follows a page with nothing to do. A new leader meets such pages for as far as the last had come.
+const idlePause = 100 * time.Millisecond
 
 // Pass is the work to do.
 type Pass struct {
@@ -55,6 +59,9 @@ func (p Pass) Run(ctx context.Context, view store.View) (problem string, err err
 				}
 				return nil
 			})
+		}
+		if more && len(dids) == 0 {
+			syncx.Sleep(ctx, idlePause)
 		}
 		if scanned += uint32(seen); more && err == nil {
 			progress.Do(func() { err = p.Progress(scanned) })

@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// lookupRate is how many lookups a second the whole cluster may begin, whatever prompts them.
+const lookupRate = 300
+
+// lookupBudget is a node's part of lookupRate, which goes by how many shards it leads. So the
+// parts add up with no call between nodes, and one busy shard can use what the node's others leave.
+type lookupBudget struct {
+	mu      sync.Mutex
+	led     int
+	limiter rate.Limiter
+
+	routine chan struct{} // lets one routine lookup at a time watch for room
+}
+
+// share adds to the number of shards that the node leads.
+func (b *lookupBudget) share(more, shards int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.led += more; b.routine == nil {
+		b.routine = make(chan struct{}, 1)
+	}
+	perSecond := float64(lookupRate*max(b.led, 1)) / float64(max(shards, 1))
+	b.limiter.SetLimit(rate.Limit(perSecond))
+	b.limiter.SetBurst(1 + int(perSecond/4))
+}
+
+// take waits for room. A routine lookup gets only what no urgent one is waiting for.
+func (b *lookupBudget) take(ctx context.Context, urgent bool) error {
+	if urgent {
+		return b.limiter.Wait(ctx)
+	}
+	select {
+	case b.routine <- struct{}{}:
+		defer func() { <-b.routine }()
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil && !b.limiter.Allow() {
+		syncx.Sleep(ctx, time.Duration(float64(time.Second)/float64(b.limiter.Limit())))
+	}
+	return ctx.Err()
+}
