@@ -38,7 +38,7 @@ type mirrored struct {
 
 func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored {
 	ref := testenv.StartRefnet(t, launcherFlags...)
-	return mirrorOf(t, ref, nodeCount, ref.PDS[0], "--relay", ref.PDS[1], "--plc", ref.PLC, "--shards", "4")
+	return mirrorOf(t, ref, nodeCount, ref.PDS[0], "--relay", ref.PDS[1], "--relay-is-host", ref.PDS[0], "--relay-is-host", ref.PDS[1], "--plc", ref.PLC, "--shards", "4")
 }
 
 func mirrorOf(t *testing.T, ref *testenv.Refnet, nodeCount int, relay string, args ...string) *mirrored {

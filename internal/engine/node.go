@@ -252,7 +252,7 @@ func (n *Node) wire() {
 	}
 	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
-		Relayed: listings{n}.relayed, AreHosts: areHosts, Residence: n.residence,
+		Relayed: listings{n}.relayed, AreHosts: areHosts,
 		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Seed: env.Seed, Net: cfg.Net,

@@ -150,11 +150,7 @@ func (s *Service) getRepo(ctx context.Context, c *call, host, did string, since 
 	if since != 0 {
 		c.url += "&since=" + since.String()
 	}
-	body, err := s.query(ctx, c)
-	if _, verdict := errors.AsType[*RepoError](err); s.views[host] != nil && !c.redirected && (err == nil && !c.standIn || verdict) {
-		s.views[host].exports.Store(true)
-	}
-	return body, err
+	return s.query(ctx, c)
 }
 
 // statusOf returns what a verdict says, or else the error.

@@ -33,8 +33,6 @@ type Config struct {
 	Relays []string
 	// AreHosts holds the Names of those that the operator says are only hosts.
 	AreHosts []string
-	// Residence looks up what a DID says of a server, to tell of the others.
-	Residence func(ctx context.Context, did, server string) Residence
 	// Trusted are further URLs that the operator named, such as the directory's.
 	// They and the relays are budgeted like any host, but exempt from the guard.
 	Trusted []string

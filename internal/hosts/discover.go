@@ -171,8 +171,8 @@ func (s *Service) readHosts(ctx context.Context, r *relay) (banned []string, pag
 	relay, patient, seen := r.name, r.get().HostsTried, map[string]bool{"": true}
 	for cursor := ""; pages < maxHostPages; pages++ {
 		rows, next, err := s.listHosts(ctx, relay, cursor, patient)
-		if others := s.areOthers(rows, relay); pages == 0 && (err == nil || lacksMethod(err)) {
-			r.update(func(s *RelayState) { s.ListsOthers, s.ListsNone = s.ListsOthers || others, s.ListsNone || !others })
+		if pages == 0 && (err == nil || lacksMethod(err)) {
+			r.checkKind(s.areOthers(rows, relay))
 		}
 		if err != nil {
 			return banned, pages, err

@@ -63,7 +63,6 @@ func startNodes(t *testing.T, nodes int, config func(node int) Config) *testClus
 	for node := range nodes {
 		cfg := config(node)
 		cfg.Relayed = func(context.Context, string, []Listed, bool, uint64) error { return nil }
-		cfg.Residence = func(context.Context, string, string) Residence { return Resident }
 		s := newService(cfg, c, c)
 		s.add, s.force, s.report = route(c, (*owner).add), route(c, (*owner).force), route(c, (*owner).report)
 		s.relay = route(c, (*owner).relayState)

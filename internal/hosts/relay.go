@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
@@ -43,12 +44,6 @@ type RelayState struct {
 	Failing bool `cbor:"9,keyasint,omitempty"`
 	// Again is set once a reading has ended, and another has begun.
 	Again bool `cbor:"10,keyasint,omitempty"`
-
-	// These tell a relay from a source that is only a host. They are kept, since either may be out of order when that matters.
-	ListsOthers bool `cbor:"11,keyasint,omitempty"` // it has given a list of other hosts
-	ListsNone   bool `cbor:"12,keyasint,omitempty"` // it has given another, or refused the question
-	Exports     bool `cbor:"13,keyasint,omitempty"` // it has answered getRepo itself
-	Houses      bool `cbor:"14,keyasint,omitempty"` // the accounts that it lists live there
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }
@@ -63,9 +58,10 @@ func (r RelayState) MustBeAsked() bool {
 
 // relay is the owner's part for one source of the stream.
 type relay struct {
-	o    *owner
-	name string
-	gap  syncx.Signal
+	o           *owner
+	name        string
+	gap         syncx.Signal
+	kindChecked atomic.Bool
 
 	mu    sync.Mutex
 	state RelayState
@@ -214,17 +210,11 @@ func (r *relay) fetchPages(ctx context.Context, at RelayState, pages chan<- rela
 	}
 }
 
-// relayQuery asks for a source's state, and tells what the node has found out itself.
-type relayQuery struct {
-	Name    string
-	Exports bool
-}
+// relayQuery asks for a source's state.
+type relayQuery struct{ Name string }
 
 func (o *owner) relayState(_ context.Context, q relayQuery) (RelayState, error) {
 	if r := o.relays[q.Name]; r != nil {
-		if q.Exports && !r.get().Exports {
-			r.update(func(s *RelayState) { s.Exports = true })
-		}
 		return r.get(), nil
 	}
 	return RelayState{HostsTried: true, Failing: true}, nil // This node does not read that relay.

@@ -46,19 +46,13 @@ type relayView struct {
 	answered  atomic.Int64 // counts the replies to AskRelay
 	failures  atomic.Int32 // running
 	lacks     atomic.Bool  // the latest reply said that it has no such method
-	exports   atomic.Bool  // it has answered getRepo itself
 	probes    *rate.Limiter
 	questions *semaphore.Weighted
-
-	seen     chan struct{} // closed once state is the owner's, or has been waited for in vain
-	markSeen func()
 }
 
 func newRelayView(questions int64) *relayView {
 	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1), questions: semaphore.NewWeighted(questions)}
 	v.state.Store(&RelayState{})
-	v.seen = make(chan struct{})
-	v.markSeen = sync.OnceFunc(func() { close(v.seen) })
 	return v
 }
 
@@ -72,17 +66,15 @@ func (s *Service) watchRelays(ctx context.Context) {
 		watching.Go(func() {
 			defer patience.Stop()
 			defer known()
-			defer v.markSeen()
 			for wait := firstRelayPoll; ctx.Err() == nil; syncx.Sleep(ctx, wait) {
 				if s.cluster.Shards() == 0 {
 					continue
 				}
-				state, err := s.relay.Call(ctx, s.cluster.ShardOf(name), relayQuery{Name: name, Exports: v.exports.Load()})
+				state, err := s.relay.Call(ctx, s.cluster.ShardOf(name), relayQuery{Name: name})
 				if wait = min(wait*9/8, relayPoll); err != nil {
 					continue
 				}
 				if v.state.Store(&state); state.HostsTried {
-					v.markSeen()
 					known()
 				}
 			}

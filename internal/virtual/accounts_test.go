@@ -67,9 +67,11 @@ func (m *mirror) start() {
 }
 
 func (m *mirror) follow(sources ...*server) {
-	m.cfg.Relays = nil
+	m.cfg.Relays, m.cfg.RelayIsHost = nil, nil
 	for _, s := range sources {
-		m.cfg.Relays = append(m.cfg.Relays, s.url)
+		if m.cfg.Relays = append(m.cfg.Relays, s.url); slices.Contains(m.hosts, s) {
+			m.cfg.RelayIsHost = append(m.cfg.RelayIsHost, s.url)
+		}
 	}
 }
 

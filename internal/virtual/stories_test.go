@@ -535,6 +535,7 @@ func (m *mirror) hideByAClosedSource() {
 	former.fails["listHosts"] = http.StatusBadGateway
 	m.load()
 	m.follow(m.hosts...)
+	m.cfg.RelayIsHost = nil
 	m.with(func() { m.move(p, "deactivated") })
 	m.load()
 	m.with(func() { m.hold(former, p, "takendown") })

@@ -51,7 +51,6 @@ type Relays interface {
 	Relays() []string
 	Relay(name string) hosts.RelayState
 	KnownHost(source string) bool
-	IsHost(ctx context.Context, source, did string) bool
 	BansKnown() <-chan struct{}
 	AwaitReading(ctx context.Context, relay string)
 	AskRelay(ctx context.Context, relay, did string, class actor.Class) (hosts.RepoStatus, error)

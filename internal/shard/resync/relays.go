@@ -110,7 +110,7 @@ func (s *Shard) AskRelay(ctx context.Context, relay, did string, state *actor.St
 		return claim, err
 	}
 	// Anybody can name a relay as their host for a moment, so that alone proves nothing.
-	if s.Hosts.IsHost(ctx, relay, did) && (state.HasLeft(relay) || s.HasNamed(ctx, did, relay)) {
+	if s.Hosts.KnownHost(relay) && (state.HasLeft(relay) || s.HasNamed(ctx, did, relay)) {
 		return actor.Claim{}, nil
 	}
 	return claim, err
