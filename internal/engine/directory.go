@@ -124,14 +124,14 @@ func (n *Node) readExport(l *shard.Leader) error {
 	if err != nil {
 		return err
 	}
+	n.resolver.Held, n.resolver.EndOnly = l.Strained, l.Chosen()
 	from := l.DirectoryCursor()
 	for _, cursor := range cursors {
-		if identity.Before(cursor, from) {
+		if n.resolver.Before(cursor, from) {
 			from = cursor
 		}
 	}
 	pages := make(chan identity.Page, exportPages)
-	n.resolver.Held = l.Strained
 	g, ctx := errgroup.WithContext(l.Context())
 	g.Go(func() error {
 		defer close(pages)

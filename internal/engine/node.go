@@ -190,9 +190,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.watchShards)
 	n.wg.Go(n.retireApps)
-	if !cfg.Chosen {
-		n.wg.Go(n.followDirectory)
-	}
+	n.wg.Go(n.followDirectory)
 	n.wg.Go(n.scrub.Run)
 	n.wg.Go(func() { n.erasures.Run(n.ctx) })
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })

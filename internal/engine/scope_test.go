@@ -68,7 +68,12 @@ func TestAChosenMirrorWidensOnlyWhenAsked(t *testing.T) {
 	w.awaitScope(store.ChosenRepos)
 	w.refusesToStart(errChosenMirror)
 
-	asFormat1 := func(_ store.View, h *store.Header, _ *store.Writes) { h.Format, h.Scope = 1, 0 }
+	asFormat1 := func(_ store.View, h *store.Header, _ *store.Writes) {
+		if h.Scope == store.ChosenRepos {
+			h.Directory = "" // It did not follow the export then.
+		}
+		h.Format, h.Scope = 1, 0
+	}
 	w.rewrite(asFormat1)
 	w.refusesToStart(errUnknownScope)
 	require.EqualValues(t, 1, w.net.Stats().Exports)

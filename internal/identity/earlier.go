@@ -42,7 +42,7 @@ func (rd *reader) split(ctx context.Context, first []exportLine) bool {
 	for after := oldest + max(longLog, searchStep*width); oldest > 0 && (beyond == 0 || beyond-last.Seq > blockPages*width); {
 		if lines := rd.search(ctx, after); len(lines) > 0 {
 			last = lines[len(lines)-1]
-			rd.position = position{Count: rd.Count, Repeated: rd.Repeated, Seq: last.Seq, DID: last.DID, Split: last.Seq, Oldest: oldest, Below: last.Seq}
+			rd.Seq, rd.DID, rd.Split, rd.Oldest, rd.Below = last.Seq, last.DID, last.Seq, oldest, last.Seq
 		} else if beyond = after; rd.Split == 0 {
 			break
 		}
@@ -50,8 +50,10 @@ func (rd *reader) split(ctx context.Context, first []exportLine) bool {
 			after = oldest + searchStep*(last.Seq-oldest)
 		}
 	}
-	if rd.Split == 0 {
+	if rd.Split == 0 || rd.Resolver.EndOnly {
 		rd.Below = 0
+	}
+	if rd.Split == 0 {
 		return false
 	}
 	rd.Base, rd.Count, rd.longest, rd.pageLength = rd.Count, rd.Count+rd.Split, len(first), len(first)

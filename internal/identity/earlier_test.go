@@ -213,3 +213,36 @@ func TestWhileOlderEntriesAreHeldNewOnesStillCome(t *testing.T) {
 		require.EqualValues(t, 20_001, newest)
 	})
 }
+
+func TestFollowingOnlyTheEndLeavesTheRestForLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rng, d := rand.New(rand.NewPCG(1, 1)), newLongDirectory(pageLines)
+		d.add(50_000, rng, dense)
+		r, m := NewResolver(directory, d.get), mirror{held: map[string]Entry{}}
+		r.EndOnly = true
+		followEnd := func() (entries []Entry) {
+			require.Equal(t, io.EOF, r.Follow(t.Context(), m.cursor, func(_ context.Context, p Page) error {
+				require.False(t, p.Partial)
+				if m.cursor, entries = p.Cursor, append(entries, p.Entries...); p.CaughtUp {
+					return io.EOF
+				}
+				return nil
+			}))
+			return entries
+		}
+		require.Less(t, len(followEnd()), 5000)
+		require.Less(t, d.requests, 20)
+		d.add(10, rng, dense)
+		news := followEnd()
+		require.Len(t, news, 10)
+		for _, e := range news {
+			m.held[e.DID] = e
+		}
+
+		d.add(3000, rng, dense)
+		require.True(t, m.follow(t, d, -1, func(Page) {}))
+		for did, seq := range d.newest {
+			require.Equal(t, seq, seqOf(m.held[did]))
+		}
+	})
+}

@@ -2,7 +2,6 @@ package identity
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -76,11 +75,15 @@ type position struct {
 	// Until Below is 0, the entries from Oldest up to it are still to come.
 	Oldest int64 `json:"oldest,omitempty"`
 	Below  int64 `json:"below,omitempty"`
+
+	// EndOnly says that older entries are left out. Whole is then the cursor of the whole log's reading.
+	EndOnly bool   `json:"end_only,omitempty"`
+	Whole   string `json:"whole,omitempty"`
 }
 
 // undecided reports whether the log may yet be split.
 func (p *position) undecided() bool {
-	return p.Seq == 0 && p.Time.IsZero() && (p.Count == 0 || p.Below > 0)
+	return p.Seq == 0 && p.Time.IsZero() && (p.Count == 0 || p.Below > 0 || p.EndOnly)
 }
 
 // follower decides what to ask for and what a reply proves. It does no I/O.
@@ -143,14 +146,17 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 }
 
 func (f *follower) startOver() rawPage {
-	*f = follower{position: position{Count: f.Count, Repeated: true, Below: f.Below}}
+	at := position{Count: f.Count, Repeated: true, Below: f.Below, EndOnly: f.EndOnly}
+	if f.EndOnly {
+		at.Whole = position{Count: f.Count, Repeated: true, Below: 1}.cursor() // It must number the entries alike.
+	}
+	*f = follower{position: at}
 	return f.mark(rawPage{})
 }
 
 // mark notes on a page where the reading stands after it.
 func (f *follower) mark(page rawPage) rawPage {
-	text, _ := json.Marshal(f.position) // Times that were parsed as RFC 3339 always marshal.
-	page.Cursor, page.Partial = string(text), f.Below > 0
+	page.Cursor, page.Partial = f.cursor(), f.Below > 0
 	return page
 }
 
@@ -159,12 +165,11 @@ func (f *follower) mark(page rawPage) rawPage {
 // and fetches the next page while sink works. At the end of the export it follows
 // the stream or polls, and passes on each reply, empty or not.
 func (r *Resolver) Follow(ctx context.Context, cursor string, sink func(context.Context, Page) error) error {
-	f := reader{Resolver: r}
-	if cursor != "" {
-		if err := json.Unmarshal([]byte(cursor), &f.position); err != nil {
-			return fmt.Errorf("the saved export cursor %.100q is damaged: %w", cursor, err)
-		}
+	at, err := r.resume(cursor)
+	if err != nil {
+		return fmt.Errorf("the saved export cursor %.100q is damaged: %w", cursor, err)
 	}
+	f := reader{Resolver: r, follower: follower{position: at}}
 	pages := make(chan rawPage, 1)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {

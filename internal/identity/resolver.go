@@ -47,6 +47,7 @@ type Resolver struct {
 	Export  string       // the URL of the directory whose export is read, if it is another
 	Dial    Dial         // for the export's stream; without it the export is only polled
 	GetPage Get          // makes Follow's requests, if set
+	EndOnly bool         // leaves a long log's older entries out, for a mirror of chosen repos
 	Held    func() bool  // says that a long log's older entries are to wait, while its end is followed
 
 	directory string

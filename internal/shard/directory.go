@@ -39,10 +39,10 @@ type directoryState struct {
 	heardAt moment // when the export last brought anything
 	endedAt moment // when it was last at its end
 
-	gapAt, vouchedUntil moment
-	awaited             moment // the start of the lead, or the last gap since
-	hasPast             bool   // the shard had repos when the lead began
-	spot                spotChecks
+	gapAt, vouchedFrom, vouchedUntil moment
+	awaited                          moment // the start of the lead, or the last gap since
+	hasPast                          bool   // the shard had repos when the lead began
+	spot                             spotChecks
 }
 
 // moment is an actor.Time that is safe for concurrent use.
@@ -61,13 +61,15 @@ func (l *Leader) loadDirectory(h store.Header) {
 	d.heardAt.set(h.Clock)
 	d.gapAt.set(h.GapAt)
 	d.vouchedUntil.set(h.VouchedUntil)
+	d.vouchedFrom.set(h.VouchedFrom)
 	d.awaited.set(h.Clock)
+	l.fitVouchingToScope()
 }
 
 func (d *directoryState) describe(w *actor.World) {
 	w.DirectoryRead, w.DirectoryPartial = d.read.Load(), d.partial.Load()
 	w.ExportCurrent, w.ExportedUntil = w.Now < d.endedAt.get().Add(exportLapses), d.until.get()
-	w.GapAt, w.VouchedUntil = d.gapAt.get(), d.vouchedUntil.get()
+	w.GapAt, w.VouchedFrom, w.VouchedUntil = d.gapAt.get(), d.vouchedFrom.get(), d.vouchedUntil.get()
 	w.ExportAwaited = d.awaitsExport(w.Now, w.Chosen)
 }
 
@@ -115,7 +117,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 
 // noteDirectory records how much of the export the shard has had.
 func (l *Leader) noteDirectory(ctx context.Context, read, partial bool) error {
-	if read == l.directory.read.Load() && partial == l.directory.partial.Load() {
+	if l.Chosen() || read == l.directory.read.Load() && partial == l.directory.partial.Load() {
 		return nil
 	}
 	return l.log.Commit(ctx, func(e *entry.Entry) {

@@ -41,8 +41,28 @@ func (l *Leader) Vouch(asked Reading) {
 	}
 	note(func(h *store.Header) {
 		h.Clock, h.VouchedUntil = max(h.Clock, at), max(h.VouchedUntil, at)
+		h.VouchedFrom = min(h.VouchedFrom, l.clock.now())
+		d.vouchedFrom.set(h.VouchedFrom)
 		d.vouchedUntil.set(h.VouchedUntil)
 	})
+}
+
+// fitVouchingToScope runs at the start of a lead. A mirror of chosen repos takes only their events and entries,
+// and only from where it began to follow the export.
+func (l *Leader) fitVouchingToScope() {
+	stored, err := l.view.Header()
+	if l.fail(err); stored.Scope == store.ChosenRepos && !l.Chosen() {
+		l.restartVouching(0)
+		l.noteGap()
+	} else if l.Chosen() && stored.VouchedFrom == 0 && (!stored.DirectoryRead || stored.DirectoryPartial) {
+		l.restartVouching(never)
+	}
+}
+
+func (l *Leader) restartVouching(from actor.Time) {
+	l.directory.vouchedFrom.set(from)
+	l.directory.vouchedUntil.set(0)
+	l.log.Note(func(h *store.Header) { h.VouchedFrom, h.VouchedUntil = from, 0 })
 }
 
 // noteGap outdates all evidence so far. The header has that before any cursor passes the gap.
@@ -68,7 +88,7 @@ func (l *Leader) awaitExport(ctx context.Context) {
 func (d *directoryState) awaitsExport(now actor.Time, chosen bool) bool {
 	since, heard := d.awaited.get(), d.heardAt.get()
 	lacks := d.vouchedUntil.get() < max(d.gapAt.get(), since.Add(-staleAfter))
-	worked := d.read.Load() && !chosen && since < heard.Add(exportLapses)
+	worked := (d.read.Load() && !chosen || d.vouchedUntil.get() != 0) && since < heard.Add(exportLapses)
 	return lacks && worked && now < max(since, heard).Add(exportSilence) && now < since.Add(maxExportWait)
 }
 
