@@ -7,9 +7,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// scanRate is how many states a second one kind of scan reads in the whole cluster. That takes
+// statesPerSecond is how many states a second one kind of scan reads in the whole cluster. That takes
 // about half a core, and seven minutes for 40 million repos.
-const scanRate, scanPage = 100_000, 256
+const statesPerSecond, scanPage = 100_000, 256
 
 // scan passes each the states after a DID. After each page it calls next, and goes on if
 // that returns true. It reports whether it came to the end, and so has seen all that was done before it began.
@@ -30,7 +30,7 @@ func (l *Leader) scan(after string, each func(did string, s *actor.State), next 
 		if more, err := next(); err != nil || !more {
 			return false, err
 		}
-		if scanned < scanPage || !syncx.Sleep(l.ctx, time.Duration(l.env.Shards)*scanPage*time.Second/scanRate) {
+		if scanned < scanPage || !syncx.Sleep(l.ctx, time.Duration(l.env.Shards)*scanPage*time.Second/statesPerSecond) {
 			return l.ctx.Err() == nil, nil
 		}
 	}

@@ -31,7 +31,7 @@ func TestAScanIsPacedAndSeesWhatIsStillInTheLog(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, done)
 		require.Len(t, seen, repos+1)
-		require.GreaterOrEqual(t, time.Since(began), repos*time.Second/scanRate)
+		require.GreaterOrEqual(t, time.Since(began), repos*time.Second/statesPerSecond)
 	})
 }
 
