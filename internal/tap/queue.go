@@ -91,6 +91,10 @@ type window struct {
 	beyond      uint64 // is above the slot of every event that it has had
 	ready, held int    // bytes
 	room        sync.Cond
+
+	deferred       *deferredRepos
+	lateAtDeferral int  // bytes
+	repeating      bool // it has yet to pass what the queue before had read
 }
 
 // queue decides which event goes out when. It does no I/O.
@@ -105,7 +109,7 @@ type queue struct {
 	urgent, bulk []*run                     // ready ones, and some that were acked meanwhile
 	working      []*client                  // those with a workingAt
 	unacked      int
-	due          bool // a repo that was shed has nothing in flight
+	due          bool // events that were shed can be sent now
 	work         sync.Cond
 }
 
@@ -151,6 +155,7 @@ func (q *queue) add(shard int, p page) []uncheckedHandle {
 	w := &q.windows[shard]
 	w.beyond = cmp.Or(p.beyond(), w.beyond)
 	if p.handled != nil {
+		w.repeating = w.beyond < p.handled.before
 		p.handled.leaveOut(&p)
 	}
 	w.runs, w.end = append(w.runs, p.runs...), p.end
@@ -202,7 +207,10 @@ func (q *queue) decideLocked(did string, chosen *run) {
 // enterLocked puts a run at the end of its repo's queue.
 func (q *queue) enterLocked(r *run) {
 	l := q.repoQueues[r.did]
-	if l == nil {
+	if q.windows[r.shard].deferred.has(r.did) {
+		q.dropLocked(r)
+		return
+	} else if l == nil {
 		l = &repoQueue{shard: r.shard, group: r.group}
 		q.repoQueues[r.did] = l
 	}
@@ -360,6 +368,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			slices.SortFunc(w.runs, func(a, b *run) int { return cmp.Compare(a.first, b.first) })
 		}
 		q.makeRoomLocked(w)
+		q.due = q.due || q.deferredDueLocked(w)
 		if acked = append(acked, w.end); len(w.runs) > 0 {
 			acked[shard] = w.runs[0].resume
 		}

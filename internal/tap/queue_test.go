@@ -21,7 +21,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
@@ -430,17 +429,15 @@ func TestFailedEventsOfABackfillLeaveRoomForTheOthers(t *testing.T) {
 }
 
 func TestManyReposWithoutAnAckLeaveRoomForTheOthers(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		r := newRig(t, 64)
-		r.queue.windowBytes = 100_000
-		for repo := range 300 {
-			r.append(0, app.Change{Kind: app.Commit, DID: fmt.Sprintf("did:web:%d.test", repo), Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{"text": strings.Repeat("x", 200)}))
-		}
-		r.read(0, 1<<30)
-		for range 3 {
-			r.take(r.client)
-			r.queue.sweep(r.now.Add(time.Second))
-		}
-		require.False(t, r.queue.fullLocked(&r.queue.windows[0]), "the shard is read no further")
-	})
+	r := newRig(t, 64)
+	r.queue.windowBytes = 100_000
+	for repo := range 300 {
+		r.append(0, app.Change{Kind: app.Commit, DID: fmt.Sprintf("did:web:%d.test", repo), Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{"text": strings.Repeat("x", 200)}))
+	}
+	r.read(0, 1<<30)
+	for range 3 {
+		r.take(r.client)
+		r.queue.sweep(r.now.Add(time.Second))
+	}
+	require.False(t, r.queue.fullLocked(&r.queue.windows[0]), "the shard is read no further")
 }

@@ -66,6 +66,9 @@ func (q *queue) makeRoomLocked(w *window) {
 		l := q.repoQueues[did]
 		l.waiting = slices.DeleteFunc(l.waiting, isDone)
 	}
+	if q.fullLocked(w) {
+		q.deferLocked(w, first)
+	}
 }
 
 // shedLocked drops what waits behind a run that has timed out. It keeps the rest of that run's change, which would come again whole.
@@ -83,8 +86,9 @@ func (q *queue) shedLocked(late *run) {
 func (q *queue) dropLocked(r *run) {
 	w := &q.windows[r.shard]
 	w.shedFrom = min(cmp.Or(w.shedFrom, r.resume), r.resume)
-	l := q.repoQueues[r.did]
-	l.shedFrom = min(cmp.Or(l.shedFrom, r.first), r.first)
+	if l := q.repoQueues[r.did]; l != nil {
+		l.shedFrom = min(cmp.Or(l.shedFrom, r.first), r.first)
+	}
 	q.unacked -= r.left
 	q.setLocked(r, done)
 }
@@ -97,14 +101,15 @@ func (q *queue) owes() (due bool) {
 
 // handled is what a queue's clients have acked of one shard: the events before a slot, and for some repos only those before an earlier one.
 type handled struct {
-	before uint64
-	repos  map[string]uint64
+	before   uint64
+	repos    map[string]uint64
+	deferred *deferredRepos // of which nothing counts as acked
 }
 
 func (q *queue) handled(shard int) *handled {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	h := &handled{before: q.windows[shard].beyond, repos: map[string]uint64{}}
+	h := &handled{before: q.windows[shard].beyond, repos: map[string]uint64{}, deferred: q.windows[shard].deferred}
 	for did, l := range q.repoQueues {
 		if l.shedFrom != 0 && l.shard == shard {
 			h.repos[did] = l.shedFrom
@@ -118,7 +123,12 @@ func (q *queue) handled(shard int) *handled {
 	return h
 }
 
-func (h *handled) limit(did string) uint64 { return cmp.Or(h.repos[did], h.before) }
+func (h *handled) limit(did string) uint64 {
+	if h.deferred.has(did) {
+		return 0
+	}
+	return cmp.Or(h.repos[did], h.before)
+}
 
 // leaveOut takes those events out of a page. The two forms of an identity event go or stay together.
 func (h *handled) leaveOut(p *page) {
