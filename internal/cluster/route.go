@@ -56,6 +56,9 @@ func (c *Cluster) HasReady(shard int) bool {
 	return c.host.Ready(uint16(shard)) && c.Holds(shard) && !c.view.Load().Restoring
 }
 
+// Locate says where a shard is.
+func (c *Cluster) Locate(shard int) rpc.Location { return directory{c}.Locate(shard) }
+
 // await lets a call made from an early OnLead wait for Start to finish.
 func (c *Cluster) await(ctx context.Context) error {
 	if !c.running() {

@@ -80,6 +80,7 @@ type marksRequest struct {
 }
 
 func (n *Node) registerChangeCalls() changeCalls {
+	n.cluster.Calls().HandleStream(tailsStream, n.serveTails)
 	return changeCalls{
 		newsTurns:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 		readChanges: rpc.Register(n.cluster.Calls(), "changes.read", rpc.AnyReplica, n.readChanges),

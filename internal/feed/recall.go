@@ -87,7 +87,7 @@ func (w *watchedTail) recall() {
 func (w *watchedTail) noteErasures(count uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if count != w.erasures {
+	if count > w.erasures {
 		w.erasures = count
 		w.recall()
 	}

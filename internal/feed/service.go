@@ -137,6 +137,9 @@ func startShared(node Node) *shared {
 	}
 	sh.done.Go(func() { sh.stop(WatchReady(sh.ctx, node)) })
 	sh.done.Go(sh.watchAnswers)
+	if peers, ok := node.(Peers); ok {
+		sh.done.Go(func() { sh.keepStreams(peers) })
+	}
 	return sh
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -25,6 +26,7 @@ const (
 type tail struct {
 	after   uint64
 	entries []changelog.Entry
+	size    int // of their memory
 	log     store.ChangeLog
 }
 
@@ -35,8 +37,10 @@ func (t *tail) from(position uint64) []changelog.Entry {
 
 // watchedTail is a shard's tail, and the shard feeds that wait for it to grow.
 type watchedTail struct {
-	now     atomic.Pointer[tail]
-	started sync.Once
+	now       atomic.Pointer[tail]
+	extending sync.Mutex
+	started   sync.Once
+	streamed  atomic.Pointer[streamed]
 
 	mu sync.Mutex
 	// watchers has each shard feed under each of its DIDs, or else under anyRepo.
@@ -140,39 +144,60 @@ func (w *watchedTail) publish(t tail, added int, gap bool) {
 	w.woken = w.woken[:0]
 }
 
-// follow keeps a shard's tail up to date until it fails.
+// follow keeps a shard's tail up to date until that fails.
 func (sh *shared) follow(shard int) error {
-	var t tail
-	size := 0
-	for {
-		more, err := sh.node.TailChanges(sh.ctx, shard, t.log.Head, pollWait)
+	for w := &sh.tails[shard]; ; {
+		w.awaitUnstreamed()
+		more, err := sh.node.TailChanges(sh.ctx, shard, w.head(), pollWait)
 		if err != nil {
 			return err
 		}
-		sh.answers.Add(1)
-		sh.tails[shard].noteErasures(more.Erasures)
-		if more.Log.Head == t.log.Head {
+		sh.take(shard, more)
+	}
+}
+
+func (sh *shared) take(shard int, more changelog.Tail) {
+	sh.answers.Add(1)
+	sh.tails[shard].noteErasures(more.Erasures)
+	if err := sh.tails[shard].extend(more); err != nil {
+		sh.stop(fmt.Errorf("shard %d: %w", shard, err))
+	}
+}
+
+// extend adds what is new of some rows. A stream and a call may both bring them.
+func (w *watchedTail) extend(more changelog.Tail) error {
+	w.extending.Lock()
+	defer w.extending.Unlock()
+	var t tail
+	if now := w.now.Load(); now != nil {
+		t = *now
+	}
+	if more.Log.Head <= t.log.Head {
+		return nil
+	}
+	gap := more.After > t.log.Head
+	if gap {
+		t = tail{after: more.After}
+	} else if t.size > tailBytes {
+		older := (len(t.entries) + 1) / 2
+		t.after, t.entries, t.size = t.entries[older-1].At, slices.Clone(t.entries[older:]), 0
+		for i := range t.entries {
+			t.size += t.entries[i].Size() + entryOverhead
+		}
+	}
+	had := len(t.entries)
+	for _, row := range more.Rows {
+		if row.At <= t.log.Head {
 			continue
 		}
-		gap := more.After != t.log.Head
-		if gap {
-			t, size = tail{after: more.After}, 0
-		} else if size > tailBytes {
-			older := (len(t.entries) + 1) / 2
-			t.after, t.entries, size = t.entries[older-1].At, slices.Clone(t.entries[older:]), 0
-			for i := range t.entries {
-				size += t.entries[i].Size() + entryOverhead
-			}
+		e, err := changelog.DecodeEntry(row.At, row.Data)
+		if err != nil {
+			return err
 		}
-		for _, row := range more.Rows {
-			e, err := changelog.DecodeEntry(row.At, row.Data)
-			if err != nil {
-				return err
-			}
-			e.Summarize()
-			t.entries, size = append(t.entries, e), size+e.Size()+entryOverhead
-		}
-		t.log = more.Log
-		sh.tails[shard].publish(t, len(more.Rows), gap)
+		e.Summarize()
+		t.entries, t.size = append(t.entries, e), t.size+e.Size()+entryOverhead
 	}
+	t.log = more.Log
+	w.publish(t, len(t.entries)-had, gap)
+	return nil
 }
