@@ -38,6 +38,9 @@ const patience = 10 * time.Second
 // restored, which refuses a new consumer otherwise. A consumer that has acknowledged anything needs [Feed.Replace] for it.
 const EmptyCursor = "empty"
 
+// maxCursorInURL keeps an address within the 8 KB that proxies usually take.
+const maxCursorInURL = 4 << 10
+
 // Feed names a consumer. Its Detail, Collections and DIDs are fixed by its first connection.
 type Feed struct {
 	Name string
@@ -143,7 +146,11 @@ func (f Feed) Dial(ctx context.Context, node, cursor string) (*Conn, error) {
 		return nil, err
 	}
 	req.URL.Scheme = strings.Replace(req.URL.Scheme, "http", "ws", 1)
-	req.URL.RawQuery = f.query(cursor).Encode()
+	query, long := f.query(cursor), len(cursor) > maxCursorInURL
+	if long {
+		query.Set("cursor", "message")
+	}
+	req.URL.RawQuery = query.Encode()
 	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment, HandshakeTimeout: patience, ReadBufferSize: 64 << 10}
 	socket, resp, err := dialer.DialContext(ctx, req.URL.String(), req.Header)
 	if errors.Is(err, websocket.ErrBadHandshake) {
@@ -151,6 +158,11 @@ func (f Feed) Dial(ctx context.Context, node, cursor string) (*Conn, error) {
 		return nil, explain(resp)
 	} else if err != nil {
 		return nil, err
+	}
+	if long {
+		if err := socket.WriteJSON(map[string]string{"cursor": cursor}); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
 	}
 	return &Conn{socket: socket, stop: context.AfterFunc(ctx, func() { socket.Close() })}, nil
 }

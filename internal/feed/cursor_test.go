@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -71,5 +72,25 @@ func TestACursorOfFormat1IsKnownByTheMarkOfAnyCluster(t *testing.T) {
 		cursor, err := scope.ParseCursor(text)
 		require.NoError(t, err)
 		require.Equal(t, Cursor{{Own: 5, Cluster: scope.Lineage}}, cursor)
+	}
+}
+
+func TestACursorCanComeInTheFirstMessage(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 2)
+	dial, dids := serve(t, node), node.load(4, 1)
+	_, cursor := hear(t, dial("c"), len(dids))
+	node.commitAll(dids[:1])
+
+	conn := dial("c?cursor=message")
+	require.NoError(t, conn.WriteJSON(map[string]string{"cursor": cursor}))
+	changes := until(t, conn, hasChanges).Changes
+	require.Len(t, changes, 1)
+	require.Equal(t, "commit", changes[0].Kind)
+
+	for first, want := range map[string]string{`{"ack":"x"}`: "InvalidRequest", `{"cursor":"message"}`: "InvalidCursor"} {
+		conn = dial("c?cursor=message")
+		require.NoError(t, conn.WriteJSON(json.RawMessage(first)))
+		require.Equal(t, want, until(t, conn, hasError).Error)
 	}
 }

@@ -31,6 +31,10 @@ const (
 	// linger gathers small changes, so that a busy stream does not cost the
 	// consumer a message and a cursor for every commit.
 	linger = 2 * time.Millisecond
+	// cursorPace, for each character of a cursor, is how long changes gather after it. With many shards, cursors would be most of the traffic.
+	cursorPace = 2 * time.Microsecond
+	// cursorFollows in the address says that the first message has the cursor.
+	cursorFollows = "message"
 	// An ack may take maxAckBytes, and positionBytes more for each shard.
 	maxAckBytes   = 64 << 10
 	positionBytes = 128
@@ -61,20 +65,27 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	s := &session{Handler: h, conn: conn, name: r.PathValue("name"), opened: make(chan struct{})}
+	query := r.URL.Query()
 	if s.claim = memory.ClaimOf(r.Context()); s.claim == nil {
 		s.claim = memory.Clients.Open()
 		defer s.claim.Close()
 	}
 	ctx, cancel := context.WithCancelCause(memory.WithClaim(r.Context(), s.claim))
-	go func() {
-		defer close(s.opened)
-		if err := s.open(ctx, r.URL.Query()); err != nil {
-			cancel(err)
-		}
-	}()
 	hungUp := make(chan struct{})
 	go func() {
 		defer close(hungUp)
+		conn.SetReadLimit(maxAckBytes + int64(h.Service.node.Shards())*positionBytes)
+		defer AnswerPings(conn)()
+		err := s.readCursor(query)
+		go func() {
+			defer close(s.opened)
+			if err == nil {
+				err = s.open(ctx, query)
+			}
+			if err != nil {
+				cancel(err)
+			}
+		}()
 		cancel(s.readAcks())
 	}()
 	// Break a write that is blocked on a consumer who does not read.
@@ -114,6 +125,8 @@ func (s *session) run(ctx context.Context) error {
 				return context.Cause(ctx)
 			}
 			return s.deliver(Read(s.sub, renderChunk))
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		case <-time.After(heartbeat):
 			if err := s.write([]byte(`{"changes":[]}`)); err != nil {
 				return err
@@ -209,15 +222,17 @@ func renderChunk(_ int, items []changelog.Item) (*[]byte, error) {
 func (s *session) deliver(reader *Reader[*[]byte]) error {
 	timer := time.NewTimer(heartbeat)
 	defer timer.Stop()
-	for {
+	for notBefore := time.Now(); ; {
 		timer.Reset(heartbeat)
-		msg, err := gather(reader, timer)
+		msg, err := gather(reader, timer, notBefore)
 		if err != nil {
 			return err
 		}
 		*msg = append(*msg, ']')
 		if cursor := reader.Cursor(); cursor != nil {
+			start := len(*msg)
 			*msg = append(s.scope.AppendCursor(append(*msg, `,"cursor":"`...), cursor), '"')
+			notBefore = time.Now().Add(time.Duration(len(*msg)-start) * cursorPace)
 		}
 		*msg = append(*msg, '}')
 		if err := s.write(*msg); err != nil {
@@ -228,14 +243,14 @@ func (s *session) deliver(reader *Reader[*[]byte]) error {
 }
 
 // gather returns a message as far as its last change, if any comes before the timer fires.
-func gather(reader *Reader[*[]byte], timer *time.Timer) (*[]byte, error) {
+func gather(reader *Reader[*[]byte], timer *time.Timer, notBefore time.Time) (*[]byte, error) {
 	first, ok, err := reader.Next(timer.C)
 	if err != nil {
 		return nil, err
 	} else if !ok {
 		return renderChunk(0, nil)
 	}
-	timer.Reset(linger)
+	timer.Reset(max(linger, time.Until(notBefore)))
 	for msg := first.Value; len(*msg) < messageBytes; {
 		next, ok, err := reader.Next(timer.C)
 		if !ok {
@@ -256,10 +271,27 @@ func (s *session) write(msg []byte) error {
 	return nil
 }
 
+// readCursor puts the cursor of the first message into a query that announces it.
+func (s *session) readCursor(query url.Values) error {
+	if query.Get("cursor") != cursorFollows {
+		return nil
+	}
+	_, data, err := s.conn.ReadMessage()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errHungUp, err)
+	}
+	var msg struct {
+		Cursor *string `json:"cursor"`
+	}
+	if jsonv2.Unmarshal(data, &msg) != nil || msg.Cursor == nil {
+		return fmt.Errorf(`%w: with cursor=%s, the first message is {"cursor":"CURSOR"}`, ErrBadRequest, cursorFollows)
+	}
+	query.Set("cursor", *msg.Cursor)
+	return nil
+}
+
 // readAcks returns why it stopped.
 func (s *session) readAcks() error {
-	s.conn.SetReadLimit(maxAckBytes + int64(s.Service.node.Shards())*positionBytes)
-	defer AnswerPings(s.conn)()
 	var data bytes.Buffer
 	var cursor Cursor
 	for {
