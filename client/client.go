@@ -41,7 +41,7 @@ const EmptyCursor = "empty"
 // maxCursorInURL keeps an address within the 8 KB that proxies usually take.
 const maxCursorInURL = 4 << 10
 
-// Feed names a consumer. Its Detail, Collections and DIDs are fixed by its first connection.
+// Feed names a consumer. Its Detail, Collections, DIDs and ActiveOnly are fixed by its first connection.
 type Feed struct {
 	Name string
 	// Detail is "full" (the default), "new" for no old records, "ops" for no records, or "heads" for no ops.
@@ -52,6 +52,8 @@ type Feed struct {
 	AllRepos bool
 	// DIDs limits the feed to these repos. Empty means all.
 	DIDs []string
+	// ActiveOnly brings a "withdraw" that deletes an account's records when it is hidden, and a snapshot when it returns.
+	ActiveOnly bool
 	// FromNow has a new consumer do without the repos that the mirror holds already.
 	FromNow bool
 	// Existing never creates the consumer, so one that was dropped is refused with "UnknownConsumer" instead of being
@@ -73,11 +75,13 @@ type Message struct {
 	Changes []Change `json:"changes"`
 	// Cursor is the place after them. It is empty if they end inside a change.
 	Cursor string `json:"cursor"`
+	// CaughtUp is set once in a connection, when Cursor has all that the mirror held as it began.
+	CaughtUp bool `json:"caught_up"`
 }
 
 // Change is one step of one repo, or a part of a large one.
 type Change struct {
-	// Kind is "commit", "snapshot", "status", "identity" or "purge". With [Feed.Replace] it
+	// Kind is "commit", "snapshot", "status", "identity", "purge" or "withdraw". With [Feed.Replace] it
 	// can be "replace": forget the repo's records, and then apply the ops.
 	Kind string `json:"kind"`
 	DID  string `json:"did"`
@@ -171,6 +175,9 @@ func (f Feed) query(cursor string) url.Values {
 	q := url.Values{"cursor": {cursor}, "detail": {f.Detail}, "collections": {strings.Join(f.Collections, ",")}}
 	if len(f.DIDs) > 0 {
 		q.Set("dids", strings.Join(f.DIDs, ","))
+	}
+	if f.ActiveOnly {
+		q.Set("active_only", "true")
 	}
 	if f.AllRepos {
 		q.Set("repos", "all")

@@ -39,6 +39,7 @@ func TestErasuresStopNoConsumerAndOnlyThoseThatCountGetTheirRecords(t *testing.T
 		m.faults, m.sound = true, true
 		all := m.dids
 		for round := range 4 {
+			m.activeOnly = m.chance(2)
 			m.addConsumer(round%3 == 1)
 			m.run(100, nil)
 			i := slices.IndexFunc(m.dids, func(did string) bool { return m.State(did).Rev != 0 })

@@ -27,6 +27,8 @@ type Filter struct {
 	Collections collections.Filter `json:"collections,omitempty"`
 	// DIDs, which must be sorted, drops other repos unless it is empty.
 	DIDs []string `json:"dids,omitempty"`
+	// ActiveOnly takes a hidden account's records back.
+	ActiveOnly bool `json:"active_only,omitempty"`
 	// AllRepos keeps a change that starts from nothing, and so has the repo's handle and host, even if it is left with no op.
 	AllRepos bool `json:"all_repos,omitempty"`
 }

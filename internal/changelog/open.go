@@ -42,6 +42,7 @@ type Opened struct {
 	From     Position
 	// Head is the log's. A replica that has it has all of the consumer's marks.
 	Head       uint64
+	Loads      uint32           // the last load number
 	Connection store.Connection // zero unless it is Sole or Numbered
 	FromEmpty  bool             // see [Request]
 }
@@ -85,7 +86,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if o.Hold && err == nil {
 		c.hold(u)
 	}
-	opened := Opened{Consumer: c.Consumer, From: from, FromEmpty: o.From.isEmpty()}
+	opened := Opened{Consumer: c.Consumer, From: from, Loads: log.Loads, FromEmpty: o.From.isEmpty()}
 	if o.Sole && err == nil {
 		opened.Connection = store.Connection{Opened: Tick(log, u.Now), FromAck: o.From.IsZero()}
 		if c.opens++; o.From.IsZero() {

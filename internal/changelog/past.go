@@ -17,8 +17,8 @@ import (
 type past struct {
 	head  Part
 	place actor.InLog
-	// loaded is set if it had a copy then.
-	loaded bool
+	// loaded is set if it had a copy then, and whole if that can still be read.
+	loaded, whole bool
 	// readable is false if it was hidden or purged then, or if it is lost.
 	readable bool
 	// lost is set if it may have been readable then, but damage or an erasure has put its records out of reach.
@@ -70,9 +70,9 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	if p.place.Hidden > at {
 		p.place.Hidden = 0
 	}
-	p.loaded = loaded
+	p.loaded, p.whole = loaded, loaded && !damaged
 	p.lost = p.place.Hidden == 0 && damaged || erased && (p.place.Hidden == 0 || p.place.Load != load.Number)
-	p.readable = p.place.Hidden == 0 && loaded && !damaged && (!r.History || s.Status != actor.Erased)
+	p.readable = p.place.Hidden == 0 && p.whole && (!r.History || s.Status != actor.Erased)
 	if p.head.Status = ""; p.place.Hidden != 0 || !loaded && !damaged {
 		var then string
 		if s.InLog.Last > at && !erased {

@@ -45,6 +45,8 @@ type mirror struct {
 	faults bool
 	// sound keeps damage away all the same, and losses lets a damaged copy be replaced with no exact difference.
 	sound, losses bool
+	// activeOnly is for new consumers' filters.
+	activeOnly bool
 	// hidesEarly lets accounts be inactive before their first load.
 	hidesEarly bool
 	// met, if it is kept, is brought up to date by meetings.
@@ -238,7 +240,7 @@ func (m *mirror) addConsumer(replace bool) {
 	c := &consumer{m: m, name: fmt.Sprint("c", len(m.consumers)), replace: replace, replaced: map[string]int{}}
 	c.Detail = []changelog.Detail{changelog.Full, changelog.Full, changelog.New, changelog.Ops}[m.rng.IntN(4)]
 	c.Collections = []collections.Filter{nil, nil, {"a.b.c"}, {"a.b.*", "a.b.cc"}, {"a.b.cc", "x.*"}}[m.rng.IntN(5)]
-	if m.chance(5) {
+	if c.ActiveOnly = m.activeOnly; m.chance(5) {
 		c.DIDs = m.dids[2:7]
 	}
 	c.saved.repos = map[string]repo{}
@@ -362,7 +364,7 @@ func (c *consumer) take() {
 		require.Equal(t, []any{head.DID, head.Kind, head.Rev, slot}, []any{part.DID, part.Kind, part.Rev, item.Slot}, told)
 		require.NoError(t, part.EachOp(func(op *atp.Op) {
 			require.Greater(t, op.Path, last, told)
-			require.True(t, head.Active || head.Kind == app.Purge, "%s has records", told)
+			require.True(t, head.Active || head.Kind == app.Purge || head.Kind == app.Withdraw && c.ActiveOnly, "%s has records", told)
 			require.Equal(t, op.Action != atp.Delete && c.Detail != changelog.Ops, op.Record != nil, told)
 			require.Equal(t, op.Action != atp.Create && c.Detail == changelog.Full, op.Old != nil, told)
 			held, had := next[op.Path]
@@ -374,7 +376,7 @@ func (c *consumer) take() {
 		}))
 	}
 	switch h.records, h.hidden, h.status = next, !head.Active, head.Status; {
-	case head.Kind == app.Purge:
+	case head.Kind == app.Purge, c.ActiveOnly && !head.Active:
 		require.Empty(t, next, told)
 		h.rev = 0
 	case head.Kind == changelog.Replace && head.Rev == 0:

@@ -270,11 +270,13 @@ func (r *reader) takeChange(e *Entry) error {
 		return err
 	case doubted, (e.form == formErased || e.form == formUnsure) && !withheld && r.Replace:
 		return r.give(load, e.At, true)
+	case r.Filter.ActiveOnly && !withheld && e.concernsHiding():
+		return r.takeHiding(e, load)
 	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
 		// An earlier reading may have sent the repo.
 	case mark.MaybeSent && bearsRepeats && e.part.Active && e.part.Since != 0 && e.form != formRepaired:
 		return r.sendThen(e, func() error { return r.give(load, e.At, false) })
-	case mark.MaybeSent && !r.Replace && !bearsRepeats && e.changesRecords() && r.Filter.Detail != Heads:
+	case mark.MaybeSent && !r.Replace && !bearsRepeats && (e.changesRecords() || r.Filter.ActiveOnly && !e.part.Active) && r.Filter.Detail != Heads:
 		return fmt.Errorf("%w: %s may have been sent before, and has been damaged or deleted since", ErrLapsed, e.part.DID)
 	case mark.MaybeSent && !e.part.Active && !r.Replace && e.form != formRepaired:
 		// It must stop showing what it may have.

@@ -43,6 +43,7 @@ type wireChange struct {
 type wireMessage struct {
 	Changes                []wireChange
 	Cursor, Error, Message string
+	CaughtUp               bool `json:"caught_up"`
 }
 
 func serve(tb testing.TB, node Node) (dial func(nameAndQuery string) *websocket.Conn) {

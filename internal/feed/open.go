@@ -77,7 +77,7 @@ func (op *opener) ask(l *shardFeed, existing bool) {
 		opened, err := sub.service.node.OpenConsumer(ctx, l.shard, opening)
 		if err == nil {
 			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
-			l.req.FromEmpty = opened.FromEmpty
+			l.req.FromEmpty, l.present = opened.FromEmpty, changelog.Position{Log: opened.Head, Loads: opened.Loads}
 			sub.acks.opened(l.shard, opened)
 			close(l.opened)
 		} else if !existing || !l.from.IsZero() || !errors.Is(err, changelog.ErrUnknownConsumer) {

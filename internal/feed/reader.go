@@ -209,3 +209,15 @@ func (r *Reader[T]) Cursor() Cursor {
 	}
 	return r.cursor
 }
+
+// CaughtUp reports whether the cursor has all that each shard held when a consumer's subscription opened there.
+func (r *Reader[T]) CaughtUp() bool {
+	return !r.inside && !slices.ContainsFunc(r.feeds, func(l *shardFeed) bool {
+		select {
+		case <-l.opened:
+			return r.cursor[l.shard].Log < l.present.Log || r.cursor[l.shard].Loads < l.present.Loads
+		default:
+			return true
+		}
+	})
+}

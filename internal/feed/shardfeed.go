@@ -38,10 +38,11 @@ const (
 
 // shardFeed is one shard of a subscription.
 type shardFeed struct {
-	shard  int
-	from   changelog.Position // as given
-	start  changelog.Position // what cursors have until the shard has answered
-	opened chan struct{}      // closed once req is set
+	shard   int
+	from    changelog.Position // as given
+	start   changelog.Position // what cursors have until the shard has answered
+	present changelog.Position // has all that the shard held when it answered
+	opened  chan struct{}      // closed once req and present are set
 
 	// req belongs to the shard feed's goroutine while away is set, and otherwise to the reader, like the rest.
 	req       changelog.Request

@@ -51,11 +51,12 @@ type StoredSpec struct {
 	Collections collections.Filter `json:"collections,omitempty"`
 	DIDs        int                `json:"dids,omitempty"`
 	DIDsDigest  string             `json:"dids_digest,omitempty"`
+	ActiveOnly  bool               `json:"active_only,omitempty"`
 }
 
 // encodeSpec returns the stored form. Equal specs give equal bytes.
 func encodeSpec(s Spec) []byte {
-	stored := StoredSpec{Detail: s.Detail, Collections: s.Collections, DIDs: len(s.DIDs)}
+	stored := StoredSpec{Detail: s.Detail, Collections: s.Collections, DIDs: len(s.DIDs), ActiveOnly: s.ActiveOnly}
 	if stored.DIDs > 0 {
 		stored.DIDsDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(strings.Join(s.DIDs, ","))))
 	}

@@ -45,7 +45,7 @@ var (
 
 	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
-	parameters = []string{"cursor", "detail", "collections", "dids", "part", "from", "replace", "repos"}
+	parameters = []string{"cursor", "detail", "collections", "dids", "part", "from", "replace", "repos", "active_only"}
 )
 
 // Handler serves the WebSocket feed of the consumer in the path value "name".
@@ -175,18 +175,24 @@ func parseOptions(name string, query url.Values) (o Options, err error) {
 			return o, fmt.Errorf("unknown parameter %q; the feed takes %s", key, strings.Join(parameters, ", "))
 		}
 	}
-	from, replace := query.Get("from"), query.Get("replace")
+	from := query.Get("from")
 	if o.FromNow, o.Existing = from == "now", from == "ack"; !o.FromNow && !o.Existing && from != "" && from != "start" {
 		return o, fmt.Errorf("from must be start, now or ack, not %q", from)
 	}
-	if o.Replace = replace == "true"; !o.Replace && replace != "" && replace != "false" {
-		return o, fmt.Errorf("replace must be true or false, not %q", replace)
+	for _, key := range []string{"replace", "active_only"} {
+		if value := query.Get(key); value != "" && value != "true" && value != "false" {
+			return o, fmt.Errorf("%s must be true or false, not %q", key, value)
+		}
 	}
 	if o.Part, err = ParsePart(query.Get("part")); err != nil {
 		return o, err
 	}
 	list := func(key string) []string { return strings.Split(strings.Join(query[key], ","), ",") }
 	o.Spec, err = NewSpec(query.Get("detail"), list("collections"), list("dids"))
+	o.Replace, o.Spec.ActiveOnly = query.Get("replace") == "true", query.Get("active_only") == "true"
+	if o.Spec.ActiveOnly && o.FromNow {
+		return o, errors.New("active_only would delete records that a consumer with from=now was never sent")
+	}
 	repos := query.Get("repos")
 	if o.Spec.AllRepos = repos == "all"; !o.Spec.AllRepos && repos != "" && repos != "matching" {
 		return o, fmt.Errorf("repos must be all or matching, not %q", repos)
@@ -222,13 +228,16 @@ func renderChunk(_ int, items []changelog.Item) (*[]byte, error) {
 func (s *session) deliver(reader *Reader[*[]byte]) error {
 	timer := time.NewTimer(heartbeat)
 	defer timer.Stop()
-	for notBefore := time.Now(); ; {
+	for notBefore, caughtUp := time.Now(), false; ; {
 		timer.Reset(heartbeat)
 		msg, err := gather(reader, timer, notBefore)
 		if err != nil {
 			return err
 		}
 		*msg = append(*msg, ']')
+		if !caughtUp && reader.CaughtUp() {
+			*msg, caughtUp = append(*msg, `,"caught_up":true`...), true
+		}
 		if cursor := reader.Cursor(); cursor != nil {
 			start := len(*msg)
 			*msg = append(s.scope.AppendCursor(append(*msg, `,"cursor":"`...), cursor), '"')
@@ -358,7 +367,7 @@ func (s *session) sayWhy(err error) {
 		message += "; give each program a name of its own, or each worker a part"
 	case errors.Is(err, changelog.ErrConsumerDiffers):
 		name = "ConsumerDiffers"
-		message += "; repeat the detail, collections and dids it was created with, or use another name"
+		message += "; repeat the detail, collections, dids and active_only it was created with, or use another name"
 	case errors.Is(err, context.Canceled):
 		code, message = websocket.CloseTryAgainLater, "this node is stopping"
 	default:
