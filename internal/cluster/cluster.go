@@ -62,6 +62,8 @@ type Cluster struct {
 	strangers    atomic.Pointer[[]string]  // addresses of which one must answer before the node acts alone
 	controller   atomic.Pointer[controller]
 	gauge        gauge
+	distance     atomic.Int64 // a time.Duration; see distance.go
+	traffic      traffic
 	restartCheck restartCheck
 	imported     atomic.Int64                // shards that this node's restore has loaded
 	claim        atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
@@ -132,6 +134,7 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	}
 	c.busy.Go(c.stayInTouch)
 	c.busy.Go(c.saveLayouts)
+	c.busy.Go(c.measureDistance)
 	c.busy.Go(c.awaitTrust)
 	if c.cfg.Restore != nil {
 		c.busy.Go(c.watchRestore)
@@ -199,7 +202,7 @@ func (c *Cluster) openNetwork() error {
 	if err != nil {
 		return err
 	}
-	c.addr, c.pool = addr, peer.NewPool(conf, c.cfg.Dial)
+	c.addr, c.pool = addr, peer.NewPool(conf, c.dialCounting)
 	c.calls.Pool = c.pool
 	c.allowDetours()
 	c.stopServe = c.calls.Service.Serve(l, conf)

@@ -52,6 +52,7 @@ type history struct {
 	steady  time.Time // since when it has answered, ready, from one process
 	rested  time.Time // when its log's stalls no longer count against it
 	zoneOut time.Time // when its whole zone was last silent
+	fitness fitness
 	boot    string
 	version uint64
 }
@@ -235,6 +236,10 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 		answered := p.reports[m.ID] != nil
 		if answered {
 			m.Zone = p.reports[m.ID].Zone
+			if verdict := ctl.nodes[m.ID].fitness.judge(m.Unfit, p.flaw(m.ID), now); verdict != m.Unfit {
+				log.Info("a node's fitness to lead has changed", "node", m.ID, "addr", m.Addr, "flaw", verdict)
+				m.Unfit = verdict
+			}
 		}
 		switch {
 		case m.Leaving && p.unneeded(m.ID):

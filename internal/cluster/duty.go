@@ -18,7 +18,7 @@ const rollCallEvery = 200 * time.Millisecond
 
 // Duties deals numbered jobs out evenly over the members, and streams from
 // whichever has one. A job goes to the next member while its own is draining,
-// stopping or out of reach, or has declined.
+// stopping, unfit or out of reach, or has declined.
 //
 // Nothing is agreed: each node goes by the layout and by who answers it. So for
 // a moment, or across a partition, a job can have two holders or none.
@@ -104,12 +104,13 @@ func (d *Duties[Req]) holder(job int) (holder NodeID, passed []NodeID) {
 // onDuty returns a job's holder, or 0, and the absent members that come before it.
 func (l *layout) onDuty(job int, absent []NodeID) (holder NodeID, passed []NodeID) {
 	n := len(l.Nodes)
-	for turn := range n {
+	for try := range 2 * n {
+		turn, lastResort := try%n, try >= n
 		if turn > 0 { // One member's jobs go to different stand-ins.
 			turn = 1 + (turn-1+job/n)%(n-1)
 		}
 		switch m := l.Nodes[(job+turn)%n]; {
-		case m.Dead || m.Draining:
+		case m.Dead || m.Draining || (m.Unfit != "") != lastResort:
 		case slices.Contains(absent, m.ID):
 			passed = append(passed, m.ID)
 		default:

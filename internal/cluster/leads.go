@@ -28,8 +28,8 @@ type leadMove struct {
 	Relief bool `cbor:",omitempty"` // see relief.go
 }
 
-// planLeads returns the moves for each leader to make. Leads leave a node that
-// is unfit for them at once, and otherwise go to ready nodes that have at least two fewer and have not been relieved.
+// planLeads returns the moves for each leader to make. Leads leave a node that must not have them at once. Otherwise
+// they go to fit and ready nodes that have not been relieved: from an unfit node, or one that has at least two more.
 func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
 	for _, g := range p.groups[:p.Shards] {
@@ -41,17 +41,18 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 		if g == nil {
 			continue
 		}
-		forced := !p.fit(g.Leader, g)
+		forced := !p.mayLead(g.Leader, g)
 		if !forced && (slot == p.metaSlot() || !p.still(slot)) {
 			continue
 		}
 		var to NodeID
 		for _, id := range g.Voters {
-			if p.canTakeOver(id, g) && (forced || ready(id) && !p.reports[id].Work.Relieved) && (to == 0 || leads[id] < leads[to]) {
+			if p.canTakeOver(id, g) && (forced || ready(id) && !p.reports[id].Work.Relieved && !p.unfit(id)) &&
+				(to == 0 || cmp.Or(oneIf(p.unfit(id))-oneIf(p.unfit(to)), leads[id]-leads[to]) < 0) {
 				to = id
 			}
 		}
-		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 || given[to] >= leadsPerRound) {
+		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 && !p.unfit(g.Leader) || given[to] >= leadsPerRound) {
 			continue
 		}
 		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to})
@@ -66,11 +67,11 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 
 // canTakeOver reports whether one of g's voters could lead it in its leader's place.
 func (p *picture) canTakeOver(id NodeID, g *ledGroup) bool {
-	return id != g.Leader && slices.Contains(g.CaughtUp, id) && slices.Contains(p.Place[g.Slot], id) && p.fit(id, g)
+	return id != g.Leader && slices.Contains(g.CaughtUp, id) && slices.Contains(p.Place[g.Slot], id) && p.mayLead(id, g)
 }
 
-// fit reports whether a node should lead g, given the other voters.
-func (p *picture) fit(id NodeID, g *ledGroup) bool {
+// mayLead reports whether a node may lead g, given the other voters.
+func (p *picture) mayLead(id NodeID, g *ledGroup) bool {
 	m := p.member(id)
 	if m == nil || !p.up(id) || p.reports[id].Health.DiskFull {
 		return false

@@ -334,7 +334,8 @@ func stranded(t *testing.T) *picture {
 }
 
 func (p *picture) revised() *picture {
-	ctl := &controller{c: New(Config{Logger: slog.New(slog.DiscardHandler)})}
+	ctl := &controller{c: New(Config{Logger: slog.New(slog.DiscardHandler)}), nodes: map[NodeID]*history{}}
+	ctl.record(p, time.Now())
 	for range 2 {
 		next := p.clone()
 		ctl.revise(next, p, time.Now())

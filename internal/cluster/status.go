@@ -33,11 +33,15 @@ type NodeStatus struct {
 	Name string `json:"name"`
 	Zone string `json:"zone,omitempty"`
 	// State is up, stopping, draining, leaving, down or dead.
-	State    string   `json:"state"`
-	Error    string   `json:"error,omitempty"` // why it did not answer
-	Apps     []string `json:"apps,omitempty"`
-	Replicas int      `json:"replicas"`
-	Leads    int      `json:"leads"`
+	State string `json:"state"`
+	Error string `json:"error,omitempty"` // why it did not answer
+	// Unfit says why it leads only where no other node can.
+	Unfit string `json:"unfit,omitempty"`
+	// RoundTripMillis is the time in which it reaches half of its peers.
+	RoundTripMillis float64  `json:"roundTripMillis,omitempty"`
+	Apps            []string `json:"apps,omitempty"`
+	Replicas        int      `json:"replicas"`
+	Leads           int      `json:"leads"`
 	// Needed counts the groups that are not known to have a working majority without the node.
 	Needed int             `json:"needed,omitempty"`
 	Health *replica.Health `json:"health,omitempty"`
@@ -137,7 +141,7 @@ func (p *picture) status() Status {
 	for _, m := range p.Nodes {
 		n := NodeStatus{ID: m.ID, Name: m.name(), Zone: m.Zone, State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID], Needed: p.needing(m.ID)}
 		if r := p.reports[m.ID]; r != nil {
-			n.Apps, n.Health = r.Apps, &r.Health
+			n.Apps, n.Health, n.Unfit, n.RoundTripMillis = r.Apps, &r.Health, m.Unfit, float64(r.Distance.Microseconds())/1000
 			// Its own word, which also covers shards that have no leader.
 			n.Replicas = r.shards(p.layout)
 			unready += r.Unready

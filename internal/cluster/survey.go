@@ -15,6 +15,7 @@ const surveyTimeout = 1500 * time.Millisecond
 type ownMethods struct {
 	survey   *rpc.NodeMethod[*briefing, *report]
 	order    *rpc.NodeMethod[order, struct{}]
+	echo     *rpc.NodeMethod[struct{}, struct{}]
 	trust    *rpc.NodeMethod[struct{}, bool]
 	change   *rpc.Method[change, *layout]
 	replicas *rpc.NodeMethod[struct{}, []replica.Status]
@@ -30,6 +31,7 @@ func (c *Cluster) registerOwn() {
 	c.own = ownMethods{
 		survey:   rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
 		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
+		echo:     rpc.RegisterNode(c.calls, "cluster.echo", func(_ context.Context, none struct{}) (struct{}, error) { return none, nil }),
 		trust:    rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
 		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
 		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
@@ -59,13 +61,14 @@ type report struct {
 	Health    replica.Health
 	Space     replica.Space
 	Work      workload
-	Held      []int      // slots with a replica there
-	Unready   int        // replicas that are not caught up
-	Arriving  int        // those of them that are being added, and do not vote yet
-	Untrusted []int      `cbor:",omitempty"` // slots whose replicas have not caught up since it started
-	Led       []ledGroup // groups that it leads
-	Awaited   []NodeID   // nodes that its restarted replicas must hear from before they vote
-	Pairs     []pair     `cbor:",omitempty"`
+	Distance  time.Duration // 0 if unknown
+	Held      []int         // slots with a replica there
+	Unready   int           // replicas that are not caught up
+	Arriving  int           // those of them that are being added, and do not vote yet
+	Untrusted []int         `cbor:",omitempty"` // slots whose replicas have not caught up since it started
+	Led       []ledGroup    // groups that it leads
+	Awaited   []NodeID      // nodes that its restarted replicas must hear from before they vote
+	Pairs     []pair        `cbor:",omitempty"`
 }
 
 // shards counts the node's replicas, but for the membership group's.
@@ -136,6 +139,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	}
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
+	r.Distance = time.Duration(c.distance.Load())
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,4 +48,29 @@ func TestAClusterThatIsGivenZonesOutlivesOne(t *testing.T) {
 	s.StartAll()
 	requireSpread()
 	s.requireAll(0, 4, 5)
+}
+
+func TestLeadsLeaveADistantNode(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+		cfg.Zone = string(rune('a' + n.Index))
+	}})
+	far := s.Nodes[2]
+	s.Delay(far, 40*time.Millisecond)
+	status := s.Await("its leads to leave", func(status cluster.Status) bool {
+		return status.Balanced && nodeStatus(status, far).Leads == 0
+	})
+	require.Equal(t, "distant", nodeStatus(status, far).Unfit)
+	require.Equal(t, 6, nodeStatus(status, far).Replicas)
+
+	crossed := func() (bytes int64) {
+		for _, n := range s.Nodes {
+			bytes += n.CrossZoneBytes()
+		}
+		return bytes
+	}
+	before := crossed()
+	_, err := s.at(s.Leader(0).Index).put.Call(s.Context(), 0, strings.Repeat("x", 1<<20))
+	require.NoError(t, err)
+	require.Greater(t, crossed()-before, int64(1<<20))
 }

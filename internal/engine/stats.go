@@ -47,6 +47,8 @@ type Stats struct {
 	Signatures string `json:"signatures"`
 	// Scope is what the node was told to mirror.
 	Scope string `json:"scope"`
+	// CrossZoneBytes have passed, either way, on the connections that the node has opened to other zones.
+	CrossZoneBytes int64 `json:"cross_zone_bytes"`
 
 	Commits  int64 `json:"commits"`
 	Rejected int64 `json:"rejected"`
@@ -106,6 +108,7 @@ func (n *Node) Stats() Stats {
 	s.Scrub.Folds, s.ErasingStuck = c.Folds.Load(), n.erasures.Stuck()
 	s.Directory, s.UnheardRelays = n.resolver.Progress(), n.hosts.Unheard()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
+	s.CrossZoneBytes = n.cluster.CrossZoneBytes()
 	s.Pace = n.env.Pacer.State()
 	s.StreamLateSeconds = n.env.Pacer.StreamDelay().Seconds()
 	for i := range c.Lag {

@@ -46,6 +46,7 @@ func (out metricSink) node(s engine.Stats) {
 	out.counter("fetched_bytes_total", "Bytes in the fetches that landed.", s.FetchedBytes)
 	out.counter("lookups_total", "Lookups of a DID.", s.Lookups)
 	out.counter("parks_total", "Times that an app failed on a change.", s.Parks)
+	out.counter("cross_zone_bytes_total", "Bytes, both ways, on the connections that this node has opened to other zones.", s.CrossZoneBytes)
 	out.counter("scrubbed_records_total", "Records that the scrub has checked on this node's disk.", s.Scrub.Records)
 	out.counter("rebuilds_total", "Replicas that this node discarded as damaged.", s.Scrub.Rebuilds)
 	out.counter("damaged_repos_total", "Repos of which this node found no sound copy on any replica.", s.Scrub.Marked)

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/larkfeed"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/scenario"
+	"github.com/larkfeed/atmirror/sim/scenario/nodes"
 )
 
 // Nodes are machines 0, 1 and so on.
@@ -95,6 +96,9 @@ func (c *cluster) config(index int) atmirror.Config {
 		AllowNet: []netip.Prefix{netip.MustParsePrefix(c.world.AllowNet())}, Shards: founders.Shards,
 		Replicas: m.Replicas, DeadAfter: m.DeadAfter.D(), LogBytes: m.LogBytes, CacheBytes: m.CacheBytes, IdentityCacheBytes: 1 << 20,
 		PeerListen: peerAddress(index), Secret: "a secret for tests only",
+	}
+	if founders.Zones > 0 {
+		cfg.Zone = nodes.Zone(index, founders.Zones)
 	}
 	cfg.DIDs, cfg.WholeNetwork = c.chosen, len(c.chosen) == 0
 	for i := range founders.Nodes {

@@ -13,6 +13,7 @@ type wires struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cut     map[string]bool // by address
+	delays  sync.Map        // address to time.Duration
 }
 
 // Isolate silences a node's traffic until Heal.
@@ -24,6 +25,9 @@ func (w *wires) Isolate(node *Node) {
 		w.cut[node.Addr] = true
 	})
 }
+
+// Delay makes each round trip to and from a node take at least so long.
+func (w *wires) Delay(node *Node, d time.Duration) { w.delays.Store(node.Addr, d) }
 
 // Heal ends all isolation.
 func (w *wires) Heal() { w.change(func() { w.cut = nil }) }
@@ -62,6 +66,11 @@ func (c *wire) pass() {
 
 func (c *wire) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	for _, end := range []string{c.from, c.to} {
+		if d, delayed := c.wires.delays.Load(end); delayed {
+			time.Sleep(d.(time.Duration))
+		}
+	}
 	c.pass()
 	return n, err
 }
