@@ -20,6 +20,11 @@ func checkZone(name string) error {
 	return nil
 }
 
+func (c *Cluster) sameZone(node uint64) bool {
+	m := c.view.Load().member(NodeID(node))
+	return m != nil && m.Zone != "" && m.Zone == c.cfg.Zone
+}
+
 // zoning gives each node's zone.
 type zoning map[NodeID]string
 

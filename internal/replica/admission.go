@@ -14,25 +14,26 @@ const maxFetches = 2
 
 // admission decides which snapshots a node receives now.
 //
-// It spreads them over their sources. Taken in order, they would gather at the slowest, and leave
-// the other links idle. And all others wait for an urgent one, whose group cannot commit without it.
+// Each picks its source as it begins: the one that is sending least to this node. So a fast link
+// carries more snapshots than a slow one, and none stands idle. And all others wait for an urgent one, whose group cannot commit without it.
 type admission struct {
 	mu      sync.Mutex
 	tickets []*snapshotPlace // in order of arrival
 	changed syncx.Broadcast
 }
 
-// snapshotPlace is one snapshot's place. Its flags are guarded by admission.mu.
+// snapshotPlace is one snapshot's place. Its source and flags are guarded by admission.mu.
 type snapshotPlace struct {
 	a               *admission
-	source          uint64
+	sources         []uint64 // that it can use, the preferred first
+	source          uint64   // the one that it uses, once it runs
 	urgent, running bool
 }
 
-func (a *admission) enter(source uint64) *snapshotPlace {
+func (a *admission) enter(sources ...uint64) *snapshotPlace {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	t := &snapshotPlace{a: a, source: source}
+	t := &snapshotPlace{a: a, sources: sources, source: sources[0]}
 	a.tickets = append(a.tickets, t)
 	return t
 }
@@ -61,10 +62,13 @@ func (t *snapshotPlace) proceeds(urgent bool) bool {
 			from[other.source]++
 		}
 	}
+	best := func(t *snapshotPlace) uint64 {
+		return slices.MinFunc(t.sources, func(x, y uint64) int { return from[x] - from[y] })
+	}
 	if !t.running && running < maxFetches && !slices.ContainsFunc(a.tickets, func(other *snapshotPlace) bool {
-		return !other.running && other.urgent == urgent && from[other.source] < from[t.source]
+		return !other.running && other.urgent == urgent && from[best(other)] < from[best(t)]
 	}) {
-		t.running = true
+		t.running, t.source = true, best(t)
 		a.changed.Fire()
 	}
 	return t.running

@@ -76,6 +76,8 @@ type Config struct {
 	Placed func(group uint16) []uint64
 	// MayHaveGrown, if set, keeps such a replica waiting for as long as it reports true.
 	MayHaveGrown func() bool
+	// SameZone, if set, reports whether a node is in this one's zone. Snapshots come from there if they can.
+	SameZone func(node uint64) bool
 	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
 	Overloaded func() bool
 	// Strain, if set, gives a reason of the caller's own why backfill must yield to this node, or "".

@@ -83,6 +83,7 @@ func TestASnapshotThatMeetsDamageIsTakenFromTheNextLeader(t *testing.T) {
 				var reported atomic.Bool
 				net.configure = func(cfg *Config) {
 					cfg.OnUnreadable = func(_ uint16, err error) { reported.Store(pebble.IsCorruptionError(err)) }
+					cfg.SameZone = func(node uint64) bool { return node == net.all()[0].up().ID() } // The damaged copy is the first choice.
 				}
 				options := net.options
 				net.options = func() *pebble.Options { // Pebble retries a failed compaction at once, so virtual time would stand still.

@@ -15,7 +15,7 @@ import (
 // viewTicks is how long a discard waits for open views before it leaves damaged blocks in place.
 const viewTicks = 300
 
-// Discard deletes a damaged local replica's data, which is then rebuilt from the leader. It refuses
+// Discard deletes a damaged local replica's data, which is then rebuilt from another. It refuses
 // when no other replica is in reach.
 func (h *Host) Discard(ctx context.Context, group uint16) error {
 	g, err := h.find(group)
@@ -33,7 +33,7 @@ func (h *Host) Discard(ctx context.Context, group uint16) error {
 		if g.leader == 0 || g.leader == h.id || !h.Live(g.leader) {
 			return false, fmt.Errorf("replica: group %d has no other leader to rebuild from", group)
 		}
-		g.logger.Warn("discarding the local replica, to rebuild it from the leader")
+		g.logger.Warn("discarding the local replica, to rebuild it from another")
 		g.hollowOut()
 		h.snapshots.end(group)
 		g.runFetch(func() bool {

@@ -101,11 +101,7 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 
 func (g *group) tickFollower(now int64) {
 	// Should this replica come to lead, it knows for how long each voter has been gone.
-	for _, node := range g.members.Voters {
-		if node != g.host.id {
-			g.host.peer(node).use()
-		}
-	}
+	g.host.keepInTouch(g.members.Voters)
 	if g.leader != 0 {
 		p := g.host.peer(g.leader)
 		p.use()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,9 +58,9 @@ func (g *group) beginFetch() {
 	if !g.hollow || g.fetch != nil || g.leader == 0 || g.diskFull() {
 		return
 	}
-	leader, atLeast, members := g.leader, max(g.hard.Commit, g.members.Since), g.members
+	sources, atLeast, members := g.sources(), max(g.hard.Commit, g.members.Since), g.members
 	g.runFetch(func() (installed bool) {
-		err := g.pull(leader, atLeast, members)
+		err := g.pull(sources, atLeast, members)
 		if err == nil {
 			g.fetchFailures = 0
 			return true
@@ -67,11 +68,27 @@ func (g *group) beginFetch() {
 		g.need.Store(nil) // The voters keep the log for as long as the snapshot can be resumed.
 		// A failure or two is normal when a leader changes. One that goes on needs an operator.
 		if g.fetchFailures++; g.fetchFailures%warnFailures == 0 {
-			g.logger.Warn("fetching a snapshot keeps failing", "from", leader, "err", err)
+			g.logger.Warn("fetching a snapshot keeps failing", "from", sources, "err", err)
 		}
 		syncx.Sleep(g.ctx, time.Duration(min(g.fetchFailures, idleTicks))*h.cfg.Tick)
 		return false
 	})
+}
+
+// sources lists the nodes from which to take a snapshot: the voters in reach, or those of them in this zone if
+// there are any. The leader has most to do, and comes last. After a failure only it is asked, since a damaged one is replaced.
+func (g *group) sources() []uint64 {
+	h := g.host
+	if g.fetchFailures > 0 {
+		return []uint64{g.leader}
+	}
+	all := append(slices.DeleteFunc(g.latestMembers().allVoters(), func(node uint64) bool {
+		return node == h.id || node == g.leader || !h.Live(node) || h.peer(node).flags.Load()&flagsUnfit != 0
+	}), g.leader)
+	if h.cfg.SameZone != nil && slices.ContainsFunc(all, h.cfg.SameZone) {
+		return slices.DeleteFunc(all, func(node uint64) bool { return !h.cfg.SameZone(node) })
+	}
+	return all
 }
 
 // runFetch lets work write the hollow replica's keys, on a goroutine of its own.
@@ -90,20 +107,23 @@ func (g *group) runFetch(work func() (installed bool)) {
 }
 
 // pull installs a snapshot taken at entry atLeast or later, and returns once it is on disk.
-func (g *group) pull(leader, atLeast uint64, members members) error {
+func (g *group) pull(sources []uint64, atLeast uint64, members members) error {
 	h, db := g.host, g.host.cfg.DB
-	turn := h.snapshots.fetches.enter(leader)
-	defer turn.leave()
-	if err := h.awaitTurn(g.ctx, turn, members, func() {}); err != nil {
-		return err
-	}
 	var progress fetchProgress
 	if err := readKey(db, ownKey(g.id, keyProgress), &progress); err != nil {
 		return err
 	}
-	// The source of an unfinished snapshot can go on with it, even if it no longer leads.
-	if progress.Source == 0 || !h.Live(progress.Source) || g.restartFetch {
-		progress = fetchProgress{Source: leader, fetchRequest: fetchRequest{Group: g.id}}
+	resumes := progress.Source != 0 && h.Live(progress.Source) && !g.restartFetch
+	if resumes {
+		sources = []uint64{progress.Source}
+	}
+	turn := h.snapshots.fetches.enter(sources...)
+	defer turn.leave()
+	if err := h.awaitTurn(g.ctx, turn, members, func() { h.keepInTouch(sources) }); err != nil {
+		return err
+	}
+	if !resumes {
+		progress = fetchProgress{Source: turn.source, fetchRequest: fetchRequest{Group: g.id}}
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
@@ -116,14 +136,11 @@ func (g *group) pull(leader, atLeast uint64, members members) error {
 	dump, err := ReadDump(stream, g.id)
 	if err == nil && dump.State.Index < atLeast {
 		err = fmt.Errorf("the snapshot at entry %d is older than the log, which is at %d", dump.State.Index, atLeast)
-		g.restartFetch = true
-	} else if err == nil && dump.Session != progress.Session && progress.Source != leader {
-		err = errors.New("the snapshot cannot be resumed, and its source no longer leads")
-		g.restartFetch = true
-	} else {
-		g.restartFetch = err != nil && progress.Source != leader
+	} else if err == nil && resumes && dump.Session != progress.Session && progress.Source != h.Leader(g.id) {
+		err = errors.New("the snapshot cannot be resumed, and its source does not lead")
 	}
-	if err != nil {
+	// Only the leader is sure to be worth asking again.
+	if g.restartFetch = err != nil && (dump != nil || progress.Source != h.Leader(g.id)); err != nil {
 		return err
 	}
 	if dump.Session != progress.Session {

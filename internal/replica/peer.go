@@ -119,6 +119,15 @@ func (h *Host) send(group uint16, m *pb.Message) {
 	box.wake.Raise()
 }
 
+// keepInTouch has nodes pinged for a while.
+func (h *Host) keepInTouch(nodes []uint64) {
+	for _, node := range nodes {
+		if node != h.id {
+			h.peer(node).use()
+		}
+	}
+}
+
 func (p *peer) use() {
 	if now := p.host.now(); p.usedAt.Load() != now {
 		p.usedAt.Store(now)

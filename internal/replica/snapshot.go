@@ -70,6 +70,9 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		return fmt.Errorf("replica: malformed request for a snapshot: %w", err)
 	}
 	return h.during(ctx, func(ctx context.Context) error {
+		if err := h.catchUpToSend(ctx, req); err != nil {
+			return err
+		}
 		s, err := h.openSession(from, req)
 		if err != nil {
 			return err
@@ -91,6 +94,19 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		}
 		return err
 	})
+}
+
+// catchUpToSend keeps a follower from beginning a snapshot so old that the leader's log no longer follows it.
+func (h *Host) catchUpToSend(ctx context.Context, req fetchRequest) error {
+	h.snapshots.mu.Lock()
+	_, begun := h.snapshots.sessions[req.Session]
+	h.snapshots.mu.Unlock()
+	if begun || h.Leader(req.Group) == h.id {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*silentTicks*h.cfg.Tick)
+	defer cancel()
+	return h.Confirm(ctx, req.Group)
 }
 
 // sessionRows ends the session if its rows cannot be read: another try would fail at the same place.
