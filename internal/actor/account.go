@@ -7,61 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
-// Claim is someone's unsigned word on a repo.
-type Claim struct {
-	Active bool
-	Status string
-	Rev    atp.Rev // 0 if not given
-	Head   atp.ShortCID
-
-	Relay      string // whose word it is, if a relay's
-	Redirected bool   // the server that was asked left it to another
-}
-
-// status names the reason for hiding. Outside text is bounded, and cannot pose
-// as the operator's decision.
-func (c Claim) status() string {
-	switch {
-	case c.Active:
-		return ""
-	case c.Status == "" || isOperators(c.Status) || len(c.Status) > 32:
-		return Deactivated
-	}
-	return strings.ToValidUTF8(c.Status, "?")
-}
-
-// TakenDown reports whether someone other than its owner has hidden the account.
-func (c Claim) TakenDown() bool {
-	return !c.Active && (c.Status == Takendown || c.Status == "suspended")
-}
-
-// Testimony is what is kept of those who disagree about an account.
-type Testimony struct {
-	// Relay has the relays that have told of a takedown, with spaces between, while
-	// State.Upstream is set. Otherwise it is one that lists the account as active.
-	Relay string
-	// Explained is set once all have lifted it, or it has turned out to be the host's.
-	// Relays are still asked then, but their silence keeps nothing hidden.
-	Explained bool
-	// Own is set once the host has said otherwise during it. No later takedown of the host's explains it then.
-	Own bool
-
-	Heard  string // the claim that the host is to confirm: a status, heardActive or heardUnlisted
-	Urgent bool   // that check does not wait for the first load
-
-	Disputes   uint8 // checks running that a listing has caused by calling a hidden account active
-	DisputedAt Time
-	Refusals   uint8   // of getRepo running, that no other word of the host has borne out
-	RefusedRev atp.Rev // what the host claimed before the last of them
-
-	CheckStrikes uint8 // those of State.Strikes that failed checks have added since the host last answered
-
-	Omissions   uint8 // whole listings running that have left the account out, since its host last confirmed it
-	SaidDeleted bool  // the latest event announced its deletion
-}
-
-// Neither can be a status, which is valid text.
-const heardActive, heardUnlisted = "\xffa", "\xffu"
+// How events, rows and the host's answers become Testimony.
 
 const (
 	// maxRefusals is how often an account is fetched from a host that calls it
@@ -77,13 +23,15 @@ func (r *Repo) Account(w World, c Claim) {
 	case r.Removed():
 		r.noteRelay(c) // It may be tracked again.
 	case r.ignores(w):
-	case c.Active && r.saidActive():
+	case c.Active && r.Objection() == "":
 		if r.Rev == 0 {
 			r.discover(w)
 		}
 	case r.ID != 0 || c.TakenDown():
 		r.noteRelay(c)
-		r.Disputes, r.Refusals, r.SaidDeleted = 0, 0, c.status() == Deleted
+		if r.Disputes, r.Refusals, r.Witnesses = 0, 0, 0; c.status() == Deleted {
+			r.Witnesses = ByStream
+		}
 		r.suspect(w, ByRelay, c)
 	}
 }
@@ -91,17 +39,20 @@ func (r *Repo) Account(w World, c Claim) {
 // suspect hides the account at once if the claim says so, and has the host
 // confirm. Showing it again, and deleting it, both wait for that answer.
 func (r *Repo) suspect(w World, by Party, c Claim) {
-	if r.saidActive() {
-		r.decide(by, c.status())
+	if r.Said == "" {
+		r.say(w, by, c.status())
 	}
 	if r.Heard = c.status(); c.Active {
 		r.Heard = heardActive
 	}
-	r.Check, r.CheckAt, r.Polled, r.Urgent = true, 0, false, r.Rev == 0
-	if by != ByStranger {
+	if r.askHost(); by != ByStranger {
 		r.Epoch++
 	}
-	if r.Known && r.Host == "" && r.Status != Deleted {
+	switch {
+	case !r.Known || r.Host != "" || r.Status == Deleted && !c.Active:
+	case r.Loaded():
+		r.distrust(w) // The DID's word is all that a purge needs now.
+	default:
 		r.NeedKey(w)
 	}
 }
@@ -109,20 +60,24 @@ func (r *Repo) suspect(w World, by Party, c Claim) {
 // listedAs takes what a row from the repo's own host says of its status.
 func (r *Repo) listedAs(w World, c Claim) {
 	by := ByListing
-	r.Omissions = 0
+	r.Omissions, r.Witnesses = 0, r.Witnesses&^byListing
 	if c.Redirected {
 		by = ByStranger
+	} else if c.status() == Deleted {
+		r.Witnesses |= byListing
 	}
 	if !c.Active {
 		r.Disputes, r.DisputedAt, r.Refusals = 0, 0, 0
-		r.explainBy(c, by == ByListing)
+	}
+	if c.TakenDown() && by == ByListing {
+		r.Takedowns = r.Takedowns.turn(told, echoed)
 	}
 	switch {
-	case c.status() == r.said(), r.Check && !r.Polled && (!r.saidActive() || by == ByStranger):
+	case c.status() == r.Said, r.Check && !r.IsPolled() && (r.Said != "" || by == ByStranger):
 	case c.Active:
 		r.dispute(w, by, c)
-	case by == ByListing && r.Rev == 0 && r.saidActive() && !r.Fetching && r.Inbox == 0 && c.status() != Deleted:
-		r.decide(by, c.status()) // Nothing is shown or waiting, so the listing will do.
+	case by == ByListing && r.Rev == 0 && r.Said == "" && !r.Fetching && r.Inbox == 0 && c.status() != Deleted:
+		r.say(w, by, c.status()) // Nothing is shown or waiting, so the listing will do.
 	default:
 		r.suspect(w, by, c)
 	}
@@ -132,7 +87,7 @@ func (r *Repo) listedAs(w World, c Claim) {
 // account so, and all list those so that only a relay has taken down.
 func (r *Repo) dispute(w World, by Party, c Claim) {
 	wait := backoff(min(4*r.Disputes, maxStrikes), disputeEvery)
-	if r.Disputes == maxStrikes && r.Upstream && !r.Explained && (Claim{Status: r.said()}).TakenDown() {
+	if r.Disputes == maxStrikes && r.Takedowns.stand() && (Claim{Status: r.Said}).TakenDown() {
 		wait = GiveUpCap // It has lasted. The relay's stream, or its list after a gap, will tell when it is over.
 	}
 	if r.Disputes > 0 && w.Now < r.DisputedAt.Add(wait) {
@@ -145,7 +100,7 @@ func (r *Repo) dispute(w World, by Party, c Claim) {
 // Refused reports whether the host's refusals to export outweigh its claim that
 // the account is active at rev.
 func (s *State) Refused(w World, rev atp.Rev) bool {
-	return s.Refusals >= maxRefusals && !s.saidActive() && rev <= s.RefusedRev && w.Now < s.FetchedAt.Add(GiveUpCap)
+	return s.Refusals >= maxRefusals && s.Said != "" && rev <= s.RefusedRev && w.Now < s.FetchedAt.Add(GiveUpCap)
 }
 
 // RefusalIsOld reports whether a check should also ask for the start of the export. Nothing else would show that the host gives it again.
@@ -162,51 +117,53 @@ func (s *State) Hearsay(other Claim) Claim {
 		status = ""
 	case status == heardUnlisted && other.Redirected && !other.Active:
 		status = other.status()
-	case status == heardUnlisted, status == "":
-		status = s.said()
+	case status == "", status == heardUnlisted, status == heardNothing, status == heardBadRow:
+		status = s.Said
 	}
 	return Claim{Active: status == "", Status: status, Rev: other.Rev, Head: other.Head}
 }
 
 // Decided ends a check, or a fetch that was refused, with the word that decides.
 func (r *Repo) Decided(w World, c Claim, by Party) {
-	r.Check, r.CheckAt, r.Heard, r.Urgent = false, 0, "", false
-	r.forgiveChecks()
-	r.poll(w)
+	r.endCheck(w)
 	if strings.HasPrefix(r.Problem, aboutStatus) || strings.HasPrefix(r.Problem, aboutHiding) {
 		r.Problem = ""
 	}
 	switch {
 	case by == ByRelay:
 		r.noteRelay(c)
-		r.decide(by, c.status())
-		r.explain(aboutHiding + "a relay has taken it down")
-	case c.status() == Deleted && r.Loaded() && r.mayHaveMoved(w):
-		// The old home of a migrated account says the same, and a purge cannot be undone.
-		r.decide(by, Deactivated)
-		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.vouched(w) {
-			r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
-		}
-		r.explain(aboutHiding + "its host does not have it, and it may have moved")
+		r.say(w, by, c.status())
+		r.explain(heldByRelay)
 	case !c.Active:
-		if r.denied(w, c, by); by == ByOmission && r.Status != Deleted {
-			r.explain(aboutHiding + "its host no longer lists it, and gives no answer about it")
-		}
+		r.denied(w, c, by)
+	case r.Takedowns.stand():
+		r.say(w, ByRelay, Takendown)
+		r.explain(heldByRelay)
 	case r.staysDisavowed(c):
-		r.withhold()
+		r.withhold(w)
 	case by != ByExport && r.Refused(w, c.Rev):
 		r.explain(refusedExport)
-	case r.Refusals == 1 && by == ByHost && !r.saidActive() && r.Status != Deleted && w.Now < r.FetchedAt.Add(RetryCap):
+	case r.Refusals == 1 && by == ByHost && r.Said != "" && r.Said != Deleted && w.Now < r.FetchedAt.Add(RetryCap):
 		r.PollAt = r.FetchedAt.Add(RetryCap) // The last try must not meet the same outage.
 		r.explain(refusedExport)
 	default:
 		r.confirmed(w, c, by)
 	}
+	if c.Active && r.Said == Deleted && r.Loaded() {
+		r.say(w, by, Deactivated) // A denial that the host contradicts purges nothing.
+	}
+}
+
+func (r *Repo) endCheck(w World) {
+	r.Check, r.CheckAt, r.Heard, r.CheckFailures = false, 0, "", 0
+	r.poll(w)
 }
 
 func (r *Repo) denied(w World, c Claim, by Party) {
-	r.decide(by, c.status())
-	r.explainBy(c, by != ByHearsay)
+	news := c.status() != r.Said
+	if r.say(w, by, c.status()); c.TakenDown() && by != ByHearsay {
+		r.Takedowns = r.Takedowns.turn(told, echoed)
+	}
 	switch by { //nolint:exhaustive // The others say nothing of the host.
 	case ByHost:
 		r.Refusals = 0
@@ -214,22 +171,48 @@ func (r *Repo) denied(w World, c Claim, by Party) {
 		// Refusals are held against the host only if it contradicts them at once.
 		r.Refusals, r.FetchedAt = more(r.Refusals), w.Now
 		r.Check = r.Refusals == maxRefusals
+	case ByOmission:
+		r.explain(aboutHiding + "its host no longer lists it, and gives no answer about it")
 	}
-	if r.Loaded() {
-		r.doubt(w, doubtEvery) // A host says the same of an account that has moved away.
+	if !r.Loaded() {
+		return
+	}
+	if news || !r.followed(w) {
+		r.askForLookup(w, lookupSpacing) // A host says the same of an account that has moved away.
+	}
+	if r.Said == Deleted && by >= ByHost {
+		r.missedByHost(w, c, by)
 	}
 }
 
+// missedByHost notes who bears a denial out, and when to ask again if that does not do for a purge.
+func (r *Repo) missedByHost(w World, c Claim, by Party) {
+	// An export that is denied while the status methods fail may be an unwell host's, whose listing is empty too.
+	if c.Unlisted || r.Omissions > 0 && by != ByExport {
+		r.Witnesses |= byListing
+	}
+	if end := r.DeniedAt.Add(denialLasts); end <= w.Now {
+		r.Witnesses |= byPatience
+	} else if !w.Chosen {
+		r.PollAt = end
+	}
+	if !r.mayHaveMoved(w) {
+		r.explain(aboutHiding + "its host does not have it, and nothing else has told of a deletion")
+		return
+	}
+	if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.followed(w) {
+		r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
+	}
+	r.explain(aboutHiding + "its host does not have it, and it may have moved")
+}
+
 func (r *Repo) confirmed(w World, c Claim, by Party) {
-	r.reconsider(c)
-	if r.Refusals == 1 && r.Status == Deleted {
+	if r.Refusals == 1 && r.Said == Deleted {
 		r.FetchAt = r.FetchedAt.Add(RetryCap) // The host is failing, and the last try must not meet the same outage.
 	}
-	if r.decide(by, ""); by != ByHearsay {
-		r.Omissions, r.SaidDeleted = 0, false
-	}
-	if r.Upstream {
-		r.Upstream, r.Explained, r.Own, r.Relay = false, false, false, ""
+	news := r.Said != ""
+	if r.say(w, by, ""); by != ByHearsay {
+		r.Omissions, r.Witnesses = 0, 0
 	}
 	if r.Refusals == 0 {
 		r.Disputes, r.DisputedAt, r.RefusedRev = 0, 0, 0
@@ -238,6 +221,7 @@ func (r *Repo) confirmed(w World, c Claim, by Party) {
 	}
 	r.Known = r.Known || by != ByHearsay
 	if r.Loaded() {
+		r.hostNames(w, c, news)
 		r.answeredAt(w, c)
 		r.expire(w)
 	}
@@ -245,16 +229,13 @@ func (r *Repo) confirmed(w World, c Claim, by Party) {
 
 // CheckFailed leaves the status as it is: an unreachable host changes nothing.
 func (r *Repo) CheckFailed(w World, err error) {
-	r.CheckAt = w.Now.Add(backoff(r.Strikes, RetryCap))
-	if r.CheckStrikes = min(r.CheckStrikes, r.Strikes); r.Strikes < maxStrikes {
-		r.Strikes, r.CheckStrikes = r.Strikes+1, r.CheckStrikes+1
+	wait := backoff(r.CheckFailures, RetryCap)
+	if r.CheckFailures = more(r.CheckFailures); r.ProbeAbandoned() {
+		wait = min(RetryCap<<(r.CheckFailures-probeTries), GiveUpCap)
 	}
+	r.CheckAt = w.Now.Add(wait)
 	r.explain(aboutStatus + err.Error())
-}
-
-// forgiveChecks keeps an outage that is over from delaying the next repair.
-func (s *State) forgiveChecks() {
-	s.Strikes, s.CheckStrikes = s.Strikes-min(s.Strikes, s.CheckStrikes), 0
+	r.expire(w)
 }
 
 // These start each Problem that an answer ends.
@@ -263,4 +244,7 @@ const (
 	aboutHiding = "the account is hidden because "
 )
 
-const refusedExport = aboutHiding + "its host calls it active, but refuses to export it"
+const (
+	refusedExport = aboutHiding + "its host calls it active, but refuses to export it"
+	heldByRelay   = aboutHiding + "a relay has taken it down"
+)

@@ -1,213 +1,266 @@
 package actor
 
 import (
+	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// A document can go back to values that have been replaced, with no operation to show for it. Either its
-// server is behind, or the directory has removed an operation, or the DID has no log. The documents and
-// logs are the same in each case, so after maxLag two others are heard:
+// An answer to a lookup can come before the held identity. Either its server is behind, or the directory
+// has removed an operation, or a DID without a log has returned to an old key. The answer is the same
+// in each case, so once maxLag has passed two others are heard:
 //
-//   - If the export still has the operation that is held, the document is behind.
-//   - If the host that the document names has since signed a commit with the document's key, it is right.
+//   - The export, which either still has the held operation or does not.
+//   - If that cannot say, the host that the answer names, by the key of its newest commit.
 
-// longLag is how long after a change a document may go back with only the host's last, older commit to bear it out.
+// longLag is how long after a change an answer may go back with only an older commit to bear it out.
 const longLag = time.Hour
+
+// ErrOutdated is an answer to a lookup that cannot be put in order yet.
+var ErrOutdated = errors.New("its sources disagree about its key or its host")
+
+// Operation is one line of a DID's log.
+type Operation struct {
+	Identity
+	Made      Time // by the directory's clock
+	Nullified bool // by a recovery
+}
+
+// ExportWord is what the export says of the held operation.
+type ExportWord uint8
+
+// The export's words.
+const (
+	ExportUnknown ExportWord = iota // it was not asked, or failed
+	ExportHas
+	ExportLacks // and goes on past its date
+	ExportEnds  // before its date
+)
 
 // Answer is what a lookup has brought.
 type Answer struct {
-	Identity      // of the document
-	Log      *Log // if NeedsLog asked for it, and it could be read
+	Identity              // at the end of the log, or else in the document
+	Began     Time        // the lookup
+	Log       []Operation // oldest first
+	LogFailed bool        // there may be one, but it could not be read
 
-	// The rest is for an answer that is Contested.
-	Stands       bool           // the export has the operation that is held
-	SearchFailed bool           // it could not be asked
-	Head         *verify.Commit // the newest at the answer's host, if that gave one
-	Refused      bool           // that host said that it does not serve the account
+	Export  ExportWord     // if SoughtInExport asked for it
+	Head    *verify.Commit // the newest at the Witness, if that gave one
+	Refused bool           // the Witness said that it does not serve the account
 }
 
-// placing is where an answer stands against what is held.
-type placing uint8
-
-const (
-	newest placing = iota
-	outdated
-	open     // no key is used, and the DID is looked up again
-	rivalled // it is open, and if the answer is right, the held copy is a thief's
-)
-
-// shownBy returns the later of an answer's document and log, which may come from different replicas.
-func (r *Repo) shownBy(a Answer) Identity {
-	if a.Log.served() && (slices.Contains(a.Log.Ops, a.Identity) || r.showsRetired(a.Identity)) {
-		return a.Log.Ops[len(a.Log.Ops)-1]
+// made is the answer's date, or 0 if it is a document.
+func (a *Answer) made() Time {
+	if len(a.Log) == 0 {
+		return 0
 	}
-	return a.Identity
+	return max(a.Log[len(a.Log)-1].Made, 1)
 }
 
-// replacedBy reports whether an identity would take the place of a key or a host.
-func (r *Repo) replacedBy(id Identity) bool {
-	return !r.holdsNothing() && id.marks() != r.held().marks()
-}
-
-// goesBack reports whether an identity is known to have come before the held one.
-func (r *Repo) goesBack(id Identity, log *Log) bool {
-	return r.showsRetired(id) || r.replacedBy(id) && r.isAheadOf(log) && log.has(id)
-}
-
-// mayMissNewer reports whether an answer lacks a recent document that could not be placed, and so may be the later one.
-func (r *Repo) mayMissNewer(w World, id Identity, log *Log) bool {
-	unplaced := r.Unplaced.without(id.mark())
-	if log != nil {
-		for _, op := range log.Ops {
-			unplaced = unplaced.without(op.mark())
-		}
+// isFormer reports whether an identity is from before a change that has been
+// seen. A new key makes it new wherever it is hosted, since accounts do move back.
+func (r *Repo) isFormer(id Identity) bool {
+	if id == (Identity{}) && !r.isWeb() {
+		return true // The directory never forgets a DID.
 	}
-	return unplaced != "" && recent(w, r.ChangedAt)
+	// A document may show again just what the last one lacked, as after a passing 404.
+	resumes := r.Origin == FromDocument && !r.Tombstoned
+	key, host := id.keyMark(), mark(id.Host)
+	if id.Key != r.Key && (!resumes || r.Key != "" || key != r.FormerKeys.last()) || id.Gone || r.Tombstoned {
+		return r.FormerKeys.has(key) || id.Key == r.Key && !id.Gone
+	}
+	return r.FormerHosts.has(host) && (!resumes || r.Host != "" || host != r.FormerHosts.last())
 }
 
-// mendsSite reports whether a did:web shows again just what its last document lacked, as after a passing 404.
-// It may also show that key at a host that it has never had.
-func (r *Repo) mendsSite(id Identity) bool {
-	held, doc := r.held().marks(), id.marks()
-	if r.isWeb() && held == blank+blank && id.Host != "" && !r.Retired.has(doc.host()) {
-		return r.LastKey == doc.key()
-	}
-	var lacked Marks
-	for _, part := range []func(Marks) Marks{Marks.key, Marks.host} {
-		if part(held) == blank {
-			lacked += part(doc)
-		} else if part(held) != part(doc) {
-			return false
-		}
-	}
-	return r.isWeb() && lacked != "" && strings.HasSuffix(string(r.Retired), string(lacked))
-}
+// goesBack reports whether an answer that is not later is known to be from before the held identity.
+func (r *Repo) goesBack(a *Answer) bool { return a.made() != 0 || r.isFormer(a.Identity) }
 
-// isOrdered reports whether what is known so far puts an identity after the held one, or level with it.
-func (r *Repo) isOrdered(w World, id Identity, log *Log) bool {
-	switch {
-	case r.mayMissNewer(w, id, log):
+// mayMissLater reports whether an answer lacks something that a document has lately shown.
+func (r *Repo) mayMissLater(w World, a *Answer) bool {
+	if r.Unplaced == "" || !recent(w, r.ChangedAt) {
 		return false
-	case r.mendsSite(id) && (r.Status != Deleted || !recent(w, r.ChangedAt)):
-		return true
-	case r.goesBack(id, log):
-		return !recent(w, r.ChangedAt) && log.served() && !r.isAheadOf(log)
-	case !r.replacedBy(id), r.isWeb(), log != nil && !r.isAheadOf(log):
-		return true
 	}
-	// An export that ends at the held identity has shown, and retired, all before it.
-	return r.Logged == "" && w.DirectoryRead && !w.DirectoryPartial && !w.Chosen
+	unplaced := r.Unplaced.without(a.mark())
+	for _, op := range a.Log {
+		unplaced = unplaced.without(op.mark())
+	}
+	return unplaced != ""
 }
 
-// Contested says what else must be asked about an answer: the export, whether it has an operation with
-// the held values, and then a host, if any.
-func (r *Repo) Contested(w World, a Answer) (held Identity, host string, search bool) {
-	if held = r.held(); r.holdsTombstone() {
-		held = Identity{Gone: true}
+// isLater reports whether an answer by itself shows that it follows the held identity, or is level with it.
+func (r *Repo) isLater(w World, a *Answer) bool {
+	held, made := r.held(), a.made()
+	switch {
+	case r.mayMissLater(w, a):
+		return false
+	case r.holdsNothing() || !a.differs(held):
+		return true
+	case made == 0:
+		// A key that has not been seen is new only if no log, and no unread entry, could show it to be old.
+		return !r.isFormer(a.Identity) && !a.LogFailed && (r.Origin == FromDocument || !w.DirectoryPartial)
 	}
-	switch id := r.shownBy(a); {
+	hasHeld := slices.ContainsFunc(a.Log, func(op Operation) bool {
+		return !op.differs(held) && (made > r.OperatedAt || op.Made == r.OperatedAt)
+	})
+	return hasHeld || r.isDated() && made > r.OperatedAt && !r.isFormer(a.Identity)
+}
+
+func (s *State) isDated() bool { return s.Origin != FromDocument && s.OperatedAt != 0 }
+
+// isContested reports whether an answer is out of order for longer than a replica's lag explains.
+func (r *Repo) isContested(w World, a *Answer) bool {
+	return !recent(w, r.ChangedAt) && !r.isLater(w, a)
+}
+
+// hasOlderHandle reports whether a log agrees with the held identity but for the handle, and ends before it.
+func (r *Repo) hasOlderHandle(a *Answer) bool {
+	return !a.differs(r.held()) && a.Handle != r.Handle && a.made() != 0 && a.made() < r.OperatedAt
+}
+
+// SoughtInExport returns the operation that the export must be asked about before an answer is taken, if any.
+func (r *Repo) SoughtInExport(w World, a *Answer) (Operation, bool) {
+	contested := r.isContested(w, a) || r.hasOlderHandle(a) && !r.Gone() && !recent(w, r.OperatedAt+w.Ahead)
+	return Operation{Identity: r.held(), Made: r.OperatedAt}, contested && r.isDated()
+}
+
+// Witness returns the host whose newest commit must be read after that, if any.
+func (r *Repo) Witness(w World, a *Answer) (host string) {
+	if !r.isContested(w, a) || !a.isUsable() || r.goesBack(a) && (a.Export == ExportHas || a.Export == ExportLacks) {
+		return ""
+	}
+	// A host that the account has left can go on signing with the key that it had.
+	hasLeft := r.Said != "" && r.Takedowns == "" && !r.Standing.hides() && !r.Tombstoned && (!r.Check || !r.goesBack(a))
+	if a.Host == r.Host || hasLeft || r.nothingBacksHeld(w, a) {
+		return a.Host
+	}
+	return ""
+}
+
+// nothingBacksHeld reports whether the export, although it has not denied the held identity, has failed to show it when it should.
+func (r *Repo) nothingBacksHeld(w World, a *Answer) bool {
+	switch {
+	case r.Tombstoned && r.ChangedAt.Add(longLag) <= w.Now:
+		return true // A living account would stay purged, and a wrong guess brings no replaced key back.
+	case r.Origin != FromDocument:
+		return a.Export == ExportEnds && r.DirectorySeq != 0
+	case r.OperatedAt == 0:
+		return a.made() == 0 && !a.LogFailed // The DID has nothing but documents.
+	}
+	return r.followed(w) && r.ChangedAt > w.VouchedFrom.Add(maxLag) && w.ExportedUntil+w.Ahead > r.ChangedAt.Add(dateMargin)
+}
+
+func (r *Repo) orderOfAnswer(w World, a *Answer) order {
+	if r.isLater(w, a) {
+		return later
+	}
+	// To overrule an answer is to go on with the held key. A did:web has nothing but its document to speak for that.
+	overruled, back := unordered, r.goesBack(a)
+	if back && !r.isWeb() && !r.mayMissLater(w, a) && (!r.Tombstoned || r.Key == "" || a.Export == ExportHas) {
+		overruled = earlier
+	}
+	wouldShow := a.made() != 0 || r.followed(w) && r.Origin != FromDocument // a return, as an operation
+	switch {
 	case recent(w, r.ChangedAt):
-		return held, "", false
-	case !r.isOrdered(w, id, a.Log):
-		held.Handle = "" // It may be from a later operation than the one whose date is held.
-		return held, id.Host, r.namesFormerHost(id, a.Log) || r.goesBack(id, a.Log) || id.Host != r.Host && !r.mayHaveLeft()
-	default:
-		return held, "", r.showsRetiredHandle(w, id) && r.isAheadOf(a.Log)
-	}
-}
-
-func (r *Repo) holdsTombstone() bool { return r.Key == "" && r.Host == "" && !r.isWeb() }
-
-// mayHaveLeft reports whether the account is hidden as one is that has moved away from the held host.
-func (r *Repo) mayHaveLeft() bool { return !r.saidActive() && !r.Upstream && !r.Disavowed }
-
-func (r *Repo) namesFormerHost(id Identity, log *Log) bool {
-	return id.Host != r.Host && (r.goesBack(id, log) || r.HasLeft(id.Host))
-}
-
-// hearsFormerHost reports whether the export is known to lack the operation that left a host, or can never say.
-func (r *Repo) hearsFormerHost(w World, a Answer) bool {
-	switch {
-	case r.OperatedAt != 0 || r.isWeb():
-		return !a.SearchFailed
-	case r.DirectorySeq != 0:
-		return false // Format 2 kept no date to search by.
-	}
-	undatable := a.Log != nil && !a.Log.served() && (w.Chosen || !w.DirectoryRead)
-	return undatable || r.holdsTombstone() || r.mayHaveLeft() && !r.Check
-}
-
-func (r *Repo) place(w World, id Identity, a Answer) placing {
-	// To overrule an answer is to go on with the held key, which the export may have retired.
-	// A did:web has nothing but its document to speak for that key.
-	behind := open
-	if !r.isWeb() && r.goesBack(id, a.Log) && !r.showsRetired(r.held()) && !r.mayMissNewer(w, id, a.Log) {
-		behind = outdated
-	}
-	if r.namesFormerHost(id, a.Log) && !r.hearsFormerHost(w, a) {
-		a.Head = nil
-	}
-	switch {
-	case r.isOrdered(w, id, a.Log):
-		return newest
-	case recent(w, r.ChangedAt) && (!r.vouched(w) || r.Origin != Exported):
-		return open // Either the document is behind, or the change has been undone.
-	case recent(w, r.ChangedAt), a.Stands:
-		return behind
-	case id.Key == "" || id.Host == "":
-		// No host can bear this out.
-		if a.Log.served() || r.goesBack(id, a.Log) && (a.Log == nil && !r.isWeb() || r.vouched(w)) {
-			return behind
+		if wouldShow && r.Origin != FromDocument {
+			return overruled
 		}
-		return newest
-	case a.Head != nil && id.Host != r.Host && r.mayHaveLeft() && !r.namesFormerHost(id, a.Log) && !a.Log.served() &&
-		string(a.Head.Block) == r.Commit:
-		return newest // An idle account has taken its last commit along.
-	case a.Head != nil && a.Head.DID == r.DID && a.Head.Verify(id.Key) == nil:
-		if r.holdsTombstone() && a.Head.Rev >= r.Rev {
-			return newest // The export lacks the tombstone, and no key that replaced this one is given up.
+		return unordered
+	case back && a.Export == ExportHas:
+		return overruled
+	case back && a.Export == ExportLacks:
+		return later
+	case !a.isUsable(): // No host can bear it out.
+		if back && (wouldShow || a.LogFailed) {
+			return overruled
 		}
-		return r.placeSigned(w, id, a.Head)
-	case r.isWeb() && r.isDisownedBy(a, id.Key):
-		return rivalled
-	case a.Head != nil || a.Refused || a.Log.served() || r.vouched(w):
-		return behind
+		return later
 	}
-	return open
+	if order, heard := r.orderByWitness(w, a); heard {
+		return order
+	} else if a.Head != nil || a.Refused || wouldShow {
+		return overruled
+	}
+	return unordered
 }
 
-// placeSigned places an identity whose host's newest commit has its key.
-func (r *Repo) placeSigned(w World, id Identity, head *verify.Commit) placing {
-	unsure := open
-	if r.isDisavowedBy(*head, id.Key) {
-		unsure = rivalled
-	}
+// orderByWitness reports false if the witness does not bear the answer out.
+func (r *Repo) orderByWitness(w World, a *Answer) (order, bool) {
+	head := a.Head
 	switch {
-	case head.Rev > r.Rev || At(head.Rev.Time())+w.Ahead > r.ChangedAt.Add(dateMargin) && r.ChangedAt != 0:
-		return newest
-	case head.Rev < r.Rev && id.Host != r.Host:
-		return unsure // The account may have left this copy there, or a thief have led us away from it.
-	case w.Now < r.ChangedAt.Add(longLag):
-		return unsure // A host need not sign anew when the key changes.
+	case head != nil && a.Host != r.Host && !r.goesBack(a) && !r.HasLeft(a.Host) && string(head.Block) == r.Commit:
+		return later, true // An idle account has taken its last commit along.
+	case head == nil || head.DID != r.DID || head.Verify(a.Key) != nil:
+		return rivalled, r.isWeb() && (a.Refused && r.copyLacks(a.Key) || head != nil && r.isDisavowedBy(*head, a.Key))
+	case head.Rev > r.Rev, r.Tombstoned && head.Rev == r.Rev, r.ChangedAt != 0 && At(head.Rev.Time())+w.Ahead > r.ChangedAt.Add(dateMargin):
+		return later, true
+	case (head.Rev == r.Rev || a.Host == r.Host) && r.ChangedAt.Add(longLag) <= w.Now:
+		return later, true // A host need not sign anew when the key changes.
+	case r.isDisavowedBy(*head, a.Key):
+		return rivalled, true
 	}
-	return newest
+	return unordered, true
 }
 
-// showsRetiredHandle reports whether an entry has replaced the handle. Documents retire none.
-func (r *Repo) showsRetiredHandle(w World, id Identity) bool {
-	return !w.Chosen && !id.isBlank() && id.Handle != r.Handle && r.Retired.has(handleMark(id.Handle))
-}
-
-func (r *Repo) handleReturns(w World, id Identity, a Answer) bool {
+// takesHandle reports whether a later answer's handle is later too.
+func (r *Repo) takesHandle(w World, a *Answer) bool {
 	switch {
-	case recent(w, r.ChangedAt) || a.Log == nil:
-		return false
-	case a.Log.endsAt(id) && !r.isAheadOf(a.Log) && (r.Handle == "" || slices.Contains(a.Log.Ops, r.held())):
-		return true
+	case r.hasOlderHandle(a):
+		return a.Export == ExportLacks || a.Export != ExportHas && (r.OperatedAt+w.Ahead).Add(longLag) <= w.Now
+	case a.made() == 0 && !a.differs(r.held()):
+		return r.Origin == FromDocument || r.Handle == "" || !r.followed(w)
 	}
-	return !a.Stands && r.ChangedAt.Add(longLag) <= w.Now
+	return true
+}
+
+// takeAnswer changes the evidence as far as the answer's order allows.
+func (r *Repo) takeAnswer(w World, a *Answer) error {
+	switch r.orderOfAnswer(w, a) {
+	case later:
+		if r.Loaded() && !r.isLater(w, a) {
+			r.askHost() // Its commits were not taken meanwhile.
+		}
+		r.takeLater(w, a)
+	case earlier:
+		if r.Tombstoned {
+			r.adopt(w, r.held())
+		}
+	case rivalled:
+		r.disavow(w, r.rivalIn(a))
+		fallthrough
+	case unordered:
+		if a.differs(r.held()) && !r.goesBack(a) && !r.Unplaced.has(a.mark()) {
+			r.Unplaced, r.ChangedAt = r.Unplaced.with(a.mark()), w.Now
+		}
+		r.Distrusted = r.Asked
+		return ErrOutdated
+	}
+	return nil
+}
+
+func (r *Repo) takeLater(w World, a *Answer) {
+	id, held, made := a.Identity, r.held(), a.made()
+	if !r.takesHandle(w, a) {
+		id.Handle = r.Handle
+	}
+	replaces, removed := r.holdsNothing() || id.differs(held), a.Export == ExportLacks && id.Key != held.Key
+	r.adopt(w, id)
+	switch r.Unplaced = ""; {
+	case made != 0 && (replaces || id.Handle != held.Handle && made != r.OperatedAt):
+		r.Origin, r.OperatedAt, r.DirectorySeq = FromLog, made, 0
+	case made > r.OperatedAt:
+		r.Origin, r.OperatedAt = FromLog, made
+	case replaces:
+		r.Origin, r.DirectorySeq, r.ChangedAt = FromDocument, 0, w.Now
+	}
+	if replaces && w.Chosen {
+		r.ChangedAt = w.Now // The export's entries were not taken until now, so a second look must follow.
+	}
+	for _, op := range slices.Backward(a.Log) {
+		r.noteFormer(op.Identity)
+	}
+	if r.Loaded() && r.Standing == Unconfirmed && (removed && !r.copyLacks(held.Key) || r.isNullifiedIn(a.Log)) {
+		r.nullify()
+	}
 }

@@ -20,6 +20,7 @@ func (d *directoryRig) steal(edit func(*Identity)) (thief *verifytest.Repo) {
 	id := d.truth.id
 	id.Key = thief.Key()
 	edit(&id)
+	d.w.Now++
 	d.log = append(d.log, operation{id, d.w.Now, thief})
 	d.document = &d.log[len(d.log)-1].id
 	return thief
@@ -30,6 +31,17 @@ func (d *directoryRig) remove() {
 	d.log, d.document = d.log[:len(d.log)-1], nil
 	d.removed, d.exported = d.removed+1, min(d.exported, len(d.log))
 }
+
+// fromFormat2 leaves what a row of that format gives.
+func (d *directoryRig) fromFormat2() {
+	if d.OperatedAt = 0; d.Origin == FromLog {
+		d.Origin = FromDocument
+	}
+	d.adoptIdentity(OldRow{Retired: d.FormerKeys + d.FormerHosts, Unsure: true})
+}
+
+// denial is a host's word that purges, unless the account may have moved.
+var denial = Claim{Status: Deleted, Unlisted: true}
 
 var thefts = map[string]func(a *account) func(*Identity){
 	"key":          func(*account) func(*Identity) { return func(*Identity) {} },
@@ -57,7 +69,9 @@ func TestTheMirrorEndsAtTheDirectorysIdentity(t *testing.T) {
 						d.deliver(d.truth.repo.IdentityFrame(1, ""))
 						d.sweep(1)
 						d.deliver(d.frames(1)...)
-						d.sweep(10)
+						if d.sweep(10); name == "tombstone" && !follows {
+							d.sweep(60) // No export says that it was removed.
+						}
 						d.inStep()
 						if d.removed > 0 {
 							d.sweep(60) // No host bears out a handle.
@@ -82,7 +96,7 @@ func undoThefts(d *directoryRig, theft func(*account) func(*Identity), rng *rand
 			d.deliver(d.truth.repo.IdentityFrame(1, ""))
 		}
 		if d.logUpTo = logs; rng.IntN(5) == 0 {
-			d.logUpTo = func(Identity) *Log { return nil }
+			d.logUpTo = failingLog
 		}
 		d.run(time.Second + time.Duration(rng.IntN(3))*4*time.Minute)
 	}
@@ -105,7 +119,7 @@ func undoThefts(d *directoryRig, theft func(*account) func(*Identity), rng *rand
 		case 1:
 			d.change(func(*account) {})
 			d.exported, d.document = len(d.log), nil
-			d.do(func() { d.OperatedAt = 0; d.AdoptFormat2() })
+			d.do(func() { d.fromFormat2() })
 		default:
 			d.change(func(*account) {})
 			d.document = nil
@@ -168,7 +182,7 @@ func TestAKeyThatFormat2MayHaveLeftWrongWaitsForALookup(t *testing.T) {
 	d.log[1].signer = thief
 	d.exported, d.document = len(d.log), nil
 	d.run(time.Hour)
-	d.do(func() { d.OperatedAt = 0; d.AdoptFormat2() })
+	d.do(func() { d.fromFormat2() })
 	d.deliver(d.forgery(1))
 	d.run(time.Second)
 	require.Equal(t, d.truth.id, d.held())
@@ -232,7 +246,7 @@ func TestAnEarlierChangeDoesNotLetAFormerHostPurge(t *testing.T) {
 					}
 					d.do(func() { d.Announced(d.w) })
 					d.answer(false)
-					d.do(func() { d.Decided(d.w, Claim{Status: Deleted}, ByHost) })
+					d.do(func() { d.Decided(d.w, denial, ByHost) })
 					require.True(t, d.Loaded())
 				})
 			}
@@ -250,7 +264,7 @@ func TestAChangeThatHasShownHoldsNoPurge(t *testing.T) {
 			d.do(func() { d.AnnouncedOn(d.w, d.log[1].at) })
 			d.run(time.Second)
 		}
-		d.do(func() { d.Decided(d.w, Claim{Status: Deleted}, ByHost) })
+		d.do(func() { d.Decided(d.w, denial, ByHost) })
 		require.False(t, d.Loaded())
 	}
 }
@@ -327,7 +341,7 @@ func TestALateDocumentUndoesNoChangeOfHandle(t *testing.T) {
 
 func TestWithoutLogsAQuietAccountReturnsFromATombstone(t *testing.T) {
 	d := newDirectoryRig(t, false)
-	d.logUpTo = func(Identity) *Log { return new(Log) }
+	d.logUpTo = noLog
 	d.sweep(10)
 	id := d.truth.id
 	for _, next := range []Identity{{Gone: true}, id} {
@@ -340,14 +354,14 @@ func TestWithoutLogsAQuietAccountReturnsFromATombstone(t *testing.T) {
 
 func TestAnUndatedChangeDoesNotLetAFormerHostPurge(t *testing.T) {
 	d := newDirectoryRig(t, false)
-	d.logUpTo = func(Identity) *Log { return new(Log) }
+	d.logUpTo = noLog
 	d.sweep(10)
 	d.change(d.rotate)
 	d.document = new(d.truth.id)
 	d.change(func(a *account) { a.id.Host = "https://two.test" })
 	d.do(func() { d.Announced(d.w) })
 	d.answer(false)
-	d.do(func() { d.Decided(d.w, Claim{Status: Deleted}, ByHost) })
+	d.do(func() { d.Decided(d.w, denial, ByHost) })
 	require.True(t, d.Loaded())
 }
 
@@ -377,12 +391,12 @@ func TestAnExportThatWasNotSearchedDoesNotClearAFormerHost(t *testing.T) {
 		d.run(time.Hour)
 		d.frames(1)
 		if legacy {
-			d.OperatedAt = 0
-			d.AdoptFormat2()
+			d.fromFormat2()
 		}
 		d.document = &d.log[0].id
-		a := Answer{Identity: *d.document, Log: d.logUpTo(*d.document), SearchFailed: !legacy, Head: new(d.truth.head().head)}
-		_ = d.Resolved(d.w, d.BeginLookup(), a) // It may leave the order open.
+		d.exports = func(Operation) ExportWord { return ExportUnknown }
+		d.Said = "" // The present host has the account.
+		d.do(d.refresh)
 		require.Equal(t, d.log[1].id, d.held())
 	}
 }

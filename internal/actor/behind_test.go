@@ -207,9 +207,9 @@ func TestAListingStandsInForPollsWhileItLasts(t *testing.T) {
 	require.NotZero(t, g.PollAt)
 }
 
-func TestAProbeThatKeepsFailingIsGivenUp(t *testing.T) {
+func TestAProbeThatKeepsFailingIsMadeEverMoreRarely(t *testing.T) {
 	g := newRig(t)
-	g.w.DirectoryRead = true
+	g.readExport()
 	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 	asked := 0
 	for range 600 {
@@ -220,9 +220,12 @@ func TestAProbeThatKeepsFailingIsGivenUp(t *testing.T) {
 		}
 		g.pass(time.Minute)
 	}
-	require.Equal(t, probeTries, asked)
-	g.do(func() { g.Vouched(g.w) })
-	g.run(time.Minute)
+	require.Less(t, asked, 12, "in ten hours")
+	vouched := *g
+	vouched.do(func() { vouched.Vouched(g.w) })
+	vouched.run(time.Minute)
+	vouched.inStep()
+	g.run(GiveUpCap)
 	g.inStep()
 }
 

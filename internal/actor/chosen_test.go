@@ -31,7 +31,7 @@ func TestARelaysListingDoesNotClearARepoAcrossANarrowing(t *testing.T) {
 func TestAnUnlistedAccountIsAskedAboutAgainAfterANarrowing(t *testing.T) {
 	for _, answered := range []bool{false, true} {
 		g := newRig(t)
-		g.w.DirectoryRead = true
+		g.readExport()
 		g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 		if g.do(g.Probe); answered {
 			g.begin()

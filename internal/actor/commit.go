@@ -75,12 +75,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Reject}
 	case c.Rev <= r.Rev:
 		return Verdict{Outcome: Ignore}
-	case !r.HasKey(w):
-		r.NeedKey(w)
-		return Verdict{Outcome: Wait}
-	case r.mayBeReplaced(w):
-		r.distrust(w)
-		r.Aged = !r.expectsChange(w)
+	case r.awaitKey(w):
 		return Verdict{Outcome: Wait}
 	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}
@@ -88,8 +83,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 
 	r.Seen, r.Known = max(r.Seen, c.Rev), true
 	if r.blocked() {
-		r.Review = true
-		if !r.saidActive() {
+		if r.Active() {
+			r.Review = true
+		} else if r.noteContinued(ev, c); r.Said != "" {
 			r.Check = true // A fresh commit suggests that the account is back.
 		}
 		return Verdict{Outcome: Wait}
@@ -109,12 +105,16 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		}
 		return Verdict{Outcome: Reject}
 	}
-	// Some hosts never give since. Then the tree is the only link.
-	if r.Loaded() && (prev != r.Root || ev.Since != r.Rev && ev.Since != 0) || !r.Loaded() && (prev != verify.EmptyRoot || !first) {
+	if r.Loaded() && (prev != r.Root || r.skips(ev, c)) || !r.Loaded() && (prev != verify.EmptyRoot || !first) {
 		r.fallBehind(w, "a commit is missing from the stream")
 		return Verdict{Outcome: Gap}
 	}
 	return Verdict{Outcome: Apply, Commit: c, Ops: ops}
+}
+
+// skips reports whether a commit names another than the held one as the last. Some hosts name none, and then the tree is the only link.
+func (s *State) skips(ev *verify.Event, c verify.Commit) bool {
+	return ev.Since != 0 && ev.Since != s.Rev || !c.Prev.IsZero() && c.Prev.Short() != s.Head()
 }
 
 // Deferring reports whether a proven gap is about to be repaired. The export will
@@ -153,10 +153,11 @@ func (r *Repo) advance(w World, c verify.Commit) {
 	if !r.Loaded() {
 		r.Apps, r.Skipped = w.LastApp, ""
 		r.TellStatus, r.TellIdentity = false, false // The first change carries both.
-		r.FetchAt, r.Seeded = 0, false
+		r.FetchAt, r.Seeded, r.ListedBy = 0, false, ""
 		r.poll(w)
 	}
 	r.Rev, r.Root, r.Commit = c.Rev, c.Data, string(c.Block)
+	r.Standing, r.Rival = Unconfirmed, 0
 	r.ParkFailures, r.Review = 0, r.Inbox > 0
 	r.catchUp()
 }
@@ -183,7 +184,7 @@ func (r *Repo) Unbuffer(size int) {
 
 // Reviewed ends a pass over the inbox.
 func (r *Repo) Reviewed(w World) {
-	r.Review = r.Inbox > 0 && r.blocked()
+	r.Review = r.Inbox > 0 && r.blocked() && r.Active() // A change of status asks for the next itself.
 	short := r.Seen > r.Rev || r.Hint > r.Rev && r.HintAt == 0
 	if short && !r.Behind && !r.blocked() && (r.HasKey(w) || r.Inbox == 0) {
 		r.fallBehind(w, "a newer revision is known of")
@@ -203,10 +204,10 @@ func (r *Repo) ignores(w World) bool {
 // hintBusy notes an event for a repo that awaits its first fetch. The event is
 // not verified, and only moves the repo up the queue.
 func (r *Repo) hintBusy(w World, rev atp.Rev) {
-	if r.discover(w); r.Origin == Resolved {
-		r.doubtHost(w)
+	if r.discover(w); r.Origin != Unresolved {
+		r.suspectMove(w)
 	}
-	if !r.saidActive() && !r.Check {
+	if r.Said != "" && !r.Check {
 		// The account may be back. Anybody can send such an event, so the checks are spaced.
 		r.Check, r.CheckAt = true, max(r.DisputedAt.Add(disputeEvery), w.Now)
 		r.DisputedAt = r.CheckAt

@@ -65,7 +65,7 @@ func TestAThiefsCommitIsWithheldUntilTheOwnersNext(t *testing.T) {
 			}
 			tell(d, d.frames(1)[0])
 			d.inStep()
-			require.Zero(t, d.Disavowal)
+			require.False(t, d.copyIsInDoubt())
 		})
 	}
 }
@@ -156,6 +156,7 @@ func TestAWithheldCopyReturnsOnlyIfItsHostNamesItAndIsFetchedIfThatNamesAnother(
 	} {
 		d.State = state
 		d.Decided(d.w, Claim{Active: true, Rev: c.rev, Head: c.head}, ByHost)
+		d.Settle(d.w)
 		require.Equal(t, c.shown, d.Served(), name)
 		require.Equal(t, c.fetched, d.NeedsFetch() && !c.shown, name)
 	}
@@ -192,7 +193,7 @@ func TestARobbedAccountThatItsHostHidesIsNotAskedAboutForEver(t *testing.T) {
 			d.truth.repo.SetRev(d.Rev)
 			d.deliver(d.truth.forgery())
 			d.deliver(d.setStatus(status))
-			d.sweep(10)
+			d.sweep(30)
 			d.lookups = 0
 			d.sweep(10)
 			require.Zero(t, d.lookups)
@@ -289,11 +290,12 @@ func TestAnAccountWhoseKeyChangedWhileItWasTakenDownReturns(t *testing.T) {
 				d.do(func() { d.Decided(d.w, claim, ByHost) })
 			}
 			if !d.Served() {
+				d.pass(HintGrace)
 				require.True(t, d.begin() && d.Fetching)
 				d.end(false)
 			}
 			d.told("active")
-			require.Zero(t, d.Disavowal)
+			require.False(t, d.copyIsInDoubt())
 		})
 	}
 }
@@ -405,7 +407,7 @@ func TestAStaleDocumentKeepsAnAccountBlockedOnlyUntilItCatchesUp(t *testing.T) {
 	d.deliver(d.change(d.rotate)...)
 	d.run(time.Minute)
 	d.do(func() { d.Hide(true) })
-	d.document = &d.log[0].id
+	d.logUpTo, d.document = noLog, &d.log[0].id
 	d.announce()
 	d.run(2 * time.Second)
 	d.do(func() { d.Hide(false) })

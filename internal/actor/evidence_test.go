@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -24,14 +23,14 @@ type operation struct {
 // directoryRig adds a directory whose export and documents lag, each in its own way.
 type directoryRig struct {
 	*rig
-	log         []operation
-	exported    int  // entries delivered
-	unread      int  // of those, the oldest, which are still to come backwards
-	follows     bool // there is an export
-	quiet       bool // one page reaches its end
-	exportEnded bool // it has had no entry since before the last change
-	strangers   int
-	removed     int
+	log       []operation
+	exported  int  // entries delivered
+	unread    int  // of those, the oldest, which are still to come backwards
+	follows   bool // there is an export
+	quiet     bool // nobody else makes an operation
+	strangers int
+	removed   int
+	nullified map[int]bool
 
 	// What the evidence so far proves: the log has reached this operation, and these keys were in it.
 	proven int
@@ -39,19 +38,15 @@ type directoryRig struct {
 }
 
 func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
-	d := &directoryRig{rig: newRig(t), follows: follows, placed: map[verify.Key]bool{}}
+	d := &directoryRig{rig: newRig(t), follows: follows, placed: map[verify.Key]bool{}, nullified: map[int]bool{}}
 	d.log = []operation{{d.truth.id, d.w.Now, d.truth.repo.Clone()}}
-	d.logUpTo = func(Identity) *Log {
-		log := new(Log)
-		for i := range d.log {
-			log.Ops, log.Made = append(log.Ops, d.log[i].id), d.log[i].at
-			if d.document == &d.log[i].id {
-				break
-			}
+	d.logUpTo = d.auditLog
+	d.exports = func(op Operation) ExportWord {
+		if !d.follows {
+			return ExportUnknown
 		}
-		return log
+		return d.search(d.log[:d.exported], op)
 	}
-	d.exports = func(id Identity) (bool, bool) { return d.hasOperation(d.log[:d.exported], id) }
 	d.onAnswer = func(id Identity) {
 		// A document proves only the first operation with its key. Without a log, one with a key
 		// that has never been seen cannot be told from the newest, whatever earlier documents showed.
@@ -64,28 +59,30 @@ func newDirectoryRig(t *testing.T, follows bool) *directoryRig {
 	return d
 }
 
-// hasOperation is identity.Resolver.Exports. At a busy directory, its one page ends with the date that it starts from.
-func (d *directoryRig) hasOperation(export []operation, id Identity) (stands, failed bool) {
-	if d.OperatedAt == 0 {
-		return false, false
+// auditLog ends at the operation that gave a document. If none did, it is whole.
+func (d *directoryRig) auditLog(id Identity) (log []Operation, failed bool) {
+	if d.isWeb() || id == (Identity{}) {
+		return nil, false
 	}
-	for _, op := range export {
-		if id.Handle == "" {
-			op.id.Handle = ""
+	end := len(d.log)
+	for i := range d.log {
+		if log = append(log, Operation{d.log[i].id, d.log[i].at, d.nullified[i]}); d.document == &d.log[i].id {
+			return log, false
+		} else if d.log[i].id == id {
+			end = i + 1
 		}
-		if op.id == id && (op.at == d.OperatedAt || d.quiet && op.at > d.OperatedAt) {
-			return true, false
-		}
-		failed = failed || op.at == d.OperatedAt && !d.quiet
 	}
-	if !failed || d.ExportLacksHeld(d.w, Answer{Identity: *cmp.Or(d.document, &d.truth.id)}) {
-		return false, false
+	return log[:end], false
+}
+
+// search is identity.Resolver.Exports.
+func (d *directoryRig) search(export []operation, sought Operation) ExportWord {
+	if slices.ContainsFunc(export, func(op operation) bool { return op.at == sought.Made }) {
+		return ExportHas
+	} else if d.quiet || len(export) < len(d.log) {
+		return ExportEnds
 	}
-	from, until := d.HeldDates(d.w) // ExportsUndated follows.
-	stands = slices.ContainsFunc(export, func(op operation) bool {
-		return op.id.marks() == id.marks() && from <= op.at && op.at <= until
-	})
-	return stands, !stands && !d.TrustsExportsEnd(d.w) && (d.exportEnded || d.follows && d.exported < len(d.log))
+	return ExportLacks
 }
 
 func (d *directoryRig) becomeWeb() {
@@ -111,6 +108,7 @@ func (d *directoryRig) change(edit func(a *account)) [][]byte {
 	a := d.truth
 	d.log[len(d.log)-1].signer = a.repo.Clone()
 	edit(a)
+	d.w.Now++ // No two operations of a DID have one date.
 	d.log = append(d.log, operation{a.id, d.w.Now, a.repo.Clone()})
 	return [][]byte{a.repo.IdentityFrame(1, ""), a.repo.SyncFrame(1)}
 }
@@ -133,7 +131,7 @@ func (d *directoryRig) nextEntry() {
 		d.exported++
 		d.proven, d.placed[d.log[i].id.Key] = max(d.proven, i), true
 		d.do(func() {
-			d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1 + d.removed), First: i == 0, Made: d.log[i].at})
+			d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1 + d.removed), Made: d.log[i].at})
 		})
 	}
 }
@@ -148,7 +146,7 @@ func (d *directoryRig) earlierEntry() {
 		d.unread--
 		i := d.unread
 		d.proven, d.placed[d.log[i].id.Key] = max(d.proven, i), true
-		d.do(func() { d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1), First: i == 0, Earlier: true}) })
+		d.do(func() { d.Exported(d.w, Entry{Identity: d.log[i].id, Seq: int64(i + 1), Made: d.log[i].at}) })
 		d.w.DirectoryPartial = i > 0
 	}
 }
@@ -157,7 +155,9 @@ func (d *directoryRig) catchUp() {
 	for d.follows && d.exported < len(d.log) {
 		d.nextEntry()
 	}
-	d.w.DirectoryRead, d.w.ExportCurrent = d.follows, d.follows
+	if d.follows {
+		d.readExport()
+	}
 }
 
 func (d *directoryRig) seenRetired(key verify.Key) bool {
@@ -254,7 +254,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 				d.catchUp()
 			}
 		}},
-		{1, func() { d.w.ExportCurrent = d.w.DirectoryRead && rng.IntN(2) == 0 }},
+		{1, func() { d.exportUp = d.w.DirectoryRead && rng.IntN(2) == 0 }},
 		{12, func() {
 			// Each lookup may meet another replica, up to a minute behind.
 			oldest := max(0, slices.IndexFunc(d.log, func(op operation) bool { return op.at.Add(time.Minute) > d.w.Now })-1)
@@ -265,7 +265,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		}},
 		{2, func() {
 			if d.logUpTo = logs; rng.IntN(3) == 0 {
-				d.logUpTo = func(Identity) *Log { return nil }
+				d.logUpTo = failingLog
 			}
 		}},
 		{12, func() { d.answer(rng.IntN(8) == 0) }},
@@ -273,7 +273,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 		{8, func() { d.end(rng.IntN(8) == 0) }},
 		{10, func() { d.pass(time.Duration(rng.ExpFloat64() * float64(3*time.Second))) }},
 		{2, d.list},
-		{1, func() { d.failOver(); d.w.ExportCurrent = false }},
+		{1, func() { d.failOver(); d.exportUp = false }},
 	}
 	var deck []func()
 	if d.unread > 0 {
@@ -306,7 +306,7 @@ func interleave(t *testing.T, mode string, rng *rand.Rand) {
 	require.Equal(t, a.id, d.held())
 	lookups := d.lookups
 	d.sweep(30)
-	require.True(t, d.isWeb() || d.lookups <= lookups+1, "it is looked up for ever")
+	require.True(t, d.isWeb() || d.lookups <= lookups+1 || d.w.Chosen && d.lookups <= lookups+3, "it is looked up for ever")
 }
 
 // rotateInPlace makes the new revision that a #sync tells of, under the same key.
@@ -339,7 +339,7 @@ func TestWithoutAnExportCommitsAfterAnAnnouncementNeedAFreshDocument(t *testing.
 		d.deliver(d.change(d.rotate)[0])
 		d.run(lag)
 		d.document = nil
-		d.run(doubtEvery + time.Millisecond)
+		d.run(lookupSpacing + time.Millisecond)
 		d.deliver(d.forgery(0))
 		d.run(time.Hour)
 		d.told("identity")
@@ -371,8 +371,11 @@ func TestARevisionThatOnlyARetiredKeyVouchedForIsForgotten(t *testing.T) {
 }
 
 func TestWhileOlderEntriesAreUnreadADocumentsKeyWaitsForTheExport(t *testing.T) {
-	for _, stale := range []bool{false, true} {
-		d := newDirectoryRig(t, true)
+	for i := range 4 {
+		d, stale, logged := newDirectoryRig(t, true), i%2 == 0, i < 2
+		if !logged {
+			d.logUpTo = noLog
+		}
 		events := d.change(d.rotate)
 		d.split()
 		d.catchUp()
@@ -387,7 +390,7 @@ func TestWhileOlderEntriesAreUnreadADocumentsKeyWaitsForTheExport(t *testing.T) 
 		}
 		d.deliver(events[0], d.forgery(0))
 		d.run(time.Second)
-		require.Equal(t, stale, d.HasKey(d.w), "only the DID's log can place a document so soon")
+		require.Equal(t, logged || !stale, d.HasKey(d.w), "only a log or the host can place a document so soon")
 		require.NotEqual(t, d.log[0].id.Key, d.Key)
 		d.document = nil
 		d.catchUp()
@@ -425,7 +428,7 @@ func TestARecoveredTombstoneInTheExportPurgesNothing(t *testing.T) {
 // Format 1 has no marks, and no DirectorySeq for an entry that agreed with a lookup.
 func TestAStateOfFormat1IsOrderedByItsNextEntry(t *testing.T) {
 	d := followedRig(t)
-	d.Origin, d.DirectorySeq, d.Logged, d.Retired, d.ChangedAt = Resolved, 0, "", "", 0
+	d.Origin, d.DirectorySeq, d.OperatedAt, d.ChangedAt = FromDocument, 0, 0, 0
 	d.document = &d.log[0].id
 	events := d.change(d.rotate)
 	d.catchUp()

@@ -70,7 +70,7 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 	if r.Seeded && r.Hint > c.Rev {
 		r.HintAt = w.Now.Add(HintGrace)
 	} else {
-		r.followed(a)
+		r.dropFollowedHint(a)
 	}
 	if r.Rev == 0 {
 		r.Strikes = 0 // A first load says nothing about the host's commits.
@@ -81,20 +81,17 @@ func (r *Repo) Fetched(w World, a Attempt, c verify.Commit) {
 	// schedules the next fetch.
 	r.Behind, r.Forced, r.Damaged, r.FetchAt, r.VerifiedAt = false, false, false, 0, w.Wall()
 	r.endFailures()
-	r.endDisavowal()
 	r.advance(w, c)
 	r.Review = true
 }
 
 // NotNewer takes an export that had nothing for us.
 func (r *Repo) NotNewer(w World, a Attempt, err error) {
-	r.followed(a)
+	r.dropFollowedHint(a)
 	r.Forced = false
-	if r.Doubted {
-		r.settleDoubt(err)
-	}
-	if r.Outdone {
-		r.Check, r.CheckAt = true, 0 // The host says whether the copy is its own after all, or there is no later one.
+	if r.awaitsCopy() {
+		r.exportedNoLater(err)
+		r.Settle(w)
 	}
 	r.catchUp()
 	switch {
@@ -126,8 +123,8 @@ func (r *Repo) EndFetch() {
 	r.Fetching = false
 }
 
-// followed drops the hint that an attempt set out to follow, unless it is the host's own.
-func (r *Repo) followed(a Attempt) {
+// dropFollowedHint drops the hint that an attempt set out to follow, unless it is the host's own.
+func (r *Repo) dropFollowedHint(a Attempt) {
 	if r.Hint == a.Hint && !r.Claimed {
 		r.dropHint()
 	}

@@ -9,9 +9,6 @@ func isGone(status string) bool { return status == Deleted || IsRemoval(status) 
 // has it looked up again when the account returns. wasGone is Gone before the event.
 func (r *Repo) Forget(w World, wasGone bool) {
 	if r.Gone() {
-		if r.Handle != "" {
-			r.displaceHandle(w)
-		}
 		r.Handle = ""
 		if r.Status == Erased {
 			r.forgetIdentity()
@@ -23,8 +20,7 @@ func (r *Repo) Forget(w World, wasGone bool) {
 
 // forgetIdentity also drops what a lookup or a request that was under way has brought.
 func (r *Repo) forgetIdentity() {
-	r.Key, r.Host, r.Origin, r.DirectorySeq, r.Logged, r.Retired = "", "", Unresolved, 0, "", ""
-	r.Displaced, r.Unplaced, r.OperatedAt, r.LackedAt, r.Unsure = "", "", 0, 0, false
+	r.Key, r.Host, r.IdentityEvidence = "", "", IdentityEvidence{}
 	r.Known, r.Seeded, r.Check, r.Heard, r.Problem = false, false, false, "", ""
 	r.FetchAt, r.CheckAt, r.LookupAt, r.HintAt, r.PollAt, r.VerifiedAt = 0, 0, 0, 0, 0, 0
 }

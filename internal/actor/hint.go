@@ -34,12 +34,10 @@ func (r *Repo) listedAt(w World, c Claim) {
 		}
 	case !r.compare(w, c):
 		if !r.Check {
-			r.Check, r.Polled, r.CheckAt = true, true, w.Now.Add(unclearGrace)
+			r.Check, r.Heard, r.CheckAt = true, heardNothing, w.Now.Add(unclearGrace)
 		}
-	case r.Polled && r.Active() && !r.Upstream && r.Heard == "":
-		r.Check, r.CheckAt = false, 0 // The row has answered.
-		r.forgiveChecks()
-		r.poll(w)
+	case r.IsPolled() && r.Active():
+		r.endCheck(w) // The row has answered.
 	}
 }
 
@@ -52,6 +50,9 @@ func (r *Repo) answeredAt(w World, c Claim) {
 
 // compare reports false if the claim names no commit, or an earlier one than is held.
 func (r *Repo) compare(w World, c Claim) bool {
+	if !r.Active() && !r.isAt(c) {
+		r.unconfirm()
+	}
 	switch {
 	case r.isAt(c):
 		if r.Claimed {
@@ -157,16 +158,16 @@ func (r *Repo) catchUp() {
 
 // poll schedules the next comparison with the host, in case no listing makes one.
 func (r *Repo) poll(w World) {
-	if r.Polled = false; w.Chosen {
+	if w.Chosen {
 		r.PollAt = w.Now.Add(PollEvery)
 	}
 }
 
 // pollDue has the host asked, unless its listings are doing the job.
 func (r *Repo) pollDue(w World) {
-	if w.ListedUntil > w.Now && r.Refusals != 1 {
+	if r.expire(w); w.ListedUntil > w.Now && r.Refusals != 1 {
 		r.PollAt = w.ListedUntil
 	} else if !r.Check {
-		r.Check, r.Polled = true, true
+		r.Check, r.Heard = true, heardNothing
 	}
 }

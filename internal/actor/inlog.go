@@ -30,20 +30,3 @@ type InLog struct {
 
 // HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.
 func (p InLog) HadBy(app uint32) bool { return app <= p.Had && !p.HadNot.Has(app) }
-
-// AdoptFormat1 places a repo that was last written before there was a change log.
-func (s *State) AdoptFormat1() {
-	if s.Status == Erased || s.Status == Blocked {
-		s.Status = Deactivated // It was a host's word then.
-	}
-	if s.Rev == 0 {
-		return
-	}
-	s.InLog = InLog{Load: s.ID, Had: s.Apps, HadNot: s.Skipped}
-	if !s.Active() && !s.TellStatus {
-		s.InLog.Hidden = 1 // before every position
-	}
-}
-
-// AdoptFormat2 takes a repo that was last written when a change to its DID could outlast its undoing.
-func (s *State) AdoptFormat2() { s.Unsure, s.SaidDeleted = s.Retired != "", s.Heard == Deleted }

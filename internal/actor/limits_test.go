@@ -12,14 +12,12 @@ import (
 // See journal/bugs/what-a-directory-cannot-show.md for each of these.
 
 func TestAKeyWhoseOperationIsRemovedInSilenceSignsNothing(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := followedRig(t)
-		thief := d.steal(func(*Identity) {})
-		d.catchUp()
-		d.remove()
-		d.sweep(60)
-		require.NotEqual(t, thief.Key(), d.Key)
-	})
+	d := followedRig(t)
+	thief := d.steal(func(*Identity) {})
+	d.catchUp()
+	d.remove()
+	d.sweep(60)
+	require.NotEqual(t, thief.Key(), d.Key)
 }
 
 func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T) {
@@ -28,7 +26,7 @@ func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T)
 		d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
 		d.catchUp()
 		d.run(time.Hour)
-		d.exports = exportsNothing
+		d.exports = func(Operation) ExportWord { return ExportLacks }
 		d.leaveBehind()
 		d.announce()
 		d.run(time.Minute)
@@ -37,15 +35,14 @@ func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T)
 }
 
 func TestAKeyThatCameAndWentBetweenTwoLookupsIsNotBelieved(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := chosenRig(t)
-		d.change(d.rotate)
-		d.change(d.rotateTo(d.log[0].signer))
-		d.document = &d.log[1].id
-		d.announce()
-		d.run(time.Second)
-		require.False(t, d.HasKey(d.w) && d.Key == d.log[1].id.Key)
-	})
+	d := chosenRig(t)
+	d.change(d.rotate)
+	d.change(d.rotateTo(d.log[0].signer))
+	d.followExport()
+	d.document = &d.log[1].id
+	d.announce()
+	d.run(time.Second)
+	require.False(t, d.HasKey(d.w) && d.Key == d.log[1].id.Key)
 }
 
 func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {

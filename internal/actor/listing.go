@@ -1,11 +1,12 @@
 package actor
 
-import "strings"
-
 // Listed takes a row of a host's listing. A row that matches changes nothing.
 func (r *Repo) Listed(w World, host string, c Claim) {
 	if r.ignores(w) {
 		return
+	}
+	if r.owesLookup() {
+		r.NeedKey(w)
 	}
 	if r.Host == "" && r.Origin == Unresolved {
 		r.Host, r.LookupAt = host, 0
@@ -25,13 +26,15 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 	}
 	r.listedAs(w, c)
 	r.listedAt(w, c)
-	r.expire(w)
+	if r.isWeb() {
+		r.expire(w)
+	}
 }
 
 // Settled reports whether Listed will change nothing, however late, for an active
 // row from the repo's own host that has the held commit, or any if none is held.
 func (r *Repo) Settled() bool {
-	return r.Active() && r.Host != "" && !r.Claimed && !r.Polled && r.Omissions == 0 && !strings.HasPrefix(r.DID, "did:web:") &&
+	return r.Active() && r.Host != "" && !r.Claimed && !r.IsPolled() && r.Omissions == 0 && r.Witnesses == 0 && !r.isWeb() && !r.owesLookup() &&
 		(r.Loaded() || r.Known && r.Strikes == 0 && !r.Seeded)
 }
 
@@ -50,10 +53,10 @@ func (r *Repo) listedElsewhere(w World, c Claim) {
 			r.Announced(w)
 			r.Check = r.Host != ""
 		} else {
-			r.doubtHost(w)
+			r.suspectMove(w)
 		}
 	case (c.Rev > r.Rev || !r.Active()) && r.Asked == r.Answered:
-		r.doubt(w, strayEvery)
+		r.askForLookup(w, strayEvery)
 	}
 }
 
@@ -61,5 +64,19 @@ func (r *Repo) listedElsewhere(w World, c Claim) {
 func (r *Repo) Offered(w World, c Claim) {
 	if c.Active && r.Rev == 0 && r.Strikes == 0 && !r.Fetching && !r.ignores(w) {
 		r.Known, r.Seeded = true, true
+	}
+}
+
+// Unlistable has the host asked about a repo that its listing has failed to reach. That says nothing of the account.
+func (r *Repo) Unlistable() {
+	if r.Loaded() && !r.Removed() && !r.Check {
+		r.Check, r.Heard = true, heardNothing
+	}
+}
+
+// ListingDoubted has the host asked about a repo whose row may be wrong. So the next row is no answer.
+func (r *Repo) ListingDoubted() {
+	if r.Loaded() && !r.Removed() && (!r.Check || r.IsPolled()) {
+		r.Check, r.Heard = true, heardBadRow
 	}
 }

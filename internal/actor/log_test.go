@@ -35,10 +35,10 @@ func TestAReplicaThatStaysBehindNeverRevivesARetiredKey(t *testing.T) {
 }
 
 func TestAKeyReturnsIfTheLogShowsItOrTheHostSignsWithIt(t *testing.T) {
-	for name, log := range map[string]func(Identity) *Log{
+	for name, log := range map[string]func(Identity) ([]Operation, bool){
 		"log":    nil,
-		"none":   func(Identity) *Log { return new(Log) },
-		"failed": func(Identity) *Log { return nil },
+		"none":   noLog,
+		"failed": failingLog,
 	} {
 		for _, real := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, real), func(t *testing.T) {
@@ -67,7 +67,7 @@ func TestAKeyThatIsTakenBackAtOnceReturnsOnlyIfTheLogShowsItOrTheHostSignsWithIt
 		for _, signs := range []bool{false, true} {
 			d := rotatedRig(t)
 			if logFails {
-				d.logUpTo = func(Identity) *Log { return nil }
+				d.logUpTo = failingLog
 			}
 			if signs {
 				d.deliver(d.change(d.rotateTo(d.log[0].signer))...)

@@ -32,7 +32,7 @@ func (r *Repo) Next(w World) Task {
 		return Withdraw
 	case r.TellIdentity:
 		return TellIdentity
-	case r.Review && !r.blocked():
+	case r.Review && (!r.blocked() || r.awaitsCopy()):
 		return ReviewInbox
 	case r.Served() && r.Skipped != "" && !r.Damaged:
 		return Replay
@@ -57,9 +57,7 @@ func (r *Repo) Wake(w World) {
 	if due(r.PollAt) {
 		r.pollDue(w)
 	}
-	if due(r.CheckAt) {
-		r.abandonProbe()
-	}
+	lookupDue := due(r.LookupAt)
 	if due(r.RetryAt) {
 		r.Review = r.Inbox > 0
 	}
@@ -67,6 +65,9 @@ func (r *Repo) Wake(w World) {
 		if due(*t) {
 			*t = 0
 		}
+	}
+	if lookupDue {
+		r.lookupTimeCame(w)
 	}
 }
 

@@ -2,10 +2,8 @@ package actor
 
 // Orders is what is kept of the operator's word, besides the status.
 type Orders struct {
-	// The account, or its host, has been hidden. The status is then Blocked unless the
-	// account is gone, and Beneath is the one that others' words give it meanwhile.
+	// The account, or its host, has been hidden. That never keeps a purge away.
 	Hidden, HostHidden bool
-	Beneath            string
 	// Tracked is set if the operator has asked for the repo before its first load.
 	Tracked bool
 	// ErasedAs numbers an erasure within its shard, once no row holds anything of the account.
@@ -39,10 +37,12 @@ func (r *Repo) Track(w World) {
 		} else if w.Chosen {
 			r.distrust(w) // No export has kept it current.
 		}
-		if w.Chosen && !r.Upstream {
-			r.Relay = "" // Nor has the relay been heard.
+		if w.Chosen {
+			r.ListedBy = "" // Nor has the relay been heard.
 		}
-		r.Check = r.Check || w.Chosen && !r.saidActive()
+		r.Check = r.Check || w.Chosen && r.Said != ""
+	} else if r.Host == "" && r.Origin == Unresolved {
+		r.NeedKey(w)
 	}
 	if r.Status == Untracked {
 		r.retrack(w)
@@ -52,19 +52,16 @@ func (r *Repo) Track(w World) {
 // retrack brings back a repo of which nothing was followed in the meantime. If
 // the purge has yet to come, the copy stays hidden until the host has answered.
 func (r *Repo) retrack(w World) {
-	switch {
-	case r.Upstream && !r.Explained:
-		r.decide(ByOperator, Takendown)
-	case r.Loaded():
-		r.decide(ByOperator, Deactivated)
-	default:
-		r.decide(ByOperator, "")
+	r.Testimony, r.ListedBy = Testimony{Takedowns: r.Takedowns}, ""
+	if r.Takedowns.stand() {
+		r.say(w, ByRelay, Takendown)
+	} else if r.Loaded() {
+		r.say(w, ByRelay, Deactivated)
 	}
-	if !r.Upstream {
-		r.Relay = ""
-	}
-	r.Check, r.Behind = r.Loaded() || r.Upstream, r.Loaded()
-	r.TellStatus = r.TellStatus || r.Loaded() || r.Rev != 0 && !r.Active() // No load will tell of a hidden one.
+	r.Status = r.Said
+	r.setStatus(r.verdict(w))
+	r.Check, r.Behind = r.Loaded() || r.Takedowns != "", r.Loaded()
+	r.TellStatus = r.Loaded() || r.Rev != 0 && !r.Active() // No load will tell of a hidden one.
 	r.Announced(w)
 }
 
@@ -81,8 +78,8 @@ func (r *Repo) Erase() {
 }
 
 func (r *Repo) remove(status string) {
-	if r.Status != Erased {
-		r.decide(ByOperator, status)
+	if r.Status != Erased && r.Status != status {
+		r.setStatus(status)
 		r.callOff()
 	}
 }
@@ -90,30 +87,36 @@ func (r *Repo) remove(status string) {
 // callOff drops every request that is planned for the repo's host.
 func (s *State) callOff() {
 	s.Tracked, s.Known, s.Check, s.CheckAt, s.PollAt, s.FetchAt = false, false, false, 0, 0, 0
+	s.Heard, s.CheckFailures = "", 0
 }
 
 // Unerase leaves an account untracked, once its erasure has been carried out.
 func (r *Repo) Unerase() {
 	if r.ErasedAs != 0 {
-		r.decide(ByOperator, Untracked)
+		r.setStatus(Untracked)
 		r.ErasedAs = 0
 	}
 }
 
 // Hide hides the account on the operator's word, or takes that word back.
-func (r *Repo) Hide(hidden bool) {
-	if r.Hidden != hidden {
-		r.Hidden = hidden
-		r.setStatus(r.said())
-	}
-}
+func (r *Repo) Hide(hidden bool) { r.setHiding(&r.Hidden, hidden) }
 
 // HideHost says whether the operator has hidden the repo's host. Call it around every event.
 func (r *Repo) HideHost(hidden bool) {
 	// Until the DID is resolved, Host is only who listed it.
-	if hidden = hidden && (r.Loaded() || r.Origin != Unresolved); r.HostHidden != hidden {
-		r.HostHidden = hidden
-		r.setStatus(r.said())
+	r.setHiding(&r.HostHidden, hidden && (r.Loaded() || r.Origin != Unresolved))
+}
+
+func (r *Repo) setHiding(order *bool, hidden bool) {
+	if *order == hidden {
+		return
+	}
+	if *order = hidden; hidden && r.Served() && r.Said == "" && !r.Claimed && r.Standing == Unconfirmed {
+		r.Standing = Confirmed // To take the order back shows no more than was shown, until something else changes.
+	} else if r.awaitsCopy() && r.copyIsInDoubt() {
+		r.Review = r.Inbox > 0
+		r.explain(doubtedCopy)
+		r.askHost()
 	}
 }
 
@@ -123,14 +126,15 @@ func (r *Repo) Resync(w World) {
 		return
 	}
 	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair
-	r.Check, r.CheckAt, r.FetchAt, r.Strikes, r.Tried, r.Refusals = true, 0, 0, 0, 0, 0
+	r.FetchAt, r.Strikes, r.CheckFailures, r.Tried, r.Refusals = 0, 0, 0, 0, 0
+	r.askHost()
 	if r.Damaged {
 		r.Epoch++ // A repair that is under way does not know that it may accept a loss.
 	}
 	if r.Parked() {
 		r.RetryAt, r.Review = 0, r.Inbox > 0
 	}
-	if r.Host == "" || w.Chosen {
+	if r.Host == "" || w.Chosen && !r.followed(w) {
 		r.NeedKey(w) // Only the export tells of a move whose events were missed.
 	}
 }

@@ -10,7 +10,8 @@ func (s *State) NeedsPurge() bool {
 // Purged leaves a tombstone with the last revision.
 func (r *Repo) Purged() {
 	r.Root, r.Commit, r.Skipped = atp.CID{}, "", ""
-	r.Filters, r.Withdraw, r.Disavowal = "", false, Disavowal{}
+	r.Filters, r.Withdraw, r.Standing, r.Rival = "", false, Unconfirmed, 0
+	r.DeniedAt, r.PollAt = 0, 0
 	r.Seen, r.FetchAt = 0, 0
 	r.dropHint()
 	r.endFailures()

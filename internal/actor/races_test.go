@@ -95,7 +95,7 @@ func TestANewAccountNeedsNoFetch(t *testing.T) {
 
 func TestEventsOfAnUnloadedRepoOnlyMoveItUpTheQueue(t *testing.T) {
 	g := newRig(t)
-	g.w.DirectoryRead = true
+	g.readExport()
 	g.deliver(g.frames(5)...)
 	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
 	require.Equal(t, Hot, g.Class)
@@ -107,7 +107,8 @@ func TestEventsOfAnUnloadedRepoOnlyMoveItUpTheQueue(t *testing.T) {
 
 func TestASeedsCopyThatTheStreamHasPassedIsNotLoaded(t *testing.T) {
 	g := newRig(t)
-	g.w.DirectoryRead, g.w.Seeding = true, true
+	g.readExport()
+	g.w.Seeding = true
 	old := g.truth.head()
 	g.deliver(g.frames(2)...)
 	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
@@ -182,7 +183,7 @@ func TestADirectoryThatLagsBehindTheEventIsAskedAgain(t *testing.T) {
 	g.document = nil
 	g.run(time.Hour)
 	g.told("identity")
-	require.Equal(t, 2, g.lookups)
+	require.Equal(t, 1+len(looksAfterEvent), g.lookups, "no date shows that this change was the announced one")
 }
 
 func TestADIDThatTheDirectoryLearnsOfLateIsLoaded(t *testing.T) {
@@ -460,9 +461,9 @@ func TestAnExportThatIsReadAgainRevivesNoRetiredKey(t *testing.T) {
 	g := newRig(t)
 	retired, stolen := g.truth.id, g.truth.head()
 	g.truth.rotate()
-	g.w.DirectoryRead = true
+	g.readExport()
 	g.do(func() { g.Exported(g.w, Entry{Seq: 1, Identity: g.truth.id}) })
-	g.do(func() { g.Exported(g.w, Entry{Seq: 2, Identity: retired, First: true, Repeated: true}) })
+	g.do(func() { g.Exported(g.w, Entry{Seq: 2, Identity: retired, Repeated: true}) })
 	g.export = &stolen
 	g.sweep(1)
 	g.told()

@@ -28,7 +28,7 @@ func TestAnyHistoryIsSafeAndConverges(t *testing.T) {
 			g.sweep(600)
 			g.inStep()
 			require.Equal(t, fetches, g.fetches, "it is fetched although it is in step")
-			require.LessOrEqual(t, g.lookups, lookups+1)
+			require.LessOrEqual(t, g.lookups, lookups+3, "some of looksAfterChange")
 		})
 	}
 }

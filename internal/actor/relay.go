@@ -1,49 +1,102 @@
 package actor
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // A relay's takedowns and bans hide an account whatever its host says. They never purge.
 
-// noteRelay keeps track of takedowns that may be the relays' own, each apart from the others.
+// Takedowns has each relay's own word. An entry is a takedown, the relay's name and a space.
+// Format 1 did not record the relay, and its entry, which has no name, counts for all.
+type Takedowns string
+
+// takedown is how one relay's takedown stands.
+type takedown byte
+
+const (
+	told   takedown = 't' // it may be the relay's own, or its copy of the host's
+	own    takedown = 'o' // the host has said otherwise during it
+	echoed takedown = 'e' // the host has one too. The relay is still asked, but its silence keeps nothing hidden
+	lifted takedown = 'l' // by an event or a row, which may be an old one, so the same holds
+)
+
+// edit returns the list with each entry changed by fn, or dropped if that gives 0.
+func (t Takedowns) edit(fn func(relay string, was takedown) takedown) (edited Takedowns) {
+	for entry := range strings.FieldsSeq(string(t)) {
+		if now := fn(entry[1:], takedown(entry[0])); now != 0 {
+			edited += now.by(entry[1:])
+		}
+	}
+	return edited
+}
+
+func (t takedown) by(relay string) Takedowns { return Takedowns(string(t) + relay + " ") }
+
+func (t takedown) stands() bool { return t == told || t == own }
+
+func (t Takedowns) of(relay string) takedown {
+	for entry := range strings.FieldsSeq(string(t)) {
+		if entry[1:] == relay || entry[1:] == "" {
+			return takedown(entry[0])
+		}
+	}
+	return 0
+}
+
+func (t Takedowns) set(relay string, now takedown) Takedowns {
+	return now.by(relay) + t.edit(func(other string, was takedown) takedown {
+		if other == relay || other == "" {
+			return 0
+		}
+		return was
+	})
+}
+
+func (t Takedowns) turn(from, to takedown) Takedowns {
+	return t.edit(func(_ string, was takedown) takedown {
+		if was == from {
+			return to
+		}
+		return was
+	})
+}
+
+// stand reports whether any hides the account until its relay lifts it.
+func (t Takedowns) stand() bool {
+	for entry := range strings.FieldsSeq(string(t)) {
+		if takedown(entry[0]).stands() {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Repo) noteRelay(c Claim) {
 	switch {
-	case c.TakenDown():
-		if !r.Upstream || r.Explained || r.Relay == "" {
-			r.Relay = c.Relay
-		} else if !r.ToldBy(c.Relay) {
-			r.Relay += " " + c.Relay
-		}
-		r.Upstream, r.Explained = true, false
+	case c.TakenDown() && !r.HeldBy(c.Relay):
+		r.Takedowns = r.Takedowns.set(c.Relay, told)
 	case c.Active && r.ToldBy(c.Relay):
-		r.Relay = strings.Join(slices.DeleteFunc(strings.Fields(r.Relay), func(relay string) bool { return relay == c.Relay }), " ")
-		r.Explained, r.Own = r.Explained || r.Relay == "", r.Own && r.Relay != ""
+		r.Takedowns = r.Takedowns.set(c.Relay, lifted)
 	}
 }
 
-// explainBy takes the host's takedown for the cause of the relays', unless theirs came first.
-func (r *Repo) explainBy(c Claim, isHosts bool) {
-	r.Explained = r.Explained || isHosts && r.Upstream && !r.Own && c.TakenDown()
-}
+// NotTakenDownByHost says that the takedowns which stand are not the host's.
+func (r *Repo) NotTakenDownByHost() { r.Takedowns = r.Takedowns.turn(told, own) }
 
-// NotTakenDownByHost says that a takedown which stands is not the host's.
-func (r *Repo) NotTakenDownByHost() { r.Own = r.Own || r.Upstream && !r.Explained }
+// NoRelayObjects says that every relay has just been asked, and that each whose takedown stood has answered.
+func (r *Repo) NoRelayObjects() { r.Takedowns = "" }
 
-// ToldBy reports whether a relay has told of a takedown, and not of its end. Format 1 did not record the relay.
+// ToldBy reports whether a relay has told of a takedown, and not of its end.
 func (s *State) ToldBy(relay string) bool {
-	return s.Upstream && (s.Relay == "" && !s.Explained || slices.Contains(strings.Fields(s.Relay), relay))
+	t := s.Takedowns.of(relay)
+	return t.stands() || t == echoed
 }
 
 // HeldBy reports whether that takedown stands until the relay lifts it.
-func (s *State) HeldBy(relay string) bool { return s.ToldBy(relay) && !s.Explained }
+func (s *State) HeldBy(relay string) bool { return s.Takedowns.of(relay).stands() }
 
 // ClearedBy reports whether a relay need not be asked before the account is loaded.
-func (s *State) ClearedBy(relay string) bool { return s.Rev == 0 && !s.Upstream && s.Relay == relay }
-
-// HasLeft reports whether the account has been seen to move away from a host.
-func (s *State) HasLeft(host string) bool { return host != s.Host && s.Retired.has(mark(host)) }
+func (s *State) ClearedBy(relay string) bool {
+	return s.Rev == 0 && s.Takedowns == "" && s.ListedBy == relay
+}
 
 // Relayed takes a relay's row or answer. Any status but a takedown is only its
 // copy of what the host once said.
@@ -58,15 +111,13 @@ func (r *Repo) Relayed(w World, c Claim) {
 			r.suspect(w, ByRelay, c)
 		}
 	case !c.TakenDown(), r.ToldBy(c.Relay):
-	case r.saidActive() && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
+	case r.Said == "" && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
 		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
 	default:
 		// A host that calls it active will cause a check.
-		r.noteRelay(c)
-		if r.saidActive() {
-			r.decide(ByRelay, c.status())
-			r.poll(w)
+		if r.noteRelay(c); r.Said == "" {
+			r.say(w, ByRelay, c.status())
 		}
 	}
 }
@@ -74,8 +125,8 @@ func (r *Repo) Relayed(w World, c Claim) {
 // Cleared notes that a relay lists the account as active, so that it need not be
 // asked before the first load.
 func (r *Repo) Cleared(w World, relay string) {
-	if r.Rev == 0 && r.Relay == "" && !r.Upstream && !r.ignores(w) {
-		r.Relay = relay
+	if r.Rev == 0 && r.ListedBy == "" && r.Takedowns == "" && !r.ignores(w) {
+		r.ListedBy = relay
 	}
 }
 
@@ -85,17 +136,14 @@ func (r *Repo) Banned(w World) {
 	if r.Removed() || !r.Loaded() && !r.HasKey(w) {
 		return // Its DID may yet name another host.
 	}
-	if r.showable() {
-		r.decide(ByRelay, Takendown)
+	if r.Said == "" {
+		r.say(w, ByRelay, Takendown)
 		r.explain(aboutHiding + "a relay bans its host")
 	}
-	r.Check, r.CheckAt, r.Heard, r.Urgent, r.Disputes = false, 0, "", false, 0
-	if r.PollAt == 0 {
-		r.poll(w)
-	}
+	r.Check, r.CheckAt, r.Heard, r.Disputes = false, 0, "", 0
 }
 
 // RelaysMatter reports whether a takedown, or its end, that the stream lost would otherwise go unnoticed.
 func (s *State) RelaysMatter() bool {
-	return s.Loaded() || s.Upstream && !s.Explained || s.Rev == 0 && s.Relay != ""
+	return s.Loaded() || s.Takedowns.stand() || s.Rev == 0 && (s.ListedBy != "" || s.Takedowns != "")
 }

@@ -127,10 +127,10 @@ func TestOneStaleReadOfADIDWebHidesItOnlyUntilTheNext(t *testing.T) {
 	d.deliver(d.frames(1)...)
 	d.sweep(10)
 	d.document, d.elsewhere = &d.log[0].id, &left
-	d.do(func() { d.doubt(d.w, 0) })
+	d.do(func() { d.askForLookup(d.w, 0) })
 	d.pass(time.Second)
 	d.answer(false)
-	require.True(t, d.Disavowed)
+	require.Equal(t, Desynchronized, d.Status)
 	d.document = nil
 	d.run(10 * time.Second)
 	d.inStep()
@@ -144,17 +144,18 @@ func (d *directoryRig) failLookups(seconds int) {
 	}
 }
 
-func TestADIDWebWhoseSiteIsDownAfterAStopGetsItsCommits(t *testing.T) {
+func TestADIDWebsCommitsWaitWhileItsKeyIsOldAndItsSiteIsDown(t *testing.T) {
 	d := loadedWebRig(t)
 	held := d.Rev
 	d.pass(20 * time.Minute)
 	d.deliver(d.frames(1)...)
-	d.failLookups(10)
-	require.Equal(t, held, d.Rev, "the site is given some tries")
+	d.failLookups(1800)
 	d.failOver()
-	d.failLookups(10)
-	d.inStep()
-	d.deliver(d.frames(1)...)
+	d.failLookups(1800)
+	require.Equal(t, held, d.Rev)
+	require.Equal(t, PhaseCatchingUp, d.Phase())
+	require.Contains(t, d.Problem, "could not be looked up")
+	d.run(time.Minute)
 	d.inStep()
 }
 

@@ -10,15 +10,21 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
-// chosenRig reads no export, but the directory has one that can be searched.
+// chosenRig has yet to follow the export, but can search it.
 func chosenRig(t *testing.T) *directoryRig {
 	d := newDirectoryRig(t, false)
-	d.w.Chosen, d.exports = true, func(id Identity) (bool, bool) { return d.hasOperation(d.log, id) }
+	d.w.Chosen, d.exports = true, func(op Operation) ExportWord { return d.search(d.log, op) }
 	d.do(func() { d.Track(d.w) })
 	d.sweep(10)
 	require.NotZero(t, d.OperatedAt)
 	d.inStep()
 	return d
+}
+
+// followExport gives a chosen repo the entries that have been made since its first lookup.
+func (d *directoryRig) followExport() {
+	d.follows, d.exported, d.w.VouchedFrom = true, max(d.exported, 1), d.log[0].at
+	d.catchUp()
 }
 
 func (d *directoryRig) announce() { d.do(func() { d.Announced(d.w) }) }
@@ -97,7 +103,7 @@ func TestAnIdleAccountThatMovesIsFollowedWhileLogsFail(t *testing.T) {
 		for _, key := range []string{"kept", "new", "new, and has signed"} {
 			t.Run(fmt.Sprint(dated, " ", key), func(t *testing.T) {
 				d := chosenRig(t)
-				if d.logUpTo = func(Identity) *Log { return nil }; !dated {
+				if d.logUpTo = failingLog; !dated {
 					d.OperatedAt = 0
 				}
 				d.change(func(a *account) {
@@ -118,7 +124,7 @@ func TestAnIdleAccountThatMovesIsFollowedWhileLogsFail(t *testing.T) {
 
 func TestARotationIsFollowedWhileLogsFail(t *testing.T) {
 	d := chosenRig(t)
-	d.logUpTo = func(Identity) *Log { return nil }
+	d.logUpTo = failingLog
 	d.deliver(d.change(d.rotate)...)
 	d.run(10 * time.Minute)
 	d.inStep()
@@ -130,12 +136,12 @@ func TestATombstoneThatNoLogHasIsUndoneAtABusyDirectory(t *testing.T) { passingT
 
 func TestATombstoneThatWasTakenWhileLogsLaggedOutlastsAStaleReplica(t *testing.T) {
 	d := chosenRig(t)
-	stale := d.logUpTo(d.truth.id)
-	d.logUpTo = func(Identity) *Log { return stale }
+	stale, _ := d.logUpTo(d.truth.id)
+	d.logUpTo = func(Identity) ([]Operation, bool) { return stale, false }
 	d.steal(func(id *Identity) { *id = Identity{Gone: true} })
-	d.pass(lookUpEvery + maxLag)
-	d.announce()
-	d.run(time.Second)
+	d.pass(RetryCap + maxLag)
+	d.followExport()
+	d.run(maxLag + time.Minute)
 	require.False(t, d.Loaded())
 	d.document = &d.log[0].id
 	d.sweep(120)
@@ -144,11 +150,20 @@ func TestATombstoneThatWasTakenWhileLogsLaggedOutlastsAStaleReplica(t *testing.T
 
 func passingTombstone(t *testing.T, quiet bool) {
 	d := chosenRig(t)
-	d.quiet, d.document = quiet, &Identity{Gone: true}
+	d.followExport()
+	d.document = &Identity{Gone: true}
+	d.announce()
+	d.run(time.Second)
+	require.True(t, d.Served(), "the log outweighs the document")
+	d.logUpTo = noLog
 	d.announce()
 	d.run(time.Second)
 	require.False(t, d.Loaded())
-	d.document = nil
+	if d.document = nil; quiet {
+		d.sweep(60)
+	} else {
+		d.w.ExportedUntil = d.w.Now.Add(time.Minute)
+	}
 	d.sweep(10)
 	d.inStep()
 }
@@ -170,7 +185,7 @@ func TestAReplicaThatLacksATombstoneBringsNoAccountBack(t *testing.T) {
 
 func TestWithoutLogsAnAccountThatIsTrackedAgainReturnsFromATombstone(t *testing.T) {
 	d := newDirectoryRig(t, false)
-	d.logUpTo = func(Identity) *Log { return new(Log) }
+	d.logUpTo = noLog
 	d.sweep(10)
 	id := d.truth.id
 	for _, next := range []Identity{{Gone: true}, id} {
@@ -187,9 +202,11 @@ func TestWithoutLogsAnAccountThatIsTrackedAgainReturnsFromATombstone(t *testing.
 func TestAStaleReplicaAndAFormerHostUndoNoMove(t *testing.T) {
 	for name, then := range map[string]func(d *directoryRig){
 		"format 2 chose it": func(d *directoryRig) { d.OperatedAt = 0 },
-		"format 1 had it":   func(d *directoryRig) { d.OperatedAt, d.Retired, d.ChangedAt, d.w.Chosen = 0, "", 0, false },
+		"format 1 had it": func(d *directoryRig) {
+			d.OperatedAt, d.FormerKeys, d.FormerHosts, d.ChangedAt, d.w.Chosen = 0, "", "", 0, false
+		},
 		"a handle follows, over a page of the export later": func(d *directoryRig) {
-			d.exports = func(id Identity) (bool, bool) { return d.hasOperation(d.log[:2], id) }
+			d.exports = func(op Operation) ExportWord { return d.search(d.log[:2], op) }
 			d.Handle = "two.test"
 		},
 	} {
@@ -212,7 +229,7 @@ func TestAKeyThatOnlyALogHasShownDoesNotReturnWhileLogsFail(t *testing.T) {
 	d.change(d.rotateQuietly)
 	d.announce()
 	d.run(time.Hour)
-	d.document, d.logUpTo = &d.log[1].id, func(Identity) *Log { return nil }
+	d.document, d.logUpTo = &d.log[1].id, failingLog
 	d.announce()
 	d.run(2 * time.Hour)
 	require.Equal(t, d.truth.id, d.held())

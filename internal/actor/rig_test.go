@@ -100,10 +100,11 @@ type rig struct {
 	// export, if set, is served in place of the head, and document in place of the DID's.
 	export   *version
 	document *Identity
-	logUpTo  func(Identity) *Log                  // as the replica that gave a document has it
-	exports  func(Identity) (stands, failed bool) // the export has an operation
-	onAnswer func(Identity)                       // if set, hears each document that the repo takes
+	logUpTo  func(Identity) (log []Operation, failed bool) // as the replica that gave a document has it
+	exports  func(Operation) ExportWord
+	onAnswer func(Identity) // if set, hears each document that the repo takes
 
+	exportUp  bool           // it is seen to be at its end, although it may lag
 	elsewhere *verify.Commit // if set, the head at every host but the account's
 
 	shown   version // to the apps
@@ -115,7 +116,8 @@ type rig struct {
 
 var errDown = errors.New("it is down")
 
-func exportsNothing(Identity) (stands, failed bool) { return false, false }
+func noLog(Identity) ([]Operation, bool)      { return nil, false }
+func failingLog(Identity) ([]Operation, bool) { return nil, true }
 
 // newRig returns a rig that has not heard of an account with one commit.
 func newRig(t *testing.T) *rig {
@@ -124,7 +126,7 @@ func newRig(t *testing.T) *rig {
 	a.commit()
 	return &rig{
 		Repo: Repo{DID: a.repo.DID, State: State{Class: Backfill}}, t: t, truth: a, w: World{Now: At(time.Date(2025, 6, 1, 0, 0, 0, 0, time.UTC))},
-		logUpTo: func(Identity) *Log { return new(Log) }, exports: exportsNothing,
+		logUpTo: noLog, exports: func(Operation) ExportWord { return ExportUnknown },
 	}
 }
 
@@ -145,6 +147,7 @@ func (g *rig) do(step func()) {
 	g.AwaitKey(g.w)
 	for spins := 0; ; spins++ {
 		require.Less(g.t, spins, 10, "Next never says Idle: %+v", g.State)
+		g.Settle(g.w)
 		task := g.Next(g.w)
 		if task == Idle {
 			break
@@ -156,7 +159,7 @@ func (g *rig) do(step func()) {
 	}
 	require.GreaterOrEqual(g.t, g.Rev, before.Rev)
 	require.EqualValues(g.t, len(g.inbox), g.Inbox)
-	require.False(g.t, g.WakeAt() == Immediately && !g.LookingUp && !g.Fetching && !g.Frozen, "work is due that Next does not ask for: %+v", g.State)
+	require.False(g.t, g.HasWorkInHand() && !g.LookingUp && !g.Fetching && !g.Frozen, "work is due that Next does not ask for: %+v", g.State)
 	if g.Loaded() && !g.Parked() {
 		require.Equal(g.t, g.hidden, !g.Active(), "the apps have the wrong status")
 	}
@@ -198,20 +201,18 @@ func (g *rig) perform(task Task) {
 
 func (g *rig) resolve(then func(error)) func(failed bool) {
 	asked, id := g.BeginLookup(), *cmp.Or(g.document, &g.truth.id)
-	a := Answer{Identity: id}
-	if g.NeedsLog(g.w, id) {
-		a.Log = g.logUpTo(id)
+	a := Answer{Identity: id, Began: g.w.Now}
+	if a.Log, a.LogFailed = g.logUpTo(id); len(a.Log) > 0 {
+		a.Identity = a.Log[len(a.Log)-1].Identity
 	}
-	if held, host, search := g.Contested(g.w, a); search || host != "" {
-		if search {
-			a.Stands, a.SearchFailed = g.exports(held)
-		}
-		if !a.Stands && host == g.truth.id.Host {
+	if op, sought := g.SoughtInExport(g.w, &a); sought {
+		a.Export = g.exports(op)
+	}
+	if host := g.Witness(g.w, &a); host != "" {
+		if a.Head = g.elsewhere; host == g.truth.id.Host {
 			a.Head = new(g.truth.head().head)
-		} else if !a.Stands && host != "" {
-			a.Head = g.elsewhere
 		}
-		a.Refused = !a.Stands && a.Head == nil
+		a.Refused = a.Head == nil
 	}
 	g.lookups++
 	return func(failed bool) {
@@ -220,7 +221,7 @@ func (g *rig) resolve(then func(error)) func(failed bool) {
 			return
 		}
 		if g.onAnswer != nil && asked > g.Answered {
-			g.onAnswer(id)
+			g.onAnswer(a.Identity)
 		}
 		then(g.Resolved(g.w, asked, a))
 	}
@@ -315,9 +316,9 @@ func (g *rig) begin() bool {
 	}
 	claim, epoch := g.truth.claim(g.Host), g.Epoch
 	g.do(func() {
-		switch checking := g.Check && g.CheckAt == 0; {
-		case !g.HasKey(g.w) && g.LookingUp:
-		case !g.HasKey(g.w):
+		switch request := g.Decide(g.w).Request; {
+		case request == Resolve && (g.LookingUp || g.AwaitsVouching(g.w)):
+		case request == Resolve:
 			g.request = g.resolve(func(err error) {
 				if err != nil && g.Check && g.CheckAt == 0 {
 					g.CheckFailed(g.w, err)
@@ -325,8 +326,11 @@ func (g *rig) begin() bool {
 					g.FetchFailed(g.w, err, true)
 				}
 			})
-		case checking:
+		case request == AskHost:
 			g.request = func(failed bool) {
+				if g.Epoch == epoch && !failed {
+					g.consult(claim)
+				}
 				if g.Epoch == epoch && failed {
 					g.CheckFailed(g.w, errDown)
 				} else if g.Epoch == epoch && claim.Active && g.RefusalIsOld(g.w, claim.Rev) {
@@ -342,6 +346,21 @@ func (g *rig) begin() bool {
 	return g.request != nil
 }
 
+// refresh is a lookup that a job makes, beside any other.
+func (g *rig) refresh() {
+	looking := g.LookingUp
+	g.resolve(func(error) { g.LookingUp = looking })(false)
+}
+
+// consult asks those whom a job asks before it passes the host's word on.
+func (g *rig) consult(c Claim) {
+	if c.Active {
+		g.NoRelayObjects()
+	} else if c.Status == Deleted && g.Loaded() && g.DenialMatters(g.w) {
+		g.refresh()
+	}
+}
+
 func (g *rig) fetch(claim Claim) func(bool) {
 	attempt, head := g.BeginFetch(), g.truth.head()
 	export := *cmp.Or(g.export, &head)
@@ -351,8 +370,7 @@ func (g *rig) fetch(claim Claim) func(bool) {
 		g.Resigned(g.w, export.head)
 		err := g.Admit(g.w, attempt, export.head)
 		if errors.Is(err, verify.ErrSignature) || errors.Is(err, ErrNoKey) {
-			looking := g.LookingUp
-			g.resolve(func(error) { g.LookingUp = looking })(false)
+			g.refresh()
 			err = g.Admit(g.w, attempt, export.head)
 		}
 		switch {
@@ -360,9 +378,12 @@ func (g *rig) fetch(claim Claim) func(bool) {
 		case failed:
 			g.FetchFailed(g.w, errDown, true)
 		case !claim.Active:
-			g.Decided(g.w, claim, ByExport)
+			if g.consult(claim); !g.Void(attempt) {
+				g.Decided(g.w, claim, ByExport)
+			}
 		case err == nil:
 			g.Fetched(g.w, attempt, export.head)
+			g.Settle(g.w)
 			g.show("snapshot", export)
 		case errors.Is(err, ErrNotNewer):
 			g.NotNewer(g.w, attempt, err)
@@ -385,8 +406,10 @@ func (g *rig) finish(inFlight *func(bool), failed bool) {
 
 // pass lets time go by, with no request starting or ending.
 func (g *rig) pass(d time.Duration) {
-	g.w.Now = g.w.Now.Add(d)
-	if at := g.WakeAt(); at > Immediately && at <= g.w.Now {
+	if g.w.Now = g.w.Now.Add(d); g.exportUp {
+		g.w.VouchedUntil = g.w.Now
+	}
+	if at := g.WakeAt(); at != 0 && at <= g.w.Now {
 		g.do(func() { g.Wake(g.w) })
 	}
 }
@@ -421,7 +444,7 @@ func (g *rig) sweep(minutes int) {
 // failOver leaves only what is stored.
 func (g *rig) failOver() {
 	g.Repo, g.lookup, g.request = Repo{State: g.State, DID: g.DID}, nil, nil
-	if g.WakeAt() == Immediately {
+	if g.HasWorkInHand() {
 		g.do(func() { g.Wake(g.w) })
 	}
 }
@@ -459,3 +482,6 @@ func (g *rig) setStatus(status string) []byte {
 	g.truth.status = status
 	return g.truth.repo.AccountFrame(1, status)
 }
+
+// readExport has the export reach its end, and stay there.
+func (g *rig) readExport() { g.w.DirectoryRead, g.exportUp, g.w.VouchedUntil = true, true, g.w.Now }

@@ -37,7 +37,8 @@ func TestWhoMayHideShowAndPurge(t *testing.T) {
 			}
 			require.Equal(t, c.hides, !after(false, Claim{Status: Takendown}).Active())
 			require.Equal(t, c.shows, after(true, Claim{Active: true}).Active())
-			require.Equal(t, c.purges, !after(false, Claim{Status: Deleted}).Loaded())
+			require.True(t, after(false, Claim{Status: Deleted}).Loaded(), "one word has purged it")
+			require.Equal(t, c.purges, !after(false, denial).Loaded())
 			for _, status := range []string{Untracked, Erased, Blocked} {
 				g := after(false, Claim{Status: status})
 				require.True(t, g.Loaded() && g.Status != status, "it can pose as the operator")
@@ -140,11 +141,12 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 	for _, moved := range []bool{false, true} {
 		g := loadedRig(t)
 		g.do(func() { g.Announced(g.w) })
-		g.do(func() { g.Decided(g.w, Claim{Status: Deleted}, ByHost) })
+		g.do(func() { g.Decided(g.w, denial, ByHost) })
 		require.True(t, g.Loaded() && !g.Active())
 		if moved {
 			g.do(func() {
-				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Answer{Identity: Identity{Key: g.Key, Host: "https://new.test"}, Log: new(Log)}))
+				id := Identity{Key: g.Key, Host: "https://new.test"}
+				require.NoError(t, g.Resolved(g.w, g.BeginLookup(), Answer{Identity: id, Began: g.w.Now, Log: []Operation{{g.held(), 1, false}, {id, g.w.Now, false}}}))
 			})
 		} else {
 			g.w.Now = g.CheckAt
@@ -152,16 +154,19 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 		}
 		_, wanted := g.Wanted()
 		require.True(t, wanted && g.Check, "the host is asked again")
-		g.Decided(g.w, Claim{Status: Deleted}, ByHost)
-		require.True(t, g.NeedsPurge())
+		if !moved {
+			g.refresh()
+		}
+		g.Decided(g.w, denial, ByHost)
+		require.Equal(t, Deleted, g.Decide(g.w).Status)
 	}
 }
 
 func TestAMoveThatNoLogHasPlacedStillHoldsTheFormerHostsDeletion(t *testing.T) {
 	g := loadedRig(t)
-	g.truth.id.Host, g.logUpTo = "https://new.test", func(Identity) *Log { return nil }
+	g.truth.id.Host, g.logUpTo = "https://new.test", failingLog
 	g.do(func() { g.Announced(g.w) })
-	g.do(func() { g.Decided(g.w, Claim{Status: Deleted}, ByHost) })
+	g.do(func() { g.Decided(g.w, denial, ByHost) })
 	g.run(10 * time.Minute)
 	require.NotContains(t, g.changes, "purge")
 	require.Equal(t, g.truth.id.Host, g.Host)

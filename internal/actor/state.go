@@ -1,15 +1,15 @@
 // Package actor decides what each event means for one repo. It does no I/O and
 // reads no clock, so any race can be replayed as a sequence of calls.
 //
-// Events only record facts in the [State]: a gap was seen, the key is in doubt,
-// the account is hidden. What to do about them is derived from the state each
-// time, by [Repo.Next] (work for the shard's leader), [State.Wanted] (work that
-// needs the repo's host) and [State.WakeAt] (when to look again). A new leader
+// Events only record evidence in the [State]: what the directory has shown ([IdentityEvidence]), what
+// hosts and relays have said ([Testimony]), the word on the copy ([Standing]) and the operator's ([Orders]).
+// [Repo.Decide] derives the account's status from those, and the next request to its host. [Repo.Next]
+// gives the work for the shard's leader, and [State.WakeAt] when to look again. A new leader
 // therefore needs nothing but the stored state to carry on.
 //
 // The caller's duties, for one repo at a time:
 //
-//  1. Pass an event to its method.
+//  1. Pass an event to its method, and call [Repo.Settle].
 //  2. On [Apply], run the apps. Call [Repo.Applied] and commit the new state
 //     with their writes, or call [Repo.Park] if one failed.
 //  3. On [Wait], store the frame in the inbox if [Repo.Buffer] allows it.
@@ -52,28 +52,17 @@ const (
 	Hot      = priority.Hot
 	Busy     = priority.Busy
 	Backfill = priority.Backfill
-)
-
-// Origin says where a repo's key and host came from.
-type Origin uint8
-
-const (
-	// Unresolved means that there is no key, and Host is only who listed the repo.
-	Unresolved Origin = iota
-	// Exported entries count once the directory's export has been read to its end.
-	Exported
-	// Resolved identities come from a lookup of this DID.
-	Resolved
+	Question = priority.Question
 )
 
 // Statuses with a meaning of their own. Any status but "" hides the account.
 const (
 	Deactivated = "deactivated"
-	Deleted     = "deleted" // confirmed by the current host or the directory
+	Deleted     = "deleted" // by the word of two witnesses, or of the directory
 	Takendown   = "takendown"
 	Untracked   = "untracked" // removed by the operator
 
-	Desynchronized = "desynchronized" // see Disavowal; a host may say it too
+	Desynchronized = "desynchronized" // see Standing; a host may say it too
 )
 
 // State is all that is stored about a repo, its records and inbox aside.
@@ -102,41 +91,23 @@ type State struct {
 
 	Key          verify.Key
 	Host, Handle string
-	Origin       Origin
-	DirectorySeq int64 // of the newest export entry taken
-	ResolvedAt   Time
-	Logged       Marks // of that entry, unless it has the held key and host
-	Retired      Marks // keys, hosts and handles that have been seen replaced
-	Displaced    Marks // the handle that a document has replaced, for the next entry to retire
-	LastKey      Marks // of a did:web whose document now has none
-	Unplaced     Marks // of documents that may be newer than the held one
-	ChangedAt    Time  // when one was last retired, or a document last brought news
-	OperatedAt   Time  // the directory's date for the newest operation that has been seen
-	LackedAt     Time  // if no log has dated the held key and host, when a lookup last showed the ones before
-	Unsure       bool  // format 2 may have missed an operation, so the key waits for a lookup
-	AnnouncedAt  Time  // of a change that no document may have shown yet
-	AnnouncedFor Time  // the date that its announcer gave it
-	Shown        bool  // some change has shown since, and no other is awaited
-	Twice        bool  // an earlier one was still awaited then, or no date tells the two apart
-
-	// Lookups are numbered. One that began when Asked was n answers every ask
-	// up to n. The key may not be used while Distrusted is above Answered.
-	Asked, Answered, Distrusted uint32
-	LookupAt                    Time // no lookup before
-	LookupFailures              uint8
-	Aged                        bool // nothing but the age of a did:web's document has caused that distrust
-
-	Status       string // "" while active
-	Upstream     bool   // a relay has told of a takedown that may be its own
-	Check        bool   // the status must be confirmed with the host
-	CheckAt      Time   // no check before
-	PollAt       Time   // when to check although nothing was heard
-	TellStatus   bool   // the apps have yet to hear of the status
-	TellIdentity bool
+	IdentityEvidence
+	Lookups
 	Testimony
-	Disavowal
 	Orders
+	Standing Standing
+	Rival    atp.ShortCID // what the host named in place of a Disavowed copy
 
+	Status       string // the last verdict, or the operator's removal; "" while active
+	TellStatus   bool   // the apps have yet to hear of it
+	TellIdentity bool
+
+	Check         bool // the status must be confirmed with the host
+	CheckAt       Time // no check before
+	CheckFailures uint8
+	PollAt        Time // when to check although nothing was heard
+
+	ListedBy  string  // a relay that lists it as active, before its first load
 	Known     bool    // a host or the stream says that the repo exists
 	Seeded    bool    // the first fetch goes to another mirror
 	Class     Class   // of the first fetch
@@ -155,7 +126,6 @@ type State struct {
 	FailingSince Time  // the first of the downloads running that were of no use
 	RestUntil    Time  // the end of the backoff after a failure, should nothing be heard
 	Relapses     uint8 // fetches running that were made before then, and failed too
-	Polled       bool  // Check is only a routine comparison, which a listing can make instead
 	Probed       bool  // the host has been asked although only the directory named it
 
 	Inbox, InboxBytes int64
@@ -178,6 +148,8 @@ type Repo struct {
 	// Epoch rises whenever an answer from the host that is already on its way
 	// could no longer be trusted.
 	Epoch uint64
+
+	lookupEndedAt Time
 }
 
 // World is what the shard knows beyond the repo.
@@ -224,7 +196,7 @@ func (s *State) NeedsFetch() bool { return s.outOfStep() || s.Lacks() }
 
 // outOfStep is NeedsFetch for any reason but a change of the mirror's collections.
 func (s *State) outOfStep() bool {
-	return s.showable() && (s.Loaded() && (s.Behind || s.Forced || s.Damaged || s.Outdone) || !s.Loaded() && s.Known)
+	return s.Active() && (s.Loaded() && (s.Behind || s.Forced || s.Damaged) || !s.Loaded() && s.Known) || s.awaitsCopy()
 }
 
 // Wanted says whether there is a request to make now, and how urgent it is.
@@ -233,22 +205,23 @@ func (s *State) Wanted() (Class, bool) {
 	if s.Lacks() && !s.outOfStep() && (!s.Check || s.CheckAt != 0) {
 		return Backfill, due && s.Host != ""
 	}
-	if s.Rev != 0 || s.Urgent && s.Check && s.CheckAt == 0 {
+	if s.Served() && !s.NeedsFetch() && (s.Heard == heardNothing || s.Heard == heardUnlisted) {
+		return Question, due && s.Host != ""
+	}
+	if s.Rev != 0 || s.Check && s.CheckAt == 0 && s.Heard != "" && !s.IsPolled() {
 		return Repair, due && s.Host != ""
 	}
 	return s.Class, due && (s.Host != "" || s.Seeded)
 }
 
-// Immediately is the WakeAt of a repo whose leader has work in hand. Only a
-// successor acts on it.
-const Immediately Time = 1
+// HasWorkInHand reports whether a new leader must take the repo up at once.
+func (s *State) HasWorkInHand() bool {
+	return s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
+		!s.Parked() && (s.NeedsPurge() || s.NeedsWithdrawal() || s.TellStatus || s.TellIdentity || s.Active() && !s.Damaged && (s.Review || s.Skipped != ""))
+}
 
-// WakeAt is when the repo next needs attention without any event, or 0.
+// WakeAt is when the first of the repo's waits ends, or 0.
 func (s *State) WakeAt() Time {
-	if s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
-		!s.Parked() && (s.NeedsPurge() || s.NeedsWithdrawal() || s.TellStatus || s.TellIdentity || s.Active() && !s.Damaged && (s.Review || s.Skipped != "")) {
-		return Immediately
-	}
 	var first Time
 	for _, t := range s.timers() {
 		if *t != 0 && (first == 0 || *t < first) {

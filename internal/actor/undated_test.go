@@ -6,11 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
-
-func noLog(Identity) *Log { return new(Log) }
 
 func (d *directoryRig) move(a *account) { a.id.Host = "https://two.test"; d.rotate(a) }
 
@@ -49,11 +45,8 @@ func TestAnUndatedMoveThatStandsOutlastsAStaleReplica(t *testing.T) {
 	}
 }
 
-// See journal/bugs/undated-move-stays.md.
 func TestAMoveThatShowedHoursLateAndInNoLogOutlastsAStaleReplica(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		moveLate(t, func(d *directoryRig) bool { d.lookUpFor(3 * time.Hour); return false })
-	})
+	moveLate(t, func(d *directoryRig) bool { d.lookUpFor(3 * time.Hour); return false })
 }
 
 func moveLate(t *testing.T, late func(*directoryRig) (logsReturn bool)) {
@@ -67,7 +60,7 @@ func moveLate(t *testing.T, late func(*directoryRig) (logsReturn bool)) {
 	d.sweep(10)
 	require.Equal(t, d.truth.id, d.held())
 	if d.logUpTo = logs; logsReturn {
-		d.lookUpFor(lookUpEvery)
+		d.lookUpFor(RetryCap)
 	}
 	d.leaveBehind()
 	d.announce()
@@ -77,16 +70,16 @@ func moveLate(t *testing.T, late func(*directoryRig) (logsReturn bool)) {
 
 // lookUpFor makes a chosen repo's routine lookups.
 func (d *directoryRig) lookUpFor(span time.Duration) {
-	for range span / lookUpEvery {
-		d.pass(lookUpEvery)
-		d.do(func() { d.doubt(d.w, 0) })
+	for range span / RetryCap {
+		d.pass(RetryCap)
+		d.do(func() { d.askForLookup(d.w, 0) })
 		d.answer(false)
 	}
 }
 
 func TestAnExportThatHasYetToReachAnUndatedMoveClearsNoFormerHost(t *testing.T) {
 	d := followedRig(t)
-	d.logUpTo, d.w.ExportedUntil, d.exportEnded = noLog, d.w.Now.Add(-time.Second), true
+	d.logUpTo, d.w.ExportedUntil, d.quiet = noLog, d.w.Now.Add(-time.Second), true
 	d.deliver(d.change(d.move)...)
 	d.sweep(10)
 	d.leaveBehind()
@@ -97,12 +90,12 @@ func TestAnExportThatHasYetToReachAnUndatedMoveClearsNoFormerHost(t *testing.T) 
 
 func TestATombstoneThatWasSeenHoursLateOutlastsAStaleReplica(t *testing.T) {
 	d := chosenRig(t)
-	stale := d.logUpTo(d.truth.id)
-	d.logUpTo = func(Identity) *Log { return stale }
+	stale, _ := d.logUpTo(d.truth.id)
+	d.logUpTo = func(Identity) ([]Operation, bool) { return stale, false }
 	d.steal(func(id *Identity) { *id = Identity{Gone: true} })
 	d.pass(3 * time.Hour)
-	d.announce()
-	d.run(time.Second)
+	d.followExport()
+	d.run(maxLag + time.Minute)
 	require.False(t, d.Loaded())
 	d.document = &d.log[0].id
 	d.sweep(120)
@@ -113,7 +106,7 @@ func TestAFalseTombstoneIsUndoneAtADirectoryThatHasGoneQuiet(t *testing.T) {
 	for i, start := range []func(*testing.T) *directoryRig{chosenRig, followedRig} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			d := start(t)
-			d.exportEnded, d.document = true, &Identity{Gone: true}
+			d.quiet, d.logUpTo, d.document = true, noLog, &Identity{Gone: true}
 			d.announce()
 			d.run(time.Second)
 			require.False(t, d.Loaded())

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // See journal/bugs/unhide-around-a-change-of-key.md.
@@ -16,10 +14,10 @@ func TestALookupEndsTheDoubtThatAStaleDocumentCaused(t *testing.T) {
 	d.deliver(d.change(d.rotate)...)
 	d.run(time.Minute)
 	d.do(func() { d.Hide(true) })
-	d.document = &d.log[0].id
+	d.logUpTo, d.document = noLog, &d.log[0].id
 	d.announce()
 	d.answer(false)
-	require.True(t, d.Doubted)
+	require.True(t, d.copyIsInDoubt())
 	d.document = nil
 	for range 10 { // The host is not heard.
 		d.pass(time.Second)
@@ -29,7 +27,7 @@ func TestALookupEndsTheDoubtThatAStaleDocumentCaused(t *testing.T) {
 	require.True(t, d.Served())
 }
 
-func TestABlockedAccountsNewKeyHasItsHostAskedAtOnce(t *testing.T) {
+func TestUnhideAfterAChangeOfKeyHasTheHostAskedAtOnce(t *testing.T) {
 	d := followedRig(t)
 	d.do(func() { d.Hide(true); d.Resync(d.w) })
 	d.begin()
@@ -37,37 +35,35 @@ func TestABlockedAccountsNewKeyHasItsHostAskedAtOnce(t *testing.T) {
 	require.NotZero(t, d.CheckAt)
 	d.change(d.rotate)
 	d.catchUp()
-	require.True(t, d.Check && d.CheckAt == 0)
+	d.do(func() { d.Hide(false) })
+	require.True(t, !d.Served() && d.Check && d.CheckAt == 0)
 }
 
 func TestUnhideNeedsNoHostIfAWaitingCommitBearsTheCopyOut(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := followedRig(t)
-		d.do(func() { d.Hide(true) })
-		d.deliver(d.change(d.rotate)...)
-		d.catchUp()
-		d.deliver(d.frames(1)...)
-		d.run(time.Minute)
-		d.do(func() { d.Hide(false) })
-		require.True(t, d.Served())
-	})
+	d := followedRig(t)
+	d.do(func() { d.Hide(true) })
+	d.deliver(d.change(d.rotate)...)
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.do(func() { d.Hide(false) })
+	d.answer(false) // So soon after an #identity event, each commit needs a lookup.
+	require.True(t, d.Served())
 }
 
 func TestUnhideShowsNoThiefsCopyIfTheKeyReturnedBeforeTheRepo(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := followedRig(t)
-		owner, versions := d.truth.repo, len(d.truth.versions)
-		d.truth.repo = d.steal(func(*Identity) {})
-		d.catchUp()
-		d.deliver(d.frames(1)...)
-		d.run(time.Minute)
-		d.do(func() { d.Hide(true) })
-		d.document = nil
-		d.change(d.rotateQuietly)
-		d.catchUp()
-		d.run(7 * time.Second)
-		d.truth.repo, d.truth.versions = owner, d.truth.versions[:versions]
-		d.do(func() { d.Hide(false) })
-		require.False(t, d.Served())
-	})
+	d := followedRig(t)
+	owner, versions := d.truth.repo, len(d.truth.versions)
+	d.truth.repo = d.steal(func(*Identity) {})
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.do(func() { d.Hide(true) })
+	d.document = nil
+	d.change(d.rotateQuietly)
+	d.catchUp()
+	d.run(7 * time.Second)
+	d.truth.repo, d.truth.versions = owner, d.truth.versions[:versions]
+	d.do(func() { d.Hide(false) })
+	require.False(t, d.Served())
 }

@@ -1,8 +1,6 @@
 package actor
 
 import (
-	"cmp"
-	"strings"
 	"time"
 )
 
@@ -12,7 +10,9 @@ import (
 const (
 	// vouchGrace gives the host's listing or the directory's export time to name the host.
 	vouchGrace = 2 * time.Minute
-	// probeTries is how often a host may fail to answer about a DID that may well be junk.
+	// exportGrace is longer than a first reading of the export.
+	exportGrace = 24 * time.Hour
+	// After so many failures, a host is asked only rarely about a DID that may well be junk.
 	probeTries = 4
 	// lastingOmission is how many listings must leave an account out. One can miss it by chance.
 	lastingOmission = 2
@@ -21,7 +21,9 @@ const (
 // Vanished notes that a whole listing of the repo's host left it out.
 func (r *Repo) Vanished() {
 	if r.Loaded() && !r.Removed() {
-		r.Check, r.Heard = true, cmp.Or(r.Heard, heardUnlisted)
+		if r.Check = true; r.Heard == "" || r.Heard == heardNothing || r.Heard == heardBadRow {
+			r.Heard = heardUnlisted
+		}
 		if r.Omissions == lastingOmission-1 {
 			r.CheckAt = 0
 		}
@@ -34,10 +36,10 @@ func (s *State) Omitted() bool { return s.Omissions >= lastingOmission }
 
 // Disowned is what it means that the host will neither list nor confirm the account. It reports false if that is no news.
 func (s *State) Disowned() (Claim, bool) {
-	if s.SaidDeleted {
+	if s.Witnesses&ByStream != 0 {
 		return Claim{Status: Deleted}, true
 	}
-	return Claim{Status: Deactivated}, s.saidActive()
+	return Claim{Status: Deactivated}, s.Said == ""
 }
 
 // Vouched takes a row in which a relay lists the account as active.
@@ -51,9 +53,30 @@ func (r *Repo) Vouched(w World) {
 	if r.Known = true; r.Host == "" && r.Asked == r.Answered {
 		r.Asked++
 		r.LookupAt = w.Now.Add(vouchGrace)
-		if w.DirectoryRead && !w.DirectoryPartial || strings.HasPrefix(r.DID, "did:web:") {
+		if w.DirectoryRead && !w.DirectoryPartial || r.isWeb() {
 			r.LookupAt = w.Now.Add(discoverGrace)
+		} else if r.exportWillName(w) {
+			r.LookupAt = w.Now.Add(exportGrace)
 		}
+	}
+}
+
+// exportWillName reports whether only a relay's list has told of the repo, and the export is on its way to the DID.
+func (r *Repo) exportWillName(w World) bool {
+	onlyListed := r.Origin == Unresolved && r.Host == "" && r.Class >= Backfill && r.Inbox == 0 && !r.Tracked && !r.Check
+	return onlyListed && w.AwaitsExport() && w.exportIsUp() && !r.isWeb()
+}
+
+// discover notes that the stream has mentioned the repo.
+func (r *Repo) discover(w World) {
+	if !r.Known {
+		r.Known, r.FetchAt = true, w.Now.Add(discoverGrace)
+		if r.Host == "" {
+			r.Asked++
+			r.LookupAt = max(w.Now.Add(discoverGrace), r.ResolvedAt.Add(RetryCap))
+		}
+	} else if r.Origin == Unresolved && r.LookupAt != 0 {
+		r.lookBy(w, w.Now.Add(discoverGrace))
 	}
 }
 
@@ -72,18 +95,12 @@ func (r *Repo) Probe() {
 
 // ProbeAbandoned reports whether the host was asked about the DID, and said neither that it has it nor that it does not.
 func (s *State) ProbeAbandoned() bool {
-	return s.Probed && !s.Known && s.Rev == 0 && s.Active() && (!s.Check || s.Strikes >= probeTries)
+	return s.Probed && !s.Known && s.Rev == 0 && s.Active() && (!s.Check || s.CheckFailures >= probeTries)
 }
 
 // ForgetProbe lets such a DID be asked about again.
 func (r *Repo) ForgetProbe() {
 	if r.ProbeAbandoned() {
-		r.Probed, r.Check, r.CheckAt, r.Strikes, r.Problem = false, false, 0, 0, ""
-	}
-}
-
-func (r *Repo) abandonProbe() {
-	if r.Probed && !r.Known && r.Rev == 0 && r.Active() && r.Strikes >= probeTries {
-		r.Check, r.Strikes = false, 0
+		r.Probed, r.Check, r.CheckAt, r.CheckFailures, r.Problem = false, false, 0, 0, ""
 	}
 }

@@ -103,7 +103,7 @@ func TestAnErasedAccountComesBackOnlyOnTheOperatorsWord(t *testing.T) {
 	ctx, did := t.Context(), w.net.Repo(0).DID()
 	w.erase(did)
 	fetches, before := w.fetchesOf(0), w.storedState(did)
-	require.Empty(t, string(before.Key)+before.Host+before.Handle+before.Commit+string(before.Retired))
+	require.Empty(t, string(before.Key)+before.Host+before.Handle+before.Commit+string(before.FormerKeys+before.FormerHosts))
 
 	for _, kind := range []string{"commits", "change-handle", "rotate-key", "deactivate", "activate"} {
 		w.cause(kind, 0)
@@ -147,7 +147,7 @@ func TestHidingAnAccountOutranksItsHostAndKeepsItsWord(t *testing.T) {
 	w.cause("delete", 2)
 	w.cause("deactivate", 3)
 	w.awaitState(0, func(s actor.State) bool { return s.Inbox > 0 })
-	w.awaitState(1, func(s actor.State) bool { return s.Beneath == actor.Deactivated && !s.Check })
+	w.awaitState(1, func(s actor.State) bool { return s.Said == actor.Deactivated && !s.Check })
 	w.awaitState(2, func(s actor.State) bool { return s.Gone() })
 	w.settlesAs(3, actor.Deactivated)
 	require.False(t, isRecent(3))

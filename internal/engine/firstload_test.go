@@ -57,7 +57,7 @@ func TestReposLoadUnderTheirCurrentKeysWhileTheExportIsStillRead(t *testing.T) {
 	w.eventually(func() error {
 		for did, was := range keys {
 			s := w.storedState(did)
-			if require.Equal(t, was.Key, s.Key); s.Retired == "" {
+			if require.Equal(t, was.Key, s.Key); s.FormerKeys == "" {
 				return fmt.Errorf("the older key of %s has not been seen", did)
 			}
 		}

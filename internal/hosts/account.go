@@ -45,18 +45,15 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 			t.s.noteStandIn(t.job.Host, false)
 		}
 	}
-	paged := err != nil && c.standIn || failure != nil && second.standIn
 	switch {
-	case failure == nil && !latest.Redirected && (silent || broken) && (!paged || !latest.Missing):
+	case failure == nil && !latest.Redirected && (broken || silent && !latest.Missing): // A silent host may only be unwell.
 		return latest, nil
 	case failure == nil && latest.Active && status.Active:
 		status.Rev, status.Head = latest.Rev, latest.Head
 	case failure == nil && silent && err != nil:
 		status = latest
 	}
-	if silent && ctx.Err() == nil && paged {
-		return status, ErrWebPage
-	} else if silent && ctx.Err() == nil {
+	if silent && ctx.Err() == nil {
 		return status, ErrNoAnswer
 	}
 	return status, cmp.Or(err, ctx.Err())
@@ -101,6 +98,9 @@ func IsEvasion(err error) bool {
 	return ok && reply.Code == http.StatusInternalServerError || errors.Is(err, ErrNoMethod)
 }
 
+// IsNoMethod reports whether a reply says that the host lacks the method.
+func IsNoMethod(err error) bool { return lacksMethod(err) }
+
 // Others is what the start of a host's listing shows, if it lacks some account.
 type Others struct {
 	Whole  bool // there is no other page
@@ -109,6 +109,9 @@ type Others struct {
 
 	Redirected bool // another server has answered for it
 }
+
+// otherTries is how many of them are asked for.
+const otherTries = 3
 
 // ServesOthers finds out whether a host that fails for one account fails for everybody.
 // whole says that no other listing has shown the account to be missing.
@@ -129,10 +132,12 @@ func (t *Turn) ServesOthers(ctx context.Context, did string, whole bool) (Others
 			rows = slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active })
 		}
 	}
-	if others.None = len(rows) == 0 && others.Whole; len(rows) > 0 {
-		other := rows[rand.IntN(len(rows))]               //nolint:gosec // Any will do, but not always the same.
-		status, _ := t.Exports(ctx, other.DID, other.Rev) // No failure comes with Active.
-		others.Served, others.Redirected = status.Active, others.Redirected || status.Redirected
+	others.None = len(rows) == 0 && others.Whole
+	for _, i := range rand.Perm(len(rows))[:min(len(rows), otherTries)] { // Any will do, but not always the same.
+		status, _ := t.Exports(ctx, rows[i].DID, rows[i].Rev) // No failure comes with Active.
+		if others.Served, others.Redirected = status.Active, others.Redirected || status.Redirected; others.Served {
+			break
+		}
 	}
 	return others, nil
 }

@@ -17,9 +17,6 @@ var ErrRefused = guard.ErrRefused
 // It lacks the method, or redirects to another server.
 var ErrNoAnswer = errors.New("the server gives no answer of its own")
 
-// ErrWebPage is the ErrNoAnswer of a host that gave a web page. It may lack the method, or only be unwell.
-var ErrWebPage = fmt.Errorf("%w, only a web page", ErrNoAnswer)
-
 // RepoError is a host's own verdict on one repo, such as RepoNotFound or
 // RepoDeactivated. Asking again will not change it.
 type RepoError struct{ Name string }

@@ -144,8 +144,8 @@ func whyBlocked(s *actor.State) string {
 	} else if !s.Hidden {
 		why = "the operator has hidden its host"
 	}
-	if s.Beneath != "" {
-		why += ", and it is also " + s.Beneath
+	if s.Objection() != "" {
+		why += ", and it is also " + s.Objection()
 	}
 	return why
 }
@@ -155,7 +155,7 @@ func nextStep(s *actor.State) (string, actor.Time) {
 	if class == actor.Keyless {
 		return "wait for its key, from the directory's export or a lookup", 0
 	}
-	queue := [...]string{actor.Repair: "repairs", actor.Hot: "very busy repos", actor.Busy: "busy repos", actor.Backfill: "the backfill"}[class]
+	queue := [...]string{actor.Repair: "repairs", actor.Hot: "very busy repos", actor.Busy: "busy repos", actor.Backfill: "the backfill", actor.Question: "questions"}[class]
 	switch {
 	case s.Parked():
 		return "give the change to the apps again", s.RetryAt

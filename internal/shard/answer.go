@@ -15,66 +15,57 @@ import (
 // headBytes of an export hold its commit, if the host sends that first, as nearly all do.
 const headBytes = 256 << 10
 
-// resolve reads a DID's document, and whatever else the repo, as it was, needs to place that.
-func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (a actor.Answer, err error) {
+// resolve reads a DID's log or else its document, and whatever the repo, as it was, needs to put that in order.
+func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	l.env.Stats.Lookups.Add(1)
-	doc, err := l.env.Resolver.Resolve(ctx, r.DID, urgent)
-	a.Identity = actor.Identity(doc)
-	if err != nil && !errors.Is(err, identity.ErrNotFound) {
-		// A directory can fail to make one DID's document, and still have its log.
-		if r.LookupFailures == 0 && r.Strikes == 0 {
-			return a, err
-		} else if a.Log = l.readLog(ctx, r.DID, urgent); a.Log == nil || len(a.Log.Ops) == 0 {
-			return a, err
-		}
-		a.Identity = a.Log.Ops[len(a.Log.Ops)-1]
-	} else if r.NeedsLog(l.world(), a.Identity) {
-		a.Log = l.readLog(ctx, r.DID, urgent)
+	a := actor.Answer{Began: l.clock.now()}
+	if a.Log, a.LogFailed = l.readLog(ctx, r.DID, urgent); len(a.Log) > 0 {
+		a.Identity = a.Log[len(a.Log)-1].Identity
+	} else if doc, err := l.env.Resolver.Resolve(ctx, r.DID, urgent); err == nil || errors.Is(err, identity.ErrNotFound) {
+		a.Identity = actor.Identity(doc)
+	} else {
+		return a, err
 	}
-	held, host, search := r.Contested(l.world(), a)
-	if search && r.OperatedAt != 0 {
-		if a.Stands, err = l.exports(ctx, r, identity.Doc(held), a); err != nil {
-			a.SearchFailed = true
-			l.logger.Debug("the export could not be searched for an operation", "did", r.DID, "err", err)
-		}
+	if op, sought := r.SoughtInExport(l.world(), &a); sought {
+		a.Export = l.searchExport(ctx, r.DID, op)
 	}
-	if host != "" && !a.Stands {
-		a.Head, err = l.headAt(ctx, host, r)
-		_, a.Refused = errors.AsType[*hosts.RepoError](err)
+	if host := r.Witness(l.world(), &a); host != "" {
+		head, err := l.headAt(ctx, host, r)
+		_, refused := errors.AsType[*hosts.RepoError](err)
+		a.Head, a.Refused = head, refused
 	}
 	return a, nil
 }
 
-// exports reports whether the directory's export has the operation that is held, which an answer contests.
-func (l *Leader) exports(ctx context.Context, r *actor.Repo, held identity.Doc, a actor.Answer) (bool, error) {
-	stands, err := l.env.Resolver.Exports(ctx, r.DID, held, r.OperatedAt.Std())
-	if !errors.Is(err, identity.ErrDatedEarlier) {
-		return stands, err
-	} else if r.ExportLacksHeld(l.world(), a) {
-		return false, nil
+func (l *Leader) searchExport(ctx context.Context, did string, op actor.Operation) actor.ExportWord {
+	switch has, err := l.env.Resolver.Exports(ctx, did, identity.Doc(op.Identity), op.Made.Std()); {
+	case has:
+		return actor.ExportHas
+	case err == nil:
+		return actor.ExportLacks
+	case errors.Is(err, identity.ErrExportEnds):
+		return actor.ExportEnds
+	default:
+		l.logger.Debug("the export could not be searched for an operation", "did", did, "err", err)
+		return actor.ExportUnknown
 	}
-	from, until := r.HeldDates(l.world())
-	stands, err = l.env.Resolver.ExportsUndated(ctx, r.DID, held, r.OperatedAt.Std(), from.Std(), until.Std())
-	if errors.Is(err, identity.ErrExportEnds) && r.TrustsExportsEnd(l.world()) {
-		return false, nil
-	}
-	return stands, err
 }
 
-// readLog returns nil if it fails.
-func (l *Leader) readLog(ctx context.Context, did string, urgent bool) *actor.Log {
-	states, made, err := l.env.Resolver.Log(ctx, did, urgent)
+// readLog leaves time for the document, should the log hang.
+func (l *Leader) readLog(ctx context.Context, did string, urgent bool) (log []actor.Operation, failed bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*lookupTimeout/3)
+	defer cancel()
+	ops, err := l.env.Resolver.Operations(ctx, did, urgent)
 	if err != nil {
 		l.logger.Debug("a DID's log could not be read", "did", did, "err", err)
-		return nil
+		return nil, true
 	}
-	log := &actor.Log{Made: max(actor.At(made), 0)}
-	for _, state := range states {
-		log.Ops = append(log.Ops, actor.Identity(state))
+	for _, op := range ops {
+		log = append(log, actor.Operation{Identity: actor.Identity(op.Doc), Made: max(actor.At(op.Made), 0), Nullified: op.Nullified})
 	}
-	return log
+	return log, false
 }
 
 // headAt returns the signed commit at which a host has a repo.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
@@ -48,7 +49,7 @@ func (a *oneAccount) Export(context.Context, string, string, atp.Rev) (io.ReadCl
 	return io.NopCloser(bytes.NewReader(a.repo.Export())), nil
 }
 
-// No event, row or commit prompts the lookup.
+// No event or commit prompts the lookup.
 func TestARepoThatFormat2LeftAtAThiefsKeyMends(t *testing.T) {
 	for _, story := range []string{"undone", "removed", "undone, with no document"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -66,9 +67,10 @@ func TestARepoThatFormat2LeftAtAThiefsKeyMends(t *testing.T) {
 					r.Exported(l.world(), actor.Entry{Identity: actor.Identity(doc), Seq: int64(i + 1)})
 				}
 				r.Rev = 1
-				r.AdoptFormat2()
+				r.Adopt(actor.OldRow{Format: 2, Retired: r.FormerKeys})
 			}))
-			require.NoError(t, l.settleUnsure())
+			_, err := l.Listed(t.Context(), owner.Host, []hosts.Listed{{DID: a.repo.DID, Active: true}})
+			require.NoError(t, err)
 			time.Sleep(7 * time.Minute)
 			s, err := l.view.State(a.repo.DID)
 			require.NoError(t, err)
@@ -78,6 +80,13 @@ func TestARepoThatFormat2LeftAtAThiefsKeyMends(t *testing.T) {
 	}
 }
 
-func (*oneAccount) Operations(context.Context, string, bool) ([]identity.Operation, error) {
+func (a *oneAccount) Operations(context.Context, string, bool) (log []identity.Operation, _ error) {
+	for i, doc := range a.log {
+		log = append(log, identity.Operation{Doc: doc, Made: time.Unix(int64(i+1), 0)})
+	}
+	return log, nil
+}
+
+func (directory) Operations(context.Context, string, bool) ([]identity.Operation, error) {
 	return nil, nil
 }

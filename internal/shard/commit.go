@@ -113,6 +113,7 @@ func (r *repo) publish(p *change.Prepared, update func(*change.Prepared, actor.W
 	w := r.l.world()
 	w.LastApp = p.LastApp()
 	update(p, w)
+	r.Settle(w)
 	r.wrote(p.Rows())
 	if err := r.save(p); err != nil {
 		r.Repo = before

@@ -104,7 +104,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	take := func(i int, r *actor.Repo) {
 		e := entries[i]
 		id := actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone}
-		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier, Made: e.Made})
+		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, Repeated: e.Repeated, Made: e.Made})
 	}
 	if !l.world().AwaitsExport() {
 		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)

@@ -83,6 +83,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.scope = env.scopeFor(header.Scope)
 	header.Format, header.Scope = store.Format, l.scope
+	header.Narrowed = header.Narrowed && l.Chosen()
 	filters, err := l.view.Filters(&header)
 	if err != nil {
 		return nil, err
@@ -191,10 +192,8 @@ func (l *Leader) start() error {
 	l.judgeAbsence()
 	close(l.placed)
 	l.spawn(l.fireTimers)
-	l.spawn(l.settleUnsure)
 	if l.Chosen() {
-		l.spawn(l.tendChosen)
-		l.spawn(l.dropLeftOvers)
+		l.spawn(l.narrow)
 	} else {
 		l.spawn(l.searchUnlisted)
 		l.spawn(l.tendKeyless)

@@ -85,7 +85,7 @@ func (q *lookupQueue) done(did string) {
 func (r *repo) queueLookup() {
 	l := r.l
 	w, shards := l.world(), max(1, l.env.Shards)
-	q, room, workers, urgent := &l.lookups.routine, maxRoutineQueued, routineLookups, r.Rev != 0 || r.Inbox > 0
+	q, room, workers, urgent := &l.lookups.routine, maxRoutineQueued, routineLookups, r.LookupIsUrgent()
 	if urgent {
 		q, room, workers = &l.lookups.urgent, maxUrgentQueued, urgentLookups
 	} else if r.Class >= actor.Backfill && r.Host == "" && w.DirectoryPartial && w.ExportCurrent && isPLC(r.DID) {
@@ -202,17 +202,4 @@ func (l *Leader) resolveSinceGap(ctx context.Context, r *actor.Repo, urgent bool
 			return answer, err
 		}
 	}
-}
-
-// unsureRate is how many repos a second the whole cluster looks up only because they are Unsure.
-const unsureRate = 50
-
-// settleUnsure looks those repos up that no commit will prompt. A failure is tried again by the repo's own timer.
-func (l *Leader) settleUnsure() error {
-	unsure := func(r *actor.Repo) bool { return r.Unsure && r.Rev != 0 && !r.Removed() }
-	_, err := l.visitSlowly("", unsureRate, unsure, func(did string) (bool, error) {
-		_, err := l.lookUp(did, false, func(r *repo) bool { return r.Unsure && !r.LookingUp })
-		return true, err
-	})
-	return err
 }

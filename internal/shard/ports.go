@@ -25,8 +25,8 @@ func (p port) Refresh(ctx context.Context, did string, urgent bool) error {
 }
 
 func (p port) HasNamed(ctx context.Context, did, host string) bool {
-	log := p.l.readLog(ctx, did, true)
-	return log != nil && slices.ContainsFunc(log.Ops, func(op actor.Identity) bool { return op.Host == host })
+	log, _ := p.l.readLog(ctx, did, true)
+	return slices.ContainsFunc(log, func(op actor.Operation) bool { return op.Host == host })
 }
 
 func (p port) Park(r *actor.Repo, err error) { p.l.park(r, err) }

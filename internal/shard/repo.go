@@ -185,10 +185,12 @@ func (r *repo) handle(step func(*repo)) {
 	w := l.world()
 	r.DropLeftOver(w)
 	r.AwaitKey(w)
+	r.Settle(w)
 	step(r)
 	r.heedBans()
 	w = l.world()
 	r.AwaitKey(w)
+	r.Settle(w)
 	r.Forget(w, wasGone)
 	l.fail(r.clearVoidInbox())
 	r.advance()
@@ -215,6 +217,7 @@ func (r *repo) advance() {
 			r.tell(task)
 		case actor.ReviewInbox:
 			r.l.fail(r.review())
+			r.Settle(w)
 		case actor.Purge:
 			r.startPurge()
 			return
@@ -330,7 +333,7 @@ func (r *repo) afterSave() func() {
 	queue, wanted := store.QueueOf(&r.State)
 	wanted = wanted && (!wasWanted || was != queue)
 	wake := r.WakeAt()
-	if wake == r.saved.WakeAt() {
+	if wake == r.saved.WakeAt() && !r.saved.HasWorkInHand() {
 		wake = 0
 	}
 	if r.Origin != actor.Unresolved && r.Host != "" && (r.Host != r.saved.Host || r.Origin != r.saved.Origin) {
@@ -343,7 +346,7 @@ func (r *repo) afterSave() func() {
 		if wanted {
 			l.notify(queue)
 		}
-		if wake > actor.Immediately {
+		if wake != 0 {
 			l.timers.note(wake)
 		}
 		l.mu.Lock()

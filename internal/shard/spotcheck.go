@@ -13,8 +13,6 @@ import (
 // before their commits, which is all of them in a small mirror, and the rest once their keys are old.
 
 const (
-	// maxKeyAge is the age of a key at which a commit has it looked up, without waiting for that.
-	maxKeyAge = 15 * time.Minute
 	// spotAge is the age from which a key is checked first, for up to spotRate repos a second in the whole cluster.
 	spotAge, spotRate = 30 * time.Second, 30
 	// spotTimeout is how long a commit waits for that.
@@ -55,11 +53,7 @@ func (r *repo) checkOldKey(w actor.World) {
 	if w.ExportCurrent || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
 		return
 	}
-	readAt := r.KeyReadAt(w)
-	if readAt.Add(maxKeyAge) <= w.Now {
-		r.NeedKey(w)
-	}
-	if w.Now < max(readAt, l.clock.start).Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
+	if w.Now < max(r.KeyReadAt(w), l.clock.start).Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, spotTimeout)

@@ -53,6 +53,9 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
 	class := turn.Class()
+	if class == actor.Question {
+		class = actor.Repair // It brings no work for the node.
+	}
 	if turn.Yield(func() error { return p.l.yield(ctx, did, class) }) != nil {
 		return
 	}
@@ -120,6 +123,7 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 			outcome(&r.Repo)
 			l.oweReviews(j.Unheard()) // Also before the load, in case the lead ends with it.
 			r.heedBans()
+			r.Settle(l.world())
 			more = j.Plan(&r.Repo)
 		})
 	}

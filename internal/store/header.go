@@ -54,6 +54,8 @@ type Header struct {
 	// PurgesComplete is set once no purge of format 1 is left.
 	PurgesComplete bool  `cbor:"30,keyasint,omitempty"`
 	Scope          Scope `cbor:"33,keyasint,omitempty"`
+	// Narrowed is set in a shard of ChosenRepos once every state has been fitted to that scope.
+	Narrowed bool `cbor:"34,keyasint,omitempty"`
 	// TroubledIndexed is set once every repo that is behind, parked or failing has its row.
 	TroubledIndexed bool `cbor:"57,keyasint,omitempty"`
 	// Counted is set in a partial mirror once every repo's state is Counted. Unkept is their sum.

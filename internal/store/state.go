@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -52,20 +51,6 @@ func stopUnless(more bool) error {
 	return errStop
 }
 
-func encodeState(s *actor.State) []byte {
-	c := codec{writing: true, out: make([]byte, 0, 512)}
-	c.state(s)
-	return c.out
-}
-
-func decodeState(value []byte, s *actor.State) error {
-	c := codec{in: value}
-	if c.state(s); c.failed {
-		return fmt.Errorf("%w: repo state", ErrCorrupt)
-	}
-	return nil
-}
-
 // Queue names the queue of one host's wanted repos of one class.
 type Queue struct {
 	Host  string
@@ -104,8 +89,13 @@ func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 	if is, wanted := QueueOf(now); was != is || wasWanted != wanted {
 		w.move(wasWanted, s.queue(was).str(did), wanted, s.queue(is).str(did))
 	}
-	if was, is := old.WakeAt(), now.WakeAt(); was != is {
-		w.move(was != 0, s.key(tagTimer).u64(uint64(was)).str(did), is != 0, s.key(tagTimer).u64(uint64(is)).str(did))
+	timer := func(at actor.Time) key { return s.key(tagTimer).u64(uint64(at)).str(did) }
+	hadWork, hasWork := old.HasWorkInHand(), now.HasWorkInHand()
+	if hadWork != hasWork {
+		w.move(hadWork, timer(atTakeover), hasWork, timer(atTakeover))
+	}
+	if was, is := old.WakeAt(), now.WakeAt(); was != is || hadWork && !hasWork { // Up to format 3, the one row stood in for the other.
+		w.move(was != 0 && was != is, timer(was), is != 0, timer(is))
 	}
 	if old.Loaded() != now.Loaded() || now.Loaded() && (old.Host != now.Host || old.ID != now.ID) {
 		w.move(old.Loaded(), s.key(tagHostRepo).host(old.Host).u32(old.ID), now.Loaded(), s.key(tagHostRepo).host(now.Host).u32(now.ID))
@@ -178,6 +168,9 @@ func (v View) Queues(fn func(Queue)) error {
 	}
 	return rd.close()
 }
+
+// atTakeover is the time of a second Timer, for a repo whose leader has work in hand. Only a new leader reads so far back.
+const atTakeover actor.Time = 1
 
 // Timer is a repo's next wake-up.
 type Timer struct {

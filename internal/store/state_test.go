@@ -49,29 +49,6 @@ func TestEveryFieldOfTheStateIsStored(t *testing.T) {
 	require.ErrorIs(t, decodeState(row[:len(row)-1], &back), ErrCorrupt)
 }
 
-func TestARowOfFormat2IsUnsureIfItsIdentityHasChanged(t *testing.T) {
-	for retired, unsure := range map[actor.Marks]bool{"": false, "12345678": true} {
-		var s actor.State
-		row := encodeState(&actor.State{Retired: retired, Orders: actor.Orders{ErasedAs: 0x7f}})
-		require.NoError(t, decodeState(row[:slices.Index(row, 0x7f)+1], &s))
-		require.Equal(t, unsure, s.Unsure)
-	}
-}
-
-func TestARowOfFormat2ThatWaitsForItsLoadCountsAsChosen(t *testing.T) {
-	for old, tracked := range map[actor.State]bool{
-		{Known: true}: true,
-		{Class: actor.Hot, Origin: actor.Resolved}:      true,
-		{Class: actor.Backfill, Origin: actor.Exported}: false,
-	} {
-		var s actor.State
-		old.ErasedAs = 0x7f
-		row := encodeState(&old)
-		require.NoError(t, decodeState(row[:slices.Index(row, 0x7f)+1], &s))
-		require.Equal(t, tracked, s.Tracked)
-	}
-}
-
 func (d *disk) state(id uint32) actor.State {
 	either := func() bool { return d.rng.IntN(2) == 0 }
 	rarely := func() bool { return d.rng.IntN(4) == 0 }
@@ -100,7 +77,7 @@ func TestIndexesFollowTheStates(t *testing.T) {
 			states[did] = now
 		}
 		queues, loaded, tallies := map[Queue][]string{}, map[string][]uint32{}, map[string]*Tallies{"": {}, "https://a": {}, "https://a.b": {}}
-		timers := map[string]actor.Time{}
+		timers := map[Timer]bool{}
 		var wantTotal Tallies
 		for _, did := range slices.Sorted(maps.Keys(states)) {
 			s := states[did]
@@ -117,7 +94,10 @@ func TestIndexesFollowTheStates(t *testing.T) {
 				loaded[s.Host] = append(loaded[s.Host], s.ID)
 			}
 			if at := s.WakeAt(); at != 0 {
-				timers[did] = at
+				timers[Timer{at, did}] = true
+			}
+			if s.HasWorkInHand() {
+				timers[Timer{atTakeover, did}] = true
 			}
 			tallies[s.Host].Move(&actor.State{}, &s)
 			wantTotal.Move(&actor.State{}, &s)
@@ -138,9 +118,9 @@ func TestIndexesFollowTheStates(t *testing.T) {
 		for from := (Timer{}); len(timers) > 0; {
 			page, err := d.Timers(from, math.MaxInt64, 1)
 			require.NoError(t, err)
-			require.Equal(t, timers[page[0].DID], page[0].At)
+			require.True(t, timers[page[0]])
 			from = page[0]
-			delete(timers, from.DID)
+			delete(timers, from)
 		}
 		for host, want := range tallies {
 			have, err := d.Tallies(host)

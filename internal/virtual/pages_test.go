@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // pageForms are what a host that denies its exports gives for other methods. With no code, it answers as a well one does.
@@ -37,10 +35,9 @@ func TestADenialAmongWebPagesHidesAndDoesNotPurge(t *testing.T) {
 	}
 }
 
-// See journal/bugs/denial-among-web-pages.md.
 func TestADenialAmongErrorPagesDoesNotPurge(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) { playPageForm(t, 4) })
+	playPageForm(t, 4)
 }
 
 func TestPageFormChild(t *testing.T) {
@@ -73,13 +70,10 @@ func TestPageFormChild(t *testing.T) {
 	})
 }
 
-// See journal/bugs/denial-among-web-pages.md.
 func TestASilentDeletionIsFoundAtAHostWithPagesAndNoListing(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		out, err := play(t.Context(), os.Args[0], "TestPagesAndNoListingChild", 0, t.TempDir())
-		require.NoError(t, err, "%s", out)
-	})
+	out, err := play(t.Context(), os.Args[0], "TestPagesAndNoListingChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
 }
 
 func TestPagesAndNoListingChild(t *testing.T) {

@@ -33,12 +33,12 @@ var plantedBugs = map[string]struct {
 	"a stale document brings back a retired key": {func(p Plan) bool {
 		return slices.ContainsFunc(p.Scenario.Steps, func(s scenario.Step) bool { return s.Fault != nil && s.Fault.Kind == "forge-retired" })
 	}, []plant.Edit{
-		{File: "../actor/evidence.go", From: "if r.showsRetired(id) {", To: "if false {"},
+		{File: "../actor/answer.go", From: "return hasHeld || r.isDated()", To: "return hasHeld || true || r.isDated()"},
 	}},
 	"a null since is a gap": {func(p Plan) bool {
 		return slices.ContainsFunc(p.Scenario.Network.Hosts, func(g sim.HostGroup) bool { return g.NullSince })
 	}, []plant.Edit{
-		{File: "../actor/commit.go", From: " && ev.Since != 0) ||", To: ") ||"},
+		{File: "../actor/commit.go", From: "return ev.Since != 0 && ", To: "return "},
 	}},
 	"a row without a revision reveals nothing": {hasFault("lose-last"), []plant.Edit{
 		{File: "../actor/hint.go", From: "case !c.Active:", To: "case !c.Active || c.Rev == 0:"},

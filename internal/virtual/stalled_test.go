@@ -9,15 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestAHostsDeletionIsConfirmedWhileAnEarlierPurgeIsStalled(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		out, err := play(t.Context(), os.Args[0], "TestStalledPurgeChild", 0, t.TempDir())
-		require.NoError(t, err, "%s", out)
-	})
+	out, err := play(t.Context(), os.Args[0], "TestStalledPurgeChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
 }
 
 func TestStalledPurgeChild(t *testing.T) {

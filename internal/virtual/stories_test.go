@@ -219,13 +219,13 @@ func (m *mirror) refuseExport() {
 	m.with(func() { p.host.refuses, p.host.fails["getRepo"] = nil, 0 })
 }
 
-// bury has a document alone call a DID dead for a moment, among other people's operations.
+// bury has a directory that serves no logs call a DID dead for a moment, among other people's operations.
 func (m *mirror) bury(busy, quiet int) {
 	m.load()
 	p := m.people[0]
 	m.bustle(20)
 	m.with(func() {
-		m.directory.buries = p
+		m.directory.buries, m.directory.fails["audit"] = p, http.StatusNotFound
 		m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
 	})
 	time.Sleep(10 * time.Second)
@@ -244,11 +244,12 @@ func (m *mirror) bustle(minutes int) {
 	}
 }
 
-// misplace has a document show a move that no log has, and take it back.
+// misplace has a directory that serves no logs show a move in a document alone, and take it back.
 func (m *mirror) misplace() {
 	m.load()
 	p := m.people[0]
 	m.bustle(20)
+	m.with(func() { m.directory.fails["audit"] = http.StatusNotFound })
 	for _, misplaced := range []*person{p, nil} {
 		m.with(func() {
 			m.hosts[1].says[p], m.directory.misplaces = "deactivated", misplaced

@@ -3,6 +3,7 @@ package resync
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -29,7 +30,7 @@ func (j *Job) check(state *actor.State) func(*actor.Repo) {
 }
 
 func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
-	if state.Loaded() && state.Active() && state.Heard == "" && !state.Omitted() {
+	if state.Loaded() && state.IsRoutine() && !state.Omitted() {
 		if status, byExport, answered := j.turn.StillActive(j.ctx, j.did, state.Rev); answered && byExport {
 			return ClaimOf(status), actor.ByExport, nil
 		} else if answered {
@@ -49,17 +50,11 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 		return other, actor.ByHost, err
 	}
 	// Only the export can show whether it serves the account, or at which commit.
-	inDoubt := !other.Active || !state.Active() || state.Heard != ""
+	inDoubt := !other.Active || !state.IsRoutine()
 	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
 		export, failure := j.exports(state, other)
-		if errors.Is(err, hosts.ErrWebPage) && export.Status == actor.Deleted && !state.SaidDeleted {
-			if !omitted {
-				return other, actor.ByHost, err // Nothing bears the export out.
-			} else if !j.lacksItAlone(state) {
-				return actor.Claim{Status: actor.Deactivated}, actor.ByHost, nil // The host may be unwell, and a purge cannot be undone.
-			}
-		}
-		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && state.SaidDeleted
+		announced := state.Witnesses&actor.ByStream != 0
+		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && announced
 		if omitted && (passedOn || !other.Redirected && hosts.IsEvasion(failure)) {
 			if claim, is := j.disowned(state, passedOn); is {
 				return claim, actor.ByOmission, nil
@@ -95,41 +90,63 @@ func (j *Job) disowned(state *actor.State, passedOn bool) (actor.Claim, bool) {
 	return claim, err == nil && sound && (state.Omitted() || others.Whole)
 }
 
-// lacksItAlone reports whether a host's listing leaves an account out, while the host serves another.
-func (j *Job) lacksItAlone(state *actor.State) bool {
-	others, err := j.turn.ServesOthers(j.ctx, j.did, !state.Omitted())
-	return err == nil && others.Served && !others.Redirected && (state.Omitted() || others.Whole)
+// unwellTries is how many checks, about a quarter of an hour's, a host may answer with nothing but a denial of the export before that counts.
+const unwellTries = 11
+
+// weighDenial follows a host's word that it lacks a loaded account. It reports whether the host's own listing agrees.
+// If only the export has been denied, the host must also serve another account's.
+func (j *Job) weighDenial(state *actor.State, by actor.Party) (unlisted bool, err error) {
+	w := j.shard.World()
+	mayBeUnwell := by == actor.ByExport && state.Active() && state.CheckFailures < unwellTries
+	if mayBeUnwell || state.SeeksWitness(w, by) {
+		swept := state.Omissions > 0
+		others, err := j.turn.ServesOthers(j.ctx, j.did, !swept && w.Chosen)
+		if err != nil && mayBeUnwell && !hosts.IsNoMethod(err) {
+			return false, fmt.Errorf("its host denies the export, and its listing fails: %w", err)
+		}
+		unlisted = err == nil && !others.Redirected && (swept || others.Whole) && (others.Served || by != actor.ByExport)
+	}
+	if unlisted || state.DenialMatters(w) {
+		// The old home of a migrated account says the same. A changed host moves the epoch.
+		err = j.shard.Refresh(j.ctx, j.did, true)
+	}
+	return unlisted, err
 }
 
-// confirmsLoss reports whether a host that has no export of an account says nothing else of it either.
-// One that still has a status for it, or gives a web page, may be failing, and its word purges nothing.
-func (j *Job) confirmsLoss() bool {
+// confirmsLoss says whose word it is that a host has no export of an account. One that still has a status for it is only failing.
+func (j *Job) confirmsLoss() (actor.Party, bool) {
 	status, err := j.turn.Status(j.ctx, j.did, false)
-	return errors.Is(err, hosts.ErrNoAnswer) && !errors.Is(err, hosts.ErrWebPage) || err == nil && ClaimOf(status).Status == actor.Deleted
+	if err != nil {
+		return actor.ByExport, errors.Is(err, hosts.ErrNoAnswer)
+	}
+	return actor.ByHost, ClaimOf(status).Status == actor.Deleted
 }
 
 // verdict takes the word of the host, or of what stands in for it, unless the repo
 // has changed since epoch.
 func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by actor.Party, err error) func(*actor.Repo) {
-	notTheHosts := err == nil && by != actor.ByHearsay && !claim.TakenDown()
+	notTheHosts, cleared := err == nil && by != actor.ByHearsay && !claim.TakenDown(), false
 	switch {
 	case err != nil:
 	case !claim.Active && claim.Status == actor.Deleted && state.Loaded():
-		// The old home of a migrated account says the same. A changed host moves the epoch.
-		err = j.shard.Refresh(j.ctx, j.did, true)
-	case claim.Active && state.Upstream:
+		claim.Unlisted, err = j.weighDenial(state, by)
+	case claim.Active && state.Takedowns != "":
 		var takedown actor.Claim
 		if takedown, err = j.relayTakedown(state); takedown.TakenDown() {
 			claim, by = takedown, actor.ByRelay
 		}
+		cleared = claim.Active
 	}
 	return func(r *actor.Repo) {
 		switch w := j.shard.World(); {
 		case r.Epoch != epoch:
 			return
 		case err == nil:
+			if cleared {
+				r.NoRelayObjects()
+			}
 			r.Decided(w, claim, by)
-		case r.Check:
+		case j.step == check:
 			r.CheckFailed(w, err)
 		default:
 			r.FetchFailed(w, err, true)

@@ -57,9 +57,12 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 		err = j.fetchFrom(x, 0, state)
 	}
 	if verdict, ok := errors.AsType[*hosts.RepoError](err); ok && j.host != s.Seed {
-		claim := ClaimOf(verdict.Status())
-		if claim.Status != actor.Deleted || !state.Loaded() || j.confirmsLoss() {
-			return j.verdict(state, j.attempt.Epoch, claim, actor.ByExport, nil)
+		claim, by, confirmed := ClaimOf(verdict.Status()), actor.ByExport, true
+		if claim.Status == actor.Deleted && state.Loaded() {
+			by, confirmed = j.confirmsLoss()
+		}
+		if confirmed {
+			return j.verdict(state, j.attempt.Epoch, claim, by, nil)
 		}
 	}
 	stats := s.Stats

@@ -165,16 +165,16 @@ func (j *Job) Plan(r *actor.Repo) bool {
 
 func (j *Job) next(r *actor.Repo) step {
 	q, wanted := store.QueueOf(&r.State)
-	switch {
+	switch request := r.Decide(j.shard.World()).Request; {
 	case !wanted || q.Class == actor.Keyless || j.shard.HostOf(q) != j.host:
 		return stop
-	case j.class == actor.Repair && q.Class != actor.Repair:
-		return stop // Only its check was urgent.
-	case !r.HasKey(j.shard.World()):
+	case q.Class != j.class && (j.class == actor.Repair || j.class == actor.Question):
+		return stop // The turn was for its check alone.
+	case request == actor.Resolve:
 		return resolve
 	case j.needsVetting(&r.State):
 		return vet
-	case r.Check && r.CheckAt == 0:
+	case request == actor.AskHost:
 		return check
 	}
 	j.attempt = r.BeginFetch()

@@ -46,7 +46,7 @@ func (j *Job) needsVetting(s *actor.State) bool {
 
 // unheardRelays returns those that may have taken down, unknown to us, an account that is about to be loaded.
 func (j *Job) unheardRelays(s *actor.State) (relays []string) {
-	if s.Loaded() || s.Upstream || !s.Known && s.Probed {
+	if s.Loaded() || s.Takedowns != "" || !s.Known && s.Probed {
 		return nil
 	}
 	for _, relay := range j.shard.Hosts.Relays() {

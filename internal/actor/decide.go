@@ -1,0 +1,105 @@
+package actor
+
+import "cmp"
+
+// Request is what a repo needs of its turn at its host.
+type Request uint8
+
+// The requests, in the order in which a turn makes them.
+const (
+	NoRequest Request = iota
+	Resolve           // the DID, first
+	AskHost           // for the account's status
+	Fetch
+)
+
+// Decision is all that follows from a repo's evidence.
+type Decision struct {
+	Status  string // "" shows the account, Deleted and the operator's removals purge it, and any other hides it
+	Request Request
+}
+
+// Decide changes nothing. Of State.Status, the last verdict, it needs only that a
+// purge is not called off, and that a hidden account keeps its status while its copy is in doubt.
+func (r *Repo) Decide(w World) Decision { return Decision{r.verdict(w), r.request(w)} }
+
+func (r *Repo) verdict(w World) string {
+	switch {
+	case r.Removed():
+		return r.Status
+	case r.isDeleted(w):
+		return Deleted
+	case r.Hidden || r.HostHidden:
+		return Blocked
+	case r.Objection() != "":
+		return r.Objection()
+	case r.Standing.hides():
+		return Desynchronized
+	case r.Active() || !r.copyIsInDoubt():
+		return ""
+	case r.Status == Deleted:
+		return Desynchronized
+	}
+	return r.Status
+}
+
+// Objection is the status that a host's or a relay's word gives the account, short of a purge.
+func (s *State) Objection() string {
+	switch {
+	case s.Said == Deleted:
+		return Deactivated
+	case s.Takedowns.stand():
+		return cmp.Or(s.Said, Takendown)
+	}
+	return s.Said
+}
+
+// isDeleted takes two witnesses before records go, unless one is the directory's tombstone.
+func (r *Repo) isDeleted(w World) bool {
+	switch {
+	case r.Tombstoned && r.Key == "" && r.Host == "", r.Said == Deleted && (!r.Loaded() || r.Status == Deleted):
+		return true
+	case r.Said == "":
+		return false
+	case !r.trusted() || !recent(w, r.ResolvedAt) || r.mayHaveMoved(w):
+		return false // The old home of an account that has moved says the same.
+	case r.Host == "":
+		return r.Loaded() && r.Witnesses&ByStream != 0
+	}
+	return r.Said == Deleted && !r.Check && r.Witnesses != 0
+}
+
+func (r *Repo) request(w World) Request {
+	checking := r.Check && r.CheckAt == 0
+	switch _, wanted := r.Wanted(); {
+	case !wanted:
+		return NoRequest
+	case checking && r.Served() && r.trusted():
+		return AskHost // Its answer can show nothing, so an old identity will do.
+	case !r.HasKey(w) || r.keyIsOld(w):
+		return Resolve
+	case checking:
+		return AskHost
+	}
+	return Fetch
+}
+
+// Settle makes the verdict the repo's status. Call it after every event.
+func (r *Repo) Settle(w World) {
+	if status := r.verdict(w); status != r.Status {
+		if r.setStatus(status); status == Deleted && r.Rev != 0 {
+			r.Said = Deleted // Only its host brings it back.
+		}
+	}
+	if r.lacksPoll(w) {
+		r.PollAt = w.Now.Add(PollEvery)
+	}
+}
+
+func (r *Repo) setStatus(status string) {
+	r.TellStatus = r.TellStatus || r.Rev != 0 && !r.Removed() // Its next load tells of a repo that is tracked again.
+	r.Status, r.Withdraw = status, r.Loaded()
+	r.InLog.HasStatus = false
+	r.RetryAt, r.Review = 0, r.Inbox > 0 // The change that an app failed on must not hold this one up.
+	r.Epoch++
+}

@@ -1,0 +1,163 @@
+package actor
+
+import (
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// What hosts and relays say of an account. None of it is signed. docs/accounts.md gives the reasons for the rules.
+
+// Claim is someone's word on a repo.
+type Claim struct {
+	Active bool
+	Status string
+	Rev    atp.Rev // 0 if not given
+	Head   atp.ShortCID
+
+	Relay      string // whose word it is, if a relay's
+	Redirected bool   // the server that was asked left it to another
+	Unlisted   bool   // the host's listing was read for the purpose, and lacks the account
+}
+
+// status names the reason for hiding. Outside text is bounded, and cannot pose
+// as the operator's decision.
+func (c Claim) status() string {
+	switch {
+	case c.Active:
+		return ""
+	case c.Status == "" || isOperators(c.Status) || len(c.Status) > 32:
+		return Deactivated
+	}
+	return strings.ToValidUTF8(c.Status, "?")
+}
+
+// TakenDown reports whether someone other than its owner has hidden the account.
+func (c Claim) TakenDown() bool {
+	return !c.Active && (c.Status == Takendown || c.Status == "suspended")
+}
+
+// Party is someone who speaks of an account. Each may say all that those before it may.
+type Party uint8
+
+const (
+	// ByStranger is a server that the host redirects to. It can only have the host asked.
+	ByStranger Party = iota
+	// ByRelay is a source's stream, its listing, its getRepoStatus or its list of banned hosts. It can hide.
+	ByRelay
+	// ByListing is a row of the current host's listRepos, which may be stale.
+	ByListing
+	// ByHearsay is the latest event or row, once the host has turned out to give no answer of its own. It can show.
+	ByHearsay
+	// ByHost is the current host's own reply to getRepoStatus or getLatestCommit. It can deny that it has the account.
+	ByHost
+	// ByExport is its own reply to getRepo.
+	ByExport
+	// ByOmission is its failure to list or to confirm this account, while it does both for others.
+	ByOmission
+)
+
+// Witnesses is a set of those who bear out a host's denial that it has an account.
+type Witnesses uint8
+
+// The witnesses.
+const (
+	ByStream   Witnesses = 1 << iota // the latest event announced the deletion
+	byListing                        // the host's listing calls it deleted, or lacks it
+	byPatience                       // the host has denied it for denialLasts
+)
+
+const denialLasts = 24 * time.Hour
+
+// Testimony is the evidence of an account's status.
+type Testimony struct {
+	// Said is the status in the present host's last answer. If that is active, another's objection stands in until the next.
+	Said string
+	// Heard is what the host is to be asked about: the status in the latest event or row, or one of the prompts below.
+	Heard     string
+	Takedowns Takedowns
+
+	DeniedAt  Time // since when Said has been Deleted
+	Witnesses Witnesses
+	Omissions uint8 // whole listings running that have left the account out, since its host last confirmed it
+
+	Disputes   uint8 // checks running that a listing has caused by calling a hidden account active
+	DisputedAt Time
+	Refusals   uint8   // of getRepo running, that no other word of the host has borne out
+	RefusedRev atp.Rev // what the host claimed before the last of them
+}
+
+// None of these can be a status, which is valid text.
+const (
+	heardActive   = "\xffa"
+	heardUnlisted = "\xffu" // a whole listing has left it out
+	heardNothing  = "\xffn" // no listing has reached it, and one that does will do for an answer
+	heardBadRow   = "\xffb" // its row may be wrong
+)
+
+// IsRoutine reports whether nobody has called the account anything but active.
+func (s *State) IsRoutine() bool {
+	return s.Active() && (s.Heard == "" || s.Heard == heardNothing || s.Heard == heardBadRow)
+}
+
+// IsPolled reports whether the host is to be asked only because no listing has reached the account.
+func (s *State) IsPolled() bool { return s.Heard == heardNothing }
+
+// DenialMatters reports whether the host's next denial would be news, or may purge the account.
+func (s *State) DenialMatters(w World) bool {
+	return s.Said != Deleted || s.Witnesses != 0 || s.Omissions > 0 || s.DeniedAt.Add(denialLasts) <= w.Now
+}
+
+// SeeksWitness reports whether a party's denial is worth reading the host's listing for.
+func (s *State) SeeksWitness(w World, by Party) bool {
+	if s.Witnesses != 0 || s.Omissions > 0 {
+		return s.Witnesses == 0 && by == ByExport
+	}
+	return w.Chosen && (s.Said != Deleted || w.Now < s.DeniedAt.Add(4*PollEvery)) // No sweep may come.
+}
+
+// say records as much of a party's word as it has the power to give.
+func (r *Repo) say(w World, by Party, status string) {
+	if status == Deleted && by < ByHost && r.Said != Deleted {
+		status = Deactivated
+	}
+	if status == r.Said || by == ByStranger || status == "" && by < ByHearsay {
+		return
+	}
+	if r.Said, r.DeniedAt = status, 0; status == Deleted && r.Loaded() {
+		r.DeniedAt = w.Now
+	}
+	if status != "" {
+		r.unconfirm()
+	}
+	r.Epoch++
+}
+
+// askHost has the status checked at once.
+func (s *State) askHost() {
+	if s.Check, s.CheckAt = true, 0; s.Heard == heardNothing || s.Heard == heardBadRow {
+		s.Heard = ""
+	}
+}
+
+// moved drops what the last host has said, but for its hiding, which lasts until the new one answers.
+func (r *Repo) moved(w World) {
+	r.Epoch++
+	r.Disputes, r.Refusals, r.Omissions = 0, 0, 0
+	if r.Said == Deleted && r.Status != Deleted {
+		r.Said, r.DeniedAt = Deactivated, 0
+	}
+	switch r.Witnesses &= ByStream; {
+	case r.Tombstoned:
+		r.Check = false
+	case r.Host == "":
+		if r.Witnesses != 0 {
+			r.NeedKey(w) // The purge needs a lookup.
+		}
+	default:
+		if r.Witnesses = 0; (r.Check || r.Rev != 0 || !r.Active()) && !r.ignores(w) {
+			r.askHost()
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"bufio"
+	"compress/gzip"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+)
+
+// Each line has a state that the actor's tests reached under format 3, after the class of its
+// queue or -1, its timer and its phase. Rows for those are on disk, and are found again only if they still follow from it.
+func TestAStateOfFormat3KeepsItsPlaceInEveryIndex(t *testing.T) {
+	file, err := os.Open("testdata/states-3.txt.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	text, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	var rows, oldBytes, newBytes int
+	for lines := bufio.NewScanner(text); lines.Scan(); rows++ {
+		var want [3]int64
+		var row []byte
+		_, err := fmt.Sscanf(lines.Text(), "%d %d %d %x", &want[0], &want[1], &want[2], &row)
+		require.NoError(t, err)
+		var s, again actor.State
+		require.NoError(t, decodeState(row, &s))
+		want[2] = int64(tallies[want[2]])
+		have := [3]int64{-1, int64(s.WakeAt()), int64(tallyOf(&s))}
+		if class, wanted := s.Wanted(); wanted {
+			have[0] = int64(class)
+		}
+		if s.HasWorkInHand() {
+			have[1] = int64(atTakeover)
+		}
+		require.Equal(t, want, have, "%+v", s)
+		require.NoError(t, decodeState(encodeState(&s), &again))
+		require.Equal(t, s, again)
+		oldBytes, newBytes = oldBytes+len(row), newBytes+len(encodeState(&s))
+
+		r := actor.Repo{State: s}
+		require.Equal(t, s.Status, r.Decide(actor.World{Now: s.ResolvedAt}).Status, "%+v", s)
+	}
+	require.Greater(t, rows, 500)
+	require.Less(t, newBytes, oldBytes)
+	t.Log("bytes a row:", oldBytes/rows, "then, and now", newBytes/rows)
+}

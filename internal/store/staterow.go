@@ -1,0 +1,115 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+// stateMark starts a state's row. It is a zero in two bytes, which no row of an earlier format can start with.
+const stateMark = "\x80\x00"
+
+// stateRow reads or writes a repo's state. Most fields of most states are zero, so each has a bit that says
+// whether it follows. A byte of such bits comes before every eight fields. Those past the end of a row are zero.
+type stateRow struct {
+	codec
+	bits, bit byte // the byte that was read, and the next field's place in it
+	bitsAt    int  // where it was written
+}
+
+// fields is the stored format. Only ever add to its end.
+func (c *stateRow) fields(s *actor.State) {
+	c.flags(&s.Known, &s.Behind, &s.Review, &s.Check, &s.Forced, &s.Seeded, &s.TellStatus, &s.TellIdentity, &s.Damaged, &s.Claimed, &s.Probed,
+		&s.Counted, &s.Withdraw, &s.Hidden, &s.HostHidden, &s.Tracked, &s.Tombstoned,
+		&s.InLog.Untold, &s.InLog.Retold, &s.InLog.HasStatus, &s.InLog.Forgotten)
+	someNumbers(c, &s.ID, &s.Apps, &s.Asked, &s.Answered, &s.Distrusted, &s.ErasedAs, &s.InLog.Load, &s.InLog.Had)
+	someNumbers(c, &s.Rev, &s.Seen, &s.Hint, &s.Tried, &s.RefusedRev, &s.InLog.Streamed, &s.InLog.Ahead)
+	someNumbers(c, &s.Copy, &s.Stage, &s.InLog.Last, &s.InLog.Hidden)
+	someNumbers(c, &s.Records, &s.Unkept, &s.Rows, &s.DirectorySeq, &s.Inbox, &s.InboxBytes)
+	someNumbers(c, &s.VerifiedAt, &s.OperatedAt, &s.ChangedAt, &s.ResolvedAt, &s.AnnouncedAt, &s.AnnouncedFor, &s.DeniedAt, &s.DisputedAt,
+		&s.FetchedAt, &s.FailingSince, &s.RestUntil, &s.LookupAt, &s.CheckAt, &s.PollAt, &s.HintAt, &s.FetchAt, &s.RetryAt)
+	someNumbers(c, &s.LookupFailures, &s.CheckFailures, &s.ParkFailures, &s.Strikes, &s.Relapses, &s.Disputes, &s.Refusals, &s.Omissions)
+	someNumbers(c, &s.HintHead, &s.Rival)
+	someNumbers(c, &s.Origin)
+	someNumbers(c, &s.Class)
+	someNumbers(c, &s.Standing)
+	someNumbers(c, &s.Witnesses)
+	someTexts(c, &s.Status, &s.Said, &s.Heard, &s.InLog.Reason, &s.Problem, &s.ListedBy, &s.Host, &s.Handle)
+	someTexts(c, &s.Skipped, &s.InLog.HadNot)
+	someTexts(c, &s.FormerKeys, &s.FormerHosts, &s.Unplaced)
+	someTexts(c, &s.Takedowns)
+	someTexts(c, &s.Filters)
+	someTexts(c, &s.Key)
+	if c.has(s.Root != atp.CID{}) {
+		link(&c.codec, &s.Root)
+	}
+	someTexts(c, &s.Commit)
+}
+
+// has writes whether the next field is set, or reads that.
+func (c *stateRow) has(set bool) bool {
+	if c.bit <<= 1; c.bit == 0 {
+		c.nextBits()
+	}
+	if !c.writing {
+		return c.bits&c.bit != 0
+	} else if set {
+		c.out[c.bitsAt] |= c.bit
+	}
+	return set
+}
+
+func (c *stateRow) nextBits() {
+	switch c.bit, c.bits = 1, 0; {
+	case c.writing:
+		c.bitsAt, c.out = len(c.out), append(c.out, 0)
+	case len(c.in) > 0:
+		c.bits, c.in = c.in[0], c.in[1:]
+	}
+}
+
+func (c *stateRow) flags(fields ...*bool) {
+	for _, f := range fields {
+		if c.has(*f) && !c.writing {
+			*f = true
+		}
+	}
+}
+
+func someNumbers[T ~uint8 | ~uint32 | ~uint64 | ~int64](c *stateRow, fields ...*T) {
+	for _, f := range fields {
+		if c.has(*f != 0) {
+			numbers(&c.codec, f)
+		}
+	}
+}
+
+func someTexts[T ~string](c *stateRow, fields ...*T) {
+	for _, f := range fields {
+		if c.has(*f != "") {
+			texts(&c.codec, f)
+		}
+	}
+}
+
+func encodeState(s *actor.State) []byte {
+	c := stateRow{codec: codec{writing: true, out: append(make([]byte, 0, 512), stateMark...)}}
+	c.fields(s)
+	return c.out
+}
+
+func decodeState(value []byte, s *actor.State) error {
+	rest, current := bytes.CutPrefix(value, []byte(stateMark))
+	c := stateRow{codec: codec{in: rest}}
+	if *s = (actor.State{}); current {
+		c.fields(s)
+	} else {
+		s.Adopt(c.oldState(s))
+	}
+	if c.failed {
+		return fmt.Errorf("%w: repo state", ErrCorrupt)
+	}
+	return nil
+}
