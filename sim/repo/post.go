@@ -81,7 +81,7 @@ func (g *generator) post(odd Oddity) {
 		}
 	}
 	if odd == FalseDate {
-		g.micros = 0
+		g.dated = 0
 	}
 	g.createdAt()
 	g.from, g.to = from, to

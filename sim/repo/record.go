@@ -35,7 +35,7 @@ func OddityOf(rev wire.TID) Oddity { return Oddity(max(rev.Clock(), oddClock) - 
 
 // Record makes the record that a revision wrote at a key, in buf's memory.
 func (b Base) Record(buf []byte, key Key, rev wire.TID) Record {
-	g := generator{Base: b, micros: key.tid().Micros(), rand: NewRand(b.seed^uint64(key), uint64(rev)), b: buf[:0]}
+	g := generator{Base: b, micros: key.tid().Micros(), dated: dateOf(key, rev), rand: NewRand(b.seed^uint64(key), uint64(rev)), b: buf[:0]}
 	c := key.Collection()
 	switch c {
 	case Profile:
@@ -98,6 +98,7 @@ func (w *World) someone(rank int) int {
 type generator struct {
 	Base
 	micros   int64 // when the record was first written
+	dated    int64 // its createdAt, in microseconds
 	rand     Rand
 	b        []byte
 	from, to int // the last text written
@@ -163,9 +164,13 @@ func (g *generator) referTo(author int, key Key, r Rand) {
 	g.text(key.Append(append(g.world.AppendDID(append(text[:0], "at://"...), author), '/')))
 }
 
-// createdAt is up to 0.9 s before the key, and differs among the records of a commit, so that no two are the same.
 func (g *generator) createdAt() {
-	g.b = AppendTime(append(g.b, "\x69createdAt"...), time.UnixMicro(g.micros-g.micros%450*2000))
+	g.b = AppendTime(append(g.b, "\x69createdAt"...), time.UnixMicro(g.dated))
+}
+
+// dateOf is up to 0.9 s before the revision. It keeps apart the records of a commit, and the versions of a record.
+func dateOf(key Key, rev wire.TID) (micros int64) {
+	return rev.Micros() - (key.tid().Micros()+rev.Micros())%450*2000
 }
 
 // AppendTime appends a CBOR text in the form 2026-01-02T15:04:05.000Z.
