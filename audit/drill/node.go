@@ -35,6 +35,9 @@ var verbs = map[string]func(n *node, group []int) error{
 	"start": func(n *node, _ []int) error {
 		return n.start(&n.process, n.disk, 2480, peerFlags(peerAddress(n.index)))
 	},
+	"start-listening": func(n *node, _ []int) error {
+		return n.start(&n.process, n.disk, 2480, []string{"--peer-listen", peerAddress(n.index), "--join", peerAddress(n.index)})
+	},
 	"start-alone": func(n *node, _ []int) error { return n.start(&n.process, n.disk, 2480, nil) },
 	"stop":        func(n *node, _ []int) error { return n.process.Load().end(syscall.SIGTERM) },
 	"kill":        func(n *node, _ []int) error { return n.process.Load().end(syscall.SIGKILL) },
