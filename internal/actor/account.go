@@ -73,7 +73,7 @@ func (r *Repo) listedAs(w World, c Claim) {
 		r.Takedowns = r.Takedowns.turn(told, echoed)
 	}
 	switch {
-	case c.status() == r.Said, r.Check && !r.IsPolled() && (r.Said != "" || by == ByStranger):
+	case c.status() == r.Said, r.Check && !r.isPolled() && (r.Said != "" || by == ByStranger):
 	case c.Active:
 		r.dispute(w, by, c)
 	case by == ByListing && r.Rev == 0 && r.Said == "" && !r.Fetching && r.Inbox == 0 && c.status() != Deleted:

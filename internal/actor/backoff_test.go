@@ -62,6 +62,20 @@ func TestLostCommitsThatCancelOutAreNoticedOnAHostWithoutSince(t *testing.T) {
 	})
 }
 
+func TestASignedPrevShowsLostCommitsThatCancelOut(t *testing.T) {
+	g := loadedRig(t)
+	g.truth.repo.SignsPrev = true
+	g.deliver(g.frames(1)...)
+	const path = "app.test.note/brief"
+	g.truth.repo.Commit(verifytest.Put(path, map[string]any{"n": 1}))
+	g.truth.repo.Commit(verifytest.Delete(path))
+	c := g.truth.commit()
+	c.Since = 0
+	g.deliver(c.Frame(1))
+	g.run(time.Minute)
+	g.told("commit 1", "snapshot 2")
+}
+
 func TestAFirstLoadOutlastsAShortRefusal(t *testing.T) {
 	g := newRig(t)
 	listAlwaysActive(g, 3*time.Minute, func(checking bool) {

@@ -36,7 +36,7 @@ func (r *Repo) listedAt(w World, c Claim) {
 		if !r.Check {
 			r.Check, r.Heard, r.CheckAt = true, heardNothing, w.Now.Add(unclearGrace)
 		}
-	case r.IsPolled() && r.Active():
+	case r.isPolled() && r.Active():
 		r.endCheck(w) // The row has answered.
 	}
 }

@@ -34,7 +34,7 @@ func (r *Repo) Listed(w World, host string, c Claim) {
 // Settled reports whether Listed will change nothing, however late, for an active
 // row from the repo's own host that has the held commit, or any if none is held.
 func (r *Repo) Settled() bool {
-	return r.Active() && r.Host != "" && !r.Claimed && !r.IsPolled() && r.Omissions == 0 && r.Witnesses == 0 && !r.isWeb() && !r.owesLookup() &&
+	return r.Active() && r.Host != "" && !r.Claimed && !r.isPolled() && r.Omissions == 0 && r.Witnesses == 0 && !r.isWeb() && !r.owesLookup() &&
 		(r.Loaded() || r.Known && r.Strikes == 0 && !r.Seeded)
 }
 
@@ -67,16 +67,9 @@ func (r *Repo) Offered(w World, c Claim) {
 	}
 }
 
-// Unlistable has the host asked about a repo that its listing has failed to reach. That says nothing of the account.
-func (r *Repo) Unlistable() {
-	if r.Loaded() && !r.Removed() && !r.Check {
-		r.Check, r.Heard = true, heardNothing
-	}
-}
-
 // ListingDoubted has the host asked about a repo whose row may be wrong. So the next row is no answer.
 func (r *Repo) ListingDoubted() {
-	if r.Loaded() && !r.Removed() && (!r.Check || r.IsPolled()) {
+	if r.Loaded() && !r.Removed() && (!r.Check || r.isPolled()) {
 		r.Check, r.Heard = true, heardBadRow
 	}
 }

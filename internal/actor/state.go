@@ -208,7 +208,7 @@ func (s *State) Wanted() (Class, bool) {
 	if s.Served() && !s.NeedsFetch() && (s.Heard == heardNothing || s.Heard == heardUnlisted) {
 		return Question, due && s.Host != ""
 	}
-	if s.Rev != 0 || s.Check && s.CheckAt == 0 && s.Heard != "" && !s.IsPolled() {
+	if s.Rev != 0 || s.Check && s.CheckAt == 0 && s.Heard != "" && !s.isPolled() {
 		return Repair, due && s.Host != ""
 	}
 	return s.Class, due && (s.Host != "" || s.Seeded)

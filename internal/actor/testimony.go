@@ -101,8 +101,17 @@ func (s *State) IsRoutine() bool {
 	return s.Active() && (s.Heard == "" || s.Heard == heardNothing || s.Heard == heardBadRow)
 }
 
-// IsPolled reports whether the host is to be asked only because no listing has reached the account.
-func (s *State) IsPolled() bool { return s.Heard == heardNothing }
+// isPolled reports whether the host is to be asked only because no listing has reached the account.
+func (s *State) isPolled() bool { return s.Heard == heardNothing }
+
+// MayBeDisowned reports whether a host that evades a question about a loaded account is to be compared with its other accounts.
+// silent says that it has no status method, and so does not count as failing.
+func (s *State) MayBeDisowned(w World, silent bool) bool {
+	const beforeHiding, beforePurge = 2, 7 // failures: 3 s, and two minutes
+	lasts := func(failures uint8) bool { return silent || s.CheckFailures >= failures }
+	unswept := w.Chosen || s.Heard == heardBadRow && s.Witnesses == 0 && lasts(beforeHiding) || s.Witnesses&ByStream != 0 && lasts(beforePurge)
+	return s.Loaded() && (s.Omitted() || unswept)
+}
 
 // DenialMatters reports whether the host's next denial would be news, or may purge the account.
 func (s *State) DenialMatters(w World) bool {

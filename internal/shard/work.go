@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -142,4 +143,26 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 	if err == nil && l.log.Wait(l.ctx, t) == nil && wanted {
 		l.notify(queue)
 	}
+}
+
+// Neighbour draws from a few repos of each shard that the node has a copy of, however old.
+func (p port) Neighbour(host, did string) string {
+	const few = 8
+	var found []string
+	for s := 0; s < p.l.env.Shards && len(found) < few; s++ {
+		v, seen := store.View{Shard: store.Shard(s), Reader: p.l.env.DB}, 0
+		_ = v.HostRepos(host, 0, func(id uint32) error { // A shard that cannot be read has none.
+			if other, served, _ := v.Owner(id); served && other != did {
+				found = append(found, other)
+			}
+			if seen++; seen == few {
+				return errEnough
+			}
+			return nil
+		})
+	}
+	if len(found) == 0 {
+		return ""
+	}
+	return found[rand.IntN(len(found))] //nolint:gosec // Any will do, but not always the same.
 }

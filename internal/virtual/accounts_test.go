@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
 // mirror is one node that follows a village.
@@ -175,9 +176,12 @@ func TestAccountsChild(t *testing.T) {
 		})
 		m.drawSettings(d)
 		m.start()
+		thieves := dice{rand.New(rand.NewPCG(*from, 5))}
 		for range 10 + d.IntN(30) {
 			time.Sleep(d.upTo(oneOf(d, 100*milli, 2*second, 20*second)).D())
-			m.disturb(d)
+			if m.disturb(d); thieves.oneIn(6) {
+				m.forgeAfterGap(thieves)
+			}
 		}
 		m.converge()
 		m.silently(func() {
@@ -225,7 +229,7 @@ func (m *mirror) disturb(d dice) {
 		change(func() { m.setStatus(p, oneOf(d, "", "", "", "deactivated", "takendown", deleted)) })
 	default:
 		change(func() {
-			if p.status == "" && roll == 9 && m.moves(p) == 0 {
+			if p.status == "" && roll == 9 && !p.moved {
 				m.move(p, oneOf(d, "deactivated", deleted))
 			} else if p.status == "" {
 				m.commit(p)
@@ -234,6 +238,26 @@ func (m *mirror) disturb(d dice) {
 	}
 }
 
-func (v *village) moves(p *person) int {
-	return len(slices.DeleteFunc(slices.Clone(v.operations), func(op operation) bool { return op.of != p })) - 1
+// forgeAfterGap retires a key while events are lost, and perhaps the node is stopped or the export fails. The key then signs a commit
+// that follows the last one before the gap. Its revision is far ahead, so a mirror that applied it would never match again.
+func (m *mirror) forgeAfterGap(d dice) {
+	p, stops, outage := m.people[d.IntN(4)], d.oneIn(3), oneOf(d, 0, d.upTo(5*second), d.upTo(90*second))
+	m.t.Log(time.Now().Format(time.StampMilli), "a forgery for", p.DID, "with a stop:", stops, "and no export for", outage.D())
+	if stops {
+		m.stop()
+	}
+	var thief *verifytest.Repo
+	m.inGap(func() {
+		if thief = p.Clone(); outage != 0 {
+			m.directory.fails["export"] = http.StatusInternalServerError
+		}
+		p.Rotate()
+		m.operate(p)
+	})
+	time.AfterFunc(outage.D(), func() { m.with(func() { delete(m.directory.fails, "export") }) })
+	thief.SetRev(thief.Head().Rev + 1<<40)
+	m.with(func() { m.publish(p, thief.Commit(verifytest.Put("app.test.note/stolen", map[string]any{})).Frame) })
+	if stops {
+		m.start()
+	}
 }

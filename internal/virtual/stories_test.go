@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func TestStoryChild(t *testing.T) {
 }
 
 func stories() []story {
-	all := append(takedownStories(), chosenStories()...)
+	all := slices.Concat(takedownStories(), chosenStories(), deletionStories())
 	for _, code := range []int{http.StatusInternalServerError, http.StatusNotFound, http.StatusBadRequest} {
 		for _, chosen := range []bool{false, true} {
 			all = append(all, story{fmt.Sprint("deleted on a host that answers ", code, pick(chosen, ", chosen", "")), func(m *mirror) {

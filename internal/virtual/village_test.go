@@ -40,6 +40,7 @@ type person struct {
 	*verifytest.Repo
 	host   *server
 	status string // at its host
+	moved  bool
 }
 
 const deleted = "deleted"
@@ -239,7 +240,7 @@ func (v *village) hold(relay *server, p *person, status string) {
 
 // move leaves a copy with some status at the old host.
 func (v *village) move(p *person, left string) {
-	p.host.says[p] = left
+	p.host.says[p], p.moved = left, true
 	p.host = pick(p.host == v.hosts[0], v.hosts[1], v.hosts[0])
 	delete(p.host.says, p)
 	p.Rotate()

@@ -44,8 +44,7 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 			return export, actor.ByExport, nil
 		}
 	}
-	// A host that is not listed would never leave an account out.
-	omitted := state.Loaded() && (state.Omitted() || j.shard.World().Chosen)
+	omitted := state.MayBeDisowned(j.shard.World(), silent)
 	if !silent && (!omitted || !hosts.IsEvasion(err)) {
 		return other, actor.ByHost, err
 	}
@@ -85,9 +84,23 @@ func (j *Job) disowned(state *actor.State, passedOn bool) (actor.Claim, bool) {
 	if !news {
 		return claim, false
 	}
-	others, err := j.turn.ServesOthers(j.ctx, j.did, !state.Omitted())
+	chosen := j.shard.World().Chosen
+	others, err := j.turn.ServesOthers(j.ctx, j.did, chosen && !state.Omitted())
+	if hosts.IsNoMethod(err) {
+		return claim, !passedOn && j.servesNeighbour()
+	}
 	sound := others.Served && (passedOn || !others.Redirected) || others.None && !passedOn && !others.Redirected
-	return claim, err == nil && sound && (state.Omitted() || others.Whole)
+	return claim, err == nil && sound && (state.Omitted() || chosen && others.Whole)
+}
+
+// servesNeighbour stands in for ServesOthers at a host that has no listing.
+func (j *Job) servesNeighbour() bool {
+	did := j.shard.Neighbour(j.host, j.did)
+	if did == "" {
+		return false
+	}
+	export, _ := j.turn.Exports(j.ctx, did, 0) // No failure comes with Active.
+	return export.Active && !export.Redirected
 }
 
 // unwellTries is how many checks, about a quarter of an hour's, a host may answer with nothing but a denial of the export before that counts.

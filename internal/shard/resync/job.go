@@ -30,6 +30,8 @@ type Leader interface {
 	Refresh(ctx context.Context, did string, urgent bool) error
 	// HasNamed reports whether the DID's log shows a host.
 	HasNamed(ctx context.Context, did, host string) bool
+	// Neighbour returns another account of a host that this node serves, or "".
+	Neighbour(host, did string) string
 	// Park holds a repo back after its change failed. It runs on the repo's queue.
 	Park(*actor.Repo, error)
 	// ReportDamage has the node find out whose copy is wrong, if err speaks of damage.

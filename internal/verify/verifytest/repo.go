@@ -23,6 +23,8 @@ import (
 // Repo is one account's repo and key. Equal calls give equal bytes. It is safe for concurrent use.
 type Repo struct {
 	DID string
+	// SignsPrev makes each commit name the last, as few hosts do.
+	SignsPrev bool
 
 	mu      sync.Mutex
 	key     *secec.PrivateKey
@@ -146,6 +148,9 @@ var signOptions = &secec.ECDSAOptions{Encoding: secec.EncodingCompact}
 func (r *Repo) signLocked(root atp.CID) {
 	r.rev += 1 << 20 // about a millisecond
 	fields := map[string]any{"did": r.DID, "rev": r.rev.String(), "data": Link(root), "prev": nil, "version": 3}
+	if r.SignsPrev {
+		fields["prev"] = Link(r.head.CID)
+	}
 	digest := sha256.Sum256(Encode(fields))
 	fields["sig"] = must(r.key.Sign(secec.RFC6979SHA256(), digest[:], signOptions))
 	r.head = must(verify.ParseCommit(Encode(fields)))
