@@ -222,7 +222,8 @@ func describe(base repo.Base, ops []repo.Op) (out []Op) {
 		if rev == 0 {
 			return CID{}
 		}
-		return wire.Sum(base.Record(buf, key, rev).Bytes)
+		buf = base.Record(buf, key, rev).Bytes
+		return wire.Sum(buf)
 	}
 	out = make([]Op, len(ops))
 	for i, op := range ops {
@@ -328,6 +329,7 @@ func (r Repo) Diff(from, to Rev) ([]Op, bool) {
 	switch {
 	case from == to:
 	case from == 0 || to == 0:
+		ops = make([]repo.Op, 0, h.base.Len()+max(i, j))
 		for key, rev := range h.keys(max(i, j)) {
 			ops = append(ops, repo.Op{Key: key, Rev: rev})
 		}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	fastjson "github.com/go-json-experiment/json"
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -211,7 +212,7 @@ func (c *Consumer) receive(conn *websocket.Conn, patience time.Duration, out cha
 		go func() {
 			defer close(m.decoded)
 			defer buffers.Put(data)
-			c.Detail.work(func() { m.err = json.Unmarshal(data.Bytes(), m) })
+			c.Detail.work(func() { m.err = fastjson.Unmarshal(data.Bytes(), m) })
 		}()
 	}
 }

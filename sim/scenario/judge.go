@@ -164,6 +164,7 @@ func (r *run) costFigures() {
 	}
 
 	loaded := r.started.Add(time.Duration(r.figures["backfill_s"] * float64(time.Second)))
+	r.meter.bulkFigure(check.Span{From: r.started, To: loaded}, r.figures)
 	cpu, _ := r.meter.during(check.Span{From: r.started, To: loaded})
 	r.figures.Ratio("cpu_per_record_us", float64(cpu.Microseconds()), r.figures["backfill_records"])
 	live := r.traffic

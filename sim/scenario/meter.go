@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/check"
 	"github.com/larkfeed/atmirror/sim/scenario/nodes"
+	"github.com/larkfeed/atmirror/sim/spare"
 )
 
 // meter keeps the nodes' costs over time.
@@ -24,12 +25,13 @@ type sample struct {
 	written           int64         // by all nodes, in their present lives
 	commits, requests int64
 	loaded            int // repos
+	bulkBusy          float64
 }
 
 func (m *meter) sample(cluster *nodes.Cluster, stats sim.Stats, loaded int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s := sample{at: time.Now(), commits: stats.Commits, requests: stats.Requests, loaded: loaded}
+	s := sample{at: time.Now(), commits: stats.Commits, requests: stats.Requests, loaded: loaded, bulkBusy: spare.Busy()}
 	for _, n := range cluster.Nodes() {
 		u := n.Usage()
 		s.cpu, s.written = s.cpu+u.CPU, s.written+u.Written
@@ -61,6 +63,19 @@ func (m *meter) during(span check.Span) (cpu time.Duration, commits int64) {
 	}
 	from, to := at(span.From), at(span.To)
 	return to.cpu - from.cpu, to.commits - from.commits
+}
+
+// bulkFigure gives how busy the simulator's cores for exports and checking were. Near 1, they set the pace.
+func (m *meter) bulkFigure(span check.Span, fig check.Figures) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var sum, count float64
+	for _, s := range m.samples {
+		if s.at.After(span.From) && s.at.Before(span.To) {
+			sum, count = sum+s.bulkBusy, count+1
+		}
+	}
+	fig.Ratio("simulator_busy_share", sum, count)
 }
 
 // loadStretch is how many of a load's first repos are compared with as many of its last, or a quarter if that is fewer.

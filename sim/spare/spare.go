@@ -24,6 +24,12 @@ func Resize() {
 	cores.Store(&tokens)
 }
 
+// Busy returns the share of the spare cores that are in use.
+func Busy() float64 {
+	tokens := *cores.Load()
+	return float64(len(tokens)) / float64(cap(tokens))
+}
+
 // Core is one goroutine's use of a spare core. The zero value holds none.
 type Core struct{ tokens chan struct{} }
 
