@@ -1,0 +1,24 @@
+# The feed with many shards
+
+**Problem.** Polling each shard took 24% of a serving node's CPU, and a cursor of 15 KB went with every message.
+
+Six nodes with one replica shared three cores with the simulator, on a busy machine. One consumer read 500 commits/s for 15 s. Each figure is one run.
+
+| Shards | Build | Serving node, cores | Bytes a commit | Median and p99 lag, ms |
+|---|---|---|---|---|
+| 256 | Polls | 0.30, 0.28 | 1,319, 1,228 | 16, 36; 14, 28 |
+| 256 | One stream a peer | 0.27, 0.27 | 1,459, 1,414 | 16, 31; 16, 29 |
+| 256 | And cursors at 500 KB/s | 0.26, 0.25 | 1,336, 1,337 | 16, 31; 17, 33 |
+| 1,024 | Polls | 0.41 | 3,529 | 17, 71 |
+| 1,024 | One stream a peer | 0.38 | 4,259 | 20, 129 |
+| 1,024 | And cursors at 500 KB/s | 0.36 | 1,506 | 35, 146 |
+
+The stream gains less than expected. At 1,024 shards, following fell from 24% of the profile to 15%, of which 9 points are still polls: the node's own shards have no stream.
+The rise in p99 there is not explained, and may be noise. Polls remain as the fallback, so a stream needs no routing. It uses the calls' connection, since snapshots fill the bulk one.
+
+A shorter cursor was not built, since each shard needs two positions and a load number. Messages without one would change what clients see, so changes gather instead.
+
+## Not done: a new consumer's reads of states
+
+Repos are sent in load order, and states lie in DID order. In one shard with a cache of 8 MB, a read took 3.7 µs among 10,000 states, and 13.1 µs among 600,000.
+Sorting 64 at a time gave 12.1 µs, 1,024 gave 10.2, and all of them 3.6. Only a whole shard in DID order would help, and grants cannot follow that order.
