@@ -15,10 +15,11 @@ const (
 	// A host that has been failing for deadAfter waits for this part of that time.
 	deadShare = 4
 	deadAfter = deadShare * maxRetry
-	// One that was listed before, has a loaded repo or has committed is still asked in time to
-	// repair it within ten minutes. Any other is most likely a dead or parked domain.
+	// It is still asked in time to repair it within ten minutes, unless it is a stranger.
 	maxDeadWait     = 4 * time.Minute
 	maxStrangerWait = 24 * time.Hour
+	// Until it reaches maxDeadWait, a stranger's wait is this many times as long as it has been failing.
+	strangerGrowth = 3
 
 	// Failures that are over sooner than this change nothing.
 	hiccup = 15 * time.Second
@@ -118,14 +119,20 @@ func (h *Host) deadWaitLocked(now time.Time) time.Duration {
 		h.saveIfLocked(s.Began.IsZero()) // The next owner must not take it for a new host.
 	}
 	lasted := now.Sub(s.Failing)
-	if lasted < deadAfter {
-		return 0
+	h.saveIfLocked(lasted >= deadAfter && !s.Dead)
+	switch s.Dead = lasted >= deadAfter; {
+	case h.isStrangerLocked():
+		return max(min(strangerGrowth*lasted, maxDeadWait), min(lasted/deadShare, maxStrangerWait))
+	case s.Dead:
+		return min(lasted/deadShare, maxDeadWait)
 	}
-	h.saveIfLocked(!s.Dead)
-	if s.Dead = true; s.Began.IsZero() && !s.Held && !h.facts.event.After(h.since) {
-		return min(lasted/deadShare, maxStrangerWait)
-	}
-	return min(lasted/deadShare, maxDeadWait)
+	return 0
+}
+
+// isStrangerLocked reports whether the host has given no page, has no loaded repo and has not committed.
+// One that fails is most likely a dead or parked domain.
+func (h *Host) isStrangerLocked() bool {
+	return h.saved.Began.IsZero() && !h.saved.Held && !h.facts.event.After(h.since) && h.pagesReadLocked() == 0
 }
 
 // gavePage takes a page that has just come.

@@ -93,7 +93,7 @@ type Host struct {
 	savedAt time.Time
 	facts   facts
 	digest  uint64 // of the latest listing
-	known   int64  // repos, as the shards last counted them
+	known   int64  // repos, as last counted
 
 	listing, questions task
 
@@ -112,6 +112,7 @@ type task struct {
 	cancel    context.CancelCauseFunc // set while it runs
 	notBefore time.Time
 	inLine    bool      // notBefore is its turn to start
+	hurried   bool      // its wait after a failure was ended
 	failing   time.Time // since when its attempts have failed
 }
 
@@ -130,6 +131,7 @@ func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 	}
 	n.mu.Lock()
 	n.hosts[name] = h
+	n.smallRounds.SetLimit(rate.Limit(max(slowStarts, float64(len(n.hosts))/evenRound.Seconds())))
 	n.mu.Unlock()
 	h.wakeAt(h.since)
 	return h
@@ -190,6 +192,8 @@ func (h *Host) tendListingLocked(now time.Time) time.Time {
 			h.listing.cancel(errStale)
 		}
 		return now
+	case !s.Failing.IsZero() && now.Sub(s.Failing) > maxRetry && h.isStrangerLocked() && !h.listing.hurried:
+		line = h.node.strangers
 	case !s.Failing.IsZero() || !h.listing.failing.IsZero():
 		line = h.node.retries
 	case s.Began.IsZero() || s.Pages > shortListing && len(s.Ranges) > 0:
@@ -204,7 +208,18 @@ func (h *Host) tendListingLocked(now time.Time) time.Time {
 	case s.Pages > shortListing: // It may have no time to lose.
 		line = h.node.firsts
 	}
-	return h.startLocked(&h.listing, line, now, func(ctx context.Context) { h.ended(ctx, h.attempt(ctx)) })
+	stranger := h.isStrangerLocked()
+	if stranger && h.node.awaited.Load() >= maxStrangers {
+		h.listing.inLine = false
+		return now.Add(hiccup)
+	}
+	return h.startLocked(&h.listing, line, now, func(ctx context.Context) {
+		if stranger {
+			h.node.awaited.Add(1)
+			defer h.node.awaited.Add(-1)
+		}
+		h.ended(ctx, h.attempt(ctx))
+	})
 }
 
 // startLocked starts a task if its turn in a line has come, and returns when to look again. run must end with finishLocked.
@@ -218,13 +233,13 @@ func (h *Host) startLocked(t *task, line *rate.Limiter, now time.Time, run func(
 	if now.Before(t.notBefore) {
 		return t.notBefore
 	}
-	t.inLine, t.cancel = false, h.owner.Go(run)
+	t.inLine, t.hurried, t.cancel = false, false, h.owner.Go(run)
 	return now
 }
 
 func (h *Host) finishLocked(t *task) {
 	t.stop()
-	t.cancel = nil
+	t.cancel, t.hurried = nil, false
 	h.owner.Changed(h.name)
 	h.wakeAt(time.Now())
 }
@@ -242,12 +257,15 @@ func (h *Host) costLocked() time.Duration {
 func (h *Host) committed(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.isStrangerLocked() {
+		h.retryNowLocked()
+	}
 	h.facts.event = now
 	h.aliveLocked()
 	h.wakeAt(now)
 }
 
-// Force asks for a listing at full speed that begins after now. A dead host is left to its timer, unless evenIfDead is set.
+// Force asks for a listing at full speed that begins after now. A host that is dead, or has never answered, is left to its timer, unless evenIfDead is set.
 func (h *Host) Force(evenIfDead bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -255,17 +273,18 @@ func (h *Host) Force(evenIfDead bool) {
 }
 
 func (h *Host) forceLocked(evenIfDead bool) {
-	h.saveIfLocked(!h.saved.Forced && !h.saved.Dead)
+	dead := h.saved.Dead || h.isStrangerLocked() && !h.saved.Failing.IsZero()
+	h.saveIfLocked(!h.saved.Forced && !dead)
 	h.facts.forced, h.saved.Forced = time.Now(), true
-	if evenIfDead || !h.saved.Dead {
+	if evenIfDead || !dead {
 		h.retryNowLocked()
 	}
 }
 
 // retryNowLocked ends the wait after a failed listing.
 func (h *Host) retryNowLocked() {
-	if !h.listing.inLine {
-		h.listing.notBefore = time.Time{}
+	if t := &h.listing; !t.hurried && (!t.inLine || !h.saved.Failing.IsZero()) {
+		t.hurried, t.inLine, t.notBefore = true, false, time.Time{}
 	}
 	h.wakeAt(time.Now())
 }

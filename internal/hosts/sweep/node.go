@@ -19,8 +19,11 @@ import (
 const (
 	tick = 200 * time.Millisecond
 
-	// A node begins so many first listings a second, and so many of each other kind of work.
-	firstStarts, otherStarts = 2000, 250
+	// A node begins so many first listings a second, and so many of each other kind of work. What is in no hurry
+	// begins at slowStarts, or as fast as it must for every host to have its turn in the time of a round.
+	firstStarts, otherStarts, slowStarts = 2000, 250, 20
+	// So many strangers may be awaited at once. It is far more than have sockets, so that those that hang hold up few others.
+	maxStrangers = 16_384
 
 	// A node has the shards work on this many rows at once. A call counts as leastRows for each shard, and at most as a full page.
 	rowsAtOnce, leastRows, fullPage = 16_000, 32, 1000
@@ -47,9 +50,10 @@ type Node struct {
 	origin  time.Time
 	stream  atomic.Int64 // from origin to the latest commit of any host
 	returns atomic.Int64 // counts the calls of Relist
+	awaited atomic.Int64 // the attempts that were begun at strangers
 
 	// Each kind of work waits for its start in a line of its own, so dead hosts hold up no others.
-	firsts, repeats, retries, rounds *rate.Limiter
+	firsts, repeats, retries, strangers, rounds, smallRounds *rate.Limiter
 
 	gentle    *rate.Limiter
 	questions *rate.Limiter
@@ -67,6 +71,7 @@ func NewNode(cfg Config) *Node {
 	n := &Node{
 		Config: cfg, origin: time.Now(), hosts: map[string]*Host{},
 		firsts: perSecond(firstStarts), repeats: perSecond(otherStarts), retries: perSecond(otherStarts), rounds: perSecond(otherStarts),
+		strangers: perSecond(slowStarts), smallRounds: perSecond(slowStarts),
 		gentle: perSecond(gentleRows), questions: perSecond(nodeQuestions), rows: semaphore.NewWeighted(rowsAtOnce),
 		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Minute},
 	}

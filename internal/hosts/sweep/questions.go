@@ -51,6 +51,7 @@ func (h *Host) needsQuestionsLocked() bool {
 
 // tendQuestionsLocked returns when to look again, or zero.
 func (h *Host) tendQuestionsLocked(now time.Time) time.Time {
+	line := h.node.rounds
 	switch s := &h.saved; {
 	case h.questions.cancel != nil:
 		return now
@@ -58,8 +59,10 @@ func (h *Host) tendQuestionsLocked(now time.Time) time.Time {
 		return time.Time{}
 	case s.Asked == Place{} && now.Before(s.AskAt):
 		return s.AskAt
+	case s.Failure == none && s.Repos < busyQuestions:
+		line = h.node.smallRounds
 	}
-	return h.startLocked(&h.questions, h.node.rounds, now, func(ctx context.Context) { h.roundEnded(h.askRound(ctx)) })
+	return h.startLocked(&h.questions, line, now, func(ctx context.Context) { h.roundEnded(h.askRound(ctx)) })
 }
 
 func (h *Host) roundEnded(err error) {
@@ -117,16 +120,22 @@ type round struct {
 
 // askRound carries on with the round under way, or makes a new one.
 func (h *Host) askRound(ctx context.Context) error {
-	if err := h.countRepos(ctx); err != nil {
-		return err
-	}
 	r := &round{Host: h}
 	defer r.open.Discard()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.mu.Lock()
 	from, shards := h.saved.Asked, slices.Clone(h.saved.Shards)
+	listed := h.saved.Failure == none && !h.node.Chosen
+	if listed {
+		h.known = h.saved.Repos
+	}
 	h.mu.Unlock()
+	if !listed {
+		if err := h.countRepos(ctx); err != nil {
+			return err
+		}
+	}
 	for _, shard := range shards {
 		if shard > from.Shard {
 			from = Place{Shard: shard}

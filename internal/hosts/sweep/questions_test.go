@@ -139,7 +139,7 @@ func TestLargeHostsLeaveSmallOnesTheirShareOfANodesQuestions(t *testing.T) {
 		r.load()
 		time.Sleep(firstRound)
 		for _, name := range []string{"a", "b"} {
-			h := n.Host(r.host.owner, name, Saved{Repos: 1, Active: 1, Held: true, Shards: []int{0}})
+			h := n.Host(r.host.owner, name, Saved{Repos: 100_000, Active: 100_000, Held: true, Shards: []int{0}})
 			h.facts = facts{now: time.Now(), Outlook: Outlook{Rate: 1e6}}
 			r.host.owner.Go(func(ctx context.Context) { _ = h.askRound(ctx) })
 		}

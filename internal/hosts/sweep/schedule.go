@@ -65,7 +65,7 @@ func (f facts) due() time.Time {
 		period = max(2*time.Second, time.Duration(f.Hosts)*2*time.Millisecond)
 	default:
 		idle := min(f.now.Sub(f.event), f.now.Sub(f.changed))
-		period = max(idle/2, 3*time.Second, 4*f.cost, time.Duration(f.Hosts)*10*time.Millisecond)
+		period = max(idle/2, 3*time.Second, 4*f.cost, time.Duration(f.Hosts)*15*time.Millisecond)
 	}
 	return f.covered.Add(min(max(period, f.spacing), cycle-f.cost))
 }

@@ -7,8 +7,8 @@ func (h *Host) Hold() {
 	if !h.saved.Held {
 		h.saved.Held = true
 		h.saveIfLocked(true)
-		h.aliveLocked()
 		h.retryNowLocked()
+		h.aliveLocked()
 	}
 }
 
