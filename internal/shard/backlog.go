@@ -8,13 +8,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 )
 
-// backlogWorkers is how many of a shard's repos are withdrawn or given back at once.
-const backlogWorkers = 4
+// So many of a shard's repos are withdrawn or given back at once, and so many purged.
+const backlogWorkers, purgeWorkers = 4, 64
 
-// backlog holds the repos whose next task is a withdrawal or a replay. A host's ban
+// backlog holds the repos whose next task is a withdrawal, a replay or a purge. A host's ban
 // hides all its accounts at once, so a repo that waits here costs only its DID.
 // A successor finds them all again by their timers.
-type backlog struct {
+type backlog struct{ apps, purges taskQueue }
+
+type taskQueue struct {
 	mu      sync.Mutex
 	dids    []string
 	waiting map[string]bool
@@ -22,7 +24,7 @@ type backlog struct {
 }
 
 // add reports whether another worker is to start.
-func (b *backlog) add(did string) (start bool) {
+func (b *taskQueue) add(did string, workers int) (start bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiting[did] {
@@ -31,14 +33,14 @@ func (b *backlog) add(did string) (start bool) {
 		b.waiting = map[string]bool{}
 	}
 	b.dids, b.waiting[did] = append(b.dids, did), true
-	if start = b.workers < backlogWorkers; start {
+	if start = b.workers < workers; start {
 		b.workers++
 	}
 	return start
 }
 
 // next returns "" if the worker is to end.
-func (b *backlog) next() (did string) {
+func (b *taskQueue) next() (did string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.dids) == 0 {
@@ -51,14 +53,17 @@ func (b *backlog) next() (did string) {
 	return did
 }
 
-func (r *repo) awaitWorker() {
-	if !r.tasked && r.l.backlog.add(r.DID) {
-		r.l.spawn(r.l.workOffBacklog)
+func (r *repo) awaitWorker() { r.queueTask(&r.l.backlog.apps, backlogWorkers) }
+func (r *repo) startPurge()  { r.queueTask(&r.l.backlog.purges, purgeWorkers) }
+
+func (r *repo) queueTask(q *taskQueue, workers int) {
+	if l := r.l; !r.tasked && q.add(r.DID, workers) {
+		l.spawn(func() error { return l.workOff(q) })
 	}
 }
 
-func (l *Leader) workOffBacklog() error {
-	for did := l.backlog.next(); did != ""; did = l.backlog.next() {
+func (l *Leader) workOff(q *taskQueue) error {
+	for did := q.next(); did != ""; did = q.next() {
 		var b change.Bulk
 		_, err := l.call(did, func(r *repo) {
 			w := l.world()
@@ -68,6 +73,8 @@ func (l *Leader) workOffBacklog() error {
 				b = l.replay(did, actor.Repair)
 			case !r.tasked && task == actor.Withdraw:
 				b = l.withdraw(did)
+			case !r.tasked && task == actor.Purge:
+				b = l.purge(did, (*actor.State).NeedsPurge)
 			default:
 				return
 			}

@@ -120,15 +120,6 @@ func (l *Leader) freeze(b change.Bulk) (base actor.State, err error) {
 	return base, l.log.Wait(l.ctx, t)
 }
 
-// startPurge begins the purge that the state calls for.
-func (r *repo) startPurge() {
-	if r.tasked {
-		return
-	}
-	r.tasked = true
-	r.background(func() error { return r.l.runTask(r.l.purge(r.DID, (*actor.State).NeedsPurge)) })
-}
-
 // runTask makes the change for which a repo was marked as tasked.
 func (l *Leader) runTask(b change.Bulk) error {
 	failure := l.runBulk(l.ctx, b)

@@ -228,16 +228,6 @@ func (r *repo) advance() {
 	}
 }
 
-// background runs fn beside the queue, and keeps the repo in memory meanwhile.
-func (r *repo) background(fn func() error) {
-	r.holds++
-	r.l.spawn(func() error {
-		err := fn()
-		r.l.send(r.DID, message{func(r *repo) { r.holds-- }, func(*entry.Ticket) {}})
-		return err
-	})
-}
-
 // retireLocked forgets the repo once the store knows all that it does.
 func (r *repo) retireLocked() {
 	if r.running || r.holds > 0 || r.l.repos[r.DID] != r {
