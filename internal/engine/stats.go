@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -18,13 +19,15 @@ import (
 )
 
 type statusReads struct {
-	stats *rpc.NodeMethod[none, Stats]
-	scope *rpc.NodeMethod[none, scopeEvidence]
+	stats     *rpc.NodeMethod[none, Stats]
+	scope     *rpc.NodeMethod[none, scopeEvidence]
+	described *atomic.Pointer[describedScope]
 }
 
 func (n *Node) registerStatusReads() statusReads {
 	return statusReads{
-		scope: rpc.RegisterNode(n.cluster.Calls(), "scope", n.localScope),
+		described: new(atomic.Pointer[describedScope]),
+		scope:     rpc.RegisterNode(n.cluster.Calls(), "scope", n.localScope),
 		stats: rpc.RegisterNode(n.cluster.Calls(), "stats", func(context.Context, none) (Stats, error) {
 			select {
 			case <-n.wired:
@@ -97,7 +100,7 @@ type Stats struct {
 func (n *Node) Stats() Stats {
 	c := &n.env.Stats
 	s := Stats{
-		Scope: n.describeScope(), Clients: memory.Clients.Stats(),
+		Scope: n.recentScope(), Clients: memory.Clients.Stats(),
 		Started: n.started, Signatures: verify.K256Library(),
 		Commits: c.Commits.Load(), Rejected: c.Rejected.Load(), Buffered: c.Buffered.Load(),
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
@@ -130,4 +133,21 @@ func (n *Node) Stats() Stats {
 // AllStats asks every node for its Stats. Keys are peer addresses.
 func (n *Node) AllStats(ctx context.Context) map[string]rpc.Result[Stats] {
 	return n.calls.stats.CallNodes(ctx, none{})
+}
+
+// scopeLastsPerShard bounds the reads of shards' headers to 500 a second, however often Stats is called.
+const scopeLastsPerShard = 2 * time.Millisecond
+
+type describedScope struct {
+	text string
+	at   time.Time
+}
+
+func (n *Node) recentScope() string {
+	scope := n.calls.described.Load()
+	if scope == nil || time.Since(scope.at) >= time.Duration(n.Shards())*scopeLastsPerShard {
+		scope = &describedScope{n.describeScope(), time.Now()}
+		n.calls.described.Store(scope)
+	}
+	return scope.text
 }

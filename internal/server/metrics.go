@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"net/http"
 	"slices"
 
@@ -29,7 +28,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out := metricSink(ch)
 	out.gauge("ready", "Whether this node can answer.", one(c.server.node.Ready() == nil))
 	out.node(c.server.node.Stats())
-	out.cluster(c.server.status(context.Background()))
+	out.cluster(c.server.scraped.get(c.server.status))
 }
 
 type metricSink chan<- prometheus.Metric

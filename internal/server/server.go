@@ -38,6 +38,7 @@ type Server struct {
 	node    *engine.Node
 	log     *slog.Logger
 	history history
+	scraped scrapedStatus
 	backups atomic.Int32 // being written
 	stop    context.CancelFunc
 	done    sync.WaitGroup
