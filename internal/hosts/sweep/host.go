@@ -131,19 +131,24 @@ func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 	}
 	n.mu.Lock()
 	n.hosts[name] = h
-	n.smallRounds.SetLimit(rate.Limit(max(slowStarts, float64(len(n.hosts))/evenRound.Seconds())))
 	n.mu.Unlock()
+	if saved.Held {
+		n.countHeld(1)
+	}
 	h.wakeAt(h.since)
 	return h
 }
 
-// Forget ends all work on the host.
+// Forget ends all work on the host. Call it once.
 func (h *Host) Forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.listing.stop()
 	h.questions.stop()
 	n := h.node
+	if h.saved.Held {
+		n.countHeld(-1)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.hosts[h.name] == h {

@@ -19,8 +19,7 @@ import (
 const (
 	tick = 200 * time.Millisecond
 
-	// A node begins so many first listings a second, and so many of each other kind of work. What is in no hurry
-	// begins at slowStarts, or as fast as it must for every host to have its turn in the time of a round.
+	// A node begins so many first listings a second, so many of each other kind of work, and so many of what is in no hurry.
 	firstStarts, otherStarts, slowStarts = 2000, 250, 20
 	// So many strangers may be awaited at once. It is far more than have sockets, so that those that hang hold up few others.
 	maxStrangers = 16_384
@@ -50,6 +49,7 @@ type Node struct {
 	origin  time.Time
 	stream  atomic.Int64 // from origin to the latest commit of any host
 	returns atomic.Int64 // counts the calls of Relist
+	held    atomic.Int64 // the hosts that have a loaded repo
 	awaited atomic.Int64 // the attempts that were begun at strangers
 
 	// Each kind of work waits for its start in a line of its own, so dead hosts hold up no others.
@@ -100,6 +100,11 @@ func (n *Node) Run(ctx context.Context) {
 			h.tend(now)
 		}
 	}
+}
+
+// countHeld lets small hosts' rounds begin just fast enough for each to have its turn, so that they spread out.
+func (n *Node) countHeld(more int64) {
+	n.smallRounds.SetLimit(rate.Limit(1 + float64(n.held.Add(more))/evenRound.Seconds()))
 }
 
 func (n *Node) lastCommit() time.Time { return n.origin.Add(time.Duration(n.stream.Load())) }

@@ -6,6 +6,7 @@ func (h *Host) Hold() {
 	defer h.mu.Unlock()
 	if !h.saved.Held {
 		h.saved.Held = true
+		h.node.countHeld(1)
 		h.saveIfLocked(true)
 		h.retryNowLocked()
 		h.aliveLocked()
