@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -46,7 +47,7 @@ func TestAHostThatWasListedIsFoundAgainWithinFiveMinutes(t *testing.T) {
 
 func TestDeadHostsAreOnlyTimers(t *testing.T) {
 	withRig(t, 1, 1, 1e6, func(t *testing.T, r *rig) {
-		r.with(func() { r.twist = parked })
+		r.with(func() { r.twist, r.latency = parked, 0 })
 		idle, hosts := runtime.NumGoroutine(), make([]*Host, 1000)
 		for i := range hosts {
 			hosts[i] = r.host.node.Host(r.host.owner, strconv.Itoa(i), Saved{Shards: []int{0}})
@@ -61,7 +62,8 @@ func TestDeadHostsAreOnlyTimers(t *testing.T) {
 			_, changed := h.Unsaved(time.Now())
 			require.False(t, changed)
 		}
-		r.until(t, 10*time.Second, func() bool { return runtime.NumGoroutine() <= idle })
+		synctest.Wait()
+		require.LessOrEqual(t, runtime.NumGoroutine(), idle)
 		r.with(func() { assert.Zero(t, r.calls) })
 	})
 }
