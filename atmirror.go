@@ -50,6 +50,9 @@ type Config struct {
 	// Contact says how other servers' operators can reach you: an email address or a URL.
 	// It is sent in the User-Agent of every request, and some hosts require it.
 	Contact string
+	// HostLimits are the most requests for some hosts, each like "pds.example.com=3000/5m".
+	// Other hosts' limits are learnt. Give every node the same list.
+	HostLimits []string
 	// IgnoreBans mirrors the hosts that a relay has banned. It is off so that a relay's moderation
 	// holds here too. Set it if you moderate hosts yourself; journal/account-status.md has more.
 	IgnoreBans bool
@@ -158,7 +161,7 @@ func (c Config) Validate() error {
 	if c.PLCExport != "" {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
-	errs = append(errs, hosts.CheckContact(c.Contact), c.access().Validate())
+	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), c.access().Validate())
 	if len(c.Public) > 0 {
 		routes := server.Routes()
 		tap.ListRoutes(routes)
@@ -185,7 +188,7 @@ func (c Config) engine() engine.Config {
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
-		IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
+		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,

@@ -23,11 +23,8 @@ import (
 //
 // ErrNoAnswer comes with the word of a server that the host redirects to, if there is one.
 func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status RepoStatus, err error) {
-	up := t.knock(ctx)
 	c := t.begin()
-	c.hostIsUp = up
 	status, err = t.s.status(ctx, c, t.job.Host, did)
-	t.s.noteQuestion(t.job.Host, c.outcome)
 	defer func() { t.end(err, 0) }()
 	silent := c.redirected || c.unserved(err)
 	reply, _ := errors.AsType[*HTTPError](err)

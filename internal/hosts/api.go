@@ -52,6 +52,8 @@ type Config struct {
 	// gaps is RelayState.Gaps from before the page was asked for.
 	// With no rows, it returns once every shard is following the stream.
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
+	// Limits are those that the operator has set. They must pass CheckLimits.
+	Limits []string
 	// Contact is the operator's, for the User-Agent.
 	Contact string
 	// Seed is the Name of the mirror that first fetches go to, if any. It is listed only once.

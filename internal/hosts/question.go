@@ -27,7 +27,7 @@ func (s *Service) unchanged(ctx context.Context, host string, repo sweep.Held, a
 		}
 	}
 	for way := first; way < len(ways); way++ {
-		c := &call{class: priority.Question, hostIsUp: !atCommit}
+		c := &call{class: priority.Question}
 		status, err := ways[way](c)
 		switch {
 		case c.redirected:

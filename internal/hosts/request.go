@@ -30,6 +30,7 @@ const (
 	maxRefusals        = 2
 	maxPatientRefusals = 12
 	refusalPause       = 250 * time.Millisecond // times the refusals before the latest
+	maxRefusalWait     = 30 * time.Second       // A longer one would keep a place from the host's other repos.
 	maxRefused         = 1 << 16                // subjects whose Retry-After a node remembers
 
 	// Caps on replies, after decompression.
@@ -44,7 +45,6 @@ type call struct {
 	class    Class
 	maxBytes int64
 	patient  bool           // waits out many refusals, and an outage of a relay or the directory
-	hostIsUp bool           // so a bare 502 to 504 is the fault of this method
 	permit   *permit.Permit // in hand, or nil; the call uses or returns it
 	shared   *permit.Permit // likewise, of the host's server
 	slot     *slots.Slot    // likewise
@@ -106,7 +106,7 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 			// is kept here, also for the caller's next try.
 			wait := budget.ParseHeaders(resp.Header, time.Now()).RetryAfter
 			s.refused.Add(asked, time.Now().Add(wait))
-			if refusals++; refusals >= maxRefusals && !c.patient || refusals >= maxPatientRefusals {
+			if refusals++; !c.patient && (refusals >= maxRefusals || wait > maxRefusalWait && !trusted) || refusals >= maxPatientRefusals {
 				return nil, &HTTPError{resp.StatusCode}
 			}
 			syncx.Sleep(ctx, max(wait, time.Duration(refusals-1)*refusalPause))
@@ -143,6 +143,8 @@ func routeOf(u *url.URL) budget.Route {
 	switch {
 	case strings.HasSuffix(u.Path, getRepoPath):
 		return budget.Repo
+	case strings.HasSuffix(u.Path, listReposPath):
+		return budget.Listing
 	case strings.HasSuffix(u.Path, "/export"):
 		return budget.Export
 	}
@@ -185,7 +187,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	if err := s.admit(ctx, c, host, routeOf(u)); err != nil {
 		return nil, err
 	}
-	c.permit.Page, c.permit.Subject = strings.HasSuffix(u.Path, listReposPath), subjectOf(u)
+	c.permit.Subject = subjectOf(u)
 	c.sent = time.Now()
 	resp, err = s.client.Do(req.WithContext(c.slot.Begin(req.Context())), trusted, c.maxBytes)
 	if err != nil {

@@ -67,15 +67,12 @@ func (c *call) report(outcome budget.Outcome, headers budget.Headers, took time.
 	if outcome != budget.Unused {
 		c.outcome = outcome
 	}
-	if c.hostIsUp && outcome == budget.Unavailable && headers.RetryAfter == 0 {
-		outcome = budget.Abandoned
-	}
 	if c.permit != nil {
 		c.permit.Report(outcome, headers, took)
 	}
 	if c.shared != nil {
 		if c.permit != nil {
-			c.shared.Page, c.shared.Subject = c.permit.Page, c.permit.Subject
+			c.shared.Subject = c.permit.Subject
 		}
 		if outcome.IsFailure() {
 			outcome = budget.Abandoned

@@ -35,6 +35,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
+// maxRemembered is of how many hosts a node remembers how they take questions.
+const maxRemembered = 1 << 16
+
 // Service is one node's part in talking to hosts.
 type Service struct {
 	cfg     Config
@@ -53,7 +56,6 @@ type Service struct {
 	maxHosts   int
 	refused    *lru.Cache[subject, time.Time] // until when each must not be asked for
 	servers    *lru.Cache[string, string]     // by host, where its last request went
-	failing    *lru.Cache[string, failing]    // by host whose latest question has failed
 	standIns   *lru.Cache[string, standIn]    // by host that lacks getRepoStatus
 	plainHosts sync.Map                       // the names of those found not to be relays
 	suspicions suspicions
@@ -103,7 +105,6 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
 	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
 	s.servers, _ = lru.New[string, string](maxServers)
-	s.failing, _ = lru.New[string, failing](maxRemembered)
 	s.standIns, _ = lru.New[string, standIn](maxRemembered)
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
@@ -151,6 +152,7 @@ func (s *Service) start(send permit.Send) {
 func (s *Service) newDesk(_ int) *permit.Desk {
 	d := permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] })
 	d.Shards = s.cluster.Shards()
+	d.Limits, _ = s.parseLimits(s.cfg.Limits) // They have been checked.
 	return d
 }
 

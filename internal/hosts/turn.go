@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/priority"
 )
 
 // shardJobs runs a shard's jobs for the dispatcher.
@@ -22,10 +23,19 @@ type shardJobs struct {
 // Run starts the work only once a permit is in hand, so that no repo is taken
 // to be mid-fetch while its host is paused.
 func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
-	s, c := src.s, &call{class: j.Class}
-	err := s.renewPermit(ctx, c, j.Host, budget.Repo)
+	s, c, route := src.s, &call{class: j.Class}, budget.Repo
+	if j.Class == priority.Question {
+		route = budget.General
+	}
+	err := s.renewPermit(ctx, c, j.Host, route)
+	if down, ok := errors.AsType[*permit.DownError](err); ok && down.Partly && j.Class == Repair {
+		// The repo may need only its status, which must not wait for exports to work.
+		if route = budget.General; s.renewPermit(ctx, c, j.Host, route) == nil {
+			err = nil
+		}
+	}
 	if err == nil && c.permit.Health != budget.Answering {
-		err = s.admit(ctx, c, j.Host, budget.Repo) // The wait for a slot may be long too.
+		err = s.admit(ctx, c, j.Host, route) // The wait for a slot may be long too.
 	}
 	if err != nil {
 		if down, ok := errors.AsType[*permit.DownError](err); ok {

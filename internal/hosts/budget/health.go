@@ -43,8 +43,28 @@ func (h *Host) Health(now Time) Health {
 	return Unproven
 }
 
+// health is what failures have shown of a host.
+type health struct {
+	// OthersDown is about how many hosts of the whole network are down. The owner keeps it up to date.
+	OthersDown int
+
+	essential bool
+	replied   Time // when the latest reply of any kind came
+	hangs     bool
+	failure   Outcome // the latest
+	outage    outage  // of all routes together
+}
+
+// outage is a run of failures.
+type outage struct {
+	failures     int
+	since, until Time // of the latest pause
+}
+
+func (o *outage) down() bool { return o.failures >= downAfter }
+
 // noteHealth takes in any report.
-func (h *Host) noteHealth(now Time, r Report) {
+func (h *health) noteHealth(now Time, r Report) {
 	if r.Outcome > Failed {
 		h.replied, h.hangs = now, false
 	} else if r.Outcome == Failed {
@@ -52,43 +72,76 @@ func (h *Host) noteHealth(now Time, r Report) {
 	}
 }
 
-func (h *Host) failed(now, granted Time) {
-	if h.Down() && granted < h.downSince {
+func (h *health) recent(now Time) bool { return h.replied > 0 && now-h.replied < recentTime }
+
+func (h *Host) failed(now Time, r Report, granted Time) {
+	h.failure = r.Outcome
+	own := &h.routes[r.Route].outage
+	h.prolong(own, now, granted)
+	if h.prolong(&h.outage, now, granted); own.down() {
+		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, 2*time.Second)) // Another route gets the next probe.
+	}
+}
+
+func (h *health) prolong(o *outage, now, granted Time) {
+	if o.down() && granted < o.since {
 		return
 	}
-	if h.failures++; h.replied == 0 && h.OthersDown > fewDown && !h.essential {
-		h.failures = max(h.failures, downAfter)
+	if o.failures++; h.replied == 0 && h.OthersDown > fewDown && !h.essential {
+		o.failures = max(o.failures, downAfter)
 	}
-	if !h.Down() {
+	if !o.down() {
 		return
 	}
-	pause := min(firstDownPause<<min(h.failures-downAfter, 16), maxDownPause)
+	pause := min(firstDownPause<<min(o.failures-downAfter, 16), maxDownPause)
 	switch {
 	case h.essential:
 		pause = min(pause, 2*time.Second)
-	case h.failures >= goneAfter:
+	case o.failures >= goneAfter:
 		pause = gonePause
-	case h.replied == 0 || now-h.replied > recentTime:
+	case !h.recent(now):
 		pause = min(pause*time.Duration(1+4*h.OthersDown/fewDown), gonePause)
 	}
-	h.downSince, h.downUntil = now, now+pause
+	o.since, o.until = now, now+pause
+}
+
+// recovered takes in a reply. If the whole host was down, its other routes may be back too.
+func (h *Host) recovered(r Route) {
+	if h.Down() {
+		for i := range h.routes {
+			h.routes[i].outage.until = 0
+		}
+	}
+	h.outage, h.routes[r].outage = outage{}, outage{}
 }
 
 // Down says whether the host has stopped answering.
-func (h *Host) Down() bool { return h.failures >= downAfter }
+func (h *health) Down() bool { return h.outage.down() }
 
 // Failure is how the host last failed.
-func (h *Host) Failure() Outcome { return h.failure }
+func (h *health) Failure() Outcome { return h.failure }
 
-// DownFor is how long requests should stay away, or zero if they may wait for a permit.
-func (h *Host) DownFor(now Time, _ Route) time.Duration {
-	switch {
-	case !h.Down():
-		return 0
-	case h.downUntil > now:
-		return h.downUntil - now
-	case h.routes[General].unanswered+h.routes[Repo].unanswered > 0 && !h.essential:
-		return strayLife / 2 // The probe hangs.
+// sharesOutage says whether the host's outage holds for r. Only one method may be broken, so
+// at a host that has lately replied, a route goes on until it has failed itself.
+func (h *Host) sharesOutage(now Time, r Route) bool {
+	return h.Down() && (h.routes[r].outage.failures > 0 || !h.recent(now))
+}
+
+// DownFor is how long requests on r should stay away, or zero if they may wait for a permit.
+func (h *Host) DownFor(now Time, r Route) time.Duration {
+	var until Time
+	var unanswered int
+	if rt := &h.routes[r]; rt.outage.down() {
+		until, unanswered = rt.outage.until, rt.unanswered
 	}
-	return 0
+	if h.sharesOutage(now, r) {
+		until = max(until, h.outage.until)
+		for i := range h.routes {
+			unanswered += h.routes[i].unanswered
+		}
+	}
+	if until <= now && unanswered > 0 && !h.essential {
+		return min(max(now-until, permitLife), strayLife/2) // The probe is slow, or hangs.
+	}
+	return max(until-now, 0)
 }

@@ -50,6 +50,9 @@ func (d *Desk) accountLocked(host string) *account {
 	a := d.accounts[host]
 	if a == nil {
 		a = &account{host: host, budget: budget.New(budget.Ticket(rand.Int64()), d.essential(host)), used: d.now()}
+		if rate, ok := d.Limits[host]; ok {
+			a.budget.SetLimit(rate)
+		}
 		d.accounts[host] = a
 	}
 	return a
@@ -175,7 +178,7 @@ type Standing struct {
 	FetchRate, ListRate float64 // zero while no limit is known
 	Shared              bool
 	Paused              time.Duration
-	Down, Refuses       bool
+	Down                bool
 	Failure             budget.Outcome // the latest
 	Unfetched           int64          // of the listed repos
 	Loading             bool           // backfill is taking much of the allowance
@@ -206,9 +209,13 @@ func (d *Desk) Standings() map[string]Standing {
 
 func (a *account) standing(now budget.Time) Standing {
 	b := a.budget
+	paused := b.Paused(now, budget.Listing) // Only a listing may be able to show that the host is up.
+	if !b.Down() {
+		paused = max(paused, b.Paused(now, budget.Repo))
+	}
 	return Standing{
 		FetchRate: b.Rate(budget.Repo), ListRate: b.Rate(budget.General), Shared: b.Queue(budget.Repo) == budget.General,
-		Paused: max(b.Paused(now, budget.Repo), b.Paused(now, budget.General)), Down: b.Down(), Refuses: b.Refuses, Failure: b.Failure(),
+		Paused: paused, Down: b.Down(), Failure: b.Failure(),
 		Loading: a.loadingUntil > now, Fetches: a.fetches, Refusals: b.Refusals, Unfetched: a.unfetched(), Backlog: a.backlog(),
 	}
 }

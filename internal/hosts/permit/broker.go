@@ -14,7 +14,11 @@ import (
 )
 
 // DownError means that the host has stopped answering and is being left alone.
-type DownError struct{ until time.Time }
+type DownError struct {
+	// Partly says that it still answers other kinds of request.
+	Partly bool
+	until  time.Time
+}
 
 func (*DownError) Error() string { return "host is not answering, and will be tried again later" }
 
@@ -92,8 +96,7 @@ type Permit struct {
 	Health budget.Health
 	// Company says that others spend the host's allowance too.
 	Company bool
-	// Page and Subject are for the holder to set. See [budget.Report].
-	Page    bool
+	// Subject is for the holder to set. See [budget.Report].
 	Subject uint32
 
 	broker  *Broker
@@ -124,7 +127,7 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	} else {
 		l.link.young.Remove(p.place)
 	}
-	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Page: p.Page, Subject: p.Subject, Headers: headers})
+	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Subject: p.Subject, Headers: headers})
 }
 
 // Return gives the permit back unused.
@@ -304,7 +307,7 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 			if g.N > 0 {
 				b.deliverLocked(g, reply.Session, sent, sent.Add(reply.Valid))
 			} else if key := (lineKey{g.Host, g.Route}); k.lines[key] != nil {
-				b.touchLocked(key).turnAway(&DownError{time.Now().Add(g.Down)})
+				b.touchLocked(key).turnAway(&DownError{g.Partly, time.Now().Add(g.Down)})
 			}
 		}
 		if k.waiters == 0 && reply.Node != 0 {

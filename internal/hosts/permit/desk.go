@@ -30,6 +30,8 @@ const (
 type Desk struct {
 	// Shards is how many desks the cluster has. Set it before Exchange.
 	Shards int
+	// Limits, likewise, are the requests a second that the operator has set, by host.
+	Limits map[string]float64
 
 	node      uint64
 	essential func(host string) bool
@@ -224,7 +226,7 @@ func (a *account) allot(now budget.Time) bool {
 		case !m.waits():
 		case down > 0:
 			m.waiting = [priority.NumClasses]int{}
-			m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route, Down: down}, m})
+			m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route, Down: down, Partly: !a.budget.Down()}, m})
 		case now-m.peer.seen > silentTime || a.budget.Barred(m.route, m.peer.node) > now:
 			a.due = min(a.due, now+maxPoll)
 		}
@@ -249,14 +251,14 @@ func (a *account) waitingClasses(test func(*demand) bool) (waiting [priority.Num
 func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	b := a.budget
 	asks := func(m *demand) bool { return now-m.peer.seen <= silentTime && b.Barred(m.route, m.peer.node) <= now }
-	var ready [budget.NumRoutes]bool // by bucket
-	for bucket := range budget.Route(budget.NumRoutes) {
-		if b.Queue(bucket) != queue {
+	var ready [budget.NumRoutes]bool
+	for route := range budget.Route(budget.NumRoutes) {
+		if b.Queue(route) != queue {
 			continue
 		}
-		if waiting := a.waitingClasses(func(m *demand) bool { return b.Bucket(m.route) == bucket && asks(m) }); waiting != [priority.NumClasses]bool{} {
-			at := b.Ready(now, bucket, waiting[priority.Repair])
-			if ready[bucket] = at <= now; at > now {
+		if waiting := a.waitingClasses(func(m *demand) bool { return m.route == route && asks(m) }); waiting != [priority.NumClasses]bool{} {
+			at := b.Ready(now, route, waiting[priority.Repair])
+			if ready[route] = at <= now; at > now {
 				a.due = min(a.due, at)
 			}
 		}
@@ -264,7 +266,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	if ready == [budget.NumRoutes]bool{} {
 		return false
 	}
-	live := func(m *demand) bool { return ready[b.Bucket(m.route)] && asks(m) }
+	live := func(m *demand) bool { return ready[m.route] && asks(m) }
 	class, ok := a.turns[queue].pick(now, a.waitingClasses(live), b.Rate(queue))
 	if !ok {
 		a.due = now
@@ -279,7 +281,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 		a.noteLoad(now)
 	}
 
-	ticket, p := a.budget.Take(now, m.route), m.peer
+	ticket, p := a.budget.Take(now, m.route, m.peer.node), m.peer
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {

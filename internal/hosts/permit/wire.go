@@ -79,5 +79,6 @@ type Grant struct {
 	Nodes   int           // that have lately been given permits for its exports
 	Health  budget.Health
 	Down    time.Duration // with no permits: for how long to stay away
+	Partly  bool          // with Down: the host answers on other routes
 	Company bool          // see [budget.Host.HasCompany]
 }
