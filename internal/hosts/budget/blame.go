@@ -1,73 +1,163 @@
 package budget
 
-// A host remembers this many subjects or nodes, and then starts afresh.
-const maxSuspects = 4096
+import (
+	"cmp"
+	"maps"
+	"time"
+)
 
-// suspects tell a host that turns everything away from one that does so only for some subjects, or for one
-// of our nodes. They hold those that have not been served since they were turned away.
+const (
+	// A host remembers this many subjects, and then starts afresh.
+	maxMarks = 4096
+	// A host that refuses single subjects is shut only by so many refusals running.
+	selectiveRefusals = 3
+	// So many refusals running show that a wait which may be one account's is the host's.
+	commonRefusals = 8
+	// A node that has not been heard of for this long is forgotten.
+	clientLife = 15 * time.Minute
+)
+
+// blame tells a host that refuses or fails everything from one that does so
+// only for some subjects, or only for one of our addresses.
 //
-// The first refusal is always believed. Whoever is turned away again, after others were served in between, is at fault.
-type suspects map[uint64]suspect
-
-type suspect struct {
-	first, last Time
-	atFault     bool
+// The first refusal is always believed. A subject that is refused again, after
+// others were served in between, is at fault by itself. From then on its
+// refusals are passed over, and what was learnt from them is taken back.
+type blame struct {
+	marks     map[uint32]mark // the subjects that have not been served since they were refused or failed
+	selective bool            // the latest refusal to be explained was its subject's own
+	// doubted is what was known before the refusals that no retry has borne out yet.
+	doubted *lessons
 }
 
-// note records that key was turned away, and reports whether that has happened before. served is when the latest request to be served was granted.
-func (all *suspects) note(key uint64, now, served Time) (s suspect, again bool) {
-	if key == 0 {
-		return s, false
-	}
-	if s, again = (*all)[key]; !again {
-		if s.first = now; *all == nil || len(*all) >= maxSuspects {
-			*all = suspects{}
+type mark struct {
+	at      Time
+	refused bool
+	own     bool
+}
+
+// lessons are what refusals teach.
+type lessons struct {
+	paces  [numBuckets]pace
+	hidden [numBuckets]int
+	front  front
+}
+
+// client is how one node fares in one bucket.
+type client struct {
+	served  Time // when the latest request to be served was granted
+	refused Time // when the latest refusal was heard
+	backoff time.Duration
+}
+
+func (b *bucket) client(now Time, node uint64) *client {
+	if b.clients[node] == nil {
+		if b.clients == nil {
+			b.clients = map[uint64]*client{}
 		}
+		maps.DeleteFunc(b.clients, func(_ uint64, c *client) bool { return now-max(c.served, c.refused) > clientLife })
+		b.clients[node] = &client{}
 	}
-	s.atFault, s.last = s.atFault || again && served > s.last, now
-	(*all)[key] = s
-	return s, again
+	return b.clients[node]
 }
 
-// Barred is until when a node must leave the host to the others, because it alone is refused, or may be.
+// Barred is until when a node must leave r to the others, because the host refuses it alone, or may do.
 func (h *Host) Barred(r Route, node uint64) Time {
-	switch s, p := h.nodes[node], h.pace(r); {
-	case s.atFault:
-		return s.last + min(s.last-s.first, maxBackoff)
-	case p.shut != nil && s.last >= p.shut.since && h.manyNodes:
-		return p.shut.probe + 2*firstBackoff // Only another's probe can show that.
+	b := &h.buckets[h.Bucket(r)]
+	if c := b.clients[node]; c != nil && c.backoff > 0 {
+		return c.refused + c.backoff
+	} else if s := b.shut; s != nil && s.node == node && len(b.clients) > 1 {
+		return b.paused + firstBackoff // Only another's probe can show that.
 	}
 	return 0
 }
 
-// acquit takes in a reply that was neither a refusal nor a failure.
-func (h *Host) acquit(r Report, granted Time) {
-	rt := &h.routes[r.Route]
-	h.served, rt.served = max(h.served, granted), max(rt.served, granted)
-	if s, was := h.subjects[uint64(r.Subject)]; was && !s.atFault {
-		h.pace(r.Route).before = nil
+// noteServed takes in a reply that was neither a refusal nor a failure.
+func (h *Host) noteServed(now Time, b *bucket, r Report, granted Time) {
+	c := b.client(now, r.Node)
+	c.served, b.served, b.refusals = max(c.served, granted), max(b.served, granted), 0
+	h.routes[r.Route].served = max(h.routes[r.Route].served, granted)
+	if granted > c.refused {
+		c.backoff = 0
 	}
-	delete(h.subjects, uint64(r.Subject))
-	if granted >= h.nodes[r.Node].last {
-		delete(h.nodes, r.Node)
+	if m := h.blame.marks[r.Subject]; m.refused && !m.own {
+		h.blame.selective, h.blame.doubted = false, nil
 	}
+	delete(h.blame.marks, r.Subject)
 }
 
-// blame takes in a refusal or a failure. It reports whether that says nothing of the host as a whole, and whether it met a retry.
-func (h *Host) blame(now Time, r Report) (excused, retry bool) {
-	served := h.served
-	if rt := &h.routes[r.Route]; rt.outage.down() || r.Outcome == Refused && h.apart != none {
-		served = rt.served
+// excuse takes in a refusal or a failure, and reports whether it says nothing of the host as a whole.
+func (h *Host) excuse(now Time, b *bucket, r Report, granted Time) bool {
+	c, refused := b.client(now, r.Node), r.Outcome == Refused
+	m, again := h.blame.marks[r.Subject]
+	if again && !m.own && c.served > m.at && !h.failsAlone(r.Route) {
+		if m.own = true; refused {
+			h.blame.selective = true
+			h.unlearn(b)
+		}
 	}
-	s, retry := h.subjects.note(uint64(r.Subject), now, served)
-	if r.Outcome != Refused {
-		return s.atFault, retry
+	if r.Subject != 0 {
+		if h.blame.marks == nil || len(h.blame.marks) >= maxMarks {
+			h.blame.marks = map[uint32]mark{}
+		}
+		h.blame.marks[r.Subject] = mark{at: now, refused: refused, own: m.own}
 	}
-	if !s.atFault && r.Headers == (Headers{}) && h.manyNodes {
-		s, _ = h.nodes.note(r.Node, now, served)
+	if m.own || !refused {
+		return m.own
+	} else if b.ownLimit(now, r, again) {
+		return true
 	}
-	if s.atFault {
-		h.pace(r.Route).unlearn()
+
+	bare := r.Headers == Headers{}
+	if bare && h.blame.selective && b.shut == nil {
+		if !again {
+			b.refusals++
+		}
+		if b.refusals < selectiveRefusals {
+			return true
+		}
 	}
-	return s.atFault, retry
+	if bare && (c.backoff > 0 || c.served < c.refused && c.refused < b.served) {
+		if c.backoff == 0 {
+			h.unlearn(b) // Its first refusals were taken for the host's.
+		}
+		if granted > c.refused {
+			c.refused, c.backoff = now, min(max(2*c.backoff, firstBackoff), maxBackoff)
+		}
+		return true
+	}
+	if c.refused = now; h.blame.doubted == nil {
+		h.blame.doubted = &lessons{front: h.front}
+		for i := range h.buckets {
+			h.blame.doubted.paces[i], h.blame.doubted.hidden[i] = h.buckets[i].pace, h.buckets[i].ledger.hidden
+		}
+	}
+	return false
+}
+
+// ownLimit takes in a refusal, and reports whether it may come from a limit on its subject alone. Its sender waits in any case.
+//
+// A long wait is taken so if no success has stated its limit, if it is longer than any window,
+// or if the subject has waited once already. It pauses the host only once many subjects running have met it.
+func (b *bucket) ownLimit(now Time, r Report, retry bool) bool {
+	wait, stated := cmp.Or(r.RetryAfter, r.ResetIn), r.Limit > 0 && r.Limit == b.ledger.limit
+	if r.Subject == 0 || stated || wait <= maxBackoff && r.Limit != 1 || r.Limit == 0 && wait < MaxPause && !retry {
+		return false
+	}
+	if !retry {
+		if b.refusals++; b.refusals >= commonRefusals {
+			b.paused = max(b.paused, now+min(wait, MaxPause))
+		}
+	}
+	return true
+}
+
+// unlearn takes back what the doubted refusals taught, and opens b.
+func (h *Host) unlearn(b *bucket) {
+	if d := h.blame.doubted; d != nil {
+		for i := range h.buckets {
+			h.buckets[i].pace, h.buckets[i].ledger.hidden = d.paces[i], d.hidden[i]
+		}
+		h.front, h.blame.doubted, b.shut = d.front, nil, nil
+	}
 }

@@ -21,7 +21,7 @@ func (a *asker) ask(route Route, subject uint32, outcome Outcome, headers Header
 	for a.Ready(a.now, route, true) > a.now {
 		a.now += 10 * ms
 	}
-	a.Observe(a.now, Report{Ticket: a.Take(a.now, route, 1), Node: 1, Route: route, Subject: subject, Outcome: outcome, Headers: headers})
+	a.Observe(a.now, Report{Ticket: a.Take(a.now, route), Node: 1, Route: route, Subject: subject, Outcome: outcome, Headers: headers})
 	a.now += ms
 	return a.now - start
 }
@@ -42,9 +42,10 @@ func TestOneReposOwnLimitDoesNotStopItsHost(t *testing.T) {
 		}
 		require.Zero(t, a.Rate(Repo), name)
 
-		a.ask(Repo, 30, Refused, headers)
-		a.ask(Repo, 31, Refused, headers)
-		require.Greater(t, a.ask(Repo, 32, Succeeded, Headers{}), 3*time.Minute, "%s, for a second repo too", name)
+		for subject := range uint32(commonRefusals) {
+			a.ask(Repo, 40+subject, Refused, headers)
+		}
+		require.Greater(t, a.ask(Repo, 32, Succeeded, Headers{}), 3*time.Minute, "%s, for every repo", name)
 	}
 }
 

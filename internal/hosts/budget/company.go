@@ -20,7 +20,7 @@ type company struct {
 	lastTake Time
 	// calm is taken as of the last time that the count can have held none of them.
 	calm  int
-	first [numLimits]tick // of the latest window
+	first [numBuckets]tick // of the latest window
 
 	seen Time // the latest proof, or zero
 
@@ -45,7 +45,7 @@ func (h *Host) takeInCompany(now Time) (settled int) {
 	for r := range Route(NumRoutes) {
 		rt := &h.routes[r]
 		settled -= rt.outstanding + rt.strays.count + rt.unanswered
-		window = max(window, h.limit(r).window)
+		window = max(window, h.buckets[r.counted()].ledger.window)
 	}
 	if window > 0 && now-c.lastTake > window+strayLife {
 		c.calm = settled
@@ -72,7 +72,7 @@ func (c *company) observe(route Route, t tick) {
 
 // giveWay takes in a reply. Those whom no common budget joins all meet each new window, and most are refused.
 // So each stays away for longer and longer, and for a time of its own, until there is room for those that come.
-func (c *company) giveWay(now Time, l *stated, r Report, granted Time) {
+func (c *company) giveWay(now Time, b *bucket, r Report, granted Time) {
 	switch {
 	case c.seen == 0:
 		c.pause = 0
@@ -83,6 +83,6 @@ func (c *company) giveWay(now Time, l *stated, r Report, granted Time) {
 	case r.Outcome == Refused && r.Limit > 0 && r.Remaining == 0 && granted > c.pausedAt:
 		c.pause, c.pausedAt, c.served = min(max(4*c.pause, time.Second), maxCrowdedPause), now, 0
 		spread := rand.New(rand.NewPCG(uint64(r.Ticket), 0)).Int64N(int64(c.pause / 2))
-		l.paused = max(l.paused, now+c.pause-time.Duration(spread))
+		b.paused = max(b.paused, now+c.pause-time.Duration(spread))
 	}
 }

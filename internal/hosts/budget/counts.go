@@ -44,21 +44,24 @@ func (h *Host) lastOfOther(r Route) sighting {
 	if r == Export {
 		return sighting{}
 	}
-	return h.last[Repo-r.counted()]
+	return h.routes[Repo-r.counted()].last
 }
 
 // compareCounts looks in a reply for proof that the host counts two nodes, or two routes, apart.
 // before is the other route's latest sighting when the request was granted: on
 // a busy route the very latest always overlaps it, and their order is unknown.
 func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
+	if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {
+		h.apart = none
+	}
 	if r.Outcome != Succeeded || r.StandIn && r.Limit == 0 {
 		return
 	}
-	this := &h.last[r.Route.counted()]
-	if open && this.node != s.node && s.alike(*this) && s.contradicts(*this) {
-		h.limit(r.Route).byAddress = true
+	this := &h.routes[r.Route.counted()]
+	if open && this.last.node != s.node && s.alike(this.last) && s.contradicts(this.last) {
+		h.buckets[h.Bucket(r.Route)].byAddress = true
 	}
-	if *this = s; r.Route == Export {
+	if this.last = s; r.Route == Export {
 		return
 	}
 	switch previous := h.lastOfOther(r.Route); {
@@ -77,10 +80,10 @@ func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
 func (h *Host) setApart(why proof) {
 	if h.apart == none {
 		// The one ledger has followed both counts, so both start afresh.
-		general, repo := &h.limits[General], &h.limits[Repo]
+		general, repo := &h.buckets[General], &h.buckets[Repo]
 		general.ledger, general.heard = ledger{}, false
 		*repo = *general
-		repo.tally = tally{}
+		repo.shut, repo.clients, repo.tally = nil, nil, tally{}
 	}
 	h.apart = why
 }

@@ -1,6 +1,10 @@
 package budget
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // Health says how likely a request is to hang.
 type Health uint8
@@ -58,6 +62,7 @@ type health struct {
 // outage is a run of failures.
 type outage struct {
 	failures     int
+	began        Time
 	since, until Time // of the latest pause
 }
 
@@ -78,15 +83,22 @@ func (h *Host) failed(now Time, r Report, granted Time) {
 	h.failure = r.Outcome
 	own := &h.routes[r.Route].outage
 	h.prolong(own, now, granted)
-	if h.prolong(&h.outage, now, granted); own.down() {
+	if h.prolong(&h.outage, now, granted); h.Down() && own.failures != h.outage.failures {
 		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, 2*time.Second)) // Another route gets the next probe.
 	}
+}
+
+// failsAlone reports whether r is down, and another route has been served since its outage began.
+func (h *Host) failsAlone(r Route) bool {
+	own := &h.routes[r].outage
+	return own.down() && slices.ContainsFunc(h.routes[:], func(other route) bool { return other.served > own.began })
 }
 
 func (h *health) prolong(o *outage, now, granted Time) {
 	if o.down() && granted < o.since {
 		return
 	}
+	o.began = cmp.Or(o.began, now)
 	if o.failures++; h.replied == 0 && h.OthersDown > fewDown && !h.essential {
 		o.failures = max(o.failures, downAfter)
 	}
@@ -135,7 +147,7 @@ func (h *Host) DownFor(now Time, r Route) time.Duration {
 		until, unanswered = rt.outage.until, rt.unanswered
 	}
 	if h.sharesOutage(now, r) {
-		until = max(until, h.outage.until)
+		until = max(h.routes[r].outage.until, h.outage.until)
 		for i := range h.routes {
 			unanswered += h.routes[i].unanswered
 		}

@@ -17,11 +17,18 @@
 // from every window's credit: while its sender says that it waits, and, as a
 // stray, until the host answers one that left after it.
 //
-// The pace covers every limit that the headers leave out or get wrong, by one
-// procedure. It knows nothing of why the host refuses.
+// The pace covers limits that nobody states. It doubles until a refusal, falls
+// to the rate that the host bore, climbs to just under the rate refused, and
+// stays there for a minute before it tries for more.
 //
-// A host's routes are taken to share one stated limit until replies prove otherwise.
-// A refusal that is one account's or one node's alone does not slow the host.
+// A host's routes are taken to share one limit until replies prove otherwise.
+//
+// Two kinds of count have windows that no reply shows, and are kept by spacing
+// requests evenly: a hidden one in front of two stated ones, and the cluster's
+// total at a host that counts each of our addresses apart.
+//
+// Not every refusal is a limit. It may be one account's, one address's, or an
+// accident, and then the host keeps its pace.
 package budget
 
 import (
@@ -36,16 +43,15 @@ type Time = time.Duration
 // Route is a kind of request that may fail apart from the others.
 type Route uint8
 
-// The routes. The first three may each have a stated limit of their own, and Export always has.
+// The routes. The first three may each have a limit of their own, and Export always has.
 const (
 	General Route = iota
 	Repo          // getRepo
 	Export        // the directory's export
 	Listing       // listRepos, which counts as General
 
-	NumRoutes = 4
-	numLimits = 3
-	numPaces  = 2
+	NumRoutes  = 4
+	numBuckets = 3
 )
 
 // counted names the route that r is always counted with.
@@ -54,13 +60,6 @@ func (r Route) counted() Route {
 		return General
 	}
 	return r
-}
-
-func paceOf(r Route) int {
-	if r == Export {
-		return 1
-	}
-	return 0
 }
 
 // Outcome is what became of a permit.
@@ -103,28 +102,32 @@ const (
 	permitLife = 3 * time.Second
 	// A stray counts for no longer than its sender would have waited.
 	strayLife = 30 * time.Second
+	// The fastest of fewer replies than this may have been held up too.
+	enoughTimed = 8
+	// Only so many replies in a round trip raise the fastest, or thousands that
+	// met one stall would pass for a longer path.
+	maxCreeps = 128
 	// How soon to ask again when only a report can change the answer.
 	awaitReport = 500 * time.Millisecond
 )
 
 // Host is the budget of one host.
 type Host struct {
-	limits [numLimits]stated
-	apart  proof
-	last   [numLimits]sighting // the latest success
-	paces  [numPaces]pace
-	routes [NumRoutes]route
-	first  Ticket // those up to this one are another owner's
-	ticket Ticket
+	buckets [numBuckets]bucket
+	routes  [NumRoutes]route
+	apart   proof
+	first   Ticket // those up to this one are another owner's
+	ticket  Ticket
 
+	front   front
 	company company
-
-	subjects, nodes suspects
-	served          Time   // when the latest request to be served was granted
-	node            uint64 // that reported last
-	manyNodes       bool
+	blame   blame
+	// A shutdown that begins between these follows one that was taken for an accident.
+	forgivenAt, waryUntil Time
+	forgavePause          bool // that one was a long pause that the host named
 
 	health
+	fixed fixed
 
 	Refusals int64 // 429 replies, and failures that were taken for such
 }
@@ -135,8 +138,37 @@ type route struct {
 	strays      strays
 	unanswered  int
 	timing      timing
-	served      Time
+	served      Time // when the latest request to be served was granted
 	outage      outage
+
+	last sighting // the latest success
+}
+
+// timing is how fast one kind of request can be.
+type timing struct {
+	fastest   time.Duration
+	successes int  // one after another: those that overlap may all have met one stall
+	last      Time // when the latest of them came
+
+	overlapping int // successes since then
+}
+
+// lateness takes in a reply, and bounds how long its request was held up on the way.
+func (t *timing) lateness(now Time, r Report) time.Duration {
+	if r.Outcome == Succeeded {
+		if replied := now - r.Age; replied-r.Took >= t.last {
+			t.successes, t.last, t.overlapping = t.successes+1, replied, 0
+		}
+		// The floor creeps up so that it follows a path that has got longer.
+		if t.overlapping++; t.overlapping <= maxCreeps {
+			t.fastest += t.fastest / 4096
+		}
+		t.fastest = min(r.Took, cmp.Or(t.fastest, r.Took))
+	}
+	if t.successes < enoughTimed {
+		return r.Took
+	}
+	return max(0, r.Took-t.fastest)
 }
 
 type batch struct {
@@ -151,20 +183,14 @@ type batch struct {
 // count up from first. An essential host, one that everything waits for, is
 // probed every two seconds while it is down.
 func New(first Ticket, essential bool) *Host {
-	return &Host{first: first, ticket: first, paces: [...]pace{newPace(), newPace()}, health: health{essential: essential}}
+	h := &Host{first: first, ticket: first, health: health{essential: essential}}
+	for r := range h.buckets {
+		h.buckets[r] = newBucket()
+	}
+	return h
 }
 
-// SetLimit gives the host just under so many requests a second from the start, and never more.
-func (h *Host) SetLimit(rate float64) {
-	p := h.pace(General)
-	p.fixed = rate * (1 - margin)
-	p.rate = p.fixed
-}
-
-func (h *Host) pace(r Route) *pace    { return &h.paces[paceOf(r)] }
-func (h *Host) limit(r Route) *stated { return &h.limits[h.Bucket(r)] }
-
-// Bucket names the route whose stated limit r counts against.
+// Bucket names the route whose limit r counts against.
 func (h *Host) Bucket(r Route) Route {
 	if r == Repo && h.apart == none {
 		return General
@@ -174,7 +200,7 @@ func (h *Host) Bucket(r Route) Route {
 
 // Queue names the route with whose requests those of r must take turns.
 func (h *Host) Queue(r Route) Route {
-	if r == Repo && h.pace(r).known() > 0 {
+	if h.fronted(r) || h.fixed.covers(r) {
 		return General
 	}
 	return h.Bucket(r)
@@ -184,34 +210,27 @@ func (h *Host) Queue(r Route) Route {
 // once. A report can bring it forward. Urgent requests may use the reserve.
 func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 	h.expire(now)
-	l, p := h.limit(r), h.pace(r)
-	var outstanding, overdue, paced int
+	b, outstanding, overdue, all := &h.buckets[h.Bucket(r)], 0, 0, 0
 	for other := range Route(NumRoutes) {
 		rt := &h.routes[other]
-		if h.pace(other) == p {
-			paced += rt.outstanding
-		}
-		if h.limit(other) == l {
+		all += rt.outstanding
+		if h.Bucket(other) == h.Bucket(r) {
 			outstanding += rt.outstanding
 			overdue += rt.strays.count + rt.unanswered
 		}
 	}
-	if pause := h.Paused(now, r); pause > 0 {
-		return now + pause
+	switch {
+	case h.DownFor(now, r) > 0:
+		return now + h.DownFor(now, r)
+	case h.sharesOutage(now, r) && all > 0, b.probing() && outstanding > 0,
+		(h.routes[r].outage.down() || !urgent && h.Health(now) != Answering) && h.routes[r].outstanding > 0:
+		return max(now+awaitReport, b.paused) // One request goes alone to find out how things stand.
+	case h.fixed.covers(r) && h.fixed.next > now:
+		return h.fixed.next
+	case h.fronted(r) && h.front.even.next > now:
+		return h.front.even.next
 	}
-	// One request goes alone to find out how things stand.
-	if !l.heard && outstanding > 0 || (p.shutFor(r) || h.sharesOutage(now, r)) && paced > 0 ||
-		(h.routes[r].outage.down() || !urgent && h.Health(now) != Answering) && h.routes[r].outstanding > 0 {
-		return now + awaitReport
-	}
-	at := l.ready(now, outstanding, overdue, urgent, !h.HasCompany())
-	if outstanding == 0 {
-		at = min(at, l.lastTake+MaxPause) // A host may overstate its window, so it is asked now and then.
-	}
-	if at > now {
-		return at
-	}
-	return p.ready(now)
+	return b.ready(now, outstanding, overdue, urgent, !h.HasCompany())
 }
 
 // Busy says whether any request may be under way.
@@ -232,13 +251,13 @@ func (h *Host) SetUnanswered(counts [NumRoutes]int) {
 	}
 }
 
-// Take grants a permit to a node. Ready must just have allowed it.
-func (h *Host) Take(now Time, r Route, node uint64) Ticket {
-	if h.nodes[node].atFault {
-		h.nodes.note(node, now, 0) // One request is enough to show whether it still is.
+// Take grants a permit. Ready must just have allowed it.
+func (h *Host) Take(now Time, r Route) Ticket {
+	h.buckets[h.Bucket(r)].take(now)
+	if h.fronted(r) {
+		h.takeFront(now)
 	}
-	h.limit(r).take(now)
-	h.pace(r).take(now)
+	h.fixed.take(now, r)
 	rt, settled := &h.routes[r], h.takeInCompany(now)
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
@@ -254,7 +273,7 @@ func (h *Host) expire(now Time) {
 	for r := range Route(NumRoutes) {
 		rt := &h.routes[r]
 		for len(rt.batches) > 0 && (rt.batches[0].n == 0 || now-rt.batches[0].granted > permitLife) {
-			h.limit(r).uncounted(rt.batches[0].n, rt.batches[0].granted)
+			h.buckets[h.Bucket(r)].ledger.uncounted(rt.batches[0].n, rt.batches[0].granted)
 			rt.outstanding -= rt.batches[0].n
 			rt.strays.add(now, rt.batches[0].ticket, rt.batches[0].n)
 			rt.batches = rt.batches[1:]
@@ -278,125 +297,73 @@ func (h *Host) Observe(now Time, r Report) {
 	}
 	h.noteStrays(now, r, open, granted)
 	h.noteHealth(now, r)
-	h.manyNodes, h.node = h.manyNodes || h.node != 0 && h.node != r.Node, r.Node
-
-	switch r.Outcome {
-	case Unused:
-		if open {
-			h.limit(r.Route).giveBack()
-			h.pace(r.Route).tokens++
-			h.company.taken--
-		}
-	case Abandoned, Failed:
-		if open {
-			h.limit(r.Route).uncounted(1, granted)
-		}
-		if r.Outcome == Failed {
-			if excused, _ := h.blame(now, r); !excused {
-				h.failed(now, r, granted)
-			}
-		}
-	case Refused, Unavailable:
-		h.turnedAway(now, r, granted)
-	default:
-		h.compareCounts(sighting{r.Headers, r.Node, granted, now}, before, r, open)
-		h.answered(now, r, granted)
+	_, retry := h.blame.marks[r.Subject]
+	if (r.Outcome != Unavailable || !h.failsAlone(r.Route)) && h.sheds(now, &h.buckets[h.Bucket(r.Route)], r.Outcome, retry) {
+		r.Outcome, r.Subject = Refused, 0 // Most subjects have failed twice by now, through no fault of their own.
 	}
-}
-
-// count gives a reply to the stated limit.
-func (h *Host) count(now Time, r Report, granted Time) *stated {
-	l := h.limit(r.Route)
-	l.heard = l.heard || h.first < r.Ticket && r.Ticket <= h.ticket
-	if p := h.pace(r.Route); l.limit > 0 && r.Limit > 0 && r.Limit != l.limit && granted >= l.start {
-		p.estimate = estimate{rate: p.rate} // The host has been set up anew.
-	}
-	h.company.giveWay(now, l, r, granted)
-	l.answered(now, r, granted, h.routes[r.Route].timing.lateness(now, r))
-	return l
-}
-
-func (h *Host) answered(now Time, r Report, granted Time) {
-	h.acquit(r, granted)
-	h.recovered(r.Route)
-	l, p := h.count(now, r, granted), h.pace(r.Route)
-	if p.refusesWith503(false); l.limit == 0 {
-		p.answered(now, granted, r.Route, r.Took, maxRate)
-		return
-	}
-	// The pace must not hold back what the headers allow.
-	var least, top float64
-	for other := range Route(numLimits) {
-		if l := &h.limits[other]; h.Bucket(other) == other && h.pace(other) == p && l.limit > 0 {
-			least, top = least+l.rate(), top+l.topRate()
-		}
-	}
-	if p.answered(now, granted, r.Route, 0, top); p.limit == 0 {
-		p.setRate(max(p.rate, least))
-	}
-}
-
-func (h *Host) turnedAway(now Time, r Report, granted Time) {
 	if r.Outcome == Refused {
 		h.Refusals++
 	}
-	l, p := h.limit(r.Route), h.pace(r.Route)
-	spent := r.Outcome == Refused && r.Limit > 0 && r.Remaining == 0
-	var excused, retry bool
-	if !spent || r.Limit != l.limit {
-		if excused, retry = h.blame(now, r); excused {
-			l.uncounted(1, granted)
-			return
+	if b := &h.buckets[h.Bucket(r.Route)]; r.Outcome == Succeeded || r.Outcome == Answered {
+		h.noteServed(now, b, r, granted)
+	} else if r.Outcome >= Failed && h.excuse(now, b, r, granted) {
+		b.ledger.uncounted(1, granted)
+		return
+	}
+	h.compareCounts(sighting{r.Headers, r.Node, granted, now}, before, r, open)
+	b := &h.buckets[h.Bucket(r.Route)]
+	switch r.Outcome {
+	case Unused:
+		if open {
+			h.giveBack(r.Route)
 		}
-		// Some hosts limit each account apart. So a long wait holds for the host only once it has met a second
-		// subject, if it is for a limit that no success has stated, is longer than any window, or has been tried.
-		long := r.Outcome == Refused && max(r.RetryAfter, r.ResetIn) > maxBackoff
-		if long && r.Subject != 0 && (retry || p.shut == nil && (spent || r.RetryAfter >= MaxPause)) {
-			r.Headers, spent = Headers{}, false
+		return
+	case Abandoned, Failed:
+		if open {
+			b.ledger.uncounted(1, granted)
 		}
-	}
-	if spent && r.Route != Export && h.last[General].Limit == h.last[Repo].Limit {
-		h.apart = none
-	}
-	l = h.count(now, r, granted)
-	var told Time
-	if r.RetryAfter > 0 {
-		told = now - r.Age + r.RetryAfter
-	}
-	switch {
-	case spent:
-		l.overrun(now, told)
-		p.shut = nil
-	case r.Outcome == Refused:
-		p.refused(now, granted, told, r.Route, false)
-	case l.limit == 0 && p.refusesWith503(true):
-		h.Refusals++
-		p.refused(now, granted, told, r.Route, true)
 	default:
-		p.paused = max(p.paused, told)
+		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
+		h.company.giveWay(now, b, r, granted)
+		if ended := b.answered(now, r, granted, rt.timing.lateness(now, r)); ended != nil {
+			h.reopened(now, b, ended, r, granted)
+		} else if r.Outcome == Refused {
+			h.noteShut(now, b, granted)
+		}
 	}
-	if r.Outcome == Unavailable {
+	switch r.Outcome {
+	case Abandoned:
+	case Failed, Unavailable:
 		h.failed(now, r, granted)
-	} else {
+	default:
 		h.recovered(r.Route)
 	}
 }
 
-// Paused is how much longer r is shut by a refusal or by failures.
-func (h *Host) Paused(now Time, r Route) time.Duration {
-	p := h.pace(r)
-	until := max(h.limit(r).paused, p.paused)
-	if p.shutFor(r) {
-		until = max(until, p.shut.probe)
+func (h *Host) giveBack(r Route) {
+	h.buckets[h.Bucket(r)].giveBack()
+	h.company.taken--
+	h.fixed.giveBack(r)
+	if f := &h.front; h.fronted(r) {
+		f.even.giveBack(f.limit, f.window)
+		f.taken--
 	}
-	return max(until-now, h.DownFor(now, r))
+}
+
+// Paused is how much longer r's bucket is shut by a refusal or by failures.
+func (h *Host) Paused(now Time, r Route) time.Duration {
+	return max(h.buckets[h.Bucket(r)].paused-now, h.DownFor(now, r))
 }
 
 // Rate is r's allowance in requests a second, or zero if no limit is known.
 func (h *Host) Rate(r Route) float64 {
-	rate := h.pace(r).known()
-	if l := h.limit(r); l.limit > 0 && (rate == 0 || l.rate() < rate) {
-		return l.rate()
+	rate := h.buckets[h.Bucket(r)].rate()
+	if h.fronted(r) {
+		shared := evenRate(h.front.limit, h.front.window)
+		rate = min(cmp.Or(rate, shared), shared)
+	}
+	if h.fixed.covers(r) {
+		rate = min(cmp.Or(rate, h.fixed.rate), h.fixed.rate)
 	}
 	return rate
 }

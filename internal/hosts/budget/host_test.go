@@ -199,7 +199,7 @@ func (w *world) run(d time.Duration) {
 			first := w.rng.IntN(NumRoutes)
 			for i := range NumRoutes {
 				if r := Route((first + i) % NumRoutes); w.wants(r) && w.host.Ready(w.now, r, w.urgent) <= w.now {
-					w.send(r)
+					w.send(r, w.host.Take(w.now, r))
 					granted = true
 				}
 			}
@@ -208,18 +208,13 @@ func (w *world) run(d time.Duration) {
 }
 
 func (w *world) wants(r Route) bool {
-	free := w.nodes == 0
-	for node := range w.nodes {
-		free = free || w.host.Barred(r, node+1) <= w.now
-	}
-	return free && w.limiters[r] != nil && (w.jobs[r] == 0 || w.host.routes[r].outstanding < w.jobs[r])
+	return w.limiters[r] != nil && (w.jobs[r] == 0 || w.host.routes[r].outstanding < w.jobs[r])
 }
 
-func (w *world) send(route Route) {
+func (w *world) send(route Route, ticket Ticket) {
 	w.sent++
 	sent := w.now
 	node, subject := w.ask(route)
-	ticket := w.host.Take(w.now, route, node)
 	if w.hiccups > 0 && sent > w.hiccupEnd+w.upTo(4*time.Second) {
 		w.hiccupEnd = sent + w.upTo(w.hiccups)
 	}
@@ -249,22 +244,11 @@ func (w *world) send(route Route) {
 // check runs for d, and wants 95% of rate used and under 0.5% refused.
 func (w *world) check(t *testing.T, d time.Duration, rate float64) {
 	t.Helper()
-	w.expect(t, d, rate, 0.95, 0.005)
-}
-
-// checkRoughly is for the limits that are dearest to find by trial.
-func (w *world) checkRoughly(t *testing.T, d time.Duration, rate float64) {
-	t.Helper()
-	w.expect(t, d, rate, 0.9, 0.01)
-}
-
-func (w *world) expect(t *testing.T, d time.Duration, rate, leastUsed, mostRefused float64) {
-	t.Helper()
 	w.run(d)
 	used, refused := float64(w.ok)/d.Seconds()/rate, float64(w.refused)/float64(w.sent)
 	t.Logf("used %.1f%%, refused %.2f%% (%d)", 100*used, 100*refused, w.refused)
-	assert.GreaterOrEqual(t, used, leastUsed)
-	assert.Less(t, refused, mostRefused)
+	assert.GreaterOrEqual(t, used, 0.95)
+	assert.Less(t, refused, 0.005)
 }
 
 const (
@@ -287,7 +271,7 @@ func TestUsesTheAllowanceWithFewRefusals(t *testing.T) {
 		{"ten seconds", limiter{limit: 500, window: 10 * time.Second, aligned: true}, 40 * ms, time.Minute, true},
 		{"reference PDS", limiter{limit: 6000, window: 5 * time.Minute}, 100 * ms, 15 * time.Minute, true},
 		{"token bucket", limiter{limit: 500, window: 10 * time.Second, bucket: true}, 40 * ms, 3 * time.Minute, false},
-		{"overstated, short", limiter{limit: 50, window: time.Second, advertise: 2}, 40 * ms, 3 * time.Minute, false},
+		{"overstated, short", limiter{limit: 50, window: time.Second, advertise: 2}, 40 * ms, 2 * time.Minute, false},
 		{"overstated, long", limiter{limit: 3000, window: 5 * time.Minute, advertise: 2}, 40 * ms, 20 * time.Minute, false},
 		{"bare, short", limiter{limit: 50, window: time.Second, bare: true}, 40 * ms, 5 * time.Minute, false},
 		{"bare, short, Retry-After", limiter{limit: 50, window: time.Second, bare: true, retry: true}, 40 * ms, 20 * time.Minute, false},
@@ -350,7 +334,8 @@ func TestARefusalHeardLateDoesNotShutTheNextWindow(t *testing.T) {
 	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second, advertise: 2}})
 	w.run(15 * time.Second)
 	w.slowNo = 600 * ms
-	w.checkRoughly(t, 5*time.Minute, 50)
+	w.check(t, 5*time.Minute, 50)
+	assert.Zero(t, w.host.Save(w.now).Buckets[General].Ceiling, "the limit was taken for one that only pacing suits")
 }
 
 func TestAHostThatStallsAsAWindowOpensIsNotAskedEarlyForTheNext(t *testing.T) {
@@ -384,7 +369,7 @@ func TestLostPermitsDoNotHoldAHostThatAnswers(t *testing.T) {
 		w.stalled = true
 		w.run(2 * time.Second)
 		for range lost {
-			w.host.Take(w.now, Repo, 0)
+			w.host.Take(w.now, Repo)
 		}
 		w.run(permitLife)
 		w.stalled = false
@@ -513,11 +498,11 @@ func TestAStaleReportProvesNothing(t *testing.T) {
 		return Headers{Limit: 60, Remaining: remaining, Window: 10 * time.Second, Reset: reset, ResetIn: 10 * time.Second}
 	}
 	h := New(1000, false)
-	h.Restore(start, Saved{Limits: [numLimits]SavedStated{{Limit: 60, Window: 10 * time.Second}}})
+	h.Restore(start, Saved{Buckets: [numBuckets]SavedBucket{{Limit: 60, Window: 10 * time.Second}}})
 	now := h.Ready(start, Repo, false)
 	h.Observe(now, Report{Ticket: 7, Route: General, Outcome: Succeeded, Took: ms, Age: 12 * time.Second, Headers: window(100, 59)})
 	require.Equal(t, now, h.Ready(now, Repo, false))
-	probe := h.Take(now, Repo, 0)
+	probe := h.Take(now, Repo)
 	now += time.Second
 	require.Greater(t, h.Ready(now, Repo, true), now, "a second request goes before the first has shown what is left")
 
@@ -559,7 +544,7 @@ func TestNoRepliesCanStallAHostForGood(t *testing.T) {
 				w.now += 100*ms + (w.now-start)/16
 				require.Less(t, w.now-start, 3*MaxPause, "seed %d", seed)
 			}
-			r := Report{Ticket: w.host.Take(w.now, route, 0), Route: route, Outcome: Outcome(w.rng.IntN(int(Answered) + 1)), Took: w.upTo(time.Second)}
+			r := Report{Ticket: w.host.Take(w.now, route), Route: route, Outcome: Outcome(w.rng.IntN(int(Answered) + 1)), Took: w.upTo(time.Second)}
 			if w.rng.IntN(3) > 0 {
 				r.Headers = ParseHeaders(http.Header{
 					"Ratelimit-Limit": pick("1", "100", "100", "1000000000"), "Ratelimit-Remaining": pick("0", "1", "50", "-1"),

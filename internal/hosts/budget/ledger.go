@@ -19,6 +19,9 @@ const (
 	// A page that stands in for the host counts as so many requests. With no count to go by, parts of several
 	// windows that are assumed, by this owner or the last, can fall into one of the host's.
 	standInCost = 4
+	// An overstated limit is tested again after this many requests or windows.
+	retestRequests = 1000
+	retestWindows  = 60
 )
 
 // ledger follows the window that a host describes in its headers.
@@ -34,10 +37,21 @@ type ledger struct {
 	bare      int   // successes running that had no headers
 
 	honoured bool // a window has been seen nearly spent
+	hidden   int  // how much of limit the host was found not to honour
+	step     int  // how much of that the next test reclaims
+	untested int  // requests, or their worth in windows, since the last test
 }
 
 func (l *ledger) rate() float64 {
-	return float64(l.limit) / l.window.Seconds()
+	return float64(l.limit-l.hidden) / l.window.Seconds()
+}
+
+// used is the host's count in the present window, if a reply has shown it.
+func (l *ledger) used(now Time) int {
+	if !l.seen || l.end <= now {
+		return 0
+	}
+	return l.limit - l.remaining
 }
 
 // topRate is how fast to spend a window. Until the host has honoured most of
@@ -53,7 +67,27 @@ func (l *ledger) roll(now Time) {
 	if l.end == 0 || now < l.end {
 		return
 	}
+	l.retest()
 	l.seen, l.remaining, l.start, l.end = false, l.limit, now, 0
+}
+
+// retest, at the end of a window, tries for more of an overstated limit: one
+// request at first, and twice as many each time that it works.
+func (l *ledger) retest() {
+	if l.hidden == 0 || l.remaining > l.hidden+l.limit/16 {
+		return
+	}
+	l.untested += max(l.limit-l.hidden, retestRequests/retestWindows)
+	if l.untested >= retestRequests {
+		l.step = max(1, 2*l.step)
+		l.hidden = max(0, l.hidden-l.step)
+	}
+}
+
+// retreat undoes the last two tests, as the later may have begun before the
+// earlier was known to have failed.
+func (l *ledger) retreat() {
+	l.hidden, l.step, l.untested = min(l.hidden+l.step+l.step/2, l.limit-1), 0, 0
 }
 
 // ready is when a request may go, if no reply arrives meanwhile. Overdue
@@ -67,7 +101,7 @@ func (l *ledger) ready(now Time, outstanding, overdue int, urgent bool) Time {
 	if end == 0 {
 		end = now + l.window
 	}
-	credit := l.remaining - outstanding
+	credit := l.remaining - l.hidden - outstanding
 	if credit <= overdue {
 		return end
 	}
@@ -128,6 +162,8 @@ func (l *ledger) observe(now Time, h Headers, granted, counted, replied Time) {
 	default:
 		if !sameLimit {
 			*l = ledger{limit: h.Limit, window: h.Window}
+		} else if l.seen {
+			l.retest()
 		}
 		if l.seen || l.start == 0 {
 			l.start = now
@@ -149,4 +185,14 @@ func (l *ledger) observe(now Time, h Headers, granted, counted, replied Time) {
 // each reply, so it can wobble by a second.
 func (l *ledger) names(reset int64) bool {
 	return reset == l.reset || l.window > 3*time.Second && reset >= l.reset-1 && reset <= l.reset+1
+}
+
+// overstated records that the host stops at honoured requests a window. It
+// reports false if so few are better explained by another limiter.
+func (l *ledger) overstated(honoured int) bool {
+	if honoured < max(1, l.limit/10) {
+		return false
+	}
+	l.hidden, l.step, l.untested = max(0, l.limit-honoured), 0, 0
+	return true
 }

@@ -55,13 +55,12 @@ func TestAHiddenCountThatIsLiftedIsForgotten(t *testing.T) {
 	w.check(t, time.Minute, 30)
 }
 
-// Both routes share the pace that this teaches, so the other loses some of its allowance.
-func TestOneOverstatedLimitOfTwoIsKeptTo(t *testing.T) {
+func TestOneOverstatedLimitDoesNotSlowTheOtherRoute(t *testing.T) {
 	for _, window := range []time.Duration{time.Second, time.Minute} {
 		n := 50 * int(window.Seconds())
 		w := newWorld(1, 40*ms, map[Route]*limiter{General: {limit: n, window: window}, Repo: {limit: n, window: window, advertise: 2}})
 		w.run(3 * window)
-		w.check(t, 10*time.Minute, 50)
+		w.check(t, 10*time.Minute, 100)
 	}
 }
 
@@ -123,11 +122,7 @@ func TestAccountsThatAreAlwaysRefusedOrFailDoNotSlowTheirHost(t *testing.T) {
 					w.spoilt[1+w.rng.Uint32N(60<<(2*seed))] = outcome
 				}
 				w.run(5 * time.Minute)
-				percent := 90
-				if l.bare && outcome == Refused {
-					percent = 80 // Such refusals mix with those that teach the limit.
-				}
-				assert.Greater(t, w.ok, 300*50*percent/100, "%s, outcome %d, seed %d", name, outcome, seed)
+				assert.Greater(t, w.ok, 300*50*9/10, "%s, outcome %d, seed %d", name, outcome, seed)
 				assert.False(t, w.host.Down())
 			}
 		}
@@ -159,7 +154,7 @@ func TestOneCountForAllNodesIsNotTakenForSeveral(t *testing.T) {
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: {limit: 50 * int(window.Seconds()), window: window}})
 		w.nodes, w.hiccups = 3, 300*ms
 		w.run(5 * time.Minute)
-		assert.False(t, w.host.limits[General].byAddress)
+		assert.False(t, w.host.buckets[General].byAddress)
 	}
 }
 
@@ -182,11 +177,11 @@ func TestAHostThatStaysDeadIsProbedEveryFiveMinutes(t *testing.T) {
 	assert.InDelta(t, 12, w.sent, 1)
 }
 
-func TestAFirstRequestThatArrivesLateDoesNotSpoilTheEstimate(t *testing.T) {
+func TestAFirstRequestThatArrivesLateDoesNotLengthenTheGuessedWindow(t *testing.T) {
 	for _, late := range []time.Duration{200 * ms, 600 * ms} {
 		w := newWorld(1, 50*ms, map[Route]*limiter{Repo: {limit: 500, window: 10 * time.Second, bare: true}})
 		w.thaws = w.now + late
-		w.checkRoughly(t, 3*time.Minute, 50)
+		w.check(t, 3*time.Minute, 50)
 	}
 }
 
@@ -194,7 +189,7 @@ func TestAHostIsNotDownBecauseOnlyItsFailingAccountsAreLeft(t *testing.T) {
 	h, now := New(0, false), time.Second
 	ask := func(subject uint32, outcome Outcome) {
 		now += time.Second
-		h.Observe(now, Report{Ticket: h.Take(now, Repo, 0), Route: Repo, Subject: subject, Outcome: outcome})
+		h.Observe(now, Report{Ticket: h.Take(now, Repo), Route: Repo, Subject: subject, Outcome: outcome})
 	}
 	for subject := range uint32(20) {
 		ask(1+subject, Unavailable)

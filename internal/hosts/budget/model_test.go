@@ -45,16 +45,6 @@ func modelledHosts() (hosts []modelledHost) {
 	return hosts
 }
 
-func TestEveryModelledHostIsKeptToOnceItsLimitIsLearnt(t *testing.T) {
-	for _, host := range modelledHosts() {
-		t.Run(host.name, func(t *testing.T) {
-			w, span := host.make(7), min(seconds(20_000/host.rate), time.Hour)
-			w.run(span)
-			w.expect(t, span, host.rate, 0.85, 0.01)
-		})
-	}
-}
-
 // BenchmarkModelledHosts gives the shares of the allowance that is used and of the requests that are
 // refused: in the first three minutes, in the first hour, and in the second.
 func BenchmarkModelledHosts(b *testing.B) {

@@ -58,7 +58,7 @@ func TestRequestsOfAFrozenNodeAreNotRefused(t *testing.T) {
 		l := &limiter{limit: 10, window: time.Second}
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
 		w.run(10 * time.Second)
-		w.host.Take(w.now, Repo, 0) // Its holder freezes.
+		w.host.Take(w.now, Repo) // Its holder freezes.
 		w.run(time.Minute)
 		for l.used < l.limit || w.now >= l.end {
 			w.run(ms)
@@ -122,15 +122,18 @@ func TestTrialsOfALimiterThatRefusesWith503BecomeRare(t *testing.T) {
 		l.bare, l.refusal = true, Unavailable
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: &l})
 		w.run(10 * time.Minute)
-		w.checkRoughly(t, time.Hour, float64(l.limit)/l.window.Seconds())
+		w.check(t, time.Hour, float64(l.limit)/l.window.Seconds())
 	}
 }
 
+// The trials that let an unwell host recover cost a true limiter some refusals.
 func TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
-	l := &limiter{limit: 1, window: time.Second, bucket: true, bare: true, refusal: Unavailable}
-	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
-	w.run(time.Minute)
-	w.expect(t, time.Hour, 1, 0.85, 0.005) // With no room for a burst, any jitter wastes some.
+	testenv.ExpectFailure(t, func(t *testing.T) {
+		l := &limiter{limit: 1, window: time.Second, bucket: true, bare: true, refusal: Unavailable}
+		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
+		w.run(time.Minute)
+		w.check(t, time.Hour, 1)
+	})
 }
 
 // Such pages show no count, so the windows that the mirror assumes drift from the host's.

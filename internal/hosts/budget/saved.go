@@ -3,70 +3,67 @@ package budget
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
 // Saved is what a new owner must know. It is comparable, and coarse enough to
 // change seldom. It holds durations, never times, as clocks may be skewed.
 type Saved struct {
-	Apart  bool                   `cbor:"1,keyasint,omitempty"`
-	Limits [numLimits]SavedStated `cbor:"2,keyasint"`
-	Down   bool                   `cbor:"5,keyasint,omitempty"`
-	Hangs  bool                   `cbor:"6,keyasint,omitempty"`
-	Paces  [numPaces]SavedPace    `cbor:"7,keyasint"`
+	Apart   bool                    `cbor:"1,keyasint,omitempty"`
+	Buckets [numBuckets]SavedBucket `cbor:"2,keyasint"`
+
+	FrontLimit  int           `cbor:"3,keyasint,omitempty"`
+	FrontWindow time.Duration `cbor:"4,keyasint,omitempty"`
+
+	Down  bool `cbor:"5,keyasint,omitempty"`
+	Hangs bool `cbor:"6,keyasint,omitempty"`
 }
 
-// SavedStated is a limit that the host states.
-type SavedStated struct {
-	Limit     int           `cbor:"1,keyasint,omitempty"`
-	Window    time.Duration `cbor:"3,keyasint,omitempty"`
-	Pause     time.Duration `cbor:"7,keyasint,omitempty"`
-	ByAddress bool          `cbor:"8,keyasint,omitempty"`
-	Overruns  int           `cbor:"9,keyasint,omitempty"`
-}
+// SavedBucket is one bucket of Saved.
+type SavedBucket struct {
+	Limit   int           `cbor:"1,keyasint,omitempty"`
+	Hidden  int           `cbor:"2,keyasint,omitempty"`
+	Window  time.Duration `cbor:"3,keyasint,omitempty"`
+	Rate    float64       `cbor:"4,keyasint,omitempty"`
+	Ceiling float64       `cbor:"5,keyasint,omitempty"`
+	Round   time.Duration `cbor:"6,keyasint,omitempty"`
+	Pause   time.Duration `cbor:"7,keyasint,omitempty"`
 
-// SavedPace is what trial has found.
-type SavedPace struct {
-	Rate        float64       `cbor:"1,keyasint,omitempty"`
-	Limit       float64       `cbor:"2,keyasint,omitempty"`
-	Round       time.Duration `cbor:"3,keyasint,omitempty"`
-	Hold        time.Duration `cbor:"4,keyasint,omitempty"`
-	Pause       time.Duration `cbor:"5,keyasint,omitempty"`
-	Trusted503s int           `cbor:"6,keyasint,omitempty"`
+	ByAddress bool `cbor:"8,keyasint,omitempty"`
+	Overruns  int  `cbor:"9,keyasint,omitempty"`
+	Sheds     bool `cbor:"10,keyasint,omitempty"` // failures have set Rate
 }
 
 // Save returns the state to replicate.
 func (h *Host) Save(now Time) Saved {
-	s := Saved{Apart: h.apart != none, Down: h.Down(), Hangs: h.Health(now) == Hanging}
-	for i := range h.limits {
-		l := &h.limits[i]
-		s.Limits[i] = SavedStated{Limit: l.limit, Window: l.window, Pause: roundPause(l.paused - now), ByAddress: l.byAddress}
-		if l.sliding() || now-l.overrunAt < overrunMemory {
-			s.Limits[i].Overruns = l.overruns
+	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window, Down: h.Down(), Hangs: h.Health(now) == Hanging}
+	for r := range h.buckets {
+		b, out := &h.buckets[r], &s.Buckets[r]
+		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
+		out.Sheds = b.shedding.trial.owed
+		if b.sliding || now-b.overrunAt < overrunMemory {
+			out.Overruns = min(b.overruns, slidingOverruns)
 		}
-	}
-	for i := range h.paces {
-		p, out := &h.paces[i], &s.Paces[i]
-		if p.limit > 0 {
-			*out = SavedPace{Rate: p.limit * (1 - margin), Limit: p.limit, Round: p.round, Hold: p.hold, Trusted503s: p.trusted503s}
-		} else if p.rate >= 256 {
-			out.Rate = math.Pow(4, math.Floor(math.Log2(p.rate)/2))
+		switch {
+		case b.pace.ceiling > 0:
+			out.Rate = roundDown(b.pace.rate, 1.05)
+		case b.ledger.limit == 0 && b.pace.rate >= 256:
+			out.Rate = roundDown(b.pace.rate, 4)
 		}
-		if out.Pause = roundPause(p.paused - now); p.shut != nil && !p.shut.unsure {
-			out.Pause = max(out.Pause, roundPause(p.shut.probe-now))
+		if left := b.paused - now; left > 0 {
+			step := time.Second
+			if left > 5*time.Second {
+				step *= 5
+			}
+			out.Pause = left.Truncate(step) + step
 		}
 	}
 	return s
 }
 
-func roundPause(left time.Duration) time.Duration {
-	step := time.Second
-	if left <= 0 {
-		return 0
-	} else if left > 5*time.Second {
-		step *= 5
-	}
-	return left.Truncate(step) + step
+func roundDown(x, base float64) float64 {
+	return math.Pow(base, math.Floor(math.Log(x)/math.Log(base)))
 }
 
 // Restore carries on from an earlier owner, whose permits are all void by start.
@@ -78,31 +75,24 @@ func (h *Host) Restore(start Time, s Saved) {
 		h.outage.failures = downAfter
 	}
 	h.company = company{lastTake: start, calm: math.MinInt32} // The count holds the earlier owner's requests.
-	for i, saved := range s.Limits {
-		l := &h.limits[i]
-		*l = stated{
-			ledger:    ledger{limit: saved.Limit, window: saved.Window, remaining: saved.Limit},
-			byAddress: saved.ByAddress, even: even{next: start}, overruns: saved.Overruns, overrunAt: start, lastTake: start,
+	h.fixed.take(start, General)                              // The earlier owner may just have granted one.
+	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}
+	for r, saved := range s.Buckets {
+		b := &h.buckets[r]
+		b.heard = false
+		b.overruns, b.overrunAt, b.sliding = saved.Overruns, start, saved.Overruns >= slidingOverruns
+		b.byAddress, b.even = saved.ByAddress, even{next: start}
+		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
+		b.pace.rate, b.pace.ceiling, b.pace.round = cmp.Or(saved.Rate, firstRate), saved.Ceiling, saved.Round
+		b.pace.lastTake, b.pace.measuring = start, saved.Ceiling == 0
+		if saved.Sheds {
+			b.shedding.begin(start, trial{})
 		}
-		l.paused = start + max(saved.Pause, l.handover())
-	}
-	for i, saved := range s.Paces {
-		p := &h.paces[i]
-		p.estimate = estimate{rate: p.rate, limit: saved.Limit, round: saved.Round, hold: saved.Hold, wait: saved.Hold}
-		if p.setRate(cmp.Or(saved.Rate, p.rate)); p.limit > 0 {
-			p.sample, p.sampleAt = p.limit, start
-		}
-		p.lastTake, p.paused, p.trusted503s = start, start+saved.Pause, saved.Trusted503s
+		b.paused = start + max(saved.Pause, b.ledger.handover())
 	}
 }
 
 // Paused says whether s holds a pause, and so will change with time alone.
-func (s Saved) Paused() (paused bool) {
-	for _, l := range s.Limits {
-		paused = paused || l.Pause > 0
-	}
-	for _, p := range s.Paces {
-		paused = paused || p.Pause > 0
-	}
-	return paused
+func (s Saved) Paused() bool {
+	return slices.ContainsFunc(s.Buckets[:], func(b SavedBucket) bool { return b.Pause > 0 })
 }

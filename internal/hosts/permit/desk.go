@@ -281,7 +281,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 		a.noteLoad(now)
 	}
 
-	ticket, p := a.budget.Take(now, m.route, m.peer.node), m.peer
+	ticket, p := a.budget.Take(now, m.route), m.peer
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {

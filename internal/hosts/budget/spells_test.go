@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestASlowLimiterThatRefusesWith503IsLearntInItsFirstHour(t *testing.T) {
+func TestASlowLimiterThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
 	for _, l := range []limiter{
 		{limit: 30, window: time.Minute},
 		{limit: 30, window: time.Minute, aligned: true},
@@ -17,9 +17,8 @@ func TestASlowLimiterThatRefusesWith503IsLearntInItsFirstHour(t *testing.T) {
 	} {
 		l.bare, l.refusal = true, Unavailable
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: &l})
-		w.run(time.Hour)
-		assert.Less(t, w.refused, 150)
-		w.checkRoughly(t, time.Hour, float64(l.limit)/l.window.Seconds())
+		w.run(time.Minute)
+		w.check(t, time.Hour, float64(l.limit)/l.window.Seconds())
 	}
 }
 
@@ -29,8 +28,8 @@ func TestALimitThatWasCountedIsFollowedWhenItChanges(t *testing.T) {
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
 		w.run(4 * time.Minute)
 		l.limit = limit
-		w.run(time.Hour)
-		w.checkRoughly(t, time.Hour, float64(limit)/60)
+		w.run(6 * time.Minute)
+		w.check(t, time.Hour, float64(limit)/60)
 	}
 }
 
