@@ -21,10 +21,15 @@ func (s *Service) unchanged(ctx context.Context, host string, repo sweep.Held, a
 		byExport: func(c *call) (RepoStatus, error) { return s.exportedHead(ctx, c, host, repo) },
 	}
 	first := byStatus
-	if known, _ := s.standIns.Peek(host); known.running >= lacksAfter && time.Since(known.at) < lacksFor/2 {
-		if first = byCommit; known.export {
-			first = byExport
-		}
+	switch known, _ := s.standIns.Peek(host); {
+	case known.running < lacksAfter || time.Since(known.at) > lacksFor:
+	case !known.renewing && time.Since(known.at) > lacksFor/2:
+		known.renewing = true
+		s.standIns.Add(host, known)
+	case known.export:
+		first = byExport
+	default:
+		first = byCommit
 	}
 	for way := first; way < len(ways); way++ {
 		c := &call{class: priority.Question}
