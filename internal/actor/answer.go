@@ -121,8 +121,12 @@ func (r *Repo) hasOlderHandle(a *Answer) bool {
 
 // SoughtInExport returns the operation that the export must be asked about before an answer is taken, if any.
 func (r *Repo) SoughtInExport(w World, a *Answer) (Operation, bool) {
-	contested := r.isContested(w, a) || r.hasOlderHandle(a) && !r.Gone() && !recent(w, r.OperatedAt+w.Ahead)
-	return Operation{Identity: r.held(), Made: r.OperatedAt}, contested && r.isDated()
+	op := Operation{Identity: r.held(), Made: r.OperatedAt}
+	if r.isContested(w, a) {
+		op.Handle = "" // It may be from a later document.
+		return op, r.isDated()
+	}
+	return op, r.isDated() && r.hasOlderHandle(a) && !r.Gone() && !recent(w, r.OperatedAt+w.Ahead)
 }
 
 // Witness returns the host whose newest commit must be read after that, if any.
@@ -260,7 +264,8 @@ func (r *Repo) takeLater(w World, a *Answer) {
 	for _, op := range slices.Backward(a.Log) {
 		r.noteFormer(op.Identity)
 	}
-	if r.Loaded() && r.Standing == Unconfirmed && (removed && !r.copyLacks(held.Key) || r.isNullifiedIn(a.Log)) {
+	unvouched := r.Standing == Unconfirmed || r.Standing == Confirmed && r.Status == Blocked // That is not the host's word.
+	if r.Loaded() && unvouched && (removed && !r.copyLacks(held.Key) || r.isNullifiedIn(a.Log)) {
 		r.nullify()
 	}
 }

@@ -144,3 +144,31 @@ func TestADenialThatNothingBearsOutPurgesAfterADay(t *testing.T) {
 	g.run(2 * time.Minute)
 	g.told("purge")
 }
+
+func TestAHidingJustAfterTheRecoveryDoesNotVouchForANullifiedCopy(t *testing.T) {
+	d := followedRig(t)
+	owner := d.truth.repo
+	d.truth.repo = d.steal(func(*Identity) {})
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.inStep()
+	d.truth.repo, d.document, d.nullified[1] = owner, nil, true
+	d.change(func(*account) {})
+	d.catchUp()
+	d.do(func() { d.Hide(true) })
+	d.answer(false)
+	d.do(func() { d.Hide(false) })
+	require.False(t, d.Served())
+}
+
+func TestAHandleThatOnlyADocumentGaveIsNotSoughtInTheExport(t *testing.T) {
+	d := rotatedRig(t)
+	d.logUpTo = failingLog
+	d.deliver(d.change(func(a *account) { a.id.Handle = "two.test" })[0])
+	d.run(time.Hour)
+	require.Equal(t, "two.test", d.Handle)
+	op, sought := d.SoughtInExport(d.w, &Answer{Identity: d.log[0].id})
+	require.True(t, sought)
+	require.Equal(t, Operation{Identity: Identity{Key: d.Key, Host: d.Host}, Made: d.log[1].at}, op, "it would seem to have been removed")
+}

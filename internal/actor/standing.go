@@ -19,7 +19,8 @@ type Standing uint8
 const (
 	// Unconfirmed copies go on being served, but once hidden they are not shown again.
 	Unconfirmed Standing = iota
-	// Confirmed means that the host has named it, or exported its records, since anyone last hid the account.
+	// Confirmed means that the host has named it, or exported its records, since anyone last hid the account,
+	// or that it was being served when the operator did.
 	Confirmed
 	// Continued means that the DID's key has signed a commit which follows it.
 	Continued

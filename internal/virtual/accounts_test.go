@@ -31,6 +31,7 @@ type mirror struct {
 	node      *engine.Node
 	process   *memnet.Process
 	untracked map[*person]bool
+	spent     time.Duration // of the next ten minutes that are promised
 }
 
 func newMirror(ctx context.Context, t *testing.T) *mirror {
@@ -121,9 +122,10 @@ func (m *mirror) differs(p *person) (err error) {
 func (m *mirror) promised(check func() error) {
 	m.t.Helper()
 	err := check()
-	for deadline := time.Now().Add(10 * time.Minute); err != nil && time.Now().Before(deadline); err = check() {
+	for deadline := time.Now().Add(10*time.Minute - m.spent); err != nil && time.Now().Before(deadline); err = check() {
 		time.Sleep(5 * time.Second)
 	}
+	m.spent = 0
 	require.NoError(m.t, err)
 }
 
@@ -183,6 +185,9 @@ func TestAccountsChild(t *testing.T) {
 				m.forgeAfterGap(thieves)
 			}
 		}
+		// A load may yet slip past a relay that is down, so to match before the outages have ended proves nothing.
+		m.spent = longestOutage.D()
+		time.Sleep(m.spent)
 		m.converge()
 		m.silently(func() {
 			for _, p := range m.people {
@@ -203,6 +208,8 @@ func (m *mirror) drawSettings(d dice) {
 	m.t.Log("settings:", m.cfg.Relays, len(m.cfg.DIDs))
 }
 
+const longestOutage = 30 * second
+
 func (m *mirror) disturb(d dice) {
 	who, relay, roll := d.IntN(6), oneOf(d, m.relays...), d.IntN(12)
 	p, change := m.people[who], oneOf(d, m.with, m.inGap)
@@ -221,7 +228,7 @@ func (m *mirror) disturb(d dice) {
 		var sound bool
 		if m.with(func() { sound = s.fails[method] == 0 }); sound {
 			m.with(func() { s.fails[method] = oneOf(d, 500, 503, pick(s == relay, 404, 502)) })
-			time.AfterFunc(d.upTo(30*second).D(), func() { m.with(func() { delete(s.fails, method) }) })
+			time.AfterFunc(d.upTo(longestOutage).D(), func() { m.with(func() { delete(s.fails, method) }) })
 		}
 	case 4, 5, 6:
 		change(func() { m.hold(relay, p, oneOf(d, "", "takendown")) })
