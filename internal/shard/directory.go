@@ -42,6 +42,7 @@ type directoryState struct {
 	gapAt, vouchedFrom, vouchedUntil moment
 	awaited                          moment // the start of the lead, or the last gap since
 	hasPast                          bool   // the shard had repos when the lead began
+	ordering atomic.Bool // orderSweeps is running
 	spot                             spotChecks
 }
 

@@ -9,24 +9,38 @@ import (
 // header before the cursor passes the loss, so a successor orders the sweep again if need be.
 func (l *Leader) suspectLoss() {
 	l.noteGap()
-	var loss uint64
 	l.log.Note(func(h *store.Header) {
 		h.LastID++
-		loss, h.SweepOwed = h.LastID, h.LastID
+		h.SweepOwed = h.LastID
 	})
-	noted := l.env.Hosts.Suspect()
-	l.spawn(func() error {
-		select {
-		case <-noted:
-			l.log.Note(func(h *store.Header) {
-				if h.SweepOwed == loss {
-					h.SweepOwed = 0
-				}
-			})
-		case <-l.ctx.Done():
+	if l.directory.ordering.CompareAndSwap(false, true) {
+		l.spawn(l.orderSweeps)
+	} else {
+		l.env.Hosts.Suspect() // Owners that have noted an earlier loss need not wait for those that have not.
+	}
+}
+
+// orderSweeps runs until every owner has noted the latest loss.
+func (l *Leader) orderSweeps() error {
+	for noted := uint64(0); ; {
+		var owed uint64
+		l.log.Note(func(h *store.Header) {
+			if h.SweepOwed == noted {
+				h.SweepOwed = 0
+				l.directory.ordering.Store(false)
+			}
+			owed = h.SweepOwed
+		})
+		if owed == 0 {
+			return nil
 		}
-		return nil
-	})
+		select {
+		case <-l.env.Hosts.Suspect():
+			noted = owed
+		case <-l.ctx.Done():
+			return nil
+		}
+	}
 }
 
 // Present returns nil once the leader takes listings and the directory's export.
