@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/firehose"
@@ -19,13 +21,15 @@ const (
 	// borrowAfter is for how long another node must have had the relay while this one has not. It
 	// is longer than the stream's backoff, so that the end of a relay's outage starts no borrowing.
 	borrowAfter = 5 * time.Second
+	// A connection that brings nothing for silentAfter, and then for as long again while another node is ahead, is not waited for.
+	silentAfter = time.Second
 	// retryOwnEvery spaces a borrower's trials of its own way.
 	retryOwnEvery = 10 * time.Second
 )
 
 // lendingCalls find a lender, and stream from it.
 type lendingCalls struct {
-	offer  *rpc.NodeMethod[string, cluster.NodeID]
+	offer  *rpc.NodeMethod[string, offer]
 	frames *rpc.Stream[streamRequest]
 }
 
@@ -38,16 +42,36 @@ func (n *Node) registerLending() lendingCalls {
 	}
 }
 
-// offerToLend names this node if its own connection to a relay works.
-func (n *Node) offerToLend(_ context.Context, origin string) (cluster.NodeID, error) {
+// offer names a node whose own connection to a relay works, and how far that has come.
+type offer struct {
+	Node cluster.NodeID
+	Seq  atp.Seq
+}
+
+func (n *Node) offerToLend(_ context.Context, origin string) (offer, error) {
 	router, err := n.routerOf(origin)
 	if err != nil {
-		return 0, err
+		return offer{}, err
 	}
-	if st := router.Status(); st.Routed || !st.Works() {
-		return 0, nil
+	if st := router.Status(); !st.Routed && st.Works() {
+		return offer{n.cluster.Node(), st.Seq}, nil
 	}
-	return n.cluster.Node(), nil
+	return offer{}, nil
+}
+
+// bestOffer returns that of the other node which is furthest, if any.
+func (n *Node) bestOffer(origin string) (best offer) {
+	for _, result := range n.frames.lending.offer.CallNodes(n.ctx, origin) {
+		if o := result.Resp; o.Node != 0 && o.Node != n.cluster.Node() && cmp.Or(cmp.Compare(o.Seq, best.Seq), cmp.Compare(o.Node, best.Node)) > 0 {
+			best = o
+		}
+	}
+	return best
+}
+
+// isSilent reports whether frames have stopped with no error, and not for a shard's sake.
+func isSilent(st firehose.Status) bool {
+	return st.Error == "" && st.Behind == 0 && !st.LastFrame.IsZero() && time.Since(st.LastFrame) >= silentAfter
 }
 
 // loan says from which node a relay's frames are borrowed, or is 0.
@@ -56,21 +80,24 @@ type loan struct{ from atomic.Uint64 }
 func (l *loan) lender() cluster.NodeID { return cluster.NodeID(l.from.Load()) }
 
 func (n *Node) borrowWhileCutOff(router *firehose.Router, origin string, l *loan) {
-	for evenAt := time.Now(); syncx.Sleep(n.ctx, time.Second); {
-		var lender cluster.NodeID
-		if n.routedStreams() == 0 && n.cluster.Size() > 1 && !router.Status().Works() {
-			for _, offer := range n.frames.lending.offer.CallNodes(n.ctx, origin) {
-				lender = max(lender, offer.Resp)
-			}
+	for workedAt, evenAt := time.Now(), time.Now(); syncx.Sleep(n.ctx, silentAfter/2); {
+		var lender offer
+		st := router.Status()
+		if n.routedStreams() == 0 && n.cluster.Size() > 1 && (!st.Works() || isSilent(st)) {
+			lender = n.bestOffer(origin)
 		}
-		if lender == 0 || lender == n.cluster.Node() {
+		if lender.Node == 0 || st.Works() {
+			workedAt = time.Now()
+		}
+		if lender.Seq <= st.Seq || !isSilent(st) {
 			evenAt = time.Now()
-		} else if time.Since(evenAt) >= borrowAfter {
+		}
+		if time.Since(workedAt) >= borrowAfter || time.Since(evenAt) > silentAfter {
 			n.cfg.Logger.Warn("this node cannot reach a relay that another can, so it gets the stream from that one", "stream", router.Status().URL)
-			l.from.Store(uint64(lender))
+			l.from.Store(uint64(lender.Node))
 			n.awaitLoansEnd(router)
 			l.from.Store(0)
-			evenAt = time.Now()
+			workedAt, evenAt = time.Now(), time.Now()
 		}
 	}
 }

@@ -101,6 +101,7 @@ func (n *Node) openStreams() {
 		n.env.Sources[i].Subscribe = func(s int, after atp.Seq, mark firehose.Mark) shard.Tail { return router.Subscribe(s, after, mark) }
 		n.wg.Go(router.Wait)
 		n.wg.Go(func() { n.offerWhileSlow(router, src.Origin, place) })
+		n.wg.Go(func() { n.offerWhenSilent(router, src.Origin, place) })
 		n.wg.Go(func() { n.borrowWhileCutOff(router, src.Origin, borrowed) })
 	}
 	n.wg.Go(func() { n.frames.Watch(n.ctx, n.routedStreams) })
@@ -128,6 +129,33 @@ func (n *Node) offerWhileSlow(router *firehose.Router, origin string, place int)
 			}
 			syncx.Sleep(n.ctx, offerAgainAfter)
 			connectedAt = time.Now()
+		}
+	}
+}
+
+// offerWhenSilent has other nodes try a busy stream that has stopped, since only they can show that the relay is not merely quiet.
+func (n *Node) offerWhenSilent(router *firehose.Router, origin string, place int) {
+	const poll, busyFrames = silentAfter / 4, 5
+	var frames int64
+	for busyAt := (time.Time{}); syncx.Sleep(n.ctx, poll); {
+		st := router.Status()
+		if st.Frames >= frames+busyFrames {
+			busyAt = time.Now()
+		}
+		if frames = st.Frames; !isSilent(st) || time.Since(busyAt) > 2*silentAfter || n.streamRole(place) != firehose.Reader {
+			continue
+		}
+		busyAt = time.Time{}
+		tries := 0
+		taken := n.frames.handover.Offer(n.ctx, place, func(try func(trialRequest) (float64, error)) bool {
+			if tries++; tries > 3 || router.Status().Seq != st.Seq {
+				return false
+			}
+			rate, _ := try(trialRequest{origin, st.Seq}) // A node that fails has no rate.
+			return rate > 0 && router.Status().Seq == st.Seq
+		})
+		if taken {
+			n.cfg.Logger.Warn("the stream has stopped here but not on another node, which will read it", "stream", st.URL)
 		}
 	}
 }
