@@ -177,7 +177,7 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 			req := reqs[s]
 			req.Partial = page.Partial
 			req.Entries = append(req.Entries, shard.Exported{
-				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, First: e.First, Repeated: e.Repeated, Earlier: e.Earlier,
+				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, Repeated: e.Repeated, Earlier: e.Earlier,
 				Made: max(actor.At(e.Made), 0),
 			})
 			reqs[s] = req

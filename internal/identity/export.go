@@ -40,7 +40,6 @@ func (p rawPage) decode() Page {
 		g.Go(func() error {
 			for i := start; i < min(start+linesPerTask, len(p.Entries)); i++ {
 				p.Entries[i].Doc = parseOperation(p.operations[i])
-				p.Entries[i].First = p.operations[i].Get("prev").Type == gjson.Null
 			}
 			return nil
 		})

@@ -26,8 +26,6 @@ type Entry struct {
 	// Seq rises with the log, also across a saved cursor and a change of
 	// directory. The highest for a DID is its state.
 	Seq int64
-	// First says that the operation made the DID.
-	First bool
 	// Repeated says that the export is being read again from its start, so the
 	// entry may be older than those before it.
 	Repeated bool

@@ -232,7 +232,7 @@ func TestANullifiedOperationIsPassedOnInItsPlace(t *testing.T) {
 		pages := follow(t, answering(http.StatusOK, export).get, "", time.Second)
 		made := time.Date(2026, 1, 5, 10, 52, 51, 0, time.UTC)
 		require.Equal(t, []Entry{
-			{DID: alice, Seq: 1, First: true, Made: made, Doc: aliceDoc}, {DID: alice, Seq: 2, Made: made.Add(time.Second), Doc: Doc{Gone: true}},
+			{DID: alice, Seq: 1, Made: made, Doc: aliceDoc}, {DID: alice, Seq: 2, Made: made.Add(time.Second), Doc: Doc{Gone: true}},
 		}, pages[0].Entries)
 	})
 }

@@ -23,15 +23,6 @@ type Operation struct {
 	cid, prev string
 }
 
-// Log returns the states that a did:plc has been in, oldest first and nullified ones too, and the date of the last.
-func (r *Resolver) Log(ctx context.Context, did string, urgent bool) (states []Doc, last time.Time, err error) {
-	ops, err := r.Operations(ctx, did, urgent)
-	for _, op := range ops {
-		states, last = append(states, op.Doc), op.Made
-	}
-	return states, last, err
-}
-
 // Operations returns a did:plc's log, oldest first. It is empty if the directory does not serve it.
 func (r *Resolver) Operations(ctx context.Context, did string, urgent bool) (ops []Operation, err error) {
 	if !plcDID.MatchString(did) {
@@ -92,7 +83,8 @@ func markBypassed(ops []Operation) {
 	}
 }
 
-var errExportBehind = errors.New("the export shows nothing from that date on")
+// ErrExportEnds means that the export shows nothing from some date on. It is behind, or the directory is quiet.
+var ErrExportEnds = errors.New("the export shows nothing from that date on")
 
 // Exports reports whether the export has an operation of some date, or one soon after, that gave a DID a state.
 // A state without a handle matches any, and one that is Gone matches any operation that leaves no key and no host.
@@ -100,66 +92,19 @@ var errExportBehind = errors.New("the export shows nothing from that date on")
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
 	lines, cut, err := r.fetchLines(ctx, r.get, at.after())
-	if err == nil && !slices.ContainsFunc(lines, func(l exportLine) bool { return !l.made().Before(made) }) {
-		return false, ErrExportEnds
-	}
-	earlier := false
-	for _, l := range lines {
-		if l.DID != did || l.made().Before(made) {
-			continue
-		}
-		if l.gives(state) {
-			return true, err
-		}
-		earlier = earlier || l.made().Sub(made) < time.Millisecond
-	}
-	if !earlier || err != nil {
+	if err != nil {
 		return false, err
 	}
-	// A short page need not be the last.
-	at.Time = lines[len(lines)-1].made()
-	next, _, err := r.fetchLines(ctx, r.get, at.after())
-	if err == nil && (cut || len(lines) >= pageLines || slices.ContainsFunc(next, func(l exportLine) bool { return l.made().After(at.Time) })) {
-		err = ErrDatedEarlier
+	full := cut || len(lines) >= pageLines
+	if lines = slices.DeleteFunc(lines, func(l exportLine) bool { return l.made().Before(made) }); len(lines) == 0 {
+		return false, ErrExportEnds
 	}
-	return false, err
-}
-
-// ErrDatedEarlier means that the state was taken while its own operation's date could not be had, so that may lie anywhere after.
-var ErrDatedEarlier = errors.New("the date is an earlier operation's")
-
-// A search for an undated operation reads nearPages from the DID's last dated one on, and maxPages in all.
-const nearPages, maxPages = 8, 128
-
-var errLongSearch = errors.New("too much of the export would have to be read")
-
-// ErrExportEnds means that the export has been searched to its end, which comes too early. It is behind, or the directory is quiet.
-var ErrExportEnds = fmt.Errorf("%w", errExportBehind)
-
-// ExportsUndated is Exports for an operation that was made between since and until. If
-// the export has much in that time, only its start is searched, and the part from likely on.
-func (r *Resolver) ExportsUndated(ctx context.Context, did string, state Doc, since, likely, until time.Time) (bool, error) {
-	for page, at := 0, since; !at.After(until); page++ {
-		if page == maxPages {
-			return false, errLongSearch
-		} else if page == nearPages && at.Before(likely) {
-			at = likely
-		}
-		// The next page may have more of the last date.
-		lines, _, err := r.fetchLines(ctx, r.get, (&follower{position: position{Time: at.Add(-time.Millisecond)}}).after())
-		if slices.ContainsFunc(lines, func(l exportLine) bool { return l.DID == did && !l.made().Before(since) && l.gives(state) }) {
-			return true, nil
-		} else if err != nil {
-			return false, err
-		} else if len(lines) == 0 || !lines[len(lines)-1].made().After(at) {
-			if page > 0 && len(lines) < pageLines {
-				return false, ErrExportEnds
-			}
-			return false, errExportBehind
-		}
-		at = lines[len(lines)-1].made()
+	lines = slices.DeleteFunc(lines, func(l exportLine) bool { return l.DID != did })
+	has := slices.ContainsFunc(lines, func(l exportLine) bool { return l.gives(state) })
+	if !has && len(lines) > 0 && full {
+		return false, errors.New("the date is another operation's")
 	}
-	return false, nil
+	return has, nil
 }
 
 func (l exportLine) gives(state Doc) bool {

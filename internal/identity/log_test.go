@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -18,12 +17,15 @@ func TestALogIsToldFromItsAbsenceAndFromAFailure(t *testing.T) {
 	const log = `[
 		{"did":"` + did + `","createdAt":"2025-01-01T00:00:00.000Z","operation":{"type":"plc_operation","alsoKnownAs":["at://a.example.com"]}},
 		{"did":"` + did + `","createdAt":"2026-01-01T00:00:00.000Z","operation":{"type":"plc_tombstone"}}]`
-	read := func(status int, body string) ([]Doc, int, error) {
-		states, last, err := NewResolver("https://plc.test", func(_ context.Context, url string, _ bool) (*http.Response, error) {
+	read := func(status int, body string) (states []Doc, year int, err error) {
+		ops, err := NewResolver("https://plc.test", func(_ context.Context, url string, _ bool) (*http.Response, error) {
 			require.Equal(t, "https://plc.test/"+did+"/log/audit", url)
 			return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(body))}, nil
-		}).Log(t.Context(), did, false)
-		return states, last.Year(), err
+		}).Operations(t.Context(), did, false)
+		for _, op := range ops {
+			states, year = append(states, op.Doc), op.Made.Year()
+		}
+		return states, year, err
 	}
 	states, year, err := read(http.StatusOK, log)
 	require.NoError(t, err)
@@ -92,82 +94,6 @@ func TestAPageFromAnEarlierOperationOnDoesNotShowThatALaterOneIsRemoved(t *testi
 	has, err := r.Exports(t.Context(), "did:plc:other", aliceDoc, exportedAt)
 	require.NoError(t, err, "the page lacks the operation of that date")
 	require.False(t, has)
-}
-
-func TestAShortPageIsNotTakenForTheExportsEnd(t *testing.T) {
-	r := NewResolver(directory, func(_ context.Context, url string, _ bool) (*http.Response, error) {
-		second := "51"
-		if strings.Contains(url, "52%3A51") {
-			second = "59"
-		}
-		return reply(http.StatusOK, `{"did":"`+alice+`","createdAt":"2026-01-05T10:52:`+second+`.000Z","operation":{"type":"plc_tombstone"}}`)
-	})
-	_, err := r.Exports(t.Context(), alice, aliceDoc, exportedAt)
-	require.ErrorIs(t, err, ErrDatedEarlier)
-}
-
-func TestATombstoneWithoutADateIsSearchedForPageByPage(t *testing.T) {
-	second := func(n int) time.Time { return exportedAt.Add(time.Duration(n) * time.Second) }
-	r := NewResolver(directory, func(_ context.Context, target string, _ bool) (*http.Response, error) {
-		query, err := url.Parse(target)
-		require.NoError(t, err)
-		after, err := time.Parse(time.RFC3339, query.Query().Get("after"))
-		require.NoError(t, err)
-		var lines []string
-		for i := 0; i < 60 && len(lines) < 5; i++ { // Each date has two, and a page ends between them.
-			did := "did:plc:" + strings.Repeat("b", 24)
-			if i == 21 {
-				did = alice
-			}
-			if made := second(i / 2); made.After(after) {
-				lines = append(lines, `{"did":"`+did+`","createdAt":"`+made.Format(time.RFC3339)+`","operation":{"type":"plc_tombstone"}}`)
-			}
-		}
-		return reply(http.StatusOK, strings.Join(lines, "\n"))
-	})
-	for from := range 15 {
-		has, err := r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(from), second(from), second(20))
-		require.NoError(t, err)
-		require.Equal(t, from <= 10, has, from)
-	}
-	_, err := r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(11), second(11), second(29))
-	require.ErrorIs(t, err, errExportBehind)
-	require.ErrorIs(t, err, ErrExportEnds)
-	_, err = r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(30), second(30), second(40))
-	require.ErrorIs(t, err, errExportBehind)
-	require.NotErrorIs(t, err, ErrExportEnds, "it lacks even the operation that has a date")
-}
-
-func TestASearchOfALongExportReadsItsStartAndTheLikelyPart(t *testing.T) {
-	second := func(n int) time.Time { return exportedAt.Add(time.Duration(n) * time.Second) }
-	search := func(made, likely, until int) (has bool, pages int, err error) {
-		r := NewResolver(directory, func(_ context.Context, target string, _ bool) (*http.Response, error) {
-			query, err := url.Parse(target)
-			require.NoError(t, err)
-			after, err := time.Parse(time.RFC3339, query.Query().Get("after"))
-			require.NoError(t, err)
-			var lines []string
-			for at := after.Add(time.Millisecond); len(lines) < 11; at = at.Add(time.Second) {
-				did := "did:plc:" + strings.Repeat("b", 24)
-				if at.Equal(second(made)) {
-					did = alice
-				}
-				lines = append(lines, `{"did":"`+did+`","createdAt":"`+at.Format(time.RFC3339)+`","operation":{"type":"plc_tombstone"}}`)
-			}
-			pages++
-			return reply(http.StatusOK, strings.Join(lines, "\n"))
-		})
-		has, err = r.ExportsUndated(t.Context(), alice, Doc{Gone: true}, second(0), second(likely), second(until))
-		return has, pages, err
-	}
-	for made, want := range map[int]bool{75: true, 9000: true, 9100: true, 9500: false} {
-		has, pages, err := search(made, 9000, 9100)
-		require.NoError(t, err)
-		require.Equal(t, want, has, made)
-		require.Less(t, pages, 20)
-	}
-	_, _, err := search(9000, 0, 9100)
-	require.ErrorIs(t, err, errLongSearch)
 }
 
 func TestALogSaysWhichOperationsARecoveryNullified(t *testing.T) {

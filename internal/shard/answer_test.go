@@ -33,15 +33,7 @@ func (a *oneAccount) Resolve(context.Context, string, bool) (identity.Doc, error
 	return a.log[len(a.log)-1], nil
 }
 
-func (a *oneAccount) Log(context.Context, string, bool) ([]identity.Doc, time.Time, error) {
-	return a.log, time.Time{}, nil
-}
-
 func (a *oneAccount) Exports(context.Context, string, identity.Doc, time.Time) (bool, error) {
-	return false, nil
-}
-
-func (a *oneAccount) ExportsUndated(context.Context, string, identity.Doc, time.Time, time.Time, time.Time) (bool, error) {
 	return false, nil
 }
 

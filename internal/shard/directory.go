@@ -24,7 +24,6 @@ type Exported struct {
 	Key          []byte
 	Host, Handle string
 	Gone         bool
-	First        bool
 	Repeated     bool
 	Earlier      bool
 	Made         actor.Time
@@ -40,9 +39,9 @@ type directoryState struct {
 	endedAt moment // when it was last at its end
 
 	gapAt, vouchedFrom, vouchedUntil moment
-	awaited                          moment // the start of the lead, or the last gap since
-	hasPast                          bool   // the shard had repos when the lead began
-	ordering atomic.Bool // orderSweeps is running
+	awaited                          moment      // the start of the lead, or the last gap since
+	hasPast                          bool        // the shard had repos when the lead began
+	ordering                         atomic.Bool // orderSweeps is running
 	spot                             spotChecks
 }
 

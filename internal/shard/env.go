@@ -100,10 +100,8 @@ type Hosts interface {
 // Resolver looks DIDs up. See identity.Resolver.
 type Resolver interface {
 	Resolve(ctx context.Context, did string, urgent bool) (identity.Doc, error)
-	Log(ctx context.Context, did string, urgent bool) (states []identity.Doc, last time.Time, err error)
 	Operations(ctx context.Context, did string, urgent bool) ([]identity.Operation, error)
 	Exports(ctx context.Context, did string, state identity.Doc, made time.Time) (bool, error)
-	ExportsUndated(ctx context.Context, did string, state identity.Doc, since, likely, until time.Time) (bool, error)
 }
 
 // Source is one stream of events.

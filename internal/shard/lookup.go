@@ -18,9 +18,6 @@ const routineLookups, urgentLookups = 16, 128
 // network, and five minutes of routine ones. The rest wait on disk until their turn.
 const maxUrgentQueued, maxRoutineQueued = 1 << 20, 300 * lookupRate
 
-// exportFirst is how long the export's first reading may take to bring the key of a repo that nothing waits for.
-const exportFirst = 24 * time.Hour
-
 const lookupTimeout = 30 * time.Second
 
 // lookups are a shard's queues, one for each urgency.
@@ -88,9 +85,6 @@ func (r *repo) queueLookup() {
 	q, room, workers, urgent := &l.lookups.routine, maxRoutineQueued, routineLookups, r.LookupIsUrgent()
 	if urgent {
 		q, room, workers = &l.lookups.urgent, maxUrgentQueued, urgentLookups
-	} else if r.Class >= actor.Backfill && r.Host == "" && w.DirectoryPartial && w.ExportCurrent && isPLC(r.DID) {
-		r.PutOffLookup(w, exportFirst)
-		return
 	}
 	switch placed, start := q.add(r.DID, room/shards, workers); {
 	case !placed:
@@ -149,7 +143,7 @@ func (l *Leader) lookUp(did string, urgent bool, due func(*repo) bool) (failed b
 	if err != nil || asked == 0 {
 		return false, err
 	}
-	answer, failure := l.resolveSinceGap(l.ctx, &before, urgent)
+	answer, failure := l.resolveAndPay(l.ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.holds--
 		r.EndLookup(false)
@@ -183,7 +177,7 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	if err != nil {
 		return err
 	}
-	answer, failure := l.resolveSinceGap(ctx, &before, urgent)
+	answer, failure := l.resolveAndPay(ctx, &before, urgent)
 	_, err = l.call(did, func(r *repo) {
 		r.EndLookup(before.LookingUp)
 		if failure == nil {
@@ -193,13 +187,14 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	return errors.Join(failure, err)
 }
 
-// resolveSinceGap asks again if a gap has come since its request, as the answer will count as newer than that.
-func (l *Leader) resolveSinceGap(ctx context.Context, r *actor.Repo, urgent bool) (actor.Answer, error) {
-	for {
-		gapAt := l.directory.gapAt.get()
-		syncx.Sleep(ctx, time.Duration(max(gapAt-l.clock.now(), 0))*time.Millisecond)
-		if answer, err := l.resolve(ctx, r, urgent); err != nil || l.directory.gapAt.get() == gapAt {
-			return answer, err
-		}
+// resolveAndPay charges the budget for the document that a lookup had to read after the log.
+func (l *Leader) resolveAndPay(ctx context.Context, r *actor.Repo, urgent bool) (actor.Answer, error) {
+	if l.clock.now() < l.directory.gapAt.get() {
+		syncx.Sleep(ctx, time.Millisecond) // A request in the gap's own millisecond would not count.
 	}
+	answer, err := l.resolve(ctx, r, urgent)
+	if len(answer.Log) == 0 && isPLC(r.DID) {
+		l.env.lookups.limiter.Reserve()
+	}
+	return answer, err
 }

@@ -36,15 +36,11 @@ type counting struct {
 	at map[string]time.Time
 }
 
-func (c *counting) Resolve(_ context.Context, did string, _ bool) (identity.Doc, error) {
+func (c *counting) Operations(_ context.Context, did string, _ bool) ([]identity.Operation, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.at[did] = time.Now()
-	return identity.Doc{}, identity.ErrNotFound
-}
-
-func (*counting) Operations(context.Context, string, bool) ([]identity.Operation, error) {
-	return nil, nil
+	return []identity.Operation{{Doc: identity.Doc{Gone: true}, Made: time.Now()}}, nil
 }
 
 func (c *counting) sofar() map[string]time.Time {

@@ -72,7 +72,7 @@ func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, re
 		restart()
 		key, entries := verifytest.NewRepo(verifytest.DID(0)).Key(), make([]Exported, dids)
 		for i := range entries {
-			entries[i] = Exported{DID: verifytest.DID(i), Seq: int64(i + 1), Key: []byte(key), Host: namedHost, First: true}
+			entries[i] = Exported{DID: verifytest.DID(i), Seq: int64(i + 1), Key: []byte(key), Host: namedHost}
 		}
 		require.NoError(t, l.Export(t.Context(), entries, true, false))
 		test(t, l, restart)
