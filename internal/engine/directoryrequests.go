@@ -34,6 +34,7 @@ func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, 
 // exportGetter makes the requests of the export's one reader. After a gap every shard's commits wait for
 // those, so they go on, at the pace of a poll, while the shard that keeps the directory's budget has no leader.
 func (n *Node) exportGetter() identity.Get {
+	var ownerless syncx.LongMutex
 	var pausedUntil time.Time
 	return func(ctx context.Context, url string, _ bool) (*http.Response, error) {
 		if owner := n.hosts.OwnerOf(url); !n.isAbsent(owner) {
@@ -43,6 +44,8 @@ func (n *Node) exportGetter() identity.Get {
 				return resp, err
 			}
 		}
+		ownerless.Lock()
+		defer ownerless.Unlock()
 		if !syncx.Sleep(ctx, time.Until(pausedUntil)) {
 			return nil, ctx.Err()
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"golang.org/x/sync/errgroup"
 )
 
 // Read in order, no entry can be relied on before the last, which on the real
@@ -24,12 +25,16 @@ const (
 	searchTries = 5
 	// Pages can only be asked for forwards, so the log is read in blocks of about this many, and each is reversed.
 	blockPages = 4
+	// Up to maxBlocks are read at once, while that takes under promptBlocks. A directory
+	// that is far or limited is so read in series, and its end is never left unpolled for long.
+	maxBlocks, promptBlocks = 4, 750 * time.Millisecond
 )
 
 // earlier is the state of the reading backwards.
 type earlier struct {
 	span       int64 // of the next block, in sequence numbers
 	pageLength int   // of the directory's full pages
+	blocks     int   // to read at once
 	began      time.Time
 	covered    int64 // since then
 }
@@ -50,7 +55,7 @@ func (rd *reader) split(ctx context.Context, first []exportLine) bool {
 			after = oldest + searchStep*(last.Seq-oldest)
 		}
 	}
-	if rd.Split == 0 || rd.Resolver.EndOnly {
+	if rd.Split == 0 || rd.EndOnly {
 		rd.Below = 0
 	}
 	if rd.Split == 0 {
@@ -83,44 +88,71 @@ func ascendsFrom(after int64, lines []exportLine) bool {
 	return true
 }
 
-// readEarlier reads the block that ends at Below.
+// block is the entries after from, up to and with to, newest first.
+type block struct {
+	from, to   int64
+	entries    []Entry
+	pageLength int
+	tooDense   bool // it has far more entries than its span was meant for, and was given up
+}
+
+// readEarlier reads the blocks that end at Below.
 func (rd *reader) readEarlier(ctx context.Context) (page rawPage, err error) {
-	if rd.began.IsZero() {
-		rd.began = time.Now()
+	began := time.Now()
+	rd.began = cmp.Or(rd.began, began)
+	rd.span = cmp.Or(rd.span, int64(blockPages*cmp.Or(rd.pageLength, pageLines)))
+	var blocks []*block
+	g, ctx := errgroup.WithContext(ctx)
+	for to := rd.Below; to >= rd.Oldest && len(blocks) < max(rd.blocks, 1); to -= rd.span {
+		b := &block{from: max(to-rd.span, rd.Oldest-1), to: to}
+		blocks = append(blocks, b)
+		g.Go(func() error { return rd.readBlock(ctx, b) })
 	}
-	want := int64(blockPages * cmp.Or(rd.pageLength, pageLines))
-	rd.span = cmp.Or(rd.span, want)
-	from := max(rd.Below-rd.span, rd.Oldest-1)
-	var entries []Entry
-	for at := from; at < rd.Below; {
+	if err, rd.blocks = g.Wait(), 1; err != nil {
+		return page, err
+	} else if time.Since(began) < promptBlocks {
+		rd.blocks = min(2*len(blocks), maxBlocks)
+	}
+	page.CaughtUp = true
+	span := rd.span
+	for _, b := range blocks {
+		if rd.pageLength = max(rd.pageLength, b.pageLength); b.tooDense {
+			rd.span = span / 4
+			break
+		}
+		page.Entries, rd.covered = append(page.Entries, b.entries...), rd.covered+b.to-b.from
+		if rd.Below = b.from; b.from < rd.Oldest {
+			rd.Below = 0
+		}
+		rd.span = nextSpan(span, int64(len(b.entries)), int64(blockPages*cmp.Or(rd.pageLength, pageLines)))
+	}
+	return rd.mark(page), nil
+}
+
+func (rd *reader) readBlock(ctx context.Context, b *block) error {
+	for at := b.from; at < b.to; {
 		lines, cut, err := rd.fetchPage(ctx, strconv.FormatInt(at, 10))
 		if err != nil {
-			return page, err
+			return err
 		} else if len(lines) == 0 || !ascendsFrom(at, lines) {
-			return page, errors.New("a page of older entries is empty or out of order")
-		} else if len(entries) > 4*blockPages*pageLines {
-			rd.span /= 4 // The numbers lie much closer here.
-			return rd.mark(rawPage{Page: Page{CaughtUp: true}}), nil
+			return errors.New("a page of older entries is empty or out of order")
+		} else if b.tooDense = len(b.entries) > 4*blockPages*pageLines; b.tooDense {
+			return nil
 		}
 		if at = lines[len(lines)-1].Seq; !cut {
-			rd.pageLength = max(rd.pageLength, len(lines))
+			b.pageLength = max(b.pageLength, len(lines))
 		}
 		var part rawPage // It is decoded now, so that a block does not keep its text.
 		for _, l := range lines {
-			if l.Seq <= rd.Below {
+			if l.Seq <= b.to {
 				part.Entries = append(part.Entries, Entry{DID: l.DID, Seq: rd.Base + l.Seq, Earlier: true, Made: l.made()})
 				part.operations = append(part.operations, l.operation)
 			}
 		}
-		entries = append(entries, part.decode().Entries...)
+		b.entries = append(b.entries, part.decode().Entries...)
 	}
-	slices.Reverse(entries)
-	rd.covered += rd.Below - from
-	if rd.Below = from; from < rd.Oldest {
-		rd.Below = 0
-	}
-	rd.span = nextSpan(rd.span, int64(len(entries)), int64(blockPages*cmp.Or(rd.pageLength, pageLines)))
-	return rd.mark(rawPage{Page: Page{Entries: entries, CaughtUp: true}}), nil
+	slices.Reverse(b.entries)
+	return nil
 }
 
 // nextSpan sizes a block to hold want entries. Where numbers are left out it aims a

@@ -28,11 +28,12 @@ type longDirectory struct {
 	newest   map[string]int64
 	page     int
 	requests int
+	delay    time.Duration
 	failing  func() bool
 }
 
 func newLongDirectory(page int) *longDirectory {
-	return &longDirectory{page: page, newest: map[string]int64{}, failing: func() bool { return false }}
+	return &longDirectory{page: page, delay: time.Second, newest: map[string]int64{}, failing: func() bool { return false }}
 }
 
 // add logs operations for 2,000 DIDs. Each has its seq in its handle.
@@ -58,7 +59,7 @@ func seqOf(e Entry) int64 {
 }
 
 func (d *longDirectory) get(_ context.Context, target string, _ bool) (*http.Response, error) {
-	time.Sleep(time.Second)
+	time.Sleep(d.delay)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	u, _ := url.Parse(target)
@@ -244,5 +245,24 @@ func TestFollowingOnlyTheEndLeavesTheRestForLater(t *testing.T) {
 		for did, seq := range d.newest {
 			require.Equal(t, seq, seqOf(m.held[did]))
 		}
+	})
+}
+
+func TestAPromptDirectoryIsReadSeveralBlocksAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rng, d := rand.New(rand.NewPCG(2, 1)), newLongDirectory(100)
+		d.add(15_000, rng, dense)
+		d.add(15_000, rng, func() int64 { return 1 + rng.Int64N(40) })
+		d.delay = 100 * time.Millisecond
+		m, began, seen := mirror{held: map[string]Entry{}}, time.Now(), map[string]bool{}
+		entries := 0
+		require.True(t, m.follow(t, d, -1, func(p Page) {
+			for _, e := range p.Entries {
+				require.True(t, !e.Earlier || seen[e.DID] || seqOf(e) == d.newest[e.DID], "the newest comes first")
+				seen[e.DID], entries = true, entries+1
+			}
+		}))
+		require.Len(t, d.log, entries)
+		require.Less(t, time.Since(began), time.Duration(d.requests)*d.delay/2)
 	})
 }

@@ -131,7 +131,7 @@ func (rd *reader) next(ctx context.Context) (rawPage, error) {
 
 func (rd *reader) pollAt() time.Time {
 	switch {
-	case rd.Resolver.EndOnly && !rd.Time.IsZero(): // The old format vouches for nothing.
+	case rd.EndOnly && !rd.Time.IsZero(): // The old format vouches for nothing.
 		return rd.polledAt.Add(absentPolls * rd.poll)
 	case rd.more:
 		return time.Time{}
