@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"testing"
@@ -31,6 +32,37 @@ func TestGapChild(t *testing.T) {
 		defer m.close()
 		gapStories()[*from].play(m)
 		time.Sleep(20 * time.Second)
+		m.converge()
+	})
+}
+
+func TestGapSeeds(t *testing.T) { playSeeds(t, "TestGapSeedChild", (defaultSeeds()+3)/4) }
+
+// TestGapSeedChild retires keys inside gaps, among restarts and outages of the export, and has each old key sign.
+func TestGapSeedChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		d, m := dice{rand.New(rand.NewPCG(*from, 21))}, newMirror(ctx, t)
+		defer m.close()
+		m.drawSettings(d)
+		m.load()
+		for _, p := range m.people[:4] {
+			time.Sleep(d.upTo(oneOf(d, second, 40*second)).D())
+			if d.oneIn(2) {
+				m.stop()
+			}
+			var stolen *verifytest.Repo
+			m.inGap(func() {
+				stolen = m.retire(p)
+				m.failExport(d.upTo(oneOf(d, milli, 3*second, 30*second)).D())
+			})
+			time.Sleep(d.upTo(oneOf(d, milli, 3*second)).D())
+			m.with(func() { m.forge(stolen) })
+			if m.node == nil || d.oneIn(4) {
+				m.drawSettings(d)
+				m.start()
+			}
+		}
+		time.Sleep(40 * time.Second)
 		m.converge()
 	})
 }

@@ -25,3 +25,5 @@ In the other direction, a relay without `listHosts` that serves exports, and mos
 
 **Tests.** `virtual.TestNoAccountEscapesARelayThatListsNoHostsAndServesExports`. In `virtual.TestStories`: "a relay that lists no hosts has at first only an account ...", "all have left a host ...",
 and the two that begin "a source that never showed what it is".
+
+**Later.** The detector is gone. A relay could still pass its three tests, and a closed host could not. The operator now says which sources are hosts, and `listHosts` only prompts a warning.

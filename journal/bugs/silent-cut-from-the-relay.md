@@ -1,4 +1,4 @@
-# A node that loses the relay in silence makes commits 6 to 8 s late (open)
+# A node that loses the relay in silence makes commits 6 to 8 s late
 
 **Found by** the independent test of the promises. Nothing is lost or wrong.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A silent connection counts as working for 3 s. Only then do the followers begin their wait of 3 s, or a node of a small cluster its 5 s before it borrows.
 
-**Not fixed.** No change was tried. Shorter waits would have every node dial the relay at each short stall, and a node borrow at the end of each outage of the relay.
-A fix should ask the other nodes for their newest seq once the stream has been silent for a second. One that is ahead shows at once that the relay is not merely quiet.
+**Fix.** Shorter waits alone would have every node dial the relay at each short stall. So after a second of silence a node of a small cluster asks the others for their newest seq, and borrows from one that stays ahead for a second.
+In a large cluster nobody else has a connection, so the reader has up to three others try, once, and only if the stream had 20 frames a second. A slower stream keeps the old waits.
 
-**Test.** `virtual.TestCommitsAreOnTimeWhenOneNodeLosesTheRelayInSilence`, expected to fail.
+**Test.** `virtual.TestCommitsAreOnTimeWhenOneNodeLosesTheRelayInSilence`, with three nodes and with five. The second at first passed without the fix, because its helper polls once more after the deadline.

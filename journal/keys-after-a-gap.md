@@ -1,0 +1,46 @@
+# Which keys may be used after a gap
+
+**Problem.** A stop and a start that lost the relay's window let a retired key sign, in 23 of 23 runs. A suspected loss made up for lost commits, but not for a
+lost `#identity` event. The sweep after the gap could also fetch from a hostile former host, with no forged frame.
+
+**Rule.** No key is used whose evidence is older than the shard's last gap. The gap's moment goes into the header before the cursor passes it.
+
+| How evidence is renewed | Cost | |
+|---|---|---|
+| A lookup for each busy repo | 1M repos at 300 a second: 55 minutes (arithmetic) | The fallback |
+| The export vouches for all, and commits wait in inboxes | Each commit is written twice | Only for frames already in hand |
+| The export vouches for all, and the stream waits | 200 busy repos applied 2.2 s after a start, with no lookup (measured, with a directory 100 ms away; 0.3 to 0.4 s with no rule) | Chosen |
+
+## Dating the export's word
+
+The reader and the shard can be on different machines.
+
+- *By the reply,* as in the first sketch: a request from before the gap would count.
+- *By an age sent with the notice:* a call that waits in a paused node arrives looking fresh. A pause is just what causes gaps.
+- *By the date:* clocks differ.
+- *Chosen:* the reader asks each shard for its clock, and takes off the time since its request began. Every delay makes the result earlier. It names the lead, so a successor ignores it.
+
+Entries from the WebSocket vouch for nothing, since they can have lain in a buffer. A waiting shard asks the reader for a poll, which otherwise could be 15 s away.
+
+The margin for the export's lag is 1 s, and every gap holds the stream for that long. That is a guess about the real directory, not a measurement. Five seconds would break P4 at each unreadable frame.
+
+## Is a restart a gap?
+
+Counting every new lead would add over a second to each failover. With the export down it would cost the 55 minutes, although the stream had lost nothing.
+Frames come in order, so only fetches can run ahead of an `#identity` event. So only fetches wait: until the streams are current or the export has vouched. After 4 s of neither, it is a gap.
+
+## With no gap, while the export is down
+
+Making commits wait for any key over some age stops a large mirror. Never waiting lets a silent rotation through for 15 minutes in a mirror of ten repos, which could afford to ask.
+So up to 30 commits a second are checked first, for at most 1 s each, and one failure ends that for half a minute.
+
+## What went wrong
+
+- Commits now depend on the directory after a gap, and the directory's budget lives in one shard. With that shard leaderless, two older tests showed all other shards stalling.
+  The export's one reader now polls without a permit, once a second, while that shard is absent. Lookups still wait for it.
+- Polling every 20 s beside the WebSocket, inside the reader, broke a test of its thrift. The dealer asks for the poll instead.
+
+## Chosen repos
+
+Such a mirror follows the export's end, for one request a second in place of a lookup for each DID every four minutes. It drops strangers' entries, so its cursor
+must not be the whole log's: it carries that one frozen inside it, for a later widening.
