@@ -17,3 +17,5 @@ In a mirror of chosen repos, an account that was really deleted at such a host w
 
 - Pages with an error status, such as 404, are how well hosts say that they lack a method, so the denial still purges. No fix was tried. `TestADenialAmongErrorPagesDoesNotPurge`.
 - In a mirror of the whole network, a silent deletion at a host with pages and no listing is not found. To hide on every such denial was tried, and hid listed accounts during maintenance. `TestASilentDeletionIsFoundAtAHostWithPagesAndNoListing`.
+
+**Since then** the rules have been replaced. [evidence.md](../evidence.md) has the new ones, and the README what is still open.

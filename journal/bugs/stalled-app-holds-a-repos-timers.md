@@ -10,3 +10,5 @@ So none of the repo's timers fires until the work ends.
 **Why it is open.** No fix has been tried. It would take a second kind of timer, in every change of a repo's state. The account is hidden meanwhile, and its purge would have to wait for the same app.
 
 **Test.** `virtual.TestAHostsDeletionIsConfirmedWhileAnEarlierPurgeIsStalled`, which is expected to fail.
+
+**Since then** the rules have been replaced. [evidence.md](../evidence.md) has the new ones, and the README what is still open.

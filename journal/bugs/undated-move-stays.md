@@ -24,3 +24,5 @@ That is **still open**, and `actor.TestAMoveThatShowedHoursLateAndInNoLogOutlast
 | A false tombstone stayed if the directory had no operation after it, since the export seemed to be behind. | An hour after the tombstone, the export's end counts. Until then a replica that lags looks just the same, and the account waits. A move always waits for the directory's next operation, of any DID. |
 
 **Tests.** `internal/actor/undated_test.go`, `identity.TestASearchOfALongExportReadsItsStartAndTheLikelyPart`, and in `virtual.TestStories`: "a busy directory takes a move back" and "a directory takes a tombstone back, and has gone quiet".
+
+**Since then** the rules have been replaced. [evidence.md](../evidence.md) has the new ones, and the README what is still open.

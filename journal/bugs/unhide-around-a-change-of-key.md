@@ -9,3 +9,5 @@
 | An honest account changes its key and commits while hidden, and its exports then fail. It stays `blocked` until a fetch succeeds. Those fixes caused this. | **Open**, with no attempt. A waiting commit that has the present key and follows the copy should end the doubt. To drop the doubt would show a thief's records, which is worse. | `TestUnhideNeedsNoHostIfAWaitingCommitBearsTheCopyOut` |
 | The owner's key returns before their repo does. The one check is spent too early, and `unhide` shows the thief's records until the next listing or poll, or while exports fail. | **Open.** To doubt at `unhide` was tried, and kept honest accounts blocked while their host was down. | `TestUnhideShowsNoThiefsCopyIfTheKeyReturnedBeforeTheRepo` |
 | The owner's host is down at `unhide`, and the thief's copy is shown. | It looks just like an honest change of key at a host that is down. | None |
+
+**Since then** the rules have been replaced. [evidence.md](../evidence.md) has the new ones, and the README what is still open.

@@ -15,3 +15,5 @@ In the rest, a second world gives the mirror the same replies, and there the pro
 | With no log, an older key that was never seen is taken for a new one. | It is new. The host's signature is no help, since a host need not sign anew. | `TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved` |
 
 **The fifth is a conflict of promises.** A thief's commit was valid when it applied, and a revision never falls. The copy is [withheld](thiefs-commit-is-served.md).
+
+**Since then** the rules have been replaced. [evidence.md](../evidence.md) has the new ones, and the README what is still open.
