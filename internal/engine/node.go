@@ -254,7 +254,7 @@ func (n *Node) wire() {
 		Relayed: listings{n}.relayed, AreHosts: areHosts,
 		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
-		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Limits: cfg.HostLimits, Seed: env.Seed, Net: cfg.Net,
+		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Limits: cfg.HostLimits, LocalRows: n.hostRows, Seed: env.Seed, Net: cfg.Net,
 	}, n.cluster, listings{n})
 	n.resolver = n.newResolver()
 	env.Hosts, env.Resolver = n.hosts, n.resolver

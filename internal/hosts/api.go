@@ -52,6 +52,8 @@ type Config struct {
 	// gaps is RelayState.Gaps from before the page was asked for.
 	// With no rows, it returns once every shard is following the stream.
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
+	// LocalRows visits what Shard.Save has stored in this node's replica of a shard, if it has one.
+	LocalRows func(shard int, fn func(key string, value []byte)) error
 	// Limits are those that the operator has set. They must pass CheckLimits.
 	Limits []string
 	// Contact is the operator's, for the User-Agent.

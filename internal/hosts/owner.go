@@ -70,7 +70,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	defer cancel()
 	o := &owner{
 		s: s, ctx: ctx, shard: shard, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{},
-		desk: s.newDesk(id),
+		desk: s.newDesk(),
 	}
 	o.relays = map[string]*relay{}
 	for _, name := range s.relays {
@@ -97,7 +97,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 			})
 		})
 	}
-	wg.Go(func() { o.desk.KeepLease(ctx, shard.Confirm) })
+	wg.Go(func() { s.keepLease(ctx, id, o.desk, shard.Confirm) })
 	loop(saveInterval, func() error { return o.save(ctx) })
 	loop(rescanInterval, func() error {
 		return shard.WantedHosts(func(host string, c Class) { s.Notify(id, host, c) })

@@ -7,6 +7,7 @@
 //	guard     which addresses may be dialled, and how slow or large a reply may be
 //	budget    when a host can take another request
 //	permit    sharing that among nodes, in order of urgency
+//	claim     who does that for a shard with no leader
 //	dispatch  which wanted repo a node works on next
 //	sweep     when and how a host is listed
 //
@@ -28,6 +29,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/files"
+	"github.com/larkfeed/atmirror/internal/hosts/claim"
 	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
@@ -46,21 +48,24 @@ type Service struct {
 	relays  []string // as Names
 	trusted map[string]bool
 
-	client     *guard.Client
-	slots      *pools
-	broker     *permit.Broker
-	dispatcher *dispatch.Dispatcher
-	sweeps     *sweep.Node
-	found      finds
-	seedFailed atomic.Pointer[time.Time] // when its run of failures began
-	maxHosts   int
-	refused    *lru.Cache[subject, time.Time] // until when each must not be asked for
-	servers    *lru.Cache[string, string]     // by host, where its last request went
-	standIns   *lru.Cache[string, standIn]    // by host that lacks getRepoStatus
-	plainHosts sync.Map                       // the names of those found not to be relays
-	suspicions suspicions
-	views      map[string]*relayView // by relay
-	bansKnown  chan struct{}
+	client      *guard.Client
+	slots       *pools
+	broker      *permit.Broker
+	claims      *claim.Node
+	deputies    deputies
+	deputyDesks sync.Map // of *permit.Desk, by shard
+	dispatcher  *dispatch.Dispatcher
+	sweeps      *sweep.Node
+	found       finds
+	seedFailed  atomic.Pointer[time.Time] // when its run of failures began
+	maxHosts    int
+	refused     *lru.Cache[subject, time.Time] // until when each must not be asked for
+	servers     *lru.Cache[string, string]     // by host, where its last request went
+	standIns    *lru.Cache[string, standIn]    // by host that lacks getRepoStatus
+	plainHosts  sync.Map                       // the names of those found not to be relays
+	suspicions  suspicions
+	views       map[string]*relayView // by relay
+	bansKnown   chan struct{}
 
 	add    method[[]finding, struct{}]
 	force  method[string, bool]
@@ -93,6 +98,7 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, confirmed((*owner).force)))
 	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, atOwner(s, (*owner).report))
 	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, confirmed((*owner).relayState)))
+	s.deputies = s.registerDeputies(c)
 	s.start(rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach)
 	return s
 }
@@ -108,6 +114,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	s.standIns, _ = lru.New[string, standIn](maxRemembered)
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
 	s.suspicions.raised = syncx.NewSignal()
+	s.claims, s.deputies = claim.NewNode(), s.alone()
 	s.dispatcher = dispatch.New(s.log)
 	s.sweeps = sweep.NewNode(sweep.Config{List: s.listOwnRepos, Ask: s.unchanged, Mirror: mirror, Log: s.log, Chosen: cfg.Chosen})
 	for _, relay := range cfg.Relays {
@@ -138,8 +145,12 @@ func (s *Service) trust(rawURL string) (name string, ok bool) {
 
 func (s *Service) start(send permit.Send) {
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, send)
+	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, s.viaDeputies(send))
 	s.background.Go(func() { s.broker.Run(ctx) })
+	s.background.Go(func() { s.claims.Run(ctx, s.deputies.ask) })
+	if s.cfg.LocalRows != nil {
+		s.background.Go(func() { s.watchLeaders(ctx) })
+	}
 	s.background.Go(func() { s.deliverSuspicions(ctx) })
 	s.background.Go(func() { s.watchRelays(ctx) })
 	if s.cfg.lists() {
@@ -148,8 +159,8 @@ func (s *Service) start(send permit.Send) {
 	}
 }
 
-// newDesk returns the desk of a shard that this node has just come to lead.
-func (s *Service) newDesk(_ int) *permit.Desk {
+// newDesk returns a desk for one shard's hosts.
+func (s *Service) newDesk() *permit.Desk {
 	d := permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] })
 	d.Shards = s.cluster.Shards()
 	d.Limits, _ = s.parseLimits(s.cfg.Limits) // They have been checked.

@@ -279,7 +279,7 @@ func (k *conversation) news(now time.Time) []Want {
 }
 
 func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
-	timeout, sent := leaseTime, time.Now()
+	timeout, sent := LeaseTime, time.Now()
 	if len(reqs) > 1 {
 		timeout = groupTimeout
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A new desk waits out its predecessor's lease, and 5% for clock drift.
-	handover = leaseTime + leaseTime/20
+	handover = LeaseTime + LeaseTime/20
 	// While permits are wanted the lease is renewed with this much of it left,
 	// and nothing is granted on less than minLease.
 	renewLease = 700 * time.Millisecond
@@ -101,6 +101,17 @@ func (d *Desk) First() {
 	d.opens = 0
 }
 
+// Reopen says that another desk may have granted permits meanwhile. This one goes on as a new desk would.
+func (d *Desk) Reopen() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.now()
+	d.opens = now + handover
+	for _, a := range d.accounts {
+		a.budget.Restore(d.opens, a.budget.Save(now))
+	}
+}
+
 func (d *Desk) now() budget.Time { return time.Since(d.origin) }
 
 // KeepLease renews the lease whenever permits are wanted, until ctx ends.
@@ -115,7 +126,7 @@ func (d *Desk) KeepLease(ctx context.Context, confirm func(context.Context) erro
 		start := d.now()
 		if confirm(ctx) == nil {
 			d.mu.Lock()
-			d.leaseEnd = start + leaseTime
+			d.leaseEnd = start + LeaseTime
 			select {
 			case <-d.renew:
 			default:

@@ -7,7 +7,7 @@
 // hosts and requests that covers. Demand is sent as totals and only when it
 // changes; after any doubt the desk names a new session, and all is sent again.
 //
-// Two owners must never spend one allowance. A permit is void leaseTime after
+// Two owners must never spend one allowance. A permit is void LeaseTime after
 // the start of the last check that its desk still led, and a new desk waits
 // that long before it grants. Only durations travel, each counted from a moment
 // that errs on the safe side, so clocks need agree only in speed.
@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	leaseTime = time.Second
+	// LeaseTime is the longest life of a permit.
+	LeaseTime = time.Second
 	// A broker sends no more often than minPoll, and while anything waits no
 	// less often than maxPoll.
 	minPoll = 10 * time.Millisecond

@@ -1,0 +1,95 @@
+package claim
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// network is some nodes, of which the first leads shard 0 and the last two would be its deputy.
+type network struct {
+	nodes  []*Node
+	sides  atomic.Uint64 // a bit for each node
+	claims []*Claim
+	lapses atomic.Int32 // the leader's
+}
+
+func withNetwork(t *testing.T, size int, fn func(*testing.T, *network)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer cancel()
+		w := &network{}
+		for range size {
+			w.nodes = append(w.nodes, NewNode())
+		}
+		for from, n := range w.nodes {
+			wg.Go(func() {
+				n.Run(ctx, func(_ context.Context, claims Shards) []Shards { return w.ask(from, claims) })
+			})
+		}
+		w.claims = []*Claim{
+			w.nodes[0].Claim(0, false, func() { w.lapses.Add(1) }),
+			w.nodes[size-2].Claim(0, true, func() {}), w.nodes[size-1].Claim(0, true, func() {}),
+		}
+		fn(t, w)
+	})
+}
+
+func (w *network) ask(from int, claims Shards) []Shards {
+	claims.Node = uint64(from + 1)
+	answers := make([]Shards, len(w.nodes))
+	for to, n := range w.nodes {
+		time.Sleep(time.Duration(from+to) * 7 * time.Millisecond)
+		if sides := w.sides.Load(); sides>>from&1 == sides>>to&1 {
+			answers[to] = n.Hear(claims)
+		}
+	}
+	return answers
+}
+
+// holderAfter returns which claim holds, or -1, and fails if two ever do.
+func (w *network) holderAfter(t *testing.T, d time.Duration) (holder int) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		holder = -1
+		for i, c := range w.claims {
+			if c.Life() > 0 {
+				require.Negative(t, holder, "claim %d holds too", i)
+				holder = i
+			}
+		}
+	}
+	return holder
+}
+
+func TestADeputyServesWhileTheLeaderIsCutOff(t *testing.T) {
+	withNetwork(t, 5, func(t *testing.T, w *network) {
+		require.Equal(t, 0, w.holderAfter(t, time.Minute))
+		w.sides.Store(0b11)
+		require.Equal(t, 1, w.holderAfter(t, 7*time.Second))
+		require.Zero(t, w.lapses.Load())
+		w.sides.Store(0)
+		require.Equal(t, 0, w.holderAfter(t, 5*time.Second))
+		require.EqualValues(t, 1, w.lapses.Load())
+	})
+}
+
+func TestP6NoTwoClaimsHoldAtOnce(t *testing.T) {
+	for size := 3; size <= 6; size++ {
+		withNetwork(t, size, func(t *testing.T, w *network) {
+			rng, held := rand.New(rand.NewPCG(1, uint64(size))), map[int]bool{}
+			for range 200 {
+				w.sides.Store(rng.Uint64())
+				held[w.holderAfter(t, time.Duration(1+rng.IntN(12_000))*time.Millisecond)] = true
+			}
+			require.True(t, held[0] && held[1])
+		})
+	}
+}

@@ -1,0 +1,156 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts/claim"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A host's repos are in all shards, and its budget is in one. While that one has no leader, a node that
+// holds one of its replicas grants the permits as its deputy. It knows the saved limits, and can save none.
+
+const deputyInterval = 250 * time.Millisecond
+
+var errNoClaim = errors.New("too few nodes agree that this one keeps the shard's budgets")
+
+// deputies is how a node reaches the others about those shards.
+type deputies struct {
+	ask  claim.Ask
+	send func(ctx context.Context, node uint64, reqs map[int]permit.Request) map[int]permit.Reply
+}
+
+// alone is for a node that has no others.
+func (s *Service) alone() deputies {
+	return deputies{
+		ask: func(_ context.Context, claims claim.Shards) []claim.Shards {
+			claims.Node = 1
+			return []claim.Shards{s.claims.Hear(claims)}
+		},
+		send: func(_ context.Context, _ uint64, reqs map[int]permit.Request) map[int]permit.Reply {
+			return s.exchangeAsDeputy(reqs)
+		},
+	}
+}
+
+func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
+	hear := rpc.RegisterNode(c.Calls(), "hosts.claim", func(_ context.Context, claims claim.Shards) (claim.Shards, error) {
+		return s.claims.Hear(claims), nil
+	})
+	exchange := rpc.RegisterNode(c.Calls(), "hosts.deputy", func(_ context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
+		return s.exchangeAsDeputy(reqs), nil
+	})
+	return deputies{
+		ask: func(ctx context.Context, claims claim.Shards) (answers []claim.Shards) {
+			claims.Node = uint64(c.Node())
+			for _, result := range hear.CallNodes(ctx, claims) {
+				answers = append(answers, result.Resp)
+			}
+			return answers
+		},
+		send: func(ctx context.Context, node uint64, reqs map[int]permit.Request) map[int]permit.Reply {
+			return exchange.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) map[int]permit.Request { return reqs })[0].Resp
+		},
+	}
+}
+
+// viaDeputies returns a Send that passes only the requests for shards without a deputy to toLeaders.
+func (s *Service) viaDeputies(toLeaders permit.Send) permit.Send {
+	return func(ctx context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
+		byDeputy := map[uint64]map[int]permit.Request{}
+		for shard, req := range reqs {
+			_, deputy := s.claims.Leaderless(shard)
+			if byDeputy[deputy] == nil {
+				byDeputy[deputy] = map[int]permit.Request{}
+			}
+			byDeputy[deputy][shard] = req
+		}
+		if len(byDeputy[0]) == len(reqs) {
+			return toLeaders(ctx, reqs)
+		}
+		all := map[int]permit.Reply{}
+		for _, replies := range syncx.Together(slices.Collect(maps.Keys(byDeputy)), func(deputy uint64) map[int]permit.Reply {
+			if deputy != 0 {
+				return s.deputies.send(ctx, deputy, byDeputy[deputy])
+			}
+			replies, _ := toLeaders(ctx, byDeputy[0]) // The broker asks again for what is missing.
+			return replies
+		}) {
+			maps.Copy(all, replies)
+		}
+		return all, nil
+	}
+}
+
+func (s *Service) exchangeAsDeputy(reqs map[int]permit.Request) map[int]permit.Reply {
+	replies := map[int]permit.Reply{}
+	for shard, req := range reqs {
+		if desk, ok := s.deputyDesks.Load(shard); ok {
+			replies[shard] = desk.(*permit.Desk).Exchange(req)
+		}
+	}
+	return replies
+}
+
+// keepLease lets the desk of a shard's leader grant permits, until ctx ends.
+func (s *Service) keepLease(ctx context.Context, shard int, desk *permit.Desk, leads func(context.Context) error) {
+	keepLease(ctx, desk, s.claims.Claim(shard, false, desk.Reopen), leads)
+}
+
+func keepLease(ctx context.Context, desk *permit.Desk, c *claim.Claim, confirm func(context.Context) error) {
+	defer c.Drop()
+	desk.KeepLease(ctx, func(ctx context.Context) error {
+		if c.Life() < permit.LeaseTime {
+			return errNoClaim
+		}
+		return confirm(ctx)
+	})
+}
+
+// watchLeaders offers this node as the deputy of each shard that it holds, while that has no leader.
+func (s *Service) watchLeaders(ctx context.Context) {
+	serving := map[int]context.CancelFunc{}
+	every(ctx, deputyInterval, func() {
+		for shard := range s.cluster.Shards() {
+			leaderless, _ := s.claims.Leaderless(shard)
+			switch desk, open := s.deputyDesks.Load(shard); {
+			case open && leaderless:
+				desk.(*permit.Desk).Unsaved() // This forgets idle hosts.
+			case open:
+				s.deputyDesks.Delete(shard)
+				serving[shard]()
+			case leaderless:
+				serving[shard] = s.deputize(ctx, shard)
+			}
+		}
+	})
+}
+
+// deputize opens a desk from this node's replica of a shard. It returns nil if there is none.
+func (s *Service) deputize(ctx context.Context, shard int) (stop context.CancelFunc) {
+	desk, owned := s.newDesk(), false
+	err := s.cfg.LocalRows(shard, func(key string, value []byte) {
+		var saved permit.Saved
+		if host, ok := strings.CutPrefix(key, budgetRow); ok && cbor.Unmarshal(value, &saved) == nil {
+			desk.Restore(host, saved)
+		}
+		owned = owned || key == epochRow
+	})
+	if err != nil || !owned {
+		return nil
+	}
+	s.deputyDesks.Store(shard, desk)
+	ctx, stop = context.WithCancel(ctx)
+	s.background.Go(func() { keepLease(ctx, desk, s.claims.Claim(shard, true, desk.Reopen), context.Context.Err) })
+	return stop
+}

@@ -1,0 +1,41 @@
+package hosts
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+)
+
+func TestAHostIsAskedWhileItsOwnersShardHasNoLeader(t *testing.T) {
+	t.Parallel()
+	host := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("RateLimit-Limit", "70")
+		w.Header().Set("RateLimit-Remaining", "69")
+		w.Header().Set("RateLimit-Policy", "70;w=10")
+	})
+	var started atomic.Pointer[testCluster]
+	c := startCluster(t, 1, Config{AllowNet: loopback, LocalRows: func(shard int, fn func(string, []byte)) error {
+		return started.Load().shards[shard].Rows(fn)
+	}})
+	started.Store(c)
+	s, owner := c.nodes[0], &c.shards[c.ShardOf(host)]
+	asked := func() bool { _, err := get(t.Context(), s, host); return err == nil }
+	require.True(t, asked())
+	c.eventually("the limit is saved", func() bool { return owner.rows[budgetRow+host] != nil })
+	owner.stop()
+	owner.stop = func() {}
+	require.Eventually(t, func() bool {
+		desk, open := s.deputyDesks.Load(owner.id)
+		return open && desk.(*permit.Desk).Standings()[host].ListRate == 7
+	}, 8*time.Second, 10*time.Millisecond, "no deputy knows the limit")
+	require.Eventually(t, asked, patience, time.Millisecond)
+
+	c.lead(owner.id, 0)
+	c.eventually("the deputy has gone", func() bool { _, open := s.deputyDesks.Load(owner.id); return !open })
+	require.Eventually(t, asked, patience, time.Millisecond)
+}
