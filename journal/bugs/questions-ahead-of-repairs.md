@@ -19,7 +19,9 @@ Now, once a host's questions have failed for 5 s, every second or third first as
 | Knock only at `getRepo` | A host may fail for any account that it lacks. After a failed knock the listing is tried. |
 | Count the question's failure all the same | After an outage, the mix passed for such a limiter, and the host got a request every ten seconds. |
 
-**What is left.** Questions that hang each keep one of the four places that repairs use for 30 s. Behind a part of 60, repairs took 8 min 10 s.
+**Later** the knock was replaced: [each method goes down by itself](../one-procedure.md#what-was-kept), and routine questions have a class of their own.
+
+**What was left until then.** Questions that hang each keep one of the four places that repairs use for 30 s. Behind a part of 60, repairs took 8 min 10 s.
 
 **The first fix also caused two bugs**, which the independent test of the late fixes found.
 - One account whose status failed stopped all questions, if it was alone on the listing's last page. The owner now tries three accounts, from earlier pages if need be.
