@@ -139,6 +139,7 @@ func (s *Service) watchLeaders(ctx context.Context) {
 // deputize opens a desk from this node's replica of a shard. It returns nil if there is none.
 func (s *Service) deputize(ctx context.Context, shard int) (stop context.CancelFunc) {
 	desk, owned := s.newDesk(), false
+	desk.First() // Its claim holds only once the leader's permits have lapsed.
 	err := s.cfg.LocalRows(shard, func(key string, value []byte) {
 		var saved permit.Saved
 		if host, ok := strings.CutPrefix(key, budgetRow); ok && cbor.Unmarshal(value, &saved) == nil {

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,11 @@ import (
 
 func TestAHostIsAskedWhileItsOwnersShardHasNoLeader(t *testing.T) {
 	t.Parallel()
+	var stated atomic.Bool
 	host := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if stated.Swap(true) {
+			return
+		}
 		w.Header().Set("RateLimit-Limit", "70")
 		w.Header().Set("RateLimit-Remaining", "69")
 		w.Header().Set("RateLimit-Policy", "70;w=10")
@@ -29,11 +34,12 @@ func TestAHostIsAskedWhileItsOwnersShardHasNoLeader(t *testing.T) {
 	c.eventually("the limit is saved", func() bool { return owner.rows[budgetRow+host] != nil })
 	owner.stop()
 	owner.stop = func() {}
-	require.Eventually(t, func() bool {
-		desk, open := s.deputyDesks.Load(owner.id)
-		return open && desk.(*permit.Desk).Standings()[host].ListRate == 7
-	}, 8*time.Second, 10*time.Millisecond, "no deputy knows the limit")
-	require.Eventually(t, asked, patience, time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err := get(ctx, s, host)
+	require.NoError(t, err)
+	desk, _ := s.deputyDesks.Load(owner.id)
+	require.InDelta(t, 7, desk.(*permit.Desk).Standings()[host].ListRate, 0.01, "the deputy knows the saved limit")
 
 	c.lead(owner.id, 0)
 	c.eventually("the deputy has gone", func() bool { _, open := s.deputyDesks.Load(owner.id); return !open })

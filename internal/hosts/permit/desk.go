@@ -94,11 +94,11 @@ func NewDesk(node uint64, essential func(host string) bool) *Desk {
 	return d
 }
 
-// First says that no desk came before this one, so it has no lease to wait out.
+// First says that the desk has no earlier lease to wait out.
 func (d *Desk) First() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.opens = 0
+	d.opens = d.now()
 }
 
 // Reopen says that another desk may have granted permits meanwhile. This one goes on as a new desk would.
