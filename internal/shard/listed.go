@@ -79,9 +79,5 @@ func (l *Leader) foundHost(host string, loaded bool) { l.env.Hosts.Found(int(l.s
 
 // announceHosts makes up for what the last leader had no time to tell.
 func (l *Leader) announceHosts() error {
-	return l.view.Hosts(func(host string, loaded bool) {
-		if loaded || !l.Chosen() {
-			l.foundHost(host, loaded)
-		}
-	})
+	return l.view.Hosts(l.foundHost)
 }

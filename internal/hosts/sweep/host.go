@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -107,15 +105,6 @@ type Host struct {
 	err error // of the latest attempt, unless a page has come since
 }
 
-// task is work that a host has at most one goroutine for.
-type task struct {
-	cancel    context.CancelCauseFunc // set while it runs
-	notBefore time.Time
-	inLine    bool      // notBefore is its turn to start
-	hurried   bool      // its wait after a failure was ended
-	failing   time.Time // since when its attempts have failed
-}
-
 // Host takes over a host, until Forget is called.
 func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 	h := &Host{node: n, owner: owner, name: name, since: time.Now(), saved: saved}
@@ -159,12 +148,6 @@ func (h *Host) Forget() {
 	}
 }
 
-func (t *task) stop() {
-	if t.cancel != nil {
-		t.cancel(nil)
-	}
-}
-
 // tend starts what is due, sets the speed of what is under way, and sets the timer.
 func (h *Host) tend(now time.Time) {
 	outlook := h.owner.Outlook(h.name, h.Status().Active)
@@ -191,6 +174,9 @@ func (h *Host) tend(now time.Time) {
 // tendListingLocked returns when to look again. now stands for the next tick.
 func (h *Host) tendListingLocked(now time.Time) time.Time {
 	f, s, line := &h.facts, &h.saved, h.node.repeats
+	if s.Began.IsZero() || s.Pages > shortListing { // It may have no time to lose.
+		line = h.node.firsts
+	}
 	switch {
 	case h.listing.cancel != nil:
 		if !s.Began.IsZero() && len(s.Ranges) > 0 && h.restarts < maxRestarts && f.stale(h.start) {
@@ -201,21 +187,17 @@ func (h *Host) tendListingLocked(now time.Time) time.Time {
 		line = h.node.strangers
 	case !s.Failing.IsZero() || !h.listing.failing.IsZero():
 		line = h.node.retries
-	case s.Began.IsZero() || s.Pages > shortListing && len(s.Ranges) > 0:
-		line = h.node.firsts
-	case h.listing.inLine || len(s.Ranges) > 0:
+	case s.Began.IsZero() || h.listing.line != nil || len(s.Ranges) > 0:
 	case f.due().After(now) && f.busy():
 		return now
 	case f.due().After(now):
 		return f.due()
 	case !h.mayBeginLocked(now):
 		return now.Add(time.Second)
-	case s.Pages > shortListing: // It may have no time to lose.
-		line = h.node.firsts
 	}
 	stranger := h.isStrangerLocked()
 	if stranger && h.node.awaited.Load() >= maxStrangers {
-		h.listing.inLine = false
+		h.listing.line, h.listing.called = nil, false
 		return now.Add(hiccup)
 	}
 	return h.startLocked(&h.listing, line, now, func(ctx context.Context) {
@@ -225,28 +207,6 @@ func (h *Host) tendListingLocked(now time.Time) time.Time {
 		}
 		h.ended(ctx, h.attempt(ctx))
 	})
-}
-
-// startLocked starts a task if its turn in a line has come, and returns when to look again. run must end with finishLocked.
-func (h *Host) startLocked(t *task, line *rate.Limiter, now time.Time, run func(context.Context)) time.Time {
-	if !t.inLine && !now.Before(t.notBefore) {
-		if h.facts.Down && h.facts.Paused > 0 {
-			return now.Add(h.facts.Paused)
-		}
-		t.inLine, t.notBefore = true, now.Add(line.ReserveN(now, 1).DelayFrom(now))
-	}
-	if now.Before(t.notBefore) {
-		return t.notBefore
-	}
-	t.inLine, t.hurried, t.cancel = false, false, h.owner.Go(run)
-	return now
-}
-
-func (h *Host) finishLocked(t *task) {
-	t.stop()
-	t.cancel, t.hurried = nil, false
-	h.owner.Changed(h.name)
-	h.wakeAt(time.Now())
 }
 
 // costLocked is how long a listing takes at full speed.
@@ -288,9 +248,7 @@ func (h *Host) forceLocked(evenIfDead bool) {
 
 // retryNowLocked ends the wait after a failed listing.
 func (h *Host) retryNowLocked() {
-	if t := &h.listing; !t.hurried && (!t.inLine || !h.saved.Failing.IsZero()) {
-		t.hurried, t.inLine, t.notBefore = true, false, time.Time{}
-	}
+	h.listing.hurried, h.listing.notBefore = true, time.Time{}
 	h.wakeAt(time.Now())
 }
 

@@ -53,7 +53,7 @@ type Node struct {
 	awaited atomic.Int64 // the attempts that were begun at strangers
 
 	// Each kind of work waits for its start in a line of its own, so dead hosts hold up no others.
-	firsts, repeats, retries, strangers, rounds, smallRounds *rate.Limiter
+	firsts, repeats, retries, strangers, rounds, smallRounds *line
 
 	gentle    *rate.Limiter
 	questions *rate.Limiter
@@ -68,10 +68,11 @@ type Node struct {
 // NewNode returns a node with no hosts. It does nothing until Run is called.
 func NewNode(cfg Config) *Node {
 	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), n) }
+	lineOf := func(n int) *line { return &line{starts: perSecond(n)} }
 	n := &Node{
 		Config: cfg, origin: time.Now(), hosts: map[string]*Host{},
-		firsts: perSecond(firstStarts), repeats: perSecond(otherStarts), retries: perSecond(otherStarts), rounds: perSecond(otherStarts),
-		strangers: perSecond(slowStarts), smallRounds: perSecond(slowStarts),
+		firsts: lineOf(firstStarts), repeats: lineOf(otherStarts), retries: lineOf(otherStarts), rounds: lineOf(otherStarts),
+		strangers: lineOf(slowStarts), smallRounds: lineOf(slowStarts),
 		gentle: perSecond(gentleRows), questions: perSecond(nodeQuestions), rows: semaphore.NewWeighted(rowsAtOnce),
 		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Minute},
 	}
@@ -96,6 +97,9 @@ func (n *Node) Run(ctx context.Context) {
 			}
 		}
 		wasCalm = calm
+		for _, l := range [...]*line{n.firsts, n.repeats, n.retries, n.strangers, n.rounds, n.smallRounds} {
+			l.advance(now)
+		}
 		for _, h := range n.takeDue(now) {
 			h.tend(now)
 		}
@@ -104,7 +108,7 @@ func (n *Node) Run(ctx context.Context) {
 
 // countHeld lets small hosts' rounds begin just fast enough for each to have its turn, so that they spread out.
 func (n *Node) countHeld(more int64) {
-	n.smallRounds.SetLimit(rate.Limit(1 + float64(n.held.Add(more))/evenRound.Seconds()))
+	n.smallRounds.starts.SetLimit(rate.Limit(1 + float64(n.held.Add(more))/evenRound.Seconds()))
 }
 
 func (n *Node) lastCommit() time.Time { return n.origin.Add(time.Duration(n.stream.Load())) }
