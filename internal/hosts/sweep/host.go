@@ -88,7 +88,7 @@ type Host struct {
 	mu      sync.Mutex
 	saved   Saved
 	dirty   bool
-	savedAt time.Time
+	savedAt time.Time // zero if the next save must not wait
 	facts   facts
 	digest  uint64 // of the latest listing
 	known   int64  // repos, as last counted
@@ -114,9 +114,10 @@ func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 	if saved.Forced {
 		h.facts.forced = h.since
 	}
-	// The last owner's clock may have been wrong.
-	if h.saved.AskAt = h.since.Add(firstRound); !saved.AskAt.IsZero() {
-		h.saved.AskAt = h.since.Add(min(max(saved.AskAt.Sub(h.since), 0), firstRound))
+	if saved.AskAt.IsZero() || saved.AskAt.Sub(h.since) > roundEvery { // The last owner's clock may have been wrong.
+		h.saved.AskAt = h.since.Add(firstRound)
+	} else {
+		h.saved.AskAt = h.since.Add(saved.AskAt.Sub(h.since)) // It is monotonic from here on.
 	}
 	n.mu.Lock()
 	n.hosts[name] = h
@@ -125,6 +126,7 @@ func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 		n.countHeld(1)
 	}
 	h.wakeAt(h.since)
+	h.wakeAt(h.saved.AskAt) // So overdue rounds keep their order.
 	return h
 }
 

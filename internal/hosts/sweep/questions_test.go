@@ -1,9 +1,11 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -196,4 +198,34 @@ func TestAnAccountWhoseStatusFailsStopsNoOtherQuestion(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNewOwnersKeepTheOrderOfManySmallHostsRounds(t *testing.T) {
+	withRig(t, 1, 1, 1e6, func(t *testing.T, r *rig) {
+		r.stop()
+		saved, asked := make([]Saved, 3000), map[string]time.Time{}
+		var longest time.Duration
+		cfg := Config{Mirror: r, Log: r.host.node.Log, Ask: func(_ context.Context, host string, _ Held, _ bool) (bool, error) {
+			r.with(func() { longest, asked[host] = max(longest, time.Since(cmp.Or(asked[host], time.Now()))), time.Now() })
+			return true, nil
+		}}
+		for i := range saved {
+			saved[i] = Saved{Began: time.Now(), Repos: 1, Active: 1, Held: true, Shards: []int{0}}
+		}
+		for _, minutes := range []time.Duration{10, 4, 4, 6} {
+			n := NewNode(cfg)
+			n.repeats.starts.SetBurst(0) // No listing begins.
+			o, hosts := newOwner(n, func() Outlook { return Outlook{Hosts: 30_000} }), make([]*Host, len(saved))
+			for i := range hosts {
+				hosts[i] = n.Host(o, strconv.Itoa(i), saved[i])
+			}
+			time.Sleep(minutes * time.Minute)
+			o.stop()
+			for i, h := range hosts {
+				saved[i] = h.saved
+			}
+		}
+		require.Equal(t, len(saved), len(asked)) //nolint:testifylint // Len would print them all.
+		require.Less(t, longest, cycle)
+	})
 }

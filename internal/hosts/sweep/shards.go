@@ -19,7 +19,7 @@ func (h *Host) NamedBy(shard int) {
 		return
 	}
 	// The repo was on no listing, and its shard asks about it only once it has seen one end.
-	h.facts.newShard = true
+	h.facts.newShard, h.savedAt = true, time.Time{}
 	if h.wakeAt(time.Now()); h.pollsAreCheaperLocked() || h.saved.Failure == givenUp && !h.saved.Dead {
 		h.retryNowLocked()
 	}

@@ -1,11 +1,13 @@
 package sweep
 
+import "time"
+
 // Hold notes that the mirror has loaded a repo of the host.
 func (h *Host) Hold() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.saved.Held {
-		h.saved.Held = true
+		h.saved.Held, h.savedAt = true, time.Time{}
 		h.node.countHeld(1)
 		h.saveIfLocked(true)
 		h.retryNowLocked()
