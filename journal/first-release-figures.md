@@ -309,3 +309,19 @@ Balancing leads by traffic [showed no gain](several-relays.md#leads-by-traffic-b
 **One relay cannot deliver these rates.** A connection carried about 200 MB/s here, which held 6 and 12 machines alike to 38,000 commits/s.
 
 With one of 9 nodes killed at 60,000 commits/s, the slowest commit took 1.4 s and no repo needed a repair. That run has no verdict, because the node was not restarted for the final reads.
+
+## Replication alone
+
+These were measured on the first release, with `GOMAXPROCS=8 go test ./internal/replica -run '^$' -bench . -benchtime 1x`. Three nodes share one process
+and one disk, with no sockets, on a shared 32-core AMD EPYC whose load average was 70 to 110. Ranges
+are of three runs. The load is 64 groups that each propose 1 KB every 5 ms; CPU includes the data store.
+
+| Measure | Result |
+|---|---|
+| Proposal to applied, at 12,600 proposals/s | p50 3.4-6.0 ms, p99 14-32 ms; 0.9-1.1 cores a node |
+| The same beside backfill, of which 60-82 MB/s of the 100 offered was admitted | p50 8-14 ms, p99 56-114 ms; 1.2-1.5 cores a node |
+| Elections in 10 s with 16 spinning goroutines a core | 0 |
+| Idle, 64 groups / 256 groups | 0.008-0.009 / 0.014-0.015 cores a node |
+| A node is cut off, until all groups have leaders | 0.93-1.02 s |
+| All three lose power, until all groups have leaders (disks in memory) | 0.38-0.59 s |
+| Catching up from the log | 165-249 MB/s |

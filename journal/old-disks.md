@@ -24,7 +24,7 @@ The rule is in `internal/replica/doubt.go`. Working it out turned up five things
    Every change of voters is joint, so some old voter knows of the new ones.
 
 **The price** is that one dead node of three and a restart of a second stop the shard until the first
-returns or an operator overrides. I found no way round it without trusting either the disk or a clock.
+returns or an operator overrides. I found no way round it without trusting either the disk or a clock. The wait now applies only [soon after the loss](absent-votes.md).
 
 **Evidence.** 880 seeds of the fault test passed, in three runs on a heavily shared machine. The seven planted
 bugs were all caught within 16 seeds. The weakest catch is a `Confirm` that asks nobody (3 of 16), because a

@@ -85,3 +85,27 @@ func TestANodeThatDiesWhileAnotherIsAwayIsRemovedOnceThatIsBack(t *testing.T) {
 	s.write(2, 10)
 	s.requireAll(0, 2)
 }
+
+func TestTheLastZoneAndOneThatReturnsOutliveTheThird(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 5, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+		cfg.Tick, cfg.Zone = 25*time.Millisecond, string("aabbc"[n.Index])
+	}})
+	last := s.Nodes[4]
+	s.Nodes[0].Kill()
+	s.Nodes[1].Kill()
+	s.Await("one voter to be left in each zone", func(cluster.Status) bool {
+		return !slices.ContainsFunc(last.Replicas().Statuses(), func(r replica.Status) bool { return len(r.Voters) != 2 })
+	})
+	for _, n := range s.Nodes[2:4] {
+		n.Stop()
+		n.Start()
+		s.awaitNil("it to be ready, with or without a vote on the membership", n.Ready)
+	}
+	s.write(4, 10)
+	s.Nodes[2].Wipe()
+	s.Nodes[3].Wipe()
+	s.StartAll()
+	s.AwaitBalance()
+	s.requireAll(0, 2, 4)
+}

@@ -134,7 +134,9 @@ func (c *Cluster) restored(slot int) bool {
 	v := c.view.Load()
 	votes := func() bool {
 		s, _ := c.host.Status(v.group(slot))
-		return s.Trusted && !s.Changing && slices.Contains(s.Voters, uint64(c.id))
+		// While others are away, the membership group may do without this vote on purpose.
+		spare := slot == v.metaSlot() && v.held[slot] && slices.ContainsFunc(s.Learners, c.host.Away)
+		return s.Trusted && !s.Changing && (spare || slices.Contains(s.Voters, uint64(c.id)))
 	}
 	if _, here := c.host.Status(v.group(slot)); !here {
 		return !v.held[slot] || slot == v.metaSlot()

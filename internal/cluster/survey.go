@@ -220,7 +220,9 @@ func (p *picture) leaders() []NodeID {
 }
 
 // settled reports whether a group's members are as the layout wants them.
-func (p *picture) settled(slot int) bool { return p.still(slot) && !p.shortOfVoters(p.groups[slot]) }
+func (p *picture) settled(slot int) bool {
+	return p.still(slot) && (slot == p.metaSlot() || !p.shortOfVoters(p.groups[slot]))
+}
 
 // still reports whether they are so, but for the votes of nodes that are away.
 func (p *picture) still(slot int) bool {

@@ -116,6 +116,7 @@ func nextStep(l *layout, g *ledGroup) step {
 	if g.Changing || len(g.Voters) == 0 {
 		return step{kind: stepWait}
 	}
+	g = l.withOneVoterAZone(g)
 	if s := followPresence(l, g); s.kind != stepDone {
 		return s
 	}

@@ -102,6 +102,7 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 func (g *group) tickFollower(now int64) {
 	// Should this replica come to lead, it knows for how long each voter has been gone.
 	g.host.keepInTouch(g.members.Voters)
+	g.host.keepInTouch(g.members.Learners) // One may be taking a snapshot from here.
 	if g.leader != 0 {
 		p := g.host.peer(g.leader)
 		p.use()

@@ -72,3 +72,19 @@ func TestAFollowerThatCannotCatchUpSendsNoSnapshot(t *testing.T) {
 		require.Error(t, follower.up().ServeStream(t.Context(), 1, encode(fetchRequest{}), io.Discard))
 	})
 }
+
+// Nothing else passes between a follower and a learner, and a receiver gives up on a source that falls silent.
+func TestALongSnapshotFromAFollowerIsNotBegunAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		machines := net.add(3)
+		found(t, 1, machines[:2]...)
+		net.fill()
+		net.onLeader(0, transferTo(machines[0]))
+		machines[1].up().snapshots.sending.SetLimit(2 << 20)
+		machines[1].up().snapshots.sending.SetBurst(16 << 10)
+		net.onLeader(0, addLearner(machines[2]))
+		machines[2].showsBulk()
+		require.Zero(t, machines[0].up().Health().SnapshotBytesOut)
+	})
+}

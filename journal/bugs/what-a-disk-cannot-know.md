@@ -15,6 +15,21 @@ fell silent for 5 s, or the node restarted, it still led every shard alone and a
 
 **Test.** `cluster.TestADiskFromWhenTheNodeWasAloneRemembersThatItIsNot`.
 
+## Fixed later: no peer in reach
+
+We had listed this as impossible, because the first step of growing a lone node looks just the same. It does, and so both now wait: a lone disk whose `--join` names an address at which
+it never had a member serves nothing until another node answers, or until `trust-disk`. A cluster that has shrunk to one does not wait, since its layout lists the removed addresses.
+That leaves a copy taken after such a shrinking, in a cluster that then grew again at those addresses.
+
+- **Blocking the start** was the first idea. The order would have had no route to arrive by, so the replicas wait instead.
+- **A recent clean stop as an excuse** would spare growth the pause. It trusts a clock, and a copy can be minutes old.
+- **The first version never ended its wait** if the controller's call brought the new layout before any greeting was answered. The test's recovery step found it.
+- **A second hole, found by reading:** a new node takes 32 replicas at a time, so a disk copied during growth has shards that are still placed on it alone. Those now hear every member.
+
+**Cost.** A script that restarts a lone node with the whole list, and awaits `/readyz` before it starts the others, now hangs. Two old reproductions and the drill did just that.
+
+**Test.** `cluster.TestADiskFromWhenTheNodeWasAloneAndNoPeerInReach`.
+
 ## Open
 
 In each case the node's disk, settings and messages are the same as in a run that must go on, so it cannot act differently.
@@ -22,7 +37,6 @@ In each case the node's disk, settings and messages are the same as in a run tha
 | Case | The run that looks the same | What would stop it | Test, expected to fail |
 |---|---|---|---|
 | A wiped node without its peer settings founds an empty mirror | The first start in the README. It opens no port on which a peer could call. | A flag to found a mirror, which ends that one-command start | `cluster.TestAWipedNodeWithoutItsSettingsFoundsNoCluster` |
-| A disk from when the node was alone, with no peer in reach, serves and writes | The first step of growing a lone node, and a cluster shrunk to one | Waiting for every listed address, which stops both | `cluster.TestADiskFromWhenTheNodeWasAloneAndNoPeerInReach` |
 | All listed nodes are wiped while the rest are out of reach | Founding a cluster | That same flag | as the first |
 | A machine cloned with its memory runs on in two places | To each peer, one of three nodes is unreachable. If neither side went on, no failure could be survived. | A token from outside the machine | `replica.TestACloneWithMemoryIsShutOut` |
 

@@ -1,0 +1,73 @@
+# An absent node loses its votes after 10 s
+
+**Problem.** A restarted replica must hear every other voter ([old-disks.md](old-disks.md)). With one node gone, a plain restart of a second stopped their shards until `trust-disk`, which also stops Tap.
+A fault review saw 26 shards of 64 stay down past `--dead-after`: a group without a leader cannot demote anyone. In a zone's outage of hours, some node is bound to restart.
+
+## Why something must be given up
+
+Call the nodes A, B and C, where C is silent and B restarts. If B and C are a quorum, A cannot tell a plain restart from this: B and C confirmed writes while A was cut off, and B was then rolled back.
+So B may go on with A's word alone only if B and C are **no** quorum. The same holds for a restart of A. Then A and B are the only quorum, whatever the mechanism is called.
+
+| Option | Why not |
+|---|---|
+| Excuse a node that has been silent for long | The story above. The model finds it. |
+| A mark of a clean stop | It is copied with the disk. |
+| Put one node in every quorum: A with B, or A with C | It frees B's restart, and not A's. It keeps half of the tolerance for half of the gain, and etcd Raft has no such quorums. |
+| Demote only when a node is told to stop | A crash or a SIGKILL would still wait. |
+| **Make C a learner** | Chosen. |
+
+Only the last was built.
+
+## The rule
+
+A group's leader demotes a voter that it has not heard for 100 ticks, if the other voters could not spare one. So three voters become two, and five with one absent stay five. It needs no controller.
+Followers ping the other voters too, so a change of leader does not restart the count.
+
+- **No write rests on one copy.** Two voters always remain, and every write needs both. It did so already, as the third was silent.
+- **An old disk is still caught.** B may have forgotten the demotion, but it must hear A, whose answer names the later voters. A has every write since.
+- **So is one that has forgotten the return.** A promotion ends only after both A and B have stored its last entry, so either can name C to the other.
+- **An earlier restart, and a power loss, still wait.** The group has no leader, so nothing is demoted.
+- **The vote returns before the node has caught up.** A third voter beside two makes no quorum larger. A node that needs a snapshot gets its vote afterwards, since the planner counts replicas without votes as on their way.
+
+## The price: a second node dies
+
+| C has been away for 15 s, and then B is lost | Before | Now |
+|---|---|---|
+| Both stay away | Stopped | Stopped |
+| B restarts | Stopped until C returns, or `trust-disk` | **Goes on** |
+| C restarts | Stopped until `trust-disk`, which stops Tap | Stopped until B is removed or replaced. No disk is trusted. |
+| C was only cut off or paused, and is back | Goes on | **Stopped** until B returns, or is removed or replaced |
+| B gets an empty disk | Stopped until C returns | Goes on once B is rebuilt |
+
+One row got worse, and it takes a partition of over 10 s and a lasting death inside it. The row that got better takes one restart in an outage.
+
+Letting A and C go on by themselves once B is `dead` would mend that row. But B's return is then ordinary, and it would meet an A that was rolled back to before the change: one old disk would fork the group.
+
+## What routine pairs uncovered
+
+- **The survivor of a pair went on alone,** as soon as an empty disk took its partner's address. That is an automatic step to one copy. It now names an heir in the same forced change, and needs the heir's
+  vote and acknowledgement like any leader. The cost falls on `--replicas 2`: those shards now wait for the whole copy, unless the operator removes the lost node.
+- **A move could end on one voter,** if its target died while another node was dead. The move is now called off.
+- **A copy that was being moved away was deleted when it was demoted,** as an unwanted learner. A rolling restart during a rebalance would have left two copies for hours. It is now kept while its group is short of voters.
+- **A slow applier hid a promotion.** An answer names the members that were applied, and Raft hands out at most 8 MB ahead. This hole was there for any growth from two voters to three. Such a replica now holds its answer back.
+- **In a cluster of three the membership group is a pair too,** so `remove` had no controller to go to. It now hands over that vote first.
+- **Five membership voters shrank to three, two of them in one zone.** An independent test then destroyed that zone and brought the first back. Every shard had a survivor, but no controller could be elected to order it on.
+  That group now shrinks to one voter a zone. Shards of five copies do not, since a restart is to cost them nothing. So for them, and for five membership voters without zones,
+  losing two of the last three for good now needs a salvage, where `trust-disk` would have done once the first two were back.
+
+## The model, and two wrong guesses
+
+`replica/model_test.go` tries every order of elections, appends, commits and joint changes among three nodes, with one write and one fault at any moment: a rollback to any beginning of the log, or a node lost for good.
+It shares the quorum arithmetic with the real code, and restates the rest. It has no snapshots, no clones and no messages that arrive late, and it does not cover five voters.
+
+| Terms (with a lost node) | Entries | States with an old disk | With a lost node |
+|---|---|---|---|
+| 1 (2), the default | 5 | 146,183 | 94,840 |
+| 2 (3) | 5 | 2,534,087 | 873,537 |
+
+It catches three planted mistakes. One was my own design. For a survivor in the middle of a demotion, I had argued that B and C could have committed only an empty entry without A, and so compared commit indexes.
+The model lost a write within 4,079 states: B proposes the demotion and a write together, and commits both with C, which does not learn of it. The survivor now refuses if the heir's *log* is ahead.
+
+The second guess was that a leader's record of what a follower has applied shows that it is back. It was from before the absence, so a node that was still hearing got its vote, and then waited for a dead one.
+
+`TestFaultsWhileAVoterIsAway` tells six such stories on the real replicas, four of them with old disks. `virtual.TestZoneSeeds` restarts, rolls back and wipes whole nodes while a zone is out.
