@@ -164,6 +164,9 @@ func (m *model) step(g *ledGroup) {
 	}
 	m.refresh(g)
 	before, s := m.good(g), nextStep(m.layout, g)
+	if s.kind == stepDemote && m.layout.withOneVoterAZone(g) != g {
+		before-- // It keeps its copy of the layout.
+	}
 	switch s.kind {
 	case stepAdd:
 		g.Learners, m.held[s.node][g.Slot] = append(slices.Clone(g.Learners), s.node), false

@@ -135,7 +135,7 @@ func (c *Cluster) restored(slot int) bool {
 	votes := func() bool {
 		s, _ := c.host.Status(v.group(slot))
 		// While others are away, the membership group may do without this vote on purpose.
-		spare := slot == v.metaSlot() && v.held[slot] && slices.ContainsFunc(s.Learners, c.host.Away)
+		spare := slot == v.metaSlot() && v.held[slot] && slices.ContainsFunc(s.Learners, func(node uint64) bool { return !c.host.Live(node) })
 		return s.Trusted && !s.Changing && (spare || slices.Contains(s.Voters, uint64(c.id)))
 	}
 	if _, here := c.host.Status(v.group(slot)); !here {

@@ -118,7 +118,9 @@ func (l *layout) withOneVoterAZone(g *ledGroup) *ledGroup {
 	if g.Slot != l.metaSlot() || l.Replicas >= 5 || len(place) <= 3 {
 		return g
 	}
-	left := slices.DeleteFunc(slices.Clone(place), func(id NodeID) bool { return l.dead(id) || slices.Contains(g.Away, id) })
+	left := slices.DeleteFunc(slices.Clone(place), func(id NodeID) bool {
+		return l.dead(id) || slices.Contains(g.Away, id) || slices.Contains(g.Learners, id) && !slices.Contains(g.Live, id)
+	})
 	zones := l.zoning()
 	twins := slices.DeleteFunc(slices.Clone(left), func(id NodeID) bool { return zones.neighbours(id, left, 0) != 1 || id == g.Leader })
 	if len(left) != 3 || len(twins) == 0 || slices.ContainsFunc(g.Voters, func(id NodeID) bool { return !slices.Contains(left, id) }) {

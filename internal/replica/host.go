@@ -229,9 +229,7 @@ func (h *Host) tick() {
 	h.eachPeer(func(p *peer) {
 		silence := p.silence()
 		all = all || silentTicks <= silence && silence < 2*silentTicks
-		if away := silence >= AwayTicks; p.away.Swap(away) != away {
-			h.awayChanged.Fire()
-		}
+		p.noteSilence(silence)
 	})
 	for _, v := range h.groups.Range {
 		if g := v.(*group); all || !g.idle.Load() {

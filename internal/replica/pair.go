@@ -94,7 +94,7 @@ func (g *group) goOnWithout(lost uint64, heir Heir) (err error) {
 	g.reload(func() {
 		g.hard = raftlog.HardState{Term: max(g.hard.Term, heir.Term) + 1, Vote: g.host.id, Commit: g.last.Index}
 		var entries []*pb.Entry
-		for _, cc := range g.members.replacing(lost, heir.Node) {
+		for _, cc := range g.members.replacing(lost, heir.Node, g.host.Live) {
 			kind, data, err := pb.MarshalConfChange(cc)
 			must(err)
 			g.hard.Commit++
@@ -107,14 +107,20 @@ func (g *group) goOnWithout(lost uint64, heir Heir) (err error) {
 }
 
 // replacing lists the changes that take a voter out, and put in heir unless that is 0. An empty one ends a joint change.
-func (m members) replacing(lost, heir uint64) (steps []*pb.ConfChangeV2) {
+func (m members) replacing(lost, heir uint64, live func(uint64) bool) (steps []*pb.ConfChangeV2) {
 	if m.joint() {
 		steps = append(steps, new(pb.ConfChangeV2))
 	}
 	if !slices.Contains(m.Voters, lost) {
 		return steps
 	}
-	cc := &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointImplicit.Enum(), Changes: []*pb.ConfChangeSingle{change(pb.ConfChangeRemoveNode, lost)}}
+	cc := &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointImplicit.Enum()}
+	for _, node := range m.Voters {
+		// One that was just getting its vote may be lost too, and a restarted heir would wait for it.
+		if node == lost || node != heir && !live(node) {
+			cc.Changes = append(cc.Changes, change(pb.ConfChangeRemoveNode, node))
+		}
+	}
 	if heir != 0 {
 		cc.Changes = append(cc.Changes, change(pb.ConfChangeAddNode, heir))
 	}

@@ -39,6 +39,8 @@ type peer struct {
 	flags    atomic.Uint64
 	digest   atomic.Uint64 // of its pins
 
+	silentSince time.Time // belongs to tick
+
 	lanes  [NumLanes]outbox
 	probes probes
 }
@@ -96,7 +98,22 @@ func (p *peer) live() bool { return p.boot.Load() != 0 && p.silence() < silentTi
 func (h *Host) Live(node uint64) bool { return node == h.id || h.peer(node).live() }
 
 // Away reports whether a node that shares a group with this one has been out of reach for AwayTicks.
-func (h *Host) Away(node uint64) bool { return node != h.id && h.peer(node).silence() >= AwayTicks }
+func (h *Host) Away(node uint64) bool {
+	return node != h.id && h.peer(node).away.Load() && !h.Live(node)
+}
+
+// noteSilence runs at each tick. Ticks stretch on a busy node, so a silence that has begun is timed by the clock.
+func (p *peer) noteSilence(ticks int64) {
+	h := p.host
+	if ticks < silentTicks {
+		p.silentSince = time.Time{}
+	} else if p.silentSince.IsZero() {
+		p.silentSince = time.Now().Add(-time.Duration(ticks) * h.cfg.Tick)
+	}
+	if away := ticks >= silentTicks && time.Since(p.silentSince) >= AwayTicks*h.cfg.Tick; p.away.Swap(away) != away {
+		h.awayChanged.Fire()
+	}
+}
 
 // AwayChanged returns a channel that is closed when a node next goes away or comes back.
 func (h *Host) AwayChanged() <-chan struct{} { return h.awayChanged.Wait() }
