@@ -15,6 +15,8 @@ const (
 	// Stands in for the allowance of a host with no known limit, in requests a second.
 	unlimitedRate = 100
 	saveInterval  = 2 * time.Second
+	// Losing the end of a round only repeats it, so all hosts' are saved together, this often.
+	roundsSavedEvery = 30 * time.Second
 )
 
 var errStale = errors.New("the listing is better begun again")
@@ -89,6 +91,7 @@ type Host struct {
 	saved   Saved
 	dirty   bool
 	savedAt time.Time // zero if the next save must not wait
+	saveBy  time.Time // set while only the end of a round is unsaved
 	facts   facts
 	digest  uint64 // of the latest listing
 	known   int64  // repos, as last counted
@@ -255,8 +258,8 @@ func (h *Host) retryNowLocked() {
 }
 
 func (h *Host) saveIfLocked(changed bool) {
-	if changed && !h.dirty {
-		h.dirty = true
+	if changed {
+		h.dirty, h.saveBy = true, time.Time{}
 		h.owner.Changed(h.name)
 	}
 }
@@ -267,7 +270,7 @@ func (h *Host) Unsaved(now time.Time) (s Saved, ok bool) {
 	defer h.mu.Unlock()
 	if !h.dirty {
 		return s, false
-	} else if now.Sub(h.savedAt) < saveInterval && h.listing.cancel != nil {
+	} else if now.Before(h.saveBy) || now.Sub(h.savedAt) < saveInterval && h.listing.cancel != nil {
 		h.owner.Changed(h.name)
 		return s, false
 	}

@@ -70,7 +70,10 @@ func (h *Host) roundEnded(err error) {
 	defer h.mu.Unlock()
 	switch {
 	case err == nil:
-		h.saveIfLocked(h.questions.failing.IsZero())
+		if !h.dirty && h.questions.failing.IsZero() {
+			origin := h.node.origin
+			h.dirty, h.saveBy = true, origin.Add(time.Since(origin).Truncate(roundsSavedEvery)+roundsSavedEvery)
+		}
 		if h.saved.Asked == (Place{}) { // It had nobody to ask about.
 			h.saved.AskAt = time.Now().Add(roundEvery)
 		}
