@@ -18,6 +18,8 @@ Only the last was built. They differ in what can go wrong.
 
 A leader claims its shards before every node once a second, and may grant for 5 s if at least half agree. A witness that has heard no leader for 5.25 s backs a deputy,
 which may grant for 2 s if more than half do. "At least half" is enough for the leader, so an even split stops no host that had an owner.
+A plain head count was my first mistake: with zones of 3, 1 and 1 nodes, losing the large one leaves every shard working and would have stopped every request. The membership group has no majority then either.
+So with three zones or more, one zone counts for no more than all the others.
 A leader whose claim ran out starts again as a new owner would, with a single request.
 
 The deputy must hold a replica of the shard, since only that has the saved limits and pauses. Any other node would have to be refused to learn a hidden limit again.

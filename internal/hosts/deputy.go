@@ -33,9 +33,9 @@ type deputies struct {
 // alone is for a node that has no others.
 func (s *Service) alone() deputies {
 	return deputies{
-		ask: func(_ context.Context, claims claim.Shards) []claim.Shards {
+		ask: func(_ context.Context, claims claim.Shards) []claim.Answer {
 			claims.Node = 1
-			return []claim.Shards{s.claims.Hear(claims)}
+			return []claim.Answer{{Granted: s.claims.Hear(claims)}}
 		},
 		send: func(_ context.Context, _ uint64, reqs map[int]permit.Request) map[int]permit.Reply {
 			return s.exchangeAsDeputy(reqs)
@@ -51,10 +51,12 @@ func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
 		return s.exchangeAsDeputy(reqs), nil
 	})
 	return deputies{
-		ask: func(ctx context.Context, claims claim.Shards) (answers []claim.Shards) {
+		ask: func(ctx context.Context, claims claim.Shards) (answers []claim.Answer) {
 			claims.Node = uint64(c.Node())
-			for _, result := range hear.CallNodes(ctx, claims) {
-				answers = append(answers, result.Resp)
+			zones := c.Living()
+			ids := slices.Sorted(maps.Keys(zones))
+			for i, result := range hear.CallEach(ctx, ids, func(rpc.NodeID) claim.Shards { return claims }) {
+				answers = append(answers, claim.Answer{Zone: zones[ids[i]], Granted: result.Resp})
 			}
 			return answers
 		},

@@ -15,24 +15,25 @@ import (
 // network is some nodes, of which the first leads shard 0 and the last two would be its deputy.
 type network struct {
 	nodes  []*Node
+	zones  string        // a letter for each node
 	sides  atomic.Uint64 // a bit for each node
 	claims []*Claim
 	lapses atomic.Int32 // the leader's
 }
 
-func withNetwork(t *testing.T, size int, fn func(*testing.T, *network)) {
+func withNetwork(t *testing.T, zones string, fn func(*testing.T, *network)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		defer cancel()
-		w := &network{}
+		w, size := &network{zones: zones}, len(zones)
 		for range size {
 			w.nodes = append(w.nodes, NewNode())
 		}
 		for from, n := range w.nodes {
 			wg.Go(func() {
-				n.Run(ctx, func(_ context.Context, claims Shards) []Shards { return w.ask(from, claims) })
+				n.Run(ctx, func(_ context.Context, claims Shards) []Answer { return w.ask(from, claims) })
 			})
 		}
 		w.claims = []*Claim{
@@ -43,13 +44,14 @@ func withNetwork(t *testing.T, size int, fn func(*testing.T, *network)) {
 	})
 }
 
-func (w *network) ask(from int, claims Shards) []Shards {
+func (w *network) ask(from int, claims Shards) []Answer {
 	claims.Node = uint64(from + 1)
-	answers := make([]Shards, len(w.nodes))
+	answers := make([]Answer, len(w.nodes))
 	for to, n := range w.nodes {
+		answers[to].Zone = w.zones[to : to+1]
 		time.Sleep(time.Duration(from+to) * 7 * time.Millisecond)
 		if sides := w.sides.Load(); sides>>from&1 == sides>>to&1 {
-			answers[to] = n.Hear(claims)
+			answers[to].Granted = n.Hear(claims)
 		}
 	}
 	return answers
@@ -70,7 +72,7 @@ func (w *network) holderAfter(t *testing.T, d time.Duration) (holder int) {
 }
 
 func TestADeputyServesWhileTheLeaderIsCutOff(t *testing.T) {
-	withNetwork(t, 5, func(t *testing.T, w *network) {
+	withNetwork(t, "aaaaa", func(t *testing.T, w *network) {
 		require.Equal(t, 0, w.holderAfter(t, time.Minute))
 		w.sides.Store(0b11)
 		require.Equal(t, 1, w.holderAfter(t, 7*time.Second))
@@ -81,10 +83,20 @@ func TestADeputyServesWhileTheLeaderIsCutOff(t *testing.T) {
 	})
 }
 
+func TestALeadersClaimOutlastsTheLossOfTheLargestZone(t *testing.T) {
+	for _, zones := range []string{"bcaa", "bcaaa", "bcaaaaaaa"} {
+		withNetwork(t, zones, func(t *testing.T, w *network) {
+			w.sides.Store(0b11)
+			require.Equal(t, 0, w.holderAfter(t, time.Minute), zones)
+			require.Zero(t, w.lapses.Load())
+		})
+	}
+}
+
 func TestP6NoTwoClaimsHoldAtOnce(t *testing.T) {
-	for size := 3; size <= 6; size++ {
-		withNetwork(t, size, func(t *testing.T, w *network) {
-			rng, held := rand.New(rand.NewPCG(1, uint64(size))), map[int]bool{}
+	for _, zones := range []string{"aaa", "aaaa", "aaaaa", "aaaaaa", "bcaaa"} {
+		withNetwork(t, zones, func(t *testing.T, w *network) {
+			rng, held := rand.New(rand.NewPCG(1, uint64(len(zones)))), map[int]bool{}
 			for range 200 {
 				w.sides.Store(rng.Uint64())
 				held[w.holderAfter(t, time.Duration(1+rng.IntN(12_000))*time.Millisecond)] = true

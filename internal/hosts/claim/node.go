@@ -15,8 +15,8 @@ const (
 	gatherTime = 20 * time.Millisecond
 )
 
-// Ask puts claims to every witness, this node's too, and returns one answer for each. One that fails has granted nothing.
-type Ask func(ctx context.Context, claims Shards) []Shards
+// Ask puts claims to every witness, this node's too, and returns one answer for each.
+type Ask func(ctx context.Context, claims Shards) []Answer
 
 // Node is one node's witness, and its own claims.
 type Node struct {
@@ -107,20 +107,14 @@ func (n *Node) renew(ctx context.Context, ask Ask, claims []*Claim) {
 	}
 }
 
-func (c *Claim) extend(asked time.Time, answers []Shards) {
-	votes := 0
-	for _, granted := range answers {
-		if c.deputy && slices.Contains(granted.Deputy, c.shard) || !c.deputy && slices.Contains(granted.Led, c.shard) {
-			votes++
-		}
-	}
-	until, needed := asked.Add(leaderTerm), (len(answers)+1)/2
+func (c *Claim) extend(asked time.Time, answers []Answer) {
+	until, holds := asked.Add(leaderTerm), compareToHalf(answers, func(s Shards) bool { return slices.Contains(s.Led, c.shard) }) >= 0
 	if c.deputy {
-		until, needed = asked.Add(deputyTerm), len(answers)/2+1
+		until, holds = asked.Add(deputyTerm), compareToHalf(answers, func(s Shards) bool { return slices.Contains(s.Deputy, c.shard) }) > 0
 	}
 	c.node.claimsMu.Lock()
 	defer c.node.claimsMu.Unlock()
-	if votes < needed || until.Before(c.until) {
+	if !holds || until.Before(c.until) {
 		return
 	}
 	if !c.until.IsZero() && time.Now().After(c.until) {
