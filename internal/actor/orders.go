@@ -115,7 +115,7 @@ func (r *Repo) setHiding(order *bool, hidden bool) {
 		r.Standing = Confirmed // To take the order back shows no more than was shown, until something else changes.
 	} else if r.awaitsCopy() && r.copyIsInDoubt() {
 		r.Review = r.Inbox > 0
-		r.explain(doubtedCopy)
+		r.explainDoubt()
 		r.askHost()
 	}
 }

@@ -45,6 +45,14 @@ func (r *Repo) copyIsInDoubt() bool {
 	return r.Loaded() && (r.Distrusted > r.Answered || r.Standing.hides() || r.Standing == Unconfirmed && r.copyLacks(r.Key))
 }
 
+func (r *Repo) explainDoubt() {
+	if r.trusted() {
+		r.explain(doubtedCopy)
+	} else {
+		r.explain(aboutDID + "must be looked up before the account is shown")
+	}
+}
+
 // awaitsCopy reports whether nothing else hides the account. It then counts as active for
 // all who speak of it, and is shown by the fetch that replaces the copy.
 func (s *State) awaitsCopy() bool {
@@ -156,7 +164,7 @@ func (r *Repo) hostNames(w World, c Claim, news bool) {
 	case r.isAt(c) && r.Standing.hides():
 		r.Standing = Unconfirmed // It may name another by the time that the hiding ends.
 	case r.awaitsCopy() && r.copyIsInDoubt():
-		if r.explain(doubtedCopy); news {
+		if r.explainDoubt(); news {
 			r.FetchAt, r.Strikes, r.Review = 0, 0, r.Inbox > 0
 			r.endFailures()
 		}

@@ -67,3 +67,14 @@ func TestUnhideShowsNoThiefsCopyIfTheKeyReturnedBeforeTheRepo(t *testing.T) {
 	d.do(func() { d.Hide(false) })
 	require.False(t, d.Served())
 }
+
+func TestUnhideDuringALookupSaysThatItWaitsForThat(t *testing.T) {
+	d := followedRig(t)
+	d.do(func() { d.Hide(true) })
+	d.announce()
+	d.do(func() { d.Hide(false) })
+	require.Contains(t, d.Problem, "must be looked up")
+	d.answer(false)
+	require.True(t, d.Served())
+	require.Empty(t, d.Problem)
+}
