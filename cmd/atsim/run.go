@@ -77,7 +77,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 		for _, limits := range []map[string]float64{s.AtMost, s.AtLeast, s.Speed.AtMost, s.Speed.AtLeast} {
 			maps.DeleteFunc(limits, func(figure string, _ float64) bool { return strings.HasPrefix(figure, name+"_") })
 		}
-		s.Name += " without " + name
+		s.Name += "-without-" + name
 	}
 	if len(c.Relays) > 0 {
 		s.Network.RemoteRelays, s.Network.Relay.Parts = c.Relays, len(c.Relays)

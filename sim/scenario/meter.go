@@ -94,24 +94,35 @@ func (m *meter) loadFigures(repos int, fig check.Figures) {
 	if repos == 0 || len(m.samples) == 0 {
 		return
 	}
-	stretch, end := min(loadStretch, repos/4), m.samples[reached(repos)]
+	stretch, end := min(loadStretch, (repos+3)/4), m.samples[reached(repos)]
 	fig["requests_per_loaded_repo"] = float64(end.requests) / float64(repos)
 	if end.cpu == 0 {
 		return
 	}
-	cost := func(name string, from, to sample) {
-		fig.Ratio(name+"_cpu_us", float64((to.cpu - from.cpu).Microseconds()), float64(to.loaded-from.loaded))
-		if to.written > from.written {
-			fig.Ratio(name+"_written_bytes", float64(to.written-from.written), float64(to.loaded-from.loaded))
+	for _, c := range []struct {
+		name, unit string
+		of         func(sample) int64
+	}{
+		{"cpu", "us", func(s sample) int64 { return s.cpu.Microseconds() }},
+		{"written", "bytes", func(s sample) int64 { return s.written }},
+	} {
+		cost := func(from, to sample) float64 {
+			return float64(c.of(to)-c.of(from)) / float64(max(1, to.loaded-from.loaded))
 		}
-	}
-	cost("load_first", sample{}, m.samples[reached(stretch)])
-	cost("load_middle", m.samples[reached((repos-stretch)/2)], m.samples[reached((repos+stretch)/2)])
-	cost("load_last", m.samples[reached(repos-stretch)], end)
-	for name, unit := range map[string]string{"cpu": "cpu_us", "written": "written_bytes"} {
-		if last, ok := fig["load_last_"+unit]; ok {
-			fig.Ratio("load_"+name+"_growth", last, fig["load_first_"+unit])
+		first, last := cost(sample{}, m.samples[reached(stretch)]), cost(m.samples[reached(repos-stretch)], end)
+		if first <= 0 || last <= 0 { // The load was too short, or a node has restarted.
+			continue
 		}
+		// The first stretch also pays for finding the hosts, so it would hide a rise.
+		least := min(first, last)
+		for to := 2 * stretch; to < repos; to += stretch {
+			if middle := cost(m.samples[reached(to-stretch)], m.samples[reached(to)]); middle > 0 {
+				least = min(least, middle)
+			}
+		}
+		name := c.name + "_" + c.unit
+		fig["load_first_"+name], fig["load_least_"+name], fig["load_last_"+name] = first, least, last
+		fig["load_"+c.name+"_growth"] = last / least
 	}
 }
 
