@@ -113,7 +113,12 @@ func (r *Repo) keyIsOld(w World) bool {
 
 // exportCovers reports whether the export would have shown any operation from the held one up to World.VouchedUntil.
 func (r *Repo) exportCovers(w World) bool {
-	return w.VouchedUntil != 0 && r.Origin != Unresolved && r.ResolvedAt >= w.VouchedFrom && !r.isWeb()
+	return w.VouchedUntil != 0 && r.Origin != Unresolved && r.joinsExport(w) && !r.isWeb()
+}
+
+// joinsExport reports whether no unread part of the export lies after the held identity.
+func (r *Repo) joinsExport(w World) bool {
+	return r.ResolvedAt >= w.VouchedFrom || w.DirectoryPartial && !w.Chosen && (r.ID == 0 || r.ID > w.JumpRepos)
 }
 
 func (w World) exportIsUp() bool { return w.Now < w.VouchedUntil.Add(exportPatience) }
@@ -123,7 +128,7 @@ func (r *Repo) followed(w World) bool { return w.exportIsUp() && r.exportCovers(
 
 // AwaitsVouching reports whether the key lacks only the export's word, and that is about to come.
 func (r *Repo) AwaitsVouching(w World) bool {
-	return w.ExportAwaited && r.trusted() && r.ResolvedAt >= w.VouchedFrom && !r.isWeb() && !r.HasKey(w)
+	return w.ExportAwaited && r.trusted() && r.joinsExport(w) && !r.isWeb() && !r.HasKey(w)
 }
 
 // Signed checks a commit's signature against the held key.

@@ -173,7 +173,8 @@ type World struct {
 	// The shard has had every operation that the directory made from VouchedFrom to VouchedUntil. VouchedFrom
 	// is 0 if the export is read from its start, in either direction. VouchedUntil is 0 until its end has been reached.
 	VouchedFrom, VouchedUntil Time
-	ExportAwaited             bool // it should vouch for the present within seconds, which will spare many lookups
+	JumpRepos                 uint32 // while DirectoryPartial, the repos with higher IDs are no older than that reading
+	ExportAwaited             bool   // it should vouch for the present within seconds, which will spare many lookups
 }
 
 // Wall is the true time, for comparing with other people's dates.

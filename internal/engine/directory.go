@@ -39,6 +39,7 @@ type directoryCalls struct {
 type exportedRequest struct {
 	Entries       []shard.Exported
 	Read, Partial bool
+	Jump          int64
 	// Cursor, unless empty, is a place before which every shard has the export.
 	Cursor string
 	// Asked, unless zero, is no later than the request that showed the export's end.
@@ -52,6 +53,7 @@ func (n *Node) registerDirectoryCalls() directoryCalls {
 			if r.Cursor != "" {
 				l.SaveDirectoryCursor(r.Cursor)
 			}
+			l.NoteJump(r.Jump, r.Partial)
 			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
 			if err == nil {
 				l.Vouch(r.Asked)
@@ -159,7 +161,7 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 		reqs := map[int]exportedRequest{}
 		date := !page.AskedAt.IsZero() && (page.Hurried || time.Since(dated) >= shard.ExportNoticeEvery)
 		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || date || dealt != saved || page.Partial != partial {
-			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Cursor: dealt})
+			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Jump: page.Jump, Cursor: dealt})
 			if saved, partial = dealt, page.Partial; read {
 				announced = time.Now()
 			}
@@ -175,7 +177,7 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 		for _, e := range page.Entries {
 			s := n.cluster.ShardOf(e.DID)
 			req := reqs[s]
-			req.Partial = page.Partial
+			req.Partial, req.Jump = page.Partial, page.Jump
 			req.Entries = append(req.Entries, shard.Exported{
 				DID: e.DID, Seq: e.Seq, Key: []byte(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone, Repeated: e.Repeated, Earlier: e.Earlier,
 				Made: max(actor.At(e.Made), 0),

@@ -43,6 +43,8 @@ type Page struct {
 	Cursor string
 	// Partial says that the log's older entries are still to come.
 	Partial bool
+	// Jump names the last place to which the reading skipped ahead, or is 0.
+	Jump int64
 	// CaughtUp says that, those aside, every operation that the directory had a moment
 	// ago has now been delivered. Without it, an entry may be long out of date. It
 	// is never set for an export that is empty, or in the old format without
@@ -154,7 +156,7 @@ func (f *follower) startOver() rawPage {
 
 // mark notes on a page where the reading stands after it.
 func (f *follower) mark(page rawPage) rawPage {
-	page.Cursor, page.Partial = f.cursor(), f.Below > 0
+	page.Cursor, page.Partial, page.Jump = f.cursor(), f.Below > 0, f.Base+f.Split
 	return page
 }
 

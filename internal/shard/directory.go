@@ -39,7 +39,10 @@ type directoryState struct {
 	endedAt moment // when it was last at its end
 
 	gapAt, vouchedFrom, vouchedUntil moment
-	awaited                          moment      // the start of the lead, or the last gap since
+	awaited                          moment // the start of the lead, or the last gap since
+	jumpRepos                        atomic.Uint32
+	streamsLag                       atomic.Bool // some stream was not current at streamsSeenAt
+	streamsSeenAt                    moment
 	hasPast                          bool        // the shard had repos when the lead began
 	ordering                         atomic.Bool // orderSweeps is running
 	spot                             spotChecks
@@ -62,6 +65,7 @@ func (l *Leader) loadDirectory(h store.Header) {
 	d.gapAt.set(h.GapAt)
 	d.vouchedUntil.set(h.VouchedUntil)
 	d.vouchedFrom.set(h.VouchedFrom)
+	d.jumpRepos.Store(h.JumpRepos)
 	d.awaited.set(h.Clock)
 	l.fitVouchingToScope()
 }
@@ -70,7 +74,7 @@ func (d *directoryState) describe(w *actor.World) {
 	w.DirectoryRead, w.DirectoryPartial = d.read.Load(), d.partial.Load()
 	w.ExportCurrent, w.ExportedUntil = w.Now < d.endedAt.get().Add(exportLapses), d.until.get()
 	w.GapAt, w.VouchedFrom, w.VouchedUntil = d.gapAt.get(), d.vouchedFrom.get(), d.vouchedUntil.get()
-	w.ExportAwaited = d.awaitsExport(w.Now, w.Chosen)
+	w.JumpRepos, w.ExportAwaited = d.jumpRepos.Load(), d.awaitsExport(w.Now, w.Chosen)
 }
 
 // Export takes this shard's entries from a run of the directory's export. read

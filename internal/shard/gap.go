@@ -20,7 +20,9 @@ const (
 	exportSilence, maxExportWait = 4 * time.Second, 2 * time.Minute
 	// A new leader also waits if the export last vouched over staleAfter ago. That moment is stored every storeEvery.
 	staleAfter, storeEvery = 40 * time.Second, 10 * time.Second
-	gapPoll                = 20 * time.Millisecond
+	// recentEvidence is a little more than a working export takes to vouch again.
+	recentEvidence = 20 * time.Second
+	gapPoll        = 20 * time.Millisecond
 )
 
 // Reading is a moment by one leader's clock.
@@ -41,7 +43,9 @@ func (l *Leader) Vouch(asked Reading) {
 	}
 	note(func(h *store.Header) {
 		h.Clock, h.VouchedUntil = max(h.Clock, at), max(h.VouchedUntil, at)
-		h.VouchedFrom = min(h.VouchedFrom, l.clock.now())
+		if h.VouchedFrom = min(h.VouchedFrom, l.clock.now()); !l.Chosen() && !d.partial.Load() {
+			h.VouchedFrom = 0
+		}
 		d.vouchedFrom.set(h.VouchedFrom)
 		d.vouchedUntil.set(h.VouchedUntil)
 	})
@@ -57,6 +61,37 @@ func (l *Leader) fitVouchingToScope() {
 	} else if l.Chosen() && stored.VouchedFrom == 0 && (!stored.DirectoryRead || stored.DirectoryPartial) {
 		l.restartVouching(never)
 	}
+}
+
+// NoteJump precedes each run of the export. One that has skipped ahead vouches for no identity from before, until it has read what it skipped.
+func (l *Leader) NoteJump(jump int64, partial bool) {
+	d, skipped := &l.directory, false
+	l.log.Locked(func(h *store.Header) {
+		if jump == 0 || jump == h.ExportJump {
+			return
+		}
+		// Nothing is out of date in a new shard, or in one that an earlier release left in the same reading.
+		skipped = l.Chosen() || partial && (d.hasPast || h.GapAt != 0) && (h.ExportJump != 0 || !h.DirectoryPartial)
+		h.ExportJump, h.JumpRepos = jump, h.LastRepo
+		d.jumpRepos.Store(h.LastRepo)
+	})
+	if skipped {
+		l.restartVouching(never)
+	}
+}
+
+// fetchWorld is the world in which exports are checked. They come from the present, so while a stream
+// is down or behind, it may hold an event that retires the key. The evidence must then be recent.
+func (l *Leader) fetchWorld() actor.World {
+	w, d := l.world(), &l.directory
+	if w.Now >= d.streamsSeenAt.get().Add(time.Second) {
+		d.streamsLag.Store(!l.streamsAreCurrent())
+		d.streamsSeenAt.set(w.Now)
+	}
+	if d.streamsLag.Load() {
+		w.GapAt = max(w.GapAt, w.Now.Add(-recentEvidence))
+	}
+	return w
 }
 
 func (l *Leader) restartVouching(from actor.Time) {

@@ -11,7 +11,7 @@ import (
 // port is the leader as its jobs and its apps' builds see it.
 type port struct{ l *Leader }
 
-func (p port) World() actor.World { return p.l.world() }
+func (p port) World() actor.World { return p.l.fetchWorld() }
 
 func (p port) Call(did string, step func(*actor.Repo)) error {
 	_, err := p.l.call(did, func(r *repo) { step(&r.Repo) })

@@ -43,6 +43,9 @@ type Header struct {
 	GapAt        actor.Time `cbor:"120,keyasint,omitempty"`
 	VouchedFrom  actor.Time `cbor:"122,keyasint,omitempty"`
 	VouchedUntil actor.Time `cbor:"121,keyasint,omitempty"`
+	// ExportJump names the last place to which the export's reading skipped ahead, and JumpRepos is LastRepo as of then.
+	ExportJump int64  `cbor:"124,keyasint,omitempty"`
+	JumpRepos  uint32 `cbor:"125,keyasint,omitempty"`
 	// SearchAt is when the states are next searched for accounts that no host lists.
 	SearchAt actor.Time `cbor:"123,keyasint,omitempty"`
 	// Clock is a recent reading of the clock that the repos' deadlines are set by,

@@ -1,10 +1,13 @@
 package virtual
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,14 +28,13 @@ func TestAKeyThatWasRetiredInAGapSignsNothing(t *testing.T) {
 	}
 }
 
-// A forgery that applied would leave the mirror above the host's revision for good.
 func TestGapChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		m := newMirror(ctx, t)
 		defer m.close()
 		gapStories()[*from].play(m)
 		time.Sleep(20 * time.Second)
-		m.converge()
+		m.requireNoForgery()
 	})
 }
 
@@ -63,7 +65,7 @@ func TestGapSeedChild(t *testing.T) {
 			}
 		}
 		time.Sleep(40 * time.Second)
-		m.converge()
+		m.requireNoForgery()
 	})
 }
 
@@ -84,42 +86,44 @@ func gapStories() []story {
 			stopped(m, func() { m.failExport(2 * time.Second); m.cfg.DIDs = nil }) // Naming it again would prompt a lookup.
 			m.choose(m.people[0])
 		}},
+		{"the mirror is widened, and reads a long export newest first", func(m *mirror) {
+			m.choose(m.people[0])
+			var slowUntil time.Time
+			m.cfg.PLCExport = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+				if after, _ := strconv.Atoi(r.FormValue("after")); after > 500 && after < 4000 && time.Now().Before(slowUntil) {
+					return http.StatusNotFound, nil
+				}
+				code, body := m.asDirectory(s, method, r)
+				if page, ok := body.([]byte); ok {
+					lines := bytes.SplitAfterN(page, []byte("\n"), 1001)
+					body = bytes.Join(lines[:min(len(lines), 1000)], nil)
+				}
+				return code, body
+			}).url
+			m.load()
+			m.stop()
+			var stolen *verifytest.Repo
+			m.inGap(func() {
+				stolen, slowUntil = m.retire(m.people[0]), time.Now().Add(20*time.Second)
+				stranger := &person{Repo: verifytest.NewRepo(verifytest.DID(998)), host: m.hosts[0]}
+				for range 9000 {
+					m.operate(stranger)
+				}
+			})
+			m.cfg.Chosen, m.cfg.WholeNetwork, m.cfg.DIDs = false, true, nil
+			m.with(func() { m.hosts[0].fails["listRepos"] = http.StatusInternalServerError }) // A listing would prompt a lookup.
+			m.start()
+			time.Sleep(10 * time.Second)
+			m.with(func() { m.forge(stolen); clear(m.hosts[0].fails) })
+		}},
 		{"the node was running", func(m *mirror) {
 			m.settle()
 			var stolen *verifytest.Repo
 			m.inGap(func() { stolen = m.retire(m.people[0]); m.failExport(time.Second) })
 			m.with(func() { m.forge(stolen) })
 		}},
-		{"the relay is down, and the former host goes on writing", func(m *mirror) {
-			p := m.people[0]
-			served := p.Repo
-			m.with(func() {
-				p.host = m.serve(func(s *server, method string, r *http.Request) (int, any) {
-					switch method {
-					case "getRepo":
-						return http.StatusOK, served.Export()
-					case "listRepos":
-						return http.StatusOK, map[string]any{"repos": []any{row(&person{Repo: served}, "")}}
-					case "getRepoStatus":
-						return http.StatusOK, row(&person{Repo: served}, "")
-					}
-					return m.asHost(s, method, r)
-				})
-				m.operate(p)
-			})
-			m.settle()
-			m.stop()
-			m.inGap(func() {
-				served = p.Clone()
-				m.move(p, "")
-				m.forge(served)
-				p.host.unlisted = true
-				m.failExport(6 * time.Minute)
-				m.relays[0].fails["subscribeRepos"] = http.StatusBadGateway
-			})
-			m.start()
-			time.Sleep(6 * time.Minute)
-		}},
+		{"the relay is down at a start, and the former host goes on writing", func(m *mirror) { m.leaveAHostileHost(true) }},
+		{"the relay goes down, and the former host goes on writing", func(m *mirror) { m.leaveAHostileHost(false) }},
 		{"there is no gap and no event, but the export is down", func(m *mirror) {
 			m.settle()
 			var stolen *verifytest.Repo
@@ -165,5 +169,53 @@ func (v *village) failExport(d time.Duration) {
 // settle outlasts the lookups that a first load prompts.
 func (m *mirror) settle() {
 	m.load()
+	time.Sleep(6 * time.Minute)
+}
+
+// requireNoForgery compares the roots too, since a forgery can have the revision of the owner's next commit.
+func (m *mirror) requireNoForgery() {
+	m.converge()
+	for _, p := range m.people {
+		if info := m.info(p); info.Loaded && info.Rev == p.Head().Rev {
+			require.Equal(m.t, p.Head().Data.String(), fmt.Sprint(info.Root))
+		}
+	}
+}
+
+func (m *mirror) leaveAHostileHost(restart bool) {
+	p := m.people[0]
+	served := p.Repo
+	m.with(func() {
+		p.host = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+			switch method {
+			case "getRepo":
+				return http.StatusOK, served.Export()
+			case "listRepos":
+				return http.StatusOK, map[string]any{"repos": []any{row(&person{Repo: served}, "")}}
+			case "getRepoStatus":
+				return http.StatusOK, row(&person{Repo: served}, "")
+			}
+			return m.asHost(s, method, r)
+		})
+		m.operate(p)
+	})
+	m.settle()
+	m.with(func() { m.relays[0].fails["subscribeRepos"] = http.StatusBadGateway })
+	if restart {
+		m.stop()
+	} else {
+		m.inGap(func() { m.failExport(7 * time.Minute) })
+		time.Sleep(25 * time.Second)
+	}
+	m.inGap(func() {
+		served = p.Clone()
+		m.move(p, "")
+		m.forge(served)
+		p.host.unlisted = true
+		m.failExport(6 * time.Minute)
+	})
+	if restart {
+		m.start()
+	}
 	time.Sleep(6 * time.Minute)
 }
