@@ -58,8 +58,10 @@ The written stories kept their outcomes, but for these:
 - A `did:web` whose site is down gets no commits once its key is 15 minutes old. Five failures used to let them through.
 - A probe that keeps failing goes on, at most six hours apart.
 - A tombstone or a move that only a document shows is ignored while there is a log. Those stories now use a directory without one.
-- A tombstone that the export shows and the log lacks purges after five minutes.
-- An account that returns with a later revision under a new key stays hidden until a commit or a fetch bears the copy out.
+- A tombstone that the export shows and the log lacks hides at once, and purges after five minutes. The document that used to confirm it is no longer read.
+- An account that returns with a later revision under a new key stays hidden until a commit or a fetch bears the copy out. The fetch waits 3 s for that commit, so that a move need not cost one.
+- Four tests allow more lookups. Two count the looks after a change, which bound a silent removal. One has a chosen repo with no export, whose routine lookups
+  the old rig never made. In the last, an event at a directory with neither logs nor an export costs six, not two, since nothing dates the change that has shown.
 
 ## The exhaustive tests
 
@@ -70,6 +72,7 @@ that relay answers nothing. And whether a purge has happened does depend on the 
 
 ## Traps
 
+- An independent test found that a denial was dropped if the lookup after it failed, so a `did:web` whose site had gone stayed served. The release did the same. Only the purge needs that lookup.
 - The queue, timer and tally rows of a repo are derived from its state, so a lazy migration must give the same ones, or leave rows that nothing deletes.
   All 14,865 old states were checked for that, and for their status. A twentieth of them are in `store/testdata`.
 - A lookup is dated by its request. Then one that takes over 2 s can never be "at most 2 s old", so that one rule goes by the reply.

@@ -227,6 +227,14 @@ func (r *Repo) confirmed(w World, c Claim, by Party) {
 	}
 }
 
+// DeniedUnresolved takes a host's denial after which the DID could not be looked up. Only a purge needs that.
+func (r *Repo) DeniedUnresolved(w World, err error) {
+	if r.Check = true; r.Said == "" {
+		r.say(w, ByHost, Deactivated)
+	}
+	r.CheckFailed(w, err)
+}
+
 // CheckFailed leaves the status as it is: an unreachable host changes nothing.
 func (r *Repo) CheckFailed(w World, err error) {
 	wait := backoff(r.CheckFailures, RetryCap)

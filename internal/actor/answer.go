@@ -145,7 +145,7 @@ func (r *Repo) Witness(w World, a *Answer) (host string) {
 // nothingBacksHeld reports whether the export, although it has not denied the held identity, has failed to show it when it should.
 func (r *Repo) nothingBacksHeld(w World, a *Answer) bool {
 	switch {
-	case r.Tombstoned && r.ChangedAt.Add(longLag) <= w.Now:
+	case r.Tombstoned && (r.ChangedAt.Add(longLag) <= w.Now || w.VouchedUntil == 0 && r.isDated() && a.Export == ExportUnknown):
 		return true // A living account would stay purged, and a wrong guess brings no replaced key back.
 	case r.Origin != FromDocument:
 		return a.Export == ExportEnds && r.DirectorySeq != 0

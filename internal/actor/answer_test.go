@@ -69,9 +69,7 @@ func TestTheMirrorEndsAtTheDirectorysIdentity(t *testing.T) {
 						d.deliver(d.truth.repo.IdentityFrame(1, ""))
 						d.sweep(1)
 						d.deliver(d.frames(1)...)
-						if d.sweep(10); name == "tombstone" && !follows {
-							d.sweep(60) // No export says that it was removed.
-						}
+						d.sweep(10)
 						d.inStep()
 						if d.removed > 0 {
 							d.sweep(60) // No host bears out a handle.

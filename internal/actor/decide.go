@@ -33,6 +33,8 @@ func (r *Repo) verdict(w World) string {
 		return Blocked
 	case r.Objection() != "":
 		return r.Objection()
+	case r.Tombstoned && r.LookupFailures > 0:
+		return Deactivated // No lookup has confirmed the export's tombstone, or shown a recovery.
 	case r.Standing.hides():
 		return Desynchronized
 	case r.Active() || !r.copyIsInDoubt():
@@ -74,7 +76,7 @@ func (r *Repo) request(w World) Request {
 	switch _, wanted := r.Wanted(); {
 	case !wanted:
 		return NoRequest
-	case checking && r.Served() && r.trusted():
+	case checking && r.Served() && (r.trusted() || r.LookupFailures > 0):
 		return AskHost // Its answer can show nothing, so an old identity will do.
 	case !r.HasKey(w) || r.keyIsOld(w):
 		return Resolve

@@ -194,6 +194,8 @@ func (r *Repo) suspectMove(w World) {
 func (r *Repo) expire(w World) {
 	if r.Asked == r.Answered && (r.isWeb() && r.ResolvedAt.Add(webExpiry) <= w.Now || w.Chosen && r.keyIsOld(w)) {
 		r.NeedKey(w)
+	} else if r.Asked == r.Answered && r.LookupAt == 0 {
+		r.planLookup(w) // A row of an earlier format has no looks planned.
 	}
 }
 

@@ -141,6 +141,8 @@ func TestATombstoneThatWasTakenWhileLogsLaggedOutlastsAStaleReplica(t *testing.T
 	d.steal(func(id *Identity) { *id = Identity{Gone: true} })
 	d.pass(RetryCap + maxLag)
 	d.followExport()
+	d.run(time.Second)
+	require.False(t, d.Served())
 	d.run(maxLag + time.Minute)
 	require.False(t, d.Loaded())
 	d.document = &d.log[0].id

@@ -95,6 +95,8 @@ func TestATombstoneThatWasSeenHoursLateOutlastsAStaleReplica(t *testing.T) {
 	d.steal(func(id *Identity) { *id = Identity{Gone: true} })
 	d.pass(3 * time.Hour)
 	d.followExport()
+	d.run(time.Second)
+	require.False(t, d.Served())
 	d.run(maxLag + time.Minute)
 	require.False(t, d.Loaded())
 	d.document = &d.log[0].id

@@ -3,6 +3,8 @@ package store
 import (
 	"bufio"
 	"compress/gzip"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -47,4 +49,25 @@ func TestAStateOfFormat3KeepsItsPlaceInEveryIndex(t *testing.T) {
 	require.Greater(t, rows, 500)
 	require.Less(t, newBytes, oldBytes)
 	t.Log("bytes a row:", oldBytes/rows, "then, and now", newBytes/rows)
+}
+
+func TestARowOfFormat2SaysWhetherItIsChosenAndWhetherItsKeyMustBeLookedUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		tracked, distrusted bool
+		row                 string
+	}{
+		"it waits for its load": {true, false,
+			"010000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000007f"},
+		"its DID did not resolve": {true, false,
+			"000000000000000000000000000000000000000000000000000000000002010000000000000000000000000000000000000000000000000000000000000000000000007f"},
+		"only the export has it": {false, false,
+			"000000000000000000000000000000000000000000000000000000000001030000000000000000000000000000000000000000000000000000000000000000000000007f"},
+		"its identity has changed": {false, true,
+			"0000000000000000000000000000000000000000000000000000000000010300000000000000000000000000000000083132333435363738000000000000000000000000000000000000007f"},
+	} {
+		var s actor.State
+		row, err := hex.DecodeString(c.row)
+		require.NoError(t, errors.Join(err, decodeState(row, &s)))
+		require.Equal(t, [2]bool{c.tracked, c.distrusted}, [2]bool{s.Tracked, s.Distrusted > s.Answered}, name)
+	}
 }

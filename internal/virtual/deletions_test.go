@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 func deletionStories() (all []story) {
@@ -22,6 +24,21 @@ func deletionStories() (all []story) {
 				m.operate(m.people[0])
 			})
 			m.start()
+		}})
+	}
+	for _, announced := range []bool{false, true} {
+		all = append(all, story{"deleted while its DID cannot be looked up" + pick(announced, ", after an #identity event", ""), func(m *mirror) {
+			m.load()
+			p := m.people[0]
+			m.with(func() {
+				if m.directory.fails[""] = http.StatusBadGateway; announced {
+					m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+				}
+			})
+			m.inGap(func() { m.setStatus(p, deleted) })
+			m.promised(func() error { return pick(m.serves(p), errors.New("it is served"), nil) })
+			require.True(m.t, m.info(p).Loaded, "it may only have moved")
+			m.with(func() { clear(m.directory.fails) })
 		}})
 	}
 	for _, code := range []int{http.StatusInternalServerError, http.StatusNotFound} {

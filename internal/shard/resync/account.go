@@ -106,6 +106,8 @@ func (j *Job) servesNeighbour() bool {
 // unwellTries is how many checks, about a quarter of an hour's, a host may answer with nothing but a denial of the export before that counts.
 const unwellTries = 11
 
+var errUnresolved = errors.New("its host does not have it, and its DID could not be looked up")
+
 // weighDenial follows a host's word that it lacks a loaded account. It reports whether the host's own listing agrees.
 // If only the export has been denied, the host must also serve another account's.
 func (j *Job) weighDenial(state *actor.State, by actor.Party) (unlisted bool, err error) {
@@ -121,9 +123,11 @@ func (j *Job) weighDenial(state *actor.State, by actor.Party) (unlisted bool, er
 	}
 	if unlisted || state.DenialMatters(w) {
 		// The old home of a migrated account says the same. A changed host moves the epoch.
-		err = j.shard.Refresh(j.ctx, j.did, true)
+		if err := j.shard.Refresh(j.ctx, j.did, true); err != nil {
+			return false, fmt.Errorf("%w: %w", errUnresolved, err)
+		}
 	}
-	return unlisted, err
+	return unlisted, nil
 }
 
 // confirmsLoss says whose word it is that a host has no export of an account. One that still has a status for it is only failing.
@@ -159,6 +163,8 @@ func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by ac
 				r.NoRelayObjects()
 			}
 			r.Decided(w, claim, by)
+		case errors.Is(err, errUnresolved):
+			r.DeniedUnresolved(w, err)
 		case j.step == check:
 			r.CheckFailed(w, err)
 		default:
