@@ -71,6 +71,15 @@ func newWorld(t *testing.T, network sim.Config, configure ...func(*Config)) *wor
 	return w
 }
 
+// runHeavy is t.Run for cases that would starve each other under the race detector. With -short it runs them in turn.
+func runHeavy(t *testing.T, name string, test func(*testing.T)) {
+	if !testing.Short() {
+		t.Run(name, test)
+		return
+	}
+	t.Run(name, func(t *testing.T) { t.Run("alone", test) })
+}
+
 func (w *world) start(configure ...func(*Config)) {
 	w.t.Helper()
 	if w.node != nil {

@@ -116,7 +116,7 @@ func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
 		"apps' rows":            {[]string{"\x40\x00"}, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Apps) == 1 }},
 		"change log":            {nil, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Logs) == 1 }},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runHeavy(t, name, func(t *testing.T) {
 			network := sized(27, repos, 10)
 			network.Repos.Active, network.Repos.BigRecords, network.Traffic = 100, 3000, traffic(2000, time.Second/4)
 			w := newWorld(t, network, func(c *Config) { c.Shards = 2 }, quiet)
