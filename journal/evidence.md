@@ -70,6 +70,18 @@ The written stories kept their outcomes, but for these:
 They found no fault in the rules, and two in my statement of them. A host's takedown makes a relay's count as its echo, so the host can end it while
 that relay answers nothing. And whether a purge has happened does depend on the order of words, since it is final; whether the account is shown does not.
 
+## What an independent test found
+
+It ran 36 stories under 50 settings on the real programs. The small worlds had missed these, since gaps were only in the one for identities, and neither had old rows.
+
+| Find | Cause |
+|---|---|
+| A living account was purged: a move in a gap, no export, and lookups that lag | Only an event that came held a purge, not one that a gap may have hidden. |
+| An account with no host stayed served if its deletion's event was lost | Nobody was left to ask. It is now hidden. |
+| A change was missed that was announced just as the export failed | The export still counted as followed, so no further look was planned. |
+| Thefts that the release had seen stayed served | Old rows had no looks planned. One pass after the upgrade gives them one. |
+| A former host was believed while the export merely failed | I had let the present host's denial stand in for the export, and edited the old test's scene to fit. The rule and the edit are gone, but for a directory that has no export. |
+
 ## Traps
 
 - An independent test found that a denial was dropped if the lookup after it failed, so a `did:web` whose site had gone stayed served. The release did the same. Only the purge needs that lookup.

@@ -200,8 +200,9 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 		r.explain(aboutHiding + "its host does not have it, and nothing else has told of a deletion")
 		return
 	}
-	if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.followed(w) {
-		r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
+	since := max(r.AnnouncedAt, w.GapAt)
+	if r.Check, r.CheckAt = true, since.Add(maxLag); r.followed(w) {
+		r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-since), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
 	}
 	r.explain(aboutHiding + "its host does not have it, and it may have moved")
 }

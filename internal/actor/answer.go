@@ -135,7 +135,8 @@ func (r *Repo) Witness(w World, a *Answer) (host string) {
 		return ""
 	}
 	// A host that the account has left can go on signing with the key that it had.
-	hasLeft := r.Said != "" && r.Takedowns == "" && !r.Standing.hides() && !r.Tombstoned && (!r.Check || !r.goesBack(a))
+	neverExported := w.VouchedUntil == 0 || r.OperatedAt == 0 && r.DirectorySeq == 0
+	hasLeft := r.Said != "" && r.Takedowns == "" && !r.Standing.hides() && !r.Tombstoned && (!r.goesBack(a) || neverExported && !r.Check)
 	if a.Host == r.Host || hasLeft || r.nothingBacksHeld(w, a) {
 		return a.Host
 	}
@@ -183,7 +184,7 @@ func (r *Repo) orderOfAnswer(w World, a *Answer) order {
 	}
 	if order, heard := r.orderByWitness(w, a); heard {
 		return order
-	} else if a.Head != nil || a.Refused || wouldShow {
+	} else if a.Head != nil || a.Refused || wouldShow && (a.Host == r.Host || w.VouchedUntil == 0 || w.exportIsUp()) {
 		return overruled
 	}
 	return unordered
@@ -260,6 +261,9 @@ func (r *Repo) takeLater(w World, a *Answer) {
 	}
 	if replaces && w.Chosen {
 		r.ChangedAt = w.Now // The export's entries were not taken until now, so a second look must follow.
+	}
+	if len(a.Log) == 1 && r.AnnouncedFor <= made.Add(dateMargin+time.Second) {
+		r.AnnouncedFor = min(r.AnnouncedFor, made) // A DID's creation accounts for any number of events at the time.
 	}
 	for _, op := range slices.Backward(a.Log) {
 		r.noteFormer(op.Identity)

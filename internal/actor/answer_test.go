@@ -393,7 +393,6 @@ func TestAnExportThatWasNotSearchedDoesNotClearAFormerHost(t *testing.T) {
 		}
 		d.document = &d.log[0].id
 		d.exports = func(Operation) ExportWord { return ExportUnknown }
-		d.Said = "" // The present host has the account.
 		d.do(d.refresh)
 		require.Equal(t, d.log[1].id, d.held())
 	}

@@ -47,7 +47,7 @@ func (s *State) Adopt(old OldRow) {
 		s.AdoptFormat1()
 	}
 	if old.Format == 2 {
-		old.Unsure, old.SaidDeleted = old.Retired != "", s.Heard == Deleted
+		old.Unsure = old.Retired != ""
 	}
 	if old.Format < 3 {
 		// Nothing noted who had asked for a first load. So each that is due counts as chosen, as does one whose DID did not resolve.
@@ -83,6 +83,12 @@ func (s *State) adoptIdentity(old OldRow) {
 // owesLookup reports whether an old row's key waits for a lookup that nothing has asked for yet.
 func (s *State) owesLookup() bool { return s.Distrusted > s.Asked }
 
+// MayHoldATheft reports whether a row of an earlier format needs the lookups that now follow each change of a key or a host.
+func (r *Repo) MayHoldATheft(w World) bool {
+	lately := w.Now < r.ChangedAt.Add(looksAfterChange[len(looksAfterChange)-1])
+	return r.Loaded() && r.FormerKeys != "" && !r.isWeb() && (lately || r.copyLacks(r.Key))
+}
+
 func (s *State) adoptTestimony(old OldRow) {
 	switch {
 	case old.Outdone || s.Removed():
@@ -96,7 +102,7 @@ func (s *State) adoptTestimony(old OldRow) {
 	} else if s.Heard == "" && old.Urgent {
 		s.Heard = heardBadRow
 	}
-	if old.SaidDeleted {
+	if old.SaidDeleted || s.Heard == Deleted && (old.Format == 2 || s.Host == "") {
 		s.Witnesses = ByStream
 	}
 	if old.Disavowed && !old.Doubted {

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,5 +24,21 @@ func TestARowOfFormat2ThatWaitsForItsLoadCountsAsChosen(t *testing.T) {
 	} {
 		s.Adopt(OldRow{Format: 2})
 		require.Equal(t, tracked, s.Tracked)
+	}
+}
+
+func TestOnlyARecentChangeOrACopyWithoutTheKeyIsLookedUpAfterAnUpgrade(t *testing.T) {
+	d := followedRig(t)
+	require.False(t, d.MayHoldATheft(d.w))
+	for _, signs := range []bool{true, false} {
+		if signs {
+			d.deliver(d.change(d.rotate)...)
+		} else {
+			d.change(d.rotateQuietly)
+		}
+		d.catchUp()
+		require.True(t, d.MayHoldATheft(d.w))
+		d.run(8 * 24 * time.Hour)
+		require.Equal(t, !signs, d.MayHoldATheft(d.w))
 	}
 }

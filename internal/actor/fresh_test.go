@@ -172,3 +172,55 @@ func TestAHandleThatOnlyADocumentGaveIsNotSoughtInTheExport(t *testing.T) {
 	require.True(t, sought)
 	require.Equal(t, Operation{Identity: Identity{Key: d.Key, Host: d.Host}, Made: d.log[1].at}, op, "it would seem to have been removed")
 }
+
+func TestAMoveThatAGapHasHiddenHoldsTheFormerHostsDeletion(t *testing.T) {
+	d := followedRig(t)
+	d.change(d.move)
+	d.document = &d.log[0].id
+	d.loseEvents()
+	d.do(func() { d.refresh(); d.Decided(d.w, denial, ByHost) })
+	d.run(20 * time.Second)
+	d.document = nil
+	d.sweep(9)
+	require.NotContains(t, d.changes, "purge")
+	d.inStep()
+}
+
+func TestAChangeThatIsAnnouncedJustAsTheExportFailsIsLookedForAgain(t *testing.T) {
+	d := followedRig(t)
+	d.change(d.rotateQuietly)
+	d.exportUp, d.document = false, &d.log[0].id
+	d.announce()
+	d.run(20 * time.Second)
+	d.document = nil
+	d.run(time.Minute)
+	require.Equal(t, d.truth.id, d.held())
+}
+
+func TestAnAccountWhoseDIDNamesNoHostIsHiddenUntilItDoes(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *directoryRig{"did:web": loadedWebRig, "did:plc": followedRig} {
+		d := start(t)
+		for _, host := range []string{"", d.Host} {
+			d.change(func(a *account) { a.id.Host = host })
+			d.catchUp()
+			d.announce()
+			d.run(9 * time.Minute)
+			require.Equal(t, [2]bool{true, host != ""}, [2]bool{d.Loaded(), d.Served()}, name)
+		}
+	}
+}
+
+func TestCommitsWaitWhileALogLacksAMoveAndTheExportIsDown(t *testing.T) {
+	d := followedRig(t)
+	d.steal(func(id *Identity) { id.Host = "https://thief.test" })
+	d.catchUp()
+	d.remove()
+	d.exportUp, d.follows = false, false
+	d.run(6 * time.Minute)
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	require.True(t, d.WaitsForKey())
+	d.exportUp, d.follows = true, true
+	d.run(2 * time.Minute)
+	d.inStep()
+}

@@ -96,7 +96,7 @@ func (s *State) trusted() bool { return s.Origin != Unresolved && s.Distrusted <
 
 // HasKey reports whether signatures may be checked against the held key. Every way in for a commit passes here.
 func (r *Repo) HasKey(w World) bool {
-	return r.trusted() && r.KeyReadAt(w) >= w.GapAt && (!r.isWeb() || !r.keyIsOld(w))
+	return r.trusted() && r.KeyReadAt(w) >= max(w.GapAt, w.KeysSince) && (!r.isWeb() || !r.keyIsOld(w))
 }
 
 // KeyReadAt is the last moment at which the held identity is known to have been the DID's.

@@ -100,7 +100,7 @@ func (r *Repo) nextLookup(w World) (at Time) {
 	if !r.followed(w) {
 		firstAfter(r.AnnouncedAt, looksAfterEvent...)
 	}
-	if !r.followed(w) && !r.held().isUsable() && (r.Loaded() || w.Chosen) {
+	if !r.held().isUsable() && (!r.followed(w) && (r.Loaded() || w.Chosen) || r.Loaded() && r.Witnesses != 0) {
 		firstAfter(r.ResolvedAt, RetryCap)
 	}
 	if r.FormerKeys+r.FormerHosts != "" && !r.isWeb() {
@@ -112,6 +112,9 @@ func (r *Repo) nextLookup(w World) (at Time) {
 }
 
 func (r *Repo) planLookup(w World) {
+	if at := r.AnnouncedAt.Add(exportPatience); at > w.Now && r.Rev != 0 && !r.showedAnnounced() {
+		r.lookBy(w, at) // The export may have failed already.
+	}
 	if at := r.nextLookup(w); at > w.Now {
 		r.lookBy(w, at)
 	} else if at != 0 {
@@ -159,8 +162,10 @@ func (r *Repo) expectsChange(w World) bool {
 	return recent(w, r.AnnouncedAt) && (!r.followed(w) || w.ExportedUntil <= max(r.AnnouncedAt-w.Ahead, r.AnnouncedFor).Add(dateMargin))
 }
 
-// mayHaveMoved reports whether a purge must wait for that.
-func (r *Repo) mayHaveMoved(w World) bool { return r.expectsChange(w) && !r.showedAnnounced() }
+// mayHaveMoved reports whether a purge must wait for that, or for a change whose announcement a gap may have hidden.
+func (r *Repo) mayHaveMoved(w World) bool {
+	return r.expectsChange(w) && !r.showedAnnounced() || recent(w, w.GapAt) && (!r.exportCovers(w) || w.VouchedUntil < w.GapAt)
+}
 
 // awaitKey reports whether a commit must wait before its signature is checked, and sees to it that the wait ends.
 func (r *Repo) awaitKey(w World) bool {
@@ -271,6 +276,9 @@ func (r *Repo) mayLackHandle(w World, a *Answer) bool {
 
 func (r *Repo) unresolvable(w World) {
 	r.explain(aboutDID + "does not resolve to a signing key and a host")
+	if r.Loaded() && r.Host == "" && r.Said == "" && !recent(w, r.ChangedAt) {
+		r.say(w, ByOmission, Deactivated) // Nobody is left who could tell of its deletion.
+	}
 	if r.Rev == 0 {
 		r.Known, r.Check, r.Seeded = false, false, false // Until it is listed or heard of again, or a tracked one resolves.
 		if w.Chosen && r.Tracked {

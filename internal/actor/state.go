@@ -169,7 +169,8 @@ type World struct {
 	DirectoryPartial bool
 	LookupQueued     bool // the repo's lookup is waiting for its turn
 
-	GapAt Time // the last moment at which the shard may have missed an event
+	GapAt     Time // the last moment at which the shard may have missed an event
+	KeysSince Time // the caller wants no key whose evidence is older
 	// The shard has had every operation that the directory made from VouchedFrom to VouchedUntil. VouchedFrom
 	// is 0 if the export is read from its start, in either direction. VouchedUntil is 0 until its end has been reached.
 	VouchedFrom, VouchedUntil Time

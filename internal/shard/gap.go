@@ -89,7 +89,7 @@ func (l *Leader) fetchWorld() actor.World {
 		d.streamsSeenAt.set(w.Now)
 	}
 	if d.streamsLag.Load() {
-		w.GapAt = max(w.GapAt, w.Now.Add(-recentEvidence))
+		w.KeysSince = w.Now.Add(-recentEvidence)
 	}
 	return w
 }

@@ -83,7 +83,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.scope = env.scopeFor(header.Scope)
 	header.Format, header.Scope = store.Format, l.scope
-	header.Narrowed = header.Narrowed && l.Chosen()
+	header.Narrowed, header.TheftsSought = header.Narrowed && l.Chosen(), header.TheftsSought || isNew
 	filters, err := l.view.Filters(&header)
 	if err != nil {
 		return nil, err
@@ -192,6 +192,7 @@ func (l *Leader) start() error {
 	l.judgeAbsence()
 	close(l.placed)
 	l.spawn(l.fireTimers)
+	l.spawn(l.findOldThefts)
 	if l.Chosen() {
 		l.spawn(l.narrow)
 	} else {

@@ -57,6 +57,8 @@ type Header struct {
 	// PurgesComplete is set once no purge of format 1 is left.
 	PurgesComplete bool  `cbor:"30,keyasint,omitempty"`
 	Scope          Scope `cbor:"33,keyasint,omitempty"`
+	// TheftsSought is set once the repos whose DIDs changed under format 3 or earlier have been looked up.
+	TheftsSought bool `cbor:"35,keyasint,omitempty"`
 	// Narrowed is set in a shard of ChosenRepos once every state has been fitted to that scope.
 	Narrowed bool `cbor:"34,keyasint,omitempty"`
 	// TroubledIndexed is set once every repo that is behind, parked or failing has its row.
