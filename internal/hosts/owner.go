@@ -176,6 +176,8 @@ func (o *owner) restore() error {
 	if err := o.shard.Save(o.ctx, map[string][]byte{epochRow: encodeRow(o.epoch)}); err != nil {
 		return err
 	}
+	o.mu.Lock() // Each host is tended from now on.
+	defer o.mu.Unlock()
 	for host, saved := range listings {
 		o.known[host] = o.s.sweeps.Host(o, host, saved)
 	}
