@@ -62,6 +62,8 @@ type Config struct {
 	Seed string
 	// OnTrustedReply, if set, is shown the headers of each reply from a trusted host.
 	OnTrustedReply func(host string, h http.Header)
+	// Sockets is how many may be open. It defaults to the process's share for hosts.
+	Sockets int
 	// Net is the real network if nil.
 	Net machine.Network
 	// Logger defaults to discarding.

@@ -169,6 +169,7 @@ func (s *Service) addFound(host string) {
 func (s *Service) readHosts(ctx context.Context, r *relay) (banned []string, pages int, err error) {
 	// The first attempt must not wait for a relay that is down, since first loads wait for it.
 	relay, patient, seen := r.name, r.get().HostsTried, map[string]bool{"": true}
+	var large []string
 	for cursor := ""; pages < maxHostPages; pages++ {
 		rows, next, err := s.listHosts(ctx, relay, cursor, patient)
 		if pages == 0 && (err == nil || lacksMethod(err)) {
@@ -181,11 +182,13 @@ func (s *Service) readHosts(ctx context.Context, r *relay) (banned []string, pag
 			endpoint := endpointOf(row.name, relay, s.cfg.AllowNet)
 			if !row.banned || s.cfg.IgnoreBans {
 				s.addFound(endpoint)
+				large = addIfLarge(large, endpoint, row.accounts)
 			} else if name, err := Name(endpoint); err == nil && len(banned) < maxBanned {
 				banned = append(banned, name)
 			}
 		}
 		if seen[next] {
+			r.update(func(state *RelayState) { state.Large = large })
 			return banned, pages + 1, nil
 		}
 		cursor, seen[next] = next, true

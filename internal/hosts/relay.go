@@ -44,6 +44,8 @@ type RelayState struct {
 	Failing bool `cbor:"9,keyasint,omitempty"`
 	// Again is set once a reading has ended, and another has begun.
 	Again bool `cbor:"10,keyasint,omitempty"`
+
+	Large []string `cbor:"20,keyasint,omitempty"` // Names of hosts with many accounts
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }

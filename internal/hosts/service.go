@@ -104,9 +104,10 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 }
 
 func newService(cfg Config, c placement, mirror Mirror) *Service {
+	sockets := cmp.Or(cfg.Sockets, files.Hosts)
 	s := &Service{
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
-		client: guard.NewClient(cfg.AllowNet, files.Hosts), slots: newPools(files.Hosts), owners: map[int]*owner{},
+		client: guard.NewClient(cfg.AllowNet, sockets), slots: newPools(sockets), owners: map[int]*owner{},
 	}
 	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
 	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.

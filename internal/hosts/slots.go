@@ -2,6 +2,7 @@ package hosts
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -59,6 +60,26 @@ func (s *Service) poolFor(host string, class Class, health budget.Health) *slots
 	return s.slots.unproven
 }
 
+// rank orders the requests that wait in one pool. A large host decides when a load ends, so it does not wait behind thousands of unproven ones.
+func (s *Service) rank(host string, health budget.Health) int {
+	if slices.ContainsFunc(s.relays, func(relay string) bool { return slices.Contains(s.Relay(relay).Large, host) }) {
+		return 0
+	}
+	return int(health)
+}
+
+// addIfLarge takes one row of a relay's list of hosts.
+func addIfLarge(large []string, endpoint string, accounts int64) []string {
+	const leastAccounts, mostHosts = 10_000, 128
+	if accounts < leastAccounts || len(large) >= mostHosts {
+		return large
+	}
+	if name, err := Name(endpoint); err == nil {
+		large = append(large, name)
+	}
+	return large
+}
+
 func (s *Service) warnOfFiles() {
 	s.slots.warnings.Do(func() {
 		s.log.Warn("requests to hosts are waiting for open files; nothing is lost, but a higher ulimit -n would be faster")
@@ -88,7 +109,7 @@ func (s *Service) admit(ctx context.Context, c *call, host string, route budget.
 		if c.returnPermits(); pool != s.slots.unproven {
 			s.warnOfFiles()
 		}
-		if c.slot, err = pool.Take(ctx, host, int(health)); err != nil {
+		if c.slot, err = pool.Take(ctx, host, s.rank(host, health)); err != nil {
 			return err
 		}
 	}

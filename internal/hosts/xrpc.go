@@ -152,8 +152,9 @@ func (s *Service) listRepos(ctx context.Context, host, cursor string, class Clas
 
 // listedHost is one row of a relay's list of hosts.
 type listedHost struct {
-	name   string
-	banned bool
+	name     string
+	banned   bool
+	accounts int64
 }
 
 func (s *Service) listHosts(ctx context.Context, relay, cursor string, patient bool) (rows []listedHost, next string, err error) {
@@ -163,7 +164,7 @@ func (s *Service) listHosts(ctx context.Context, relay, cursor string, patient b
 	}
 	next, err = parsePage(data, "hosts", func(row gjson.Result) {
 		if name := row.Get("hostname").Str; name != "" {
-			rows = append(rows, listedHost{strings.Clone(name), row.Get("status").Str == "banned"})
+			rows = append(rows, listedHost{strings.Clone(name), row.Get("status").Str == "banned", row.Get("accountCount").Int()})
 		}
 	})
 	return rows, next, err
