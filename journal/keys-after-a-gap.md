@@ -41,7 +41,7 @@ So up to 30 commits a second are checked first, for at most 1 s each, and one fa
 - The independent test found that a reading which skips ahead vouched for what it had skipped. That is sound in a new mirror, but not after a widening or a change of directory.
 - It also found that a relay that is down was no gap until it returned, so a sweep could fetch from a former host. Calling the outage a gap every few seconds would stall the other relays' commits, so only fetches need recent evidence.
 - Two stories passed without the fix. The forgery had the same revision as the owner's commit, and they compared only revisions.
-- An export that has stalled but answers cannot be told from a quiet directory's. Going by its newest entry's date would leave a quiet directory unable to vouch at all.
+- An export that has stalled but answers cannot be told from a quiet directory's. Going by its newest entry's date would leave a quiet directory unable to vouch at all. So that is done only where a stall is likely or lookups are cheap: for a separate export, and for chosen repos.
 - Polling every 20 s beside the WebSocket, inside the reader, broke a test of its thrift. The dealer asks for the poll instead.
 
 ## Chosen repos

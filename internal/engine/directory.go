@@ -44,6 +44,8 @@ type exportedRequest struct {
 	Cursor string
 	// Asked, unless zero, is no later than the request that showed the export's end.
 	Asked shard.Reading
+	// MayBeStalled goes with Asked. See Node.mayBeStalled.
+	MayBeStalled bool
 }
 
 func (n *Node) registerDirectoryCalls() directoryCalls {
@@ -56,7 +58,7 @@ func (n *Node) registerDirectoryCalls() directoryCalls {
 			l.NoteJump(r.Jump, r.Partial)
 			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
 			if err == nil {
-				l.Vouch(r.Asked)
+				l.Vouch(r.Asked, r.MayBeStalled)
 			}
 			return err
 		}),
@@ -168,7 +170,7 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 		}
 		if date {
 			dated = announced
-			if err := n.dateRequests(ctx, reqs, page.AskedAt); err != nil {
+			if err := n.dateRequests(ctx, reqs, page); err != nil {
 				return err
 			}
 		} else if page.CaughtUp && time.Since(dated) >= dateEvery {
@@ -207,18 +209,28 @@ func withWaiting(page identity.Page, pages chan identity.Page, partial bool) ide
 		next := <-pages
 		next.Entries = append(slices.Clip(page.Entries), next.Entries...)
 		next.AskedAt, next.Hurried = cmp.Or(next.AskedAt, page.AskedAt), next.Hurried || page.Hurried
+		next.Newest = cmp.Or(next.Newest, page.Newest)
 		page = next
 	}
 	return page
 }
 
-// dateRequests puts a past moment on each shard's own clock. Any delay of a call only makes it earlier.
-func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, at time.Time) error {
+// dateRequests puts the moment at which a page was asked for on each shard's own clock. Any delay of a call only makes it earlier.
+func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, page identity.Page) error {
 	readings, _, err := gather(ctx, n, n.calls.readClock, forAll(n, none{}))
 	for s, reading := range readings {
 		req := reqs[s]
-		req.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(at))}
+		req.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(page.AskedAt))}
+		req.MayBeStalled = n.mayBeStalled(page)
 		reqs[s] = req
 	}
 	return err
+}
+
+// mayBeStalled reports whether an export has had nothing new for too long to be relied on. It then looks
+// like a quiet directory's, so the whole network's own directory is believed: lookups could not stand in for it.
+func (n *Node) mayBeStalled(page identity.Page) bool {
+	const quietFor = 30 * time.Second
+	apart := cmp.Or(n.cfg.PLCExport, n.cfg.PLC) != n.cfg.PLC
+	return (apart || n.cfg.Chosen) && n.env.Wall.Now().Sub(page.Newest) > quietFor
 }

@@ -53,6 +53,8 @@ type Page struct {
 	// AskedAt is when the request that showed that began. It is zero for entries from the
 	// stream, which may have lain in a buffer for any time.
 	AskedAt time.Time
+	// Newest is the date of the last entry in that request's reply.
+	Newest time.Time
 	// Hurried says that the request answers a call of Hurry.
 	Hurried bool
 }

@@ -158,7 +158,7 @@ func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
 	}
 	rd.atEnd, rd.polledAt, rd.heardAt = page.CaughtUp, time.Now(), time.Now()
 	if page.CaughtUp {
-		page.AskedAt, page.Hurried = askedAt, rd.hurried.Swap(false)
+		page.AskedAt, page.Newest, page.Hurried = askedAt, lines[len(lines)-1].made(), rd.hurried.Swap(false)
 	}
 	if rd.Seq == 0 {
 		rd.stream.close() // It has the old numbering.

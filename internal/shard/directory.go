@@ -31,8 +31,9 @@ type Exported struct {
 
 // directoryState is how much a leader knows of the directory as a whole. See actor.World.
 type directoryState struct {
+	mayBeStalled  atomic.Bool
 	read, partial atomic.Bool
-	news          syncx.Signal // raised when one of those two changes
+	news          syncx.Signal // raised when read or partial changes
 
 	until   moment // the directory's date for the newest entry
 	heardAt moment // when the export last brought anything

@@ -32,12 +32,16 @@ type Reading struct{ Lead, At actor.Time }
 func (l *Leader) ReadClock() Reading { return Reading{l.clock.start, l.clock.now()} }
 
 // Vouch says that the shard has been given all that the export had when it was asked.
-func (l *Leader) Vouch(asked Reading) {
+// One that may be stalled vouches for no gap.
+func (l *Leader) Vouch(asked Reading, mayBeStalled bool) {
+	d, at := &l.directory, asked.At.Add(-exportLag)
 	if asked.Lead != l.clock.start {
 		return
 	}
+	if d.mayBeStalled.Store(mayBeStalled); mayBeStalled && d.vouchedUntil.get() < d.gapAt.get() {
+		return
+	}
 	note := l.log.Locked // An older value in the store only costs a successor a wait, so an idle shard seldom writes it.
-	d, at := &l.directory, asked.At.Add(-exportLag)
 	if was := d.vouchedUntil.get(); was < d.gapAt.get() || !was.Std().Truncate(storeEvery).Equal(at.Std().Truncate(storeEvery)) {
 		note = l.log.Note
 	}
@@ -124,7 +128,7 @@ func (d *directoryState) awaitsExport(now actor.Time, chosen bool) bool {
 	since, heard := d.awaited.get(), d.heardAt.get()
 	lacks := d.vouchedUntil.get() < max(d.gapAt.get(), since.Add(-staleAfter))
 	worked := (d.read.Load() && !chosen || d.vouchedUntil.get() != 0) && since < heard.Add(exportLapses)
-	return lacks && worked && now < max(since, heard).Add(exportSilence) && now < since.Add(maxExportWait)
+	return lacks && worked && !d.mayBeStalled.Load() && now < max(since, heard).Add(exportSilence) && now < since.Add(maxExportWait)
 }
 
 // wantExport asks for the export's end, if that would vouch for a moment.

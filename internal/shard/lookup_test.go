@@ -89,7 +89,7 @@ func TestReposThatOnlyARelayListsWaitForTheExportsFirstReading(t *testing.T) {
 		listByRelay(t, l, 100)
 		for range 60 {
 			require.NoError(t, l.Export(t.Context(), nil, true, true))
-			l.Vouch(l.ReadClock())
+			l.Vouch(l.ReadClock(), false)
 			time.Sleep(ExportNoticeEvery)
 		}
 		require.Empty(t, c.sofar())

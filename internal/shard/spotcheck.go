@@ -50,10 +50,15 @@ func (c *spotChecks) fail() {
 // checkOldKey runs before a live commit is judged.
 func (r *repo) checkOldKey(w actor.World) {
 	l := r.l
-	if w.ExportCurrent || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
+	mayBeStalled := l.directory.mayBeStalled.Load()
+	if w.ExportCurrent && !mayBeStalled || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
 		return
 	}
-	if w.Now < max(r.KeyReadAt(w), l.clock.start).Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
+	readAt := max(r.KeyReadAt(w), l.clock.start)
+	if mayBeStalled {
+		readAt = r.ResolvedAt
+	}
+	if w.Now < readAt.Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, spotTimeout)

@@ -131,6 +131,11 @@ func gapStories() []story {
 			time.Sleep(time.Minute)
 			m.with(func() { m.forge(stolen) })
 		}},
+		{"the export has stalled", func(m *mirror) { m.stallExport(m.inGap) }},
+		{"there is no gap and no event, but the export has stalled", func(m *mirror) {
+			m.choose(m.people[0])
+			m.stallExport(m.silently)
+		}},
 		{"a gap costs no lookup", func(m *mirror) {
 			m.settle()
 			m.stop()
@@ -218,4 +223,19 @@ func (m *mirror) leaveAHostileHost(restart bool) {
 		m.start()
 	}
 	time.Sleep(6 * time.Minute)
+}
+
+// stallExport has a key retired, and then sign, while the export answers with nothing new.
+func (m *mirror) stallExport(unheard func(func())) {
+	known := len(m.operations)
+	m.cfg.PLCExport = m.serve(func(s *server, method string, r *http.Request) (int, any) {
+		all := m.operations
+		defer func() { m.operations = all }()
+		m.operations = all[:known]
+		return m.asDirectory(s, method, r)
+	}).url
+	m.settle()
+	var stolen *verifytest.Repo
+	unheard(func() { stolen = m.retire(m.people[0]) })
+	m.with(func() { m.forge(stolen) })
 }
