@@ -91,17 +91,16 @@ var ErrExportEnds = errors.New("the export shows nothing from that date on")
 // The directory's operator can remove an operation, and then nothing is added to say so.
 func (r *Resolver) Exports(ctx context.Context, did string, state Doc, made time.Time) (bool, error) {
 	at := follower{position: position{Time: made.Add(-time.Millisecond)}}
-	lines, cut, err := r.fetchLines(ctx, r.get, at.after())
+	lines, _, err := r.fetchLines(ctx, r.get, at.after())
 	if err != nil {
 		return false, err
 	}
-	full := cut || len(lines) >= pageLines
 	if lines = slices.DeleteFunc(lines, func(l exportLine) bool { return l.made().Before(made) }); len(lines) == 0 {
 		return false, ErrExportEnds
 	}
 	lines = slices.DeleteFunc(lines, func(l exportLine) bool { return l.DID != did })
 	has := slices.ContainsFunc(lines, func(l exportLine) bool { return l.gives(state) })
-	if !has && len(lines) > 0 && full {
+	if !has && len(lines) > 0 && lines[0].made().Sub(made) < time.Millisecond {
 		return false, errors.New("the date is another operation's")
 	}
 	return has, nil

@@ -63,7 +63,9 @@ func TestOnlyTheOperationItselfShowsThatTheExportHasIt(t *testing.T) {
 	has, err := r.Exports(t.Context(), alice, Doc{Gone: true}, time.Date(2026, 1, 5, 10, 52, 52, 0, time.UTC))
 	require.False(t, has)
 	require.Error(t, err, "an export that is behind does not show that an operation has been removed")
-	require.False(t, exports(alice, aliceDoc, 51))
+	has, err = r.Exports(t.Context(), alice, aliceDoc, exportedAt)
+	require.False(t, has)
+	require.Error(t, err, "the operation may lie after this page, however short it is")
 	require.False(t, exports("did:plc:other", Doc{Gone: true}, 51))
 }
 
