@@ -55,6 +55,7 @@ func (c *Cluster) tend(ctx context.Context, group uint16) {
 				c.log.Debug("a change of replicas failed, and will be tried again", "group", group, "err", err)
 				again = time.After(5 * tendEvery)
 			} else {
+				c.log.Debug("changed a group's replicas", "group", group, "step", s.kind, "node", s.node)
 				again = time.After(time.Millisecond)
 			}
 		}
