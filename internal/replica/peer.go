@@ -39,7 +39,9 @@ type peer struct {
 	flags    atomic.Uint64
 	digest   atomic.Uint64 // of its pins
 
-	silentSince time.Time // belongs to tick
+	// These belong to tick.
+	lastSilence int64
+	silentSince time.Time
 
 	lanes  [NumLanes]outbox
 	probes probes
@@ -58,7 +60,7 @@ func (h *Host) peer(id uint64) *peer {
 	if p, ok := h.peers.Load(id); ok {
 		return p.(*peer)
 	}
-	p := &peer{host: h, id: id}
+	p := &peer{host: h, id: id, silentSince: time.Now()}
 	p.heardAt.Store(h.now())
 	p.usedAt.Store(h.now())
 	for lane := range p.lanes {
@@ -102,14 +104,13 @@ func (h *Host) Away(node uint64) bool {
 	return node != h.id && h.peer(node).away.Load() && !h.Live(node)
 }
 
-// noteSilence runs at each tick. Ticks stretch on a busy node, so a silence that has begun is timed by the clock.
+// noteSilence runs at each tick. Ticks stretch on a busy node, so an absence is timed by the clock.
 func (p *peer) noteSilence(ticks int64) {
 	h := p.host
-	if ticks < silentTicks {
-		p.silentSince = time.Time{}
-	} else if p.silentSince.IsZero() {
-		p.silentSince = time.Now().Add(-time.Duration(ticks) * h.cfg.Tick)
+	if ticks <= p.lastSilence && ticks < silentTicks {
+		p.silentSince = time.Now()
 	}
+	p.lastSilence = ticks
 	if away := ticks >= silentTicks && time.Since(p.silentSince) >= AwayTicks*h.cfg.Tick; p.away.Swap(away) != away {
 		h.awayChanged.Fire()
 	}
