@@ -36,7 +36,16 @@ Zones' names say nothing of distance, so it is measured: once a second, the roun
 A queue delays some echoes and distance all, so a rise must show in twelve in a row, and a node whose cores are full is never called distant. That matters, since a false verdict puts its leads on the others for 30 s.
 The verdict is a word in the layout, and `picture.flaw` is where other tests of fitness belong.
 
-DISTANCE
+Five processes in network namespaces ran at 500 commits/s, and the relay's reader got 80 ms and 2% loss to its peers for 45 s. Each row is one run. The first is the fault review's, on another seed and six cores; the others had four.
+
+| | Commits over 5 s, of about 22,500 | Greatest lag |
+|---|---|---|
+| The release | 16,011 | 40.9 s |
+| The reader moves, and leads are offered | 2,539 | 38.4 s |
+| A leader whose offer fails also has a follower call an election | 152 | 6.2 s |
+
+I had expected the second row to be the cure. The verdict came after about 4 s, but eight of 13 leads stayed to the end: a transfer waits for a follower to catch up, and on that link none ever did.
+The last row still misses 5 s. About 4 s go on the verdict and 1.5 s on the failed offer, and a node takes only four leads a round.
 
 ## Bytes that cross zones
 

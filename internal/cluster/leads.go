@@ -174,6 +174,9 @@ func (c *Cluster) moveLeads(ctx context.Context, moves []leadMove) {
 	for i, err := range syncx.Together(moves, func(m leadMove) error { return c.host.Transfer(ctx, l.group(m.Slot), uint64(m.To)) }) {
 		if err != nil {
 			c.log.Debug("a lead was not handed over", "group", l.group(moves[i].Slot), "to", moves[i].To, "err", err)
+			if l.unfit(c.id) && !c.stopping.Load() {
+				c.host.GiveUp(l.group(moves[i].Slot))
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,4 +23,30 @@ func TestANodeIsAwayAfterTenSecondsHoweverSlowTheTicks(t *testing.T) {
 			require.False(t, p.away.Load())
 		})
 	}
+}
+
+func TestALeaderWhoseEntriesDoNotArriveCanStillGiveUpItsLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		var slow atomic.Bool
+		net.sending = func(_ *machine, lane Lane, _ []byte) {
+			for lane == LaneEntries && slow.Load() {
+				time.Sleep(testTick)
+			}
+		}
+		defer slow.Store(false)
+		machines := net.add(3)
+		found(t, 1, machines...)
+		net.set(0, "a", []byte("1"))
+		for _, m := range machines {
+			m.shows(0, "a", "1")
+		}
+		leader, lead := net.leader(0)
+		slow.Store(true)
+		lead.Propose(setting(0, "a", []byte("2")), nil)
+		leader.up().wait(1)
+		require.Error(t, leader.up().Transfer(t.Context(), 0, 0))
+		leader.up().GiveUp(0)
+		net.eventually("another is elected", func() bool { return !slices.Contains([]uint64{0, leader.up().ID()}, leader.up().Leader(0)) })
+	})
 }

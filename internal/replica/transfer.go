@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func (g *group) transferring() bool { return g.node.BasicStatus().LeadTransferee != 0 }
@@ -62,5 +64,26 @@ func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
 		}
 		g.touch()
 		return false, nil
+	})
+}
+
+// GiveUp has the follower with the longest log call an election, if it can win one without this leader.
+// It is for a leader whose links are too slow for anyone to catch up. What has not left it is dropped, as after a crash.
+func (h *Host) GiveUp(group uint16) {
+	g := h.group(group)
+	if g == nil {
+		return
+	}
+	g.call(func() {
+		other := func(node uint64) bool { return node != h.id && h.Live(node) }
+		if g.advance(); !g.leading() || !g.members.quorum(other) {
+			return
+		}
+		followers := g.followers()
+		voters := slices.DeleteFunc(slices.Clone(g.members.Voters), func(node uint64) bool { return !other(node) })
+		best := slices.MaxFunc(voters, func(a, b uint64) int { return cmp.Compare(followers[a].Match, followers[b].Match) })
+		if g.fit(h.peer(best).flags.Load()) {
+			g.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &best, Term: new(g.hard.Term)})
+		}
 	})
 }
