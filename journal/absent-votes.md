@@ -23,6 +23,8 @@ Only the last was built.
 A group's leader demotes a voter that it has not heard for 10 s, if the other voters could not spare one. So three voters become two, and five with one absent stay five. It needs no controller.
 Followers ping the other voters too, so a change of leader does not restart the count.
 The count was first in ticks, like the other timeouts. Those stretch on a busy node by design, and an independent test saw votes go after 20 s. A demotion is safe at any moment, so it now goes by the clock.
+**That was not the cause, and the fault is open.** It needs a process that is paused within seconds of the end of a long cut: 3 of 3 were late, against none of 15 plain pauses and cuts. Probably its kernel still delivers old batches
+on an abandoned connection, and each restarts the count. Ending a peer's older stream when it opens a new one should cure it, but must not let a clone and its original end each other's.
 
 - **No write rests on one copy.** Two voters always remain, and every write needs both. It did so already, as the third was silent.
 - **An old disk is still caught.** B may have forgotten the demotion, but it must hear A, whose answer names the later voters. A has every write since.

@@ -51,3 +51,20 @@ A young store still writes about a third more than it receives: until it has a s
 
 **Lag.** With 1,000 commits/s and everything on three cores, p99 in the worst 10 s was 68, 103 and 103 ms on the first release, and 116, 96 and 168 ms now, for a rebuild
 that took 4.9, 5.7 and 5.2 s there and 3.5, 2.7 and 4.9 s here. So with no core to spare it costs some lag, below the 250 ms at which it yields. Lag with cores to spare was not measured.
+
+## Any voter may send
+
+On separate machines a rebuild used 57 to 62% of its links. Only leaders sent, so once the nearer one was done, the rest came over the slow link alone. Now a snapshot picks its source as it begins: the voter that is sending
+least to this node. A follower first passes a read barrier, so its snapshot is never older than the leader's log. A voter in the same zone always wins, since users pay for the other bytes.
+
+`REPOS=6000 scenarios/rebuild.sh`, with `--copy-rate` of 83 and 32 MB/s on the sources standing in for links, three runs each in turn on a quiet 32-core machine:
+
+| | Seconds | MB | MB/s | Share of 115 MB/s |
+|---|---|---|---|---|
+| 137e834 | 24.5 to 25.9 | 1,648 to 1,677 | 65 to 67 | 57 to 58% |
+| 5048227 | 17.8 to 18.0 | 1,949 to 1,958 | 109 to 110 | 95% |
+
+Each build loaded from its own simulator. The second had 2% more records and 17% more bytes, which was not traced. On one and the same smaller store, the two had received 525 and 530 MB.
+
+**The first version was slower than the release** in one run, at 69 s against 49, and received a quarter more. Looking for why, we found that nothing made a follower ping a learner, so that a long snapshot lost its source
+and began again. That is mended, but was not shown to be that run's cause: its cores were busy too.
