@@ -34,5 +34,23 @@ The changes landed together (`33c44d6`), and were not measured apart. `scale/hos
 |---|---|---|---|
 | Only a bound on the listings' calls to shards | 12% after 100 s | | |
 | `33c44d6`, plain HTTP | 87.6 s | 0.80 s | 1,120 MB |
+| With the new listings, TLS | 106 s | 0.91 s | 1,239 MB |
+| `f8126ae`, TLS; the nodes got 7.9 cores | 65 s | 0.67 s | 1284 MB |
+| The same; 5.9 cores | 109 s | | 1,258 MB |
+| The same; 4.9 cores | 192 s | 1.16 s, in mid-load | 1,236 MB |
 
-A run with TLS, while the machine's load average was over 130, had 12% after 120 s and all after 270 s. Its nodes got under 4 cores together, so it shows only that nothing collapses.
+Other work took much of those cores, so the rows differ more by that than by the code. An earlier run whose nodes got 3.6 cores needed 270 s, and did not collapse.
+
+## The slow start
+
+Few repos load in the first 30 s. The status, read every 5 s, showed two causes:
+
+- The big host's first listing waited for a slot among the unproven hosts, until about 19 s. Up to 128 hosts that a relay credits with 10,000 accounts now go first (`f8126ae`), and it began before 10 s.
+- Trying 30,000 hosts makes live commits late, so backfill is paused for most of the first 40 s. That remains. First contacts do not keep to the pacer's share.
+
+The directory's export was suspected too, but ended within 20 s.
+
+## Idle
+
+Two minutes after a load over TLS, three nodes used 2.1 cores, where the target is 1. The checker's readers were still at work.
+On one node the calls for permits took 6% of the CPU, and Go's scheduler 19%. It had 3,400 goroutines, most of them for probes under way. Brokers' polls could be aligned so that more share a call; that was not tried.
