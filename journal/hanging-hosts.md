@@ -35,7 +35,7 @@ The changes landed together (`33c44d6`), and were not measured apart. `scale/hos
 | Only a bound on the listings' calls to shards | 12% after 100 s | | |
 | `33c44d6`, plain HTTP | 87.6 s | 0.80 s | 1,120 MB |
 | With the new listings, TLS | 106 s | 0.91 s | 1,239 MB |
-| `f8126ae`, TLS; the nodes got 7.9 cores | 65 s | 0.67 s | 1284 MB |
+| `f8126ae`, TLS; the nodes got 7.9 cores | 67 s | 0.67 s | 1,285 MB |
 | The same; 5.9 cores | 109 s | | 1,258 MB |
 | The same; 4.9 cores | 192 s | 1.16 s, in mid-load | 1,236 MB |
 
