@@ -84,6 +84,7 @@ It ran 36 stories under 50 settings on the real programs. The small worlds had m
 
 ## Traps
 
+- Once purges could wait, a host that has only `getRepo` denied the account twice, which counted as refusing the export, and it was not asked again for six hours. Two of 1,000 seeds showed it.
 - An independent test found that a denial was dropped if the lookup after it failed, so a `did:web` whose site had gone stayed served. The release did the same. Only the purge needs that lookup.
 - The queue, timer and tally rows of a repo are derived from its state, so a lazy migration must give the same ones, or leave rows that nothing deletes.
   All 14,865 old states were checked for that, and for their status. A twentieth of them are in `store/testdata`.

@@ -164,14 +164,14 @@ func (r *Repo) denied(w World, c Claim, by Party) {
 	if r.say(w, by, c.status()); c.TakenDown() && by != ByHearsay {
 		r.Takedowns = r.Takedowns.turn(told, echoed)
 	}
-	switch by { //nolint:exhaustive // The others say nothing of the host.
-	case ByHost:
+	switch {
+	case by == ByHost, by == ByExport && r.Said == Deleted && r.Loaded(): // The host has said nothing else, and a purge may need its word again.
 		r.Refusals = 0
-	case ByExport:
+	case by == ByExport:
 		// Refusals are held against the host only if it contradicts them at once.
 		r.Refusals, r.FetchedAt = more(r.Refusals), w.Now
 		r.Check = r.Refusals == maxRefusals
-	case ByOmission:
+	case by == ByOmission:
 		r.explain(aboutHiding + "its host no longer lists it, and gives no answer about it")
 	}
 	if !r.Loaded() {

@@ -224,3 +224,11 @@ func TestCommitsWaitWhileALogLacksAMoveAndTheExportIsDown(t *testing.T) {
 	d.run(2 * time.Minute)
 	d.inStep()
 }
+
+func TestAHostThatHasOnlyExportsIsAskedAgainWhileAPurgeWaits(t *testing.T) {
+	g := loadedRig(t)
+	for range 3 {
+		g.do(func() { g.Decided(g.w, Claim{Status: Deleted}, ByExport) })
+		require.False(t, g.Refused(g.w, 0))
+	}
+}
