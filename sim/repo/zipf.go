@@ -13,7 +13,7 @@ func zipfAt(share float64, n int, flat float64) float64 {
 const zipfSteps = 256
 
 // zipfLaw is Rand.Zipf for fixed arguments, read from a table. A record takes several draws,
-// and Exp and Log were 40% of its cost.
+// and Exp and Log would be much of its cost.
 type zipfLaw [zipfSteps + 1]float64
 
 func newZipfLaw(n int, flat float64) *zipfLaw {
