@@ -22,6 +22,7 @@ Its host was busy, so the last column gives how long its cores waited in all.
 | Before | 0.84, 0.18, 0.62 s | 0.92, 0.23, 0.68 s | 227, 451, 561 | 386, 132, 6 |
 | All three | 0.111, 0.027, 0.020 s | 0.20, 0.08, 0.10 s | 436, 456, 451 | 130, 101, 90 |
 
+The aim was 20 ms, so that is a near miss. The three changes were measured only together.
 In `zones`, where the hosts' limits leave bulk work a fifth busy, the p99 was 5.6 to 7.4 ms in five runs and 53 ms in one.
 
 What misled me: on shared cores, turning the collector off gave 0.098 s against 0.067 s, and doubling `GOMAXPROCS` 0.118 s. That seemed to clear the collector.

@@ -69,3 +69,20 @@ and gave no wrong answer. It made 1.37 requests a repo, since 10,000 live hosts 
 The target compares a load's last million repos with its first. In a rehearsal with one node, cut off at 559,000 repos, the first quarter cost 4.4 ms and 29 KB a repo,
 and the last 0.9 ms and 7 KB. The first also pays for trying 30,000 hosts, and for the export that runs ahead. A fivefold rise would have passed.
 So `load_cpu_growth` and `load_written_growth` compare the last stretch with the cheapest.
+
+## The rehearsal
+
+`scale/customer-rehearsal` ran to its end with one node and without the single kill. Node and simulator shared four busy cores.
+
+| | Figure |
+|---|---|
+| Load of 898,205 repos | 366 s, of which the first 120 s brought 34,000 |
+| A repo of the first quarter; of the last, which was the cheapest | 2.7 ms and 34 KB; 0.72 ms and 7 KB |
+| Requests for each repo | 1.096, which misses the 1.05 that is set for 40M |
+| Identities, 4 to 5 s after a cold start | 248,000 a second |
+| Greatest lag | 104 s. The node applied under 6,000 commits a second. |
+| 200 silent losses on the big host | 113 s, most of it behind that backlog |
+| Wrong answers | None |
+| The simulator | 412 core-seconds, and 7.6 GB at the peak, with 1.9 GB of frames kept for replay. Judging took 58 s. |
+
+The slow start and the cost of a commit were not profiled.
