@@ -17,7 +17,7 @@ import (
 const (
 	// A round begins this often, and is spread over nearly all of that time. The first ends within a cycle.
 	roundEvery = 6 * time.Minute
-	evenRound  = roundEvery - slowAnswer
+	evenRound  = roundEvery - 2*slowAnswer - time.Second
 	firstRound = cycle - roundEvery
 	// One that stands in for a listing may be nearly a cycle late already.
 	urgentRound = time.Minute
@@ -30,7 +30,7 @@ const (
 	// A node asks so many a second, and its hosts take turns.
 	nodeQuestions = 1000
 
-	// The pace is kept while answers take up to slowAnswer, and no more than maxOpen are awaited.
+	// A round ends in time if answers take up to slowAnswer. At most maxOpen are awaited.
 	slowAnswer, maxOpen = 4 * time.Second, 64
 	// Repos are read from their shards, and the place is saved, for about this long at a time.
 	batchTime = 5 * time.Second
@@ -183,7 +183,7 @@ func (h *Host) partAnswersLocked() bool {
 
 // ask begins one question when it is due.
 func (r *round) ask(ctx context.Context, at Place, repo Held) error {
-	pace, atCommit, err := r.awaitTurn(ctx)
+	atCommit, err := r.awaitTurn(ctx)
 	if err != nil {
 		return err
 	}
@@ -201,22 +201,23 @@ func (r *round) ask(ctx context.Context, at Place, repo Held) error {
 	if !r.answered {
 		return r.open.Conclude(0)
 	}
-	return r.open.Conclude(int(min(pace*slowAnswer.Seconds(), maxOpen-1)))
+	return r.open.Conclude(maxOpen - 1)
 }
 
-func (r *round) awaitTurn(ctx context.Context) (pace float64, atCommit bool, err error) {
+func (r *round) awaitTurn(ctx context.Context) (atCommit bool, err error) {
 	for {
-		if pace, atCommit = r.pace(); pace == 0 {
-			return 0, false, errNoQuestions
+		pace, atCommit := r.pace()
+		if pace == 0 {
+			return false, errNoQuestions
 		}
 		due := r.last.Add(time.Duration(float64(time.Second) / pace))
 		if wait := time.Until(due); wait <= 0 {
 			if r.last = due; wait < -tick { // Only the slips of a timer are made up for.
 				r.last = time.Now()
 			}
-			return pace, atCommit, cmp.Or(r.node.questions.Wait(ctx), r.open.Conclude(maxOpen))
+			return atCommit, cmp.Or(r.node.questions.Wait(ctx), r.open.Conclude(maxOpen))
 		} else if !syncx.Sleep(ctx, min(wait, time.Second)) {
-			return 0, false, ctx.Err()
+			return false, ctx.Err()
 		}
 	}
 }

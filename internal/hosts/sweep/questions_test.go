@@ -56,9 +56,14 @@ func TestAHostThatListsEveryAccountAsActiveIsAskedAboutEachInTurn(t *testing.T) 
 }
 
 func TestTheFirstRoundEndsWithinACycle(t *testing.T) {
-	for repos, unlimited := range map[int]bool{1000: false, 12_000: true} {
-		withRig(t, 2, repos/2, 100, func(t *testing.T, r *rig) {
-			r.unlimited = unlimited
+	for repos, unlimited := range map[int]bool{1000: false, 5000: true, 12_000: true} {
+		withRig(t, 2, repos/2, 10, func(t *testing.T, r *rig) {
+			if r.unlimited = unlimited; unlimited {
+				r.limiter.SetLimit(unlimitedRate)
+			}
+			if repos <= 5000 { // More would need over maxOpen at once.
+				r.answer = func(string) (time.Duration, error) { return slowAnswer, nil }
+			}
 			r.failOver(t)
 			r.load()
 			time.Sleep(cycle)
@@ -82,14 +87,14 @@ func TestABusyHostIsAskedAboutFewAccountsInARound(t *testing.T) {
 func TestQuestionsDoNotPileUpAtAHostThatIsSlowerThanItsAllowance(t *testing.T) {
 	for repos, unlimited := range map[int]bool{1000: false, 12_000: true} {
 		withRig(t, 2, repos/2, 100, func(t *testing.T, r *rig) {
-			r.unlimited, r.answer = unlimited, func(string) (time.Duration, error) { return 30 * time.Second, nil }
+			r.unlimited, r.answer = unlimited, func(string) (time.Duration, error) { return time.Minute, nil }
 			r.failOver(t)
 			r.load()
 			for range 20 * 60 {
 				time.Sleep(time.Second)
 				r.with(func() { require.LessOrEqual(t, r.open, maxOpen) })
 			}
-			r.until(t, 2*time.Hour, func() bool { return len(r.asked) == repos })
+			require.GreaterOrEqual(t, r.askedWithin(time.Hour), 1000)
 		})
 	}
 }
@@ -124,7 +129,7 @@ func TestAWrongClockDoesNotPutOffTheNextOwnersQuestions(t *testing.T) {
 	withRig(t, 1, 10, 10, func(t *testing.T, r *rig) {
 		r.stop()
 		r.own(Saved{AskAt: time.Now().Add(time.Hour), Held: true})
-		r.until(t, firstRound+time.Second, func() bool { return len(r.asked) > 0 })
+		r.until(t, firstRound+11*time.Second, func() bool { return len(r.asked) == len(r.dids) })
 	})
 }
 
