@@ -82,3 +82,5 @@ For 46M repos this is 38,000 rows/s over the cluster (arithmetic); what that cos
 
 `quiet/never` has since run that host at full size and in real time. The last of 200 lost commits was repaired after 24.6 minutes, not 21, and a listing took 1,230 s.
 A listing was already under way at the loss, and had begun under the higher limit of the load. One request was refused, as the limit fell.
+
+Passes, parts and the look at every host in each tick have since been [replaced](many-hosts.md).
