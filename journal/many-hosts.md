@@ -39,7 +39,7 @@ mechanisms had grown to keep the parts small. Now the owner walks the loaded rep
 
 - Slowing down whenever the host was busy *at that moment* missed ten minutes on a host that committed every other second. Any pause in 15 s now counts as quiet.
 - With several questions in flight, each found out again that a method was missing. A host with none failed its test about one run in eight; 25 of 25 pass with one at a time.
-- Awaiting only four seconds' worth of questions made a host that takes a minute to answer five times slower to get round. Once one is answered, up to 64 are now awaited.
+- Awaiting only four seconds of the round's pace made a host that takes a minute to answer five times slower to get round. Always allowing 64 let them queue for permits, and brought the previous fault back. It is now four seconds of the allowance.
 
 ## Timers and lines
 

@@ -201,7 +201,10 @@ func (r *round) ask(ctx context.Context, at Place, repo Held) error {
 	if !r.answered {
 		return r.open.Conclude(0)
 	}
-	return r.open.Conclude(maxOpen - 1)
+	r.mu.Lock()
+	open := roundShare * r.facts.allowance() * slowAnswer.Seconds() // More might only queue for permits.
+	r.mu.Unlock()
+	return r.open.Conclude(int(min(open, maxOpen-1)))
 }
 
 func (r *round) awaitTurn(ctx context.Context) (atCommit bool, err error) {
