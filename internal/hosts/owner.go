@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -52,8 +53,10 @@ type owner struct {
 	changedMu sync.Mutex // is taken after a host's
 	changed   map[string]bool
 
-	saveMu  syncx.LongMutex
-	unsaved map[string][]byte
+	saveMu    syncx.LongMutex
+	unsaved   map[string][]byte
+	saves     atomic.Uint64 // that have begun
+	lastSaved uint64        // the number of the last that succeeded
 
 	mu    sync.Mutex
 	known map[string]*sweep.Host
@@ -269,10 +272,15 @@ func (o *owner) forgetLocked(name string) {
 	o.unsaved[o.listingRow(name)] = nil
 }
 
-// save replicates whatever has changed.
+// save replicates whatever has changed. Callers that wait together share one save.
 func (o *owner) save(ctx context.Context) error {
+	before := o.saves.Load()
 	o.saveMu.Lock()
 	defer o.saveMu.Unlock()
+	if o.lastSaved > before {
+		return nil
+	}
+	number := o.saves.Add(1)
 	for host, saved := range o.desk.Unsaved() {
 		if o.unsaved[budgetRow+host] = nil; saved != nil {
 			o.unsaved[budgetRow+host] = encodeRow(saved)
@@ -295,6 +303,7 @@ func (o *owner) save(ctx context.Context) error {
 			delete(o.unsaved, key)
 		}
 	}
+	o.lastSaved = number
 	return nil
 }
 
