@@ -80,6 +80,9 @@ func (h *Host) failLocked(ctx context.Context, now time.Time, err error) Outcome
 	s, was := &h.saved, h.saved.Failure
 	hasAccounts := s.Held || s.Repos > 0 || len(s.Ranges) > 0 && s.Ranges[0].Repos > 0
 	stuck, hopeless := errors.Is(err, errStuck), errors.Is(err, ErrHopeless)
+	if stuck {
+		h.aliveLocked() // It has served its first page.
+	}
 	least, longest := h.deadWaitLocked(now), maxRetry
 	if hopeless {
 		longest = cycle
