@@ -125,3 +125,11 @@ func TestARenumberingPastTheCursorIsNoticedAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamThatHasNeverHadAFrameIsCurrent(t *testing.T) {
+	f := newFleet(t, never, newRelay(t))
+	f.await(0, "it connects", Status.Works)
+	l := f.lead(0, 0, 0)
+	l.next()
+	require.True(t, l.sub.(*Tail).Current())
+}

@@ -269,7 +269,8 @@ func (t *Tail) Behind() bool {
 // Current reports whether the stream is known to have brought the shard all its frames up to a moment ago.
 func (t *Tail) Current() bool {
 	st := t.router.Status()
-	return st.Connected && !st.Resuming && st.Seq >= max(atp.Seq(t.through.Load()), origin) && !t.Behind()
+	through := atp.Seq(t.through.Load())
+	return st.Works() && !st.Resuming && (through == origin || st.Seq >= max(through, origin)) && !t.Behind()
 }
 
 // Close ends the subscription.
