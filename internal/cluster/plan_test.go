@@ -165,7 +165,11 @@ func (m *model) step(g *ledGroup) {
 	m.refresh(g)
 	before, s := m.good(g), nextStep(m.layout, g)
 	if s.kind == stepDemote && m.layout.withOneVoterAZone(g) != g {
-		before-- // It keeps its copy of the layout.
+		require.Equal(m.t, m.layout.metaSlot(), g.Slot)
+		if !m.down[s.node] {
+			require.Positive(m.t, m.layout.zoning().neighbours(s.node, g.Voters, 0), "step %+v left a zone without a voter", s)
+			before-- // It keeps its copy of the layout.
+		}
 	}
 	switch s.kind {
 	case stepAdd:
