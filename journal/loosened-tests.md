@@ -62,3 +62,20 @@ The judge fits [today's recovery](exact-after-a-restore.md) as far as its consum
 | `ANodeThatWasDeadIsReadyOnlyWhenItsVotesAreBack` also goes on once the absent node has no vote anywhere | The same assertion. With 865fbbf undone, all four cases failed in both of two runs. Where the new condition ends the wait, a case of four nodes proves less. |
 | `DamageIsToldFromATear` also removes a summary | Stricter, but its seeds draw other damage. The old draws were run on today's code, and pass. |
 | `ATableIsCompactedOnceNothingNeedsItsDamagedBlock` moved from the store to the engine | As strict for repos (read): the same compaction must succeed, after a real repair, and the data must be whole. It shows nothing of a block that holds other rows. |
+
+## After the evidence model, zones and 30,000 hosts
+
+Two models that had written none of it read every changed test. They found one edit that hid a fault: a line added to the scene of `AnExportThatWasNotSearchedDoesNotClearAFormerHost`
+let a retired key be adopted. That is fixed, and four other tests got their limits or checks back. **These are still looser than at 137e834:**
+
+| Test | Then | Now | Why |
+|---|---|---|---|
+| Two stories of a tombstone that the logs lack | Purged in a second | Hidden at once, purged in six minutes | A document no longer overrules a log. |
+| A passing tombstone at a quiet directory | Purged, and back in 10 minutes | With logs, never purged. Without, back in 70. | Ten minutes was tried, and broke `AFalseTombstoneIsUndoneAtADirectoryThatHasGoneQuiet`, which demands the hour. |
+| `ADirectoryThatLags...` | 2 lookups | 6 | Without an export, an event is followed by a fixed series of lookups. |
+| `AnyOrderOfEvidence`, `AnyHistory...`, `ARobbedAccount...` | 1 further lookup, and quiet after 10 minutes | 3, and after 30 | A changed DID is looked up again, to notice a removed operation. |
+| The repair of a row that format 2 left at a thief's key | No prompt | A listed row | The scan at each change of lead is gone. |
+| Questions to a host that answers in 4 s | 12,000 repos a cycle | 5,000 | The old rig answered a part of any size in 4 s. At most 64 questions are open. |
+| Questions under a wrong clock; questions that pile up | 1 s; 10 requests/s | 11 s; 100 requests/s | Questions are now paced, and spend the host's allowance in the rig. |
+
+A simpler learner of rate limits passed only with nine tests eased, so [it was removed](one-procedure.md).
