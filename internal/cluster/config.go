@@ -63,8 +63,10 @@ type Config struct {
 	OnWrite      func(shard uint16, batch []byte)
 	OnUnreadable func(shard uint16, err error)
 	Overloaded   func() bool
-	Strain       func() string
-	Borrowed     func() uint64
+	// Busy gives the share of the cores that is in use. If it is nil, the machine's are measured.
+	Busy     func() float64
+	Strain   func() string
+	Borrowed func() uint64
 	// ReadWhole, if set, returns nil once every row of the local replica of a group has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error

@@ -52,7 +52,11 @@ func (c *Cluster) workload() workload {
 	if c.cfg.Net != machine.TCP {
 		return workload{} // A simulated machine has no cores of its own.
 	}
-	return c.gauge.read(c.gauge.meter.Busy(), time.Now())
+	busy := c.cfg.Busy
+	if busy == nil {
+		busy = c.gauge.meter.Busy
+	}
+	return c.gauge.read(busy(), time.Now())
 }
 
 // relief is the controller's memory for this. The zero value is ready.

@@ -54,6 +54,7 @@ func TestLeadsLeaveADistantNode(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		cfg.Zone = string(rune('a' + n.Index))
+		cfg.Busy = func() float64 { return 0 } // Other tests can fill the real cores, and a full node never counts as distant.
 	}})
 	far := s.Nodes[2]
 	s.Delay(far, 40*time.Millisecond)
