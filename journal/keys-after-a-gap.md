@@ -48,3 +48,10 @@ So up to 30 commits a second are checked first, for at most 1 s each, and one fa
 
 Such a mirror follows the export's end, for one request a second in place of a lookup for each DID every four minutes. It drops strangers' entries, so its cursor
 must not be the whole log's: it carries that one frozen inside it, for a later widening.
+
+## Purges after a gap
+
+A gap can hide a move, and a replica that lags then names the old host, which has deleted the account. So a purge waits until the export has vouched, or for five minutes.
+That broke `RefnetScenarioDuringAnOutage`: the reference directory's export is empty, so every deletion in a gap took the five minutes.
+Not waiting wherever the export has never vouched would also cover the official replica, which has no export and does lag. So the wait is dropped only where `--plc` itself
+answers `/export` with no numbered entry. My first try looked only for the old format, and failed the same test.

@@ -201,7 +201,7 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 		return
 	}
 	since := max(r.AnnouncedAt, w.GapAt)
-	if r.Check, r.CheckAt = true, since.Add(maxLag); r.followed(w) {
+	if r.Check, r.CheckAt = true, since.Add(maxLag); r.followed(w) || since == w.GapAt && w.VouchedUntil == 0 {
 		r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-since), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
 	}
 	r.explain(aboutHiding + "its host does not have it, and it may have moved")

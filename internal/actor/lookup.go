@@ -164,7 +164,7 @@ func (r *Repo) expectsChange(w World) bool {
 
 // mayHaveMoved reports whether a purge must wait for that, or for a change whose announcement a gap may have hidden.
 func (r *Repo) mayHaveMoved(w World) bool {
-	return r.expectsChange(w) && !r.showedAnnounced() || recent(w, w.GapAt) && (!r.exportCovers(w) || w.VouchedUntil < w.GapAt)
+	return r.expectsChange(w) && !r.showedAnnounced() || recent(w, w.GapAt) && !w.NoReplicas && (!r.exportCovers(w) || w.VouchedUntil < w.GapAt)
 }
 
 // awaitKey reports whether a commit must wait before its signature is checked, and sees to it that the wait ends.

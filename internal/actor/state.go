@@ -165,6 +165,8 @@ type World struct {
 
 	ExportCurrent bool // the directory's export was at its end a moment ago
 	ExportedUntil Time // the directory's date for the newest entry that the shard has taken
+	// NoReplicas says that the directory's own export answers with no numbered entry, so there is nothing for a replica to follow.
+	NoReplicas bool
 	// DirectoryPartial says that the log's older entries are still to come, newest first.
 	DirectoryPartial bool
 	LookupQueued     bool // the repo's lookup is waiting for its turn

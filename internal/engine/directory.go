@@ -46,6 +46,8 @@ type exportedRequest struct {
 	Asked shard.Reading
 	// MayBeStalled goes with Asked. See Node.mayBeStalled.
 	MayBeStalled bool
+	// Unnumbered says that the directory itself serves an export without seq.
+	Unnumbered bool
 }
 
 func (n *Node) registerDirectoryCalls() directoryCalls {
@@ -55,7 +57,9 @@ func (n *Node) registerDirectoryCalls() directoryCalls {
 			if r.Cursor != "" {
 				l.SaveDirectoryCursor(r.Cursor)
 			}
-			l.NoteJump(r.Jump, r.Partial)
+			if l.NoteJump(r.Jump, r.Partial); r.Unnumbered {
+				l.NoteUnnumbered()
+			}
 			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
 			if err == nil {
 				l.Vouch(r.Asked, r.MayBeStalled)
@@ -162,9 +166,10 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 		page = withWaiting(page, pages, partial)
 		reqs := map[int]exportedRequest{}
 		date := !page.AskedAt.IsZero() && (page.Hurried || time.Since(dated) >= shard.ExportNoticeEvery)
-		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || date || dealt != saved || page.Partial != partial {
-			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Jump: page.Jump, Cursor: dealt})
-			if saved, partial = dealt, page.Partial; read {
+		old := page.Unnumbered && !n.exportIsApart() && time.Since(announced) >= shard.ExportNoticeEvery
+		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || old || date || dealt != saved || page.Partial != partial {
+			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Jump: page.Jump, Cursor: dealt, Unnumbered: old})
+			if saved, partial = dealt, page.Partial; read || old {
 				announced = time.Now()
 			}
 		}
@@ -231,6 +236,7 @@ func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, p
 // like a quiet directory's, so the whole network's own directory is believed: lookups could not stand in for it.
 func (n *Node) mayBeStalled(page identity.Page) bool {
 	const quietFor = 30 * time.Second
-	apart := cmp.Or(n.cfg.PLCExport, n.cfg.PLC) != n.cfg.PLC
-	return (apart || n.cfg.Chosen) && n.env.Wall.Now().Sub(page.Newest) > quietFor
+	return (n.exportIsApart() || n.cfg.Chosen) && n.env.Wall.Now().Sub(page.Newest) > quietFor
 }
+
+func (n *Node) exportIsApart() bool { return cmp.Or(n.cfg.PLCExport, n.cfg.PLC) != n.cfg.PLC }

@@ -32,6 +32,7 @@ type Exported struct {
 // directoryState is how much a leader knows of the directory as a whole. See actor.World.
 type directoryState struct {
 	mayBeStalled  atomic.Bool
+	unnumbered    atomic.Bool
 	read, partial atomic.Bool
 	news          syncx.Signal // raised when read or partial changes
 
@@ -76,7 +77,11 @@ func (d *directoryState) describe(w *actor.World) {
 	w.ExportCurrent, w.ExportedUntil = w.Now < d.endedAt.get().Add(exportLapses), d.until.get()
 	w.GapAt, w.VouchedFrom, w.VouchedUntil = d.gapAt.get(), d.vouchedFrom.get(), d.vouchedUntil.get()
 	w.JumpRepos, w.ExportAwaited = d.jumpRepos.Load(), d.awaitsExport(w.Now, w.Chosen)
+	w.NoReplicas = d.unnumbered.Load() && w.VouchedUntil == 0
 }
+
+// NoteUnnumbered says that the directory's own export has no seq.
+func (l *Leader) NoteUnnumbered() { l.directory.unnumbered.Store(true) }
 
 // Export takes this shard's entries from a run of the directory's export. read
 // says that the export has no more after them, and partial that older ones are still to come.
