@@ -57,8 +57,8 @@ func (n *Node) registerDirectoryCalls() directoryCalls {
 			if r.Cursor != "" {
 				l.SaveDirectoryCursor(r.Cursor)
 			}
-			if l.NoteJump(r.Jump, r.Partial); r.Unnumbered {
-				l.NoteUnnumbered()
+			if l.NoteJump(r.Jump, r.Partial); r.Unnumbered || r.Read || r.Partial || r.Jump != 0 {
+				l.NoteUnnumbered(r.Unnumbered)
 			}
 			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
 			if err == nil {

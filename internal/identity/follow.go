@@ -55,7 +55,7 @@ type Page struct {
 	AskedAt time.Time
 	// Newest is the date of the last entry in that request's reply.
 	Newest time.Time
-	// Unnumbered says that the export is empty, or has the old format without seq.
+	// Unnumbered says that the export is empty, or has the old format without seq. One that has had numbers never counts.
 	Unnumbered bool
 	// Hurried says that the request answers a call of Hurry.
 	Hurried bool

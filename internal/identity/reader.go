@@ -157,7 +157,7 @@ func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
 		return page, err
 	}
 	rd.atEnd, rd.polledAt, rd.heardAt = page.CaughtUp, time.Now(), time.Now()
-	if page.Unnumbered = rd.Seq == 0; page.CaughtUp {
+	if page.Unnumbered = rd.Seq == 0 && !rd.Repeated; page.CaughtUp {
 		page.AskedAt, page.Newest, page.Hurried = askedAt, lines[len(lines)-1].made(), rd.hurried.Swap(false)
 	}
 	if rd.Seq == 0 {

@@ -80,8 +80,8 @@ func (d *directoryState) describe(w *actor.World) {
 	w.NoReplicas = d.unnumbered.Load() && w.VouchedUntil == 0
 }
 
-// NoteUnnumbered says that the directory's own export has no seq.
-func (l *Leader) NoteUnnumbered() { l.directory.unnumbered.Store(true) }
+// NoteUnnumbered says whether the directory's own export has no seq.
+func (l *Leader) NoteUnnumbered(unnumbered bool) { l.directory.unnumbered.Store(unnumbered) }
 
 // Export takes this shard's entries from a run of the directory's export. read
 // says that the export has no more after them, and partial that older ones are still to come.
