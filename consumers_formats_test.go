@@ -166,10 +166,15 @@ func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
 	saved := readConsumersFixture(t, from).Consumers
 	engine := restoredCopy(t, restoredCopy(t, startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})))
 	refusal := func(cursor string) string {
-		conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), engine.Addr(), cursor)
+		ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+		defer cancel()
+		conn, err := client.Feed{Name: name, Replace: true}.Dial(ctx, engine.Addr(), cursor)
 		if err == nil {
 			defer conn.Close()
-			_, err = conn.Next()
+			// Until the shards have answered, it sends heartbeats with no cursor.
+			for msg := (client.Message{}); err == nil && msg.Cursor == "" && len(msg.Changes) == 0; {
+				msg, err = conn.Next()
+			}
 		}
 		var refusal *client.Refusal
 		require.ErrorAs(t, err, &refusal)
