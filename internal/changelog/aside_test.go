@@ -35,7 +35,16 @@ func (m *mirror) stepErasure(did string) (left, done bool) {
 
 // The consumers check each op against what they hold, so one that counted them would be exact.
 func TestErasuresStopNoConsumerAndOnlyThoseThatCountGetTheirRecords(t *testing.T) {
-	eachSeed(t, func(m *mirror) {
+	erasuresAmongConsumers(t, *firstSeed)
+}
+
+// The first of these seeds erases an account that was hidden before a consumer began.
+func TestAnErasureNamesNoRevisionToAConsumerThatWasNeverShownTheAccount(t *testing.T) {
+	erasuresAmongConsumers(t, 278873009819)
+}
+
+func erasuresAmongConsumers(t *testing.T, first uint64) {
+	eachSeedFrom(t, first, func(m *mirror) {
 		m.faults, m.sound = true, true
 		all := m.dids
 		for round := range 4 {

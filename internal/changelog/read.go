@@ -272,7 +272,7 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, true)
 	case r.Filter.ActiveOnly && !withheld && e.concernsHiding():
 		return r.takeHiding(e, load)
-	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
+	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace && (r.resumed() || !r.neverShown(e.before)):
 		// An earlier reading may have sent the repo.
 	case mark.MaybeSent && bearsRepeats && e.part.Active && e.part.Since != 0 && e.form != formRepaired:
 		return r.sendThen(e, func() error { return r.give(load, e.At, false) })
