@@ -39,10 +39,13 @@ type Header struct {
 	Repos            Tallies `cbor:"14,keyasint"`
 	// SweepOwed names the latest suspected loss of events, until every host's owner has noted it.
 	SweepOwed uint64 `cbor:"11,keyasint,omitempty"`
-	// GapAt, VouchedFrom and VouchedUntil are as in actor.World.
+	// GapAt, VouchedFrom, VouchedUntil and PolledAt are as in actor.World.
 	GapAt        actor.Time `cbor:"120,keyasint,omitempty"`
 	VouchedFrom  actor.Time `cbor:"122,keyasint,omitempty"`
 	VouchedUntil actor.Time `cbor:"121,keyasint,omitempty"`
+	PolledAt     actor.Time `cbor:"126,keyasint,omitempty"`
+	// RenewedTo is the last DID of an unfinished pass that looks up the keys for which the export does not vouch.
+	RenewedTo string `cbor:"127,keyasint,omitempty"`
 	// ExportJump names the last place to which the export's reading skipped ahead, and JumpRepos is LastRepo as of then.
 	ExportJump int64  `cbor:"124,keyasint,omitempty"`
 	JumpRepos  uint32 `cbor:"125,keyasint,omitempty"`
