@@ -139,6 +139,7 @@ func (n *Network) accept(a *account, d *draft, kind EventKind, damage string) {
 type route struct {
 	net   *Network
 	relay *relay
+	host  *Host // whose own stream has the frames too, if any
 	index int
 	loss  *fault // what keeps the frames from the first relay's consumers, if anything
 }
@@ -149,9 +150,9 @@ func (n *Network) route(a *account) route {
 		loss = n.hosts[a.host].faults.of("host-mute", "host-banned")
 	}
 	if loss == nil && relay.part == 0 {
-		loss = n.outages.of("relay-silence", "relay-expire", "relay-down", "relay-renumber", "relay-stall")
+		loss = n.outages.of("relay-silence", "relay-expire", "relay-down", "relay-renumber", "relay-stall", "relay-late")
 	}
-	return route{net: n, relay: relay, index: a.index, loss: loss}
+	return route{net: n, relay: relay, host: n.hosts[a.host], index: a.index, loss: loss}
 }
 
 // routeOf returns the route for the events of an account action, which drops them if the action is silent.
@@ -162,13 +163,22 @@ func (n *Network) routeOf(a *account, f *fault) route {
 	return n.route(a)
 }
 
+// fromRelay returns the route for what a relay says by itself.
+func (r route) fromRelay() route {
+	r.host = nil
+	return r
+}
+
 func (r route) send(frames ...frame) {
 	if r.net == nil {
 		return
 	}
 	for _, f := range frames {
+		if r.host != nil {
+			r.host.publish(f)
+		}
 		switch r.loss.name() {
-		case "", "relay-expire", "relay-down", "relay-renumber", "relay-stall":
+		case "", "relay-expire", "relay-down", "relay-renumber", "relay-stall", "relay-late":
 		case "relay-silence":
 			f.spareOnly = true
 			r.loss.fire(r.index)

@@ -2,15 +2,19 @@ package sim
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"math"
 	"net"
 	"net/http"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // The values of RelayConfig.Refuses.
@@ -20,7 +24,7 @@ const (
 	RefuseByClosing  = "close"  // the socket is closed without a word
 )
 
-// consumer is one subscription to a relay.
+// consumer is one subscription to a relay, or to a host's own stream.
 type consumer struct {
 	relay   *relay
 	socket  *websocket.Conn
@@ -37,6 +41,7 @@ const (
 	batchFrames  = 256
 	batchBytes   = 256 << 10
 	writeTimeout = time.Minute
+	latePoll     = 10 * time.Millisecond
 )
 
 var upgrader = websocket.Upgrader{WriteBufferSize: 64 << 10}
@@ -52,8 +57,8 @@ func (r *relay) subscribe(x *exchange) {
 	// The position is fixed before the handshake ends, so a client gets every frame made after it has connected.
 	outdated, future := r.attach(c, cursor)
 	defer r.detach(c)
-	refusal := ""
-	if outdated {
+	refusal, notices := "", r.ofHost || r.net.cfg.Relay.Notices
+	if outdated && !r.ofHost {
 		refusal = r.net.cfg.Relay.Refuses
 	}
 	if refusal == RefuseWithStatus {
@@ -76,11 +81,11 @@ func (r *relay) subscribe(x *exchange) {
 	case refusal == RefuseWithError:
 		c.fail("OutdatedCursor")
 		return
-	case r.net.cfg.Relay.Notices && future:
+	case notices && future:
 		c.fail("FutureCursor")
 		return
 	}
-	if r.net.cfg.Relay.Notices && outdated && c.socket.WriteMessage(websocket.BinaryMessage, infoMessage("OutdatedCursor")) != nil {
+	if notices && outdated && c.socket.WriteMessage(websocket.BinaryMessage, infoMessage("OutdatedCursor")) != nil {
 		return
 	}
 	c.stream(ctx)
@@ -100,7 +105,7 @@ func (r *relay) attach(c *consumer, cursor int64) (outdated, future bool) {
 		r.consumers = map[*consumer]struct{}{}
 	}
 	r.consumers[c] = struct{}{}
-	r.net.stats.consumers.Add(1)
+	r.countConsumers(1)
 	if cursor == 0 && dropped {
 		r.expiries = append(r.expiries, time.Now()) // It is the cursor of a reader that has yet to get a frame.
 	}
@@ -131,7 +136,13 @@ func (r *relay) detach(c *consumer) {
 	defer r.mu.Unlock()
 	delete(r.consumers, c)
 	r.net.outages.remove(c.stalled.Load())
-	r.net.stats.consumers.Add(-1)
+	r.countConsumers(-1)
+}
+
+func (r *relay) countConsumers(more int64) {
+	if !r.ofHost {
+		r.net.stats.consumers.Add(more)
+	}
 }
 
 func (c *consumer) answerPings() {
@@ -155,10 +166,23 @@ func (c *consumer) stream(ctx context.Context) {
 	var message []byte
 	for c.stalled.Load() == nil && ctx.Err() == nil {
 		frames, w, grown := c.relay.log.read(c.pos, buf)
-		if c.pos < w.first || c.live && w.end-c.pos > int64(n.cfg.Relay.QueueFrames) {
-			n.stats.slowDrops.Add(1)
+		late := n.outages.of("relay-late")
+		if c.relay != n.relays[0] {
+			late = nil
+		}
+		if c.live = c.live && late == nil; c.pos < w.first || c.live && w.end-c.pos > int64(n.cfg.Relay.QueueFrames) {
+			if !c.relay.ofHost {
+				n.stats.slowDrops.Add(1)
+			}
 			c.fail("ConsumerTooSlow")
 			return
+		}
+		if len(frames) > 0 && late.met(-1) {
+			due := time.Now().Add(-cmp.Or(late.Delay, defaultSlowness).D())
+			if frames = frames[:sort.Search(len(frames), func(i int) bool { return frames[i].at.After(due) })]; len(frames) == 0 {
+				syncx.Sleep(ctx, latePoll)
+				continue
+			}
 		}
 		c.pos += int64(len(frames))
 		c.live = c.live || c.pos == w.end

@@ -10,9 +10,10 @@ import (
 // frame is a stream message without its seq, which each relay writes for itself.
 type frame struct {
 	data      []byte
-	seqAt     int   // where in data the seq goes, or 0 if it has none
-	number    int64 // a relay's seq is this plus its offset
-	spareOnly bool  // the first relay lost it
+	seqAt     int       // where in data the seq goes, or 0 if it has none
+	number    int64     // a relay's seq is this plus its offset
+	spareOnly bool      // the first relay lost it
+	at        time.Time // when it was published
 }
 
 func (f frame) appendTo(b []byte, seq int64) []byte {

@@ -4,9 +4,10 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 )
 
-// frameLog is the replay window of a relay and its spare. Adding to it never waits for a reader.
+// frameLog is the replay window of a host, or of a relay and its spare. Adding to it never waits for a reader.
 // A position counts frames from the first ever added.
 type frameLog struct {
 	limit int64 // bytes
@@ -29,16 +30,29 @@ func (l *frameLog) add(f frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.number++
-	f.number = l.number
+	f.number, f.at = l.number, time.Now()
 	l.frames = append(l.frames, f)
-	for l.bytes += int64(len(f.data)); l.bytes > l.limit && len(l.frames) > 1; l.first++ {
-		l.bytes -= int64(len(l.frames[0].data))
-		l.frames[0], l.frames = frame{}, l.frames[1:]
+	for l.bytes += int64(len(f.data)); l.bytes > l.limit && len(l.frames) > 1; {
+		l.dropOldestLocked()
 	}
 	if l.grown != nil {
 		close(l.grown)
 		l.grown = nil
 	}
+}
+
+// dropOldest returns the size of the frame that it has dropped.
+func (l *frameLog) dropOldest() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.dropOldestLocked()
+}
+
+func (l *frameLog) dropOldestLocked() int64 {
+	size := int64(len(l.frames[0].data))
+	l.frames[0], l.frames = frame{}, l.frames[1:]
+	l.first, l.bytes = l.first+1, l.bytes-size
+	return size
 }
 
 // skip leaves some numbers unused.
@@ -71,7 +85,11 @@ func (l *frameLog) seek(after int64) (pos int64, dropped bool, w window) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i := sort.Search(len(l.frames), func(i int) bool { return l.frames[i].number > after })
-	return l.first + int64(i), i == 0 && l.first > 0 && l.frames[0].number > after+1, l.windowLocked()
+	oldest := l.number + 1
+	if len(l.frames) > 0 {
+		oldest = l.frames[0].number
+	}
+	return l.first + int64(i), l.first > 0 && oldest-1 > after, l.windowLocked()
 }
 
 // read fills buf with the frames from a position. If there are none yet, it returns a channel to wait on.

@@ -29,6 +29,7 @@ type Host struct {
 	gate      gate
 	bandwidth *rate.Limiter // nil if unlimited
 	faults    faultSet
+	stream    *relay
 
 	mu       sync.Mutex
 	arrivals []listing // accounts that have come since the start
@@ -85,6 +86,7 @@ func (n *Network) layOutHosts() {
 	for i, h := range n.hosts {
 		end := max(1, int(math.Round(ends[i]/sum*float64(n.cfg.Repos.Count))))
 		h.first, h.Repos, first = first, end-first, end
+		h.stream = &relay{net: n, ofHost: true, log: &frameLog{limit: math.MaxInt64}, offset: 1000 * int64(h.Repos)}
 	}
 }
 
@@ -195,6 +197,15 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 		} else if s, ok := h.find(x, index); ok && x.active(s) {
 			writeJSON(x, http.StatusOK, object{"cid": n.headOf(index, s).String(), "rev": h.statedRev(index, s)})
 		}
+	case "subscribeRepos":
+		if h.faults.of("stream-expire") != nil {
+			x.fail(http.StatusInternalServerError, "InternalServerError", "Internal Server Error")
+			return
+		} else if h.hasStream() {
+			h.stream.subscribe(x)
+			return
+		}
+		fallthrough
 	default:
 		x.fail(http.StatusNotImplemented, "MethodNotImplemented", "Method Not Implemented")
 	}

@@ -88,6 +88,7 @@ func init() {
 		"relay-expire":     {network: (*Network).relayFault},
 		"relay-renumber":   {network: (*Network).relayFault},
 		"relay-replay":     {network: (*Network).relayFault},
+		"relay-late":       {network: markNetwork},
 		"seq-gap":          {network: (*Network).relayFault},
 	}
 	for name := range flaws {
@@ -99,6 +100,7 @@ func init() {
 	}
 	maps.Copy(kinds, refusalKinds)
 	maps.Copy(kinds, statusKinds)
+	maps.Copy(kinds, hostStreamKinds)
 	kinds["lose-last"] = kind{repo: (*Network).loseLast, defaultRepo: "idle"}
 	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}

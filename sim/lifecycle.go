@@ -283,7 +283,7 @@ func (n *Network) listWrongRev(f *fault, a *account) {
 
 func (n *Network) spreadRumor(f *fault, a *account, status string) {
 	a.record(EventRumor, a.rev, time.Now(), nil, labels{status, f.Kind})
-	n.route(a).send(accountFrame(a.did, status))
+	n.route(a).fromRelay().send(accountFrame(a.did, status))
 	f.fire(a.index)
 }
 

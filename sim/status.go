@@ -48,7 +48,7 @@ func (f *fault) met(index int) bool {
 func (n *Network) relayHold(f *fault, a *account) {
 	announce := func(status string) {
 		a.record(EventRumor, a.rev, time.Now(), nil, labels{status, f.Kind})
-		n.routeOf(a, f).send(accountFrame(a.did, status))
+		n.routeOf(a, f).fromRelay().send(accountFrame(a.did, status))
 	}
 	a.armed.add(f)
 	announce(StatusTakendown)

@@ -55,6 +55,9 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	log := check.ReadRequests(r.net)
 	if r.played != nil {
 		report.Timing = r.lag.Timing(check.Span{From: r.traffic.From, To: ended}, r.allUpsets(), log, r.figures)
+		if r.Check.ByHost {
+			r.lag.LagByHost(ended, r.upsets.Measured, log, r.figures)
+		}
 		for _, ledger := range r.ledgers {
 			ledger.LagDuring(ended, r.allUpsets(), log, r.figures)
 		}

@@ -70,6 +70,7 @@ type Check struct {
 	Converge  sim.Duration `toml:"converge"`   // how long each wait for the mirror to match the network may take
 	Settle    sim.Duration `toml:"settle"`
 	Unfired   bool         `toml:"unfired"` // a planned fault need not fire
+	ByHost    bool         `toml:"by_host"` // measured steps also time each host by itself
 
 	// A run fails at once, with the figures that it has, when its steps and the wait for the mirror
 	// have taken Deadline, or when a node has grown to GiveUpRSSMB. Zero is no bound.
