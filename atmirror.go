@@ -98,6 +98,8 @@ type Config struct {
 	// Exclusions are carried out before Start returns and anything is served, unless the cluster
 	// has been started with the same before. That waits for every shard to have a leader.
 	Exclusions Exclusions
+	// NoExclusions tells [Restore] that nobody has been erased, untracked or hidden since the backup.
+	NoExclusions bool
 	// SeedFrom is the URL of another mirror to backfill from.
 	SeedFrom string
 	// SeedPassword is that mirror's ReadPassword or Password, if it has one.
@@ -267,12 +269,18 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 // Restore founds a new cluster from a backup, in an empty cfg.Dir, and returns once
 // every shard is in place. It uses only the directory, the cluster settings and the
 // Exclusions, which every node carries out before it serves. Start then runs the node.
-// A salvage that may have lost exclusions is refused without a list. For an empty one, set Erased to an empty slice.
+//
+// A backup lacks the orders that came after it, so Restore demands the latest Exclusions, or else NoExclusions.
+// A salvage that may have lost some demands a list. For an empty one, set Erased to an empty slice.
 func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 	if cfg.Dir == "" {
 		return errors.New("a restore needs a data directory")
 	}
 	c := cfg.engine()
+	if c.Exclusions.Len() == 0 && c.Exclusions.Erased == nil && !cfg.NoExclusions {
+		return errors.New("a restore shows again whoever was erased, untracked or hidden after the backup: " +
+			"set Exclusions to the latest list, or NoExclusions if there was nobody")
+	}
 	c.Restore = backup
 	return engine.Restore(ctx, c)
 }

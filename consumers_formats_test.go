@@ -155,6 +155,7 @@ func restoredCopy(t *testing.T, of *atmirror.Engine) *atmirror.Engine {
 	require.NoError(t, err)
 	defer backup.Body.Close()
 	cfg := atmirror.Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	cfg.NoExclusions = true
 	require.NoError(t, atmirror.Restore(t.Context(), cfg, backup.Body))
 	return startOffline(t.Context(), t, cfg)
 }

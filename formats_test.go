@@ -77,7 +77,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	dir := t.TempDir()
-	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, file))
+	require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, NoExclusions: true, Logger: slog.New(slog.DiscardHandler)}, file))
 	engine, want := startOffline(t.Context(), t, withLarkfeed(dir)), contentsOf(t, "testdata/formats/1")
 	want.requireReplies(t, engine)
 	awaitUpgrade(t, engine)
@@ -97,7 +97,7 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 			var whole bytes.Buffer
 			require.NoError(t, errors.Join(chain.VerifyBases(), chain.WriteWhole(&whole)))
 			dir, want := t.TempDir(), contentsOf(t, "testdata/formats/"+format)
-			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, &whole))
+			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, NoExclusions: true, Logger: slog.New(slog.DiscardHandler)}, &whole))
 			engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
 			want.requireReplies(t, engine)
 			requireResumed(t, engine, want.Feed)

@@ -45,6 +45,7 @@ func (o *outsider) restore(backup []byte) {
 		Dir: o.t.TempDir(), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 		Relays: []string{o.Net.RelayURL()}, PLC: o.Net.DirectoryURL(), AllowNet: []netip.Prefix{netip.MustParsePrefix(o.Net.AllowNet())},
 	}
+	cfg.NoExclusions = true
 	require.NoError(o.t, atmirror.Restore(o.t.Context(), cfg, bytes.NewReader(backup)))
 	engine, err := atmirror.Start(o.t.Context(), cfg)
 	require.NoError(o.t, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,15 +16,19 @@ import (
 
 type backupCmd struct {
 	client
-	File    string `arg:"" help:"Where to write it; - is standard output."`
-	Base    string `placeholder:"FILE" xor:"kind" help:"Save only the changes since this backup. Keep the two, and any earlier bases, in one directory."`
-	Salvage bool   `xor:"kind" help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
-	Force   bool   `help:"Replace the file if it exists."`
+	File    string   `arg:"" help:"Where to write it; - is standard output."`
+	Base    string   `placeholder:"FILE" xor:"kind" help:"Save only the changes since this backup. Keep the two, and any earlier bases, in one directory."`
+	Salvage bool     `xor:"kind" help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
+	Data    []string `sep:"none" placeholder:"DIR" help:"With --salvage, read this stopped node's data directory, and ask no node. Repeat it for each one at hand."`
+	Force   bool     `help:"Replace the file if it exists."`
 }
 
 // Run checks the backup as it arrives, and gives the file its name only once it
 // is whole and on disk.
 func (c *backupCmd) Run(ctx context.Context, out io.Writer, logs logOutput) error {
+	if len(c.Data) > 0 && !c.Salvage {
+		return usageError{errors.New("--data is for --salvage; any other backup comes from a running node, named by --node")}
+	}
 	var bases *backup.Chain
 	if c.Base != "" {
 		var err error
@@ -103,8 +108,12 @@ func (c *backupCmd) copyTo(ctx context.Context, w, warnings io.Writer, bases *ba
 			return err
 		}
 	}
-	body, err := c.open(ctx, method, path, request)
-	if err != nil {
+	var body io.ReadCloser
+	if len(c.Data) > 0 {
+		body = backup.Piped(func(w io.Writer) error {
+			return backup.SalvageDirs(ctx, w, c.Data, slog.New(slog.NewTextHandler(warnings, nil)))
+		})
+	} else if body, err = c.open(ctx, method, path, request); err != nil {
 		return err
 	}
 	defer body.Close()
@@ -129,9 +138,10 @@ func (c *backupCmd) copyTo(ctx context.Context, w, warnings io.Writer, bases *ba
 
 type restoreCmd struct {
 	runCmd
-	File         string `arg:"" help:"The backup; - is standard input. Its bases are looked for in its directory."`
-	Check        bool   `help:"Only check that the backup and its bases are whole."`
-	NoExclusions bool   `group:"Network" help:"Say that nobody has been erased, untracked or hidden since the backup, so --exclusions is not needed."`
+	File         string   `arg:"" help:"The backup; - is standard input. Its bases are looked for in its directory."`
+	With         []string `sep:"none" placeholder:"FILE" help:"Another backup or salvage of the same cluster. Each shard comes from the one that has the most of it."`
+	Check        bool     `help:"Only check that the backup and its bases are whole."`
+	NoExclusions bool     `group:"Network" help:"Say that nobody has been erased, untracked or hidden since the backup, so --exclusions is not needed."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs logOutput) (err error) {
@@ -147,6 +157,18 @@ func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs lo
 	} else if c.Exclusions != "" && cfg.Exclusions.Erased == nil {
 		cfg.Exclusions.Erased = []string{} // An empty list is still a list.
 	}
+	cfg.NoExclusions, cfg.Logger = c.NoExclusions, c.logger(logs)
+	finish := func(whole io.Reader) (err error) {
+		if c.Check {
+			_, err = fmt.Fprintln(out, "The backup is whole.")
+		} else if err = atmirror.Restore(ctx, cfg, whole); err == nil {
+			_, err = fmt.Fprintf(out, "Restored. Start the node with `%s run`.\n", p.Name)
+		}
+		return err
+	}
+	if len(c.With) > 0 {
+		return c.combine(out, finish)
+	}
 	file := os.Stdin
 	if c.File != "-" {
 		if file, err = os.Open(c.File); err != nil {
@@ -157,26 +179,40 @@ func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs lo
 	bases, err := c.check(file)
 	if err != nil {
 		return err
-	} else if bases != nil {
-		defer bases.Close()
+	} else if bases == nil {
+		return finish(file)
 	}
-	if c.Check {
-		_, err = fmt.Fprintln(out, "The backup is whole.")
+	defer bases.Close()
+	whole := backup.Piped(bases.WriteWhole)
+	defer whole.Close()
+	return finish(whole)
+}
+
+// combine checks all the files, says which gives which shards, and passes on what they amount to.
+func (c *restoreCmd) combine(out io.Writer, finish func(io.Reader) error) error {
+	var chains []*backup.Chain
+	names := append([]string{c.File}, c.With...)
+	for _, name := range names {
+		chain, err := backup.OpenChain(name)
+		if err != nil {
+			return err
+		}
+		defer chain.Close()
+		if err := chain.Verify(); err != nil {
+			return err
+		}
+		chains = append(chains, chain)
+	}
+	all, err := backup.Combine(chains)
+	if err != nil {
 		return err
 	}
-	whole := io.Reader(file)
-	if bases != nil {
-		r, w := io.Pipe()
-		defer r.Close()
-		go func() { w.CloseWithError(bases.WriteWhole(w)) }()
-		whole = r
+	for i, chain := range chains {
+		fmt.Fprintf(out, "%s gives shards %v.\n", names[i], all.ShardsFrom(chain))
 	}
-	cfg.Logger = c.logger(logs)
-	if err := atmirror.Restore(ctx, cfg, whole); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(out, "Restored. Start the node with `%s run`.\n", p.Name)
-	return err
+	whole := backup.Piped(all.WriteWhole)
+	defer whole.Close()
+	return finish(whole)
 }
 
 // check reads the file and its bases through. It returns their chain if there are bases, and else rewinds the file.

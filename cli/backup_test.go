@@ -118,7 +118,8 @@ func TestBackupsOfChanges(t *testing.T) {
 	backUp("idle", "--force", "--base", at("sunday"))
 	fails(t, `which was named "idle"`, restore...)
 	require.NoDirExists(t, data)
-	require.ErrorContains(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: t.TempDir()}, bytes.NewReader(idle)), "only the changes")
+	require.ErrorContains(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: t.TempDir(), NoExclusions: true}, bytes.NewReader(idle)), "only the changes")
+	require.ErrorContains(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: data}, bytes.NewReader(whole)), "or NoExclusions")
 	require.NoError(t, os.WriteFile(at("renamed"), idle, 0o600))
 	require.Contains(t, must(t, "restore", "--check", at("tuesday")), "is whole")
 	must(t, restore...)
@@ -138,6 +139,10 @@ func TestBackupsOfChanges(t *testing.T) {
 	backUp("new whole")
 	backUp("salvaged", "--salvage")
 	fails(t, "take a whole backup", "backup", "--node", m.Addr(), "--base", at("salvaged"), at("wednesday"))
+	require.NoError(t, m.Close())
+	backUp("from the disk", "--salvage", "--data", data)
+	require.Contains(t, must(t, "restore", "--check", at("new whole"), "--with", at("from the disk")), "new whole gives shards [].")
+	fails(t, "of different clusters", "restore", "--check", at("tuesday"), "--with", at("from the disk"))
 }
 
 func TestABackupSparesAFileThatWasMadeWhileItRan(t *testing.T) {

@@ -189,7 +189,7 @@ func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {
 		require.NoError(t, Program{}.Run(t.Context(), []string{"exclusions", "export", "--node", node}, &out, io.Discard))
 		return out.String()
 	}
-	unaware := start(atmirror.Config{}, backup)
+	unaware := start(atmirror.Config{NoExclusions: true}, backup)
 
 	must(t, "erase", "--no-wait", dids[0], "--node", m.Addr())
 	must(t, "untrack", dids[1], "--node", m.Addr())

@@ -25,4 +25,24 @@ Jumping a byte of the key at a time came first, and was dropped: it can overshoo
 salvages gave a mirror with the old counts within 4 s of its start, and with all 30 still hidden. In one the node refused to start, and in three it had not started after 20 s.
 A goroutine dump of a like draw showed Pebble searching a damaged filter of 156 KB for the flipped bit, which it does at each read.
 
-**Left.** A salvage needs a running node. One that reads a stopped node's directory would cover those four draws. A lost state also loses the repo's revision, so its host can serve an older one.
+## Without a running node
+
+Those four draws lost a disk that was nearly all sound. And with three of nine nodes gone, a salvage refused to save 56 shards because 8 had no copy.
+
+| Option | |
+|---|---|
+| Make a node start whatever is damaged | Each check at the start guards a vote or an answer, and would need a second mode. Not built. |
+| Open the store read-only | It has no log of its own, so after a crash it lacks everything since its last flush. Not built. |
+| Copy or link the directory, and open the copy | The disk may be full or failing, and the Raft log writes over its old files. Not built. |
+| **Open it under a layer that keeps all writes in memory** (kept) | The log is applied as usual, and no file changes. No filter, file of options or identity is read. |
+
+With 1,500 repos in 16 shards and eight random bits of the tables flipped, 24 of 24 draws were saved, each in 0.1 to 1.2 s. Twelve were restored and started, and all reached the true revisions and counts.
+
+**A replica that has lost its own row** is the hard case. That row says which entry the data is at, so no entry can be applied: a counter would take it twice. It also says that the rows are not
+just the start of a snapshot. A snapshot comes in key order, so the summary of the last layer proves that the rest is there. Without that proof the apps' rows are given up, and the states are counted against the header.
+
+**Disks on several machines** give a file each. Every file has all shards, with an empty one where it found none, so each can be restored alone. `restore --with` picks for each shard the file
+with the highest Raft index. An ordinary backup has that index too, so "from a survivor, else from the backup, else from the hosts" needed no rule of its own.
+
+**Left.** A store whose manifest is damaged cannot be opened: only the manifest orders the tables that were ingested. A table whose index is lost takes its whole range of keys with it, since any of them may have a newer value there.
+A lost state also loses the repo's revision, so its host can serve an older one.

@@ -208,20 +208,13 @@ func (c *Chain) extendShard(w io.Writer, shard int, export io.Reader) error {
 func (c *Chain) WriteWhole(w io.Writer) error {
 	info := c.newest().Info
 	info.Base = nil
-	out := newWriter(w, info)
-	for shard := range info.Shards {
-		dumps, err := c.exports(shard)
-		if err == nil {
-			err = out.shard(func() error { return writeWholeShard(out, dumps) })
-		}
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
-		}
-	}
-	return out.finish()
+	return (&Combination{info, slices.Repeat([]*Chain{c}, info.Shards)}).WriteWhole(w)
 }
 
 func writeWholeShard(w io.Writer, dumps []*replica.DumpReader) error {
+	if len(dumps) == 1 { // It may be a salvage, which has sums to add up.
+		return dumps[0].Rewrite(w, dumps[0].Each)
+	}
 	return dumps[len(dumps)-1].Rewrite(w, func(write func([]byte) error) error {
 		if err := writeRows(nextSection(dumps...), write); err != nil {
 			return err

@@ -23,6 +23,11 @@ type Loss struct {
 	// Apps and Logs are the shards that lack the apps' rows, and the change log.
 	Apps []int `json:"apps,omitempty"`
 	Logs []int `json:"logs,omitempty"`
+	// Empty are the shards that lack all their repos, and Behind those whose last writes are in a Raft log that could not be applied.
+	Empty  []int `json:"empty,omitempty"`
+	Behind []int `json:"behind,omitempty"`
+	// Unlisted are the shards for which Exclusions is set. If there are none, it holds for all.
+	Unlisted []int `json:"unlisted,omitempty"`
 	// Exclusions is set if an order to erase, untrack or hide may be missing.
 	Exclusions bool `json:"exclusions,omitempty"`
 }
@@ -33,19 +38,25 @@ type Hole struct {
 	store.Hole
 }
 
-func (l *Loss) add(shard int, s *store.Survey) {
+func (l *Loss) add(shard int, s survivor) {
 	l.Repos, l.First = l.Repos+len(s.Copies), named(l.First, slices.Sorted(maps.Values(s.Copies))...)
 	l.Forgotten, l.FirstForgotten = l.Forgotten+s.Forgotten, named(l.FirstForgotten, s.First...)
 	for _, hole := range s.Holes {
-		l.Holes, l.FirstHoles = l.Holes+1, named(l.FirstHoles, Hole{shard, hole})
+		if !s.Headless {
+			l.Holes, l.FirstHoles = l.Holes+1, named(l.FirstHoles, Hole{shard, hole})
+		}
 	}
-	if s.LosesApps() {
-		l.Apps = append(l.Apps, shard)
+	for list, applies := range map[*[]int]bool{&l.Apps: s.LosesApps(), &l.Logs: s.LosesLog(), &l.Empty: s.Headless, &l.Behind: s.behind && !s.Headless, &l.Unlisted: s.LosesExclusions() || s.behind} {
+		if applies {
+			*list = append(*list, shard)
+		}
 	}
-	if s.LosesLog() {
-		l.Logs = append(l.Logs, shard)
-	}
-	l.Exclusions = l.Exclusions || s.LosesExclusions()
+	l.Exclusions = len(l.Unlisted) > 0
+}
+
+func (l *Loss) grade(shard int, applied uint64) grade {
+	in := func(list []int) bool { return slices.Contains(list, shard) }
+	return grade{empty: in(l.Empty), applied: applied, losesExclusions: in(l.Unlisted) || l.Exclusions && l.Unlisted == nil, losesApps: in(l.Apps), losesLog: in(l.Logs)}
 }
 
 func named[T any](list []T, more ...T) []T {
@@ -65,6 +76,9 @@ func (l *Loss) Warnings() (lines []string) {
 	}
 	say(l.Repos > 0, "some records of %d repos could not be read, and are missing: %s. After a restore those repos are damaged until their hosts repair them.",
 		l.Repos, strings.Join(l.First, ", "))
+	say(len(l.Empty) > 0, "shards %v are empty, since no copy of them was found that could be read. Give `restore --with` a backup or another salvage that has them, "+
+		"or else their repos are fetched from the hosts again; a mirror of chosen repos needs its DIDs tracked again.", l.Empty)
+	say(len(l.Behind) > 0, "shards %v may lack the writes of their last minutes, since their Raft log could not be applied.", l.Behind)
 	say(l.Holes > 0, "the repos in %d ranges of DIDs are left out: %s. After a restore the hosts' listings bring them back; a mirror of chosen repos needs its DIDs tracked again.",
 		l.Holes, strings.Join(ranges, "; "))
 	say(l.Forgotten > 0, "%d of those repos are known by name, and will be fetched again unless they are excluded: %s.", l.Forgotten, strings.Join(l.FirstForgotten, ", "))

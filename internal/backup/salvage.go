@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,57 +36,81 @@ func (s *Source) registerSalvage() {
 }
 
 // Salvage is a whole backup of a cluster that has lost most of some shard's disks for good. It needs no leader, and
-// takes each shard from the surviving replica that has applied the most. The last acknowledged writes may be missing.
-// So may what [Info.Loss] tells of, and nothing else.
+// takes each shard from the surviving replica that has applied the most. One with no survivor is written empty.
+// The last acknowledged writes may be missing. So may what [Info.Loss] tells of, and nothing else.
 func (s *Source) Salvage(ctx context.Context, w io.Writer) error {
 	furthest, err := s.cluster.FurthestReplicas(ctx)
-	if err != nil {
+	if err != nil && !errors.Is(err, cluster.ErrNoCopy) {
 		return err
 	}
-	info, sources := s.describe(), make([]survivor, len(furthest))
+	return salvage(ctx, w, s.describe(), s.log, func(shard int) (survivor, error) { return s.soundest(ctx, shard, furthest[shard]) })
+}
+
+func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find func(shard int) (survivor, error)) (err error) {
+	sources := make([]survivor, info.Shards)
 	var common store.Common
-	for shard, nodes := range furthest {
-		if sources[shard], err = s.soundest(ctx, shard, nodes); err != nil {
+	for shard := range sources {
+		if sources[shard], err = find(shard); err != nil {
 			return fmt.Errorf("backing up shard %d: %w", shard, err)
 		}
-		found := sources[shard].Survey
+		found := sources[shard]
 		info.Loss.add(shard, found)
 		common, found.Consumers = common.Or(found.Common), nil // One list of them is enough.
 	}
 	info.Loss.Exclusions = info.Loss.Exclusions || common.HiddenHosts == nil
-	return s.write(ctx, w, info, func(ctx context.Context, shard int) (io.ReadCloser, error) {
+	return write(ctx, w, info, log, func(ctx context.Context, shard int) (io.ReadCloser, error) {
 		plan := store.Salvage{Survey: *sources[shard].Survey, Now: info.Began}
 		plan.Common = plan.Or(common)
-		return s.salvage.OpenOn(ctx, sources[shard].node, shard, plan)
+		return sources[shard].open(ctx, plan)
 	})
 }
 
 // survivor is a replica, with what cannot be read of it.
 type survivor struct {
-	node cluster.NodeID
 	*store.Survey
+	applied uint64 // may be 0 among equals
+	behind  bool   // see [replica.Stopped]
+	open    func(context.Context, store.Salvage) (io.ReadCloser, error)
 }
 
-// harm lists what a salvage from it would lose, the worst first.
-func (s survivor) harm() []int {
+// grade orders the copies of a shard.
+type grade struct {
+	empty                                bool
+	applied                              uint64
+	losesExclusions, losesApps, losesLog bool
+	forgotten, holes, damagedRepos       int
+}
+
+func (s survivor) grade() grade {
+	return grade{s.Headless, s.applied, s.LosesExclusions(), s.LosesApps(), s.LosesLog(), s.Forgotten, len(s.Holes), len(s.Copies)}
+}
+
+// compare puts the better first: any before an empty one, then the later, then the one that loses less.
+func (g grade) compare(other grade) int {
 	one := map[bool]int{true: 1}
-	return []int{one[s.LosesExclusions()], one[s.LosesApps()], s.Forgotten, len(s.Holes), len(s.Copies), one[s.LosesLog()]}
+	harm := func(g grade) []int {
+		return []int{one[g.empty], -int(g.applied), one[g.losesExclusions], one[g.losesApps], g.forgotten, g.holes, g.damagedRepos, one[g.losesLog]}
+	}
+	return slices.Compare(harm(g), harm(other))
 }
 
 // soundest returns the one of some replicas that loses least.
 func (s *Source) soundest(ctx context.Context, shard int, nodes []cluster.NodeID) (best survivor, err error) {
 	for _, node := range nodes {
 		found := s.survey.CallEach(ctx, []cluster.NodeID{node}, func(cluster.NodeID) int { return shard })[0]
-		if next := (survivor{node, found.Resp}); found.Err != nil {
-			err = fmt.Errorf("node %v: %w", node, found.Err)
-		} else if slices.Max(next.harm()) == 0 {
+		next := survivor{Survey: found.Resp, open: func(ctx context.Context, plan store.Salvage) (io.ReadCloser, error) {
+			return s.salvage.OpenOn(ctx, node, shard, plan)
+		}}
+		if found.Err != nil {
+			err = fmt.Errorf("node %v: %w; if that lasts, stop the nodes and salvage their directories with --data", node, found.Err)
+		} else if next.grade() == (grade{}) {
 			return next, nil
-		} else if best.node == 0 || slices.Compare(next.harm(), best.harm()) < 0 {
+		} else if best.Survey == nil || next.grade().compare(best.grade()) < 0 {
 			best = next
 		}
 	}
-	if best.node != 0 {
+	if best.Survey != nil {
 		return best, nil
 	}
-	return best, err
+	return noSurvivor(shard), err
 }

@@ -110,7 +110,7 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 	// Each ack of a purge has a grace. A backup that waited for later acks too would wait in one shard after another.
 	acked := s.acked.CallWithin(ctx, struct{}{}, ackedWait)
 	heardAt, tried := slices.Repeat([]time.Time{time.Now()}, info.Shards), -1
-	return s.write(ctx, w, info, func(ctx context.Context, shard int) (io.ReadCloser, error) {
+	return write(ctx, w, info, s.log, func(ctx context.Context, shard int) (io.ReadCloser, error) {
 		upTo, heard := acked[shard]
 		if !heard && tried == shard { // It has had a leader since.
 			var err error
@@ -133,7 +133,7 @@ func (s *Source) describe() Info {
 
 type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
 
-func (s *Source) write(ctx context.Context, w io.Writer, info Info, export exporter) error {
+func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, export exporter) error {
 	out := newWriter(w, info)
 	for shard := range info.Shards {
 		for try, wait := 1, healWait; ; try++ {
@@ -146,7 +146,7 @@ func (s *Source) write(ctx context.Context, w io.Writer, info Info, export expor
 			if !began || try == tries || out.err != nil || ctx.Err() != nil {
 				return out.fail(fmt.Errorf("backing up shard %d: %w", shard, err))
 			}
-			s.log.Warn("a shard's backup begins again", "shard", shard, "err", err)
+			log.Warn("a shard's backup begins again", "shard", shard, "err", err)
 			if errors.Is(err, errDamaged) { // The read has reported that, and a sound copy is about to take over.
 				syncx.Sleep(ctx, wait)
 				wait *= 3

@@ -118,7 +118,10 @@ func (c *Cluster) ListTaken(ctx context.Context) error {
 	return nil
 }
 
-// FurthestReplicas returns, for each shard, the nodes that have applied the most of it. It needs no leader.
+// ErrNoCopy means that a shard is on no node that answers.
+var ErrNoCopy = errors.New("no node that is up has a copy")
+
+// FurthestReplicas returns, for each shard, the nodes that have applied the most of it, also with ErrNoCopy. It needs no leader.
 func (c *Cluster) FurthestReplicas(ctx context.Context) ([][]NodeID, error) {
 	if err := c.await(ctx); err != nil {
 		return nil, err
@@ -138,7 +141,7 @@ func (c *Cluster) FurthestReplicas(ctx context.Context) ([][]NodeID, error) {
 		}
 	}
 	if shard := slices.Index(applied, 0); shard >= 0 {
-		return nil, fmt.Errorf("no node that is up has a copy of shard %d", shard)
+		return best, fmt.Errorf("%w of shard %d", ErrNoCopy, shard)
 	}
 	return best, nil
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 )
@@ -78,6 +80,16 @@ func (s *Salvage) Write(ctx context.Context, v View, scan ScanFunc, put func([]b
 	w.out.PutHeader(&w.header)
 	b.writeLargeRows(w.out)
 	return w.out.err
+}
+
+// WriteEmpty is Write for [NothingLeft].
+func (s *Salvage) WriteEmpty(shard Shard, put func([]byte) error) error {
+	db, err := Open(Options{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	noRows := func(_, _ []byte, _ func([]byte) error) error { return nil }
+	return errors.Join(s.Write(context.Background(), View{Shard: shard, Reader: db}, noRows, put), db.Close())
 }
 
 type salvager struct {

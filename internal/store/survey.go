@@ -101,10 +101,58 @@ func (v View) Survey(ctx context.Context) (*Survey, error) {
 	if err != nil || failure != nil {
 		return nil, errors.Join(err, failure)
 	}
+	return s, v.nameForgotten(s)
+}
+
+func (v View) nameForgotten(s *Survey) error {
 	forgotten, err := v.forgotten(s)
 	dids := slices.Sorted(maps.Keys(forgotten))
 	s.Forgotten, s.First = len(dids), dids[:min(len(dids), NamedLosses)]
-	return s, err
+	return err
+}
+
+// NothingLeft is the survey of a shard that has no replica.
+func NothingLeft() *Survey {
+	return &Survey{Tags: []byte{tagExclusion}, Holes: []Hole{{}}, Headless: true}
+}
+
+// SurveyEnd adds to the survey of a replica that may be only the start of a snapshot, and so may lack all rows from some key on.
+// A repo's records and log entries come before its state, and the apps' rows come last.
+func (v View) SurveyEnd(s *Survey) error {
+	if s.Header != nil && s.Header.Format == 0 { // It has no header.
+		*s = *NothingLeft()
+	}
+	if s.Headless || !s.LosesApps() && v.hasLastLayer() {
+		return nil
+	}
+	s.Tags = append(s.Tags, tagLayers)
+	counted, last, none := *s.Header, "", NewState()
+	counted.Repos = Tallies{}
+	_, err := v.scanAround(v.Shard.key(tagState), func(did, value []byte) error {
+		var state actor.State
+		if err := decodeState(value, &state); err != nil {
+			return err
+		}
+		counted.Count(&none, &state)
+		last = string(did)
+		return nil
+	})
+	if endless := len(s.Holes) > 0 && s.Holes[len(s.Holes)-1].Before == ""; counted.Repos != s.Header.Repos && !endless {
+		s.Holes = append(s.Holes, Hole{After: last})
+	}
+	return errors.Join(err, v.nameForgotten(s))
+}
+
+// hasLastLayer reports whether the shard ends in a layer of blocks, and has that layer's last row, its summary.
+func (v View) hasLastLayer() bool {
+	r := &AppRows{view: v}
+	defer r.Close()
+	if r.readList() != nil || len(r.list.closed) == 0 {
+		return false
+	}
+	last := slices.MaxFunc(r.list.closed, func(a, b Layer) int { return bytes.Compare(a.prefix(nil, v.Shard), b.prefix(nil, v.Shard)) })
+	found, err := v.get(append(last.prefix(nil, v.Shard), partSummary), func([]byte) error { return nil })
+	return last.inBlocks() && found && err == nil
 }
 
 func (s *Survey) lacks(tags ...byte) bool {
@@ -199,7 +247,10 @@ func (r unfiltered) Get(k []byte) ([]byte, io.Closer, error) {
 	if err != nil {
 		return nil, nil, err
 	} else if !it.First() {
-		return nil, nil, cmp.Or(it.Close(), pebble.ErrNotFound)
+		if err := it.Close(); !IsBadFile(err) {
+			return nil, nil, cmp.Or(err, pebble.ErrNotFound)
+		}
+		return r.Reader.Get(k) // That stops at the newest value, where a seek reads the older tables too.
 	}
 	value, err := it.ValueAndErr()
 	if err != nil {

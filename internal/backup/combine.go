@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+	"slices"
+)
+
+// Combination is several backups of one cluster, such as the salvages of its disks and its last backup, with the best for each shard.
+type Combination struct {
+	info Info
+	from []*Chain // by shard
+}
+
+// Combine takes each shard from the backup that has the most of it.
+func Combine(chains []*Chain) (*Combination, error) {
+	first := chains[0].newest()
+	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards)}
+	c.info.Base, c.info.Loss = nil, Loss{}
+	best := make([]grade, first.Shards)
+	for _, chain := range chains {
+		f := chain.newest()
+		if f.Cluster != first.Cluster || f.Shards != first.Shards {
+			return nil, fmt.Errorf("%s and %s are of different clusters, or a restore lies between them", first.Name(), f.Name())
+		} else if c.info.DataFormat = max(c.info.DataFormat, f.DataFormat); f.Began.After(c.info.Began) {
+			c.info.Began = f.Began
+		}
+		for shard := range best {
+			dump, err := f.export(shard)
+			if err != nil {
+				return nil, fmt.Errorf("%s: shard %d: %w", f.Name(), shard, err)
+			}
+			if g := f.Loss.grade(shard, dump.Applied()); c.from[shard] == nil || g.compare(best[shard]) < 0 {
+				c.from[shard], best[shard] = chain, g
+			}
+		}
+	}
+	c.info.Loss.Exclusions = slices.ContainsFunc(best, func(g grade) bool { return g.losesExclusions })
+	return c, nil
+}
+
+// ShardsFrom lists those that are taken from one of the backups.
+func (c *Combination) ShardsFrom(chain *Chain) (shards []int) {
+	for shard, from := range c.from {
+		if from == chain {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// WriteWhole writes the whole backup that they amount to.
+func (c *Combination) WriteWhole(w io.Writer) error {
+	out := newWriter(w, c.info)
+	for shard, chain := range c.from {
+		dumps, err := chain.exports(shard)
+		if err == nil {
+			err = out.shard(func() error { return writeWholeShard(out, dumps) })
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return out.finish()
+}
