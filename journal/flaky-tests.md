@@ -123,3 +123,9 @@ The scene now waits for that scrub before the flip, and passed 12 of 12 with the
 
 `replica.TestAnOldDiskOutranksItsLaterRuns` once found no leader under the race detector. It killed one of three founders as soon as that one showed a write. The third had not heard it yet, and so
 rightly waited for it, by the [rule for old disks](old-disks.md). About five other tests remove a node as early. The harness's `found` now returns only when no founder is still hearing.
+
+## A flipped block that belonged to two shards
+
+`TestASalvageOutlastsDamageOutsideRecords/states` flips the block with the first shard's last states, and expected just that shard to lose its change log. Under the race detector the block
+ran on into the second shard's acks in 5 runs of 22, and the salvage rightly gave up both logs. Without the detector it never did in 43 runs, so repeating the plain test showed nothing.
+The test now asks the table whether those acks can still be read, and demands exactly one lost log if so, and exactly two if not.

@@ -25,7 +25,8 @@ import (
 
 // salvageDespite flips a bit in the block that a seek of each key reads, and makes a salvage.
 // The node's disk is full, so that its shards take no write, like those without a majority.
-func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss) {
+// Chance decides whether the first shard's last block runs on into the second shard's acks, so spilt tells.
+func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss, spilt bool) {
 	require.NoError(w.t, w.node.stopWork())
 	w.node.close = sync.OnceValue(w.node.db.Close)
 	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
@@ -37,19 +38,21 @@ func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss) {
 	levels, err := w.node.db.SSTables()
 	require.NoError(w.t, err)
 	tables := levels[len(levels)-1]
+	const secondAcks = "\x00\x01A"
 	for _, key := range keys {
 		at := slices.IndexFunc(tables, func(t pebble.SSTableInfo) bool { return string(t.Largest.UserKey) >= key })
-		spoilBlock(w.t, filepath.Join(w.cfg.Dir, "data", tables[at].BackingSSTNum.String()+".sst"), key)
+		unreadable := spoilBlock(w.t, filepath.Join(w.cfg.Dir, "data", tables[at].BackingSSTNum.String()+".sst"), key)
+		spilt = spilt || string(tables[at].Smallest.UserKey) < secondAcks && unreadable(secondAcks)
 	}
 	w.node.cache.Empty()
 	var out bytes.Buffer
 	require.NoError(w.t, w.node.Backups().Salvage(w.t.Context(), &out))
 	info, err := backup.Verify(bytes.NewReader(out.Bytes()))
 	require.NoError(w.t, err)
-	return out.Bytes(), info.Loss
+	return out.Bytes(), info.Loss, spilt
 }
 
-func spoilBlock(t *testing.T, path, key string) {
+func spoilBlock(t *testing.T, path, key string) (unreadable func(key string) bool) {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	open := func(data []byte) *sstable.Reader {
@@ -58,7 +61,7 @@ func spoilBlock(t *testing.T, path, key string) {
 		t.Cleanup(func() { table.Close() })
 		return table
 	}
-	fails := func(data []byte) bool {
+	fails := func(data []byte, key string) bool {
 		it, err := open(data).NewIter(sstable.NoTransforms, nil, nil, sstable.DebugHandlesBlobContext)
 		require.NoError(t, err)
 		defer it.Close()
@@ -68,12 +71,13 @@ func spoilBlock(t *testing.T, path, key string) {
 	require.NoError(t, err)
 	for _, block := range layout.Data {
 		spoilt := bytes.Clone(data)
-		if spoilt[block.Offset] ^= 1; fails(spoilt) {
+		if spoilt[block.Offset] ^= 1; fails(spoilt, key) {
 			flipInPlace(t, path, func(int) int { return int(block.Offset) })
-			return
+			return func(key string) bool { return fails(spoilt, key) }
 		}
 	}
 	t.Fatalf("no block has %q", key)
+	return nil
 }
 
 // countsAddUp compares the app's counters, and the headers' count of records, with the repos that are loaded.
@@ -134,7 +138,11 @@ func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
 			if c.keys == nil { // The log's first block has the replica's own rows too.
 				c.keys = []string{string(binary.BigEndian.AppendUint64([]byte("\x00\x00C"), changelog.PositionAt(loaded)))}
 			}
-			file, loss := w.salvageDespite(c.keys...)
+			file, loss, spilt := w.salvageDespite(c.keys...)
+			if spilt {
+				require.Equal(t, []int{0, 1}, loss.Logs)
+				loss.Logs = loss.Logs[:1]
+			}
 			require.True(t, c.lost(loss), "%+v", loss)
 
 			restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: bytes.NewReader(file)}
