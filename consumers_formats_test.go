@@ -173,7 +173,7 @@ func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
 		if err == nil {
 			defer conn.Close()
 			// Until the shards have answered, it sends heartbeats with no cursor.
-			for msg := (client.Message{}); err == nil && msg.Cursor == "" && len(msg.Changes) == 0; {
+			for msg := (client.Message{}); err == nil && msg.Cursor == "" && len(msg.Changes) == 0 && !msg.CaughtUp; {
 				msg, err = conn.Next()
 			}
 		}

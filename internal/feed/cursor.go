@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -20,6 +21,12 @@ const EmptyCursor = "empty"
 
 // Cursor is a consumer's place: one position for each shard.
 type Cursor []changelog.Position
+
+// isPlaceless reports whether c was given out before any shard had answered, as earlier releases did.
+func (c Cursor) isPlaceless() bool {
+	return slices.ContainsFunc(c, func(p changelog.Position) bool { return p.Asked != 0 }) &&
+		!slices.ContainsFunc(c, func(p changelog.Position) bool { return !p.IsZero() })
+}
 
 // Scope is whose cursors these are. A checksum ties a cursor's text to the
 // consumer, so that one that is cut or mixed up is refused, not followed.

@@ -39,8 +39,9 @@ type answer struct {
 	err    error
 }
 
-// open returns when the subscription can begin, or has ended.
+// open returns when the subscription can begin, or has ended. Some shard has the consumer by then, so every cursor names a place.
 func (sub *Subscription) open(o Options) {
+	o.Existing = o.Existing || o.From.isPlaceless()
 	op := &opener{sub: sub, answers: make(chan answer, len(sub.feeds)), patience: time.After(openPatience), opening: changelog.Opening{
 		Name: o.Name, Spec: encodeSpec(o.Spec), FromNow: o.FromNow, Narrow: len(o.Spec.DIDs) > 0,
 		Replace: o.Replace, NoDeletes: o.NoDeletes || o.Spec.Detail == changelog.Heads,
@@ -117,7 +118,7 @@ func (op *opener) run(ready func()) {
 			op.ask(op.missing[0].feed, false)
 			op.missing, op.created, op.patience = op.missing[1:], true, time.After(openPatience)
 		}
-		if op.patience == nil && !op.placed && !needsAll {
+		if op.patience == nil && op.found && !op.placed && !needsAll {
 			ready()
 		}
 	}
