@@ -23,6 +23,8 @@ type past struct {
 	readable bool
 	// lost is set if it may have been readable then, but damage or an erasure has put its records out of reach.
 	lost bool
+	// erasedAt is the position of a later purge whose entries have been removed, or 0.
+	erasedAt uint64
 
 	// Its records are those of the copy, if any, with each of undos applied in turn.
 	copy  uint64
@@ -47,6 +49,7 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 		p.copy = s.Copy
 	}
 	damaged, erased := loaded && s.Damaged, false
+	var next Entry // the oldest after at
 	for p.place.Last > at {
 		e, found, err := r.entryAt(p.place.Last)
 		if err != nil {
@@ -56,8 +59,8 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 		}
 		loaded = e.before.Load == load.Number && e.part.Since != 0 && e.form != formErased && e.form != formUnsure
 		damaged = damaged || e.form == formUnsure && e.before.Load == load.Number
-		if p.place, erased = e.before, e.form == formErased; erased {
-			p.place.Last = at // What came before is unknown, so it counts as changed.
+		if p.place, erased, next = e.before, e.form == formErased, e; erased {
+			p.place.Last, p.erasedAt = at, e.At // What came before is unknown, so it counts as changed.
 		}
 		if !loaded {
 			continue
@@ -68,32 +71,28 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 		}
 	}
 	if p.place.Hidden > at {
-		p.place.Hidden = 0
+		p.place.Hidden, p.place.Reason = 0, ""
 	}
 	p.loaded, p.whole = loaded, loaded && !damaged
 	p.lost = p.place.Hidden == 0 && damaged || erased && (p.place.Hidden == 0 || p.place.Load != load.Number)
 	p.readable = p.place.Hidden == 0 && p.whole && (!r.History || s.Status != actor.Erased)
 	if p.head.Status = ""; p.place.Hidden != 0 || !loaded && !damaged {
-		var then string
-		if s.InLog.Last > at && !erased {
-			then, err = r.statusAt(p.place)
-		}
-		p.head.Status = cmp.Or(then, s.Status, actor.Deactivated)
+		p.head.Status, err = r.reasonAt(p.place, &next)
 	}
 	p.head.Active = p.head.Status == ""
 	return p, err
 }
 
-// statusAt returns why an account was hidden, or "". Before format 4 only its last entry said so.
-func (r *reader) statusAt(place actor.InLog) (string, error) {
+// reasonAt returns why a load could not be shown at a place, which next follows unless it is zero.
+// It asks the log alone, since the repo's state may say something else at each reading.
+func (r *reader) reasonAt(place actor.InLog, next *Entry) (string, error) {
 	if place.Reason != "" {
 		return place.Reason, nil
+	} else if next.form == formErased {
+		return next.part.Status, nil
 	}
-	e, found, err := r.entryAt(place.Last)
-	if !found || e.part.Active {
-		return "", err
-	}
-	return e.part.Status, err
+	last, _, err := r.entryAt(place.Last) // Before format 4 only that entry said why.
+	return cmp.Or(last.part.Status, actor.Deactivated), err
 }
 
 // takeBack adds an entry that is older than those before it.

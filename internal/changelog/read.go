@@ -272,8 +272,8 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.give(load, e.At, true)
 	case r.Filter.ActiveOnly && !withheld && e.concernsHiding():
 		return r.takeHiding(e, load)
-	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace && (r.resumed() || !r.neverShown(e.before)):
-		// An earlier reading may have sent the repo.
+	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:
+		return r.takeUnsent(e, r.resumed()) // Even if an earlier reading has sent the repo.
 	case mark.MaybeSent && bearsRepeats && e.part.Active && e.part.Since != 0 && e.form != formRepaired:
 		return r.sendThen(e, func() error { return r.give(load, e.At, false) })
 	case mark.MaybeSent && !r.Replace && !bearsRepeats && (e.changesRecords() || r.Filter.ActiveOnly && !e.part.Active) && r.Filter.Detail != Heads:
@@ -295,6 +295,8 @@ func (r *reader) takeChange(e *Entry) error {
 		return nil
 	case e.part.Kind == app.Status && e.part.Active && e.part.Since == 0:
 		return nil // Its next load says that a purged account is back. If that is withheld, nothing would take this back.
+	case e.form == formErased && r.precedesResume(e.At):
+		return r.takeUnsent(e, true)
 	case e.form != formChange && e.part.Since != 0 && !r.NoDeletes && r.Filter.Detail != Heads:
 		return lacksDeletes(e)
 	}

@@ -14,6 +14,9 @@ const turnsAgain = AllLoads + 1
 
 func (r *reader) resumed() bool { return r.Consumer.Resumed != 0 }
 
+// precedesResume reports whether a purge at a position may come without its ops. No backup has those that an erasure had set aside.
+func (r *reader) precedesResume(purge uint64) bool { return purge != 0 && purge < r.Consumer.Resumed }
+
 // replacesAll reports whether the consumer takes each repo in place of whatever it holds from before a restore.
 func (r *reader) replacesAll() bool { return r.Next.Doubt != 0 || r.resumed() && r.Replace }
 

@@ -42,6 +42,8 @@ func (r *reader) withdraw(head Part, load store.Load, at uint64) error {
 		return err
 	case !p.whole && r.Replace:
 		return r.givePast(p, load.Number, at, true)
+	case !p.whole && r.precedesResume(p.erasedAt):
+		return r.sendHiding(head, at)
 	case !p.whole:
 		return fmt.Errorf("%w: it lacks the deletes of %s, which is hidden, and whose copy is damaged or erased", ErrLapsed, load.DID)
 	}

@@ -102,7 +102,7 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 			log.Named = e.At
 		}
 		e.returned = repo.Load != 0 || repo.Forgotten && p.Rev != 0
-		*repo = actor.InLog{Load: log.Loads, Last: repo.Last}
+		*repo = actor.InLog{Load: log.Loads, Last: repo.Last, Reason: repo.Reason}
 		if e.form == formLoad && !e.returned {
 			if repo.Ahead = p.Rev; e.newSince != 0 {
 				repo.Streamed = atp.RevAt(TimeOf(e.newSince), 0)
