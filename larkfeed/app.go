@@ -3,7 +3,7 @@
 //
 // Its rows are most of what a backfill writes, so it keeps few, and short ones.
 // A like, repost, reply or follow is one addition to a counter whose key is 24 bytes
-// or less, and the first three are an empty index entry of 36 bytes too. A post is one
+// or less. The first three are an empty index entry of 36 bytes too, and a follow is a private key. A post is an entry
 // of 12 bytes for each distinct word, or up to two for each letter of a script without spaces.
 // No text is stored: search reads it from the mirror, which also makes its results exact although words are only hashed.
 //
@@ -27,11 +27,11 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: app{listsReactions: true, terms: terms}, ActiveOnly: true, Previous: &version3}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: app{listsReactions: true, distinctFollowers: true, terms: terms}, ActiveOnly: true, Previous: &version3}
 
 type app struct {
-	listsReactions bool
-	terms          func(text string) iter.Seq[string]
+	listsReactions, distinctFollowers bool
+	terms                             func(text string) iter.Seq[string]
 }
 
 func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
@@ -45,6 +45,7 @@ func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.B
 			w.record(collection, rkey, op.Record, +1)
 		}
 	}
+	w.writeFollows()
 	return nil
 }
 
@@ -55,6 +56,9 @@ type writer struct {
 	change     *atmirror.Change
 	key, entry []byte
 	hashes     []uint32
+	// follows has the net follow records that are yet to be written, by the account's key.
+	follows      map[string]int64
+	wroteFollows bool
 }
 
 // record adds a record's rows (+1) or takes them away (-1).
@@ -68,8 +72,11 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 		w.reaction(repostTag, rkey, record, delta)
 	case follows:
 		if did, ok := record.Text("subject"); ok {
-			w.key = accountKey(w.key[:0], did)
-			w.batch.Add(w.key, delta)
+			if w.key = accountKey(w.key[:0], did); w.distinctFollowers {
+				w.follow(delta)
+			} else {
+				w.batch.Add(w.key, delta)
+			}
 		}
 	case posts:
 		w.post(rkey, record, delta)

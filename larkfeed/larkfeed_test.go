@@ -38,6 +38,7 @@ func truthOf(net *sim.Network) truth {
 			continue
 		}
 		records, _ := repo.Records(state.Rev)
+		followed := map[string]bool{}
 		for r := range records {
 			w.Collections[r.Collection]++
 			switch subject := string(r.Subject); r.Collection {
@@ -46,7 +47,9 @@ func truthOf(net *sim.Network) truth {
 			case reposts:
 				w.Posts[subject] = reactions{w.Posts[subject].Likes, w.Posts[subject].Reposts + 1}
 			case follows:
-				w.Accounts[subject] = audience{w.Accounts[subject].Followers + 1}
+				if !followed[subject] {
+					w.Accounts[subject], followed[subject] = audience{w.Accounts[subject].Followers + 1}, true
+				}
 			case posts:
 				w.texts["at://"+repo.DID()+"/"+string(r.Path)] = string(r.Text)
 			}

@@ -10,7 +10,7 @@ import (
 
 // A mirror that has an earlier version answers from it while it builds the present one.
 var (
-	// version3 took a sentence without spaces for one word, and told a composed letter from a decomposed one.
+	// version3 took a sentence without spaces for one word, told a composed letter from a decomposed one, and counted follow records as followers.
 	version3 = atmirror.AppConfig{Name: "larkfeed", Version: 3, App: app{listsReactions: true, terms: wholeRuns}, ActiveOnly: true, Previous: &version2}
 	// version2 also cut words at combining marks.
 	version2 = atmirror.AppConfig{Name: "larkfeed", Version: 2, App: app{listsReactions: true, terms: fragments}, ActiveOnly: true, Previous: &version1}

@@ -160,7 +160,10 @@ func (r *recorder) finalTotals(repo sim.Repo) map[string]int64 {
 		for record := range records {
 			totals["records "+record.Collection] += n
 			if what, ok := subjectCounts[record.Collection]; ok && xxhash.Sum64(record.Subject)%subjectOneIn == 0 {
-				totals[what+string(record.Subject)] += n
+				key := what + string(record.Subject)
+				if totals[key] += n; what == "followers " {
+					totals[key] = min(totals[key], 1)
+				}
 			}
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	posts   = "app.bsky.feed.post"
 
 	countsPath = "/larkfeed/counts"
+	appsPath   = "/v1/apps"
 
 	// recordsPerSample: a network with more records than this has only a share of
 	// its posts and accounts compared, chosen by hash. Collections are always exact.
@@ -87,6 +88,10 @@ func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 	if err := each(ctx, len(searches), func(i int) error { return f.ask(ctx, searches[i]) }); err != nil {
 		return err
 	}
+	distinct, err := f.countsDistinctFollowers(ctx)
+	if err != nil {
+		return err
+	}
 	parts, err := fold(ctx, f.Net.NumRepos(), func() expectation { return expectation{} }, func(e expectation, i int) error {
 		repo, rev, visible := f.Net.Repo(i), f.Feed.view(i).rev, f.served(i) != 0
 		if base, _ := repo.Base(); base != rev { // What has since been deleted must count for nothing.
@@ -94,11 +99,17 @@ func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 				e.count(r, 0, oneIn)
 			}
 		}
-		did := repo.DID()
+		did, followed := repo.DID(), map[string]bool{}
 		for r := range recordsAt(repo, rev) {
 			if !visible {
 				e.count(r, 0, oneIn)
 				continue
+			}
+			if r.Collection == follows && distinct {
+				if followed[string(r.Subject)] {
+					r.Subject = nil
+				}
+				followed[string(r.Subject)] = true
 			}
 			if e.count(r, 1, oneIn); r.Collection != posts {
 				continue
@@ -129,6 +140,18 @@ func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 	fig["counts_checked"], fig["searches_checked"] = float64(len(want)), float64(len(searches))
 	batches := slices.Collect(slices.Chunk(slices.Collect(maps.Keys(want)), countsBatch))
 	return each(ctx, len(batches), func(i int) error { return f.compareCounts(ctx, f.node(i), batches[i], want) })
+}
+
+// countsDistinctFollowers is false for the versions of Larkfeed before the fourth, which count follow records.
+func (f *Final) countsDistinctFollowers(ctx context.Context) (bool, error) {
+	type version struct {
+		Name    string
+		Version int
+		Live    bool
+	}
+	var versions []version
+	err := f.call(ctx, f.URLs[0]+appsPath, nil, &versions)
+	return !slices.ContainsFunc(versions, func(v version) bool { return v.Name == "larkfeed" && v.Live && v.Version < 4 }), err
 }
 
 func (f *Final) compareCounts(ctx context.Context, node string, batch []counter, want expectation) error {

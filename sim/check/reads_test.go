@@ -67,6 +67,7 @@ func naiveLarkfeed(t *testing.T, net *sim.Network, spoil func(sim.Record) (times
 	var all []post
 	counts := countsReply{map[string]postCounts{}, map[string]accountCounts{}, map[string]int64{}}
 	for i := range net.NumRepos() {
+		followed := map[string]bool{}
 		for r := range recordsAt(net.Repo(i), net.Repo(i).State().Rev) {
 			for range spoil(r) {
 				subject := string(r.Subject)
@@ -77,7 +78,9 @@ func naiveLarkfeed(t *testing.T, net *sim.Network, spoil func(sim.Record) (times
 				case reposts:
 					p.Reposts++
 				case follows:
-					counts.Accounts[subject] = accountCounts{counts.Accounts[subject].Followers + 1}
+					if !followed[subject] {
+						counts.Accounts[subject], followed[subject] = accountCounts{counts.Accounts[subject].Followers + 1}, true
+					}
 				case posts:
 					all = append(all, post{"at://" + net.Repo(i).DID() + "/" + string(r.Path), string(r.Text)})
 				}
@@ -90,7 +93,9 @@ func naiveLarkfeed(t *testing.T, net *sim.Network, spoil func(sim.Record) (times
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = counts
-		if r.URL.Path != countsPath {
+		if r.URL.Path == appsPath {
+			reply = []any{}
+		} else if r.URL.Path != countsPath {
 			reply = map[string]any{"posts": slices.DeleteFunc(slices.Clone(all), func(p post) bool {
 				return slices.ContainsFunc(words([]byte(r.FormValue("q"))), func(w string) bool { return !slices.Contains(words([]byte(p.Text)), w) })
 			})}

@@ -1,0 +1,37 @@
+package larkfeed
+
+import (
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/apptest"
+)
+
+func TestAnAccountIsOneFollowerHoweverOftenItFollows(t *testing.T) {
+	t.Parallel()
+	m := apptest.Start(t, withApp(*Config.Previous))
+	ann, bob, cat := m.Account("ann"), m.Account("bob"), m.Account("cat")
+	ofAnn := map[string]string{"subject": ann.DID}
+	requireFollowers := func(wantAnn, wantCat count) {
+		t.Helper()
+		have := get[counts](t, m, "/larkfeed/counts", url.Values{"account": {ann.DID, cat.DID}}).Accounts
+		require.Equal(t, map[string]audience{ann.DID: {wantAnn}, cat.DID: {wantCat}}, have)
+	}
+	first, second := bob.Create(follows, ofAnn), bob.Create(follows, ofAnn)
+	cat.Create(follows, ofAnn)
+	m.Restart(withApp(Config)) // It gets those in snapshots.
+	requireFollowers(2, 0)
+	third := bob.Create(follows, ofAnn)
+	requireFollowers(2, 0)
+	bob.SetStatus("deactivated")
+	requireFollowers(1, 0)
+	bob.SetStatus("active")
+	requireFollowers(2, 0)
+	bob.Delete(first)
+	bob.Put(second, map[string]string{"subject": cat.DID})
+	requireFollowers(2, 1)
+	bob.Delete(third)
+	requireFollowers(1, 1)
+}
