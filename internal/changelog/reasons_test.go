@@ -32,7 +32,9 @@ func TestReplacementsGiveTheSameReasonsAtEveryReading(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
 		m.faults, m.sound, m.dids = true, true, m.dids[:4]
 		k := newKeeper(m.t, m.Shard)
-		m.run(300, nil)
+		for range 150 {
+			m.act()
+		}
 		if m.chance(2) {
 			m.trim(changelog.Retention{})
 		}
@@ -48,7 +50,9 @@ func TestReplacementsGiveTheSameReasonsAtEveryReading(t *testing.T) {
 			}
 			require.Equal(m.t, before, now[:min(len(before), len(now))])
 			before = now
-			m.run(10, nil)
+			for range 5 {
+				m.act()
+			}
 		}
 	})
 }
