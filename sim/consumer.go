@@ -184,6 +184,10 @@ func (c *consumer) stream(ctx context.Context) {
 				continue
 			}
 		}
+		if narrow := n.outages.of("spare-narrow"); c.relay.spare && len(frames) > 0 && narrow.met(-1) {
+			frames = frames[:1]
+			syncx.Sleep(ctx, time.Second/time.Duration(narrow.count()))
+		}
 		c.pos += int64(len(frames))
 		c.live = c.live || c.pos == w.end
 		if len(frames) == 0 {

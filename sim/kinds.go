@@ -89,6 +89,7 @@ func init() {
 		"relay-renumber":   {network: (*Network).relayFault},
 		"relay-replay":     {network: (*Network).relayFault},
 		"relay-late":       {network: markNetwork},
+		"spare-narrow":     {network: markNetwork},
 		"seq-gap":          {network: (*Network).relayFault},
 	}
 	for name := range flaws {

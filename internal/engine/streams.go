@@ -99,6 +99,7 @@ func (n *Node) openStreams() {
 		})
 		n.streams = append(n.streams, stream{router, src.Origin})
 		n.env.Sources[i].Subscribe = func(s int, after atp.Seq, mark firehose.Mark) shard.Tail { return router.Subscribe(s, after, mark) }
+		n.env.Sources[i].Seek = router.Seek
 		n.wg.Go(router.Wait)
 		n.wg.Go(func() { n.offerWhileSlow(router, src.Origin, place) })
 		n.wg.Go(func() { n.offerWhenSilent(router, src.Origin, place) })

@@ -30,7 +30,6 @@ const (
 	readBufferBytes = 256 << 10
 
 	noCursor atp.Seq = -1
-	maxSeq   atp.Seq = 1<<53 - 1
 
 	// maxStuck connections in a row that echo and then break mean that the next frame cannot be sent.
 	maxStuck = 5
@@ -43,7 +42,7 @@ var (
 	errRenumbered = errors.New("the relay's numbering has changed")
 )
 
-// reader is what the two kinds of connection do differently. Source.stream
+// reader is what the two kinds of connection do differently. Endpoint.stream
 // calls frame from one goroutine and tick from another.
 type reader interface {
 	opened(now time.Time)
@@ -54,71 +53,105 @@ type reader interface {
 }
 
 // stream runs one connection until it fails, r ends it, or ctx ends.
-func (s *Source) stream(ctx context.Context, cursor atp.Seq, r reader) error {
+func (e *Endpoint) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	ws, sock, err := s.dial(ctx, cursor)
+	ws, sock, err := e.dial(ctx, cursor)
 	if err != nil {
 		return handshakeError{err}
 	}
 	r.opened(time.Now())
 	wg.Go(func() {
-		cancel(s.watch(ctx, ws, r))
+		cancel(e.watch(ctx, ws, r))
 		ws.Close()
 	})
-	cancel(readFrames(ctx, ws, sock, r))
+	cancel(e.readFrames(ctx, ws, sock, r))
 	return context.Cause(ctx)
 }
 
-func (s *Source) watch(ctx context.Context, ws *websocket.Conn, r reader) error {
+func (e *Endpoint) watch(ctx context.Context, ws *websocket.Conn, r reader) error {
 	pinged := time.Now()
-	for syncx.Sleep(ctx, s.time.tick) {
+	for syncx.Sleep(ctx, e.time.tick) {
 		now := time.Now()
 		if err := r.tick(now); err != nil {
 			return err
 		}
-		if now.Sub(pinged) >= s.time.ping {
+		if now.Sub(pinged) >= e.time.ping {
 			pinged = now
 			// A ping that cannot be sent gets no pong, and the read deadline reports that.
-			_ = ws.WriteControl(websocket.PingMessage, nil, now.Add(s.time.ping))
+			_ = ws.WriteControl(websocket.PingMessage, nil, now.Add(e.time.ping))
 		}
 	}
 	return nil
 }
 
-func readFrames(ctx context.Context, ws *websocket.Conn, sock *socket, r reader) error {
-	var (
-		buf   bytes.Buffer
-		limit io.LimitedReader
-		h     verify.Header
-	)
+func (e *Endpoint) readFrames(ctx context.Context, ws *websocket.Conn, sock *socket, r reader) error {
+	in := frameReader{Endpoint: e, ws: ws, sock: sock, to: r}
 	for {
-		_, message, err := ws.NextReader() // It discards the rest of an oversized message.
-		if err != nil {
-			return err
-		}
-		buf.Reset()
-		limit = io.LimitedReader{R: message, N: verify.MaxFrameBytes + 1}
-		if _, err := buf.ReadFrom(&limit); err != nil {
-			return err
-		}
-		h, err = verify.Peek(buf.Bytes())
-		switch {
-		case err != nil || limit.N == 0 || h.Seq < 0 || h.Seq > maxSeq:
-			h = verify.Header{}
-		case h.Kind == verify.KindError && h.Name == "FutureCursor":
-			return errRenumbered
-		case h.Kind == verify.KindError:
-			return fmt.Errorf("the relay sent the error %.100q", h.Name)
-		case h.Kind == verify.KindInfo, h.Kind == verify.KindUnknown && h.Seq == 0:
-			continue // OutdatedCursor says no more than the missing echo will.
-		}
-		if err := r.frame(ctx, &h, buf.Bytes(), sock.readAt); err != nil {
+		if err := in.next(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// frameReader has what one connection reuses for each frame.
+type frameReader struct {
+	*Endpoint
+	ws   *websocket.Conn
+	sock *socket
+	to   reader
+
+	buf    bytes.Buffer
+	limit  io.LimitedReader
+	header verify.Header
+}
+
+func (in *frameReader) next(ctx context.Context) (err error) {
+	if _, in.limit.R, err = in.ws.NextReader(); err != nil { // It discards the rest of an oversized message.
+		return err
+	}
+	in.buf.Reset()
+	if in.large != nil {
+		if err := in.fill(smallFrameBytes); err != nil || in.buf.Len() < smallFrameBytes {
+			return in.pass(ctx, err)
+		}
+		if err := in.large.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer func() { in.buf = bytes.Buffer{} }()
+		trickling := time.AfterFunc(in.time.dead, func() { in.ws.Close() })
+		defer in.large.Release(1)
+		defer trickling.Stop()
+	}
+	return in.pass(ctx, in.fill(verify.MaxFrameBytes+1))
+}
+
+// fill reads the message until the buffer has so many bytes.
+func (in *frameReader) fill(size int) error {
+	in.limit.N = int64(size - in.buf.Len())
+	_, err := in.buf.ReadFrom(&in.limit)
+	return err
+}
+
+// pass hands the buffer on, unless reading it has failed.
+func (in *frameReader) pass(ctx context.Context, err error) error {
+	if err != nil {
+		return err
+	}
+	h := &in.header
+	switch *h, err = verify.Peek(in.buf.Bytes()); {
+	case err != nil || in.buf.Len() > verify.MaxFrameBytes:
+		*h = verify.Header{}
+	case h.Kind == verify.KindError && h.Name == "FutureCursor":
+		return errRenumbered
+	case h.Kind == verify.KindError:
+		return fmt.Errorf("the server sent the error %.100q", h.Name)
+	case h.Seq == 0 && in.large == nil:
+		return nil // OutdatedCursor says no more than the missing echo will. A host's notices count towards its limit.
+	}
+	return in.to.frame(ctx, h, in.buf.Bytes(), in.sock.readAt)
 }
 
 // refusal is a failed upgrade.
@@ -128,26 +161,25 @@ type refusal struct {
 }
 
 func (r *refusal) Error() string {
-	return fmt.Sprintf("the relay refused the stream with HTTP %d %s", r.status, http.StatusText(r.status))
+	return fmt.Sprintf("the server refused the stream with HTTP %d %s", r.status, http.StatusText(r.status))
 }
 
-func (s *Source) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *socket, error) {
-	target, err := streamURL(s.cfg.URL, cursor)
+func (e *Endpoint) dial(ctx context.Context, cursor atp.Seq) (*websocket.Conn, *socket, error) {
+	target, err := streamURL(e.url, cursor)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.pause.check(); err != nil {
+	if err := e.pause.check(); err != nil {
 		return nil, nil, err
 	}
-	sock := &socket{time: &s.time}
-	ws, resp, err := machine.WebSocket{
-		Dialer: websocket.Dialer{ReadBufferSize: readBufferBytes, HandshakeTimeout: s.time.dead},
-		Net:    s.cfg.Net, UserAgent: s.cfg.UserAgent,
-		Wrap: func(conn net.Conn) net.Conn { sock.Conn = conn; return sock },
-	}.Open(ctx, target) //nolint:bodyclose // Open has closed it.
+	sock := &socket{time: e.time}
+	ws, resp, err := e.open(ctx, machine.WebSocket{ //nolint:bodyclose // It is closed.
+		Dialer: websocket.Dialer{ReadBufferSize: e.bufferBytes, HandshakeTimeout: e.time.dead},
+		Wrap:   func(conn net.Conn) net.Conn { sock.Conn = conn; return sock },
+	}, target)
 	if err != nil && resp != nil {
 		wait := budget.ParseHeaders(resp.Header, time.Now()).RetryAfter
-		s.pause.extend(wait)
+		e.pause.extend(wait)
 		err = &refusal{resp.StatusCode, wait}
 	}
 	sock.open = true

@@ -167,10 +167,12 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 	s.status.Bytes += int64(len(data))
 	if h.Seq == 0 {
 		s.status.Unreadable++
+		s.status.Garbled++
 		l.junk.add(l.head)
 		l.reportJunkLocked(at)
 		return nil
 	}
+	s.status.Garbled = 0
 	if err := l.makeRoomLocked(ctx, h, len(kept)+entryOverhead); err != nil {
 		return err
 	}

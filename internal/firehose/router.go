@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -41,10 +43,12 @@ type RouterConfig struct {
 // follower that hears nothing good of the reader for a few seconds reads the
 // relay itself until it does.
 type Router struct {
-	cfg   RouterConfig
-	time  timing
-	wg    sync.WaitGroup
-	pause pause
+	cfg       RouterConfig
+	time      timing
+	wg        sync.WaitGroup
+	pause     pause
+	searches  singleflight.Group
+	searching syncx.LongMutex
 
 	mu     sync.Mutex
 	ctx    context.Context

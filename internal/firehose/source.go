@@ -112,6 +112,8 @@ type Status struct {
 	Error     string `json:"error,omitempty"` // why it is not connected
 	// Fruitless counts the connections in a row that the relay has ended before any frame. One that lasts ends the row.
 	Fruitless int `json:"fruitless,omitempty"`
+	// Garbled counts the frames in a row that were unreadable.
+	Garbled int `json:"garbled,omitempty"`
 	// Resuming says that the connection has yet to show that it goes on from the cursor.
 	Resuming bool `json:"-" cbor:"resuming,omitempty"`
 	// Slow says that the live connection is falling behind, though it waits for no shard.
@@ -123,7 +125,7 @@ type Status struct {
 }
 
 // Works reports whether there is a connection, and no reason to think that it will bring nothing.
-func (s Status) Works() bool { return s.Connected && s.Fruitless < 2 }
+func (s Status) Works() bool { return s.Connected && s.Fruitless < 2 && s.Garbled < 8 }
 
 // Source is one stream.
 type Source struct {

@@ -52,8 +52,8 @@ func (t *trial) tick(now time.Time) error {
 
 // Try reads the relay from a cursor for a moment, and returns how far it got in a second, or 0 if it failed.
 func (r *Router) Try(ctx context.Context, after atp.Seq) (rate float64) {
-	src, t := &Source{cfg: r.cfg.Config, time: r.time, pause: &r.pause}, &trial{length: r.time.slice}
-	if !errors.Is(src.stream(ctx, after, t), errTried) {
+	t := &trial{length: r.time.slice}
+	if !errors.Is(r.endpoint().stream(ctx, after, t), errTried) {
 		return 0
 	}
 	return float64(t.last-t.first) / t.lastAt.Sub(t.firstAt).Seconds()

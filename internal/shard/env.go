@@ -110,6 +110,7 @@ type Source struct {
 	Origin    string
 	IsHost    bool // by the operator's word
 	Subscribe func(shard int, after atp.Seq, mark firehose.Mark) Tail
+	Seek      func(context.Context, time.Time) (atp.Seq, error)
 }
 
 // Tail is one shard's events from a source. See firehose.Tail.

@@ -33,6 +33,8 @@ type stream struct {
 	l      *Leader
 	source Source
 	sub    atomic.Pointer[Tail]
+	// date is that of the last frame, and movedAt when the last batch was dealt.
+	date, movedAt moment
 
 	mu      sync.Mutex
 	batches []*frameBatch // not finished, or behind one that is not
@@ -43,96 +45,128 @@ type frameBatch struct {
 	through atp.Seq
 	mark    firehose.Mark
 	arrived time.Time
+	date    actor.Time // that its last frame claims
 	left    int
 }
 
 // pump calls placed once the header has a cursor for the source.
 func (s *stream) pump(placed func()) error {
 	l := s.l
-	var cursor atp.Seq
-	var mark uint64
-	var others int
-	var owed bool
-	l.log.Locked(func(h *store.Header) {
-		cursor, mark, others, owed = h.Cursors[s.source.Origin], h.Marks[s.source.Origin], len(h.Cursors), h.SweepOwed != 0
-	})
-	if owed {
-		l.suspectLoss()
-	}
-	sub := s.source.Subscribe(int(l.shard), cursor, firehose.Mark(mark))
-	defer sub.Close()
-	s.sub.Store(&sub)
-	// A source that is new to a shard with a past cannot vouch for the time before.
-	lost := cursor == 0 && others >= len(l.streams)
+	cursor, lost := s.open()
+	defer func() { (*s.sub.Load()).Close() }()
 	if cursor != 0 {
 		placed()
 	}
 	streamRoom := l.env.streamRoom()
 	room := semaphore.NewWeighted(streamRoom)
-	for {
+	for afterLoss, rewound := false, false; ; {
+		sub := *s.sub.Load()
 		batch, err := sub.Next(l.ctx)
 		if err != nil {
 			return err
 		}
 		if lost || batch.Lost {
 			l.suspectLoss()
-			lost = false
+			lost, afterLoss, rewound = false, true, rewound || cursor <= 1 || batch.Through < cursor
+		}
+		if afterLoss && len(batch.Frames) > 0 {
+			skipTo := s.afterLoss(batch.Frames[0], rewound)
+			if afterLoss, rewound = false, false; skipTo > batch.Through {
+				sub.Close()
+				s.sub.Store(new(s.source.Subscribe(int(l.shard), skipTo, 0)))
+				batch = firehose.Batch{Through: skipTo}
+			}
 		}
 		if len(batch.Frames) > 0 && sub.Behind() {
 			l.env.Pacer.Behind(time.Now())
 		}
-		b := s.begin(batch)
-		for i, f := range batch.Frames {
-			ev, err := verify.ParseEvent(f.Data)
-			if err != nil {
-				l.env.Stats.Rejected.Add(1)
-				s.finish(b)
-				continue
-			}
-			l.awaitExport(l.ctx)
-			l.awaitDate(ev.Rev)
-			if i == 0 && ev.Kind == verify.KindCommit {
-				l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
-			}
-			weight := int64(len(f.Data))
-			running, hints := l.isRunning(ev.DID)
-			if !running {
-				weight = max(weight, streamRoom/reposInHand)
-			}
-			if err := room.Acquire(l.ctx, weight); err != nil {
-				return err
-			}
-			checked := l.checkAhead(ev, hints.keyFor(ev), f.At.Add(-hints.headStart))
-			l.send(ev.DID, message{func(r *repo) {
-				if !r.skipsChecks(ev) {
-					checked()
-				}
-				r.take(s.source.Origin, ev, f)
-			}, func(*entry.Ticket) {
-				room.Release(weight)
-				s.finish(b)
-			}})
+		if err := s.deal(batch, room, streamRoom); err != nil {
+			return err
 		}
-		s.finish(b)
 		if cursor == 0 {
 			// Taking all the room waits for the frames, and so for the cursor.
 			if err := room.Acquire(l.ctx, streamRoom); err != nil {
 				return err
 			}
 			room.Release(streamRoom)
-			cursor = batch.Through
 			placed()
 		}
+		cursor = batch.Through
 		if err := l.log.Wait(l.ctx, l.log.Backlog()); err != nil {
 			return err
 		}
 	}
 }
 
+// open subscribes. If the shard has no cursor yet, lost says that its first one will follow a loss.
+func (s *stream) open() (cursor atp.Seq, lost bool) {
+	l, origin := s.l, s.source.Origin
+	var mark uint64
+	var owed bool
+	l.log.Locked(func(h *store.Header) {
+		cursor, mark, owed = h.Cursors[origin], h.Marks[origin], h.SweepOwed != 0
+		// A source that replaces another cannot vouch for the time before.
+		lost = cursor == 0 && len(h.Cursors) >= len(l.streams)
+		s.date.set(h.StreamedTo)
+	})
+	if cursor == 0 {
+		cursor = s.firstCursor()
+	}
+	if owed || lost && cursor != 0 {
+		l.suspectLoss()
+	}
+	if cursor != 0 {
+		l.log.MoveCursor(origin, cursor, mark)
+	}
+	s.sub.Store(new(s.source.Subscribe(int(l.shard), cursor, firehose.Mark(mark))))
+	return cursor, lost && cursor == 0
+}
+
+// deal queues a batch's frames for their repos, as far as room allows at a time.
+func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes int64) error {
+	l, b := s.l, s.begin(batch)
+	for i, f := range batch.Frames {
+		ev, err := verify.ParseEvent(f.Data)
+		if err != nil {
+			l.env.Stats.Rejected.Add(1)
+			s.finish(b)
+			continue
+		}
+		l.awaitExport(l.ctx)
+		l.awaitDate(ev.Rev)
+		if i == 0 && ev.Kind == verify.KindCommit {
+			l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
+		}
+		weight := int64(len(f.Data))
+		running, hints := l.isRunning(ev.DID)
+		if !running {
+			weight = max(weight, roomBytes/reposInHand)
+		}
+		if err := room.Acquire(l.ctx, weight); err != nil {
+			return err
+		}
+		checked := l.checkAhead(ev, hints.keyFor(ev), f.At.Add(-hints.headStart))
+		l.send(ev.DID, message{func(r *repo) {
+			if !r.skipsChecks(ev) {
+				checked()
+			}
+			r.take(s.source.Origin, ev, f)
+		}, func(*entry.Ticket) {
+			room.Release(weight)
+			s.finish(b)
+		}})
+	}
+	if s.movedAt.set(l.clock.now()); b.date != 0 {
+		s.date.set(b.date)
+	}
+	s.finish(b)
+	return nil
+}
+
 func (s *stream) begin(batch firehose.Batch) *frameBatch {
 	b := &frameBatch{through: batch.Through, mark: batch.Mark, left: len(batch.Frames) + 1}
 	if len(batch.Frames) > 0 {
-		b.arrived = batch.Frames[0].At
+		b.arrived, b.date = batch.Frames[0].At, s.l.dateOf(batch.Frames[len(batch.Frames)-1])
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -147,10 +181,13 @@ func (s *stream) finish(b *frameBatch) {
 	defer s.mu.Unlock()
 	b.left--
 	var last *frameBatch
+	var date actor.Time
 	for len(s.batches) > 0 && s.batches[0].left == 0 {
 		last, s.batches = s.batches[0], s.batches[1:]
+		date = max(date, last.date)
 	}
 	if last != nil {
+		s.l.log.Locked(func(h *store.Header) { h.StreamedTo = max(h.StreamedTo, date) })
 		s.l.log.MoveCursor(s.source.Origin, last.through, uint64(last.mark))
 	}
 }

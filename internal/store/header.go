@@ -29,6 +29,11 @@ type Header struct {
 	Cursors map[string]atp.Seq `cbor:"6,keyasint,omitempty"`
 	// Marks tells, for each cursor, the event there from one in another numbering.
 	Marks map[string]uint64 `cbor:"97,keyasint,omitempty"`
+	// StreamedTo is the latest date that a frame before a cursor has claimed. HoleFrom is what that
+	// was when every stream lost a stretch, which was noticed at HoleSeenAt.
+	StreamedTo actor.Time `cbor:"140,keyasint,omitempty"`
+	HoleFrom   actor.Time `cbor:"141,keyasint,omitempty"`
+	HoleSeenAt actor.Time `cbor:"142,keyasint,omitempty"`
 	// LogFloor is above every position of a log that was dropped.
 	LogFloor      uint64   `cbor:"7,keyasint,omitempty"`
 	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`

@@ -157,7 +157,7 @@ func TestBadCommitsFailAtTheRightStage(t *testing.T) {
 		"trailing byte":  {append(good.Frame(1), 0), unparsed, verify.ErrMalformed},
 		"no seq":         {with("seq", nil), unparsed, verify.ErrMalformed},
 		"seq 0":          {with("seq", 0), unparsed, verify.ErrMalformed},
-		"seq 2^53":       {with("seq", 1<<53), unparsed, verify.ErrMalformed},
+		"seq 2^62":       {with("seq", 1<<62), unparsed, verify.ErrMalformed},
 		"bad DID":        {with("repo", "alice"), unparsed, verify.ErrMalformed},
 		"two DIDs":       {bytes.Replace(with("repp", vt.DID(7)), []byte("repp"), []byte("repo"), 1), unparsed, verify.ErrMalformed},
 		"short rev":      {with("rev", "3jzfcijpj2z2"), unparsed, verify.ErrMalformed},

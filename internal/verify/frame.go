@@ -37,7 +37,8 @@ func (k Kind) didField() string {
 	return "did"
 }
 
-const maxSeq = 1<<53 - 1
+// MaxSeq leaves room to add to a seq. The protocol stops at 2^53, but some servers do not.
+const MaxSeq = 1<<62 - 1
 
 // Header is what routing needs of a frame. It aliases the frame.
 type Header struct {
@@ -60,7 +61,7 @@ func Peek(frame []byte) (h Header, err error) {
 	h.body = in.Rest()
 	switch h.Kind {
 	case KindUnknown:
-		if seq, _ := h.body.Int("seq"); seq > 0 && seq <= maxSeq {
+		if seq, _ := h.body.Int("seq"); seq > 0 && seq <= MaxSeq {
 			h.Seq = atp.Seq(seq)
 		}
 	case KindInfo:
@@ -101,7 +102,7 @@ func (h Header) Time() time.Time {
 
 // readSeq returns 0 for a seq that is out of range.
 func readSeq(in *dagcbor.Reader) atp.Seq {
-	if seq := in.Int(); seq > 0 && seq <= maxSeq {
+	if seq := in.Int(); seq > 0 && seq <= MaxSeq {
 		return atp.Seq(seq)
 	}
 	return 0
