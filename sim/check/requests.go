@@ -90,6 +90,7 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	}
 	fig["host_requests"], fig["refused"], fig["needless_fetches"] = requests, refused, needless
 	fig["broken_exports"] = broken
+	log.countKinds(l, fig)
 	fig.Ratio("refused_share", refused, requests)
 
 	fig["lookups"], fig["needless_lookups"], fig["directory_refused"] = 0, 0, 0
