@@ -319,9 +319,7 @@ func (r *repo) forgetApplied() {
 // afterSave returns what to do once the present state is in the store.
 func (r *repo) afterSave() func() {
 	l := r.l
-	was, wasWanted := store.QueueOf(&r.saved.State)
-	queue, wanted := store.QueueOf(&r.State)
-	wanted = wanted && (!wasWanted || was != queue)
+	joined := store.QueuesJoined(&r.saved.State, &r.State)
 	wake := r.WakeAt()
 	if wake == r.saved.WakeAt() && !r.saved.HasWorkInHand() {
 		wake = 0
@@ -333,7 +331,7 @@ func (r *repo) afterSave() func() {
 		l.foundHost(r.Host, true)
 	}
 	return func() {
-		if wanted {
+		for _, queue := range joined {
 			l.notify(queue)
 		}
 		if wake != 0 {

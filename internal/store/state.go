@@ -89,6 +89,7 @@ func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 	if is, wanted := QueueOf(now); was != is || wasWanted != wanted {
 		w.move(wasWanted, s.queue(was).str(did), wanted, s.queue(is).str(did))
 	}
+	w.moveAwaited(did, old, now)
 	timer := func(at actor.Time) key { return s.key(tagTimer).u64(uint64(at)).str(did) }
 	hadWork, hasWork := old.HasWorkInHand(), now.HasWorkInHand()
 	if hadWork != hasWork {

@@ -110,11 +110,11 @@ type queueKey struct {
 
 type queue struct {
 	queueKey
-	rowCursors []rowCursor // read in turn, from the front
-	next       []item
+	lanes []lane // the least urgent first
+	turns int    // that its lanes have had
 
 	listed  *pool // in whose readyList it is; an entry in another pool's is stale
-	reading bool
+	reading *lane
 	failing bool // its host was down, and no job has succeeded since
 	asleep  bool // until a timer says that its host may be tried again
 	level   uint8
@@ -185,15 +185,20 @@ func (d *Dispatcher) Notify(id int, host string, class priority.Class) {
 func (s *shard) live() bool { return !s.ended && s.ctx.Err() == nil }
 
 func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
+	rows := key.class
+	if slices.Contains(repairRows, rows) {
+		key.class = priority.Repair
+	}
 	q := d.queues[key]
 	if q == nil {
-		q = &queue{queueKey: key, level: longLevel - 1, window: firstWindow, usual: usualWindow, maxAsking: 1}
+		q = &queue{queueKey: key, lanes: lanesOf(key.class), level: longLevel - 1, window: firstWindow, usual: usualWindow, maxAsking: 1}
 		d.queues[key] = q
 	}
-	if i := slices.IndexFunc(q.rowCursors, func(l rowCursor) bool { return l.shard == s }); i < 0 {
-		q.rowCursors = append(q.rowCursors, rowCursor{shard: s})
-	} else if q.rowCursors[i].after != "" || i == 0 && q.reading {
-		q.rowCursors[i].again = true
+	l := &q.lanes[max(0, slices.Index(repairRows, rows))]
+	if i := slices.IndexFunc(l.cursors, func(c rowCursor) bool { return c.shard == s }); i < 0 {
+		l.cursors = append(l.cursors, rowCursor{shard: s})
+	} else if l.cursors[i].after != "" || i == 0 && q.reading == l {
+		l.cursors[i].again = true
 	}
 	d.reviewLocked(q)
 }
@@ -219,7 +224,8 @@ func (d *Dispatcher) canStartLocked(q *queue) bool {
 	if jobs := d.pool(q).jobs; jobs >= crowdedJobs/2 {
 		window = min(window, max(1, (crowdedJobs-jobs)/16))
 	}
-	return !q.asleep && q.out < window && q.asking < q.maxAsking && (len(q.next) > 0 || len(q.rowCursors) > 0 && !q.reading)
+	l := q.laneInTurn()
+	return !q.asleep && q.out < window && q.asking < q.maxAsking && l != nil && (len(l.next) > 0 || q.reading == nil)
 }
 
 // reviewLocked must follow every change to a queue.
@@ -229,7 +235,7 @@ func (d *Dispatcher) reviewLocked(q *queue) {
 	case d.canStartLocked(q):
 		q.listed = d.pool(q)
 		q.listed.ready[q.class].push(q)
-	case q.listed == nil && !q.asleep && q.jobs+len(q.next)+len(q.rowCursors) == 0:
+	case q.listed == nil && !q.asleep && q.jobs == 0 && q.laneInTurn() == nil:
 		delete(d.queues, q.queueKey)
 	}
 }
@@ -261,25 +267,25 @@ func (d *Dispatcher) fillLocked(p *pool) {
 			continue
 		}
 		q.listed = nil
-		switch {
+		switch l := q.laneInTurn(); {
 		case !d.canStartLocked(q):
-		case len(q.next) > 0:
-			d.spawnNextLocked(p, q)
-		case q.rowCursors[0].shard.live():
-			q.reading = true
+		case len(l.next) > 0:
+			d.spawnNextLocked(p, q, l)
+		case l.cursors[0].shard.live():
+			q.reading = l
 			p.held++
-			l, n := q.rowCursors[0], 2*min(q.window, usualWindow)
-			l.shard.busy.Go(func() { d.read(p, q, l, n) })
+			from, n := l.cursors[0], 2*min(q.window, usualWindow)
+			from.shard.busy.Go(func() { d.read(p, q, l, from, n) })
 		default:
-			q.rowCursors = q.rowCursors[1:]
+			l.cursors = l.cursors[1:]
 		}
 		d.reviewLocked(q)
 	}
 }
 
-// read moves the queue's first cursor on by n rows, and to the back.
-func (d *Dispatcher) read(p *pool, q *queue, from rowCursor, n int) {
-	dids, err := from.shard.source.Wanted(q.host, q.class, from.after, n)
+// read moves a lane's first cursor on by n rows, and to the back.
+func (d *Dispatcher) read(p *pool, q *queue, l *lane, from rowCursor, n int) {
+	dids, err := from.shard.source.Wanted(q.host, l.rows, from.after, n)
 	if err != nil && from.shard.ctx.Err() == nil {
 		d.log.Warn("cannot read wanted repos", "host", q.host, "err", err)
 		time.Sleep(retryRead)
@@ -287,27 +293,27 @@ func (d *Dispatcher) read(p *pool, q *queue, from rowCursor, n int) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	l := q.rowCursors[0]
-	q.rowCursors = slices.Delete(q.rowCursors, 0, 1)
+	c := l.cursors[0]
+	l.cursors = slices.Delete(l.cursors, 0, 1)
 	switch {
 	case err != nil:
-		dids, q.rowCursors = nil, append(q.rowCursors, l)
+		dids, l.cursors = nil, append(l.cursors, c)
 	case len(dids) >= n:
-		l.after = dids[len(dids)-1]
-		q.rowCursors = append(q.rowCursors, l)
-	case l.again:
-		q.rowCursors = append(q.rowCursors, rowCursor{shard: l.shard})
+		c.after = dids[len(dids)-1]
+		l.cursors = append(l.cursors, c)
+	case c.again:
+		l.cursors = append(l.cursors, rowCursor{shard: c.shard})
 	}
 	for _, did := range dids {
-		if !d.claimedLocked(q, item{l.shard, did}) {
-			q.next = append(q.next, item{l.shard, did})
+		if !d.claimedLocked(q, l, item{c.shard, did}) {
+			l.next = append(l.next, item{c.shard, did})
 		}
 	}
-	q.reading = false
+	q.reading = nil
 	p.held--
 	// Only a job can tell how long a host's way is, so the first does not queue again.
-	if q.jobs == 0 && len(q.next) > 0 && p == d.pool(q) && d.hasRoomLocked(p) {
-		d.spawnNextLocked(p, q)
+	if q.jobs == 0 && len(l.next) > 0 && p == d.pool(q) && d.hasRoomLocked(p) {
+		d.spawnNextLocked(p, q, l)
 	}
 	d.reviewLocked(q)
 	d.startLocked()
@@ -315,10 +321,10 @@ func (d *Dispatcher) read(p *pool, q *queue, from rowCursor, n int) {
 
 // claimedLocked says whether the repo has a job. The row may outlive that job,
 // so it is looked for again afterwards.
-func (d *Dispatcher) claimedLocked(q *queue, it item) bool {
+func (d *Dispatcher) claimedLocked(q *queue, l *lane, it item) bool {
 	j := d.claims[repoAtHost{q.host, it.did}]
 	if j != nil {
-		j.again[q.class] = it.shard
+		j.again[l.rows] = it.shard
 	}
 	return j != nil
 }

@@ -78,6 +78,11 @@ func (r *rows) Run(ctx context.Context, j *Job) {
 		r.wanted[key] = slices.Delete(r.wanted[key], at, at+1)
 		r.done[j.Host]++
 	}
+	for _, key.class = range repairRows[1:] {
+		if at, found := slices.BinarySearch(r.wanted[key], j.DID); found {
+			r.wanted[key] = slices.Delete(r.wanted[key], at, at+1)
+		}
+	}
 }
 
 func (r *rows) doneAfter(d time.Duration, host string) int {

@@ -26,6 +26,7 @@ type Job struct {
 	d     *Dispatcher
 	pool  *pool
 	q     *queue
+	lane  *lane
 	shard *shard
 	timer *time.Timer
 
@@ -39,16 +40,17 @@ type Job struct {
 	spent time.Duration
 	since time.Time
 	asked time.Time // when it last turned to its host
-	again [priority.NumClasses]*shard
+	again [priority.MuchAwaited + 1]*shard
 }
 
-func (d *Dispatcher) spawnNextLocked(p *pool, q *queue) {
-	it := q.next[0]
-	if q.next = q.next[1:]; !it.shard.live() || d.claimedLocked(q, it) {
+func (d *Dispatcher) spawnNextLocked(p *pool, q *queue, l *lane) {
+	it := l.next[0]
+	if l.next = l.next[1:]; !it.shard.live() || d.claimedLocked(q, l, it) {
 		return
 	}
-	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, pool: p, q: q, shard: it.shard}
+	j := &Job{Host: q.host, DID: it.did, Class: q.class, d: d, pool: p, q: q, lane: l, shard: it.shard}
 	d.claims[repoAtHost{j.Host, j.DID}] = j
+	q.turns++
 	q.jobs++
 	q.out++
 	q.asking++
@@ -256,7 +258,7 @@ func (j *Job) finish() {
 		}
 		if j.phase == asking {
 			q.asking--
-			q.next = slices.Insert(q.next, 0, item{j.shard, j.DID})
+			j.lane.next = slices.Insert(j.lane.next, 0, item{j.shard, j.DID})
 		}
 		j.countLocked(false)
 		for c, s := range j.again {

@@ -16,6 +16,13 @@ const (
 	NumClasses = 6
 )
 
+// A repo that waits for a repair also stands in one of these while commits wait for it. They only
+// order a host's repairs: every job and permit for them is of the class Repair.
+const (
+	Awaited     Class = NumClasses + iota // by a commit
+	MuchAwaited                           // by several
+)
+
 func (c Class) String() string {
 	if c >= NumClasses {
 		return "unknown"
