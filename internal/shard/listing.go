@@ -73,10 +73,12 @@ func (l *Leader) eachOfHost(ctx context.Context, host string, pick func(id uint3
 // Held returns some of the repos that are loaded from a host.
 func (l *Leader) Held(host string, q sweep.HeldQuery) (held []sweep.Held, err error) {
 	ids, dids, err := l.loadedFrom(host, q.After, q.Limit, func(id uint32) bool { return q.Except == nil || !q.Except.Contains(id) })
+	now := l.world().Wall().Std()
 	for i := 0; i < len(dids) && err == nil; i++ {
 		r := actor.Repo{DID: dids[i]}
 		r.State, err = l.state(r.DID)
-		held = append(held, sweep.Held{DID: r.DID, ID: ids[i], Rev: r.Rev, Head: r.Head(), Settled: r.Settled()})
+		age := now.Sub(r.VerifiedAt.Std())
+		held = append(held, sweep.Held{DID: r.DID, ID: ids[i], Rev: r.Rev, Head: r.Head(), Settled: r.Settled(), Age: age})
 	}
 	return held, err
 }

@@ -21,6 +21,8 @@ const (
 	firstRound = cycle - roundEvery
 	// One that stands in for a listing may be nearly a cycle late already.
 	urgentRound = time.Minute
+	// A repo that was downloaded so recently can wait for the next round, which reaches it within ten minutes of that.
+	freshFor = 3 * time.Minute
 
 	// A round takes at most roundShare of the allowance, and only largeShare if even so it would outlast MaxCost.
 	roundShare, largeShare = 0.9, 0.25
@@ -30,8 +32,8 @@ const (
 	// A node asks so many a second, and its hosts take turns.
 	nodeQuestions = 1000
 
-	// A round ends in time if answers take up to slowAnswer. At most maxOpen are awaited.
-	slowAnswer, maxOpen = 4 * time.Second, 64
+	// A round ends in time if answers take up to slowAnswer. At most maxOpen are awaited, or maxPromptOpen if its pace needs that many such answers.
+	slowAnswer, maxOpen, maxPromptOpen = 4 * time.Second, 64, 256
 	// Repos are read from their shards, and the place is saved, for about this long at a time.
 	batchTime = 5 * time.Second
 )
@@ -117,8 +119,9 @@ func (h *Host) pace() (perSecond float64, atCommit bool) {
 type round struct {
 	*Host
 	open     syncx.Window
-	last     time.Time // when the latest question was due
-	answered bool      // until then they go one by one
+	last     time.Time     // when the latest question was due
+	answered bool          // until then they go one by one
+	fastest  time.Duration // of the answers
 }
 
 // askRound carries on with the round under way, or makes a new one.
@@ -187,24 +190,43 @@ func (r *round) ask(ctx context.Context, at Place, repo Held) error {
 	if err != nil {
 		return err
 	}
-	began := time.Now()
+	began, fresh := time.Now(), !atCommit && r.canWaitARound(repo)
 	r.open.Go(func() func() error {
-		same, err := false, error(nil)
-		if repo.Settled {
+		same, err := fresh, error(nil)
+		if repo.Settled && !fresh {
 			same, err = r.node.Ask(ctx, r.name, repo, atCommit)
 		}
+		took := time.Since(began)
 		if err == nil && !same {
 			err = r.node.callShards(ctx, 1, func() error { return r.node.Mirror.Recheck(ctx, repo.DID) })
 		}
-		return func() error { return r.conclude(at, began, repo.Settled, err, ctx.Err()) }
+		return func() error { return r.conclude(at, began, took, repo.Settled && !fresh, err, ctx.Err()) }
 	})
+	return r.open.Conclude(r.mayAwait())
+}
+
+// mayAwait is how many questions may be open when another begins.
+func (r *round) mayAwait() int {
 	if !r.answered {
-		return r.open.Conclude(0)
+		return 0
 	}
+	pace, _ := r.pace()
 	r.mu.Lock()
-	open := roundShare * r.facts.allowance() * slowAnswer.Seconds() // More might only queue for permits.
-	r.mu.Unlock()
-	return r.open.Conclude(int(min(open, maxOpen-1)))
+	defer r.mu.Unlock()
+	open := min(roundShare*r.facts.allowance()*max(slowAnswer, r.fastest).Seconds(), maxOpen-1) // More might only queue for permits.
+	if r.fastest <= slowAnswer {
+		open = max(open, min(pace*r.fastest.Seconds(), maxPromptOpen-1))
+	}
+	return int(open)
+}
+
+// canWaitARound reports whether a repo's download stands in for its question. Its turn passes all the same, so that the
+// next round comes to it on time. There is no time to spare where rounds take longer than usual, or wait in a slow line.
+func (h *Host) canWaitARound(repo Held) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	onTime := h.known >= busyQuestions && float64(h.known) <= min(roundShare*h.facts.allowance(), nodeQuestions)*evenRound.Seconds()
+	return onTime && repo.Settled && 0 < repo.Age && repo.Age < freshFor
 }
 
 func (r *round) awaitTurn(ctx context.Context) (atCommit bool, err error) {
@@ -218,7 +240,7 @@ func (r *round) awaitTurn(ctx context.Context) (atCommit bool, err error) {
 			if r.last = due; wait < -tick { // Only the slips of a timer are made up for.
 				r.last = time.Now()
 			}
-			return atCommit, cmp.Or(r.node.questions.Wait(ctx), r.open.Conclude(maxOpen))
+			return atCommit, cmp.Or(r.node.questions.Wait(ctx), r.open.Conclude(maxPromptOpen))
 		} else if !syncx.Sleep(ctx, min(wait, time.Second)) {
 			return false, ctx.Err()
 		}
@@ -226,7 +248,7 @@ func (r *round) awaitTurn(ctx context.Context) (atCommit bool, err error) {
 }
 
 // conclude moves the place past a repo. The next attempt begins with one that has failed, and passes over it if it fails again.
-func (r *round) conclude(at Place, began time.Time, asked bool, failure, stopped error) error {
+func (r *round) conclude(at Place, began time.Time, took time.Duration, asked bool, failure, stopped error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if failure != nil && (r.questions.failing.IsZero() || stopped != nil || errors.Is(failure, ErrDown)) {
@@ -237,7 +259,7 @@ func (r *round) conclude(at Place, began time.Time, asked bool, failure, stopped
 		s.AskAt, r.savedAt = began.Add(roundEvery), began
 	}
 	if s.Asked = at; failure == nil && asked {
-		r.answered, r.questions.failing = true, time.Time{}
+		r.answered, r.fastest, r.questions.failing = true, min(cmp.Or(r.fastest, took), took), time.Time{}
 	}
 	r.saveIfLocked(r.questions.failing.IsZero() && time.Since(r.savedAt) > batchTime)
 	return failure

@@ -61,13 +61,24 @@ func TestTheFirstRoundEndsWithinACycle(t *testing.T) {
 			if r.unlimited = unlimited; unlimited {
 				r.limiter.SetLimit(unlimitedRate)
 			}
-			if repos <= 5000 { // More would need over maxOpen at once.
-				r.answer = func(string) (time.Duration, error) { return slowAnswer, nil }
-			}
+			r.answer = func(string) (time.Duration, error) { return slowAnswer, nil }
 			r.failOver(t)
 			r.load()
 			time.Sleep(cycle)
 			require.Equal(t, repos, r.askedWithin(cycle))
+		})
+	}
+}
+
+func TestADownloadStandsInForAQuestionWhereTheNextRoundIsInTime(t *testing.T) {
+	for repos, spared := range map[int]bool{10: false, 3000: true, 5000: false} {
+		withRig(t, 10, repos/10, 10, func(t *testing.T, r *rig) {
+			r.load()
+			time.Sleep(firstRound - time.Second)
+			r.with(func() { r.downloaded = time.Now() })
+			require.Equal(t, spared, r.questionsIn(freshFor-time.Second) == 0, "%d repos", repos)
+			time.Sleep(MaxCost - freshFor)
+			require.Equal(t, repos, r.askedWithin(MaxCost))
 		})
 	}
 }
@@ -85,9 +96,13 @@ func TestABusyHostIsAskedAboutFewAccountsInARound(t *testing.T) {
 }
 
 func TestQuestionsDoNotPileUpAtAHostThatIsSlowerThanItsAllowance(t *testing.T) {
-	for repos, unlimited := range map[int]bool{1000: false, 12_000: true} {
-		withRig(t, 2, repos/2, 100, func(t *testing.T, r *rig) {
-			r.unlimited, r.answer = unlimited, func(string) (time.Duration, error) { return time.Minute, nil }
+	for _, c := range []struct {
+		repos     int
+		allowance float64
+		unlimited bool
+	}{{1000, 10, false}, {1000, 100, false}, {12_000, 100, true}} {
+		withRig(t, 2, c.repos/2, c.allowance, func(t *testing.T, r *rig) {
+			r.unlimited, r.answer = c.unlimited, func(string) (time.Duration, error) { return time.Minute, nil }
 			r.failOver(t)
 			r.load()
 			for range 20 * 60 {
@@ -129,7 +144,8 @@ func TestAWrongClockDoesNotPutOffTheNextOwnersQuestions(t *testing.T) {
 	withRig(t, 1, 10, 10, func(t *testing.T, r *rig) {
 		r.stop()
 		r.own(Saved{AskAt: time.Now().Add(time.Hour), Held: true})
-		r.until(t, firstRound+11*time.Second, func() bool { return len(r.asked) == len(r.dids) })
+		r.until(t, firstRound+time.Second, func() bool { return len(r.asked) > 0 })
+		r.until(t, 10*time.Second, func() bool { return len(r.asked) == len(r.dids) })
 	})
 }
 

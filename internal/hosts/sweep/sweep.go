@@ -10,7 +10,7 @@
 // uneven. Then every page is read at even intervals, and a host whose listing
 // takes nearly ten minutes is still covered by listing it without a break.
 //
-// The owner remembers which repos a listing has shown, and tells the host's shards
+// The owner records which repos a listing has shown, and tells the host's shards
 // at its end. So a shard keeps nothing of a listing, and one that holds none of the
 // host's repos never hears of it. A host with nothing under way is only a timer.
 package sweep
@@ -121,4 +121,6 @@ type Held struct {
 	Head atp.ShortCID
 	// Settled says that it is no news if the host calls it active at that commit. Only its shard can judge an answer about any other.
 	Settled bool
+	// Age is how long ago its copy was downloaded. It is not above zero if that is unknown.
+	Age time.Duration
 }

@@ -36,28 +36,30 @@ type rig struct {
 	unlimited bool // its owner knows of no limit
 	chosen    bool
 	lister    Lister // in place of its own
+	mirror    Mirror // likewise
 
-	mu        sync.Mutex
-	dids      []string // sorted
-	offsets   bool     // cursors are positions, which shift
-	twist     func(cursor string) (string, error)
-	onBegin   func() // runs once, as the next listing begins
-	busy      bool
-	committed bool  // once
-	known     int64 // of its repos, if they are chosen
-	answer    func(did string) (time.Duration, error)
-	open      int // questions
-	calls     int // to the shard
-	requests  int
-	questions int
-	read      map[string]time.Time
-	asked     map[string]time.Time
-	longest   time.Duration // between two readings of one DID
-	newest    string        // when the listing began
-	passes    int
-	missed    int // accounts that a whole listing had not listed
-	began     time.Time
-	covered   time.Time
+	mu         sync.Mutex
+	dids       []string // sorted
+	offsets    bool     // cursors are positions, which shift
+	twist      func(cursor string) (string, error)
+	onBegin    func() // runs once, as the next listing begins
+	busy       bool
+	committed  bool  // once
+	known      int64 // of its repos, if they are chosen
+	answer     func(did string) (time.Duration, error)
+	open       int // questions
+	calls      int // to the shard
+	requests   int
+	questions  int
+	read       map[string]time.Time
+	asked      map[string]time.Time
+	longest    time.Duration // between two readings of one DID
+	newest     string        // when the listing began
+	passes     int
+	missed     int // accounts that a whole listing had not listed
+	began      time.Time
+	downloaded time.Time // every repo
+	covered    time.Time
 }
 
 func withRig(t *testing.T, pages, pageSize int, perSecond float64, fn func(*testing.T, *rig)) {
@@ -102,7 +104,7 @@ func (r *rig) own(saved Saved) {
 	if r.lister != nil {
 		list = r.lister
 	}
-	n, known := NewNode(Config{List: list, Ask: r.ask, Mirror: r, Log: slog.New(slog.DiscardHandler), Chosen: r.chosen}), !r.unlimited
+	n, known := NewNode(Config{List: list, Ask: r.ask, Mirror: cmp.Or(r.mirror, Mirror(r)), Log: slog.New(slog.DiscardHandler), Chosen: r.chosen}), !r.unlimited
 	o := newOwner(n, func() Outlook {
 		if known {
 			return Outlook{Hosts: 1, Rate: float64(r.limiter.Limit())}
@@ -228,7 +230,7 @@ func (r *rig) Held(_ context.Context, _ string, _ int, q HeldQuery) (held []Held
 			if len(held) == q.Limit {
 				return
 			} else if q.Except == nil || !q.Except.Contains(idOf(did)) {
-				held = append(held, Held{DID: did, ID: idOf(did), Settled: true})
+				held = append(held, Held{DID: did, ID: idOf(did), Settled: true, Age: time.Since(r.downloaded)})
 			}
 		}
 	})
