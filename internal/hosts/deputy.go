@@ -18,7 +18,7 @@ import (
 )
 
 // A host's repos are in all shards, and its budget is in one. While that one has no leader, a node that
-// holds one of its replicas grants the permits as its deputy. It knows the saved limits, and can save none.
+// holds one of its replicas grants the permits and lists the hosts as its deputy. It starts from what is saved, and can save nothing.
 
 const deputyInterval = 250 * time.Millisecond
 
@@ -28,6 +28,7 @@ var errNoClaim = errors.New("too few nodes agree that this one keeps the shard's
 type deputies struct {
 	ask  claim.Ask
 	send func(ctx context.Context, node uint64, reqs map[int]permit.Request) map[int]permit.Reply
+	add  func(ctx context.Context, node uint64, found map[int][]finding)
 }
 
 // alone is for a node that has no others.
@@ -40,6 +41,7 @@ func (s *Service) alone() deputies {
 		send: func(_ context.Context, _ uint64, reqs map[int]permit.Request) map[int]permit.Reply {
 			return s.exchangeAsDeputy(reqs)
 		},
+		add: func(ctx context.Context, _ uint64, found map[int][]finding) { s.addAsDeputy(ctx, found) },
 	}
 }
 
@@ -50,7 +52,14 @@ func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
 	exchange := rpc.RegisterNode(c.Calls(), "hosts.deputy", func(_ context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
 		return s.exchangeAsDeputy(reqs), nil
 	})
+	add := rpc.RegisterNode(c.Calls(), "hosts.deputy.add", func(ctx context.Context, found map[int][]finding) (struct{}, error) {
+		s.addAsDeputy(ctx, found)
+		return struct{}{}, nil
+	})
 	return deputies{
+		add: func(ctx context.Context, node uint64, found map[int][]finding) {
+			add.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) map[int][]finding { return found })
+		},
 		ask: func(ctx context.Context, claims claim.Shards) (answers []claim.Answer) {
 			claims.Node = uint64(c.Node())
 			zones := c.Living()
@@ -154,6 +163,8 @@ func (s *Service) deputize(ctx context.Context, shard int) (stop context.CancelF
 	}
 	s.deputyDesks.Store(shard, desk)
 	ctx, stop = context.WithCancel(ctx)
-	s.background.Go(func() { keepLease(ctx, desk, s.claims.Claim(shard, true, desk.Reopen), context.Context.Err) })
+	c := s.claims.Claim(shard, true, desk.Reopen)
+	s.background.Go(func() { keepLease(ctx, desk, c, context.Context.Err) })
+	s.background.Go(func() { every(ctx, deputyInterval, func() { s.listAsDeputy(ctx, shard, desk, c) }) })
 	return stop
 }

@@ -119,7 +119,10 @@ func (s *Service) announce(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
+	var wg sync.WaitGroup
+	wg.Go(func() { s.tellDeputies(ctx, byShard) })
 	confirmed, _ := s.add.CallEach(ctx, byShard) // The rest are sent again.
+	wg.Wait()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for shard, names := range byShard {

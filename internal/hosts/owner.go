@@ -27,6 +27,7 @@ const (
 	relayRow  = "r/"    // + relay: RelayState
 	sweepRow  = "s/"    // + host: sweep.Saved; its presence makes the host known
 	seedRow   = "m/"    // the same for a seed, which is known only while it is configured
+	partRow   = "p/"    // + number/host: one of sweep.Saved.Parts
 )
 
 const (
@@ -43,7 +44,7 @@ const (
 type owner struct {
 	s      *Service
 	ctx    context.Context
-	shard  Shard
+	shard  ownersShard
 	epoch  uint32
 	desk   *permit.Desk
 	relays map[string]*relay // those of the stream's sources that hash to the shard
@@ -65,17 +66,25 @@ type owner struct {
 	full     bool // has said that hosts take turns
 }
 
+// ownersShard is the part of Shard that keeps an owner's state.
+type ownersShard interface {
+	Confirm(ctx context.Context) error
+	Rows(fn func(key string, value []byte)) error
+	Save(ctx context.Context, rows map[string][]byte) error
+}
+
+func (s *Service) newOwner(ctx context.Context, shard ownersShard, desk *permit.Desk) *owner {
+	return &owner{s: s, ctx: ctx, shard: shard, desk: desk, relays: map[string]*relay{}, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{}}
+}
+
 // Lead blocks until ctx ends, owning the hosts that hash to shard and
 // dispatching the shard's wanted repos. It returns once every Work has. It
 // returns early, with an error, only if the shard's rows cannot be read or saved.
 func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	o := &owner{
-		s: s, ctx: ctx, shard: shard, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{},
-		desk: s.newDesk(),
-	}
-	o.relays = map[string]*relay{}
+	defer s.relieveDeputy(id)()
+	o := s.newOwner(ctx, shard, s.newDesk())
 	for _, name := range s.relays {
 		if s.cluster.ShardOf(name) == id {
 			o.relays[name] = &relay{o: o, name: name, gap: syncx.NewSignal()}
@@ -140,7 +149,7 @@ func encodeRow(v any) []byte {
 }
 
 func (o *owner) restore() error {
-	listings, rows := map[string]sweep.Saved{}, 0
+	listings, rows := newSavedListings(), 0
 	err := o.shard.Rows(func(key string, value []byte) {
 		rows++
 		var err error
@@ -149,21 +158,12 @@ func (o *owner) restore() error {
 			if err = cbor.Unmarshal(value, &saved); err == nil {
 				o.desk.Restore(host, saved)
 			}
-		} else if host, ok := strings.CutPrefix(key, sweepRow); ok || key == seedRow+o.s.cfg.Seed {
-			if !ok {
-				host = o.s.cfg.Seed
-			} else if host == o.s.cfg.Seed {
-				o.unsaved[key], o.unsaved[seedRow+host] = nil, slices.Clone(value) // Format 1 did not tell them apart.
-			}
-			var saved sweep.Saved
-			if err = cbor.Unmarshal(value, &saved); err != nil {
-				saved = sweep.Saved{}
-			}
-			listings[host] = saved
 		} else if name, ok := strings.CutPrefix(key, relayRow); ok && o.relays[name] != nil {
 			err = cbor.Unmarshal(value, &o.relays[name].state)
 		} else if key == epochRow {
 			err = cbor.Unmarshal(value, &o.epoch)
+		} else {
+			err = listings.read(o, key, value)
 		}
 		if err != nil {
 			o.s.log.Warn("a host's saved state is unreadable and will be learnt again", "row", key, "err", err)
@@ -179,11 +179,7 @@ func (o *owner) restore() error {
 	if err := o.shard.Save(o.ctx, map[string][]byte{epochRow: encodeRow(o.epoch)}); err != nil {
 		return err
 	}
-	o.mu.Lock() // Each host is tended from now on.
-	defer o.mu.Unlock()
-	for host, saved := range listings {
-		o.known[host] = o.s.sweeps.Host(o, host, saved)
-	}
+	o.takeOver(listings)
 	return nil
 }
 
@@ -230,46 +226,6 @@ func (o *owner) count() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return len(o.known)
-}
-
-func (o *owner) listingRow(name string) string {
-	if name == o.s.cfg.Seed {
-		return seedRow + name
-	}
-	return sweepRow + name
-}
-
-// collectListings puts the hosts that have changed among the unsaved rows. The caller holds saveMu.
-func (o *owner) collectListings() {
-	o.changedMu.Lock()
-	changed := o.changed
-	o.changed = nil
-	o.changedMu.Unlock()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for name := range changed {
-		h := o.known[name]
-		if h == nil {
-			continue
-		}
-		if errors.Is(h.Status().Err, errRelay) {
-			if o.notHosts == nil || len(o.notHosts) >= o.s.hostsPerShard() {
-				o.notHosts = map[string]bool{}
-			}
-			o.notHosts[name] = true
-			o.forgetLocked(name)
-		} else if saved, ok := h.Unsaved(time.Now()); ok {
-			o.unsaved[o.listingRow(name)] = encodeRow(saved)
-		}
-	}
-}
-
-func (o *owner) forgetLocked(name string) {
-	if h := o.known[name]; h != nil {
-		h.Forget()
-	}
-	delete(o.known, name)
-	o.unsaved[o.listingRow(name)] = nil
 }
 
 // save replicates whatever has changed. Callers that wait together share one save.

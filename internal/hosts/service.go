@@ -54,6 +54,7 @@ type Service struct {
 	claims      *claim.Node
 	deputies    deputies
 	deputyDesks sync.Map // of *permit.Desk, by shard
+	seats       sync.Map // of *seat, by shard
 	dispatcher  *dispatch.Dispatcher
 	sweeps      *sweep.Node
 	found       finds

@@ -38,6 +38,10 @@ type Saved struct {
 	Ranges []Range `cbor:"9,keyasint,omitempty"`  // of the listing under way
 	Opened bool    `cbor:"10,keyasint,omitempty"` // all of them have their Marks
 
+	Record Record `cbor:"11,keyasint,omitzero"` // of the listing under way
+	// Parts are those of Record by number, and are stored apart. Unsaved gives only the changes, with nil for one to delete. Node.Host takes all.
+	Parts map[int][]byte `cbor:"-"`
+
 	Skipping bool `cbor:"30,keyasint,omitempty"` // the listing under way has not reached some shard
 	Partial  bool `cbor:"31,keyasint,omitempty"` // no complete listing has reached every shard
 
@@ -98,10 +102,12 @@ type Host struct {
 
 	listing, questions task
 
-	start      time.Time   // of the listing under way; zero if an earlier owner began it
-	shown      map[int]End // by that listing, in each shard
-	restarts   float64     // since a listing last ended; an early one counts as a part of one
-	skipped    bool        // some shard since the last Relist
+	start      time.Time  // of the listing under way; zero if an earlier owner began it and left no record
+	shown      shownRepos // by that listing
+	unrecorded shownRepos // those that are in no part of its record yet
+	parts      int        // that are stored, of this record or an older one
+	restarts   float64    // since a listing last ended; an early one counts as a part of one
+	skipped    bool       // some shard since the last Relist
 	lastGentle time.Time
 	waiting    []int // the ranges that are in admit
 
@@ -117,6 +123,7 @@ func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 	if saved.Forced {
 		h.facts.forced = h.since
 	}
+	h.inheritListing()
 	if saved.AskAt.IsZero() || saved.AskAt.Sub(h.since) > roundEvery { // The last owner's clock may have been wrong.
 		h.saved.AskAt = h.since.Add(firstRound)
 	} else {
@@ -275,8 +282,9 @@ func (h *Host) Unsaved(now time.Time) (s Saved, ok bool) {
 		return s, false
 	}
 	h.dirty, h.savedAt = false, now
+	parts := h.recordLocked(now)
 	s = h.saved
-	s.Ranges, s.Shards = slices.Clone(s.Ranges), slices.Clone(s.Shards)
+	s.Ranges, s.Shards, s.Parts = slices.Clone(s.Ranges), slices.Clone(s.Shards), parts
 	return s, true
 }
 

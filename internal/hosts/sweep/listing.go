@@ -116,7 +116,8 @@ func (h *Host) begin() []Range {
 	if len(h.saved.Ranges) > 0 {
 		return h.saved.Ranges
 	}
-	h.start, h.shown, h.saved.Skipping = time.Now(), nil, false
+	h.start, h.saved.Skipping = time.Now(), false
+	h.shown, h.unrecorded, h.saved.Record = nil, nil, Record{}
 	h.saved.Ranges = []Range{{}}
 	for _, cut := range h.saved.Cuts {
 		h.saved.Ranges = append(h.saved.Ranges, Range{Start: cut, Cursor: cut})
@@ -275,8 +276,8 @@ func (h *Host) complete() {
 		h.facts.covered, s.Took = h.start, time.Since(h.start)
 	}
 	s.Forced = h.facts.forcedSince(h.facts.covered)
-	h.restarts, h.shown = 0, nil
-	h.saveIfLocked(old.Began.IsZero() || s.Pages > shortListing || s.Repos != old.Repos || s.Active != old.Active || s.Forced != old.Forced || s.Partial != old.Partial)
+	h.restarts, h.shown, h.unrecorded = 0, nil, nil
+	h.saveIfLocked(old.Began.IsZero() || h.parts > 0 || s.Pages > shortListing || s.Repos != old.Repos || s.Active != old.Active || s.Forced != old.Forced || s.Partial != old.Partial)
 }
 
 // abandonLocked drops the listing under way. If its ranges have come equally far, the next

@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/RoaringBitmap/roaring/v2"
 )
 
 // NamedBy notes that a repo of a shard names the host.
@@ -56,25 +54,17 @@ func (h *Host) deliver(ctx context.Context, page *Page) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if h.shown == nil {
-		h.shown = map[int]End{}
-	}
 	for shard, answer := range answers {
-		end, ok := h.shown[shard]
-		if !ok {
-			end = End{Shown: roaring.New(), Last: answer.Last}
-			h.addShardLocked(shard)
-		}
-		end.Shown.AddMany(answer.Repos)
-		end.Last = min(end.Last, answer.Last)
-		h.shown[shard] = end
+		h.addShardLocked(shard)
+		h.shown.of(shard, answer.Last).AddMany(answer.Repos)
+		h.unrecorded.of(shard, answer.Last).AddMany(answer.Repos)
 	}
 	mean := cmp.Or(h.saved.PageTime, took)
 	h.saved.PageTime = mean + (min(took, 4*mean)-mean)/8
 	return nil
 }
 
-// tellEnd tells the host's shards how the listing has ended. It has left a repo out only if this owner has seen the whole of it.
+// tellEnd tells the host's shards how the listing has ended. It has left a repo out only if this owner knows all that it has shown.
 func (h *Host) tellEnd(ctx context.Context, outcome Outcome) error {
 	ends := map[int]End{}
 	h.mu.Lock()

@@ -1,0 +1,82 @@
+package hosts
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larkfeed/atmirror/internal/hosts/claim"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// seat keeps a node from listing a shard's hosts as its deputy and as its leader at once.
+type seat struct {
+	leads  atomic.Int32    // calls of Lead that are under way
+	taken  syncx.LongMutex // by the deputy
+	deputy atomic.Pointer[owner]
+}
+
+func (s *Service) seatOf(shard int) *seat { return syncx.LoadOrNew[seat](&s.seats, shard) }
+
+// relieveDeputy ends this node's listings as a shard's deputy, until done is called.
+func (s *Service) relieveDeputy(shard int) (done func()) {
+	seat := s.seatOf(shard)
+	seat.leads.Add(1)
+	seat.taken.Lock()
+	defer seat.taken.Unlock()
+	return func() { seat.leads.Add(-1) }
+}
+
+// listAsDeputy lists a shard's hosts for as long as the claim holds.
+func (s *Service) listAsDeputy(ctx context.Context, shard int, desk *permit.Desk, c *claim.Claim) {
+	seat := s.seatOf(shard)
+	seat.taken.Lock()
+	defer seat.taken.Unlock()
+	inOffice := func() bool { return seat.leads.Load() == 0 && c.Life() > 0 }
+	if !inOffice() {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	o, listings := s.newOwner(ctx, stoppedShard{s, shard}, desk), newSavedListings()
+	defer o.forgetAll()
+	defer cancel()
+	if o.shard.Rows(func(key string, value []byte) { _ = listings.read(o, key, value) }) != nil { // An unreadable row is learnt again.
+		return
+	}
+	o.takeOver(listings)
+	seat.deputy.Store(o)
+	defer seat.deputy.Store(nil)
+	for syncx.Sleep(ctx, deputyInterval) && inOffice() {
+		_ = o.save(ctx) // It only discards what has changed.
+	}
+}
+
+// stoppedShard is this node's replica of a shard that has no leader.
+type stoppedShard struct {
+	s  *Service
+	id int
+}
+
+func (stoppedShard) Confirm(context.Context) error                 { return errNoClaim }
+func (stoppedShard) Save(context.Context, map[string][]byte) error { return nil }
+func (r stoppedShard) Rows(fn func(string, []byte)) error          { return r.s.cfg.LocalRows(r.id, fn) }
+
+// tellDeputies passes on the hosts of the shards that have one. Their owners must still be told.
+func (s *Service) tellDeputies(ctx context.Context, byShard map[int][]finding) {
+	var wg sync.WaitGroup
+	for shard, found := range byShard {
+		if _, deputy := s.claims.Leaderless(shard); deputy != 0 {
+			wg.Go(func() { s.deputies.add(ctx, deputy, map[int][]finding{shard: found}) })
+		}
+	}
+	wg.Wait()
+}
+
+func (s *Service) addAsDeputy(ctx context.Context, byShard map[int][]finding) {
+	for shard, found := range byShard {
+		if o := s.seatOf(shard).deputy.Load(); o != nil {
+			_, _ = o.add(ctx, found) // They come again until the owner has them.
+		}
+	}
+}
