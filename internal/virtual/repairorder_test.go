@@ -33,17 +33,22 @@ func TestRepairOrderChild(t *testing.T) {
 				}
 			}
 		}
+		exports := func() (n int) {
+			m.with(func() { n = m.hosts[0].asked["getRepo"] })
+			return n
+		}
 		m.inGap(commitAll(behind))
 		time.Sleep(15 * time.Second)
 		for i, interruption := range []func(){func() {}, m.start} {
 			awaited := behind[5*i:][:5]
+			before := exports()
 			m.with(commitAll(awaited))
 			time.Sleep(time.Second)
 			interruption()
-			time.Sleep(15 * time.Second)
 			for _, p := range awaited {
-				require.NoError(t, m.differs(p))
+				m.promised(func() error { return m.differs(p) })
 			}
+			require.Less(t, exports()-before, 20, "in order of DID, over fifty come first")
 		}
 		require.Error(t, m.wrongs(), "nothing was overtaken")
 		m.converge()

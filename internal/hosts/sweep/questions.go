@@ -22,7 +22,7 @@ const (
 	// One that stands in for a listing may be nearly a cycle late already.
 	urgentRound = time.Minute
 	// A repo that was downloaded so recently can wait for the next round, which reaches it within ten minutes of that.
-	freshFor = 3 * time.Minute
+	freshFor = 210 * time.Second
 
 	// A round takes at most roundShare of the allowance, and only largeShare if even so it would outlast MaxCost.
 	roundShare, largeShare = 0.9, 0.25
@@ -221,11 +221,11 @@ func (r *round) mayAwait() int {
 }
 
 // canWaitARound reports whether a repo's download stands in for its question. Its turn passes all the same, so that the
-// next round comes to it on time. There is no time to spare where rounds take longer than usual, or wait in a slow line.
+// next round comes to it on time. There is no time to spare where rounds take longer than usual, and little to gain at a small host.
 func (h *Host) canWaitARound(repo Held) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	onTime := h.known >= busyQuestions && float64(h.known) <= min(roundShare*h.facts.allowance(), nodeQuestions)*evenRound.Seconds()
+	onTime := h.known >= fullPage && float64(h.known) <= min(roundShare*h.facts.allowance(), nodeQuestions)*evenRound.Seconds()
 	return onTime && repo.Settled && 0 < repo.Age && repo.Age < freshFor
 }
 

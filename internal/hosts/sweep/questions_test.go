@@ -71,7 +71,7 @@ func TestTheFirstRoundEndsWithinACycle(t *testing.T) {
 }
 
 func TestADownloadStandsInForAQuestionWhereTheNextRoundIsInTime(t *testing.T) {
-	for repos, spared := range map[int]bool{10: false, 3000: true, 5000: false} {
+	for repos, spared := range map[int]bool{200: false, 3000: true, 5000: false} {
 		withRig(t, 10, repos/10, 10, func(t *testing.T, r *rig) {
 			r.load()
 			time.Sleep(firstRound - time.Second)
