@@ -115,6 +115,8 @@ type Config struct {
 	Join []string
 	// Secret is shared by all nodes, and has 16 characters or more.
 	Secret string
+	// OldSecret is accepted besides, while the nodes are given a new Secret one by one.
+	OldSecret string
 	// Zone names this node's zone or rack. Each shard's copies are spread over the zones. Empty makes the node a zone by itself.
 	Zone string
 	// Shards is the shard count of a new cluster. Zero means 64.
@@ -192,7 +194,7 @@ func (c Config) engine() engine.Config {
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions),
-		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, Zone: c.Zone,
+		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, OldSecret: c.OldSecret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: convert(c.Apps, AppConfig.inner), LogLimits: shard.LogLimits{Age: c.FeedAge, Bytes: uint64(c.FeedBytes)}, Logger: c.Logger,
@@ -233,6 +235,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Logger: cfg.Logger})
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
+	inner.Versions, inner.OnWrite = on.Versions, on.OnWrite
 	inner.Register = func(n *engine.Node) {
 		n.SetEntrySpacing(on.EntrySpacing)
 		channel.Register(n)

@@ -24,6 +24,8 @@ type clusterCmd struct {
 	Resume    resumeCmd        `cmd:"" help:"Let a drained node take its share again, or an empty node join at a removed one's address."`
 	Remove    removeCmd        `cmd:"" help:"Drain a node, alive or not, and take it out of the cluster for good."`
 	TrustDisk trustDiskCmd     `cmd:"" help:"Let every restarted node vote without hearing from its silent peers. If a disk is an old copy, writes are lost."`
+
+	RaiseVersion raiseVersionCmd `cmd:"" help:"End an upgrade: have the cluster write the newest version of its nodes' programs. This is final."`
 }
 
 type clusterStatusCmd struct{ showFlags }
@@ -31,6 +33,7 @@ type clusterStatusCmd struct{ showFlags }
 func (c *clusterStatusCmd) Run(ctx context.Context, out io.Writer) error {
 	return show(ctx, c.showFlags, "/v1/cluster", out, func(t *table, s cluster.Status) {
 		printNodes(t, s)
+		printVersion(t, s)
 		for _, problem := range s.Problems {
 			t.row("Problem: " + problem)
 		}

@@ -53,6 +53,7 @@ type runCmd struct {
 	Advertise  string        `group:"Cluster" placeholder:"ADDR" help:"Address at which other nodes reach this one, if not --peer-listen."`
 	Join       []string      `group:"Cluster" placeholder:"ADDR" help:"Peer addresses of the cluster to found or join."`
 	Secret     string        `group:"Cluster" placeholder:"TEXT" help:"Secret that all nodes share, of 16 characters or more. Prefer the variable."`
+	OldSecret  string        `group:"Cluster" placeholder:"TEXT" help:"Secret that is also accepted, while the nodes get a new one. Prefer the variable."`
 	Zone       string        `group:"Cluster" placeholder:"NAME" help:"This node's zone or rack. Each shard's copies are spread over the zones."`
 	Shards     int           `group:"Cluster" placeholder:"N" help:"Shards of a new cluster (default 64). Fixed for its life."`
 	DeadAfter  time.Duration `group:"Cluster" placeholder:"TIME" help:"Silence after which a node is replaced (default 5m)."`
@@ -104,7 +105,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), RelayIsHost: trimmed(c.RelayIsHost), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword,
 		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
-		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, Zone: strings.TrimSpace(c.Zone),
+		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
 		Apps: p.Apps, Routes: p.Routes,

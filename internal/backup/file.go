@@ -49,6 +49,8 @@ type Info struct {
 	Base *Reference `json:"base,omitempty"`
 	// Loss is set only by a salvage.
 	Loss Loss `json:"loss,omitzero"`
+
+	formatNow func() int // while a running cluster is copied, whose version may rise
 }
 
 // Reference names a backup by its checksum. The rest helps a person to find it.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // ErrNeedsBase refuses a stream that is not a whole backup.
@@ -27,8 +27,8 @@ func BeginRestore(r io.Reader) (*Restoring, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case b.DataFormat > store.Format:
-		return nil, fmt.Errorf("the backup has data format %d, and this program reads up to %d: run a newer version", b.DataFormat, store.Format)
+	case b.DataFormat > version.Newest:
+		return nil, fmt.Errorf("the backup has data format %d, and this program reads up to %d: run a newer version", b.DataFormat, version.Newest)
 	case b.Base != nil:
 		return nil, ErrNeedsBase
 	}
@@ -40,7 +40,7 @@ func (r *Restoring) LostExclusions() bool { return r.r.Loss.Exclusions }
 
 // Config is for the cluster that is to hold the backup.
 func (r *Restoring) Config() *cluster.Restore {
-	return &cluster.Restore{Cluster: r.r.Cluster, Shards: r.r.Shards}
+	return &cluster.Restore{Cluster: r.r.Cluster, Shards: r.r.Shards, Version: r.r.DataFormat}
 }
 
 // Into loads the rest into that cluster, which has started. It serves only once the checksum has held.

@@ -128,7 +128,8 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 
 func (s *Source) describe() Info {
 	c := s.cluster
-	return Info{DataFormat: store.Format, Cluster: c.ID(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
+	format := func() int { return c.Versions().Oldest }
+	return Info{DataFormat: format(), formatNow: format, Cluster: c.ID(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
 }
 
 type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
@@ -152,6 +153,9 @@ func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, export
 				wait *= 3
 			}
 		}
+	}
+	if info.formatNow != nil && info.formatNow() != info.DataFormat {
+		return out.fail(errors.New("the cluster's version was raised during the backup: begin it again"))
 	}
 	return out.finish()
 }

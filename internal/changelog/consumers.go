@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // These bound what a shard's leader keeps in memory. After a restore, all consumers' rows are written in one entry.
@@ -138,7 +139,7 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 			u.PutConsumer(c.Consumer)
 		}
 	}
-	log.Format = store.Format
+	log.Format = version.First
 }
 
 func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {

@@ -27,6 +27,7 @@ const (
 	changeRemove
 	changeRestored
 	changeListTaken
+	changeRequire
 )
 
 // change is a request to the controller.
@@ -37,6 +38,8 @@ type change struct {
 
 	Rewound time.Duration `cbor:",omitempty"` // for changeRestored
 	HasList bool          `cbor:",omitempty"` // likewise
+
+	Required int `cbor:",omitempty"` // for changeRequire
 }
 
 func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
@@ -87,6 +90,8 @@ func (ch change) apply(l *layout) error {
 		l.Restoring, l.Rewound, l.AwaitsList = false, ch.Rewound, ch.HasList
 	case ch.Kind == changeListTaken:
 		l.AwaitsList = false
+	case ch.Kind == changeRequire:
+		l.Required = max(l.Required, ch.Required)
 	case ch.Kind == changeResume && slices.Contains(l.Barred, ch.Addr):
 		l.unbar(ch.Addr)
 	case ch.Kind == changeResume && ch.Node == 0: // A repeat of that.

@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 var (
@@ -65,6 +66,7 @@ type Cluster struct {
 	distance     atomic.Int64 // a time.Duration; see distance.go
 	traffic      traffic
 	restartCheck restartCheck
+	savedVersion atomic.Int64                // the Format of the node's file on the disk
 	imported     atomic.Int64                // shards that this node's restore has loaded
 	claim        atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
 
@@ -88,7 +90,13 @@ func New(cfg Config) *Cluster {
 	cfg.fillDefaults()
 	c := &Cluster{cfg: cfg, log: cfg.Logger, boot: rand.Text(), started: make(chan struct{}), distrusted: syncx.NewSignal()}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	c.halt = sync.OnceValue(c.release)
+	var halting syncx.LongMutex // A second caller would wait for the Once's plain mutex.
+	release := sync.OnceValue(c.release)
+	c.halt = func() error {
+		halting.Lock()
+		defer halting.Unlock()
+		return release()
+	}
 	c.calls = rpc.New(c.ctx, directory{c}, &c.busy)
 	c.registerOwn()
 	return c
@@ -156,6 +164,9 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 		if err := cfg.fits(l.Shards, l.Replicas, "the cluster in "+cfg.Dir); err != nil {
 			return false, err
 		}
+		if err := c.checkProgram(l); err != nil {
+			return false, err
+		}
 		if !cfg.listens() && len(l.Nodes) > 1 {
 			return false, fmt.Errorf("%s belongs to a cluster of %d nodes: start this node with --peer-listen and the cluster's secret", cfg.Dir, len(l.Nodes))
 		}
@@ -194,7 +205,7 @@ func (c *Cluster) openNetwork() error {
 	if !c.cfg.listens() {
 		return nil
 	}
-	conf, err := peer.TLS(c.cfg.Secret)
+	conf, err := peer.TLS(c.cfg.Secret, c.cfg.OldSecret)
 	if err != nil {
 		return err
 	}
@@ -214,7 +225,7 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 		return err
 	}
 	// An earlier program looks here first, and would take what is now written to the Raft log for damage.
-	if c.file.Format < format {
+	if c.file.Format < version.First {
 		if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
 			return err
 		}
@@ -243,6 +254,10 @@ func (c *Cluster) adopt(l *layout) {
 	defer c.viewMu.Unlock()
 	old := c.view.Load()
 	if l == nil || old == nil || l.Cluster != old.Cluster || l.Version <= old.Version {
+		return
+	}
+	if err := c.checkProgram(l); err != nil {
+		c.fail(err)
 		return
 	}
 	for _, was := range old.Nodes {

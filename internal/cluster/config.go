@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Defaults and limits.
@@ -48,6 +49,10 @@ type Config struct {
 	Join []string
 	// Secret is shared by all nodes, and needed with PeerListen.
 	Secret string
+	// OldSecret is also accepted, while the secret is being changed.
+	OldSecret string
+	// Versions, if set, stands in for the program's.
+	Versions version.Range
 	// Zone names the nodes that may fail together with this one, if any. See zones.go.
 	Zone string
 
@@ -96,6 +101,7 @@ func (cfg *Config) fillDefaults() {
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}
+	cfg.Versions = cmp.Or(cfg.Versions, version.Program())
 	cfg.Net = cmp.Or(cfg.Net, machine.TCP)
 	if cfg.Dial == nil {
 		network := cfg.Net

@@ -44,6 +44,8 @@ type controller struct {
 	last   *picture
 	nodes  map[NodeID]*history
 	relief relief
+	// prepared is the version that every member had saved by the last survey, during a raise.
+	prepared int
 }
 
 // history is what the controller has seen of a node during its own term.
@@ -98,7 +100,7 @@ func (ctl *controller) load() error {
 		return err
 	}
 	ctl.c.adopt(ctl.current)
-	return nil
+	return ctl.c.checkProgram(ctl.current)
 }
 
 // update commits what edit does to the layout, if anything.
@@ -147,6 +149,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	next, err := ctl.update(func(next *layout) error {
 		if next.Version == p.Version { // else the picture is of an older layout
 			ctl.revise(next, p, now)
+			ctl.activate(next, p)
 		}
 		return nil
 	})

@@ -7,20 +7,22 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
 	nodeFileName = "cluster.json"
 	raftDir      = "raft"
-	// format is the version of the node file, the layout and the calls between nodes.
-	format       = 4
 	summedFormat = 3
 	// emptyFormat is that of a node which is no member yet. If older peers refuse it, their program can use its directory.
 	emptyFormat = 2
+
+	saveAgainAfter = 10 * time.Second
 )
 
 // ErrDamagedFile means that the node's file can be read, but is not what was written.
@@ -28,6 +30,7 @@ var ErrDamagedFile = errors.New("is damaged")
 
 // nodeFile is what a node remembers about its cluster.
 type nodeFile struct {
+	// Format is the version that a program must read to use the directory.
 	Format int    `json:"format"`
 	Node   NodeID `json:"node"`
 	// Founding is set until a founder has created all its groups.
@@ -66,8 +69,8 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 		return file, err
 	}
 	err = json.Unmarshal(data, &file)
-	if file.Format > format {
-		return file, fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer version", path, file.Format, format)
+	if file.Format > version.Newest {
+		return file, programTooOld(path, file.Format, version.Program())
 	}
 	if l := file.Layout; err == nil && (file.Node == 0 || l != nil && (l.Shards < 1 || len(l.Place) != l.Shards+1 || len(l.Founders) == 0)) {
 		err = errors.New("parts are missing")
@@ -82,29 +85,35 @@ func readNodeFile(fsys vfs.FS, dir string) (file nodeFile, err error) {
 
 // write replaces the file atomically and durably.
 func (file *nodeFile) write(fsys vfs.FS, dir string) error {
-	file.Format, file.Sum = format, new(file.checksum())
-	if file.Layout == nil {
-		file.Format = emptyFormat
+	file.Format, file.Sum = emptyFormat, new(file.checksum())
+	if file.Layout != nil {
+		file.Format = file.Layout.required()
 	}
 	return replica.WriteJSON(fsys, dir, nodeFileName, file)
 }
 
 // saveLayouts keeps the node file current. It is only a cache, since a restart
-// also gets the layout from peers and the meta group, so nothing waits for a slow disk.
+// also gets the layout from peers and the meta group, so only a raise of the version waits for a slow disk.
 func (c *Cluster) saveLayouts() {
+	var retry <-chan time.Time
 	for stopped := false; ; {
 		v := c.view.Load()
-		if c.file.Layout != v.layout {
-			c.file.Layout = v.layout
+		if c.file.Layout != v.layout || retry != nil {
+			c.file.Layout, retry = v.layout, nil
 			if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
 				c.log.Warn("cannot save the cluster's layout", "err", err)
+				retry = time.After(saveAgainAfter)
 			}
+		}
+		if retry == nil {
+			c.savedVersion.Store(int64(c.file.Format))
 		}
 		if stopped {
 			return
 		}
 		select {
 		case <-v.replaced:
+		case <-retry:
 		case <-c.ctx.Done():
 			stopped = true
 		}

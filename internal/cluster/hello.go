@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -20,7 +21,9 @@ const (
 // hello is how a node describes itself to any holder of the secret. It is both
 // the request and the answer.
 type hello struct {
-	Format  int
+	// Format and Newest are the ends of [Cluster.Versions].
+	Format, Newest int
+
 	ID      NodeID
 	Addr    string
 	Boot    string
@@ -38,16 +41,22 @@ type hello struct {
 	Zone             string   `cbor:",omitempty"`
 	Shards, Replicas int      `cbor:",omitempty"`
 	Restore          string   `cbor:",omitempty"` // the cluster whose backup it has
+	RestoreVersion   int      `cbor:",omitempty"` // and the version of that
+}
+
+func (h hello) versions() version.Range {
+	return version.Range{Oldest: h.Format, Newest: max(h.Format, h.Newest)}
 }
 
 func (c *Cluster) hello() hello {
-	h := hello{Format: format, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.cfg.Apps, Run: c.host.Incarnation(uint64(c.id))}
+	mine := c.Versions()
+	h := hello{Format: mine.Oldest, Newest: mine.Newest, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.cfg.Apps, Run: c.host.Incarnation(uint64(c.id))}
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
 		h.Join, h.Zone, h.Shards, h.Replicas = c.cfg.Join, c.cfg.Zone, c.cfg.Shards, c.cfg.Replicas
 		if c.cfg.Restore != nil {
-			h.Restore = c.cfg.Restore.Cluster
+			h.Restore, h.RestoreVersion = c.cfg.Restore.Cluster, c.cfg.Restore.Version
 		}
 	}
 	return h
@@ -91,7 +100,7 @@ func (c *Cluster) noteClaim(h peer.Header) {
 // matter at the first election, and its new address, since changing the layout
 // may need its vote.
 func (c *Cluster) notePeer(h hello) {
-	if h.Format != format {
+	if !c.Versions().Meets(h.versions()) {
 		return
 	}
 	c.ahead.Store(h.ID, ahead(h.Apps, c.cfg.Apps))
@@ -159,11 +168,6 @@ func (c *Cluster) contacts() []string {
 	return slices.Compact(addrs)
 }
 
-func otherFormat(addr string, theirs int) error {
-	return fmt.Errorf("%s speaks format %d, and this program format %d, and they cannot be mixed: "+
-		"stop all nodes, and start them all with the newer version", addr, theirs, format)
-}
-
 // vet finds the mistakes that waiting cannot mend.
 func (c *Cluster) vet(greetings []greeting) error {
 	var wrongSecret error
@@ -176,8 +180,10 @@ func (c *Cluster) vet(greetings []greeting) error {
 			wrong, wrongSecret = wrong+1, g.err
 		case g.ID == c.id:
 			return fmt.Errorf("%s is a copy of the data directory of the node that runs at %s: start a new node on an empty one", c.cfg.Dir, g.at)
-		case g.err == nil && g.Format != format:
-			return otherFormat(g.at, g.Format)
+		case g.err == nil && !c.outdated(g.versions()):
+			if err := c.checkPeer(g.at, g.versions()); err != nil {
+				return err
+			}
 		}
 		others++
 	}

@@ -129,6 +129,7 @@ func (c *Cluster) newCluster(founders []greeting) *layout {
 	}
 	l := newLayout(strings.ToLower(rand.Text()[:16]), cmp.Or(shards, DefaultShards), cmp.Or(replicas, DefaultReplicas), nodes)
 	l.Restoring, l.RestoredFrom = restore != "", restore
+	l.Active = foundingVersion(founders)
 	c.log.Info("creating a cluster", "cluster", l.Cluster, "nodes", len(nodes), "shards", l.Shards)
 	return l
 }
@@ -186,6 +187,9 @@ func (c *Cluster) serveJoin(ctx context.Context, h peer.Header, m member) (*layo
 
 // become durably makes this node a member.
 func (c *Cluster) become(l *layout, fresh bool) error {
+	if err := c.checkProgram(l); err != nil {
+		return err
+	}
 	// A founder that started before, and finds its cluster under way, may be an
 	// old copy of a disk that has since voted. It leaves its replicas to their leaders.
 	c.file.Founding = slices.Contains(l.Founders, c.id) && (fresh || l.Version == 1)

@@ -262,7 +262,7 @@ func TestMistakesAreRefusedWithTheirCause(t *testing.T) {
 		{memdisk.New(), func(c *cluster.Config) { c.Advertise = "0.0.0.0:2481" }, "set --advertise"},
 		{memdisk.New(), func(c *cluster.Config) { c.Listener.Close(); c.Listener = nil }, "need --peer-listen"},
 		{copyOf(own), func(c *cluster.Config) { c.Listener.Close(); c.Listener, c.Join = nil, nil }, "belongs to a cluster of 3 nodes"},
-		{edited(`"format":4`, `"format":5`), nil, "run a newer version"},
+		{edited(`"format":`, `"format":9`), nil, "run a newer version"},
 		{edited(`"place"`, `"pl`), nil, "is damaged"},
 		{edited(`"version":`, `"version":9`), nil, "is damaged"},
 		{edited(`"sum"`, `"suo"`), nil, "is damaged"},

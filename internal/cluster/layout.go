@@ -48,6 +48,9 @@ type layout struct {
 	Version  uint64 `json:"version"`
 	Shards   int    `json:"shards"`
 	Replicas int    `json:"replicas"`
+	// Active and Required are cluster versions (versions.go). A layout of format 3 or earlier has neither.
+	Active   int `json:"active,omitempty"`
+	Required int `json:"required,omitempty"`
 	// Restoring keeps the cluster from serving until a backup is wholly loaded.
 	Restoring bool `json:"restoring,omitempty"`
 	// RestoredFrom is the cluster that the backup was of. Its survivors have no claim on these addresses.

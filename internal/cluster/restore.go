@@ -27,6 +27,7 @@ const (
 type Restore struct {
 	Cluster string // that the backup is of
 	Shards  int
+	Version int  // of its data
 	HasList bool // of exclusions, which must be carried out before any node serves
 }
 

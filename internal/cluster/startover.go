@@ -71,7 +71,7 @@ func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 	if len(note.Peers) == 0 {
 		return errors.New("it knows of no other node")
 	}
-	conf, err := peer.TLS(cfg.Secret)
+	conf, err := peer.TLS(cfg.Secret, cfg.OldSecret)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 	defer cancel()
 	for refusal := error(nil); ; {
 		errs := syncx.Together(note.Peers, func(addr string) error {
-			return c.calls.InvokeAt(ctx, addr, peer.Header{Format: format, Cluster: file.Layout.Cluster}, spareMethod, file.Node, new(struct{}))
+			return c.calls.InvokeAt(ctx, addr, peer.Header{Versions: cfg.Versions, Cluster: file.Layout.Cluster}, spareMethod, file.Node, new(struct{}))
 		})
 		if i := slices.Index(errs, nil); i >= 0 {
 			if doubted {

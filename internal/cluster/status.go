@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Status is the cluster as one node finds it by asking all the others.
@@ -25,6 +26,8 @@ type Status struct {
 	Shards   []ShardStatus `json:"shards"`
 	// Barred has the addresses of removed nodes, at which none joins until it is resumed.
 	Barred []string `json:"barred,omitempty"`
+
+	Version VersionStatus `json:"version"`
 }
 
 // NodeStatus is one member.
@@ -45,6 +48,9 @@ type NodeStatus struct {
 	// Needed counts the groups that are not known to have a working majority without the node.
 	Needed int             `json:"needed,omitempty"`
 	Health *replica.Health `json:"health,omitempty"`
+	// Versions are those of its program. OldSecret is set while it accepts a second secret.
+	Versions  version.Range `json:"versions,omitzero"`
+	OldSecret bool          `json:"oldSecret,omitempty"`
 }
 
 // ShardStatus is one shard, with nodes by name. Without a leader only Wanted is known.
@@ -73,6 +79,7 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 
 func (p *picture) status() Status {
 	s := Status{Cluster: p.Cluster, Replicas: p.Replicas, Zones: p.zoneStatuses(), Barred: p.Barred}
+	s.Version, s.Problems = p.versionStatus(), p.versionProblems()
 	problem := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
 	if p.Restoring {
 		problem("%v", errRestoring)
@@ -142,6 +149,7 @@ func (p *picture) status() Status {
 		n := NodeStatus{ID: m.ID, Name: m.name(), Zone: m.Zone, State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID], Needed: p.needing(m.ID)}
 		if r := p.reports[m.ID]; r != nil {
 			n.Apps, n.Health, n.Unfit, n.RoundTripMillis = r.Apps, &r.Health, m.Unfit, float64(r.Distance.Microseconds())/1000
+			n.Versions, n.OldSecret = r.Program, r.OldSecret
 			// Its own word, which also covers shards that have no leader.
 			n.Replicas = r.shards(p.layout)
 			unready += r.Unready

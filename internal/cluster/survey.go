@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const surveyTimeout = 1500 * time.Millisecond
@@ -69,6 +70,10 @@ type report struct {
 	Led       []ledGroup    // groups that it leads
 	Awaited   []NodeID      // nodes that its restarted replicas must hear from before they vote
 	Pairs     []pair        `cbor:",omitempty"`
+
+	Program   version.Range
+	Saved     int  // the version that its directory demands of a program
+	OldSecret bool `cbor:",omitempty"` // it accepts one
 }
 
 // shards counts the node's replicas, but for the membership group's.
@@ -139,6 +144,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	}
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
+	r.Program, r.Saved, r.OldSecret = c.cfg.Versions, int(c.savedVersion.Load()), c.cfg.OldSecret != ""
 	r.Distance = time.Duration(c.distance.Load())
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr

@@ -31,7 +31,7 @@ func (c directory) Reach(to NodeID) (addr string, h peer.Header, err error) {
 }
 
 func (c *Cluster) header(to NodeID) peer.Header {
-	h := peer.Header{Format: format, Addr: c.addr, From: uint64(c.id), To: uint64(to)}
+	h := peer.Header{Versions: c.Versions(), Addr: c.addr, From: uint64(c.id), To: uint64(to)}
 	if v := c.view.Load(); v != nil {
 		h.Cluster = v.Cluster
 	}
@@ -40,8 +40,8 @@ func (c *Cluster) header(to NodeID) peer.Header {
 
 // Admit lets a call through if it is from a fellow member, and meant for this node.
 func (c directory) Admit(ctx context.Context, h peer.Header) error {
-	if h.Format != format {
-		return peer.Refuse(otherFormat(h.Addr, h.Format))
+	if err := c.checkPeer(h.Addr, h.Versions); err != nil {
+		return peer.Refuse(err)
 	}
 	c.noteClaim(h)
 	if NodeID(h.To) != c.id {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func readNodeFile(t *testing.T, node *clustertest.Node) (file map[string]json.RawMessage) {
@@ -72,5 +74,5 @@ func TestANodeThatNeverJoinedShutsNoEarlierProgramOut(t *testing.T) {
 
 	net.StartAll()
 	node.Kill()
-	require.Equal(t, "4", string(readNodeFile(t, node)["format"]))
+	require.Equal(t, strconv.Itoa(version.Newest), string(readNodeFile(t, node)["format"]))
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Config describes a node. The public package documents the fields.
@@ -66,7 +67,8 @@ type Config struct {
 
 	PeerListen, Advertise string
 	Join                  []string
-	Secret, Zone          string
+	Secret, OldSecret     string
+	Zone                  string
 	Shards, Replicas      int
 	DeadAfter             time.Duration
 	CopyBytes, LogBytes   int64
@@ -79,6 +81,9 @@ type Config struct {
 
 	// Clock, if set, stands in for the machine's.
 	Clock func() time.Time
+	// Versions and OnWrite are as in [machine.Machine].
+	Versions version.Range
+	OnWrite  func(shard uint16, batch []byte)
 
 	// AroundLists, if set, must call take, which waits until every shard has the lists of exclusions. If that fails, the node stops.
 	AroundLists func(n *Node, take func() error) error
@@ -219,7 +224,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret, Zone: cfg.Zone,
 		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: apps,
-		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes,
+		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes, OldSecret: cfg.OldSecret, Versions: cfg.Versions,
 	}
 }
 
@@ -228,7 +233,12 @@ func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
 	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
-	member.OnWrite = func(s uint16, batch []byte) { n.identitiesOf(int(s)).Wrote(store.Shard(s), batch) }
+	member.OnWrite = func(s uint16, batch []byte) {
+		n.identitiesOf(int(s)).Wrote(store.Shard(s), batch)
+		if cfg.OnWrite != nil {
+			cfg.OnWrite(s, batch)
+		}
+	}
 	member.OnUnreadable = func(s uint16, err error) {
 		if store.IsBadFile(err) {
 			n.scrub.FoundBadFile(int(s), err)
@@ -238,6 +248,7 @@ func (n *Node) wire() {
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)
+	env.ActiveVersion = n.cluster.ActiveVersion
 	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Logger)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {

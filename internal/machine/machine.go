@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Machine is the surroundings of one node. A nil field means the real thing.
@@ -19,6 +21,10 @@ type Machine struct {
 	Clock func() time.Time
 	// EntrySpacing, if set, is how long writes are gathered for one sync. A disk in memory needs little.
 	EntrySpacing time.Duration
+	// Versions, if set, makes the node act as a program with that range.
+	Versions version.Range
+	// OnWrite is shown each batch that one of the node's replicas applies.
+	OnWrite func(shard uint16, batch []byte)
 }
 
 // Network makes TCP connections.

@@ -55,6 +55,7 @@ func (s *Server) remedyRoutes() {
 			return okReply, move(r.Context(), r.URL.Query().Get("node"))
 		}).Within(moveTimeout))
 	}
+	s.Mux.Handle("POST /v1/cluster/raise-version", bodiless(func(r *http.Request) (any, error) { return c.RaiseVersion(r.Context()) }))
 	s.json("POST /v1/cluster/trust-disk", func(r *http.Request) (any, error) { return s.node.TrustDisks(r.Context()) })
 	s.Mux.HandleFunc("GET "+backupPath, s.backup)
 	s.Mux.HandleFunc("POST "+backupPath, s.backup)

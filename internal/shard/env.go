@@ -48,6 +48,8 @@ type Env struct {
 	TempDir string
 	Shards  int
 	Logger  *slog.Logger
+	// ActiveVersion is the cluster's. Rows are written in [entry.Log.Version].
+	ActiveVersion func() int
 
 	Sources  []Source
 	Hosts    Hosts

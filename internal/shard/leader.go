@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Leader runs one shard for as long as one Lead lasts.
@@ -82,7 +83,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		header.Collections = env.Collections
 	}
 	l.scope = env.scopeFor(header.Scope)
-	header.Format, header.Scope = store.Format, l.scope
+	header.Format, header.Scope = max(header.Format, version.First), l.scope
 	header.Narrowed, header.TheftsSought = header.Narrowed && l.Chosen(), header.TheftsSought || isNew
 	filters, err := l.view.Filters(&header)
 	if err != nil {
@@ -106,7 +107,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.states = store.NewStateCache(memory.Share(stateCacheBytes, 16) / int64(max(1, env.Shards)))
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
-	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.Spacing, OnLag: env.Pacer.Observe}, header)
+	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.Spacing, OnLag: env.Pacer.Observe, ActiveVersion: env.ActiveVersion}, header)
 	l.apps, err = apps.Load(l.log, l.view, apps.Config{Program: env.Apps, Overtaken: overtaken, NewShard: isNew, Logger: l.logger}, rows, header.LastApp)
 	if err != nil {
 		l.cancel(err)

@@ -12,13 +12,12 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/version"
 )
-
-// Format is the version of the layout that this package writes.
-const Format = 4
 
 // Header is a shard's own state. It is written with every log entry.
 type Header struct {
+	// Format is the newest cluster version that any of the shard's rows may have.
 	Format   int    `cbor:"1,keyasint"`
 	LastRepo uint32 `cbor:"2,keyasint,omitempty"`
 	LastID   uint64 `cbor:"3,keyasint,omitempty"` // of a copy, stage or run
@@ -96,8 +95,8 @@ const (
 // Header returns the shard's header, whose Format is 0 in a new shard.
 func (v View) Header() (h Header, err error) {
 	_, err = v.get(v.Shard.key(tagHeader), func(value []byte) error { return cbor.Unmarshal(value, &h) })
-	if err == nil && h.Format > Format {
-		err = fmt.Errorf("the data has format %d, and this version reads formats up to %d: run a newer version", h.Format, Format)
+	if err == nil && h.Format > version.Newest {
+		err = fmt.Errorf("the data has format %d, and this version reads formats up to %d: run a newer version", h.Format, version.Newest)
 	}
 	return h, err
 }

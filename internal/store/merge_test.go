@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // runMerger returns once the merger has brought the layers to a state.
@@ -263,7 +264,7 @@ func TestAnErasureFindsADroppedAppThatSharesItsBit(t *testing.T) {
 		m.mergeAll()
 		twin := gone + 10*appBits
 		m.write(func(w *Writes) {
-			w.PutHeader(&Header{Format: Format, LastApp: twin})
+			w.PutHeader(&Header{Format: version.Newest, LastApp: twin})
 			w.PutApp(App{ID: twin})
 		})
 		ended, cancel := context.WithCancel(t.Context())

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestADamagedFilterCostsASalvageNothing(t *testing.T) {
@@ -18,7 +20,7 @@ func TestADamagedFilterCostsASalvageNothing(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	v, w, batch := View{Reader: db}, Shard(0).NewWrites(), db.NewBatch()
-	w.PutHeader(&Header{Format: Format})
+	w.PutHeader(&Header{Format: version.Newest})
 	require.NoError(t, errors.Join(batch.SetRepr(w.Repr()), batch.Commit(pebble.NoSync), db.Flush()))
 
 	tables, err := v.Shard.tables(db)

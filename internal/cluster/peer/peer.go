@@ -26,6 +26,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -58,22 +60,25 @@ type Header struct {
 	Cluster  string // the caller's; empty if it is in none
 	Addr     string // the caller's
 	From, To uint64
-	Format   int // of the caller's requests and data
+	Versions version.Range // at which the caller can work
 }
 
 func (h Header) attach(ctx context.Context) context.Context {
-	fields := []string{h.Cluster, h.Addr, strconv.FormatUint(h.From, 16), strconv.FormatUint(h.To, 16), strconv.Itoa(h.Format)}
+	fields := []string{h.Cluster, h.Addr, strconv.FormatUint(h.From, 16), strconv.FormatUint(h.To, 16),
+		strconv.Itoa(h.Versions.Oldest), strconv.Itoa(h.Versions.Newest)}
 	return metadata.NewOutgoingContext(ctx, metadata.MD{headerKey: fields})
 }
 
 func headerOf(ctx context.Context) (h Header) {
-	// Format 1 sends four fields, and takes a header of any other length for one that is meant for nobody.
-	fields := append(metadata.ValueFromIncomingContext(ctx, headerKey), "1")
-	if len(fields) >= 5 {
+	// Format 1 sends four fields, and takes a header of any other length for one that is meant for nobody. Formats 2 and 3 send five.
+	fields := append(metadata.ValueFromIncomingContext(ctx, headerKey), "1", "1")
+	if len(fields) >= 6 {
 		h.Cluster, h.Addr = fields[0], fields[1]
 		h.From, _ = strconv.ParseUint(fields[2], 16, 64) // 0 is nobody's id
 		h.To, _ = strconv.ParseUint(fields[3], 16, 64)
-		h.Format, _ = strconv.Atoi(fields[4])
+		oldest, _ := strconv.Atoi(fields[4])
+		newest, _ := strconv.Atoi(fields[5])
+		h.Versions = version.Range{Oldest: oldest, Newest: max(oldest, newest)}
 	}
 	return h
 }

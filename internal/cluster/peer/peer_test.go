@@ -22,7 +22,7 @@ import (
 const secret = "sixteen or more characters"
 
 func mustTLS(t testing.TB, secret string) *tls.Config {
-	conf, err := TLS(secret)
+	conf, err := TLS(secret, "")
 	require.NoError(t, err)
 	return conf
 }
@@ -90,7 +90,7 @@ func TestOnlyHoldersOfTheSecretGetIn(t *testing.T) {
 	}
 	require.Zero(t, calls.Load())
 
-	_, err = TLS("too short      \n")
+	_, err = TLS("too short      \n", "")
 	require.ErrorContains(t, err, "at least 16")
 }
 

@@ -88,7 +88,7 @@ func (e *Entry) Changes() changelog.Update {
 	return changelog.Update{Writes: e.Writes, Header: e.Header, Now: time.Now()}
 }
 
-// Config is what a Log needs. All of a node's shards share the last three.
+// Config is what a Log needs. All of a node's shards share all but the first two.
 type Config struct {
 	Lead  Lead
 	Shard store.Shard
@@ -97,6 +97,8 @@ type Config struct {
 	Spacing *Spacing
 	// OnLag is told the lag of the newest commit in each entry, less any wait that was chosen.
 	OnLag func(lag time.Duration, now time.Time)
+	// ActiveVersion, if set, is the cluster's, which the header follows.
+	ActiveVersion func() int
 }
 
 // Log is a leader's way into its shard's Raft log.
@@ -141,6 +143,7 @@ func (l *Log) Submit(fn func(*Entry)) (*Ticket, error) {
 		if l.draft == nil {
 			l.draft = make([]byte, draftBytes)
 		}
+		l.followVersionLocked()
 		l.open = &Entry{Writes: l.Shard.NewWrites().In(l.draft), ticket: &Ticket{applied: make(chan struct{})}, Header: &l.header}
 	}
 	e := l.open
