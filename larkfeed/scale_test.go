@@ -20,6 +20,7 @@ import (
 	engineapp "github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim/repo"
 	"github.com/larkfeed/atmirror/sim/wire"
 )
@@ -150,7 +151,7 @@ func (w *workload) firstLoad(i int) firstLoad {
 func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	trial, before := &workload{world: w.world}, measure(b)
 	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
-		draft, packer, packs := store.NewDraft(0, 1, nil), store.NewPacker(1), store.Shard(0).NewWrites()
+		draft, packer, packs := store.NewDraft(0, 1, nil), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
 		defer draft.Close()
 		defer packer.Close()
 		return load(store.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })

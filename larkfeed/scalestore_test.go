@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // modelStore does to the store what the shards' leaders and their replicas do between them.
@@ -117,7 +118,7 @@ func (s *modelStore) change(number int, did string, load firstLoad) error {
 	shard := store.Shard(number % s.shards)
 	state := actor.State{ID: uint32(number/s.shards + 1), Copy: s.ids.Add(1), Rev: 1, Root: verify.EmptyRoot, Commit: strings.Repeat(did, 6)}
 	c := &modelChange{s, shard.NewWrites()}
-	draft, packer := store.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy)
+	draft, packer := store.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy, version.Newest)
 	defer draft.Close()
 	defer packer.Close()
 	err := load(store.Space{App: modelApp, Repo: state.ID}, draft, func(e atp.Entry) {

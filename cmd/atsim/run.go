@@ -21,10 +21,11 @@ import (
 const progressEvery = 5 * time.Second
 
 type runCmd struct {
-	File string  `arg:"" help:"A scenario file, such as scenarios/smoke.toml."`
-	Seed *uint64 `help:"Use this seed in place of the file's."`
-	Bin  string  `help:"The nodes' program. By default the scenario's app is built from this checkout." type:"existingfile"`
-	Dir  string  `help:"Keep the nodes' data and logs in this empty directory." type:"path"`
+	File    string  `arg:"" help:"A scenario file, such as scenarios/smoke.toml."`
+	Seed    *uint64 `help:"Use this seed in place of the file's."`
+	Bin     string  `help:"The nodes' program. By default the scenario's app is built from this checkout." type:"existingfile"`
+	BaseBin string  `help:"The older program that the nodes begin with, in a scenario with an upgrade step." type:"existingfile"`
+	Dir     string  `help:"Keep the nodes' data and logs in this empty directory." type:"path"`
 
 	App        *string       `help:"Run larkfeed or atmirror in place of the file's app."`
 	Nodes      *int          `help:"Run this many nodes."`
@@ -83,7 +84,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 		s.Network.RemoteRelays, s.Network.Relay.Parts = c.Relays, len(c.Relays)
 	}
 
-	opts := scenario.Options{Bin: c.Bin, Dir: c.Dir, Env: c.Env, Untimed: c.Untimed, Attach: c.Attach, Event: say, Progress: progressLines()}
+	opts := scenario.Options{Bin: c.Bin, BaseBin: c.BaseBin, Dir: c.Dir, Env: c.Env, Untimed: c.Untimed, Attach: c.Attach, Event: say, Progress: progressLines()}
 	if len(c.Attach) > 0 {
 		opts.Password = c.Password
 	}

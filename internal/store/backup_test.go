@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // savedChain is what a chain of backups amounts to.
@@ -92,7 +93,7 @@ func (m *appModel) rowsOf(tag byte) map[string]string {
 
 func (m *appModel) foldAll() {
 	for from, more := "", true; more; {
-		step, err := m.Fold(testCopy, from, 1)
+		step, err := m.Fold(testCopy, from, 1, version.Newest)
 		require.NoError(m.t, err)
 		change := m.Shard.NewWrites()
 		step.WriteTo(change, nil)

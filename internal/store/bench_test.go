@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -31,7 +32,7 @@ func BenchmarkPacks(b *testing.B) {
 	pack := func() *Writes {
 		w := Shard(0).NewWrites()
 		for i, entries := range repos {
-			p := NewPacker(uint64(i))
+			p := NewPacker(uint64(i), version.Newest)
 			for _, e := range entries {
 				p.Add(w, e)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // BenchmarkLayouts stores the same repos as a fetch would, as commits would, and
@@ -41,7 +42,7 @@ func BenchmarkLayouts(b *testing.B) {
 				})
 				for from, more := "", layout == "folded" && len(ops) >= 16; more; more = from != "" {
 					began := time.Now()
-					step, err := d.Fold(id, from, 1)
+					step, err := d.Fold(id, from, 1, version.Newest)
 					require.NoError(b, err)
 					w := d.Shard.NewWrites()
 					step.WriteTo(w, nil)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // watched is a store that calls a function before each iterator is made.
@@ -33,7 +34,7 @@ func TestAFoldOutlivesItsCopy(t *testing.T) {
 			if reads++; reads == deleteAt+1 {
 				d.write(func(w *Writes) { require.NoError(t, w.DeleteCopy(d.View, 1)) })
 			}
-		}}}.Fold(1, "", 1)
+		}}}.Fold(1, "", 1, version.Newest)
 		require.NoError(t, err)
 		require.Greater(t, reads, deleteAt)
 		require.LessOrEqual(t, reads, 2, "a further read needs a case of its own")
@@ -63,7 +64,7 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 		}
 	})
 	for _, want := range []struct{ minRows, left int }{{16, 2}, {1, 0}} {
-		step, err := d.Fold(testCopy, "", want.minRows)
+		step, err := d.Fold(testCopy, "", want.minRows, version.Newest)
 		require.NoError(t, err)
 		d.write(func(w *Writes) { step.WriteTo(w, nil) })
 		require.Empty(t, step.Next)

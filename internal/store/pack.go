@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A pack is records in path order. It starts with the bits that were lifted out
@@ -29,6 +30,9 @@ const packBytes = 32 << 10
 // Up to smallPackBytes a pack is compressed with S2, whose table is as small as its input.
 // zstd would spend 30 µs of cache misses on saving a hundred bytes. No zstd frame starts with smallMark.
 const smallPackBytes, smallMark = 4 << 10, 0
+
+// From version 5 a pack begins with packMark, a zero in two bytes that no length is written as, and then names its layout.
+const packMark, rowsMark = "\x80\x00", packMark + "r"
 
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(64<<20))
 
@@ -71,6 +75,7 @@ func (r row) entry() (atp.Entry, error) {
 // Packer writes a sorted run of records into a copy.
 type Packer struct {
 	copy                     uint64
+	version                  int
 	size                     int // of the records in the unfinished pack
 	raw, bits, last, scratch []byte
 	lifter                   lifter
@@ -85,10 +90,10 @@ var packers = sync.Pool{New: func() any {
 	return &Packer{encoder: encoder}
 }}
 
-// NewPacker returns a packer for a copy. Close it.
-func NewPacker(copyID uint64) *Packer {
+// NewPacker returns a packer for a copy, which writes in a cluster version. Close it.
+func NewPacker(copyID uint64, version int) *Packer {
 	p := packers.Get().(*Packer)
-	p.copy, p.lifter.length = copyID, 0
+	p.copy, p.version, p.lifter.length = copyID, version, 0
 	p.reset()
 	return p
 }
@@ -118,7 +123,10 @@ func (p *Packer) Flush(w *Writes) {
 	if len(p.raw) == 0 {
 		return
 	}
-	p.scratch = p.compress(append(binary.AppendUvarint(p.scratch[:0], uint64(len(p.bits))), p.bits...))
+	if p.scratch = p.scratch[:0]; p.version >= version.MarkedPacks {
+		p.scratch = append(p.scratch, rowsMark...)
+	}
+	p.scratch = p.compress(append(binary.AppendUvarint(p.scratch, uint64(len(p.bits))), p.bits...))
 	w.set(append(w.Shard.key(tagPack).u64(p.copy), p.last...), p.scratch)
 	p.reset()
 }
@@ -157,7 +165,7 @@ var packReaders = sync.Pool{New: func() any { return new(packReader) }}
 func readPack(pack []byte, fn func(*packReader)) (err error) {
 	r := packReaders.Get().(*packReader)
 	defer packReaders.Put(r)
-	frame := codec{in: pack}
+	frame := codec{in: bytes.TrimPrefix(pack, []byte(rowsMark))}
 	bits := frame.readBytes()
 	if r.raw, err = decompress(r.raw, frame.in); err != nil {
 		return fmt.Errorf("%w: pack: %w", ErrCorrupt, err)

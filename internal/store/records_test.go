@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const testCopy = 0xff
@@ -52,7 +53,7 @@ func (d *disk) entry(path string) atp.Entry {
 
 func (d *disk) pack(copyID uint64, entries []atp.Entry) {
 	d.write(func(w *Writes) {
-		p := NewPacker(copyID)
+		p := NewPacker(copyID, version.Newest)
 		defer p.Close()
 		for _, e := range entries {
 			p.Add(w, e)
@@ -128,7 +129,7 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 			rewritten := map[string]bool{}
 			for from, more := "", true; more; {
 				d.apply(d.edit(m, d.rng.IntN(busy), rewritten))
-				step, err := d.Fold(testCopy, from, 1)
+				step, err := d.Fold(testCopy, from, 1, version.Newest)
 				require.NoError(t, err)
 				pending := []*Writes{d.edit(m, d.rng.IntN(busy), rewritten), d.Shard.NewWrites()}
 				step.WriteTo(pending[1], rewritten)
@@ -176,7 +177,7 @@ func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 		}
 	})
 	for from, more := "", true; more; more = from != "" {
-		step, err := d.Fold(testCopy, from, 1)
+		step, err := d.Fold(testCopy, from, 1, version.Newest)
 		require.NoError(t, err)
 		d.write(func(w *Writes) {
 			step.WriteTo(w, nil)

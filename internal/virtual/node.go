@@ -36,6 +36,7 @@ type node struct {
 	cluster *cluster
 	index   int
 	rand    *rand.Rand
+	newer   bool // it has been upgraded from the base
 
 	disk, saved *memdisk.Disk
 	reconnect   func() // set while the machine is off the network
@@ -74,10 +75,14 @@ func (n *node) Start(env ...string) error {
 	cfg, m := n.cluster.config(n.index), n.cluster.plan.Machines
 	cfg.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &l.level}))
 	skew := m.Skew.D() * time.Duration(n.rand.IntN(3)-1)
-	ctx = machine.With(ctx, machine.Machine{
+	on := machine.Machine{
 		FS: errorfs.Wrap(n.disk, l.watchDisk(m.SyncTime.D())), Net: l.sockets,
 		Clock: func() time.Time { return time.Now().Add(skew) },
-	})
+	}
+	if n.cluster.plan.Scenario.Upgrades() && !n.newer {
+		on = n.asBase(on)
+	}
+	ctx = machine.With(ctx, on)
 	n.connect()
 	n.life.Store(l)
 	go func() {

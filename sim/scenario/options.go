@@ -13,6 +13,8 @@ import (
 type Options struct {
 	// Bin is the nodes' program. Empty builds the scenario's app from the checkout.
 	Bin string
+	// BaseBin is the older program that the nodes begin with, in a scenario with an upgrade step.
+	BaseBin string
 	// Dir receives the nodes' data and logs, and is kept. Empty means a
 	// temporary directory, of which only a failed run's logs are kept.
 	Dir string

@@ -125,6 +125,9 @@ func tidy(dir string, keepLogs bool) {
 }
 
 func (r *run) prepareProcesses() (err error) {
+	if r.Upgrades() != (r.opts.BaseBin != "") {
+		return errors.New("--base-bin names the older program of a scenario with an upgrade step, and each needs the other")
+	}
 	c := r.Cluster
 	var args []string
 	for _, relay := range r.net.RelayURLs()[1:] {
@@ -150,7 +153,7 @@ func (r *run) prepareProcesses() (err error) {
 		return nil
 	}
 	r.processes, err = nodes.New(nodes.Config{
-		Bin: r.opts.Bin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: env,
+		Bin: r.opts.Bin, BaseBin: r.opts.BaseBin, Dir: r.opts.Dir, Relay: r.net.RelayURL(), Args: args, Env: env,
 		Listen: r.opts.Listen, Proxies: c.Proxies, Zones: c.Zones, Cores: c.Cores, FirstCore: c.FirstCore, GoMaxProcs: c.GoMaxProcs,
 		OnCrash: r.nodeEnded,
 	}, c.Nodes)

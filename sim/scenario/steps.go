@@ -63,6 +63,10 @@ var actions = map[string]action{
 	"converge":       (*run).converge,
 	"follow":         (*run).followMore,
 	"lookups":        (*run).lookups,
+	"upgrade":        (*run).install,
+	"roll-back":      (*run).install,
+	"raise-version":  (*run).raiseVersion,
+	"raise-too-soon": (*run).raiseTooSoon,
 	"inject":         func(r *run, _ context.Context, s Step) error { return r.net.Inject(*s.Fault) },
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Records is a repo's records by path.
@@ -211,7 +212,7 @@ func Store(u changelog.Update, state *actor.State, rev atp.Rev, ops []atp.Op) {
 		return
 	}
 	state.Copy, state.Root = ahead{u}.NewRun(), atp.SumCID(atp.CodecCBOR, nil)
-	packer := store.NewPacker(state.Copy)
+	packer := store.NewPacker(state.Copy, version.Newest)
 	defer packer.Close()
 	for _, op := range ops {
 		packer.Add(u.Writes, atp.Entry{Path: op.Path, CID: op.CID, Record: op.Record})

@@ -29,7 +29,7 @@ func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 
 // Pack writes sorted records into a new copy, and counts them.
 func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (packed actor.Counts, err error) {
-	packer := store.NewPacker(copyID)
+	packer := store.NewPacker(copyID, p.shard.Log.Version())
 	defer packer.Close()
 	err = walk(func(e atp.Entry) error {
 		kept := p.Keeps(e.Path)

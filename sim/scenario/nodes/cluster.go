@@ -26,6 +26,7 @@ import (
 // Config says how to start the nodes.
 type Config struct {
 	Bin     string   // the program; it is given "run" and the flags of a node
+	BaseBin string   // if set, the program of each node until Install
 	Dir     string   // receives nodeN/ and nodeN.log
 	Relay   string   // until SetRelay
 	Args    []string // other flags for every node, such as --plc

@@ -31,9 +31,10 @@ type Node struct {
 	external                bool
 	listen, peer, advertise string
 
-	mu   sync.Mutex
-	proc *process // nil while down
-	past Usage    // of ended processes
+	mu    sync.Mutex
+	proc  *process // nil while down
+	past  Usage    // of ended processes
+	newer bool     // it has Bin, even if there is a BaseBin
 }
 
 type process struct {
@@ -54,6 +55,13 @@ func (n *Node) String() string { return "node " + strconv.Itoa(n.Index) }
 
 // Start starts the node's process, with env added for this life alone.
 func (n *Node) Start(env ...string) error { return n.start(false, env) }
+
+// Install chooses between Bin and BaseBin for the node's next starts.
+func (n *Node) Install(newer bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.newer = newer
+}
 
 // StartDoomed is Start with an env that will make the node kill itself, such as
 // a crash point. The channel closes when it has ended. Any other end is a crash.
@@ -96,6 +104,9 @@ func (n *Node) start(doomed bool, env []string) error {
 
 func (n *Node) command(env []string) *exec.Cmd {
 	c, cfg := n.cluster, n.cluster.cfg
+	if cfg.BaseBin != "" && !n.newer {
+		cfg.Bin = cfg.BaseBin
+	}
 	c.mu.Lock()
 	args := slices.Concat([]string{cfg.Bin, "run", "--data", n.Dir, "--listen", n.listen, "--relay", c.relay}, cfg.Args)
 	c.mu.Unlock()
