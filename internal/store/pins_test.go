@@ -1,0 +1,68 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/version"
+	"github.com/larkfeed/atmirror/internal/version/pintest"
+)
+
+func TestPins(t *testing.T) {
+	pins := pintest.Pins{"state": pintest.EachField(actor.State{}, func(s actor.State) []byte { return encodeState(&s) })}
+	pinRows := func(name string, write func(*Writes)) {
+		w := Shard(1).NewWrites()
+		write(w)
+		require.NoError(t, eachRow(w.Repr(), func(r row) { pins.Add(name, fmt.Sprintf("%x = %x.", r.key, r.value)) }))
+	}
+	for v := version.Oldest; v <= version.Newest; v++ {
+		pinRows(fmt.Sprint("pack-", v), func(w *Writes) {
+			p := NewPacker(2, v)
+			defer p.Close()
+			for _, e := range pinnedRecords() {
+				p.Add(w, e)
+			}
+			p.Flush(w)
+		})
+	}
+	for _, name := range []string{"open-layer", "stage"} {
+		pinRows(name, func(w *Writes) {
+			d, space := NewDraft(w.Shard, 3, pinnedAhead{w}), Space{App: 200, Repo: 3}
+			defer d.Close()
+			for _, k := range []string{"key\x00one", "key two"} {
+				d.Put(space, []byte(k), []byte("private"))
+				d.Index(space, []byte(k), []byte("indexed"))
+				d.Add(space, []byte(k), -300)
+			}
+			d.Put(space, []byte("deleted"), nil)
+			if name == "stage" {
+				d.stage()
+			}
+			_, err := d.Finish(true)
+			require.NoError(t, err)
+		})
+	}
+	pintest.Check(t, "store", pins)
+}
+
+func pinnedRecords() []atp.Entry {
+	const like = "\xa2gsubject\xa2ccidx;bafyreihdwdcefgh4dqkjv67uzcmw7ojee6xedzdetojuzjevtenxquvykucurixFat://did:plc:abcdefghijklmnopqrstuvwx/app.bsky.feed.post/3l3qo2vutsw2b" +
+		"icreatedAtx\x182024-09-09T19:46:02.102Z"
+	cid := atp.SumCID(0x71, []byte(like))
+	return []atp.Entry{
+		{Path: "app.bsky.actor.profile/self", CID: cid, Record: atp.Record("\xa0")},
+		{Path: "app.bsky.feed.like/3l3qo2vuowo2b", CID: cid, Record: atp.Record(like)},
+		{Path: "app.bsky.feed.like/3l3qo2vuowp2c", CID: cid, Record: atp.Record(like)},
+		{Path: "com.example.unkept/3l3qo2vuowo2b", CID: cid},
+	}
+}
+
+type pinnedAhead struct{ w *Writes }
+
+func (pinnedAhead) NewID() uint64                           { return 4 }
+func (a pinnedAhead) Writes() (*Writes, error)              { return a.w, nil }
+func (pinnedAhead) Earlier([]byte, []Layer) ([]byte, error) { return nil, nil }
