@@ -80,7 +80,7 @@ func (l *Leader) fitRepos() error {
 		if state.Scanning && l.apps.InHandBefore(since) {
 			again = time.After(100 * time.Millisecond) // A load may yet be published under the old filter.
 		} else if state.Scanning {
-			if err := l.fitAll(state.Filter, since); err != nil {
+			if err := l.fitAll(state, since); err != nil {
 				return err
 			}
 			again, wait = time.After(wait), min(2*wait, visit.MaxWait)
@@ -96,7 +96,7 @@ func (l *Leader) fitRepos() error {
 }
 
 // fitAll makes one pass, which counts for nothing if the collections change again meanwhile.
-func (l *Leader) fitAll(filter uint8, since uint64) error {
+func (l *Leader) fitAll(state store.Fitting, since uint64) error {
 	if err := l.log.Settle(l.ctx); err != nil {
 		return err
 	}
@@ -107,22 +107,27 @@ func (l *Leader) fitAll(filter uint8, since uint64) error {
 			}
 		})
 	}
-	due := func(s *actor.State) bool { return s.NeedsFitting(filter) }
+	due := func(s *actor.State) bool { return s.NeedsFitting(state.Filter) }
 	left, err := visit.Pass{
+		From: visit.Place{After: state.After, Scanned: state.Scanned},
 		Wanted: func() (same bool) {
 			l.log.Locked(func(*store.Header) { same = l.fitting.since == since })
 			return same
 		},
 		Due: due,
 		Do:  func(did string) string { return l.runIfDue(l.fit(did), due) },
-		Progress: func(scanned uint32) error {
-			return note(func(f *store.Fitting) { f.Scanned = max(f.Scanned, scanned) })
+		Progress: func(at visit.Place) error {
+			return note(func(f *store.Fitting) { f.After, f.Scanned = at.After, at.Scanned })
 		},
 	}.Run(l.ctx, l.view)
 	if err != nil {
 		return err
 	}
-	return note(func(f *store.Fitting) { f.Scanning, f.Problem = left != "", left })
+	return note(func(f *store.Fitting) {
+		if f.Scanning, f.Problem = left != "", left; left == "" {
+			f.After = ""
+		}
+	})
 }
 
 func (l *Leader) fit(did string) change.Bulk {

@@ -12,10 +12,11 @@ type Fitting struct {
 	Order uint64 `cbor:"1,keyasint,omitempty"`
 	// Filter is the place of Collections among the shard's Filters.
 	Filter uint8 `cbor:"2,keyasint,omitempty"`
-	// Scanning is set until every copy has been fitted. Meanwhile Scanned counts the
-	// repos that have been come to, and Problem says what keeps it.
+	// Scanning is set until every copy has been fitted. Meanwhile the Scanned
+	// repos up to the DID After have been, and Problem says what keeps it.
 	Scanning bool   `cbor:"3,keyasint,omitempty"`
 	Scanned  uint32 `cbor:"4,keyasint,omitempty"`
+	After    string `cbor:"7,keyasint,omitempty"`
 	Problem  string `cbor:"5,keyasint,omitempty"`
 	// Lacking counts the active repos that have yet to be fetched again.
 	Lacking int64 `cbor:"6,keyasint,omitempty"`

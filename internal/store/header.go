@@ -146,9 +146,10 @@ type App struct {
 	Rewound time.Duration `cbor:"11,keyasint,omitempty"`
 	// Building is set on a Go app's version until it has been complete in every shard.
 	Building bool `cbor:"12,keyasint,omitempty"`
-	// Until it is complete here, Scanned counts the repos that its replay has come to,
+	// Until it is complete here, it has the Scanned repos up to the DID After,
 	// Problem says what keeps it, and Failures counts the times that it was stopped.
 	Scanned  uint32 `cbor:"13,keyasint,omitempty"`
+	After    string `cbor:"18,keyasint,omitempty"`
 	Problem  string `cbor:"14,keyasint,omitempty"`
 	Failures int    `cbor:"15,keyasint,omitempty"`
 	// Mending is set while it is built again after a change from a damaged copy. Format 2 only counted those, in Inexact.

@@ -2,6 +2,7 @@ package apps
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -27,8 +28,13 @@ func (r *Registry) Build(repos Repos) error {
 		set := r.set.Load()
 		loading := slices.DeleteFunc(slices.Clone(set.list), func(a *Version) bool {
 			row := r.rowOf(a)
-			return row.Complete || row.Lapsed || r.predated(a)
+			return row.Complete || row.Lapsed
 		})
+		if len(loading) == 0 {
+			r.added.Wait(r.ctx)
+			continue
+		}
+		loading = slices.DeleteFunc(loading, r.predated)
 		if set != passed {
 			wait, next = time.Second, time.Time{}
 		}
@@ -45,6 +51,9 @@ func (r *Registry) Build(repos Repos) error {
 		}
 		err = r.updateAll(loading, func(row *store.App) {
 			row.Complete, row.Problem, row.Mending = left == "", left, row.Mending && left != ""
+			if row.Complete {
+				row.After = ""
+			}
 		})
 		if err != nil {
 			return err
@@ -70,12 +79,14 @@ func (r *Registry) updateAll(apps []*Version, fn func(*store.App)) error {
 // replayAll makes one pass over the repos. If any is left, it says which and why.
 func (r *Registry) replayAll(repos Repos, loading []*Version) (problem string, err error) {
 	w := repos.World()
+	last := r.rowOf(slices.MinFunc(loading, func(a, b *Version) int { return strings.Compare(r.rowOf(a).After, r.rowOf(b).After) }))
 	return visit.Pass{
+		From:   visit.Place{After: last.After, Scanned: last.Scanned},
 		Wanted: func() bool { return slices.ContainsFunc(loading, func(a *Version) bool { return !a.lapsed.Load() }) },
 		Due:    func(s *actor.State) bool { return s.NeedsReplay(w) },
 		Do:     repos.Replay,
-		Progress: func(scanned uint32) error {
-			return r.updateAll(loading, func(row *store.App) { row.Scanned = scanned })
+		Progress: func(at visit.Place) error {
+			return r.updateAll(loading, func(row *store.App) { row.After, row.Scanned = at.After, at.Scanned })
 		},
 	}.Run(r.ctx, r.view)
 }

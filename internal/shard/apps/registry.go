@@ -65,6 +65,7 @@ type Registry struct {
 
 	set     atomic.Pointer[Set] // changing it takes the log's lock
 	users   users
+	added   syncx.Signal
 	missing atomic.Pointer[[]string] // see Missing
 	tending syncx.LongMutex          // held while logs are trimmed or erased
 }
@@ -82,7 +83,7 @@ type Config struct {
 
 // Load takes the apps' stored rows, and the highest ID ever given.
 func Load(log *entry.Log, view store.View, c Config, rows []store.App, last uint32) (*Registry, error) {
-	r := &Registry{log: log, ctx: log.Context(), view: view, config: c, users: users{counts: map[uint64]int{}}}
+	r := &Registry{log: log, ctx: log.Context(), view: view, config: c, users: users{counts: map[uint64]int{}}, added: syncx.NewSignal()}
 	set := &Set{last: last}
 	for _, row := range rows {
 		head, err := view.LogHead(row)
@@ -208,6 +209,7 @@ func (r *Registry) add(e *entry.Entry, row store.App) *Version {
 	e.PutApp(row)
 	a := r.newVersion(row)
 	a.since = r.replace(e, append(slices.Clone(r.list()), a))
+	r.added.Raise()
 	return a
 }
 

@@ -18,18 +18,35 @@ import (
 // MaxWait bounds the wait between passes over a shard in which some repo is left.
 const MaxWait = time.Minute
 
-// idlePause follows a page with nothing to do. A new leader meets such pages for as far as the last had come.
-const idlePause = 100 * time.Millisecond
+const (
+	pageRepos = 1000
+	// idlePause follows a page with nothing to do, as most are when a pass is repeated.
+	idlePause = 100 * time.Millisecond
+)
+
+// Place is a DID up to which no work is left, and the number of repos up to there.
+type Place struct {
+	After   string
+	Scanned uint32
+}
 
 // Pass is the work to do.
 type Pass struct {
+	// From is where an earlier pass had come to, perhaps under another leader.
+	From Place
 	// Wanted ends the pass early once it is false.
 	Wanted func() bool
 	// Due picks the repos, and Do works on one. It says why that is still to be done, or returns "".
 	Due func(*actor.State) bool
 	Do  func(did string) (problem string)
-	// Progress hears, about once a second, how many repos have been come to.
-	Progress func(scanned uint32) error
+	// Progress hears of a new place about once a second. What it logs follows the work before that place.
+	Progress func(Place) error
+}
+
+// page is some repos, of which left are still due.
+type page struct {
+	end  Place
+	left atomic.Int32
 }
 
 // Run makes one pass. If any repo is left, it says which and why.
@@ -38,24 +55,23 @@ func (p Pass) Run(ctx context.Context, view store.View) (problem string, err err
 	left.Store(new(""))
 	var workers errgroup.Group
 	workers.SetLimit(8)
-	var scanned uint32
+	var unfinished []*page
+	read, done, told := p.From, p.From, p.From
 	progress := rate.Sometimes{Interval: time.Second}
-	for after, more := "", true; more && err == nil && ctx.Err() == nil && p.Wanted(); {
+	for more := true; more && err == nil && ctx.Err() == nil && p.Wanted(); {
 		var dids []string
-		seen := 0
-		more = false
-		err = view.States(after, func(did string, s *actor.State) bool {
-			if p.Due(s) {
-				dids = append(dids, did)
-			}
-			seen++
-			after, more = did, seen == 1000
-			return !more
-		})
+		before := read.Scanned
+		dids, read, err = p.read(view, read)
+		more = read.Scanned-before == pageRepos
+		this := &page{end: read}
+		unfinished = append(unfinished, this)
 		for _, did := range dids {
+			this.left.Add(1)
 			workers.Go(func() error {
 				if problem := p.Do(did); problem != "" {
 					left.Store(&problem)
+				} else {
+					this.left.Add(-1)
 				}
 				return nil
 			})
@@ -63,10 +79,26 @@ func (p Pass) Run(ctx context.Context, view store.View) (problem string, err err
 		if more && len(dids) == 0 {
 			syncx.Sleep(ctx, idlePause)
 		}
-		if scanned += uint32(seen); more && err == nil {
-			progress.Do(func() { err = p.Progress(scanned) })
+		for len(unfinished) > 0 && unfinished[0].left.Load() == 0 {
+			done, unfinished = unfinished[0].end, unfinished[1:]
+		}
+		if more && err == nil && done != told {
+			progress.Do(func() { told, err = done, p.Progress(done) })
 		}
 	}
 	err = errors.Join(err, workers.Wait(), ctx.Err())
 	return *left.Load(), err
+}
+
+// read returns the repos that are due in the page after a place.
+func (p Pass) read(view store.View, at Place) (dids []string, end Place, err error) {
+	end = at
+	err = view.States(at.After, func(did string, s *actor.State) bool {
+		if p.Due(s) {
+			dids = append(dids, did)
+		}
+		end = Place{did, end.Scanned + 1}
+		return end.Scanned-at.Scanned < pageRepos
+	})
+	return dids, end, err
 }
