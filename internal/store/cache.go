@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -14,16 +15,19 @@ import (
 
 // The sizes on a node with memory to spare. The system's page cache, which needs no setting, does the rest.
 // The block cache is for the tables' indexes and filters above all, so by default it grows with the data.
+// Small rows have far more of those than records and merged layers do, and are read at random.
 const (
 	leastCacheBytes    = 128 << 20
 	mostCacheBytes     = 8 << 30
 	dataPerCacheByte   = 100
+	rowsPerCacheByte   = 10
 	usualMemTableBytes = 128 << 20
 )
 
 const (
 	usualMemTables = 2
 	keepEvery      = 50 * time.Millisecond
+	measureEvery   = 5 * time.Second
 )
 
 // Cache is a store's block cache.
@@ -38,6 +42,8 @@ type Cache struct {
 
 	added    int64 // for the data's size, and for memtables beyond the usual
 	takeBack func()
+	rowBytes int64
+	measure  rate.Sometimes // of rowBytes
 
 	files *blobCheckingFS // of its store
 	dir   string
@@ -54,7 +60,10 @@ func NewScaledCache(divide int64) *Cache {
 }
 
 func newCache(least, most, memTable, divide int64) *Cache {
-	return &Cache{blocks: pebble.NewCache(least + usualMemTables*memTable), memTableBytes: memTable, least: least, most: most, divide: divide, takeBack: func() {}}
+	return &Cache{
+		blocks: pebble.NewCache(least + usualMemTables*memTable), memTableBytes: memTable, least: least, most: most, divide: divide,
+		takeBack: func() {}, measure: rate.Sometimes{Interval: measureEvery},
+	}
 }
 
 // Empty evicts every block, so that what is read next comes from the files.
@@ -71,7 +80,9 @@ func (c *Cache) makeUp(db *pebble.DB) {
 	all := db.Metrics()
 	m := all.MemTable
 	extra := max(0, (int64(m.Size+m.ZombieSize)+c.memTableBytes/2)/c.memTableBytes-usualMemTables) * c.memTableBytes
-	extra += min(int64(diskBytes(all))/dataPerCacheByte/c.least*c.least, c.most-c.least)
+	c.measure.Do(func() { c.rowBytes = rowBytes(db) })
+	wanted := max(int64(diskBytes(all))/dataPerCacheByte, c.rowBytes/rowsPerCacheByte)
+	extra += min(wanted/c.least*c.least, c.most-c.least)
 	if extra == c.added {
 		return
 	}
@@ -79,4 +90,15 @@ func (c *Cache) makeUp(db *pebble.DB) {
 	takeBack := c.blocks.Reserve(int(-extra))
 	c.takeBack()
 	c.added, c.takeBack = extra, takeBack
+}
+
+// rowBytes is the size of the tables that hold the shards' small rows. It reads no file.
+func rowBytes(db *pebble.DB) (bytes int64) {
+	levels, _ := db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{stageSpan >> 8})) // Only its other options can fail.
+	for _, level := range levels {
+		for i := range level {
+			bytes += int64(level[i].Size)
+		}
+	}
+	return bytes
 }
