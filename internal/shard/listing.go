@@ -126,16 +126,18 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 	var dids []string
 	var indexes []int
 	changed, loaded := map[string]bool{}, false
+	var stored actor.State
+	var trial actor.Repo
 	for i := range n {
 		mark, busy := l.expected.mark(), l.isBusy(did(i))
-		stored, err := l.state(did(i))
-		if err != nil {
+		var err error
+		if stored, err = l.state(did(i)); err != nil {
 			return err
 		}
 		if peek != nil {
 			peek(&stored)
 		}
-		trial := actor.Repo{State: stored, DID: did(i)}
+		trial = actor.Repo{State: stored, DID: did(i)}
 		if !busy {
 			l.expected.learn(&trial, mark)
 		}

@@ -42,20 +42,23 @@ func (t *timers) take(now actor.Time) (first actor.Time, due bool) {
 }
 
 func (l *Leader) fireTimers() error {
-	const page, coarse, longest = 256, 20 * time.Millisecond, 3_600_000
+	const page, coarse = 256, 20 * time.Millisecond
 	for syncx.Sleep(l.ctx, coarse) {
 		now := l.clock.now()
 		first, due := l.timers.take(now)
 		if !due {
 			select {
 			case <-l.timers.wake:
-			case <-time.After(time.Duration(min(first-now, longest)) * time.Millisecond):
+			case <-time.After(time.Duration(first-now) * time.Millisecond):
 			case <-l.ctx.Done():
 			}
 			continue
 		}
+		// A first load sets and deletes millions of distant timers, which a look at all would step over.
+		horizon := now.Add(time.Minute)
+		l.timers.note(horizon)
 		for from, more := (store.Timer{At: first}), true; more; {
-			rows, err := l.view.Timers(from, never, page)
+			rows, err := l.view.Timers(from, horizon, page)
 			if err != nil {
 				return err
 			}

@@ -181,12 +181,9 @@ type Timer struct {
 
 // Timers returns up to n timers after one, as far as until.
 func (v View) Timers(from Timer, until actor.Time, n int) (timers []Timer, err error) {
-	err = v.scan(v.Shard.key(tagTimer), after([]byte(key(nil).u64(uint64(from.At)).str(from.DID))), func(rest []byte, _ *pebble.Iterator) error {
-		at := actor.Time(binary.BigEndian.Uint64(rest))
-		if at > until {
-			return errStop
-		}
-		timers = append(timers, Timer{at, string(rest[8:])})
+	prefix := v.Shard.key(tagTimer).clip()
+	err = v.scanBelow(prefix, after([]byte(key(nil).u64(uint64(from.At)).str(from.DID))), prefix.u64(uint64(until)+1), func(rest []byte, _ *pebble.Iterator) error {
+		timers = append(timers, Timer{actor.Time(binary.BigEndian.Uint64(rest)), string(rest[8:])})
 		return stopUnless(len(timers) < n)
 	})
 	return timers, err

@@ -31,11 +31,37 @@ var tallies = [...]Tally{
 
 func tallyOf(s *actor.State) Tally { return tallies[s.Phase()] }
 
+type hostTally struct {
+	host  string
+	tally Tally
+}
+
+// SumTallies runs put, and writes each count that it has changed once. Most of an entry's repos share a few hosts,
+// and a read of a count adds up every write that has yet to be flushed.
+func (w *Writes) SumTallies(put func()) {
+	w.sums = map[hostTally]int64{}
+	put()
+	for of, delta := range w.sums {
+		w.putTally(of, delta)
+	}
+	w.sums = nil
+}
+
 func (w *Writes) tally(host string, t Tally, delta int64) {
-	if k := w.Shard.key(tagTally).host(host).tag(byte(t)); t != uncounted {
-		w.merge(k, binary.AppendVarint(nil, delta))
-	} else if host != "" && delta > 0 {
+	switch of := (hostTally{host, t}); {
+	case t == uncounted && (host == "" || delta < 0):
+	case w.sums != nil:
+		w.sums[of] += delta
+	default:
+		w.putTally(of, delta)
+	}
+}
+
+func (w *Writes) putTally(of hostTally, delta int64) {
+	if k := w.Shard.key(tagTally).host(of.host).tag(byte(of.tally)); of.tally == uncounted {
 		w.set(k, nil) // for Hosts
+	} else if delta != 0 {
+		w.merge(k, binary.AppendVarint(nil, delta))
 	}
 }
 

@@ -45,7 +45,12 @@ var errStop = errors.New("stop")
 // scan visits the keys that start with prefix, from prefix+from on. fn gets the
 // rest of each key, and the iterator for the value.
 func (v View) scan(prefix key, from []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
-	it, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: append(prefix.clip(), from...), UpperBound: prefix.end()})
+	return v.scanBelow(prefix, from, prefix.end(), fn)
+}
+
+// scanBelow is scan for the keys before end. Unlike stopping there, it steps over none of the deletions that follow.
+func (v View) scanBelow(prefix key, from, end []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
+	it, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: append(prefix.clip(), from...), UpperBound: end})
 	if err != nil {
 		return err
 	}

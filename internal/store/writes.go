@@ -13,6 +13,7 @@ import (
 type Writes struct {
 	Shard Shard
 	batch pebble.Batch
+	sums  map[hostTally]int64 // during SumTallies
 }
 
 // NewWrites returns an empty set.

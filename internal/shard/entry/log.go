@@ -61,7 +61,7 @@ type Entry struct {
 	Stack  *store.Stack
 
 	ticket     *Ticket
-	states     []*State // that it is to write
+	states     []*stateChange
 	closing    []func(*store.Writes)
 	lateBytes  int       // that those will write
 	due        int64     // when it closes, in Unix nanoseconds
@@ -270,7 +270,7 @@ func (l *Log) tick() {
 
 func (l *Log) closeLocked() {
 	e := l.open
-	e.writeStates()
+	e.SumTallies(e.writeStates)
 	for _, fn := range e.closing {
 		fn(e.Writes)
 	}

@@ -1,6 +1,8 @@
 package entry
 
 import (
+	"sync"
+
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -15,18 +17,26 @@ type State struct {
 	// Cache, if set, is given each row that is written.
 	Cache *store.StateCache
 
-	// Guarded by the log's lock.
-	did    string      // set while the open entry is to write the state
-	before actor.State // as of that entry's start
+	unwritten bool // the open entry is to write it; guarded by the log's lock
 }
+
+// stateChange is a state that the open entry is to write.
+type stateChange struct {
+	did    string
+	before actor.State // as of the entry's start
+	now    *State
+}
+
+var stateChanges = sync.Pool{New: func() any { return new(stateChange) }}
 
 // SetState makes a repo's present state a part of the entry. An entry commits
 // as a whole, so it needs only each repo's last state, and a state is as large as
 // the rest of a commit's writes.
 func (e *Entry) SetState(saved *State, r *actor.Repo) {
-	if saved.did == "" {
-		saved.did, saved.before = r.DID, saved.State
-		e.states = append(e.states, saved)
+	if !saved.unwritten {
+		c := stateChanges.Get().(*stateChange)
+		saved.unwritten, c.did, c.before, c.now = true, r.DID, saved.State, saved
+		e.states = append(e.states, c)
 	}
 	e.Header.Count(&saved.State, &r.State)
 	saved.State = r.State
@@ -34,11 +44,12 @@ func (e *Entry) SetState(saved *State, r *actor.Repo) {
 
 // writeStates adds the rows of SetState, as the entry closes.
 func (e *Entry) writeStates() {
-	for _, s := range e.states {
-		row := e.PutState(s.did, &s.before, &s.State)
-		if s.Cache != nil {
-			s.Cache.Put(s.did, row)
+	for _, c := range e.states {
+		row := e.PutState(c.did, &c.before, &c.now.State)
+		if c.now.Cache != nil {
+			c.now.Cache.Put(c.did, row)
 		}
-		s.did = ""
+		c.now.unwritten, c.now = false, nil
+		stateChanges.Put(c)
 	}
 }
