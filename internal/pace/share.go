@@ -108,7 +108,9 @@ func (p *Pacer) spend(ctx context.Context, b *bucket, cost time.Duration, last f
 // Start is Wait for a download. They begin one by one, and only while the earlier ones are not queueing,
 // since each that begins brings a socket's worth of bytes, and its repo's commits wait from then on.
 func (p *Pacer) Start(ctx context.Context, class actor.Class, held func() string) error {
-	if err := p.Wait(ctx, class, held); err != nil || class == actor.Repair {
+	if class == actor.Repair {
+		return ctx.Err()
+	} else if err := p.waitWhile(ctx, held); err != nil {
 		return err
 	}
 	if err := p.starts.Acquire(ctx, 1); err != nil {
@@ -117,7 +119,7 @@ func (p *Pacer) Start(ctx context.Context, class actor.Class, held func() string
 	defer p.starts.Release(1)
 	for (p.link.waiting.Load() >= crowded || p.overdue.Load() > 0 && p.flowing()) && syncx.Sleep(ctx, stepTime) {
 	}
-	if err := p.waitWhile(ctx, p.pause); err != nil { // One may have begun since.
+	if err := p.waitWhile(ctx, p.pause); err != nil { // Thousands may be waiting, so only the first polls.
 		return err
 	}
 	return p.spend(ctx, p.cpu, startTime, func() {})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -55,4 +56,13 @@ func (l *Leader) visitSlowly(after string, perSecond int, pick func(*actor.Repo)
 		dids = dids[:0]
 		return true, nil
 	})
+}
+
+// giveWayToStream comes before a millisecond of scanning, and reports whether the lead lasts.
+// While the stream is late it waits for a second, so a scan all but stops, and still ends.
+func (l *Leader) giveWayToStream() bool {
+	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
+	defer cancel()
+	_ = l.env.Pacer.Yield(ctx, func() string { return "" }) // It fails only when the time is up.
+	return l.env.Pacer.Step(l.ctx) == nil
 }
