@@ -23,6 +23,7 @@ import (
 	"context"
 	"log/slog"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -32,9 +33,9 @@ import (
 )
 
 const (
-	// Each pool has up to this many slots. A job keeps one for slotGrace while it
+	// Each pool has up to this many slots, or coreSlots for each core. A job keeps one for slotGrace while it
 	// waits, so a pool can start 5,000 slow jobs a second.
-	slots                = 256
+	slots, coreSlots     = 256, 32
 	firstSlots, minSlots = 64, 8
 	slotGrace            = 50 * time.Millisecond
 	receiveGrace         = time.Second
@@ -71,7 +72,8 @@ type Source interface {
 
 // Dispatcher runs one node's jobs.
 type Dispatcher struct {
-	log *slog.Logger
+	log       *slog.Logger
+	mostSlots float64
 
 	mu     sync.Mutex
 	shards map[int]*shard
@@ -146,7 +148,7 @@ func New(log *slog.Logger) *Dispatcher {
 	for _, p := range d.pools() {
 		p.size = firstSlots
 	}
-	d.repairs.size = slots
+	d.repairs.size, d.mostSlots = slots, float64(max(slots, coreSlots*runtime.GOMAXPROCS(0)))
 	return d
 }
 

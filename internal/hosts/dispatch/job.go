@@ -243,7 +243,7 @@ func (j *Job) resizeLocked() {
 	if j.spent+time.Since(j.since) > prompt {
 		p.size = max(p.size-float64(j.holds)/2, minSlots)
 	} else if 2*p.held >= int(p.size) {
-		p.size = min(p.size+float64(j.holds)/2, slots)
+		p.size = min(p.size+float64(j.holds)/2, j.d.mostSlots)
 	}
 }
 

@@ -3,6 +3,7 @@ package permit
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// Stands in for the allowance of a host with no known limit, in requests a second.
 	unlimitedRate = 1000
+	// The cluster's usual number of downloads at a host brings about so many exports a second.
+	ampleRate = 2000
 	// A change in the count of fetches alone is saved no more often than this.
 	fetchesInterval = 10 * time.Second
 	// A node counts as fetching from a host for this long, which is as long as a request can wait for its answer.
@@ -110,6 +113,7 @@ func (a *account) noteLoad(now budget.Time) {
 }
 
 // fetching notes a grant, and counts the nodes that share the host's exports.
+// One that allows over ampleRate has room for more downloads, so a node counts for less there.
 func (a *account) fetching(now budget.Time, m *demand) int {
 	if a.fetchers == nil {
 		a.fetchers = map[uint64]budget.Time{}
@@ -118,7 +122,7 @@ func (a *account) fetching(now budget.Time, m *demand) int {
 		a.fetchers[m.peer.node] = now
 	}
 	maps.DeleteFunc(a.fetchers, func(_ uint64, at budget.Time) bool { return now-at > fetcherTime })
-	return len(a.fetchers)
+	return int(math.Ceil(float64(len(a.fetchers)) * ampleRate / max(ampleRate, a.budget.Rate(budget.Repo))))
 }
 
 func (a *account) unfetched() int64 { return max(0, a.repos-a.fetches) }

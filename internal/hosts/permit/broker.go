@@ -28,6 +28,10 @@ func (e *DownError) RetryIn() time.Duration { return time.Until(e.until) }
 // A call for several shards is cut short, as one without a leader holds up the rest.
 const groupTimeout = 400 * time.Millisecond
 
+// A node asks a host for only a few dozen permits at a time. For briskTime after it has been
+// granted briskGrant at once, the polls are what limits it, so they come every briskPoll.
+const briskGrant, briskTime, briskPoll = 32, time.Second, 2 * time.Millisecond
+
 // Send delivers requests to their shards' desks. It may return some of the
 // replies beside an error.
 type Send func(ctx context.Context, reqs map[int]Request) (map[int]Reply, error)
@@ -39,8 +43,9 @@ type Broker struct {
 	send    Send
 	kick    syncx.Signal
 
-	mu    sync.Mutex
-	links map[int]*conversation
+	mu         sync.Mutex
+	links      map[int]*conversation
+	briskUntil time.Time
 }
 
 // conversation is the conversation with one desk.
@@ -207,7 +212,7 @@ func (b *Broker) Run(ctx context.Context) {
 			calls.Go(func() { b.exchange(ctx, reqs) })
 		}
 		if len(groups) > 0 || waiting {
-			time.Sleep(minPoll)
+			time.Sleep(b.poll())
 		} else {
 			select {
 			case <-b.kick:
@@ -218,6 +223,15 @@ func (b *Broker) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (b *Broker) poll() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Now().Before(b.briskUntil) {
+		return briskPoll
+	}
+	return minPoll
 }
 
 // gather builds the requests that are due, grouped by the node likely to answer,
@@ -319,6 +333,9 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time) {
 	key := lineKey{g.Host, g.Route}
 	l := b.touchLocked(key)
+	if g.N >= briskGrant {
+		b.briskUntil = time.Now().Add(briskTime)
+	}
 	for range g.N {
 		first := l.waiters[g.Class].Front()
 		if first == nil || !time.Now().Before(expires) {
