@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/url"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +28,8 @@ const (
 	finalExports       = 5_000
 	finalUnreachable   = 100
 	finalListings      = 20
+
+	reposPerCut = 50_000
 
 	// answerPatience is how long a quiet, whole cluster may fail to answer a read.
 	answerPatience = 60 * time.Second
@@ -71,12 +75,30 @@ func (f *Final) served(repo int) sim.Rev {
 }
 
 // Listing checks every repo's revision and visibility in listRepos.
+//
+// A cursor is the last DID of its page. So a long listing is read in parts, which begin after some
+// served repos, and each of which ends at the next of those.
 func (f *Final) Listing(ctx context.Context) error {
+	cuts := map[string]bool{"": true}
+	for i := reposPerCut; i < f.Net.NumRepos(); i += reposPerCut {
+		if f.served(i) != 0 {
+			cuts[f.Net.Repo(i).DID()] = true
+		}
+	}
 	// Working out a true head takes longer than listing it, so the cores share the pages while the next is asked for.
 	var heads errgroup.Group
 	heads.SetLimit(runtime.GOMAXPROCS(0))
-	err := f.list(ctx, &heads)
-	return cmp.Or(heads.Wait(), err)
+	listed, starts := make([]atomic.Bool, f.Net.NumRepos()), slices.Collect(maps.Keys(cuts))
+	err := each(ctx, len(starts), func(i int) error { return f.list(ctx, starts[i], cuts, listed, &heads) })
+	if err = cmp.Or(heads.Wait(), err); err != nil {
+		return err
+	}
+	for i := range listed {
+		if !listed[i].Load() && f.served(i) != 0 {
+			return fmt.Errorf("listRepos: %s is missing or inactive", describe(f.Net.Repo(i)))
+		}
+	}
+	return nil
 }
 
 type listedRepo struct {
@@ -97,9 +119,8 @@ func (f *Final) compareHeads(rows []listedRepo) error {
 	return nil
 }
 
-func (f *Final) list(ctx context.Context, heads *errgroup.Group) error {
-	listed := make([]bool, f.Net.NumRepos())
-	for turn, cursor := 0, ""; turn == 0 || cursor != ""; turn++ {
+func (f *Final) list(ctx context.Context, cursor string, cuts map[string]bool, listed []atomic.Bool, heads *errgroup.Group) error {
+	for turn := 0; turn == 0 || cursor != ""; turn++ {
 		var page struct {
 			Cursor string
 			Repos  []listedRepo
@@ -107,23 +128,19 @@ func (f *Final) list(ctx context.Context, heads *errgroup.Group) error {
 		if err := f.call(ctx, f.node(turn)+"/xrpc/com.atproto.sync.listRepos?limit=1000"+cursorParam(cursor), nil, &page); err != nil {
 			return err
 		}
+		if last := slices.IndexFunc(page.Repos, func(row listedRepo) bool { return cuts[row.DID] }); last >= 0 {
+			page.Repos, page.Cursor = page.Repos[:last+1], ""
+		}
 		for _, row := range page.Repos {
-			repo, ok := f.Net.Lookup(row.DID)
-			if !ok || listed[repo.Index] {
+			if repo, ok := f.Net.Lookup(row.DID); !ok || listed[repo.Index].Swap(!row.hidden()) {
 				return fmt.Errorf("listRepos: %s is unknown or listed twice", row.DID)
 			}
-			listed[repo.Index] = !row.hidden()
 		}
 		heads.Go(func() error { return f.compareHeads(page.Repos) })
 		if page.Cursor == cursor && cursor != "" {
 			return fmt.Errorf("listRepos: cursor %q came back", cursor)
 		}
 		cursor = page.Cursor
-	}
-	for i := range listed {
-		if !listed[i] && f.served(i) != 0 {
-			return fmt.Errorf("listRepos: %s is missing or inactive", describe(f.Net.Repo(i)))
-		}
 	}
 	return nil
 }

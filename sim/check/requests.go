@@ -106,7 +106,7 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 		fig["lookups"]++
 		if l.loadedAt(r.Repo, r.At).Before(r.At) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
 			fig["needless_lookups"]++
-			log.Culprits["needless_lookups"] = describe(log.net.Repo(r.Repo))
+			log.Culprits["needless_lookups"] = fmt.Sprintf("%s after the load of %s", r.At.Sub(l.loadedAt(r.Repo, r.At)).Round(time.Millisecond), describe(log.net.Repo(r.Repo)))
 		}
 	}
 }
