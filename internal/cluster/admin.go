@@ -164,7 +164,7 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 		return err
 	}
 	if kind == changeRemove {
-		c.outliveController(ctx, id, false)
+		c.outliveController(ctx, func(voter NodeID) bool { return voter == id }, 0)
 	}
 	if _, err := c.request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
 		return err

@@ -129,7 +129,8 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 		return err
 	}
 	var witnesses []uint64
-	if c.view.Load() == nil {
+	empty := c.view.Load() == nil
+	if empty {
 		err = c.enter(ctx, fresh)
 	} else {
 		witnesses, err = c.rejoin(ctx)
@@ -146,6 +147,9 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	c.busy.Go(c.awaitTrust)
 	if c.cfg.Restore != nil {
 		c.busy.Go(c.watchRestore)
+	}
+	if empty {
+		return c.awaitAdmission(ctx)
 	}
 	return nil
 }

@@ -181,8 +181,24 @@ func (c *Cluster) serveJoin(ctx context.Context, h peer.Header, m member) (*layo
 	if h.Cluster != "" && h.Cluster != c.ID() {
 		return nil, fmt.Errorf("%s is in cluster %s, not in %s", c.addr, c.ID(), h.Cluster)
 	}
-	c.outlivePredecessor(ctx, m)
+	if c.outlivePredecessor(ctx, m) && h.Cluster == "" {
+		return c.view.Load().layout, nil // Its admission needs its own vote, so it starts its replicas first, and then asks again.
+	}
 	return c.request(ctx, change{Kind: changeJoin, Node: m.ID, Addr: m.Addr})
+}
+
+// awaitAdmission waits until the layout has this node.
+func (c *Cluster) awaitAdmission(ctx context.Context) error {
+	for v := c.view.Load(); v.member(c.id) == nil; v = c.view.Load() {
+		select {
+		case <-v.replaced:
+		case <-c.ctx.Done():
+			return c.Err()
+		case <-ctx.Done():
+			return fmt.Errorf("cluster %s has not admitted this node: %w", v.Cluster, ctx.Err())
+		}
+	}
+	return nil
 }
 
 // become durably makes this node a member.

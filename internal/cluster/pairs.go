@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -136,33 +137,43 @@ func (c *Cluster) survive(ctx context.Context, orders []pair) {
 
 func nothing(NodeID) struct{} { return struct{}{} }
 
-// outliveController lets the membership group go on if one of its two voters is lost for good, as no controller
-// could decide that. It goes on alone only if mayBeAlone is set, and no third replica is up.
-func (c *Cluster) outliveController(ctx context.Context, lost NodeID, mayBeAlone bool) {
+// outliveController lets the membership group go on if one of its two voters is lost for good, as no controller could
+// decide that. The vote goes to a third replica that is up, or else to newcomer unless that is 0. It reports whether newcomer is needed.
+func (c *Cluster) outliveController(ctx context.Context, lost func(NodeID) bool, newcomer NodeID) (needed bool) {
 	p := c.survey(ctx, c.view.Load().layout, noBriefing)
-	g := pair{Slot: p.metaSlot(), Other: lost}
-	if p.groups[g.Slot] != nil || p.reports[lost] != nil {
-		return
+	slot := p.metaSlot()
+	if p.groups[slot] != nil {
+		return false
 	}
 	for id, r := range p.reports {
-		if heir := p.heir(g.Slot, p.Place[g.Slot], id); slices.Contains(r.Pairs, g) && (mayBeAlone || heir != 0 && !p.leaving(id)) {
-			o := order{Version: r.Version, Survive: []pair{{g.Slot, lost, heir}}}
-			c.own.order.CallEach(ctx, []NodeID{id}, func(NodeID) order { return o })
+		for _, g := range r.Pairs {
+			g.Heir = cmp.Or(p.heir(slot, p.Place[slot], id), newcomer)
+			switch {
+			case g.Slot != slot || g.Heir == id:
+			case g.Other == newcomer:
+				needed = true
+			case p.reports[g.Other] == nil && lost(g.Other) && g.Heir != 0 && (newcomer != 0 || !p.leaving(id)):
+				needed = needed || g.Heir == newcomer
+				c.own.order.CallEach(ctx, []NodeID{id}, func(NodeID) order { return order{Version: r.Version, Survive: []pair{g}} })
+			}
 		}
 	}
+	return needed
 }
 
 // outlivePredecessor does that if a newcomer has taken the voter's address. The replaced node cannot do
 // the same: it has stopped, and after a start must hear its partner.
-func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) {
-	for _, old := range c.view.Load().Nodes {
-		if old.Addr != newcomer.Addr || old.ID == newcomer.ID || within(&c.briefed, lonelyAfter) {
-			continue
-		}
-		if g := c.greet(ctx, []string{newcomer.Addr})[0]; g.err == nil && g.ID == newcomer.ID {
-			c.outliveController(ctx, old.ID, true)
-		}
+func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) (needed bool) {
+	replaced := func(id NodeID) bool {
+		// An earlier newcomer may have been lost before the layout had its address.
+		addr, _, _ := directory{c}.Reach(id)
+		return addr == newcomer.Addr || addr == ""
 	}
+	if within(&c.briefed, lonelyAfter) {
+		return false
+	}
+	g := c.greet(ctx, []string{newcomer.Addr})[0]
+	return g.err == nil && g.ID == newcomer.ID && c.outliveController(ctx, replaced, newcomer.ID)
 }
 
 // missedProblems tells the operator which silent nodes some groups cannot do without.

@@ -2,6 +2,9 @@ package cluster_test
 
 import (
 	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +45,28 @@ func TestANodeWithOneOfTwoCopiesIsRemovedWhileSilent(t *testing.T) {
 	<-s.Nodes[2].Done()
 	require.Len(t, s.AwaitBalance().Nodes, 2)
 	s.requireAll(0, 1)
+}
+
+// The survivor's log shows every set of voters that it has gone on with.
+func TestAnEmptyDiskIsAdmittedOnTwoCopiesOfTheMembership(t *testing.T) {
+	t.Parallel()
+	var survivals, alone atomic.Int32
+	watch := &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == "heir" {
+			if survivals.Add(1); a.Value.Uint64() == 0 {
+				alone.Add(1)
+			}
+		}
+		return a
+	}}
+	s := startStore(t, clustertest.Options{Nodes: 2, Shards: 1, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
+		cfg.Logger = slog.New(slog.NewTextHandler(io.Discard, watch))
+	}})
+	s.write(0, 5)
+	s.Nodes[1].Wipe()
+	s.Nodes[1].Start()
+	require.Len(t, s.AwaitBalance().Nodes, 2)
+	s.requireAll(0, 1)
+	require.GreaterOrEqual(t, survivals.Load(), int32(2))
+	require.Zero(t, alone.Load())
 }

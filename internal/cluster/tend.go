@@ -176,6 +176,8 @@ func nextStep(l *layout, g *ledGroup) step {
 		return step{kind: stepDone}
 	case away || heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
 		return step{kind: stepWait}
+	case surplus != 0 && len(g.Voters) == 2 && l.copies(g.Slot, 2) > 1 && (l.member(surplus) == nil || !l.leaving(surplus)):
+		return step{kind: stepWait} // Only an operator's removal leaves one voter.
 	case surplus != 0:
 		fewer := len(slices.DeleteFunc(slices.Clone(want), l.dead)) < l.Replicas
 		return step{kind: stepRemove, node: surplus, unreplaced: fewer && slices.Contains(g.Live, surplus)}
