@@ -53,7 +53,10 @@ func printNodes(t *table, s cluster.Status) {
 	for _, n := range s.Nodes {
 		free, note := "-", n.Error
 		if n.Health != nil {
-			free, note = humanize.Bytes(n.Health.FreeBytes), cmp.Or(n.Health.Strain, n.Unfit)
+			free, note = humanize.Bytes(n.Health.FreeBytes), cmp.Or(n.Unfit, n.Health.Strain)
+			if n.Distant {
+				note = cmp.Or(note, "distant")
+			}
 		}
 		t.row(n.Name, n.ID, n.State, n.Leads, n.Replicas, free, cmp.Or(n.Zone, "-"), note)
 	}

@@ -63,7 +63,7 @@ type Cluster struct {
 	strangers    atomic.Pointer[[]string]  // addresses of which one must answer before the node acts alone
 	controller   atomic.Pointer[controller]
 	gauge        gauge
-	distance     atomic.Int64 // a time.Duration; see distance.go
+	unreached    atomic.Bool // see noteUnreached
 	traffic      traffic
 	restartCheck restartCheck
 	savedVersion atomic.Int64                // the Format of the node's file on the disk
@@ -143,7 +143,6 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	}
 	c.busy.Go(c.stayInTouch)
 	c.busy.Go(c.saveLayouts)
-	c.busy.Go(c.measureDistance)
 	c.busy.Go(c.awaitTrust)
 	if c.cfg.Restore != nil {
 		c.busy.Go(c.watchRestore)
@@ -180,7 +179,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB, Format1: c.file.Format == 1,
 		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, SameZone: c.sameZone, MayHaveGrown: c.mayHaveGrown, OnWrite: cfg.OnWrite, OnUnreadable: cfg.OnUnreadable,
-		Overloaded: cfg.Overloaded, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Logger: c.log,
+		Overloaded: cfg.Overloaded, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Work: c.work, Logger: c.log,
 		OnOutdated: func() {
 			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
 				"keep only one of the two, and give a new node an empty directory", cfg.Dir))

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -72,6 +73,8 @@ type Config struct {
 	Busy     func() float64
 	Strain   func() string
 	Borrowed func() uint64
+	// Waits, if set, times the kinds of work that package replica cannot see. It must not block.
+	Waits func() fitness.Waits
 	// ReadWhole, if set, returns nil once every row of the local replica of a group has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error

@@ -20,10 +20,6 @@ const (
 	busySurvey  = 50 * time.Millisecond // just after a change of the layout, which the survey hands out
 	// steadyAfter is how long a returned node must stay up and ready before it gets leads back.
 	steadyAfter = time.Second
-	// A slow disk keeps up for a moment once it has no leads. So each second for which a node's log
-	// is stalled keeps leads from it for stallRest, which adds up to at most maxStallRest.
-	stallRest    = 4
-	maxStallRest = 30 * time.Second
 )
 
 // layoutKey is the meta group's one row.
@@ -52,16 +48,14 @@ type controller struct {
 type history struct {
 	heard   time.Time // its last answer, or when the controller first asked
 	steady  time.Time // since when it has answered, ready, from one process
-	rested  time.Time // when its log's stalls no longer count against it
 	zoneOut time.Time // when its whole zone was last silent
-	fitness fitness
 	boot    string
 	version uint64
 }
 
 // ready reports whether the node may get leads that could stay where they are.
 func (h *history) ready(now time.Time) bool {
-	return now.Sub(h.steady) >= steadyAfter && !now.Before(h.rested)
+	return now.Sub(h.steady) >= steadyAfter
 }
 
 func (c *Cluster) control(lead *replica.Lead) {
@@ -222,9 +216,6 @@ func (ctl *controller) record(p *picture, now time.Time) {
 		if r == nil || r.Boot != h.boot || r.Unready > r.Arriving {
 			h.steady = now
 		}
-		if r != nil && r.Stalled {
-			h.rested = now.Add(min(max(h.rested.Sub(h.heard), 0)+stallRest*min(now.Sub(h.heard), surveyTimeout), maxStallRest))
-		}
 		if r != nil {
 			h.heard, h.boot, h.version = now, r.Boot, r.Version
 		}
@@ -239,10 +230,6 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 		answered := p.reports[m.ID] != nil
 		if answered {
 			m.Zone = p.reports[m.ID].Zone
-			if verdict := ctl.nodes[m.ID].fitness.judge(m.Unfit, p.flaw(m.ID), now); verdict != m.Unfit {
-				log.Info("a node's fitness to lead has changed", "node", m.ID, "addr", m.Addr, "flaw", verdict)
-				m.Unfit = verdict
-			}
 		}
 		switch {
 		case m.Leaving && p.unneeded(m.ID):

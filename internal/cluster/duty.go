@@ -18,22 +18,25 @@ const rollCallEvery = 200 * time.Millisecond
 
 // Duties deals numbered jobs out evenly over the members, and streams from
 // whichever has one. A job goes to the next member while its own is draining,
-// stopping, unfit or out of reach, or has declined.
+// stopping, unfit, distant or out of reach, or has declined.
 //
 // Nothing is agreed: each node goes by the layout and by who answers it. So for
 // a moment, or across a partition, a job can have two holders or none.
 type Duties[Req any] struct {
 	c        *Cluster
 	stream   *rpc.Stream[Req]
-	roll     *rpc.NodeMethod[struct{}, bool]
-	absent   atomic.Pointer[[]NodeID] // at the last roll call
+	roll     *rpc.NodeMethod[struct{}, reluctance]
+	answers  atomic.Pointer[rollCall] // the last
 	declined atomic.Bool
 
 	mu      sync.Mutex
 	present map[NodeID]presence
 }
 
-// presence lasts until a member misses a roll call.
+// rollCall has the answers of the members that were asked. The others count as eager.
+type rollCall map[NodeID]reluctance
+
+// presence lasts until a member misses a roll call, or becomes more reluctant.
 type presence struct {
 	ctx context.Context
 	end func()
@@ -47,17 +50,20 @@ func RegisterDuties[Req any](c *Cluster, name string, handler func(context.Conte
 			return handler(ctx, req, w)
 		}),
 	}
-	d.roll = rpc.RegisterNode(c.calls, name+".roll", func(context.Context, struct{}) (bool, error) {
-		return !c.stopping.Load() && !d.declined.Load(), nil
+	d.roll = rpc.RegisterNode(c.calls, name+".roll", func(context.Context, struct{}) (reluctance, error) {
+		if c.stopping.Load() || d.declined.Load() {
+			return absent, nil
+		}
+		return reluctanceOf(c.Fitness()), nil
 	})
-	d.absent.Store(new([]NodeID))
+	d.answers.Store(&rollCall{})
 	return d
 }
 
 // Watch keeps track of who holds the first jobs(), until ctx ends.
 func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
 	for syncx.Sleep(ctx, rollCallEvery) {
-		var asked, absent []NodeID
+		var asked []NodeID
 		for job := range jobs() {
 			holder, passed := d.holder(job)
 			if holder == 0 {
@@ -68,16 +74,17 @@ func (d *Duties[Req]) Watch(ctx context.Context, jobs func() int) {
 		slices.Sort(asked)
 		asked = slices.DeleteFunc(slices.Compact(asked), func(id NodeID) bool { return id == 0 })
 		callCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		answers := rollCall{}
 		for i, answer := range d.roll.CallEach(callCtx, asked, nothing) {
-			if !answer.Resp {
-				absent = append(absent, asked[i])
+			if answers[asked[i]] = answer.Resp; answer.Err != nil {
+				answers[asked[i]] = absent
 			}
 		}
 		cancel()
-		d.absent.Store(&absent)
+		before := *d.answers.Swap(&answers)
 		d.mu.Lock()
-		for _, id := range absent {
-			if p, ok := d.present[id]; ok {
+		for id, answer := range answers {
+			if p, ok := d.present[id]; ok && (answer == absent || answer > before[id]) {
 				p.end()
 				delete(d.present, id)
 			}
@@ -98,26 +105,27 @@ func (d *Duties[Req]) presenceOf(id NodeID) context.Context {
 }
 
 func (d *Duties[Req]) holder(job int) (holder NodeID, passed []NodeID) {
-	return d.c.view.Load().onDuty(job, *d.absent.Load())
+	return d.c.view.Load().onDuty(job, *d.answers.Load())
 }
 
-// onDuty returns a job's holder, or 0, and the absent members that come before it.
-func (l *layout) onDuty(job int, absent []NodeID) (holder NodeID, passed []NodeID) {
-	n := len(l.Nodes)
-	for try := range 2 * n {
-		turn, lastResort := try%n, try >= n
+// onDuty returns a job's holder, or 0, and the reluctant members that were passed in the search.
+func (l *layout) onDuty(job int, answers rollCall) (holder NodeID, passed []NodeID) {
+	n, least := len(l.Nodes), absent
+	for turn := range n {
 		if turn > 0 { // One member's jobs go to different stand-ins.
 			turn = 1 + (turn-1+job/n)%(n-1)
 		}
 		switch m := l.Nodes[(job+turn)%n]; {
-		case m.Dead || m.Draining || (m.Unfit != "") != lastResort:
-		case slices.Contains(absent, m.ID):
-			passed = append(passed, m.ID)
-		default:
+		case m.Dead || m.Draining:
+		case answers[m.ID] == eager:
 			return m.ID, passed
+		default:
+			if passed = append(passed, m.ID); answers[m.ID] < least {
+				holder, least = m.ID, answers[m.ID]
+			}
 		}
 	}
-	return 0, passed
+	return holder, passed
 }
 
 // Decline passes this node's jobs on, until it restarts or no other will have them.

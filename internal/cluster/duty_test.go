@@ -8,9 +8,13 @@ import (
 
 func TestDutiesAreEvenAndOnlyAnAbsentMembersMove(t *testing.T) {
 	l := &layout{Nodes: []member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
-	holders := func(absent ...NodeID) (ids []NodeID) {
+	holders := func(silent ...NodeID) (ids []NodeID) {
+		answers := rollCall{}
+		for _, id := range silent {
+			answers[id] = absent
+		}
 		for job := range 12 {
-			id, _ := l.onDuty(job, absent)
+			id, _ := l.onDuty(job, answers)
 			ids = append(ids, id)
 		}
 		return ids
@@ -20,7 +24,7 @@ func TestDutiesAreEvenAndOnlyAnAbsentMembersMove(t *testing.T) {
 	require.Equal(t, make([]NodeID, 12), holders(1, 2, 3, 4))
 
 	l.Nodes[0].Draining, l.Nodes[2].Dead = true, true
-	holder, passed := l.onDuty(0, []NodeID{2})
+	holder, passed := l.onDuty(0, rollCall{2: absent})
 	require.Equal(t, NodeID(4), holder)
 	require.Equal(t, []NodeID{2}, passed, "only a node that may come back is asked again")
 }

@@ -1,46 +1,63 @@
 package cluster
 
-// A node is unfit while others would do its work better. It keeps its replicas and its votes. But it
-// leads, and has duties, only where no fit node can. The controller writes the reason into the layout.
+// Package fitness says when a node is unfit, and its replicas then hand over their leads by themselves.
+// Here it also gives up its duties and its clients, is given no leads back, and is named in the status.
 
-import "time"
+import (
+	"errors"
 
-const (
-	// A flaw must last for unfitAfter to count, and be gone for fitAfter, so that leads do not go to and fro.
-	unfitAfter = 2 * time.Second
-	fitAfter   = 30 * time.Second
+	"github.com/larkfeed/atmirror/internal/fitness"
 )
 
-// flaw says in a word or two what is wrong with a node that has answered, or returns "".
-// Each test must compare it with its peers, so that a flaw which all share moves nothing.
-func (p *picture) flaw(id NodeID) string {
-	if p.distant(id) {
-		return "distant"
+// ErrUnfit means that a node is half broken, and that others would serve its clients better.
+var ErrUnfit = errors.New("this node is unfit")
+
+// Fitness is this node's verdict on itself. It is cheap.
+func (c *Cluster) Fitness() fitness.Verdict {
+	if c.unreached.Load() && !within(&c.briefed, lonelyAfter) {
+		return fitness.Verdict{Unfit: "the other nodes cannot reach its peer port", Failing: true}
 	}
-	return ""
+	return c.host.Fitness()
 }
 
-// fitness is the controller's memory of one node. The zero value is ready.
-type fitness struct {
-	agreed time.Time // when its flaw and the layout's verdict were last the same
+// noteUnreached takes a survey that this node has made because the controller does not call. A node
+// that hears no peer has none to compare itself with, but here it sees that the others work without it.
+func (c *Cluster) noteUnreached(p *picture) {
+	led, heard := false, false
+	for _, g := range p.groups {
+		if g != nil && g.Leader != c.id && g.has(c.id) {
+			led, heard = true, heard || c.host.Live(uint64(g.Leader))
+		}
+	}
+	c.unreached.Store(led && !heard)
 }
 
-// judge returns the node's next verdict.
-func (f *fitness) judge(verdict, flaw string, now time.Time) string {
-	patience := unfitAfter
-	if flaw == "" {
-		patience = fitAfter
+func (c *Cluster) work() (waits fitness.Waits, coresFull bool) {
+	if c.cfg.Waits != nil {
+		waits = c.cfg.Waits()
 	}
-	if flaw == verdict || f.agreed.IsZero() {
-		f.agreed = now
-	} else if now.Sub(f.agreed) >= patience {
-		f.agreed = now
-		return flaw
-	}
-	return verdict
+	return waits, c.workload().Busy >= fullBusy
 }
 
-func (l *layout) unfit(id NodeID) bool {
-	m := l.member(id)
-	return m != nil && m.Unfit != ""
+// reluctance ranks nodes for leads and duties, which go to the lowest.
+type reluctance int
+
+const (
+	eager reluctance = iota
+	distant
+	unfit
+	absent // only in a roll call
+)
+
+func reluctanceOf(v fitness.Verdict) reluctance {
+	switch {
+	case v.Unfit != "":
+		return unfit
+	case v.Distant:
+		return distant
+	}
+	return eager
 }
+
+// reluctance is that of a node that has answered.
+func (p *picture) reluctance(id NodeID) reluctance { return reluctanceOf(p.reports[id].Fitness) }

@@ -2,7 +2,7 @@ package cluster
 
 import (
 	"context"
-	"slices"
+	"maps"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 )
@@ -30,7 +30,11 @@ func RegisterHandover[Job, Req, Resp any](d *Duties[Job], name string, trial fun
 func (h *Handover[Job, Req, Resp]) Offer(ctx context.Context, job int, better func(try func(Req) (Resp, error)) bool) bool {
 	d := h.duties
 	for passed := []NodeID{d.c.id}; ctx.Err() == nil && d.Mine(job); {
-		heir, _ := d.c.view.Load().onDuty(job, slices.Concat(passed, *d.absent.Load()))
+		answers := maps.Clone(*d.answers.Load())
+		for _, id := range passed {
+			answers[id] = absent
+		}
+		heir, _ := d.c.view.Load().onDuty(job, answers)
 		if heir == 0 {
 			break
 		}

@@ -28,8 +28,6 @@ type member struct {
 	Dead bool `json:"dead,omitempty"`
 	// Expected adds that it went with its whole zone, so that its replicas are not rebuilt elsewhere.
 	Expected bool `json:"expected,omitempty"`
-	// Unfit says why others should do its work, if they should (fitness.go).
-	Unfit string `json:"unfit,omitempty"`
 	// Outlived is set for good before any group of two goes on without the node (pairs.go).
 	Outlived bool `json:"outlived,omitempty"`
 }

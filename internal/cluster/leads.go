@@ -29,7 +29,7 @@ type leadMove struct {
 }
 
 // planLeads returns the moves for each leader to make. Leads leave a node that must not have them at once. Otherwise
-// they go to fit and ready nodes that have not been relieved: from an unfit node, or one that has at least two more.
+// they go to fit and ready nodes that have not been relieved: from an unfit or distant node, or one that has at least two more.
 func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
 	for _, g := range p.groups[:p.Shards] {
@@ -41,18 +41,22 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 		if g == nil {
 			continue
 		}
-		forced := !p.mayLead(g.Leader, g)
-		if !forced && (slot == p.metaSlot() || !p.still(slot)) {
+		forced, flawed := !p.mayLead(g.Leader, g), p.reluctance(g.Leader) == unfit
+		if !forced && !flawed && (slot == p.metaSlot() || !p.still(slot)) {
 			continue
 		}
 		var to NodeID
 		for _, id := range g.Voters {
-			if p.canTakeOver(id, g) && (forced || ready(id) && !p.reports[id].Work.Relieved && !p.unfit(id)) &&
-				(to == 0 || cmp.Or(oneIf(p.unfit(id))-oneIf(p.unfit(to)), leads[id]-leads[to]) < 0) {
+			if !p.canTakeOver(id, g) {
+				continue
+			}
+			spare := p.reluctance(id) == eager && !p.reports[id].Work.Relieved
+			if (forced || ready(id) && (spare || flawed && p.reluctance(id) < unfit)) &&
+				(to == 0 || cmp.Or(cmp.Compare(p.reluctance(id), p.reluctance(to)), leads[id]-leads[to]) < 0) {
 				to = id
 			}
 		}
-		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 && !p.unfit(g.Leader) || given[to] >= leadsPerRound) {
+		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 && p.reluctance(g.Leader) == eager || given[to] >= leadsPerRound) {
 			continue
 		}
 		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to})
@@ -67,7 +71,8 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 
 // canTakeOver reports whether one of g's voters could lead it in its leader's place.
 func (p *picture) canTakeOver(id NodeID, g *ledGroup) bool {
-	return id != g.Leader && slices.Contains(g.CaughtUp, id) && slices.Contains(p.Place[g.Slot], id) && p.mayLead(id, g)
+	return id != g.Leader && slices.Contains(g.CaughtUp, id) && slices.Contains(p.Place[g.Slot], id) && p.mayLead(id, g) &&
+		!slices.Contains(p.reports[id].Declined, g.Slot)
 }
 
 // mayLead reports whether a node may lead g, given the other voters.
@@ -174,9 +179,6 @@ func (c *Cluster) moveLeads(ctx context.Context, moves []leadMove) {
 	for i, err := range syncx.Together(moves, func(m leadMove) error { return c.host.Transfer(ctx, l.group(m.Slot), uint64(m.To)) }) {
 		if err != nil {
 			c.log.Debug("a lead was not handed over", "group", l.group(moves[i].Slot), "to", moves[i].To, "err", err)
-			if l.unfit(c.id) && !c.stopping.Load() {
-				c.host.GiveUp(l.group(moves[i].Slot))
-			}
 		}
 	}
 }

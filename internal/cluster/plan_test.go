@@ -371,31 +371,6 @@ func TestAShardWithoutALeaderMayNeedAnyNode(t *testing.T) {
 	require.Equal(t, 1, p.needing(1))
 }
 
-func TestLeadsStayAwayFromALogThatHasBeenStalled(t *testing.T) {
-	for _, tt := range []struct{ stalled, atLeast, atMost time.Duration }{
-		{time.Second, 2 * time.Second, 4 * time.Second},
-		{5 * time.Second, 15 * time.Second, 20 * time.Second},
-		{time.Hour, 20 * time.Second, maxStallRest},
-	} {
-		p, now := newModel(t, 1, 3, 6, 3).picture(), time.Now()
-		ctl := &controller{nodes: map[NodeID]*history{}}
-		pass := func(d time.Duration, stalled bool) {
-			p.reports[1].Stalled = stalled
-			for ; d > 0; d -= surveyEvery {
-				now = now.Add(surveyEvery)
-				ctl.record(p, now)
-			}
-		}
-		pass(time.Minute, false)
-		pass(tt.stalled, true)
-		pass(tt.atLeast, false)
-		require.False(t, ctl.nodes[1].ready(now), "after a stall of %v", tt.stalled)
-		require.True(t, ctl.nodes[2].ready(now))
-		pass(tt.atMost-tt.atLeast, false)
-		require.True(t, ctl.nodes[1].ready(now), "after a stall of %v", tt.stalled)
-	}
-}
-
 func TestOneNewNodeRelievesTwoFullOnesWithoutFillingThemAgain(t *testing.T) {
 	for seed := range uint64(20) {
 		m := newModel(t, seed, 2, 8, 2)

@@ -35,6 +35,8 @@ func (c *Cluster) Ready() error {
 		return err
 	} else if c.outOfTouch() {
 		return errors.New("this node is out of touch with most of its cluster")
+	} else if v := c.Fitness(); v.Failing {
+		return fmt.Errorf("%w: %s", ErrUnfit, v.Unfit)
 	}
 	missing := 0
 	for shard := range l.Shards {

@@ -82,6 +82,7 @@ func (c *Cluster) stayInTouch() {
 			}
 			p := c.survey(c.ctx, v.layout, noBriefing)
 			c.learnLeaders(p.leaders())
+			c.noteUnreached(p)
 			if 2*len(p.reports) >= len(p.Nodes) {
 				c.noteContact()
 			}

@@ -107,7 +107,7 @@ func (r *relief) best(p *picture, from NodeID, ready func(NodeID) bool, now time
 			continue
 		}
 		for _, id := range g.Voters {
-			if p.canTakeOver(id, g) && ready(id) && p.reports[id].Work.Busy < least {
+			if p.canTakeOver(id, g) && ready(id) && p.reluctance(id) < unfit && p.reports[id].Work.Busy < least {
 				move, found, least = leadMove{Slot: g.Slot, To: id, Relief: true}, true, p.reports[id].Work.Busy
 			}
 		}

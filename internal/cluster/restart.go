@@ -61,6 +61,6 @@ func canSpareOne(working, voters int) bool { return working-1 > voters/2 }
 func (p *picture) working(g *ledGroup) []NodeID {
 	return slices.DeleteFunc(slices.Clone(g.Voters), func(voter NodeID) bool {
 		r := p.reports[voter]
-		return !p.up(voter) || !slices.Contains(g.CaughtUp, voter) || r.Health.DiskFull || r.Unready > r.Arriving || slices.Contains(r.Untrusted, g.Slot)
+		return !p.up(voter) || !slices.Contains(g.CaughtUp, voter) || r.Health.DiskFull || r.Fitness.Failing || r.Unready > r.Arriving || slices.Contains(r.Untrusted, g.Slot)
 	})
 }

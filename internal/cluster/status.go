@@ -40,6 +40,8 @@ type NodeStatus struct {
 	Error string `json:"error,omitempty"` // why it did not answer
 	// Unfit says why it leads only where no other node can.
 	Unfit string `json:"unfit,omitempty"`
+	// Distant says that nearer nodes lead in its place while they have cores to spare.
+	Distant bool `json:"distant,omitempty"`
 	// RoundTripMillis is the time in which it reaches half of its peers.
 	RoundTripMillis float64  `json:"roundTripMillis,omitempty"`
 	Apps            []string `json:"apps,omitempty"`
@@ -148,11 +150,14 @@ func (p *picture) status() Status {
 	for _, m := range p.Nodes {
 		n := NodeStatus{ID: m.ID, Name: m.name(), Zone: m.Zone, State: p.state(m), Replicas: held[m.ID], Leads: leads[m.ID], Needed: p.needing(m.ID)}
 		if r := p.reports[m.ID]; r != nil {
-			n.Apps, n.Health, n.Unfit, n.RoundTripMillis = r.Apps, &r.Health, m.Unfit, float64(r.Distance.Microseconds())/1000
+			n.Apps, n.Health, n.Unfit, n.RoundTripMillis = r.Apps, &r.Health, r.Fitness.Unfit, float64(r.Distance.Microseconds())/1000
 			n.Versions, n.OldSecret = r.Program, r.OldSecret
 			// Its own word, which also covers shards that have no leader.
 			n.Replicas = r.shards(p.layout)
 			unready += r.Unready
+			if n.Distant = r.Fitness.Distant; n.Unfit != "" {
+				problem("%s is unfit, so others do its work where they can: %s", n.Name, n.Unfit)
+			}
 			if r.Rival != "" {
 				problem("%s is also called by %s, which is in another cluster and expects a member there", n.Name, r.Rival)
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -16,7 +17,6 @@ const surveyTimeout = 1500 * time.Millisecond
 type ownMethods struct {
 	survey   *rpc.NodeMethod[*briefing, *report]
 	order    *rpc.NodeMethod[order, struct{}]
-	echo     *rpc.NodeMethod[struct{}, struct{}]
 	trust    *rpc.NodeMethod[struct{}, bool]
 	change   *rpc.Method[change, *layout]
 	replicas *rpc.NodeMethod[struct{}, []replica.Status]
@@ -32,7 +32,6 @@ func (c *Cluster) registerOwn() {
 	c.own = ownMethods{
 		survey:   rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
 		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
-		echo:     rpc.RegisterNode(c.calls, "cluster.echo", func(_ context.Context, none struct{}) (struct{}, error) { return none, nil }),
 		trust:    rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
 		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
 		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
@@ -57,7 +56,7 @@ type report struct {
 	Zone      string
 	Apps      []string
 	Stopping  bool
-	Stalled   bool   // its log is
+	Fitness   fitness.Verdict
 	Rival     string // a node of another cluster that takes this address for one of its own
 	Health    replica.Health
 	Space     replica.Space
@@ -67,6 +66,7 @@ type report struct {
 	Unready   int           // replicas that are not caught up
 	Arriving  int           // those of them that are being added, and do not vote yet
 	Untrusted []int         `cbor:",omitempty"` // slots whose replicas have not caught up since it started
+	Declined  []int         `cbor:",omitempty"` // slots whose leads it has lately been unable to use
 	Led       []ledGroup    // groups that it leads
 	Awaited   []NodeID      // nodes that its restarted replicas must hear from before they vote
 	Pairs     []pair        `cbor:",omitempty"`
@@ -143,9 +143,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		c.noteContact()
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Stalled: c.host.Stalled(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
+	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Fitness: c.Fitness(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	r.Program, r.Saved, r.OldSecret = c.cfg.Versions, int(c.savedVersion.Load()), c.cfg.OldSecret != ""
-	r.Distance = time.Duration(c.distance.Load())
+	r.Distance = c.host.RoundTrip()
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}
@@ -160,6 +160,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		}
 		if !s.Trusted {
 			r.Untrusted = append(r.Untrusted, slot)
+		}
+		if s.Declining {
+			r.Declined = append(r.Declined, slot)
 		}
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))

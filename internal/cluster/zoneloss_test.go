@@ -52,16 +52,17 @@ func TestAClusterThatIsGivenZonesOutlivesOne(t *testing.T) {
 
 func TestLeadsLeaveADistantNode(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+	s := newStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		cfg.Zone = string(rune('a' + n.Index))
-		cfg.Busy = func() float64 { return 0 } // Other tests can fill the real cores, and a full node never counts as distant.
+		cfg.Busy = func() float64 { return 0 } // Other tests can fill the real cores, which widens the margin.
 	}})
 	far := s.Nodes[2]
 	s.Delay(far, 40*time.Millisecond)
+	s.StartAll()
 	status := s.Await("its leads to leave", func(status cluster.Status) bool {
 		return status.Balanced && nodeStatus(status, far).Leads == 0
 	})
-	require.Equal(t, "distant", nodeStatus(status, far).Unfit)
+	require.True(t, nodeStatus(status, far).Distant)
 	require.Equal(t, 6, nodeStatus(status, far).Replicas)
 
 	crossed := func() (bytes int64) {

@@ -27,7 +27,7 @@ func (m mendable) Dial(ctx context.Context, dialer *net.Dialer, address string) 
 func TestANodeThatAloneLosesTheRelayBorrowsTheStream(t *testing.T) {
 	network := small(66, 20)
 	network.Traffic = traffic(50, 3*time.Minute)
-	w := newWorld(t, network, quiet)
+	w := newWorld(t, network, quiet, func(c *Config) { c.Replicas = 1 }) // With more, it would hand over its leads.
 	cut, sever := context.WithCancel(t.Context())
 	defer sever()
 	var way atomic.Pointer[machine.Network]

@@ -120,6 +120,7 @@ type Node struct {
 	backups  *backup.Source
 	absent   sync.Map // the shards that deal leaves out
 	stalls   stalls
+	work     workTimer
 	trusting sync.Mutex
 
 	ctx    context.Context
@@ -195,6 +196,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { memory.Watch(n.ctx) })
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.watchShards)
+	n.wg.Go(n.watchWork)
 	n.wg.Go(n.retireApps)
 	n.wg.Go(n.followDirectory)
 	n.wg.Go(n.scrub.Run)
@@ -244,7 +246,7 @@ func (n *Node) wire() {
 			n.scrub.FoundBadFile(int(s), err)
 		}
 	}
-	member.ReadWhole = n.readWhole
+	member.ReadWhole, member.Waits = n.readWhole, n.work.waits
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)
@@ -265,7 +267,7 @@ func (n *Node) wire() {
 		Relayed: listings{n}.relayed, AreHosts: areHosts,
 		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
-		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Limits: cfg.HostLimits, LocalRows: n.hostRows, Seed: env.Seed, Net: cfg.Net,
+		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Limits: cfg.HostLimits, LocalRows: n.hostRows, Seed: env.Seed, Net: n.wireFitness(),
 	}, n.cluster, listings{n})
 	n.resolver = n.newResolver()
 	env.Hosts, env.Resolver = n.hosts, n.resolver

@@ -181,7 +181,7 @@ func WatchReady(ctx context.Context, node interface{ Ready() error }) error {
 		case now := <-tick.C:
 			if err := node.Ready(); err == nil || errors.Is(err, cluster.ErrLeaderless) {
 				lastReady = now
-			} else if now.Sub(lastReady) > unreadyPatience {
+			} else if now.Sub(lastReady) > unreadyPatience || errors.Is(err, cluster.ErrUnfit) {
 				return fmt.Errorf("this node is not ready, so try another: %w", err)
 			}
 		}

@@ -16,10 +16,11 @@ import (
 // window is how many unread bytes make a writer wait.
 const window = 512 << 10
 
-// pipe is one direction of a connection.
+// pipe holds the bytes on one way.
 type pipe struct {
-	net      *Network
-	from, to int // machines
+	net *Network
+	way
+	freeAt time.Time // when a slow link will have sent all
 
 	queue   []segment
 	unread  int
@@ -36,8 +37,8 @@ type segment struct {
 
 func (p *pipe) sendLocked(data []byte) {
 	s := segment{data: data}
-	if !p.net.meetsCutLocked(p.from, p.to) {
-		s.due = time.Now().Add(p.net.delayLocked())
+	if !p.net.meetsCutLocked(p.way, len(data)) {
+		s.due = time.Now().Add(p.net.delayLocked() + p.slowedLocked(len(data)))
 	}
 	p.queue, p.unread = append(p.queue, s), p.unread+len(data)
 	if len(p.queue) == 1 { // Otherwise the reader has an earlier one to wait for.
@@ -47,7 +48,7 @@ func (p *pipe) sendLocked(data []byte) {
 
 // resendLocked sends what a cut held back, if the link is whole again.
 func (p *pipe) resendLocked() {
-	if len(p.queue) == 0 || !p.queue[0].due.IsZero() || p.net.meetsCutLocked(p.from, p.to) {
+	if len(p.queue) == 0 || !p.queue[0].due.IsZero() || p.net.meetsCutLocked(p.way, len(p.queue[0].data)) {
 		return
 	}
 	due := time.Now().Add(p.net.delayLocked())

@@ -42,8 +42,8 @@ type Network struct {
 	listeners map[netip.AddrPort]*listener
 	machines  map[netip.AddrPort]int // where each address was last listened on
 	conns     []*conn                // the open ends
-	cuts      map[[2]int]int         // how many cuts hold, by sender and receiver
-	held      map[int]int            // transfers that met a cut, by the machine at either end
+	troubles  []*Trouble
+	held      map[int]int // transfers that met a cut, by the machine at either end
 	mended    syncx.Broadcast
 }
 
@@ -52,7 +52,7 @@ func New(cfg Config) *Network {
 	return &Network{
 		cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), lastPort: firstFreePort,
 		listeners: map[netip.AddrPort]*listener{}, machines: map[netip.AddrPort]int{},
-		cuts: map[[2]int]int{}, held: map[int]int{},
+		held: map[int]int{},
 	}
 }
 
@@ -61,19 +61,6 @@ const firstFreePort = 30000
 // Anyone stands for every machine in a cut.
 const Anyone = -1
 
-// Cut holds back what one machine sends to another, until mend is called. Cuts may overlap.
-func (n *Network) Cut(from, to int) (mend func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.cuts[[2]int{from, to}]++
-	return sync.OnceFunc(func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.cuts[[2]int{from, to}]--
-		n.mended.Fire()
-	})
-}
-
 // Held returns how many of a machine's transfers have met a cut since the last call.
 func (n *Network) Held(machine int) int {
 	n.mu.Lock()
@@ -81,16 +68,6 @@ func (n *Network) Held(machine int) int {
 	held := n.held[machine]
 	delete(n.held, machine)
 	return held
-}
-
-// meetsCutLocked reports whether a transfer must wait, and counts it if so.
-func (n *Network) meetsCutLocked(from, to int) bool {
-	cut := n.cuts[[2]int{from, to}]+n.cuts[[2]int{from, Anyone}]+n.cuts[[2]int{Anyone, to}] > 0
-	if cut {
-		n.held[from]++
-		n.held[to]++
-	}
-	return cut
 }
 
 // delayLocked is in whole milliseconds, so that arrivals share the steps of a virtual clock.
@@ -203,15 +180,17 @@ func (p *Process) connect(addr netip.AddrPort) (_ net.Conn, mended <-chan struct
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := n.listeners[addr]
-	switch to, known := n.machines[addr]; {
+	to, known := n.machines[addr]
+	out := way{p.machine, to, addr}
+	switch {
 	case p.ended:
 		return nil, nil, syscall.ENETDOWN
-	case known && (n.meetsCutLocked(p.machine, to) || n.meetsCutLocked(to, p.machine)):
+	case known && (n.meetsCutLocked(out, 0) || n.meetsCutLocked(out.back(), 0)):
 		return nil, n.mended.Wait(), nil
 	case l == nil || len(l.arrived) == backlog:
 		return nil, nil, syscall.ECONNREFUSED
 	}
-	there, back := &pipe{net: n, from: p.machine, to: l.owner.machine}, &pipe{net: n, from: l.owner.machine, to: p.machine}
+	there, back := &pipe{net: n, way: out}, &pipe{net: n, way: out.back()}
 	local := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), firstFreePort)
 	client := &conn{owner: p, local: local, remote: addr, in: back, out: there}
 	server := &conn{owner: l.owner, local: addr, remote: local, in: there, out: back}

@@ -48,9 +48,8 @@ func (vs *Views) barriersOf(s int) *barriers { return syncx.LoadOrNew[barriers](
 
 // ledElsewhere reports whether another node is known to lead a shard.
 func (vs *Views) ledElsewhere(s int) bool {
-	replicas := vs.cluster.Replicas()
-	leader := replicas.Leader(uint16(s))
-	return leader != 0 && leader != replicas.ID()
+	leader := vs.cluster.Locate(s).Leader
+	return vs.cluster.Led(s) && leader != 0 && leader != vs.cluster.Node()
 }
 
 // barrier waits until this replica has all that was committed before the call, or asks for the call to go to the leader.

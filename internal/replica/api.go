@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
@@ -84,6 +85,8 @@ type Config struct {
 	Strain func() string
 	// Borrowed, if set, says how much of the disk the data store is about to give back, as a compaction does when it ends.
 	Borrowed func() uint64
+	// Work, if set, gives the waits that the caller times, and says whether the node's cores are full. It must not block.
+	Work func() (waits fitness.Waits, coresFull bool)
 	// Format1 says that a program of that format can still use the directory, and so may have done since the last Open.
 	Format1 bool
 	// Logger defaults to slog.Default.
@@ -145,6 +148,8 @@ type Status struct {
 	Trusted bool `json:"trusted"`
 	// Installing is set while the replica lacks its data and waits for, or receives, a snapshot.
 	Installing bool `json:"installing,omitempty"`
+	// Declining is set if the replica has lately passed on a lead that it could not use.
+	Declining bool `json:"declining,omitempty"`
 	// WaitingFor lists the nodes that a restarted replica has yet to hear from before it may vote.
 	WaitingFor []uint64 `json:"waitingFor,omitempty"`
 	// Partners lists the voters with each of which this one makes a whole set of two, old or new.

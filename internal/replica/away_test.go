@@ -25,16 +25,16 @@ func TestANodeIsAwayAfterTenSecondsHoweverSlowTheTicks(t *testing.T) {
 	}
 }
 
-func TestALeaderWhoseEntriesDoNotArriveCanStillGiveUpItsLead(t *testing.T) {
+func TestALeaderWhoseEntriesDoNotArriveGivesUpItsLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		net := newNetwork(t)
-		var slow atomic.Bool
-		net.sending = func(_ *machine, lane Lane, _ []byte) {
-			for lane == LaneEntries && slow.Load() {
+		var slow atomic.Uint64 // the sender's boot
+		net.sending = func(_ *machine, lane Lane, batch []byte) {
+			for e, _, _ := decodeBatch(0, batch); lane == LaneEntries && slow.Load() == e.boot; {
 				time.Sleep(testTick)
 			}
 		}
-		defer slow.Store(false)
+		defer slow.Store(0)
 		machines := net.add(3)
 		found(t, 1, machines...)
 		net.set(0, "a", []byte("1"))
@@ -42,11 +42,10 @@ func TestALeaderWhoseEntriesDoNotArriveCanStillGiveUpItsLead(t *testing.T) {
 			m.shows(0, "a", "1")
 		}
 		leader, lead := net.leader(0)
-		slow.Store(true)
+		slow.Store(leader.up().boot)
 		lead.Propose(setting(0, "a", []byte("2")), nil)
 		leader.up().wait(1)
 		require.Error(t, leader.up().Transfer(t.Context(), 0, 0))
-		leader.up().GiveUp(0)
 		net.eventually("another is elected", func() bool { return !slices.Contains([]uint64{0, leader.up().ID()}, leader.up().Leader(0)) })
 	})
 }

@@ -35,6 +35,7 @@ func (h *Host) Discard(ctx context.Context, group uint16) error {
 		}
 		g.logger.Warn("discarding the local replica, to rebuild it from another")
 		g.hollowOut()
+		g.declinesUntil = 0 // The next copy is a sound one.
 		h.snapshots.end(group)
 		g.runFetch(func() bool {
 			if err := g.excise(); err != nil && g.ctx.Err() == nil {

@@ -11,23 +11,27 @@ import (
 
 // Timeouts, in ticks.
 const (
-	silentTicks  = 8  // a node not heard for this long is taken for dead
-	staggerTicks = 2  // then its followers campaign in turn, this far apart
-	quorumTicks  = 15 // Raft's own check of the quorum, and its limit for a transfer
-	idleTicks    = 10 // between an idle group's heartbeats
-	orphanTicks  = 40 // a leader whose node lives, but which says nothing for this long, is gone
-	offerTicks   = 5  // between offers of a snapshot
+	silentTicks  = 8   // a node not heard for this long is taken for dead
+	staggerTicks = 2   // then its followers campaign in turn, this far apart
+	quorumTicks  = 15  // Raft's own check of the quorum, and its limit for a transfer
+	idleTicks    = 10  // between an idle group's heartbeats
+	orphanTicks  = 40  // a leader whose node lives, but which says nothing for this long, is gone
+	declineTicks = 300 // for which a replica that could not lead is not asked to again
+	offerTicks   = 5   // between offers of a snapshot
 )
 
 // timers is the part of a group that decides when it campaigns.
 type timers struct {
-	tickedAt   int64
-	activeAt   int64  // when entries last moved
-	leaderAt   int64  // when the leader last spoke
-	leaderBoot uint64 // its node's boot at that time
-	campaignAt int64
-	campaigns  int    // since there last was a leader
-	favourite  uint64 // campaigns first, until the group has had a leader
+	tickedAt      int64
+	activeAt      int64  // when entries last moved
+	leaderAt      int64  // when the leader last spoke
+	leaderBoot    uint64 // its node's boot at that time
+	campaignAt    int64
+	campaigns     int    // since there last was a leader
+	favourite     uint64 // campaigns first, until the group has had a leader
+	declinesUntil int64
+	giveUpAt      int64  // when an unfit leader stops waiting for its successor to catch up, or 0
+	lastResort    uint64 // the term that this node was asked to lead although it was unfit
 
 	pinsAtStart *pins // when the role or the term last changed
 }
@@ -88,12 +92,7 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 	}
 	g.replicated.Store(replicated)
 	g.strained.Store(strained)
-	if !g.fit(h.flags.Load()) && !g.transferring() {
-		if to := g.successor(); to != 0 {
-			g.node.TransferLeader(to)
-		}
-	}
-	if quiet = quiet && !g.transferring(); !quiet || beat {
+	if quiet = !g.shedLead(now) && quiet && !g.transferring(); !quiet || beat {
 		g.node.Tick()
 	}
 	return quiet
@@ -154,7 +153,7 @@ func (g *group) leaderRefuses() bool {
 
 func (g *group) leaderChanged() {
 	g.touch()
-	g.stale, g.pinsAtStart = true, g.host.roster.current.Load()
+	g.stale, g.giveUpAt, g.pinsAtStart = true, 0, g.host.roster.current.Load()
 	if g.lead != nil && (!g.leading() || g.lead.term != g.hard.Term) {
 		g.endLead()
 	}
@@ -180,7 +179,7 @@ func (g *group) scheduleCampaign(wait int64) {
 	if g.favourite != 0 && g.favourite != g.host.id {
 		wait += silentTicks // The favourite's first try may reach voters that are still hearing.
 	}
-	g.campaignAt = g.host.now() + wait
+	g.campaignAt = g.host.now() + wait + g.reluctance()
 }
 
 // backOff waits longer after each failed campaign, as a slow disk needs time to record its vote.
@@ -189,7 +188,15 @@ func (g *group) backOff() {
 	if g.favourite == g.host.id && g.campaigns < 3 && g.role != raft.StateCandidate {
 		span = 1
 	}
-	g.campaignAt = g.host.now() + span + rand.Int64N(span)
+	g.campaignAt = g.host.now() + span + rand.Int64N(span) + g.reluctance()
+}
+
+// reluctance lets the fit voters campaign before an unfit one does.
+func (g *group) reluctance() (ticks int64) {
+	if g.host.flags.Load()&flagUnfit != 0 && slices.ContainsFunc(g.members.Voters, g.fitPeer) {
+		return silentTicks
+	}
+	return 0
 }
 
 func (g *group) maybeCampaign() {
@@ -207,9 +214,9 @@ func (g *group) mayLead() bool {
 	return !g.hollow && !barred && !g.last.Before(g.doubt.floor)
 }
 
-// fit reports whether a node with these flags should hold the group's lead, if another could.
-func (g *group) fit(flags uint64) bool {
-	return flags&flagsUnfit == 0 && (g.id == MetaGroup || flags&flagBarred == 0)
+// willing reports whether a node with these flags may be given the group's lead.
+func (g *group) willing(flags uint64) bool {
+	return flags&flagsBadDisk == 0 && (g.id == MetaGroup || flags&flagBarred == 0)
 }
 
 // SetCanLead says whether this node may lead shards. While it may not, it does not campaign, refuses

@@ -83,7 +83,7 @@ func (g *group) sources() []uint64 {
 		return []uint64{g.leader}
 	}
 	all := append(slices.DeleteFunc(g.latestMembers().allVoters(), func(node uint64) bool {
-		return node == h.id || node == g.leader || !h.Live(node) || h.peer(node).flags.Load()&flagsUnfit != 0
+		return node == h.id || node == g.leader || !h.Live(node) || h.peer(node).flags.Load()&(flagsBadDisk|flagUnfit) != 0
 	}), g.leader)
 	if h.cfg.SameZone != nil && slices.ContainsFunc(all, h.cfg.SameZone) {
 		return slices.DeleteFunc(all, func(node uint64) bool { return !h.cfg.SameZone(node) })

@@ -25,8 +25,7 @@ const (
 )
 
 const (
-	// A write that waits for the log so long makes the node hand over its leads, for stalledTicks.
-	// A slow disk ends each round of writes at last, and must not get them back in between.
+	// A write that waits for the log so long makes the node pass reads on, for stalledTicks.
 	stalledAfter = 500 * time.Millisecond
 	stalledTicks = 10
 	flushTicks   = 150 // the longest that applied entries stay unflushed, and so the most to replay

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -32,11 +33,12 @@ const (
 
 // Host runs all of a node's replicas. Its methods are safe for concurrent use.
 type Host struct {
-	cfg  Config
-	id   uint64
-	boot uint64
-	lock io.Closer
-	log  *raftlog.Log
+	cfg    Config
+	id     uint64
+	boot   uint64
+	opened time.Time
+	lock   io.Closer
+	log    *raftlog.Log
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -56,6 +58,7 @@ type Host struct {
 	probed    syncx.Broadcast // fires when a probe is answered, and at every tick
 	roster    roster
 	gauges    gauges
+	fitness   fitnessGauge
 	snapshots snapshots
 
 	// adminMu is held while a group comes or goes.
@@ -79,7 +82,8 @@ func Open(cfg Config) (_ *Host, err error) {
 	cfg.Tick = cmp.Or(cfg.Tick, DefaultTick)
 	cfg.LogBytes = cmp.Or(cfg.LogBytes, DefaultLogBytes)
 	cfg.SnapshotBytes = cmp.Or(cfg.SnapshotBytes, DefaultSnapshotBytes)
-	h := &Host{cfg: cfg, boot: rand.Uint64() | 1}
+	h := &Host{cfg: cfg, boot: rand.Uint64() | 1, opened: time.Now()}
+	h.fitness.last.Store(&judged{told: fitness.NoWork()})
 	h.snapshots.init(cfg)
 	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
@@ -134,6 +138,7 @@ func (h *Host) Start(witnesses ...uint64) {
 		h.workers.Go(func() { h.every(1, h.tick) })
 		h.workers.Go(func() { h.every(1, h.ping) })
 		h.workers.Go(func() { h.every(1, h.checkHealth) })
+		h.workers.Go(h.watchFitness)
 		h.workers.Go(func() { h.every(5, h.tidy) })
 		h.workers.Go(func() { h.every(1, h.reclaim) })
 	}

@@ -30,7 +30,7 @@ type peer struct {
 	host *Host
 	id   uint64
 
-	heardAt  atomic.Int64  // the tick of its last batch, or of our first interest in it
+	heardAt  atomic.Int64  // the tick of its last control batch, or of our first interest in it
 	usedAt   atomic.Int64  // the tick at which a group last had business with it
 	boot     atomic.Uint64 // 0 until it is heard
 	deaf     atomic.Int64  // how many ticks it had not heard us for, when it last spoke
@@ -45,6 +45,7 @@ type peer struct {
 
 	lanes  [NumLanes]outbox
 	probes probes
+	timer  linkTimer
 }
 
 type outbox struct {
@@ -123,15 +124,19 @@ func (h *Host) AwayChanged() <-chan struct{} { return h.awayChanged.Wait() }
 func (h *Host) send(group uint16, m *pb.Message) {
 	p := h.peer(m.GetTo())
 	p.use()
-	box := &p.lanes[LaneControl]
-	if m.GetType() == pb.MsgApp {
-		box = &p.lanes[LaneEntries]
+	if m.GetType() != pb.MsgApp {
+		p.lanes[LaneControl].put(message{group, m})
+		return
 	}
-	queued := message{group, m}
+	p.lanes[LaneEntries].put(message{group, m})
+	p.sendMark(nil)
+}
+
+func (box *outbox) put(m message) {
 	box.mu.Lock()
 	if box.bytes < queueBytes {
-		box.messages = append(box.messages, queued)
-		box.bytes += queued.size()
+		box.messages = append(box.messages, m)
+		box.bytes += m.size()
 	}
 	box.mu.Unlock()
 	box.wake.Raise()
@@ -220,6 +225,9 @@ func (p *peer) envelope(lane Lane) envelope {
 	if p.digest.Load() != pins.digest {
 		e.pins = pins.encoded
 	}
+	if lane == LaneControl {
+		e.timing = p.timer.timing(h)
+	}
 	return e
 }
 
@@ -242,8 +250,8 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 		return nil
 	}
 	p.digest.Store(e.digest)
-	p.heardAt.Store(h.now())
-	if e.lane == LaneControl {
+	if e.lane == LaneControl && p.timer.take(e, h) {
+		p.heardAt.Store(h.now())
 		p.deaf.Store(int64(e.silence))
 		changed := p.flags.Swap(e.flags) != e.flags
 		if p.boot.Swap(e.boot) != e.boot {
@@ -260,6 +268,8 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 			h.answerProbe(m.Message)
 		} else if m.GetType() == msgTerms {
 			p.noteTerms(m.Message)
+		} else if m.GetType() == msgMark {
+			p.timer.noteMark(m.GetIndex())
 		} else if m.GetType() == msgNeed {
 			h.snapshots.noteNeed(needer{m.group, from}, m.GetIndex(), h.now())
 		} else if g := h.group(m.group); g != nil {

@@ -50,6 +50,9 @@ func (g *group) receive(m *pb.Message) {
 		if !g.mayLead() {
 			return
 		}
+		if g.host.flags.Load()&flagUnfit != 0 {
+			g.lastResort = m.GetTerm() + 1
+		}
 	case pb.MsgReadIndex:
 		// A sole voter answers at once, even with the commit index that it restarted with.
 		if !g.established() {

@@ -20,20 +20,35 @@ func (g *group) hasMembers(node uint64) bool {
 
 func (g *group) ableToLead(node uint64) bool {
 	pr, ok := g.followers()[node]
-	return ok && !pr.IsLearner && g.caughtUp(node, pr) && g.hasMembers(node) && g.fit(g.host.peer(node).flags.Load())
+	return ok && !pr.IsLearner && g.caughtUp(node, pr) && g.hasMembers(node) && g.willing(g.host.peer(node).flags.Load())
 }
 
-// successor picks a voter that could lead at once, or returns 0.
+// fitPeer reports whether a node is another, and one that should lead.
+func (g *group) fitPeer(node uint64) bool {
+	if node == g.host.id {
+		return false
+	}
+	flags := g.host.peer(node).flags.Load()
+	return g.host.Live(node) && g.willing(flags) && flags&flagUnfit == 0
+}
+
+// successor picks a voter that could lead at once, and a fit one if it can, or returns 0.
 func (g *group) successor() uint64 {
-	able := slices.DeleteFunc(slices.Clone(g.members.Voters), func(node uint64) bool { return !g.ableToLead(node) })
-	if len(able) == 0 {
+	fit := func(node uint64) bool { return g.ableToLead(node) && g.fitPeer(node) }
+	return cmp.Or(g.pick(g.members.Voters, fit), g.pick(g.members.Voters, g.ableToLead))
+}
+
+// pick returns one of the nodes that pass a test, or 0. Groups pick differently, so that a node's leads spread.
+func (g *group) pick(nodes []uint64, passes func(uint64) bool) uint64 {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return !passes(node) })
+	if len(nodes) == 0 {
 		return 0
 	}
-	return able[int(g.id)%len(able)]
+	return nodes[int(g.id)%len(nodes)]
 }
 
-// Transfer hands the lead to another voter, or to the best one if to is 0, and returns once another
-// node leads. Proposals wait meanwhile. It fails within two seconds if the voter does not take over.
+// Transfer hands the lead to another voter, and returns once another node leads. Proposals wait meanwhile. It fails within
+// two seconds if the voter does not take over. If to is 0, any is better than this replica, which is then Declining for a while.
 func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
 	g, err := h.find(group)
 	if err != nil {
@@ -55,10 +70,13 @@ func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
 		}
 		// Handing the lead to a voter that is behind would hold up proposals while it catches up.
 		if next := cmp.Or(to, g.successor()); g.ableToLead(next) {
+			if to == 0 {
+				g.declinesUntil = h.now() + declineTicks
+			}
 			asked, to, deadline = true, next, h.now()+quorumTicks+staggerTicks
 			g.node.TransferLeader(to)
 		} else if h.now() > deadline || !slices.ContainsFunc(g.members.Voters, func(node uint64) bool {
-			return node != h.id && (to == 0 || node == to) && h.Live(node) && g.fit(h.peer(node).flags.Load())
+			return node != h.id && (to == 0 || node == to) && h.Live(node) && g.willing(h.peer(node).flags.Load())
 		}) {
 			return false, errors.New("replica: no such voter is up, caught up and able to lead")
 		}
@@ -67,23 +85,40 @@ func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
 	})
 }
 
-// GiveUp has the follower with the longest log call an election, if it can win one without this leader.
+// shedLead passes on a lead that another voter should have, and reports whether it is at that.
+func (g *group) shedLead(now int64) bool {
+	flags := g.host.flags.Load()
+	// A stall counts only as a flaw, since the other disks may be no faster.
+	unwilling := !g.willing(flags &^ flagStalled)
+	unfit := flags&flagUnfit != 0 && g.lastResort != g.hard.Term && slices.ContainsFunc(g.members.Voters, g.fitPeer)
+	if !unwilling && !unfit {
+		g.giveUpAt = 0
+		return false
+	}
+	if to := g.successor(); to != 0 && !g.transferring() && (unwilling || g.fitPeer(to)) {
+		g.node.TransferLeader(to)
+	}
+	if unfit && now >= g.giveUpAt {
+		if g.giveUpAt != 0 {
+			g.giveUp()
+		}
+		g.giveUpAt = now + retryTicks
+	}
+	return unfit
+}
+
+// giveUp has the follower with the longest log call an election, if it is fit and can win one without this leader.
 // It is for a leader whose links are too slow for anyone to catch up. What has not left it is dropped, as after a crash.
-func (h *Host) GiveUp(group uint16) {
-	g := h.group(group)
-	if g == nil {
+func (g *group) giveUp() {
+	other := func(node uint64) bool { return node != g.host.id && g.whole(node) }
+	if !g.members.quorum(other) {
 		return
 	}
-	g.call(func() {
-		other := func(node uint64) bool { return node != h.id && h.Live(node) }
-		if g.advance(); !g.leading() || !g.members.quorum(other) {
-			return
-		}
-		followers := g.followers()
-		voters := slices.DeleteFunc(slices.Clone(g.members.Voters), func(node uint64) bool { return !other(node) })
-		best := slices.MaxFunc(voters, func(a, b uint64) int { return cmp.Compare(followers[a].Match, followers[b].Match) })
-		if g.fit(h.peer(best).flags.Load()) {
-			g.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &best, Term: new(g.hard.Term)})
-		}
-	})
+	followers := g.followers()
+	voters := slices.DeleteFunc(slices.Clone(g.members.Voters), func(node uint64) bool { return !other(node) })
+	longest := slices.MaxFunc(voters, func(a, b uint64) int { return cmp.Compare(followers[a].Match, followers[b].Match) })
+	to := g.pick(voters, func(node uint64) bool { return followers[node].Match == followers[longest].Match && g.fitPeer(node) })
+	if to != 0 {
+		g.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &to, Term: new(g.hard.Term)})
+	}
 }

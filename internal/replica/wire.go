@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/atmirror/internal/fitness"
 )
 
 // A batch is a version byte, then an envelope and messages made of varints and counted bytes. Raft's
@@ -24,6 +27,8 @@ type envelope struct {
 	yours  Incarnation // the receiver's, as the sender has pinned it
 	digest uint64      // of all the sender's pins
 	pins   []byte      // those pins, unless the receiver last had the same digest
+
+	timing // on the control lane only
 }
 
 // A node's flags.
@@ -33,8 +38,9 @@ const (
 	flagStalled              // its log has stopped
 	flagBarred               // it may not lead a shard
 	flagBrim                 // it is too full even for the writes that are in a leader's log already
+	flagUnfit                // others should lead, if they can
 
-	flagsUnfit = flagFull | flagStalled
+	flagsBadDisk = flagFull | flagStalled
 )
 
 // Messages of this package's own, numbered above Raft's. Their payload is in Context.
@@ -45,6 +51,7 @@ const (
 	msgProbe                              // to a node: in which terms are your replicas? Term and Index name the probe
 	msgTerms                              // the answer: Context has pairs of group and term
 	msgNeed                               // to a voter: keep the entries after Index for me, or none if that is 0
+	msgMark                               // to a node, behind the entries that were sent to it: Index names the mark
 )
 
 // message is a Raft message of one group. In a heartbeat, Index is the last entry that all replicas
@@ -77,12 +84,18 @@ func appendCounted(b, data []byte) []byte {
 }
 
 func encodeBatch(e envelope, messages []message) []byte {
-	size := 128 + len(e.pins)
+	size := 256 + len(e.pins)
 	for _, m := range messages {
 		size += m.size()
 	}
 	b := appendVarints(make([]byte, 0, size), wireVersion, e.to, uint64(e.lane), e.boot, e.silence, e.flags)
 	b = appendCounted(appendVarints(b, e.rank, e.yours.Rank, e.yours.Boot, e.digest), e.pins)
+	if e.lane == LaneControl {
+		b = appendVarints(b, uint64(e.sent), uint64(e.echo), e.mark, uint64(e.markTicks), uint64(len(e.waits)))
+		for _, wait := range e.waits {
+			b = appendVarints(b, uint64(wait-fitness.Unknown))
+		}
+	}
 	for _, m := range messages {
 		var reject uint64
 		if m.GetReject() {
@@ -138,6 +151,9 @@ func decodeBatch(from uint64, b []byte) (e envelope, messages []message, err err
 	}
 	e = envelope{to: r.varint(), lane: Lane(r.varint()), boot: r.varint(), silence: r.varint(), flags: r.varint()}
 	e.rank, e.yours, e.digest, e.pins = r.varint(), Incarnation{r.varint(), r.varint()}, r.varint(), r.counted()
+	if e.lane == LaneControl {
+		e.timing = r.timing()
+	}
 	for len(r.rest) > 0 {
 		messages = append(messages, message{uint16(r.varint()), r.message(from, e.to)})
 	}
@@ -145,6 +161,17 @@ func decodeBatch(from uint64, b []byte) (e envelope, messages []message, err err
 		return e, nil, errors.New("replica: malformed batch")
 	}
 	return e, messages, nil
+}
+
+// timing skips the kinds of work that this program does not know.
+func (r *wireReader) timing() timing {
+	t := timing{sent: time.Duration(r.varint()), echo: time.Duration(r.varint()), mark: r.varint(), markTicks: int64(r.varint()), waits: fitness.NoWork()}
+	for kind := range r.count(1) {
+		if wait := time.Duration(r.varint()) + fitness.Unknown; kind < len(t.waits) {
+			t.waits[kind] = wait
+		}
+	}
+	return t
 }
 
 // message allocates a message together with the values that its fields point to.

@@ -41,6 +41,9 @@ type node struct {
 	disk, saved *memdisk.Disk
 	reconnect   func() // set while the machine is off the network
 	life        atomic.Pointer[life]
+
+	mends      []func() // of HalfBreak
+	diskMended atomic.Pointer[chan struct{}]
 }
 
 // life is one run of the program on a machine.
@@ -76,7 +79,7 @@ func (n *node) Start(env ...string) error {
 	cfg.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &l.level}))
 	skew := m.Skew.D() * time.Duration(n.rand.IntN(3)-1)
 	on := machine.Machine{
-		FS: errorfs.Wrap(n.disk, l.watchDisk(m.SyncTime.D())), Net: l.sockets,
+		FS: errorfs.Wrap(n.disk, l.watchDisk(n.awaitSync)), Net: l.sockets,
 		Clock: func() time.Time { return time.Now().Add(skew) },
 	}
 	if n.cluster.plan.Scenario.Upgrades() && !n.newer {
@@ -112,13 +115,13 @@ func serve(ctx context.Context, cfg atmirror.Config) error {
 
 // watchDisk counts down to a crash, and makes the Raft log's syncs take time, so that a crash can come
 // before one has ended. Pebble's cannot: it holds a mutex across some, which would stop the clock.
-func (l *life) watchDisk(syncTime time.Duration) errorfs.InjectorFunc {
+func (l *life) watchDisk(awaitSync func()) errorfs.InjectorFunc {
 	return func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && l.writesLeft.Add(-1) == 0 {
 			(*l.crash.Load())()
 		}
 		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, "/raft/") {
-			time.Sleep(syncTime)
+			awaitSync()
 		}
 		return nil
 	}

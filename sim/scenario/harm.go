@@ -22,7 +22,7 @@ type nodeFault struct {
 	lasting  bool // without a length it is left in place
 }
 
-var nodeFaults = map[string]nodeFault{
+var nodeFaults = withHalfBreaks(map[string]nodeFault{
 	"kill":      {do: plainly(Node.Kill), undo: (*run).revive, lasting: true},
 	"power-cut": {do: (*run).cutPower, undo: (*run).revive, lasting: true},
 	"stop":      {do: plainly(Node.Stop), undo: (*run).revive, lasting: true},
@@ -35,7 +35,7 @@ var nodeFaults = map[string]nodeFault{
 	"old-disk":  {do: plainly(Node.SaveDisk), undo: (*run).revertDisk},
 	"skew":      {do: (*run).skew},
 	"crash":     {do: (*run).crash, undo: func(r *run, ctx context.Context, _ Step, n member) error { return r.revive(ctx, Step{}, n) }},
-}
+})
 
 // plainly adapts methods that need nothing but the node.
 func plainly(methods ...func(Node) error) func(*run, context.Context, Step, member) error {

@@ -57,6 +57,11 @@ type wire struct {
 // pass waits until the wire carries traffic, or is closed.
 func (c *wire) pass() {
 	w := c.wires
+	for _, end := range []string{c.from, c.to} {
+		if d, delayed := w.delays.Load(end); delayed {
+			time.Sleep(d.(time.Duration) / 2)
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for !c.closed && c.from != c.to && (w.cut[c.from] || w.cut[c.to]) {
@@ -66,11 +71,6 @@ func (c *wire) pass() {
 
 func (c *wire) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	for _, end := range []string{c.from, c.to} {
-		if d, delayed := c.wires.delays.Load(end); delayed {
-			time.Sleep(d.(time.Duration))
-		}
-	}
 	c.pass()
 	return n, err
 }

@@ -1,0 +1,40 @@
+package cluster_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// The second node passes every lead on, as one does whose data is damaged.
+func TestALeadIsNotGivenBackToANodeThatCouldNotUseIt(t *testing.T) {
+	t.Parallel()
+	var damaged atomic.Pointer[cluster.Cluster]
+	s := newStore(t, clustertest.Options{
+		Nodes: 2, Shards: 2,
+		Register: func(n *clustertest.Node) {
+			if n.Index == 1 {
+				damaged.Store(n.Cluster)
+			}
+		},
+		Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+			cfg.OnLead = func(shard int, lead *replica.Lead) {
+				for ctx := lead.Context(); n.Index == 1 && syncx.Sleep(ctx, 10*time.Millisecond); {
+					_ = damaged.Load().Replicas().Transfer(ctx, uint16(shard), 0)
+				}
+			}
+		},
+	})
+	s.StartAll()
+	status := s.Await("the leads to come to rest", func(status cluster.Status) bool {
+		return status.Balanced && nodeStatus(status, s.Nodes[1]).Leads == 0
+	})
+	require.Equal(t, 2, nodeStatus(status, s.Nodes[1]).Replicas)
+}

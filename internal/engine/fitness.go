@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/fitness"
+	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	workPoll = 200 * time.Millisecond
+	// A new leader inherits a backlog, which says nothing of its node for settleTime.
+	settleTime = 5 * time.Second
+	// So many peers are asked to dial a server, and get peerDialTime for it.
+	dialingPeers = 2
+	peerDialTime = time.Second
+)
+
+// workTimer times those kinds of a node's work that its replicas cannot see, for package fitness.
+type workTimer struct {
+	directory, hosts fitness.Answers
+	named            map[string]*fitness.Answers // by the address of each server that the operator has named
+	reach            map[fitness.Kind]*fitness.Reach
+	commits          atomic.Int64 // a time.Duration
+	dial             *rpc.NodeMethod[[]string, bool]
+}
+
+func (w *workTimer) waits() (waits fitness.Waits) {
+	for kind, reach := range w.reach {
+		waits[kind] = reach.Wait()
+	}
+	waits[fitness.Commits] = time.Duration(w.commits.Load())
+	return waits
+}
+
+// wireFitness returns the network for requests to the hosts and the directory.
+func (n *Node) wireFitness() machine.Network {
+	w := &n.work
+	w.commits.Store(int64(fitness.Unknown))
+	w.dial = rpc.RegisterNode(n.cluster.Calls(), "fitness.dial", func(ctx context.Context, addrs []string) (bool, error) { return n.dialAny(ctx, addrs), nil })
+	reach := func(silence func() fitness.Silence) *fitness.Reach {
+		return &fitness.Reach{Dial: n.dialAny, PeerDials: n.peerDials, Silence: func() fitness.Silence {
+			if n.cluster.Size() == 1 {
+				return fitness.Silence{}
+			}
+			return silence()
+		}}
+	}
+	w.reach = map[fitness.Kind]*fitness.Reach{fitness.Relay: reach(n.relaySilence), fitness.Directory: reach(w.directory.Silence), fitness.Hosts: reach(w.hosts.Silence)}
+	w.named = map[string]*fitness.Answers{dialAddr(n.env.Seed): &w.hosts}
+	for _, src := range n.env.Sources {
+		w.named[dialAddr(src.Origin)] = new(fitness.Answers) // A relay is judged by its stream.
+	}
+	w.named[dialAddr(n.cfg.PLC)], w.named[dialAddr(n.cfg.PLCExport)] = &w.directory, &w.directory
+	return fitness.Watched{Network: cmp.Or(n.cfg.Net, machine.TCP), AnswersOf: func(addr string) *fitness.Answers { return cmp.Or(w.named[addr], &w.hosts) }}
+}
+
+// watchWork runs until the node stops.
+func (n *Node) watchWork() {
+	for _, reach := range n.work.reach {
+		n.wg.Go(func() { reach.Run(n.ctx) })
+	}
+	var ledSince map[*shard.Leader]time.Time
+	for syncx.Sleep(n.ctx, workPoll) {
+		var waits []time.Duration
+		now, before := time.Now(), ledSince
+		ledSince = map[*shard.Leader]time.Time{}
+		for _, found := range n.leaders.Range {
+			l := found.(*shard.Leader)
+			if ledSince[l] = cmp.Or(before[l], now); now.Sub(ledSince[l]) >= settleTime {
+				waits = append(waits, max(0, now.Sub(cmp.Or(l.Oldest(), now))))
+			}
+		}
+		if len(waits) < 2 {
+			waits = nil // One shard that is stuck would be so on any node.
+		}
+		n.work.commits.Store(int64(fitness.Median(waits)))
+	}
+}
+
+// relaySilence is that of the relay which has fallen silent last, of those that this node reads itself.
+func (n *Node) relaySilence() (latest fitness.Silence) {
+	for _, s := range n.streams {
+		st := s.Status()
+		if since := cmp.Or(st.LastFrame, n.started); !st.Routed && time.Since(since) >= workPoll && since.After(latest.Since) {
+			latest = fitness.Silence{Since: since, Addrs: []string{dialAddr(s.Origin)}}
+		}
+	}
+	return latest
+}
+
+// dialAny keeps to the address guard, but for the servers that the operator has named.
+func (n *Node) dialAny(ctx context.Context, addrs []string) bool {
+	return fitness.Any(ctx, addrs, func(ctx context.Context, addr string) bool {
+		dialer := new(net.Dialer)
+		if n.work.named[addr] == nil {
+			dialer.Control = func(_, resolved string, _ syscall.RawConn) error {
+				target, err := netip.ParseAddrPort(resolved)
+				return cmp.Or(err, guard.AllowNet(n.cfg.AllowNet).Check(target, true))
+			}
+		}
+		conn, err := cmp.Or(n.cfg.Net, machine.TCP).Dial(ctx, dialer, addr)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+func (n *Node) peerDials(ctx context.Context, addrs []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerDialTime)
+	defer cancel()
+	living := n.cluster.Living()
+	delete(living, n.cluster.Node())
+	peers := slices.Sorted(maps.Keys(living))
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return fitness.Any(ctx, peers[:min(len(peers), dialingPeers)], func(ctx context.Context, id cluster.NodeID) bool {
+		return n.work.dial.CallEach(ctx, []cluster.NodeID{id}, func(cluster.NodeID) []string { return addrs })[0].Resp
+	})
+}
+
+// dialAddr returns the host and port at which a URL's server is dialled.
+func dialAddr(server string) string {
+	u, err := url.Parse(server)
+	if err != nil || u.Host == "" {
+		return ""
+	}
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), map[string]string{"http": "80", "ws": "80"}[u.Scheme], "443"))
+}
