@@ -16,7 +16,8 @@ const (
 
 	slowBytes, slowOperations = 5 << 20, 50 // a second
 
-	ext4Shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH
+	ext4Shutdown, withoutFlush = 0x8004587d, 2          // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH
+	freezeRequest, thawRequest = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
 )
 
 // A disk is an ext4 file system in an image file, mounted at the path that it names.
@@ -43,13 +44,19 @@ func (d disk) unmount() error { return command("umount", string(d)) }
 func (d disk) destroy() error { return errors.Join(d.unmount(), os.Remove(d.image())) }
 
 // cutPower makes the file system drop whatever was not synced, and fail until it is mounted again.
-func (d disk) cutPower() error {
+func (d disk) cutPower() error { return d.control(ext4Shutdown, withoutFlush) }
+
+// freeze makes every write wait until thaw. A process that waits so cannot even be killed.
+func (d disk) freeze() error { return d.control(freezeRequest, 0) }
+func (d disk) thaw() error   { return d.control(thawRequest, 0) }
+
+func (d disk) control(request uint, value int) error {
 	dir, err := os.Open(string(d))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return unix.IoctlSetPointerInt(int(dir.Fd()), ext4Shutdown, withoutFlush)
+	return unix.IoctlSetPointerInt(int(dir.Fd()), request, value)
 }
 
 func (d disk) ballast() string { return filepath.Join(string(d), "ballast") }

@@ -29,7 +29,7 @@ const cgroupVariable = "DRILL_CGROUP"
 type options struct {
 	Out       string        `arg:"" type:"path" help:"A new folder for the record, the logs and the verdict."`
 	Seed      uint64        `required:"" help:"Decides the repos and the traffic."`
-	Timeline  string        `default:"faults" help:"faults, procedures, gap, chain, or a file like those in audit/drill/timelines."`
+	Timeline  string        `default:"faults" help:"faults, gray, procedures, gap, chain, or a file like those in audit/drill/timelines."`
 	Steps     []string      `help:"Play only these, and the steps that they need."`
 	Larkfeed  string        `type:"existingfile" default:"${bin}/larkfeed" help:"The program under test."`
 	Audit     string        `type:"existingfile" default:"${bin}/audit" help:"The recorder and judge."`
@@ -97,8 +97,9 @@ func isolate(ctx context.Context, p *plan) error {
 	cmd.Env = append(os.Environ(), cgroupVariable+"="+cgroup)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
+		Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGTERM,
 	}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	runtime.LockOSThread() // Pdeathsig follows the thread
 	defer runtime.UnlockOSThread()
 	if err := cmd.Start(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -59,9 +60,17 @@ func buildNetwork() error {
 
 // drop loses every packet from one address to another, until heal.
 func (n *node) drop(from, to string) error {
-	rule := "priority 10 from " + from + " to " + to + " blackhole"
-	n.rules = append(n.rules, rule)
-	return shell(fmt.Sprintf("ip rule add %s protocol %d", rule, 100+n.index)) // the protocol tells two nodes' rules apart
+	return n.addRule("priority 10 from " + from + " to " + to + " blackhole")
+}
+
+func (n *node) addRule(rule string) error {
+	return n.untilHealed("ip rule", fmt.Sprint(rule, " protocol ", 100+n.index)) // the protocol tells two nodes' rules apart
+}
+
+// untilHealed adds an entry to one of the kernel's tables.
+func (n *node) untilHealed(table, entry string) error {
+	n.cures = append(n.cures, func() error { return shell(table + " del " + entry) })
+	return shell(table + " add " + entry)
 }
 
 // cut loses what the node sends to the peers outside its group, or what they send to it.
@@ -82,10 +91,10 @@ func (n *node) cut(group []int, sends bool) error {
 }
 
 func (n *node) heal() (err error) {
-	for _, rule := range n.rules {
-		err = errors.Join(err, shell(fmt.Sprintf("ip rule del %s protocol %d", rule, 100+n.index)))
+	for _, cure := range slices.Backward(n.cures) {
+		err = errors.Join(err, cure())
 	}
-	n.rules = nil
+	n.cures = nil
 	return err
 }
 
@@ -125,7 +134,7 @@ type packet struct {
 }
 
 // relay writes each packet back after the delay, and holds each connection to the rate.
-func relay(fd int, bytesPerSecond float64, delay time.Duration) {
+func relay(fd int, bytesPerSecond float64, farDelay time.Duration) {
 	const longestQueue = 100 * time.Millisecond
 	var lanes [8192]struct { // connections seldom share one
 		packets chan packet
@@ -138,6 +147,12 @@ func relay(fd int, bytesPerSecond float64, delay time.Duration) {
 			continue
 		} else if err != nil {
 			panic(err)
+		}
+		delay := farDelay
+		if found, bad := badLinks.Load([2]netip.Addr{netip.AddrFrom4([4]byte(buffer[12:])), netip.AddrFrom4([4]byte(buffer[16:]))}); bad {
+			if delay = found.(badLink).delay; found.(badLink).loses(size) {
+				continue
+			}
 		}
 		lane, now := &lanes[int(crc32.ChecksumIEEE(buffer[12:24]))%len(lanes)], time.Now() // both addresses and ports
 		if lane.packets == nil {

@@ -24,7 +24,7 @@ type node struct {
 	*drill
 	index      int
 	disk, copy disk
-	rules      []string // of routing, which cut it off
+	cures      []func() error // of the faults that heal ends
 	backups    int
 
 	process, clone atomic.Pointer[process]
@@ -54,6 +54,16 @@ var verbs = map[string]func(n *node, group []int) error{
 	"mute":   func(n *node, group []int) error { return n.cut(group, true) },
 	"deafen": func(n *node, group []int) error { return n.cut(group, false) },
 	"heal":   func(n *node, _ []int) error { return n.heal() },
+
+	"lose-large": func(n *node, _ []int) error { return n.spoilLinks(badLink{largest: 1500}, false) },
+	"lossy": func(n *node, _ []int) error {
+		return n.spoilLinks(badLink{largest: 1500, loss: 0.02, delay: 40 * time.Millisecond}, true)
+	},
+	"shut-port":  func(n *node, _ []int) error { return n.drop("all", address(n.index)+" ipproto tcp dport 2481") },
+	"lose-hosts": func(n *node, _ []int) error { return n.shutOut(hostPorts) },
+	"lose-relay": func(n *node, _ []int) error { return n.shutOut(relayPorts) },
+	"starve":     func(n *node, _ []int) error { return n.starve() },
+	"hang-disk":  func(n *node, _ []int) error { return n.hangDisk() },
 
 	"slow-disk": func(n *node, _ []int) error { return n.disk.throttle(n.cgroup, slowBytes, slowOperations) },
 	"fast-disk": func(n *node, _ []int) error { return n.disk.throttle(n.cgroup, 0, 0) },

@@ -40,6 +40,7 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 	if err := d.build(tl); err != nil {
 		return fmt.Errorf("setting up: %w", err)
 	}
+	defer d.thawDisks()
 	var addresses []string
 	for n := range nodeCount {
 		addresses = append(addresses, httpAddress(n))
@@ -122,7 +123,7 @@ func (d *drill) build(tl *timeline) error {
 		d.relays += fmt.Sprintf(",http://%s:%d", hubAddress, 3022+i)
 	}
 	err = errors.Join(unix.Mount("proc", "/proc", "proc", 0, ""), os.Setenv("ATMIRROR_PASSWORD", password), buildNetwork())
-	if err == nil && len(tl.Far) > 0 {
+	if err == nil {
 		err = buildFarLink(tl.Far, d.FarRate*1e6, d.RoundTrip/2)
 	}
 	if err == nil && d.cgroup != "" {
@@ -144,6 +145,14 @@ func (d *drill) build(tl *timeline) error {
 		}
 	}
 	return nil
+}
+
+// thawDisks lets the kernel end the nodes, should the run be cut short while a disk hangs.
+func (d *drill) thawDisks() {
+	images, _ := filepath.Glob(filepath.Join(d.scratch, "disk*.img"))
+	for _, image := range images {
+		_ = disk(strings.TrimSuffix(image, ".img")).thaw() // which fails unless it is frozen
+	}
 }
 
 // awaitLine waits for the recorder to log the text.
