@@ -125,6 +125,7 @@ func (a *Account) Repair(writes ...Write) {
 
 // SetStatus hides the account with a status such as "takendown" or "deactivated", shows it
 // again with "active", or has it purged with "deleted". Its host keeps the records in every case.
+// A purge takes a few seconds, in which the node rules out that the account has only moved.
 func (a *Account) SetStatus(status string) {
 	a.m.t.Helper()
 	if status == "active" {

@@ -30,7 +30,8 @@ type server struct {
 
 	mu          sync.Mutex
 	accounts    map[string]*Account
-	frames      [][]byte // the first has the sequence number 1
+	frames      [][]byte    // the first has the sequence number 1
+	operations  []time.Time // a stranger's, in the export
 	subscribers int
 	sent        syncx.Broadcast
 }
@@ -42,6 +43,7 @@ func startServer(network machine.Network) (*server, error) {
 	mux.HandleFunc(xrpc+"subscribeRepos", s.subscribe)
 	mux.HandleFunc(xrpc+"getRepo", s.withAccount(writeExport))
 	mux.HandleFunc(xrpc+"getRepoStatus", s.withAccount(writeStatus))
+	mux.HandleFunc("GET /export", s.writeOperations)
 	mux.HandleFunc("GET /{did}", s.withAccount(writeDocument))
 	mux.HandleFunc("GET /{did}/log/audit", s.withAccount(writeLog))
 	s.http.Handler = mux
@@ -112,6 +114,22 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) {
 		case <-closed:
 			return
 		}
+	}
+}
+
+// writeOperations keeps the directory busy, since a purge waits for an entry from after the deletion.
+func (s *server) writeOperations(w http.ResponseWriter, r *http.Request) {
+	var dates []time.Time
+	s.update(func() {
+		if n := len(s.operations); n == 0 || time.Since(s.operations[n-1]) > time.Second/2 {
+			s.operations = append(s.operations, time.Now())
+		}
+		dates = s.operations
+	})
+	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 31)
+	for i := int(after); i < len(dates); i++ {
+		fmt.Fprintf(w, `{"seq":%d,"did":"did:plc:strangerstrangerstranger","createdAt":%q,"operation":{"type":"plc_tombstone"}}`+"\n",
+			i+1, dates[i].UTC().Format(time.RFC3339Nano))
 	}
 }
 

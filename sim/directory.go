@@ -106,10 +106,8 @@ func (d *directory) update(a *account) {
 	if op.prev = d.latest[a.index]; op.prev == nil {
 		op.prev = d.genesis(a.index)
 	}
-	if len(d.log) > 0 && op.at.Before(d.log[len(d.log)-1].at) {
-		op.at = d.log[len(d.log)-1].at
-	}
-	d.log, d.latest[a.index] = append(d.log, op), op
+	d.appendLocked(op)
+	d.latest[a.index] = op
 }
 
 // current returns the newest operation of a repo that shows, or nil.

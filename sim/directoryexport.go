@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 	"sort"
@@ -22,6 +23,22 @@ const (
 	firstJunk  = 1 << 30
 	streamPoll = 10 * time.Millisecond
 )
+
+// keepBusy has a stranger make two operations a second, about as many as the public directory gets. Their dates show how far the export has come.
+func (d *directory) keepBusy(ctx context.Context) {
+	for syncx.Sleep(ctx, 500*time.Millisecond) {
+		d.mu.Lock()
+		d.appendLocked(&operation{identity: identity{tombstoned: true}, repo: firstJunk - 1, at: time.Now()})
+		d.mu.Unlock()
+	}
+}
+
+func (d *directory) appendLocked(op *operation) {
+	if len(d.log) > 0 && op.at.Before(d.log[len(d.log)-1].at) {
+		op.at = d.log[len(d.log)-1].at
+	}
+	d.log = append(d.log, op)
+}
 
 // pastLength is the number of operations from before the start.
 func (d *directory) pastLength() int64 {

@@ -29,10 +29,10 @@ func (r *Repo) Account(w World, c Claim) {
 		}
 	case r.ID != 0 || c.TakenDown():
 		r.noteRelay(c)
-		if r.Disputes, r.Refusals, r.Witnesses = 0, 0, 0; c.status() == Deleted {
-			r.Witnesses = ByStream
+		r.Disputes, r.Refusals, r.Witnesses = 0, 0, 0
+		if r.suspect(w, ByRelay, c); c.status() == Deleted {
+			r.toldOfDeletion(w)
 		}
-		r.suspect(w, ByRelay, c)
 	}
 }
 
@@ -196,15 +196,16 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 	} else if !w.Chosen {
 		r.PollAt = end
 	}
-	if !r.mayHaveMoved(w) {
+	if r.awaitsAnnounced(w) {
+		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.followed(w) {
+			r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
+		}
+	}
+	if r.planLookup(w); r.Witnesses == 0 {
 		r.explain(aboutHiding + "its host does not have it, and nothing else has told of a deletion")
-		return
+	} else {
+		r.explain(aboutHiding + "its host does not have it, and it may have moved")
 	}
-	since := max(r.AnnouncedAt, w.GapAt)
-	if r.Check, r.CheckAt = true, since.Add(maxLag); r.followed(w) || since == w.GapAt && w.VouchedUntil == 0 {
-		r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-since), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
-	}
-	r.explain(aboutHiding + "its host does not have it, and it may have moved")
 }
 
 func (r *Repo) confirmed(w World, c Claim, by Party) {

@@ -49,6 +49,7 @@ type Answer struct {
 	Export  ExportWord     // if SoughtInExport asked for it
 	Head    *verify.Commit // the newest at the Witness, if that gave one
 	Refused bool           // the Witness said that it does not serve the account
+	Deleted bool           // a relay says so. They are asked about a loaded account that has no host
 }
 
 // made is the answer's date, or 0 if it is a document.
@@ -134,13 +135,14 @@ func (r *Repo) Witness(w World, a *Answer) (host string) {
 	if !r.isContested(w, a) || !a.isUsable() || r.goesBack(a) && (a.Export == ExportHas || a.Export == ExportLacks) {
 		return ""
 	}
-	// A host that the account has left can go on signing with the key that it had.
+	return a.Host
+}
+
+// witnessDecides reports whether its word is enough for the answer. A host that the account has left can go on signing with the key that it had.
+func (r *Repo) witnessDecides(w World, a *Answer) bool {
 	neverExported := w.VouchedUntil == 0 || r.OperatedAt == 0 && r.DirectorySeq == 0
-	hasLeft := r.Said != "" && r.Takedowns == "" && !r.Standing.hides() && !r.Tombstoned && (!r.goesBack(a) || neverExported && !r.Check)
-	if a.Host == r.Host || hasLeft || r.nothingBacksHeld(w, a) {
-		return a.Host
-	}
-	return ""
+	disowned := r.Said != "" && r.Said != Desynchronized && r.Takedowns == "" && !r.Tombstoned
+	return a.Host == r.Host || disowned && (!r.goesBack(a) || neverExported && !r.Check) || r.nothingBacksHeld(w, a)
 }
 
 // nothingBacksHeld reports whether the export, although it has not denied the held identity, has failed to show it when it should.
@@ -182,9 +184,12 @@ func (r *Repo) orderOfAnswer(w World, a *Answer) order {
 		}
 		return later
 	}
-	if order, heard := r.orderByWitness(w, a); heard {
+	switch order, bearsOut := r.orderByWitness(w, a); {
+	case bearsOut && r.witnessDecides(w, a):
 		return order
-	} else if a.Head != nil || a.Refused || wouldShow && (a.Host == r.Host || w.VouchedUntil == 0 || w.exportIsUp()) {
+	case bearsOut && back && r.copyLacks(a.Key):
+		return rivalled
+	case !bearsOut && (a.Head != nil || a.Refused || wouldShow && (a.Host == r.Host || w.VouchedUntil == 0 || w.exportIsUp())):
 		return overruled
 	}
 	return unordered

@@ -23,6 +23,7 @@ func (g *rig) runBroken(minutes int) {
 			g.list()
 		}
 		g.pass(time.Second)
+		g.answer(false)
 		if _, wanted := g.Wanted(); wanted {
 			g.fetches++
 			g.do(func() { g.ExportBroken(g.w, errDown) })

@@ -76,6 +76,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	case c.Rev <= r.Rev:
 		return Verdict{Outcome: Ignore}
 	case r.awaitKey(w):
+		if from == nil && r.Behind {
+			r.noteUnverified(w, c.Rev)
+		}
 		return Verdict{Outcome: Wait}
 	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}
@@ -215,6 +218,11 @@ func (r *Repo) hintBusy(w World, rev atp.Rev) {
 	if r.Class > Hot {
 		r.Class = min(r.Class, Backfill) - 1
 	}
+	r.noteUnverified(w, rev)
+}
+
+// noteUnverified takes a sign that a repo is still committing during a backoff.
+func (r *Repo) noteUnverified(w World, rev atp.Rev) {
 	if r.Strikes > 0 && rev != r.Tried {
 		r.Tried = rev
 		r.retryOnceQuiet(w)

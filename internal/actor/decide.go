@@ -58,17 +58,10 @@ func (s *State) Objection() string {
 
 // isDeleted takes two witnesses before records go, unless one is the directory's tombstone.
 func (r *Repo) isDeleted(w World) bool {
-	switch {
-	case r.Tombstoned && r.Key == "" && r.Host == "", r.Said == Deleted && (!r.Loaded() || r.Status == Deleted):
+	if r.Tombstoned && r.Key == "" && r.Host == "" || r.Said == Deleted && (!r.Loaded() || r.Status == Deleted) {
 		return true
-	case r.Said == "":
-		return false
-	case !r.trusted() || !recent(w, r.ResolvedAt) || r.mayHaveMoved(w):
-		return false // The old home of an account that has moved says the same.
-	case r.Host == "":
-		return r.Loaded() && r.Witnesses&ByStream != 0
 	}
-	return r.Said == Deleted && !r.Check && r.Witnesses != 0
+	return r.deletionIsWitnessed() && !r.mayHaveMoved(w)
 }
 
 func (r *Repo) request(w World) Request {
@@ -76,9 +69,9 @@ func (r *Repo) request(w World) Request {
 	switch _, wanted := r.Wanted(); {
 	case !wanted:
 		return NoRequest
-	case checking && r.Served() && (r.trusted() || r.LookupFailures > 0):
+	case checking && (r.Served() && r.trusted() || r.Loaded() && !r.trusted() && r.LookupFailures > 0):
 		return AskHost // Its answer can show nothing, so an old identity will do.
-	case !r.HasKey(w) || r.keyIsOld(w):
+	case !r.HasKey(w):
 		return Resolve
 	case checking:
 		return AskHost

@@ -66,6 +66,7 @@ func TestWhileTheExportIsDownOnlyABusyRepoIsLookedUpAndOnlyOnceItsKeyIsOld(t *te
 	require.Zero(t, d.lookups)
 	for range 60 {
 		d.deliver(d.frames(1)...)
+		d.answer(false)
 		d.inStep()
 		d.sweep(1)
 	}
@@ -231,4 +232,15 @@ func TestAHostThatHasOnlyExportsIsAskedAgainWhileAPurgeWaits(t *testing.T) {
 		g.do(func() { g.Decided(g.w, Claim{Status: Deleted}, ByExport) })
 		require.False(t, g.Refused(g.w, 0))
 	}
+}
+
+func TestACommitThatOvertakesOneWhichAwaitsTheExportCausesNoFetch(t *testing.T) {
+	d := followedRig(t)
+	d.loseEvents()
+	d.w.ExportAwaited = true
+	d.deliver(d.frames(1)...)
+	d.catchUp()
+	d.deliver(d.frames(1)...)
+	d.run(time.Minute)
+	d.told("commit 1", "commit 2")
 }

@@ -132,7 +132,7 @@ func (r *Repo) followHint(w World) {
 		return
 	}
 	r.fallBehind(w, r.DescribeHint())
-	if r.Relapses == 0 || r.Hint > r.Seen || r.Hint == r.Rev+1 {
+	if r.Relapses == 0 || r.Hint > r.Seen && r.Hint != r.Tried || r.Hint == r.Rev+1 {
 		r.retrySooner(w)
 	}
 }

@@ -14,11 +14,13 @@ import (
 // Events and listings are no evidence of an identity. They only say how recent the evidence must be.
 
 const (
-	// maxLag is how far a replica is taken to be behind its directory at worst.
+	// maxLag is how far a lookup is taken to be behind its directory at worst.
 	maxLag = 5 * time.Minute
 	// dateMargin allows for a difference between the directory's clock and another.
 	dateMargin = 5 * time.Second
-	// keyLife is the age at which a key is looked up again before its next use, although no event has been missed.
+	// RestsAfter is how long a small directory must show nothing new to count as at rest, and not as behind.
+	RestsAfter = 5 * time.Second
+	// keyLife is the age at which a key's evidence is too old, although no event has been missed.
 	keyLife = 15 * time.Minute
 	// exportPatience is how long the export may vouch for nothing new before it counts as down.
 	exportPatience = 45 * time.Second
@@ -96,7 +98,11 @@ func (s *State) trusted() bool { return s.Origin != Unresolved && s.Distrusted <
 
 // HasKey reports whether signatures may be checked against the held key. Every way in for a commit passes here.
 func (r *Repo) HasKey(w World) bool {
-	return r.trusted() && r.KeyReadAt(w) >= max(w.GapAt, w.KeysSince) && (!r.isWeb() || !r.keyIsOld(w))
+	return r.trusted() && r.keyIsRecent(w)
+}
+
+func (r *Repo) keyIsRecent(w World) bool {
+	return r.KeyReadAt(w) >= max(w.GapAt, w.KeysSince) && !r.keyIsOld(w)
 }
 
 // KeyReadAt is the last moment at which the held identity is known to have been the DID's.
@@ -107,8 +113,10 @@ func (r *Repo) KeyReadAt(w World) Time {
 	return r.ResolvedAt
 }
 
+// keyIsOld reports whether the directory has had no occasion for keyLife to show that the key was retired with no event.
 func (r *Repo) keyIsOld(w World) bool {
-	return r.KeyReadAt(w).Add(keyLife) <= w.Now && (r.isWeb() || !w.ExportAwaited)
+	since := w.Now.Add(-keyLife)
+	return r.KeyReadAt(w) <= since && (w.PolledAt <= since || !r.exportCovers(w))
 }
 
 // exportCovers reports whether the export would have shown any operation from the held one up to World.VouchedUntil.
@@ -121,7 +129,7 @@ func (r *Repo) joinsExport(w World) bool {
 	return r.ResolvedAt >= w.VouchedFrom || w.DirectoryPartial && !w.Chosen && (r.ID == 0 || r.ID > w.JumpRepos)
 }
 
-func (w World) exportIsUp() bool { return w.Now < w.VouchedUntil.Add(exportPatience) }
+func (w World) exportIsUp() bool { return w.Now < max(w.VouchedUntil, w.PolledAt).Add(exportPatience) }
 
 // followed reports whether the export will tell of the DID's next operation.
 func (r *Repo) followed(w World) bool { return w.exportIsUp() && r.exportCovers(w) }

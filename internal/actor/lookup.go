@@ -102,6 +102,11 @@ func (r *Repo) nextLookup(w World) (at Time) {
 	}
 	if !r.held().isUsable() && (!r.followed(w) && (r.Loaded() || w.Chosen) || r.Loaded() && r.Witnesses != 0) {
 		firstAfter(r.ResolvedAt, RetryCap)
+	} else if r.Loaded() && r.Host == "" {
+		firstAfter(r.ResolvedAt, GiveUpCap) // The relays may come to know of its deletion.
+	}
+	if r.awaitsDirectory(w) {
+		firstAfter(r.DeniedAt, r.lagAtDenial(w))
 	}
 	if r.FormerKeys+r.FormerHosts != "" && !r.isWeb() {
 		firstAfter(r.ChangedAt, looksAfterChange...)
@@ -114,6 +119,9 @@ func (r *Repo) nextLookup(w World) (at Time) {
 func (r *Repo) planLookup(w World) {
 	if at := r.AnnouncedAt.Add(exportPatience); at > w.Now && r.Rev != 0 && !r.showedAnnounced() {
 		r.lookBy(w, at) // The export may have failed already.
+	}
+	if r.awaitsDirectory(w) && r.Asked == r.Answered {
+		r.lookBy(w, max(w.Now.Add(vouchingPoll), w.Now+(w.Now-r.DeniedAt)/4)) // The export may spare the lookup.
 	}
 	if at := r.nextLookup(w); at > w.Now {
 		r.lookBy(w, at)
@@ -162,11 +170,6 @@ func (r *Repo) expectsChange(w World) bool {
 	return recent(w, r.AnnouncedAt) && (!r.followed(w) || w.ExportedUntil <= max(r.AnnouncedAt-w.Ahead, r.AnnouncedFor).Add(dateMargin))
 }
 
-// mayHaveMoved reports whether a purge must wait for that, or for a change whose announcement a gap may have hidden.
-func (r *Repo) mayHaveMoved(w World) bool {
-	return r.expectsChange(w) && !r.showedAnnounced() || recent(w, w.GapAt) && !w.NoReplicas && (!r.exportCovers(w) || w.VouchedUntil < w.GapAt)
-}
-
 // awaitKey reports whether a commit must wait before its signature is checked, and sees to it that the wait ends.
 func (r *Repo) awaitKey(w World) bool {
 	switch {
@@ -174,15 +177,45 @@ func (r *Repo) awaitKey(w World) bool {
 		r.NeedKey(w)
 	case r.AwaitsVouching(w):
 		r.lookBy(w, w.Now.Add(vouchingPoll))
-	case !r.HasKey(w), r.expectsChange(w) && max(r.ResolvedAt, r.lookupEndedAt).Add(lookupSpacing) < w.Now:
+	case !r.HasKey(w):
+		r.distrust(w)
+		r.Outdated = r.Asked
+	case r.expectsChange(w) && max(r.ResolvedAt, r.lookupEndedAt).Add(lookupSpacing) < w.Now:
 		r.distrust(w)
 	default:
-		if r.keyIsOld(w) {
-			r.NeedKey(w) // No directory would allow each busy repo its lookup soon enough to wait for it.
-		}
 		return false
 	}
 	return true
+}
+
+// Renewed ends the wait for a lookup that was Outdated, if the export has vouched for the key meanwhile.
+func (r *Repo) Renewed(w World, outdated uint32) {
+	if outdated != r.Distrusted || outdated <= r.Answered || !r.keyIsRecent(w) {
+		return
+	}
+	if r.Distrusted, r.Review = r.Answered, r.Inbox > 0; r.Asked == r.Answered+1 {
+		r.Asked = r.Answered
+		r.planLookup(w)
+	}
+}
+
+// RenewalAt is when a lookup can no longer lack what was done in the last gap.
+func (w World) RenewalAt() Time { return w.GapAt.Add(maxLag) }
+
+// ExportIsLost reports whether keys grow old for want of the export.
+func (w World) ExportIsLost() bool { return w.PolledAt.Add(keyLife) <= w.Now && !w.ExportAwaited }
+
+// NeedsRenewal reports whether only a lookup would show what has become of the DID of a repo that stays idle.
+func (r *Repo) NeedsRenewal(w World) bool {
+	if r.Rev == 0 || r.Removed() || r.isWeb() || r.needsLookup() {
+		return false
+	}
+	return r.keyIsOld(w) && !w.ExportAwaited || w.GapAt != 0 && w.RenewalAt() <= w.Now && !r.knownUpTo(w, w.GapAt)
+}
+
+// knownUpTo reports whether every operation on the DID up to some moment has shown, whichever source lags.
+func (r *Repo) knownUpTo(w World, t Time) bool {
+	return r.exportCovers(w) && w.VouchedUntil >= t || r.ResolvedAt >= t.Add(maxLag)
 }
 
 // suspectMove takes a sign that a repo which waits for its first fetch lives
@@ -197,7 +230,7 @@ func (r *Repo) suspectMove(w World) {
 
 // expire has an idle repo's DID read again, if nothing else would show that it has moved.
 func (r *Repo) expire(w World) {
-	if r.Asked == r.Answered && (r.isWeb() && r.ResolvedAt.Add(webExpiry) <= w.Now || w.Chosen && r.keyIsOld(w)) {
+	if r.Asked == r.Answered && (r.isWeb() && r.ResolvedAt.Add(webExpiry) <= w.Now || w.Chosen && r.keyIsOld(w) && !w.ExportAwaited) {
 		r.NeedKey(w)
 	} else if r.Asked == r.Answered && r.LookupAt == 0 {
 		r.planLookup(w) // A row of an earlier format has no looks planned.
@@ -211,6 +244,8 @@ func (r *Repo) badSignature(w World, from *Stored) Outcome {
 		if r.askForLookup(w, lookupSpacing); r.Inbox >= maxDoubted || r.InboxBytes >= maxDoubtedBytes {
 			return Reject
 		}
+	case from.Asked > r.Asked: // That lookup has been called off.
+		r.askForLookup(w, lookupSpacing)
 	case from.Asked > r.Answered:
 	case w.Now < r.AnnouncedAt.Add(lagGrace):
 		r.askForLookup(w, lagGrace/2)
@@ -263,7 +298,7 @@ func (r *Repo) Resolved(w World, asked uint32, a Answer) error {
 		r.askForLookup(w, min(max(lagGrace/2, lag), maxLag))
 	}
 	if !r.held().isUsable() && !r.Tombstoned {
-		r.unresolvable(w)
+		r.unresolvable(w, a.Deleted)
 	}
 	r.planLookup(w)
 	return nil
@@ -274,10 +309,13 @@ func (r *Repo) mayLackHandle(w World, a *Answer) bool {
 	return r.Handle == "" && a.made() != 0 && a.made() < r.OperatedAt && recent(w, r.OperatedAt+w.Ahead)
 }
 
-func (r *Repo) unresolvable(w World) {
+func (r *Repo) unresolvable(w World, deleted bool) {
 	r.explain(aboutDID + "does not resolve to a signing key and a host")
 	if r.Loaded() && r.Host == "" && r.Said == "" && !recent(w, r.ChangedAt) {
-		r.say(w, ByOmission, Deactivated) // Nobody is left who could tell of its deletion.
+		r.say(w, ByOmission, Deactivated) // No host is left to tell of its deletion.
+	}
+	if deleted && r.Host == "" && r.Said != "" {
+		r.toldOfDeletion(w)
 	}
 	if r.Rev == 0 {
 		r.Known, r.Check, r.Seeded = false, false, false // Until it is listed or heard of again, or a tracked one resolves.

@@ -39,5 +39,7 @@ func (s *State) Phase() Phase {
 	return PhaseInSync
 }
 
-// WaitsForKey reports whether commits are kept until a lookup has answered.
-func (s *State) WaitsForKey() bool { return s.Distrusted > s.Answered && s.Inbox > 0 }
+// WaitsForKey reports whether no key may be used, while commits are kept or lookups have failed to settle it.
+func (s *State) WaitsForKey() bool {
+	return s.Distrusted > s.Answered && (s.Inbox > 0 || s.LookupFailures > 0)
+}

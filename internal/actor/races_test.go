@@ -242,7 +242,7 @@ func TestAReplayedDeletionHidesButErasesNothing(t *testing.T) {
 }
 
 func TestADeletedAccountReturnsFromNothing(t *testing.T) {
-	g := loadedRig(t)
+	g := followedRig(t)
 	g.deliver(g.setStatus(Deleted))
 	g.run(time.Minute)
 	g.told(Deactivated, "purge")
@@ -316,6 +316,7 @@ func TestOneStaleExportDoesNotHideALostCommit(t *testing.T) {
 
 func TestAnAnnouncedWriteThatIsRolledBack(t *testing.T) {
 	g := loadedRig(t)
+	g.readExport()
 	undone := g.truth.repo.Clone()
 	undone.Commit()
 	g.deliver(undone.Commit().Frame(1))
@@ -426,6 +427,7 @@ func TestAParkedRepoSkipsNothing(t *testing.T) {
 
 func TestADamagedRepoStandsStillAndIsNotFetchedInALoop(t *testing.T) {
 	g := loadedRig(t)
+	g.readExport()
 	g.do(func() { g.Skipped = g.Skipped.With(1); g.FoundDamaged("wrong") })
 	for range 24 * 6 {
 		if _, wanted := g.Wanted(); wanted {

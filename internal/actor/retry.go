@@ -102,6 +102,7 @@ func (r *Repo) fallBehind(w World, why string) {
 	}
 	if !r.Behind && !r.Damaged {
 		r.explain(why)
+		r.Review = r.Review || r.Inbox > 0 // What is missing may have been waiting there for the key.
 	}
 	r.Behind = true
 }

@@ -29,6 +29,7 @@ func TestWhoMayHideShowAndPurge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			after := func(hidden bool, claim Claim) *rig {
 				g := loadedRig(t)
+				g.readExport()
 				if hidden {
 					g.do(func() { g.Decided(g.w, Claim{Status: Deactivated}, ByHost) })
 				}
@@ -156,6 +157,9 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 		require.True(t, wanted && g.Check, "the host is asked again")
 		if !moved {
 			g.refresh()
+		}
+		if moved {
+			g.readExport() // It might have moved again.
 		}
 		g.Decided(g.w, denial, ByHost)
 		require.Equal(t, Deleted, g.Decide(g.w).Status)

@@ -149,6 +149,9 @@ type Repo struct {
 	// could no longer be trusted.
 	Epoch uint64
 
+	// Outdated is the number of a lookup that was asked for only because the key's evidence was too old. See Renewed.
+	Outdated uint32
+
 	lookupEndedAt Time
 }
 
@@ -165,8 +168,6 @@ type World struct {
 
 	ExportCurrent bool // the directory's export was at its end a moment ago
 	ExportedUntil Time // the directory's date for the newest entry that the shard has taken
-	// NoReplicas says that the directory's own export answers with no numbered entry, so there is nothing for a replica to follow.
-	NoReplicas bool
 	// DirectoryPartial says that the log's older entries are still to come, newest first.
 	DirectoryPartial bool
 	LookupQueued     bool // the repo's lookup is waiting for its turn
@@ -174,8 +175,11 @@ type World struct {
 	GapAt     Time // the last moment at which the shard may have missed an event
 	KeysSince Time // the caller wants no key whose evidence is older
 	// The shard has had every operation that the directory made from VouchedFrom to VouchedUntil. VouchedFrom
-	// is 0 if the export is read from its start, in either direction. VouchedUntil is 0 until its end has been reached.
+	// is 0 if the export is read from its start, in either direction. VouchedUntil is 0 until its end has been reached,
+	// and never passes the date of its newest entry, since an export that lags answers just as a quiet one does.
 	VouchedFrom, VouchedUntil Time
+	PolledAt                  Time   // when the export was last asked, and had no more
+	AtRestAt                  Time   // the last moment after which a small directory has shown nothing new for RestsAfter
 	JumpRepos                 uint32 // while DirectoryPartial, the repos with higher IDs are no older than that reading
 	ExportAwaited             bool   // it should vouch for the present within seconds, which will spare many lookups
 }

@@ -78,7 +78,7 @@ type Testimony struct {
 	Heard     string
 	Takedowns Takedowns
 
-	DeniedAt  Time // since when Said has been Deleted
+	DeniedAt  Time // since when Said has been Deleted, or else when a relay told of a deletion
 	Witnesses Witnesses
 	Omissions uint8 // whole listings running that have left the account out, since its host last confirmed it
 

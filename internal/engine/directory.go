@@ -42,12 +42,7 @@ type exportedRequest struct {
 	Jump          int64
 	// Cursor, unless empty, is a place before which every shard has the export.
 	Cursor string
-	// Asked, unless zero, is no later than the request that showed the export's end.
-	Asked shard.Reading
-	// MayBeStalled goes with Asked. See Node.mayBeStalled.
-	MayBeStalled bool
-	// Unnumbered says that the directory itself serves an export without seq.
-	Unnumbered bool
+	Poll   shard.Poll
 }
 
 func (n *Node) registerDirectoryCalls() directoryCalls {
@@ -57,12 +52,10 @@ func (n *Node) registerDirectoryCalls() directoryCalls {
 			if r.Cursor != "" {
 				l.SaveDirectoryCursor(r.Cursor)
 			}
-			if l.NoteJump(r.Jump, r.Partial); r.Unnumbered || r.Read || r.Partial || r.Jump != 0 {
-				l.NoteUnnumbered(r.Unnumbered)
-			}
+			l.NoteJump(r.Jump, r.Partial)
 			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
 			if err == nil {
-				l.Vouch(r.Asked, r.MayBeStalled)
+				l.Vouch(r.Poll)
 			}
 			return err
 		}),
@@ -166,15 +159,14 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 		page = withWaiting(page, pages, partial)
 		reqs := map[int]exportedRequest{}
 		date := !page.AskedAt.IsZero() && (page.Hurried || time.Since(dated) >= shard.ExportNoticeEvery)
-		old := page.Unnumbered && !n.exportIsApart() && time.Since(announced) >= shard.ExportNoticeEvery
-		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || old || date || dealt != saved || page.Partial != partial {
-			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Jump: page.Jump, Cursor: dealt, Unnumbered: old})
-			if saved, partial = dealt, page.Partial; read || old {
+		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || date || dealt != saved || page.Partial != partial {
+			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Jump: page.Jump, Cursor: dealt})
+			if saved, partial = dealt, page.Partial; read {
 				announced = time.Now()
 			}
 		}
 		if date {
-			dated = announced
+			dated = time.Now()
 			if err := n.dateRequests(ctx, reqs, page); err != nil {
 				return err
 			}
@@ -213,8 +205,9 @@ func withWaiting(page identity.Page, pages chan identity.Page, partial bool) ide
 	for len(pages) > 0 && len(page.Entries) < exportEntries && page.Partial == partial {
 		next := <-pages
 		next.Entries = append(slices.Clip(page.Entries), next.Entries...)
-		next.AskedAt, next.Hurried = cmp.Or(next.AskedAt, page.AskedAt), next.Hurried || page.Hurried
-		next.Newest = cmp.Or(next.Newest, page.Newest)
+		if next.Hurried = next.Hurried || page.Hurried; next.AskedAt.IsZero() {
+			next.AskedAt, next.Newest, next.StillFor = page.AskedAt, page.Newest, page.StillFor
+		}
 		page = next
 	}
 	return page
@@ -223,17 +216,21 @@ func withWaiting(page identity.Page, pages chan identity.Page, partial bool) ide
 // dateRequests puts the moment at which a page was asked for on each shard's own clock. Any delay of a call only makes it earlier.
 func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, page identity.Page) error {
 	readings, _, err := gather(ctx, n, n.calls.readClock, forAll(n, none{}))
+	poll := shard.Poll{
+		Newest: max(actor.At(page.Newest), 0), MayBeStalled: n.mayBeStalled(page),
+		AtRest: page.StillFor >= actor.RestsAfter && !n.exportIsApart(),
+	}
 	for s, reading := range readings {
 		req := reqs[s]
-		req.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(page.AskedAt))}
-		req.MayBeStalled = n.mayBeStalled(page)
+		poll.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(page.AskedAt))}
+		req.Poll = poll
 		reqs[s] = req
 	}
 	return err
 }
 
-// mayBeStalled reports whether an export has had nothing new for too long to be relied on. It then looks
-// like a quiet directory's, so the whole network's own directory is believed: lookups could not stand in for it.
+// mayBeStalled reports whether an export has had nothing new for too long to be relied on for changes of which no event tells.
+// The whole network's own directory is believed, since lookups could not stand in for it.
 func (n *Node) mayBeStalled(page identity.Page) bool {
 	const quietFor = 30 * time.Second
 	return (n.exportIsApart() || n.cfg.Chosen) && n.env.Wall.Now().Sub(page.Newest) > quietFor

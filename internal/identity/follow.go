@@ -50,13 +50,13 @@ type Page struct {
 	// is never set for an export that is empty, or in the old format without
 	// seq, which can skip operations. It can go back to false.
 	CaughtUp bool
-	// AskedAt is when the request that showed that began. It is zero for entries from the
-	// stream, which may have lain in a buffer for any time.
+	// AskedAt is when a request began that came to the export's end, in any format. It is zero for entries
+	// from the stream, which may have lain in a buffer for any time.
 	AskedAt time.Time
-	// Newest is the date of the last entry in that request's reply.
+	// Newest is the date of the last entry in that request's reply, if that was CaughtUp.
 	Newest time.Time
-	// Unnumbered says that the export is empty, or has the old format without seq. One that has had numbers never counts.
-	Unnumbered bool
+	// StillFor is for how long before that request no entry had come. It is 0 for a long log, whose directory never rests.
+	StillFor time.Duration
 	// Hurried says that the request answers a call of Hurry.
 	Hurried bool
 }

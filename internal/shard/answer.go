@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -36,7 +37,15 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor
 		_, refused := errors.AsType[*hosts.RepoError](err)
 		a.Head, a.Refused = head, refused
 	}
+	a.Deleted = r.Loaded() && a.Host == "" && !a.Gone && l.relayCallsDeleted(ctx, r.DID)
 	return a, nil
+}
+
+func (l *Leader) relayCallsDeleted(ctx context.Context, did string) bool {
+	return slices.ContainsFunc(l.env.Hosts.Relays(), func(relay string) bool {
+		status, err := l.env.Hosts.AskRelay(ctx, relay, did, actor.Repair)
+		return err == nil && !status.Active && !status.Redirected && status.Status == actor.Deleted
+	})
 }
 
 func (l *Leader) searchExport(ctx context.Context, did string, op actor.Operation) actor.ExportWord {

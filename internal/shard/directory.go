@@ -32,7 +32,6 @@ type Exported struct {
 // directoryState is how much a leader knows of the directory as a whole. See actor.World.
 type directoryState struct {
 	mayBeStalled  atomic.Bool
-	unnumbered    atomic.Bool
 	read, partial atomic.Bool
 	news          syncx.Signal // raised when read or partial changes
 
@@ -41,6 +40,7 @@ type directoryState struct {
 	endedAt moment // when it was last at its end
 
 	gapAt, vouchedFrom, vouchedUntil moment
+	polledAt, atRestAt               moment
 	awaited                          moment // the start of the lead, or the last gap since
 	jumpRepos                        atomic.Uint32
 	streamsLag                       atomic.Bool // some stream was not current at streamsSeenAt
@@ -66,6 +66,7 @@ func (l *Leader) loadDirectory(h store.Header) {
 	d.heardAt.set(h.Clock)
 	d.gapAt.set(h.GapAt)
 	d.vouchedUntil.set(h.VouchedUntil)
+	d.polledAt.set(h.PolledAt)
 	d.vouchedFrom.set(h.VouchedFrom)
 	d.jumpRepos.Store(h.JumpRepos)
 	d.awaited.set(h.Clock)
@@ -77,11 +78,8 @@ func (d *directoryState) describe(w *actor.World) {
 	w.ExportCurrent, w.ExportedUntil = w.Now < d.endedAt.get().Add(exportLapses), d.until.get()
 	w.GapAt, w.VouchedFrom, w.VouchedUntil = d.gapAt.get(), d.vouchedFrom.get(), d.vouchedUntil.get()
 	w.JumpRepos, w.ExportAwaited = d.jumpRepos.Load(), d.awaitsExport(w.Now, w.Chosen)
-	w.NoReplicas = d.unnumbered.Load() && w.VouchedUntil == 0
+	w.PolledAt, w.AtRestAt = d.polledAt.get(), d.atRestAt.get()
 }
-
-// NoteUnnumbered says whether the directory's own export has no seq.
-func (l *Leader) NoteUnnumbered(unnumbered bool) { l.directory.unnumbered.Store(unnumbered) }
 
 // Export takes this shard's entries from a run of the directory's export. read
 // says that the export has no more after them, and partial that older ones are still to come.

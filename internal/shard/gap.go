@@ -10,12 +10,14 @@ import (
 )
 
 // A gap in a stream can hide the #identity event that retires a key. So no key is used whose evidence
-// is older than the last gap. One reply of the directory's export renews that evidence for every did:plc,
-// and the shard waits a moment for it. Failing that, each repo with something to apply is looked up.
+// is older than the last gap. One entry of the directory's export that is dated after the gap renews that evidence for
+// every did:plc, and the shard waits a moment for it. Failing that, each repo with something to apply is looked up.
 
 const (
-	// exportLag is how long an operation may take to show in the export.
-	exportLag = time.Second
+	// clockMargin is how far the directory's dates may be ahead, or out of order.
+	clockMargin = time.Second
+	// An entry from after a gap is waited for until entryWait after it, if the last was made within recentEvidence before.
+	entryWait = 3 * time.Second
 	// The export is waited for until it has brought nothing for exportSilence, and for maxExportWait in all.
 	exportSilence, maxExportWait = 4 * time.Second, 2 * time.Minute
 	// A new leader also waits if the export last vouched over staleAfter ago. That moment is stored every storeEvery.
@@ -31,27 +33,43 @@ type Reading struct{ Lead, At actor.Time }
 // ReadClock lets the export's reader date its requests without comparing two machines' clocks.
 func (l *Leader) ReadClock() Reading { return Reading{l.clock.start, l.clock.now()} }
 
-// Vouch says that the shard has been given all that the export had when it was asked.
-// One that may be stalled vouches for no gap.
-func (l *Leader) Vouch(asked Reading, mayBeStalled bool) {
-	d, at := &l.directory, asked.At.Add(-exportLag)
-	if asked.Lead != l.clock.start {
+// Poll is a request that came to the export's end.
+type Poll struct {
+	Asked Reading // no later than it began
+	// Newest is the directory's date for the last entry, or 0 if the export is empty or has the old format, which can skip entries.
+	Newest actor.Time
+	// AtRest says that the directory is small, and that its own export had shown nothing new for actor.RestsAfter.
+	AtRest bool
+	// MayBeStalled has keys checked as if the export were down.
+	MayBeStalled bool
+}
+
+// Vouch says that the shard has been given all that the export had at a poll.
+func (l *Leader) Vouch(p Poll) {
+	d, w := &l.directory, l.world()
+	if p.Asked.Lead != l.clock.start {
 		return
 	}
-	if d.mayBeStalled.Store(mayBeStalled); mayBeStalled && d.vouchedUntil.get() < d.gapAt.get() {
+	if p.AtRest {
+		d.atRestAt.set(p.Asked.At.Add(-actor.RestsAfter))
+	}
+	if p.Newest == 0 {
 		return
 	}
+	d.mayBeStalled.Store(p.MayBeStalled)
+	until := min(p.Asked.At, p.Newest+w.Ahead).Add(-clockMargin)
 	note := l.log.Locked // An older value in the store only costs a successor a wait, so an idle shard seldom writes it.
-	if was := d.vouchedUntil.get(); was < d.gapAt.get() || !was.Std().Truncate(storeEvery).Equal(at.Std().Truncate(storeEvery)) {
+	if w.VouchedUntil < w.GapAt && w.GapAt <= until || !w.PolledAt.Std().Truncate(storeEvery).Equal(p.Asked.At.Std().Truncate(storeEvery)) {
 		note = l.log.Note
 	}
 	note(func(h *store.Header) {
-		h.Clock, h.VouchedUntil = max(h.Clock, at), max(h.VouchedUntil, at)
+		h.Clock, h.PolledAt, h.VouchedUntil = max(h.Clock, p.Asked.At), max(h.PolledAt, p.Asked.At), max(h.VouchedUntil, until)
 		if h.VouchedFrom = min(h.VouchedFrom, l.clock.now()); !l.Chosen() && !d.partial.Load() {
 			h.VouchedFrom = 0
 		}
 		d.vouchedFrom.set(h.VouchedFrom)
 		d.vouchedUntil.set(h.VouchedUntil)
+		d.polledAt.set(h.PolledAt)
 	})
 }
 
@@ -93,7 +111,9 @@ func (l *Leader) fetchWorld() actor.World {
 		d.streamsSeenAt.set(w.Now)
 	}
 	if d.streamsLag.Load() {
-		w.KeysSince = w.Now.Add(-recentEvidence)
+		if w.KeysSince = w.Now.Add(-recentEvidence); d.hasPast {
+			w.KeysSince = max(w.KeysSince, l.clock.start)
+		}
 	}
 	return w
 }
@@ -101,7 +121,8 @@ func (l *Leader) fetchWorld() actor.World {
 func (l *Leader) restartVouching(from actor.Time) {
 	l.directory.vouchedFrom.set(from)
 	l.directory.vouchedUntil.set(0)
-	l.log.Note(func(h *store.Header) { h.VouchedFrom, h.VouchedUntil = from, 0 })
+	l.directory.polledAt.set(0)
+	l.log.Note(func(h *store.Header) { h.VouchedFrom, h.VouchedUntil, h.PolledAt = from, 0, 0 })
 }
 
 // noteGap outdates all evidence so far. The header has that before any cursor passes the gap.
@@ -125,30 +146,30 @@ func (l *Leader) awaitExport(ctx context.Context) {
 }
 
 func (d *directoryState) awaitsExport(now actor.Time, chosen bool) bool {
-	since, heard := d.awaited.get(), d.heardAt.get()
-	lacks := d.vouchedUntil.get() < max(d.gapAt.get(), since.Add(-staleAfter))
-	worked := (d.read.Load() && !chosen || d.vouchedUntil.get() != 0) && since < heard.Add(exportLapses)
-	return lacks && worked && !d.mayBeStalled.Load() && now < max(since, heard).Add(exportSilence) && now < since.Add(maxExportWait)
+	since, heard, gap, vouched := d.awaited.get(), d.heardAt.get(), d.gapAt.get(), d.vouchedUntil.get()
+	entryIsDue := vouched < gap && gap < vouched.Add(recentEvidence) && now < gap.Add(entryWait)
+	lacks := entryIsDue || d.polledAt.get() < max(gap, since.Add(-staleAfter))
+	worked := (d.read.Load() && !chosen || vouched != 0) && since < heard.Add(exportLapses)
+	return lacks && worked && now < max(since, heard).Add(exportSilence) && now < since.Add(maxExportWait)
 }
 
 // wantExport asks for the export's end, if that would vouch for a moment.
 func (l *Leader) wantExport(at actor.Time) {
-	if l.clock.now() > at.Add(exportLag+gapPoll) {
+	if l.clock.now() > at.Add(clockMargin+gapPoll) {
 		l.env.WantExport.Raise()
 	}
 }
 
-// judgeAbsence runs before a leader's first fetch. The time without a leader counts as a gap,
-// unless every stream soon shows that it has brought all its events, or the export vouches for that time.
+// judgeAbsence runs before a leader's first fetch. It spares those their lookups if every stream
+// soon shows that it has brought all its events, or the export vouches for the time without a leader.
 func (l *Leader) judgeAbsence() {
 	d, began := &l.directory, l.clock.start
-	for d.hasPast && max(d.vouchedUntil.get(), d.gapAt.get()-1) < began && !l.streamsAreCurrent() {
-		if l.clock.now() >= began.Add(exportSilence) {
-			l.noteGap()
-		} else if l.wantExport(began); !syncx.Sleep(l.ctx, gapPoll) {
+	for d.hasPast && max(d.vouchedUntil.get(), d.gapAt.get()-1) < began && !l.streamsAreCurrent() && l.clock.now() < began.Add(exportSilence) {
+		if l.wantExport(began); !syncx.Sleep(l.ctx, gapPoll) {
 			return
 		}
 	}
+	l.spawn(l.renewKeys)
 }
 
 func (l *Leader) streamsAreCurrent() bool {

@@ -27,22 +27,22 @@ type lookups struct{ routine, urgent lookupQueue }
 type lookupQueue struct {
 	mu      sync.Mutex
 	dids    []string
-	queued  map[string]bool
+	queued  map[string]uint32 // with each repo's Outdated, which it forgets once it is idle
 	workers int
 	booked  actor.Time // the last turn that was given to a repo without a place
 }
 
 // add reports whether the DID has a place, and whether the caller must start a worker.
-func (q *lookupQueue) add(did string, room, workers int) (placed, start bool) {
+func (q *lookupQueue) add(did string, outdated uint32, room, workers int) (placed, start bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.queued[did] || len(q.dids) >= room {
-		return q.queued[did], false
+	if _, placed = q.queued[did]; placed || len(q.dids) >= room {
+		return placed, false
 	}
 	if q.queued == nil {
-		q.queued = map[string]bool{}
+		q.queued = map[string]uint32{}
 	}
-	q.dids, q.queued[did] = append(q.dids, did), true
+	q.dids, q.queued[did] = append(q.dids, did), outdated
 	if start = q.workers < workers; start {
 		q.workers++
 	}
@@ -58,17 +58,17 @@ func (q *lookupQueue) book(now actor.Time, each time.Duration) time.Duration {
 }
 
 // next gives a worker its next DID, or ends it.
-func (q *lookupQueue) next() (did string, ok bool) {
+func (q *lookupQueue) next() (did string, outdated uint32, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.dids) == 0 {
 		if q.workers--; q.workers == 0 {
 			q.dids, q.queued = nil, nil // A map never shrinks.
 		}
-		return "", false
+		return "", 0, false
 	}
 	did, q.dids = q.dids[0], q.dids[1:]
-	return did, true
+	return did, q.queued[did], true
 }
 
 // done lets a DID be queued again.
@@ -86,13 +86,13 @@ func (r *repo) queueLookup() {
 	if urgent {
 		q, room, workers = &l.lookups.urgent, maxUrgentQueued, urgentLookups
 	}
-	switch placed, start := q.add(r.DID, room/shards, workers); {
+	switch placed, start := q.add(r.DID, r.Outdated, room/shards, workers); {
 	case !placed:
 		r.PutOffLookup(w, q.book(w.Now, time.Duration(shards)*time.Second/lookupRate))
 	case start:
 		l.spawn(func() error {
-			for did, ok := q.next(); ok; did, ok = q.next() {
-				if _, err := l.lookUp(did, urgent, (*repo).LookupDue); err != nil {
+			for did, outdated, ok := q.next(); ok; did, outdated, ok = q.next() {
+				if _, err := l.lookUp(did, urgent, func(r *repo) bool { return r.stillNeedsLookup(outdated) }); err != nil {
 					return err
 				}
 				if _, err := l.call(did, func(*repo) { q.done(did) }); err != nil { // Any step queues it if need be.
@@ -102,6 +102,15 @@ func (r *repo) queueLookup() {
 			return nil
 		})
 	}
+}
+
+// stillNeedsLookup lets the export overtake a queue, which after a gap can be an hour long.
+func (r *repo) stillNeedsLookup(outdated uint32) bool {
+	w := r.l.world()
+	if r.Renewed(w, outdated); outdated != 0 && w.VouchedUntil < w.GapAt && w.Now < w.GapAt.Add(recentEvidence) {
+		r.l.wantExport(w.GapAt)
+	}
+	return r.LookupDue()
 }
 
 func isPLC(did string) bool { return strings.HasPrefix(did, "did:plc:") }

@@ -17,12 +17,12 @@ import (
 func TestTheLookupQueueIsBoundedAndKeepsEachDIDOnce(t *testing.T) {
 	var q lookupQueue
 	add := func(did string) [2]bool {
-		placed, start := q.add(did, 2, 1)
+		placed, start := q.add(did, 0, 2, 1)
 		return [2]bool{placed, start}
 	}
 	require.Equal(t, [][2]bool{{true, true}, {true, false}, {true, false}, {false, false}}, [][2]bool{add("a"), add("a"), add("b"), add("c")})
 	var order []string
-	for did, ok := q.next(); ok; did, ok = q.next() {
+	for did, _, ok := q.next(); ok; did, _, ok = q.next() {
 		order = append(order, did)
 	}
 	require.Equal(t, []string{"a", "b"}, order)
@@ -89,7 +89,7 @@ func TestReposThatOnlyARelayListsWaitForTheExportsFirstReading(t *testing.T) {
 		listByRelay(t, l, 100)
 		for range 60 {
 			require.NoError(t, l.Export(t.Context(), nil, true, true))
-			l.Vouch(l.ReadClock(), false)
+			l.Vouch(Poll{Asked: l.ReadClock(), Newest: l.world().Wall()})
 			time.Sleep(ExportNoticeEvery)
 		}
 		require.Empty(t, c.sofar())

@@ -54,7 +54,7 @@ func (r *repo) checkOldKey(w actor.World) {
 	if w.ExportCurrent && !mayBeStalled || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
 		return
 	}
-	readAt := max(r.KeyReadAt(w), l.clock.start)
+	readAt := max(r.KeyReadAt(w), w.PolledAt, l.clock.start)
 	if mayBeStalled {
 		readAt = r.ResolvedAt
 	}

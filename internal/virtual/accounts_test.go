@@ -178,6 +178,7 @@ func TestAccountsChild(t *testing.T) {
 		})
 		m.drawSettings(d)
 		m.start()
+		m.drawLag(dice{rand.New(rand.NewPCG(*from, 6))})
 		thieves := dice{rand.New(rand.NewPCG(*from, 5))}
 		for range 10 + d.IntN(30) {
 			time.Sleep(d.upTo(oneOf(d, 100*milli, 2*second, 20*second)).D())

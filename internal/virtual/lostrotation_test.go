@@ -40,13 +40,14 @@ func TestGapChild(t *testing.T) {
 
 func TestGapSeeds(t *testing.T) { playSeeds(t, "TestGapSeedChild", (defaultSeeds()+3)/4) }
 
-// TestGapSeedChild retires keys inside gaps, among restarts and outages of the export, and has each old key sign.
+// TestGapSeedChild retires keys inside gaps, among restarts and an export that lags and fails, and has each old key sign.
 func TestGapSeedChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		d, m := dice{rand.New(rand.NewPCG(*from, 21))}, newMirror(ctx, t)
 		defer m.close()
 		m.drawSettings(d)
 		m.load()
+		m.drawLag(dice{rand.New(rand.NewPCG(*from, 22))})
 		for _, p := range m.people[:4] {
 			time.Sleep(d.upTo(oneOf(d, second, 40*second)).D())
 			if d.oneIn(2) {
@@ -143,11 +144,12 @@ func gapStories() []story {
 			for _, p := range m.people {
 				m.with(func() { m.commit(p) })
 			}
+			m.keepDirectoryBusy(5 * time.Second)
 			m.start()
 			time.Sleep(4 * time.Second)
 			require.NoError(m.t, m.wrongs())
 			for _, p := range m.people {
-				m.with(func() { require.Zero(m.t, m.directory.asked[p.DID]) })
+				m.with(func() { require.Zero(m.t, m.directory.asked[p.DID]+m.directory.asked["audit"]) })
 			}
 		}},
 	}

@@ -53,26 +53,27 @@ type operation struct {
 
 // server is a host, a relay or the directory.
 type server struct {
-	url        string
-	fails      map[string]int     // by method, or for all under ""
-	evades     int                // a host's reply about an account that it lacks, in place of RepoNotFound
-	unlisted   bool               // a host lists none of its accounts
-	allActive  bool               // a host lists every account as active
-	slowStatus time.Duration      // before getRepoStatus is answered
-	cuts       bool               // a host's exports break off
-	terse      bool               // a host answers with no bytes if it has nothing after since
-	refuses    *person            // a host calls this account active, and gives no export of it
-	buries     *person            // the directory calls this DID dead, with no operation to show for it
-	misplaces  *person            // the directory gives this DID the second host, likewise
-	redirect   *server            // a host sends every request there
-	hasPage    bool               // a relay answers getRepo with a web page
-	listsAll   bool               // a relay lists those that are not active too
-	slowList   time.Duration      // before a listing is answered
-	says       map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
-	frames     [][]byte
-	forgotten  int           // so many frames cannot be replayed
-	sent       chan struct{} // closed at the next frame
-	asked      map[string]int
+	url                  string
+	fails                map[string]int     // by method, or for all under ""
+	evades               int                // a host's reply about an account that it lacks, in place of RepoNotFound
+	unlisted             bool               // a host lists none of its accounts
+	allActive            bool               // a host lists every account as active
+	slowStatus           time.Duration      // before getRepoStatus is answered
+	cuts                 bool               // a host's exports break off
+	terse                bool               // a host answers with no bytes if it has nothing after since
+	refuses              *person            // a host calls this account active, and gives no export of it
+	buries               *person            // the directory calls this DID dead, with no operation to show for it
+	misplaces            *person            // the directory gives this DID the second host, likewise
+	exportLag, lookupLag time.Duration      // before the directory shows an operation there
+	redirect             *server            // a host sends every request there
+	hasPage              bool               // a relay answers getRepo with a web page
+	listsAll             bool               // a relay lists those that are not active too
+	slowList             time.Duration      // before a listing is answered
+	says                 map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
+	frames               [][]byte
+	forgotten            int           // so many frames cannot be replayed
+	sent                 chan struct{} // closed at the next frame
+	asked                map[string]int
 }
 
 func newVillage(t *testing.T, people int) *village {
@@ -275,11 +276,11 @@ func (v *village) asDirectory(s *server, method string, r *http.Request) (int, a
 	since, err := time.Parse(time.RFC3339, r.FormValue("after"))
 	dated, lines := err == nil, 0
 	for i, op := range v.operations {
-		if op.of == p {
+		if op.of == p && (log == nil || time.Since(op.made) >= s.lookupLag) {
 			log = append(log, op.line)
 		}
 		// A search by date gets short pages, as if the directory were busy.
-		if method == "export" && i >= after && (!dated || op.made.After(since) && lines < 16) {
+		if method == "export" && i >= after && time.Since(op.made) >= s.exportLag && (!dated || op.made.After(since) && lines < 16) {
 			lines++
 			line, _ := json.Marshal(op.line)
 			export = append(append(export, line...), '\n')

@@ -1,0 +1,42 @@
+package actor
+
+import "time"
+
+// The host that an account has left denies it, drops it from its listing, and may announce its deletion. Nothing need
+// tell of the move. So a purge, which apps cannot undo, waits until the directory has come to the time of the denial.
+
+func (r *Repo) toldOfDeletion(w World) {
+	if r.Witnesses&ByStream == 0 && r.Said != Deleted && r.Loaded() {
+		r.DeniedAt = w.Now
+	}
+	r.Witnesses |= ByStream
+}
+
+// deletionIsWitnessed reports whether two parties agree that a loaded account is gone. A DID that names no host is one.
+func (s *State) deletionIsWitnessed() bool {
+	if s.Host == "" {
+		return s.Loaded() && s.Said != "" && s.Witnesses&ByStream != 0
+	}
+	return s.Loaded() && s.Said == Deleted && !s.Check && s.Witnesses != 0
+}
+
+func (r *Repo) mayHaveMoved(w World) bool {
+	return !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpToDenial(w)
+}
+
+func (r *Repo) awaitsAnnounced(w World) bool { return r.expectsChange(w) && !r.showedAnnounced() }
+
+// awaitsDirectory reports whether a purge waits for the export to go on, or for a later lookup.
+func (r *Repo) awaitsDirectory(w World) bool { return r.deletionIsWitnessed() && !r.knownUpToDenial(w) }
+
+func (r *Repo) knownUpToDenial(w World) bool {
+	return r.knownUpTo(w, r.DeniedAt) || r.ResolvedAt >= r.DeniedAt.Add(r.lagAtDenial(w))
+}
+
+// lagAtDenial is how long after the denial a lookup may still lack a move from before it.
+func (r *Repo) lagAtDenial(w World) time.Duration {
+	if w.AtRestAt >= r.DeniedAt {
+		return RestsAfter
+	}
+	return maxLag
+}
