@@ -214,9 +214,10 @@ func checkURL(what, text string, schemes ...string) error {
 
 // Engine is a running node.
 type Engine struct {
-	node  *engine.Node
-	addr  string
-	close func() error
+	node   *engine.Node
+	server *server.Server
+	addr   string
+	close  func() error
 }
 
 // Start runs a node until Close. It returns once the node is a member of its
@@ -255,7 +256,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	}
 	srv := server.New(node, logger)
 	channel.Routes(srv.Mux)
-	e := &Engine{node: node, addr: listener.Addr().String()}
+	e := &Engine{node: node, server: srv, addr: listener.Addr().String()}
 	e.close = sync.OnceValue(func() error {
 		listener.Close()
 		srv.Close()

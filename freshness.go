@@ -11,7 +11,14 @@ type Freshness struct {
 	// Known counts the repos that the mirror has heard of, and Unloaded those of them that have yet to get their first load.
 	Known    int64 `json:"known"`
 	Unloaded int64 `json:"unloaded"`
-	// Live is set if this node has had an event from a relay in the last 15 s, and the stream is not late.
+	// Unreachable is about how many of the unloaded cannot be loaded now, since their hosts are down or fail to give them.
+	Unreachable int64 `json:"unreachable"`
+	// Behind counts the loaded repos that are known to lack a commit. Overdue counts those of them that have been
+	// active in the last day and are over a minute behind. BehindSeconds is how far the furthest active one is.
+	Behind        int64   `json:"behind"`
+	Overdue       int64   `json:"overdue"`
+	BehindSeconds float64 `json:"behind_s"`
+	// Live is set if a relay has had a new event in the last 15 s, the stream is neither late nor stalled, and at most 1% of the active repos are overdue.
 	Live bool `json:"live"`
 	// Changing is set while a change of the mirror's collections is under way, so that repos lack records or have too many.
 	Changing bool `json:"changing"`
@@ -20,7 +27,15 @@ type Freshness struct {
 // Freshness lets a page say when its answers are partial or old. It asks every shard.
 func (e *Engine) Freshness(ctx context.Context) (Freshness, error) {
 	progress, err := e.node.Progress(ctx)
-	return Freshness{Known: progress.Known, Unloaded: progress.Pending + progress.Failing, Live: e.node.Live(), Changing: progress.Kept.Changing}, err
+	if err != nil {
+		return Freshness{}, err
+	}
+	stale, err := e.server.Staleness(ctx)
+	return Freshness{
+		Known: progress.Known, Unloaded: progress.Pending + progress.Failing, Unreachable: stale.Stranded(progress.Pending) + progress.Failing,
+		Behind: stale.Behind, Overdue: stale.Overdue, BehindSeconds: stale.OldestSeconds,
+		Live: stale.Live, Changing: progress.Kept.Changing,
+	}, err
 }
 
 // Collections is a list as in [Config.Collections]. An empty one has all.

@@ -36,7 +36,7 @@ func printConsumers(t *table, all []server.Consumer) {
 		if c.DIDs > 0 {
 			repos = fmt.Sprint(c.DIDs, " chosen")
 		}
-		t.row(c.Name, progressOf(c.Consumer), connectionsOf(c.Consumer), seconds(c.Behind), humanize.Bytes(c.Backlog), ago(c.AckedAt),
+		t.row(c.Name, progressOf(c), connectionsOf(c.Consumer), seconds(c.Behind), humanize.Bytes(c.Backlog), ago(c.AckedAt),
 			c.Detail, cmp.Or(strings.Join(c.Collections, ","), "all"), repos)
 	}
 }
@@ -52,16 +52,11 @@ func connectionsOf(c engine.Consumer) string {
 	return cmp.Or(strings.Join(nodes, ", "), "nothing")
 }
 
-func progressOf(c engine.Consumer) string {
-	switch {
-	case c.Lapsed:
-		return "lapsed"
-	case c.Restored:
-		return "restored"
-	case c.Loading:
-		return fmt.Sprintf("loading, %s repos left", humanize.Comma(int64(c.ReposLeft)))
+func progressOf(c server.Consumer) string {
+	if c.Loading && !c.Lapsed && !c.Restored {
+		return fmt.Sprintf("%s, %s repos left", c.State, humanize.Comma(int64(c.ReposLeft)))
 	}
-	return "following"
+	return c.State
 }
 
 type dropConsumerCmd struct {

@@ -45,6 +45,7 @@ func printStatus(t *table, s server.Status) {
 		lag = "unknown: " + s.LagUnknown
 	}
 	t.row("Stream", fmt.Sprintf("%s commits/s, lag %s", humanize.Comma(int64(s.Now.CommitsPerS)), lag))
+	printStaleness(t, s.Staleness)
 	t.row("Signatures", signatureLibraries(s.Nodes))
 	t.row("Backfill", humanize.Comma(int64(s.Now.RecordsPerS))+" records/s")
 	if l := s.Load; l != nil && l.FinishSeconds > 0 {
@@ -52,7 +53,7 @@ func printStatus(t *table, s server.Status) {
 	} else if l != nil {
 		t.row("First load", "no finish time: "+l.Why)
 	}
-	if s.Repos != nil && s.Repos.Kept.Changing {
+	if s.Repos != nil && (s.Repos.Kept.Changing || len(s.Repos.Kept.Collections) > 0) {
 		printKept(t, s.Repos.Kept)
 	}
 	if s.Directory != nil {
@@ -86,6 +87,15 @@ func printStatus(t *table, s server.Status) {
 	if len(s.Consumers) > 0 {
 		t.row()
 		printConsumers(t, s.Consumers)
+	}
+}
+
+func printStaleness(t *table, s server.Staleness) {
+	if s.Behind > 0 {
+		t.row("Behind", fmt.Sprintf("%s repos, with %s commits waiting", humanize.Comma(s.Behind), humanize.Comma(s.WaitingCommits)))
+	}
+	if s.Overdue > 0 {
+		t.row("Overdue", fmt.Sprintf("%s of %s active repos, by up to %s: %s", humanize.Comma(s.Overdue), humanize.Comma(s.Active), seconds(s.OldestSeconds), s.Why))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -24,7 +25,9 @@ func TestPageSaysWhenItIsLoadingOrNotLive(t *testing.T) {
 	m := start(t, mirrortest.Small(1, time.Second))
 	require.Equal(t, atmirror.Freshness{Known: 40}, mirrortest.JSON[atmirror.Freshness](m, "/larkfeed/freshness"))
 	require.NoError(t, m.Net.Play(t.Context()))
-	require.True(t, mirrortest.JSON[atmirror.Freshness](m, "/larkfeed/freshness").Live)
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		require.True(c, mirrortest.JSON[atmirror.Freshness](m, "/larkfeed/freshness").Live)
+	})
 
 	var freshness atomic.Pointer[atmirror.Freshness]
 	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 5000, Live: true})
@@ -38,6 +41,10 @@ func TestPageSaysWhenItIsLoadingOrNotLive(t *testing.T) {
 	b.Await(shows("live", "changing") + " && " + shows("exactness", "changing") + " && !" + shows("exactness", "exact"))
 	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 7, Live: true})
 	b.Await(shows("exactness", "5,993 of the 6,000"))
+	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 1500, Unreachable: 1500, Live: true})
+	b.Await(shows("live", "● live") + " && " + shows("exactness", "has been able to load 4,500"))
+	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 1500, Overdue: 900, BehindSeconds: 70})
+	b.Await(shows("live", "still loading, not live") + " && " + shows("exactness", "900 of the accounts is missing"))
 }
 
 func TestPageSaysWhatIsNotKeptAndMarksWhatWasFound(t *testing.T) {

@@ -99,6 +99,12 @@ func (c *Wall) Now() time.Time {
 	return date.Add(-min(skew, 0))
 }
 
+// Agreed is the machine's date, put forward or back if every witness says so.
+func (c *Wall) Agreed() time.Time {
+	date, skew := c.read()
+	return date.Add(-skew)
+}
+
 func (c *Wall) read() (machine time.Time, skew time.Duration) {
 	now := time.Now()
 	if machine = now.Round(0); c.Machine != nil {

@@ -186,6 +186,8 @@ type Consumer struct {
 	// Backlog is the bytes of log that it has not acknowledged, and Behind the age of the oldest of them.
 	Backlog uint64  `json:"backlog_bytes"`
 	Behind  float64 `json:"behind_seconds"`
+	// LogUsed is how much of what the log keeps that is, in its worst shard. It lapses at about 1.
+	LogUsed float64 `json:"log_used"`
 	// ReposLeft is about how many repos it has yet to be given. Loading is set until that is none.
 	ReposLeft uint64    `json:"repos_left"`
 	Loading   bool      `json:"loading"`
@@ -206,7 +208,8 @@ func (n *Node) Consumers(ctx context.Context) ([]Consumer, error) {
 		c.Name, c.Spec, c.Lapsed, c.Restored = p.Name, p.Spec, c.Lapsed || p.Lapsed, c.Restored || p.Restored
 		c.Backlog, c.ReposLeft, c.Loading = c.Backlog+p.Backlog, c.ReposLeft+uint64(p.LoadsLeft), c.Loading || p.LoadsLeft > 0
 		if p.Oldest != 0 {
-			c.Behind = max(c.Behind, time.Since(changelog.TimeOf(p.Oldest)).Round(time.Millisecond).Seconds())
+			age := time.Since(changelog.TimeOf(p.Oldest)).Round(time.Millisecond)
+			c.Behind, c.LogUsed = max(c.Behind, age.Seconds()), max(c.LogUsed, n.env.Limits.Used(age, p.Backlog*uint64(n.Shards())))
 		}
 		if at := changelog.TimeOf(p.AckedAt).UTC(); p.AckedAt != 0 && at.After(c.AckedAt) {
 			c.AckedAt = at

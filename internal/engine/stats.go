@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/staleness"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -42,6 +43,9 @@ func (n *Node) registerStatusReads() statusReads {
 // LagBounds are the upper bounds of Stats.Lag's buckets but the last.
 var LagBounds = entry.LagBounds[:]
 
+// reportedHosts bounds Stats.Unloaded.
+const reportedHosts = 128
+
 // Stats is what one node has done since it started, and how it is faring.
 type Stats struct {
 	Started time.Time `json:"started"`
@@ -69,13 +73,19 @@ type Stats struct {
 	// The buckets are not cumulative.
 	Lag        []int64 `json:"lag"`
 	LagSeconds float64 `json:"lag_sum_s"`
+	// Late counts the commits that were still waiting, as for a repair, after the promised lag. Lag gets them later.
+	Late int64 `json:"late"`
 	// OldestSeconds is the age of the oldest event that is not durable yet. It
 	// is 0 while the stream is quiet.
 	OldestSeconds float64 `json:"oldest_s"`
 	// ClockSeconds is how far the machine's clock is ahead of the relays' and the directory's.
 	ClockSeconds float64 `json:"clock_ahead_s"`
-	// StreamLateSeconds is how much later than usual commits reach this node, which Lag does not count.
-	StreamLateSeconds float64 `json:"stream_late_s"`
+	// RelayLateSeconds is how old each relay's commits are when they reach this node, which Lag does not count. StreamLateSeconds is the least.
+	RelayLateSeconds  map[string]float64 `json:"relay_late_s,omitempty"`
+	StreamLateSeconds float64            `json:"stream_late_s"`
+	// Staleness and Unloaded are of the shards that the node leads.
+	Staleness staleness.Report     `json:"-" cbor:"staleness"`
+	Unloaded  staleness.HostSample `json:"-" cbor:"unloaded"`
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 	// Pace says how much of the node bulk work may have.
@@ -113,20 +123,27 @@ func (n *Node) Stats() Stats {
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.CrossZoneBytes = n.cluster.CrossZoneBytes()
 	s.Pace = n.env.Pacer.State()
-	s.StreamLateSeconds = n.env.Pacer.StreamDelay().Seconds()
+	s.RelayLateSeconds, s.Late = n.relayDelays(), c.Late.Load()
+	s.StreamLateSeconds = leastOf(s.RelayLateSeconds)
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}
 	for _, src := range n.streams {
 		s.Streams = append(s.Streams, src.Status())
 	}
+	var reports []staleness.Report
+	unloaded := staleness.HostSample{}
 	n.leaders.Range(func(_, l any) bool {
 		s.Leads++
+		lacks := l.(*shard.Leader).Staleness()
+		reports = append(reports, lacks.Report)
+		unloaded.Add(lacks.Unloaded)
 		if oldest := l.(*shard.Leader).Oldest(); !oldest.IsZero() {
 			s.OldestSeconds = max(s.OldestSeconds, time.Since(oldest).Seconds())
 		}
 		return true
 	})
+	s.Staleness, s.Unloaded = staleness.Sum(reports), unloaded.Cut(reportedHosts, "node")
 	return s
 }
 

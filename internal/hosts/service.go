@@ -73,6 +73,8 @@ type Service struct {
 	report method[Query, Summary]
 	relay  method[relayQuery, RelayState]
 
+	describe method[[]string, map[string]HostStatus]
+
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
@@ -99,6 +101,7 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, confirmed((*owner).force)))
 	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, atOwner(s, (*owner).report))
 	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, confirmed((*owner).relayState)))
+	s.describe = rpc.Register(c.Calls(), "hosts.describe", rpc.Leader, atOwner(s, (*owner).describe))
 	s.deputies = s.registerDeputies(c)
 	s.start(rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach)
 	return s

@@ -13,6 +13,8 @@ const (
 	latenessLasts = 500 * time.Millisecond
 	// The stream's delay, which the operator is told, needs no quick verdict. A throttled stream takes seconds to give one.
 	delayLasts = 20 * time.Second
+	// A revision that seems so old is a counter.
+	undated = 20 * 365 * 24 * time.Hour
 	// The usual lag and the usual age are the lowest of about so long.
 	lagMemory = 15 * time.Second
 	ageMemory = 2 * time.Minute
@@ -44,6 +46,7 @@ type gauge struct {
 
 	samples []time.Duration
 	since   time.Time // of the first of them
+	value   time.Duration
 	rise    time.Duration
 	roseAt  time.Time
 
@@ -72,7 +75,7 @@ func (g *gauge) judge(now time.Time) {
 		g.low, g.lowBefore, g.lowSince = value, g.low, now
 	}
 	g.low = min(g.low, value)
-	g.samples, g.rise, g.roseAt = g.samples[:0], value-min(g.low, g.lowBefore), now
+	g.samples, g.value, g.rise, g.roseAt = g.samples[:0], value, value-min(g.low, g.lowBefore), now
 }
 
 func (g *gauge) read(now time.Time) time.Duration {
@@ -97,7 +100,9 @@ func (p *Pacer) Arrived(source string, age time.Duration, now time.Time) {
 		p.ages[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory}
 		p.delays[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory, lasts: delayLasts}
 	}
-	p.delays[source].add(age, now)
+	if age < undated {
+		p.delays[source].add(age, now)
+	}
 	p.sampleLocked(p.ages[source], age, now)
 }
 
@@ -139,12 +144,16 @@ func (p *Pacer) Lateness() Lateness {
 	return p.latenessLocked(time.Now())
 }
 
-// StreamDelay is [Lateness.OnTheWay] for a stream that may bring as little as a commit a second.
-func (p *Pacer) StreamDelay() (delay time.Duration) {
+// StreamDelays has the median age of each source's commits as they arrive, if it brings about one a second or more.
+// Unlike [Lateness], it never takes a lasting delay for the usual one.
+func (p *Pacer) StreamDelays() map[string]time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, g := range p.delays {
-		delay = max(delay, g.read(time.Now()))
+	delays := map[string]time.Duration{}
+	for source, g := range p.delays {
+		if time.Since(g.roseAt) < delayLasts {
+			delays[source] = g.value
+		}
 	}
-	return delay
+	return delays
 }

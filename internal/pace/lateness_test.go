@@ -20,8 +20,8 @@ func TestAThrottledStreamIsSeenToBeLate(t *testing.T) {
 			p.Arrived("relay", time.Duration(i)*150*time.Millisecond, time.Now())
 		}
 		time.Sleep(time.Second)
-		require.Greater(t, p.StreamDelay(), 5*time.Second)
+		require.Greater(t, p.StreamDelays()["relay"], 5*time.Second)
 		time.Sleep(delayLasts)
-		require.Zero(t, p.StreamDelay())
+		require.Empty(t, p.StreamDelays())
 	})
 }

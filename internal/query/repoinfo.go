@@ -47,6 +47,8 @@ type RepoInfo struct {
 	Next string `json:"next,omitempty"`
 	// NextAt is when, unless it only waits for its turn.
 	NextAt time.Time `json:"next_at,omitzero"`
+	// NeedsHost says that a request to its host stands between the repo and being in step.
+	NeedsHost bool `json:"-" cbor:"needs_host,omitempty"`
 	// Newest is the highest revision known of, if above Rev.
 	Newest   atp.Rev `json:"newest,omitzero"`
 	Buffered int64   `json:"buffered"` // commits that wait
@@ -98,6 +100,7 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.Host, info.Head, info.Root = "", atp.CID{}, atp.CID{}
 	}
 	info.Hidden = s.Hidden
+	info.NeedsHost = s.NeedsFetch() && !s.Seeded && s.Host != ""
 	info.Resyncing = s.Forced && s.Active()
 	if newest := s.Newest(); newest > s.Rev {
 		info.Newest = newest

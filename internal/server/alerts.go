@@ -50,7 +50,7 @@ var rules = []struct {
 		raise(s.Now.LagP99 > promisedLag, "the slowest 1%% of commits take about %.0f s", s.Now.LagP99)
 	}},
 	{"StreamLate", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
-		raise(n.StreamLateSeconds > promisedLag, "commits reach node %s about %.0f s later than usual", name, n.StreamLateSeconds)
+		raise(n.StreamLateSeconds > promisedLag, "commits are about %.0[2]f s old when they reach node %[1]s", name, n.StreamLateSeconds)
 	})},
 	{"StreamDown", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		var why []string
@@ -59,6 +59,7 @@ var rules = []struct {
 		}
 		raise(n.DisconnectedSeconds > streamDownAfter, "node %s has had no relay for %.0f s: %s", name, n.DisconnectedSeconds, strings.Join(why, "; "))
 	})},
+	{"ReposBehind", Critical, checkReposBehind},
 	{"Unavailable", Critical, func(s *Status, raise raiser) {
 		raise(len(s.unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(s.unread, ", "))
 	}},
@@ -103,6 +104,9 @@ var rules = []struct {
 				"node %s is without %s: %s", name, stream.URL, whyDown(stream))
 		}
 	})},
+	{"RelaySilent", Warning, checkRelaySilent},
+	{"RelayLate", Warning, checkRelayLate},
+	{"ConsumerBehind", Warning, checkConsumerBehind},
 	{"TakedownsUnknown", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(len(n.UnheardRelays) > 0, "node %s cannot learn which accounts %s has taken down", name, strings.Join(n.UnheardRelays, " or "))
 	})},

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/staleness"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -26,7 +27,7 @@ type Point struct {
 	Time        float64 `json:"t"` // its end, in Unix seconds
 	CommitsPerS float64 `json:"commits_per_s"`
 	RecordsPerS float64 `json:"records_per_s"` // fetched
-	// Lag runs from a commit's arrival at its leader until it is durable. The
+	// Lag runs from a commit's arrival at its leader until it is durable, any wait for a repair included. The
 	// percentiles are estimated from a histogram, and are absent if there was no commit to time.
 	LagP50 float64 `json:"lag_p50_s,omitzero"`
 	LagP99 float64 `json:"lag_p99_s,omitzero"`
@@ -39,6 +40,8 @@ type span struct {
 	commits, records int64
 	loads            int64
 	lag              []int64
+	// late counts the commits that went on waiting past the promised lag.
+	late int64
 }
 
 func (s *span) add(commits, records int64, lag []int64, sign int64) {
@@ -61,22 +64,37 @@ func (s *span) point() Point {
 
 // lagAt interpolates within a bucket. Past the last bound it returns that bound.
 func (s *span) lagAt(quantile float64) float64 {
-	var total int64
-	for _, n := range s.lag {
-		total += n
-	}
+	lag := s.lagSoFar()
+	total := totalOf(lag)
 	if total == 0 {
 		return 0
 	}
 	rank, low := quantile*float64(total), 0.0
 	for i, bound := range engine.LagBounds {
-		n := float64(s.lag[i])
+		n := float64(lag[i])
 		if rank <= n {
 			return low + (bound.Seconds()-low)*rank/n
 		}
 		rank, low = rank-n, bound.Seconds()
 	}
 	return low
+}
+
+// lagSoFar counts the late commits that have yet to be timed as just over the promised lag, which is the least that they will take.
+func (s *span) lagSoFar() []int64 {
+	if s.late == 0 {
+		return s.lag
+	}
+	lag, over := slices.Clone(s.lag), slices.Index(engine.LagBounds, staleness.Promised)+1
+	lag[over] += max(0, s.late-totalOf(lag[over:]))
+	return lag
+}
+
+func totalOf(counts []int64) (total int64) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
 }
 
 // history remembers the cluster's recent past. Every node keeps its own, by
@@ -92,8 +110,9 @@ type nodeSample struct {
 	engine.Stats
 	// streaming is when it last had a relay connection, or was first seen.
 	streaming time.Time
-	whole     time.Time // the same for a connection to every relay
-	answered  bool      // in the latest sample
+	whole     time.Time       // the same for a connection to every relay
+	answered  bool            // in the latest sample
+	flows     map[string]flow // by relay
 }
 
 // run samples every second, or less often in a large cluster, where the calls
@@ -116,7 +135,13 @@ func (h *history) record(now time.Time, all map[string]rpc.Result[engine.Stats])
 	s, nodes := span{end: now, length: now.Sub(h.sampled)}, map[string]nodeSample{}
 	for name, result := range all {
 		before, stats := h.nodes[name], result.Resp
-		sample := nodeSample{stats, before.streaming, before.whole, result.Err == nil}
+		sample := nodeSample{stats, before.streaming, before.whole, result.Err == nil, before.flows}
+		if sample.answered {
+			sample.flows = map[string]flow{}
+			for _, stream := range stats.Streams {
+				sample.flows[stream.URL] = before.flows[stream.URL].after(stream, now)
+			}
+		}
 		if !before.answered || slices.ContainsFunc(stats.Streams, firehose.Status.Works) {
 			sample.streaming = now
 		}
@@ -127,7 +152,7 @@ func (h *history) record(now time.Time, all map[string]rpc.Result[engine.Stats])
 		if sample.answered && before.answered && stats.Started.Equal(before.Started) {
 			s.add(stats.Commits, stats.Records, stats.Lag, +1)
 			s.add(before.Commits, before.Records, before.Lag, -1)
-			s.loads += stats.Loads - before.Loads
+			s.loads, s.late = s.loads+stats.Loads-before.Loads, s.late+stats.Late-before.Late
 		}
 		nodes[name] = sample
 	}
@@ -170,13 +195,20 @@ func (h *history) recent() (Point, map[string]NodeStats) {
 	for i := len(h.spans) - 1; i >= 0 && sum.length < recentWindow; i-- {
 		s := h.spans[i]
 		sum.add(s.commits, s.records, s.lag, +1)
-		sum.length += s.length
+		sum.length, sum.late = sum.length+s.length, sum.late+s.late
 	}
 	nodes := map[string]NodeStats{}
 	for name, sample := range h.nodes {
-		if sample.answered {
-			nodes[name] = NodeStats{sample.Stats, h.sampled.Sub(sample.streaming).Seconds(), h.sampled.Sub(sample.whole).Seconds()}
+		if !sample.answered {
+			continue
 		}
+		silent := map[string]float64{}
+		for relay, f := range sample.flows {
+			if quiet := f.silence(h.sampled); quiet > 0 {
+				silent[relay] = quiet.Seconds()
+			}
+		}
+		nodes[name] = NodeStats{sample.Stats, h.sampled.Sub(sample.streaming).Seconds(), h.sampled.Sub(sample.whole).Seconds(), silent}
 	}
 	return sum.point(), nodes
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/staleness"
 )
 
 // metrics serves the default registry too, so that an app's own metrics appear.
@@ -58,6 +59,10 @@ func (out metricSink) node(s engine.Stats) {
 		}
 	}
 	out <- prometheus.MustNewConstHistogram(describe("lag_seconds", "Time from a commit's arrival until it is durable."), count, s.LagSeconds, buckets)
+	out.counter("late_commits_total", "Commits that were still waiting, as for a repair, after 5 s.", s.Late)
+	for relay, seconds := range s.RelayLateSeconds {
+		out.gauge("stream_delay_seconds", "Median age of the relay's commits as they arrive.", seconds, "relay", relay)
+	}
 	out.gauge("oldest_event_seconds", "Age of the oldest event that is not durable yet.", s.OldestSeconds)
 	out.gauge("leads", "Shards that this node leads.", float64(s.Leads))
 	out.gauge("backfill_paused", "Whether backfill is yielding.", one(s.Paused != ""))
@@ -91,6 +96,7 @@ func (out metricSink) cluster(s *Status) {
 			out.gauge("cluster_repos", "Repos, by state.", float64(n), "state", state)
 		}
 	}
+	out.staleness(&s.Staleness)
 	if h := s.Hosts; h != nil {
 		out.gauge("cluster_hosts", "Hosts known.", float64(h.Total))
 		out.gauge("cluster_hosts_unreachable", "Hosts whose listing fails.", float64(h.Unreachable))
@@ -100,6 +106,15 @@ func (out metricSink) cluster(s *Status) {
 	}
 	for _, c := range s.Consumers {
 		out.gauge("cluster_consumer_behind_seconds", "Age of the oldest change that a consumer has not acknowledged.", c.Behind, "consumer", c.Name)
+	}
+}
+
+func (out metricSink) staleness(s *Staleness) {
+	out.gauge("cluster_active_repos", "Repos that have committed in about the last day.", float64(s.Active))
+	out.gauge("cluster_waiting_commits", "Commits that wait for a repair, a key or an app.", float64(s.WaitingCommits))
+	out.gauge("cluster_behind_seconds", "How far the furthest active repo is behind.", s.OldestSeconds)
+	for cause := range staleness.Explanations {
+		out.gauge("cluster_overdue_repos", "Active repos that are over a minute behind, by cause.", float64(s.Causes[cause]), "cause", string(cause))
 	}
 }
 

@@ -32,7 +32,8 @@ type Status struct {
 	Alerts   []Alert `json:"alerts"`
 	Now      Point   `json:"now"`
 	// LagUnknown says why Now has no lag, or none that tells how far behind the mirror is.
-	LagUnknown string `json:"lag_unknown,omitempty"`
+	LagUnknown string    `json:"lag_unknown,omitempty"`
+	Staleness  Staleness `json:"staleness"`
 
 	// Load is set while repos wait for their first load, and Directory in a mirror of the whole network.
 	Load      *Load              `json:"load,omitempty"`
@@ -55,6 +56,8 @@ type NodeStats struct {
 	DisconnectedSeconds float64 `json:"disconnected_s"`
 	// IncompleteSeconds is how long it has been without some relay.
 	IncompleteSeconds float64 `json:"incomplete_s"`
+	// SilentSeconds has the relays whose usual flow has stopped.
+	SilentSeconds map[string]float64 `json:"silent_s,omitempty"`
 }
 
 // Hosts is totals over all hosts, and some of them in full.
@@ -77,6 +80,8 @@ type Host struct {
 type Consumer struct {
 	engine.Consumer
 	feed.StoredSpec
+	// State is "following", "loading", "behind", "away", "restored" or "lapsed".
+	State string `json:"state"`
 }
 
 func (s *Server) statusRoutes() {
@@ -112,6 +117,10 @@ func (s *Server) status(ctx context.Context) *Status {
 			st.Hosts, err = s.hosts(ctx, hosts.Query{Limit: statusHosts})
 			return err
 		}},
+		{name: "staleness", read: func() (err error) {
+			st.Staleness, err = s.Staleness(ctx)
+			return err
+		}},
 		{name: "apps", read: func() (err error) {
 			st.apps, err = s.node.Apps(ctx)
 			return err
@@ -131,6 +140,9 @@ func (s *Server) status(ctx context.Context) *Status {
 			st.unread = append(st.unread, fmt.Sprintf("%s (%v)", part.name, part.err))
 		}
 	}
+	if st.Repos != nil && st.Hosts != nil { // A host's owner knows only of the repos that the host has listed.
+		st.Hosts.Stranded = max(st.Hosts.Stranded, st.Staleness.Stranded(st.Repos.Pending))
+	}
 	st.Now, st.Nodes = s.history.recent()
 	st.Directory = directoryOf(st.Nodes)
 	st.Load = outlook(st, s.history.loadPace())
@@ -139,12 +151,14 @@ func (s *Server) status(ctx context.Context) *Status {
 	return st
 }
 
-// whyLagIsUnknown looks for what lag leaves out, since it times only commits that arrived and were applied.
+// whyLagIsUnknown looks for what lag leaves out, since it times only commits from their arrival on.
 func whyLagIsUnknown(s *Status) string {
 	var oldest float64
 	for _, n := range s.Nodes {
 		if !slices.ContainsFunc(n.Streams, firehose.Status.Works) {
 			return "no relay"
+		} else if n.StreamLateSeconds > promisedLag {
+			return "stream late"
 		}
 		oldest = max(oldest, n.OldestSeconds)
 	}
@@ -195,7 +209,7 @@ func (s *Server) consumers(ctx context.Context) ([]Consumer, error) {
 		if err != nil {
 			return nil, err
 		}
-		reply[i] = Consumer{c, spec}
+		reply[i] = Consumer{c, spec, stateOf(c)}
 	}
 	return reply, nil
 }

@@ -29,6 +29,12 @@ type LogLimits struct {
 	ErasureWait time.Duration
 }
 
+// Used returns how near a stretch of the log is to being trimmed, which it is at 1.
+func (l LogLimits) Used(age time.Duration, bytes uint64) float64 {
+	bySize := min(float64(bytes)/float64(max(l.Bytes, 1)), float64(age)/float64(max(l.Least, 1)))
+	return max(float64(age)/float64(max(l.Age, 1)), bySize)
+}
+
 // loadConsumers also sorts those of format 1 out of the shard's apps.
 func (l *Leader) loadConsumers() (apps []store.App, old []changelog.Format1Consumer, err error) {
 	rows, err := l.view.Apps()

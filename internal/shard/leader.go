@@ -60,6 +60,7 @@ type Leader struct {
 	folds       chan foldRequest
 	lookups     lookups
 	hiddenHosts hiddenHosts
+	staleness   stalenessWatch
 
 	mu      sync.Mutex
 	repos   map[string]*repo // those with work in hand
@@ -121,6 +122,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
 	}
 	l.loadDirectory(header)
+	l.watchStaleness(&header)
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
 	for _, src := range env.Sources {
@@ -193,6 +195,7 @@ func (l *Leader) start() error {
 	l.judgeAbsence()
 	close(l.placed)
 	l.spawn(l.fireTimers)
+	l.spawn(l.recallBehind)
 	l.spawn(l.findOldThefts)
 	if l.Chosen() {
 		l.spawn(l.narrow)
@@ -235,6 +238,7 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
+		l.fail(l.surveyStaleness())
 		l.states.Expire()
 		l.log.CloseStaleLayer()
 		l.log.FlushHeader()

@@ -179,7 +179,7 @@ func (r *repo) handle(step func(*repo)) {
 	if l.ctx.Err() != nil {
 		return
 	}
-	host := r.Host
+	host, before := r.Host, l.standingOf(&r.State)
 	wasGone := r.Gone()
 	r.heedBans()
 	w := l.world()
@@ -198,6 +198,7 @@ func (r *repo) handle(step func(*repo)) {
 		r.job.CancelIfVoid(&r.Repo, host)
 	}
 	l.fail(r.save(nil))
+	l.staleness.tracker.Note(r.DID, before, l.standingOf(&r.State), time.Now())
 }
 
 // advance does what the state calls for.

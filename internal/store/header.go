@@ -41,6 +41,8 @@ type Header struct {
 	// DirectoryPartial is set while the export's older entries are still to come.
 	DirectoryPartial bool    `cbor:"50,keyasint,omitempty"`
 	Repos            Tallies `cbor:"14,keyasint"`
+	// ActiveRepos is a recent count of those that have committed in about a day.
+	ActiveRepos int64 `cbor:"235,keyasint,omitempty"`
 	// SweepOwed names the latest suspected loss of events, until every host's owner has noted it.
 	SweepOwed uint64 `cbor:"11,keyasint,omitempty"`
 	// GapAt, VouchedFrom, VouchedUntil and PolledAt are as in actor.World.

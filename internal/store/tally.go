@@ -68,11 +68,10 @@ func (w *Writes) putTally(of hostTally, delta int64) {
 // Hosts visits each host that a repo has named, once for each condition of its repos. Before format 3,
 // a host that only the directory had named was not recorded.
 func (v View) Hosts(fn func(host string, loaded bool)) error {
-	return v.scanValues(v.Shard.key(tagTally), nil, func(rest, value []byte) error {
-		if host, t := string(rest[:len(rest)-2]), Tally(rest[len(rest)-1]); host != "" && (t == uncounted || varint(value) > 0) {
-			fn(host, t == InSync || t == Behind || t == Parked)
+	return v.EachTally(func(host []byte, t Tally, repos int64) {
+		if len(host) > 0 && (t == uncounted || repos > 0) {
+			fn(string(host), t == InSync || t == Behind || t == Parked)
 		}
-		return nil
 	})
 }
 

@@ -1,5 +1,5 @@
 // @ts-check
-import { api, button, byID, el, fill, keepFresh, keyed, link, meter, number, onSearch, repoOf, revisit, unlessLate } from "../ui/dom.js";
+import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, number, onSearch, repoOf, revisit, unlessLate } from "../ui/dom.js";
 
 /**
  * @typedef {import("../ui/dom.js").Child} Child
@@ -293,15 +293,16 @@ function showSoon() {
  * @returns {Promise<string | void>} why the page is not live, if it is not
  */
 async function showFreshness() {
-  /** @type {{known: number, unloaded: number, live: boolean, changing: boolean}} */
-  const { known, unloaded, live, changing } = await api("/larkfeed/freshness");
-  const loading = !known || unloaded > known / 100;
+  /** @type {{known: number, unloaded: number, unreachable: number, overdue: number, behind_s: number, live: boolean, changing: boolean}} */
+  const { known, unloaded, unreachable, overdue, behind_s: behind, live, changing } = await api("/larkfeed/freshness");
+  const loading = !known || unloaded - unreachable > known / 100;
   const loaded = `${number(known - unloaded)} of the ${number(known)} accounts that it knows of`;
   fill("exactness", changing ? "The mirror is changing which collections it keeps, so counts and lists are incomplete."
     : loading ? `The mirror is still loading: these counts are of ${loaded}.`
     : unloaded ? `The mirror has been able to load ${loaded}. These counts are exact for those.`
-    : "Every count is exact, and comes from records whose signatures the mirror has checked.");
-  return changing ? "changing collections" : loading ? "still loading" : live ? undefined : "not live";
+    : "Every count is exact, and comes from records whose signatures the mirror has checked.",
+  overdue > 0 && ` The latest activity of ${number(overdue)} of the accounts is missing, by up to ${duration(behind)}.`);
+  return [changing ? "changing collections" : loading && "still loading", !live && "not live"].filter(Boolean).join(", ");
 }
 
 /** @returns {Promise<string | void>} */

@@ -299,7 +299,7 @@ func (l *Log) applied(t *Ticket) {
 	now, least := time.Now(), time.Duration(math.MaxInt64)
 	for _, at := range t.arrivals {
 		least = min(least, now.Sub(at))
-		l.Stats.observe(now.Sub(at))
+		l.Stats.Observe(now.Sub(at), 1)
 	}
 	if len(t.arrivals) > 0 {
 		l.OnLag(least-t.held, now)

@@ -19,10 +19,16 @@ type Stats struct {
 	// Lag runs from a commit's arrival to its apply here. The last bucket has no bound.
 	Lag      [len(LagBounds) + 1]atomic.Int64
 	LagNanos atomic.Int64
+	// Late counts the commits that were still waiting after the promised lag.
+	Late atomic.Int64
 }
 
-func (s *Stats) observe(lag time.Duration) {
+// Observe counts some commits that took so long.
+func (s *Stats) Observe(lag time.Duration, commits int64) {
 	i, _ := slices.BinarySearch(LagBounds[:], lag)
-	s.Lag[i].Add(1)
-	s.LagNanos.Add(int64(lag))
+	s.Lag[i].Add(commits)
+	s.LagNanos.Add(commits * int64(lag))
 }
+
+// ObserveLate adds to Late.
+func (s *Stats) ObserveLate(commits int64) { s.Late.Add(commits) }

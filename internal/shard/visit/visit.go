@@ -19,7 +19,8 @@ import (
 const MaxWait = time.Minute
 
 const (
-	pageRepos = 1000
+	// A page ends after pageRepos, or after pageDue that are due: progress is told by pages, and a thousand can take minutes.
+	pageRepos, pageDue = 1000, 10
 	// idlePause follows a page with nothing to do, as most are when a pass is repeated.
 	idlePause = 100 * time.Millisecond
 )
@@ -62,7 +63,7 @@ func (p Pass) Run(ctx context.Context, view store.View) (problem string, err err
 		var dids []string
 		before := read.Scanned
 		dids, read, err = p.read(view, read)
-		more = read.Scanned-before == pageRepos
+		more = read.Scanned-before == pageRepos || len(dids) == pageDue
 		this := &page{end: read}
 		unfinished = append(unfinished, this)
 		for _, did := range dids {
@@ -98,7 +99,7 @@ func (p Pass) read(view store.View, at Place) (dids []string, end Place, err err
 			dids = append(dids, did)
 		}
 		end = Place{did, end.Scanned + 1}
-		return end.Scanned-at.Scanned < pageRepos
+		return end.Scanned-at.Scanned < pageRepos && len(dids) < pageDue
 	})
 	return dids, end, err
 }

@@ -12,11 +12,12 @@ import { chart } from "./chart.js";
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
  * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
- * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, lapsed: boolean, restored: boolean, loading: boolean, detail: string, collections?: string[]}} Consumer
+ * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, state: string, log_used: number, detail: string, collections?: string[]}} Consumer
  * @typedef {{collections?: string[], changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
+ * @typedef {{active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string}} Staleness
  * @typedef {{name: string, severity: string, message: string}} Alert
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number, kept: Kept}, hosts?: Hosts, consumers?: Consumer[],
- *   load?: {finish_s?: number, why: string}, directory?: {summary: string},
+ *   staleness: Staleness, load?: {finish_s?: number, why: string}, directory?: {summary: string},
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
  * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
  *   rev?: string, newest?: string, records: number, buffered: number, retries: number, resyncing?: boolean, verified_at?: string}} Repo
@@ -90,6 +91,17 @@ function showActivity(s, history) {
 }
 
 /**
+ * @param {Status} s
+ * @returns {string | undefined}
+ */
+function whyNotLive(s) {
+  /** @type {(...names: string[]) => boolean} */
+  const raised = (...names) => s.alerts.some((a) => names.includes(a.name));
+  if (raised("Stalled", "Lagging", "StreamLate", "ReposBehind")) return "behind";
+  return raised("StreamDown", "RelaySilent") && !s.now.commits_per_s ? "not live" : undefined;
+}
+
+/**
  * @param {Status["repos"]} r
  * @returns {Child[]}
  */
@@ -106,6 +118,17 @@ function reposView(r) {
 }
 
 /**
+ * @param {Staleness} s
+ * @returns {Child[]}
+ */
+function stalenessView(s) {
+  const overdue = s.overdue ? ` ${number(s.overdue)} of the ${number(s.active)} active repos are over a minute behind: ${s.why}.` : "";
+  return [
+    s.oldest_s > 0 && el("p", el("b", `Repos behind: ${number(s.behind)}, by up to ${duration(s.oldest_s)}`), `. Commits waiting: ${number(s.waiting_commits)}.${overdue}`),
+  ];
+}
+
+/**
  * @param {Status} s
  * @returns {Child[]}
  */
@@ -114,6 +137,7 @@ function loadView({ load, directory, repos }) {
   return [
     kept && el("p", el("b", `The collections are changing to ${kept.collections?.join(", ") ?? "all"}`),
       `: ${Math.floor(100 * kept.checked)}% of the repos checked, ${kept.to_fetch.toLocaleString()} to fetch again${kept.waiting_for ? `; ${kept.waiting_for}` : ""}.`),
+    !kept && repos?.kept.collections && el("p.muted", `Collections kept: ${repos.kept.collections.join(", ")}.`),
     load && el("p", el("b", load.finish_s ? `The first load ends in ${duration(load.finish_s)}` : "The first load has no finish time"), `: ${load.why}.`),
     directory && el("p.muted", `Directory: ${directory.summary}.`),
   ];
@@ -181,8 +205,9 @@ function hostsView(all) {
 function consumersView(all) {
   if (!all?.length) return all ? el("p.muted", "None. Connecting to /v1/feed/NAME creates one.") : unknown();
   return table(["Name", "State", "Connected to", "Behind", "Backlog", "Detail", "Collections"], all.map((c) => [
-    c.name, pill(c.lapsed ? "lapsed" : c.restored ? "restored" : c.loading ? "loading" : "following", !c.lapsed && !c.restored, "bad"),
-    Object.keys(c.connections ?? {}).join(", ") || "nothing", duration(c.behind_seconds), bytes(c.backlog_bytes), c.detail, c.collections?.join(", ") ?? "all",
+    c.name, pill(c.state, ["following", "loading"].includes(c.state), ["away", "behind"].includes(c.state) ? "warn" : "bad"),
+    Object.keys(c.connections ?? {}).join(", ") || "nothing", duration(c.behind_seconds), `${bytes(c.backlog_bytes)}, ${percent(Math.min(c.log_used, 1))} of the log`,
+    c.detail, c.collections?.join(", ") ?? "all",
   ]));
 }
 
@@ -311,16 +336,17 @@ async function showDetail() {
  */
 let detail;
 
-/** @returns {Promise<void>} */
+/** @returns {Promise<string | undefined>} why the mirror is not live, if it is not */
 async function refresh() {
   detail ??= showDetail().finally(() => { detail = undefined; });
   /** @type {[Status, Point[]]} */
   const [s, history] = await Promise.all([api("/v1/status"), api("/v1/history")]);
   showActivity(s, history);
-  fill("repos", ...reposView(s.repos), ...loadView(s));
+  fill("repos", ...reposView(s.repos), ...stalenessView(s.staleness), ...loadView(s));
   showCluster(s);
   fill("hosts", ...hostsView(s.hosts));
   fill("consumers", consumersView(s.consumers));
+  return whyNotLive(s);
 }
 
 onSearch((text) => {

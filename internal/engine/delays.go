@@ -1,0 +1,25 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/clock"
+)
+
+// relayDelays has the age in seconds at which each relay's commits arrive, for those that bring enough to tell.
+func (n *Node) relayDelays() map[string]float64 {
+	seconds, correction := map[string]float64{}, n.env.Wall.Agreed().Sub(clock.Steady(time.Now()).Round(0))
+	for relay, delay := range n.env.Pacer.StreamDelays() {
+		seconds[relay] = max(delay+correction, 0).Round(time.Millisecond).Seconds()
+	}
+	return seconds
+}
+
+func leastOf(delays map[string]float64) float64 {
+	if len(delays) == 0 {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(delays)))
+}

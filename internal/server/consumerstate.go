@@ -1,0 +1,33 @@
+package server
+
+import (
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/engine"
+)
+
+// consumerLateAfter is, in seconds, well above the time for which a node may put off saving an ack.
+const consumerLateAfter = 60
+
+func stateOf(c engine.Consumer) string {
+	switch late := c.Behind > consumerLateAfter; {
+	case c.Lapsed:
+		return "lapsed"
+	case c.Restored:
+		return "restored"
+	case len(c.Connections) == 0 && (late || !c.AckedAt.IsZero() && time.Since(c.AckedAt).Seconds() > consumerLateAfter):
+		return "away"
+	case c.Loading:
+		return "loading"
+	case late:
+		return "behind"
+	}
+	return "following"
+}
+
+func checkConsumerBehind(s *Status, raise raiser) {
+	for _, c := range s.Consumers {
+		raise(c.LogUsed > 0.5 && !c.Lapsed && !c.Restored, "consumer %s is %v behind, which is %.0f%% of the log that is kept; at 100%% it lapses",
+			c.Name, wholeSeconds(c.Behind), 100*c.LogUsed)
+	}
+}

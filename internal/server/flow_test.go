@@ -1,0 +1,35 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/shard"
+)
+
+func TestSilenceIsJudgedByARelaysUsualFlow(t *testing.T) {
+	for _, gap := range []int64{1, 60} {
+		var f flow
+		for at := range 200 * gap {
+			now := time.Unix(at, 0)
+			f = f.after(firehose.Status{Connected: true, Seq: atp.Seq(min(at/gap, 100))}, now)
+			require.Equal(t, at > 115*gap, f.silence(now) > 0, "an event every %d s, at %d", gap, at)
+		}
+	}
+}
+
+func TestAConsumerIsNamedBeforeItLapses(t *testing.T) {
+	limits := shard.LogLimits{Age: 72 * time.Hour, Least: 10 * time.Minute, Bytes: 1000}
+	raised := func(age time.Duration, bytes uint64) []Alert {
+		return alerts(&Status{Consumers: []Consumer{{Consumer: engine.Consumer{Name: "c", LogUsed: limits.Used(age, bytes)}}}})
+	}
+	require.Empty(t, raised(24*time.Hour, 400))
+	require.Empty(t, raised(time.Minute, 5000), "one huge change stays whatever its size")
+	require.Len(t, raised(40*time.Hour, 1), 1)
+	require.Equal(t, "ConsumerBehind", raised(time.Hour, 600)[0].Name)
+}

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/staleness"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// These are for all shards together.
+const (
+	// tallyRowsPerSecond paces the count of unloaded repos by host. It is a tenth of that while no repo changes its condition.
+	tallyRowsPerSecond = 10_000
+	sampledHosts       = 1024
+)
+
+// Staleness is what a shard lacks, as of the last second.
+type Staleness struct {
+	staleness.Report
+	// Unloaded has the repos that wait for their first fetch.
+	Unloaded staleness.HostSample
+}
+
+// stalenessWatch keeps that up to date.
+type stalenessWatch struct {
+	tracker *staleness.Tracker
+	latest  atomic.Pointer[Staleness]
+
+	// These describe the last count of unloaded repos.
+	counted     store.Tallies
+	countedAt   time.Time
+	countedRows int
+}
+
+func (l *Leader) watchStaleness(h *store.Header) {
+	l.staleness.tracker = staleness.NewTracker(max(1, l.env.Shards), h.ActiveRepos, h.Repos[store.Behind]+h.Repos[store.Parked], &l.env.Stats.Stats, time.Now())
+	l.staleness.latest.Store(&Staleness{Report: staleness.Report{Active: h.ActiveRepos}})
+}
+
+// Staleness costs nothing.
+func (l *Leader) Staleness() *Staleness { return l.staleness.latest.Load() }
+
+func (l *Leader) standingOf(s *actor.State) staleness.Standing {
+	standing := staleness.Standing{Cause: staleness.CauseOf(s), Host: s.Host, Waiting: s.Inbox}
+	if s.Loaded() {
+		standing.Rev = s.Rev
+	}
+	if standing.Cause != "" && s.Newest() > s.Rev {
+		standing.Lacks = l.madeAt(s.Newest())
+	}
+	return standing
+}
+
+// madeAt returns when a revision was made, by this node's clock, or zero if it is no date.
+func (l *Leader) madeAt(rev atp.Rev) time.Time {
+	if isCounter(rev) {
+		return time.Time{}
+	}
+	return time.Now().Add(-max(l.env.Wall.Agreed().Sub(rev.Time()), 0))
+}
+
+// surveyStaleness is called once a second.
+func (l *Leader) surveyStaleness() error {
+	w := &l.staleness
+	report := w.tracker.Report(time.Now())
+	if w.tracker.Widen() {
+		l.spawn(l.recallBehind)
+	}
+	var tallies store.Tallies
+	l.log.Locked(func(h *store.Header) { tallies, h.ActiveRepos = h.Repos, report.Active })
+	unloaded, err := l.countUnloaded(tallies)
+	w.latest.Store(&Staleness{report, unloaded})
+	return err
+}
+
+// countUnloaded returns the last count again until the next is due.
+func (l *Leader) countUnloaded(tallies store.Tallies) (staleness.HostSample, error) {
+	w, shards := &l.staleness, max(1, l.env.Shards)
+	rest := time.Duration(w.countedRows*shards) * time.Second / tallyRowsPerSecond
+	if tallies == w.counted {
+		rest *= 10
+	}
+	if tallies[store.Waiting] == 0 {
+		return staleness.HostSample{}, nil
+	} else if time.Since(w.countedAt) < rest {
+		return l.Staleness().Unloaded, nil
+	}
+	unloaded := staleness.HostSample{}
+	w.counted, w.countedAt, w.countedRows = tallies, time.Now(), 0
+	err := l.view.EachTally(func(host []byte, t store.Tally, repos int64) {
+		if w.countedRows++; t == store.Waiting && repos > 0 {
+			unloaded[string(host)] = float64(repos)
+		}
+	})
+	return unloaded.Cut(max(sampledHosts/shards, 4), "shard"), err
+}
+
+// recallBehind shows the tracker those repos of its sample that are behind already. It reads only their states.
+func (l *Leader) recallBehind() error {
+	// Their ages come from their revisions, and the machine's own date may be wrong.
+	for l.env.Wall.Heard().IsZero() && time.Since(l.clock.at) < staleness.Promised && syncx.Sleep(l.ctx, time.Second) {
+	}
+	for _, tally := range []store.Tally{store.Behind, store.Parked} {
+		for after := ""; l.ctx.Err() == nil; {
+			dids, err := l.view.Troubled(tally, after, indexAtOnce)
+			if err != nil {
+				return err
+			}
+			for _, after = range dids {
+				if l.staleness.tracker.Follows(after) {
+					l.send(after, message{(*repo).recall, func(*entry.Ticket) {}})
+				}
+			}
+			if len(dids) < indexAtOnce {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (r *repo) recall() {
+	l, standing := r.l, r.l.standingOf(&r.State)
+	if r.Inbox > 0 {
+		if oldest, err := l.view.OldestInInbox(r.ID); err == nil && oldest > r.Rev { // The inbox's review reports damage.
+			standing.Lacks = l.madeAt(oldest)
+		}
+	}
+	l.staleness.tracker.Recall(r.DID, standing, time.Now())
+}
