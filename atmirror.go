@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
@@ -130,6 +131,11 @@ type Config struct {
 	// LogBytes caps the Raft log that is kept for a replica that is down. Zero means 16 GiB.
 	LogBytes int64
 
+	// BackupTo is a folder like s3://bucket/mirror, in which the cluster keeps its backups and its exclusions. It makes a backup
+	// each BackupEvery, and deletes those older than BackupKeep. Zero means a day, and 14 days.
+	BackupTo                string
+	BackupEvery, BackupKeep time.Duration
+
 	// CacheBytes is the size of the block cache. Zero picks the default.
 	CacheBytes int64
 	// IdentityCacheBytes bounds the identities kept in memory, at 84 bytes each. Zero picks the default.
@@ -152,6 +158,10 @@ func (c Config) access() server.Access {
 	return server.Access{Password: c.Password, ReadPassword: c.ReadPassword, Public: c.Public}
 }
 
+func (c Config) schedule() backup.Schedule {
+	return backup.Schedule{To: c.BackupTo, Every: c.BackupEvery, Keep: c.BackupKeep}
+}
+
 // Validate reports the mistakes that can be seen without starting anything.
 func (c Config) Validate() error {
 	if c.Dir == "" || len(c.Relays) == 0 || c.PLC == "" {
@@ -165,7 +175,7 @@ func (c Config) Validate() error {
 	if c.PLCExport != "" {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
-	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), c.access().Validate())
+	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), c.access().Validate(), c.schedule().Check())
 	if len(c.Public) > 0 {
 		routes := server.Routes()
 		tap.ListRoutes(routes)
@@ -193,7 +203,7 @@ func (c Config) engine() engine.Config {
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
-		Exclusions: query.Exclusions(c.Exclusions),
+		Exclusions: query.Exclusions(c.Exclusions), DemandsExclusions: !c.NoExclusions, Backups: c.schedule(),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, OldSecret: c.OldSecret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
@@ -281,11 +291,18 @@ func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 		return errors.New("a restore needs a data directory")
 	}
 	c := cfg.engine()
-	if c.Exclusions.Len() == 0 && c.Exclusions.Erased == nil && !cfg.NoExclusions {
-		return errors.New("a restore shows again whoever was erased, untracked or hidden after the backup: " +
-			"set Exclusions to the latest list, or NoExclusions if there was nobody")
-	}
 	c.Restore = backup
+	return engine.Restore(ctx, c)
+}
+
+// RestoreFrom is [Restore] for the newest backup in a folder like s3://bucket/mirror, or for the one whose manifest has that address.
+// Each node fetches its own shards. The exclusions that the mirror kept there are carried out, and within an hour of its end no others are demanded.
+func RestoreFrom(ctx context.Context, cfg Config, address string) error {
+	if cfg.Dir == "" || address == "" {
+		return errors.New("a restore needs a data directory and an address")
+	}
+	c := cfg.engine()
+	c.RestoreFrom = address
 	return engine.Restore(ctx, c)
 }
 

@@ -69,7 +69,8 @@ type commands struct {
 	Sink        sinkCmd        `cmd:"" help:"Copy the mirror into a database, and keep it current."`
 	Export      exportCmd      `cmd:"" help:"Write the records as Parquet files."`
 	Cluster     clusterCmd     `cmd:"" help:"List, drain or remove nodes."`
-	Backup      backupCmd      `cmd:"" help:"Save a running cluster to a file."`
+	Backup      backupCmd      `cmd:"" help:"Save a running cluster to a file or a bucket."`
+	Backups     backupsCmd     `cmd:"" help:"List the backups in a bucket."`
 	Restore     restoreCmd     `cmd:"" help:"Found a new cluster from a backup."`
 }
 

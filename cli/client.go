@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/server"
 )
 
 // client holds the flags of a command that talks to a running node.
@@ -43,15 +44,20 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 	if resp.StatusCode == http.StatusUnauthorized {
 		return nil, refusal{fmt.Errorf("%s wants its password: set ATMIRROR_PASSWORD to the one it runs with", req.URL.Host)}
 	}
-	_, message := nodeapi.Refusal(resp)
+	name, message := nodeapi.Refusal(resp)
 	if err = errors.New(printable(message)); resp.StatusCode < http.StatusInternalServerError {
 		err = refusal{err}
+	} else if name == server.NotBackedUp {
+		err = notBackedUp{err}
 	}
 	return nil, err
 }
 
 // refusal is the error of a request that the node has turned down. After any other, it may have done some of it.
 type refusal struct{ error }
+
+// notBackedUp is the error of an order that is in force. So the rest of a long list must still be sent.
+type notBackedUp struct{ error }
 
 // call is open for a quick request. The reply is decoded into out, unless that is nil.
 func (c client) call(ctx context.Context, method, path string, in, out any) error {

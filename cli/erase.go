@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -41,13 +42,19 @@ func (c *eraseCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.NoWait {
 		return nil
 	}
-	var report erasure.Report
+	var report server.ErasureReport
+	var remains []backup.Remains
 	for _, did := range dids {
 		if report, err = c.follow(ctx, out, did); err != nil {
 			return err
+		} else if report.Backups != nil {
+			remains = append(remains, *report.Backups)
 		}
 	}
 	fmt.Fprintln(out, "Erased: the last byte has left every node that is up.")
+	if remains != nil {
+		fmt.Fprintln(out, describeRemains(remains))
+	}
 	for _, node := range report.Nodes {
 		if node.State == erasure.Down {
 			fmt.Fprintf(out, "Node %s is down. It will erase its disk when it returns; if it never does, destroy that disk.\n", node.Name)
@@ -57,9 +64,9 @@ func (c *eraseCmd) Run(ctx context.Context, out io.Writer) error {
 }
 
 // follow says what the erasure waits for, whenever that changes, until it is done.
-func (c *eraseCmd) follow(ctx context.Context, out io.Writer, did string) (erasure.Report, error) {
+func (c *eraseCmd) follow(ctx context.Context, out io.Writer, did string) (server.ErasureReport, error) {
 	for said := map[string]bool{}; ; {
-		var report erasure.Report
+		var report server.ErasureReport
 		if err := c.call(ctx, http.MethodGet, repoPath(did)+"/erasure", nil, &report); err != nil || report.Done {
 			return report, err
 		}

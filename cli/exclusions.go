@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -66,17 +67,20 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return usageError{err}
 	}
+	var unsaved error
 	for i, list := range listsOf(&all) {
 		for names := range slices.Chunk(*list.names, trackChunk) {
 			var part query.Exclusions
 			*listsOf(&part)[i].names = names
-			if err := c.await(ctx, http.MethodPost, "/v1/exclusions", part, nil); err != nil {
+			if err := c.await(ctx, http.MethodPost, "/v1/exclusions", part, nil); errors.As(err, new(notBackedUp)) {
+				unsaved = err
+			} else if err != nil {
 				return err
 			}
 		}
 	}
 	_, err = fmt.Fprintf(out, "Erased: %d. Untracked: %d. Blocked: %d accounts and %d hosts.\n", len(all.Erased), len(all.Untracked), len(all.Blocked), len(all.BlockedHosts))
-	return err
+	return errors.Join(err, unsaved)
 }
 
 // exclusionList is one of the lists, and the word that starts its lines.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/export/files"
 )
@@ -34,7 +35,7 @@ const (
 
 type exportCmd struct {
 	client
-	Dir      string   `arg:"" help:"The directory to create."`
+	Dir      string   `arg:"" help:"The directory to create, or a new folder like s3://bucket/export."`
 	Only     []string `placeholder:"NSID" help:"Write only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 	Consumer string   `placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export."`
 	Detail   string   `default:"full" enum:"full,new" help:"That consumer's detail: full (default) or new."`
@@ -52,27 +53,52 @@ type manifest struct {
 	Cursor      string   `json:"cursor,omitempty"`
 }
 
-// Run gives the directory its name only once it is whole and on disk.
-func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
-	dir, began := filepath.Clean(c.Dir), time.Now()
+// exportTarget is where an export goes.
+type exportTarget struct {
+	name     string
+	dir      string                  // takes the files first
+	finished func(path string) error // may be nil
+	publish  func() error            // once dir has the manifest
+	tidy     func() error            // removes what lies outside dir and was not published
+}
+
+// dirTarget gives the directory its name only once it is whole and on disk.
+func dirTarget(dir, suffix string) (*exportTarget, error) {
 	if _, err := os.Lstat(dir); err == nil {
-		return usageError{fmt.Errorf("%s exists; name a new directory", dir)}
-	} else if c.Workers < 0 || c.Workers > maxExportWorkers {
-		return usageError{fmt.Errorf("--workers must be from 1 to %d", maxExportWorkers)}
+		return nil, usageError{fmt.Errorf("%s exists; name a new directory", dir)}
 	}
-	suffix := rand.Text()[:8]
-	partial, consumer := dir+".partial-"+suffix, cmp.Or(c.Consumer, "export-"+suffix)
-	if err := os.Mkdir(partial, 0o777); err != nil {
+	partial := dir + ".partial-" + suffix
+	return &exportTarget{name: dir, dir: partial, publish: func() error { return publish(partial, dir) }, tidy: func() error { return nil }}, os.Mkdir(partial, 0o777)
+}
+
+func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
+	suffix, began := rand.Text()[:8], time.Now()
+	var to *exportTarget
+	switch {
+	case c.Workers < 0 || c.Workers > maxExportWorkers:
+		err = usageError{fmt.Errorf("--workers must be from 1 to %d", maxExportWorkers)}
+	case bucket.IsAddress(c.Dir):
+		to, err = bucketTarget(ctx, c.Dir)
+	default:
+		to, err = dirTarget(filepath.Clean(c.Dir), suffix)
+	}
+	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(partial)
+	defer os.RemoveAll(to.dir)
+	defer func() { err = errors.Join(err, to.tidy()) }()
 
-	m, created, err := c.download(ctx, partial, consumer)
+	consumer := cmp.Or(c.Consumer, "export-"+suffix)
+	m, created, err := c.download(ctx, to, consumer)
 	if err == nil {
-		err = publish(partial, dir, m)
+		text, _ := json.MarshalIndent(m, "", "  ") // Strings and numbers always marshal.
+		err = os.WriteFile(filepath.Join(to.dir, manifestName), append(text, '\n'), 0o666)
 	}
 	if err == nil {
-		_, err = fmt.Fprintf(out, "Wrote %s records of %s repos to %s in %v.\n", humanize.Comma(m.Records), humanize.Comma(m.Repos), dir, time.Since(began).Round(time.Millisecond))
+		err = to.publish()
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(out, "Wrote %s records of %s repos to %s in %v.\n", humanize.Comma(m.Records), humanize.Comma(m.Repos), to.name, time.Since(began).Round(time.Millisecond))
 	}
 	if err == nil && c.Consumer != "" {
 		query := url.Values{"cursor": {m.Cursor}, "detail": {m.Detail}, "collections": m.Collections}
@@ -86,7 +112,7 @@ func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
 }
 
 // download also reports whether the node has created the consumer.
-func (c *exportCmd) download(ctx context.Context, dir, consumer string) (m manifest, created bool, err error) {
+func (c *exportCmd) download(ctx context.Context, to *exportTarget, consumer string) (m manifest, created bool, err error) {
 	request, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	silence := time.AfterFunc(exportPatience, func() { cancel(errors.New("the node has fallen silent")) })
@@ -106,31 +132,28 @@ func (c *exportCmd) download(ctx context.Context, dir, consumer string) (m manif
 	}
 	defer frames.Close()
 	defer context.AfterFunc(ctx, stop)()
-	heard := func() { silence.Reset(exportPatience) }
-	options := files.Options{Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), Zstd: c.Zstd}
-	sum, err := files.Write(dir, watchedReader{frames, heard}, options, heard)
+	silence.Stop()
+	options := files.Options{Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), Zstd: c.Zstd, Finished: to.finished}
+	sum, err := files.Write(to.dir, watchedReader{frames, silence}, options)
 	if m.Repos, m.Records = sum.Repos, sum.Records; c.Consumer != "" {
 		m.Consumer, m.Detail, m.Cursor = consumer, c.Detail, sum.Cursor
 	}
 	return m, true, err
 }
 
-// watchedReader reports each read, since one frame may take long on a slow link.
+// watchedReader runs a timer only while it waits for the node, since an upload may hold the reading up.
 type watchedReader struct {
 	io.Reader
-	heard func()
+	silence *time.Timer
 }
 
 func (r watchedReader) Read(p []byte) (int, error) {
-	defer r.heard()
+	r.silence.Reset(exportPatience)
+	defer r.silence.Stop()
 	return r.Reader.Read(p)
 }
 
-func publish(partial, dir string, m manifest) error {
-	text, _ := json.MarshalIndent(m, "", "  ") // Strings and numbers always marshal.
-	if err := os.WriteFile(filepath.Join(partial, manifestName), append(text, '\n'), 0o666); err != nil {
-		return err
-	}
+func publish(partial, dir string) error {
 	for _, name := range []string{manifestName, files.RecordsDir, files.ReposDir, "."} {
 		if err := syncPath(filepath.Join(partial, name)); err != nil {
 			return err

@@ -138,10 +138,13 @@ func (c *didList) post(ctx context.Context, verb string) (dids []string, err err
 	if err != nil {
 		return nil, usageError{err}
 	}
+	var unsaved error
 	for chunk := range slices.Chunk(dids, trackChunk) {
-		if err := c.call(ctx, http.MethodPost, "/v1/repos/"+verb, map[string][]string{"dids": chunk}, nil); err != nil {
+		if err := c.call(ctx, http.MethodPost, "/v1/repos/"+verb, map[string][]string{"dids": chunk}, nil); errors.As(err, new(notBackedUp)) {
+			unsaved = err
+		} else if err != nil {
 			return nil, err
 		}
 	}
-	return dids, nil
+	return dids, unsaved
 }

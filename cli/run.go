@@ -49,6 +49,10 @@ type runCmd struct {
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
 	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
 
+	BackupTo    string        `group:"Backups" placeholder:"URL" help:"Keep backups and exclusions in this folder, like s3://bucket/mirror."`
+	BackupEvery time.Duration `group:"Backups" placeholder:"TIME" help:"Time from one backup to the next (default 24h)."`
+	BackupKeep  time.Duration `group:"Backups" placeholder:"TIME" help:"Age at which a backup is deleted (default 336h, which is 14 days)."`
+
 	PeerListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
 	Advertise  string        `group:"Cluster" placeholder:"ADDR" help:"Address at which other nodes reach this one, if not --peer-listen."`
 	Join       []string      `group:"Cluster" placeholder:"ADDR" help:"Peer addresses of the cluster to found or join."`
@@ -108,6 +112,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
+		BackupTo: strings.TrimSpace(c.BackupTo), BackupEvery: c.BackupEvery, BackupKeep: c.BackupKeep,
 		Apps: p.Apps, Routes: p.Routes,
 	}
 }

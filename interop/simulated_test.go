@@ -31,12 +31,16 @@ type simulated struct {
 }
 
 func startSimulated(t testing.TB, cfg sim.Config, count int, flags ...string) *simulated {
+	return startSimulatedWith(t, cfg, count, nil, flags...)
+}
+
+func startSimulatedWith(t testing.TB, cfg sim.Config, count int, env []string, flags ...string) *simulated {
 	net, err := sim.Start(t.Context(), cfg)
 	require.NoError(t, err)
 	t.Cleanup(net.Close)
 	s := &simulated{t: t, bin: atmirror, net: net}
 	cluster, err := nodes.New(nodes.Config{
-		Bin: s.bin, Dir: t.TempDir(), Relay: net.RelayURL(), Env: []string{"ATMIRROR_PASSWORD=" + simPassword},
+		Bin: s.bin, Dir: t.TempDir(), Relay: net.RelayURL(), Env: append([]string{"ATMIRROR_PASSWORD=" + simPassword}, env...),
 		Args:    append([]string{"--plc", net.DirectoryURL(), "--allow-net", net.AllowNet(), "--shards", "8"}, flags...),
 		OnCrash: func(_ *nodes.Node, err error) { t.Error(err) },
 	}, count)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -147,17 +146,23 @@ func (c *Chain) AsBase() (*Base, error) {
 	f := c.newest()
 	base := &Base{Reference: Reference{f.sum, filepath.Base(f.Name()), f.Began}, Cluster: f.Cluster}
 	for shard := range f.Shards {
-		dump, err := f.export(shard)
-		if err == nil {
-			first := nextSection(dump)
-			first.next()
-			base.Notes, err = append(base.Notes, bytes.Clone(first.value)), first.err
-		}
-		if err != nil {
+		note, err := noteOf(newFrames(f.from(f.starts[shard])), shard)
+		if base.Notes = append(base.Notes, note); err != nil {
 			return nil, fmt.Errorf("%s: shard %d: %w", f.Name(), shard, err)
 		}
 	}
 	return base, nil
+}
+
+// noteOf returns an export's first row.
+func noteOf(export io.Reader, shard int) ([]byte, error) {
+	dump, err := replica.ReadDump(export, uint16(shard))
+	if err != nil {
+		return nil, err
+	}
+	first := nextSection(dump)
+	first.next()
+	return bytes.Clone(first.value), first.err
 }
 
 // Extend checks a node's answer to that request, and writes it to w without the small rows that the chain has already.
@@ -193,15 +198,22 @@ func (c *Chain) extendShard(w io.Writer, shard int, export io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("reading the base: %w", err)
 	}
-	return now.Rewrite(w, func(write func([]byte) error) error {
+	return now.Rewrite(w, changesSince(old, now))
+}
+
+// changesSince returns the rows of now, without the small ones that a chain of exports has already.
+func changesSince(old []*replica.DumpReader, now *replica.DumpReader) replica.Rows {
+	return func(write func([]byte) error) error {
 		oldRows := nextSection(old...)
-		if err := writeDifference(shard, oldRows, nextSection(now), write); oldRows.err != nil {
+		if err := writeDifference(int(now.Group), oldRows, nextSection(now), write); oldRows.err != nil {
 			return fmt.Errorf("reading the base: %w", err)
-		} else if err := cmp.Or(err, endSection(write)); err != nil {
+		} else if err != nil {
+			return err
+		} else if err := endSection(write); err != nil {
 			return err
 		}
 		return now.Each(write)
-	})
+	}
 }
 
 // WriteWhole writes the whole backup that the chain amounts to.
@@ -211,16 +223,17 @@ func (c *Chain) WriteWhole(w io.Writer) error {
 	return (&Combination{info, slices.Repeat([]*Chain{c}, info.Shards)}).WriteWhole(w)
 }
 
-func writeWholeShard(w io.Writer, dumps []*replica.DumpReader) error {
+// wholeRows returns those that a chain of exports amounts to.
+func wholeRows(dumps []*replica.DumpReader) replica.Rows {
 	if len(dumps) == 1 { // It may be a salvage, which has sums to add up.
-		return dumps[0].Rewrite(w, dumps[0].Each)
+		return dumps[0].Each
 	}
-	return dumps[len(dumps)-1].Rewrite(w, func(write func([]byte) error) error {
+	return func(write func([]byte) error) error {
 		if err := writeRows(nextSection(dumps...), write); err != nil {
 			return err
 		} else if err := endSection(write); err != nil {
 			return err
 		}
 		return writeRows(nextSection(dumps...), write)
-	})
+	}
 }

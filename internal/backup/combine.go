@@ -55,7 +55,7 @@ func (c *Combination) WriteWhole(w io.Writer) error {
 	for shard, chain := range c.from {
 		dumps, err := chain.exports(shard)
 		if err == nil {
-			err = out.shard(func() error { return writeWholeShard(out, dumps) })
+			err = out.shard(func() error { return dumps[len(dumps)-1].Rewrite(out, wholeRows(dumps)) })
 		}
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)

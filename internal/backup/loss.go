@@ -46,7 +46,11 @@ func (l *Loss) add(shard int, s survivor) {
 			l.Holes, l.FirstHoles = l.Holes+1, named(l.FirstHoles, Hole{shard, hole})
 		}
 	}
-	for list, applies := range map[*[]int]bool{&l.Apps: s.LosesApps(), &l.Logs: s.LosesLog(), &l.Empty: s.Headless, &l.Behind: s.behind && !s.Headless, &l.Unlisted: s.LosesExclusions() || s.behind} {
+	l.addShard(shard, s.grade(), s.behind)
+}
+
+func (l *Loss) addShard(shard int, g grade, behind bool) {
+	for list, applies := range map[*[]int]bool{&l.Apps: g.losesApps, &l.Logs: g.losesLog, &l.Empty: g.empty, &l.Behind: behind && !g.empty, &l.Unlisted: g.losesExclusions || behind} {
 		if applies {
 			*list = append(*list, shard)
 		}
@@ -57,6 +61,17 @@ func (l *Loss) add(shard int, s survivor) {
 func (l *Loss) grade(shard int, applied uint64) grade {
 	in := func(list []int) bool { return slices.Contains(list, shard) }
 	return grade{empty: in(l.Empty), applied: applied, losesExclusions: in(l.Unlisted) || l.Exclusions && l.Unlisted == nil, losesApps: in(l.Apps), losesLog: in(l.Logs)}
+}
+
+// withoutShards keeps only what is said of repos.
+func (l Loss) withoutShards() Loss {
+	l.Apps, l.Logs, l.Empty, l.Behind, l.Unlisted, l.Exclusions = nil, nil, nil, nil, nil, false
+	return l
+}
+
+// takeShard copies what another says of a shard.
+func (l *Loss) takeShard(shard int, from *Loss) {
+	l.addShard(shard, from.grade(shard, 0), slices.Contains(from.Behind, shard))
 }
 
 func named[T any](list []T, more ...T) []T {

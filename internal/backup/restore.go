@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -18,40 +21,82 @@ var ErrNeedsBase = errors.New("this backup holds only the changes since another:
 // ErrNeedsExclusions refuses to restore, without a list, a salvage that may have lost some of the operator's orders.
 var ErrNeedsExclusions = errors.New("this salvage may have lost orders to erase, untrack or hide, so it is restored only with a list of exclusions, even an empty one")
 
-// Restoring is a whole backup of which the start has been read.
-type Restoring struct{ r *reader }
+// Restoring is a whole backup of which the start has been read, or one in an archive.
+type Restoring struct {
+	info   Info
+	r      *reader
+	stored *Stored
+	loader *loader
+}
 
 // BeginRestore reads the start of a whole backup, such as [Chain.WriteWhole] makes of any other.
 func BeginRestore(r io.Reader) (*Restoring, error) {
 	b, err := newReader(r)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case b.DataFormat > version.Newest:
-		return nil, fmt.Errorf("the backup has data format %d, and this program reads up to %d: run a newer version", b.DataFormat, version.Newest)
-	case b.Base != nil:
+	} else if b.Base != nil {
 		return nil, ErrNeedsBase
 	}
-	return &Restoring{b}, nil
+	return &Restoring{info: b.Info, r: b}, checkFormat(b.Info)
+}
+
+func checkFormat(b Info) error {
+	if b.DataFormat > version.Newest {
+		return fmt.Errorf("the backup has data format %d, and this program reads up to %d: run a newer version", b.DataFormat, version.Newest)
+	}
+	return nil
 }
 
 // LostExclusions reports whether the backup is a salvage that may lack some of the operator's orders.
-func (r *Restoring) LostExclusions() bool { return r.r.Loss.Exclusions }
+func (r *Restoring) LostExclusions() bool { return r.info.Loss.Exclusions }
+
+// KeptExclusions returns those that the backup's mirror has kept beside it or where its schedule points.
+// They were complete at the time returned, unless that is zero.
+func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all archive.List, at time.Time, _ error) {
+	addresses := []string{schedule.withDefaults().To}
+	if r.stored != nil {
+		addresses = append(addresses, r.stored.Address)
+	}
+	for _, address := range slices.Compact(addresses) {
+		if address == "" {
+			continue
+		}
+		a, err := archive.Open(ctx, schedule.Open, address)
+		if err != nil {
+			return all, at, err
+		}
+		list, listedAt, err := a.Exclusions(ctx, r.info.Cluster)
+		if err != nil {
+			return all, at, fmt.Errorf("reading the exclusions in %s: %w", address, err)
+		} else if all.Add(list); listedAt.After(at) {
+			at = listedAt
+		}
+	}
+	return all, at, nil
+}
 
 // Config is for the cluster that is to hold the backup.
 func (r *Restoring) Config() *cluster.Restore {
-	return &cluster.Restore{Cluster: r.r.Cluster, Shards: r.r.Shards, Version: r.r.DataFormat}
+	return &cluster.Restore{Cluster: r.info.Cluster, Shards: r.info.Shards, Version: r.info.DataFormat}
+}
+
+// Register must be called before that cluster starts, if the backup is in an archive.
+func (r *Restoring) Register(c *cluster.Cluster, open bucket.Opener) {
+	r.loader = registerLoader(c, open)
 }
 
 // Into loads the rest into that cluster, which has started. It serves only once the checksum has held.
-func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger) error {
-	b := r.r
-	err := b.shards(func(shard int, export io.Reader) error {
-		log.Info("restoring", "shard", shard, "of", b.Shards)
-		return c.Import(ctx, shard, export)
-	})
+func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (err error) {
+	if r.stored != nil {
+		err = r.stored.load(ctx, c, r.loader, log)
+	} else {
+		err = r.r.shards(func(shard int, export io.Reader) error {
+			log.Info("restoring", "shard", shard, "of", r.info.Shards)
+			return c.Import(ctx, shard, export)
+		})
+	}
 	if err == nil {
-		err = c.EndRestore(ctx, rewound(b.Info, time.Now()))
+		err = c.EndRestore(ctx, rewound(r.info, time.Now()))
 	}
 	if err != nil {
 		return fmt.Errorf("the restore failed, so empty every node's data directory before the next try: %w", err)

@@ -1,8 +1,8 @@
-// Package backup saves a running cluster to a file, and founds a new cluster from one.
+// Package backup saves a running cluster to a file or an archive, and founds a new cluster from one.
 //
 // A backup is whole, or holds the changes since another, its base. Package store says which rows a shard's part has.
-// A node leaves out the records and the apps' rows that the base has. The program that saves the file has the base
-// at hand, and also takes out the small rows that have not changed. See [Chain].
+// A node leaves out the records and the apps' rows that the base has. Whoever saves the rest has the base at hand, and also
+// takes out the small rows that have not changed. For a file that is the command: see [Chain]. For an archive it is the node.
 package backup
 
 import (
@@ -13,10 +13,14 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -41,6 +45,7 @@ const (
 var (
 	errDamaged = errors.New("the copy that was read is damaged")
 	errFull    = errors.New("its disks are full, so the logs cannot be cleared of deleted accounts first: free some space, or add --salvage to copy them as they are")
+	errStopped = errors.New("it has taken no write for a minute: if it has no leader or its disks are full, and that cannot be mended, add --salvage")
 	// errLeadMoved does not count as a try. The wait for an erasure, which comes before the copy, can outlast many leads.
 	errLeadMoved = errors.New("its lead moved before the copy began")
 )
@@ -63,10 +68,24 @@ type Source struct {
 	apps    []string
 	log     *slog.Logger
 
-	acked   *rpc.Method[struct{}, uint64]
-	export  *rpc.Stream[exportRequest]
-	survey  *rpc.NodeMethod[int, *store.Survey]
-	salvage *rpc.Stream[store.Salvage]
+	acked     *rpc.Method[struct{}, uint64]
+	export    *rpc.Stream[exportRequest]
+	survey    *rpc.NodeMethod[int, *store.Survey]
+	salvage   *rpc.Stream[store.Salvage]
+	saving    *rpc.Method[saveRequest, Saved]
+	uploading *rpc.Method[uploadRequest, archive.Chain]
+	listing   *rpc.Method[string, struct{}]
+	erasure   *rpc.Method[string, uint32]
+
+	schedule               Schedule
+	scheduled              atomic.Bool // there is one, and the node serves
+	opened                 atomic.Pointer[archive.Archive]
+	oneBackup, uploadTurns *semaphore.Weighted
+	uploads                sync.Map // uploadKey -> *upload
+	lists                  sync.Map // shard -> *listed
+
+	mu     sync.Mutex
+	status Status
 }
 
 type exportRequest struct {
@@ -77,14 +96,22 @@ type exportRequest struct {
 }
 
 // Register must be called on every node, before its cluster starts.
-func Register(c *cluster.Cluster, leaders Leaders, apps []string, log *slog.Logger) *Source {
-	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log}
+func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Schedule, log *slog.Logger) *Source {
+	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log, schedule: schedule.withDefaults()}
+	s.oneBackup, s.uploadTurns = semaphore.NewWeighted(1), semaphore.NewWeighted(shardsAtOnce)
 	s.acked = rpc.Register(c.Calls(), "backup.acked", rpc.Leader, func(ctx context.Context, shard int, _ struct{}) (uint64, error) {
 		return leaders.Acked(ctx, shard)
 	})
 	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
 	s.registerSalvage()
-	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged)
+	s.saving = rpc.Register(c.Calls(), "backup.save", rpc.Leader, s.save)
+	s.uploading = rpc.Register(c.Calls(), "backup.upload", rpc.Leader, s.serveUpload)
+	s.listing = rpc.Register(c.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
+		return struct{}{}, s.saveList(ctx, shard, to)
+	})
+	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.erasureNumber)
+	registerLoader(c, schedule.Open)
+	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged, errStopped)
 	return s
 }
 
@@ -137,21 +164,12 @@ type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
 func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, export exporter) error {
 	out := newWriter(w, info)
 	for shard := range info.Shards {
-		for try, wait := 1, healWait; ; try++ {
+		err := retryShard(ctx, shard, log, func() (again bool, err error) {
 			began, err := copyShard(ctx, shard, out, export)
-			if err == nil {
-				break
-			} else if errors.Is(err, errLeadMoved) {
-				try--
-			}
-			if !began || try == tries || out.err != nil || ctx.Err() != nil {
-				return out.fail(fmt.Errorf("backing up shard %d: %w", shard, err))
-			}
-			log.Warn("a shard's backup begins again", "shard", shard, "err", err)
-			if errors.Is(err, errDamaged) { // The read has reported that, and a sound copy is about to take over.
-				syncx.Sleep(ctx, wait)
-				wait *= 3
-			}
+			return began && out.err == nil, err
+		})
+		if err != nil {
+			return out.fail(err)
 		}
 	}
 	if info.formatNow != nil && info.formatNow() != info.DataFormat {
@@ -160,14 +178,41 @@ func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, export
 	return out.finish()
 }
 
-func copyShard(ctx context.Context, shard int, out *writer, export exporter) (began bool, err error) {
+func retryShard(ctx context.Context, shard int, log *slog.Logger, copyShard func() (again bool, err error)) error {
+	for try, wait := 1, healWait; ; try++ {
+		again, err := copyShard()
+		if err == nil {
+			return nil
+		} else if errors.Is(err, errLeadMoved) {
+			try--
+		}
+		if !again || try == tries || ctx.Err() != nil {
+			return fmt.Errorf("backing up shard %d: %w", shard, err)
+		}
+		log.Warn("a shard's backup begins again", "shard", shard, "err", err)
+		if errors.Is(err, errDamaged) { // The read has reported that, and a sound copy is about to take over.
+			syncx.Sleep(ctx, wait)
+			wait *= 3
+		}
+	}
+}
+
+// openPatiently gives a shard a minute to begin its export.
+func openPatiently(ctx context.Context, shard int, export exporter) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	impatience := time.AfterFunc(patience, cancel)
 	r, err := export(ctx, shard)
 	if !impatience.Stop() && err != nil {
-		return false, errors.New("it has taken no write for a minute: if it has no leader or its disks are full, and that cannot be mended, add --salvage")
-	} else if err != nil {
+		return nil, errStopped
+	}
+	return r, err
+}
+
+func copyShard(ctx context.Context, shard int, out *writer, export exporter) (began bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r, err := openPatiently(ctx, shard, export)
+	if err != nil {
 		return false, err
 	}
 	defer r.Close()
@@ -194,7 +239,7 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 	}
 	var base *store.BackupNote
 	if len(req.Note) > 0 {
-		if base, err = readBase(host, shard, req.Note); err != nil {
+		if err := s.read(shard, func(v store.View) (err error) { base, err = v.BackupBase(req.Note); return err }); err != nil {
 			return err
 		}
 	}
@@ -224,17 +269,16 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 
 // writeFull copies a shard that can take no write. Nothing records that backup, so it cannot be a base.
 func (s *Source) writeFull(ctx context.Context, shard int, w io.Writer) error {
-	view, err := s.cluster.Replicas().View(uint16(shard))
+	err := s.read(shard, func(v store.View) error {
+		retired, retiredErr := v.Retired()
+		erasures, erasuresErr := v.Erasures(math.MaxInt64, 1)
+		if len(retired)+len(erasures) > 0 {
+			return errFull
+		}
+		return errors.Join(retiredErr, erasuresErr)
+	})
 	if err != nil {
 		return err
-	}
-	v := store.View{Shard: store.Shard(shard), Reader: view}
-	retired, retiredErr := v.Retired()
-	erasures, erasuresErr := v.Erasures(math.MaxInt64, 1)
-	if err := errors.Join(retiredErr, erasuresErr, view.Close()); err != nil {
-		return err
-	} else if len(retired)+len(erasures) > 0 {
-		return errFull
 	}
 	err = s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
 	if errors.Is(err, errDamaged) {
@@ -243,13 +287,24 @@ func (s *Source) writeFull(ctx context.Context, shard int, w io.Writer) error {
 	return err
 }
 
-func readBase(host *replica.Host, shard int, note []byte) (*store.BackupNote, error) {
-	view, err := host.View(uint16(shard))
+// read shows fn this node's replica.
+func (s *Source) read(shard int, fn func(store.View) error) error {
+	view, err := s.cluster.Replicas().View(uint16(shard))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer view.Close()
-	return store.View{Shard: store.Shard(shard), Reader: view}.BackupBase(note)
+	return fn(store.View{Shard: store.Shard(shard), Reader: view})
+}
+
+// readCurrent first confirms a lead, which may be nil.
+func (s *Source) readCurrent(ctx context.Context, lead *replica.Lead, shard int, fn func(store.View) error) error {
+	if lead == nil {
+		return replica.ErrNotLeader
+	} else if err := lead.Confirm(ctx); err != nil {
+		return err
+	}
+	return s.read(shard, fn)
 }
 
 // writeShard calls planned before it writes.

@@ -67,7 +67,7 @@ type Cluster struct {
 	traffic      traffic
 	restartCheck restartCheck
 	savedVersion atomic.Int64                // the Format of the node's file on the disk
-	imported     atomic.Int64                // shards that this node's restore has loaded
+	imported     sync.Map                    // of the shards that this node's restore has loaded
 	claim        atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
 
 	viewMu   sync.Mutex // orders changes of view

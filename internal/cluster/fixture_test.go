@@ -111,7 +111,7 @@ func registerStore(c *cluster.Cluster, leaders backup.Leaders) *storeMethods {
 	}
 	return &storeMethods{
 		rpc.Register(c.Calls(), "put", rpc.Leader, put), rpc.Register(c.Calls(), "count", rpc.Leader, count),
-		backup.Register(c, leaders, nil, slog.New(slog.DiscardHandler)),
+		backup.Register(c, leaders, nil, backup.Schedule{}, slog.New(slog.DiscardHandler)),
 	}
 }
 

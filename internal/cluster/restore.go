@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // Restore describes the backup that a new cluster is to hold. The cluster serves nothing until Import has been
-// called for each shard in order, and then EndRestore.
+// called for each shard, and then EndRestore.
 type Restore struct {
 	Cluster string // that the backup is of
 	Shards  int
@@ -45,8 +46,50 @@ func (c *Cluster) Import(ctx context.Context, shard int, r io.Reader) error {
 	if err != nil {
 		return cmp.Or(c.Err(), err)
 	}
-	c.imported.Store(int64(shard) + 1)
+	c.imported.Store(shard, nil)
 	return nil
+}
+
+// ImportBy is Import for an export that the shard's node can fetch by itself. load has that node call ImportHere.
+func (c *Cluster) ImportBy(ctx context.Context, shard int, load func(context.Context, NodeID) error) error {
+	ctx, cancel := syncx.Within(ctx, c.ctx)
+	defer cancel()
+	node := c.view.Load().importer(shard, c.id)
+	for since := time.Now(); ; {
+		began := time.Now()
+		err := load(ctx, node)
+		if err == nil {
+			c.imported.Store(shard, nil)
+			return nil
+		} else if time.Since(began) > strandedAfter { // It has been at work.
+			since = time.Now()
+		}
+		// No other node may take over, since this one may have loaded the shard already.
+		again := errors.Is(err, peer.ErrUnreachable) && !c.view.Load().dead(node) || errors.Is(err, replica.ErrExists) && time.Since(since) < strandedAfter
+		if !again || !syncx.Sleep(ctx, busySurvey) {
+			return cmp.Or(c.Err(), err)
+		}
+	}
+}
+
+// ImportHere loads an export on this node. It does nothing if the node has the shard.
+func (c *Cluster) ImportHere(ctx context.Context, shard int, r io.Reader) error {
+	if err := c.await(ctx); err != nil {
+		return err
+	} else if err := c.checkImport(shard); err != nil {
+		return err
+	} else if _, has := c.host.Status(uint16(shard)); has {
+		return nil
+	}
+	return c.host.Import(ctx, uint16(shard), r)
+}
+
+func (c *Cluster) checkImport(shard int) error {
+	v := c.view.Load()
+	if !v.Restoring {
+		return errors.New("this cluster is not being restored")
+	}
+	return v.checkSlot(shard, rpc.Leader)
 }
 
 // watchRestore stops the node that restores once a lost disk has left a group without a leader for good.
@@ -66,10 +109,13 @@ func (c *Cluster) watchRestore() {
 // stranded describes a group that has no leader, if a disk has been replaced and all other nodes answer.
 func (c *Cluster) stranded(p *picture) error {
 	slot := p.metaSlot()
-	if p.groups[slot] != nil {
-		if slot = slices.Index(p.groups[:c.imported.Load()], nil); slot < 0 {
-			return nil
+	for shard := range c.imported.Range {
+		if p.groups[slot] != nil {
+			slot = shard.(int)
 		}
+	}
+	if p.groups[slot] != nil {
+		return nil
 	}
 	var replaced []NodeID
 	for id := range p.errs {
@@ -206,12 +252,8 @@ func (c *Cluster) serveImport(ctx context.Context, _ NodeID, conn *peer.Stream) 
 	if err := rpc.Receive(conn, &shard); err != nil {
 		return err
 	}
-	v := c.view.Load()
-	if err := v.checkSlot(shard, rpc.Leader); err != nil {
+	if err := c.checkImport(shard); err != nil {
 		return err
-	}
-	if !v.Restoring {
-		return errors.New("this cluster is not being restored")
 	}
 	c.calls.SendVerdict(conn, nil)
 	err := c.host.Import(ctx, uint16(shard), conn)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -49,10 +50,18 @@ func (n *Node) wireErasures() {
 // Erasures reports how far they have come.
 func (n *Node) Erasures() *erasure.Service { return n.erasures }
 
+// lastingOrder also waits until no restore can undo the order.
+func (n *Node) lastingOrder(ctx context.Context, order shard.Order, dids []string) error {
+	if err := n.order(ctx, order, dids); err != nil {
+		return err
+	}
+	return n.backups.SaveOrders(ctx, slices.Collect(maps.Keys(cluster.ByShard(n.cluster, dids, func(did string) string { return did })))...)
+}
+
 // Erase deletes accounts with all that is held of them, and ignores them until Unerase. Apps get a purge with the
 // status "erased". It returns once nothing of them is served; Erasures tells when they have left the disks.
 func (n *Node) Erase(ctx context.Context, dids []string) error {
-	if err := n.order(ctx, shard.Erase, dids); err != nil || len(dids) == 0 {
+	if err := n.lastingOrder(ctx, shard.Erase, dids); err != nil || len(dids) == 0 {
 		return err
 	}
 	if !syncx.Sleep(ctx, query.MostStale) { // Identities are read without a barrier.
@@ -70,15 +79,17 @@ func (n *Node) Unerase(ctx context.Context, dids []string) error {
 			return fmt.Errorf("%w: the erasure of %s is under way, and waits for %s", ErrInvalid, did, report.WaitingFor)
 		}
 	}
-	return n.order(ctx, shard.Unerase, dids)
+	return n.lastingOrder(ctx, shard.Unerase, dids)
 }
 
 // Hide gives accounts the status "blocked" until Unhide, whatever their hosts say.
-func (n *Node) Hide(ctx context.Context, dids []string) error { return n.order(ctx, shard.Hide, dids) }
+func (n *Node) Hide(ctx context.Context, dids []string) error {
+	return n.lastingOrder(ctx, shard.Hide, dids)
+}
 
 // Unhide undoes Hide.
 func (n *Node) Unhide(ctx context.Context, dids []string) error {
-	return n.order(ctx, shard.Unhide, dids)
+	return n.lastingOrder(ctx, shard.Unhide, dids)
 }
 
 // Exclude adds to what is ruled out. It does nothing if any entry is invalid, and repeats are harmless.

@@ -56,7 +56,10 @@ func (n *Node) OrderHosts(ctx context.Context, hosts []string, hidden bool) (awa
 	}
 	return func(ctx context.Context) (err error) {
 		if len(names) > 0 {
-			_, err = n.calls.followHosts.CallAll(ctx, names)
+			unsaved := n.backups.SaveOrders(ctx, 0)
+			if _, err = n.calls.followHosts.CallAll(ctx, names); err == nil {
+				err = unsaved
+			}
 		}
 		return err
 	}, err

@@ -72,7 +72,12 @@ type Config struct {
 	Shards, Replicas      int
 	DeadAfter             time.Duration
 	CopyBytes, LogBytes   int64
-	Restore               io.Reader
+
+	Backups     backup.Schedule
+	Restore     io.Reader
+	RestoreFrom string
+	// DemandsExclusions refuses a restore that has no current list of them.
+	DemandsExclusions bool
 
 	Apps       []app.Config
 	LogLimits  shard.LogLimits // each has a default if zero
@@ -213,6 +218,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	n.wg.Go(n.introduce)
+	n.wg.Go(n.backups.Serve(n.ctx))
 	return n, nil
 }
 
@@ -251,7 +257,7 @@ func (n *Node) wire() {
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)
 	env.ActiveVersion = n.cluster.ActiveVersion
-	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Logger)
+	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Backups, cfg.Logger)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)

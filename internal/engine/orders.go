@@ -49,7 +49,7 @@ func (n *Node) Track(ctx context.Context, dids []string) error {
 // Untrack deletes repos from the mirror and ignores them until Track. Apps get
 // a purge with the status "untracked".
 func (n *Node) Untrack(ctx context.Context, dids []string) error {
-	return n.order(ctx, shard.Untrack, dids)
+	return n.lastingOrder(ctx, shard.Untrack, dids)
 }
 
 // Resync fetches a repo again, without waiting for any backoff.

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -70,20 +73,49 @@ func (n *Node) waitWhile(ctx context.Context, holds func() bool) error {
 	return nil
 }
 
-// Restore founds a cluster from cfg.Restore in an empty directory, and stops
+// listFreshFor is how long after a mirror's last word a restore takes the list in its archive for the latest, without being told.
+const listFreshFor = time.Hour
+
+// beginRestore opens the backup, and adds the exclusions that its mirror has kept.
+func (cfg *Config) beginRestore(ctx context.Context) (from *backup.Restoring, err error) {
+	var stored *backup.Stored
+	if cfg.RestoreFrom == "" {
+		from, err = backup.BeginRestore(cfg.Restore)
+	} else if stored, err = backup.OpenStored(ctx, cfg.Backups.Open, cfg.RestoreFrom); err == nil {
+		from, err = stored.BeginRestore(ctx)
+	}
+	if err = errors.Join(err, cfg.Backups.Check()); err != nil {
+		return nil, err
+	}
+	kept, at, err := from.KeptExclusions(ctx, cfg.Backups)
+	given, known := cfg.Exclusions.Len() > 0 || cfg.Exclusions.Erased != nil, "the backup"
+	if !at.IsZero() {
+		known = at.Format(time.RFC3339) + ", when the mirror last confirmed the list beside its backups"
+		cfg.Logger.Info("the restore carries out the exclusions that the mirror has kept beside its backups", "entries", query.Exclusions(kept).Len(), "confirmed", at)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !given && at.IsZero() && from.LostExclusions():
+		return nil, backup.ErrNeedsExclusions
+	case !given && cfg.DemandsExclusions && time.Since(at).Abs() > listFreshFor:
+		return nil, fmt.Errorf("a restore shows again whoever was erased, untracked or hidden after %s: "+
+			"give the latest list with --exclusions, or --no-exclusions if there was nobody (in Go, Exclusions or NoExclusions)", known)
+	}
+	kept.Add(archive.List(cfg.Exclusions))
+	cfg.Exclusions = query.Exclusions(kept)
+	return from, checkLeftList(cfg.Exclusions)
+}
+
+// Restore founds a cluster from cfg.Restore or cfg.RestoreFrom in an empty directory, and stops
 // once every shard is in place. It contacts no relay, host or directory.
 func Restore(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	if err := checkLeftList(cfg.Exclusions); err != nil {
-		return err
-	}
-	from, err := backup.BeginRestore(cfg.Restore)
+	from, err := cfg.beginRestore(ctx)
 	if err != nil {
 		return err
-	} else if from.LostExclusions() && cfg.Exclusions.Len() == 0 && cfg.Exclusions.Erased == nil {
-		return backup.ErrNeedsExclusions
 	}
-	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
+	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), FS: cfg.FS, Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}
@@ -92,6 +124,7 @@ func Restore(ctx context.Context, cfg Config) error {
 	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
 	leave := registerLeaveList(c, cfg)
+	from.Register(c, cfg.Backups.Open)
 	if err = c.Start(ctx); err == nil {
 		if err = leaveList(ctx, leave, cfg); err == nil {
 			err = from.Into(ctx, c, cfg.Logger)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/identity"
@@ -99,6 +100,7 @@ type Stats struct {
 	Directory *identity.Progress `json:"directory,omitempty"`
 
 	Scrub     scrub.Stats       `json:"scrub"`
+	Backups   *backup.Status    `json:"backups,omitempty"`
 	Streams   []firehose.Status `json:"streams"`
 	Disk      replica.Health    `json:"disk"`
 	DataBytes uint64            `json:"data_bytes"`
@@ -122,6 +124,7 @@ func (n *Node) Stats() Stats {
 	s.Directory, s.UnheardRelays = n.resolver.Progress(), n.hosts.Unheard()
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.CrossZoneBytes = n.cluster.CrossZoneBytes()
+	s.Backups = n.backups.Status()
 	s.Pace = n.env.Pacer.State()
 	s.RelayLateSeconds, s.Late = n.relayDelays(), c.Late.Load()
 	s.StreamLateSeconds = leastOf(s.RelayLateSeconds)

@@ -7,12 +7,12 @@ import (
 	"os"
 )
 
-// Receive reads a node's frames to their end, and returns the cursor. It calls arrived while it makes progress.
+// Receive reads a node's frames to their end, and returns the cursor.
 //
 // It gives take only the items of snapshots that have come whole. A repo may be erased between two
 // frames, and rows cannot be taken out of a file again, so such parts wait in dir for their last.
-func Receive(frames io.Reader, dir string, arrived func(), take func(*Frame) error) (cursor string, err error) {
-	r := receiver{dir: dir, waiting: map[string]*os.File{}, take: func(f *Frame) error { arrived(); return take(f) }}
+func Receive(frames io.Reader, dir string, take func(*Frame) error) (cursor string, err error) {
+	r := receiver{dir: dir, waiting: map[string]*os.File{}, take: take}
 	defer func() {
 		for did := range r.waiting {
 			err = errors.Join(err, r.discard(did))
@@ -31,7 +31,7 @@ func Receive(frames io.Reader, dir string, arrived func(), take func(*Frame) err
 			}
 			return cursor, err
 		}
-		if arrived(); f.kind() == kindWithdrawn {
+		if f.kind() == kindWithdrawn {
 			err = r.discard(string(f.data[headBytes:]))
 		} else {
 			err = r.sort(f)

@@ -35,7 +35,7 @@ func TestReadingGoesOnWhileALargeRepoIsPassedOn(t *testing.T) {
 	stream.Write(newFrame(kindCursor, "end").sealed())
 
 	dir, takenAt := t.TempDir(), map[int]int{}
-	cursor, err := Receive(&stream, dir, func() {}, func(f *Frame) error {
+	cursor, err := Receive(&stream, dir, func(f *Frame) error {
 		takenAt[stream.Len()]++
 		require.True(t, stream.Len() == 0 || takenAt[stream.Len()] <= 3, "the node is kept waiting")
 		return f.EachItem(func(item changelog.Item) error { taken = append(taken, string(item.Data)); return nil })

@@ -35,7 +35,7 @@ func TestAnExportOutlastsTheErasureOfTheRepoThatItIsReading(t *testing.T) {
 	delete(want, gone)
 
 	dir, got, whole := t.TempDir(), map[string]int{}, 0
-	cursor, err := export.Receive(&sent, dir, func() {}, func(f *export.Frame) error {
+	cursor, err := export.Receive(&sent, dir, func(f *export.Frame) error {
 		return f.EachItem(func(item changelog.Item) error {
 			part, err := changelog.DecodePart(item.Data)
 			require.NoError(t, err)

@@ -100,7 +100,8 @@ type DumpReader struct {
 	buf []byte
 }
 
-var errDumpDamaged = errors.New("the copy of the group is damaged")
+// ErrDumpDamaged means that a dump is not as it was written.
+var ErrDumpDamaged = errors.New("the copy of the group is damaged")
 
 // ReadDump reads the start of one.
 func ReadDump(r io.Reader, group uint16) (*DumpReader, error) {
@@ -137,13 +138,13 @@ func (d *DumpReader) frame() ([]byte, error) {
 	}
 	size, sum := binary.BigEndian.Uint32(d.buf), binary.BigEndian.Uint32(d.buf[4:])
 	if size > MaxBatchBytes {
-		return nil, errDumpDamaged
+		return nil, ErrDumpDamaged
 	}
 	if err := d.read(int(size)); err != nil {
 		return nil, err
 	}
 	if d.sum = crc32.Update(d.sum, castagnoli, d.buf); d.sum != sum {
-		return nil, errDumpDamaged
+		return nil, ErrDumpDamaged
 	}
 	return d.buf, nil
 }
@@ -154,7 +155,7 @@ func (d *DumpReader) Next() ([]byte, error) {
 	if err != nil || len(repr) == 0 {
 		return nil, err
 	} else if err := checkBatch(d.Group, repr); err != nil {
-		return nil, fmt.Errorf("%w: %w", errDumpDamaged, err)
+		return nil, fmt.Errorf("%w: %w", ErrDumpDamaged, err)
 	}
 	return repr, nil
 }

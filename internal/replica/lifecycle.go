@@ -134,7 +134,7 @@ func (h *Host) receiveForAbsent(m message) error {
 	}
 	state, err := readApplied(h.cfg.DB, m.group)
 	switch {
-	case err != nil:
+	case err != nil || state.Condition == importing:
 		return err
 	case m.GetType() == msgAsk:
 		hard, _, _ := h.log.Group(m.group).State()

@@ -39,6 +39,7 @@ func (s *Server) adminRoutes() {
 
 	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(s.byName(s.node.SettledConsumers, s.node.DropConsumer)))
 	s.json("POST /v1/consumers/{name}/resume", s.byName(s.node.Consumers, s.node.ResumeConsumer))
+	s.Mux.Handle("POST /v1/backups", explained(s.saveBackup).Within(moveTimeout))
 	s.remedyRoutes()
 }
 

@@ -85,6 +85,8 @@ var rules = []struct {
 			raise(c.Restored && !c.Lapsed, "consumer %s may have had writes that a restore or trust-disk gave up, and gets nothing until it takes replacements, or is dropped or resumed", c.Name)
 		}
 	}},
+	{"BackupOld", Warning, backupOld},
+	{"BackupFailing", Warning, backupFailing},
 	{"ClusterDegraded", Warning, func(s *Status, raise raiser) {
 		for _, problem := range s.Cluster.Problems {
 			raise(true, "%s", problem)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/larkfeed/atmirror/httpjson"
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/erasure"
 )
@@ -17,6 +18,7 @@ var verdicts = []struct {
 }{
 	{erasure.ErrNotErased, http.StatusNotFound, "NotErased"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
+	{backup.ErrNotListed, http.StatusServiceUnavailable, NotBackedUp},
 }
 
 func explain(err error) error {

@@ -27,9 +27,7 @@ func (s *Server) exclusionRoutes() {
 	s.json("POST /v1/repos/erase", s.rulingOut(s.node.Erase))
 	s.json("POST /v1/repos/hurry-erasure", withDIDs(s.node.HurryErasures))
 	s.json("POST /v1/repos/unerase", withDIDs(s.node.Unerase))
-	s.json("GET /v1/repos/{did}/erasure", httpjson.WithDID(func(ctx context.Context, did string) (any, error) {
-		return s.node.Erasures().Report(ctx, did)
-	}))
+	s.json("GET /v1/repos/{did}/erasure", httpjson.WithDID(s.erasureReport))
 	s.json("POST /v1/repos/hide", s.rulingOut(s.node.Hide))
 	s.json("POST /v1/repos/unhide", withDIDs(s.node.Unhide))
 	s.Mux.Handle("POST /v1/hosts/hide", bodiless(s.hideHost(true)).Within(hostOrderTimeout))

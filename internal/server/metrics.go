@@ -87,6 +87,7 @@ func (out metricSink) cluster(s *Status) {
 		raised := slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.Name == rule.name })
 		out.gauge("alert", "Whether an alert is raised.", one(raised), "name", rule.name, "severity", string(rule.severity))
 	}
+	out.backups(s)
 	out.gauge("cluster_balanced", "Whether every shard has all its replicas and leads are spread.", one(s.Balanced))
 	if r := s.Repos; r != nil {
 		out.gauge("cluster_records", "Records held.", float64(r.Records))

@@ -14,17 +14,19 @@ import (
 type DuckDB struct{ bin string }
 
 // FindDuckDB looks where .ci/run installs it, and then on PATH.
-func FindDuckDB(t testing.TB) DuckDB {
+func FindDuckDB(t testing.TB) DuckDB { return DuckDB{findProgram(t, "duckdb", "duckdb")} }
+
+func findProgram(t testing.TB, pkg, program string) string {
 	t.Helper()
 	cache, err := os.UserCacheDir()
 	require.NoError(t, err)
-	for _, name := range []string{filepath.Join(cache, "atmirror", "duckdb", "bin", "duckdb"), "duckdb"} {
+	for _, name := range []string{filepath.Join(cache, "atmirror", pkg, "bin", program), program} {
 		if bin, err := exec.LookPath(name); err == nil {
-			return DuckDB{bin}
+			return bin
 		}
 	}
-	Missing(t, "duckdb on PATH")
-	return DuckDB{}
+	Missing(t, program+" on PATH")
+	return ""
 }
 
 // Query runs a statement in a directory, and decodes its rows into a slice. It downloads no extension.

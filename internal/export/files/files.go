@@ -55,6 +55,8 @@ type Options struct {
 	// Zstd takes the place of Snappy. The files are a fifth smaller, for about 40% more of the command's
 	// CPU time, so choose it where the disk or the network is the limit. See journal/export.md.
 	Zstd bool
+	// Finished, if set, is given each file once it is closed, and may take it away.
+	Finished func(path string) error
 }
 
 // Summary is what an export holds, and where the feed goes on from it.
@@ -63,9 +65,8 @@ type Summary struct {
 	Cursor         string
 }
 
-// Write reads a node's frames to their end, into an empty directory. It calls
-// arrived for each. It returns once the files are on disk.
-func Write(dir string, frames io.Reader, o Options, arrived func()) (sum Summary, err error) {
+// Write reads a node's frames to their end, into an empty directory. It returns once the files are on disk.
+func Write(dir string, frames io.Reader, o Options) (sum Summary, err error) {
 	for _, name := range []string{RecordsDir, ReposDir} {
 		if err := os.Mkdir(filepath.Join(dir, name), 0o777); err != nil {
 			return sum, err
@@ -79,9 +80,10 @@ func Write(dir string, frames io.Reader, o Options, arrived func()) (sum Summary
 	pages, all := make(chan *export.Frame, 4*o.Workers), make([]*worker, o.Workers)
 	for i := range all {
 		all[i] = newWorker(dir, i, parquet.Compression(codec))
+		all[i].records.finished, all[i].repos.finished = o.Finished, o.Finished
 		group.Go(func() error { return all[i].run(pages, i == 0) })
 	}
-	sum.Cursor, err = export.Receive(frames, dir, arrived, func(frame *export.Frame) error {
+	sum.Cursor, err = export.Receive(frames, dir, func(frame *export.Frame) error {
 		select {
 		case pages <- frame:
 			return nil

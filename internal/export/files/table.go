@@ -19,10 +19,11 @@ const (
 
 // table is one worker's series of files in one directory. Rows are given column by column.
 type table struct {
-	prefix  string // of the files' paths
-	options []parquet.WriterOption
-	columns [][]parquet.Value // the rows in hand
-	bytes   int               // of those, and of the open row group
+	prefix   string // of the files' paths
+	options  []parquet.WriterOption
+	finished func(path string) error // may be nil
+	columns  [][]parquet.Value       // the rows in hand
+	bytes    int                     // of those, and of the open row group
 
 	file        *os.File
 	writer      *parquet.GenericWriter[any]
@@ -98,6 +99,9 @@ func (t *table) close() error {
 		return nil
 	}
 	err := errors.Join(t.writer.Close(), t.syncing.Wait(), t.file.Sync(), t.file.Close())
+	if err == nil && t.finished != nil {
+		err = t.finished(t.file.Name())
+	}
 	t.file = nil
 	return err
 }

@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/bucket"
+)
+
+const clustersDir = "clusters/"
+
+// Cluster is one that writes to an archive.
+type Cluster struct {
+	ID           string        `json:"id"`
+	Shards       int           `json:"shards"`
+	RestoredFrom string        `json:"restoredFrom,omitempty"`
+	Rewound      time.Duration `json:"rewound,omitempty"` // orders a mirror's clusters
+	// Since is when it first did, and ListedAt a time at which the archive had all its exclusions.
+	Since    time.Time `json:"since"`
+	ListedAt time.Time `json:"listedAt,omitzero"`
+}
+
+func (c *Cluster) key() string {
+	return fmt.Sprintf("%s%019d-%s%s", clustersDir, c.Rewound, c.ID, jsonSuffix)
+}
+
+func hasCluster(keys []string, id string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, "-"+id+jsonSuffix) })
+}
+
+// Claim succeeds if a cluster may write: the archive is new, or is its own, or was that of the cluster from which it was restored.
+func (a *Archive) Claim(ctx context.Context, c Cluster) error {
+	keys, err := bucket.Keys(ctx, a, clustersDir)
+	switch last := slices.Max(append(keys, "")); {
+	case err != nil || last == c.key():
+		return err
+	case len(keys) > 0 && !hasCluster(keys, c.ID) && !hasCluster(keys, c.RestoredFrom):
+		return fmt.Errorf("%s holds the backups of another mirror: give this one a folder of its own", a.Address)
+	case last > c.key():
+		return fmt.Errorf("%s has been taken over by a cluster that was restored later; if that is only a copy, give it a folder of its own, and delete the object %s", a.Address, last)
+	}
+	c.Since = time.Now().UTC()
+	return a.putJSON(ctx, c.key(), c)
+}
+
+// NoteListed records that the archive has had all of a cluster's exclusions as of a time. It returns when the cluster claimed it.
+func (a *Archive) NoteListed(ctx context.Context, c Cluster, at time.Time) (since time.Time, _ error) {
+	c.Since = at
+	if err := a.getJSON(ctx, c.key(), &c); err != nil && !errors.Is(err, ErrDamaged) {
+		return time.Time{}, err
+	}
+	c.ListedAt = at.UTC()
+	return c.Since, a.putJSON(ctx, c.key(), c)
+}
+
+// List is what an operator has ruled out.
+type List struct {
+	Erased       []string `json:"erased,omitempty"`
+	Untracked    []string `json:"untracked,omitempty"`
+	Blocked      []string `json:"blocked,omitempty"`
+	BlockedHosts []string `json:"blockedHosts,omitempty"`
+}
+
+// Add appends another's entries.
+func (l *List) Add(other List) {
+	l.Erased, l.Untracked = append(l.Erased, other.Erased...), append(l.Untracked, other.Untracked...)
+	l.Blocked, l.BlockedHosts = append(l.Blocked, other.Blocked...), append(l.BlockedHosts, other.BlockedHosts...)
+}
+
+func listsDir(cluster string) string { return "exclusions/" + cluster + "/" }
+
+// PutList replaces a shard's list with the one that read returns. read must confirm that this node leads the shard, in a Raft term.
+//
+// An upload that was given up may still arrive, so no list is written over another, and the highest name counts. A name is one above those that
+// were there before the lead was confirmed. The term, and a count of the leader's tries, order the lists that get the same number.
+func (a *Archive) PutList(ctx context.Context, cluster string, shard int, term, try uint64, read func() (List, error)) error {
+	dir := fmt.Sprintf("%s%04d/", listsDir(cluster), shard)
+	old, err := bucket.Keys(ctx, a, dir)
+	if err != nil {
+		return err
+	}
+	var number uint64
+	for _, key := range old {
+		digits, _, _ := strings.Cut(path.Base(key), "-")
+		n, _ := strconv.ParseUint(digits, 10, 64) // A stray object counts for nothing.
+		number = max(number, n)
+	}
+	list, err := read()
+	if err != nil {
+		return err
+	} else if err := a.putJSON(ctx, fmt.Sprintf("%s%012d-%012d-%012d%s", dir, number+1, term, try, jsonSuffix), list); err != nil {
+		return err
+	}
+	return a.Delete(ctx, old...)
+}
+
+// Exclusions returns the latest list of the mirror to which a cluster belongs, and a time at which it was complete.
+// That is zero if the archive never had the whole list.
+func (a *Archive) Exclusions(ctx context.Context, cluster string) (all List, at time.Time, _ error) {
+	keys, err := bucket.Keys(ctx, a, clustersDir)
+	if !hasCluster(keys, cluster) {
+		return all, at, err
+	}
+	// A cluster that died before it had listed every shard adds to its predecessor's list.
+	for i := len(keys) - 1; i >= 0 && at.IsZero(); i-- {
+		var c Cluster
+		if err := a.getJSON(ctx, keys[i], &c); err != nil {
+			return all, at, err
+		}
+		shards, err := a.addLists(ctx, &all, c.ID)
+		if err != nil || !c.ListedAt.IsZero() && shards < c.Shards {
+			return all, at, err
+		}
+		at = c.ListedAt
+	}
+	return all, at, nil
+}
+
+// addLists returns how many shards had one.
+func (a *Archive) addLists(ctx context.Context, all *List, cluster string) (shards int, _ error) {
+	keys, err := bucket.Keys(ctx, a, listsDir(cluster))
+	for i, key := range keys {
+		if i+1 < len(keys) && path.Dir(keys[i+1]) == path.Dir(key) {
+			continue
+		}
+		var list List
+		if err := a.getJSON(ctx, key, &list); errors.Is(err, fs.ErrNotExist) {
+			return 0, errors.New("the list of exclusions changed as it was read, so its cluster is still running: try again")
+		} else if err != nil {
+			return 0, err
+		}
+		all.Add(list)
+		shards++
+	}
+	return shards, err
+}

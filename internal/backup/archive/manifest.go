@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/bucket"
+)
+
+const (
+	// format is the version of this package's layout.
+	format     = 1
+	backupsDir = "backups/"
+	begunKey   = "begun" + jsonSuffix
+	idLayout   = "20060102T150405.000Z"
+	// sweptAtOnce bounds the keys that a sweep holds.
+	sweptAtOnce = 1000
+)
+
+// ID names a backup after its start. Later backups have higher ones, whatever the clocks say.
+type ID string
+
+// IDAt returns that of a backup which begins at a time.
+func IDAt(t time.Time) ID { return ID(t.UTC().Format(idLayout)) }
+
+// Next returns a higher one.
+func (id ID) Next() ID { return IDAt(id.time().Add(time.Millisecond)) }
+
+// time is zero if it is no ID.
+func (id ID) time() time.Time {
+	t, _ := time.Parse(idLayout, string(id))
+	return t
+}
+
+func (id ID) key() string { return backupsDir + string(id) + jsonSuffix }
+
+// Begun is a backup that may not be finished.
+type Begun struct {
+	ID      ID        `json:"id"`
+	Cluster string    `json:"cluster"`
+	Began   time.Time `json:"began"`
+	// Order tells the repeats of one command's request from other requests. A scheduled backup has none.
+	Order string `json:"order,omitempty"`
+}
+
+// Begin notes a backup's start.
+func (a *Archive) Begin(ctx context.Context, b Begun) error { return a.putJSON(ctx, begunKey, b) }
+
+// Begun returns the last such note, or zero.
+func (a *Archive) Begun(ctx context.Context) (b Begun, err error) {
+	if err = a.getJSON(ctx, begunKey, &b); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return Begun{}, nil
+	}
+	return b, err
+}
+
+// Manifest is a finished backup.
+type Manifest struct {
+	Format int `json:"format"`
+	Begun
+	Ended   time.Time     `json:"ended"`
+	Apps    []string      `json:"apps,omitempty"`
+	Rewound time.Duration `json:"rewound,omitempty"`
+	// Loss is what a salvage could not read.
+	Loss   json.RawMessage `json:"loss,omitempty"`
+	Shards []Chain         `json:"shards"`
+}
+
+// Finish writes a manifest.
+func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
+	m.Format, m.Ended = format, time.Now().UTC()
+	return a.putJSON(ctx, m.ID.key(), m)
+}
+
+// IDs lists the finished backups, oldest first.
+func (a *Archive) IDs(ctx context.Context) (ids []ID, _ error) {
+	keys, err := bucket.Keys(ctx, a, backupsDir)
+	for _, key := range keys {
+		if _, id := SplitAddress("/" + key); id.key() == key {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// Newest returns the last of those, or "".
+func (a *Archive) Newest(ctx context.Context) (ID, error) {
+	ids, err := a.IDs(ctx)
+	if len(ids) == 0 {
+		return "", err
+	}
+	return ids[len(ids)-1], nil
+}
+
+// Manifest reads one.
+func (a *Archive) Manifest(ctx context.Context, id ID) (*Manifest, error) {
+	m := new(Manifest)
+	if err := a.getJSON(ctx, id.key(), m); err != nil {
+		return nil, err
+	} else if m.Format > format {
+		return nil, fmt.Errorf("%s is in a newer format: run a newer version", id.key())
+	} else if m.ID != id || len(m.Shards) == 0 || slices.ContainsFunc(m.Shards, func(c Chain) bool { return len(c) == 0 }) {
+		return nil, fmt.Errorf("%w: %s does not describe it", ErrDamaged, id.key())
+	}
+	return m, nil
+}
+
+// AddressOf returns the address of one backup.
+func (a *Archive) AddressOf(id ID) string { return a.Address + "/" + id.key() }
+
+// SplitAddress undoes AddressOf. The address of a whole archive has no ID.
+func SplitAddress(address string) (archive string, id ID) {
+	id = ID(strings.TrimSuffix(path.Base(address), jsonSuffix))
+	if archive, found := strings.CutSuffix(address, "/"+id.key()); found && !id.time().IsZero() {
+		return archive, id
+	}
+	return address, ""
+}
+
+// Sweep deletes the backups that began before a time, but never the newest. Then it deletes the parts
+// that no backup needs, of those up to an ID. Later ones may be of a backup that is under way.
+func (a *Archive) Sweep(ctx context.Context, before time.Time, upTo ID) error {
+	ids, err := a.IDs(ctx)
+	if err != nil {
+		return err
+	}
+	needed := map[string]bool{}
+	for i, id := range ids {
+		m, err := a.Manifest(ctx, id)
+		if errors.Is(err, ErrDamaged) { // It cannot be restored, and so needs nothing.
+			m, err = &Manifest{Begun: Begun{Began: id.time()}}, nil
+		}
+		if err == nil && m.Began.Before(before) && i < len(ids)-1 {
+			m.Shards, err = nil, a.Delete(ctx, id.key())
+		}
+		if err != nil {
+			return err
+		}
+		for _, p := range slices.Concat(m.Shards...) {
+			needed[p.Dir] = true
+		}
+	}
+	var keys []string
+	for object, err := range a.List(ctx, shardsDir) {
+		dir := path.Dir(object.Key)
+		if id := idOfDir(dir); !needed[dir] && id <= upTo && !id.time().IsZero() {
+			keys = append(keys, object.Key)
+		}
+		if err == nil && len(keys) == sweptAtOnce {
+			keys, err = keys[:0], a.Delete(ctx, keys...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.Delete(ctx, keys...)
+}

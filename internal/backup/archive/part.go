@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/bucket"
+)
+
+const (
+	shardsDir = "shards/"
+	// doneName sorts before the pieces, and so is deleted first.
+	doneName  = "/done" + jsonSuffix
+	smallName = "/small"
+	largeName = "/large"
+)
+
+// Part is one shard's export, cut in two after its small rows. The next backup of changes reads only those.
+type Part struct {
+	Dir   string    `json:"dir"`
+	Began time.Time `json:"began"`
+	// Erasures is how many of the shard's erasures, in that cluster, have left nothing in it.
+	Cluster  string `json:"cluster"`
+	Erasures uint32 `json:"erasures,omitempty"`
+	// Applied is the last Raft entry in it.
+	Applied    uint64 `json:"applied"`
+	DataFormat int    `json:"dataFormat"`
+	Small      Stream `json:"small"`
+	Large      Stream `json:"large"`
+}
+
+// Bytes is its size.
+func (p *Part) Bytes() int64 { return p.Small.Bytes + p.Large.Bytes }
+
+// Chain is a whole part, and then those with the changes since.
+type Chain []Part
+
+// Last returns the newest.
+func (c Chain) Last() *Part { return &c[len(c)-1] }
+
+func shardDir(shard int) string { return fmt.Sprintf("%s%04d/", shardsDir, shard) }
+
+// NewDir returns a place for one try at a shard's part of a backup. Two nodes never write to the same.
+func NewDir(shard int, id ID) string { return shardDir(shard) + string(id) + "." + rand.Text()[:8] }
+
+func idOfDir(dir string) ID { return ID(strings.TrimSuffix(path.Base(dir), path.Ext(dir))) }
+
+// WritePart stores what write writes, and fills in the streams of the chain's last part. write calls cut after the small rows.
+func (a *Archive) WritePart(ctx context.Context, chain Chain, write func(w io.Writer, cut func() error) error) (err error) {
+	p := chain.Last()
+	out := &struct{ *streamWriter }{a.newStreamWriter(ctx, p.Dir+smallName)}
+	open := &p.Small
+	err = write(out, func() (err error) {
+		p.Small, err = out.close(nil)
+		out.streamWriter, open = a.newStreamWriter(ctx, p.Dir+largeName), &p.Large
+		return err
+	})
+	if *open, err = out.close(err); err == nil {
+		return a.putJSON(ctx, p.Dir+doneName, chain)
+	} else if keys, err := bucket.Keys(ctx, a, p.Dir+"/"); err == nil {
+		_ = a.Delete(ctx, keys...) // Otherwise a later sweep does.
+	}
+	return err
+}
+
+// PartReader reads a part's export.
+type PartReader struct {
+	io.Reader
+	small, large *streamReader
+}
+
+// ReadPart makes no request before it must. Close the reader.
+func (a *Archive) ReadPart(ctx context.Context, p Part) *PartReader {
+	r := &PartReader{small: a.newStreamReader(ctx, p.Dir+smallName, p.Small), large: a.newStreamReader(ctx, p.Dir+largeName, p.Large)}
+	r.Reader = io.MultiReader(r.small, r.large)
+	return r
+}
+
+// CheckSmall reads the rest of the small rows, and checks their sum.
+func (r *PartReader) CheckSmall() error {
+	_, err := io.Copy(io.Discard, r.small)
+	return err
+}
+
+// Check reads all the rest, and checks both sums.
+func (r *PartReader) Check() error {
+	_, err := io.Copy(io.Discard, r.Reader)
+	return err
+}
+
+// Close ends its download.
+func (r *PartReader) Close() {
+	r.small.close()
+	r.large.close()
+}
+
+// Stored is the bytes in the pieces of each of one shard's parts, by directory. Those that are not done are left out.
+type Stored map[string]int64
+
+// Stored lists a shard's objects.
+func (a *Archive) Stored(ctx context.Context, shard int) (Stored, error) {
+	stored := Stored{}
+	for object, err := range a.List(ctx, shardDir(shard)) {
+		dir := path.Dir(object.Key)
+		if _, done := stored[dir]; err != nil {
+			return nil, err
+		} else if done {
+			stored[dir] += object.Size
+		} else if object.Key == dir+doneName {
+			stored[dir] = 0
+		}
+	}
+	return stored, nil
+}
+
+// Has reports whether no piece of a chain is missing.
+func (s Stored) Has(chain Chain) bool {
+	for _, p := range chain {
+		if s[p.Dir] != p.Bytes() {
+			return false
+		}
+	}
+	return true
+}
+
+// Finished returns what an earlier try has made of a backup's shard, or nil.
+func (a *Archive) Finished(ctx context.Context, stored Stored, id ID) (chain Chain, _ error) {
+	for _, dir := range slices.Sorted(maps.Keys(stored)) {
+		if idOfDir(dir) != id {
+			continue
+		} else if err := a.getJSON(ctx, dir+doneName, &chain); err == nil && stored.Has(chain) {
+			return chain, nil
+		} else if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// Predates reports whether a part may hold an account that a cluster erased under a number.
+func (p *Part) Predates(cluster string, erasure uint32) bool {
+	return p.Cluster != cluster || p.Erasures < erasure
+}
+
+// Holds reports whether any object of a shard may hold such an account. Later backups know no fewer erasures, so the oldest decides.
+func (a *Archive) Holds(ctx context.Context, shard int, cluster string, erasure uint32) (bool, error) {
+	var cleared string
+	for object, err := range a.List(ctx, shardDir(shard)) {
+		dir := path.Dir(object.Key)
+		var chain Chain
+		switch {
+		case err != nil:
+			return true, err
+		case dir == cleared:
+			continue
+		case cleared != "" && idOfDir(dir) != idOfDir(cleared):
+			return false, nil
+		case object.Key != dir+doneName:
+			return true, nil
+		}
+		if err := a.getJSON(ctx, object.Key, &chain); err != nil || len(chain) == 0 || chain.Last().Predates(cluster, erasure) {
+			return true, err
+		}
+		cleared = dir
+	}
+	return false, nil
+}

@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// Each shard's leader keeps that shard's exclusions in the archive, so that no restore undoes an order. It is
+// asked to by the node that takes an order, after the commit, and every minute by the node that keeps the schedule.
+const (
+	// listWait is how long an order waits for the archive.
+	listWait = 5 * time.Second
+	// relistEvery mends a list that somebody has deleted.
+	relistEvery = time.Hour
+)
+
+// ErrNotListed means that an order is in force, but that the archive does not have it yet.
+var ErrNotListed = errors.New("the order is in force, but has not reached the backups' store, so a restore could undo it; the mirror keeps trying")
+
+// listed is what this node last uploaded for a shard.
+type listed struct {
+	turn  *semaphore.Weighted // guards the rest
+	tries uint64
+	lead  *replica.Lead
+	to    string
+	sum   [sha256.Size]byte
+	at    time.Time
+}
+
+// SaveOrders returns once the archive has the exclusions of some shards, or at once if there is no schedule.
+func (s *Source) SaveOrders(ctx context.Context, shards ...int) error {
+	if !s.scheduled.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listWait)
+	defer cancel()
+	requests := map[int]string{}
+	for _, shard := range shards {
+		requests[shard] = s.schedule.To
+	}
+	if _, err := s.listing.CallEach(ctx, requests); err != nil {
+		return fmt.Errorf("%w (%s)", ErrNotListed, err.Error())
+	}
+	return nil
+}
+
+func (s *Source) keepLists(ctx context.Context) {
+	for pause := time.Duration(0); syncx.Sleep(ctx, pause); {
+		err := s.saveLists(ctx)
+		s.note(func(st *Status) { st.ListError = textOf(err) })
+		if pause = min(lookEvery, s.schedule.Every); err != nil {
+			pause = min(pause, listWait)
+		}
+	}
+}
+
+func (s *Source) saveLists(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lookEvery)
+	defer cancel()
+	began := time.Now()
+	a, err := s.archive(ctx, s.schedule.To)
+	if err != nil {
+		return err
+	} else if err := a.Claim(ctx, s.asWriter()); err != nil {
+		return err
+	} else if _, err := s.listing.CallAll(ctx, a.Address); err != nil {
+		return err
+	}
+	since, err := a.NoteListed(ctx, s.asWriter(), began)
+	if err == nil {
+		s.note(func(st *Status) { st.claimed = since })
+	}
+	return err
+}
+
+func (s *Source) saveList(ctx context.Context, shard int, to string) error {
+	entry, _ := s.lists.LoadOrStore(shard, &listed{turn: semaphore.NewWeighted(1)})
+	last := entry.(*listed)
+	if err := last.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer last.turn.Release(1)
+	lead := s.cluster.Replicas().Lead(uint16(shard))
+	_, sum, err := s.readList(ctx, lead, shard)
+	if err != nil || last.lead == lead && last.to == to && last.sum == sum && time.Since(last.at) < relistEvery {
+		return err
+	}
+	a, err := s.archive(ctx, to)
+	if err != nil {
+		return err
+	} else if err := a.Claim(ctx, s.asWriter()); err != nil {
+		return err
+	}
+	last.tries, last.lead = last.tries+1, nil // A try that fails may still arrive.
+	err = a.PutList(ctx, s.cluster.ID(), shard, lead.Term(), last.tries, func() (list archive.List, err error) {
+		list, sum, err = s.readList(ctx, lead, shard)
+		return list, err
+	})
+	if err == nil {
+		last.lead, last.to, last.sum, last.at = lead, to, sum, time.Now()
+	}
+	return err
+}
+
+func (s *Source) readList(ctx context.Context, lead *replica.Lead, shard int) (list archive.List, sum [sha256.Size]byte, err error) {
+	names := map[store.Exclusion]*[]string{store.Erased: &list.Erased, store.Untracked: &list.Untracked, store.Hidden: &list.Blocked, store.HiddenHost: &list.BlockedHosts}
+	last := store.Hidden
+	if shard == 0 { // The others follow its hosts.
+		last = store.HiddenHost
+	}
+	err = s.readCurrent(ctx, lead, shard, func(v store.View) error {
+		entries, err := v.Exclusions(store.Excluded{}, last, math.MaxInt)
+		for _, e := range entries {
+			*names[e.In] = append(*names[e.In], e.Name)
+		}
+		return err
+	})
+	text, _ := json.Marshal(list) // Strings always marshal.
+	return list, sha256.Sum256(text), err
+}

@@ -1,0 +1,142 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	// patience is how long a request may take with its retries, or a download may be silent.
+	patience = 30 * time.Second
+	// slowestUpload, in bytes a second, gives a Put more time by its size.
+	slowestUpload = 256 << 10
+	maxDeleted    = 1000 // in one request
+)
+
+var errSilent = errors.New("the store has fallen silent")
+
+type s3Bucket struct {
+	client       *s3.Client
+	name, prefix string
+}
+
+// Open makes no request.
+func Open(ctx context.Context, address string) (Bucket, error) {
+	address, err := Clean(address)
+	if err != nil {
+		return nil, err
+	}
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"), config.WithLogger(logging.Nop{}))
+	if err != nil {
+		return nil, err
+	}
+	b := &s3Bucket{client: s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.UsePathStyle = o.BaseEndpoint != nil // Few stores but Amazon's have a host name for each bucket.
+	})}
+	b.name, b.prefix, _ = strings.Cut(address[len(scheme):]+"/", "/")
+	return b, nil
+}
+
+func (b *s3Bucket) Put(ctx context.Context, key string, body io.ReadSeeker) error {
+	size, err := body.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = body.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(size/slowestUpload)*time.Second)
+	defer cancel()
+	// The store checks the body by the SDK's CRC. To sign it too would take a second pass of SHA-256.
+	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: body},
+		s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	return err
+}
+
+func (b *s3Bucket) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer silence.Stop()
+	in := &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + key)}
+	if offset > 0 {
+		in.Range = new(fmt.Sprintf("bytes=%d-", offset))
+	}
+	out, err := b.client.GetObject(ctx, in)
+	if err == nil {
+		return &download{out.Body, silence, cancel}, nil
+	}
+	defer cancel(nil)
+	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	}
+	return nil, cmp.Or(context.Cause(ctx), err)
+}
+
+// download counts only the time for which its reader waits.
+type download struct {
+	body    io.ReadCloser
+	silence *time.Timer
+	cancel  func(error)
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	d.silence.Reset(patience)
+	defer d.silence.Stop()
+	return d.body.Read(p)
+}
+
+func (d *download) Close() error {
+	defer d.cancel(nil)
+	return d.body.Close()
+}
+
+func (b *s3Bucket) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix)}); pages.HasMorePages(); {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			page, err := pages.NextPage(ctx)
+			if cancel(); err != nil {
+				yield(Object{}, err)
+				return
+			}
+			for _, o := range page.Contents {
+				key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
+				if isFolder := key == "" || strings.HasSuffix(key, "/"); !isFolder && !yield(Object{key, aws.ToInt64(o.Size)}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (b *s3Bucket) Delete(ctx context.Context, keys ...string) error {
+	for chunk := range slices.Chunk(keys, maxDeleted) {
+		request := &types.Delete{Quiet: new(true)}
+		for _, key := range chunk {
+			request.Objects = append(request.Objects, types.ObjectIdentifier{Key: new(b.prefix + key)})
+		}
+		ctx, cancel := context.WithTimeout(ctx, 4*patience)
+		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: request})
+		if cancel(); err != nil {
+			return err
+		} else if len(out.Errors) > 0 {
+			return fmt.Errorf("deleting %s: %s", aws.ToString(out.Errors[0].Key), aws.ToString(out.Errors[0].Message))
+		}
+	}
+	return nil
+}

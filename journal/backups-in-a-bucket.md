@@ -1,0 +1,43 @@
+# Backups in a bucket
+
+**Problem.** A backup was one stream through one command: 12 hours for 8.5 TB, begun again from nothing if the command died. A backup of changes first read its whole chain from a local disk.
+Nothing kept a schedule, and a restore undid every erasure that the operator had not exported by hand.
+
+## The layout
+
+| Question | Options | Choice |
+|---|---|---|
+| How a shard of 133 GB is stored | A multipart upload; plain objects of 8 MB | Plain objects. A multipart upload has 10,000 parts, so its buffers grow with the shard. An abandoned one is in no listing, and would keep an erased person unseen. A whole backup is a million requests, about $5 at Amazon. |
+| How a backup names its base | By the base's manifest; by listing every part that it needs | The list. Any manifest can then be deleted, retention is a mark and sweep, and one shard can begin a new chain while the others go on. That made a lost object, `trust-disk` and a salvage all the same case. |
+| Who compares the small rows | The command; the shard's node | The node. They are a stream of their own, so it reads no record of the base, and still checks a whole checksum. |
+| The library | minio-go; the AWS SDK | The SDK, since "the usual credentials" are by definition what it finds. |
+
+## Who keeps the schedule
+
+| Option | |
+|---|---|
+| A record in the membership group | A restored cluster has a new membership, and so no schedule until someone orders one. Its erasures would miss the folder, and the next restore would undo them. |
+| A row in the first shard | Every erasure would need that shard, even on a mirror without backups. |
+| **Each node's settings, kept by the first shard's leader** (kept) | What is due, and how far a backup has come, is read from the bucket. Nothing is agreed. Nodes that differ raise an alert. |
+
+The price is that a copy for tests, started with the same settings, takes the folder over. We found no rule that tells it from a true successor. Letting a living predecessor win would let
+an old cluster that comes back stop the real one. So the later restore wins, and the loser says so at each order.
+
+A shard takes 20 minutes at full size, and a lead can move more often. So an upload outlives its caller by 20 s, and a finished one is found again in the bucket.
+
+## The exclusions
+
+One object for the whole list would need every shard for each order. A log of orders would need an order among nodes. So each shard's leader uploads its own list, which is derived from its rows, and can always be made again.
+It is never written over: a request that timed out can still arrive, after a newer one.
+
+An order waits for the upload, and fails after 5 s although it is in force. Success would promise what a restore could undo. Waiting before the commit would let a dead store block an erasure.
+
+A restore cannot know whether the mirror went on with another folder. So the mirror dates the list every minute, and a list that is over an hour old needs the operator's word.
+
+Whether a person has left the backups is not judged by dates. Each part has its shard's count of erasures, and each erased account its number.
+
+## Left
+
+- A salvage passes through the command, one shard after another.
+- A sweep reads every manifest. With hourly backups for 14 days that is about 450 MB an hour, by arithmetic.
+- A bit that flips in a stored record is found only by `restore --check` or by a restore.
