@@ -16,8 +16,8 @@ func (r *Repo) AwaitKey(w World) {
 		return
 	}
 	r.Class = Backfill
-	// An entry from a log that is read in order counts only once all of it has been read.
-	unconfirmed := r.Origin == Unresolved || r.Origin == FromExport && !w.DirectoryPartial
+	// An entry from a log that is read in order counts only once all of it has been read, or a lookup agrees.
+	unconfirmed := r.Origin == Unresolved || r.Origin == FromExport && !w.DirectoryPartial && r.ResolvedAt == 0
 	if w.AwaitsExport() && unconfirmed && r.Known && r.Rev == 0 && !r.isWeb() {
 		r.Class = Keyless
 	}
