@@ -45,7 +45,27 @@ func (c *stateRow) fields(s *actor.State) {
 	if c.has(s.Root != atp.CID{}) {
 		link(&c.codec, &s.Root)
 	}
-	someTexts(c, &s.Commit)
+	c.commit(s)
+}
+
+// A usual commit's block ends with its root between these.
+const beforeRoot, afterRoot = "\x64data\xd8\x2a\x58\x25\x00", "\x64prev\xf6\x67version\x03"
+
+// commit leaves that end out, since the row has the root already.
+func (c *stateRow) commit(s *actor.State) {
+	start, usual := "", false
+	if cut := len(s.Commit) - len(beforeRoot) - len(s.Root) - len(afterRoot); cut >= 0 {
+		end := append(append(append(make([]byte, 0, 64), beforeRoot...), s.Root[:]...), afterRoot...)
+		start, usual = s.Commit[:cut], s.Commit[cut:] == string(end)
+	}
+	switch {
+	case !c.has(usual):
+		someTexts(c, &s.Commit)
+	case c.writing:
+		texts(&c.codec, &start)
+	default:
+		s.Commit = string(c.readBytes()) + beforeRoot + string(s.Root[:]) + afterRoot
+	}
 }
 
 // has writes whether the next field is set, or reads that.
