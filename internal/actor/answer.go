@@ -8,16 +8,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// An answer to a lookup can come before the held identity. Either its server is behind, or the directory
-// has removed an operation, or a DID without a log has returned to an old key. The answer is the same
-// in each case, so once maxLag has passed two others are heard:
-//
-//   - The export, which either still has the held operation or does not.
-//   - If that cannot say, the host that the answer names, by the key of its newest commit.
-
-// longLag is how long after a change an answer may go back with only an older commit to bear it out.
-const longLag = time.Hour
-
 // ErrOutdated is an answer to a lookup that cannot be put in order yet.
 var ErrOutdated = errors.New("its sources disagree about its key or its host")
 
@@ -110,107 +100,9 @@ func (r *Repo) isLater(w World, a *Answer) bool {
 
 func (s *State) isDated() bool { return s.Origin != FromDocument && s.OperatedAt != 0 }
 
-// isContested reports whether an answer is out of order for longer than a replica's lag explains.
-func (r *Repo) isContested(w World, a *Answer) bool {
-	return !recent(w, r.ChangedAt) && !r.isLater(w, a)
-}
-
 // hasOlderHandle reports whether a log agrees with the held identity but for the handle, and ends before it.
 func (r *Repo) hasOlderHandle(a *Answer) bool {
 	return !a.differs(r.held()) && a.Handle != r.Handle && a.made() != 0 && a.made() < r.OperatedAt
-}
-
-// SoughtInExport returns the operation that the export must be asked about before an answer is taken, if any.
-func (r *Repo) SoughtInExport(w World, a *Answer) (Operation, bool) {
-	op := Operation{Identity: r.held(), Made: r.OperatedAt}
-	if r.isContested(w, a) {
-		op.Handle = "" // It may be from a later document.
-		return op, r.isDated()
-	}
-	return op, r.isDated() && r.hasOlderHandle(a) && !r.Gone() && !recent(w, r.OperatedAt+w.Ahead)
-}
-
-// Witness returns the host whose newest commit must be read after that, if any.
-func (r *Repo) Witness(w World, a *Answer) (host string) {
-	if !r.isContested(w, a) || !a.isUsable() || r.goesBack(a) && (a.Export == ExportHas || a.Export == ExportLacks) {
-		return ""
-	}
-	return a.Host
-}
-
-// witnessDecides reports whether its word is enough for the answer. A host that the account has left can go on signing with the key that it had.
-func (r *Repo) witnessDecides(w World, a *Answer) bool {
-	neverExported := w.VouchedUntil == 0 || r.OperatedAt == 0 && r.DirectorySeq == 0
-	disowned := r.Said != "" && r.Said != Desynchronized && r.Takedowns == "" && !r.Tombstoned
-	return a.Host == r.Host || disowned && (!r.goesBack(a) || neverExported && !r.Check) || r.nothingBacksHeld(w, a)
-}
-
-// nothingBacksHeld reports whether the export, although it has not denied the held identity, has failed to show it when it should.
-func (r *Repo) nothingBacksHeld(w World, a *Answer) bool {
-	switch {
-	case r.Tombstoned && (r.ChangedAt.Add(longLag) <= w.Now || w.VouchedUntil == 0 && r.isDated() && a.Export == ExportUnknown):
-		return true // A living account would stay purged, and a wrong guess brings no replaced key back.
-	case r.Origin != FromDocument:
-		return a.Export == ExportEnds && r.DirectorySeq != 0
-	case r.OperatedAt == 0:
-		return a.made() == 0 && !a.LogFailed // The DID has nothing but documents.
-	}
-	return r.followed(w) && r.ChangedAt > w.VouchedFrom.Add(maxLag) && w.ExportedUntil+w.Ahead > r.ChangedAt.Add(dateMargin)
-}
-
-func (r *Repo) orderOfAnswer(w World, a *Answer) order {
-	if r.isLater(w, a) {
-		return later
-	}
-	// To overrule an answer is to go on with the held key. A did:web has nothing but its document to speak for that.
-	overruled, back := unordered, r.goesBack(a)
-	if back && !r.isWeb() && !r.mayMissLater(w, a) && (!r.Tombstoned || r.Key == "" || a.Export == ExportHas) {
-		overruled = earlier
-	}
-	wouldShow := a.made() != 0 || r.followed(w) && r.Origin != FromDocument // a return, as an operation
-	switch {
-	case recent(w, r.ChangedAt):
-		if wouldShow && r.Origin != FromDocument {
-			return overruled
-		}
-		return unordered
-	case back && a.Export == ExportHas:
-		return overruled
-	case back && a.Export == ExportLacks:
-		return later
-	case !a.isUsable(): // No host can bear it out.
-		if back && (wouldShow || a.LogFailed) {
-			return overruled
-		}
-		return later
-	}
-	switch order, bearsOut := r.orderByWitness(w, a); {
-	case bearsOut && r.witnessDecides(w, a):
-		return order
-	case bearsOut && back && r.copyLacks(a.Key):
-		return rivalled
-	case !bearsOut && (a.Head != nil || a.Refused || wouldShow && (a.Host == r.Host || w.VouchedUntil == 0 || w.exportIsUp())):
-		return overruled
-	}
-	return unordered
-}
-
-// orderByWitness reports false if the witness does not bear the answer out.
-func (r *Repo) orderByWitness(w World, a *Answer) (order, bool) {
-	head := a.Head
-	switch {
-	case head != nil && a.Host != r.Host && !r.goesBack(a) && !r.HasLeft(a.Host) && string(head.Block) == r.Commit:
-		return later, true // An idle account has taken its last commit along.
-	case head == nil || head.DID != r.DID || head.Verify(a.Key) != nil:
-		return rivalled, r.isWeb() && (a.Refused && r.copyLacks(a.Key) || head != nil && r.isDisavowedBy(*head, a.Key))
-	case head.Rev > r.Rev, r.Tombstoned && head.Rev == r.Rev, r.ChangedAt != 0 && At(head.Rev.Time())+w.Ahead > r.ChangedAt.Add(dateMargin):
-		return later, true
-	case (head.Rev == r.Rev || a.Host == r.Host) && r.ChangedAt.Add(longLag) <= w.Now:
-		return later, true // A host need not sign anew when the key changes.
-	case r.isDisavowedBy(*head, a.Key):
-		return rivalled, true
-	}
-	return unordered, true
 }
 
 // takesHandle reports whether a later answer's handle is later too.

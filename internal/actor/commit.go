@@ -160,6 +160,9 @@ func (r *Repo) advance(w World, c verify.Commit) {
 		r.poll(w)
 	}
 	r.Rev, r.Root, r.Commit = c.Rev, c.Data, string(c.Block)
+	if r.Seen <= r.Rev {
+		r.Seen = 0
+	}
 	r.Standing, r.Rival = Unconfirmed, 0
 	r.ParkFailures, r.Review = 0, r.Inbox > 0
 	r.catchUp()

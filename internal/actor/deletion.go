@@ -6,16 +6,16 @@ import "time"
 // tell of the move. So a purge, which apps cannot undo, waits until the directory has come to the time of the denial.
 
 func (r *Repo) toldOfDeletion(w World) {
-	if r.Witnesses&ByStream == 0 && r.Said != Deleted && r.Loaded() {
+	if r.Witnesses&byStream == 0 && r.Said != Deleted && r.Loaded() {
 		r.DeniedAt = w.Now
 	}
-	r.Witnesses |= ByStream
+	r.Witnesses |= byStream
 }
 
 // deletionIsWitnessed reports whether two parties agree that a loaded account is gone. A DID that names no host is one.
 func (s *State) deletionIsWitnessed() bool {
 	if s.Host == "" {
-		return s.Loaded() && s.Said != "" && s.Witnesses&ByStream != 0
+		return s.Loaded() && s.Said != "" && s.Witnesses&byStream != 0
 	}
 	return s.Loaded() && s.Said == Deleted && !s.Check && s.Witnesses != 0
 }

@@ -103,7 +103,7 @@ func (s *State) adoptTestimony(old OldRow) {
 		s.Heard = heardBadRow
 	}
 	if old.SaidDeleted || s.Heard == Deleted && (old.Format == 2 || s.Host == "") {
-		s.Witnesses = ByStream
+		s.Witnesses = byStream
 	}
 	if old.Disavowed && !old.Doubted {
 		s.Standing = Disavowed

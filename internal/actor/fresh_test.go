@@ -244,3 +244,23 @@ func TestACommitThatOvertakesOneWhichAwaitsTheExportCausesNoFetch(t *testing.T) 
 	d.run(time.Minute)
 	d.told("commit 1", "commit 2")
 }
+
+func TestAnAnnouncedChangeThatALogHasDatedGetsOneMoreLook(t *testing.T) {
+	d := newDirectoryRig(t, false)
+	d.sweep(10)
+	d.lookups = 0
+	d.change(func(a *account) { a.id.Handle = "two.test" })
+	d.do(func() { d.AnnouncedOn(d.w, d.w.Now) })
+	d.run(time.Hour)
+	require.Equal(t, "two.test", d.Handle)
+	require.Equal(t, 2, d.lookups)
+}
+
+func TestALookupThatAgreesWithAnUnfinishedExportEndsTheWaitForAKey(t *testing.T) {
+	d := newDirectoryRig(t, true)
+	d.nextEntry()
+	d.list()
+	require.Equal(t, Keyless, d.Class)
+	d.do(d.refresh)
+	require.Equal(t, Backfill, d.Class)
+}

@@ -97,7 +97,11 @@ func (r *Repo) nextLookup(w World) (at Time) {
 			}
 		}
 	}
-	if !r.followed(w) {
+	switch {
+	case r.followed(w):
+	case r.showedAnnounced():
+		firstAfter(r.AnnouncedAt, maxLag) // It may have been another operation of the same seconds.
+	default:
 		firstAfter(r.AnnouncedAt, looksAfterEvent...)
 	}
 	if !r.held().isUsable() && (!r.followed(w) && (r.Loaded() || w.Chosen) || r.Loaded() && r.Witnesses != 0) {

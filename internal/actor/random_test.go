@@ -28,7 +28,12 @@ func TestAnyHistoryIsSafeAndConverges(t *testing.T) {
 			g.sweep(600)
 			g.inStep()
 			require.Equal(t, fetches, g.fetches, "it is fetched although it is in step")
-			require.LessOrEqual(t, g.lookups, lookups+3, "some of looksAfterChange")
+			for _, look := range looksAfterChange { // They are what notices a removed operation.
+				if at := g.ChangedAt.Add(look); g.FormerKeys+g.FormerHosts != "" && g.w.Now.Add(-600*time.Minute) < at && at <= g.w.Now {
+					lookups++
+				}
+			}
+			require.LessOrEqual(t, g.lookups, lookups+1)
 		})
 	}
 }

@@ -113,7 +113,7 @@ type State struct {
 	Class     Class   // of the first fetch
 	Behind    bool    // the chain is broken; cleared once Rev reaches Seen and Hint
 	Forced    bool    // the operator asked for a fetch
-	Seen      atp.Rev // the highest correctly signed revision met
+	Seen      atp.Rev // the highest correctly signed revision met, until Rev reaches it
 	Hint      atp.Rev // an unsigned claim of a higher revision
 	HintAt    Time    // when the stream has had its chance to deliver Hint
 	HintHead  atp.ShortCID
@@ -166,7 +166,6 @@ type World struct {
 	Seeding       bool // another mirror offers first fetches
 	LastApp       uint32
 
-	ExportCurrent bool // the directory's export was at its end a moment ago
 	ExportedUntil Time // the directory's date for the newest entry that the shard has taken
 	// DirectoryPartial says that the log's older entries are still to come, newest first.
 	DirectoryPartial bool

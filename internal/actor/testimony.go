@@ -63,7 +63,7 @@ type Witnesses uint8
 
 // The witnesses.
 const (
-	ByStream   Witnesses = 1 << iota // the latest event announced the deletion
+	byStream   Witnesses = 1 << iota // the latest event announced the deletion
 	byListing                        // the host's listing calls it deleted, or lacks it
 	byPatience                       // the host has denied it for denialLasts
 )
@@ -96,22 +96,8 @@ const (
 	heardBadRow   = "\xffb" // its row may be wrong
 )
 
-// IsRoutine reports whether nobody has called the account anything but active.
-func (s *State) IsRoutine() bool {
-	return s.Active() && (s.Heard == "" || s.Heard == heardNothing || s.Heard == heardBadRow)
-}
-
 // isPolled reports whether the host is to be asked only because no listing has reached the account.
 func (s *State) isPolled() bool { return s.Heard == heardNothing }
-
-// MayBeDisowned reports whether a host that evades a question about a loaded account is to be compared with its other accounts.
-// silent says that it has no status method, and so does not count as failing.
-func (s *State) MayBeDisowned(w World, silent bool) bool {
-	const beforeHiding, beforePurge = 2, 7 // failures: 3 s, and two minutes
-	lasts := func(failures uint8) bool { return silent || s.CheckFailures >= failures }
-	unswept := w.Chosen || s.Heard == heardBadRow && s.Witnesses == 0 && lasts(beforeHiding) || s.Witnesses&ByStream != 0 && lasts(beforePurge)
-	return s.Loaded() && (s.Omitted() || unswept)
-}
 
 // DenialMatters reports whether the host's next denial would be news, or may purge the account.
 func (s *State) DenialMatters(w World) bool {
@@ -157,7 +143,7 @@ func (r *Repo) moved(w World) {
 	if r.Said == Deleted && r.Status != Deleted {
 		r.Said, r.DeniedAt = Deactivated, 0
 	}
-	switch r.Witnesses &= ByStream; {
+	switch r.Witnesses &= byStream; {
 	case r.Tombstoned:
 		r.Check = false
 	case r.Host == "":

@@ -34,14 +34,6 @@ func (r *Repo) Vanished() {
 // Omitted reports whether the host's whole listings keep leaving the account out.
 func (s *State) Omitted() bool { return s.Omissions >= lastingOmission }
 
-// Disowned is what it means that the host will neither list nor confirm the account. It reports false if that is no news.
-func (s *State) Disowned() (Claim, bool) {
-	if s.Witnesses&ByStream != 0 {
-		return Claim{Status: Deleted}, true
-	}
-	return Claim{Status: Deactivated}, s.Said == ""
-}
-
 // Vouched takes a row in which a relay lists the account as active.
 func (r *Repo) Vouched(w World) {
 	if r.Known || r.Rev != 0 || !r.Active() || r.ignores(w) {

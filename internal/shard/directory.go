@@ -37,7 +37,6 @@ type directoryState struct {
 
 	until   moment // the directory's date for the newest entry
 	heardAt moment // when the export last brought anything
-	endedAt moment // when it was last at its end
 
 	gapAt, vouchedFrom, vouchedUntil moment
 	polledAt, atRestAt               moment
@@ -75,7 +74,7 @@ func (l *Leader) loadDirectory(h store.Header) {
 
 func (d *directoryState) describe(w *actor.World) {
 	w.DirectoryRead, w.DirectoryPartial = d.read.Load(), d.partial.Load()
-	w.ExportCurrent, w.ExportedUntil = w.Now < d.endedAt.get().Add(exportLapses), d.until.get()
+	w.ExportedUntil = d.until.get()
 	w.GapAt, w.VouchedFrom, w.VouchedUntil = d.gapAt.get(), d.vouchedFrom.get(), d.vouchedUntil.get()
 	w.JumpRepos, w.ExportAwaited = d.jumpRepos.Load(), d.awaitsExport(w.Now, w.Chosen)
 	w.PolledAt, w.AtRestAt = d.polledAt.get(), d.atRestAt.get()
@@ -95,9 +94,7 @@ func (l *Leader) Export(ctx context.Context, entries []Exported, read, partial b
 		return err
 	}
 	w := l.world()
-	if d.heardAt.set(w.Now); read {
-		d.endedAt.set(w.Now)
-	}
+	d.heardAt.set(w.Now)
 	if last := len(entries) - 1; last >= 0 && !entries[last].Earlier {
 		d.until.set(min(entries[last].Made, w.Wall())) // A date in the future vouches for nothing to come.
 	}

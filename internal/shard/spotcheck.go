@@ -51,7 +51,7 @@ func (c *spotChecks) fail() {
 func (r *repo) checkOldKey(w actor.World) {
 	l := r.l
 	mayBeStalled := l.directory.mayBeStalled.Load()
-	if w.ExportCurrent && !mayBeStalled || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
+	if w.Now < w.PolledAt.Add(spotAge) && !mayBeStalled || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
 		return
 	}
 	readAt := max(r.KeyReadAt(w), w.PolledAt, l.clock.start)

@@ -29,68 +29,45 @@ func (j *Job) check(state *actor.State) func(*actor.Repo) {
 	return j.verdict(state, epoch, claim, by, err)
 }
 
+func replyOf(s hosts.RepoStatus, err error) actor.Reply {
+	return actor.Reply{Claim: ClaimOf(s), Err: err, Silent: errors.Is(err, hosts.ErrNoAnswer), Evasive: hosts.IsEvasion(err)}
+}
+
 func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
-	if state.Loaded() && state.IsRoutine() && !state.Omitted() {
+	if state.NeedsOnlyConfirming() {
 		if status, byExport, answered := j.turn.StillActive(j.ctx, j.did, state.Rev); answered && byExport {
 			return ClaimOf(status), actor.ByExport, nil
 		} else if answered {
 			return ClaimOf(status), actor.ByHost, nil
 		}
 	}
-	status, err := j.turn.Status(j.ctx, j.did, state.Claimed)
-	other, silent := ClaimOf(status), errors.Is(err, hosts.ErrNoAnswer)
-	if (silent || err == nil && other.Active) && state.RefusalIsOld(j.shard.World(), other.Rev) {
-		if export, err := j.exports(state, other); err == nil && export.Active {
-			return export, actor.ByExport, nil
+	status := replyOf(j.turn.Status(j.ctx, j.did, state.Claimed))
+	if w := j.shard.World(); state.NeedsExportsWord(w, status) {
+		export := replyOf(j.turn.Exports(j.ctx, j.did, state.Rev))
+		export.Rev, export.Head = status.Rev, cmp.Or(status.Head, export.Head)
+		if claim, news := state.Disowned(w, status, export); news && j.answersForOthers(state, status.Redirected) {
+			return claim, actor.ByOmission, nil
+		} else if state.ExportDecides(w, status, export) {
+			return export.Claim, actor.ByExport, export.Err
 		}
 	}
-	omitted := state.MayBeDisowned(j.shard.World(), silent)
-	if !silent && (!omitted || !hosts.IsEvasion(err)) {
-		return other, actor.ByHost, err
+	if status.Silent {
+		return state.Hearsay(status.Claim), actor.ByHearsay, nil
 	}
-	// Only the export can show whether it serves the account, or at which commit.
-	inDoubt := !other.Active || !state.IsRoutine()
-	if inDoubt && !state.Refused(j.shard.World(), other.Rev) {
-		export, failure := j.exports(state, other)
-		announced := state.Witnesses&actor.ByStream != 0
-		passedOn := other.Redirected && other.Status == actor.Deleted && export.Redirected && !export.Active && announced
-		if omitted && (passedOn || !other.Redirected && hosts.IsEvasion(failure)) {
-			if claim, is := j.disowned(state, passedOn); is {
-				return claim, actor.ByOmission, nil
-			}
-		}
-		if silent && !errors.Is(failure, hosts.ErrNoAnswer) || failure == nil {
-			return export, actor.ByExport, failure
-		}
-	}
-	if !silent {
-		return other, actor.ByHost, err
-	}
-	return state.Hearsay(other), actor.ByHearsay, nil
+	return status.Claim, actor.ByHost, status.Err
 }
 
-// exports asks for the start of the export, and adds what the host has said of its commit.
-func (j *Job) exports(state *actor.State, said actor.Claim) (actor.Claim, error) {
-	export, err := j.turn.Exports(j.ctx, j.did, state.Rev)
-	export.Rev, export.Head = said.Rev, cmp.Or(said.Head, export.Head)
-	return ClaimOf(export), err
-}
-
-// disowned reports whether a host that evades every question about an account does so only for those
+// answersForOthers reports whether a host that evades every question about an account does so only for those
 // that it no longer has. If it has no other, its listing's word is taken. passedOn says that it redirects the
-// questions to a server which bears out an announced deletion. That server must have the host's other accounts.
-func (j *Job) disowned(state *actor.State, passedOn bool) (actor.Claim, bool) {
-	claim, news := state.Disowned()
-	if !news {
-		return claim, false
-	}
+// questions. The other server must then have the host's other accounts.
+func (j *Job) answersForOthers(state *actor.State, passedOn bool) bool {
 	chosen := j.shard.World().Chosen
 	others, err := j.turn.ServesOthers(j.ctx, j.did, chosen && !state.Omitted())
 	if hosts.IsNoMethod(err) {
-		return claim, !passedOn && j.servesNeighbour()
+		return !passedOn && j.servesNeighbour()
 	}
 	sound := others.Served && (passedOn || !others.Redirected) || others.None && !passedOn && !others.Redirected
-	return claim, err == nil && sound && (state.Omitted() || chosen && others.Whole)
+	return err == nil && sound && (state.Omitted() || chosen && others.Whole)
 }
 
 // servesNeighbour stands in for ServesOthers at a host that has no listing.
