@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -232,7 +231,7 @@ type batchConn struct {
 type hijackedConn struct {
 	net.Conn
 
-	mu     sync.Mutex
+	mu     syncx.LongMutex
 	held   bool
 	buffer *bufio.Writer
 }

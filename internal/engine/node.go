@@ -28,6 +28,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/erasure"
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -112,6 +113,8 @@ type Node struct {
 	calls    calls
 	frames   streamCalls
 	started  time.Time
+
+	hostStreams *hoststream.Service
 	// keepsScope is set if the node's setting agreed with its data, so that it has asked nobody.
 	keepsScope bool
 
@@ -336,6 +339,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	if err == nil {
 		n.leaders.Store(s, l)
 		var wg sync.WaitGroup
+		wg.Go(func() { n.hostStreams.Own(l.Context(), s, l) })
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.keepCollectionsAgreed(l.Context()) })

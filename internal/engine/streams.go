@@ -43,11 +43,12 @@ type streamCalls struct {
 	*cluster.Duties[streamRequest]
 	handover *cluster.Handover[streamRequest, trialRequest, float64]
 	lending  lendingCalls
+	hosts    hostStreamCalls
 }
 
 func (n *Node) registerStreamCalls() streamCalls {
 	duties := cluster.RegisterDuties(n.cluster, "frames", n.serveFrames)
-	return streamCalls{duties, cluster.RegisterHandover(duties, "frames.try", n.tryStream), n.registerLending()}
+	return streamCalls{duties, cluster.RegisterHandover(duties, "frames.try", n.tryStream), n.registerLending(), n.registerHostStreamCalls()}
 }
 
 // routedStreams is how many relays have a reader.
@@ -106,6 +107,7 @@ func (n *Node) openStreams() {
 		n.wg.Go(func() { n.borrowWhileCutOff(router, src.Origin, borrowed) })
 	}
 	n.wg.Go(func() { n.frames.Watch(n.ctx, n.routedStreams) })
+	n.openHostStreams()
 }
 
 // offerAgainAfter spaces the trials, which are a load on a relay that may be slow itself.
@@ -187,9 +189,7 @@ func (n *Node) serveFrames(ctx context.Context, req streamRequest, w io.Writer) 
 }
 
 func (n *Node) routerOf(origin string) (*firehose.Router, error) {
-	select {
-	case <-n.wired:
-	default:
+	if !n.isWired() {
 		return nil, rpc.ErrRetry
 	}
 	for _, src := range n.streams {

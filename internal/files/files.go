@@ -1,7 +1,7 @@
 // Package files divides the process's limit of open files among the parts of a
 // node. Each part keeps within its share, so none can starve another.
 //
-// An eighth is given to nobody. It covers what needs only a few: the Raft log,
+// A sixteenth or more is given to nobody. It covers what needs only a few: the Raft log,
 // tables being written, connections to peers and relays, and listeners.
 package files
 
@@ -35,6 +35,8 @@ var (
 	Handles = limit / 32      // sockets for checking handles
 	Spool   = limit / 8       // exports that are too large for memory
 	Clients = limit / 8       // connections to the HTTP port
+
+	Streams = max(limit/16-128, limit/128) // hosts' own streams
 )
 
 // Check says why a node cannot run under the process's limit, or returns nil.

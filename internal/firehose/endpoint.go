@@ -82,3 +82,16 @@ func (e *Endpoint) Read(ctx context.Context, after atp.Seq, h Handler) error {
 
 // RefusesCursor reports whether a connection that has brought no frame was ended by the server's own choice.
 func RefusesCursor(err error) bool { return turnedDown(err) && !errors.Is(err, context.Canceled) }
+
+// RetryAfter returns how long to leave a server alone that has failed a connection so: what it asked for, or a while if it has no stream.
+func RetryAfter(err error) time.Duration {
+	const lacksStream = 5 * time.Minute
+	r, refused := errors.AsType[*refusal](err)
+	switch {
+	case !refused:
+		return 0
+	case r.status == http.StatusNotFound, r.status == http.StatusNotImplemented:
+		return max(r.retryAfter, lacksStream)
+	}
+	return r.retryAfter
+}

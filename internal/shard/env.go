@@ -34,6 +34,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -79,6 +80,8 @@ type Env struct {
 	Stats   Stats
 	Wall    clock.Wall
 	Spacing entry.Spacing
+
+	Sightings hoststream.Sightings
 
 	lookups    lookupBudget
 	listed     listedHosts

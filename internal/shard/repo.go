@@ -197,6 +197,7 @@ func (r *repo) handle(step func(*repo)) {
 	if r.job.Job != nil {
 		r.job.CancelIfVoid(&r.Repo, host)
 	}
+	r.noteNamedCommit()
 	l.fail(r.save(nil))
 	l.staleness.tracker.Note(r.DID, before, l.standingOf(&r.State), time.Now())
 }

@@ -35,14 +35,11 @@ func (c *lastCommit) set(rev atp.Rev, at time.Time) {
 func (c *lastCommit) before(rev atp.Rev, date time.Time) bool {
 	flowing := clock.Steady(time.Now()).Sub(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
 	last := atp.Rev(c.rev.Load())
-	if isCounter(rev) {
+	if rev.IsCounter() {
 		return flowing && last < rev
 	}
 	return flowing && rev.Time().Sub(date) < 3*time.Minute && last.Time().Before(rev.Time().Add(time.Second))
 }
-
-// isCounter reports whether a revision is no date. Some hosts write a sequence number there, which reads as one in 1970.
-func isCounter(rev atp.Rev) bool { return rev.Time().Before(time.Unix(0, 0).AddDate(20, 0, 0)) }
 
 // committedHosts are those with a commit since Committed was last called.
 type committedHosts struct {
@@ -87,11 +84,11 @@ func (c *committedHosts) note(host string, last *lastCommit) {
 func (e *Env) streamBefore(host string, rev atp.Rev) bool {
 	own, heard := e.lastByHost.Load(host)
 	date := e.Wall.Now()
-	return e.last.before(rev, date) || heard && (len(e.Sources) > 1 || isCounter(rev)) && own.(*lastCommit).before(rev, date)
+	return e.last.before(rev, date) || heard && (len(e.Sources) > 1 || rev.IsCounter()) && own.(*lastCommit).before(rev, date)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
-	if !isCounter(rev) {
+	if !rev.IsCounter() {
 		e.last.set(rev, at)
 	}
 	if host != "" {

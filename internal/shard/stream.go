@@ -201,12 +201,16 @@ func (s *stream) oldest() time.Time {
 	return s.batches[0].arrived
 }
 
+func (s *stream) slow() bool {
+	oldest := s.oldest()
+	return !oldest.IsZero() && time.Since(oldest) > time.Second
+}
+
 // streamBehind reports whether a commit that a listing shows may simply not
 // have had its turn yet.
 func (l *Leader) streamBehind() bool {
 	for _, s := range l.streams {
-		sub, oldest := s.sub.Load(), s.oldest()
-		if sub == nil || (*sub).Behind() || !oldest.IsZero() && time.Since(oldest) > time.Second {
+		if sub := s.sub.Load(); sub == nil || (*sub).Behind() || s.slow() {
 			return true
 		}
 	}
@@ -225,11 +229,20 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		}
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
-		r.checkOldKey(w)
-		if outcome := r.offer(ev, nil, f.At); outcome == actor.Wait || outcome == actor.Gap {
-			l.fail(r.buffer(ev, f.Data))
+		if r.countsAsFlow(w, ev.Rev) {
+			l.env.Sightings.Relayed(r.Host, ev.Rev)
 		}
+		r.takeCommit(w, ev, f)
 	}
+}
+
+func (r *repo) takeCommit(w actor.World, ev *verify.Event, f firehose.Frame) actor.Outcome {
+	r.checkOldKey(w)
+	outcome := r.offer(ev, nil, f.At)
+	if outcome == actor.Wait || outcome == actor.Gap {
+		r.l.fail(r.buffer(ev, f.Data))
+	}
+	return outcome
 }
 
 // offer judges a commit, and applies it if it may be.

@@ -33,8 +33,12 @@ func (l *Leader) dateOf(f firehose.Frame) actor.Time {
 }
 
 // StreamedTo returns the date that the shard's streams have reached, or zero.
-func (l *Leader) StreamedTo() (date actor.Time) {
-	l.log.Locked(func(h *store.Header) { date = h.StreamedTo })
+func (l *Leader) StreamedTo() (date time.Time) {
+	l.log.Locked(func(h *store.Header) {
+		if h.StreamedTo != 0 {
+			date = h.StreamedTo.Std()
+		}
+	})
 	return date
 }
 

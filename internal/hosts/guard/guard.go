@@ -95,14 +95,18 @@ func NewClient(allow AllowNet, sockets int) *Client {
 	return c
 }
 
-func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport {
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
+func newDialer(check func(netip.AddrPort) error) *net.Dialer {
+	return &net.Dialer{Timeout: dialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
 		target, err := netip.ParseAddrPort(address)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		return check(target)
 	}}
+}
+
+func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport {
+	dialer := newDialer(check)
 	return &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return connect(ctx, func(ctx context.Context) (net.Conn, error) { return c.dial(ctx, dialer, address) })

@@ -1,0 +1,102 @@
+package hosts
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// What package hoststream needs of a host's owner.
+
+const (
+	hostStatusPath = "/xrpc/com.atproto.sync.getHostStatus"
+	// hostStatusWait is how long a relay may take to say that it bans a host.
+	hostStatusWait = time.Second
+	// unlistedRepos stands in for the size of a host that is not listed, since few of its repos are chosen.
+	unlistedRepos = 100_000
+)
+
+// Streamable reports whether a host of this node's may have its own stream read, and how many repos it has.
+func (s *Service) Streamable(host string) (repos int64, ok bool) {
+	s.mu.RLock()
+	o := s.owners[s.cluster.ShardOf(host)]
+	s.mu.RUnlock()
+	if o == nil || !s.mayList(host) || host == s.cfg.Seed || slices.Contains(s.relays, host) {
+		return 0, false
+	}
+	o.mu.Lock()
+	h := o.known[host]
+	o.mu.Unlock()
+	if h == nil {
+		return 0, false
+	} else if status := h.Status(); !status.Polled {
+		return status.Repos, true
+	}
+	return unlistedRepos, true
+}
+
+// StreamableHosts returns this node's hosts that are likely to have commits: those that answer, have accounts, and are vouched for.
+func (s *Service) StreamableHosts() (names []string) {
+	s.mu.RLock()
+	owners := slices.Collect(maps.Values(s.owners))
+	s.mu.RUnlock()
+	for _, o := range owners {
+		for name, h := range o.hosts() {
+			if status := h.Status(); h.Worth() == sweep.Vouched && status.Err == nil && (status.Active > 0 || status.Polled) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// JustBanned asks the relays whether they ban a host. A ban stops its commits at once, but their lists are read only now and then.
+func (s *Service) JustBanned(ctx context.Context, host string) bool {
+	ctx, cancel := context.WithTimeout(ctx, hostStatusWait)
+	defer cancel()
+	_, hostname, _ := strings.Cut(host, "://")
+	return !s.cfg.IgnoreBans && slices.Contains(syncx.Together(s.relays, func(relay string) bool {
+		reply, err := s.queryJSON(ctx, &call{url: relay + hostStatusPath + "?hostname=" + url.QueryEscape(hostname), class: Repair})
+		return err == nil && reply.Get("status").Str == "banned"
+	}), true)
+}
+
+// OpenStream dials a host's stream, guarded and budgeted like any request. It follows no redirect.
+func (s *Service) OpenStream(ctx context.Context, ws machine.WebSocket, target string) (*websocket.Conn, *http.Response, error) {
+	u, err := url.Parse(strings.Replace(target, "ws", "http", 1))
+	if err != nil {
+		return nil, nil, err
+	}
+	host, err := origin(u)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &call{class: Repair}
+	defer c.giveBack()
+	if err := s.admit(ctx, c, host, budget.General); err != nil {
+		return nil, nil, err
+	}
+	u.RawQuery = ""
+	c.permit.Subject = subjectOf(u)
+	ws.Net, ws.UserAgent = s.client.Network(u.Scheme == "https"), s.UserAgent()
+	sent := time.Now()
+	conn, resp, err := ws.Open(c.slot.Begin(ctx), target)
+	// A proxy that cannot pass a WebSocket on says nothing of how other requests will fare.
+	if resp == nil || resp.StatusCode >= http.StatusInternalServerError {
+		c.report(budget.Abandoned, budget.Headers{}, time.Since(sent))
+	} else {
+		c.report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, time.Now()), time.Since(sent))
+	}
+	return conn, resp, err
+}

@@ -1,0 +1,270 @@
+package hoststream
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+)
+
+const (
+	// outageAfter is for how long every relay must be down. A node that alone is cut off has another's frames by then.
+	outageAfter = 8 * time.Second
+	// opensPerTick paces a node's new connections: 3,000 take 15 s.
+	opensPerTick = 50
+
+	// The relays are late if their commits are lateAfter old, and carry a host if its commits are within closeBehind of its own stream's.
+	lateAfter, closeBehind = 5 * time.Second, 2 * time.Second
+	// A stream ends once nothing has called for it for endAfter.
+	endAfter = 5 * time.Second
+	// A host that shows nothing that the relays lack for quietAfter is quiet. Its listing then starts no stream for retryAfter.
+	quietAfter, retryAfter = 30 * time.Second, 2 * time.Minute
+	// A host counts as dropped from droppedAfter a commit that no relay has brought, for droppedFor. Its stream stays open for forgetAfter.
+	droppedAfter, droppedFor, forgetAfter = 3 * time.Second, 10 * time.Minute, 24 * time.Hour
+
+	// replayMargin allows for commits that a host has sent in another order than that of their dates.
+	replayMargin = time.Second
+	// blindReplay is how far back a host is read that this node has never heard. A sweep has covered the time before.
+	blindReplay = 15 * time.Minute
+)
+
+// size orders hosts, by commits a second and then by repos.
+type size struct {
+	usual float64
+	repos int64
+}
+
+func (a size) compare(b size) int {
+	return cmp.Or(cmp.Compare(a.usual, b.usual), cmp.Compare(a.repos, b.repos))
+}
+
+// host is what every node knows of a host.
+type host struct {
+	flow
+	shard    int
+	missed   Missed
+	missedAt time.Time
+	endedAt  time.Time // when its stream last did
+	wasQuiet bool      // and whether it had shown nothing
+}
+
+// decider opens and ends streams. It belongs to Run.
+type decider struct {
+	*Service
+	hosts map[string]*host
+	all   flow
+	// These say when each was last so.
+	workedAt, stalledAt, lateAt, outageAt, listedAt time.Time
+}
+
+func newDecider(s *Service) *decider {
+	return &decider{Service: s, hosts: map[string]*host{}, workedAt: time.Now()}
+}
+
+func (d *decider) host(name string) *host {
+	h := d.hosts[name]
+	if h == nil {
+		h = &host{shard: d.ShardOf(name)}
+		put(&d.hosts, name, h)
+	}
+	return h
+}
+
+func (d *decider) hear(r Report, now time.Time) {
+	var dated []atp.Rev
+	for name, c := range r.Relayed {
+		d.host(name).add(c, now)
+		if d.all.add(c, now); !c.Newest.IsCounter() {
+			dated = append(dated, c.Newest)
+		}
+	}
+	// A few wrong clocks must not count, and neither must one late relay beside a timely one.
+	if slices.Sort(dated); len(dated) > 0 && d.Date().Sub(dated[len(dated)*3/4].Time()) > lateAfter {
+		d.lateAt = now
+	}
+	for name, m := range r.Missed {
+		// A relay that has brought later commits of the host has only lost this one.
+		if h := d.host(name); now.Sub(h.heardAt) >= leastSilence && (m.Named == 0 || h.newest < m.Named || m.Named.IsCounter()) {
+			h.missed, h.missedAt = m, now
+		}
+	}
+	for _, name := range r.Replaying {
+		d.Sightings.await(name, now)
+	}
+}
+
+// silence leaves out the time in which this node would not have noticed a commit.
+func (d *decider) silence(f *flow, now time.Time) time.Duration {
+	return min(now.Sub(f.heardAt), now.Sub(d.stalledAt))
+}
+
+func (d *decider) decide(ctx context.Context, now time.Time) {
+	if !d.RelaysDown() {
+		d.workedAt = now
+	}
+	if d.Stalled() {
+		d.stalledAt = now
+	}
+	streams := d.open()
+	// Relays that are silent while hosts commit are as good as down.
+	if now.Sub(d.workedAt) >= outageAfter || d.all.stopped(d.silence(&d.all, now)) && slices.ContainsFunc(streams, func(st *stream) bool {
+		state := st.look()
+		return state.Newest > d.all.newest && state.liveAt.Sub(d.all.heardAt) >= droppedAfter && now.Sub(state.liveAt) < quietAfter && st.size.usual > 0
+	}) {
+		d.outageAt = now
+	}
+	for _, st := range streams {
+		d.tend(st, now)
+	}
+	if d.outageAt.Equal(now) && now.Sub(d.listedAt) >= quietAfter {
+		d.listedAt = now
+		for _, name := range d.Hosts.StreamableHosts() {
+			d.host(name)
+		}
+	}
+	wanted := d.wanted(now)
+	slices.SortFunc(wanted, func(a, b candidate) int { return b.size.compare(a.size) })
+	// A failover must not take as long as an outage's start, and its streams need no search.
+	for left := 8 * opensPerTick; left > 0 && len(wanted) > 0 && d.makeRoom(wanted[0].size, now); wanted = wanted[1:] {
+		if left--; wanted[0].from.Seq == 0 {
+			left -= 7
+		}
+		d.start(ctx, wanted[0], now)
+	}
+}
+
+// candidate is a host that should have a stream, and has none.
+type candidate struct {
+	name  string
+	owner *owner
+	size  size
+	from  Saved // if it is inherited
+	// sure says that commits are missing or cannot come, and not only that none has been heard.
+	sure bool
+}
+
+func (d *decider) wanted(now time.Time) (wanted []candidate) {
+	inherited := map[string]Saved{}
+	d.mu.Lock()
+	owners := maps.Clone(d.owners)
+	for _, o := range owners {
+		if now.Sub(o.since) > retryAfter {
+			o.inherited = nil
+		}
+		maps.Copy(inherited, o.inherited)
+	}
+	d.mu.Unlock()
+	for name := range inherited {
+		d.host(name)
+	}
+	outage := d.outageAt.Equal(now)
+	for name, h := range d.hosts {
+		from, isInherited := inherited[name]
+		stopped := h.heardAt.After(h.endedAt) && h.stopped(d.silence(&h.flow, now))
+		sure := outage || isInherited || h.isMissing(now) && (!h.wasQuiet || now.Sub(h.endedAt) >= retryAfter)
+		if stopped && now.Sub(h.heardAt) < droppedAfter+leastSilence {
+			d.Sightings.await(name, now) // Its owner is connecting.
+		}
+		if !stopped && !sure && now.Sub(h.heardAt) > forgetAfter && now.Sub(h.endedAt) > retryAfter && d.streams[name] == nil {
+			delete(d.hosts, name)
+		}
+		if o := owners[h.shard]; (stopped || sure) && o != nil && o.ctx.Err() == nil && d.streams[name] == nil {
+			if repos, ok := d.Hosts.Streamable(name); ok {
+				wanted = append(wanted, candidate{name, o, size{max(h.rate(), from.Usual), repos}, from, sure})
+			}
+		}
+	}
+	return wanted
+}
+
+func (h *host) isMissing(now time.Time) bool {
+	return h.missedAt.After(h.heardAt) && now.Sub(h.missedAt) < quietAfter
+}
+
+// makeRoom ends the least busy stream if the node has no socket left for a busier one.
+func (d *decider) makeRoom(newcomer size, now time.Time) bool {
+	if len(d.streams) < d.Sockets {
+		return true
+	}
+	least := slices.MinFunc(d.open(), func(a, b *stream) int { return a.size.compare(b.size) })
+	if least.size.compare(newcomer) >= 0 {
+		return false
+	}
+	d.end(least, now)
+	return true
+}
+
+func (d *decider) start(ctx context.Context, c candidate, now time.Time) {
+	from := c.from
+	if from.Usual = c.size.usual; from.Date == 0 {
+		from.Date = d.lostAt(c, now).Add(-replayMargin).UnixMilli()
+	}
+	st := newStream(d.Service, c, from)
+	st.mayBeBanned = d.workedAt.Equal(now) && !d.outageAt.Equal(now) && c.from.Seq == 0
+	d.mu.Lock()
+	d.streams[c.name] = st
+	delete(c.owner.inherited, c.name)
+	d.mu.Unlock()
+	st.start(ctx)
+}
+
+// lostAt returns the date up to which the relays are taken to have brought a host's commits.
+func (d *decider) lostAt(c candidate, now time.Time) time.Time {
+	h, date := d.host(c.name), d.Date()
+	switch streamed := c.owner.StreamedTo(); {
+	case !h.heardAt.IsZero() && h.newest.IsCounter():
+		return date.Add(h.heardAt.Sub(now) - lateAfter)
+	case !h.heardAt.IsZero():
+		return slices.MinFunc([]time.Time{h.newest.Time(), date.Add(h.heardAt.Sub(now))}, time.Time.Compare)
+	case d.outageAt.Equal(now) && !streamed.IsZero():
+		return streamed.Add(-lateAfter)
+	}
+	return slices.MaxFunc([]time.Time{h.missed.Held.Time(), date.Add(-blindReplay)}, time.Time.Compare)
+}
+
+// tend compares a stream with the relays.
+func (d *decider) tend(st *stream, now time.Time) {
+	h, state, outage := d.host(st.host), st.look(), d.outageAt.Equal(now)
+	if outage || h.isMissing(now) {
+		st.sure.Store(true)
+	}
+	carried := h.heardAt.After(st.began)
+	ahead := state.Newest > h.newest && (!carried || state.Newest.Time().Sub(h.newest.Time()) > closeBehind)
+	if !ahead {
+		st.evenAt = now
+	}
+	// Relays that are working off a backlog have yet to show what they do with the host's next commit.
+	relaysFail := outage || now.Sub(d.lateAt) < endAfter && !state.listening
+	if relaysFail || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
+		st.neededAt = now
+	}
+
+	lacking := state.fresh && now.Sub(st.evenAt) >= droppedAfter && now.Sub(state.newsAt) < droppedFor || state.failure != "" && h.isMissing(now)
+	dropped := lacking && !relaysFail && now.Sub(h.heardAt) >= droppedAfter && d.workedAt.Equal(now)
+	if !st.dropped.Swap(dropped) && dropped {
+		d.Logger.Warn("the relays do not bring a host's commits", "host", st.host, "reading_its_stream", state.connected)
+	}
+
+	if st.owner.ctx.Err() != nil || d.Hosts.Banned(st.host) {
+		d.end(st, now)
+		h.endedAt = time.Time{}
+	} else if now.Sub(st.neededAt) >= endAfter || carried && state.listening && !st.sure.Load() {
+		d.end(st, now)
+		if h.wasQuiet = !state.fresh && st.sure.Load() && now.Sub(d.outageAt) > retryAfter; state.fresh {
+			h.falseAlarms = 0
+		} else if !st.sure.Load() {
+			h.falseAlarms++
+		}
+	}
+}
+
+func (d *decider) end(st *stream, now time.Time) {
+	st.stop()
+	d.host(st.host).endedAt = now
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.streams, st.host)
+}

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/hoststream"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// A relay checks that a host speaks only of its own accounts, and adds its own takedowns. On a host's
+// stream nobody has. So only the commits and #identity events of its own accounts are taken as they
+// are. Anything else counts as a row of its listing, which has no say over another host's account
+// or a relay's takedown.
+
+// TakeFromHosts handles frames from hosts' own streams, and returns once their effects are durable.
+func (l *Leader) TakeFromHosts(ctx context.Context, frames []hoststream.Frame) ([]hoststream.Use, error) {
+	arrived, uses := time.Now(), make([]hoststream.Use, len(frames))
+	var dids []string
+	var steps []func(*repo)
+	l.awaitExport(ctx)
+	for i, f := range frames {
+		ev, err := verify.ParseEvent(f.Data)
+		if err != nil || ev.DID == "" {
+			l.env.Stats.Rejected.Add(1)
+			uses[i].Costly = true
+			continue
+		}
+		dids, steps = append(dids, ev.DID), append(steps, func(r *repo) { uses[i] = r.takeFromHost(f, ev, arrived) })
+	}
+	err := l.each(ctx, dids, func(i int, r *repo) { steps[i](r) })
+	return uses, err
+}
+
+func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.Time) hoststream.Use {
+	l, w := r.l, r.l.world()
+	if w.Chosen && !r.Tracked && r.Rev == 0 || r.Removed() {
+		return hoststream.Use{}
+	}
+	isStatus := ev.Kind == verify.KindAccount
+	row := actor.Claim{Active: ev.Active || !isStatus, Status: ev.Status, Rev: ev.Rev}
+	switch {
+	case r.Host != f.Host, !r.Known:
+		r.Listed(w, f.Host, row)
+	case !isStatus, ev.Active && r.Active():
+	case f.Replayed && r.Loaded():
+		r.ListingDoubted()
+	default:
+		r.Listed(w, f.Host, row)
+	}
+	switch {
+	case r.Host != f.Host, isStatus:
+		return hoststream.Use{Costly: true}
+	case ev.Kind == verify.KindIdentity:
+		r.AnnouncedOn(w, actor.Time(ev.Date))
+		return hoststream.Use{Costly: true}
+	case l.env.Hosts.Banned(r.Host), slices.ContainsFunc(l.env.Hosts.Relays(), r.HeldBy):
+		return hoststream.Use{}
+	}
+
+	var use hoststream.Use
+	if r.countsAsFlow(w, ev.Rev) {
+		use.Rev, use.New = ev.Rev, ev.Rev > r.Rev
+	}
+	l.env.committed.note(r.Host, syncx.LoadOrNew[lastCommit](&l.env.lastByHost, r.Host))
+	// The account may have left, which only its new host would tell. So while the relays are away, its key needs evidence as recent as for a fetch.
+	if strict := l.fetchWorld(); ev.Rev > r.Rev && r.Loaded() && r.HasKey(w) && !r.HasKey(strict) && r.Judge(strict, ev, nil).Outcome == actor.Wait {
+		l.fail(r.buffer(ev, f.Data))
+		return use
+	}
+	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
+	if outcome == actor.Reject && !r.Behind || outcome == actor.Wait && r.HasKey(w) && ev.Verify(r.Key) != nil {
+		return hoststream.Use{Costly: true}
+	}
+	return use
+}
+
+// countsAsFlow reports whether a commit is one that the relays are expected to bring.
+func (r *repo) countsAsFlow(w actor.World, rev atp.Rev) bool {
+	return r.Served() && actor.At(rev.Time()) <= w.Wall().Add(actor.MaxFuture)
+}
+
+// noteNamedCommit runs after each step. A commit that the host names and no relay brings is a sign that they have dropped the host.
+func (r *repo) noteNamedCommit() {
+	if !r.Claimed || r.Hint == r.saved.Hint || !r.Served() {
+		return
+	}
+	l, did, host, hint, missed := r.l, r.DID, r.Host, r.Hint, hoststream.Missed{Held: r.Rev}
+	if r.Newest() == hint {
+		missed.Named = hint
+	}
+	l.env.Sightings.Named(host, missed, func() (missing, mayCome bool) {
+		if l.ctx.Err() != nil {
+			return false, false
+		}
+		s, err := l.state(did)
+		return err == nil && s.Served() && max(s.Rev, s.Seen) < hint && s.Inbox == 0, l.streamBehind() || l.env.streamBefore(host, hint)
+	})
+}
+
+// SlowToTake reports whether frames from a relay have been waiting for their repos.
+func (l *Leader) SlowToTake() bool { return slices.ContainsFunc(l.streams, (*stream).slow) }
+
+// streamsRow is the row, among those of the hosts that the shard owns, that has the places in their streams.
+const streamsRow = "streams"
+
+// SavedStreams returns what SaveStreams has last stored, under any leader.
+func (l *Leader) SavedStreams() (saved map[string]hoststream.Saved, err error) {
+	var row []byte
+	err = l.view.HostRows(func(name string, value []byte) {
+		if name == streamsRow {
+			row = value
+		}
+	})
+	if err == nil && row != nil {
+		err = cbor.Unmarshal(row, &saved)
+	}
+	return saved, err
+}
+
+// SaveStreams returns once the places are committed.
+func (l *Leader) SaveStreams(ctx context.Context, saved map[string]hoststream.Saved) error {
+	row, err := cbor.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return hostPort{l}.Save(ctx, map[string][]byte{streamsRow: row})
+}
