@@ -15,6 +15,7 @@ func TestARefusedCursorCostsASweepAndNoMore(t *testing.T) {
 		t.Run(refusal, func(t *testing.T) {
 			network := small(9, 10)
 			network.Relay.Refuses = refusal
+			network.Hosts = []sim.HostGroup{{Count: 4, NoStream: true}}
 			w := newWorld(t, network, quiet)
 			w.converge()
 			w.commitTo(w.repos()...)

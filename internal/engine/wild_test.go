@@ -23,7 +23,7 @@ import (
 func TestAHostThatTheRelayDoesNotHearIsPolled(t *testing.T) {
 	network := small(30, 30)
 	network.Relay.ListedShare = 0.3
-	network.Hosts = []sim.HostGroup{{Count: 2}}
+	network.Hosts = []sim.HostGroup{{Count: 2, NoStream: true}}
 	network.Traffic = traffic(50, time.Second)
 	network.Faults = []sim.Fault{{Kind: "host-mute", Host: "0", Early: true}, {Kind: "host-no-latest-commit", Host: "all", Early: true}}
 	w := newWorld(t, network)

@@ -75,6 +75,7 @@ func Draw(seed uint64) Plan {
 	var length sim.Duration
 	s.Steps, length = d.steps(s.Cluster.Nodes)
 	s.Network = d.network(length)
+	drawHostStreams(seed, &s.Network, length)
 	harmsDirectory := func(f sim.Fault) bool { return strings.HasPrefix(f.Kind, "directory-") }
 	if d.oneIn(6) && !slices.ContainsFunc(s.Network.Faults, harmsDirectory) {
 		s.Steps = append(s.Steps, forgerySteps()...)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/scenario"
 )
 
 func (r *relayRun) on(host int) []sim.Repo {
@@ -187,3 +188,15 @@ func TestTheMirrorStaysLiveWhenRelaysFail(t *testing.T) {
 }
 
 func TestHostStreamChild(t *testing.T) { playRelayStory(t, hostStreamStories) }
+
+// In virtual time the scenario's limits of speed can be judged too.
+func TestRelayScenarioSeeds(t *testing.T) { playSeeds(t, "TestRelayScenarioChild", 1) }
+
+func TestRelayScenarioChild(t *testing.T) {
+	playPlan(t, func(seed uint64) Plan {
+		s, err := scenario.Builtin("small/relay")
+		require.NoError(t, err)
+		s.Seed = seed
+		return Plan{Scenario: *s, Machines: Machines{Delay: 2 * milli, SyncTime: milli}}
+	})
+}

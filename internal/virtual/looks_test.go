@@ -56,7 +56,7 @@ type lookingRun struct {
 func startLookingRun(ctx context.Context, t *testing.T, d dice) *lookingRun {
 	p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "atmirror", Nodes: oneOf(d, 1, 1, 3), Shards: oneOf(d, 1, 3)}}}
 	cfg := sim.Config{
-		Seed: *from, Hosts: []sim.HostGroup{{Count: 4}}, Relay: sim.RelayConfig{Parts: oneOf(d, 1, 2), ListedShare: oneOf(d, 1, 0.4)},
+		Seed: *from, Hosts: []sim.HostGroup{{Count: 4, NoStream: true}}, Relay: sim.RelayConfig{Parts: oneOf(d, 1, 2), ListedShare: oneOf(d, 1, 0.4)},
 		Repos: sim.ReposConfig{Count: 24, MedianRecords: 2, MaxRecords: 5},
 	}
 	for host := range d.IntN(4) {

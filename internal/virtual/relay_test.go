@@ -22,7 +22,7 @@ func TestLateRelayChild(t *testing.T) {
 		d := dice{rand.New(rand.NewPCG(*from, 6))}
 		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "atmirror", Nodes: oneOf(d, 1, 3, 4), Shards: 4}}}
 		r := startTrio(ctx, t, p, sim.Config{
-			Seed: *from, Hosts: []sim.HostGroup{{Count: 3}}, Repos: sim.ReposConfig{Count: 20, MedianRecords: 2, MaxRecords: 5},
+			Seed: *from, Hosts: []sim.HostGroup{{Count: 3, NoStream: true}}, Repos: sim.ReposConfig{Count: 20, MedianRecords: 2, MaxRecords: 5},
 		})
 		all := r.repos()
 		r.awaitTruth(ctx, convergence, all, "the start")
