@@ -57,6 +57,9 @@ type Config struct {
 	// IgnoreBans mirrors the hosts that a relay has banned. It is off so that a relay's moderation
 	// holds here too. Set it if you moderate hosts yourself; journal/account-status.md has more.
 	IgnoreBans bool
+	// RelaysOnly reads no host's own stream. That saves up to 4,000 sockets a node. It is off because a relay's outage then
+	// leaves the mirror stale. Set it if WebSockets to hosts cannot pass your network. See journal/hosts-own-streams.md.
+	RelaysOnly bool
 	// Apps are handed every change.
 	Apps []AppConfig
 
@@ -202,7 +205,7 @@ func (c Config) engine() engine.Config {
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
-		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
+		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions), DemandsExclusions: !c.NoExclusions, Backups: c.schedule(),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, OldSecret: c.OldSecret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,

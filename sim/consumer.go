@@ -29,7 +29,7 @@ type consumer struct {
 	socket  *websocket.Conn
 	conn    *batchConn
 	cancel  context.CancelFunc
-	stalled atomic.Pointer[fault] // if set, it gets nothing more, not even pongs, and the connection stays open
+	stalled atomic.Pointer[fault] // if set, it gets no more frames, and the connection stays open
 
 	offset int64
 	pos    int64 // in the log
@@ -148,7 +148,7 @@ func (c *consumer) answerPings() {
 	defer c.cancel()
 	pong := c.socket.PingHandler()
 	c.socket.SetPingHandler(func(data string) error {
-		if c.stalled.Load() != nil {
+		if c.stalled.Load().name() == "relay-stall" {
 			return nil
 		}
 		return pong(data)

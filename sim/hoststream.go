@@ -47,6 +47,7 @@ func (h *Host) Subscribers() int {
 // hostStreamKinds are the faults of hosts' own streams. None reaches a relay.
 var hostStreamKinds = map[string]kind{
 	"stream-disconnect": {host: func(_ *Network, f *fault, h *Host) { h.stream.interrupt(f) }},
+	"stream-stall":      {host: func(_ *Network, f *fault, h *Host) { h.stream.interrupt(f) }},
 	"stream-renumber": {host: func(_ *Network, f *fault, h *Host) {
 		h.stream.forget(f, true)
 		h.stream.interrupt(f)

@@ -174,7 +174,7 @@ func (r *relay) interrupt(f *fault) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for c := range r.consumers {
-		if f.name() != "relay-stall" {
+		if !strings.HasSuffix(f.name(), "-stall") {
 			c.cancel()
 		} else if c.stalled.CompareAndSwap(nil, f) {
 			r.net.outages.add(f) // until the consumer gives up

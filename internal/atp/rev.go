@@ -79,4 +79,4 @@ func (r *Rev) UnmarshalText(text []byte) (err error) {
 }
 
 // IsCounter reports whether a revision is no date. Some hosts write a sequence number there, which reads as one in 1970.
-func (r Rev) IsCounter() bool { return r.Time().Before(time.Unix(0, 0).AddDate(20, 0, 0)) }
+func IsCounter(r Rev) bool { return r.Time().Before(time.Unix(0, 0).AddDate(20, 0, 0)) }

@@ -55,6 +55,7 @@ type Config struct {
 	Contact     string
 	HostLimits  []string
 	IgnoreBans  bool
+	RelaysOnly  bool
 	AllowNet    []netip.Prefix
 	SeedFrom    string
 	// SeedLogin is sent to the seed, and to no other host.
@@ -339,7 +340,9 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	if err == nil {
 		n.leaders.Store(s, l)
 		var wg sync.WaitGroup
-		wg.Go(func() { n.hostStreams.Own(l.Context(), s, l) })
+		if !n.cfg.RelaysOnly {
+			wg.Go(func() { n.hostStreams.Own(l.Context(), s, l) })
+		}
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.keepCollectionsAgreed(l.Context()) })

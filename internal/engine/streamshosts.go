@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/files"
@@ -59,7 +58,7 @@ func (n *Node) openHostStreams() {
 			}
 			return false
 		},
-		Date: func() time.Time { return n.env.Wall.Now().Add(-max(n.env.Wall.Skew(), 0)) },
+		Date: n.env.Wall.Agreed,
 	})
 	n.wg.Go(func() { n.hostStreams.Run(n.ctx) })
 }

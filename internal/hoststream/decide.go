@@ -77,7 +77,7 @@ func (d *decider) hear(r Report, now time.Time) {
 	var dated []atp.Rev
 	for name, c := range r.Relayed {
 		d.host(name).add(c, now)
-		if d.all.add(c, now); !c.Newest.IsCounter() {
+		if d.all.add(c, now); !atp.IsCounter(c.Newest) {
 			dated = append(dated, c.Newest)
 		}
 	}
@@ -87,8 +87,11 @@ func (d *decider) hear(r Report, now time.Time) {
 	}
 	for name, m := range r.Missed {
 		// A relay that has brought later commits of the host has only lost this one.
-		if h := d.host(name); now.Sub(h.heardAt) >= leastSilence && (m.Named == 0 || h.newest < m.Named || m.Named.IsCounter()) {
+		if h := d.host(name); now.Sub(h.heardAt) >= leastSilence && (m.Named == 0 || h.newest < m.Named || atp.IsCounter(m.Named)) {
 			h.missed, h.missedAt = m, now
+			if st := d.streams[name]; st != nil {
+				st.missed.Store(true)
+			}
 		}
 	}
 	for _, name := range r.Replaying {
@@ -215,7 +218,7 @@ func (d *decider) start(ctx context.Context, c candidate, now time.Time) {
 func (d *decider) lostAt(c candidate, now time.Time) time.Time {
 	h, date := d.host(c.name), d.Date()
 	switch streamed := c.owner.StreamedTo(); {
-	case !h.heardAt.IsZero() && h.newest.IsCounter():
+	case !h.heardAt.IsZero() && atp.IsCounter(h.newest):
 		return date.Add(h.heardAt.Sub(now) - lateAfter)
 	case !h.heardAt.IsZero():
 		return slices.MinFunc([]time.Time{h.newest.Time(), date.Add(h.heardAt.Sub(now))}, time.Time.Compare)

@@ -30,9 +30,6 @@ import (
 )
 
 const (
-	// MaxStreams is how many a node reads at most.
-	MaxStreams = 4096
-
 	tick      = 250 * time.Millisecond
 	saveEvery = 2 * time.Second
 	// largeFrames is how many frames of over 128 KiB a node's hosts may be sending at a time.
@@ -118,7 +115,6 @@ func New(cfg Config) *Service {
 		large: semaphore.NewWeighted(largeFrames), room: semaphore.NewWeighted(max(cfg.Bytes/weightBytes, 2*maxWindow)),
 		owners: map[int]*owner{}, streams: map[string]*stream{},
 	}
-	s.Sockets = min(cfg.Sockets, MaxStreams)
 	for i := range s.outboxes {
 		s.outboxes[i].filled = syncx.NewSignal()
 	}

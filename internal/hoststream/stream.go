@@ -30,6 +30,7 @@ const (
 
 var (
 	errMisplaced = errors.New("the stream does not go on from the cursor")
+	errStuck     = errors.New("the connection has not brought a commit that the host lists")
 	errBanned    = errors.New("a relay bans the host")
 )
 
@@ -43,8 +44,8 @@ type stream struct {
 	mayBeBanned   bool
 	stop          func()
 	allowance     *allowance
-	// sure is as in candidate.
-	sure, dropped atomic.Bool
+	// sure is as in candidate. missed says that the host has listed a commit that no stream has brought.
+	sure, missed, dropped atomic.Bool
 
 	// These belong to the decider: when the stream was last called for, and when the relays last had all that it has.
 	neededAt, evenAt time.Time
@@ -204,8 +205,10 @@ func (st *stream) opened() {
 func (st *stream) tick(awaitsEcho bool) error {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	switch silence := time.Since(st.heardAt); {
+	switch silence, missed := time.Since(st.heardAt), st.missed.Swap(false); {
 	case st.heardAt.IsZero():
+	case missed && silence >= quietAfter:
+		return errStuck
 	case awaitsEcho && silence >= echoWait:
 		return errMisplaced
 	case !awaitsEcho && silence >= firehose.Patience:

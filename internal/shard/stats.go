@@ -35,7 +35,7 @@ func (c *lastCommit) set(rev atp.Rev, at time.Time) {
 func (c *lastCommit) before(rev atp.Rev, date time.Time) bool {
 	flowing := clock.Steady(time.Now()).Sub(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
 	last := atp.Rev(c.rev.Load())
-	if rev.IsCounter() {
+	if atp.IsCounter(rev) {
 		return flowing && last < rev
 	}
 	return flowing && rev.Time().Sub(date) < 3*time.Minute && last.Time().Before(rev.Time().Add(time.Second))
@@ -84,11 +84,11 @@ func (c *committedHosts) note(host string, last *lastCommit) {
 func (e *Env) streamBefore(host string, rev atp.Rev) bool {
 	own, heard := e.lastByHost.Load(host)
 	date := e.Wall.Now()
-	return e.last.before(rev, date) || heard && (len(e.Sources) > 1 || rev.IsCounter()) && own.(*lastCommit).before(rev, date)
+	return e.last.before(rev, date) || heard && (len(e.Sources) > 1 || atp.IsCounter(rev)) && own.(*lastCommit).before(rev, date)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
-	if !rev.IsCounter() {
+	if !atp.IsCounter(rev) {
 		e.last.set(rev, at)
 	}
 	if host != "" {

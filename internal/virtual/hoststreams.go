@@ -20,7 +20,7 @@ func drawHostStreams(seed uint64, c *sim.Config, length sim.Duration) {
 		c.Faults = append(c.Faults, outage)
 		for range d.IntN(4) {
 			f := sim.Fault{
-				Kind: oneOf(d, "stream-disconnect", "stream-expire", "stream-renumber", "stream-flood", "stream-slander", "stream-slander", "stream-defy"),
+				Kind: oneOf(d, "stream-disconnect", "stream-expire", "stream-stall", "stream-renumber", "stream-flood", "stream-slander", "stream-slander", "stream-defy"),
 				At:   outage.At + d.upTo(10*second), Every: second + d.upTo(8*second),
 			}
 			if f.Kind == "stream-flood" {

@@ -69,10 +69,13 @@ var hostStreamStories = []relayStory{
 		require.Equal(r.t, []int{0, 0, 0}, r.subscribers())
 		require.Equal(r.t, 1, r.requests(1, "subscribeRepos"))
 		r.fault(sim.Fault{Kind: "host-mute", Host: "1"})
-		for _, patience := range []time.Duration{convergence, time.Second} {
+		for round, patience := range []time.Duration{convergence, time.Second, convergence, time.Second} {
+			if round == 2 {
+				r.fault(sim.Fault{Kind: "stream-stall", Host: "1"})
+			}
 			r.inject(sim.Fault{Kind: "commits"}, r.on(1)[0])
 			r.requireNoRepair(patience)
-			time.Sleep(2 * time.Minute)
+			time.Sleep(time.Minute)
 		}
 	}},
 	{"the only relay is down", 3, threeHosts, func(r *relayRun) {
