@@ -58,7 +58,7 @@ func (l *Leader) standingOf(s *actor.State) staleness.Standing {
 
 // madeAt returns when a revision was made, by this node's clock, or zero if it is no date.
 func (l *Leader) madeAt(rev atp.Rev) time.Time {
-	if isCounter(rev) {
+	if atp.IsCounter(rev) {
 		return time.Time{}
 	}
 	return time.Now().Add(-max(l.env.Wall.Agreed().Sub(rev.Time()), 0))
