@@ -24,10 +24,14 @@ func (m mendable) Dial(ctx context.Context, dialer *net.Dialer, address string) 
 	return (*m.now.Load()).Dial(ctx, dialer, address)
 }
 
-func TestANodeThatAloneLosesTheRelayBorrowsTheStream(t *testing.T) {
+func TestANodeThatAloneLosesTheRelayBorrowsTheStream(t *testing.T) { loseTheRelayAlone(t, 1) }
+
+func TestANodeThatAloneLosesTheRelayLeavesItsCommitsToOthers(t *testing.T) { loseTheRelayAlone(t, 3) }
+
+func loseTheRelayAlone(t *testing.T, replicas int) {
 	network := small(66, 20)
 	network.Traffic = traffic(50, 3*time.Minute)
-	w := newWorld(t, network, quiet, func(c *Config) { c.Replicas = 1 }) // With more, it would hand over its leads.
+	w := newWorld(t, network, quiet, func(c *Config) { c.Replicas = replicas })
 	cut, sever := context.WithCancel(t.Context())
 	defer sever()
 	var way atomic.Pointer[machine.Network]
@@ -52,6 +56,17 @@ func TestANodeThatAloneLosesTheRelayBorrowsTheStream(t *testing.T) {
 			}
 			return nil
 		})
+		if routed && replicas > 1 {
+			// Whoever leads them now, all of its shards must get further than the stream was.
+			head := victim.Stats().Streams[0].Seq
+			for s := range victim.Shards() {
+				require.Eventually(t, func() bool {
+					header, _ := victim.local(s).Header()
+					return header.Cursors[victim.streams[0].Origin] > head+20
+				}, time.Minute, 10*time.Millisecond)
+			}
+			return
+		}
 		before := victim.env.Stats.Commits.Load()
 		require.Eventually(t, func() bool { return victim.env.Stats.Commits.Load() > before+20 }, time.Minute, 10*time.Millisecond)
 	}

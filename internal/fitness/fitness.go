@@ -32,7 +32,15 @@ const (
 
 func (k Kind) isRoundTrip() bool { return k == Delay || k == Distance }
 
-// A wait is too long beyond twice the usual plus its kind's margin, and a flaw once it has been so for its patience.
+// factor is wide for queues, since those of nodes that share an overload differ a lot.
+func (k Kind) factor() time.Duration {
+	if k == Distance {
+		return 2
+	}
+	return 3
+}
+
+// A wait is too long beyond that many times the usual, plus its kind's margin, and a flaw once it has been so for its patience.
 var rules = [Kinds]struct {
 	flaw             string
 	margin, patience time.Duration
@@ -133,7 +141,7 @@ func (j *Judge) Step(now time.Time, own Waits, coresFull bool, peers []Peer) (v 
 		if kind.isRoundTrip() && coresFull {
 			rule.margin += busyMargin
 		}
-		if usual := usual(kind, peers); usual == Unknown || own[kind] <= 2*usual+rule.margin {
+		if usual := usual(kind, peers); usual == Unknown || own[kind] <= kind.factor()*usual+rule.margin {
 			j.tooLongSince[kind] = time.Time{}
 		} else if j.tooLongSince[kind] = cmp.Or(j.tooLongSince[kind], now); now.Sub(j.tooLongSince[kind]) >= rule.patience {
 			j.note(kind, now)
