@@ -23,8 +23,8 @@ Only the last was built.
 A group's leader demotes a voter that it has not heard for 10 s, if the other voters could not spare one. So three voters become two, and five with one absent stay five. It needs no controller.
 Followers ping the other voters too, so a change of leader does not restart the count.
 The count was first in ticks, like the other timeouts. Those stretch on a busy node by design, and an independent test saw votes go after 20 s. A demotion is safe at any moment, so it now goes by the clock.
-**That was not the cause, and the fault is open.** It needs a process that is paused within seconds of the end of a long cut: 3 of 3 were late, against none of 15 plain pauses and cuts. Probably its kernel still delivers old batches
-on an abandoned connection, and each restarts the count. Ending a peer's older stream when it opens a new one should cure it, but must not let a clone and its original end each other's.
+**That was not the cause.** It needs a process that is paused within seconds of the end of a long cut: 3 of 3 were late, against none of 15 plain pauses and cuts. Its kernel still delivers old batches
+on an abandoned connection, and each restarted the count. Ending a peer's older stream would have let a clone and its original end each other's. Instead each ping has its sender's clock, and one that is older than the last shows no life.
 
 - **No write rests on one copy.** Two voters always remain, and every write needs both. It did so already, as the third was silent.
 - **An old disk is still caught.** B may have forgotten the demotion, but it must hear A, whose answer names the later voters. A has every write since.
@@ -50,6 +50,7 @@ Letting A and C go on by themselves once B is `dead` would mend that row. But B'
 
 - **The survivor of a pair went on alone,** as soon as an empty disk took its partner's address. That is an automatic step to one copy. It now names an heir in the same forced change, and needs the heir's
   vote and acknowledgement like any leader. The cost falls on `--replicas 2`: those shards now wait for the whole copy, unless the operator removes the lost node.
+- **So did the membership group of two nodes,** for longer: its only possible heir was the empty disk, which ran no replica before it was admitted. That node is now handed the last layout, starts its replicas, and votes on its own admission.
 - **A move could end on one voter,** if its target died while another node was dead. The move is now called off.
 - **A copy that was being moved away was deleted when it was demoted,** as an unwanted learner. A rolling restart during a rebalance would have left two copies for hours. It is now kept while its group is short of voters.
 - **A slow applier hid a promotion.** An answer names the members that were applied, and Raft hands out at most 8 MB ahead. This hole was there for any growth from two voters to three. Such a replica now holds its answer back.

@@ -153,17 +153,19 @@ func (w Watched) Dial(ctx context.Context, dialer *net.Dialer, addr string) (net
 	if err != nil {
 		return nil, err
 	}
-	return &watchedConn{conn, addr, answers}, nil
+	return &watchedConn{Conn: conn, addr: addr, answers: answers}, nil
 }
 
 type watchedConn struct {
 	net.Conn
 	addr    string
 	answers *Answers
+	waiting atomic.Pointer[time.Time] // since the first write after the last read
 }
 
 func (c *watchedConn) Write(p []byte) (int, error) {
 	c.answers.noteRequest(c.addr)
+	c.waiting.CompareAndSwap(nil, new(time.Now()))
 	return c.Conn.Write(p)
 }
 
@@ -171,6 +173,17 @@ func (c *watchedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.answers.noteAnswer(c.addr)
+		c.waiting.Store(nil)
 	}
 	return n, err
+}
+
+// Close discards a request that a cut may be holding. The kernel would otherwise deliver it long after another node has repeated it.
+func (c *watchedConn) Close() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		if since := c.waiting.Load(); since != nil && time.Since(*since) >= reachPoll {
+			_ = tcp.SetLinger(0) // It fails only if the connection has ended.
+		}
+	}
+	return c.Conn.Close()
 }

@@ -12,4 +12,6 @@ On the same seed the node then got no lead until its disk was fast again, and th
 
 **Cost.** Leads stay uneven for that long after a disk has recovered.
 
-**Test.** `cluster.TestLeadsStayAwayFromALogThatHasBeenStalled`.
+**Since then** the rest has become part of [fitness](../fitness.md), and grows with each relapse.
+
+**Test.** `fitness.TestAFlawThatShowsOnlyUnderWorkBringsLongerAndLongerRests`.

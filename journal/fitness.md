@@ -1,0 +1,42 @@
+# Each node judges itself, by how long its work waits
+
+**Problem.** A node counted as well while its heartbeats came. A fault review broke one machine in seven ways that leave heartbeats alone. Shards stood still for as long as large packets were lost or the hosts were out of reach,
+a lossy reader made 72% of commits late, and none of it raised an alert. Three detectors had grown by then, each with its own memory: a stalled log, distance, and full cores.
+
+## Who judges
+
+| Option | Verdict |
+|---|---|
+| The controller, from its surveys, with the verdict in the layout | Built earlier for distance, and removed. It took 4 s, and lags still reached 6.2 s. A node that loses large packets answers no survey and gets no order, and the controller may be the broken node. |
+| Each group: step down when nothing commits | Not built. It sees only links and disks, and a fault that all share would pass leads round for ever. |
+| Followers accuse their leader | Not built. An accusation needs a quorum to mean anything, and cannot see a lost way out. |
+| **The node itself, from figures in its peers' pings** | Chosen. |
+
+Pings are the last thing to fail: they are small, and have a connection of their own. If they do fail, the node is silent, and ordinary elections take over. So every node that could keep a lead can also tell that it should not.
+The one gap is a shut peer port. That node hears nobody, and so has nothing to compare with; its own survey shows it that its shards are led without it.
+
+## What is timed
+
+- **Links.** A mark queues behind the entries, and pings name the last that came. An echo on the lane for calls would have missed the queue, which is what hurts. While one link is slow, all get padded marks, or a node with little traffic would see only one slow peer.
+- **CPU.** Lag alone does not show a starved reader: its frames wait in the socket, and it applies what it reads in time. So the overrun of short sleeps is summed. A sleep of a whole tick can keep in step with a quota of the same period, so they are half a tick.
+- **Servers outside.** Failed requests say nothing where most hosts are dead, and an idle peer has no figure. A silence only prompts a dial, and a failed dial a peer's. A server that accepts connections and then fails one node alone is not found.
+- **Commits** are the catch-all. It is the median over a node's shards, since one stuck shard would follow its lead from node to node.
+
+Peers are told the longest recent wait, and a node compares its present one. Two equally slow disks are never at the same point of a sync, and each would otherwise find itself the worse in turn.
+
+## Handing over
+
+Raft's transfer waits for a follower to catch up, which on a broken link none does. After 0.3 s the leader tells the follower with the longest log to call an election, and what had not left it is read from the stream again.
+A lead that is given to a node although it is unfit stays there, since its giver had a reason that a replica cannot see, such as a drain or a newer app.
+
+## Wrong guesses
+
+- **That a queue would reveal a lossy link.** At light load it does not: the node was only called distant, with no alert. A node that has always been far away is no fault, so the *rise* of its round trips became a wait of its own.
+- **That peers could be told their shortest round trip of the last 2 s.** A delay that hit all at once then made every node unfit, as each compared its present with the others' past. The window must be shorter than the patience.
+- **That twice the usual is enough.** Five nodes on five saturated cores took turns at being unfit, 16 times in three minutes. It is now three times. Such turns can still happen, and the growing rests bound them.
+- **That a request ends with its connection.** The drill saw a repo fetched again 18 s after it had loaded, and 12 s after a node's way out was back. That fits the kernel's retransmission on a socket that had been closed, so such sockets are now reset.
+
+## What stays
+
+Relief moves one lead at a time between sound nodes, which is balance and not fitness. Detours mend a link between two sound nodes. `engine/stalls.go` is about one shard, and works on a lone node.
+Borrowing the stream is still needed where a lead cannot move.
