@@ -63,12 +63,10 @@ func (pl *planner) callOff(slot int) {
 		if !pl.lost(id) && !pl.dead(id) || slices.Contains(g.Voters, id) {
 			continue
 		}
-		if i := slices.IndexFunc(g.Voters, func(voter NodeID) bool {
-			return !pl.dead(voter) && !pl.leaving(voter) && !slices.Contains(pl.place[slot], voter)
-		}); i >= 0 {
-			pl.place[slot][slices.Index(pl.place[slot], id)] = g.Voters[i]
+		if voter := pl.unplacedVoter(slot); voter != 0 {
+			pl.place[slot][slices.Index(pl.place[slot], id)] = voter
 			pl.count(slot, id, -1)
-			pl.count(slot, g.Voters[i], 1)
+			pl.count(slot, voter, 1)
 		} else if !pl.dead(id) && !pl.shed(slot, id) {
 			pl.move(slot, id, pl.candidate(slot, id, true))
 		}
@@ -82,8 +80,18 @@ func (pl *planner) repair(slot int) {
 			pl.move(slot, id, pl.candidate(slot, id, true))
 		}
 	}
-	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, pl.candidate(slot, 0, true)) {
+	for len(pl.place[slot]) < pl.copies(slot, pl.staying) && pl.move(slot, 0, cmp.Or(pl.unplacedVoter(slot), pl.candidate(slot, 0, true))) {
 	}
+}
+
+// unplacedVoter returns a voter that was to leave a group and could stay, or 0.
+func (pl *planner) unplacedVoter(slot int) NodeID {
+	for _, voter := range pl.groups[slot].Voters {
+		if !pl.dead(voter) && !pl.leaving(voter) && !slices.Contains(pl.place[slot], voter) {
+			return voter
+		}
+	}
+	return 0
 }
 
 // makeRoom moves one replica off a full disk, if those with room are too few to commit.

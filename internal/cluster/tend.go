@@ -76,6 +76,10 @@ func (c *Cluster) take(ctx context.Context, group uint16, s step) error {
 		if err := c.cfg.ReadWhole(ctx, int(group)); err != nil {
 			return err
 		}
+		status, _ := c.host.Status(group)
+		if v := c.view.Load(); nextStep(v.layout, new(c.describe(v.slot(group), status))) != s {
+			return nil // The node was resumed meanwhile.
+		}
 	}
 	switch node := uint64(s.node); s.kind {
 	case stepAdd:

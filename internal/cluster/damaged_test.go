@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,4 +39,18 @@ func TestALeadIsNotGivenBackToANodeThatCouldNotUseIt(t *testing.T) {
 		return status.Balanced && nodeStatus(status, s.Nodes[1]).Leads == 0
 	})
 	require.Equal(t, 2, nodeStatus(status, s.Nodes[1]).Replicas)
+}
+
+func TestANodeIsResumedWhileItsRemovalWaitsForDamage(t *testing.T) {
+	t.Parallel()
+	removing, waits := context.WithCancel(t.Context())
+	s := startStore(t, clustertest.Options{Nodes: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
+		cfg.ReadWhole = func(context.Context, int) error {
+			waits()
+			return errors.New("the copy is damaged")
+		}
+	}})
+	require.ErrorIs(t, s.Nodes[0].Remove(removing, s.Nodes[1].Addr), context.Canceled)
+	require.NoError(t, s.Nodes[0].Resume(s.Context(), s.Nodes[1].Addr))
+	require.Equal(t, 4, nodeStatus(s.AwaitBalance(), s.Nodes[1]).Replicas)
 }
