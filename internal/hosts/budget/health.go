@@ -84,7 +84,7 @@ func (h *Host) failed(now Time, r Report, granted Time) {
 	own := &h.routes[r.Route].outage
 	h.prolong(own, now, granted)
 	if h.prolong(&h.outage, now, granted); h.Down() && own.failures != h.outage.failures {
-		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, 2*time.Second)) // Another route gets the next probe.
+		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, 3*time.Second)) // Another route gets the next probe.
 	}
 }
 
@@ -100,7 +100,7 @@ func (h *health) prolong(o *outage, now, granted Time) {
 	}
 	o.began = cmp.Or(o.began, now)
 	if o.failures++; h.replied == 0 && h.OthersDown > fewDown && !h.essential {
-		o.failures = max(o.failures, downAfter)
+		o.failures = max(o.failures+1, downAfter) // It is most likely a dead domain, so each failure counts twice.
 	}
 	if !o.down() {
 		return

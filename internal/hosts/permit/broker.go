@@ -39,6 +39,7 @@ type Send func(ctx context.Context, reqs map[int]Request) (map[int]Reply, error)
 // Broker obtains permits for one node.
 type Broker struct {
 	node    uint64
+	origin  time.Time
 	shardOf func(host string) int
 	send    Send
 	kick    syncx.Signal
@@ -86,7 +87,7 @@ type answer struct {
 
 // NewBroker returns the broker of a node. It works while Run does.
 func NewBroker(shardOf func(host string) int, send Send) *Broker {
-	return &Broker{node: rand.Uint64() | 1, shardOf: shardOf, send: send, kick: syncx.NewSignal(), links: map[int]*conversation{}}
+	return &Broker{node: rand.Uint64() | 1, origin: time.Now(), shardOf: shardOf, send: send, kick: syncx.NewSignal(), links: map[int]*conversation{}}
 }
 
 // Node identifies this node to brokers and desks.
@@ -206,21 +207,19 @@ func (b *Broker) touchLocked(key lineKey) *line {
 func (b *Broker) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for {
-		groups, waiting := b.gather(time.Now())
+	for ctx.Err() == nil {
+		groups, next := b.gather(time.Now())
 		for _, reqs := range groups {
 			calls.Go(func() { b.exchange(ctx, reqs) })
 		}
-		if len(groups) > 0 || waiting {
+		if len(groups) > 0 {
 			time.Sleep(b.poll())
-		} else {
-			select {
-			case <-b.kick:
-			case <-ctx.Done():
-			}
+			continue
 		}
-		if ctx.Err() != nil {
-			return
+		select {
+		case <-b.kick:
+		case <-time.After(next):
+		case <-ctx.Done():
 		}
 	}
 }
@@ -235,17 +234,17 @@ func (b *Broker) poll() time.Duration {
 }
 
 // gather builds the requests that are due, grouped by the node likely to answer,
-// so that a dead node holds up only its own shards.
-func (b *Broker) gather(now time.Time) (groups map[uint64]map[int]Request, waiting bool) {
+// so that a dead node holds up only its own shards. It also says how soon another is due.
+func (b *Broker) gather(now time.Time) (groups map[uint64]map[int]Request, next time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	groups = map[uint64]map[int]Request{}
+	groups, next = map[uint64]map[int]Request{}, time.Hour
 	for shard, k := range b.links {
 		if k.busy || len(k.lines) == 0 {
 			continue
 		}
 		if now.Before(k.due) && (len(k.dirty) == 0 || k.node == 0) {
-			waiting = true
+			next = min(next, k.due.Sub(now))
 			continue
 		}
 		group := k.node
@@ -259,7 +258,7 @@ func (b *Broker) gather(now time.Time) (groups map[uint64]map[int]Request, waiti
 		k.seq++
 		groups[group][shard] = Request{Node: b.node, Seq: k.seq, Wants: k.news(now)}
 	}
-	return groups, waiting
+	return groups, next
 }
 
 func (k *conversation) news(now time.Time) []Want {
@@ -321,25 +320,29 @@ func (b *Broker) exchange(ctx context.Context, reqs map[int]Request) {
 			if g.N > 0 {
 				b.deliverLocked(g, reply.Session, sent, sent.Add(reply.Valid))
 			} else if key := (lineKey{g.Host, g.Route}); k.lines[key] != nil {
-				b.touchLocked(key).turnAway(&DownError{g.Partly, time.Now().Add(g.Down)})
+				k.turnAway(key, &DownError{g.Partly, time.Now().Add(g.Down)})
 			}
 		}
 		if k.waiters == 0 && reply.Node != 0 {
-			k.due = sent.Add(keepAlive)
+			k.due = sent.Add(keepAlive - sent.Sub(b.origin)%keepAlive) // All desks at once, so that they share a message.
 		}
 	}
 }
 
+// deliverLocked hands out permits. The desk has struck their waiters off already, so it need hear only of those that are left over.
 func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time) {
 	key := lineKey{g.Host, g.Route}
-	l := b.touchLocked(key)
+	l := b.links[b.shardOf(g.Host)].lines[key]
+	if l == nil {
+		l = b.touchLocked(key)
+	}
 	if g.N >= briskGrant {
 		b.briskUntil = time.Now().Add(briskTime)
 	}
 	for range g.N {
 		first := l.waiters[g.Class].Front()
 		if first == nil || !time.Now().Before(expires) {
-			l.report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
+			b.touchLocked(key).report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
 		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Health: g.Health, Company: g.Company, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
@@ -349,7 +352,12 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 	}
 }
 
-func (l *line) turnAway(err error) {
+// turnAway answers all the waiters of a line, which the desk has struck off.
+func (k *conversation) turnAway(key lineKey, err error) {
+	l := k.lines[key]
+	if l.out == 0 && k.dirty[key] == nil {
+		delete(k.lines, key)
+	}
 	for class := range priority.Class(priority.NumClasses) {
 		for l.waiters[class].Len() > 0 {
 			l.answer(class, l.waiters[class].Front(), answer{err: err})

@@ -205,6 +205,10 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 	}
 	m := a.demands[i]
 	m.waiting, m.unanswered, m.seq = w.Waiting, w.Unanswered, p.seq
+	if m.waits() {
+		a.countUnanswered(now)
+		a.turnAway(now, m) // That needs no lease.
+	}
 	if a.dropStale(now); slices.ContainsFunc(a.demands, (*demand).waits) || a.place > 0 {
 		d.wanted.set(a, 0)
 	}
@@ -218,12 +222,7 @@ func (a *account) dropStale(now budget.Time) {
 
 // allot grants what the host's budget allows, and says whether anybody still waits.
 func (a *account) allot(now budget.Time) bool {
-	a.dropStale(now)
-	var unanswered [budget.NumRoutes]int
-	for _, m := range a.demands {
-		unanswered[m.route] += m.overdue()
-	}
-	a.budget.SetUnanswered(unanswered)
+	a.countUnanswered(now)
 	a.due = now + budget.MaxPause
 	for queue := range budget.Route(budget.NumRoutes) {
 		for a.grantOne(now, queue) {
@@ -233,16 +232,29 @@ func (a *account) allot(now budget.Time) bool {
 		a.due = min(a.due, now+sessionTime/2) // A permit can lapse, or its node die, with no news.
 	}
 	for _, m := range a.demands {
-		switch down := a.budget.DownFor(now, m.route); {
-		case !m.waits():
-		case down > 0:
-			m.waiting = [priority.NumClasses]int{}
-			m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route, Down: down, Partly: !a.budget.Down()}, m})
-		case now-m.peer.seen > silentTime || a.budget.Barred(m.route, m.peer.node) > now:
+		if a.turnAway(now, m); m.waits() && (now-m.peer.seen > silentTime || a.budget.Barred(m.route, m.peer.node) > now) {
 			a.due = min(a.due, now+maxPoll)
 		}
 	}
 	return slices.ContainsFunc(a.demands, (*demand).waits)
+}
+
+// turnAway ends a demand's waiting if its host is down.
+func (a *account) turnAway(now budget.Time, m *demand) {
+	if down := a.budget.DownFor(now, m.route); down > 0 && m.waits() {
+		m.waiting = [priority.NumClasses]int{}
+		m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route, Down: down, Partly: !a.budget.Down()}, m})
+	}
+}
+
+// countUnanswered tells the budget of the requests that may still reach its host.
+func (a *account) countUnanswered(now budget.Time) {
+	a.dropStale(now)
+	var unanswered [budget.NumRoutes]int
+	for _, m := range a.demands {
+		unanswered[m.route] += m.overdue()
+	}
+	a.budget.SetUnanswered(unanswered)
 }
 
 // waitingClasses says which classes the demands that pass a test wait for.

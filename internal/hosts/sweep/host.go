@@ -166,7 +166,7 @@ func (h *Host) tend(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f := &h.facts
-	f.Outlook, f.now, f.stream = outlook, now, h.node.lastCommit()
+	f.Outlook, f.now, f.stream, f.calm = outlook, now, h.node.lastCommit(), h.node.isCalm(now)
 	if f.cost = h.costLocked(); !f.busy() {
 		f.quiet = now
 	}

@@ -27,6 +27,8 @@ func (t *task) stop() {
 type line struct {
 	starts *rate.Limiter
 	queue  []waiter
+	// gathers says that its tasks start together: on the beat, or once a batch of them can.
+	gathers bool
 }
 
 type waiter struct {
@@ -35,7 +37,10 @@ type waiter struct {
 }
 
 // advance calls the tasks whose turn has come. Those that have left the line take none.
-func (l *line) advance(now time.Time) {
+func (l *line) advance(now time.Time, onBeat bool) {
+	if l.gathers && !onBeat && min(float64(len(l.queue)), l.starts.TokensAt(now)) < batchStarts {
+		return
+	}
 	for ; len(l.queue) > 0 && l.starts.TokensAt(now) >= 1; l.queue = l.queue[1:] {
 		h, t := l.queue[0].host, l.queue[0].task
 		h.mu.Lock()
@@ -56,7 +61,7 @@ func (h *Host) startLocked(t *task, l *line, now time.Time, run func(context.Con
 		return t.notBefore
 	case h.facts.Down && h.facts.Paused > 0:
 		return now.Add(h.facts.Paused)
-	case t.called || len(l.queue) == 0 && l.starts.AllowN(now, 1):
+	case t.called || len(l.queue) == 0 && !l.gathers && l.starts.AllowN(now, 1):
 		t.line, t.called, t.cancel = nil, false, h.owner.Go(run)
 		return now
 	case t.line != l:

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/larkfeed/atmirror/internal/hosts/beat"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -21,6 +22,8 @@ const (
 
 	// A node begins so many first listings a second, so many of each other kind of work, and so many of what is in no hurry.
 	firstStarts, otherStarts, slowStarts = 2000, 250, 20
+	// A node with manyHosts gathers their routine work, as a batch costs the cluster little more than one task.
+	manyHosts, batchStarts = 1000, 50
 	// So many strangers may be awaited at once. It is far more than have sockets, so that those that hang hold up few others.
 	maxStrangers = 16_384
 
@@ -68,20 +71,20 @@ type Node struct {
 // NewNode returns a node with no hosts. It does nothing until Run is called.
 func NewNode(cfg Config) *Node {
 	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), n) }
-	lineOf := func(n int) *line { return &line{starts: perSecond(n)} }
-	n := &Node{
+	lineOf := func(n int) *line { return &line{starts: rate.NewLimiter(rate.Limit(n), max(n, 2*batchStarts))} }
+	return &Node{
 		Config: cfg, origin: time.Now(), hosts: map[string]*Host{},
 		firsts: lineOf(firstStarts), repeats: lineOf(otherStarts), retries: lineOf(otherStarts), rounds: lineOf(otherStarts),
 		strangers: lineOf(slowStarts), smallRounds: lineOf(slowStarts),
 		gentle: perSecond(gentleRows), questions: perSecond(nodeQuestions), rows: semaphore.NewWeighted(rowsAtOnce),
 		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Minute},
 	}
-	n.stream.Store(int64(startUp))
-	return n
+
 }
 
 // Run tends each host when its time comes or it commits, until ctx ends.
 func (n *Node) Run(ctx context.Context) {
+	var nextBeat time.Time
 	for wasCalm := false; syncx.Sleep(ctx, tick); {
 		now := time.Now()
 		for _, name := range n.Mirror.Committed() {
@@ -90,15 +93,21 @@ func (n *Node) Run(ctx context.Context) {
 				h.committed(now)
 			}
 		}
-		calm := now.Sub(n.lastCommit()) >= calmAfter
+		calm := n.isCalm(now)
 		if calm && !wasCalm {
 			for _, h := range n.all() {
 				h.wakeAt(now)
 			}
 		}
 		wasCalm = calm
+		onBeat := !now.Before(nextBeat)
+		nextBeat = now.Add(beat.Until(now))
+		n.mu.Lock()
+		many := len(n.hosts) >= manyHosts
+		n.mu.Unlock()
 		for _, l := range [...]*line{n.firsts, n.repeats, n.retries, n.strangers, n.rounds, n.smallRounds} {
-			l.advance(now)
+			l.gathers = many && l != n.firsts
+			l.advance(now, onBeat)
 		}
 		for _, h := range n.takeDue(now) {
 			h.tend(now)
@@ -109,6 +118,11 @@ func (n *Node) Run(ctx context.Context) {
 // countHeld lets small hosts' rounds begin just fast enough for each to have its turn, so that they spread out.
 func (n *Node) countHeld(more int64) {
 	n.smallRounds.starts.SetLimit(rate.Limit(1 + float64(n.held.Add(more))/evenRound.Seconds()))
+}
+
+// isCalm reports whether the whole stream is quiet.
+func (n *Node) isCalm(now time.Time) bool {
+	return now.Sub(n.origin) >= max(startUp, time.Duration(n.stream.Load()))+calmAfter
 }
 
 func (n *Node) lastCommit() time.Time { return n.origin.Add(time.Duration(n.stream.Load())) }

@@ -26,13 +26,14 @@ type facts struct {
 	now     time.Time
 	covered time.Time // when the latest complete listing began
 	event   time.Time // the host's latest commit, or else when this owner began
-	stream  time.Time // any host's latest commit
+	stream  time.Time // any host's latest commit, or else when the node began
 	changed time.Time // when a listing last differed from the one before
 	quiet   time.Time // when it was last seen not to be busy
 	forced  time.Time // when loss was last suspected
 
 	cost     time.Duration // of a listing at full speed
 	spacing  time.Duration // the least between listings that nothing forces
+	calm     bool          // the whole stream is quiet
 	newShard bool          // one has named the host since a listing last ended
 
 	Outlook
@@ -49,8 +50,6 @@ func (f facts) busy() bool {
 // forcedSince counts a tie too: a coarse clock cannot tell which came first.
 func (f facts) forcedSince(t time.Time) bool { return !f.forced.IsZero() && !f.forced.Before(t) }
 
-func (f facts) calm() bool { return f.now.Sub(f.stream) >= calmAfter }
-
 // due is when a listing should begin, as things stand now.
 func (f facts) due() time.Time {
 	var period time.Duration
@@ -61,7 +60,7 @@ func (f facts) due() time.Time {
 		period = busyPeriod
 	// A lost commit leaves no trace of its host, so when the whole stream stops
 	// every host is in doubt.
-	case f.newShard, f.event.After(f.covered), f.calm() && f.stream.After(f.covered):
+	case f.newShard, f.event.After(f.covered), f.calm && f.stream.After(f.covered):
 		period = max(2*time.Second, time.Duration(f.Hosts)*2*time.Millisecond)
 	default:
 		idle := min(f.now.Sub(f.event), f.now.Sub(f.changed))
@@ -73,7 +72,7 @@ func (f facts) due() time.Time {
 // full says whether a listing may use all the allowance that others leave.
 func (f facts) full() bool {
 	pressed := f.now.Sub(f.covered) > gentleCycle-2*f.cost
-	return f.forcedSince(f.covered) || !f.busy() && (f.calm() || pressed)
+	return f.forcedSince(f.covered) || !f.busy() && (f.calm || pressed)
 }
 
 // stale says whether a listing that began at start is better begun again, as
