@@ -39,7 +39,7 @@ func serverOf(conn net.Conn) string {
 // renewPermits gives c its host's permit, and its server's if it needs one. It waits long for neither with the other in hand.
 func (s *Service) renewPermits(ctx context.Context, c *call, host string, route budget.Route) error {
 	for {
-		if err := s.renewPermit(ctx, c, host, route); err != nil || !c.permit.Company {
+		if err := s.renewPermit(ctx, c, host, route); err != nil || !c.permit.CountIsShared {
 			return err
 		}
 		server, known := s.servers.Get(host)

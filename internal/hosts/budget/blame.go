@@ -26,8 +26,8 @@ const (
 type blame struct {
 	marks     map[uint32]mark // the subjects that have not been served since they were refused or failed
 	selective bool            // the latest refusal to be explained was its subject's own
-	// doubted is what was known before the refusals that no retry has borne out yet.
-	doubted *lessons
+	// before is what was known before the refusals that no retry has borne out yet.
+	before *lessons
 }
 
 type mark struct {
@@ -81,7 +81,7 @@ func (h *Host) noteServed(now Time, b *bucket, r Report, granted Time) {
 		c.backoff = 0
 	}
 	if m := h.blame.marks[r.Subject]; m.refused && !m.own {
-		h.blame.selective, h.blame.doubted = false, nil
+		h.blame.selective, h.blame.before = false, nil
 	}
 	delete(h.blame.marks, r.Subject)
 }
@@ -126,10 +126,10 @@ func (h *Host) excuse(now Time, b *bucket, r Report, granted Time) bool {
 		}
 		return true
 	}
-	if c.refused = now; h.blame.doubted == nil {
-		h.blame.doubted = &lessons{front: h.front}
+	if c.refused = now; h.blame.before == nil {
+		h.blame.before = &lessons{front: h.front}
 		for i := range h.buckets {
-			h.blame.doubted.paces[i], h.blame.doubted.hidden[i] = h.buckets[i].pace, h.buckets[i].ledger.hidden
+			h.blame.before.paces[i], h.blame.before.hidden[i] = h.buckets[i].pace, h.buckets[i].ledger.hidden
 		}
 	}
 	return false
@@ -152,12 +152,12 @@ func (b *bucket) ownLimit(now Time, r Report, retry bool) bool {
 	return true
 }
 
-// unlearn takes back what the doubted refusals taught, and opens b.
+// unlearn takes back what refusals that no retry has borne out have taught, and opens b.
 func (h *Host) unlearn(b *bucket) {
-	if d := h.blame.doubted; d != nil {
+	if d := h.blame.before; d != nil {
 		for i := range h.buckets {
 			h.buckets[i].pace, h.buckets[i].ledger.hidden = d.paces[i], d.hidden[i]
 		}
-		h.front, h.blame.doubted, b.shut = d.front, nil, nil
+		h.front, h.blame.before, b.shut = d.front, nil, nil
 	}
 }

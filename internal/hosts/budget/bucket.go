@@ -29,7 +29,7 @@ type bucket struct {
 	shut   *shutdown
 
 	shedding shedding
-	spells   spells
+	quota    quota
 	tally    tally
 	// byAddress says that the host counts each node apart. No header then shows
 	// what the cluster has spent, so the stated limit is kept by even and tally.
@@ -69,7 +69,7 @@ func newBucket() bucket { return bucket{pace: newPace(firstRate)} }
 func (b *bucket) probing() bool { return !b.heard || b.shut != nil }
 
 func (b *bucket) ready(now Time, outstanding, overdue int, urgent, alone bool) Time {
-	if at := b.spells.ready(now, outstanding); at > now {
+	if at := b.quota.ready(now, outstanding); at > now {
 		return max(at, b.paused)
 	}
 	at := max(b.paused, b.ledger.ready(now, outstanding, overdue, urgent))
@@ -110,7 +110,7 @@ func (b *bucket) giveBack() {
 
 // rate is the allowance in requests a second, or zero if no limit is known.
 func (b *bucket) rate() (r float64) {
-	if r = b.spells.rate(); b.ledger.limit > 0 {
+	if r = b.quota.rate(); b.ledger.limit > 0 {
 		r = b.ledger.rate()
 	}
 	if b.pace.known() && (r == 0 || b.pace.rate < r) {

@@ -120,7 +120,7 @@ type Host struct {
 	ticket  Ticket
 
 	front   front
-	company company
+	sharing sharing
 	blame   blame
 	// A shutdown that begins between these follows one that was taken for an accident.
 	forgivenAt, waryUntil Time
@@ -230,7 +230,7 @@ func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 	case h.fronted(r) && h.front.even.next > now:
 		return h.front.even.next
 	}
-	return b.ready(now, outstanding, overdue, urgent, !h.HasCompany())
+	return b.ready(now, outstanding, overdue, urgent, !h.CountIsShared())
 }
 
 // Busy says whether any request may be under way.
@@ -258,7 +258,7 @@ func (h *Host) Take(now Time, r Route) Ticket {
 		h.takeFront(now)
 	}
 	h.fixed.take(now, r)
-	rt, settled := &h.routes[r], h.takeInCompany(now)
+	rt, settled := &h.routes[r], h.countPermit(now)
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
 		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, settled: settled, other: h.lastOfOther(r)})
@@ -293,7 +293,7 @@ func (h *Host) Observe(now Time, r Report) {
 		granted, before = rt.batches[i].granted, rt.batches[i].other
 		rt.batches[i].n--
 		rt.outstanding--
-		h.company.observe(r.Route.counted(), tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
+		h.sharing.observe(r.Route.counted(), tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
 	}
 	h.noteStrays(now, r, open, granted)
 	h.noteHealth(now, r)
@@ -324,7 +324,7 @@ func (h *Host) Observe(now Time, r Report) {
 		}
 	default:
 		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
-		h.company.giveWay(now, b, r, granted)
+		h.sharing.giveWay(now, b, r, granted)
 		if ended := b.answered(now, r, granted, rt.timing.lateness(now, r)); ended != nil {
 			h.reopened(now, b, ended, r, granted)
 		} else if r.Outcome == Refused {
@@ -342,7 +342,7 @@ func (h *Host) Observe(now Time, r Report) {
 
 func (h *Host) giveBack(r Route) {
 	h.buckets[h.Bucket(r)].giveBack()
-	h.company.taken--
+	h.sharing.taken--
 	h.fixed.giveBack(r)
 	if f := &h.front; h.fronted(r) {
 		f.even.giveBack(f.limit, f.window)

@@ -74,7 +74,7 @@ func (h *Host) Restore(start Time, s Saved) {
 	if h.hangs = s.Hangs; s.Down {
 		h.outage.failures = downAfter
 	}
-	h.company = company{lastTake: start, calm: math.MinInt32} // The count holds the earlier owner's requests.
+	h.sharing = sharing{lastTake: start, calm: math.MinInt32} // The count holds the earlier owner's requests.
 	h.fixed.take(start, General)                              // The earlier owner may just have granted one.
 	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}
 	for r, saved := range s.Buckets {

@@ -18,7 +18,7 @@ const (
 	// At a limit, a request that follows a pause is served. So many failures running, for longer than a window is likely to last, show an outage.
 	outageFailures, outageTime = 12, 75 * time.Second
 	// A host that was wrongly taken to shed is not taken so again for this long.
-	sheddingDoubt = time.Hour
+	notSheddingFor = time.Hour
 
 	// A trial comes this long after a limit was learnt, and four times as long after each that bears it out.
 	firstTrial, rarestTrial = time.Minute, 24 * time.Hour
@@ -44,7 +44,7 @@ type trial struct {
 	owed      bool          // failures have set the pace
 	wait      time.Duration // from shedding.since to the next
 	successes int           // running
-	rate      float64       // that the latest put in doubt
+	rate      float64       // that the latest has tested
 	ends      Time
 }
 
@@ -56,8 +56,8 @@ func (h *Host) sheds(now Time, b *bucket, outcome Outcome, retry bool) bool {
 		s.beginTrial(now, b.pace.rate)
 		h.forgetPace(b, b.pace.rate)
 	}
-	if b.spells.observe(now, outcome, h.Down()); s.on || b.ledger.limit > 0 {
-		b.spells = spells{} // There is a better way to know the limit.
+	if b.quota.observe(now, outcome, h.Down()); s.on || b.ledger.limit > 0 {
+		b.quota = quota{} // There is a better way to know the limit.
 	}
 	onTrial := now < s.trial.ends
 	if outcome != Unavailable && outcome != Succeeded || b.ledger.limit > 0 || retry && !s.on && !onTrial {
@@ -87,7 +87,7 @@ func (h *Host) sheds(now Time, b *bucket, outcome Outcome, retry bool) bool {
 	case s.failed&2 == 0:
 		if s.refused++; s.refused >= 8 && s.refused > s.served/10 {
 			h.forgetPace(b, firstRate)
-			*s = shedding{notUntil: now + sheddingDoubt}
+			*s = shedding{notUntil: now + notSheddingFor}
 		}
 	}
 	return s.on && outcome == Unavailable
@@ -128,5 +128,5 @@ func (s *shedding) beginTrial(now Time, rate float64) {
 
 // forgetPace looks for b's limit anew, from rate upward.
 func (h *Host) forgetPace(b *bucket, rate float64) {
-	b.pace, b.shut, h.blame.doubted = newPace(rate), nil, nil
+	b.pace, b.shut, h.blame.before = newPace(rate), nil, nil
 }

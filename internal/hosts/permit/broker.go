@@ -100,8 +100,8 @@ type Permit struct {
 	// Nodes is how many are fetching from the host.
 	Nodes  int
 	Health budget.Health
-	// Company says that others spend the host's allowance too.
-	Company bool
+	// CountIsShared says that others spend the host's allowance too.
+	CountIsShared bool
 	// Subject is for the holder to set. See [budget.Report].
 	Subject uint32
 
@@ -345,7 +345,7 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 			b.touchLocked(key).report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Health: g.Health, Company: g.Company, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Health: g.Health, CountIsShared: g.CountIsShared, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
 		p.place = l.link.young.PushBack(p)
 		l.out++
 		l.answer(g.Class, first, answer{permit: p})

@@ -308,7 +308,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {
-		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m), Health: b.Health(now), Company: b.HasCompany()}, m})
+		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m), Health: b.Health(now), CountIsShared: b.CountIsShared()}, m})
 	}
 	return true
 }

@@ -5,7 +5,7 @@
 // requests are waiting and how earlier ones fared, and is given permits back.
 // It sends one message to each node about every 10 ms at most, however many
 // hosts and requests that covers. Demand is sent as totals and only when it
-// changes; after any doubt the desk names a new session, and all is sent again.
+// changes; if a message may be lost the desk names a new session, and all is sent again.
 //
 // Two owners must never spend one allowance. A permit is void LeaseTime after
 // the start of the last check that its desk still led, and a new desk waits
@@ -71,15 +71,15 @@ type Reply struct {
 type Grant struct {
 	_ struct{} `cbor:",toarray"`
 
-	Host    string
-	Route   budget.Route
-	Class   priority.Class
-	Ticket  budget.Ticket
-	N       int
-	Backlog time.Duration // the least time that the host's first load still needs
-	Nodes   int           // that have lately been given permits for its exports
-	Health  budget.Health
-	Down    time.Duration // with no permits: for how long to stay away
-	Partly  bool          // with Down: the host answers on other routes
-	Company bool          // see [budget.Host.HasCompany]
+	Host          string
+	Route         budget.Route
+	Class         priority.Class
+	Ticket        budget.Ticket
+	N             int
+	Backlog       time.Duration // the least time that the host's first load still needs
+	Nodes         int           // that have lately been given permits for its exports
+	Health        budget.Health
+	Down          time.Duration // with no permits: for how long to stay away
+	Partly        bool          // with Down: the host answers on other routes
+	CountIsShared bool          // see [budget.Host.CountIsShared]
 }

@@ -59,7 +59,7 @@ func (f facts) due() time.Time {
 	case f.busy():
 		period = busyPeriod
 	// A lost commit leaves no trace of its host, so when the whole stream stops
-	// every host is in doubt.
+	// any host may have lost one.
 	case f.newShard, f.event.After(f.covered), f.calm && f.stream.After(f.covered):
 		period = max(2*time.Second, time.Duration(f.Hosts)*2*time.Millisecond)
 	default:

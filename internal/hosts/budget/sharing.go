@@ -6,16 +6,16 @@ import (
 )
 
 const (
-	// Company is taken to have left once replies have shown none for this long.
-	companyTime = 10 * time.Minute
+	// A count is no longer taken for shared once replies have shown no sign of that for this long.
+	sharingTime = 10 * time.Minute
 	// The pause of a name that is crowded out grows to this, and halves after so many successes.
 	maxCrowdedPause = time.Minute
 	roomySuccesses  = 200
 )
 
-// company is the proof that a host's count holds requests which this budget did not allow.
+// sharing is the proof that a host's count holds requests which this budget did not allow.
 // Only the host's own replies can give it.
-type company struct {
+type sharing struct {
 	taken    int // permits, on all routes, that were not given back
 	lastTake Time
 	// calm is taken as of the last time that the count can have held none of them.
@@ -35,11 +35,11 @@ type tick struct {
 	settled int
 }
 
-// HasCompany reports whether others spend the host's allowance too.
-func (h *Host) HasCompany() bool { return h.company.seen > 0 }
+// CountIsShared reports whether others spend the host's allowance too.
+func (h *Host) CountIsShared() bool { return h.sharing.seen > 0 }
 
-func (h *Host) takeInCompany(now Time) (settled int) {
-	c := &h.company
+func (h *Host) countPermit(now Time) (settled int) {
+	c := &h.sharing
 	settled = c.taken
 	var window time.Duration
 	for r := range Route(NumRoutes) {
@@ -54,7 +54,7 @@ func (h *Host) takeInCompany(now Time) (settled int) {
 	return settled
 }
 
-func (c *company) observe(route Route, t tick) {
+func (c *sharing) observe(route Route, t tick) {
 	if t.Limit == 0 {
 		return
 	}
@@ -65,14 +65,14 @@ func (c *company) observe(route Route, t tick) {
 	switch {
 	case t.Limit-t.Remaining > c.taken-c.calm, t.node == first.node && first.Remaining-t.Remaining > c.taken-first.settled:
 		c.seen = t.at
-	case t.at-c.seen > companyTime:
+	case t.at-c.seen > sharingTime:
 		c.seen = 0
 	}
 }
 
 // giveWay takes in a reply. Those whom no common budget joins all meet each new window, and most are refused.
 // So each stays away for longer and longer, and for a time of its own, until there is room for those that come.
-func (c *company) giveWay(now Time, b *bucket, r Report, granted Time) {
+func (c *sharing) giveWay(now Time, b *bucket, r Report, granted Time) {
 	switch {
 	case c.seen == 0:
 		c.pause = 0

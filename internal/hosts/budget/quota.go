@@ -9,15 +9,15 @@ import "time"
 // The trial is repeated ever more rarely, at one refusal each. Any reply that does not fit ends all this, and the pace is never touched.
 
 const (
-	leastInSpell = 8 // Fewer are often equal by chance.
+	leastQuota = 8 // Fewer are often equal by chance.
 	// In a shorter window, the wait for each first reply would waste too much.
-	shortestSpell, longestSpell = 5 * time.Second, 6 * time.Minute
+	shortestQuotaWindow, longestQuotaWindow = 5 * time.Second, 6 * time.Minute
 	// A trial is put off by four times as many windows as the one before, up to this many.
-	rarestSpellTrial = 64
+	rarestQuotaTrial = 64
 )
 
-type spells struct {
-	// Of the present spell, which began when an outage or a window ended:
+type quota struct {
+	// Of the present run of successes, which began when an outage or a window ended:
 	start, lastServed, lastFailed Time
 	served                        int
 
@@ -29,13 +29,13 @@ type spells struct {
 }
 
 // observe takes in a reply. down says that the host had stopped answering.
-func (s *spells) observe(now Time, outcome Outcome, down bool) {
+func (s *quota) observe(now Time, outcome Outcome, down bool) {
 	switch {
 	case outcome == Unavailable:
 		if s.lastFailed = now; s.limit == 0 || s.served != s.limit || s.over(now) {
 			s.limit, s.spacing = 0, 0
 		} else {
-			s.spacing = min(max(4*s.spacing, 1), rarestSpellTrial)
+			s.spacing = min(max(4*s.spacing, 1), rarestQuotaTrial)
 			s.skips = s.spacing
 		}
 		return
@@ -52,10 +52,10 @@ func (s *spells) observe(now Time, outcome Outcome, down bool) {
 }
 
 // next follows an outage.
-func (s *spells) next(now Time) spells {
+func (s *quota) next(now Time) quota {
 	period := now - s.start
-	if s.served < leastInSpell || s.lastFailed < s.lastServed || period < shortestSpell || period > longestSpell {
-		return spells{start: now}
+	if s.served < leastQuota || s.lastFailed < s.lastServed || period < shortestQuotaWindow || period > longestQuotaWindow {
+		return quota{start: now}
 	}
 	for _, w := range usualWindows {
 		if w *= time.Second; w > s.lastFailed-s.start {
@@ -63,14 +63,14 @@ func (s *spells) next(now Time) spells {
 			break
 		}
 	}
-	return spells{start: now, limit: s.served, window: period}
+	return quota{start: now, limit: s.served, window: period}
 }
 
-func (s *spells) end() Time { return s.start + s.window + min(s.window/150, maxMargin) }
+func (s *quota) end() Time { return s.start + s.window + min(s.window/150, maxMargin) }
 
-func (s *spells) over(now Time) bool { return now >= s.end() }
+func (s *quota) over(now Time) bool { return now >= s.end() }
 
-func (s *spells) ready(now Time, outstanding int) Time {
+func (s *quota) ready(now Time, outstanding int) Time {
 	served := s.served
 	if s.over(now) {
 		served = 0
@@ -87,7 +87,7 @@ func (s *spells) ready(now Time, outstanding int) Time {
 }
 
 // rate is zero unless a trial has borne the limit out.
-func (s *spells) rate() float64 {
+func (s *quota) rate() float64 {
 	if s.spacing == 0 {
 		return 0
 	}

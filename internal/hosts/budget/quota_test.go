@@ -33,7 +33,7 @@ func TestALimitThatWasCountedIsFollowedWhenItChanges(t *testing.T) {
 	}
 }
 
-// Its spells are often equal by chance.
+// Its runs of successes are often equal by chance.
 func TestAHostThatWentUpAndDownAtFixedIntervalsGetsItsPaceBack(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: {}})
