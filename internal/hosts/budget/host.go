@@ -172,11 +172,11 @@ func (t *timing) lateness(now Time, r Report) time.Duration {
 }
 
 type batch struct {
-	ticket  Ticket
-	granted Time
-	n       int
-	settled int      // see tick
-	other   sighting // the latest by then on the route that may share this one's count
+	ticket            Ticket
+	granted           Time
+	n                 int
+	settled, readings int      // see tick
+	other             sighting // the latest by then on the route that may share this one's count
 }
 
 // New returns the budget of a host of which nothing is known. Its tickets
@@ -261,7 +261,7 @@ func (h *Host) Take(now Time, r Route) Ticket {
 	rt, settled := &h.routes[r], h.countPermit(now)
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
-		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, settled: settled, other: h.lastOfOther(r)})
+		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, settled: settled, readings: h.sharing.readings[r.counted()], other: h.lastOfOther(r)})
 	}
 	last := &rt.batches[len(rt.batches)-1]
 	last.n++
@@ -293,7 +293,7 @@ func (h *Host) Observe(now Time, r Report) {
 		granted, before = rt.batches[i].granted, rt.batches[i].other
 		rt.batches[i].n--
 		rt.outstanding--
-		h.sharing.observe(r.Route.counted(), tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled})
+		h.sharing.observe(r.Route.counted(), tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled, rt.batches[i].readings})
 	}
 	h.noteStrays(now, r, open, granted)
 	h.noteHealth(now, r)

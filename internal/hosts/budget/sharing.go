@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -21,6 +22,9 @@ type sharing struct {
 	// calm is taken as of the last time that the count can have held none of them.
 	calm  int
 	first [numBuckets]tick // of the latest window
+	// readings counts the replies that stated a count, and latestReset is the latest window that one has named.
+	readings    [numBuckets]int
+	latestReset [numBuckets]int64
 
 	seen Time // the latest proof, or zero
 
@@ -32,7 +36,8 @@ type sharing struct {
 // tick is a reading of a host's count. Of the permits taken, at least settled were in it or will never be.
 type tick struct {
 	sighting
-	settled int
+	settled  int
+	readings int // of its route, when its permit was granted
 }
 
 // CountIsShared reports whether others spend the host's allowance too.
@@ -61,7 +66,12 @@ func (c *sharing) observe(route Route, t tick) {
 	first := &c.first[route]
 	if !t.alike(first.sighting) || t.Reset != first.Reset {
 		*first = t
+		first.settled++ // Its own request is in it.
 	}
+	if latest := (ledger{reset: c.latestReset[route], window: cmp.Or(t.Window, maxWindow)}); t.Reset > latest.reset && !latest.names(t.Reset) {
+		first.settled += c.readings[route] - t.readings // They were under way beside it, but in an earlier window.
+	}
+	c.readings[route], c.latestReset[route] = c.readings[route]+1, max(c.latestReset[route], t.Reset)
 	switch {
 	case t.Limit-t.Remaining > c.taken-c.calm, t.node == first.node && first.Remaining-t.Remaining > c.taken-first.settled:
 		c.seen = t.at
