@@ -28,5 +28,5 @@ The deputy must hold a replica of the shard, since only that has the saved limit
 
 - A node that reaches fewer than half of the members sends no request, even if its own shards have leaders.
 - The deputy saves nothing. A pause that a host asks of it is unknown to the returning owner, whose first request can be refused.
-- It lists no host, so a silent loss at those hosts is found only when the shard is back.
+- At first it listed no host, so a silent loss there was found only when the shard was back. It now runs an owner whose saves go nowhere. An order to sweep still waits for the shard, and so does the reading of a relay's lists.
 - Witnesses are the members that are not declared dead. Two sides of a cut can disagree about that for a while, and `TestP6NoTwoClaimsHoldAtOnce` does not change the members.

@@ -78,4 +78,7 @@ let a retired key be adopted. That is fixed, and four other tests got their limi
 | Questions to a host that answers in 4 s | 12,000 repos a cycle | 5,000 | The old rig answered a part of any size in 4 s. At most 64 questions are open. |
 | Questions under a wrong clock; questions that pile up | 1 s; 10 requests/s | 11 s; 100 requests/s | Questions are now paced, and spend the host's allowance in the rig. |
 
+The 12,000 repos and the 10 requests/s have since been put back, as the number of open questions now follows the host's fastest answer.
+The wrong clock's test again wants an answer in the first second, but not all ten: at 10 requests/s and 550 ms each, no client can have those.
+
 A simpler learner of rate limits passed only with nine tests eased, so [it was removed](one-procedure.md).

@@ -32,6 +32,12 @@ The bitmaps die with the owner. A new one used to finish the inherited listing a
 the ranges cut where they stand. My first try left a page unread for 947 s: the extra short range made the ranges look uneven, and they were cut anew.
 Evenness now asks only whether enough ranges last until the end. Owners that each last less than one listing still put an absence off; saving the bitmaps would cost 125 KB/s for ever.
 
+That price was paid later, since the absence could be put off for ever, and the stream writes a hundred times as much. Whole bitmaps cannot be saved often enough: at 5 MB each 30 s,
+a new owner repeats up to 30 of the 40 spare seconds. So each save of a listing's progress adds a row with only the repos shown since the last. A large save is not atomic,
+so each row names its listing, and a new owner that misses one begins again as before. On the made-up clock, a listing of 560 s under six owners found a vanished account within 590 s. Before, it was not found.
+The loss is that a new owner no longer begins a fresh listing, so an account that vanishes in a long silence takes up to two listings with a failover as without.
+Comparing each stretch of a listing with the same stretch of the last would bring that to one. It was not built: where rows shift, it accuses repos by the thousand.
+
 ## Questions
 
 Hosts that list every account as active were asked by marking parts of their repos in every shard. Each question cost two writes and stood among the repairs, and five

@@ -6,7 +6,7 @@
 
 **Cause.** A 503 counted as a refusal only with successes in between, and such a host has none until its window ends. Each window was a new outage, with a dozen probes. Once the limit was learnt by chance, each trial forgot it again.
 
-**Fix.** A limiter serves the same number each time (`budget/spells.go`). When a host that was down has served that many again, one more request goes alone. If it fails, the number is kept to, and tried again after 1, 4, 16 and 64 windows.
+**Fix.** A limiter serves the same number each time (`budget/quota.go`). When a host that was down has served that many again, one more request goes alone. If it fails, the number is kept to, and tried again after 1, 4, 16 and 64 windows.
 Those hosts now refuse four requests in that hour.
 
 **A wrong step.** Setting the pace from two equal counts also passed the test. But 9 of 600 hosts that went up and down at fixed intervals then stayed slow after they were well, and a trial of the pace costs too many refusals to be made early.
@@ -29,4 +29,4 @@ and one of 30 a minute 3 to 5%. A sliding minute refuses 1.7%, as do 3,000 in fi
 The first row was used to only 93 or 94%, so the test still failed. And of 300 hosts with no limit that went on failing 15% of requests after an illness, 4 were still slow five minutes later, where none had been.
 Nothing shows that a fix is impossible. The last column says that it would also have to change how a slow limit is probed.
 
-**Tests.** `budget/spells_test.go`. `budget.TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour` is expected to fail.
+**Tests.** `budget/quota_test.go`. `budget.TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour` is expected to fail.

@@ -7,7 +7,7 @@ Anybody can name a victim's server many times over, since a PDS has a certificat
 
 **Cause.** Budgets were kept by name.
 
-**Fix.** A host's budget now notices when the host's count holds more than it has allowed (`budget/company.go`). Such a name needs a second permit, from a
+**Fix.** A host's budget now notices when the host's count holds more than it has allowed (`budget/sharing.go`). Such a name needs a second permit, from a
 budget named after the address and the certificate that its last request met (`hosts/server.go`). That budget has an owner like any other, so it holds for the whole cluster.
 
 | Other ways | Why not |
@@ -34,7 +34,11 @@ No rule can prevent the first refusals, of which the test allows five. Before th
 To be safe the mirror would have to meet new hosts one at a time and that far apart, which is ten days for 3,000. So the first refusals have no fix.
 The lasting 10% is not shown to have none. A request to one address lowers the count at the others, which experiments could reveal. That was not built, and each simpler way harmed other hosts.
 
+**The test failed once by chance,** with four refusals for two. In virtual time it failed when the names began about 0.3 s before a window's end, 30 ms away.
+Requests that were under way at a window's first reply counted as possibly in that window, even after their own replies had named the one before. That hid the other name's requests for a whole window.
+They no longer count. At that distance three requests can still be under way when the first window runs out, so there the test demands that only one window refuses any.
+
 **Cost.** A request under such a name waits for two more exchanges with owners, about 20 ms. If another program shares the mirror's address, hosts on
 one platform that it also reads share one allowance.
 
-**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/company_test.go`, where `TestFiftyAddressesOfOneServerShareItsLimit` is expected to fail.
+**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/sharing_test.go`, where `TestFiftyAddressesOfOneServerShareItsLimit` is expected to fail.
