@@ -29,6 +29,11 @@ const (
 	// After so many failures, which take half an hour, it is probed at the longer interval.
 	goneAfter = 40
 	gonePause = 5 * time.Minute
+	// A dead domain's exports wait for as long as it has been failing, up to this. A reply to its listing ends that.
+	deadExportPause = time.Hour
+
+	// After a probe, the other routes may go this much sooner than the one that made it.
+	routeLead = 3 * time.Second
 
 	// Pauses grow by four times their length for every fewDown hosts that are down, so that
 	// all probes together cost no more. A host that has replied within recentTime is exempt.
@@ -79,12 +84,18 @@ func (h *health) noteHealth(now Time, r Report) {
 
 func (h *health) recent(now Time) bool { return h.replied > 0 && now-h.replied < recentTime }
 
+// isLikelyDead reports whether the host has never replied, and is one of very many that are down.
+func (h *health) isLikelyDead() bool { return h.replied == 0 && h.OthersDown > fewDown && !h.essential }
+
 func (h *Host) failed(now Time, r Report, granted Time) {
 	h.failure = r.Outcome
 	own := &h.routes[r.Route].outage
 	h.prolong(own, now, granted)
 	if h.prolong(&h.outage, now, granted); h.Down() && own.failures != h.outage.failures {
-		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, 3*time.Second)) // Another route gets the next probe.
+		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, routeLead)) // Another route gets the next probe.
+	}
+	if r.Route == Repo && h.isLikelyDead() {
+		own.until = max(own.until, now+min(now-own.began, deadExportPause))
 	}
 }
 
@@ -99,8 +110,8 @@ func (h *health) prolong(o *outage, now, granted Time) {
 		return
 	}
 	o.began = cmp.Or(o.began, now)
-	if o.failures++; h.replied == 0 && h.OthersDown > fewDown && !h.essential {
-		o.failures = max(o.failures+1, downAfter) // It is most likely a dead domain, so each failure counts twice.
+	if o.failures++; h.isLikelyDead() {
+		o.failures = max(o.failures+1, downAfter) // Each failure counts twice.
 	}
 	if !o.down() {
 		return
@@ -155,5 +166,5 @@ func (h *Host) DownFor(now Time, r Route) time.Duration {
 	if until <= now && unanswered > 0 && !h.essential {
 		return min(max(now-until, permitLife), strayLife/2) // The probe is slow, or hangs.
 	}
-	return max(until-now, 0)
+	return min(max(until-now, 0), gonePause+routeLead) // Another route may show sooner that the host is back.
 }
