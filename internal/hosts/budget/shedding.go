@@ -26,8 +26,6 @@ const (
 	trialSuccesses = 4
 	// While it lasts, so many failures among the last 8 replies are enough.
 	trialTime, trialFailures = 10 * time.Second, 4
-	// A pace that had so many successes running is borne out by two failures running, and need not be learnt again.
-	steadySuccesses = 20
 )
 
 type shedding struct {
@@ -48,7 +46,6 @@ type trial struct {
 	successes int           // running
 	rate      float64       // that the latest has tested
 	ends      Time
-	steady    *pace // as it was, if it had steadySuccesses
 }
 
 // sheds takes in a reply, and reports whether it is a refusal in the form of a failure.
@@ -56,7 +53,7 @@ type trial struct {
 func (h *Host) sheds(now Time, b *bucket, outcome Outcome, retry bool) bool {
 	s := &b.shedding
 	if s.trialIsDue(now, outcome, &b.pace) {
-		s.beginTrial(now, b.pace)
+		s.beginTrial(now, b.pace.rate)
 		h.forgetPace(b, b.pace.rate)
 	}
 	if b.quota.observe(now, outcome, h.Down()); s.on || b.ledger.limit > 0 {
@@ -74,12 +71,7 @@ func (h *Host) sheds(now Time, b *bucket, outcome Outcome, retry bool) bool {
 		if s.failed&1 == 0 || now < s.notUntil {
 			break
 		}
-		if onTrial && s.trial.steady != nil && s.failed&3 == 3 {
-			served := b.pace.cycleOK
-			b.pace = *s.trial.steady
-			b.pace.tokens -= float64(served) // The trial has run so far ahead of the pace.
-			s.begin(now, s.trial)
-		} else if onTrial && bits.OnesCount8(uint8(s.failed)) >= trialFailures {
+		if onTrial && bits.OnesCount8(uint8(s.failed)) >= trialFailures {
 			s.begin(now, s.trial)
 		} else if runs := bits.OnesCount32(s.failed &^ (s.failed >> 1)); bits.OnesCount32(s.failed) >= shedFailures && runs >= shedRuns {
 			s.begin(now, trial{})
@@ -126,15 +118,12 @@ func (s *shedding) trialIsDue(now Time, outcome Outcome, p *pace) bool {
 // found reports whether the latest trial was of about this rate.
 func (t *trial) found(rate float64) bool { return t.rate/2 <= rate && rate <= 2*t.rate }
 
-func (s *shedding) beginTrial(now Time, p pace) {
-	t := trial{wait: firstTrial, rate: p.rate, ends: now + trialTime}
-	if s.trial.found(p.rate) {
-		t.wait = min(4*s.trial.wait, rarestTrial)
+func (s *shedding) beginTrial(now Time, rate float64) {
+	wait := firstTrial
+	if s.trial.found(rate) {
+		wait = min(4*s.trial.wait, rarestTrial)
 	}
-	if s.trial.successes >= steadySuccesses {
-		t.steady = &p
-	}
-	*s = shedding{trial: t}
+	*s = shedding{trial: trial{wait: wait, rate: rate, ends: now + trialTime}}
 }
 
 // forgetPace looks for b's limit anew, from rate upward.
