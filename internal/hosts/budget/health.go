@@ -84,8 +84,8 @@ func (h *health) noteHealth(now Time, r Report) {
 
 func (h *health) recent(now Time) bool { return h.replied > 0 && now-h.replied < recentTime }
 
-// isLikelyDead reports whether the host has never replied, and is one of very many that are down.
-func (h *health) isLikelyDead() bool { return h.replied == 0 && h.OthersDown > fewDown && !h.essential }
+// IsLikelyDead reports whether the host has never replied, and is one of very many that are down.
+func (h *health) IsLikelyDead() bool { return h.replied == 0 && h.OthersDown > fewDown && !h.essential }
 
 func (h *Host) failed(now Time, r Report, granted Time) {
 	h.failure = r.Outcome
@@ -94,7 +94,7 @@ func (h *Host) failed(now Time, r Report, granted Time) {
 	if h.prolong(&h.outage, now, granted); h.Down() && own.failures != h.outage.failures {
 		own.until = max(own.until, h.outage.until+min((h.outage.until-now)/8, routeLead)) // Another route gets the next probe.
 	}
-	if r.Route == Repo && h.isLikelyDead() {
+	if r.Route == Repo && h.IsLikelyDead() {
 		own.until = max(own.until, now+min(now-own.began, deadExportPause))
 	}
 }
@@ -110,7 +110,7 @@ func (h *health) prolong(o *outage, now, granted Time) {
 		return
 	}
 	o.began = cmp.Or(o.began, now)
-	if o.failures++; h.isLikelyDead() {
+	if o.failures++; h.IsLikelyDead() {
 		o.failures = max(o.failures+1, downAfter) // Each failure counts twice.
 	}
 	if !o.down() {

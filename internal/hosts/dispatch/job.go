@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/hosts/beat"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 )
 
@@ -113,9 +112,6 @@ func (j *Job) countLocked(count bool) {
 // PutOff says, in place of Admit, that the host is down. Run must return, and the queue starts nothing for so long.
 func (j *Job) PutOff(wait time.Duration) {
 	d := j.d
-	if wait > 8*beat.Length {
-		wait += beat.Until(time.Now().Add(wait))
-	}
 	j.change(func(q *queue) {
 		if q.asleep {
 			return

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/hosts/beat"
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -242,6 +243,9 @@ func (a *account) allot(now budget.Time) bool {
 // turnAway ends a demand's waiting if its host is down.
 func (a *account) turnAway(now budget.Time, m *demand) {
 	if down := a.budget.DownFor(now, m.route); down > 0 && m.waits() {
+		if a.budget.IsLikelyDead() {
+			down += beat.Until(time.Now().Add(down))
+		}
 		m.waiting = [priority.NumClasses]int{}
 		m.peer.held = append(m.peer.held, held{Grant{Host: a.host, Route: m.route, Down: down, Partly: !a.budget.Down()}, m})
 	}

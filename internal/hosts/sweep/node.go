@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"log/slog"
@@ -122,7 +123,7 @@ func (n *Node) countHeld(more int64) {
 
 // isCalm reports whether the whole stream is quiet.
 func (n *Node) isCalm(now time.Time) bool {
-	return now.Sub(n.origin) >= max(startUp, time.Duration(n.stream.Load()))+calmAfter
+	return now.Sub(n.origin) >= cmp.Or(time.Duration(n.stream.Load()), startUp)+calmAfter
 }
 
 func (n *Node) lastCommit() time.Time { return n.origin.Add(time.Duration(n.stream.Load())) }
