@@ -81,8 +81,14 @@ minutes took 1.35 to 1.63 cores, whether hosts got 60 or 220 requests a second. 
 and mostly messages between nodes. A trace of one node showed, each second, 1,230 wake-ups of Raft groups, 90 read barriers (an idle feed makes one for each shard), 79 syncs, and 209 polls by `apps.Build`.
 Saving the ends of rounds together should remove most of the syncs, and was not measured by itself. The feed's barriers are the next thing to try.
 
+A later trace counted 18,300 waits and starts of goroutines a second on an idle node. Each routine request had its own three messages to a desk and often its own renewal of the lease.
+Now such requests begin together every 2 s, a host that is down is turned away with no lease, and a broker no longer reports permits that the desk has just granted. Calls to desks fell from 217 to 71 a second on a node,
+and three nodes on three cores from 1.61 to 1.49 cores. On 32 cores, with the polls of `apps.Build` gone too, the scenario fell from 1.85 to 1.46, in one run of each.
+I had expected more. With only four hosts the same three nodes take 0.84 cores under the checker, and 0.69 without its two readers, so hosts alone cannot close the gap.
+
 **Requests miss their target where every host lists all accounts as active.** For 125,000 repos, `burst/wide-all-active` made 161,830 requests in one run, as many as before: 1.29 a repo.
 `burst/wide`, where 7.6% are inactive and no host needs questions, made 127,800 to 129,500 in three: 1.03 for each listed repo, and 1.11 for each active one.
 By arithmetic the difference is one round at 350 questions a second, in the 80 s between the end of the load and the end of the run; requests were not counted by method.
 Finding a silent takedown on such a host in ten minutes costs a request for each repo in every round, so questions could be made cheap and harmless, but not fewer.
 Starting the first round two minutes after the load, and not after the owner began, would lower this run's count and save almost nothing in the long run.
+[requests-per-repo.md](requests-per-repo.md) has what was done later.

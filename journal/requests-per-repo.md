@@ -2,7 +2,16 @@
 
 The target is 1.05 requests to hosts for each repo loaded. Runs gave 1.10 to 1.29, and nobody had counted them by kind. The checker now does (`load_requests_*`).
 
-FIGURES
+One run of each on 32 quiet cores, with all the changes below and some to the speed of a load. They were not measured one by one.
+
+| Scenario | Before | After | Exports | First listings | Later listings | Questions | Dead hosts |
+|---|---|---|---|---|---|---|---|
+| `burst/wide-all-active`, 170 s of load | 1.29 in the whole run | 1.025; 1.022 in the load | 125,312 | 270 | 1,952 | 0 | 0 |
+| `scale/hosts`, 32 s | 1.178 | **1.181** | 164,000 | 20,140 | 0 | 0 | 9,527 |
+| `scale/customer-rehearsal`, 57 s | 1.096, in a load of 366 s | 1.039 | 898,176 | 20,877 | 0 | 1,115 | 12,577 |
+
+Both gains flatter. The first run ends 80 s after its load, before the questions that were put off fall due. The last owes most to its shorter load:
+10,000 small hosts cost about 110 requests a second for as long as the mirror runs (arithmetic).
 
 ## What cannot be spared
 
