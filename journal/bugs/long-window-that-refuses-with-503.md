@@ -29,7 +29,7 @@ and one of 30 a minute 3 to 5%. A sliding minute refuses 1.7%, as do 3,000 in fi
 The first row was used to only 93 or 94%, so the test still failed. And of 300 hosts with no limit that went on failing 15% of requests after an illness, 4 were still slow five minutes later, where none had been.
 Nothing shows that a fix is impossible. The last column says that it would also have to change how a slow limit is probed.
 
-**A second form lost too.** Only a pace with twenty successes running was kept, and only after two failures running. With `BenchmarkModelledHosts`, the bucket of one a second
+**A second form lost too** (fb0bede). Only a pace with twenty successes running was kept, and only after two failures running. With `BenchmarkModelledHosts`, the bucket of one a second
 refused 1.3% of its whole first hour for 2.1%, and was used to 93.5% for 95%. The window of five minutes refused 2.5% for 1.45%, and two of thirty recovered hosts stayed at half their pace.
 
 **Tests.** `budget/quota_test.go`. `budget.TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour` is expected to fail.
