@@ -17,11 +17,10 @@ type calls struct {
 	directoryCalls
 	ordering
 	excluding
-	hostCalls
 	consumerCalls
 	changeCalls
 	appCalls
-	collectionCalls
+	headerCall
 	statusReads
 }
 
@@ -31,8 +30,8 @@ func (n *Node) register() {
 	n.cluster.Calls().KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
 		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge)
 	n.calls = calls{
-		n.registerFeeding(), n.registerDirectoryCalls(), n.registerOrdering(), n.registerExcluding(), n.registerHostCalls(),
-		n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerCollectionCalls(), n.registerStatusReads(),
+		n.registerFeeding(), n.registerDirectoryCalls(), n.registerOrdering(), n.registerExcluding(),
+		n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerHeaderCall(), n.registerStatusReads(),
 	}
 }
 

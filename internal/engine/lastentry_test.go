@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -71,7 +72,7 @@ func TestAStartIsJudgedByAChangeOfScopeAtTheEndOfTheLog(t *testing.T) {
 	for _, c := range []struct {
 		from, to store.Scope
 		refusal  error
-	}{{store.ChosenRepos, store.WholeNetwork, nil}, {store.WholeNetwork, store.ChosenRepos, errChosenMirror}} {
+	}{{store.ChosenRepos, store.WholeNetwork, nil}, {store.WholeNetwork, store.ChosenRepos, settings.ErrChosenMirror}} {
 		t.Run(fmt.Sprint("to scope ", c.to), func(t *testing.T) {
 			nodes := killedInAChange(t, c.from, c.to)
 			cfg := nodes[0].cfg

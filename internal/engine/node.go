@@ -35,6 +35,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/scrub"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -116,10 +117,9 @@ type Node struct {
 	started  time.Time
 
 	hostStreams *hoststream.Service
-	// keepsScope is set if the node's setting agreed with its data, so that it has asked nobody.
-	keepsScope bool
 
 	views    *query.Views
+	settings *settings.Service
 	damage   *scrub.Reports
 	scrub    *scrub.Service
 	eraser   store.Eraser
@@ -193,8 +193,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if err := n.cluster.Replicas().AwaitReplay(ctx); err != nil {
 		return nil, err
 	}
-	refusal := errors.Join(n.checkShards(), n.checkScope(ctx))
-	if err := errors.Join(refusal, n.checkCollections(ctx, refusal != nil)); err != nil {
+	if err := n.settings.CheckStart(ctx, n.checkShards()); err != nil {
 		return nil, err
 	}
 	n.openStreams()
@@ -283,6 +282,7 @@ func (n *Node) wire() {
 	env.Hosts, env.Resolver = n.hosts, n.resolver
 	n.wireScrub()
 	n.wireReads()
+	n.wireSettings()
 	n.wireErasures()
 	n.register()
 	registerLeaveList(n.cluster, cfg)
@@ -332,8 +332,8 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	case <-ctx.Done():
 		return
 	}
-	if n.scopeHasChanged(s) {
-		n.cluster.Fail(errMixedScope)
+	if n.settings.ScopeHasChanged(s) {
+		n.cluster.Fail(settings.ErrMixedScope)
 		return
 	}
 	l, err := shard.New(n.env, s, lead, n.cluster.Overtaken)
@@ -345,8 +345,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		}
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
-			wg.Go(func() { n.keepCollectionsAgreed(l.Context()) })
-			wg.Go(func() { n.keepHostsAgreed(l) })
+			wg.Go(func() { n.settings.Keep(l) })
 		}
 		err = l.Run()
 		n.leaders.Delete(s)

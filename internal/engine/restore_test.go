@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -80,7 +81,7 @@ func TestNodesThatWaitForARestoreAreHeldToItsScopeAndCollections(t *testing.T) {
 	w.awaitScope(store.ChosenRepos)
 	_, errs := w.restoreToThree(query.Exclusions{}, func(c *Config) { c.Chosen, c.Collections = false, nil })
 	for _, err := range errs {
-		require.ErrorIs(t, err, errChosenMirror)
+		require.ErrorIs(t, err, settings.ErrChosenMirror)
 		require.ErrorContains(t, err, "was created for the collections")
 	}
 }

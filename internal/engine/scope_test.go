@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -66,7 +67,7 @@ func TestAChosenMirrorWidensOnlyWhenAsked(t *testing.T) {
 	require.NoError(t, w.node.Track(t.Context(), []string{w.net.Repo(0).DID()}))
 	w.converge(w.net.Repo(0))
 	w.awaitScope(store.ChosenRepos)
-	w.refusesToStart(errChosenMirror)
+	w.refusesToStart(settings.ErrChosenMirror)
 
 	asFormat1 := func(_ store.View, h *store.Header, _ *store.Writes) {
 		if h.Scope == store.ChosenRepos {
@@ -75,7 +76,7 @@ func TestAChosenMirrorWidensOnlyWhenAsked(t *testing.T) {
 		h.Format, h.Scope = 1, 0
 	}
 	w.rewrite(asFormat1)
-	w.refusesToStart(errUnknownScope)
+	w.refusesToStart(settings.ErrUnknownScope)
 	require.EqualValues(t, 1, w.net.Stats().Exports)
 
 	w.start(func(c *Config) { c.Chosen, c.WholeNetwork = false, true })
@@ -121,7 +122,7 @@ func TestANodeWithoutTheSettingCannotWidenItsCluster(t *testing.T) {
 	second := w.newcomer()
 	second.Chosen = false
 	_, err := Start(t.Context(), second)
-	require.ErrorIs(t, err, errChosenMirror)
+	require.ErrorIs(t, err, settings.ErrChosenMirror)
 	require.Zero(t, w.net.Stats().Exports)
 }
 
@@ -221,7 +222,7 @@ func TestOneNodeCannotChangeItsClustersScope(t *testing.T) {
 				if err == nil {
 					require.NoError(t, stray.Close())
 				}
-				require.ErrorIs(t, err, errMixedScope)
+				require.ErrorIs(t, err, settings.ErrMixedScope)
 			}
 		})
 	}
@@ -264,7 +265,7 @@ func TestANodeThatMissedAChangeOfScopeDoesNotUndoIt(t *testing.T) {
 		nodes[2].node = late
 		w.eventually(func() error { err = late.cluster.Err(); return unless(err != nil, "it runs on") })
 	}
-	require.ErrorIs(t, err, errMixedScope)
+	require.ErrorIs(t, err, settings.ErrMixedScope)
 	w.awaitScope(store.WholeNetwork)
 }
 

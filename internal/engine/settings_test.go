@@ -12,6 +12,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
+	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -21,8 +23,11 @@ func TestAnOrderOutranksThoseThatTheFirstShardLacks(t *testing.T) {
 	w := newWorld(t, small(66, 2), quiet)
 	w.converge()
 	// So a backup has it, if two orders came after it had copied the first shard.
-	_, err := w.node.calls.followCollections.Call(t.Context(), 1, collectionsOrder{[]string{postCollection}, 2})
-	require.NoError(t, err)
+	w.eventually(func() error {
+		return w.node.withLeader(t.Context(), 1, func(ctx context.Context, l *shard.Leader) error {
+			return l.AdoptCollections(ctx, shard.Collections{Filter: []string{postCollection}, Order: 2})
+		})
+	})
 	require.NoError(t, w.node.SetCollections(t.Context(), []string{likeCollection}))
 	w.awaitKept(query.Kept.Agreed)
 	require.EqualValues(t, []string{likeCollection}, w.node.Collections(t.Context()))
@@ -46,7 +51,7 @@ func TestAStartAfterAPowerCutIsJudgedByWhatWasAcknowledged(t *testing.T) {
 			w.start(whole)
 			w.awaitScope(store.WholeNetwork)
 		}},
-		"a new mirror's scope": {first: chosen, last: neither, refusal: errChosenMirror.Error()},
+		"a new mirror's scope": {first: chosen, last: neither, refusal: settings.ErrChosenMirror.Error()},
 		"a new mirror's list":  {first: keeping(likeCollection), last: keeping(postCollection), refusal: "was created for"},
 	} {
 		t.Run(name, func(t *testing.T) {

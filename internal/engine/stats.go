@@ -22,14 +22,12 @@ import (
 
 type statusReads struct {
 	stats     *rpc.NodeMethod[none, Stats]
-	scope     *rpc.NodeMethod[none, scopeEvidence]
 	described *atomic.Pointer[describedScope]
 }
 
 func (n *Node) registerStatusReads() statusReads {
 	return statusReads{
 		described: new(atomic.Pointer[describedScope]),
-		scope:     rpc.RegisterNode(n.cluster.Calls(), "scope", n.localScope),
 		stats: rpc.RegisterNode(n.cluster.Calls(), "stats", func(context.Context, none) (Stats, error) {
 			select {
 			case <-n.wired:
@@ -166,7 +164,7 @@ type describedScope struct {
 func (n *Node) recentScope() string {
 	scope := n.calls.described.Load()
 	if scope == nil || time.Since(scope.at) >= time.Duration(n.Shards())*scopeLastsPerShard {
-		scope = &describedScope{n.describeScope(), time.Now()}
+		scope = &describedScope{n.settings.DescribeScope(), time.Now()}
 		n.calls.described.Store(scope)
 	}
 	return scope.text

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -32,26 +30,12 @@ type fitting struct {
 	since   uint64 // the apps' generation at the last change; guarded by the log's lock
 }
 
-// OrderCollections makes a new change of the mirror's collections. Only the first shard takes these.
-// latest is the highest order of any shard, which after a restore may be above the first one's.
-func (l *Leader) OrderCollections(ctx context.Context, filter collections.Filter, latest uint64) error {
-	var refusal error
-	err := l.log.Commit(ctx, func(e *entry.Entry) { refusal = l.setCollections(e, filter, max(e.Header.Fitting.Order, latest)+1) })
-	return cmp.Or(err, refusal)
-}
-
-// FollowCollections takes another shard's collections, unless this one has had a later order.
-func (l *Leader) FollowCollections(ctx context.Context, filter collections.Filter, order uint64) error {
-	var refusal error
-	err := l.log.Commit(ctx, func(e *entry.Entry) {
-		if order >= e.Header.Fitting.Order {
-			refusal = l.setCollections(e, filter, order)
-		}
-	})
-	return cmp.Or(err, refusal)
-}
-
-func (l *Leader) setCollections(e *entry.Entry, filter collections.Filter, order uint64) error {
+// setCollections does nothing if the shard has had a later order.
+func (l *Leader) setCollections(e *entry.Entry, c Collections) error {
+	filter, order := c.Filter, c.Order
+	if order < e.Header.Fitting.Order {
+		return nil
+	}
 	all, was := l.changes.Filters()
 	n := slices.IndexFunc(all, func(f collections.Filter) bool { return slices.Equal(f, filter) })
 	if n < 0 {

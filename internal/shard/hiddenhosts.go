@@ -19,8 +19,6 @@ import (
 type hiddenHosts struct {
 	set     atomic.Pointer[HostSet] // is replaced by each order, under the log's lock
 	ordered syncx.Signal
-	// following is held from reading the first shard's hosts until they are written here, so that no older reading follows.
-	following syncx.LongMutex
 }
 
 // HostSet says of each host whether it is hidden.
@@ -29,63 +27,39 @@ type HostSet = map[string]bool
 func (h *hiddenHosts) has(host string) bool { return (*h.set.Load())[host] }
 
 func (h *hiddenHosts) load(v store.View) error {
-	entries, err := v.Exclusions(store.Excluded{In: store.HiddenHost}, store.HiddenHost, math.MaxInt)
-	set := map[string]bool{}
-	for _, e := range entries {
-		set[e.Name] = true
-	}
+	set, err := readHiddenHosts(v)
 	h.set.Store(&set)
 	h.ordered = syncx.NewSignal()
 	return err
 }
 
-// HiddenHostsAfter returns known if there has been no order since it was returned. Otherwise it waits until that has committed.
-func (l *Leader) HiddenHostsAfter(known *HostSet) (*HostSet, error) {
-	if latest := l.hiddenHosts.set.Load(); latest != known {
-		return latest, l.log.Settle(l.ctx)
+func readHiddenHosts(v store.View) (HostSet, error) {
+	entries, err := v.Exclusions(store.Excluded{In: store.HiddenHost}, store.HiddenHost, math.MaxInt)
+	set := HostSet{}
+	for _, e := range entries {
+		set[e.Name] = true
 	}
-	return known, nil
+	return set, err
 }
 
-// HideHosts hides the accounts of some hosts, now and to come, or takes that back. Only the
-// first shard takes these orders. It calls placed once no later one can come before it.
-func (l *Leader) HideHosts(ctx context.Context, hosts []string, hidden bool, placed func()) error {
-	return l.log.Commit(ctx, func(e *entry.Entry) {
-		placed()
-		changes := HostSet{}
-		for _, host := range hosts {
-			changes[host] = hidden
-		}
-		l.hiddenHosts.change(e, changes)
-	})
-}
-
-// FollowHosts gives the shard the hidden hosts of the first, which read must return as they are during its call.
-func (l *Leader) FollowHosts(ctx context.Context, read func(context.Context) (HostSet, error)) error {
-	if l.shard == 0 {
-		return nil
-	}
-	h := &l.hiddenHosts
-	h.following.Lock()
-	defer h.following.Unlock()
-	want, err := read(ctx)
-	if err != nil {
-		return err
-	}
-	have := *h.set.Load()
-	if maps.Equal(have, want) {
-		return l.log.Settle(ctx)
-	}
-	for host := range have {
-		if !want[host] {
-			want[host] = false
+// hostChanges returns what turns one set into another.
+func hostChanges(have, want HostSet) HostSet {
+	changes := HostSet{}
+	for _, set := range []HostSet{have, want} {
+		for host := range set {
+			if have[host] != want[host] {
+				changes[host] = want[host]
+			}
 		}
 	}
-	return l.log.Commit(ctx, func(e *entry.Entry) { h.change(e, want) })
+	return changes
 }
 
 // change hides or shows each of some hosts.
 func (h *hiddenHosts) change(e *entry.Entry, changes HostSet) {
+	if len(changes) == 0 {
+		return
+	}
 	set := maps.Clone(*h.set.Load())
 	for host, hidden := range changes {
 		if set[host] != hidden {

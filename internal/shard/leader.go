@@ -61,6 +61,7 @@ type Leader struct {
 	lookups     lookups
 	hiddenHosts hiddenHosts
 	staleness   stalenessWatch
+	settings    settingsState
 
 	mu      sync.Mutex
 	repos   map[string]*repo // those with work in hand
@@ -116,7 +117,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Pacer: env.Pacer, Spawn: l.spawn}
 	l.changes.SetFilters(filters, header.Fitting.Filter)
-	l.fitting.ordered = syncx.NewSignal()
+	l.fitting.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
 	l.jobs = &resync.Shard{
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// wireSettings gives the agreement on settings its way to the shards' leaders.
+func (n *Node) wireSettings() {
+	n.settings = settings.New(settings.Config{
+		Cluster: n.cluster, Views: n.views, Reads: n.Service, DB: n.db, Logger: n.cfg.Logger,
+		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections,
+		Order: onOrder(n, "settings.order", func(ctx context.Context, l *shard.Leader, o shard.SettingsOrder, placed func()) (none, error) {
+			return none{}, l.OrderSettings(ctx, o, placed)
+		}),
+		Follow: onLeader(n, "settings.follow", func(ctx context.Context, l *shard.Leader, hosts []string) error {
+			return n.settings.Follow(ctx, l, hosts)
+		}),
+	})
+}
+
+type headerCall struct {
+	header *rpc.Method[none, store.Header]
+}
+
+func (n *Node) registerHeaderCall() headerCall {
+	return headerCall{query.OnReplica(n.views, "shard.header", func(v store.View, _ none) (store.Header, error) { return v.Header() })}
+}
+
+// SetCollections changes the collections that the mirror keeps. "*" stands for all.
+func (n *Node) SetCollections(ctx context.Context, patterns []string) error {
+	return n.settings.SetCollections(ctx, patterns)
+}
+
+// Collections returns those that the mirror keeps, or did a moment ago.
+func (n *Node) Collections(ctx context.Context) collections.Filter {
+	return n.settings.Collections(ctx)
+}
+
+// HideHosts hides every account that is or comes to be on some hosts, or takes that back.
+// If ctx ends first, that is done in every shard or in none.
+func (n *Node) HideHosts(ctx context.Context, hosts []string, hidden bool) error {
+	await, err := n.OrderHosts(ctx, hosts, hidden)
+	if err != nil {
+		return err
+	}
+	return await(ctx)
+}
+
+// OrderHosts is HideHosts, but returns once the order holds. await waits for the accounts' new status.
+func (n *Node) OrderHosts(ctx context.Context, hosts []string, hidden bool) (await func(context.Context) error, err error) {
+	names, err := n.hostNames(hosts)
+	if len(names) > 0 && err == nil {
+		err = n.settings.OrderHosts(ctx, names, hidden)
+	}
+	return func(ctx context.Context) (err error) {
+		if len(names) > 0 {
+			unsaved := n.backups.SaveOrders(ctx, 0)
+			if err = n.settings.Spread(ctx, names); err == nil {
+				err = unsaved
+			}
+		}
+		return err
+	}, err
+}
+
+func (n *Node) hostNames(hosts []string) (names []string, err error) {
+	for _, host := range hosts {
+		name, err := n.hosts.FullName(host)
+		if err != nil {
+			return nil, fmt.Errorf("%w host %.100q: %w", ErrInvalid, host, err)
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}

@@ -1,0 +1,112 @@
+package settings
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// history is a shard's lists of collections. It has had none until its first leader has written.
+type history struct {
+	Now collections.Filter
+	Had []collections.Filter
+}
+
+func historyOf(v store.View) (history, error) {
+	h, err := v.Header()
+	if err != nil || h.Format == 0 {
+		return history{}, err
+	}
+	had, err := v.Filters(&h)
+	return history{h.Collections, had}, err
+}
+
+// Collections returns those that the mirror keeps, or did a moment ago. If the first shard does not answer, this node's word stands in.
+func (s *Service) Collections(ctx context.Context) collections.Filter {
+	local, stored := s.storedCollections()
+	if stored && len(local) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if h, err := s.history.Call(ctx, 0, none{}); err == nil && len(h.Had) > 0 {
+		return h.Now
+	}
+	return s.localCollections()
+}
+
+// localCollections returns those of the latest order that this node's shards have, or else its setting.
+func (s *Service) localCollections() collections.Filter {
+	if kept, stored := s.storedCollections(); stored {
+		return kept
+	}
+	return s.cfg.Collections
+}
+
+func (s *Service) storedCollections() (kept collections.Filter, stored bool) {
+	var order uint64
+	for shard := range s.cfg.Cluster.Shards() {
+		if h, err := s.local(shard).Header(); err == nil && h.Format != 0 && (!stored || h.Fitting.Order > order) {
+			kept, order, stored = h.Collections, h.Fitting.Order, true
+		}
+	}
+	return kept, stored
+}
+
+// localFilters returns every list of collections that this node's shards have had.
+func (s *Service) localFilters() (all []collections.Filter) {
+	for shard := range s.cfg.Cluster.Shards() {
+		h, _ := historyOf(s.local(shard)) // A row that cannot be read says nothing.
+		all = append(all, slices.DeleteFunc(h.Had, func(f collections.Filter) bool { return hasFilter(all, f) })...)
+	}
+	return all
+}
+
+func hasFilter(all []collections.Filter, filter collections.Filter) bool {
+	return slices.ContainsFunc(all, func(f collections.Filter) bool { return slices.Equal(f, filter) })
+}
+
+// checkCollections refuses a setting that the mirror has never had, since whoever gave it expects a change.
+// An earlier one will do, so that a node can restart unattended. A start that is refused already does not wait to be sure.
+func (s *Service) checkCollections(ctx context.Context, refused bool) error {
+	name := func(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
+	for setting := s.cfg.Collections; ; {
+		had, all := s.askFilters(ctx, setting)
+		if len(had) == 0 || hasFilter(had, setting) {
+			return nil
+		} else if all || refused {
+			return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
+				name(had[0]), name(setting))
+		}
+		s.cfg.Logger.Warn("waiting for the other nodes to say whether the mirror has had this list of collections; its first list needs no wait",
+			"setting", name(setting), "first", name(had[0]))
+		if !syncx.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		} else if err := s.cfg.Cluster.Err(); err != nil {
+			return err
+		}
+	}
+}
+
+// askFilters collects the lists that the mirror has had, until it finds the one sought, and reports whether they are all.
+// Any node may have missed an order, but not the first shard.
+func (s *Service) askFilters(ctx context.Context, sought collections.Filter) (had []collections.Filter, all bool) {
+	if had = s.localFilters(); hasFilter(had, sought) || s.cfg.Cluster.Size() == 1 {
+		return had, true
+	}
+	peers, _ := s.askNodes(ctx)
+	if had = append(had, peers.Filters...); len(had) == 0 || hasFilter(had, sought) {
+		return had, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	first, err := s.history.Call(ctx, 0, none{})
+	return append(had, first.Had...), err == nil
+}
