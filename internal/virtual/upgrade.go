@@ -45,8 +45,11 @@ func DrawUpgrade(seed uint64) Plan {
 	}
 	last := d.IntN(nodes) // is always taken back, so that a raise comes too soon
 	for i, fault := range s.Steps[play+1 : end] {
-		// In an overlap of faults a node is down until the start.
-		if overlap := hasDo(s.Steps[play+1+i:min(play+3+i, end)], "start"); !overlap {
+		// In an overlap of faults a node is down until the start. A lost disk has two waits on each side, which no restart may come between.
+		near := func(do string, before, after int) bool {
+			return hasDo(s.Steps[max(play+1+i-before, 0):play+2+i+after], do)
+		}
+		if !near("start", 0, 1) && !near("wipe", 2, 1) && !near("old-disk", 2, 1) {
 			if node := d.IntN(nodes); node != last {
 				change(oneOf(d, "upgrade", "upgrade", "roll-back"), node)
 			} else {
