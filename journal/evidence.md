@@ -90,3 +90,19 @@ It ran 36 stories under 50 settings on the real programs. The small worlds had m
   All 14,865 old states were checked for that, and for their status. A twentieth of them are in `store/testdata`.
 - A lookup is dated by its request. Then one that takes over 2 s can never be "at most 2 s old", so that one rule goes by the reply.
 - A refused fetch counted as a failed check if one was pending, and was then tried again at once. It had always been so, and showed only when failures began to be counted for something.
+
+## A second try at the state's size
+
+**No stored field went: there are still 95, and 21 flags.** I went through them for conclusions that could be derived, on paper.
+
+| Candidate | Why it stays |
+|---|---|
+| `Review`, `Behind`, `Forced`, `Stage` | The queue and timer rows on disk were derived from them. Dropping one needs a pass that rewrites the indexes of every old shard. |
+| `Status`, `TellStatus`, `TellIdentity`, `Withdraw` | They are what apps have been told, which no evidence gives. |
+| `HostHidden` | It follows from the shard's list, but a repo's queue must follow from its row alone. |
+| `Tombstoned`, `Claimed`, `Rival`, `RefusedRev` | Each could hide in another field's values, which would move the count and nothing else. |
+
+A field that is zero costs one bit, so the count says little of the bytes. Two things were stored twice: the root, which the signed commit repeats (61 bytes with its framing), and `Seen` once the copy has reached it (9).
+The first takes the mean of the rows in `store/testdata` to 358 bytes; format 3 has 431. No speed was measured.
+
+The rules that order a contested answer are now in `contested.go`, and those for an evasive host in `inquiry.go`, apart from its requests.

@@ -41,7 +41,7 @@ that a directory which is wholly down for 15 minutes stops commits, and that wit
 
 **A silent directory after a gap.** 200 repos commit after a gap, and the export's last entry is from inside it. In one world nothing has happened since.
 In the other the export has stalled, and one of the 200 keys was retired. Every reply is the same but the one for that DID. So all 200 must be looked up, or a forgery applied.
-An outside case allows 20 lookups in the first world, and now fails. With a directory that goes on making operations, it takes none.
+On the real program the first world now takes 200 lookups, and none if the directory goes on making an operation a second (one run each).
 
 **A small directory at rest.** A host announces a deletion and denies the account, and the directory shows nothing new. In the other world the account has moved, and
 both lookups and export are late. Only waiting tells them apart. Five minutes for each deletion would make a development network useless for testing an app's purge.
@@ -52,10 +52,16 @@ entries, fails, or has its export elsewhere gets the five minutes. This is a cho
 sign with two keys, and the directory has named each. Following either lets a retired key sign in the other world. So no key is used and the copy is hidden, until the export returns or the lookups change.
 The former host is now always heard: if it refuses the account, the replica is stale and nothing is hidden. My first try hid without asking, and broke two tests of directories with no export.
 
+A tombstone that only lookups take back is the same case, and the account stays deleted until the export returns or an hour has passed.
+
 **No host, and no relay that remembers.** A deleted account and one between two hosts have the same DID. The relays' status for it is now the second witness, as their event was. If none has one, the account stays hidden.
 
 **No event and no gap.** A key that a hostile host's owner retires in silence signs until the export or a lookup shows it. Only a lookup for each commit would close that, and 15,000 a second is fifty times the budget.
 
 ## Found on the way
+
+Idle repos were first renewed at 15 minutes. The real program then left a silent tombstone served past the promised ten, so it is eight.
+A commit could overtake one that waited in the inbox for the export, and cost a fetch, in one of 75 runs of a seed.
+A lookup that agreed with an old-format entry left its repo waiting for a key, so eight repos took 248 lookups and a minute.
 
 The story "a gap costs no lookup" counted only documents, and lookups had come to read logs. It could not fail. The simulator's directory made no operation unless a fault did, which no real one does; it now makes two a second during traffic.

@@ -1,5 +1,7 @@
 # Which keys may be used after a gap
 
+[how-far-the-directory-has-come.md](how-far-the-directory-has-come.md) has since replaced the margin of 1 s, and the rules for restarts and purges.
+
 **Problem.** A stop and a start that lost the relay's window let a retired key sign, in 23 of 23 runs. A suspected loss made up for lost commits, but not for a
 lost `#identity` event. The sweep after the gap could also fetch from a hostile former host, with no forged frame.
 

@@ -81,4 +81,7 @@ let a retired key be adopted. That is fixed, and four other tests got their limi
 The 12,000 repos and the 10 requests/s have since been put back, as the number of open questions now follows the host's fastest answer.
 The wrong clock's test again wants an answer in the first second, but not all ten: at 10 requests/s and 550 ms each, no client can have those.
 
+Since then `AnyHistory...` allows one further lookup again, plus exactly the looks that a change has scheduled. An event whose operation a log has dated costs 2 lookups, and only one with no log costs 6.
+`small/hosts` allows no needless lookup again. The judge excuses a repo's first lookup if it may have been queued at the load.
+
 A simpler learner of rate limits passed only with nine tests eased, so [it was removed](one-procedure.md).

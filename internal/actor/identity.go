@@ -22,6 +22,8 @@ const (
 	RestsAfter = 5 * time.Second
 	// keyLife is the age at which a key's evidence is too old, although no event has been missed.
 	keyLife = 15 * time.Minute
+	// idleLife is the age at which an idle repo's is renewed, so that a small mirror matches within ten minutes.
+	idleLife = 8 * time.Minute
 	// exportPatience is how long the export may vouch for nothing new before it counts as down.
 	exportPatience = 45 * time.Second
 )
@@ -114,8 +116,10 @@ func (r *Repo) KeyReadAt(w World) Time {
 }
 
 // keyIsOld reports whether the directory has had no occasion for keyLife to show that the key was retired with no event.
-func (r *Repo) keyIsOld(w World) bool {
-	since := w.Now.Add(-keyLife)
+func (r *Repo) keyIsOld(w World) bool { return r.unheardFor(w, keyLife) }
+
+func (r *Repo) unheardFor(w World, d time.Duration) bool {
+	since := w.Now.Add(-d)
 	return r.KeyReadAt(w) <= since && (w.PolledAt <= since || !r.exportCovers(w))
 }
 

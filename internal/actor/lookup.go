@@ -207,14 +207,14 @@ func (r *Repo) Renewed(w World, outdated uint32) {
 func (w World) RenewalAt() Time { return w.GapAt.Add(maxLag) }
 
 // ExportIsLost reports whether keys grow old for want of the export.
-func (w World) ExportIsLost() bool { return w.PolledAt.Add(keyLife) <= w.Now && !w.ExportAwaited }
+func (w World) ExportIsLost() bool { return w.PolledAt.Add(idleLife) <= w.Now && !w.ExportAwaited }
 
 // NeedsRenewal reports whether only a lookup would show what has become of the DID of a repo that stays idle.
 func (r *Repo) NeedsRenewal(w World) bool {
 	if r.Rev == 0 || r.Removed() || r.isWeb() || r.needsLookup() {
 		return false
 	}
-	return r.keyIsOld(w) && !w.ExportAwaited || w.GapAt != 0 && w.RenewalAt() <= w.Now && !r.knownUpTo(w, w.GapAt)
+	return r.unheardFor(w, idleLife) && !w.ExportAwaited || w.GapAt != 0 && w.RenewalAt() <= w.Now && !r.knownUpTo(w, w.GapAt)
 }
 
 // knownUpTo reports whether every operation on the DID up to some moment has shown, whichever source lags.

@@ -37,7 +37,7 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor
 		_, refused := errors.AsType[*hosts.RepoError](err)
 		a.Head, a.Refused = head, refused
 	}
-	a.Deleted = r.Loaded() && a.Host == "" && !a.Gone && l.relayCallsDeleted(ctx, r.DID)
+	a.Deleted = r.Loaded() && (a.Host == "" || r.Host == "") && !a.Gone && l.relayCallsDeleted(ctx, r.DID)
 	return a, nil
 }
 

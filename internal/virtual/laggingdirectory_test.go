@@ -77,13 +77,13 @@ func lagStories() []story {
 			require.NoError(m.t, m.wrongs())
 		}},
 		{"idle accounts end in a gap, and the export stays down", func(m *mirror) {
-			m.endUnheard(m.inGap, 0, func() { m.directory.fails["export"] = http.StatusNotFound })
+			m.endUnheard(m.inGap, func() { m.directory.fails["export"] = http.StatusNotFound })
 		}},
 		{"idle accounts end in a gap, and the export has stalled", func(m *mirror) {
-			m.endUnheard(m.inGap, 0, m.freezeExport)
+			m.endUnheard(m.inGap, m.freezeExport)
 		}},
 		{"idle accounts end with no event, and the export stays down", func(m *mirror) {
-			m.endUnheard(m.silently, 8*time.Minute, func() { m.directory.fails["export"] = http.StatusNotFound })
+			m.endUnheard(m.silently, func() { m.directory.fails["export"] = http.StatusNotFound })
 		}},
 		{"a theft is struck out while the export is down", (*mirror).strikeOutATheft},
 		{"the event of a deletion is lost, and the DID names no host", func(m *mirror) {
@@ -179,7 +179,7 @@ func (m *mirror) moveUnannounced(lag time.Duration) {
 }
 
 // endUnheard tombstones one account. Another moves and is deleted, while its old host goes on serving it.
-func (m *mirror) endUnheard(unheard func(func()), grace time.Duration, stopExport func()) {
+func (m *mirror) endUnheard(unheard func(func()), stopExport func()) {
 	m.load()
 	unheard(func() {
 		stopExport()
@@ -190,12 +190,14 @@ func (m *mirror) endUnheard(unheard func(func()), grace time.Duration, stopExpor
 		m.operate(p)
 		p.host = m.hosts[0]
 	})
-	time.Sleep(grace)
 	m.promised(func() error {
 		return pick(m.serves(m.people[0]) || m.serves(m.people[2]), errors.New("still served"), nil)
 	})
-	time.Sleep(5*time.Minute + time.Second) // It may have moved again.
-	require.False(m.t, m.info(m.people[0]).Loaded || m.info(m.people[2]).Loaded)
+	require.False(m.t, m.info(m.people[0]).Loaded)
+	m.promised(func() error { // The purge waits for the new host's listing, and then for a late lookup.
+		info := m.info(m.people[2])
+		return pick(info.Loaded, fmt.Errorf("not purged: %+v", info), nil)
+	})
 }
 
 func (m *mirror) strikeOutATheft() {

@@ -96,6 +96,7 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	fig["lookups"], fig["needless_lookups"], fig["directory_refused"] = 0, 0, 0
 	directory := log.net.DirectoryLog()
 	fig["directory_requests_per_s_max"], fig["lookups_per_s_max"] = peakRate(directory, ""), peakRate(directory, "lookup")
+	races := lookupRaces{asked: map[int]bool{}}
 	for _, r := range directory.All() {
 		if r.Status == http.StatusTooManyRequests {
 			fig["directory_refused"]++
@@ -104,7 +105,7 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 			continue
 		}
 		fig["lookups"]++
-		if l.loadedAt(r.Repo, r.At).Before(r.At) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
+		if races.isLate(r, l.loadedAt(r.Repo, r.At)) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
 			fig["needless_lookups"]++
 			log.Culprits["needless_lookups"] = fmt.Sprintf("%s after the load of %s", r.At.Sub(l.loadedAt(r.Repo, r.At)).Round(time.Millisecond), describe(log.net.Repo(r.Repo)))
 		}
