@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,10 +30,16 @@ func simulated(b *testing.B) (repos [][]atp.Entry, records int) {
 
 func BenchmarkPacks(b *testing.B) {
 	repos, records := simulated(b)
+	for v := version.Oldest; v <= version.Newest; v++ {
+		b.Run(strconv.Itoa(v), func(b *testing.B) { benchmarkPacks(b, repos, records, v) })
+	}
+}
+
+func benchmarkPacks(b *testing.B, repos [][]atp.Entry, records, v int) {
 	pack := func() *Writes {
 		w := Shard(0).NewWrites()
 		for i, entries := range repos {
-			p := NewPacker(uint64(i), version.Newest)
+			p := NewPacker(uint64(i), v)
 			for _, e := range entries {
 				p.Add(w, e)
 			}
@@ -51,6 +58,18 @@ func BenchmarkPacks(b *testing.B) {
 		}
 		perRecord(b)
 		b.ReportMetric(float64(packed.Len())/float64(records), "B/record")
+	})
+	var packs, middles [][]byte
+	require.NoError(b, eachRow(packed.Repr(), func(r row) {
+		rows, _ := decodePack(r.value)
+		packs, middles = append(packs, r.value), append(middles, rows[len(rows)/2].key)
+	}))
+	b.Run("one", func(b *testing.B) {
+		for i := 0; b.Loop(); i = (i + 1) % len(packs) {
+			if _, err := onlyPath(middles[i])(packs[i]); err != nil {
+				b.Fatal(err)
+			}
+		}
 	})
 	b.Run("read", func(b *testing.B) {
 		for b.Loop() {

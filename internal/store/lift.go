@@ -10,7 +10,7 @@ import (
 
 // A third of a typical record is the base32 text of other records' CIDs and of
 // DIDs. That text is random, so zstd spends most of its time on it and shrinks
-// it less than its alphabet allows. A pack therefore lifts it out of the records
+// it less than its alphabet allows. A pack in rows therefore lifts it out of the records
 // and keeps it beside them at five bits a character.
 
 // A marker is text that random characters follow.
@@ -98,16 +98,16 @@ func appendBits(dst, text []byte) ([]byte, bool) {
 	return dst, all < 32
 }
 
-// unlift reads a record, and if it is wanted appends it to dst with its text put back.
-func (r *packReader) unlift(dst []byte, wanted bool) []byte {
+// value undoes lift.
+func (r *rowReader) value(dst []byte, wanted bool) []byte {
 	for {
-		head := r.rest.readUint()
-		if piece := r.rest.read(head >> 2); wanted {
+		head := r.text.readUint()
+		if piece := r.text.read(head >> 2); wanted {
 			dst = append(dst, piece...)
 		}
 		m := int(head&3) - 1
 		if m < 0 || m >= len(markers) {
-			r.rest.failed = r.rest.failed || m >= 0
+			r.text.failed = r.text.failed || m >= 0
 			return dst
 		}
 		if bits := r.bits.read(uint64(markers[m].chars / 8 * 5)); wanted {

@@ -24,12 +24,12 @@ func TestLiftedRecordsComeBackWhateverCameBefore(t *testing.T) {
 			rest, bits := l.lift(nil, nil, record)
 			lifted += len(bits)
 			for _, wanted := range []bool{true, false} {
-				r := packReader{rest: codec{in: rest}, bits: codec{in: bits}}
-				if got := r.unlift(nil, wanted); wanted {
+				r := rowReader{packText: packText{text: codec{in: rest}}, bits: codec{in: bits}}
+				if got := r.value(nil, wanted); wanted {
 					require.Equal(t, record, got)
 				}
-				require.False(t, r.rest.failed || r.bits.failed)
-				require.Zero(t, len(r.rest.in)+len(r.bits.in))
+				require.False(t, r.text.failed || r.bits.failed)
+				require.Zero(t, len(r.text.in)+len(r.bits.in))
 			}
 			record[rng.IntN(len(record))] = "a7:!\xff"[rng.IntN(5)]
 		}

@@ -11,13 +11,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
-// A pack is records in path order. It starts with the bits that were lifted out
-// of them, after their length. The rest is a zstd frame, or smallMark and an S2
-// block. There each record is the length of the prefix that its path shares with
-// the one before, the rest of the path after its length, and its stored form as lift leaves it.
+// A pack is records in path order, in columns (columns.go) or in rows (packrows.go). Both end with
+// a text that is compressed, as a zstd frame or as smallMark and an S2 block.
 //
 // The stored form is the CID's codec and the record, from which the CID is
 // computed again on reading. A record of a collection that is not mirrored is
@@ -27,12 +24,9 @@ import (
 // the decompression of one pack.
 const packBytes = 32 << 10
 
-// Up to smallPackBytes a pack is compressed with S2, whose table is as small as its input.
+// Up to smallPackBytes a pack's text is compressed with S2, whose table is as small as its input.
 // zstd would spend 30 µs of cache misses on saving a hundred bytes. No zstd frame starts with smallMark.
 const smallPackBytes, smallMark = 4 << 10, 0
-
-// From version 5 a pack begins with packMark, a zero in two bytes that no length is written as, and then names its layout.
-const packMark, rowsMark = "\x80\x00", packMark + "r"
 
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(64<<20))
 
@@ -72,13 +66,27 @@ func (r row) entry() (atp.Entry, error) {
 	return e, err
 }
 
+// packWriter lays out one pack after another.
+type packWriter interface {
+	reset()
+	add(before, path, stored []byte)
+	// finish appends all but the text to dst.
+	finish(dst []byte) (start, text []byte)
+}
+
+// appendPath writes the length of the prefix that a path shares with the one before, and the rest after its length.
+func appendPath(dst, before, path []byte) []byte {
+	shared := atp.SharedPrefix(before, path)
+	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(shared)), uint64(len(path)-shared)), path[shared:]...)
+}
+
 // Packer writes a sorted run of records into a copy.
 type Packer struct {
-	copy                     uint64
-	version                  int
-	size                     int // of the records in the unfinished pack
-	raw, bits, last, scratch []byte
-	lifter                   lifter
+	copy          uint64
+	size          int // of the records in the unfinished pack
+	last, scratch []byte
+	writer        packWriter
+	writers       packWriters
 	// An encoder of its own stays in the cache of the core that uses the packer.
 	encoder *zstd.Encoder
 }
@@ -93,7 +101,7 @@ var packers = sync.Pool{New: func() any {
 // NewPacker returns a packer for a copy, which writes in a cluster version. Close it.
 func NewPacker(copyID uint64, version int) *Packer {
 	p := packers.Get().(*Packer)
-	p.copy, p.version, p.lifter.length = copyID, version, 0
+	p.copy, p.writer = copyID, p.writers.of(version)
 	p.reset()
 	return p
 }
@@ -109,9 +117,7 @@ func (p *Packer) Add(w *Writes, e atp.Entry) {
 
 func (p *Packer) add(w *Writes, path, stored []byte) {
 	shared := atp.SharedPrefix(p.last, path)
-	p.raw = binary.AppendUvarint(p.raw, uint64(shared))
-	p.raw = append(binary.AppendUvarint(p.raw, uint64(len(path)-shared)), path[shared:]...)
-	p.raw, p.bits = p.lifter.lift(p.raw, p.bits, stored)
+	p.writer.add(p.last, path, stored)
 	p.last = append(p.last[:shared], path[shared:]...)
 	if p.size += len(stored) + len(path) - shared; p.size >= packBytes {
 		p.Flush(w)
@@ -120,83 +126,88 @@ func (p *Packer) add(w *Writes, path, stored []byte) {
 
 // Flush adds the unfinished pack to w.
 func (p *Packer) Flush(w *Writes) {
-	if len(p.raw) == 0 {
+	if p.size == 0 {
 		return
 	}
-	if p.scratch = p.scratch[:0]; p.version >= version.MarkedPacks {
-		p.scratch = append(p.scratch, rowsMark...)
-	}
-	p.scratch = p.compress(append(binary.AppendUvarint(p.scratch, uint64(len(p.bits))), p.bits...))
+	p.scratch = p.compress(p.writer.finish(p.scratch[:0]))
 	w.set(append(w.Shard.key(tagPack).u64(p.copy), p.last...), p.scratch)
 	p.reset()
 }
 
-// compress appends the unfinished pack's records to dst.
-func (p *Packer) compress(dst []byte) []byte {
-	if len(p.raw) > smallPackBytes {
-		return p.encoder.EncodeAll(p.raw, dst)
+func (p *Packer) compress(dst, text []byte) []byte {
+	if len(text) > smallPackBytes {
+		return p.encoder.EncodeAll(text, dst)
 	}
-	dst = slices.Grow(append(dst, smallMark), s2.MaxEncodedLen(len(p.raw)))
-	return append(dst, s2.Encode(dst[len(dst):], p.raw)...)
+	dst = slices.Grow(append(dst, smallMark), s2.MaxEncodedLen(len(text)))
+	return append(dst, s2.Encode(dst[len(dst):], text)...)
 }
 
-// decompress undoes compress, into buf if that is large enough.
-func decompress(buf, compressed []byte) ([]byte, error) {
-	block, small := bytes.CutPrefix(compressed, []byte{smallMark})
-	if !small {
-		return decoder.DecodeAll(compressed, buf[:0])
-	} else if n, err := s2.DecodedLen(block); err == nil && n > smallPackBytes {
-		return buf, s2.ErrTooLarge
+func (p *Packer) reset() {
+	p.last, p.size = p.last[:0], 0
+	p.writer.reset()
+}
+
+// packReader goes through a pack's records. After each next, call value.
+type packReader interface {
+	// open returns about the size of the records.
+	open(pack []byte) (size int, err error)
+	// next returns the next record's path, which is valid until the following call.
+	next() (path []byte, ok bool)
+	// value reads the record, and if it is wanted appends its stored form to dst.
+	value(dst []byte, wanted bool) []byte
+	failed() bool
+}
+
+// packText is the part of a reader that all layouts have.
+type packText struct {
+	raw, path []byte
+	text      codec // what is left of raw
+}
+
+// decompress undoes Packer.compress.
+func (t *packText) decompress(compressed []byte) (err error) {
+	if block, small := bytes.CutPrefix(compressed, []byte{smallMark}); !small {
+		t.raw, err = decoder.DecodeAll(compressed, t.raw[:0])
+	} else if n, _ := s2.DecodedLen(block); n > smallPackBytes {
+		err = s2.ErrTooLarge
+	} else {
+		t.raw, err = s2.Decode(t.raw, block)
 	}
-	return s2.Decode(buf, block)
+	t.text, t.path = codec{in: t.raw, failed: len(t.raw) == 0}, t.path[:0]
+	return err
 }
 
-func (p *Packer) reset() { p.raw, p.bits, p.last, p.size = p.raw[:0], p.bits[:0], p.last[:0], 0 }
-
-// packReader goes through a pack's records. After each next, call unlift.
-type packReader struct {
-	raw, path  []byte
-	rest, bits codec
+func (t *packText) readPath() {
+	shared, suffix := t.text.readUint(), t.text.readBytes()
+	if t.text.failed = t.text.failed || shared > uint64(len(t.path)); !t.text.failed {
+		t.path = append(t.path[:shared], suffix...)
+	}
 }
 
-var packReaders = sync.Pool{New: func() any { return new(packReader) }}
+var idlePackReaders = sync.Pool{New: func() any { return new(packReaders) }}
 
 // readPack lends fn a reader, whose errors it reports.
-func readPack(pack []byte, fn func(*packReader)) (err error) {
-	r := packReaders.Get().(*packReader)
-	defer packReaders.Put(r)
-	frame := codec{in: bytes.TrimPrefix(pack, []byte(rowsMark))}
-	bits := frame.readBytes()
-	if r.raw, err = decompress(r.raw, frame.in); err != nil {
+func readPack(pack []byte, fn func(r packReader, size int)) error {
+	readers := idlePackReaders.Get().(*packReaders)
+	defer idlePackReaders.Put(readers)
+	r, _ := readers.of(pack)
+	size, err := r.open(pack)
+	if err != nil {
 		return fmt.Errorf("%w: pack: %w", ErrCorrupt, err)
 	}
-	r.rest, r.bits, r.path = codec{in: r.raw}, codec{in: bits}, r.path[:0]
-	if fn(r); r.rest.failed || r.bits.failed {
+	if fn(r, size); r.failed() {
 		return fmt.Errorf("%w: pack", ErrCorrupt)
 	}
 	return nil
 }
 
-// next reads the next record's path.
-func (r *packReader) next() bool {
-	if len(r.rest.in) == 0 {
-		return false
-	}
-	shared, suffix := r.rest.readUint(), r.rest.readBytes()
-	if r.rest.failed = r.rest.failed || shared > uint64(len(r.path)); r.rest.failed {
-		return false
-	}
-	r.path = append(r.path[:shared], suffix...)
-	return true
-}
-
 func decodePack(pack []byte) (rows []row, err error) {
-	err = readPack(pack, func(r *packReader) {
-		rows = make([]row, 0, len(r.raw)/120+1)
-		paths, values := make([]byte, 0, len(r.raw)/4), make([]byte, 0, len(r.raw)+len(r.bits.in)/5*8)
-		for r.next() {
+	err = readPack(pack, func(r packReader, size int) {
+		rows = make([]row, 0, size/180+1)
+		paths, values := make([]byte, 0, size/5), make([]byte, 0, size)
+		for path, ok := r.next(); ok; path, ok = r.next() {
 			start, at := len(paths), len(values)
-			paths, values = append(paths, r.path...), r.unlift(values, true)
+			paths, values = append(paths, path...), r.value(values, true)
 			rows = append(rows, row{key: paths[start:], value: values[at:len(values):len(values)]})
 		}
 	})
@@ -210,11 +221,12 @@ func decodePack(pack []byte) (rows []row, err error) {
 // the first record that is not before it.
 func onlyPath(path []byte) func([]byte) ([]row, error) {
 	return func(pack []byte) (rows []row, err error) {
-		err = readPack(pack, func(r *packReader) {
-			for rows == nil && r.next() {
-				found := bytes.Compare(r.path, path) >= 0
-				if value := r.unlift(nil, found); found {
-					rows = []row{{key: bytes.Clone(r.path), value: value}}
+		err = readPack(pack, func(r packReader, _ int) {
+			for at, ok := r.next(); ok; at, ok = r.next() {
+				found := bytes.Compare(at, path) >= 0
+				if value := r.value(nil, found); found {
+					rows = []row{{key: bytes.Clone(at), value: value}}
+					return
 				}
 			}
 		})

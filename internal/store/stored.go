@@ -124,13 +124,13 @@ func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(row) bool) {
 	}
 	wanted, more := false, true
 	for pack, ok := c.valueAt(c.packs, c.packs.First()); ok; pack, ok = c.valueAt(c.packs, more && c.packs.Next()) {
-		err := readPack(pack, func(r *packReader) {
-			for more && r.next() {
-				wanted, more = wanted || string(r.path) >= lo, hi == "" || string(r.path) < hi
-				if c.value = r.unlift(c.value[:0], wanted && more); r.rest.failed || r.bits.failed {
+		err := readPack(pack, func(r packReader, _ int) {
+			for path, ok := r.next(); more && ok; path, ok = r.next() {
+				wanted, more = wanted || string(path) >= lo, hi == "" || string(path) < hi
+				if c.value = r.value(c.value[:0], wanted && more); r.failed() {
 					return
 				} else if wanted && more {
-					more = fn(row{key: r.path, value: c.value})
+					more = fn(row{key: path, value: c.value})
 				}
 			}
 		})

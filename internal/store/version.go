@@ -5,8 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
-
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // VersionIn returns the cluster version that a program needs for a batch's rows, by their own looks and by the header.
@@ -18,8 +16,9 @@ func (s Shard) VersionIn(batch []byte) int {
 		kind, k, value, more, _ := r.Next()
 		if !more {
 			return needed
-		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, packs) && bytes.HasPrefix(value, []byte(packMark)) {
-			needed = max(needed, version.MarkedPacks)
+		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, packs) {
+			_, since := new(packReaders).of(value)
+			needed = max(needed, since)
 		}
 	}
 }
