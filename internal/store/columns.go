@@ -192,7 +192,7 @@ func (r *columnReader) open(pack []byte) (size int, err error) {
 	in := codec{in: pack[len(columnsMark):]}
 	size = int(min(in.readUint(), 2*packBytes))
 	r.cids, r.dids, r.numbers, r.shapes = codec{in: in.readBytes()}, in.readBytes(), codec{in: in.readBytes()}, r.shapes[:0]
-	r.tidState.reset()
+	r.reset()
 	return size, r.decompress(in.in)
 }
 
