@@ -11,7 +11,7 @@ import (
 )
 
 // DuckDB is that database's command line.
-type DuckDB struct{ bin string }
+type DuckDB struct{ Bin string }
 
 // FindDuckDB looks where .ci/run installs it, and then on PATH.
 func FindDuckDB(t testing.TB) DuckDB { return DuckDB{findProgram(t, "duckdb", "duckdb")} }
@@ -32,7 +32,7 @@ func findProgram(t testing.TB, pkg, program string) string {
 // Query runs a statement in a directory, and decodes its rows into a slice. It downloads no extension.
 func (d DuckDB) Query(t testing.TB, dir, sql string, rows any) {
 	t.Helper()
-	cmd := exec.Command(d.bin, "-json", "-bail", "-c", "SET autoinstall_known_extensions = false; "+sql)
+	cmd := exec.Command(d.Bin, "-json", "-bail", "-c", "SET autoinstall_known_extensions = false; "+sql)
 	cmd.Dir = dir
 	require.NoError(t, json.Unmarshal([]byte(output(t, cmd)), rows))
 }
