@@ -18,7 +18,9 @@ type Freshness struct {
 	Behind        int64   `json:"behind"`
 	Overdue       int64   `json:"overdue"`
 	BehindSeconds float64 `json:"behind_s"`
-	// Live is set if a relay has had a new event in the last 15 s, the stream is neither late nor stalled, and at most 1% of the active repos are overdue.
+	// DroppedHosts are the largest ten of those whose commits no relay brings. The mirror reads their own streams, if it can.
+	DroppedHosts []string `json:"dropped_hosts,omitempty"`
+	// Live is set if a new event has come in the last 15 s, the stream is neither late nor stalled, and at most 1% of the active repos are overdue.
 	Live bool `json:"live"`
 	// Changing is set while a change of the mirror's collections is under way, so that repos lack records or have too many.
 	Changing bool `json:"changing"`
@@ -31,9 +33,13 @@ func (e *Engine) Freshness(ctx context.Context) (Freshness, error) {
 		return Freshness{}, err
 	}
 	stale, err := e.server.Staleness(ctx)
+	var dropped []string
+	for _, h := range stale.Dropped.Largest {
+		dropped = append(dropped, h.Host)
+	}
 	return Freshness{
 		Known: progress.Known, Unloaded: progress.Pending + progress.Failing, Unreachable: stale.Stranded(progress.Pending) + progress.Failing,
-		Behind: stale.Behind, Overdue: stale.Overdue, BehindSeconds: stale.OldestSeconds,
+		Behind: stale.Behind, Overdue: stale.Overdue, BehindSeconds: stale.OldestSeconds, DroppedHosts: dropped,
 		Live: stale.Live, Changing: progress.Kept.Changing,
 	}, err
 }

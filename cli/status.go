@@ -94,6 +94,9 @@ func printStaleness(t *table, s server.Staleness) {
 	if s.Behind > 0 {
 		t.row("Behind", fmt.Sprintf("%s repos, with %s commits waiting", humanize.Comma(s.Behind), humanize.Comma(s.WaitingCommits)))
 	}
+	if s.Dropped.Total > 0 {
+		t.row("Not relayed", s.Dropped.Summary)
+	}
 	if s.Overdue > 0 {
 		t.row("Overdue", fmt.Sprintf("%s of %s active repos, by up to %s: %s", humanize.Comma(s.Overdue), humanize.Comma(s.Active), seconds(s.OldestSeconds), s.Why))
 	}

@@ -45,6 +45,8 @@ func TestPageSaysWhenItIsLoadingOrNotLive(t *testing.T) {
 	b.Await(shows("live", "● live") + " && " + shows("exactness", "has been able to load 4,500"))
 	freshness.Store(&atmirror.Freshness{Known: 6000, Unloaded: 1500, Overdue: 900, BehindSeconds: 70})
 	b.Await(shows("live", "still loading, not live") + " && " + shows("exactness", "900 of the accounts is missing"))
+	freshness.Store(&atmirror.Freshness{Known: 6000, DroppedHosts: []string{"https://pds.test"}})
+	b.Await(shows("exactness", "No relay carries https://pds.test"))
 }
 
 func TestPageSaysWhatIsNotKeptAndMarksWhatWasFound(t *testing.T) {

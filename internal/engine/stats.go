@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/pace"
@@ -85,6 +86,10 @@ type Stats struct {
 	// Staleness and Unloaded are of the shards that the node leads.
 	Staleness staleness.Report     `json:"-" cbor:"staleness"`
 	Unloaded  staleness.HostSample `json:"-" cbor:"unloaded"`
+	// HostStreams counts the hosts whose own stream the node reads. DroppedTotal counts those that the relays have dropped, and Dropped has the busiest.
+	HostStreams  int                  `json:"host_streams"`
+	DroppedTotal int                  `json:"-" cbor:"dropped_total"`
+	Dropped      []hoststream.Dropped `json:"-" cbor:"dropped"`
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 	// Pace says how much of the node bulk work may have.
@@ -125,6 +130,9 @@ func (n *Node) Stats() Stats {
 	s.Backups = n.backups.Status()
 	s.Pace = n.env.Pacer.State()
 	s.RelayLateSeconds, s.Late = n.relayDelays(), c.Late.Load()
+	if s.Dropped, s.DroppedTotal = n.DroppedHosts(); n.isWired() {
+		s.HostStreams = n.hostStreams.Open()
+	}
 	s.StreamLateSeconds = leastOf(s.RelayLateSeconds)
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())

@@ -106,6 +106,7 @@ var rules = []struct {
 				"node %s is without %s: %s", name, stream.URL, whyDown(stream))
 		}
 	})},
+	{"HostsDropped", Warning, checkHostsDropped},
 	{"RelaySilent", Warning, checkRelaySilent},
 	{"RelayLate", Warning, checkRelayLate},
 	{"ConsumerBehind", Warning, checkConsumerBehind},

@@ -9,6 +9,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/hoststream"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
@@ -32,4 +34,13 @@ func TestAConsumerIsNamedBeforeItLapses(t *testing.T) {
 	require.Empty(t, raised(time.Minute, 5000), "one huge change stays whatever its size")
 	require.Len(t, raised(40*time.Hour, 1), 1)
 	require.Equal(t, "ConsumerBehind", raised(time.Hour, 600)[0].Name)
+}
+
+func TestDroppedHostsAreNamedOnceAndAlertOnlyIfTheyMatter(t *testing.T) {
+	node := NodeStats{Stats: engine.Stats{DroppedTotal: 1, Dropped: []hoststream.Dropped{{Host: "pds", Repos: 50, Error: "refused"}}}}
+	s := &Status{Staleness: Staleness{Dropped: droppedBy(map[string]NodeStats{"a": node, "b": node})}, Repos: new(query.Progress), Hosts: new(Hosts)}
+	s.Repos.Known, s.Hosts.Total = 10_000, 100
+	require.Empty(t, alerts(s))
+	s.Repos.Known = 1000
+	require.Equal(t, []Alert{{"HostsDropped", Warning, "the relays have dropped pds, whose own stream cannot be read (refused)"}}, alerts(s))
 }

@@ -63,6 +63,7 @@ func (out metricSink) node(s engine.Stats) {
 	for relay, seconds := range s.RelayLateSeconds {
 		out.gauge("stream_delay_seconds", "Median age of the relay's commits as they arrive.", seconds, "relay", relay)
 	}
+	out.gauge("host_streams", "Hosts whose own stream this node reads.", float64(s.HostStreams))
 	out.gauge("oldest_event_seconds", "Age of the oldest event that is not durable yet.", s.OldestSeconds)
 	out.gauge("leads", "Shards that this node leads.", float64(s.Leads))
 	out.gauge("backfill_paused", "Whether backfill is yielding.", one(s.Paused != ""))
@@ -114,6 +115,10 @@ func (out metricSink) staleness(s *Staleness) {
 	out.gauge("cluster_active_repos", "Repos that have committed in about the last day.", float64(s.Active))
 	out.gauge("cluster_waiting_commits", "Commits that wait for a repair, a key or an app.", float64(s.WaitingCommits))
 	out.gauge("cluster_behind_seconds", "How far the furthest active repo is behind.", s.OldestSeconds)
+	out.gauge("cluster_hosts_dropped", "Hosts whose commits the relays do not bring.", float64(s.Dropped.Total))
+	for _, h := range s.Dropped.Largest {
+		out.gauge("cluster_dropped_host_repos", "Repos of each of the largest of them.", float64(h.Repos), "host", h.Host)
+	}
 	for cause := range staleness.Explanations {
 		out.gauge("cluster_overdue_repos", "Active repos that are over a minute behind, by cause.", float64(s.Causes[cause]), "cause", string(cause))
 	}

@@ -29,7 +29,8 @@ type Staleness struct {
 	// Live is set if events are coming in, on time, and at most 1% of the active repos are overdue.
 	Live bool `json:"live"`
 	// Why has the main cause of the overdue repos in words.
-	Why string `json:"why,omitempty"`
+	Why     string       `json:"why,omitempty"`
+	Dropped DroppedHosts `json:"dropped_hosts"`
 
 	// strandedShare is the part of the pending repos whose hosts are unreachable.
 	strandedShare float64
@@ -42,16 +43,17 @@ func (s *Staleness) Stranded(pending int64) int64 {
 
 // Staleness adds up the nodes' latest reports, and asks about the hosts that they name. With an error it lacks only those answers.
 func (s *Server) Staleness(ctx context.Context) (Staleness, error) {
-	_, nodes := s.history.recent()
+	now, nodes := s.history.recent()
 	var reports []staleness.Report
-	unloaded, onTime := staleness.HostSample{}, true
+	unloaded, onTime, flowing := staleness.HostSample{}, true, s.history.flowing()
 	for _, n := range nodes {
 		reports = append(reports, n.Staleness)
 		unloaded.Add(n.Unloaded)
+		flowing = flowing || n.HostStreams > 0 && now.CommitsPerS > 0
 		onTime = onTime && n.StreamLateSeconds <= promisedLag && n.OldestSeconds <= stallAfter
 	}
-	sum := Staleness{Report: staleness.Sum(reports)}
-	sum.Live = onTime && s.history.flowing() && !sum.Stale()
+	sum := Staleness{Report: staleness.Sum(reports), Dropped: droppedBy(nodes)}
+	sum.Live = onTime && flowing && !sum.Stale()
 	names := slices.Collect(maps.Keys(unloaded))
 	for _, g := range sum.Groups {
 		names = append(names, g.Host)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -43,6 +44,8 @@ type repo struct {
 	holds   int             // goroutines that will come back to this repo
 	job     job
 	tasked  bool // a purge, replay or withdrawal has been started
+
+	missed atp.Rev // the oldest that its last waiting event shows it to lack
 
 	rewritten map[string]bool // paths written during a fold; nil without one
 }
@@ -179,7 +182,7 @@ func (r *repo) handle(step func(*repo)) {
 	if l.ctx.Err() != nil {
 		return
 	}
-	host, before := r.Host, l.standingOf(&r.State)
+	host, before := r.Host, r.standing()
 	wasGone := r.Gone()
 	r.heedBans()
 	w := l.world()
@@ -199,7 +202,7 @@ func (r *repo) handle(step func(*repo)) {
 	}
 	r.noteNamedCommit()
 	l.fail(r.save(nil))
-	l.staleness.tracker.Note(r.DID, before, l.standingOf(&r.State), time.Now())
+	l.staleness.tracker.Note(r.DID, before, r.standing(), time.Now())
 }
 
 // advance does what the state calls for.

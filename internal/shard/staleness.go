@@ -4,12 +4,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/staleness"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // These are for all shards together.
@@ -45,15 +45,24 @@ func (l *Leader) watchStaleness(h *store.Header) {
 // Staleness costs nothing.
 func (l *Leader) Staleness() *Staleness { return l.staleness.latest.Load() }
 
-func (l *Leader) standingOf(s *actor.State) staleness.Standing {
-	standing := staleness.Standing{Cause: staleness.CauseOf(s), Host: s.Host, Waiting: s.Inbox}
-	if s.Loaded() {
-		standing.Rev = s.Rev
+func (r *repo) standing() staleness.Standing {
+	standing := staleness.Standing{Cause: staleness.CauseOf(&r.State), Host: r.Host, Waiting: r.Inbox}
+	if r.Loaded() {
+		standing.Rev = r.Rev
 	}
-	if standing.Cause != "" && s.Newest() > s.Rev {
-		standing.Lacks = l.madeAt(s.Newest())
+	if standing.Cause != "" && r.missed > r.Rev {
+		standing.Lacks = r.l.madeAt(r.missed)
+	} else if standing.Cause != "" && r.Newest() > r.Rev {
+		standing.Lacks = r.l.madeAt(r.Newest())
 	}
 	return standing
+}
+
+// noteWaiting takes an event that must wait. The commit before it may be far older.
+func (r *repo) noteWaiting(ev *verify.Event) {
+	if r.missed = ev.Rev; ev.Since > r.Rev {
+		r.missed = ev.Since
+	}
 }
 
 // madeAt returns when a revision was made, by this node's clock, or zero if it is no date.
@@ -124,12 +133,12 @@ func (l *Leader) recallBehind() error {
 	return nil
 }
 
+// recall leaves a frame that cannot be read to the inbox's review.
 func (r *repo) recall() {
-	l, standing := r.l, r.l.standingOf(&r.State)
-	if r.Inbox > 0 {
-		if oldest, err := l.view.OldestInInbox(r.ID); err == nil && oldest > r.Rev { // The inbox's review reports damage.
-			standing.Lacks = l.madeAt(oldest)
+	if oldest, _ := r.l.view.Inbox(r.ID, "", 1); len(oldest) > 0 {
+		if ev, err := verify.ParseEvent(oldest[0].Frame); err == nil {
+			r.noteWaiting(ev)
 		}
 	}
-	l.staleness.tracker.Recall(r.DID, standing, time.Now())
+	r.l.staleness.tracker.Recall(r.DID, r.standing(), time.Now())
 }

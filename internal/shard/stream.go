@@ -240,6 +240,7 @@ func (r *repo) takeCommit(w actor.World, ev *verify.Event, f firehose.Frame) act
 	r.checkOldKey(w)
 	outcome := r.offer(ev, nil, f.At)
 	if outcome == actor.Wait || outcome == actor.Gap {
+		r.noteWaiting(ev)
 		r.l.fail(r.buffer(ev, f.Data))
 	}
 	return outcome

@@ -19,24 +19,28 @@ import (
 
 func TestDeadHostSeeds(t *testing.T)     { playSeeds(t, "TestDeadHostChild", 1) }
 func TestFailingRelaySeeds(t *testing.T) { playSeeds(t, "TestFailingRelayChild", 1) }
+func TestOldGapSeeds(t *testing.T)       { playSeeds(t, "TestOldGapChild", 1) }
+func TestNamedDropSeeds(t *testing.T)    { playSeeds(t, "TestNamedDropChild", 1) }
 func TestOverdueSeeds(t *testing.T)      { playSeeds(t, "TestOverdueChild", 1) }
 
 // watched is a mirror of 80 repos on four hosts, as its operator sees it.
 type watched struct {
 	*trio
-	ctx context.Context
+	ctx         context.Context
+	stopTraffic func()
 }
 
-// startWatched has ten commits a second, which the mirror can get from no host's own stream.
-func startWatched(ctx context.Context, t *testing.T, nodes int, before ...func(*trio)) watched {
+// startWatched has ten commits a second. Only with ownStream has the last host a stream of its own.
+func startWatched(ctx context.Context, t *testing.T, nodes int, ownStream bool, before ...func(*trio)) watched {
 	d := dice{rand.New(rand.NewPCG(*from, 7))}
 	p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "larkfeed", Nodes: nodes, Shards: 3}}}
 	r := startTrio(ctx, t, p, sim.Config{
-		Seed: *from, Hosts: []sim.HostGroup{{Count: 4, NoStream: true}}, Repos: sim.ReposConfig{Count: 80, MedianRecords: 2, MaxRecords: 5},
+		Seed: *from, Hosts: []sim.HostGroup{{Count: 3, NoStream: true}, {NoStream: !ownStream}}, Repos: sim.ReposConfig{Count: 80, MedianRecords: 2, MaxRecords: 5},
 		Traffic: []sim.Phase{{Rate: 10, For: sim.Duration(time.Hour)}},
 	}, before...)
-	go r.world.Play(ctx) //nolint:errcheck // It ends with the test.
-	return watched{r, ctx}
+	playing, stop := context.WithCancel(ctx)
+	go r.world.Play(playing) //nolint:errcheck // It ends with the test.
+	return watched{r, ctx, stop}
 }
 
 func (w watched) status() (s api.Status) {
@@ -85,7 +89,7 @@ func (w watched) fault(f sim.Fault) { require.NoError(w.t, w.world.Inject(f)) }
 // TestDeadHostChild has a host that never lists its repos, so that the mirror knows them only from the relay.
 func TestDeadHostChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		w := startWatched(ctx, t, 1, func(r *trio) { require.NoError(t, r.world.Inject(sim.Fault{Kind: "host-down", Host: "0"})) })
+		w := startWatched(ctx, t, 1, false, func(r *trio) { require.NoError(t, r.world.Inject(sim.Fault{Kind: "host-down", Host: "0"})) })
 		stranded := slices.DeleteFunc(w.repos(), func(r sim.Repo) bool { return r.State().Host != 0 })
 		time.Sleep(30 * time.Second)
 		require.Contains(t, w.alert("HostsUnreachable"), "1 of 4 hosts")
@@ -104,7 +108,7 @@ func TestDeadHostChild(t *testing.T) {
 // TestFailingRelayChild has the relay late for five minutes, and then silent. A consumer stays away meanwhile.
 func TestFailingRelayChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		w := startWatched(ctx, t, 1)
+		w := startWatched(ctx, t, 1, false)
 		w.awaitHealth()
 		w.fault(sim.Fault{Kind: "relay-late", Delay: 20 * second, For: 330 * second})
 		new(counter).read(ctx, w.trio, 0)
@@ -128,7 +132,7 @@ func TestFailingRelayChild(t *testing.T) {
 // TestOverdueChild loses commits of a host that is down, and then has the directory down.
 func TestOverdueChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		w := startWatched(ctx, t, 3)
+		w := startWatched(ctx, t, 3, false)
 		w.awaitHealth()
 		host := w.world.Hosts()[0].URL
 		w.fault(sim.Fault{Kind: "host-down", Host: "0", For: 130 * second})
@@ -165,5 +169,38 @@ func TestOverdueChild(t *testing.T) {
 			w.inject(sim.Fault{Kind: "commits"}, repo)
 		}
 		require.Contains(t, w.awaitAlert("ReposBehind", 70*time.Second), staleness.Explanations[staleness.Key])
+	})
+}
+
+// TestOldGapChild has the relay drop a host that cannot be listed either, so that only its later commits show the loss.
+func TestOldGapChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		w := startWatched(ctx, t, 1, false)
+		w.awaitHealth()
+		w.fault(sim.Fault{Kind: "host-down", Host: "0"})
+		w.fault(sim.Fault{Kind: "host-mute", Host: "0", For: 20 * second})
+		time.Sleep(15 * time.Second)
+		w.stopTraffic()
+		time.Sleep(time.Minute)
+		for _, repo := range w.repos() {
+			w.inject(sim.Fault{Kind: "commits"}, repo)
+		}
+		time.Sleep(8 * time.Second)
+		w.awaitAlert("ReposBehind", 30*time.Second)
+	})
+}
+
+// TestNamedDropChild has the relay drop a host that has a stream of its own.
+func TestNamedDropChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		w := startWatched(ctx, t, 1, true)
+		w.awaitHealth()
+		time.Sleep(30 * time.Second)
+		w.fault(sim.Fault{Kind: "host-mute", Host: "3", For: 100 * second})
+		time.Sleep(60 * time.Second)
+		host := w.world.Hosts()[3].URL
+		require.Contains(t, w.awaitAlert("HostsDropped", 30*time.Second), host+", whose own stream is read")
+		require.Equal(t, []string{host}, w.freshness().DroppedHosts)
+		w.awaitHealth()
 	})
 }

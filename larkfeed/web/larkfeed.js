@@ -293,15 +293,16 @@ function showSoon() {
  * @returns {Promise<string | void>} why the page is not live, if it is not
  */
 async function showFreshness() {
-  /** @type {{known: number, unloaded: number, unreachable: number, overdue: number, behind_s: number, live: boolean, changing: boolean}} */
-  const { known, unloaded, unreachable, overdue, behind_s: behind, live, changing } = await api("/larkfeed/freshness");
+  /** @type {{known: number, unloaded: number, unreachable: number, overdue: number, behind_s: number, dropped_hosts?: string[], live: boolean, changing: boolean}} */
+  const { known, unloaded, unreachable, overdue, behind_s: behind, dropped_hosts: dropped, live, changing } = await api("/larkfeed/freshness");
   const loading = !known || unloaded - unreachable > known / 100;
   const loaded = `${number(known - unloaded)} of the ${number(known)} accounts that it knows of`;
   fill("exactness", changing ? "The mirror is changing which collections it keeps, so counts and lists are incomplete."
     : loading ? `The mirror is still loading: these counts are of ${loaded}.`
     : unloaded ? `The mirror has been able to load ${loaded}. These counts are exact for those.`
     : "Every count is exact, and comes from records whose signatures the mirror has checked.",
-  overdue > 0 && ` The latest activity of ${number(overdue)} of the accounts is missing, by up to ${duration(behind)}.`);
+  overdue > 0 && ` The latest activity of ${number(overdue)} of the accounts is missing, by up to ${duration(behind)}.`,
+  dropped && ` No relay carries ${dropped[0]}${dropped.length > 1 ? " and some other hosts" : ""} just now, so accounts there may be late.`);
   return [changing ? "changing collections" : loading && "still loading", !live && "not live"].filter(Boolean).join(", ");
 }
 

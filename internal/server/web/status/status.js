@@ -14,7 +14,7 @@ import { chart } from "./chart.js";
  * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
  * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, state: string, log_used: number, detail: string, collections?: string[]}} Consumer
  * @typedef {{collections?: string[], changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
- * @typedef {{active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string}} Staleness
+ * @typedef {{active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string, dropped_hosts: {summary?: string}}} Staleness
  * @typedef {{name: string, severity: string, message: string}} Alert
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number, kept: Kept}, hosts?: Hosts, consumers?: Consumer[],
  *   staleness: Staleness, load?: {finish_s?: number, why: string}, directory?: {summary: string},
@@ -124,7 +124,8 @@ function reposView(r) {
 function stalenessView(s) {
   const overdue = s.overdue ? ` ${number(s.overdue)} of the ${number(s.active)} active repos are over a minute behind: ${s.why}.` : "";
   return [
-    s.oldest_s > 0 && el("p", el("b", `Repos behind: ${number(s.behind)}, by up to ${duration(s.oldest_s)}`), `. Commits waiting: ${number(s.waiting_commits)}.${overdue}`),
+    s.oldest_s > 0 && el("p", el("b", `Repos are up to ${duration(s.oldest_s)} behind`), `, with ${number(s.waiting_commits)} commits waiting.${overdue}`),
+    s.dropped_hosts.summary && el("p", `The relays have dropped ${s.dropped_hosts.summary}.`),
   ];
 }
 
@@ -181,9 +182,9 @@ function showCluster(s) {
 }
 
 /** @type {(hosts: Host[]) => HTMLElement} */
-const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Allowance", "Finish", "Last sweep", "Verified", "Note"], hosts.map((h) => [
+const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Behind", "Allowance", "Finish", "Last sweep", "Verified", "Note"], hosts.map((h) => [
   link(place("host", h.host), h.host), pill(h.state, !["paused", "unreachable", "blocked"].includes(h.state)), number(h.mirrored.known),
-  el("span", meter(loaded(h.mirrored)), percent(loaded(h.mirrored))), h.fetch_rate ? `${Number(h.fetch_rate.toFixed(1))}/s` : "none known",
+  el("span", meter(loaded(h.mirrored)), percent(loaded(h.mirrored))), number(h.mirrored.behind), h.fetch_rate ? `${Number(h.fetch_rate.toFixed(1))}/s` : "none known",
   h.finish_s ? `in ${duration(h.finish_s)}` : "", when(h.last_sweep), when(h.mirrored.verified_at), el("span.muted", h.error ?? h.warning),
 ]));
 
