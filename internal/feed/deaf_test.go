@@ -53,5 +53,6 @@ func TestAFeedOutlastsLeaderlessShardsButNotItsNodesIsolation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.ErrorContains(t, outcome(t, deafNode{unready: errors.New("cut off")}, 3*time.Second), "try another")
 		require.NoError(t, outcome(t, deafNode{unready: fmt.Errorf("3 of 64 %w", cluster.ErrLeaderless)}, time.Minute))
+		require.ErrorIs(t, outcome(t, deafNode{unready: cluster.ErrUnfit}, 2*watchTick), cluster.ErrUnfit)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -47,8 +48,6 @@ type RepoInfo struct {
 	Next string `json:"next,omitempty"`
 	// NextAt is when, unless it only waits for its turn.
 	NextAt time.Time `json:"next_at,omitzero"`
-	// NeedsHost says that a request to its host stands between the repo and being in step.
-	NeedsHost bool `json:"-" cbor:"needs_host,omitempty"`
 	// Newest is the highest revision known of, if above Rev.
 	Newest   atp.Rev `json:"newest,omitzero"`
 	Buffered int64   `json:"buffered"` // commits that wait
@@ -100,7 +99,6 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 		info.Host, info.Head, info.Root = "", atp.CID{}, atp.CID{}
 	}
 	info.Hidden = s.Hidden
-	info.NeedsHost = s.NeedsFetch() && !s.Seeded && s.Host != ""
 	info.Resyncing = s.Forced && s.Active()
 	if newest := s.Newest(); newest > s.Rev {
 		info.Newest = newest
@@ -153,6 +151,17 @@ func whyBlocked(s *actor.State) string {
 	return why
 }
 
+// The next steps that are requests to the repo's host.
+const (
+	askHost       = "ask the host for the account's status"
+	fetchFromHost = "fetch it from its host, in the queue for "
+)
+
+// WaitsForHost reports whether a repo's next step is one of those.
+func WaitsForHost(r RepoInfo) bool {
+	return r.Host != "" && (r.Next == askHost && r.State != StateSynchronized || strings.HasPrefix(r.Next, fetchFromHost))
+}
+
 func nextStep(s *actor.State) (string, actor.Time) {
 	class, _ := s.Wanted()
 	if class == actor.Keyless {
@@ -173,11 +182,11 @@ func nextStep(s *actor.State) (string, actor.Time) {
 	case s.Asked > s.Answered && (s.Rev != 0 || s.Host == ""):
 		return "look the DID up", s.LookupAt
 	case s.Check:
-		return "ask the host for the account's status", s.CheckAt
+		return askHost, s.CheckAt
 	case s.NeedsFetch() && s.Seeded:
 		return "fetch it from the seed mirror", s.FetchAt
 	case s.NeedsFetch():
-		return fmt.Sprintf("fetch it from its host, in the queue for %s", queue), s.FetchAt
+		return fetchFromHost + queue, s.FetchAt
 	case s.HintAt != 0 && s.Active():
 		return "fetch it unless the stream brings the listed commit", s.HintAt
 	}

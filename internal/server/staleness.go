@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/staleness"
 )
 
@@ -105,7 +106,7 @@ func wholeSeconds(seconds float64) time.Duration { return time.Duration(seconds)
 // describeRepo adds to a repo's own state what its host's owner knows.
 func (s *Server) describeRepo(ctx context.Context, did string) (any, error) {
 	repo, err := s.node.Repo(ctx, did)
-	if err != nil || !repo.NeedsHost {
+	if err != nil || !query.WaitsForHost(repo) {
 		return repo, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, ownerPatience)
