@@ -123,7 +123,12 @@ func (l *Leader) loadedFrom(host string, after uint32, n int, pick func(id uint3
 // the stored state, since nearly all of a sweep changes nothing. That state says nothing
 // of an event which follows another for the same repo. peek, if not nil, sees it.
 func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, event func(int, *actor.Repo), peek func(*actor.State)) error {
-	var dids []string
+	dids := make([]string, n)
+	for i := range dids {
+		dids[i] = did(i)
+	}
+	l.expectStates(dids)
+	dids = dids[:0]
 	var indexes []int
 	changed, loaded := map[string]bool{}, false
 	var stored actor.State

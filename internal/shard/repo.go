@@ -115,6 +115,7 @@ func (l *Leader) eachInTurn(ctx context.Context, dids []string, step func(i int,
 	if err := l.CheckStarted(); err != nil || len(dids) == 0 {
 		return err
 	}
+	l.expectStates(dids)
 	var wg sync.WaitGroup
 	wg.Add(len(dids))
 	done := func(*entry.Ticket) { wg.Done() }

@@ -13,8 +13,8 @@ const (
 	storedWords = 1 << 15
 	// fewRepos can be scanned in a few milliseconds.
 	fewRepos = 4096
-	// stateCacheBytes, over all shards, keeps the states of at least the 500,000 repos that were last written.
-	stateCacheBytes = 512 << 20
+	// stateCacheBytes is for all shards. A first load reads and writes each state four times, up to hours apart.
+	stateCacheBytes = 8 << 30
 )
 
 // stored is a Bloom filter of the DIDs that have a state. In a first load half
@@ -65,4 +65,13 @@ func (l *Leader) state(did string) (actor.State, error) {
 		return s, nil
 	}
 	return l.view.State(did)
+}
+
+// expectStates comes before work on many repos. Left to their queues, each read would
+// take a goroutine, and thousands of those would queue for the same blocks of the store.
+func (l *Leader) expectStates(dids []string) {
+	if len(dids) > 1 {
+		// After a failure each is read by itself, and reports its own.
+		_ = l.states.Fill(l.view, dids, func(did string) bool { return !l.stored.lacks(did) && !l.isBusy(did) })
+	}
 }

@@ -43,7 +43,9 @@ func (p hostPort) Wanted(host string, c hosts.Class, after string, n int) ([]str
 	if host == p.l.env.Seed {
 		host = store.SeedHost
 	}
-	return p.l.view.Wanted(store.Queue{Host: host, Class: c}, after, n)
+	dids, err := p.l.view.Wanted(store.Queue{Host: host, Class: c}, after, n)
+	p.l.expectStates(dids)
+	return dids, err
 }
 
 func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) {

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	stateGenerationLasts = time.Hour
 )
 
-// StateCache keeps the states that a shard's leader has lately written, as they are stored.
+// StateCache keeps the states that a shard's leader has lately written or is about to need, as they are stored.
 // Reading one from the store costs a third of a commit, and with many active repos nearly every commit would.
 //
 // Its user must give it every state that is written. It has two generations: new rows go to the young
@@ -27,6 +28,7 @@ type StateCache struct {
 	young, old stateGeneration
 	mostPages  int
 	since      time.Time
+	ended      uint64 // generations
 }
 
 type stateGeneration struct {
@@ -62,9 +64,13 @@ func (c *StateCache) Get(did string) (s actor.State, ok bool) {
 
 // Put takes the row that PutState has written.
 func (c *StateCache) Put(did string, row []byte) {
-	hash, size := maphash.String(stateSeed, did), 2*binary.MaxVarintLen32+len(did)+len(row)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.putLocked(did, row)
+}
+
+func (c *StateCache) putLocked(did string, row []byte) {
+	hash, size := maphash.String(stateSeed, did), 2*binary.MaxVarintLen32+len(did)+len(row)
 	place := c.young.places[hash]
 	if int(place.room) < size {
 		place = c.allotLocked(size + stateSlack)
@@ -77,6 +83,35 @@ func (c *StateCache) Put(did string, row []byte) {
 	copy(held[n:], row)
 }
 
+// Fill reads the states that the cache lacks from v, which must read the database itself. It goes in key order with
+// one iterator, where each single read would open a table in every level. It passes over a DID unless current
+// says that the store shows all its writes so far.
+func (c *StateCache) Fill(v View, dids []string, current func(did string) bool) error {
+	c.mu.Lock()
+	ended := c.ended
+	dids = slices.DeleteFunc(slices.Clone(dids), c.hasLocked)
+	c.mu.Unlock()
+	dids = slices.DeleteFunc(dids, func(did string) bool { return !current(did) })
+	slices.Sort(dids)
+	copies := v.Copies()
+	for _, did := range dids {
+		if row, ok := copies.stateRow(did); ok {
+			c.mu.Lock()
+			if c.ended-ended < 2 && !c.hasLocked(did) { // Any later write would still be here.
+				c.putLocked(did, row)
+			}
+			c.mu.Unlock()
+		}
+	}
+	return copies.Close()
+}
+
+// hasLocked also reports another DID's row in the same place.
+func (c *StateCache) hasLocked(did string) bool {
+	hash := maphash.String(stateSeed, did)
+	return c.young.places[hash].room > 0 || c.old.places[hash].room > 0
+}
+
 // Expire ends the young generation if it is old enough. Call it now and then.
 func (c *StateCache) Expire() {
 	c.mu.Lock()
@@ -86,7 +121,9 @@ func (c *StateCache) Expire() {
 	}
 }
 
-func (c *StateCache) ageLocked() { c.old, c.young, c.since = c.young, stateGeneration{}, time.Now() }
+func (c *StateCache) ageLocked() {
+	c.old, c.young, c.since, c.ended = c.young, stateGeneration{}, time.Now(), c.ended+1
+}
 
 func (c *StateCache) allotLocked(room int) statePlace {
 	g := &c.young

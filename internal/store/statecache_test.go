@@ -2,12 +2,15 @@ package store
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -51,4 +54,30 @@ func TestOnlyTheStatesOfActiveReposStayCached(t *testing.T) {
 		_, active := c.Get("did:web:active")
 		require.Equal(t, [2]bool{false, true}, [2]bool{idle, active})
 	})
+}
+
+func TestFillingTheCacheNeverHidesALaterWrite(t *testing.T) {
+	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), Cache: NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer db.Close()
+	const did = "did:web:stored"
+	stored, later := encodeState(&actor.State{ID: 1}), encodeState(&actor.State{ID: 2})
+	require.NoError(t, db.Set(Shard(0).key(tagState).str(did), stored, pebble.NoSync))
+	for name, c := range map[string]struct {
+		meanwhile func(*StateCache) (current bool)
+		want      uint32 // 0 for none
+	}{
+		"nothing happens":      {func(*StateCache) bool { return true }, 1},
+		"a write is under way": {func(*StateCache) bool { return false }, 0},
+		"a write comes":        {func(c *StateCache) bool { c.Put(did, later); return true }, 2},
+		"it grows old":         {func(c *StateCache) bool { c.Put(did, later); c.ageLocked(); return true }, 2},
+		"it is dropped":        {func(c *StateCache) bool { c.Put(did, later); c.ageLocked(); c.ageLocked(); return true }, 0},
+	} {
+		cache := NewStateCache(1 << 20)
+		require.NoError(t, cache.Fill(View{Reader: db}, []string{did, "did:web:absent"}, func(d string) bool { return d != did || c.meanwhile(cache) }))
+		s, _ := cache.Get(did)
+		_, invented := cache.Get("did:web:absent")
+		require.Equal(t, c.want, s.ID, name)
+		require.False(t, invented, name)
+	}
 }

@@ -55,13 +55,19 @@ func (c *Copies) valueAt(it *pebble.Iterator, valid bool) (value []byte, ok bool
 
 // State is as in [View].
 func (c *Copies) State(did string) (actor.State, error) {
-	s, prefix := NewState(), c.rd.view.Shard.key(tagState).clip()
-	if c.states != nil || c.bound(&c.states, prefix, prefix.end()) {
-		if value, ok := c.valueAt(c.states, c.states.SeekPrefixGE(prefix.str(did))); ok {
-			c.rd.err = decodeState(value, &s)
-		}
+	s := NewState()
+	if row, ok := c.stateRow(did); ok {
+		c.rd.err = decodeState(row, &s)
 	}
 	return s, c.rd.err
+}
+
+func (c *Copies) stateRow(did string) (row []byte, ok bool) {
+	prefix := c.rd.view.Shard.key(tagState)
+	if c.states == nil && !c.bound(&c.states, prefix.clip(), prefix.end()) {
+		return nil, false
+	}
+	return c.valueAt(c.states, c.states.SeekPrefixGE(prefix.str(did)))
 }
 
 // Records is as in [View], but each is valid only until the next, and those that are not mirrored or have invalid paths are left out.
