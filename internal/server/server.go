@@ -39,6 +39,7 @@ type Server struct {
 	log     *slog.Logger
 	history history
 	scraped scrapedStatus
+	surveys surveys
 	backups atomic.Int32 // being written
 	stop    context.CancelFunc
 	done    sync.WaitGroup

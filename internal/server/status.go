@@ -85,7 +85,7 @@ type Consumer struct {
 }
 
 func (s *Server) statusRoutes() {
-	s.json("GET /v1/status", func(r *http.Request) (any, error) { return s.status(r.Context()), nil })
+	s.json("GET /v1/status", func(*http.Request) (any, error) { return s.surveys.join(s.status), nil })
 	s.json("GET /v1/history", func(*http.Request) (any, error) { return s.history.points(), nil })
 	s.json("GET /v1/consumers", func(r *http.Request) (any, error) { return s.consumers(r.Context()) })
 	s.json("GET /v1/hosts", s.listHosts)
