@@ -266,7 +266,7 @@ func (c *Cluster) adopt(l *layout) {
 	for _, was := range old.Nodes {
 		if now := l.member(was.ID); now == nil || now.Addr != was.Addr {
 			c.moved.Delete(was.ID)
-			if c.pool != nil && !slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == was.Addr }) {
+			if c.pool != nil && was.Addr != "" && !slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == was.Addr }) {
 				c.pool.Forget(was.Addr)
 			}
 		}
