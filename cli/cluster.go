@@ -23,6 +23,7 @@ type clusterCmd struct {
 	Drain     drainCmd         `cmd:"" help:"Move leads and replicas off a node, and wait until that is done."`
 	Resume    resumeCmd        `cmd:"" help:"Let a drained node take its share again, or an empty node join at a removed one's address."`
 	Remove    removeCmd        `cmd:"" help:"Drain a node, alive or not, and take it out of the cluster for good."`
+	Recover   recoverCmd       `cmd:"" help:"Give up nodes that are lost for good, and have the shards that cannot do without them go on."`
 	TrustDisk trustDiskCmd     `cmd:"" help:"Let every restarted node vote without hearing from its silent peers. If a disk is an old copy, writes are lost."`
 
 	RaiseVersion raiseVersionCmd `cmd:"" help:"End an upgrade: have the cluster write the newest version of its nodes' programs. This is final."`

@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -82,8 +83,17 @@ func TestBackupsAndExportsInSeaweedFS(t *testing.T) {
 	require.NoError(t, restored.Stop(syscall.SIGTERM))
 	run(": salvage", "backup", bucket+"/salvaged", "--salvage", "--data", data)
 
+	// One node is left of three.
+	require.NoError(t, errors.Join(s.nodes[0].Kill(), s.nodes[2].Kill()))
+	refusal, _ := try("cluster", "recover")
+	_, lost, _ := strings.Cut(refusal, "name them as lost: ")
+	recovery := append([]string{"cluster", "recover"}, strings.Fields(lost)...)
+	run("Nothing has been changed", recovery...)
+	run("Shards [0 1 2 3 4 5 6 7] go on from the copy", append(recovery, "--yes")...)
+	run("erased,"+erased, "exclusions", "export")
+
 	_ = store.Stop(syscall.SIGKILL)
 	fails("is in force, but", "hide", s.net.Repo(2).DID())
-	s.awaitReply(s.nodes[0], "/v1/status", `"BackupFailing"`)
-	s.awaitReply(s.nodes[0], "/v1/status", `"BackupOld"`)
+	s.awaitReply(s.nodes[1], "/v1/status", `"BackupFailing"`)
+	s.awaitReply(s.nodes[1], "/v1/status", `"BackupOld"`)
 }

@@ -42,7 +42,7 @@ else
 	start 7 env -C "$dir/run/store" weed -logtostderr server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none "${ports[@]}" \
 		-volume.max=100 -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.localSocket=s3.sock -s3.port.iceberg=0
 	await put backups
-	await put backups/ready -d ready
+	await put backups/ready -T "$0" # The first write waits for its volumes.
 fi
 if ((LAG)); then
 	"$atsim" run "$(dirname "$0")/backup.toml" --bin "$larkfeed" --seed "$SEED" --cores "$((2 * CORES))" --dir "$dir/run/nodes" \

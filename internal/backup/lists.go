@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -129,4 +130,16 @@ func (s *Source) readList(ctx context.Context, lead *replica.Lead, shard int) (l
 	})
 	text, _ := json.Marshal(list) // Strings always marshal.
 	return list, sha256.Sum256(text), err
+}
+
+// KeptExclusions is [archive.Archive.Exclusions] at an address.
+func KeptExclusions(ctx context.Context, open bucket.Opener, address, cluster string) (list archive.List, at time.Time, err error) {
+	a, err := archive.Open(ctx, open, address)
+	if err == nil {
+		list, at, err = a.Exclusions(ctx, cluster)
+	}
+	if err != nil {
+		return archive.List{}, time.Time{}, fmt.Errorf("reading the exclusions in %s: %w", address, err)
+	}
+	return list, at, nil
 }

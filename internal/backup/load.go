@@ -122,20 +122,24 @@ type loader = rpc.NodeMethod[loadRequest, struct{}]
 func registerLoader(c *cluster.Cluster, open bucket.Opener) *loader {
 	turns := semaphore.NewWeighted(shardsAtOnce)
 	c.Calls().KeepErrors(replica.ErrExists)
-	return rpc.RegisterNode(c.Calls(), "backup.load", func(ctx context.Context, req loadRequest) (none struct{}, _ error) {
-		a, err := archive.Open(ctx, open, req.From)
-		if err != nil {
-			return none, err
-		} else if err := turns.Acquire(ctx, 1); err != nil {
-			return none, err
-		}
-		defer turns.Release(1)
-		ctx, cancel := context.WithCancel(ctx)
-		export := Piped(func(w io.Writer) error { return writeStoredShard(ctx, w, a, req.Shard, req.Chain) })
-		defer export.Close()
-		defer cancel()
-		return none, c.ImportHere(ctx, req.Shard, export)
+	return rpc.RegisterNode(c.Calls(), "backup.load", func(ctx context.Context, req loadRequest) (struct{}, error) {
+		return struct{}{}, req.pipeTo(ctx, open, turns, c.ImportHere)
 	})
+}
+
+func (req loadRequest) pipeTo(ctx context.Context, open bucket.Opener, turns *semaphore.Weighted, load func(context.Context, int, io.Reader) error) error {
+	a, err := archive.Open(ctx, open, req.From)
+	if err != nil {
+		return err
+	} else if err := turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turns.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	export := Piped(func(w io.Writer) error { return writeStoredShard(ctx, w, a, req.Shard, req.Chain) })
+	defer export.Close()
+	defer cancel()
+	return load(ctx, req.Shard, export)
 }
 
 func (s *Stored) load(ctx context.Context, c *cluster.Cluster, nodes *loader, log *slog.Logger) error {

@@ -61,13 +61,9 @@ func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all 
 		if address == "" {
 			continue
 		}
-		a, err := archive.Open(ctx, schedule.Open, address)
+		list, listedAt, err := KeptExclusions(ctx, schedule.Open, address, r.info.Cluster)
 		if err != nil {
 			return all, at, err
-		}
-		list, listedAt, err := a.Exclusions(ctx, r.info.Cluster)
-		if err != nil {
-			return all, at, fmt.Errorf("reading the exclusions in %s: %w", address, err)
 		} else if all.Add(list); listedAt.After(at) {
 			at = listedAt
 		}

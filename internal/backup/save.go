@@ -118,7 +118,10 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 	if a.Address == s.schedule.To {
 		expired = time.Now().Add(-s.schedule.Keep)
 	}
-	if err := a.Sweep(ctx, expired, m.ID); err != nil {
+	if err = a.Sweep(ctx, expired, m.ID); !expired.IsZero() {
+		s.note(func(st *Status) { st.SweepError = textOf(err) })
+	}
+	if err != nil {
 		return saved, fmt.Errorf("%s is whole, but what is no longer needed could not be deleted: %w", saved.Address, err)
 	}
 	return saved, nil

@@ -65,9 +65,10 @@ type Status struct {
 	Newest     archive.ID `json:"newest,omitempty"`
 	AgeSeconds float64    `json:"age_s,omitempty"`
 	Running    bool       `json:"running,omitempty"`
-	// Error is why the last backup failed, and ListError why the archive may lack some exclusions.
-	Error     string `json:"error,omitempty"`
-	ListError string `json:"list_error,omitempty"`
+	// Error is why the last backup failed, ListError why the archive may lack some exclusions, and SweepError why expired backups are left.
+	Error      string `json:"error,omitempty"`
+	ListError  string `json:"list_error,omitempty"`
+	SweepError string `json:"sweep_error,omitempty"`
 
 	began, claimed time.Time
 }

@@ -75,6 +75,8 @@ type Source struct {
 	saving    *rpc.Method[saveRequest, Saved]
 	uploading *rpc.Method[uploadRequest, archive.Chain]
 	listing   *rpc.Method[string, struct{}]
+	forking   *rpc.NodeMethod[forkRequest, struct{}]
+	common    *rpc.Method[struct{}, store.Common]
 	erasure   *rpc.Method[string, uint32]
 
 	schedule               Schedule
@@ -104,6 +106,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Sched
 	})
 	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
 	s.registerSalvage()
+	s.registerForks()
 	s.saving = rpc.Register(c.Calls(), "backup.save", rpc.Leader, s.save)
 	s.uploading = rpc.Register(c.Calls(), "backup.upload", rpc.Leader, s.serveUpload)
 	s.listing = rpc.Register(c.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
@@ -232,7 +235,7 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 	}
 	host := s.cluster.Replicas()
 	lead := host.Lead(uint16(shard))
-	if lead == nil {
+	if lead == nil || s.cluster.Recovered(shard).Closed {
 		return replica.ErrNotLeader
 	} else if err := lead.Confirm(ctx); err != nil {
 		return err
@@ -297,9 +300,9 @@ func (s *Source) read(shard int, fn func(store.View) error) error {
 	return fn(store.View{Shard: store.Shard(shard), Reader: view})
 }
 
-// readCurrent first confirms a lead, which may be nil.
+// readCurrent first confirms a lead, which may be nil. A shard that is being recovered may lack exclusions, and counts as not led.
 func (s *Source) readCurrent(ctx context.Context, lead *replica.Lead, shard int, fn func(store.View) error) error {
-	if lead == nil {
+	if lead == nil || s.cluster.Recovered(shard).Closed {
 		return replica.ErrNotLeader
 	} else if err := lead.Confirm(ctx); err != nil {
 		return err

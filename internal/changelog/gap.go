@@ -11,14 +11,16 @@ import (
 // leader therefore begins with a notice of the head that it found. No position lies between the two, unless writes were lost.
 
 // ErrRewound stops a consumer at such a position, and one that has none to show after a disk was trusted.
-var ErrRewound = errors.New("trust-disk may have given up writes that this consumer was sent")
+var ErrRewound = errors.New("trust-disk or a recovery may have given up writes that this consumer was sent")
 
 // everyone is the consumer of that notice.
 const everyone = math.MaxUint32
 
-func noteGap(u Update) {
+func noteGap(u Update) { noteGapAfter(u, u.Header.Changes.Head) }
+
+func noteGapAfter(u Update, found uint64) {
 	log := &u.Header.Changes
-	e := Entry{form: formNotice, end: log.Bytes, consumer: everyone, found: log.Head}
+	e := Entry{form: formNotice, end: log.Bytes, consumer: everyone, found: found}
 	e.At = Tick(log, u.Now)
 	u.PutChange(e.At, e.append(nil))
 }
@@ -34,7 +36,9 @@ const lostSlots = 64 * unackedSlots
 
 // DoubtAcks notes that a disk was trusted at some time, so that acks and whole consumers may have gone back together
 // with the log. One that began since may be such a consumer, which has come back. A repeat does nothing.
-func (cs *Consumers) DoubtAcks(u Update, trusted uint64) {
+func (cs *Consumers) DoubtAcks(u Update, trusted uint64) { cs.doubtAcks(u, trusted, lostSlots) }
+
+func (cs *Consumers) doubtAcks(u Update, trusted, lostSlots uint64) {
 	if u.Header.Changes.Trusted >= trusted {
 		return
 	}

@@ -58,6 +58,8 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	}
 	returning := o.Replace && cs.precedesRestore(*log, o.From)
 	switch {
+	case c == nil && o.From.isLost(*log):
+		return Opened{}, ErrRewound
 	case c == nil && o.From.Cluster != 0 && !returning:
 		return Opened{}, ErrOtherCluster
 	case c == nil && (o.Existing || !o.From.IsZero() && !returning):

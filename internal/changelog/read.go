@@ -73,6 +73,8 @@ type Page struct {
 func Check(log store.ChangeLog, c store.Consumer, p Position, replace bool) error {
 	var why string
 	switch {
+	case p.isLost(log):
+		return ErrRewound
 	case p.Own != 0 && (c.Own == nil || p.Own > c.Own.Head), p.Own == 0 && p.Log < c.Began:
 		return fmt.Errorf("%w: it is from before the consumer was dropped", ErrLapsed)
 	case p.Log > log.Head:
@@ -191,6 +193,8 @@ func (r *reader) begin() (err error) {
 			return ErrLapsed
 		}
 		return nil
+	} else if r.Next.isLost(r.log) { // Its consumer may be lost too.
+		return ErrRewound
 	}
 	began := r.Consumer
 	if r.Consumer, err = r.view.Consumer(r.Consumer.ID); err != nil {

@@ -28,6 +28,8 @@ const (
 	changeRestored
 	changeListTaken
 	changeRequire
+	changeRecover
+	changeRecovered
 )
 
 // change is a request to the controller.
@@ -40,6 +42,9 @@ type change struct {
 	HasList bool          `cbor:",omitempty"` // likewise
 
 	Required int `cbor:",omitempty"` // for changeRequire
+
+	Recovery  *recovery         `cbor:",omitempty"` // for changeRecover
+	Recovered map[int]Recovered `cbor:",omitempty"` // for changeRecovered
 }
 
 func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
@@ -90,6 +95,10 @@ func (ch change) apply(l *layout) error {
 		l.Restoring, l.Rewound, l.AwaitsList = false, ch.Rewound, ch.HasList
 	case ch.Kind == changeListTaken:
 		l.AwaitsList = false
+	case ch.Kind == changeRecover:
+		ch.Recovery.apply(l)
+	case ch.Kind == changeRecovered:
+		l.endRecovery(ch.Recovered)
 	case ch.Kind == changeRequire:
 		l.Required = max(l.Required, ch.Required)
 	case ch.Kind == changeResume && slices.Contains(l.Barred, ch.Addr):

@@ -133,7 +133,7 @@ func (p *picture) status() Status {
 	if leaderless > 0 {
 		problem("%d of %d shards have no leader", leaderless, p.Shards)
 	}
-	s.Problems = append(s.Problems, p.missedProblems()...)
+	s.Problems = slices.Concat(s.Problems, p.missedProblems(), p.recoveryProblems())
 	if short > 0 {
 		problem("%d of %d shards have fewer than %d live copies", short, p.Shards, min(p.Replicas, staying))
 	}

@@ -19,6 +19,7 @@ type ownMethods struct {
 	order    *rpc.NodeMethod[order, struct{}]
 	trust    *rpc.NodeMethod[struct{}, bool]
 	change   *rpc.Method[change, *layout]
+	keep     *rpc.NodeMethod[*layout, struct{}]
 	replicas *rpc.NodeMethod[struct{}, []replica.Status]
 }
 
@@ -34,6 +35,7 @@ func (c *Cluster) registerOwn() {
 		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
 		trust:    rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
 		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
+		keep:     rpc.RegisterNode(c.calls, "cluster.keep", c.keepLayout),
 		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
 	}
 	c.calls.KeepErrors(ErrRefused, context.DeadlineExceeded)
@@ -197,6 +199,7 @@ func (c *Cluster) survey(ctx context.Context, l *layout, brief func(NodeID) *bri
 	for i, result := range c.own.survey.CallEach(ctx, ids, brief) {
 		if result.Err != nil {
 			p.errs[ids[i]] = result.Err
+			c.learnOfRemoval(ctx, l.Nodes[i], result.Err)
 		} else {
 			p.add(ids[i], result.Resp)
 		}

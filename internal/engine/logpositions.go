@@ -40,21 +40,32 @@ type logPositions struct {
 	firstRead func() time.Time
 }
 
-func (p logPositions) Shift(lane uint32) uint64 {
-	if backup.IsDate(p.cluster.Rewound()) {
-		return p.LogShift() + uint64(lane)*datedLaneWidth
+// woundBack returns when a shard was last restored or recovered, or zero, and how long ago that is at least.
+func (p logPositions) woundBack(shard int) (at time.Time, ago time.Duration) {
+	if rewound := p.cluster.Rewound(); backup.IsDate(rewound) {
+		at = backup.DateOf(rewound)
+		ago = max(time.Since(at), time.Since(p.firstRead())) // The restore's clock may have been far ahead.
+	}
+	if r := p.cluster.Recovered(shard); r.At != 0 {
+		at = time.UnixMicro(r.Date)
+		ago = time.Since(at)
+	}
+	return at, ago
+}
+
+func (p logPositions) Shift(shard int, lane uint32) uint64 {
+	if at, _ := p.woundBack(shard); !at.IsZero() {
+		return uint64(at.UnixMilli())*logsPace + uint64(lane)*datedLaneWidth
 	}
 	return p.LogShift() + uint64(lane)*laneWidth
 }
 
-func (p logPositions) Await(ctx context.Context, position uint64) error {
-	rewound := p.cluster.Rewound()
-	if !backup.IsDate(rewound) {
+func (p logPositions) Await(ctx context.Context, shard int, position uint64) error {
+	at, ago := p.woundBack(shard)
+	if at.IsZero() {
 		return nil
 	}
-	needed := time.Duration((position%datedLaneWidth-p.LogShift())/logsPace+1) * time.Millisecond
-	// The restore's clock may have been far ahead.
-	wait := needed - max(time.Since(backup.DateOf(rewound)), time.Since(p.firstRead()))
+	wait := time.Duration((position%datedLaneWidth-p.Shift(shard, 0))/logsPace+1)*time.Millisecond - ago
 	if wait > positionPatience {
 		return fmt.Errorf("%w: after the restore, this shard's log can be read in %v, since another restore could give its positions again", query.ErrLoading, wait.Round(time.Second))
 	} else if wait > 0 && !syncx.Sleep(ctx, wait) {

@@ -127,6 +127,7 @@ type Node struct {
 	erasures *erasure.Service
 	merger   *store.Merger
 	backups  *backup.Source
+	recovery recoveryCall
 	absent   sync.Map // the shards that deal leaves out
 	stalls   stalls
 	work     workTimer
@@ -153,7 +154,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	}
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), damage: scrub.NewReports()}
 	env.OnDamage, env.Wall.Machine = n.damage.Add, cfg.Clock
-	env.Era, env.FinishDrop = n.era, n.finishDrop
+	env.Era, env.Recovered, env.FinishDrop = n.era, n.recovered, n.finishDrop
 	n.cache = store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,
@@ -285,6 +286,7 @@ func (n *Node) wire() {
 	n.wireSettings()
 	n.wireErasures()
 	n.register()
+	n.recovery = n.registerRecovery()
 	registerLeaveList(n.cluster, cfg)
 	n.frames = n.registerStreamCalls()
 	if cfg.Register != nil {
@@ -343,6 +345,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		if !n.cfg.RelaysOnly {
 			wg.Go(func() { n.hostStreams.Own(l.Context(), s, l) })
 		}
+		wg.Go(func() { n.awaitRefill(l.Context(), s) })
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.settings.Keep(l) })

@@ -100,7 +100,7 @@ func TestNoLaterRestoreReachesThePositionsOfAnotherVersionOfAnApp(t *testing.T) 
 	require.NoError(t, err)
 	in2111 := uint64(time.Date(2111, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()) * logsPace
 	positions := logPositions{w.node, time.Now}
-	require.Greater(t, positions.Shift(1), in2111)
-	require.NoError(t, positions.Await(t.Context(), positions.Shift(1)+1), "that version's log cannot be read")
-	require.InDelta(t, time.Now().UnixMilli(), positions.Shift(0)/logsPace, float64(time.Hour.Milliseconds()), "the positions are not those of the date")
+	require.Greater(t, positions.Shift(0, 1), in2111)
+	require.NoError(t, positions.Await(t.Context(), 0, positions.Shift(0, 1)+1), "that version's log cannot be read")
+	require.InDelta(t, time.Now().UnixMilli(), positions.Shift(0, 0)/logsPace, float64(time.Hour.Milliseconds()), "the positions are not those of the date")
 }

@@ -82,7 +82,7 @@ func (q *Service) readApp(ctx context.Context, s int, ref AppRef, fn func(store.
 		a, err := q.findApp(v, ref)
 		if err != nil {
 			return err
-		} else if !a.Complete {
+		} else if !a.Complete || q.cluster.Recovered(s).Refilling {
 			return ErrLoading
 		}
 		return fn(v, a)

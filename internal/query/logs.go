@@ -36,9 +36,9 @@ type logRequest struct {
 // Positions keeps those that readers see from being used twice.
 type Positions interface {
 	// Shift is added to the stored ones of an app's version.
-	Shift(lane uint32) uint64
+	Shift(shard int, lane uint32) uint64
 	// Await returns nil once a reader may be given all up to one.
-	Await(ctx context.Context, position uint64) error
+	Await(ctx context.Context, shard int, position uint64) error
 }
 
 // tailLog waits for items.
@@ -61,7 +61,7 @@ func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPag
 		return len(page.Items) > 0, nil
 	})
 	if err == nil {
-		err = q.cfg.Positions.Await(ctx, page.Head)
+		err = q.cfg.Positions.Await(ctx, s, page.Head)
 	}
 	if err != nil {
 		return LogPage{}, err
@@ -81,7 +81,7 @@ func (q *Service) readLog(v store.View, r logRequest) (LogPage, error) {
 	if err != nil {
 		return LogPage{}, err
 	}
-	shift := q.cfg.Positions.Shift(a.Lane)
+	shift := q.cfg.Positions.Shift(int(v.Shard), a.Lane)
 	page := LogPage{After: cmp.Or(r.After, a.Start+shift), Head: head + shift}
 	switch {
 	case a.Lapsed:

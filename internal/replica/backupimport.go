@@ -21,6 +21,13 @@ var midImport = crashpoint.New("import-midway")
 //
 // What follows an empty batch must be Sets in key order. Those go in as tables, like a snapshot.
 func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
+	return h.importAs(ctx, group, r, func(state applied) applied {
+		state.Members = members{Since: state.Index, Voters: []uint64{h.id}}
+		return state
+	})
+}
+
+func (h *Host) importAs(ctx context.Context, group uint16, r io.Reader, as func(exported applied) applied) error {
 	return h.during(ctx, func(ctx context.Context) error {
 		dump, err := ReadDump(r, group)
 		if err != nil {
@@ -37,10 +44,9 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 		if err != nil {
 			return errors.Join(fmt.Errorf("importing group %d: %w", group, err), h.erase(group, applied{}))
 		}
-		state, b := dump.State, h.cfg.DB.NewBatch()
-		state.Members = members{Since: state.Index, Voters: []uint64{h.id}}
+		b := h.cfg.DB.NewBatch()
 		must(b.Delete(ownKey(group, keyProgress), nil))
-		h.store(b, group, state)
+		h.store(b, group, as(dump.State))
 		if err := h.flush(h.ctx); err != nil {
 			return err
 		}

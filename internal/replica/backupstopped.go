@@ -74,19 +74,22 @@ func (s *Stopped) replay(log *raftlog.Group, db *pebble.DB) error {
 	if len(s.state.Members.allVoters()) == 1 { // A sole voter has committed all that it has written.
 		end = last.Index
 	}
+	return s.replayTo(log, db, end, func(b *pebble.Batch, _ uint16, _ applied) { must(errors.Join(b.Commit(pebble.NoSync), b.Close())) })
+}
+
+func (s *Stopped) replayTo(log *raftlog.Group, db *pebble.DB, end uint64, store func(*pebble.Batch, uint16, applied)) error {
 	for state := &s.state; state.Index < end; {
 		entries, err := log.Entries(state.Index+1, state.Index+2, 0)
 		if err != nil {
 			return err
 		}
 		e := entries[0]
-		if isProposal(e) && stampOf(e.Data).follows(state.Stamp, e.GetTerm()) {
+		if state.Term, state.Index = e.GetTerm(), e.GetIndex(); isProposal(e) && stampOf(e.Data).follows(state.Stamp, e.GetTerm()) {
 			b := db.NewBatch()
 			addRepr(b, e.Data)
-			must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
 			state.Stamp = stampOf(e.Data)
+			store(b, s.group, *state)
 		}
-		state.Term, state.Index = e.GetTerm(), e.GetIndex()
 	}
 	return nil
 }

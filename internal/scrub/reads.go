@@ -22,6 +22,9 @@ func (sv *Service) Confirmed(ctx context.Context, s int, fn func(store.View) err
 
 // Committed shows fn one committed state of a shard, perhaps not the latest.
 func (sv *Service) Committed(s int, fn func(store.View) error) error {
+	if sv.cfg.Cluster.Recovered(s).Closed {
+		return rpc.ErrRetry
+	}
 	snapshot, err := sv.cfg.Cluster.Replicas().View(uint16(s))
 	if err != nil {
 		return err

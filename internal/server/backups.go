@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/bucket"
+	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/erasure"
 )
 
@@ -32,6 +33,14 @@ func (s *Server) saveBackup(r *http.Request) (any, error) {
 		return nil, httpjson.BadRequest("%v", err)
 	}
 	return s.node.Backups().Save(r.Context(), to, order.Whole)
+}
+
+func (s *Server) recoverShards(r *http.Request) (any, error) {
+	var order engine.Recovery
+	if err := httpjson.Read(r, &order); err != nil {
+		return nil, err
+	}
+	return s.node.Recover(r.Context(), order)
 }
 
 // ErasureReport adds the scheduled backups, once the nodes are done.
@@ -68,6 +77,7 @@ func backupFailing(s *Status, raise raiser) {
 	b := s.Backups()
 	raise(b.Error != "", "the last backup failed, and will be tried again: %s", b.Error)
 	raise(b.ListError != "", "erasures and hidings are not reaching the backups' store, so a restore could undo them: %s", b.ListError)
+	raise(b.SweepError != "", "expired backups could not be deleted: %s", b.SweepError)
 	schedules := map[string]bool{}
 	for _, n := range s.Nodes {
 		own := cmp.Or(n.Backups, new(backup.Status))

@@ -176,3 +176,9 @@ func (s *Service) Spread(ctx context.Context, hosts []string) error {
 	_, err := s.cfg.Follow.CallAll(ctx, hosts)
 	return err
 }
+
+// SpreadTo is Spread for one shard.
+func (s *Service) SpreadTo(ctx context.Context, shard int, hosts []string) error {
+	_, err := s.cfg.Follow.Call(ctx, shard, hosts)
+	return err
+}

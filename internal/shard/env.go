@@ -64,6 +64,7 @@ type Env struct {
 	Limits LogLimits
 	// Era identifies the cluster. FinishDrop, which must not block, drops a consumer in all shards.
 	Era        func() changelog.Era
+	Recovered  func(shard int) (at uint64, count int)
 	FinishDrop func(name string, ordered uint64)
 
 	// Chosen limits the mirror to repos that the operator added.

@@ -40,6 +40,9 @@ type ChangeLog struct {
 	RestoredAt uint64 `cbor:"20,keyasint,omitempty"`
 	// Trusted is the last time, as a position, at which an operator trusted a disk that may have lacked writes.
 	Trusted uint64 `cbor:"26,keyasint,omitempty"`
+	// Forked names the shard's last recovery, and Lost has the positions that recoveries have given up.
+	Forked uint64 `cbor:"60,keyasint,omitempty"`
+	Lost   []Span `cbor:"61,keyasint,omitempty"`
 
 	// Named is the position at which a DID was last loaded or seen inactive for the first time, or a smaller number
 	// if none has been in this format. BackupNamed is the backup's.
@@ -54,6 +57,9 @@ type ChangeLog struct {
 	// AllNumbered is set once every account that a consumer may hold has a load number.
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }
+
+// Span is the positions between two.
+type Span struct{ After, Before uint64 }
 
 // PutChange writes the log's entry at a position.
 func (w *Writes) PutChange(position uint64, entry []byte) {

@@ -109,6 +109,7 @@ func (w *salvager) beginHeader() {
 		w.out.fail(err)
 	} else if from := w.Header; from != nil {
 		h.Format, h.Scope, h.Collections, h.Fitting.Order = from.Format, from.Scope, from.Collections, from.Fitting.Order
+		h.Directory, h.DirectoryRead = from.Directory, from.DirectoryRead // Its own lookups cost less than the whole export again.
 	}
 	h.Repos, h.Records, h.Unkept, h.Fitting.Lacking = Tallies{}, 0, 0, 0
 	if log := &h.Changes; w.LosesLog() && (log.Head != 0 || w.Headless) { // A shard of format 1 has no log yet.
@@ -116,6 +117,8 @@ func (w *salvager) beginHeader() {
 		log.Start, log.Trimmed = log.Head, log.Bytes
 	}
 	if len(w.Holes) > 0 {
+		h.LastID++
+		h.SweepOwed = h.LastID
 		h.Changes.Named = 1 // That of an empty shard: a consumer may hold repos that this one cannot name, and so cannot replace.
 	}
 }

@@ -74,11 +74,8 @@ func (v View) Survey(ctx context.Context) (*Survey, error) {
 	if h, err := v.Header(); !damaged(err) && (h.Fitting.Order == 0 || !s.lacks(tagFilters)) {
 		s.Header = &h
 	}
-	if entries, err := v.Exclusions(Excluded{In: HiddenHost}, HiddenHost, math.MaxInt); !damaged(err) {
-		s.HiddenHosts = &[]string{}
-		for _, e := range entries {
-			*s.HiddenHosts = append(*s.HiddenHosts, e.Name)
-		}
+	if hosts, err := v.HiddenHostNames(); !damaged(err) {
+		s.HiddenHosts = &hosts
 	}
 	if consumers, err := v.Consumers(); !damaged(err) {
 		s.Consumers = new(append([]Consumer{}, consumers...))
@@ -102,6 +99,16 @@ func (v View) Survey(ctx context.Context) (*Survey, error) {
 		return nil, errors.Join(err, failure)
 	}
 	return s, v.nameForgotten(s)
+}
+
+// HiddenHostNames never returns nil.
+func (v View) HiddenHostNames() ([]string, error) {
+	entries, err := v.Exclusions(Excluded{In: HiddenHost}, HiddenHost, math.MaxInt)
+	names := []string{}
+	for _, e := range entries {
+		names = append(names, e.Name)
+	}
+	return names, err
 }
 
 func (v View) nameForgotten(s *Survey) error {

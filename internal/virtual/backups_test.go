@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -26,6 +27,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
+	members "github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
@@ -37,7 +39,7 @@ import (
 
 const folder = "s3://backups/mirror"
 
-// archived is three nodes, their world and a bucket.
+// archived is some nodes, their world and a bucket.
 type archived struct {
 	t       *testing.T
 	ctx     context.Context
@@ -47,12 +49,14 @@ type archived struct {
 	cfg     engine.Config
 	nodes   []*engine.Node // those that run
 	sockets map[*engine.Node]*memnet.Process
-	used    int // machines
+	size    int             // of the next cluster
+	configs []engine.Config // by machine
 }
 
-// hoard keeps each repo's DID in plain text.
+// hoard keeps each repo's DID in plain text, and counts the records.
 func hoard(_ context.Context, c *app.Change, b *app.Batch) error {
-	for range c.Ops {
+	for op := range c.Ops {
+		b.Add([]byte("records"), int64(min(len(op.Record), 1)-min(len(op.Old), 1)))
 		b.Append([]byte("hoard " + c.DID))
 	}
 	return nil
@@ -62,9 +66,11 @@ var backupStories = []func(*archived){scheduleAndErasure, deadStore, interrupted
 
 func TestBackupsInABucket(t *testing.T) { playSeeds(t, "TestBackupsChild", len(backupStories)) }
 
-func TestBackupsChild(t *testing.T) {
+func TestBackupsChild(t *testing.T) { withBucket(t, backupStories[*from%uint64(len(backupStories))]) }
+
+func withBucket(t *testing.T, story func(*archived)) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		a := &archived{t: t, ctx: ctx, net: memnet.New(memnet.Config{Seed: *from}), bucket: new(membucket.Bucket), sockets: map[*engine.Node]*memnet.Process{}}
+		a := &archived{t: t, ctx: ctx, size: 3, net: memnet.New(memnet.Config{Seed: *from}), bucket: new(membucket.Bucket), sockets: map[*engine.Node]*memnet.Process{}}
 		servers := a.net.Process(worldMachine)
 		defer servers.End()
 		var err error
@@ -78,25 +84,28 @@ func TestBackupsChild(t *testing.T) {
 			Logger: slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelError})),
 		}
 		defer a.killAll()
-		backupStories[*from%uint64(len(backupStories))](a)
+		story(a)
 	})
 }
 
 // found starts a cluster on new machines. If that is by a restore, it returns the revisions that the backup had.
 func (a *archived) found(restoreFrom string) (revs map[string]atp.Rev) {
 	var wg sync.WaitGroup
-	first := a.used
-	a.nodes, a.used = make([]*engine.Node, 3), first+3
-	processes := make([]*memnet.Process, 3)
+	first := len(a.configs)
+	a.nodes = make([]*engine.Node, a.size)
+	processes := make([]*memnet.Process, a.size)
 	for i := range a.nodes {
 		cfg := a.cfg
 		processes[i] = a.net.Process(first + i)
 		cfg.FS, cfg.Net, cfg.PeerListen = memdisk.New(), processes[i], peerAddress(first+i)
-		cfg.Join = []string{peerAddress(first), peerAddress(first + 1), peerAddress(first + 2)}
+		for other := range a.size {
+			cfg.Join = append(cfg.Join, peerAddress(first+other))
+		}
 		if cfg.RestoreFrom, cfg.DemandsExclusions = restoreFrom, cfg.Backups.To != ""; restoreFrom != "" && i == 2 {
 			require.NoError(a.t, engine.Restore(a.ctx, cfg))
 			revs = a.revsOn(cfg)
 		}
+		a.configs = append(a.configs, cfg)
 		wg.Go(func() {
 			var err error
 			if a.nodes[i], err = engine.Start(a.ctx, cfg); err != nil {
@@ -121,7 +130,7 @@ func (a *archived) revsOn(cfg engine.Config) map[string]atp.Rev {
 		v := store.View{Shard: store.Shard(shard), Reader: db}
 		require.NoError(a.t, v.States("", func(did string, s *actor.State) bool {
 			for _, err := range v.Checked(s) {
-				require.NoError(a.t, err)
+				assert.True(a.t, err == nil || !s.Loaded(), err)
 			}
 			revs[did] = s.Rev
 			return true
@@ -169,6 +178,16 @@ func (a *archived) commit(first int, patience time.Duration) map[string]atp.Rev 
 		})
 	}
 	return revs
+}
+
+func (a *archived) awaitBalance() (s members.Status) {
+	a.t.Helper()
+	a.within(15*time.Minute, "the balance", func() bool {
+		time.Sleep(2 * time.Second)
+		s, _ = a.nodes[0].Cluster().Status(a.ctx)
+		return s.Balanced
+	})
+	return s
 }
 
 func (a *archived) status() backup.Status {
@@ -325,6 +344,9 @@ func deadStore(a *archived) {
 		s := a.status()
 		return s.InCharge && s.Error+s.ListError == "" && s.AgeSeconds < s.EverySeconds
 	})
+	a.bucket.Before(func(_ context.Context, _, key string) error { return pick(key == "shards/", errors.New("denied"), nil) })
+	a.awaitScheduled()
+	require.Equal(t, "denied", a.status().SweepError)
 	a.killAll()
 	require.Equal(t, want, a.found(before))
 	require.Equal(t, a.did(0), a.exclusions().Erased)
@@ -336,7 +358,7 @@ func interruptedBackups(a *archived) {
 	want := a.commit(0, time.Minute)
 	var inCharge, other *engine.Node
 	slow := 0
-	a.within(time.Minute, "the balance", func() bool { s, _ := a.nodes[0].Cluster().Status(a.ctx); return s.Balanced })
+	a.awaitBalance()
 	for _, n := range a.nodes {
 		for shard := range a.cfg.Shards {
 			if leads := n.Cluster().Replicas().Lead(uint16(shard)) != nil; leads && shard == 0 {

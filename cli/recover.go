@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/query"
+)
+
+type recoverCmd struct {
+	client
+	Lost         []string `arg:"" optional:"" help:"The peer address or id of every node that is lost for good."`
+	Backup       string   `placeholder:"URL" xor:"backup" help:"The backup in a bucket for shards that have no copy left (default: the newest scheduled one)."`
+	NoBackup     bool     `xor:"backup" help:"Fetch such shards from the hosts."`
+	Exclusions   string   `type:"path" placeholder:"FILE" xor:"list" help:"The latest list of exclusions, unless the schedule of backups keeps it."`
+	NoExclusions bool     `xor:"list" help:"Say that the shards have lost no order to erase, untrack or hide."`
+	Yes          bool     `help:"Do it. Without this, the command only says what would be lost."`
+}
+
+func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
+	order := engine.Recovery{Lost: c.Lost, Backup: c.Backup, NoBackup: c.NoBackup, Confirmed: c.Yes}
+	if c.NoExclusions || c.Exclusions != "" {
+		order.Exclusions = new(query.Exclusions)
+	}
+	if c.Exclusions != "" {
+		if *order.Exclusions, err = readExclusions(c.Exclusions); err != nil {
+			return usageError{err}
+		}
+	}
+	var r engine.RecoveryReport
+	if err := c.await(ctx, http.MethodPost, "/v1/cluster/recover", order, &r); err != nil {
+		return err
+	}
+	say := func(applies bool, format string, args ...any) {
+		if applies && err == nil {
+			_, err = fmt.Fprintf(out, format+"\n", args...)
+		}
+	}
+	say(r.Lost != nil, "These nodes are removed, and their disks can never return: %s.", strings.Join(r.Lost, ", "))
+	say(r.FromCopy != nil, "Shards %v go on from the copy that is left, which may lack the last acknowledged writes.", r.FromCopy)
+	say(r.FromBackup != nil, "Shards %v go back to the backup of %s. Apps lose what they have stored there since, and get the net change of each repo.", r.FromBackup, r.BackedUp.Format(time.RFC3339))
+	say(r.FromHosts != nil, "Shards %v begin empty. They lose the repos of dead hosts, the apps' private keys and logs, and which repos were tracked.", r.FromHosts)
+	say(r.FromBackup != nil || r.FromHosts != nil, "The apps' reads fail until those shards have caught up with the hosts, and for at least ten minutes.")
+	say(r.FromCopy != nil || r.FromBackup != nil || r.FromHosts != nil, "A consumer is refused, and must start again, unless its cursor shows that it was sent nothing that is lost.")
+	say(c.Yes, "Done.")
+	say(!c.Yes, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
+	return err
+}

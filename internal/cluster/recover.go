@@ -1,0 +1,260 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A recovery gives up nodes that are lost for good, and forks each group that has no majority without them. See journal/forked-histories.md.
+
+// forkStep is more terms, entries or layouts than a group gets through in years.
+const forkStep = 1 << 32
+
+// Recovered is the last recovery of a shard.
+type Recovered struct {
+	// At is the term and the index at which it went on. Date is when, in microseconds.
+	At    uint64 `json:"at"`
+	Date  int64  `json:"date"`
+	Count int    `json:"count"` // of all its recoveries
+	// A Closed shard takes orders, and answers no read. A Refilling one lacks much that the hosts have.
+	Closed    bool `json:"closed,omitempty"`
+	Refilling bool `json:"refilling,omitempty"`
+}
+
+// Recovered is zero for a shard that has had no recovery. It is cheap.
+func (c *Cluster) Recovered(shard int) Recovered { return c.view.Load().Recovered[shard] }
+
+// Fork is a shard that is to go on from one node.
+type Fork struct {
+	Shard int
+	Node  NodeID
+	// HasCopy is set if the node has the shard, up to the entry Last. Otherwise it is to load it.
+	HasCopy bool
+	Last    uint64
+}
+
+// RecoveryPlan is what a recovery would do.
+type RecoveryPlan struct {
+	Lost  []string
+	Forks []Fork
+
+	lost            []NodeID
+	picture         *picture
+	forksMembership bool
+	highest         uint64 // of the layout's version, and all terms and indexes
+}
+
+// FirstLiving returns the member that is to carry a recovery out, so that no two run at once.
+func (c *Cluster) FirstLiving(ctx context.Context) NodeID {
+	return slices.Min(append(slices.Collect(maps.Keys(c.survey(ctx, c.view.Load().layout, noBriefing).reports)), c.id))
+}
+
+// PlanRecovery changes nothing. The operator must have named exactly the members that are silent.
+func (c *Cluster) PlanRecovery(ctx context.Context, lost []string) (*RecoveryPlan, error) {
+	if c.pool == nil || c.Restoring() {
+		return nil, fmt.Errorf("%w: a node that runs alone, or is being restored, has nothing to recover", ErrRefused)
+	}
+	_ = c.greetAgain(false) // It fetches the newest layout, and fails only for a stranger's answer.
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	plan := &RecoveryPlan{picture: p, highest: p.Version}
+	var unnamed []string
+	for _, m := range p.Nodes {
+		switch named := slices.Contains(lost, m.name()) || slices.Contains(lost, m.ID.String()); {
+		case p.reports[m.ID] != nil && named:
+			return nil, fmt.Errorf("%w: %s is up", ErrRefused, m.name())
+		case p.reports[m.ID] != nil || slices.Contains(p.Removed, m.ID):
+		case named || m.Addr == "":
+			plan.lost, plan.Lost = append(plan.lost, m.ID), append(plan.Lost, m.name())
+		default:
+			unnamed = append(unnamed, m.name())
+		}
+	}
+	if unnamed != nil {
+		return nil, fmt.Errorf("%w: these nodes do not answer, so start them, or name them as lost: %s", ErrRefused, strings.Join(unnamed, " "))
+	}
+	return plan, c.planForks(ctx, plan)
+}
+
+func (c *Cluster) planForks(ctx context.Context, plan *RecoveryPlan) error {
+	p := plan.picture
+	living := slices.Sorted(maps.Keys(p.reports))
+	best, holders := make([]replica.Status, len(p.Place)), make([]NodeID, len(p.Place))
+	for i, result := range c.own.replicas.CallEach(ctx, living, nothing) {
+		if result.Err != nil {
+			return fmt.Errorf("%s: %w", p.names(living[i])[0], result.Err)
+		}
+		for _, s := range result.Resp {
+			plan.highest = max(plan.highest, s.Term, s.Last.Index)
+			if slot := p.slot(s.Group); !s.Installing && s.Applied > 0 && best[slot].Last.Before(s.Last) {
+				best[slot], holders[slot] = s, living[i]
+			}
+		}
+	}
+	loading := map[NodeID]int{}
+	load := func(id NodeID) int {
+		return p.reports[id].shards(p.layout) + loading[id] + p.Shards*oneIf(p.member(id).Draining)
+	}
+	mostAreUp := func(voters []NodeID) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool { return p.reports[id] == nil })) > len(voters)
+	}
+	for slot, g := range p.groups {
+		switch {
+		case g != nil && mostAreUp(g.Voters):
+		case mostAreUp(nodeIDs(best[slot].Voters)) && !best[slot].Changing:
+			return fmt.Errorf("%w: %s has no leader, although most of its voters are up: wait for its election, or see `cluster status`, which may ask for trust-disk", ErrRefused, p.slotName(slot))
+		case slot == p.metaSlot():
+			plan.forksMembership = true
+		case holders[slot] != 0:
+			plan.Forks = append(plan.Forks, Fork{slot, holders[slot], true, best[slot].Last.Index})
+		default:
+			emptiest := slices.MinFunc(living, func(a, b NodeID) int { return load(a) - load(b) })
+			plan.Forks = append(plan.Forks, Fork{Shard: slot, Node: emptiest})
+			loading[emptiest]++
+		}
+	}
+	return nil
+}
+
+// recovery is a plan's change to the layout.
+type recovery struct {
+	At    uint64
+	Date  int64
+	Lost  []NodeID
+	Forks []Fork
+}
+
+func (r *recovery) apply(l *layout) {
+	if l.Version >= r.At { // It is a repeat.
+		return
+	}
+	l.Version = r.At
+	for _, id := range r.Lost {
+		if m := l.member(id); m != nil { // It stays until no group names it, like one whose disk was replaced.
+			m.Addr, m.Dead, m.Expected, m.Draining, m.Leaving = "", true, false, false, false
+		}
+		l.Removed = append(l.Removed, id)
+	}
+	l.Recovered = maps.Collect(maps.All(l.Recovered))
+	for _, f := range r.Forks {
+		if l.Place[f.Shard] = []NodeID{f.Node}; f.Shard != l.metaSlot() {
+			last := l.Recovered[f.Shard]
+			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Refilling: last.Refilling || !f.HasCopy}
+		}
+	}
+}
+
+// BeginRecovery removes the lost nodes and closes the shards that are to be forked. If need be it first forks the membership group.
+func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
+	p := plan.picture
+	now := time.Now().UnixMicro()
+	r := &recovery{max(uint64(now), plan.highest+forkStep), now, plan.lost, plan.Forks}
+	var err error
+	if plan.forksMembership {
+		err = c.forkMembership(ctx, r)
+	} else if len(r.Lost)+len(r.Forks) > 0 {
+		_, err = c.request(ctx, change{Kind: changeRecover, Recovery: r})
+	}
+	if err != nil {
+		return err
+	}
+	l := c.view.Load().layout
+	for _, result := range c.own.keep.CallEach(ctx, slices.Collect(maps.Keys(p.reports)), func(NodeID) *layout { return l }) {
+		err = errors.Join(err, result.Err)
+	}
+	return err
+}
+
+func (c *Cluster) forkMembership(ctx context.Context, r *recovery) error {
+	l := c.view.Load().clone()
+	r.Forks = append(slices.Clip(r.Forks), Fork{Shard: l.metaSlot(), Node: c.id})
+	r.apply(l)
+	var row pebble.Batch
+	var export bytes.Buffer
+	if err := row.Set(layoutKey, rpc.Encode(l), nil); err != nil {
+		return err
+	} else if err := replica.NoReplica(replica.MetaGroup).Export(&export, func(write func([]byte) error) error { return write(row.Repr()) }); err != nil {
+		return err
+	}
+	// A sole voter first hears those on which its layout places the group, so that must not be the old one.
+	if _, err := c.keepLayout(ctx, l); err != nil {
+		return err
+	}
+	return c.host.ForkFrom(ctx, replica.MetaGroup, r.At, &export)
+}
+
+// keepLayout returns once a layout is in this node's file, so that no restart finds a closed shard open.
+func (c *Cluster) keepLayout(ctx context.Context, l *layout) (struct{}, error) {
+	for c.adopt(l); ; {
+		file, err := readNodeFile(c.cfg.FS, c.cfg.Dir)
+		if err != nil || file.Layout != nil && file.Layout.Version >= l.Version || !syncx.Sleep(ctx, busySurvey) {
+			return struct{}{}, cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
+// learnOfRemoval is for a node that was taken for lost. If its side has a controller, it would never ask for the layout that says so.
+func (c *Cluster) learnOfRemoval(ctx context.Context, from member, refusal error) {
+	if strings.Contains(refusal.Error(), ErrRemoved.Error()) { // A refusal is only text.
+		c.adopt(c.greet(ctx, []string{from.Addr})[0].Layout)
+	}
+}
+
+// ForkHere has a closed shard go on from this node's replica, or from an export if there is one.
+func (c *Cluster) ForkHere(ctx context.Context, shard int, export io.Reader) error {
+	switch r := c.Recovered(shard); {
+	case !r.Closed:
+		return fmt.Errorf("shard %d is not being recovered", shard)
+	case export == nil:
+		return c.host.Fork(ctx, uint16(shard), r.At)
+	default:
+		return c.host.ForkFrom(ctx, uint16(shard), r.At, export)
+	}
+}
+
+// EndRecovery clears the flags that are clear in the shards' entries, where no later recovery has begun.
+func (c *Cluster) EndRecovery(ctx context.Context, shards map[int]Recovered) error {
+	_, err := c.request(ctx, change{Kind: changeRecovered, Recovered: shards})
+	return err
+}
+
+func (l *layout) endRecovery(shards map[int]Recovered) {
+	l.Recovered = maps.Clone(l.Recovered)
+	for shard, ended := range shards {
+		if r := l.Recovered[shard]; r.At == ended.At && r.At != 0 {
+			r.Closed, r.Refilling = r.Closed && ended.Closed, r.Refilling && ended.Refilling
+			l.Recovered[shard] = r
+		}
+	}
+}
+
+func (l *layout) recoveryProblems() (problems []string) {
+	var closed, refilling []int
+	for _, shard := range slices.Sorted(maps.Keys(l.Recovered)) {
+		if r := l.Recovered[shard]; r.Closed {
+			closed = append(closed, shard)
+		} else if r.Refilling {
+			refilling = append(refilling, shard)
+		}
+	}
+	if closed != nil {
+		problems = append(problems, fmt.Sprintf("shards %v are being recovered; if `cluster recover` is no longer running, run it again", closed))
+	}
+	if refilling != nil {
+		problems = append(problems, fmt.Sprintf("shards %v are fetching what they lost, so the apps' reads fail", refilling))
+	}
+	return problems
+}

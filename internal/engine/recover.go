@@ -1,0 +1,217 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A recovered shard counts as whole once the hosts' sweeps have had their time, and few of its repos wait for a fetch.
+const (
+	refillAtLeast = 10 * time.Minute
+	refilledShare = 1000
+)
+
+// Recovery is the operator's order to give up some nodes, and to have their shards go on without them.
+type Recovery struct {
+	Lost []string `json:"lost"`
+	// Backup is the address of one for the shards that have no copy left. Empty means the newest scheduled one. NoBackup has them begin empty.
+	Backup   string `json:"backup,omitempty"`
+	NoBackup bool   `json:"no_backup,omitempty"`
+	// Exclusions may be left out if the schedule has kept them. An empty list says that there are none to repeat.
+	Exclusions *query.Exclusions `json:"exclusions,omitempty"`
+	// Confirmed carries it out. Otherwise it is only described.
+	Confirmed bool `json:"confirmed,omitempty"`
+}
+
+// RecoveryReport says what a recovery does, or would do.
+type RecoveryReport struct {
+	Lost       []string  `json:"lost"`
+	FromCopy   []int     `json:"from_copy,omitempty"`
+	FromBackup []int     `json:"from_backup,omitempty"`
+	FromHosts  []int     `json:"from_hosts,omitempty"`
+	BackedUp   time.Time `json:"backed_up,omitzero"`
+}
+
+func (n *Node) recovered(shard int) (at uint64, count int) {
+	r := n.cluster.Recovered(shard)
+	return r.At, r.Count
+}
+
+type recoveryCall = *rpc.NodeMethod[Recovery, RecoveryReport]
+
+func (n *Node) registerRecovery() recoveryCall {
+	var running syncx.LongMutex
+	return rpc.RegisterNode(n.cluster.Calls(), "cluster.recover", func(ctx context.Context, order Recovery) (RecoveryReport, error) {
+		if !running.TryLock() {
+			return RecoveryReport{}, fmt.Errorf("%w: a recovery is running", cluster.ErrRefused)
+		}
+		defer running.Unlock()
+		return n.recover(ctx, order)
+	})
+}
+
+// Recover can be repeated after any failure.
+func (n *Node) Recover(ctx context.Context, order Recovery) (RecoveryReport, error) {
+	result := n.recovery.CallEach(ctx, []cluster.NodeID{n.cluster.FirstLiving(ctx)}, func(cluster.NodeID) Recovery { return order })[0]
+	return result.Resp, result.Err
+}
+
+func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryReport, _ error) {
+	plan, err := n.cluster.PlanRecovery(ctx, order.Lost)
+	if err != nil {
+		return report, err
+	}
+	from, err := n.backupFor(ctx, order, plan.Forks)
+	if err != nil {
+		return report, err
+	}
+	report.Lost = plan.Lost
+	for _, f := range plan.Forks {
+		switch {
+		case f.HasCopy:
+			report.FromCopy = append(report.FromCopy, f.Shard)
+		case from != nil:
+			report.FromBackup, report.BackedUp = append(report.FromBackup, f.Shard), from.Manifest.Began
+		default:
+			report.FromHosts = append(report.FromHosts, f.Shard)
+		}
+	}
+	list, err := n.exclusionsFor(ctx, order, len(plan.Forks)+len(n.closedShards()) > 0)
+	if err != nil || !order.Confirmed {
+		return report, err
+	}
+	n.cfg.Logger.Warn("giving up nodes, and recovering their shards", "lost", report.Lost, "from_copy", report.FromCopy, "from_backup", report.FromBackup, "from_hosts", report.FromHosts)
+	if err := n.cluster.BeginRecovery(ctx, plan); err != nil {
+		return report, err
+	} else if err := n.backups.Fork(ctx, plan.Forks, from); err != nil {
+		return report, err
+	}
+	if err = n.openShards(ctx, list); err == nil {
+		n.introduce() // An empty shard lacks the repos of --dids.
+	}
+	return report, err
+}
+
+// backupFor returns nil if none is needed. It marks the forks whose copies are older than the backup as having none.
+func (n *Node) backupFor(ctx context.Context, order Recovery, forks []cluster.Fork) (*backup.Stored, error) {
+	address, needed := cmp.Or(order.Backup, n.cfg.Backups.To), slices.ContainsFunc(forks, func(f cluster.Fork) bool { return !f.HasCopy })
+	if order.NoBackup || len(forks) == 0 || address == "" && !needed {
+		return nil, nil
+	} else if address == "" {
+		return nil, fmt.Errorf("%w: some shards have no copy left: name a --backup, or add --no-backup to fetch them from the hosts", cluster.ErrRefused)
+	}
+	from, err := backup.OpenStored(ctx, n.cfg.Backups.Open, address)
+	if err == nil && from.Manifest.Cluster != n.ClusterID() {
+		err = fmt.Errorf("%w: it is of another cluster, or from before a restore", cluster.ErrRefused)
+	} else if err == nil {
+		_, err = from.BeginRestore(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup cannot be used, so name another with --backup, or add --no-backup: %w", err)
+	}
+	for i, f := range forks {
+		forks[i].HasCopy = f.HasCopy && f.Last >= from.Manifest.Shards[f.Shard].Last().Applied
+	}
+	return from, nil
+}
+
+func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (query.Exclusions, error) {
+	var list archive.List
+	var at time.Time
+	var err error
+	if needed && n.cfg.Backups.To != "" {
+		list, at, err = backup.KeptExclusions(ctx, n.cfg.Backups.Open, n.cfg.Backups.To, n.ClusterID())
+	}
+	if order.Exclusions != nil {
+		if list.Add(archive.List(*order.Exclusions)); order.NoBackup { // The operator's list must do while the store is down.
+			err = nil
+		}
+	} else if needed && at.IsZero() {
+		err = errors.Join(fmt.Errorf("%w: a recovered shard may have lost orders to erase, untrack or hide: "+
+			"give the latest list with --exclusions, or --no-exclusions if it has lost none", cluster.ErrRefused), err)
+	}
+	return query.Exclusions(list), errors.Join(err, checkLeftList(query.Exclusions(list)))
+}
+
+// closedShards returns their entries as they are to be once they are open.
+func (n *Node) closedShards() map[int]cluster.Recovered {
+	shards := map[int]cluster.Recovered{}
+	for shard := range n.Shards() {
+		if r := n.cluster.Recovered(shard); r.Closed {
+			r.Closed = false
+			shards[shard] = r
+		}
+	}
+	return shards
+}
+
+// openShards repeats only the orders that the closed shards may have lost, since others may have been lifted.
+func (n *Node) openShards(ctx context.Context, list query.Exclusions) error {
+	shards := n.closedShards()
+	if len(shards) == 0 {
+		return nil
+	}
+	for i, dids := range [][]string{list.Erased, list.Untracked, list.Blocked} {
+		dids = slices.DeleteFunc(dids, func(did string) bool { return shards[n.cluster.ShardOf(did)].At == 0 })
+		if err := n.order(ctx, []shard.Order{shard.Erase, shard.Untrack, shard.Hide}[i], dids); err != nil {
+			return err
+		}
+	}
+	if first, closed := shards[0]; closed { // The others read the hidden hosts there.
+		names, err := n.hostNames(list.BlockedHosts)
+		if err == nil {
+			_, err = n.OrderHosts(ctx, names, true)
+		}
+		if err != nil {
+			return err
+		} else if err := n.openHiding(ctx, map[int]cluster.Recovered{0: first}, names); err != nil {
+			return err
+		}
+	}
+	hidden, err := n.HiddenHosts(ctx)
+	if err != nil {
+		return err
+	}
+	return n.openHiding(ctx, shards, slices.Collect(maps.Keys(hidden)))
+}
+
+// openHiding opens shards once they have hidden the accounts of some hosts.
+func (n *Node) openHiding(ctx context.Context, shards map[int]cluster.Recovered, hosts []string) error {
+	for s := range shards {
+		if err := n.settings.SpreadTo(ctx, s, hosts); err != nil {
+			return err
+		} else if _, err := n.calls.tickLog.Call(ctx, s, none{}); err != nil { // The log now has the fork.
+			return err
+		}
+	}
+	return n.cluster.EndRecovery(ctx, shards)
+}
+
+// awaitRefill runs on a shard's leader.
+func (n *Node) awaitRefill(ctx context.Context, shard int) {
+	for began := time.Now(); n.cluster.Recovered(shard).Refilling && syncx.Sleep(ctx, 5*time.Second); {
+		r := n.cluster.Recovered(shard)
+		if r.Closed {
+			began = time.Now()
+		}
+		h, err := n.local(shard).Header()
+		if waiting := h.Repos[store.Waiting] + h.Repos[store.Behind]; err == nil && time.Since(began) >= refillAtLeast && waiting*refilledShare <= h.Repos[store.InSync] {
+			r.Refilling = false
+			_ = n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{shard: r}) // It is tried again.
+		}
+	}
+}
