@@ -1,7 +1,7 @@
 // Package files divides the process's limit of open files among the parts of a
 // node. Each part keeps within its share, so none can starve another.
 //
-// A sixteenth or more is given to nobody. It covers what needs only a few: the Raft log,
+// An eighth is given to nobody. It covers what needs only a few: the Raft log,
 // tables being written, connections to peers and relays, and listeners.
 package files
 
@@ -36,7 +36,8 @@ var (
 	Spool   = limit / 8       // exports that are too large for memory
 	Clients = limit / 8       // connections to the HTTP port
 
-	Streams = max(limit/16-128, limit/128) // hosts' own streams
+	// Streams is how many of Hosts may go to hosts' own streams. Requests need that half only while they dial.
+	Streams = min(Hosts/2, 4096)
 )
 
 // Check says why a node cannot run under the process's limit, or returns nil.
