@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/sim/wire"
 )
 
 // leastHostWindow keeps a relay's small replay window from shrinking those of the hosts.
@@ -96,7 +97,7 @@ func (n *Network) flood(f *fault, h *Host) {
 	const rounds = 10
 	for end := time.Now().Add(cmp.Or(f.For, defaultOutage).D()); time.Now().Before(end) && syncx.Sleep(n.ctx, time.Second/rounds); {
 		for range cmp.Or(f.Count, 1000) / rounds {
-			h.publish(accountFrame(n.plcDID(maxRepos+f.intn(maxRepos)), StatusActive))
+			h.publish(syncFrame(n.plcDID(maxRepos+f.intn(maxRepos)), wire.NewTID(time.Now().UnixMicro(), 0).String(), nil))
 		}
 		f.fire(-1)
 	}

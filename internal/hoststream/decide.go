@@ -241,11 +241,12 @@ func (d *decider) tend(st *stream, now time.Time) {
 	}
 	// Relays that are working off a backlog have yet to show what they do with the host's next commit.
 	relaysFail := outage || now.Sub(d.lateAt) < endAfter && !state.listening
-	if relaysFail || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
+	unread := state.failure != "" && h.missedAt.After(h.heardAt) && now.Sub(h.missedAt) < droppedFor
+	if relaysFail || unread || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
 		st.neededAt = now
 	}
 
-	lacking := state.fresh && now.Sub(st.evenAt) >= droppedAfter && now.Sub(state.newsAt) < droppedFor || state.failure != "" && h.isMissing(now)
+	lacking := state.fresh && now.Sub(st.evenAt) >= droppedAfter && now.Sub(state.newsAt) < droppedFor || unread
 	dropped := lacking && !relaysFail && now.Sub(h.heardAt) >= droppedAfter && d.workedAt.Equal(now)
 	if !st.dropped.Swap(dropped) && dropped {
 		d.Logger.Warn("the relays do not bring a host's commits", "host", st.host, "reading_its_stream", state.connected)

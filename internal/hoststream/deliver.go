@@ -2,6 +2,7 @@ package hoststream
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -126,24 +127,37 @@ func (o *outbox) take() (parcels []*parcel, frames []Frame) {
 	return parcels, frames
 }
 
-// deliver empties a shard's outbox. What a shard without a leader misses is found by the sweep that follows its return.
+// deliver empties a shard's outbox. The frames of a shard without a leader count as taken, so that its hosts' other
+// repos go on. Its share of them is kept for its return, and the sweep which follows that finds the rest.
 func (s *Service) deliver(ctx context.Context, shard int) {
-	for o := &s.outboxes[shard]; o.filled.Wait(ctx); {
+	var kept []Frame
+	for o := &s.outboxes[shard]; len(kept) > 0 || o.filled.Wait(ctx); {
 		parcels, frames := o.take()
-		if len(frames) == 0 {
+		if frames = append(kept, frames...); len(frames) == 0 {
 			continue
 		}
 		began := time.Now()
 		uses, err := s.Deliver(ctx, shard, frames)
-		if ctx.Err() != nil {
+		if kept = nil; ctx.Err() != nil {
 			return
 		} else if len(uses) != len(frames) {
 			s.Logger.Debug("a shard has missed hosts' frames", "shard", shard, "err", err)
-			uses = make([]Use, len(frames))
+			kept, uses = keep(frames, s.Bytes/int64(s.Shards)), make([]Use, len(frames))
 		}
-		for i, p := range parcels {
-			p.stream.settle(p, uses[i])
+		for i, use := range uses[len(uses)-len(parcels):] {
+			parcels[i].stream.settle(parcels[i], use)
 		}
 		syncx.Sleep(ctx, callSpacing-time.Since(began))
 	}
+}
+
+// keep returns the first frames that fit in so many bytes.
+func keep(frames []Frame, bytes int64) []Frame {
+	for i := range frames {
+		if bytes -= int64(len(frames[i].Data)); bytes < 0 {
+			return slices.Delete(frames, i, len(frames))
+		}
+		frames[i].Replayed = true
+	}
+	return frames
 }

@@ -50,7 +50,7 @@ type Config struct {
 	RelaysDown, Stalled func() bool
 	// Date is the true one, as well as the node knows it.
 	Date func() time.Time
-	// Sockets is how many may be open, and Bytes how much of their frames may be on its way to the shards.
+	// Sockets is how many may be open, and Bytes how much of their frames may be on its way to the shards. As much again may wait for shards without a leader.
 	Sockets int
 	Bytes   int64
 	Logger  *slog.Logger
@@ -136,7 +136,11 @@ func (s *Service) Run(ctx context.Context) {
 				}
 			}
 			if len(report.Relayed)+len(report.Missed)+len(report.Replaying) > 0 {
-				s.tasks.Go(func() { s.Broadcast(ctx, report) }) // A node that hangs must not make hosts seem silent.
+				s.tasks.Go(func() { // A node that hangs must not make hosts seem silent.
+					ctx, cancel := context.WithTimeout(ctx, lateAfter)
+					defer cancel()
+					s.Broadcast(ctx, report)
+				})
 			}
 		}
 	})

@@ -14,7 +14,9 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // crowd is hosts that never answer. Each has as many repos as its number.
@@ -92,4 +94,34 @@ func TestASteadyFlowRaisesNoAlarmUntilItStops(t *testing.T) {
 		}
 		require.True(t, f.stopped(noticed), "at %v a second", perSecond)
 	}
+}
+
+func TestFramesWaitForAShardWithoutALeaderAndHoldNoHostUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sent, kept = 1000, 600
+		returns, got := time.Now().Add(10*time.Second), make(chan Frame, sent)
+		s := New(Config{
+			Shards: 1, ShardOf: func(string) int { return 0 }, Hosts: new(crowd), Bytes: 3 * kept, Date: time.Now, Logger: slog.New(slog.DiscardHandler),
+			Deliver: func(_ context.Context, _ int, frames []Frame) ([]Use, error) {
+				if time.Now().Before(returns) {
+					return nil, nil
+				}
+				for _, f := range frames {
+					got <- f
+				}
+				return make([]Use, len(frames)), nil
+			},
+		})
+		go s.deliver(t.Context(), 0)
+		st := newStream(s, candidate{}, Saved{})
+		for i := range sent {
+			require.NoError(t, st.frame(t.Context(), &verify.Header{Kind: verify.KindCommit, Seq: atp.Seq(i + 1)}, fmt.Appendf(nil, "%03d", i)))
+		}
+		require.True(t, time.Now().Before(returns))
+		time.Sleep(time.Until(returns) + time.Second)
+		require.Len(t, got, kept)
+		for i := range kept {
+			require.Equal(t, Frame{Data: fmt.Appendf(nil, "%03d", i), Replayed: true}, <-got)
+		}
+	})
 }

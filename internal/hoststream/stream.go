@@ -244,7 +244,7 @@ func (st *stream) settle(p *parcel, use Use) {
 	st.allowance.window.Release(p.weight)
 	st.room.Release(weightOf(len(p.Data)))
 	if use.Costly {
-		st.allowance.costly.Reserve()
+		st.allowance.costly.ReserveN(time.Now(), int(min(p.weight, costlyBurst)))
 	}
 	st.update(func(s *state) {
 		now := time.Now()

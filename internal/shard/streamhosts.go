@@ -44,10 +44,10 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	if w.Chosen && !r.Tracked && r.Rev == 0 || r.Removed() {
 		return hoststream.Use{}
 	}
-	isStatus := ev.Kind == verify.KindAccount
+	isStatus, known := ev.Kind == verify.KindAccount, r.Known
 	row := actor.Claim{Active: ev.Active || !isStatus, Status: ev.Status, Rev: ev.Rev}
 	switch {
-	case r.Host != f.Host, !r.Known:
+	case r.Host != f.Host, !known:
 		r.Listed(w, f.Host, row)
 	case !isStatus, ev.Active && r.Active():
 	case f.Replayed && r.Loaded():
@@ -76,7 +76,11 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 		return use
 	}
 	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
-	if outcome == actor.Reject && !r.Behind || outcome == actor.Wait && r.HasKey(w) && ev.Verify(r.Key) != nil {
+	unsound := outcome == actor.Reject && !r.Behind // A lax host's commits are rejected too, but they are signed.
+	if outcome == actor.Wait {
+		unsound = r.Key == "" || !r.Active() || ev.Verify(r.Key) != nil
+	}
+	if !known || unsound {
 		return hoststream.Use{Costly: true}
 	}
 	return use

@@ -166,7 +166,10 @@ var hostStreamStories = []relayStory{
 			r.awaitTruth(r.ctx, 0, r.on(0), "the lies")
 			require.False(r.t, r.isServed(held), "BROKEN: a host has undone a relay's takedown")
 		}
-		require.Less(r.t, r.world.Stats().Lookups, int64(1500), "of 8,000 invented accounts")
+		var status struct{ Repos struct{ Known int } }
+		require.NoError(r.t, r.call(r.ctx, 0, "/v1/status", nil, &status))
+		require.Less(r.t, status.Repos.Known, 700, "of 8,000 invented accounts")
+		require.Less(r.t, r.world.Stats().Lookups, int64(1500))
 	}},
 	{"accounts change while the relay is down", 1, threeHosts, func(r *relayRun) {
 		r.fault(sim.Fault{Kind: "relay-down"})
