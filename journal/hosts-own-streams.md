@@ -1,0 +1,80 @@
+# Reading a host's own stream when the relays fail it
+
+**Problem.** Staying live rested on the relays. In a test with 30,000 active repos, 70% of them on a host that allows 50 requests a second, the relay dropped
+that host for 194 s. Half the repos went stale, the worst by 490 s. At full size each pass of repairs takes four hours (arithmetic), so a dropped big host
+stays hours behind for as long as it is dropped. Real relays have dropped hosts for days. The commits were on the host's own stream all along.
+
+## Who holds the connection
+
+| Option | Verdict |
+|---|---|
+| Make each host one more source, like a relay | Not built. It needs no new path for frames. But a source has a ring, a subscription for each shard and a cursor in each shard's header, which goes into every log entry: 192,000 of each for 3,000 hosts. |
+| A relay inside the cluster, which merges hosts into one numbered stream for each node | Not built. Shards could subscribe as they do now. But a numbering that outlasts its node needs a replicated log of the frames, and one that does not makes every failover a suspected loss for all keys. |
+| Deal hosts out by roll call, as relays are | Not built. The holder has nowhere to save a cursor, and is not the node that knows the host's size, budget and ban. |
+| The host's owner reads, and pushes frames to the leaders | Chosen. Owners are already spread by hash, fail over with their shard, and have rows in it. A call returns once its frames are durable, so one cursor for each host is enough. |
+
+All of a node's hosts share one call to each shard, and the next begins when the last has returned, at most 20 times a second. That keeps each repo's frames in order with
+no numbering. A call for each host would have closed a log entry for nearly every commit of a small one. The price is that a repo which is slow to take a frame holds up
+its shard's other frames from that node. The relays' path does not have that flaw.
+
+## Noticing
+
+Only a shard knows which host a DID is on, so leaders count commits by host. Each node sends its counts to *all* nodes four times a second. Sending them only to
+the owners is less traffic, but a new owner would then know no host's usual flow just after a failover.
+
+| Sign | Why it is not enough alone |
+|---|---|
+| The flow stops for as long as 15 commits would take | A host with a commit an hour would need 15 hours. |
+| The listing shows a commit that no relay has brought | It takes up to a sweep, and by then a busy host has thousands of repairs queued. |
+| Every relay is down | A relay can be up and silent. |
+
+A stopped flow is cheap to check: one connection with no cursor, which is closed after 35 s if nothing comes. So the threshold can be low. A listing gives the stream 3 s
+before it starts a fetch, so the least silence is 1.5 s, and fetches for a host wait while its stream is being replayed. That is why even a quiet host's first commit needs no fetch.
+
+A silent relay cannot be told from a network at rest. Taking the end of all flow for an outage would connect to every host whenever traffic stops. So it counts
+only once a busy host's own stream has brought live commits for 3 s that no relay has.
+
+A ban stops a host's flow just as a drop does, and the relay's list of hosts is read only once a minute. So the relays are asked about the host first.
+A takedown can stop it too. The shard says which of the stream's commits a relay should have brought, and a hidden account's do not count.
+
+**Ending** compares revisions, which both streams have from the host's clock. A relay that has returned brings old commits first, and a quiet host would seem to be carried
+while its next commit is still minutes down the backlog. So nothing ends while the relays' commits are over 5 s old.
+
+## Trust
+
+| Option | Verdict |
+|---|---|
+| A new kind of witness in the rules for an account's status | Not built. Those rules are where fixes have most often caused new bugs. |
+| Handle the host like a source that `--relay-is-host` names | Not built. Such a source can hide any account that has not been seen to leave it, since the operator chose it. |
+| Give an unsigned event the power of a row in that host's listing | Chosen. Any host can already list anything, so it gains nothing, and the actor did not change. |
+
+A replayed `#account` event only prompts a question, since the account may have come back long ago. A former host still holds the old key, and only the new host
+announces the move. So while the relays are away, a commit from a host needs evidence for its key as recent as a fetch does.
+
+## Finding a date
+
+We have no cursor of a host's or of a new relay's, and cursor 0 can be a terabyte away. The search reads 64 frames at a guess, and takes their median date.
+Connections for 300 dates in a model of one day, most of them recent:
+
+| Stream | From a live frame: mean, most | From cursor 0 |
+|---|---|---|
+| 200M frames, even | 2.3, 3 | 12.8, 17 |
+| 200M, at a rising rate | 3.1, 13 | 18.9, 23 |
+| 100,000 in 20 bursts | 5.2, 21 | 16.4, 26 |
+| 1M, with a time for `seq` | 12.4, 13 | 11.4, 17 |
+| 40 frames | 1, 1 | 1, 1 |
+
+Bisection would take 22 for the first (arithmetic). A busy host gives a live frame at once, and a quiet one has few frames, so the dear cases are rare.
+The dates are unsigned, and a wrong one costs a longer replay or some fetches. A replaced relay is therefore still followed by a sweep.
+
+With two relays, a node that had been down past the first one's window got that one's live commits before the second had replayed the gap, and fetched
+the repos. The first now waits for the second, unless that brings nothing for 2 s.
+
+A second source does not reveal the few events that a relay skips in a replay. It brings the commits anyway. What stays lost is a takedown of the first relay's own, which no other has.
+
+## Wrong guesses
+
+- Streams first got a sixteenth of the open files, out of what nobody else had. Under a limit of 20,000, three nodes left some of 3,000 hosts to the sweeps, and those were up to 38 s late.
+  They now use the half of the hosts' sockets that requests need only while they dial. The same run then had 9.2 s.
+- The limit on floods first charged only `#account` and `#identity` events, and my flood sent only those. With `#sync` events a host had 7,430 invented accounts stored in 20 s. Now it is under 700.
+- I expected the relay's backlog, which is all repeats, to delay the hosts' live commits badly. After 60 s at 5,000 commits a second the worst took 1.1 s.
