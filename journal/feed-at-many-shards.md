@@ -18,6 +18,11 @@ The rise in p99 there is not explained, and may be noise. Polls remain as the fa
 
 A shorter cursor was not built, since each shard needs two positions and a load number. Messages without one would change what clients see, so changes gather instead.
 
+## An idle feed's barriers
+
+They were suspected of the idle CPU with 30,000 hosts, which was 2 cores. Three idle nodes with 64 shards and four hosts took 0.34, 0.33 and 0.29 cores with no feed, and 0.36, 0.36 and 0.34 with one, in turn on a busy machine.
+So they cost 0.03 cores, and stay: they are what makes a node that is cut off fall silent.
+
 ## Not done: a new consumer's reads of states
 
 Repos are sent in load order, and states lie in DID order. In one shard with a cache of 8 MB, a read took 3.7 µs among 10,000 states, and 13.1 µs among 600,000.
