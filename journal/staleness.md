@@ -20,7 +20,7 @@ Age comes from the date in a revision, so nothing is stored, and it outlasts a f
 
 - A node that restarted with a slow clock took old revisions for new. It now waits for a server's date before it recalls them.
 - A gap was dated by the commit that showed it. After a long silent loss, the alert came a minute late. The commit's `since` names the one that is missing.
-- That is still the last commit that was lost, and nothing names the first. With a host dropped for 50 s, 30 s later 264 of 817 repos counted as overdue, where most were. The alert needs only 1%, so it came within 5 s of the first minute's end.
+- That is still the last commit that was lost, and nothing names the first. With a host dropped for 50 s, 30 s later 264 of 817 repos counted as overdue, where most must have been. The alert needs only 1%, so it came within 5 s of the first minute's end.
 - With the directory down, the cause read "backoff": an export that fails for want of a key earns one. A failing lookup now comes first.
 
 Active repos are counted in a bitmap of 1 MB for all shards, by the day. The count is kept in the header, or a restart would shrink the 1% to nearly nothing. Its first CBOR key was also another field's, and the library then drops both in silence.

@@ -18,10 +18,17 @@ import (
 )
 
 func TestDeadHostSeeds(t *testing.T)     { playSeeds(t, "TestDeadHostChild", 1) }
-func TestFailingRelaySeeds(t *testing.T) { playSeeds(t, "TestFailingRelayChild", 1) }
+func TestFailingRelaySeeds(t *testing.T) { playUnlessShort(t, "TestFailingRelayChild") }
 func TestOldGapSeeds(t *testing.T)       { playSeeds(t, "TestOldGapChild", 1) }
 func TestNamedDropSeeds(t *testing.T)    { playSeeds(t, "TestNamedDropChild", 1) }
-func TestOverdueSeeds(t *testing.T)      { playSeeds(t, "TestOverdueChild", 1) }
+func TestOverdueSeeds(t *testing.T)      { playUnlessShort(t, "TestOverdueChild") }
+
+func playUnlessShort(t *testing.T, test string) {
+	if testing.Short() {
+		t.Skip("its minutes of traffic are slow under the race detector")
+	}
+	playSeeds(t, test, 1)
+}
 
 // watched is a mirror of 80 repos on four hosts, as its operator sees it.
 type watched struct {
