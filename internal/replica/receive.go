@@ -41,6 +41,10 @@ func (g *group) receive(m *pb.Message) {
 		return
 	case pb.MsgVote, pb.MsgPreVote:
 		if !g.doubt.mayVoteFor(m) {
+			if kind == pb.MsgPreVote && m.GetTerm() <= g.hard.Term {
+				// The only log that can lead may have missed this term, and would ask for it for ever.
+				g.send(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), To: m.From, Term: new(g.hard.Term), Reject: new(true)})
+			}
 			return
 		}
 		if m.GetFrom() == g.leader || g.leaderRefuses() {
