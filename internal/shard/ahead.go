@@ -25,7 +25,7 @@ type checkHints struct {
 }
 
 func (r *repo) look() checkHints {
-	if r.Deferring() {
+	if r.Deferring() || r.awaitsLookup() {
 		return checkHints{}
 	}
 	return checkHints{r.Key, r.Rev, r.headStart()}
@@ -40,7 +40,13 @@ func (o checkHints) keyFor(ev *verify.Event) verify.Key {
 }
 
 // skipsChecks reports whether a live event will be judged without them.
-func (r *repo) skipsChecks(ev *verify.Event) bool { return ev.Rev <= r.Rev || r.Defers(ev) }
+func (r *repo) skipsChecks(ev *verify.Event) bool {
+	return ev.Rev <= r.Rev || r.Defers(ev) || r.awaitsLookup()
+}
+
+// awaitsLookup reports whether commits go to the inbox unchecked until a lookup has answered. The lookup's
+// own steps queue behind them, so they must not wait for turns.
+func (r *repo) awaitsLookup() bool { return r.Distrusted > r.Answered }
 
 func (r *repo) headStart() time.Duration {
 	if r.Inbox > 0 {
