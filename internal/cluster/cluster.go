@@ -184,7 +184,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
 				"keep only one of the two, and give a new node an empty directory", cfg.Dir))
 		},
-		Tick: cfg.Tick, LogBytes: cfg.LogBytes, SnapshotBytes: cfg.SnapshotBytes,
+		Tick: cfg.Tick, FitnessSlack: cfg.FitnessSlack, LogBytes: cfg.LogBytes, SnapshotBytes: cfg.SnapshotBytes,
 	})
 	if err != nil {
 		return false, err

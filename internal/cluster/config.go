@@ -86,10 +86,10 @@ type Config struct {
 	// Restore, if set, makes Start create a cluster that is to hold a backup. The node must be empty.
 	Restore *Restore
 
-	// Tick, LogBytes and SnapshotBytes are as in package replica.
-	Tick          time.Duration
-	LogBytes      int64
-	SnapshotBytes int
+	// Tick, FitnessSlack, LogBytes and SnapshotBytes are as in package replica.
+	Tick, FitnessSlack time.Duration
+	LogBytes           int64
+	SnapshotBytes      int
 
 	// Net is the real network if nil.
 	Net machine.Network

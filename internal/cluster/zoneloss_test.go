@@ -54,6 +54,7 @@ func TestLeadsLeaveADistantNode(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		cfg.Zone = string(rune('a' + n.Index))
+		cfg.FitnessSlack = 0
 		cfg.Busy = func() float64 { return 0 } // Other tests can fill the real cores, which widens the margin.
 	}})
 	far := s.Nodes[2]

@@ -24,7 +24,7 @@ import (
 
 const (
 	workPoll = 200 * time.Millisecond
-	// A new leader inherits a backlog, which says nothing of its node for settleTime.
+	// A new leader inherits a backlog, which says nothing of its node until it is worked off, or for settleTime.
 	settleTime = 5 * time.Second
 	// So many peers are asked to dial a server, and get peerDialTime for it.
 	dialingPeers = 2
@@ -75,15 +75,17 @@ func (n *Node) watchWork() {
 	for _, reach := range n.work.reach {
 		n.wg.Go(func() { reach.Run(n.ctx) })
 	}
-	var ledSince map[*shard.Leader]time.Time
+	var settlesAt map[*shard.Leader]time.Time
 	for syncx.Sleep(n.ctx, workPoll) {
 		var waits []time.Duration
-		now, before := time.Now(), ledSince
-		ledSince = map[*shard.Leader]time.Time{}
+		now, before := time.Now(), settlesAt
+		settlesAt = map[*shard.Leader]time.Time{}
 		for _, found := range n.leaders.Range {
 			l := found.(*shard.Leader)
-			if ledSince[l] = cmp.Or(before[l], now); now.Sub(ledSince[l]) >= settleTime {
-				waits = append(waits, max(0, now.Sub(cmp.Or(l.Oldest(), now))))
+			wait := max(0, now.Sub(cmp.Or(l.Oldest(), now)))
+			settlesAt[l] = cmp.Or(before[l], now.Add(settleTime))
+			if left := settlesAt[l].Sub(now); left <= 0 || left < settleTime-time.Second && wait > 0 && wait < workPoll {
+				waits, settlesAt[l] = append(waits, wait), now
 			}
 		}
 		if len(waits) < 2 {

@@ -61,7 +61,7 @@ func newWorld(t *testing.T, network sim.Config, configure ...func(*Config)) *wor
 	require.NoError(t, err)
 	t.Cleanup(net.Close)
 	w := &world{t: t, net: net, cfg: Config{
-		Dir: t.TempDir(), Relays: []string{net.RelayURL()}, PLC: net.DirectoryURL(), Shards: 4, CacheBytes: 8 << 20,
+		Dir: t.TempDir(), Relays: []string{net.RelayURL()}, PLC: net.DirectoryURL(), Shards: 4, CacheBytes: 8 << 20, FitnessSlack: time.Minute,
 		AllowNet: []netip.Prefix{netip.MustParsePrefix(net.AllowNet())},
 		Apps:     []app.Config{{Name: "ledger", Version: 1, App: app.Func(ledger)}},
 		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),

@@ -87,6 +87,8 @@ type Config struct {
 	ScrubEvery time.Duration   // scrub.DefaultEvery if zero
 	EraseEvery time.Duration   // store.EraseEvery if zero
 
+	// FitnessSlack is as in package replica.
+	FitnessSlack time.Duration
 	// Clock, if set, stands in for the machine's.
 	Clock func() time.Time
 	// Versions and OnWrite are as in [machine.Machine].
@@ -236,7 +238,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret, Zone: cfg.Zone,
 		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: apps,
-		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes, OldSecret: cfg.OldSecret, Versions: cfg.Versions,
+		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes, FitnessSlack: cfg.FitnessSlack, OldSecret: cfg.OldSecret, Versions: cfg.Versions,
 	}
 }
 

@@ -45,9 +45,9 @@ var rules = [Kinds]struct {
 	flaw             string
 	margin, patience time.Duration
 }{
-	Disk:      {"its disk is slow", 500 * time.Millisecond, 0},
-	CPU:       {"it is short of CPU", 400 * time.Millisecond, 0},
-	Links:     {"its links to other nodes are slow, or lose large packets", 700 * time.Millisecond, 0},
+	Disk:      {"its disk is slow", 400 * time.Millisecond, newsTime},
+	CPU:       {"it is short of CPU", 400 * time.Millisecond, newsTime},
+	Links:     {"its links to other nodes are slow, or lose large packets", 600 * time.Millisecond, newsTime},
 	Delay:     {"it has become slow to reach the other nodes", 50 * time.Millisecond, 1500 * time.Millisecond},
 	Relay:     {"it cannot reach a relay", 0, 0},
 	Directory: {"it cannot reach the directory", 0, 0},
@@ -57,6 +57,8 @@ var rules = [Kinds]struct {
 }
 
 const (
+	// When a fault hits all nodes at once, each sees its own wait before it hears of the others'.
+	newsTime = 200 * time.Millisecond
 	// Full cores delay every message, so they widen the margins of round trips by busyMargin.
 	busyMargin = 50 * time.Millisecond
 	// A node turns clients away once a flaw has shown over failingAfter, and until it has been gone for firstRest.
@@ -99,6 +101,9 @@ type Verdict struct {
 
 // Judge turns waits into verdicts. The zero value is ready.
 type Judge struct {
+	// Slack widens every margin that there is.
+	Slack time.Duration
+
 	tooLongSince [Kinds]time.Time
 	unfit, far   episode
 	flaw         Kind
@@ -136,8 +141,13 @@ func (j *Judge) Step(now time.Time, own Waits, coresFull bool, peers []Peer) (v 
 	if j.tooLongSince[Distance].IsZero() {
 		own[Delay] = 0 // Its peers are as slow, though some may never have known better.
 	}
+	// While most nodes are short of CPU, any wait may be chance.
+	slack := j.Slack + max(0, usual(CPU, peers)-rules[CPU].margin/2)
 	for kind := range Kinds {
 		rule := rules[kind]
+		if rule.margin > 0 {
+			rule.margin += slack
+		}
 		if kind.isRoundTrip() && coresFull {
 			rule.margin += busyMargin
 		}

@@ -68,6 +68,14 @@ func TestAFaultIsAFlawOnlyIfMostNodesLackIt(t *testing.T) {
 	}
 }
 
+func TestAStallOfAllNodesIsNoFlawOfTheFirstToWake(t *testing.T) {
+	for _, kind := range []Kind{Disk, CPU, Links, Commits} {
+		g := newGroup(3)
+		g.pass(time.Second, kind, func(int) time.Duration { return 2 * time.Second })
+		require.Equal(t, make([]Verdict, 3), g.verdicts)
+	}
+}
+
 func TestOnlyANodeThatIsFurtherThanMostIsDistant(t *testing.T) {
 	for _, tt := range []struct {
 		millis []time.Duration
@@ -92,10 +100,13 @@ func TestOnlyANodeThatIsFurtherThanMostIsDistant(t *testing.T) {
 }
 
 func TestAFlawThatShowsOnlyUnderWorkBringsLongerAndLongerRests(t *testing.T) {
-	g, returns := newGroup(3), 0
+	g, returns, working := newGroup(3), 0, false
 	g.pass(30*time.Minute, Disk, func(node int) time.Duration {
-		if node == 0 && g.verdicts[0].Unfit == "" {
+		was := working
+		if working = g.verdicts[0].Unfit == ""; working && !was {
 			returns++
+		}
+		if node == 0 && working {
 			return time.Second
 		}
 		return 0

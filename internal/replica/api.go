@@ -87,6 +87,8 @@ type Config struct {
 	Borrowed func() uint64
 	// Work, if set, gives the waits that the caller times, and says whether the node's cores are full. It must not block.
 	Work func() (waits fitness.Waits, coresFull bool)
+	// FitnessSlack is for tests on a machine of unknown speed: see [fitness.Judge].
+	FitnessSlack time.Duration
 	// Format1 says that a program of that format can still use the directory, and so may have done since the last Open.
 	Format1 bool
 	// Logger defaults to slog.Default.

@@ -83,6 +83,7 @@ func Open(cfg Config) (_ *Host, err error) {
 	cfg.LogBytes = cmp.Or(cfg.LogBytes, DefaultLogBytes)
 	cfg.SnapshotBytes = cmp.Or(cfg.SnapshotBytes, DefaultSnapshotBytes)
 	h := &Host{cfg: cfg, boot: rand.Uint64() | 1, opened: time.Now()}
+	h.fitness.judge.Slack = cfg.FitnessSlack
 	h.fitness.last.Store(&judged{told: fitness.NoWork()})
 	h.snapshots.init(cfg)
 	if err := makeDir(cfg.FS, cfg.Dir); err != nil {

@@ -196,7 +196,7 @@ func (node *Node) TryStart(ctx context.Context) (err error) {
 		return err
 	}
 	cfg := cluster.Config{
-		Dir: "/data", FS: node.FS, DB: node.DB, Shards: cmp.Or(n.opts.Shards, 4),
+		Dir: "/data", FS: node.FS, DB: node.DB, Shards: cmp.Or(n.opts.Shards, 4), FitnessSlack: Patience,
 		Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", node.Index),
 	}
 	if len(n.Nodes) > 1 {
