@@ -9,7 +9,7 @@
 
 Only the second was built. The cluster version went into the layout, since it is about nodes and must be known before any shard runs.
 
-Now one call orders, one tells a shard to pull, and one loop repeats that for the shards that missed it. A start asks one question about both scope and collections.
+Now one call orders, one tells a shard to pull, and one loop repeats that for the shards that missed it. A list of exclusions is in the record by its digest. A start asks one question about both scope and collections.
 One exception remains: a backup can catch a change of collections in a later shard and not in the first, so a new leader of the first adopts the highest order once.
 
 Drops stayed where they were. They are no setting: each shard drops only what it had at its own position, in two phases, and nothing remains to converge on.

@@ -16,7 +16,6 @@ type calls struct {
 	feeding
 	directoryCalls
 	ordering
-	excluding
 	consumerCalls
 	changeCalls
 	appCalls
@@ -30,7 +29,7 @@ func (n *Node) register() {
 	n.cluster.Calls().KeepErrors(changelog.ErrLapsed, changelog.ErrRestored, changelog.ErrOtherCluster, changelog.ErrUnknownConsumer,
 		changelog.ErrConsumerDiffers, changelog.ErrTooManyConsumers, changelog.ErrSpecTooLarge)
 	n.calls = calls{
-		n.registerFeeding(), n.registerDirectoryCalls(), n.registerOrdering(), n.registerExcluding(),
+		n.registerFeeding(), n.registerDirectoryCalls(), n.registerOrdering(),
 		n.registerConsumerCalls(), n.registerChangeCalls(), n.registerAppCalls(), n.registerHeaderCall(), n.registerStatusReads(),
 	}
 }

@@ -220,7 +220,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if cfg.AroundLists == nil {
 		cfg.AroundLists = func(_ *Node, take func() error) error { return take() }
 	}
-	if err := cfg.AroundLists(n, func() error { return n.takeLists(ctx) }); err != nil {
+	if err := cfg.AroundLists(n, func() error { return n.settings.TakeLists(ctx) }); err != nil {
 		return nil, err
 	}
 	n.wg.Go(n.introduce)
@@ -289,7 +289,6 @@ func (n *Node) wire() {
 	n.wireErasures()
 	n.register()
 	n.recovery = n.registerRecovery()
-	registerLeaveList(n.cluster, cfg)
 	n.frames = n.registerStreamCalls()
 	if cfg.Register != nil {
 		cfg.Register(n)

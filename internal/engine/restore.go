@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -123,10 +124,10 @@ func Restore(ctx context.Context, cfg Config) error {
 	member.Restore = from.Config()
 	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
-	leave := registerLeaveList(c, cfg)
+	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)
 	from.Register(c, cfg.Backups.Open)
 	if err = c.Start(ctx); err == nil {
-		if err = leaveList(ctx, leave, cfg); err == nil {
+		if err = settings.LeaveList(ctx, leave, cfg.Exclusions, cfg.Logger); err == nil {
 			err = from.Into(ctx, c, cfg.Logger)
 		}
 		if err == nil {

@@ -96,7 +96,7 @@ func TestNoNodeServesWhatARestoresListRulesOut(t *testing.T) {
 		info, err := node.Repo(t.Context(), did)
 		require.NoError(t, err)
 		require.Equal(t, actor.Erased, info.Status)
-		require.NoFileExists(t, filepath.Join(node.cfg.Dir, leftListFile))
+		require.NoFileExists(t, filepath.Join(node.cfg.Dir, settings.LeftListFile))
 	}
 }
 
@@ -169,7 +169,7 @@ func TestAListThatMayHaveBeenLiftedSinceARestoreIsNotTakenAgain(t *testing.T) {
 	if err == nil {
 		w.node = node
 	}
-	require.ErrorIs(t, err, errLostOrLifted)
+	require.ErrorIs(t, err, settings.ErrLostOrLifted)
 	require.ErrorContains(t, err, list.Blocked[0])
 }
 
@@ -180,7 +180,7 @@ func TestANodeThatStartsLateDoesNotTakeTheRestoresListAgain(t *testing.T) {
 	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
 	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: list}
 	require.NoError(t, Restore(ctx, restored))
-	path := filepath.Join(restored.Dir, leftListFile)
+	path := filepath.Join(restored.Dir, settings.LeftListFile)
 	left, err := os.ReadFile(path)
 	require.NoError(t, err)
 	own := query.Exclusions{Blocked: []string{w.net.Repo(1).DID()}}

@@ -3,9 +3,12 @@ package engine
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -16,7 +19,8 @@ import (
 func (n *Node) wireSettings() {
 	n.settings = settings.New(settings.Config{
 		Cluster: n.cluster, Views: n.views, Reads: n.Service, DB: n.db, Logger: n.cfg.Logger,
-		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections,
+		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections, Exclusions: n.cfg.Exclusions,
+		FS: n.cfg.FS, Dir: n.cfg.Dir, Exclude: n.Exclude, HostNames: n.hostNames, WaitWhile: n.waitWhile,
 		Order: onOrder(n, "settings.order", func(ctx context.Context, l *shard.Leader, o shard.SettingsOrder, placed func()) (none, error) {
 			return none{}, l.OrderSettings(ctx, o, placed)
 		}),
@@ -80,4 +84,17 @@ func (n *Node) hostNames(hosts []string) (names []string, err error) {
 		names = append(names, name)
 	}
 	return names, nil
+}
+
+// checkLeftList refuses a list that would stop every start.
+func checkLeftList(list query.Exclusions) error {
+	for _, host := range list.BlockedHosts {
+		if !strings.Contains(host, "://") {
+			host = "https://" + host
+		}
+		if _, err := hosts.Name(host); err != nil {
+			return fmt.Errorf("%w host %.100q: %w", ErrInvalid, host, err)
+		}
+	}
+	return checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))
 }

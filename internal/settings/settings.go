@@ -1,5 +1,5 @@
 // Package settings keeps the shards and the nodes agreed on what holds for the whole mirror: its collections,
-// its hidden hosts and its scope.
+// its hidden hosts, the lists of exclusions that it has taken, and its scope.
 //
 // The first shard's [shard.Settings] are the mirror's, and an order holds once that shard has it. The others
 // are only told to look there, by the order's node and by the first shard's leader. That call carries no
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -46,10 +47,19 @@ type Config struct {
 	Reads   *query.Service
 	DB      *pebble.DB
 	Logger  *slog.Logger
+	FS      vfs.FS
+	Dir     string
 
 	// These are the node's own settings.
 	Chosen, WholeNetwork bool
 	Collections          collections.Filter
+	Exclusions           query.Exclusions
+
+	// Exclude carries out a list, and HostNames gives hosts their full names.
+	Exclude   func(context.Context, query.Exclusions) error
+	HostNames func([]string) ([]string, error)
+	// WaitWhile returns once something has ceased to hold, or the node has stopped.
+	WaitWhile func(context.Context, func() bool) error
 
 	// Order runs [shard.Leader.OrderSettings] on a shard's leader, and Follow runs [Service.Follow].
 	Order  *rpc.Method[shard.SettingsOrder, none]
@@ -70,6 +80,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg}
 	cfg.Cluster.Calls().KeepErrors(shard.ErrTooManyFilters)
+	RegisterLeaveList(cfg.Cluster, cfg.FS, cfg.Dir)
 	s.read = query.OnReplica(cfg.Views, "settings.read", func(v store.View, _ none) (shard.Settings, error) {
 		if h, err := v.Header(); err == nil && h.Format == 0 {
 			return shard.Settings{}, rpc.ErrRetry // A new shard has no collections yet, which would read as all.

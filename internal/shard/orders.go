@@ -2,8 +2,6 @@ package shard
 
 import (
 	"context"
-
-	"github.com/larkfeed/atmirror/internal/shard/entry"
 )
 
 // Order is an operator's instruction about a repo.
@@ -47,16 +45,6 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed f
 			r.Resync(w)
 		}
 	}, placed)
-}
-
-// NoteExcluded records the list of exclusions that every shard has taken.
-func (l *Leader) NoteExcluded(ctx context.Context, digest uint64) error {
-	return l.log.Commit(ctx, func(e *entry.Entry) { e.Header.Excluded = digest })
-}
-
-// NoteRestoreListed records that a cluster has taken its restore's list.
-func (l *Leader) NoteRestoreListed(ctx context.Context, cluster string) error {
-	return l.log.Commit(ctx, func(e *entry.Entry) { e.Header.RestoreListed = cluster })
 }
 
 // ResyncHost fetches each of a host's loaded repos again.

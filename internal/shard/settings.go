@@ -16,6 +16,9 @@ import (
 type Settings struct {
 	Collections Collections
 	HiddenHosts HostSet
+	// List and RestoreListed are the header's Excluded and RestoreListed. The second stays in the first shard.
+	List          uint64
+	RestoreListed string
 }
 
 // Collections is the list that the mirror keeps, and the number of the order that gave it.
@@ -24,11 +27,13 @@ type Collections struct {
 	Order  uint64
 }
 
-// SettingsOrder changes some of the settings. Only the first shard takes one.
+// SettingsOrder changes the settings that it does not leave zero. Only the first shard takes one.
 type SettingsOrder struct {
 	// Collections has the highest order of any shard, which after a restore may be above the first one's.
-	Collections *Collections
-	Hosts       HostSet
+	Collections   *Collections
+	Hosts         HostSet
+	List          uint64
+	RestoreListed string
 }
 
 // settingsState is the leader's part in the agreement.
@@ -45,7 +50,7 @@ func ReadSettings(v store.View) (Settings, error) {
 		return Settings{}, err
 	}
 	hosts, err := readHiddenHosts(v)
-	return Settings{Collections{h.Collections, h.Fitting.Order}, hosts}, err
+	return Settings{Collections{h.Collections, h.Fitting.Order}, hosts, h.Excluded, h.RestoreListed}, err
 }
 
 // SettingsChanged is raised once an order has been applied.
@@ -55,6 +60,7 @@ func (l *Leader) SettingsChanged() syncx.Signal { return l.settings.changed }
 func (l *Leader) OrderSettings(ctx context.Context, o SettingsOrder, placed func()) error {
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
 		placed()
+		e.Header.Excluded, e.Header.RestoreListed = cmp.Or(o.List, e.Header.Excluded), cmp.Or(o.RestoreListed, e.Header.RestoreListed)
 		l.hiddenHosts.change(e, o.Hosts)
 		if c := o.Collections; c != nil {
 			return l.setCollections(e, Collections{c.Filter, max(e.Header.Fitting.Order, c.Order) + 1})
@@ -82,7 +88,7 @@ func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) 
 	hosts := *l.hiddenHosts.set.Load()
 	same := maps.Equal(hosts, want.HiddenHosts)
 	l.log.Locked(func(h *store.Header) {
-		same = same && h.Fitting.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
+		same = same && h.Excluded == want.List && h.Fitting.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
 	})
 	if same {
 		return l.log.Settle(ctx)
@@ -90,6 +96,7 @@ func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) 
 	changes := hostChanges(hosts, want.HiddenHosts)
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
 		l.hiddenHosts.change(e, changes)
+		e.Header.Excluded = want.List
 		return l.setCollections(e, want.Collections)
 	})
 }

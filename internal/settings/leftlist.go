@@ -1,0 +1,94 @@
+package settings
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A restore runs no shard, so it cannot carry out a list of exclusions. It leaves the list
+// in every node's directory, even an empty one, and each node takes it as if it had been started with it.
+// A node that joins later has no such file, and waits for the others.
+
+// LeftListFile is in the node's directory.
+const LeftListFile = "restored-exclusions.json"
+
+// RegisterLeaveList is for a node that restores, and so has no Service.
+func RegisterLeaveList(c *cluster.Cluster, fsys vfs.FS, dir string) *rpc.NodeMethod[query.Exclusions, none] {
+	return rpc.RegisterNode(c.Calls(), "exclusions.leave", func(_ context.Context, list query.Exclusions) (none, error) {
+		return none{}, replica.WriteJSON(cmp.Or(fsys, vfs.Default), dir, LeftListFile, list)
+	})
+}
+
+// LeaveList waits for nodes that are a moment behind in starting.
+func LeaveList(ctx context.Context, leave *rpc.NodeMethod[query.Exclusions, none], list query.Exclusions, log *slog.Logger) error {
+	for {
+		var err error
+		for _, result := range leave.CallNodes(ctx, list) {
+			err = cmp.Or(err, result.Err)
+		}
+		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, time.Second) {
+			return err
+		}
+		log.Warn("the restore waits for a node", "err", err)
+	}
+}
+
+// TakeLists carries out the list that a restore has left, if there is one, and then the node's own.
+func (s *Service) TakeLists(ctx context.Context) error {
+	path := s.cfg.FS.PathJoin(s.cfg.Dir, LeftListFile)
+	f, err := s.cfg.FS.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		if s.cfg.Cluster.AwaitsList() {
+			s.cfg.Logger.Info("nothing is served until a node that was part of the restore has carried out its list of exclusions")
+		}
+		if err := s.cfg.WaitWhile(ctx, s.cfg.Cluster.AwaitsList); err != nil {
+			return err
+		}
+		return s.excludeOnce(ctx, s.cfg.Exclusions, false)
+	} else if err != nil {
+		return err
+	}
+	var list query.Exclusions
+	if err := errors.Join(json.NewDecoder(f).Decode(&list), f.Close()); err != nil {
+		return fmt.Errorf("%s is unreadable; delete it if another node was part of the restore, or else restore again: %w", path, err)
+	}
+	if err := s.takeRestoresList(ctx, list); err != nil {
+		return err
+	} else if err := s.cfg.Cluster.ListTaken(ctx); err != nil {
+		return err
+	} else if err := s.excludeOnce(ctx, s.cfg.Exclusions, true); err != nil {
+		return err
+	}
+	return s.cfg.FS.Remove(path)
+}
+
+// takeRestoresList does nothing on a node that starts late, whatever lists the cluster has taken since.
+func (s *Service) takeRestoresList(ctx context.Context, list query.Exclusions) error {
+	if list.Len() == 0 {
+		return nil
+	}
+	first, err := s.read.Call(ctx, 0, none{})
+	if err != nil || first.RestoreListed == s.cfg.Cluster.ID() {
+		return err
+	} else if err := s.excludeOnce(ctx, list, true); err != nil {
+		return err
+	}
+	_, err = s.cfg.Order.Call(ctx, 0, shard.SettingsOrder{RestoreListed: s.cfg.Cluster.ID()})
+	return err
+}
