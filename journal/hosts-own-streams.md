@@ -49,7 +49,7 @@ while its next commit is still minutes down the backlog. So nothing ends while t
 | Give an unsigned event the power of a row in that host's listing | Chosen. Any host can already list anything, so it gains nothing, and the actor did not change. |
 
 A replayed `#account` event only prompts a question, since the account may have come back long ago. A former host still holds the old key, and only the new host
-announces the move. So while the relays are away, a commit from a host needs evidence for its key as recent as a fetch does.
+announces the move. So while the relays are away, a commit from a host needs recent evidence for its key. So does one after a gap in that host's stream.
 
 ## Finding a date
 
@@ -77,4 +77,6 @@ A second source does not reveal the few events that a relay skips in a replay. I
 - Streams first got a sixteenth of the open files, out of what nobody else had. Under a limit of 20,000, three nodes left some of 3,000 hosts to the sweeps, and those were up to 38 s late.
   They now use the half of the hosts' sockets that requests need only while they dial. The same run then had 9.2 s.
 - The limit on floods first charged only `#account` and `#identity` events, and my flood sent only those. With `#sync` events a host had 7,430 invented accounts stored in 20 s. Now it is under 700.
+- I first judged such a commit by the stricter rule for fetches. It waited for a lookup, which was then called off because the key was good by the usual rule. An independent test had a former host sign for a `did:web` 25 s after the move.
+- I took a host's highest revision for its latest. One account whose clock was three minutes fast made its dropped host seem carried, and hid a silent relay. Revisions are now capped at the present.
 - I expected the relay's backlog, which is all repeats, to delay the hosts' live commits badly. After 60 s at 5,000 commits a second the worst took 1.1 s.

@@ -253,6 +253,10 @@ func init() {
 			d.head.rev = repo.Oddity(1 + len(a.events)%int(repo.NumOddities)).Mark(d.head.rev)
 			planPost(a, d, at)
 		}},
+		"fast-clock": {harmless: true, plan: func(a *account, d *draft, at time.Time) {
+			d.head.rev = a.nextRev(at.Add(3 * time.Minute))
+			planPost(a, d, at)
+		}},
 		"empty-commit": {harmless: true, plan: planOps(0)},
 		"big-commit":   {harmless: true, plan: planOps(200)},
 	}

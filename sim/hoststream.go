@@ -63,6 +63,12 @@ var hostStreamKinds = map[string]kind{
 	}},
 	"stream-flood":   {host: func(n *Network, f *fault, h *Host) { f.pending.Go(func() { n.flood(f, h) }) }},
 	"stream-slander": {repo: (*Network).slander},
+	"stream-former": {repo: func(n *Network, f *fault, a *account) {
+		if a.former != nil {
+			n.hosts[a.former.host].publish(n.retiredFrame(a))
+			f.fire(a.index)
+		}
+	}},
 	"stream-defy": {repo: func(n *Network, f *fault, a *account) {
 		n.hosts[a.host].publish(accountFrame(a.did, StatusActive))
 		f.fire(a.index)

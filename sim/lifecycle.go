@@ -161,14 +161,18 @@ func (n *Network) forgeRetired(f *fault, a *account) {
 	if a.retired == nil {
 		return
 	}
+	n.route(a).send(n.retiredFrame(a))
+	f.fire(a.index)
+}
+
+func (n *Network) retiredFrame(a *account) frame {
 	head, rev := a.keepHead(), a.rev
 	a.head, a.rev = a.retired.head, a.retired.head.rev
 	d := n.rivalDraft(a, time.Now())
 	defer drafts.Put(d)
 	a.head, a.rev = head, rev
 	d.sign(&a.retired.key)
-	n.route(a).send(d.message.frame())
-	f.fire(a.index)
+	return d.message.frame()
 }
 
 const defaultFirstWrite = Duration(time.Second)

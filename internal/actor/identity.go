@@ -208,3 +208,21 @@ func (r *Repo) rekeyed() {
 		r.Seen = r.Rev
 	}
 }
+
+// AfterGap stops the use of a key whose evidence is older than a gap in the stream of the repo's own host.
+func (r *Repo) AfterGap(w World, at Time) {
+	if r.HasKey(w) && r.KeyReadAt(w) < at {
+		r.distrust(w)
+	}
+}
+
+// Unannounced precedes a commit at a time when no event would tell of a move, so that a former host could sign it.
+// The export must have been polled lately, or the DID looked up just now.
+func (r *Repo) Unannounced(w World, lately time.Duration) {
+	if r.isWeb() {
+		lately = time.Second
+	}
+	if r.HasKey(w) && r.unheardFor(w, lately) {
+		r.distrust(w)
+	}
+}

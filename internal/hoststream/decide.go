@@ -25,6 +25,9 @@ const (
 	// A host counts as dropped from droppedAfter a commit that no relay has brought, for droppedFor. Its stream stays open for forgetAfter.
 	droppedAfter, droppedFor, forgetAfter = 3 * time.Second, 10 * time.Minute, 24 * time.Hour
 
+	// manyMisses listed commits that no stream brings are no accident.
+	manyMisses = 3
+
 	// replayMargin allows for commits that a host has sent in another order than that of their dates.
 	replayMargin = time.Second
 	// blindReplay is how far back a host is read that this node has never heard. A sweep has covered the time before.
@@ -47,6 +50,7 @@ type host struct {
 	shard    int
 	missed   Missed
 	missedAt time.Time
+	misses   int       // since any stream last brought a commit
 	endedAt  time.Time // when its stream last did
 	wasQuiet bool      // and whether it had shown nothing
 }
@@ -76,7 +80,9 @@ func (d *decider) host(name string) *host {
 func (d *decider) hear(r Report, now time.Time) {
 	var dated []atp.Rev
 	for name, c := range r.Relayed {
-		d.host(name).add(c, now)
+		h := d.host(name)
+		h.add(c, now)
+		h.misses = 0
 		if d.all.add(c, now); !atp.IsCounter(c.Newest) {
 			dated = append(dated, c.Newest)
 		}
@@ -88,7 +94,7 @@ func (d *decider) hear(r Report, now time.Time) {
 	for name, m := range r.Missed {
 		// A relay that has brought later commits of the host has only lost this one.
 		if h := d.host(name); now.Sub(h.heardAt) >= leastSilence && (m.Named == 0 || h.newest < m.Named || atp.IsCounter(m.Named)) {
-			h.missed, h.missedAt = m, now
+			h.missed, h.missedAt, h.misses = m, now, h.misses+1
 			if st := d.streams[name]; st != nil {
 				st.missed.Store(true)
 			}
@@ -241,7 +247,10 @@ func (d *decider) tend(st *stream, now time.Time) {
 	}
 	// Relays that are working off a backlog have yet to show what they do with the host's next commit.
 	relaysFail := outage || now.Sub(d.lateAt) < endAfter && !state.listening
-	unread := state.failure != "" && h.missedAt.After(h.heardAt) && now.Sub(h.missedAt) < droppedFor
+	if st.relayed.Store(!relaysFail && d.workedAt.Equal(now)); state.liveAt.After(h.missedAt) {
+		h.misses = 0
+	}
+	unread := (h.misses >= manyMisses || h.misses > 0 && state.failure != "") && now.Sub(h.missedAt) < droppedFor
 	if relaysFail || unread || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
 		st.neededAt = now
 	}

@@ -83,6 +83,8 @@ type Saved struct {
 	Newest atp.Rev `cbor:"3,keyasint,omitempty"`
 	// Usual is how many commits a second the relays used to bring.
 	Usual float64 `cbor:"4,keyasint,omitempty"`
+	// HadGap says that the stream has lost events lately. The next owner counts from its own start.
+	HadGap bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Service is one node's part in reading hosts' streams.

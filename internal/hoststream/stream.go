@@ -22,6 +22,8 @@ const (
 	firstRetry, maxRetry, steadyAfter = 500 * time.Millisecond, 2 * time.Minute, 10 * time.Second
 	// echoWait is how long the frame at the cursor may take to come again.
 	echoWait = 3 * time.Second
+	// gapLasts is longer than any key is used without new evidence.
+	gapLasts = time.Hour
 	// maxReplay is for how long a replay can hold the host's repairs back.
 	maxReplay = 2 * time.Minute
 	// A search that has ended misplacedBy too early is repeated with more patience, up to maxPatience.
@@ -46,6 +48,8 @@ type stream struct {
 	allowance     *allowance
 	// sure is as in candidate. missed says that the host has listed a commit that no stream has brought.
 	sure, missed, dropped atomic.Bool
+	// relayed is the opposite of Frame.Alone.
+	relayed atomic.Bool
 
 	// These belong to the decider: when the stream was last called for, and when the relays last had all that it has.
 	neededAt, evenAt time.Time
@@ -59,6 +63,7 @@ type stream struct {
 	mu          sync.Mutex
 	state       state
 	replayBegan time.Time
+	gapAt       time.Time
 	heardAt     time.Time // zero while a frame waits for room
 	pending     []*parcel // in the order of the stream
 }
@@ -82,7 +87,9 @@ func newStream(s *Service, c candidate, from Saved) *stream {
 		read: firehose.Place{Seq: from.Seq, Time: date}, patience: firehose.Patience, sweeps: rate.Sometimes{Interval: steadyAfter},
 		state: state{Saved: from, listening: !c.sure, replaying: c.sure, newsAt: now}, replayBegan: now,
 	}
-	st.sure.Store(c.sure)
+	if st.sure.Store(c.sure); from.HadGap {
+		st.gapAt = now
+	}
 	return st
 }
 
@@ -90,6 +97,7 @@ func (st *stream) look() state {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	s := st.state
+	s.HadGap = time.Since(st.gapAt) < gapLasts
 	s.replaying = (s.replaying || len(st.pending) > 0 && st.pending[0].Replayed) && time.Since(st.replayBegan) < maxReplay
 	return s
 }
@@ -195,6 +203,7 @@ func (st *stream) checkFirst(h *verify.Header, resuming bool) error {
 
 // sweep makes up for a gap. If the order is lost, the host's next regular sweep does.
 func (st *stream) sweep(ctx context.Context) {
+	st.update(func(*state) { st.gapAt = time.Now() })
 	st.sweeps.Do(func() { _ = st.Hosts.Sweep(ctx, st.host) })
 }
 
@@ -233,6 +242,9 @@ func (st *stream) frame(ctx context.Context, h *verify.Header, data []byte) erro
 	p.Data, st.read = bytes.Clone(data), p.place
 	st.update(func(s *state) {
 		p.Replayed, s.replaying = s.replaying, s.replaying && !current
+		if p.Alone = !st.relayed.Load(); time.Since(st.gapAt) < gapLasts {
+			p.SinceGap = max(time.Since(st.gapAt), 1)
+		}
 		st.pending, st.heardAt = append(st.pending, p), time.Now()
 	})
 	st.post(st.ShardOf(string(h.DID)), p)

@@ -229,8 +229,8 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		}
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
-		if r.countsAsFlow(w, ev.Rev) {
-			l.env.Sightings.Relayed(r.Host, ev.Rev)
+		if r.Served() {
+			l.env.Sightings.Relayed(r.Host, l.env.notAhead(ev.Rev))
 		}
 		r.takeCommit(w, ev, f)
 	}

@@ -26,6 +26,9 @@ func (l *Leader) TakeFromHosts(ctx context.Context, frames []hoststream.Frame) (
 	var dids []string
 	var steps []func(*repo)
 	l.awaitExport(ctx)
+	if polled := l.directory.polledAt.get(); polled != 0 && slices.ContainsFunc(frames, func(f hoststream.Frame) bool { return f.Alone }) {
+		l.wantExport(polled.Add(recentEvidence / 2)) // One late poll would cost every busy repo a lookup.
+	}
 	for i, f := range frames {
 		ev, err := verify.ParseEvent(f.Data)
 		if err != nil || ev.DID == "" {
@@ -66,14 +69,18 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	}
 
 	var use hoststream.Use
-	if r.countsAsFlow(w, ev.Rev) {
-		use.Rev, use.New = ev.Rev, ev.Rev > r.Rev
+	if r.Served() {
+		use.Rev, use.New = l.env.notAhead(ev.Rev), ev.Rev > r.Rev
 	}
 	l.env.committed.note(r.Host, syncx.LoadOrNew[lastCommit](&l.env.lastByHost, r.Host))
-	// The account may have left, which only its new host would tell. So while the relays are away, its key needs evidence as recent as for a fetch.
-	if strict := l.fetchWorld(); ev.Rev > r.Rev && r.Loaded() && r.HasKey(w) && !r.HasKey(strict) && r.Judge(strict, ev, nil).Outcome == actor.Wait {
-		l.fail(r.buffer(ev, f.Data))
-		return use
+	if ev.Rev > r.Rev && r.Loaded() {
+		if f.SinceGap > 0 && r.HasKey(w) {
+			r.AfterGap(w, w.Now.Add(-f.SinceGap-time.Since(arrived)))
+			use.Costly = !r.HasKey(w)
+		}
+		if f.Alone {
+			r.Unannounced(w, recentEvidence)
+		}
 	}
 	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
 	unsound := outcome == actor.Reject && !r.Behind // A lax host's commits are rejected too, but they are signed.
@@ -86,9 +93,9 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	return use
 }
 
-// countsAsFlow reports whether a commit is one that the relays are expected to bring.
-func (r *repo) countsAsFlow(w actor.World, rev atp.Rev) bool {
-	return r.Served() && actor.At(rev.Time()) <= w.Wall().Add(actor.MaxFuture)
+// notAhead caps a revision at about the present, so that one account's fast clock does not outrank its host's later commits.
+func (e *Env) notAhead(rev atp.Rev) atp.Rev {
+	return min(rev, atp.RevAt(e.Wall.Agreed().Add(time.Second), 0))
 }
 
 // noteNamedCommit runs after each step. A commit that the host names and no relay brings is a sign that they have dropped the host.

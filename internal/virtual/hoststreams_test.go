@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"net/url"
 	"slices"
 	"testing"
 	"time"
@@ -50,6 +51,30 @@ func oneOfTwoRelays(f sim.Fault) relayStory {
 		r.fault(f)
 		r.requireLive(30 * time.Second)
 		r.requireNoRepair(0)
+	}}
+}
+
+// retiredWebKey loses the event that retires a key which no export tells of: with the relay, or in a gap of the host's own stream.
+func retiredWebKey(failure, change, forgery string) relayStory {
+	return relayStory{"a retired key signs after " + failure, 1, threeHosts, func(r *relayRun) {
+		r.fault(sim.Fault{Kind: "create-web", Host: "1"})
+		web := r.world.Repo(len(r.all))
+		r.commitFor(10*time.Second, r.all)
+		r.fault(sim.Fault{Kind: failure, Host: "1"})
+		r.commitFor(15*time.Second, r.repos())
+		r.awaitTruth(r.ctx, time.Second, r.repos(), failure)
+		r.fault(sim.Fault{Kind: "host-bare-rows", Host: "all"})
+		r.inject(sim.Fault{Kind: "account-503"}, web)
+		if failure == "host-mute" {
+			r.fault(sim.Fault{Kind: "stream-expire", Host: "1", For: 100 * milli})
+		}
+		r.inject(sim.Fault{Kind: change, Silent: true, For: minute}, web)
+		r.commitFor(3*time.Second, r.all)
+		r.inject(sim.Fault{Kind: forgery}, web)
+		r.commitFor(6*time.Second, r.all)
+		var held struct{ Rev string }
+		require.NoError(r.t, r.call(r.ctx, 0, "/v1/repos/"+url.PathEscape(web.DID()), nil, &held))
+		require.True(r.t, slices.ContainsFunc(web.History(0), func(e sim.Event) bool { return e.Rev.String() == held.Rev }), "BROKEN: the forgery is held")
 	}}
 }
 
@@ -124,13 +149,14 @@ var hostStreamStories = []relayStory{
 		r.fault(sim.Fault{Kind: "stream-disconnect", Host: "1"})
 		r.commitFor(3*time.Second, r.all)
 		r.requireNoRepair(time.Second)
-		r.fault(sim.Fault{Kind: "directory-down"}) // A key that is in doubt now stays so.
+		r.fault(sim.Fault{Kind: "directory-down", Name: "down"}) // A key that is in doubt now stays so.
 		for _, kind := range []string{"stream-expire", "stream-renumber"} {
 			r.fault(sim.Fault{Kind: kind, Host: "1", For: second})
 			r.commitFor(time.Second, r.all)
 			r.commitFor(9*time.Second, r.on(0))
 			r.awaitTruth(r.ctx, time.Second, r.on(0), kind)
 		}
+		require.NoError(r.t, r.world.End("down"))
 		r.awaitTruth(r.ctx, time.Minute, r.all, "the gaps")
 	}},
 	{"a relay bans a host", 1, threeHosts, func(r *relayRun) {
@@ -184,6 +210,17 @@ var hostStreamStories = []relayStory{
 		r.commitFor(20*time.Second, r.repos())
 		r.awaitTruth(r.ctx, time.Second, r.repos(), "the changes")
 	}},
+	{"one account's clock is fast", 1, threeHosts, func(r *relayRun) {
+		r.inject(sim.Fault{Kind: "fast-clock"}, r.on(0)[0])
+		r.commitFor(50*time.Second, r.on(0)[1:])
+		r.fault(sim.Fault{Kind: "relay-silence"})
+		r.commitFor(45*time.Second, r.on(0)[1:])
+		require.Equal(r.t, []int{1, 1, 1}, r.subscribers())
+		r.requireNoRepair(time.Second)
+	}},
+	retiredWebKey("relay-down", "migrate", "stream-former"),
+	retiredWebKey("relay-silence", "migrate", "stream-former"),
+	retiredWebKey("host-mute", "rotate-key", "forge-retired"),
 	oneOfTwoRelays(sim.Fault{Kind: "relay-down"}),
 	oneOfTwoRelays(sim.Fault{Kind: "relay-silence"}),
 	oneOfTwoRelays(sim.Fault{Kind: "relay-late", Delay: 12 * second}),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/url"
 	"strconv"
 	"testing"
 	"time"
@@ -69,7 +70,7 @@ func (r *trio) differs(ctx context.Context, repo sim.Repo) error {
 		Active bool
 	}
 	truth := repo.State()
-	if err := r.call(ctx, 0, "/v1/repos/"+repo.DID(), nil, &held); err != nil {
+	if err := r.call(ctx, 0, "/v1/repos/"+url.PathEscape(repo.DID()), nil, &held); err != nil {
 		return fmt.Errorf("repo %d: %w", repo.Index, err)
 	} else if held.Active != (truth.Status == active) || held.Active && held.Rev != truth.Rev.String() {
 		return fmt.Errorf("repo %d %s is held as %+v, and is %+v", repo.Index, repo.DID(), held, truth)
