@@ -129,3 +129,6 @@ rightly waited for it, by the [rule for old disks](old-disks.md). About five oth
 `TestASalvageOutlastsDamageOutsideRecords/states` flips the block with the first shard's last states, and expected just that shard to lose its change log. Under the race detector the block
 ran on into the second shard's acks in 5 runs of 22, and the salvage rightly gave up both logs. Without the detector it never did in 43 runs, so repeating the plain test showed nothing.
 The test now asks the table whether those acks can still be read, and demands exactly one lost log if so, and exactly two if not.
+
+The case `header` of that test failed in about one run of 40. We first suspected the layout again. But a log's last entry could be left unapplied at the stop, and was applied after the restart's election.
+That put a sound header over the one that the test then flipped. The scene now waits until every log is applied, and only then compacts and flips.
