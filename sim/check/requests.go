@@ -93,7 +93,7 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 	log.countKinds(l, fig)
 	fig.Ratio("refused_share", refused, requests)
 
-	fig["lookups"], fig["needless_lookups"], fig["directory_refused"] = 0, 0, 0
+	fig["lookups"], fig["needless_lookups"], fig["late_lookups"], fig["directory_refused"] = 0, 0, 0, 0
 	directory := log.net.DirectoryLog()
 	fig["directory_requests_per_s_max"], fig["lookups_per_s_max"] = peakRate(directory, ""), peakRate(directory, "lookup")
 	races := lookupRaces{asked: map[int]bool{}}
@@ -105,9 +105,14 @@ func (log *RequestLog) Waste(l *Ledger, fig Figures) {
 			continue
 		}
 		fig["lookups"]++
-		if races.isLate(r, l.loadedAt(r.Repo, r.At)) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
+		loaded := l.loadedAt(r.Repo, r.At)
+		late := races.isLate(r, loaded)
+		if loaded.Before(r.At) && !slices.ContainsFunc(log.net.Repo(r.Repo).History(0), isAccountEvent) {
+			if late {
+				fig["late_lookups"]++
+			}
 			fig["needless_lookups"]++
-			log.Culprits["needless_lookups"] = fmt.Sprintf("%s after the load of %s", r.At.Sub(l.loadedAt(r.Repo, r.At)).Round(time.Millisecond), describe(log.net.Repo(r.Repo)))
+			log.Culprits["needless_lookups"] = fmt.Sprintf("%s after the load of %s", r.At.Sub(loaded).Round(time.Millisecond), describe(log.net.Repo(r.Repo)))
 		}
 	}
 }
