@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,17 +28,24 @@ import (
 // The node's disk is full, so that its shards take no write, like those without a majority.
 // Chance decides whether the first shard's last block runs on into the second shard's acks, so spilt tells.
 func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss, spilt bool) {
-	require.NoError(w.t, w.node.Close())
 	disk := &nearlyFull{FS: vfs.Default}
-	disk.full.Store(true)
 	defer disk.full.Store(false)
-	w.start(func(c *Config) { c.FS = disk })
-	w.eventually(func() error { _, err := w.node.cluster.FurthestReplicas(w.t.Context()); return err })
-	w.eventually(func() error { // The end of a log may be applied only after the election, and would replace a damaged header.
-		busy := func(s replica.Status) bool { return !s.Leading || s.Applied < s.Last.Index }
-		return unless(!slices.ContainsFunc(w.node.cluster.Replicas().Statuses(), busy), "a log is not yet applied")
-	})
-	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
+	startFull := func() {
+		require.NoError(w.t, w.node.Close())
+		disk.full.Store(true)
+		w.start(func(c *Config) { c.FS = disk })
+		w.eventually(func() error {
+			busy := func(s replica.Status) bool { return !s.Leading || s.Applied < s.Last.Index }
+			_, err := w.node.cluster.FurthestReplicas(w.t.Context())
+			return errors.Join(err, unless(!slices.ContainsFunc(w.node.cluster.Replicas().Statuses(), busy), "a log is not yet applied"))
+		})
+	}
+	startFull() // This applies the end of each log, which could otherwise replace a damaged header.
+	require.NoError(w.t, w.node.stopWork())
+	w.node.close = sync.OnceValue(w.node.db.Close)
+	disk.full.Store(false)
+	w.eventually(func() error { return w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false) })
+	startFull()
 	levels, err := w.node.db.SSTables()
 	require.NoError(w.t, err)
 	tables := levels[len(levels)-1]
