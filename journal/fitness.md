@@ -34,9 +34,28 @@ A lead that is given to a node although it is unfit stays there, since its giver
 - **That a queue would reveal a lossy link.** At light load it does not: the node was only called distant, with no alert. A node that has always been far away is no fault, so the *rise* of its round trips became a wait of its own.
 - **That peers could be told their shortest round trip of the last 2 s.** A delay that hit all at once then made every node unfit, as each compared its present with the others' past. The window must be shorter than the patience.
 - **That twice the usual is enough.** Five nodes on five saturated cores took turns at being unfit, 16 times in three minutes. It is now three times. Such turns can still happen, and the growing rests bound them.
+- **That a wait which is itself an age needs no patience.** Tests on overloaded cores saw unfit nodes. After a stall of all, each node sees its own wait up to 0.2 s before it hears of the others'. Every timed flaw must now outlast that, and margins widen while most nodes are short of CPU.
+- **That the last host to answer is a second opinion.** It may be the very host that has since shut this node out, which a reviewer saw would keep the node unfit for good. The last three are dialled, and taken anew each time.
 - **That a request ends with its connection.** The drill saw a repo fetched again 18 s after it had loaded, and 12 s after a node's way out was back. That fits the kernel's retransmission on a socket that had been closed, so such sockets are now reset.
 
 ## What stays
 
 Relief moves one lead at a time between sound nodes, which is balance and not fitness. Detours mend a link between two sound nodes. `engine/stalls.go` is about one shard, and works on a lone node.
 Borrowing the stream is still needed where a lead cannot move.
+
+## Figures
+
+The drill's `gray`, with each fault cut to 15 s, five nodes at 15,000 commits/s on 32 cores, one run. The review's figures are at 300 to 1,000 commits/s on the release, with longer faults, so they are no pair.
+
+| One node | The review | Unfit after about | Longest lag | Slowest consumer |
+|---|---|---|---|---|
+| The reader loses large packets | The whole fault | 1 s | 4.96 s | 4.8 s |
+| Cannot reach the hosts or the directory | The whole fault | 1 s | 2.2 s | 4.5 s |
+| Its disk hangs | 1.9 s, no alert | 1 s | 1.2 s | 2.9 s |
+| The reader has 80 ms and 2% loss | 42 s | 1 s | 4.7 s | 2.3 s |
+| Its peer port is shut | Consumers 15 s | Not logged | 1.8 s | 4.2 s |
+| The reader loses the relay | 6 to 8 s | 1 s | 2.0 s | 1.8 s |
+| A tenth of its CPU | 10 s | 1 s | 3.8 s | 3.6 s |
+| The same for the reader | | 1 s | 2.5 s | 3.2 s |
+
+No window's p99 was over 1.5 s, so the two near misses are a few repos each. In a rehearsal such repos needed a host whose budget had just changed its owner. The slowest consumer was 4.1 s behind with no fault at all.

@@ -683,3 +683,67 @@ These ran at 3f53d5b, but for `procedures`, which ran at ee7202d. All nodes and 
 | `chain`, 52605 | 1,000, 5,000, 2 | 3.8 s | Passed |
 | Growth, and a wipe 6 s after an old disk, 52603 | 3,750, 15,000, 2 | **10.6 s** | **Failed**: commits, consumers and accounts were late during the growth from a node with no CPU to spare. One account took 5.9 s after the wipe. |
 
+
+## The last results before fitness
+
+### On one machine, at full load
+
+These are three runs of `drill --steps healthy` at 3a2d50d, on seeds 60611 to 60613, with 32 cores and nothing else running. They cover only the growth from one node to five. **All three failed.**
+The longest lags were **10.5**, 2.5 and **7.7 s**, with 396, 0 and 484 commits over 5 s. Only the head of each verdict was kept, so it is not known which rule the second broke.
+The lags follow the CPU time that the machine's host withheld; the [journal](bugs/growth-from-a-busy-node-is-late.md) has more runs. No whole timeline has run at full load on this version.
+
+### On one machine, at a reduced load
+
+These ran at fde487f, but for `gap`, which ran at 2710010. Each had `--cores 2 --record=--rate=1000 --record=--repos=5000`, on six to eight cores beside other tests. No record or count was wrong in any run.
+
+| Timeline and seed | Longest lag where 5 s is promised | Verdict |
+|---|---|---|
+| `faults`, 60611 | 3.8 s | Passed |
+| `procedures`, 52604 | **5.3 s** | **Failed**: four commits of one repo in repair were late after a machine was lost, and two accounts were shown again up to 5.9 s late in the rolling restart. |
+| `gap`, 52602 | 3.7 s | Passed |
+| `chain`, 52605 | 2.9 s | Passed |
+
+### On separate machines
+
+The timelines ran at 3a98127, but for `gap`, which ran at bbba3e6. All had 15,000 commits a second, backfill, and the operator's orders. Each had five nodes and a recorder on
+separate AMD EPYC virtual machines of 8 cores, whose speeds differ. The machines were joined by tunnels, at about 200 MB/s a connection within a zone and 60 between zones, and two or three nodes were in another zone than the recorder.
+A power loss killed the program and dropped its unsynced writes. Where several nodes lost power, they were frozen together first.
+
+**`faults` and `procedures` failed limits of time, and `gap` and `chain` passed.** In none was a revision, record or count wrong, no feed had a gap or a repeat, no erased or hidden account
+was served, no server refused a request, and no node ended by itself. The last column is that of the slowest consumer, with its time between connections.
+
+| Faults: seed 52603, 9.6M commits in 640 s | Longest lag | A consumer, behind the first client |
+|---|---|---|
+| One node from empty, and growing to five | **6.7 s** | 2.9 s |
+| One is killed, paused, or loses power | 1.5 s | 3.1 s |
+| One is cut off, both ways or either way | 2.9 s | **5.6 s** |
+| One disk is slow, full, or an old copy | 2.4 s | 1.4 s |
+| A machine is destroyed, replaced after 41 s, and rebuilt | 1.9 s | 4.0 s |
+| The lone node restarts; no lag is promised | 10 s | 1.2 s |
+| A split into two and three for 8 s; no lag is promised | 9.5 s | 8.9 s |
+| Three of five lose power for 17 s; no lag is promised | 44 s | 24 s |
+| All lose power for 24 s; no lag is promised | 49 s | 31 s |
+
+**While the cluster grew, 104 commits were later than 5 s.** [The first node had no CPU to spare](../docs/guarantees.md#p4-five-seconds-at-15000-commits-a-second). All were of two repos
+whose commits needed a lookup of their DID, after a migration and after a reactivation.
+**The `full` consumer got 309 changes later than 5 s**, after it had moved to the node that was cut off. The cause was not found.
+
+| Procedures: seed 52604, 7.2M commits in 480 s, two relays | Longest lag | A consumer, behind the first client |
+|---|---|---|
+| Five nodes from empty, and a rolling restart | 2.7 s | 4.5 s |
+| One is killed, a backup is taken, and it is rebuilt from an empty disk | 1.8 s | 2.1 s |
+| Drain, remove and join again | 3.8 s | 4.3 s |
+| All stop, and a backup from outside the relay's window is restored in 75 s; no lag is promised | 132 s | 34 s |
+| From 46 s after the restored cluster's start | 3.4 s | **13 s** |
+
+**After the restore the `full` consumer got 53,353 changes late**, while it was still being sent the repos anew. One node lost about half its CPU time to its host throughout that run.
+An earlier run on the same seed and build also took a backup of changes, during the rebuild and the drain. It had not ended after 146 s, when all nodes stopped, so that run failed without a verdict.
+
+| Timeline | What was done | Longest lag | A consumer, behind the first client |
+|---|---|---|---|
+| `gap`, seed 52602 | Before, and from 90 s after the two nodes' return | 4.5 s | 2.8 s |
+| | Two of five are down for 30 s, and the stream has a gap; no lag is promised | 47 s | 36 s |
+| `chain`, seed 52605, 41,250 repos | A whole backup in 38 s, one of changes in 53 s, and from 81 s after the restored cluster's start | 1.2 s | 2.3 s |
+| | All stop, and the two are restored in 40 s; no lag is promised | 66 s | 7.1 s |
+
+The faults differ from the drill's timeline: they have no clone or wipe, and add the loss of three nodes and the destroyed machine. Of the drill itself, only the backup and restore of `procedures` were run on this build, at 300 commits a second. They passed.

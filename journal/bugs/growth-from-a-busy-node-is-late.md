@@ -47,3 +47,9 @@ A busy repo there has about 37 commits a second, so a few hundred late ones are 
 and most hosts there allow 1.3 a second. A [budget's new owner](../../docs/hosts.md) waits longer for such a host, which would explain it. That was not traced.
 A later run of `procedures`, beside builds and tests on the same twelve cores, missed by up to 1.8 s in its first half minute, while the hosts' budgets were new. That was not traced either.
 Consumers after a restore or a cut (K9, K10) were at most 3.6 s behind at this load, so those were not reproduced.
+
+**Traced, and a second fix.** On seed 70102 the growth's p99 was 2.6 s, and one repo's commits took up to 7.5 s. The directory's log showed its lookups at 36.5, 39.8 and 47.4 s, so it was a repo that needs one every 2 s after an `#identity` event.
+A lookup takes four steps on the repo's queue. Its commits, which go to the inbox unchecked meanwhile, still waited for turns to be checked, so each step could bear the node's lag again. They now take no turn.
+That cause was read from the code, and has no test, since CPU is free in virtual time.
+
+An account came back after 6.2 s in the same run. Its event was 3 s late, and then the first node was found unfit and handed over its leads. A new owner of a host that allows 2.7 requests a second waits 2.1 s before its first, by arithmetic.
