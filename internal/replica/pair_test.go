@@ -2,7 +2,7 @@ package replica
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -89,13 +89,20 @@ func TestAVoterThatIsOnlyJustJoiningIsNoSurvivor(t *testing.T) {
 
 // Its partner may since have committed with the third voter alone, and then been rolled back.
 func TestAVoterThatIsSlowToApplyAPromotionDoesNotHideTheNewVoter(t *testing.T) {
-	t.Parallel()
+	synctest.Test(t, promoteBesideASlowVoter) // On the real clock, a stall could make that voter the leader.
+}
+
+func promoteBesideASlowVoter(t *testing.T) {
 	net := newNetwork(t)
 	machines := net.add(2)
 	first, third := machines[0], machines[1]
-	var applying sync.RWMutex
+	var stuck atomic.Bool
 	net.configure = func(cfg *Config) {
-		cfg.OnWrite = func(uint16, []byte) { applying.RLock(); defer applying.RUnlock() }
+		cfg.OnWrite = func(uint16, []byte) {
+			if stuck.Load() {
+				<-t.Context().Done()
+			}
+		}
 	}
 	slow := net.add(1)[0]
 	net.configure = func(*Config) {}
@@ -106,8 +113,8 @@ func TestAVoterThatIsSlowToApplyAPromotionDoesNotHideTheNewVoter(t *testing.T) {
 	third.shows(0, "a", "old")
 	old := first.disk(killed)
 
-	applying.Lock()
-	defer applying.Unlock()
+	slow.shows(0, "a", "old")
+	stuck.Store(true)
 	net.set(0, "ballast", make([]byte, applyingBytes+1), first)
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.Promote(ctx, 0, third.up().ID(), 0) })
 	net.isolate(slow)
