@@ -62,6 +62,7 @@ func (n *Node) wireFitness() machine.Network {
 		}}
 	}
 	w.reach = map[fitness.Kind]*fitness.Reach{fitness.Relay: reach(n.relaySilence), fitness.Directory: reach(w.directory.Silence), fitness.Hosts: reach(w.hosts.Silence)}
+	w.reach[fitness.Hosts].Others = w.hosts.Answered
 	w.named = map[string]*fitness.Answers{dialAddr(n.env.Seed): &w.hosts}
 	for _, src := range n.env.Sources {
 		w.named[dialAddr(src.Origin)] = new(fitness.Answers) // A relay is judged by its stream.
@@ -100,7 +101,7 @@ func (n *Node) relaySilence() (latest fitness.Silence) {
 	for _, s := range n.streams {
 		st := s.Status()
 		if since := cmp.Or(st.LastFrame, n.started); !st.Routed && time.Since(since) >= workPoll && since.After(latest.Since) {
-			latest = fitness.Silence{Since: since, Addrs: []string{dialAddr(s.Origin)}}
+			latest = fitness.Silence{Since: since, Addr: dialAddr(s.Origin)}
 		}
 	}
 	return latest

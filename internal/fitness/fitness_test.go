@@ -150,3 +150,42 @@ func TestOnlyAServerThatAPeerReachesCutsANodeOff(t *testing.T) {
 		})
 	}
 }
+
+func TestOneHostThatShutsANodeOutDoesNotCutItOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hosts Answers
+		r := &Reach{
+			Silence: hosts.Silence, Others: hosts.Answered,
+			Dial:      func(_ context.Context, addrs []string) bool { return slices.Contains(addrs, "kind") },
+			PeerDials: func(context.Context, []string) bool { return true },
+		}
+		go r.Run(t.Context())
+		hosts.noteRequest("hostile")
+		time.Sleep(time.Minute)
+		require.NotZero(t, r.Wait(), "no other host is known")
+
+		for _, addr := range []string{"kind", "hostile", "hostile", "hostile"} {
+			hosts.noteAnswer(addr)
+		}
+		hosts.noteRequest("hostile")
+		time.Sleep(time.Minute)
+		require.Zero(t, r.Wait())
+	})
+}
+
+func TestADistanceThatComesAndGoesChangesTheVerdictOnce(t *testing.T) {
+	g, distant, changes := newGroup(3), false, 0
+	for range 10 {
+		for _, phase := range []struct{ lasts, trip time.Duration }{{20 * time.Second, 0}, {5 * time.Second, 80 * time.Millisecond}} {
+			g.pass(phase.lasts, Distance, func(node int) time.Duration {
+				if g.verdicts[1].Distant != distant {
+					distant, changes = !distant, changes+1
+				}
+				return time.Duration(node%2) * phase.trip
+			})
+		}
+	}
+	require.Equal(t, 1, changes)
+	g.pass(time.Minute, Distance, none)
+	require.False(t, g.verdicts[1].Distant)
+}

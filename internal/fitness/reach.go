@@ -22,13 +22,14 @@ const (
 	firstChecks, checkEvery = 3, 3 * time.Second
 	// A node that is cut off tries again this often.
 	recheckEvery = 2 * time.Second
+	keptAnswered = 3
 	reachPoll    = 100 * time.Millisecond
 )
 
-// Silence is a wait for some servers. The zero value is none.
+// Silence is a wait for a server. The zero value is none.
 type Silence struct {
 	Since time.Time
-	Addrs []string
+	Addr  string
 }
 
 // Reach finds out whether this node alone is cut off from the servers of one kind. A silence cannot show that, since most
@@ -37,6 +38,8 @@ type Silence struct {
 type Reach struct {
 	// Silence returns the present one.
 	Silence func() Silence
+	// Others, if set, names more servers of the kind. One that shuts this node out must not make it unfit.
+	Others func() []string
 	// Dial and PeerDials report whether any of the addresses accepts a connection before ctx ends.
 	Dial, PeerDials func(ctx context.Context, addrs []string) bool
 
@@ -61,7 +64,7 @@ func (r *Reach) Run(ctx context.Context) {
 		if s.Since.IsZero() || time.Since(s.Since) < max(silentAfter, 2*checked.Sub(s.Since)) || !checks.Allow() {
 			continue
 		}
-		for r.cutOff(ctx, s.Addrs) {
+		for r.cutOff(ctx, s.Addr) {
 			r.cutSince.Store(&s.Since)
 			syncx.Sleep(ctx, recheckEvery)
 		}
@@ -71,7 +74,11 @@ func (r *Reach) Run(ctx context.Context) {
 }
 
 // cutOff gives this node's own dial for as long again as a peer's has taken, since the servers may only be far away.
-func (r *Reach) cutOff(ctx context.Context, addrs []string) bool {
+func (r *Reach) cutOff(ctx context.Context, silent string) bool {
+	addrs := []string{silent}
+	if r.Others != nil {
+		addrs = append(addrs, slices.DeleteFunc(r.Others(), func(addr string) bool { return addr == silent })...)
+	}
 	var dials sync.WaitGroup
 	defer dials.Wait()
 	ctx, reached := context.WithCancel(ctx)
@@ -107,19 +114,24 @@ func Any[T any](ctx context.Context, items []T, passes func(context.Context, T) 
 
 // Answers keeps the [Silence] of servers that are sent requests. The zero value is ready.
 type Answers struct {
-	mu              sync.Mutex
-	since, latest   time.Time // the first request after the last answer or a lull, and the last request
-	asked, answered string    // the latest server of each kind
+	mu            sync.Mutex
+	since, latest time.Time // the first request after the last answer or a lull, and the last request
+	asked         string    // the last server
+	answered      []string  // the last few, each once
 }
 
-// Silence names a server that has answered too, so that one which shuns this node does not make it unfit.
+// Silence returns the present one.
 func (a *Answers) Silence() Silence {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.answered == "" || a.answered == a.asked {
-		return Silence{a.since, []string{a.asked}}
-	}
-	return Silence{a.since, []string{a.asked, a.answered}}
+	return Silence{a.since, a.asked}
+}
+
+// Answered returns a few servers that have answered lately.
+func (a *Answers) Answered() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clone(a.answered)
 }
 
 func (a *Answers) noteRequest(addr string) {
@@ -135,7 +147,9 @@ func (a *Answers) noteRequest(addr string) {
 func (a *Answers) noteAnswer(addr string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.answered, a.since = addr, time.Time{}
+	if a.since = (time.Time{}); !slices.Contains(a.answered, addr) {
+		a.answered = append(a.answered[max(0, len(a.answered)+1-keptAnswered):], addr)
+	}
 }
 
 // Watched is a network that tells Answers of its traffic.
