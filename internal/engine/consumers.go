@@ -186,12 +186,12 @@ type Consumer struct {
 	// Backlog is the bytes of log that it has not acknowledged, and Behind the age of the oldest of them.
 	Backlog uint64  `json:"backlog_bytes"`
 	Behind  float64 `json:"behind_seconds"`
-	// LogUsed is how much of what the log keeps that is, in its worst shard. It lapses at about 1.
-	LogUsed float64 `json:"log_used"`
 	// ReposLeft is about how many repos it has yet to be given. Loading is set until that is none.
 	ReposLeft uint64    `json:"repos_left"`
 	Loading   bool      `json:"loading"`
 	AckedAt   time.Time `json:"acked_at,omitzero"`
+	// LogUsed is the share of the kept log that its backlog takes, in its worst shard. It lapses at about 1.
+	LogUsed float64 `json:"log_used"`
 	// Connections counts its connections by the node that serves them.
 	Connections map[string]int `json:"connections,omitempty"`
 	Lapsed      bool           `json:"lapsed"`
