@@ -62,8 +62,9 @@ type Pacer struct {
 	judgedAt     time.Time
 	behindAt     time.Time
 	overloadedAt time.Time
-	share, used  float64 // in cores
-	reason       string  // why bulk work last had to wait
+	cutAt        time.Time // when the share last fell
+	share, used  float64   // in cores
+	reason       string    // why bulk work last had to wait
 	reasonAt     time.Time
 }
 

@@ -111,13 +111,16 @@ func (p *planner) choose(u urgency, room int64) plan {
 }
 
 func (p *planner) strained() bool {
-	large := 0
+	return len(p.layers) >= strainedLayers || p.largeLayers() >= strainedLargeLayers
+}
+
+func (p *planner) largeLayers() (large int) {
 	for _, l := range p.layers {
 		if l.bytes > quickBytes {
 			large++
 		}
 	}
-	return len(p.layers) >= strainedLayers || large >= strainedLargeLayers
+	return large
 }
 
 // idle counts the first layers that may be merged. Format 1's are rewritten by themselves.
