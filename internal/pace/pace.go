@@ -62,9 +62,8 @@ type Pacer struct {
 	judgedAt     time.Time
 	behindAt     time.Time
 	overloadedAt time.Time
-	cutAt        time.Time // when the share last fell
-	share, used  float64   // in cores
-	reason       string    // why bulk work last had to wait
+	share, used  float64 // in cores
+	reason       string  // why bulk work last had to wait
 	reasonAt     time.Time
 }
 

@@ -40,8 +40,6 @@ const (
 	nap      = 500 * time.Microsecond
 	// savedUp is how much unused share a bucket keeps.
 	savedUp = 5 * time.Millisecond
-	// scarceFor is longer than a share that is all in use takes to climb from one cut to the next.
-	scarceFor = 5 * time.Second
 	// quietAfter is the time without commits after which there is nothing to yield to.
 	quietAfter = time.Second
 )
@@ -52,7 +50,6 @@ func (p *Pacer) adjustLocked(l Lateness, elapsed time.Duration, now time.Time) {
 	p.used += (used - p.used) * min(1, float64(elapsed)/float64(4*period))
 	share, late := p.share, float64(l.total())/float64(targetLateness)
 	if late > 1 {
-		p.cutAt = now
 		share = min(share, p.used*1.1) * max(0.5, math.Pow(late, -steepness))
 	} else {
 		share = min(share*(1+growth*(1-late)), max(leastCores, p.used)*headroom)
@@ -61,13 +58,6 @@ func (p *Pacer) adjustLocked(l Lateness, elapsed time.Duration, now time.Time) {
 	p.cpu.setRate(p.share, now)
 	p.link.setRate(p.share, now)
 	p.flowingAt.Store(&now)
-}
-
-// Scarce reports whether the share has been cut of late, so that whatever one kind of bulk work takes, another loses.
-func (p *Pacer) Scarce() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.Since(p.cutAt) < scarceFor
 }
 
 // flowing reports whether there are live commits to yield to.

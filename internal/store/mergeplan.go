@@ -111,16 +111,13 @@ func (p *planner) choose(u urgency, room int64) plan {
 }
 
 func (p *planner) strained() bool {
-	return len(p.layers) >= strainedLayers || p.largeLayers() >= strainedLargeLayers
-}
-
-func (p *planner) largeLayers() (large int) {
+	large := 0
 	for _, l := range p.layers {
 		if l.bytes > quickBytes {
 			large++
 		}
 	}
-	return large
+	return len(p.layers) >= strainedLayers || large >= strainedLargeLayers
 }
 
 // idle counts the first layers that may be merged. Format 1's are rewritten by themselves.

@@ -43,8 +43,6 @@ type Merger struct {
 	Hold func(Shard) (Guard, error)
 	// Overloaded reports whether live work is late. Merges then wait, unless backfill waits for them.
 	Overloaded func() bool
-	// Scarce, if set, reports whether live work leaves less than bulk work could use. Merges are then put off for a while.
-	Scarce func() bool
 	// Step, if set, waits until a merge may use its core for another millisecond.
 	Step func(context.Context) error
 	// OnFailure is told of a merge that failed. It is tried again.
@@ -65,8 +63,6 @@ type Merger struct {
 	running map[*merge]*workerPool
 	retryAt map[Shard]time.Time
 	credit  int64 // for spare merges
-	debt    mergeDebt
-	putOff  bool
 }
 
 // LayerStatus describes the layers of app rows on a node.
@@ -76,8 +72,6 @@ type LayerStatus struct {
 	Most   int `json:"most_in_a_shard"`
 	// Behind is set while backfill must wait for merges.
 	Behind bool `json:"behind,omitempty"`
-	// PutOff is set while merges wait for a burst to pass.
-	PutOff bool `json:"put_off,omitempty"`
 	// Merges counts those that are under way.
 	Merges int `json:"merges"`
 	// Format1 counts the shards whose app rows have yet to be rewritten from format 1.
@@ -133,7 +127,6 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 		case <-tick.C:
 			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), spareRate)/int64(time.Second/planEvery), spareBytes)
 			m.surveyAll()
-			m.putOff = m.Scarce != nil && m.debt.step(m.Scarce(), m.shards)
 		case r := <-results:
 			m.running[r.merge].free++
 			delete(m.running, r.merge)
@@ -230,10 +223,10 @@ func (m *Merger) busyIn(s Shard) map[layerID]bool {
 
 // plan starts a merge for each free worker that has one to make, first in the shards with the most layers.
 func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
-	status := LayerStatus{PutOff: m.putOff}
+	status := LayerStatus{}
 	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
 		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
-		status.Behind = status.Behind || c.strained() && !m.putOff
+		status.Behind = status.Behind || c.strained()
 		if c.format1 {
 			status.Format1++
 		}
@@ -317,7 +310,7 @@ func (m *Merger) pause(ctx context.Context) error {
 	if m.Step != nil && !m.Behind() {
 		_ = m.Step(ctx) // It fails only with ctx.
 	}
-	for (m.Overloaded() || m.Status().PutOff) && !m.Behind() && syncx.Sleep(ctx, planEvery) {
+	for m.Overloaded() && !m.Behind() && syncx.Sleep(ctx, planEvery) {
 	}
 	return ctx.Err()
 }
