@@ -48,6 +48,7 @@ With the check of calls' headers removed, none of twelve seeds of the late rollb
 
 The first 100 seeds had three failures. In two, the plan restarted a node just after another's disk was wiped, which waits for the operator by design: the plan was wrong.
 The third was a shard that never elected a leader, after restarts alone: two restarted voters were a term ahead of the one with the longest log.
+They dropped its pre-votes in silence, so it never learned of their term. `TestACandidateLearnsOfATermThatItMissed` guards the fix.
 A node that stopped by itself also froze the virtual clock, because two goroutines met in one `sync.Once`.
 
 ## Pinning the encodings

@@ -51,9 +51,10 @@ func (d *disk) entry(path string) atp.Entry {
 	return e
 }
 
+// pack varies the version with the entries, so that the tests which fold and back up also do so across a raise.
 func (d *disk) pack(copyID uint64, entries []atp.Entry) {
 	d.write(func(w *Writes) {
-		p := NewPacker(copyID, version.Newest)
+		p := NewPacker(copyID, []int{version.Oldest, version.Newest}[len(entries)%2])
 		defer p.Close()
 		for _, e := range entries {
 			p.Add(w, e)
@@ -156,6 +157,32 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 		d.apply(d.edit(m, []int{10, 2000}[d.rng.IntN(2)], map[string]bool{}))
 		d.write(func(w *Writes) { require.NoError(t, w.DeleteCopy(d.View, testCopy)) })
 		require.Equal(t, []int{2, 0}, []int{d.count(tagPack), d.count(tagRow)})
+	})
+}
+
+func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, d *disk) {
+		m := d.load(0)
+		fold := func(from string, v int) (versions []int) {
+			for more := true; more; more = from != "" {
+				step, err := d.Fold(testCopy, from, 1, v)
+				require.NoError(t, err)
+				d.write(func(w *Writes) { step.WriteTo(w, nil) })
+				d.compare(m)
+				from = step.Next
+			}
+			require.NoError(t, d.scanValues(d.Shard.key(tagPack).u64(testCopy), nil, func(_, pack []byte) error {
+				_, since := new(packReaders).of(pack)
+				versions = append(versions, since)
+				return nil
+			}))
+			return slices.Compact(versions)
+		}
+		d.apply(d.edit(m, 3000, map[string]bool{}))
+		require.Equal(t, []int{version.Oldest}, fold("", version.Oldest))
+		d.apply(d.edit(m, 3000, map[string]bool{}))
+		require.Equal(t, slices.Compact([]int{version.Oldest, version.Newest}), fold("app.test.c/", version.Newest))
+		require.Equal(t, []int{version.Newest}, fold("", version.Newest))
 	})
 }
 
