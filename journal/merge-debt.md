@@ -4,7 +4,7 @@
 At full size the fullest shard did sit at the limit of 112 layers through the bursts, and backfill waited for a strained replica in 7 of 9 samples.
 
 **The trial.** Merges were put off whenever the pacer had cut its share in the last 5 s, and backfill did not wait for them. The debt was bounded by 512 layers in a shard, two minutes, and a fifth of the time in the long run.
-It is in the history as "store: put merges off on a bounded debt while the share is cut".
+It is commit cac84299.
 
 Three nodes of 8 cores, three alternating runs with new seeds. Each was cut off at 81 s, just after its traffic, so none had its final check. None broke a promise until then.
 
