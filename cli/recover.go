@@ -20,10 +20,12 @@ type recoverCmd struct {
 	Exclusions   string   `type:"path" placeholder:"FILE" xor:"list" help:"The latest list of exclusions, unless the schedule of backups keeps it."`
 	NoExclusions bool     `xor:"list" help:"Say that the shards have lost no order to erase, untrack or hide."`
 	Yes          bool     `help:"Do it. Without this, the command only says what would be lost."`
+
+	AcceptPartial bool `help:"Only let apps and exports read the shards that are still fetching what they lost."`
 }
 
 func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
-	order := engine.Recovery{Lost: c.Lost, Backup: c.Backup, NoBackup: c.NoBackup, Confirmed: c.Yes}
+	order := engine.Recovery{Lost: c.Lost, Backup: c.Backup, NoBackup: c.NoBackup, Confirmed: c.Yes, AcceptPartial: c.AcceptPartial}
 	if c.NoExclusions || c.Exclusions != "" {
 		order.Exclusions = new(query.Exclusions)
 	}
@@ -45,9 +47,9 @@ func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
 	say(r.FromCopy != nil, "Shards %v go on from the copy that is left, which may lack the last acknowledged writes.", r.FromCopy)
 	say(r.FromBackup != nil, "Shards %v go back to the backup of %s. Apps lose what they have stored there since, and get the net change of each repo.", r.FromBackup, r.BackedUp.Format(time.RFC3339))
 	say(r.FromHosts != nil, "Shards %v begin empty. They lose the repos of dead hosts, the apps' private keys and logs, and which repos were tracked.", r.FromHosts)
-	say(r.FromBackup != nil || r.FromHosts != nil, "The apps' reads fail until those shards have caught up with the hosts, and for at least ten minutes.")
+	say(r.FromBackup != nil || r.FromHosts != nil, "Exports and the apps' reads fail until those shards have caught up with the hosts, and for at least ten minutes.")
 	say(r.FromCopy != nil || r.FromBackup != nil || r.FromHosts != nil, "A consumer is refused, and must start again, unless its cursor shows that it was sent nothing that is lost.")
-	say(c.Yes, "Done.")
-	say(!c.Yes, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
+	say(c.Yes || c.AcceptPartial, "Done.")
+	say(!c.Yes && !c.AcceptPartial, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
 	return err
 }

@@ -89,7 +89,8 @@ func TestBackupsAndExportsInSeaweedFS(t *testing.T) {
 	_, lost, _ := strings.Cut(refusal, "name them as lost: ")
 	recovery := append([]string{"cluster", "recover"}, strings.Fields(lost)...)
 	run("Nothing has been changed", recovery...)
-	run("Shards [0 1 2 3 4 5 6 7] go on from the copy", append(recovery, "--yes")...)
+	run("Done.", append(recovery, "--yes")...) // Each shard comes from its copy or from the backup, whichever is later.
+	run("150,000", "repo", s.net.Repo(0).DID())
 	run("erased,"+erased, "exclusions", "export")
 
 	_ = store.Stop(syscall.SIGKILL)

@@ -30,6 +30,10 @@ A shard takes 20 minutes at full size, and a lead can move more often. So an upl
 One object for the whole list would need every shard for each order. A log of orders would need an order among nodes. So each shard's leader uploads its own list, which is derived from its rows, and can always be made again.
 It is never written over: a request that timed out can still arrive, after a newer one.
 
+We first took the shard's rows for the truth. An independent test started a node on an old disk, which replaced the folder's list with its older one within 5 s, and so deleted the only record of an erasure.
+A lost order and a lifted one look alike. So each list now has a random mark, which goes through the shard's log. A shard that lacks the mark of the folder's list carries that list out before it writes its own.
+The same test restored twice into a second folder, which knew the backup's cluster only as a predecessor. Folders now go by the mirror's origin, which restores inherit.
+
 An order waits for the upload, and fails after 5 s although it is in force. Success would promise what a restore could undo. Waiting before the commit would let a dead store block an erasure.
 
 A restore cannot know whether the mirror went on with another folder. So the mirror dates the list every minute, and a list that is over an hour old needs the operator's word.
@@ -38,6 +42,7 @@ Whether a person has left the backups is not judged by dates. Each part has its 
 
 ## Left
 
+- An old disk uses erasures' numbers again. While the oldest backup is from the history that it lost, an account can be reported gone too early.
 - A salvage passes through the command, one shard after another.
 - A sweep reads every manifest. With hourly backups for 14 days that is about 450 MB an hour, by arithmetic.
 - A bit that flips in a stored record is found only by `restore --check` or by a restore.

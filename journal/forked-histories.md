@@ -22,7 +22,7 @@ They are removed in that layout, and stop when they hear of it. Until then nothi
 If the command dies, the shard stays closed, and the same command finishes the job.
 
 **When is a shard whole?** One from a survivor is at once. For another we know of no exact test, since dead hosts never answer. Apps' reads fail for ten minutes, which the hosts' sweeps are promised,
-and then until under a thousandth of its repos wait for a fetch.
+and then until the largest hosts have been swept and under a thousandth of its repos wait for a fetch.
 
 ## Consumers
 

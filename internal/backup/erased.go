@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"sort"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -32,26 +34,32 @@ func (s *Source) RemainsOf(ctx context.Context, did string) *Remains {
 	return &Remains{Gone: until.IsZero() && err == nil, Until: until, Error: textOf(err)}
 }
 
-// erasureNumber is the highest there is while the erasure has none yet.
-func (s *Source) erasureNumber(ctx context.Context, shard int, did string) (number uint32, err error) {
+// erasureOf relies on a recovery, like trust-disk, moving Trusted.
+func (s *Source) erasureOf(h store.Header, number uint32) archive.Erasure {
+	return archive.Erasure{History: fmt.Sprintf("%s-%d", s.cluster.ID(), h.Changes.Trusted), Number: number}
+}
+
+// findErasure gives the highest number there is while the erasure has none yet.
+func (s *Source) findErasure(ctx context.Context, shard int, did string) (e archive.Erasure, err error) {
 	err = s.readCurrent(ctx, s.cluster.Replicas().Lead(uint16(shard)), shard, func(v store.View) error {
 		state, err := v.State(did)
-		number = cmp.Or(state.ErasedAs, math.MaxUint32)
-		return err
+		header, headerErr := v.Header()
+		e = s.erasureOf(header, cmp.Or(state.ErasedAs, math.MaxUint32))
+		return errors.Join(err, headerErr)
 	})
-	return number, err
+	return e, err
 }
 
 func (s *Source) heldUntil(ctx context.Context, did string) (until time.Time, _ error) {
-	cluster, shard := s.cluster.ID(), s.cluster.ShardOf(did)
-	number, err := s.erasure.Call(ctx, shard, did)
+	shard := s.cluster.ShardOf(did)
+	erasure, err := s.erasure.Call(ctx, shard, did)
 	if err != nil {
 		return until, err
 	}
 	a, err := s.archive(ctx, s.schedule.To)
 	if err != nil {
 		return until, err
-	} else if holds, err := a.Holds(ctx, shard, cluster, number); !holds || err != nil {
+	} else if holds, err := a.Holds(ctx, shard, erasure); !holds || err != nil {
 		return until, err
 	}
 	ids, err := a.IDs(ctx)
@@ -65,7 +73,7 @@ func (s *Source) heldUntil(ctx context.Context, did string) (until time.Time, _ 
 			return false
 		}
 		whole := m.Shards[shard][0]
-		if clean = !whole.Predates(cluster, number); !clean {
+		if clean = !whole.Predates(erasure); !clean {
 			if lastBegins = m.Began; i == len(ids)-1 {
 				lastBegins = whole.Began.Add(s.schedule.wholeEvery())
 			}

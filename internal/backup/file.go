@@ -43,7 +43,8 @@ type Info struct {
 	Shards     int       `json:"shards"`
 	Apps       []string  `json:"apps,omitempty"`
 	Began      time.Time `json:"began"`
-	// Rewound is that cluster's [cluster.Cluster.Rewound].
+	// Origin and Rewound are that cluster's. Formats 1 to 3 have no Origin.
+	Origin  string        `json:"origin,omitempty"`
 	Rewound time.Duration `json:"rewound,omitempty"`
 	// Base is set if it holds only the changes since another.
 	Base *Reference `json:"base,omitempty"`

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -105,14 +107,37 @@ func (s *Source) saveList(ctx context.Context, shard int, to string) error {
 		return err
 	}
 	last.tries, last.lead = last.tries+1, nil // A try that fails may still arrive.
-	err = a.PutList(ctx, s.cluster.ID(), shard, lead.Term(), last.tries, func() (list archive.List, err error) {
-		list, sum, err = s.readList(ctx, lead, shard)
-		return list, err
+	err = a.PutList(ctx, s.cluster.ID(), shard, lead.Term(), last.tries, func(kept archive.ShardList) (next archive.ShardList, err error) {
+		known, err := s.repeatLost(ctx, lead, shard, kept)
+		if err == nil {
+			next.List, sum, err = s.readList(ctx, lead, shard)
+		}
+		if err != nil || next.Len() == 0 {
+			return next, err
+		} else if known && reflect.DeepEqual(next.List, kept.List) {
+			return kept, nil
+		}
+		next.Mark = rand.Text()
+		return next, s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) { w.NoteUpload(next.Mark) })
 	})
 	if err == nil {
 		last.lead, last.to, last.sum, last.at = lead, to, sum, time.Now()
 	}
 	return err
+}
+
+// repeatLost reports whether a kept list is of the shard's own history. If so, what the shard lacks of it has been lifted.
+// Otherwise, as on an old disk, those orders have been lost, and it gives them again.
+func (s *Source) repeatLost(ctx context.Context, lead *replica.Lead, shard int, kept archive.ShardList) (known bool, err error) {
+	own, _, err := s.readList(ctx, lead, shard)
+	if err == nil {
+		err = s.read(shard, func(v store.View) (err error) { known, err = v.HasUploaded(kept.Mark); return err })
+	}
+	if lost := kept.Without(own); err == nil && !known && lost.Len() > 0 {
+		s.log.Warn("a shard lacks exclusions that are kept beside the backups, and carries them out", "shard", shard, "entries", lost.Len())
+		err = s.leaders.Exclude(ctx, lost)
+	}
+	return known, err
 }
 
 func (s *Source) readList(ctx context.Context, lead *replica.Lead, shard int) (list archive.List, sum [sha256.Size]byte, err error) {
@@ -133,10 +158,10 @@ func (s *Source) readList(ctx context.Context, lead *replica.Lead, shard int) (l
 }
 
 // KeptExclusions is [archive.Archive.Exclusions] at an address.
-func KeptExclusions(ctx context.Context, open bucket.Opener, address, cluster string) (list archive.List, at time.Time, err error) {
+func KeptExclusions(ctx context.Context, open bucket.Opener, address string, clusters ...string) (list archive.List, at time.Time, err error) {
 	a, err := archive.Open(ctx, open, address)
 	if err == nil {
-		list, at, err = a.Exclusions(ctx, cluster)
+		list, at, err = a.Exclusions(ctx, clusters...)
 	}
 	if err != nil {
 		return archive.List{}, time.Time{}, fmt.Errorf("reading the exclusions in %s: %w", address, err)

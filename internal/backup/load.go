@@ -47,7 +47,7 @@ func OpenStored(ctx context.Context, open bucket.Opener, address string) (*Store
 }
 
 func infoOf(m *archive.Manifest) (info Info, err error) {
-	info = Info{Cluster: m.Cluster, Shards: len(m.Shards), Apps: m.Apps, Began: m.Began, Rewound: m.Rewound}
+	info = Info{Cluster: m.Cluster, Origin: m.Origin, Shards: len(m.Shards), Apps: m.Apps, Began: m.Began, Rewound: m.Rewound}
 	for _, chain := range m.Shards {
 		info.DataFormat = max(info.DataFormat, chain.Last().DataFormat) // The version may have been raised midway.
 	}

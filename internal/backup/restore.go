@@ -61,7 +61,7 @@ func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all 
 		if address == "" {
 			continue
 		}
-		list, listedAt, err := KeptExclusions(ctx, schedule.Open, address, r.info.Cluster)
+		list, listedAt, err := KeptExclusions(ctx, schedule.Open, address, r.info.Cluster, r.info.Origin)
 		if err != nil {
 			return all, at, err
 		} else if all.Add(list); listedAt.After(at) {
@@ -73,7 +73,7 @@ func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all 
 
 // Config is for the cluster that is to hold the backup.
 func (r *Restoring) Config() *cluster.Restore {
-	return &cluster.Restore{Cluster: r.info.Cluster, Shards: r.info.Shards, Version: r.info.DataFormat}
+	return &cluster.Restore{Cluster: r.info.Cluster, Origin: r.info.Origin, Shards: r.info.Shards, Version: r.info.DataFormat}
 }
 
 // Register must be called before that cluster starts, if the backup is in an archive.

@@ -16,7 +16,7 @@ import (
 func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_ Saved, taken []int, loss Loss, _ error) {
 	in, err := newReader(salvage)
 	if err == nil {
-		err = a.Claim(ctx, archive.Cluster{ID: in.Cluster, Shards: in.Shards, Rewound: in.Rewound})
+		err = a.Claim(ctx, archive.Cluster{ID: in.Cluster, Origin: in.Origin, Shards: in.Shards, Rewound: in.Rewound})
 	}
 	if err != nil {
 		return Saved{}, nil, loss, err
@@ -32,7 +32,7 @@ func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_
 	adds := func(shard int, applied uint64) bool {
 		return old.Cluster != in.Cluster || old.Shards != in.Shards || in.Loss.grade(shard, applied).compare(old.Loss.grade(shard, newest.Shards[shard].Last().Applied)) < 0
 	}
-	m := &archive.Manifest{Begun: archive.Begun{Cluster: in.Cluster, Began: in.Began}, Apps: in.Apps, Rewound: in.Rewound, Shards: make([]archive.Chain, in.Shards)}
+	m := &archive.Manifest{Begun: archive.Begun{Cluster: in.Cluster, Began: in.Began}, Origin: in.Origin, Apps: in.Apps, Rewound: in.Rewound, Shards: make([]archive.Chain, in.Shards)}
 	if err = look(); err == nil {
 		id := max(archive.IDAt(in.Began), newest.ID.Next())
 		err = in.shards(func(shard int, export io.Reader) error {
@@ -40,7 +40,7 @@ func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_
 			if err != nil || !adds(shard, dump.Applied()) {
 				return err
 			}
-			m.Shards[shard] = archive.Chain{{Dir: archive.NewDir(shard, id), Began: in.Began, Cluster: in.Cluster, Applied: dump.Applied(), DataFormat: in.DataFormat}}
+			m.Shards[shard] = archive.Chain{{Dir: archive.NewDir(shard, id), Began: in.Began, Applied: dump.Applied(), DataFormat: in.DataFormat}}
 			return writePart(ctx, a, m.Shards[shard], dump, export)
 		})
 	}

@@ -148,7 +148,7 @@ func (s *Source) uploadAll(ctx context.Context, a *archive.Archive, newest *arch
 	if err != nil {
 		return nil, err
 	}
-	m := &archive.Manifest{Begun: begun, Apps: s.apps, Rewound: s.cluster.Rewound(), Shards: make([]archive.Chain, s.cluster.Shards())}
+	m := &archive.Manifest{Begun: begun, Origin: s.cluster.Origin(), Apps: s.apps, Rewound: s.cluster.Rewound(), Shards: make([]archive.Chain, s.cluster.Shards())}
 	acked, heardAt := s.acked.CallWithin(ctx, struct{}{}, ackedWait), time.Now()
 	errs := make([]error, len(m.Shards))
 	var wg sync.WaitGroup

@@ -62,6 +62,7 @@ type Status struct {
 	// InCharge is set on the node that keeps the schedule. Only that one knows the rest.
 	InCharge bool `json:"in_charge"`
 	// Newest is the last finished backup. AgeSeconds is the time since it began, or without one, since the cluster first used the archive.
+	// Until the archive has answered, it is the time since this node took charge.
 	Newest     archive.ID `json:"newest,omitempty"`
 	AgeSeconds float64    `json:"age_s,omitempty"`
 	Running    bool       `json:"running,omitempty"`
@@ -101,7 +102,7 @@ func (s *Source) Serve(ctx context.Context) (keepSchedule func()) {
 		for s.scheduled.Load() && syncx.Sleep(ctx, time.Second) {
 			if lead := s.cluster.Replicas().Lead(0); lead != nil {
 				ctx, cancel := syncx.Within(ctx, lead.Context())
-				s.note(func(st *Status) { st.InCharge = true })
+				s.note(func(st *Status) { st.InCharge, st.claimed = true, time.Now() })
 				var wg sync.WaitGroup
 				wg.Go(func() { s.keepLists(ctx) })
 				s.keepBackups(ctx)
@@ -179,5 +180,5 @@ func (s *Source) archive(ctx context.Context, address string) (*archive.Archive,
 
 func (s *Source) asWriter() archive.Cluster {
 	c := s.cluster
-	return archive.Cluster{ID: c.ID(), Shards: c.Shards(), RestoredFrom: c.RestoredFrom(), Rewound: c.Rewound()}
+	return archive.Cluster{ID: c.ID(), Origin: c.Origin(), Shards: c.Shards(), RestoredFrom: c.RestoredFrom(), Rewound: c.Rewound()}
 }

@@ -59,6 +59,8 @@ type Leaders interface {
 	AwaitErasure(ctx context.Context, shard int, upTo uint64, since time.Time) error
 	// Commit puts what fn writes through the shard's log, and waits until it is applied.
 	Commit(ctx context.Context, shard int, fn func(*store.Stack, *store.Writes)) error
+	// Exclude gives the orders in a list, and does not wait for any archive.
+	Exclude(ctx context.Context, list archive.List) error
 }
 
 // Source is a node's part in making backups.
@@ -77,7 +79,7 @@ type Source struct {
 	listing   *rpc.Method[string, struct{}]
 	forking   *rpc.NodeMethod[forkRequest, struct{}]
 	common    *rpc.Method[struct{}, store.Common]
-	erasure   *rpc.Method[string, uint32]
+	erasure   *rpc.Method[string, archive.Erasure]
 
 	schedule               Schedule
 	scheduled              atomic.Bool // there is one, and the node serves
@@ -112,7 +114,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Sched
 	s.listing = rpc.Register(c.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
 		return struct{}{}, s.saveList(ctx, shard, to)
 	})
-	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.erasureNumber)
+	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.findErasure)
 	registerLoader(c, schedule.Open)
 	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged, errStopped)
 	return s
@@ -159,7 +161,7 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 func (s *Source) describe() Info {
 	c := s.cluster
 	format := func() int { return c.Versions().Oldest }
-	return Info{DataFormat: format(), formatNow: format, Cluster: c.ID(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
+	return Info{DataFormat: format(), formatNow: format, Cluster: c.ID(), Origin: c.Origin(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
 }
 
 type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)

@@ -32,7 +32,7 @@ func SalvageDirs(ctx context.Context, w io.Writer, dirs []string, log *slog.Logg
 			return fmt.Errorf("%s and %s are of different clusters", dirs[0], dir)
 		}
 	}
-	info := Info{Cluster: disks[0].Cluster, Shards: len(disks[0].Replicas), Began: time.Now().UTC(), Rewound: disks[0].Rewound}
+	info := Info{Cluster: disks[0].Cluster, Origin: disks[0].Origin, Shards: len(disks[0].Replicas), Began: time.Now().UTC(), Rewound: disks[0].Rewound}
 	for _, d := range disks {
 		info.DataFormat = max(info.DataFormat, d.Version)
 	}

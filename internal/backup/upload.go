@@ -140,7 +140,7 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 		return nil, err
 	}
 	chain := append(slices.Clip(req.Base), archive.Part{
-		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Cluster: req.Begun.Cluster, Erasures: header.Erasures,
+		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Erased: s.erasureOf(header, header.Erasures),
 		Applied: now.Applied(), DataFormat: s.describe().DataFormat,
 	})
 	return chain, writePart(ctx, a, chain, now, export)

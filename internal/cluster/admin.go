@@ -40,6 +40,7 @@ type change struct {
 
 	Rewound time.Duration `cbor:",omitempty"` // for changeRestored
 	HasList bool          `cbor:",omitempty"` // likewise
+	Origin  string        `cbor:",omitempty"` // likewise
 
 	Required int `cbor:",omitempty"` // for changeRequire
 
@@ -92,7 +93,7 @@ func (ch change) apply(l *layout) error {
 	m, removed := l.member(ch.Node), slices.Contains(l.Removed, ch.Node)
 	switch {
 	case ch.Kind == changeRestored:
-		l.Restoring, l.Rewound, l.AwaitsList = false, ch.Rewound, ch.HasList
+		l.Restoring, l.Rewound, l.AwaitsList, l.Origin = false, ch.Rewound, ch.HasList, ch.Origin
 	case ch.Kind == changeListTaken:
 		l.AwaitsList = false
 	case ch.Kind == changeRecover:

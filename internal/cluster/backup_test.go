@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -31,6 +32,8 @@ func (leaders) Acked(context.Context, int) (uint64, error) { return 0, nil }
 func (leaders) AwaitErasure(context.Context, int, uint64, time.Time) error { return nil }
 
 func (leaders) Commit(context.Context, int, func(*rows.Stack, *rows.Writes)) error { return nil }
+
+func (leaders) Exclude(context.Context, archive.List) error { return nil }
 
 // restoring is a cluster whose first node is given a backup at its first start.
 type restoring struct {

@@ -57,6 +57,8 @@ type layout struct {
 	Rewound time.Duration `json:"rewound,omitempty"`
 	// AwaitsList is set then too, until the restore's list of exclusions has been carried out.
 	AwaitsList bool `json:"awaitsList,omitempty"`
+	// Origin is set then too. See [Cluster.Origin].
+	Origin string `json:"origin,omitempty"`
 	// Recovered is by shard, and is copied before any change.
 	Recovered map[int]Recovered `json:"recovered,omitempty"`
 

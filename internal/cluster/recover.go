@@ -75,7 +75,7 @@ func (c *Cluster) PlanRecovery(ctx context.Context, lost []string) (*RecoveryPla
 	for _, m := range p.Nodes {
 		switch named := slices.Contains(lost, m.name()) || slices.Contains(lost, m.ID.String()); {
 		case p.reports[m.ID] != nil && named:
-			return nil, fmt.Errorf("%w: %s is up", ErrRefused, m.name())
+			return nil, fmt.Errorf("%w: %s is up; if that is a new node in a lost one's place, leave it out, as the lost one needs no naming", ErrRefused, m.name())
 		case p.reports[m.ID] != nil || slices.Contains(p.Removed, m.ID):
 		case named || m.Addr == "":
 			plan.lost, plan.Lost = append(plan.lost, m.ID), append(plan.Lost, m.name())

@@ -27,6 +27,7 @@ const (
 // called for each shard, and then EndRestore.
 type Restore struct {
 	Cluster string // that the backup is of
+	Origin  string // of that cluster, if known
 	Shards  int
 	Version int  // of its data
 	HasList bool // of exclusions, which must be carried out before any node serves
@@ -146,7 +147,7 @@ func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
 			return cmp.Or(c.Err(), ctx.Err())
 		}
 	}
-	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound, HasList: c.cfg.Restore.HasList})
+	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound, HasList: c.cfg.Restore.HasList, Origin: c.cfg.Restore.Origin})
 	return err
 }
 
@@ -196,6 +197,11 @@ func (c *Cluster) FurthestReplicas(ctx context.Context) ([][]NodeID, error) {
 // Rewound is zero for data that was never restored, and otherwise higher
 // for the later of two restores. It is fixed once the cluster serves.
 func (c *Cluster) Rewound() time.Duration { return c.view.Load().Rewound }
+
+// Origin names the mirror through all its restores, after the first cluster that it knows of.
+func (c *Cluster) Origin() string { return c.view.Load().origin() }
+
+func (l *layout) origin() string { return cmp.Or(l.Origin, l.RestoredFrom, l.Cluster) }
 
 // RestoredFrom returns the cluster that the backup was of, or "".
 func (c *Cluster) RestoredFrom() string { return c.view.Load().RestoredFrom }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -26,4 +27,14 @@ func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64, sin
 
 func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*store.Stack, *store.Writes)) error {
 	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.CommitLayers(ctx, fn) })
+}
+
+func (b backupLeaders) Exclude(ctx context.Context, list archive.List) error {
+	for i, dids := range [][]string{list.Erased, list.Untracked, list.Blocked} {
+		if err := b.n.order(ctx, []shard.Order{shard.Erase, shard.Untrack, shard.Hide}[i], dids); err != nil {
+			return err
+		}
+	}
+	_, err := b.n.OrderHosts(ctx, list.BlockedHosts, true)
+	return err
 }

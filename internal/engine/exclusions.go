@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/erasure"
@@ -30,7 +31,19 @@ func (n *Node) lastingOrder(ctx context.Context, order shard.Order, dids []strin
 	if err := n.order(ctx, order, dids); err != nil {
 		return err
 	}
+	return n.saveOrders(ctx, dids)
+}
+
+func (n *Node) saveOrders(ctx context.Context, dids []string) error {
 	return n.backups.SaveOrders(ctx, slices.Collect(maps.Keys(cluster.ByShard(n.cluster, dids, func(did string) string { return did })))...)
+}
+
+// liftingOrder first lets the shards repeat any orders that they have lost, which would otherwise undo this one.
+func (n *Node) liftingOrder(ctx context.Context, order shard.Order, dids []string) error {
+	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_ = n.saveOrders(brief, dids) // A dead store must not block the order, and is reported after it.
+	return n.lastingOrder(ctx, order, dids)
 }
 
 // Erase deletes accounts with all that is held of them, and ignores them until Unerase. Apps get a purge with the
@@ -54,7 +67,7 @@ func (n *Node) Unerase(ctx context.Context, dids []string) error {
 			return fmt.Errorf("%w: the erasure of %s is under way, and waits for %s", ErrInvalid, did, report.WaitingFor)
 		}
 	}
-	return n.lastingOrder(ctx, shard.Unerase, dids)
+	return n.liftingOrder(ctx, shard.Unerase, dids)
 }
 
 // Hide gives accounts the status "blocked" until Unhide, whatever their hosts say.
@@ -64,7 +77,7 @@ func (n *Node) Hide(ctx context.Context, dids []string) error {
 
 // Unhide undoes Hide.
 func (n *Node) Unhide(ctx context.Context, dids []string) error {
-	return n.lastingOrder(ctx, shard.Unhide, dids)
+	return n.liftingOrder(ctx, shard.Unhide, dids)
 }
 
 // Exclude adds to what is ruled out. It does nothing if any entry is invalid, and repeats are harmless.

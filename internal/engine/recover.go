@@ -13,15 +13,16 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// A recovered shard counts as whole once the hosts' sweeps have had their time, and few of its repos wait for a fetch.
+// A recovered shard counts as whole once the hosts' sweeps have had their time, those of the largest have ended, and few of its repos wait for a fetch.
 const (
 	refillAtLeast = 10 * time.Minute
+	sweptHosts    = 100
 	refilledShare = 1000
 )
 
@@ -35,6 +36,8 @@ type Recovery struct {
 	Exclusions *query.Exclusions `json:"exclusions,omitempty"`
 	// Confirmed carries it out. Otherwise it is only described.
 	Confirmed bool `json:"confirmed,omitempty"`
+	// AcceptPartial does nothing but take the refilling shards for whole.
+	AcceptPartial bool `json:"accept_partial,omitempty"`
 }
 
 // RecoveryReport says what a recovery does, or would do.
@@ -71,6 +74,9 @@ func (n *Node) Recover(ctx context.Context, order Recovery) (RecoveryReport, err
 }
 
 func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryReport, _ error) {
+	if order.AcceptPartial {
+		return report, n.endRefill(ctx, n.Refilling()...)
+	}
 	plan, err := n.cluster.PlanRecovery(ctx, order.Lost)
 	if err != nil {
 		return report, err
@@ -100,10 +106,52 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	} else if err := n.backups.Fork(ctx, plan.Forks, from); err != nil {
 		return report, err
 	}
-	if err = n.openShards(ctx, list); err == nil {
-		n.introduce() // An empty shard lacks the repos of --dids.
+	if err := n.openShards(ctx, list); err != nil {
+		return report, err
 	}
-	return report, err
+	n.introduce() // An empty shard lacks the repos of --dids.
+	return report, n.dropRevived(ctx)
+}
+
+// Refilling returns the recovered shards that still lack much that the hosts have.
+func (n *Node) Refilling() (shards []int) {
+	for s := range n.Shards() {
+		if n.cluster.Recovered(s).Refilling {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+func (n *Node) endRefill(ctx context.Context, shards ...int) error {
+	ended := map[int]cluster.Recovered{}
+	for _, s := range shards {
+		r := n.cluster.Recovered(s)
+		r.Refilling = false
+		ended[s] = r
+	}
+	return n.cluster.EndRecovery(ctx, ended)
+}
+
+// dropRevived drops the consumers that only a backup had.
+func (n *Node) dropRevived(ctx context.Context) error {
+	old := n.Refilling()
+	if len(old) == 0 || len(old) == n.Shards() {
+		return nil
+	}
+	shards, err := n.calls.consumers.CallAll(ctx, none{})
+	current := map[string]bool{}
+	for s, consumers := range shards {
+		for _, c := range consumers {
+			current[c.Name] = current[c.Name] || !slices.Contains(old, s)
+		}
+	}
+	for name, isCurrent := range current {
+		if !isCurrent {
+			err = errors.Join(err, n.DropConsumer(ctx, name))
+		}
+	}
+	return err
 }
 
 // backupFor returns nil if none is needed. It marks the forks whose copies are older than the backup as having none.
@@ -165,18 +213,17 @@ func (n *Node) openShards(ctx context.Context, list query.Exclusions) error {
 	if len(shards) == 0 {
 		return nil
 	}
-	for i, dids := range [][]string{list.Erased, list.Untracked, list.Blocked} {
-		dids = slices.DeleteFunc(dids, func(did string) bool { return shards[n.cluster.ShardOf(did)].At == 0 })
-		if err := n.order(ctx, []shard.Order{shard.Erase, shard.Untrack, shard.Hide}[i], dids); err != nil {
-			return err
-		}
+	for _, dids := range []*[]string{&list.Erased, &list.Untracked, &list.Blocked} {
+		*dids = slices.DeleteFunc(*dids, func(did string) bool { return shards[n.cluster.ShardOf(did)].At == 0 })
+	}
+	if shards[0].At == 0 {
+		list.BlockedHosts = nil
+	}
+	if err := (backupLeaders{n}).Exclude(ctx, archive.List(list)); err != nil {
+		return err
 	}
 	if first, closed := shards[0]; closed { // The others read the hidden hosts there.
-		names, err := n.hostNames(list.BlockedHosts)
-		if err == nil {
-			_, err = n.OrderHosts(ctx, names, true)
-		}
-		if err != nil {
+		if names, err := n.hostNames(list.BlockedHosts); err != nil {
 			return err
 		} else if err := n.openHiding(ctx, map[int]cluster.Recovered{0: first}, names); err != nil {
 			return err
@@ -204,14 +251,23 @@ func (n *Node) openHiding(ctx context.Context, shards map[int]cluster.Recovered,
 // awaitRefill runs on a shard's leader.
 func (n *Node) awaitRefill(ctx context.Context, shard int) {
 	for began := time.Now(); n.cluster.Recovered(shard).Refilling && syncx.Sleep(ctx, 5*time.Second); {
-		r := n.cluster.Recovered(shard)
-		if r.Closed {
+		if n.cluster.Recovered(shard).Closed {
 			began = time.Now()
 		}
-		h, err := n.local(shard).Header()
-		if waiting := h.Repos[store.Waiting] + h.Repos[store.Behind]; err == nil && time.Since(began) >= refillAtLeast && waiting*refilledShare <= h.Repos[store.InSync] {
-			r.Refilling = false
-			_ = n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{shard: r}) // It is tried again.
+		if time.Since(began) >= refillAtLeast && n.isRefilled(ctx, shard) {
+			_ = n.endRefill(ctx, shard) // It is tried again.
 		}
 	}
+}
+
+func (n *Node) isRefilled(ctx context.Context, shard int) bool {
+	recovered := time.UnixMicro(n.cluster.Recovered(shard).Date)
+	largest, err := n.hosts.Hosts(ctx, hosts.Query{Limit: sweptHosts})
+	if err != nil || !n.cfg.Chosen && slices.ContainsFunc(largest.Hosts, func(h hosts.HostStatus) bool {
+		return h.State != "unreachable" && h.State != "banned" && h.LastSweep.Before(recovered)
+	}) {
+		return false
+	}
+	h, err := n.local(shard).Header()
+	return err == nil && (h.Repos[store.Waiting]+h.Repos[store.Behind])*refilledShare <= h.Repos[store.InSync]
 }

@@ -87,7 +87,7 @@ func backupFailing(s *Status, raise raiser) {
 }
 
 func (out metricSink) backups(s *Status) {
-	if b := s.Backups(); b.AgeSeconds != 0 {
+	if b := s.Backups(); b.Newest != "" {
 		out.gauge("cluster_backup_age_seconds", "Time since the last finished backup began.", b.AgeSeconds)
 	}
 }

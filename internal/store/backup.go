@@ -58,9 +58,17 @@ func (s Shard) backupKey(note []byte) key {
 	return append(s.key(tagBackup), sum[:]...)
 }
 
+// NoteUpload records that a mark has been, or is about to be, stored outside the cluster.
+func (w *Writes) NoteUpload(mark string) { w.set(w.Shard.backupKey([]byte(mark)), nil) }
+
+// HasUploaded reports whether the shard's history leads through that.
+func (v View) HasUploaded(mark string) (bool, error) {
+	return v.get(v.Shard.backupKey([]byte(mark)), func([]byte) error { return nil })
+}
+
 // BackupBase reads the note of an earlier backup, and checks that the shard has come from the state in it.
 func (v View) BackupBase(note []byte) (*BackupNote, error) {
-	if found, err := v.get(v.Shard.backupKey(note), func([]byte) error { return nil }); err != nil {
+	if found, err := v.HasUploaded(string(note)); err != nil {
 		return nil, err
 	} else if !found {
 		return nil, ErrUnknownBase
@@ -143,7 +151,7 @@ func (b *Backup) tryToRead(copyID uint64) {
 }
 
 // Record lets the backup serve as a base. It goes through the log after the snapshot, so a shard that has it has all that the backup has.
-func (b *Backup) Record(w *Writes) { w.set(w.Shard.backupKey(b.noteRow), nil) }
+func (b *Backup) Record(w *Writes) { w.NoteUpload(string(b.noteRow)) }
 
 // ScanFunc passes the rows from lo up to hi to fn, in order, as batches of Sets.
 type ScanFunc func(lo, hi []byte, fn func(batch []byte) error) error

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +63,7 @@ func hoard(_ context.Context, c *app.Change, b *app.Batch) error {
 	return nil
 }
 
-var backupStories = []func(*archived){scheduleAndErasure, deadStore, interruptedBackups, damageAndSalvage}
+var backupStories = []func(*archived){scheduleAndErasure, deadStore, interruptedBackups, damageAndSalvage, lostOrders}
 
 func TestBackupsInABucket(t *testing.T) { playSeeds(t, "TestBackupsChild", len(backupStories)) }
 
@@ -439,4 +440,38 @@ func damageAndSalvage(a *archived) {
 	}
 	a.killAll()
 	require.Equal(t, want, a.found(folder))
+}
+
+func lostOrders(a *archived) {
+	t, second := a.t, new(membucket.Bucket)
+	a.cfg.Backups.To, a.cfg.Backups.Every = folder, time.Hour
+	a.cfg.Backups.Open = func(_ context.Context, address string) (bucket.Bucket, error) {
+		return pick(address == folder, a.bucket, second), nil
+	}
+	a.found("")
+	a.commit(0, time.Minute)
+	a.save()
+	var oldDisks []*memdisk.Disk
+	for _, cfg := range a.configs {
+		oldDisks = append(oldDisks, cfg.FS.(*memdisk.Disk).CrashClone(vfs.CrashCloneCfg{}))
+	}
+	list := query.Exclusions{Erased: a.did(0), Blocked: a.did(1), BlockedHosts: []string{"https://spam.example"}}
+	require.NoError(t, errors.Join(a.nodes[0].Exclude(a.ctx, list), a.nodes[0].Hide(a.ctx, a.did(2)), a.nodes[0].Unhide(a.ctx, a.did(2))))
+	for i, disk := range oldDisks {
+		a.configs[i].FS = disk
+	}
+	a.restartAll()
+	time.Sleep(20 * time.Second)
+	require.Equal(t, list, a.exclusions())
+
+	// The backup is restored twice, with another folder for the schedule.
+	a.killAll()
+	a.cfg.Backups.To = folder + "-2"
+	a.found(folder)
+	list.Untracked = a.did(3)
+	require.NoError(t, a.nodes[0].Untrack(a.ctx, list.Untracked))
+	a.killAll()
+	a.found(folder)
+	require.Equal(t, list, a.exclusions())
+	require.NoError(t, a.nodes[0].Hide(a.ctx, a.did(4)))
 }

@@ -56,8 +56,13 @@ func TestRecoveryChild(t *testing.T) {
 
 		consumer := a.follow()
 		defer func() { _ = consumer.stop() }()
+		for shard := range a.cfg.Shards {
+			_, err := node.OpenConsumer(a.ctx, shard, changelog.Opening{Name: "dropped"})
+			require.NoError(t, err)
+		}
 		time.Sleep(3 * time.Second)
 		a.save()
+		require.NoError(t, node.DropConsumer(a.ctx, "dropped"))
 		const excluded = 8
 		var list query.Exclusions
 		for i := range excluded {
@@ -122,6 +127,8 @@ func TestRecoveryChild(t *testing.T) {
 
 		want := a.commit(excluded, 10*time.Minute)
 		require.Equal(t, list, a.exclusions())
+		consumers, err := node.Consumers(a.ctx)
+		require.True(t, err == nil && len(consumers) == 1, "%+v %v", consumers, err)
 		for _, shard := range forked {
 			_, err := node.Reader("hoard").Log(a.ctx, shard, heads[shard], 1, 0)
 			require.ErrorIs(t, err, query.ErrLogGone)

@@ -68,8 +68,8 @@ func TestAListThatArrivesLateUndoesNoOrder(t *testing.T) {
 	want := List{Erased: []string{"did:web:a.example"}}
 	// A new leader, or the same one's next try, overtakes an upload.
 	for _, later := range [][2]uint64{{6, 1}, {5, 10}} {
-		require.NoError(t, a.PutList(ctx, c.ID, 0, 5, 9, func() (List, error) {
-			return List{}, a.PutList(ctx, c.ID, 0, later[0], later[1], func() (List, error) { return want, nil })
+		require.NoError(t, a.PutList(ctx, c.ID, 0, 5, 9, func(ShardList) (ShardList, error) {
+			return ShardList{}, a.PutList(ctx, c.ID, 0, later[0], later[1], func(last ShardList) (ShardList, error) { return ShardList{want, last.Mark + "+"}, nil })
 		}))
 		have, at, err := a.Exclusions(ctx, c.ID)
 		require.True(t, err == nil && !at.IsZero())

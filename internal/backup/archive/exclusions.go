@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ const clustersDir = "clusters/"
 // Cluster is one that writes to an archive.
 type Cluster struct {
 	ID           string        `json:"id"`
+	Origin       string        `json:"origin"`
 	Shards       int           `json:"shards"`
 	RestoredFrom string        `json:"restoredFrom,omitempty"`
 	Rewound      time.Duration `json:"rewound,omitempty"` // orders a mirror's clusters
@@ -28,20 +30,24 @@ type Cluster struct {
 }
 
 func (c *Cluster) key() string {
-	return fmt.Sprintf("%s%019d-%s%s", clustersDir, c.Rewound, c.ID, jsonSuffix)
+	return fmt.Sprintf("%s%019d-%s-%s%s", clustersDir, c.Rewound, c.Origin, c.ID, jsonSuffix)
 }
 
-func hasCluster(keys []string, id string) bool {
-	return slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, "-"+id+jsonSuffix) })
+// namesAny reports whether a key has one of some clusters as its own or as its origin.
+func namesAny(keys []string, clusters ...string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool {
+		named := strings.Split(strings.TrimSuffix(key, jsonSuffix), "-")
+		return slices.ContainsFunc(clusters, func(id string) bool { return id != "" && slices.Contains(named, id) })
+	})
 }
 
-// Claim succeeds if a cluster may write: the archive is new, or is its own, or was that of the cluster from which it was restored.
+// Claim succeeds if a cluster may write: the archive is new, or is its own, or was that of an earlier cluster of its mirror.
 func (a *Archive) Claim(ctx context.Context, c Cluster) error {
 	keys, err := bucket.Keys(ctx, a, clustersDir)
 	switch last := slices.Max(append(keys, "")); {
 	case err != nil || last == c.key():
 		return err
-	case len(keys) > 0 && !hasCluster(keys, c.ID) && !hasCluster(keys, c.RestoredFrom):
+	case len(keys) > 0 && !namesAny(keys, c.ID, c.RestoredFrom, c.Origin):
 		return fmt.Errorf("%s holds the backups of another mirror: give this one a folder of its own", a.Address)
 	case last > c.key():
 		return fmt.Errorf("%s has been taken over by a cluster that was restored later; if that is only a copy, give it a folder of its own, and delete the object %s", a.Address, last)
@@ -74,14 +80,56 @@ func (l *List) Add(other List) {
 	l.Blocked, l.BlockedHosts = append(l.Blocked, other.Blocked...), append(l.BlockedHosts, other.BlockedHosts...)
 }
 
+// Without returns the entries that another list lacks, whose own must be in order.
+func (l List) Without(other List) List {
+	without := func(names, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, found := slices.BinarySearch(others, name); return found })
+	}
+	return List{without(l.Erased, other.Erased), without(l.Untracked, other.Untracked), without(l.Blocked, other.Blocked), without(l.BlockedHosts, other.BlockedHosts)}
+}
+
+// Len counts the entries.
+func (l List) Len() int {
+	return len(l.Erased) + len(l.Untracked) + len(l.Blocked) + len(l.BlockedHosts)
+}
+
 func listsDir(cluster string) string { return "exclusions/" + cluster + "/" }
 
-// PutList replaces a shard's list with the one that read returns. read must confirm that this node leads the shard, in a Raft term.
+func listDir(cluster string, shard int) string {
+	return fmt.Sprintf("%s%04d/", listsDir(cluster), shard)
+}
+
+// ShardList is one shard's list.
+type ShardList struct {
+	List
+	// Mark went through the shard's log after the list was read. A shard that has it has lost none of these orders.
+	Mark string `json:"mark,omitempty"`
+}
+
+// lastList returns the shard's list of the latest cluster that has one. One that is damaged counts as empty.
+func (a *Archive) lastList(ctx context.Context, shard int, own []string) (last ShardList, err error) {
+	var clusters []string
+	if len(own) == 0 {
+		clusters, err = bucket.Keys(ctx, a, clustersDir)
+	}
+	for i := len(clusters) - 2; i >= 0 && len(own) == 0 && err == nil; i-- {
+		id := strings.TrimSuffix(clusters[i][strings.LastIndexByte(clusters[i], '-')+1:], jsonSuffix)
+		own, err = bucket.Keys(ctx, a, listDir(id, shard))
+	}
+	if len(own) > 0 {
+		if err = a.getJSON(ctx, slices.Max(own), &last); errors.Is(err, ErrDamaged) {
+			return ShardList{Mark: "damaged"}, nil
+		}
+	}
+	return last, err
+}
+
+// PutList replaces a shard's last list with the one that next returns, if that differs. next must confirm that this node leads the shard, in a Raft term.
 //
 // An upload that was given up may still arrive, so no list is written over another, and the highest name counts. A name is one above those that
 // were there before the lead was confirmed. The term, and a count of the leader's tries, order the lists that get the same number.
-func (a *Archive) PutList(ctx context.Context, cluster string, shard int, term, try uint64, read func() (List, error)) error {
-	dir := fmt.Sprintf("%s%04d/", listsDir(cluster), shard)
+func (a *Archive) PutList(ctx context.Context, cluster string, shard int, term, try uint64, next func(last ShardList) (ShardList, error)) error {
+	dir := listDir(cluster, shard)
 	old, err := bucket.Keys(ctx, a, dir)
 	if err != nil {
 		return err
@@ -92,8 +140,12 @@ func (a *Archive) PutList(ctx context.Context, cluster string, shard int, term, 
 		n, _ := strconv.ParseUint(digits, 10, 64) // A stray object counts for nothing.
 		number = max(number, n)
 	}
-	list, err := read()
+	last, err := a.lastList(ctx, shard, old)
 	if err != nil {
+		return err
+	}
+	list, err := next(last)
+	if err != nil || len(old) > 0 && reflect.DeepEqual(list, last) {
 		return err
 	} else if err := a.putJSON(ctx, fmt.Sprintf("%s%012d-%012d-%012d%s", dir, number+1, term, try, jsonSuffix), list); err != nil {
 		return err
@@ -101,11 +153,11 @@ func (a *Archive) PutList(ctx context.Context, cluster string, shard int, term, 
 	return a.Delete(ctx, old...)
 }
 
-// Exclusions returns the latest list of the mirror to which a cluster belongs, and a time at which it was complete.
+// Exclusions returns the latest list of the mirror to which some clusters belong, and a time at which it was complete.
 // That is zero if the archive never had the whole list.
-func (a *Archive) Exclusions(ctx context.Context, cluster string) (all List, at time.Time, _ error) {
+func (a *Archive) Exclusions(ctx context.Context, clusters ...string) (all List, at time.Time, _ error) {
 	keys, err := bucket.Keys(ctx, a, clustersDir)
-	if !hasCluster(keys, cluster) {
+	if !namesAny(keys, clusters...) {
 		return all, at, err
 	}
 	// A cluster that died before it had listed every shard adds to its predecessor's list.

@@ -65,6 +65,7 @@ func (a *Archive) Begun(ctx context.Context) (b Begun, err error) {
 type Manifest struct {
 	Format int `json:"format"`
 	Begun
+	Origin  string        `json:"origin"`
 	Ended   time.Time     `json:"ended"`
 	Apps    []string      `json:"apps,omitempty"`
 	Rewound time.Duration `json:"rewound,omitempty"`

@@ -27,9 +27,8 @@ const (
 type Part struct {
 	Dir   string    `json:"dir"`
 	Began time.Time `json:"began"`
-	// Erasures is how many of the shard's erasures, in that cluster, have left nothing in it.
-	Cluster  string `json:"cluster"`
-	Erasures uint32 `json:"erasures,omitempty"`
+	// Erased is the last of the shard's erasures that has left nothing in it.
+	Erased Erasure `json:"erased"`
 	// Applied is the last Raft entry in it.
 	Applied    uint64 `json:"applied"`
 	DataFormat int    `json:"dataFormat"`
@@ -145,13 +144,19 @@ func (a *Archive) Finished(ctx context.Context, stored Stored, id ID) (chain Cha
 	return nil, nil
 }
 
-// Predates reports whether a part may hold an account that a cluster erased under a number.
-func (p *Part) Predates(cluster string, erasure uint32) bool {
-	return p.Cluster != cluster || p.Erasures < erasure
+// Erasure is one by its number. A shard that has been wound back uses numbers again, in another history.
+type Erasure struct {
+	History string `json:"history"`
+	Number  uint32 `json:"number"`
+}
+
+// Predates reports whether a part may hold the account of an erasure.
+func (p *Part) Predates(e Erasure) bool {
+	return p.Erased.History != e.History || p.Erased.Number < e.Number
 }
 
 // Holds reports whether any object of a shard may hold such an account. Later backups know no fewer erasures, so the oldest decides.
-func (a *Archive) Holds(ctx context.Context, shard int, cluster string, erasure uint32) (bool, error) {
+func (a *Archive) Holds(ctx context.Context, shard int, e Erasure) (bool, error) {
 	var cleared string
 	for object, err := range a.List(ctx, shardDir(shard)) {
 		dir := path.Dir(object.Key)
@@ -166,7 +171,7 @@ func (a *Archive) Holds(ctx context.Context, shard int, cluster string, erasure 
 		case object.Key != dir+doneName:
 			return true, nil
 		}
-		if err := a.getJSON(ctx, object.Key, &chain); err != nil || len(chain) == 0 || chain.Last().Predates(cluster, erasure) {
+		if err := a.getJSON(ctx, object.Key, &chain); err != nil || len(chain) == 0 || chain.Last().Predates(e) {
 			return true, err
 		}
 		cleared = dir
