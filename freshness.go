@@ -20,7 +20,7 @@ type Freshness struct {
 	BehindSeconds float64 `json:"behind_s"`
 	// DroppedHosts are the largest ten of those whose commits no relay brings. The mirror reads their own streams, if it can.
 	DroppedHosts []string `json:"dropped_hosts,omitempty"`
-	// Live is set if a new event has come in the last 15 s, the stream is neither late nor stalled, and at most 1% of the active repos are overdue.
+	// Live is set if a new event has come in the last 15 s, the stream is neither late nor stalled, and at most 1% of the active repos are overdue or seem to lack commits.
 	Live bool `json:"live"`
 	// Changing is set while a change of the mirror's collections is under way, so that repos lack records or have too many.
 	Changing bool `json:"changing"`

@@ -25,6 +25,11 @@ Age comes from the date in a revision, so nothing is stored, and it outlasts a f
 
 Active repos are counted in a bitmap of 1 MB for all shards, by the day. The count is kept in the header, or a restart would shrink the 1% to nearly nothing. Its first CBOR key was also another field's, and the library then drops both in silence.
 
+## Repos that nobody knows to be behind
+
+An independent test left 13% of the active repos stale for minutes with no alert. Their host's commits were not relayed, its own stream was stuck or it still had a trickle, and its listing took minutes. Each repo that the listing found was repaired in 3 s, so one was behind at a time.
+Counting only what is known was the wrong model. A listing is a sample: its finds a second, times its length, estimate the whole host. Finds fade over 30 s, so the alert also lingers for up to two minutes after a gap has been repaired.
+
 ## Lag
 
 A waiting commit is timed when it applies, or after a minute, which is the histogram's last bound. That alone would show nothing for a minute, so a second counter takes commits as they pass 5 s.

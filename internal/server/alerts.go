@@ -106,6 +106,7 @@ var rules = []struct {
 				"node %s is without %s: %s", name, stream.URL, whyDown(stream))
 		}
 	})},
+	{"CommitsMissed", Warning, checkCommitsMissed},
 	{"HostsDropped", Warning, checkHostsDropped},
 	{"RelaySilent", Warning, checkRelaySilent},
 	{"RelayLate", Warning, checkRelayLate},

@@ -115,6 +115,7 @@ func (out metricSink) staleness(s *Staleness) {
 	out.gauge("cluster_active_repos", "Repos that have committed in about the last day.", float64(s.Active))
 	out.gauge("cluster_waiting_commits", "Commits that wait for a repair, a key or an app.", float64(s.WaitingCommits))
 	out.gauge("cluster_behind_seconds", "How far the furthest active repo is behind.", s.OldestSeconds)
+	out.gauge("cluster_unstreamed_repos", "Estimate of the repos that lack commits which no stream has brought.", float64(s.Unstreamed))
 	out.gauge("cluster_hosts_dropped", "Hosts whose commits the relays do not bring.", float64(s.Dropped.Total))
 	for _, h := range s.Dropped.Largest {
 		out.gauge("cluster_dropped_host_repos", "Repos of each of the largest of them.", float64(h.Repos), "host", h.Host)

@@ -32,6 +32,9 @@ type Staleness struct {
 	// Why has the main cause of the overdue repos in words.
 	Why     string       `json:"why,omitempty"`
 	Dropped DroppedHosts `json:"dropped_hosts"`
+	// Unstreamed estimates, from what listings find, how many repos lack commits that no stream has brought. UnstreamedHost has the most.
+	Unstreamed     int64  `json:"unstreamed"`
+	UnstreamedHost string `json:"unstreamed_host,omitempty"`
 
 	// strandedShare is the part of the pending repos whose hosts are unreachable.
 	strandedShare float64
@@ -54,15 +57,34 @@ func (s *Server) Staleness(ctx context.Context) (Staleness, error) {
 		onTime = onTime && n.StreamLateSeconds <= promisedLag && n.OldestSeconds <= stallAfter
 	}
 	sum := Staleness{Report: staleness.Sum(reports), Dropped: droppedBy(nodes)}
-	sum.Live = onTime && flowing && !sum.Stale()
-	names := slices.Collect(maps.Keys(unloaded))
+	names := slices.AppendSeq(slices.Collect(maps.Keys(unloaded)), maps.Keys(sum.Finds))
 	for _, g := range sum.Groups {
 		names = append(names, g.Host)
 	}
 	described, err := s.node.Hosts().Describe(ctx, names)
 	sum.strandedShare = unloaded.Share(func(host string) bool { return described[host].Error != "" })
 	sum.Why = whyOverdue(sum.Report, described)
+	sum.estimateUnstreamed(described)
+	sum.Live = onTime && flowing && !sum.Stale() && !sum.manyUnstreamed()
 	return sum, err
+}
+
+func (s *Staleness) estimateUnstreamed(described map[string]hosts.HostStatus) {
+	var most int64
+	for host, finds := range s.Finds {
+		repos := staleness.EstimateUnstreamed(finds, wholeSeconds(described[host].SweepSeconds))
+		if s.Unstreamed += repos; repos > most {
+			most, s.UnstreamedHost = repos, host
+		}
+	}
+}
+
+func (s *Staleness) manyUnstreamed() bool { return 100*s.Unstreamed > s.Active }
+
+func checkCommitsMissed(s *Status, raise raiser) {
+	r := &s.Staleness
+	raise(r.manyUnstreamed(), "listings are finding commits that no stream has brought, at this rate in about %s repos, most of them on %s",
+		humanize.Comma(r.Unstreamed), r.UnstreamedHost)
 }
 
 func whyOverdue(r staleness.Report, described map[string]hosts.HostStatus) string {

@@ -46,7 +46,7 @@ func (l *Leader) watchStaleness(h *store.Header) {
 func (l *Leader) Staleness() *Staleness { return l.staleness.latest.Load() }
 
 func (r *repo) standing() staleness.Standing {
-	standing := staleness.Standing{Cause: staleness.CauseOf(&r.State), Host: r.Host, Waiting: r.Inbox}
+	standing := staleness.Standing{Cause: staleness.CauseOf(&r.State), Host: r.Host, Waiting: r.Inbox, Fetch: r.Behind}
 	if r.Loaded() {
 		standing.Rev = r.Rev
 	}

@@ -38,6 +38,8 @@ type Report struct {
 	// Causes divides up Overdue, and Groups has its largest parts.
 	Causes map[Cause]int64 `json:"causes,omitempty"`
 	Groups []Group         `json:"groups,omitempty"`
+	// Finds has the hosts whose listings have lately shown the most commits that no stream brought.
+	Finds HostSample `json:"-" cbor:"finds,omitempty"`
 }
 
 // Group is the overdue repos of one host that have one cause.
@@ -53,16 +55,17 @@ func (r *Report) Stale() bool { return 100*r.Overdue > r.Active }
 
 // Sum adds up reports of different shards.
 func Sum(reports []Report) (sum Report) {
-	sum.Causes = map[Cause]int64{}
+	sum.Causes, sum.Finds = map[Cause]int64{}, HostSample{}
 	for _, r := range reports {
 		sum.Active, sum.Behind, sum.Overdue = sum.Active+r.Active, sum.Behind+r.Behind, sum.Overdue+r.Overdue
 		sum.WaitingCommits, sum.OldestSeconds = sum.WaitingCommits+r.WaitingCommits, max(sum.OldestSeconds, r.OldestSeconds)
 		sum.Groups = append(sum.Groups, r.Groups...)
+		sum.Finds.Add(r.Finds)
 		for cause, n := range r.Causes {
 			sum.Causes[cause] += n
 		}
 	}
-	sum.Groups = largest(sum.Groups)
+	sum.Groups, sum.Finds = largest(sum.Groups), sum.Finds.largest(hostsWithFinds)
 	return sum
 }
 
@@ -96,6 +99,16 @@ func (s HostSample) Cut(n int, salt string) HostSample {
 	kept := make(HostSample, n)
 	for _, host := range hosts[:n] {
 		kept[host] = max(s[host], priority[hosts[n]])
+	}
+	return kept
+}
+
+// largest returns a copy with only the n highest counts.
+func (s HostSample) largest(n int) HostSample {
+	hosts := slices.SortedFunc(maps.Keys(s), func(a, b string) int { return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a, b)) })
+	kept := HostSample{}
+	for _, host := range hosts[:min(n, len(hosts))] {
+		kept[host] = s[host]
 	}
 	return kept
 }

@@ -26,6 +26,8 @@ type Standing struct {
 	Waiting int64   // commits that are kept for it
 	// Lacks is the date of a commit that it lacks, if that is known.
 	Lacks time.Time
+	// Fetch says that the stream has had its chance to bring that.
+	Fetch bool
 }
 
 // Lag takes the waits of commits that could not be applied as they came.
@@ -46,6 +48,9 @@ type Tracker struct {
 	// behind has one repo in 2^level, chosen by hash.
 	level  int
 	behind map[string]*wait
+
+	finds   HostSample
+	fadedAt time.Time
 }
 
 // wait is one repo's time behind.
@@ -67,7 +72,7 @@ type arrivals struct {
 
 // NewTracker returns a tracker for one of so many shards. active is the last leader's count, and behind about how many repos are to be recalled.
 func NewTracker(shards int, active, behind int64, lag Lag, now time.Time) *Tracker {
-	t := &Tracker{lag: lag, limit: max(trackedRepos/shards, 64), behind: map[string]*wait{}}
+	t := &Tracker{lag: lag, limit: max(trackedRepos/shards, 64), behind: map[string]*wait{}, finds: HostSample{}, fadedAt: now}
 	t.level = t.levelFor(behind)
 	t.active.words, t.active.began, t.active.before = make([]atomic.Uint64, max(activeWords/shards, 64)), now, active
 	return t
@@ -98,6 +103,9 @@ func (t *Tracker) Note(did string, was, is Standing, now time.Time) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if is.Cause == Unstreamed && is.Fetch && !was.Fetch {
+		t.finds[is.Host]++
+	}
 	if !t.followsLocked(did) {
 		return
 	}
@@ -211,6 +219,9 @@ func (t *Tracker) Report(now time.Time) Report {
 			r.Causes[w.Cause] += weight
 			r.Groups = append(r.Groups, Group{w.Host, w.Cause, weight, age.Seconds()})
 		}
+	}
+	if t.finds, t.fadedAt = faded(t.finds, now.Sub(t.fadedAt)), now; len(t.finds) > 0 {
+		r.Finds = maps.Clone(t.finds)
 	}
 	r.Active, r.Groups = max(t.active.count(now), r.Overdue), largest(r.Groups)
 	return r

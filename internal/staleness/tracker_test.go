@@ -40,7 +40,7 @@ func TestEachWaitingCommitIsTimedOnce(t *testing.T) {
 	tracker.Note("a", waiting(1), waiting(3), at(30))
 	require.Zero(t, tracker.Report(at(31)).Overdue)
 	require.EqualValues(t, 1, lag.late)
-	require.Equal(t, Report{2, 1, 3, 1, 61, map[Cause]int64{Gap: 1}, []Group{{"a", Gap, 1, 61}}}, tracker.Report(at(61)))
+	require.Equal(t, Report{2, 1, 3, 1, 61, map[Cause]int64{Gap: 1}, []Group{{"a", Gap, 1, 61}}, nil}, tracker.Report(at(61)))
 	tracker.Note("a", waiting(3), repaired, at(70))
 	require.Equal(t, &lags{map[time.Duration]int64{61 * time.Second: 1, 40 * time.Second: 2}, 3}, lag)
 	require.Zero(t, tracker.Report(at(71)).Behind)
@@ -111,4 +111,18 @@ func BenchmarkTracker(b *testing.B) {
 			tracker.Note("did:plc:ewvi7nxzyoun6zhxrhs64oiz", inStep, repaired, at(0))
 		}
 	})
+}
+
+func TestASlowListingsFindsStandForTheReposThatItHasYetToRead(t *testing.T) {
+	tracker, _ := newTracker()
+	found, listing := Standing{Cause: Unstreamed, Host: "a", Rev: 1, Fetch: true}, 20*time.Minute
+	var estimate int64
+	for second := range 120 {
+		tracker.Note(did(second), inStep, found, at(second))
+		tracker.Note(did(second), found, repaired, at(second))
+		estimate = EstimateUnstreamed(tracker.Report(at(second)).Finds["a"], listing)
+		require.Equal(t, second >= 2, estimate > 0)
+	}
+	require.InEpsilon(t, listing.Seconds(), estimate, 0.05)
+	require.Empty(t, tracker.Report(at(400)).Finds)
 }

@@ -21,6 +21,7 @@ func TestDeadHostSeeds(t *testing.T)     { playSeeds(t, "TestDeadHostChild", 1) 
 func TestFailingRelaySeeds(t *testing.T) { playUnlessShort(t, "TestFailingRelayChild") }
 func TestOldGapSeeds(t *testing.T)       { playSeeds(t, "TestOldGapChild", 1) }
 func TestNamedDropSeeds(t *testing.T)    { playSeeds(t, "TestNamedDropChild", 1) }
+func TestUnstreamedSeeds(t *testing.T)   { playSeeds(t, "TestUnstreamedChild", 1) }
 func TestOverdueSeeds(t *testing.T)      { playUnlessShort(t, "TestOverdueChild") }
 
 func playUnlessShort(t *testing.T, test string) {
@@ -208,6 +209,24 @@ func TestNamedDropChild(t *testing.T) {
 		host := w.world.Hosts()[3].URL
 		require.Contains(t, w.awaitAlert("HostsDropped", 30*time.Second), host+", whose own stream is read")
 		require.Equal(t, []string{host}, w.freshness().DroppedHosts)
+		w.awaitHealth()
+	})
+}
+
+// TestUnstreamedChild loses the last commit of all of a host's repos but one, which keeps the host from looking dropped.
+func TestUnstreamedChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		w := startWatched(ctx, t, 1, false)
+		w.awaitHealth()
+		w.stopTraffic()
+		time.Sleep(time.Second)
+		repos := slices.DeleteFunc(w.repos(), func(r sim.Repo) bool { return r.State().Host != 0 })
+		w.inject(sim.Fault{Kind: "commits", Count: 1200, For: 600 * second}, repos[0])
+		for _, repo := range repos[1:] {
+			w.inject(sim.Fault{Kind: "lose-last"}, repo)
+		}
+		require.Contains(t, w.awaitAlert("CommitsMissed", 90*time.Second), w.world.Hosts()[0].URL)
+		require.False(t, w.freshness().Live)
 		w.awaitHealth()
 	})
 }

@@ -97,7 +97,7 @@ function showActivity(s, history) {
 function whyNotLive(s) {
   /** @type {(...names: string[]) => boolean} */
   const raised = (...names) => s.alerts.some((a) => names.includes(a.name));
-  if (raised("Stalled", "Lagging", "StreamLate", "ReposBehind")) return "behind";
+  if (raised("Stalled", "Lagging", "StreamLate", "ReposBehind", "CommitsMissed")) return "behind";
   return raised("StreamDown", "RelaySilent") && !s.now.commits_per_s ? "not live" : undefined;
 }
 
