@@ -27,3 +27,4 @@ So they cost 0.03 cores, and stay: they are what makes a node that is cut off fa
 
 Repos are sent in load order, and states lie in DID order. In one shard with a cache of 8 MB, a read took 3.7 µs among 10,000 states, and 13.1 µs among 600,000.
 Sorting 64 at a time gave 12.1 µs, 1,024 gave 10.2, and all of them 3.6. Only a whole shard in DID order would help, and grants cannot follow that order.
+By arithmetic the growth is 9.4 µs a repo, or six minutes of one core for 40M. Their 70 billion records take 19 hours of one connection, so it matters only to a consumer with a narrow filter.
