@@ -37,6 +37,9 @@ only once a busy host's own stream has brought live commits for 3 s that no rela
 A ban stops a host's flow just as a drop does, and the relay's list of hosts is read only once a minute. So the relays are asked about the host first.
 A takedown can stop it too. The shard says which of the stream's commits a relay should have brought, and a hidden account's do not count.
 
+A relay may also bring only some of a host's accounts, as when the host is over its quota there. No flow stops then, and the newest revisions agree. I had left that to the sweeps, and an independent test
+found 13% of the active repos stale with no alert. So three lost commits start a comparison of the two counts. It begins at the present, since a replay of the big host for each false alarm would be dear.
+
 **Ending** compares revisions, which both streams have from the host's clock. A relay that has returned brings old commits first, and a quiet host would seem to be carried
 while its next commit is still minutes down the backlog. So nothing ends while the relays' commits are over 5 s old.
 

@@ -45,7 +45,7 @@ func (h *Host) Subscribers() int {
 	return len(h.stream.consumers)
 }
 
-// hostStreamKinds are the faults of hosts' own streams. None reaches a relay.
+// hostStreamKinds are the faults of hosts' own streams, and of what only those carry.
 var hostStreamKinds = map[string]kind{
 	"stream-disconnect": {host: func(_ *Network, f *fault, h *Host) { h.stream.interrupt(f) }},
 	"stream-stall":      {host: func(_ *Network, f *fault, h *Host) { h.stream.interrupt(f) }},
@@ -62,6 +62,10 @@ var hostStreamKinds = map[string]kind{
 		})
 	}},
 	"stream-flood":   {host: func(n *Network, f *fault, h *Host) { f.pending.Go(func() { n.flood(f, h) }) }},
+	"repo-mute": {repo: func(n *Network, f *fault, a *account) {
+		a.muted = f
+		n.undoLocked(f, a, func() { a.muted = nil })
+	}},
 	"stream-slander": {repo: (*Network).slander},
 	"stream-former": {repo: func(n *Network, f *fault, a *account) {
 		if a.former != nil {

@@ -120,12 +120,26 @@ func (in *frameReader) next(ctx context.Context) (err error) {
 		if err := in.large.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer func() { in.buf = bytes.Buffer{} }()
-		trickling := time.AfterFunc(in.time.dead, func() { in.ws.Close() })
 		defer in.large.Release(1)
-		defer trickling.Stop()
+		defer func() { in.buf = bytes.Buffer{} }()
+		var cancel func()
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		go in.giveWay(ctx, cancel)
 	}
 	return in.pass(ctx, in.fill(verify.MaxFrameBytes+1))
+}
+
+// giveWay ends a connection that is slow over a large frame while no other may begin one.
+func (in *frameReader) giveWay(ctx context.Context, cancel func()) {
+	for syncx.Sleep(ctx, in.time.progress) {
+		if !in.large.TryAcquire(1) {
+			cancel()
+			in.ws.Close()
+			return
+		}
+		in.large.Release(1)
+	}
 }
 
 // fill reads the message until the buffer has so many bytes.

@@ -51,6 +51,7 @@ type host struct {
 	missed   Missed
 	missedAt time.Time
 	misses   int       // since any stream last brought a commit
+	thinning
 	endedAt  time.Time // when its stream last did
 	wasQuiet bool      // and whether it had shown nothing
 }
@@ -82,7 +83,7 @@ func (d *decider) hear(r Report, now time.Time) {
 	for name, c := range r.Relayed {
 		h := d.host(name)
 		h.add(c, now)
-		h.misses = 0
+		h.misses, h.relayed = 0, h.relayed+c.Commits
 		if d.all.add(c, now); !atp.IsCounter(c.Newest) {
 			dated = append(dated, c.Newest)
 		}
@@ -98,6 +99,8 @@ func (d *decider) hear(r Report, now time.Time) {
 			if st := d.streams[name]; st != nil {
 				st.missed.Store(true)
 			}
+		} else {
+			h.lose(m, d.Date())
 		}
 	}
 	for _, name := range r.Replaying {
@@ -153,6 +156,8 @@ type candidate struct {
 	from  Saved // if it is inherited
 	// sure says that commits are missing or cannot come, and not only that none has been heard.
 	sure bool
+	// thin says that the relays bring some of its commits, and may be losing others.
+	thin bool
 }
 
 func (d *decider) wanted(now time.Time) (wanted []candidate) {
@@ -180,9 +185,10 @@ func (d *decider) wanted(now time.Time) (wanted []candidate) {
 		if !stopped && !sure && now.Sub(h.heardAt) > forgetAfter && now.Sub(h.endedAt) > retryAfter && d.streams[name] == nil {
 			delete(d.hosts, name)
 		}
-		if o := owners[h.shard]; (stopped || sure) && o != nil && o.ctx.Err() == nil && d.streams[name] == nil {
+		thin := !stopped && !sure && h.lost >= manyMisses && now.Sub(h.endedAt) >= quietAfter
+		if o := owners[h.shard]; (stopped || sure || thin) && o != nil && o.ctx.Err() == nil && d.streams[name] == nil {
 			if repos, ok := d.Hosts.Streamable(name); ok {
-				wanted = append(wanted, candidate{name, o, size{max(h.rate(), from.Usual), repos}, from, sure})
+				wanted = append(wanted, candidate{name, o, size{max(h.rate(), from.Usual), repos}, from, sure || thin, thin})
 			}
 		}
 	}
@@ -212,6 +218,9 @@ func (d *decider) start(ctx context.Context, c candidate, now time.Time) {
 		from.Date = d.lostAt(c, now).Add(-replayMargin).UnixMilli()
 	}
 	st := newStream(d.Service, c, from)
+	if c.thin {
+		st.comparison = d.host(c.name).compare(d.Date(), now)
+	}
 	st.mayBeBanned = d.workedAt.Equal(now) && !d.outageAt.Equal(now) && c.from.Seq == 0
 	d.mu.Lock()
 	d.streams[c.name] = st
@@ -224,6 +233,8 @@ func (d *decider) start(ctx context.Context, c candidate, now time.Time) {
 func (d *decider) lostAt(c candidate, now time.Time) time.Time {
 	h, date := d.host(c.name), d.Date()
 	switch streamed := c.owner.StreamedTo(); {
+	case c.thin:
+		return date // Nothing tells when it began.
 	case !h.heardAt.IsZero() && atp.IsCounter(h.newest):
 		return date.Add(h.heardAt.Sub(now) - lateAfter)
 	case !h.heardAt.IsZero():
@@ -251,12 +262,13 @@ func (d *decider) tend(st *stream, now time.Time) {
 		h.misses = 0
 	}
 	unread := (h.misses >= manyMisses || h.misses > 0 && state.failure != "") && now.Sub(h.missedAt) < droppedFor
-	if relaysFail || unread || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
+	comparing, thin := st.comparison.step(state.commits, h.relayed, now)
+	if relaysFail || unread || comparing || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
 		st.neededAt = now
 	}
 
 	lacking := state.fresh && now.Sub(st.evenAt) >= droppedAfter && now.Sub(state.newsAt) < droppedFor || unread
-	dropped := lacking && !relaysFail && now.Sub(h.heardAt) >= droppedAfter && d.workedAt.Equal(now)
+	dropped := (thin || lacking && now.Sub(h.heardAt) >= droppedAfter) && !relaysFail && d.workedAt.Equal(now)
 	if !st.dropped.Swap(dropped) && dropped {
 		d.Logger.Warn("the relays do not bring a host's commits", "host", st.host, "reading_its_stream", state.connected)
 	}
@@ -266,7 +278,7 @@ func (d *decider) tend(st *stream, now time.Time) {
 		h.endedAt = time.Time{}
 	} else if now.Sub(st.neededAt) >= endAfter || carried && state.listening && !st.sure.Load() {
 		d.end(st, now)
-		if h.wasQuiet = !state.fresh && st.sure.Load() && now.Sub(d.outageAt) > retryAfter; state.fresh {
+		if h.wasQuiet = !state.fresh && st.sure.Load() && st.comparison == nil && now.Sub(d.outageAt) > retryAfter; state.fresh {
 			h.falseAlarms = 0
 		} else if !st.sure.Load() {
 			h.falseAlarms++

@@ -218,6 +218,19 @@ var hostStreamStories = []relayStory{
 		require.Equal(r.t, []int{1, 1, 1}, r.subscribers())
 		r.requireNoRepair(time.Second)
 	}},
+	{"the relay brings only one of a host's accounts", 1, threeHosts, func(r *relayRun) {
+		for _, repo := range r.on(1)[1:] {
+			r.inject(sim.Fault{Kind: "repo-mute", For: 2 * minute}, repo)
+		}
+		for range 12 {
+			r.commitFor(time.Second, r.on(1))
+			r.commitFor(9*time.Second, r.on(1)[:1])
+		}
+		require.Equal(r.t, []int{0, 1, 0}, r.subscribers())
+		r.awaitTruth(r.ctx, 0, r.all, "the commits")
+		r.commitFor(130*time.Second, r.on(1)[:1])
+		require.Equal(r.t, []int{0, 0, 0}, r.subscribers())
+	}},
 	retiredWebKey("relay-down", "migrate", "stream-former"),
 	retiredWebKey("relay-silence", "migrate", "stream-former"),
 	retiredWebKey("host-mute", "rotate-key", "forge-retired"),
