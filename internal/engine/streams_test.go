@@ -123,22 +123,15 @@ func TestASlowReaderHandsOverOnlyToANodeThatIsFaster(t *testing.T) {
 	defer playing.Wait()
 	defer cancel()
 	playing.Go(func() { _ = w.net.Play(ctx) })
-	var reader *world
-	var src stream
-	w.eventually(func() error {
-		reader = w.awaitReader(nodes)
-		for i, link := range links {
-			if link.SetLimit(10 << 10); nodes[i] == reader {
-				link.SetLimit(40 << 10)
-			}
+	reader := w.awaitReader(nodes)
+	for i, link := range links {
+		if link.SetLimit(10 << 10); nodes[i] == reader {
+			link.SetLimit(40 << 10)
 		}
-		src = reader.node.streams[0]
-		require.False(t, reader.node.offerStream(src.Router, src.Origin, 0))
-		if !reader.node.frames.Mine(0) { // On a busy machine it may have found itself unfit, and then it has tried nobody.
-			return errors.New("the reader has changed")
-		}
-		return nil
-	})
+	}
+	src := reader.node.streams[0]
+	require.False(t, reader.node.offerStream(src.Router, src.Origin, 0))
+	require.True(t, reader.node.frames.Mine(0))
 
 	// The last in line has the only wide link.
 	last := len(nodes) - 1
