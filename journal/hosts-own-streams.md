@@ -82,4 +82,5 @@ A second source does not reveal the few events that a relay skips in a replay. I
 - The limit on floods first charged only `#account` and `#identity` events, and my flood sent only those. With `#sync` events a host had 7,430 invented accounts stored in 20 s. Now it is under 700.
 - I first judged such a commit by the stricter rule for fetches. It waited for a lookup, which was then called off because the key was good by the usual rule. An independent test had a former host sign for a `did:web` 25 s after the move.
 - I took a host's highest revision for its latest. One account whose clock was three minutes fast made its dropped host seem carried, and hid a silent relay. Revisions are now capped at the present.
+- I told the budget of a stream's handshake with code of my own, which did not mark a web page as one. A parked host's page then passed for proof that its exports have a limit of their own, and a random run met two 429s.
 - I expected the relay's backlog, which is all repeats, to delay the hosts' live commits badly. After 60 s at 5,000 commits a second the worst took 1.1 s.

@@ -61,7 +61,7 @@ var hostStreamKinds = map[string]kind{
 			h.faults.remove(f)
 		})
 	}},
-	"stream-flood":   {host: func(n *Network, f *fault, h *Host) { f.pending.Go(func() { n.flood(f, h) }) }},
+	"stream-flood": {host: func(n *Network, f *fault, h *Host) { f.pending.Go(func() { n.flood(f, h) }) }},
 	"repo-mute": {repo: func(n *Network, f *fault, a *account) {
 		a.muted = f
 		n.undoLocked(f, a, func() { a.muted = nil })

@@ -96,7 +96,7 @@ func (s *Service) OpenStream(ctx context.Context, ws machine.WebSocket, target s
 	if resp == nil || resp.StatusCode >= http.StatusInternalServerError {
 		c.report(budget.Abandoned, budget.Headers{}, time.Since(sent))
 	} else {
-		c.report(outcomeOf(resp.StatusCode), budget.ParseHeaders(resp.Header, time.Now()), time.Since(sent))
+		c.report(outcomeOf(resp.StatusCode), headersOf(resp, time.Now()), time.Since(sent))
 	}
 	return conn, resp, err
 }

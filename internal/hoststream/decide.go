@@ -50,7 +50,7 @@ type host struct {
 	shard    int
 	missed   Missed
 	missedAt time.Time
-	misses   int       // since any stream last brought a commit
+	misses   int // since any stream last brought a commit
 	thinning
 	endedAt  time.Time // when its stream last did
 	wasQuiet bool      // and whether it had shown nothing

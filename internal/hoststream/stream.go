@@ -53,7 +53,7 @@ type stream struct {
 
 	// These belong to the decider: when the stream was last called for, and when the relays last had all that it has.
 	neededAt, evenAt time.Time
-	comparison *comparison // nil unless it was opened for one
+	comparison       *comparison // nil unless it was opened for one
 
 	// These belong to run.
 	endpoint *firehose.Endpoint
@@ -78,7 +78,7 @@ type state struct {
 	// newsAt is when Newest last rose, and liveAt when a commit last came live that its shard lacked. fresh says that any has.
 	newsAt, liveAt time.Time
 	fresh          bool
-	commits int // that a relay should have brought too
+	commits        int // that a relay should have brought too
 }
 
 func newStream(s *Service, c candidate, from Saved) *stream {

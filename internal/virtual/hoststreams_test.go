@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
@@ -230,6 +231,15 @@ var hostStreamStories = []relayStory{
 		r.awaitTruth(r.ctx, 0, r.all, "the commits")
 		r.commitFor(130*time.Second, r.on(1)[:1])
 		require.Equal(r.t, []int{0, 0, 0}, r.subscribers())
+	}},
+	{"a web page stands in for a host's stream", 1, sim.Config{Hosts: []sim.HostGroup{{Limits: sim.Limits{Limit: 3000}}}}, func(r *relayRun) {
+		r.fault(sim.Fault{Kind: "host-parked"})
+		r.fault(sim.Fault{Kind: "relay-down"})
+		time.Sleep(10 * time.Second)
+		require.NotZero(r.t, r.requests(0, "subscribeRepos"))
+		var status struct{ Hosts hosts.Summary }
+		require.NoError(r.t, r.call(r.ctx, 0, "/v1/status", nil, &status))
+		require.True(r.t, status.Hosts.Hosts[0].SharedLimit, "BROKEN: the host's one limit is spent twice")
 	}},
 	retiredWebKey("relay-down", "migrate", "stream-former"),
 	retiredWebKey("relay-silence", "migrate", "stream-former"),
