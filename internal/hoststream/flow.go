@@ -1,6 +1,7 @@
 package hoststream
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -11,6 +12,8 @@ import (
 const (
 	// maxHosts bounds each table of hosts. Only one with a loaded repo gets into any.
 	maxHosts = 1 << 16
+	// maxNamed is how many of a host's listed commits are watched at a time.
+	maxNamed = 8
 
 	// A flow has stopped once missedCommits were to be expected, and leastSilence has passed. By chance
 	// alone that happens once in three million commits. It is short of the 3 s that a listing waits for the stream.
@@ -39,13 +42,15 @@ type Count struct {
 type Missed struct {
 	Held  atp.Rev `cbor:"1,keyasint"`
 	Named atp.Rev `cbor:"2,keyasint"`
+	// Repos counts those in the report that have missed one.
+	Repos int `cbor:"3,keyasint"`
 }
 
 // Sightings is where a node's shards and the service meet. The zero value is ready.
 type Sightings struct {
 	mu      sync.Mutex
 	relayed map[string]Count
-	named   map[string]named
+	named   map[string][]named   // oldest first
 	awaited map[string]time.Time // until when
 }
 
@@ -68,8 +73,8 @@ func (s *Sightings) Relayed(host string, rev atp.Rev) {
 func (s *Sightings) Named(host string, m Missed, check func() (missing, mayCome bool)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, waiting := s.named[host]; !waiting {
-		put(&s.named, host, named{m, time.Now(), check})
+	if waiting := s.named[host]; len(waiting) < maxNamed {
+		put(&s.named, host, append(waiting, named{m, time.Now(), check}))
 	}
 }
 
@@ -96,11 +101,11 @@ func put[V any](table *map[string]V, host string, value V) {
 }
 
 func (s *Sightings) take(now time.Time) (r Report) {
-	due := map[string]named{}
+	due := map[string][]named{}
 	s.mu.Lock()
 	r.Relayed, s.relayed = s.relayed, nil
 	for host, n := range s.named {
-		if now.Sub(n.at) >= leastSilence {
+		if now.Sub(n[0].at) >= leastSilence {
 			due[host] = n
 		}
 	}
@@ -110,15 +115,21 @@ func (s *Sightings) take(now time.Time) (r Report) {
 		}
 	}
 	s.mu.Unlock()
-	for host, n := range due {
-		missing, mayCome := n.check()
-		if missing && mayCome {
-			continue
-		} else if missing {
-			put(&r.Missed, host, n.Missed)
+	for host, waiting := range due {
+		done := 0
+		for ; done < len(waiting) && now.Sub(waiting[done].at) >= leastSilence; done++ {
+			n := waiting[done]
+			if missing, mayCome := n.check(); missing && mayCome {
+				break
+			} else if missing {
+				earlier := r.Missed[host]
+				put(&r.Missed, host, Missed{min(n.Held, cmp.Or(earlier.Held, n.Held)), max(n.Named, earlier.Named), earlier.Repos + 1})
+			}
 		}
 		s.mu.Lock()
-		delete(s.named, host)
+		if s.named[host] = s.named[host][done:]; len(s.named[host]) == 0 {
+			delete(s.named, host)
+		}
 		s.mu.Unlock()
 	}
 	return r

@@ -17,7 +17,7 @@ func (t *thinning) lose(m Missed, date time.Time) {
 		t.since, t.lost = oldest, 0
 	}
 	if m.Named.Time().After(t.since) {
-		t.lost++
+		t.lost += m.Repos
 	}
 }
 
