@@ -25,8 +25,8 @@ func (r *relayRun) subscribers() (counts []int) {
 	return counts
 }
 
-func (r *relayRun) requests(host int, endpoint string) int {
-	return len(slices.DeleteFunc(r.world.Hosts()[host].Requests(), func(req sim.Request) bool { return req.Endpoint != endpoint }))
+func (r *relayRun) subscriptions(host int) int {
+	return len(slices.DeleteFunc(r.world.Hosts()[host].Requests(), func(req sim.Request) bool { return req.Endpoint != "subscribeRepos" }))
 }
 
 // requireLive has all repos commit for a while, and fails unless the mirror keeps within two seconds.
@@ -87,13 +87,13 @@ var hostStreamStories = []relayStory{
 		require.Equal(r.t, []int{0, 1, 0}, r.subscribers())
 		r.commitFor(15*time.Second, r.all)
 		require.Equal(r.t, []int{0, 0, 0}, r.subscribers())
-		require.Zero(r.t, r.requests(0, "subscribeRepos"))
+		require.Zero(r.t, r.subscriptions(0))
 		r.requireNoRepair(time.Second)
 	}},
 	{"hosts fall quiet, and the relay then drops one", 1, threeHosts, func(r *relayRun) {
 		time.Sleep(time.Minute)
 		require.Equal(r.t, []int{0, 0, 0}, r.subscribers())
-		require.Equal(r.t, 1, r.requests(1, "subscribeRepos"))
+		require.Equal(r.t, 1, r.subscriptions(1))
 		r.fault(sim.Fault{Kind: "host-mute", Host: "1"})
 		for round, patience := range []time.Duration{convergence, time.Second, convergence, time.Second} {
 			if round == 2 {
@@ -167,7 +167,7 @@ var hostStreamStories = []relayStory{
 		r.fault(sim.Fault{Kind: "relay-down"})
 		r.commitFor(12*time.Second, r.all)
 		require.Equal(r.t, []int{1, 0, 1}, r.subscribers())
-		require.Zero(r.t, r.requests(1, "subscribeRepos"))
+		require.Zero(r.t, r.subscriptions(1))
 	}},
 	{"a relay takes down a host's only busy account", 1, threeHosts, func(r *relayRun) {
 		r.inject(sim.Fault{Kind: "relay-hold"}, r.on(1)[0])
@@ -236,7 +236,7 @@ var hostStreamStories = []relayStory{
 		r.fault(sim.Fault{Kind: "host-parked"})
 		r.fault(sim.Fault{Kind: "relay-down"})
 		time.Sleep(10 * time.Second)
-		require.NotZero(r.t, r.requests(0, "subscribeRepos"))
+		require.NotZero(r.t, r.subscriptions(0))
 		var status struct{ Hosts hosts.Summary }
 		require.NoError(r.t, r.call(r.ctx, 0, "/v1/status", nil, &status))
 		require.True(r.t, status.Hosts.Hosts[0].SharedLimit, "BROKEN: the host's one limit is spent twice")
