@@ -14,9 +14,21 @@ Six nodes with one replica shared three cores with the simulator, on a busy mach
 | 1,024 | And cursors at 500 KB/s | 0.36 | 1,506 | 35, 146 |
 
 The stream gains less than expected. At 1,024 shards, following fell from 24% of the profile to 15%, of which 9 points are still polls: the node's own shards have no stream.
-The rise in p99 there is not explained, and may be noise. Polls remain as the fallback, so a stream needs no routing. It uses the calls' connection, since snapshots fill the bulk one.
+Polls remain as the fallback, so a stream needs no routing. It uses the calls' connection, since snapshots fill the bulk one.
 
 A shorter cursor was not built, since each shard needs two positions and a load number. Messages without one would change what clients see, so changes gather instead.
+
+## The rise in p99
+
+The three builds were run again in turn, three times, with 1,024 shards on six nodes with one replica, 3,000 repos and 500 commits/s. Here p99 is that of the worst 10 s, and there are two consumers.
+
+| Machine | Build | Median lag, ms | p99, ms |
+|---|---|---|---|
+| Three busy cores | Polls | 39, 35, 51 | 350, 252, 662 |
+| | One stream a peer | 40, 31, 43 | 295, 275, 483 |
+| | And cursors at 500 KB/s | 48, 53, 52 | 291, 430, 381 |
+
+The nodes alone take 2.3 of those three cores. One build's p99 varies by a factor of 2.6, so the earlier single runs showed nothing.
 
 ## An idle feed's barriers
 
