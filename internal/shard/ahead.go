@@ -60,7 +60,12 @@ func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time)
 	if key == "" || ev.Kind != verify.KindCommit {
 		return func() {}
 	}
-	return l.env.Pacer.CheckAhead(arrived, func() { ev.Prepare(key) })
+	prepared := *ev // A repo that comes to skip the checks reads ev without waiting.
+	done := l.env.Pacer.CheckAhead(arrived, func() { prepared.Prepare(key) })
+	return func() {
+		done()
+		*ev = prepared
+	}
 }
 
 // judge waits for a turn if the checks are still to be done.
