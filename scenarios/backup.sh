@@ -9,7 +9,7 @@ atsim=$1 larkfeed=$2 dir=$(realpath -m "$3")
 export AWS_ENDPOINT_URL=http://127.0.0.1:$((PORT + 700)) AWS_EC2_METADATA_DISABLED=true AWS_ACCESS_KEY_ID=tester AWS_SECRET_ACCESS_KEY=only-for-this-one-run
 export ATMIRROR_SECRET=only-for-this-one-run ATMIRROR_NODE=127.0.0.1:$((PORT + 500))
 pids=()
-trap 'kill -9 "${pids[@]}" 2>/dev/null || :; wait 2>/dev/null; rm -rf "$dir/run"' EXIT
+trap 'kill -9 "${pids[@]}" 2>/dev/null || :; wait 2>/dev/null; rm -rf "$dir/run"; for i in 1 3 5 7; do rm -f /tmp/seaweedfs-*-grpc-$((PORT + 700 + i)).sock; done' EXIT
 mkdir -p "$dir/run/store"
 
 start() { # place, command...
@@ -42,7 +42,7 @@ else
 	start 7 env -C "$dir/run/store" weed -logtostderr server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none "${ports[@]}" \
 		-volume.max=100 -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.localSocket=s3.sock -s3.port.iceberg=0
 	await put backups
-	await put backups/ready -T "$0" # The first write waits for its volumes.
+	for i in 1 2 3; do await put backups/ready$i -T "$0" && sleep 1; done # A new store holds its second write for about 15 s.
 fi
 if ((LAG)); then
 	"$atsim" run "$(dirname "$0")/backup.toml" --bin "$larkfeed" --seed "$SEED" --cores "$((2 * CORES))" --dir "$dir/run/nodes" \
