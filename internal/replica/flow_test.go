@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const backlogBytes = 256 << 10
@@ -15,7 +17,7 @@ const backlogBytes = 256 << 10
 type meter struct {
 	to    atomic.Pointer[machine]
 	bytes atomic.Int64
-	held  sync.RWMutex // locked to hold them up
+	held  syncx.LongMutex // locked to hold them up
 }
 
 func metered(t *testing.T) (net *network, m *meter, leader, follower *machine) {
@@ -23,8 +25,8 @@ func metered(t *testing.T) (net *network, m *meter, leader, follower *machine) {
 	net.configure = func(cfg *Config) { cfg.LogBytes = 64 << 20 }
 	net.sending = func(to *machine, lane Lane, batch []byte) {
 		if to == m.to.Load() && lane == LaneEntries {
-			m.held.RLock()
-			defer m.held.RUnlock()
+			m.held.Lock()
+			defer m.held.Unlock()
 			m.bytes.Add(int64(len(batch)))
 		}
 	}
@@ -46,8 +48,9 @@ func writeBacklog(net *network, among ...*machine) {
 }
 
 // Heartbeats are answered all the while that a slow link holds up the entries.
-func TestASlowLinkCarriesABacklogOnce(t *testing.T) {
-	t.Parallel()
+func TestASlowLinkCarriesABacklogOnce(t *testing.T) { synctest.Test(t, holdUpABacklog) }
+
+func holdUpABacklog(t *testing.T) {
 	net, m, leader, follower := metered(t)
 	id := follower.up().ID()
 	follower.stop()
@@ -60,12 +63,13 @@ func TestASlowLinkCarriesABacklogOnce(t *testing.T) {
 	leader.up().wait(100)
 	m.held.Unlock()
 	follower.shows(0, "a", "last")
-	// Twice more is for elections, which a busy machine may bring about.
+	// The rest is for the padded marks that time a slow link.
 	require.Less(t, m.bytes.Load(), int64(4*backlogBytes))
 }
 
-func TestAFullNodeIsSentNoWrites(t *testing.T) {
-	t.Parallel()
+func TestAFullNodeIsSentNoWrites(t *testing.T) { synctest.Test(t, writeBesideAFullNode) }
+
+func writeBesideAFullNode(t *testing.T) {
 	net, m, _, follower := metered(t)
 	rest := others(net.all(), follower)
 	setFree(follower, 1<<20)
