@@ -52,7 +52,7 @@ while its next commit is still minutes down the backlog. So nothing ends while t
 | Give an unsigned event the power of a row in that host's listing | Chosen. Any host can already list anything, so it gains nothing, and the actor did not change. |
 
 A replayed `#account` event only prompts a question, since the account may have come back long ago. A former host still holds the old key, and only the new host
-announces the move. So while the relays are away, a commit from a host needs recent evidence for its key. So does one after a gap in that host's stream.
+announces the move. So a commit from a host needs recent evidence for its key. So does one after a gap in that host's stream.
 
 ## Finding a date
 
@@ -75,12 +75,18 @@ the repos. The first now waits for the second, unless that brings nothing for 2 
 
 A second source does not reveal the few events that a relay skips in a replay. It brings the commits anyway. What stays lost is a takedown of the first relay's own, which no other has.
 
+## At full size
+
+docs/stream.md has the figures, of one run each, with seeds 3501 to 3503. The last release was not run beside them. All nodes together used 11.3 cores while the big host was read directly,
+12.0 with 1,000 streams and 12.6 with 3,000, against 11.5 with nearly everything from the relay. The first run had one repair outside its measured spans, which I did not trace.
+
 ## Wrong guesses
 
 - Streams first got a sixteenth of the open files, out of what nobody else had. Under a limit of 20,000, three nodes left some of 3,000 hosts to the sweeps, and those were up to 38 s late.
   They now use the half of the hosts' sockets that requests need only while they dial. The same run then had 9.2 s.
 - The limit on floods first charged only `#account` and `#identity` events, and my flood sent only those. With `#sync` events a host had 7,430 invented accounts stored in 20 s. Now it is under 700.
 - I first judged such a commit by the stricter rule for fetches. It waited for a lookup, which was then called off because the key was good by the usual rule. An independent test had a former host sign for a `did:web` 25 s after the move.
+- I then applied the stricter rule only while the relays were known to fail. A node that restarts cannot tell a silent relay from a dropped host, and the new host may be dropped too. It now always applies. The price: with the export down as well, a dropped host goes at the pace of lookups.
 - I took a host's highest revision for its latest. One account whose clock was three minutes fast made its dropped host seem carried, and hid a silent relay. Revisions are now capped at the present.
 - I told the budget of a stream's handshake with code of my own, which did not mark a web page as one. A parked host's page then passed for proof that its exports have a limit of their own, and a random run met two 429s.
 - I expected the relay's backlog, which is all repeats, to delay the hosts' live commits badly. After 60 s at 5,000 commits a second the worst took 1.1 s.

@@ -258,7 +258,7 @@ func (d *decider) tend(st *stream, now time.Time) {
 	}
 	// Relays that are working off a backlog have yet to show what they do with the host's next commit.
 	relaysFail := outage || now.Sub(d.lateAt) < endAfter && !state.listening
-	if st.relayed.Store(!relaysFail && d.workedAt.Equal(now)); state.liveAt.After(h.missedAt) {
+	if state.liveAt.After(h.missedAt) {
 		h.misses = 0
 	}
 	unread := (h.misses >= manyMisses || h.misses > 0 && state.failure != "") && now.Sub(h.missedAt) < droppedFor

@@ -20,8 +20,6 @@ type Frame struct {
 	Data []byte `cbor:"2,keyasint"`
 	// Replayed says that a later event may have overtaken it.
 	Replayed bool `cbor:"3,keyasint,omitempty"`
-	// Alone says that the relays would not have told if its account had moved away.
-	Alone bool `cbor:"4,keyasint,omitempty"`
 	// SinceGap is how long before it the stream last lost events, if it has.
 	SinceGap time.Duration `cbor:"5,keyasint,omitempty"`
 }

@@ -121,7 +121,7 @@ func TestFramesWaitForAShardWithoutALeaderAndHoldNoHostUp(t *testing.T) {
 		time.Sleep(time.Until(returns) + time.Second)
 		require.Len(t, got, kept)
 		for i := range kept {
-			require.Equal(t, Frame{Data: fmt.Appendf(nil, "%03d", i), Replayed: true, Alone: true}, <-got)
+			require.Equal(t, Frame{Data: fmt.Appendf(nil, "%03d", i), Replayed: true}, <-got)
 		}
 	})
 }

@@ -48,8 +48,6 @@ type stream struct {
 	allowance     *allowance
 	// sure is as in candidate. missed says that the host has listed a commit that no stream has brought.
 	sure, missed, dropped atomic.Bool
-	// relayed is the opposite of Frame.Alone.
-	relayed atomic.Bool
 
 	// These belong to the decider: when the stream was last called for, and when the relays last had all that it has.
 	neededAt, evenAt time.Time
@@ -244,7 +242,7 @@ func (st *stream) frame(ctx context.Context, h *verify.Header, data []byte) erro
 	p.Data, st.read = bytes.Clone(data), p.place
 	st.update(func(s *state) {
 		p.Replayed, s.replaying = s.replaying, s.replaying && !current
-		if p.Alone = !st.relayed.Load(); time.Since(st.gapAt) < gapLasts {
+		if time.Since(st.gapAt) < gapLasts {
 			p.SinceGap = max(time.Since(st.gapAt), 1)
 		}
 		st.pending, st.heardAt = append(st.pending, p), time.Now()

@@ -26,7 +26,7 @@ func (l *Leader) TakeFromHosts(ctx context.Context, frames []hoststream.Frame) (
 	var dids []string
 	var steps []func(*repo)
 	l.awaitExport(ctx)
-	if polled := l.directory.polledAt.get(); polled != 0 && slices.ContainsFunc(frames, func(f hoststream.Frame) bool { return f.Alone }) {
+	if polled := l.directory.polledAt.get(); polled != 0 {
 		l.wantExport(polled.Add(recentEvidence / 2)) // One late poll would cost every busy repo a lookup.
 	}
 	for i, f := range frames {
@@ -78,9 +78,7 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 			r.AfterGap(w, w.Now.Add(-f.SinceGap-time.Since(arrived)))
 			use.Costly = !r.HasKey(w)
 		}
-		if f.Alone {
-			r.Unannounced(w, recentEvidence)
-		}
+		r.Unannounced(w, recentEvidence) // Relays that fail this host may fail the account's next one too.
 	}
 	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
 	unsound := outcome == actor.Reject && !r.Behind // A lax host's commits are rejected too, but they are signed.

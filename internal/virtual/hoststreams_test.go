@@ -57,7 +57,7 @@ func oneOfTwoRelays(f sim.Fault) relayStory {
 
 // retiredWebKey loses the event that retires a key which no export tells of: with the relay, or in a gap of the host's own stream.
 func retiredWebKey(failure, change, forgery string) relayStory {
-	return relayStory{"a retired key signs after " + failure, 1, threeHosts, func(r *relayRun) {
+	return relayStory{"a retired key signs after " + failure + " and " + change, 1, threeHosts, func(r *relayRun) {
 		r.fault(sim.Fault{Kind: "create-web", Host: "1"})
 		web := r.world.Repo(len(r.all))
 		r.commitFor(10*time.Second, r.all)
@@ -66,7 +66,7 @@ func retiredWebKey(failure, change, forgery string) relayStory {
 		r.awaitTruth(r.ctx, time.Second, r.repos(), failure)
 		r.fault(sim.Fault{Kind: "host-bare-rows", Host: "all"})
 		r.inject(sim.Fault{Kind: "account-503"}, web)
-		if failure == "host-mute" {
+		if change == "rotate-key" {
 			r.fault(sim.Fault{Kind: "stream-expire", Host: "1", For: 100 * milli})
 		}
 		r.inject(sim.Fault{Kind: change, Silent: true, For: minute}, web)
@@ -243,6 +243,7 @@ var hostStreamStories = []relayStory{
 	}},
 	retiredWebKey("relay-down", "migrate", "stream-former"),
 	retiredWebKey("relay-silence", "migrate", "stream-former"),
+	retiredWebKey("host-mute", "migrate", "stream-former"),
 	retiredWebKey("host-mute", "rotate-key", "forge-retired"),
 	oneOfTwoRelays(sim.Fault{Kind: "relay-down"}),
 	oneOfTwoRelays(sim.Fault{Kind: "relay-silence"}),
