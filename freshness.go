@@ -33,6 +33,7 @@ func (e *Engine) Freshness(ctx context.Context) (Freshness, error) {
 		return Freshness{}, err
 	}
 	stale, err := e.server.Staleness(ctx)
+	stale.WeighDropped(progress.Known)
 	var dropped []string
 	for _, h := range stale.Dropped.Largest {
 		dropped = append(dropped, h.Host)

@@ -48,6 +48,17 @@ func droppedBy(nodes map[string]NodeStats) (d DroppedHosts) {
 	return d
 }
 
+// WeighDropped clears Live if over 1% of the known repos are on hosts that no stream carries, their own included.
+func (s *Staleness) WeighDropped(known int64) {
+	var unread int64
+	for _, h := range s.Dropped.Largest {
+		if !h.Connected {
+			unread += h.Repos
+		}
+	}
+	s.Live = s.Live && 100*unread <= known
+}
+
 // checkHostsDropped lets pass the few small hosts that relays always lack.
 func checkHostsDropped(s *Status, raise raiser) {
 	if s.Repos == nil || s.Hosts == nil {

@@ -41,6 +41,11 @@ func TestDroppedHostsAreNamedOnceAndAlertOnlyIfTheyMatter(t *testing.T) {
 	s := &Status{Staleness: Staleness{Dropped: droppedBy(map[string]NodeStats{"a": node, "b": node})}, Repos: new(query.Progress), Hosts: new(Hosts)}
 	s.Repos.Known, s.Hosts.Total = 10_000, 100
 	require.Empty(t, alerts(s))
+	s.Staleness.Live = true
+	s.Staleness.WeighDropped(s.Repos.Known)
+	require.True(t, s.Staleness.Live)
 	s.Repos.Known = 1000
+	s.Staleness.WeighDropped(s.Repos.Known)
+	require.False(t, s.Staleness.Live)
 	require.Equal(t, []Alert{{"HostsDropped", Warning, "the relays have dropped pds, whose own stream cannot be read (refused)"}}, alerts(s))
 }

@@ -142,6 +142,7 @@ func (s *Server) status(ctx context.Context) *Status {
 	}
 	if st.Repos != nil && st.Hosts != nil { // A host's owner knows only of the repos that the host has listed.
 		st.Hosts.Stranded = max(st.Hosts.Stranded, st.Staleness.Stranded(st.Repos.Pending))
+		st.Staleness.WeighDropped(st.Repos.Known)
 	}
 	st.Now, st.Nodes = s.history.recent()
 	st.Directory = directoryOf(st.Nodes)
