@@ -82,6 +82,20 @@ The 12,000 repos and the 10 requests/s have since been put back, as the number o
 The wrong clock's test again wants an answer in the first second, but not all ten: at 10 requests/s and 550 ms each, no client can have those.
 
 Since then `AnyHistory...` allows one further lookup again, plus exactly the looks that a change has scheduled. An event whose operation a log has dated costs 2 lookups, and only one with no log costs 6.
-`small/hosts` allows no needless lookup again. The judge excuses a repo's first lookup if it may have been queued at the load.
+`small/hosts` still allows 500 needless lookups, but none that cannot have been queued at the load. For a while the judge excused those everywhere, without a bound.
+A second reader saw that a mirror which looked up every repo would then pass, and 47c92493 took that back.
 
 A simpler learner of rate limits passed only with nine tests eased, so [it was removed](one-procedure.md).
+
+## After fitness, hosts' streams and the stricter rule for keys
+
+Two models that had written none of it read the changed tests, up to bd4e93a. These are looser or narrower than at 08a799e:
+
+| Test | What changed | Why |
+|---|---|---|
+| All of `engine`'s and `cluster`'s tests on the real clock | The timed checks of fitness are off | Busy cores made nodes unfit. Virtual time and real processes run the shipped margins. |
+| `LeadsStayAwayFromALogThatHasBeenStalled`, replaced | Leads stay away for 5 s after a first stall, not 15 to 20 | The rest now grows fourfold at each relapse. |
+| `LeadsLeaveADistantNode` | The node is far from its start | One that becomes slow is unfit, which virtual time tests. |
+| Eight scenes in `actor`, and "a gap costs no lookup" | The directory has an export, is busy or at rest, or answers a lookup | Its silence no longer vouches for anything. |
+| Larkfeed's `PageSaysWhenItIsLoadingOrNotLive` | Waits for `Live` | It is sampled once a second. |
+| `verify`'s largest `seq` | 2^62, not 2^53 | Such sources are now read. |
