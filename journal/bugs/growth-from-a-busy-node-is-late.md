@@ -53,3 +53,8 @@ A lookup takes four steps on the repo's queue. Its commits, which go to the inbo
 That cause was read from the code, and has no test, since CPU is free in virtual time.
 
 An account came back after 6.2 s in the same run. Its event was 3 s late, and then the first node was found unfit and handed over its leads. A new owner of a host that allows 2.7 requests a second waits 2.1 s before its first, by arithmetic.
+
+A new leader's wait now also counts as soon as it has caught up, so the first node has peers to compare with sooner. With both changes, on seed 70106, it was unfit 6 s into the growth instead of 11, and the longest lag was 3.75 s.
+That is one run, and earlier builds passed some too, so it does not show that the bug is gone. The two changes were not timed apart.
+
+Both runs also failed after the traffic had ended, when the hosts lift their limits and most repos load at once: the `full` consumer got a few changes up to 15.8 s late. That may be why the runs above failed with no late commit.
