@@ -40,6 +40,19 @@ A restore cannot know whether the mirror went on with another folder. So the mir
 
 Whether a person has left the backups is not judged by dates. Each part has its shard's count of erasures, and each erased account its number.
 
+## Speed
+
+Six nodes of four cores held 8,000 repos on one 32-core machine, and the two builds alternated on the same repos. The target was three times as fast, and both halves miss it.
+
+| | 137e834, with a file | b31db43a, with SeaweedFS | Of the medians |
+|---|---|---|---|
+| The backup's size | 2.6 GB | 2.3 GB | |
+| A whole backup | 10.8, 12.0 and 10.4 s | 4.0, 3.8 and 3.7 s | 2.8 times, or 2.5 for each byte |
+| A restore, from the nodes' start | 16.2, 15.7 and 15.7 s | 8.4, 7.3 and 7.4 s | 2.1 times, or 1.9 for each byte |
+
+SeaweedFS used 23 to 26 CPU-seconds in each backup, which is about 6.3 of its 8 cores, so it may be the limit there. Its own ceiling and the disk's were not measured.
+A shard had only 37 MB, so founding the cluster and adding 128 replicas probably weigh on the restore; that was not profiled. Loading side by side, and loading as tables, were not timed apart.
+
 ## Left
 
 - An old disk uses erasures' numbers again. While the oldest backup is from the history that it lost, an account can be reported gone too early.
