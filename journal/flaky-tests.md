@@ -132,3 +132,9 @@ The test now asks the table whether those acks can still be read, and demands ex
 
 The case `header` of that test failed in about one run of 40. We first suspected the layout again. But a log's last entry could be left unapplied at the stop, and was applied after the restart's election.
 That put a sound header over the one that the test then flipped. The scene now waits until every log is applied, and only then compacts and flips.
+
+## A front page with no posts
+
+`TestPage` once waited in vain for a liked post, and passed with the same seed. Asked directly, Larkfeed's list of top posts was empty for 3 seeds of 14.
+Since the simulator's likes took their real shape, most name posts that its small network lacks, and Larkfeed tried only the 50 leaders. A mirror of chosen repos would show the same.
+It now tries 1,000. The test is unchanged, and passed 24 runs of 24.

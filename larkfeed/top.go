@@ -17,6 +17,8 @@ const (
 	recentBytes = 256 << 10
 	// tagSample is how many of the newest posts are read for their hashtags.
 	tagSample = 500
+	// topSample is how many of the leading posts are tried. A mirror of some repos lacks most of them.
+	topSample = 1000
 	topCount  = 10
 )
 
@@ -60,8 +62,7 @@ func (s service) top(r *http.Request) (any, error) {
 		}
 	}
 	page := frontPage{Top: []*post{}, Latest: []*post{}}
-	// Some of the leaders will be gone, or not loaded yet.
-	err = s.eachKept(r.Context(), leaders(reactions, 5*topCount), func(_ int, p *post) bool {
+	err = s.eachKept(r.Context(), leaders(reactions, topSample), func(_ int, p *post) bool {
 		page.Top = append(page.Top, p)
 		return len(page.Top) < topCount
 	})
