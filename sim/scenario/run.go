@@ -49,6 +49,7 @@ type run struct {
 	lagFeed     *check.Consumer
 	crowd       crowd
 	readers     *check.Readers
+	audience    *check.Audience // nil before the first read step
 	meter       meter
 	harmed      sync.Map // the URLs of the nodes that have not been seen ready since a fault
 	background  sync.WaitGroup

@@ -43,6 +43,8 @@ type Step struct {
 	Fault    *sim.Fault   `toml:"fault"`    // for inject and time-repairs
 	Choices  []Step       `toml:"choices"`  // for chaos
 	Gap      sim.Duration `toml:"gap"`      // for chaos and time-repairs: the mean time between faults
+
+	Demand *check.Demand `toml:"demand"` // for read
 }
 
 // action carries out one kind of step.
@@ -63,6 +65,7 @@ var actions = map[string]action{
 	"converge":       (*run).converge,
 	"follow":         (*run).followMore,
 	"lookups":        (*run).lookups,
+	"read":           (*run).read,
 	"upgrade":        (*run).install,
 	"roll-back":      (*run).install,
 	"raise-version":  (*run).raiseVersion,
@@ -99,10 +102,12 @@ func (s Step) validate(c Cluster) error {
 		return errors.New("a partition needs proxies = true under [cluster]")
 	case s.Do == "crash" && len(s.Env) == 0:
 		return errors.New("crash needs the env that makes the node end")
-	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "chaos", "wait"}, s.Do):
+	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "read", "chaos", "wait"}, s.Do):
 		return fmt.Errorf(`%s needs a length, such as for = "5s"`, s.Do)
 	case s.Do == "skew" && s.By.D().Abs() < minSkew:
 		return fmt.Errorf(`skew needs an amount of %s or more either way, such as by = "-2m"`, minSkew)
+	case s.Do == "read":
+		return s.Demand.Validate()
 	case s.Do == "chaos" && len(s.Choices) == 0:
 		return errors.New("chaos needs choices")
 	}
