@@ -38,6 +38,16 @@ broken export is still downloaded every four minutes. So a commit only schedules
 for 20 s, and that doubles, to 8 minutes, each time it proves useless. The same rule brings a lax host's repo up to date 20 s after
 its last commit, where it waited up to 240 s. The price is that a lax repo which commits every 21 s is fetched each time.
 
+### Three tries are too few
+
+Seed 5236 of the virtual clusters missed the ten minutes. The host was up, but five downloads running of one 10 KB repo were cut short or hung, at 0:16, 0:48, 1:52, 6:22 and 10:22.
+The waits had reached four minutes after three failures, since the repo's earlier, good fetches count towards them and a broken one counts twice.
+So the ten minutes held three tries. By arithmetic, a host that spoils one download in ten would then leave one such repo in a thousand behind.
+
+The rule had priced every download alike. The wait is now also at most an eighth of the fault's age, with a floor of 15 s and of a second for each 64 KB that came.
+A small export gets over 20 tries in its first ten minutes, and one that is broken for good costs about 25 more downloads, once. From 15 MB up nothing changes.
+Not counting the good fetches would have saved this seed, but gives only about seven tries, and the seed had ten faults armed.
+
 ## Accounts that a listing leaves out
 
 A relay's listing names only real accounts, so its rows are believed; but it has under half of them. The directory has all,

@@ -23,6 +23,12 @@ const (
 	// Such a one is too slow to meet the ten minutes in any case.
 	restPerDownload = 4
 
+	// While downloads of a repo have only lately been of no use, the wait is at most their age over retriesPerAge,
+	// though that need not be under quickRetry, and the host sends no more than retryBytesPerSecond for them.
+	quickRetry          = 15 * time.Second
+	retriesPerAge       = 8
+	retryBytesPerSecond = 64 << 10
+
 	// A repo that has made no commit for firstQuiet is fetched whatever its backoff.
 	// That doubles, up to maxQuiet, each time that such a fetch fails too.
 	firstQuiet = 20 * time.Second
@@ -59,9 +65,20 @@ func (r *Repo) ExportBroken(w World, err error) { r.fruitless(w, err, brokenPati
 
 // Wasted follows a failure that the host may mend with no sign. took is how long it was sending.
 func (r *Repo) Wasted(w World, took time.Duration) {
-	latest := w.Now.Add(max(maxQuiet, restPerDownload*took))
-	r.FetchAt, r.RestUntil = min(r.FetchAt, latest), min(r.RestUntil, latest)
+	r.retryBy(w.Now.Add(max(maxQuiet, restPerDownload*took)))
 }
+
+// RetryIfCheap follows a download of so many bytes that was broken or late. By doubling alone, ten minutes
+// have room for three tries, and a host that spoils some of its downloads would spoil them all for some repos.
+func (r *Repo) RetryIfCheap(w World, bytes int64) {
+	age := time.Duration(w.Now-r.FailingSince) * time.Millisecond
+	wait := max(quickRetry, age/retriesPerAge, time.Duration(bytes/retryBytesPerSecond)*time.Second)
+	if r.FailingSince != 0 && wait < RetryCap {
+		r.retryBy(w.Now.Add(wait))
+	}
+}
+
+func (r *Repo) retryBy(t Time) { r.FetchAt, r.RestUntil = min(r.FetchAt, t), min(r.RestUntil, t) }
 
 func (r *Repo) fruitless(w World, err error, patience time.Duration) {
 	if r.FailingSince == 0 || r.Strikes == 0 {

@@ -85,10 +85,12 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 		case errors.Is(err, actor.ErrNotNewer):
 			r.NotNewer(w, j.attempt, err)
 			r.Wasted(w, j.sending)
+			r.RetryIfCheap(w, j.sent)
 		case j.broken(err, state):
 			s.Logger.Debug("an export is broken", "did", j.did, "host", j.host, "err", err)
 			r.ExportBroken(w, err)
 			r.Wasted(w, j.sending)
+			r.RetryIfCheap(w, j.sent)
 		default:
 			s.Logger.Debug("a fetch failed", "did", j.did, "host", j.host, "err", err)
 			s.ReportDamage(j.did, err)
@@ -202,6 +204,7 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	j.received = true
 	root, err := x.Add(j.shard.Pacer.Download(j.ctx, j.class, body))
 	j.sending += time.Since(began)
+	j.sent += x.Size() - before
 	j.shard.Stats.FetchedBytes.Add(x.Size() - before)
 	if body.Close(); errors.Is(err, verify.ErrMalformed) {
 		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.

@@ -106,7 +106,8 @@ type Job struct {
 	attempt  actor.Attempt
 	received bool          // the host has begun to send an export
 	sending  time.Duration // for so long
-	first    bool          // the rest change.Describe a fetch that has landed
+	sent     int64         // so many bytes
+	first    bool          // the rest describe a fetch that has landed
 	records  int64
 }
 
