@@ -30,6 +30,7 @@ type Demand struct {
 	Rate        float64 `toml:"rate"`        // requests a second, over all nodes
 	Posts       int     `toml:"posts"`       // in one request for counts; default 1
 	Connections int     `toml:"connections"` // to each node
+	Meanwhile   bool    `toml:"meanwhile"`   // the next steps do not wait for it, and it has no figures
 }
 
 // Validate accepts no nil demand.
@@ -48,8 +49,11 @@ type Audience struct {
 	Verdict *Verdict
 	Seed    uint64
 
-	topics topics
-	users  []*user
+	topics    topics
+	meanwhile sync.WaitGroup
+
+	mu    sync.Mutex
+	users []*user
 }
 
 // user is one connection, and what has come of it.
@@ -76,19 +80,33 @@ type outcomes struct {
 // Prepare chooses what the users will ask about, which takes a moment.
 func (a *Audience) Prepare() { a.topics.choose(a.Net, a.Seed) }
 
+func (a *Audience) newUser(url string) *user {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	u := &user{Audience: a, node: strings.TrimPrefix(url, "http://"), luck: repo.NewRand(a.Seed, uint64(len(a.users)))}
+	a.users = append(a.users, u)
+	return u
+}
+
+// AskMeanwhile plays a demand in the background. Judge waits for its end.
+func (a *Audience) AskMeanwhile(ctx context.Context, d Demand, length time.Duration) {
+	a.meanwhile.Go(func() { a.Ask(ctx, d, length, "", Figures{}, map[string]string{}) })
+}
+
 // Ask plays a demand, and adds its figures under a name. It returns how many requests were answered, in time or not.
 func (a *Audience) Ask(ctx context.Context, d Demand, length time.Duration, name string, fig Figures, culprits map[string]string) int {
 	urls, total := a.Client.URLs(), int(d.Rate*length.Seconds())
 	if d.Posts = max(d.Posts, 1); d.Connections == 0 {
 		d.Connections = usualConnections
 	}
-	first, queues := len(a.users), make([]chan time.Time, len(urls))
+	queues := make([]chan time.Time, len(urls))
+	var users []*user
 	var asking sync.WaitGroup
 	for i, url := range urls {
 		queues[i] = make(chan time.Time, total/len(urls)+1)
 		for range d.Connections {
-			u := &user{Audience: a, node: strings.TrimPrefix(url, "http://"), luck: repo.NewRand(a.Seed, uint64(len(a.users)))}
-			a.users, u.failure = append(a.users, u), u.connect(ctx)
+			u := a.newUser(url)
+			users, u.failure = append(users, u), u.connect(ctx)
 			asking.Go(func() { u.run(ctx, d, queues[i]) })
 		}
 	}
@@ -106,7 +124,7 @@ func (a *Audience) Ask(ctx context.Context, d Demand, length time.Duration, name
 	asking.Wait()
 
 	var all outcomes
-	for _, u := range a.users[first:] {
+	for _, u := range users {
 		all.answered, all.refused = append(all.answered, u.answered...), append(all.refused, u.refused...)
 		if u.failure != nil {
 			culprits[name+"_lost_share"] = fmt.Sprintf("%s: %v", u.node, u.failure)

@@ -156,6 +156,7 @@ func (t *truth) learn(account sim.Repo, h held) {
 
 // Judge holds every answer against the truth. The feed must have caught up.
 func (a *Audience) Judge(ctx context.Context, fig Figures) error {
+	a.meanwhile.Wait()
 	t := &truth{first: math.MaxInt64, facts: map[fact]*course{}, byWord: map[string]*postings{}}
 	for _, u := range a.users {
 		fig["claims_judged"] += float64(len(u.sightings) + len(u.pages))

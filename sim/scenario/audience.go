@@ -17,6 +17,10 @@ func (r *run) read(ctx context.Context, s Step) error {
 		r.audience = &check.Audience{Net: r.net, Client: r.client, Feed: r.lag, Verdict: &r.verdict, Seed: r.Seed}
 		r.audience.Prepare()
 	}
+	if s.Demand.Meanwhile {
+		r.audience.AskMeanwhile(ctx, *s.Demand, s.For.D())
+		return nil
+	}
 	name, began, cpu := cmp.Or(s.Measure, s.Demand.Kind), time.Now(), r.processes.Usage().CPU
 	answered := r.audience.Ask(ctx, *s.Demand, s.For.D(), name, r.figures, r.culprits)
 	if cpu > 0 {
