@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,10 +48,13 @@ func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
 	say(r.Lost != nil, "These nodes are removed, and their disks can never return: %s.", strings.Join(r.Lost, ", "))
 	say(r.FromCopy != nil, "Shards %v go on from the copy that is left, which may lack the last acknowledged writes.", r.FromCopy)
 	say(r.FromBackup != nil, "Shards %v go back to the backup of %s. Apps lose what they have stored there since, and get the net change of each repo.", r.FromBackup, r.BackedUp.Format(time.RFC3339))
-	say(r.FromHosts != nil, "Shards %v begin empty. They lose the repos of dead hosts, the apps' private keys and logs, and which repos were tracked.", r.FromHosts)
-	say(r.FromBackup != nil || r.FromHosts != nil, "Exports and the apps' reads fail until those shards have caught up with the hosts, and for at least ten minutes.")
+	say(r.FromHosts != nil, "Shards %v begin empty. They lose the repos of dead hosts and those that nobody lists, the apps' private keys and logs, and which repos were tracked.", r.FromHosts)
+	say(r.FromBackup != nil || r.FromHosts != nil, "Exports and the apps' reads fail until those shards have caught up with the hosts. `atmirror cluster recover`, with no node, says what they wait for.")
 	say(r.FromCopy != nil || r.FromBackup != nil || r.FromHosts != nil, "A consumer is refused, and must start again, unless its cursor shows that it was sent nothing that is lost.")
+	for _, shard := range slices.Sorted(maps.Keys(r.Refilling)) {
+		say(true, "Shard %d is not whole: %s.", shard, r.Refilling[shard])
+	}
 	say(c.Yes || c.AcceptPartial, "Done.")
-	say(!c.Yes && !c.AcceptPartial, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
+	say(!c.Yes && !c.AcceptPartial && r.Refilling == nil, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
 	return err
 }

@@ -21,8 +21,18 @@ They are removed in that layout, and stop when they hear of it. Until then nothi
 **Nothing is read before the exclusions are back.** The layout has the shard closed. Its leader runs and takes orders, but no replica answers, and it neither uploads its list nor is backed up.
 If the command dies, the shard stays closed, and the same command finishes the job.
 
-**When is a shard whole?** One from a survivor is at once. For another we know of no exact test, since dead hosts never answer. Apps' reads fail for ten minutes, which the hosts' sweeps are promised,
-and then until the largest hosts have been swept and under a thousandth of its repos wait for a fetch.
+**When is a shard whole?** One from a survivor is at once. For the others we first had a rule of thumb: ten minutes, the 100 largest hosts swept or unreachable, and under a thousandth of the repos waiting.
+It was wrong both ways. A mirror of 16 repos waited ten minutes for nothing, and with one host down for eleven, it then counted without that host's repos.
+
+Now the shard's leader takes three steps, each of which has an end.
+
+1. It gets back the hosts that it owns, from the relay and from the other shards' counts. We first missed this: the lost shard is also the owner of a 64th of the hosts, and an empty owner reports that all its hosts are done.
+2. Every owner lists every host once more, and a relay's list is read, which has the accounts that hosts leave out. A listing counts only if it began after the shard had its place in the stream, and reached every shard. Each poll costs an owner one look at each of its hosts, in memory.
+3. It reads its states once, and watches up to 4,096 that owe a fetch, a lookup or a question. The header's counts would not do: a listed revision is not yet "behind", and on a lax host some repo always is.
+
+A dead host never answers, so something must give it up. "Unreachable", which takes one failed request, is too soon, since a large host's short outage would cost its repos. So a host that ever gave us a repo gets a day from its first failure, and the operator is told its name.
+A repo is given up after eight tries, but only once its host has been up for five minutes. Without that, one seed in 48 dropped the repos of a host as it came back, for the failures of its outage.
+One loss remains. If a host's owner and all its repos were in the lost shard, and there is no backup, nothing tells it from the 20,000 dead ones.
 
 ## Consumers
 

@@ -254,7 +254,7 @@ func (l *layout) recoveryProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("shards %v are being recovered; if `cluster recover` is no longer running, run it again", closed))
 	}
 	if refilling != nil {
-		problems = append(problems, fmt.Sprintf("shards %v are fetching what they lost, so the apps' reads fail", refilling))
+		problems = append(problems, fmt.Sprintf("shards %v are fetching what they lost, so the apps' reads fail; `cluster recover` says what they wait for", refilling))
 	}
 	return problems
 }

@@ -130,6 +130,7 @@ type Node struct {
 	merger   *store.Merger
 	backups  *backup.Source
 	recovery recoveryCall
+	refills  *refills
 	absent   sync.Map // the shards that deal leaves out
 	stalls   stalls
 	work     workTimer
@@ -288,7 +289,7 @@ func (n *Node) wire() {
 	n.wireSettings()
 	n.wireErasures()
 	n.register()
-	n.recovery = n.registerRecovery()
+	n.recovery, n.refills = n.registerRecovery(), n.registerRefills()
 	n.frames = n.registerStreamCalls()
 	if cfg.Register != nil {
 		cfg.Register(n)
@@ -317,14 +318,17 @@ func (n *Node) introduce() {
 	if n.env.Seed != "" {
 		n.hosts.Add(n.env.Seed)
 	}
+	if err := n.order(n.ctx, shard.Introduce, n.configuredDIDs()); err != nil && n.ctx.Err() == nil {
+		n.cfg.Logger.Error("could not add the configured repos", "err", err)
+	}
+}
+
+func (n *Node) configuredDIDs() []string {
 	untracked := slices.Sorted(slices.Values(n.cfg.Exclusions.Untracked))
-	dids := slices.DeleteFunc(slices.Clone(n.cfg.DIDs), func(did string) bool {
+	return slices.DeleteFunc(slices.Clone(n.cfg.DIDs), func(did string) bool {
 		_, found := slices.BinarySearch(untracked, did)
 		return found
 	})
-	if err := n.order(n.ctx, shard.Introduce, dids); err != nil && n.ctx.Err() == nil {
-		n.cfg.Logger.Error("could not add the configured repos", "err", err)
-	}
 }
 
 // lead runs a shard for as long as this node leads it.
@@ -346,7 +350,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		if !n.cfg.RelaysOnly {
 			wg.Go(func() { n.hostStreams.Own(l.Context(), s, l) })
 		}
-		wg.Go(func() { n.awaitRefill(l.Context(), s) })
+		wg.Go(func() { n.refills.await(s, l) })
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.settings.Keep(l) })

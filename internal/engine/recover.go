@@ -13,17 +13,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
-	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
-)
-
-// A recovered shard counts as whole once the hosts' sweeps have had their time, those of the largest have ended, and few of its repos wait for a fetch.
-const (
-	refillAtLeast = 10 * time.Minute
-	sweptHosts    = 100
-	refilledShare = 1000
 )
 
 // Recovery is the operator's order to give up some nodes, and to have their shards go on without them.
@@ -47,6 +38,8 @@ type RecoveryReport struct {
 	FromBackup []int     `json:"from_backup,omitempty"`
 	FromHosts  []int     `json:"from_hosts,omitempty"`
 	BackedUp   time.Time `json:"backed_up,omitzero"`
+	// Refilling says what each shard of an earlier recovery still waits for, if there is nothing else to do.
+	Refilling map[int]string `json:"refilling,omitempty"`
 }
 
 func (n *Node) recovered(shard int) (at uint64, count int) {
@@ -75,10 +68,14 @@ func (n *Node) Recover(ctx context.Context, order Recovery) (RecoveryReport, err
 
 func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryReport, _ error) {
 	if order.AcceptPartial {
-		return report, n.endRefill(ctx, n.Refilling()...)
+		return report, n.refills.accept(ctx)
 	}
 	plan, err := n.cluster.PlanRecovery(ctx, order.Lost)
 	if err != nil {
+		return report, err
+	}
+	if !order.Confirmed && len(plan.Lost)+len(plan.Forks)+len(n.closedShards()) == 0 {
+		report.Refilling, err = n.refills.describe(ctx)
 		return report, err
 	}
 	from, err := n.backupFor(ctx, order, plan.Forks)
@@ -109,28 +106,8 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	if err := n.openShards(ctx, list); err != nil {
 		return report, err
 	}
-	n.introduce() // An empty shard lacks the repos of --dids.
+	n.introduce() // A copy may lack some repos of --dids.
 	return report, n.dropRevived(ctx)
-}
-
-// Refilling returns the recovered shards that still lack much that the hosts have.
-func (n *Node) Refilling() (shards []int) {
-	for s := range n.Shards() {
-		if n.cluster.Recovered(s).Refilling {
-			shards = append(shards, s)
-		}
-	}
-	return shards
-}
-
-func (n *Node) endRefill(ctx context.Context, shards ...int) error {
-	ended := map[int]cluster.Recovered{}
-	for _, s := range shards {
-		r := n.cluster.Recovered(s)
-		r.Refilling = false
-		ended[s] = r
-	}
-	return n.cluster.EndRecovery(ctx, ended)
 }
 
 // dropRevived drops the consumers that only a backup had.
@@ -246,28 +223,4 @@ func (n *Node) openHiding(ctx context.Context, shards map[int]cluster.Recovered,
 		}
 	}
 	return n.cluster.EndRecovery(ctx, shards)
-}
-
-// awaitRefill runs on a shard's leader.
-func (n *Node) awaitRefill(ctx context.Context, shard int) {
-	for began := time.Now(); n.cluster.Recovered(shard).Refilling && syncx.Sleep(ctx, 5*time.Second); {
-		if n.cluster.Recovered(shard).Closed {
-			began = time.Now()
-		}
-		if time.Since(began) >= refillAtLeast && n.isRefilled(ctx, shard) {
-			_ = n.endRefill(ctx, shard) // It is tried again.
-		}
-	}
-}
-
-func (n *Node) isRefilled(ctx context.Context, shard int) bool {
-	recovered := time.UnixMicro(n.cluster.Recovered(shard).Date)
-	largest, err := n.hosts.Hosts(ctx, hosts.Query{Limit: sweptHosts})
-	if err != nil || !n.cfg.Chosen && slices.ContainsFunc(largest.Hosts, func(h hosts.HostStatus) bool {
-		return h.State != "unreachable" && h.State != "banned" && h.LastSweep.Before(recovered)
-	}) {
-		return false
-	}
-	h, err := n.local(shard).Header()
-	return err == nil && (h.Repos[store.Waiting]+h.Repos[store.Behind])*refilledShare <= h.Repos[store.InSync]
 }

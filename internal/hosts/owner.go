@@ -49,7 +49,8 @@ type owner struct {
 	desk   *permit.Desk
 	relays map[string]*relay // those of the stream's sources that hash to the shard
 
-	tasks syncx.Gate // of its hosts
+	tasks      syncx.Gate // of its hosts
+	relistings sync.Map   // when each was ordered, by its key
 
 	changedMu sync.Mutex // is taken after a host's
 	changed   map[string]bool

@@ -142,13 +142,10 @@ func TestRecoveryChild(t *testing.T) {
 		for i := excluded; i < a.world.NumRepos() && consumer.stop() == nil; i++ {
 			require.Equal(t, want[a.did(i)[0]], consumer.revs[a.did(i)[0]])
 		}
-		if kind == twoNodes || kind == allCopiesAndNoBackup { // Ten minutes are dear.
-			a.awaitBalance()
-			sums, err := node.Reader("hoard").Sum(a.ctx, [][]byte{[]byte("records")})
-			progress, progressErr := node.Progress(a.ctx)
-			require.NoError(t, errors.Join(err, progressErr))
-			require.Equal(t, progress.Records, sums[0])
-		}
+		a.awaitBalance()
+		progress, err := node.Progress(a.ctx)
+		require.NoError(t, err)
+		require.Equal(t, progress.Records, a.firstCount(time.Second))
 		a.restartAll()
 		want = a.commit(excluded, time.Minute)
 		a.save()

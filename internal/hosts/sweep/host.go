@@ -108,6 +108,7 @@ type Host struct {
 	parts      int        // that are stored, of this record or an older one
 	restarts   float64    // since a listing last ended; an early one counts as a part of one
 	skipped    bool       // some shard since the last Relist
+	reachedAll time.Time  // when the last complete listing began that skipped none
 	lastGentle time.Time
 	waiting    []int // the ranges that are in admit
 

@@ -253,6 +253,9 @@ func (h *Host) complete() {
 	defer h.mu.Unlock()
 	s, old := &h.saved, h.saved
 	s.Ranges, s.Opened = nil, false
+	if !old.Skipping {
+		h.reachedAll = h.start
+	}
 	s.Partial, s.Skipping = old.Skipping && (old.Partial || old.Began.IsZero()), false
 	s.Pages, s.Repos, s.Active, s.Longest = 0, 0, 0, 0
 	var digest uint64

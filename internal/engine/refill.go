@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const refillPoll = 2 * time.Second
+
+// refills tells when a shard that was recovered from a backup, or from nothing, has all that the hosts can give it.
+type refills struct {
+	n        *Node
+	named    *rpc.Method[int, map[string]bool]
+	relisted *rpc.Method[string, hosts.Relisting]
+	reaches  *rpc.Method[[]string, map[string]hosts.Reach]
+	awaited  *rpc.Method[none, string]
+
+	regained sync.Map // has the shards whose leaders are here, and have their hosts back
+	waitsFor sync.Map // by shard, in words
+}
+
+func (n *Node) registerRefills() *refills {
+	f := &refills{n: n}
+	f.named = rpc.Register(n.cluster.Calls(), "refill.named", rpc.Leader, func(_ context.Context, s, owner int) (map[string]bool, error) {
+		named := map[string]bool{}
+		return named, n.local(s).Hosts(func(host string, loaded bool) {
+			if n.cluster.ShardOf(host) == owner {
+				named[host] = named[host] || loaded
+			}
+		})
+	})
+	f.relisted = rpc.Register(n.cluster.Calls(), "refill.relisted", rpc.Leader, func(ctx context.Context, s int, key string) (hosts.Relisting, error) {
+		if _, regained := f.regained.Load(s); !regained && n.cluster.Recovered(s).Refilling {
+			return hosts.Relisting{}, fmt.Errorf("shard %d has yet to learn which hosts it owns", s)
+		}
+		return n.hosts.Relisted(ctx, s, key)
+	})
+	f.reaches = rpc.Register(n.cluster.Calls(), "refill.reaches", rpc.Leader, n.hosts.Reaches)
+	f.awaited = rpc.Register(n.cluster.Calls(), "refill.awaited", rpc.Leader, func(_ context.Context, s int, _ none) (string, error) {
+		what, _ := f.waitsFor.LoadOrStore(s, "it has yet to find its place in a relay's stream")
+		return what.(string), nil
+	})
+	return f
+}
+
+// Refilling returns the recovered shards that may still lack something that the hosts have.
+func (n *Node) Refilling() (shards []int) {
+	for s := range n.Shards() {
+		if n.cluster.Recovered(s).Refilling {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+func (f *refills) describe(ctx context.Context) (map[int]string, error) {
+	shards := map[int]none{}
+	for _, s := range f.n.Refilling() {
+		shards[s] = none{}
+	}
+	return f.awaited.CallEach(ctx, shards)
+}
+
+// accept takes the open shards for whole.
+func (f *refills) accept(ctx context.Context) error {
+	ended := map[int]cluster.Recovered{}
+	for _, s := range f.n.Refilling() {
+		r := f.n.cluster.Recovered(s)
+		if r.Closed {
+			return fmt.Errorf("%w: shard %d is still being recovered: finish that first", cluster.ErrRefused, s)
+		}
+		ended[s] = cluster.Recovered{At: r.At}
+	}
+	return f.n.cluster.EndRecovery(ctx, ended)
+}
+
+// await runs on a shard's leader. Its successor begins again, but the listings that this one has ordered still count.
+func (f *refills) await(s int, l *shard.Leader) {
+	ctx, recovered := l.Context(), f.n.cluster.Recovered(s)
+	if !recovered.Refilling {
+		return
+	}
+	defer f.regained.Delete(s)
+	defer f.waitsFor.Delete(s)
+	refill := l.BeginRefill()
+	for _, step := range []func() error{
+		func() error { return f.regain(ctx, s) },
+		func() error { return f.relist(ctx, fmt.Sprint(s, recovered.At), refill) },
+		func() error {
+			return refill.Advance(ctx, func(names []string) (map[string]hosts.Reach, error) { return f.reachOf(ctx, names) })
+		},
+		func() error { return f.n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{s: {At: recovered.At}}) },
+	} {
+		for err := step(); err != nil || ctx.Err() != nil; err = step() {
+			if f.waitsFor.Store(s, fmt.Sprint(err)); !syncx.Sleep(ctx, refillPoll) || !f.n.cluster.Recovered(s).Refilling {
+				return
+			}
+		}
+	}
+}
+
+// regain gives a shard back what no listing has: the hosts that it owns, and the repos of the configuration.
+func (f *refills) regain(ctx context.Context, s int) error {
+	if f.n.cluster.Recovered(s).Closed {
+		return errors.New("`cluster recover` has yet to finish")
+	}
+	parts, err := f.named.CallAll(ctx, s)
+	if err != nil {
+		return err
+	}
+	named := map[string]bool{}
+	for _, part := range parts {
+		for host, loaded := range part {
+			named[host] = named[host] || loaded
+		}
+	}
+	if err := f.n.hosts.Regain(ctx, s, named); err != nil {
+		return err
+	}
+	f.regained.Store(s, true)
+	return f.n.order(ctx, shard.Introduce, cluster.ByShard(f.n.cluster, f.n.configuredDIDs(), func(did string) string { return did })[s])
+}
+
+// relist succeeds once every host has been listed or given up, and has those questioned that cannot be listed.
+func (f *refills) relist(ctx context.Context, key string, refill *shard.Refill) error {
+	parts, err := f.relisted.CallAll(ctx, key)
+	var all hosts.Relisting
+	for _, part := range parts {
+		all.Awaited, all.Example = all.Awaited+part.Awaited, cmp.Or(all.Example, part.Example)
+		all.RelaysRead, all.RelaysReading = all.RelaysRead+part.RelaysRead, all.RelaysReading+part.RelaysReading
+		all.Unlistable = append(all.Unlistable, part.Unlistable...)
+	}
+	switch {
+	case err != nil:
+		return err
+	case all.Awaited > 0:
+		return fmt.Errorf("%d hosts have yet to be listed, such as %s", all.Awaited, all.Example)
+	case all.RelaysReading > 0 || all.RelaysRead == 0 && len(f.n.hosts.Relays()) > 0:
+		return errors.New("a relay's list of repos has yet to be read")
+	}
+	for _, host := range all.Unlistable {
+		if err := refill.Question(ctx, host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *refills) reachOf(ctx context.Context, names []string) (map[string]hosts.Reach, error) {
+	parts, err := f.reaches.CallEach(ctx, cluster.ByShard(f.n.cluster, names, func(name string) string { return name }))
+	all := map[string]hosts.Reach{}
+	for _, part := range parts {
+		maps.Copy(all, part)
+	}
+	return all, err
+}
