@@ -2,8 +2,9 @@
 // of likes, reposts, followers and records, who reacted to a post, and word search.
 //
 // Its rows are most of what a backfill writes, so it keeps few, and short ones.
-// A like, repost, reply or follow is one addition to a counter whose key is 24 bytes
-// or less. The first three are an empty index entry of 36 bytes too, and a follow is a private key. A post is an entry
+// A like, repost, reply or follow is one addition to a counter whose key is 11 or 16 bytes.
+// The first three are an empty index entry of 23 bytes too. So that an account counts once, a like or a repost
+// has a fingerprint of 8 bytes, and a follow a private key. A post is an entry
 // of 12 bytes for each distinct word, or up to two for each letter of a script without spaces.
 // No text is stored: search reads it from the mirror, which also makes its results exact although words are only hashed.
 //
@@ -27,11 +28,15 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: app{listsReactions: true, distinctFollowers: true, terms: terms}, ActiveOnly: true, Previous: &version3}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: present, ActiveOnly: true, Previous: &version3}
+
+var present = app{listsReactions: true, countsAccounts: true, terms: terms}
 
 type app struct {
-	listsReactions, distinctFollowers bool
-	terms                             func(text string) iter.Seq[string]
+	listsReactions bool
+	// countsAccounts has an account count once for a post or another account, whatever number of records it has.
+	countsAccounts bool
+	terms          func(text string) iter.Seq[string]
 }
 
 func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
@@ -46,6 +51,7 @@ func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.B
 		}
 	}
 	w.writeFollows()
+	w.writeVotes()
 	return nil
 }
 
@@ -59,6 +65,8 @@ type writer struct {
 	// follows has the net follow records that are yet to be written, by the account's key.
 	follows      map[string]int64
 	wroteFollows bool
+	// votes has the change's likes and reposts, at about a twentieth of their size.
+	votes []vote
 }
 
 // record adds a record's rows (+1) or takes them away (-1).
@@ -72,7 +80,7 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 		w.reaction(repostTag, rkey, record, delta)
 	case follows:
 		if did, ok := record.Text("subject"); ok {
-			if w.key = accountKey(w.key[:0], did); w.distinctFollowers {
+			if w.key = accountKey(w.key[:0], did); w.countsAccounts {
 				w.follow(delta)
 			} else {
 				w.batch.Add(w.key, delta)
@@ -85,8 +93,11 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 
 func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta int64) {
 	if uri, ok := record.Text("subject", "uri"); ok {
-		w.key = postKey(w.key[:0], tag, uri)
-		w.batch.Add(w.key, delta)
+		if w.key = w.postKey(w.key[:0], tag, uri); w.countsAccounts {
+			w.votes = append(w.votes, vote{postCounter(w.key), int32(delta)})
+		} else {
+			w.batch.Add(w.key, delta)
+		}
 		if w.isNews(delta) {
 			w.announce(tag, uri)
 		}
@@ -118,7 +129,7 @@ func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 		w.index(w.key, delta)
 	}
 	if uri, ok := record.Text("reply", "parent", "uri"); ok && w.listsReactions {
-		w.key = postKey(w.key[:0], replyTag, uri)
+		w.key = w.postKey(w.key[:0], replyTag, uri)
 		w.batch.Add(w.key, delta)
 		w.list(rkey, delta)
 	}

@@ -19,7 +19,7 @@ type subjects struct {
 	Collections []string `json:"collections"`
 }
 
-// count is a number of records, or notKept, which is null in JSON.
+// count is a number of records or accounts, or notKept, which is null in JSON.
 type count int64
 
 const notKept count = math.MinInt64
@@ -67,11 +67,9 @@ func (s service) counts(r *http.Request) (any, error) {
 	return s.count(r.Context(), asked)
 }
 
-// count reads all the counters in one request to each node.
-func (s service) count(ctx context.Context, asked subjects) (counts, error) {
-	var keys [][]byte
+func (asked subjects) keys(a app) (keys [][]byte) {
 	for _, uri := range asked.Posts {
-		keys = append(keys, postKey(nil, likeTag, uri), postKey(nil, repostTag, uri))
+		keys = append(keys, a.postKey(nil, likeTag, uri), a.postKey(nil, repostTag, uri))
 	}
 	for _, did := range asked.Accounts {
 		keys = append(keys, accountKey(nil, did))
@@ -79,7 +77,12 @@ func (s service) count(ctx context.Context, asked subjects) (counts, error) {
 	for _, collection := range asked.Collections {
 		keys = append(keys, collectionKey(nil, collection))
 	}
-	sums, err := s.reader.Sum(ctx, keys)
+	return keys
+}
+
+// count reads all the counters in one request to each node.
+func (s service) count(ctx context.Context, asked subjects) (counts, error) {
+	sums, err := inOneVersion(ctx, s.reader, func(a app) ([]int64, error) { return s.reader.Sum(ctx, asked.keys(a)) })
 	if err != nil {
 		return counts{}, err
 	}

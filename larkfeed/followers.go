@@ -31,10 +31,15 @@ func (w *writer) writeFollows() {
 		} else {
 			w.batch.Delete(key)
 		}
-		if gained := min(after, 1) - min(before, 1); gained != 0 {
-			w.batch.Add(key, gained)
-		}
+		w.countOnce(key, before, after)
 	}
 	clear(w.follows)
 	w.wroteFollows = true
+}
+
+// countOnce moves a counter if the number of the repo's records has left 0 or reached it.
+func (w *writer) countOnce(counter []byte, before, after int64) {
+	if gained := min(after, 1) - min(before, 1); gained != 0 {
+		w.batch.Add(counter, gained)
+	}
 }

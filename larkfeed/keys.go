@@ -21,6 +21,9 @@ const (
 	postTag       = 'p'
 	followerTag   = 'f'
 	collectionTag = 'c'
+	// These start private keys, as followerTag does too.
+	votesTag  = 'v'
+	bucketTag = 'b'
 )
 
 const (
@@ -44,7 +47,22 @@ func accountKey(dst []byte, did string) []byte {
 	return hashedKey(dst, followerTag, did)
 }
 
-func postKey(dst []byte, tag byte, uri string) []byte {
+// postCounter is the key of a post's likes, reposts or replies. These are most of the rows, so it has no tag: it is 85 bits of
+// the URI's hash, and then the kind, which puts the three side by side. Among five billion posts, the odds that two share one are 1 in 3 million.
+type postCounter [11]byte
+
+func (a app) postKey(dst []byte, tag byte, uri string) []byte {
+	if !a.countsAccounts {
+		return packedPostKey(dst, tag, uri)
+	}
+	sum := sha256.Sum256([]byte(uri))
+	key := postCounter(sum[:])
+	key[0] |= 0x80                               // No tag is as high.
+	key[len(key)-1] = key[len(key)-1]&^3 | tag&3 // The three tags differ there.
+	return append(dst, key[:]...)
+}
+
+func packedPostKey(dst []byte, tag byte, uri string) []byte {
 	if did, rkey, ok := splitPostURI(uri); ok {
 		if tid := parseTID(rkey); tid != 0 {
 			if key, ok := appendPLC(append(dst, tag), did); ok {
@@ -60,7 +78,7 @@ const maxItemBytes = 300
 
 // postItem is a post's key, or where that is hashed, the tag and the URI. It is empty for what is no post.
 func postItem(dst []byte, tag byte, uri string) []byte {
-	if key := postKey(dst, tag, uri); key[len(dst)] == tag {
+	if key := packedPostKey(dst, tag, uri); key[len(dst)] == tag {
 		return key
 	} else if _, _, ok := splitPostURI(uri); !ok || len(uri) >= maxItemBytes {
 		return dst

@@ -23,7 +23,7 @@ func FuzzPostKey(f *testing.F) {
 		f.Add(uri)
 	}
 	f.Fuzz(func(t *testing.T, uri string) {
-		key := postKey(nil, likeTag, uri)
+		key := packedPostKey(nil, likeTag, uri)
 		if back, packed := unpackPost(key); packed {
 			require.Equal(t, uri, back)
 		} else {
@@ -33,7 +33,7 @@ func FuzzPostKey(f *testing.F) {
 }
 
 func TestUsualKeysAreShort(t *testing.T) {
-	require.Len(t, postKey(nil, likeTag, postURI(alice, someTID)), 24)
+	require.Len(t, packedPostKey(nil, likeTag, postURI(alice, someTID)), 24)
 	require.Len(t, accountKey(nil, alice), 16)
 	require.Len(t, indexKey(nil, 1, someTID), 12)
 	for _, rkey := range []string{someTID, "self", "2222222222222", "zzzzzzzzzzzzz"} {

@@ -38,18 +38,20 @@ func truthOf(net *sim.Network) truth {
 			continue
 		}
 		records, _ := repo.Records(state.Rev)
-		followed := map[string]bool{}
+		met := map[[2]string]bool{}
 		for r := range records {
 			w.Collections[r.Collection]++
-			switch subject := string(r.Subject); r.Collection {
+			subject := string(r.Subject)
+			if subject != "" && met[[2]string{r.Collection, subject}] {
+				continue
+			}
+			switch met[[2]string{r.Collection, subject}] = true; r.Collection {
 			case likes:
 				w.Posts[subject] = reactions{w.Posts[subject].Likes + 1, w.Posts[subject].Reposts}
 			case reposts:
 				w.Posts[subject] = reactions{w.Posts[subject].Likes, w.Posts[subject].Reposts + 1}
 			case follows:
-				if !followed[subject] {
-					w.Accounts[subject], followed[subject] = audience{w.Accounts[subject].Followers + 1}, true
-				}
+				w.Accounts[subject] = audience{w.Accounts[subject].Followers + 1}
 			case posts:
 				w.texts["at://"+repo.DID()+"/"+string(r.Path)] = string(r.Text)
 			}

@@ -12,9 +12,6 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 )
 
-// reactionsSince is the first version of the app that indexes reactions.
-const reactionsSince = 2
-
 type reactionKind struct {
 	name, collection string
 	tag              byte
@@ -34,7 +31,7 @@ type reaction struct {
 type reactionPage struct {
 	// Post is absent if it is deleted or hidden, or not in the mirror.
 	Post *post `json:"post,omitempty"`
-	// Totals counts all the post's reactions by kind.
+	// Totals counts the accounts that like or repost the post, and its replies. Reactions has every record.
 	Totals    map[string]count `json:"totals"`
 	Reactions []reaction       `json:"reactions"`
 	Cursor    string           `json:"cursor,omitempty"`
@@ -63,16 +60,16 @@ func (s service) reactions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if version, err := s.reader.Version(ctx); err != nil {
-		return nil, err
-	} else if version < reactionsSince {
-		return nil, atmirror.ErrLoading
-	}
-	page, err := s.listReactions(ctx, uri, kinds, after, limit)
+	page, err := inOneVersion(ctx, s.reader, func(a app) (page reactionPage, err error) {
+		if !a.listsReactions {
+			return page, atmirror.ErrLoading
+		}
+		if page, err = s.listReactions(ctx, a, uri, kinds, after, limit); err == nil {
+			page.Totals, err = s.totalReactions(ctx, a, uri)
+		}
+		return page, err
+	})
 	if err != nil {
-		return nil, err
-	}
-	if page.Totals, err = s.totalReactions(ctx, uri); err != nil {
 		return nil, err
 	}
 	err = s.each(ctx, []string{uri}, func(_ int, p *post) bool {
@@ -86,10 +83,10 @@ func (s service) reactions(r *http.Request) (any, error) {
 }
 
 // listReactions reads the lists of all the kinds as one.
-func (s service) listReactions(ctx context.Context, uri string, kinds []reactionKind, after []byte, limit int) (page reactionPage, err error) {
+func (s service) listReactions(ctx context.Context, a app, uri string, kinds []reactionKind, after []byte, limit int) (page reactionPage, err error) {
 	prefixes := make([]atmirror.Key, len(kinds))
 	for i, kind := range kinds {
-		prefixes[i].Key = reactionPrefix(nil, postKey(nil, kind.tag, uri))
+		prefixes[i].Key = reactionPrefix(nil, a.postKey(nil, kind.tag, uri))
 	}
 	split := func(e atmirror.IndexEntry) (kind int, packedRKey []byte) {
 		kind = slices.IndexFunc(prefixes, func(p atmirror.Key) bool { return bytes.HasPrefix(e.Key, p.Key) })
@@ -135,10 +132,10 @@ func (s service) listReactions(ctx context.Context, uri string, kinds []reaction
 // justAbove returns the place from which a scan in reverse begins with an entry.
 func justAbove(cursor []byte) []byte { return append(slices.Clone(cursor), 0) }
 
-func (s service) totalReactions(ctx context.Context, uri string) (map[string]count, error) {
+func (s service) totalReactions(ctx context.Context, a app, uri string) (map[string]count, error) {
 	var keys [][]byte
 	for _, kind := range reactionKinds {
-		keys = append(keys, postKey(nil, kind.tag, uri))
+		keys = append(keys, a.postKey(nil, kind.tag, uri))
 	}
 	sums, err := s.reader.Sum(ctx, keys)
 	totals, kept := map[string]count{}, s.engine.Collections(ctx)

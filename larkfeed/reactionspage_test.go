@@ -29,10 +29,12 @@ func TestPageShowsWhoReacted(t *testing.T) {
 	const markup = `<img src="x" onerror="alert(1)"> well said`
 	ann, bob, cat := m.Account("ann"), m.Account("bob"), m.Account("cat")
 	uri := ann.Create(posts, `{"text": "hello"}`)
-	for range 30 {
-		bob.Create(likes, about(uri))
+	for i := range 29 {
+		m.Load(fmt.Sprint("fan", i), apptest.Write{Path: likes + "/" + m.NewKey(), Record: about(uri)})
 	}
+	bob.Create(likes, about(uri))
 	cat.Create(reposts, about(uri))
+	cat.Create(reposts, about(uri)) // It is neither counted nor shown twice.
 	cat.Create(posts, replyTo(uri, markup))
 	const listed = "[...document.querySelectorAll('nav ~ .post')]"
 	shows := func(tab string, count int, first string) {
@@ -60,10 +62,11 @@ func TestPageShowsWhoReacted(t *testing.T) {
 	b.Click(".newer button")
 	shows("Likes 31", 25, cat.DID)
 	bob.SetStatus("takendown")
-	shows("Likes 1", 1, cat.DID)
+	shows("Likes 30", 25, cat.DID)
+	b.Await(fmt.Sprintf("!view.innerText.includes(%q)", bob.DID))
 
 	b.Enter("#query", uri)
-	shows("All", 3, cat.DID)
+	shows("All", 24, cat.DID)
 	b.Screenshot("reactions")
 	b.Resize(360, 700)
 	require.Equal(t, "true", b.Eval("String([document.body, view, ...view.children].every(e => e.scrollWidth <= e.clientWidth + 1))"))

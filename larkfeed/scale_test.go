@@ -147,11 +147,17 @@ func (w *workload) firstLoad(i int) firstLoad {
 	}
 }
 
+// nowhere takes the stages of the few repos whose rows are sorted before their end.
+type nowhere struct{ store.Ahead }
+
+func (nowhere) NewID() uint64                  { return 1 }
+func (nowhere) Writes() (*store.Writes, error) { return store.Shard(0).NewWrites(), nil }
+
 // cpuWithoutAStore returns the microseconds that a record takes before anything is sorted or written.
 func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	trial, before := &workload{world: w.world}, measure(b)
 	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
-		draft, packer, packs := store.NewDraft(0, 1, nil), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
+		draft, packer, packs := store.NewDraft(0, 1, nowhere{}), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
 		defer draft.Close()
 		defer packer.Close()
 		return load(store.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
@@ -181,7 +187,7 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	count := each(2000/s.shards, func() func(store.View) {
 		uri := string(sample(repo.Like).Subject)
 		return func(v store.View) {
-			_, err := v.Sums(modelApp, [][]byte{postKey(nil, likeTag, uri), postKey(nil, repostTag, uri)})
+			_, err := v.Sums(modelApp, [][]byte{present.postKey(nil, likeTag, uri), present.postKey(nil, repostTag, uri)})
 			require.NoError(b, err)
 		}
 	})

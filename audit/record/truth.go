@@ -161,9 +161,7 @@ func (r *recorder) finalTotals(repo sim.Repo) map[string]int64 {
 			totals["records "+record.Collection] += n
 			if what, ok := subjectCounts[record.Collection]; ok && xxhash.Sum64(record.Subject)%subjectOneIn == 0 {
 				key := what + string(record.Subject)
-				if totals[key] += n; what == "followers " {
-					totals[key] = min(totals[key], 1)
-				}
+				totals[key] = max(totals[key], n) // An account counts once.
 			}
 		}
 	}

@@ -204,7 +204,9 @@ async function reactionsView(uri, kind, at) {
   const tabs = Object.entries({ "": "All", like: "Likes", repost: "Reposts", reply: "Replies" }).map(([name, label]) =>
     Object.assign(link(reactionsPlace(uri, name), name ? `${label} ${figure(found.totals[name])}` : label), { ariaCurrent: name === kind ? "page" : null }));
   const partial = kind ? found.totals[kind] === null : Object.values(found.totals).includes(null);
-  const cards = found.reactions.map(({ kind, uri, reply }) => (reply
+  // An account may have many likes of one post. It counts once, so it is shown once.
+  const once = [...Map.groupBy(found.reactions, (r) => (r.reply ? r.uri : `${r.kind} ${r.did}`)).values()].map(([newest]) => newest);
+  const cards = once.map(({ kind, uri, reply }) => (reply
     ? card(uri, `replied ${when(reply.createdAt)}`, el("p.text", ...richText(reply.text, [])), el("div.reactions.muted", link(reactionsPlace(uri), "Reactions")))
     : card(uri, kind === "like" ? "liked this" : "reposted this")));
   return [
@@ -212,7 +214,7 @@ async function reactionsView(uri, kind, at) {
     el("nav", ...tabs),
     cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note(partial ? "None that this mirror keeps." : "Nobody yet."),
     ...cards,
-    moreButton(at, cards.length, found.cursor),
+    moreButton(at, found.reactions.length, found.cursor),
   ];
 }
 

@@ -45,8 +45,8 @@ type countsReply struct {
 	Collections map[string]int64
 }
 
-// counter names one of Larkfeed's counts: a collection's records about a
-// subject, or all of them if the subject is empty.
+// counter names one of Larkfeed's counts: the accounts with a collection's records about a
+// subject, or all its records if the subject is empty.
 type counter struct{ collection, subject string }
 
 // expectation is the counts that Larkfeed must answer, worked out from the true records.
@@ -55,10 +55,15 @@ type expectation map[counter]int64
 // count adds n to the record's counters. Adding 0 makes sure that they are compared.
 func (e expectation) count(r sim.Record, n int64, oneIn uint64) {
 	e[counter{r.Collection, ""}] += n
-	counted := r.Collection == likes || r.Collection == reposts || r.Collection == follows
-	if counted && len(r.Subject) > 0 && xxhash.Sum64(r.Subject)%oneIn == 0 {
+	if isSampled(r, oneIn) {
 		e[counter{r.Collection, string(r.Subject)}] += n
 	}
+}
+
+// isSampled reports whether the record has a subject whose count is compared.
+func isSampled(r sim.Record, oneIn uint64) bool {
+	counted := r.Collection == likes || r.Collection == reposts || r.Collection == follows
+	return counted && len(r.Subject) > 0 && xxhash.Sum64(r.Subject)%oneIn == 0
 }
 
 // Larkfeed compares the app's counts and search results with the true records of the accounts that are shown.
@@ -88,7 +93,7 @@ func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 	if err := each(ctx, len(searches), func(i int) error { return f.ask(ctx, searches[i]) }); err != nil {
 		return err
 	}
-	distinct, err := f.countsDistinctFollowers(ctx)
+	distinct, err := f.countsAccounts(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,17 +104,18 @@ func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 				e.count(r, 0, oneIn)
 			}
 		}
-		did, followed := repo.DID(), map[string]bool{}
+		did, met := repo.DID(), map[counter]bool{}
 		for r := range recordsAt(repo, rev) {
 			if !visible {
 				e.count(r, 0, oneIn)
 				continue
 			}
-			if r.Collection == follows && distinct {
-				if followed[string(r.Subject)] {
+			if distinct && isSampled(r, oneIn) {
+				c := counter{r.Collection, string(r.Subject)}
+				if met[c] {
 					r.Subject = nil
 				}
-				followed[string(r.Subject)] = true
+				met[c] = true
 			}
 			if e.count(r, 1, oneIn); r.Collection != posts {
 				continue
@@ -142,8 +148,8 @@ func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
 	return each(ctx, len(batches), func(i int) error { return f.compareCounts(ctx, f.node(i), batches[i], want) })
 }
 
-// countsDistinctFollowers is false for the versions of Larkfeed before the fourth, which count follow records.
-func (f *Final) countsDistinctFollowers(ctx context.Context) (bool, error) {
+// countsAccounts is false for the versions of Larkfeed before the fourth, which count each record of an account.
+func (f *Final) countsAccounts(ctx context.Context) (bool, error) {
 	type version struct {
 		Name    string
 		Version int

@@ -67,8 +67,12 @@ func naiveLarkfeed(t *testing.T, net *sim.Network, spoil func(sim.Record) (times
 	var all []post
 	counts := countsReply{map[string]postCounts{}, map[string]accountCounts{}, map[string]int64{}}
 	for i := range net.NumRepos() {
-		followed := map[string]bool{}
+		met := map[counter]int{}
 		for r := range recordsAt(net.Repo(i), net.Repo(i).State().Rev) {
+			c := counter{r.Collection, string(r.Subject)}
+			if met[c]++; c.subject != "" && met[c] > 1 {
+				continue
+			}
 			for range spoil(r) {
 				subject := string(r.Subject)
 				p := counts.Posts[subject]
@@ -78,9 +82,7 @@ func naiveLarkfeed(t *testing.T, net *sim.Network, spoil func(sim.Record) (times
 				case reposts:
 					p.Reposts++
 				case follows:
-					if !followed[subject] {
-						counts.Accounts[subject], followed[subject] = accountCounts{counts.Accounts[subject].Followers + 1}, true
-					}
+					counts.Accounts[subject] = accountCounts{counts.Accounts[subject].Followers + 1}
 				case posts:
 					all = append(all, post{"at://" + net.Repo(i).DID() + "/" + string(r.Path), string(r.Text)})
 				}

@@ -1,0 +1,157 @@
+package larkfeed
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/larkfeed/atmirror"
+)
+
+// An account is one fan of a post however many likes it has of it, and likewise for reposts. So a repo must know which
+// counters it is in. A private key for each would be a third row for most records, so a first load packs them instead:
+// a fingerprint each, in buckets. A counter with several records, or that a later change touches, has a private key
+// of its own with the number of records, and is in no bucket. journal/one-fan.md has the other designs.
+
+const (
+	fingerprintBytes = 8
+	bucketSize       = 64 // fingerprints, on average
+)
+
+// vote is a like or a repost that a change adds (+1) or removes (-1).
+type vote struct {
+	counter postCounter
+	delta   int32
+}
+
+// netVotes sums the votes for each counter, in place.
+func netVotes(votes []vote) []vote {
+	slices.SortFunc(votes, func(a, b vote) int {
+		if x, y := binary.BigEndian.Uint64(a.counter[:]), binary.BigEndian.Uint64(b.counter[:]); x != y {
+			return cmp.Compare(x, y)
+		}
+		return bytes.Compare(a.counter[:], b.counter[:])
+	})
+	net := votes[:0]
+	for _, v := range votes {
+		if n := len(net); n > 0 && net[n-1].counter == v.counter {
+			net[n-1].delta += v.delta
+		} else {
+			net = append(net, v)
+		}
+	}
+	return net
+}
+
+// writeVotes moves the counters that the repo joins or leaves.
+func (w *writer) writeVotes() {
+	if len(w.votes) == 0 {
+		return
+	}
+	votes := netVotes(w.votes)
+	packed := w.openBuckets(len(votes))
+	for i := range votes {
+		counter, delta := votes[i].counter[:], int64(votes[i].delta)
+		if packed.isNew && delta == 1 {
+			packed.add(counter)
+			w.batch.Add(counter, 1)
+			continue
+		}
+		key, before := append(append(w.key[:0], votesTag), counter...), int64(0)
+		wasPacked := !packed.isNew && packed.take(counter)
+		if wasPacked {
+			before = 1
+		} else if !packed.isNew {
+			before, _ = binary.Varint(w.batch.Get(key))
+		}
+		if after := before + delta; after > 0 {
+			w.batch.Put(key, binary.AppendVarint(key[len(key):], after))
+		} else if !wasPacked {
+			w.batch.Delete(key)
+		}
+		w.countOnce(counter, before, before+delta)
+	}
+	packed.write(w.change.Kind == atmirror.Withdraw)
+}
+
+// buckets is the packed counters of one repo. Their number is fixed when they are made, and they only shrink.
+type buckets struct {
+	batch *atmirror.Batch
+	isNew bool // the repo was in no counter before this change
+	// salt is secret, so that nobody can choose posts that share a bucket or a fingerprint.
+	salt    uint64
+	count   uint32
+	read    map[uint32][]byte
+	changed map[uint32]bool
+}
+
+// openBuckets makes room for so many counters if the repo has no buckets yet.
+func (w *writer) openBuckets(counters int) *buckets {
+	b := &buckets{batch: w.batch, read: map[uint32][]byte{}, changed: map[uint32]bool{}}
+	var head []byte
+	if w.change.Since != 0 { // A first load has nothing to read.
+		head = w.batch.Get([]byte{bucketTag})
+	}
+	if b.isNew = head == nil; b.isNew {
+		b.salt, b.count = rand.Uint64(), uint32(counters/bucketSize+1)
+	} else {
+		b.salt, b.count = binary.BigEndian.Uint64(head), binary.BigEndian.Uint32(head[8:])
+	}
+	return b
+}
+
+func bucketKey(n uint32) []byte { return binary.BigEndian.AppendUint32([]byte{bucketTag}, n) }
+
+func (b *buckets) locate(counter []byte) (bucket uint32, fingerprint [fingerprintBytes]byte) {
+	hash := func(salt uint64) uint64 {
+		return xxhash.Sum64(append(binary.BigEndian.AppendUint64(make([]byte, 0, 32), salt), counter...))
+	}
+	binary.BigEndian.PutUint64(fingerprint[:], hash(b.salt))
+	return uint32(hash(^b.salt)) % b.count, fingerprint
+}
+
+func (b *buckets) add(counter []byte) {
+	n, fingerprint := b.locate(counter)
+	bucket := b.read[n]
+	if bucket == nil {
+		bucket = make([]byte, 0, fingerprintBytes*bucketSize*5/4)
+	}
+	b.read[n] = append(bucket, fingerprint[:]...)
+}
+
+// take removes a counter, and reports whether it was there.
+func (b *buckets) take(counter []byte) bool {
+	n, fingerprint := b.locate(counter)
+	bucket, known := b.read[n]
+	if !known {
+		bucket = b.batch.Get(bucketKey(n))
+		b.read[n] = bucket
+	}
+	for at := 0; at < len(bucket); at += fingerprintBytes {
+		if [fingerprintBytes]byte(bucket[at:]) == fingerprint {
+			b.read[n], b.changed[n] = slices.Delete(bucket, at, at+fingerprintBytes), true
+			return true
+		}
+	}
+	return false
+}
+
+// write stores what has changed. After a withdrawal nothing is left.
+func (b *buckets) write(withdrawn bool) {
+	for n, bucket := range b.read {
+		if b.isNew || b.changed[n] && len(bucket) > 0 {
+			b.batch.Put(bucketKey(n), bucket)
+		} else if b.changed[n] {
+			b.batch.Delete(bucketKey(n))
+		}
+	}
+	if withdrawn {
+		b.batch.Delete([]byte{bucketTag})
+	} else if b.isNew {
+		b.batch.Put([]byte{bucketTag}, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, b.salt), b.count))
+	}
+}

@@ -1,0 +1,89 @@
+package larkfeed
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/apptest"
+)
+
+func TestAnAccountCountsOnceHoweverOftenItLikesOrReposts(t *testing.T) {
+	t.Parallel()
+	m, random := apptest.Start(t, withApp(Config)), rand.New(rand.NewPCG(1, 2))
+	uris := make([]string, 3*bucketSize)
+	for i := range uris {
+		uris[i] = postURI(alice, fmt.Sprint(i))
+	}
+	type path struct{ collection, rkey string }
+	held := map[path]string{}
+	draw := func(n int) []apptest.Write {
+		writes := map[path]apptest.Write{}
+		for range n {
+			p := path{[]string{likes, reposts}[random.IntN(2)], fmt.Sprint(random.IntN(len(uris)))}
+			if _, written := writes[p]; written {
+				continue
+			}
+			w := apptest.Write{Path: p.collection + "/" + p.rkey}
+			if held[p] != "" && random.IntN(2) == 0 {
+				delete(held, p)
+			} else {
+				held[p] = uris[random.IntN(len(uris))]
+				w.Record = about(held[p])
+			}
+			writes[p] = w
+		}
+		return slices.Collect(maps.Values(writes))
+	}
+	requireCounts := func(held map[path]string) {
+		t.Helper()
+		want := map[string]reactions{}
+		for _, uri := range uris {
+			want[uri] = reactions{}
+		}
+		for p, uri := range held {
+			if p.collection == likes {
+				want[uri] = reactions{1, want[uri].Reposts}
+			} else {
+				want[uri] = reactions{want[uri].Likes, 1}
+			}
+		}
+		require.Equal(t, want, get[counts](t, m, "/larkfeed/counts", url.Values{"post": uris}).Posts)
+	}
+	fan := m.Load("fan", draw(600)...)
+	for range 2 {
+		requireCounts(held)
+		for range 10 {
+			fan.Commit(draw(30)...)
+			requireCounts(held)
+		}
+		fan.Repair(draw(300)...)
+		requireCounts(held)
+		fan.SetStatus("deactivated")
+		requireCounts(nil)
+		fan.SetStatus("active")
+	}
+}
+
+func TestAnUpgradeTurnsRecordsIntoAccounts(t *testing.T) {
+	t.Parallel()
+	m, uri := apptest.Start(t, withApp(version3)), postURI(alice, someTID)
+	for _, name := range []string{"bob", "bob", "cat"} {
+		m.Account(name).Create(likes, about(uri))
+	}
+	requireLikes := func(want count) {
+		t.Helper()
+		require.Equal(t, want, get[counts](t, m, "/larkfeed/counts", url.Values{"post": {uri}}).Posts[uri].Likes)
+		page := get[reactionPage](t, m, "/larkfeed/reactions", url.Values{"post": {uri}})
+		require.Equal(t, want, page.Totals["like"])
+		require.Len(t, page.Reactions, 3)
+	}
+	requireLikes(3)
+	m.Restart(withApp(Config))
+	requireLikes(2)
+}
