@@ -16,12 +16,13 @@ import (
 
 type backupCmd struct {
 	client
-	File    string   `arg:"" help:"A file, a folder like s3://bucket/mirror, or - for standard output."`
-	Base    string   `placeholder:"FILE" xor:"kind" help:"Save only the changes since this backup. Keep the two, and any earlier bases, in one directory."`
-	Salvage bool     `xor:"kind" help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
-	Data    []string `sep:"none" placeholder:"DIR" help:"With --salvage, read this stopped node's data directory, and ask no node. Repeat it for each one at hand."`
-	Whole   bool     `xor:"kind" help:"In a bucket, save everything, and not only the changes since the newest backup there."`
-	Force   bool     `help:"Replace the file if it exists."`
+	File     string   `arg:"" help:"A file, a folder like s3://bucket/mirror, or - for standard output."`
+	Base     string   `placeholder:"FILE" xor:"kind" help:"Save only the changes since this backup. Keep the two, and any earlier bases, in one directory."`
+	Salvage  bool     `xor:"kind" help:"Take each shard from whatever copy is left, when too few remain to elect a leader."`
+	Data     []string `sep:"none" placeholder:"DIR" help:"With --salvage, read this stopped node's data directory, and ask no node. Repeat it for each one at hand."`
+	Whole    bool     `xor:"kind" help:"In a bucket, save everything, and not only the changes since the newest backup there."`
+	TakeOver bool     `help:"In a bucket, first take the folder from any other cluster of this mirror."`
+	Force    bool     `help:"Replace the file if it exists."`
 }
 
 // Run checks the backup as it arrives, and gives the file its name only once it
@@ -29,6 +30,8 @@ type backupCmd struct {
 func (c *backupCmd) Run(ctx context.Context, out io.Writer, logs logOutput) error {
 	if len(c.Data) > 0 && !c.Salvage {
 		return usageError{errors.New("--data is for --salvage; any other backup comes from a running node, named by --node")}
+	} else if c.TakeOver && (c.Salvage || !bucket.IsAddress(c.File)) {
+		return usageError{errors.New("--take-over is for a running cluster's backup in a bucket")}
 	} else if bucket.IsAddress(c.File) {
 		return c.toBucket(ctx, out, logs)
 	}

@@ -28,7 +28,7 @@ func (c *backupCmd) toBucket(ctx context.Context, out, warnings io.Writer) error
 	if c.Salvage {
 		saved, err = c.salvageTo(ctx, to, out, warnings)
 	} else {
-		err = c.await(ctx, http.MethodPost, "/v1/backups", server.BackupOrder{To: to, Whole: c.Whole}, &saved)
+		err = c.await(ctx, http.MethodPost, "/v1/backups", server.BackupOrder{To: to, Whole: c.Whole, TakeOver: c.TakeOver}, &saved)
 	}
 	if err == nil {
 		_, err = fmt.Fprintf(out, "Saved %s: %s, %s in %s.\n", printable(saved.Address), kindOf(saved), humanize.Bytes(uint64(saved.Bytes)), seconds(saved.Seconds))

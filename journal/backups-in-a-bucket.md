@@ -20,8 +20,18 @@ Nothing kept a schedule, and a restore undid every erasure that the operator had
 | A row in the first shard | Every erasure would need that shard, even on a mirror without backups. |
 | **Each node's settings, kept by the first shard's leader** (kept) | What is due, and how far a backup has come, is read from the bucket. Nothing is agreed. Nodes that differ raise an alert. |
 
-The price is that a copy for tests, started with the same settings, takes the folder over. We found no rule that tells it from a true successor. Letting a living predecessor win would let
-an old cluster that comes back stop the real one. So the later restore wins, and the loser says so at each order.
+The price is that a copy for tests, started with the same settings, wants the folder too. At first the later restore always won, since letting a living predecessor win
+would let an old cluster that comes back stop the real one. But that question can be asked just once, when the restored cluster first looks.
+
+| Rule | |
+|---|---|
+| The later restore wins | A rehearsal stops the real backups, and its trial erasures reach the next real restore. |
+| A flag on `restore` | It is forgotten in a disaster, or copied into the rehearsal's script. |
+| A lease by dates | A copy that runs for weeks takes over at the original's first long stop, or when the store returns from an outage. A clock that is ahead does it at once. |
+| **The first heartbeat found must stay for 40 s** (kept) | No two clusters' clocks are compared. One more heartbeat makes a copy for good. |
+
+The heartbeat is apart from the list's date, which stops while any shard is down: just when someone would restore a copy to look at. A true restore serves at once,
+but for those 40 s its orders answer `NotBackedUp`. Waiting inside `restore` would have hidden that, and made the outage longer.
 
 A shard takes 20 minutes at full size, and a lead can move more often. So an upload outlives its caller by 20 s, and a finished one is found again in the bucket.
 
@@ -39,6 +49,8 @@ An order waits for the upload, and fails after 5 s although it is in force. Succ
 A restore cannot know whether the mirror went on with another folder. So the mirror dates the list every minute, and a list that is over an hour old needs the operator's word.
 
 Whether a person has left the backups is not judged by dates. Each part has its shard's count of erasures, and each erased account its number.
+A lone node on an old disk uses numbers again without knowing it, and reported an account gone that the backups held. So each part now has a mark too, and its count is believed only by a shard
+that has the mark. We had also let the oldest part decide, but the lost history may have taken an erasure back. Every part's description is read now.
 
 ## Speed
 
@@ -55,7 +67,6 @@ A shard had only 37 MB, so founding the cluster and adding 128 replicas probably
 
 ## Left
 
-- An old disk uses erasures' numbers again. While the oldest backup is from the history that it lost, an account can be reported gone too early.
 - A salvage passes through the command, one shard after another.
 - A sweep reads every manifest. With hourly backups for 14 days that is about 450 MB an hour, by arithmetic.
 - A bit that flips in a stored record is found only by `restore --check` or by a restore.

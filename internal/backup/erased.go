@@ -30,7 +30,7 @@ func (s *Source) RemainsOf(ctx context.Context, did string) *Remains {
 	}
 	ctx, cancel := context.WithTimeout(ctx, listWait)
 	defer cancel()
-	until, err := s.heldUntil(ctx, did)
+	until, err := s.erasure.Call(ctx, s.cluster.ShardOf(did), remainsRequest{s.schedule.To, did})
 	return &Remains{Gone: until.IsZero() && err == nil, Until: until, Error: textOf(err)}
 }
 
@@ -39,27 +39,24 @@ func (s *Source) erasureOf(h store.Header, number uint32) archive.Erasure {
 	return archive.Erasure{History: fmt.Sprintf("%s-%d", s.cluster.ID(), h.Changes.Trusted), Number: number}
 }
 
-// findErasure gives the highest number there is while the erasure has none yet.
-func (s *Source) findErasure(ctx context.Context, shard int, did string) (e archive.Erasure, err error) {
-	err = s.readCurrent(ctx, s.cluster.Replicas().Lead(uint16(shard)), shard, func(v store.View) error {
-		state, err := v.State(did)
-		header, headerErr := v.Header()
-		e = s.erasureOf(header, cmp.Or(state.ErasedAs, math.MaxUint32))
-		return errors.Join(err, headerErr)
-	})
-	return e, err
-}
+type remainsRequest struct{ In, DID string }
 
-func (s *Source) heldUntil(ctx context.Context, did string) (until time.Time, _ error) {
-	shard := s.cluster.ShardOf(did)
-	erasure, err := s.erasure.Call(ctx, shard, did)
+// heldUntil runs on the shard's leader. It returns zero if the account is gone.
+func (s *Source) heldUntil(ctx context.Context, shard int, req remainsRequest) (until time.Time, _ error) {
+	a, err := s.archive(ctx, req.In)
 	if err != nil {
 		return until, err
 	}
-	a, err := s.archive(ctx, s.schedule.To)
-	if err != nil {
-		return until, err
-	} else if holds, err := a.Holds(ctx, shard, erasure); !holds || err != nil {
+	var last archive.ID
+	err = s.readCurrent(ctx, s.cluster.Replicas().Lead(uint16(shard)), shard, func(v store.View) error {
+		state, err := v.State(req.DID)
+		header, headerErr := v.Header()
+		if err = errors.Join(err, headerErr); err == nil { // An erasure without a number is still to come.
+			last, err = a.LastHolding(ctx, shard, s.erasureOf(header, cmp.Or(state.ErasedAs, math.MaxUint32)), v.HasUploaded)
+		}
+		return err
+	})
+	if last == "" || err != nil {
 		return until, err
 	}
 	ids, err := a.IDs(ctx)
@@ -73,7 +70,7 @@ func (s *Source) heldUntil(ctx context.Context, did string) (until time.Time, _ 
 			return false
 		}
 		whole := m.Shards[shard][0]
-		if clean = !whole.Predates(erasure); !clean {
+		if clean = whole.ID() > last; !clean {
 			if lastBegins = m.Began; i == len(ids)-1 {
 				lastBegins = whole.Began.Add(s.schedule.wholeEvery())
 			}

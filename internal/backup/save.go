@@ -97,7 +97,7 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 	a, err := s.archive(ctx, req.To)
 	if err != nil {
 		return saved, err
-	} else if err := a.Claim(ctx, s.asWriter()); err != nil {
+	} else if err := s.claim(ctx, a); err != nil {
 		return saved, err
 	}
 	m, err := newestOf(ctx, a)

@@ -104,6 +104,7 @@ func (s *Source) Serve(ctx context.Context) (keepSchedule func()) {
 				ctx, cancel := syncx.Within(ctx, lead.Context())
 				s.note(func(st *Status) { st.InCharge, st.claimed = true, time.Now() })
 				var wg sync.WaitGroup
+				wg.Go(func() { s.keepHeartbeat(ctx) })
 				wg.Go(func() { s.keepLists(ctx) })
 				s.keepBackups(ctx)
 				wg.Wait()

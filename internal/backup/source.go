@@ -79,7 +79,7 @@ type Source struct {
 	listing   *rpc.Method[string, struct{}]
 	forking   *rpc.NodeMethod[forkRequest, struct{}]
 	common    *rpc.Method[struct{}, store.Common]
-	erasure   *rpc.Method[string, archive.Erasure]
+	erasure   *rpc.Method[remainsRequest, time.Time]
 
 	schedule               Schedule
 	scheduled              atomic.Bool // there is one, and the node serves
@@ -96,7 +96,8 @@ type exportRequest struct {
 	Note  []byte // the base's, if there is one
 	Acked uint64 // when the backup began
 	// Ago is how long it has known that, or 0. A new leader would otherwise begin the acks' grace anew.
-	Ago time.Duration
+	Ago  time.Duration
+	Mark string // see [archive.Part]
 }
 
 // Register must be called on every node, before its cluster starts.
@@ -114,7 +115,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Sched
 	s.listing = rpc.Register(c.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
 		return struct{}{}, s.saveList(ctx, shard, to)
 	})
-	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.findErasure)
+	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.heldUntil)
 	registerLoader(c, schedule.Open)
 	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged, errStopped)
 	return s
@@ -154,7 +155,7 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 		if tried = shard; !heard {
 			return s.export.Open(ctx, shard, exportRequest{Note: notes[shard], Acked: math.MaxUint64})
 		}
-		return s.export.Open(ctx, shard, exportRequest{notes[shard], upTo, time.Since(heardAt[shard])})
+		return s.export.Open(ctx, shard, exportRequest{Note: notes[shard], Acked: upTo, Ago: time.Since(heardAt[shard])})
 	})
 }
 
@@ -268,7 +269,11 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 		return err
 	}
 	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {
-		return s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) { b.Record(w) })
+		return s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) {
+			if b.Record(w); req.Mark != "" {
+				w.NoteUpload(req.Mark)
+			}
+		})
 	})
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"slices"
@@ -128,6 +129,7 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 	if err := s.read(shard, func(v store.View) (err error) { header, err = v.Header(); return err }); err != nil {
 		return nil, err
 	}
+	req.Export.Mark = rand.Text()
 	export, err := openPatiently(ctx, shard, func(ctx context.Context, shard int) (io.ReadCloser, error) {
 		return s.export.OpenOn(ctx, s.cluster.Node(), shard, req.Export)
 	})
@@ -141,7 +143,7 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 	}
 	chain := append(slices.Clip(req.Base), archive.Part{
 		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Erased: s.erasureOf(header, header.Erasures),
-		Applied: now.Applied(), DataFormat: s.describe().DataFormat,
+		Mark: req.Export.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat,
 	})
 	return chain, writePart(ctx, a, chain, now, export)
 }

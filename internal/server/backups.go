@@ -21,6 +21,8 @@ const NotBackedUp = "NotBackedUp"
 type BackupOrder struct {
 	To    string `json:"to"`
 	Whole bool   `json:"whole"`
+	// TakeOver first takes the folder from any other cluster of this mirror.
+	TakeOver bool `json:"take_over,omitempty"`
 }
 
 func (s *Server) saveBackup(r *http.Request) (any, error) {
@@ -31,6 +33,10 @@ func (s *Server) saveBackup(r *http.Request) (any, error) {
 	to, err := bucket.Clean(order.To)
 	if err != nil {
 		return nil, httpjson.BadRequest("%v", err)
+	} else if order.TakeOver {
+		if err := s.node.Backups().TakeOver(r.Context(), to); err != nil {
+			return nil, err
+		}
 	}
 	return s.node.Backups().Save(r.Context(), to, order.Whole)
 }

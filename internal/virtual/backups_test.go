@@ -118,6 +118,13 @@ func (a *archived) found(restoreFrom string) (revs map[string]atp.Rev) {
 	for i, n := range a.nodes {
 		a.sockets[n] = processes[i]
 	}
+	if restoreFrom != "" && a.cfg.Backups.To != "" {
+		a.within(time.Minute, "the verdict on the folder", func() bool {
+			inCharge := a.status().InCharge
+			time.Sleep(time.Second)
+			return inCharge && a.status().ListError != archive.ErrUndecided.Error()
+		})
+	}
 	return revs
 }
 
@@ -285,6 +292,7 @@ func scheduleAndErasure(a *archived) {
 	list.Blocked = a.did(3)
 	replaced := a.nodes[0]
 	a.found(before)
+	require.NoError(t, a.nodes[1].Backups().TakeOver(a.ctx, folder))
 	require.Equal(t, list, a.exclusions())
 	require.NoError(t, a.nodes[0].Hide(a.ctx, a.did(3)))
 	require.ErrorContains(t, replaced.Hide(a.ctx, a.did(4)), "taken over")

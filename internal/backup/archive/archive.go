@@ -6,6 +6,8 @@
 //	shards/N/ID.TRY/done.json       the part's description, so that an interrupted backup can go on
 //	begun.json                      the latest backup that was begun
 //	clusters/ORDER-ORIGIN-ID.json   the mirror's clusters, from restore to restore; only the last may write
+//	heartbeat.json                  when the last of them was running, if it keeps a schedule
+//	restored/ORDER-ORIGIN-ID.json   the heartbeat that a restored cluster first found
 //	exclusions/CLUSTER/N/ORDER.json a shard's list of exclusions
 //
 // A manifest names all the parts that its restore needs, so any manifest can be deleted, and then every part that none names.

@@ -41,21 +41,6 @@ func namesAny(keys []string, clusters ...string) bool {
 	})
 }
 
-// Claim succeeds if a cluster may write: the archive is new, or is its own, or was that of an earlier cluster of its mirror.
-func (a *Archive) Claim(ctx context.Context, c Cluster) error {
-	keys, err := bucket.Keys(ctx, a, clustersDir)
-	switch last := slices.Max(append(keys, "")); {
-	case err != nil || last == c.key():
-		return err
-	case len(keys) > 0 && !namesAny(keys, c.ID, c.RestoredFrom, c.Origin):
-		return fmt.Errorf("%s holds the backups of another mirror: give this one a folder of its own", a.Address)
-	case last > c.key():
-		return fmt.Errorf("%s has been taken over by a cluster that was restored later; if that is only a copy, give it a folder of its own, and delete the object %s", a.Address, last)
-	}
-	c.Since = time.Now().UTC()
-	return a.putJSON(ctx, c.key(), c)
-}
-
 // NoteListed records that the archive has had all of a cluster's exclusions as of a time. It returns when the cluster claimed it.
 func (a *Archive) NoteListed(ctx context.Context, c Cluster, at time.Time) (since time.Time, _ error) {
 	c.Since = at

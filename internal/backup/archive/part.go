@@ -29,6 +29,8 @@ type Part struct {
 	Began time.Time `json:"began"`
 	// Erased is the last of the shard's erasures that has left nothing in it.
 	Erased Erasure `json:"erased"`
+	// Mark went through the shard's log after the part's snapshot. A shard that lacks it has not come from that state.
+	Mark string `json:"mark,omitempty"`
 	// Applied is the last Raft entry in it.
 	Applied    uint64 `json:"applied"`
 	DataFormat int    `json:"dataFormat"`
@@ -142,39 +144,4 @@ func (a *Archive) Finished(ctx context.Context, stored Stored, id ID) (chain Cha
 		}
 	}
 	return nil, nil
-}
-
-// Erasure is one by its number. A shard that has been wound back uses numbers again, in another history.
-type Erasure struct {
-	History string `json:"history"`
-	Number  uint32 `json:"number"`
-}
-
-// Predates reports whether a part may hold the account of an erasure.
-func (p *Part) Predates(e Erasure) bool {
-	return p.Erased.History != e.History || p.Erased.Number < e.Number
-}
-
-// Holds reports whether any object of a shard may hold such an account. Later backups know no fewer erasures, so the oldest decides.
-func (a *Archive) Holds(ctx context.Context, shard int, e Erasure) (bool, error) {
-	var cleared string
-	for object, err := range a.List(ctx, shardDir(shard)) {
-		dir := path.Dir(object.Key)
-		var chain Chain
-		switch {
-		case err != nil:
-			return true, err
-		case dir == cleared:
-			continue
-		case cleared != "" && idOfDir(dir) != idOfDir(cleared):
-			return false, nil
-		case object.Key != dir+doneName:
-			return true, nil
-		}
-		if err := a.getJSON(ctx, object.Key, &chain); err != nil || len(chain) == 0 || chain.Last().Predates(e) {
-			return true, err
-		}
-		cleared = dir
-	}
-	return false, nil
 }
