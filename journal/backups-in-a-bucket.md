@@ -46,6 +46,10 @@ The same test restored twice into a second folder, which knew the backup's clust
 
 An order waits for the upload, and fails after 5 s although it is in force. Success would promise what a restore could undo. Waiting before the commit would let a dead store block an erasure.
 
+A lift that was given before a shard had read the folder was confirmed, and then undone: to the shard it looked like one more lost order. `track` did not even try to read it first.
+We could keep a row for each lift, and leave those out when orders are repeated. But an old disk has old lifts too, which would cancel a later erasure, and only dates could order the two.
+So a lift is refused until the shard's leader has read the folder once in its lead. The price is that `track` fails while the store is down and the lead is new, also for an account that was never excluded: an old disk cannot know that.
+
 A restore cannot know whether the mirror went on with another folder. So the mirror dates the list every minute, and a list that is over an hour old needs the operator's word.
 
 Whether a person has left the backups is not judged by dates. Each part has its shard's count of erasures, and each erased account its number.

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/bucket"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -32,8 +34,14 @@ const (
 // ErrNotListed means that an order is in force, but that the archive does not have it yet.
 var ErrNotListed = errors.New("the order is in force, but has not reached the backups' store, so a restore could undo it; the mirror keeps trying")
 
+// ErrNotLifted refuses an order that lifts exclusions.
+var ErrNotLifted = errors.New("nothing was done: a shard has yet to read the exclusions in the backups' store, which could undo this order; try again once the store answers")
+
 // listed is what this node last uploaded for a shard.
 type listed struct {
+	// whole is the last lead under which the shard has been found to lack none of the archive's orders.
+	whole atomic.Pointer[replica.Lead]
+
 	turn  *semaphore.Weighted // guards the rest
 	tries uint64
 	lead  *replica.Lead
@@ -42,8 +50,38 @@ type listed struct {
 	at    time.Time
 }
 
+// listCalls take an archive's address to a shard's leader.
+type listCalls struct{ save, recall *rpc.Method[string, struct{}] }
+
+func (s *Source) registerLists() {
+	s.listing.save = rpc.Register(s.cluster.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
+		return struct{}{}, s.saveList(ctx, shard, to)
+	})
+	s.listing.recall = rpc.Register(s.cluster.Calls(), "backup.recall", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
+		if lead := s.cluster.Replicas().Lead(uint16(shard)); lead != nil && lead == s.listOf(shard).whole.Load() {
+			return struct{}{}, nil
+		}
+		return struct{}{}, s.saveList(ctx, shard, to)
+	})
+}
+
+func (s *Source) listOf(shard int) *listed {
+	entry, _ := s.lists.LoadOrStore(shard, &listed{turn: semaphore.NewWeighted(1)})
+	return entry.(*listed)
+}
+
+// RecallOrders returns once some shards have taken back from the archive any orders that they had lost.
+// It must succeed before an order is lifted, since a shard cannot tell one that was lifted meanwhile from a lost one.
+func (s *Source) RecallOrders(ctx context.Context, shards ...int) error {
+	return s.askLeaders(ctx, s.listing.recall, shards, ErrNotLifted)
+}
+
 // SaveOrders returns once the archive has the exclusions of some shards, or at once if there is no schedule.
 func (s *Source) SaveOrders(ctx context.Context, shards ...int) error {
+	return s.askLeaders(ctx, s.listing.save, shards, ErrNotListed)
+}
+
+func (s *Source) askLeaders(ctx context.Context, call *rpc.Method[string, struct{}], shards []int, failure error) error {
 	if !s.scheduled.Load() {
 		return nil
 	}
@@ -53,8 +91,8 @@ func (s *Source) SaveOrders(ctx context.Context, shards ...int) error {
 	for _, shard := range shards {
 		requests[shard] = s.schedule.To
 	}
-	if _, err := s.listing.CallEach(ctx, requests); err != nil {
-		return fmt.Errorf("%w (%s)", ErrNotListed, err.Error())
+	if _, err := call.CallEach(ctx, requests); err != nil {
+		return fmt.Errorf("%w (%s)", failure, err.Error())
 	}
 	return nil
 }
@@ -78,7 +116,7 @@ func (s *Source) saveLists(ctx context.Context) error {
 		return err
 	} else if err := a.Claim(ctx, s.asWriter()); err != nil {
 		return err
-	} else if _, err := s.listing.CallAll(ctx, a.Address); err != nil {
+	} else if _, err := s.listing.save.CallAll(ctx, a.Address); err != nil {
 		return err
 	}
 	since, err := a.NoteListed(ctx, s.asWriter(), began)
@@ -89,8 +127,7 @@ func (s *Source) saveLists(ctx context.Context) error {
 }
 
 func (s *Source) saveList(ctx context.Context, shard int, to string) error {
-	entry, _ := s.lists.LoadOrStore(shard, &listed{turn: semaphore.NewWeighted(1)})
-	last := entry.(*listed)
+	last := s.listOf(shard)
 	if err := last.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -122,6 +159,7 @@ func (s *Source) saveList(ctx context.Context, shard int, to string) error {
 	})
 	if err == nil {
 		last.lead, last.to, last.sum, last.at = lead, to, sum, time.Now()
+		last.whole.Store(lead)
 	}
 	return err
 }

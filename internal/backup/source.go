@@ -76,7 +76,7 @@ type Source struct {
 	salvage   *rpc.Stream[store.Salvage]
 	saving    *rpc.Method[saveRequest, Saved]
 	uploading *rpc.Method[uploadRequest, archive.Chain]
-	listing   *rpc.Method[string, struct{}]
+	listing   listCalls
 	forking   *rpc.NodeMethod[forkRequest, struct{}]
 	common    *rpc.Method[struct{}, store.Common]
 	erasure   *rpc.Method[remainsRequest, time.Time]
@@ -112,9 +112,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Sched
 	s.registerForks()
 	s.saving = rpc.Register(c.Calls(), "backup.save", rpc.Leader, s.save)
 	s.uploading = rpc.Register(c.Calls(), "backup.upload", rpc.Leader, s.serveUpload)
-	s.listing = rpc.Register(c.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
-		return struct{}{}, s.saveList(ctx, shard, to)
-	})
+	s.registerLists()
 	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.heldUntil)
 	registerLoader(c, schedule.Open)
 	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged, errStopped)

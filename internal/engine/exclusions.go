@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/erasure"
@@ -31,18 +30,25 @@ func (n *Node) lastingOrder(ctx context.Context, order shard.Order, dids []strin
 	if err := n.order(ctx, order, dids); err != nil {
 		return err
 	}
-	return n.saveOrders(ctx, dids)
+	return n.backups.SaveOrders(ctx, n.shardsOfDIDs(dids)...)
 }
 
-func (n *Node) saveOrders(ctx context.Context, dids []string) error {
-	return n.backups.SaveOrders(ctx, slices.Collect(maps.Keys(cluster.ByShard(n.cluster, dids, func(did string) string { return did })))...)
+func (n *Node) shardsOfDIDs(dids []string) []int {
+	return slices.Collect(maps.Keys(cluster.ByShard(n.cluster, dids, func(did string) string { return did })))
 }
 
-// liftingOrder first lets the shards repeat any orders that they have lost, which would otherwise undo this one.
+// beforeLifting has the shards repeat any orders that they have lost, which would otherwise undo the next one.
+func (n *Node) beforeLifting(ctx context.Context, dids []string) error {
+	if err := checkDIDs(dids); err != nil {
+		return err
+	}
+	return n.backups.RecallOrders(ctx, n.shardsOfDIDs(dids)...)
+}
+
 func (n *Node) liftingOrder(ctx context.Context, order shard.Order, dids []string) error {
-	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	_ = n.saveOrders(brief, dids) // A dead store must not block the order, and is reported after it.
+	if err := n.beforeLifting(ctx, dids); err != nil {
+		return err
+	}
 	return n.lastingOrder(ctx, order, dids)
 }
 

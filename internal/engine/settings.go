@@ -61,6 +61,9 @@ func (n *Node) HideHosts(ctx context.Context, hosts []string, hidden bool) error
 // OrderHosts is HideHosts, but returns once the order holds. await waits for the accounts' new status.
 func (n *Node) OrderHosts(ctx context.Context, hosts []string, hidden bool) (await func(context.Context) error, err error) {
 	names, err := n.hostNames(hosts)
+	if len(names) > 0 && err == nil && !hidden {
+		err = n.backups.RecallOrders(ctx, 0)
+	}
 	if len(names) > 0 && err == nil {
 		err = n.settings.OrderHosts(ctx, names, hidden)
 	}

@@ -19,6 +19,7 @@ var verdicts = []struct {
 	{erasure.ErrNotErased, http.StatusNotFound, "NotErased"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 	{backup.ErrNotListed, http.StatusServiceUnavailable, NotBackedUp},
+	{backup.ErrNotLifted, http.StatusServiceUnavailable, "NotLifted"},
 }
 
 func explain(err error) error {
