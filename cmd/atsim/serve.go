@@ -24,6 +24,7 @@ type serveCmd struct {
 	Rate       *float64      `help:"Play this many commits a second, in place of the file's traffic."`
 	For        time.Duration `default:"1h" help:"How long --rate lasts. The network keeps serving afterwards."`
 	Delay      time.Duration `help:"Wait this long before the traffic and the faults begin."`
+	AwaitFile  string        `placeholder:"PATH" help:"Then wait until this file exists."`
 	Address    *string       `help:"Bind and advertise this IP address, for clients on other machines."`
 	BasePort   *int          `help:"Give the relay this port, the directory the next but one, and the hosts those after it."`
 }
@@ -100,6 +101,10 @@ func (c *serveCmd) serve(ctx context.Context, out, log io.Writer) error {
 	for last := network.Stats(); ; {
 		select {
 		case <-begin:
+			if _, err := os.Stat(c.AwaitFile); c.AwaitFile != "" && err != nil {
+				begin = time.After(100 * time.Millisecond)
+				continue
+			}
 			go func() { played <- network.Play(ctx) }()
 		case err := <-played:
 			if err != nil && ctx.Err() == nil {
