@@ -28,7 +28,7 @@ func TestAnAudienceIsOwedWhatTheFeedHasShownAndNothingEarly(t *testing.T) {
 	judge := func(f fact, during moment, value int64) error {
 		a := &Audience{Net: net, Feed: feed}
 		a.users = []*user{{Audience: a, sightings: []sighting{{record, meanwhile, 0}, {f, during, value}}}}
-		return a.Judge(t.Context(), Figures{})
+		return a.judgeAll(t.Context(), true, Figures{})
 	}
 	for _, f := range []fact{record, record.with(wire.Sum(like.Record(nil).Bytes).Append(nil))} {
 		require.NoError(t, judge(f, before, 0))

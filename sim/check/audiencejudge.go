@@ -75,10 +75,11 @@ func (c *course) allows(value int64, during moment) (low, high int64, ok bool) {
 
 // truth has the courses of what was asked about. Its maps have all their keys before learn is called, but for each word's posts.
 type truth struct {
-	first  int64 // the time of the first question
-	facts  map[fact]*course
-	byWord map[string]*postings
-	locks  [256]sync.Mutex
+	first    int64 // the time of the first question
+	distinct bool  // an account's reactions to one post count once
+	facts    map[fact]*course
+	byWord   map[string]*postings
+	locks    [256]sync.Mutex
 }
 
 // postings are the posts with a word, as far back as any page has reached.
@@ -133,7 +134,7 @@ func (t *truth) notePost(id postID, text []byte, c shift) {
 
 // learn takes in one account. Nothing is owed of one that has been hidden at any time.
 func (t *truth) learn(account sim.Repo, h held) {
-	buf, hidden := make([]byte, 0, 4<<10), everHidden(account)
+	buf, hidden, reactions := make([]byte, 0, 4<<10), everHidden(account), map[fact]int64{}
 	for e := range account.Edits {
 		c := shift{seen: math.MaxInt64, delta: int64(e.Delta)}
 		if !e.At.IsZero() {
@@ -147,7 +148,12 @@ func (t *truth) learn(account sim.Repo, h held) {
 			t.note(f.with(wire.Sum(record.Bytes).Append(nil)), c)
 		}
 		if collection := e.Key.Collection(); collection == repo.Like || collection == repo.Repost {
-			t.note(factOf(collection.String(), string(record.Subject)), c)
+			if f := factOf(collection.String(), string(record.Subject)); t.facts[f] != nil {
+				if !t.distinct || reactions[f] == 0 || reactions[f]+c.delta == 0 {
+					t.note(f, c)
+				}
+				reactions[f] += c.delta
+			}
 		} else if collection == repo.Post && len(t.byWord) > 0 {
 			t.notePost(postID{account.Index, e.Key}, record.Text, c)
 		}
@@ -155,9 +161,17 @@ func (t *truth) learn(account sim.Repo, h held) {
 }
 
 // Judge holds every answer against the truth. The feed must have caught up.
-func (a *Audience) Judge(ctx context.Context, fig Figures) error {
+func (a *Audience) Judge(ctx context.Context, final *Final, fig Figures) error {
 	a.meanwhile.Wait()
-	t := &truth{first: math.MaxInt64, facts: map[fact]*course{}, byWord: map[string]*postings{}}
+	distinct, err := final.countsAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	return a.judgeAll(ctx, distinct, fig)
+}
+
+func (a *Audience) judgeAll(ctx context.Context, distinct bool, fig Figures) error {
+	t := &truth{first: math.MaxInt64, distinct: distinct, facts: map[fact]*course{}, byWord: map[string]*postings{}}
 	for _, u := range a.users {
 		fig["claims_judged"] += float64(len(u.sightings) + len(u.pages))
 		for _, s := range u.sightings {

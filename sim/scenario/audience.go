@@ -32,9 +32,9 @@ func (r *run) read(ctx context.Context, s Step) error {
 	return context.Cause(ctx)
 }
 
-func (r *run) judgeAudience(ctx context.Context) {
+func (r *run) judgeAudience(ctx context.Context, final *check.Final) {
 	if r.audience != nil {
-		r.verdict.Fail(r.audience.Judge(ctx, r.figures))
+		r.verdict.Fail(r.audience.Judge(ctx, final, r.figures))
 		r.lag.LagPercentiles(r.upsets.Measured, r.figures)
 	}
 }

@@ -43,7 +43,7 @@ func (r *run) readBack(ctx context.Context) error {
 		r.verdict.Fail(final.Larkfeed(ctx, r.figures))
 		r.verdict.Fail(r.readers.JudgeCounts(ctx, r.figures))
 	}
-	r.judgeAudience(ctx)
+	r.judgeAudience(ctx, final)
 	listing.Wait()
 	return context.Cause(ctx)
 }
