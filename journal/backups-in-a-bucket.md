@@ -32,6 +32,7 @@ would let an old cluster that comes back stop the real one. But that question ca
 
 The heartbeat is apart from the list's date, which stops while any shard is down: just when someone would restore a copy to look at. A true restore serves at once,
 but for those 40 s its orders answer `NotBackedUp`. Waiting inside `restore` would have hidden that, and made the outage longer.
+Against SeaweedFS, whose first writes stalled for 12 s, a copy found no heartbeat yet and took the folder. So a claim counts as the first.
 
 A shard takes 20 minutes at full size, and a lead can move more often. So an upload outlives its caller by 20 s, and a finished one is found again in the bucket.
 

@@ -12,13 +12,19 @@ import (
 // heartbeatEvery has a restored cluster wait 40 s for its folder.
 const heartbeatEvery = 10 * time.Second
 
+func (s Schedule) heartbeatEvery() time.Duration {
+	if s.To == "" {
+		return 0
+	}
+	return min(heartbeatEvery, s.Every/4)
+}
+
 // keepHeartbeat depends on no other shard, so that a cluster in trouble keeps its folder.
 func (s *Source) keepHeartbeat(ctx context.Context) {
-	every := min(heartbeatEvery, s.schedule.Every/4)
-	for pause := time.Duration(0); syncx.Sleep(ctx, pause); pause = every {
+	for pause := time.Duration(0); syncx.Sleep(ctx, pause); pause = s.schedule.heartbeatEvery() {
 		ctx, cancel := context.WithTimeout(ctx, heartbeatEvery)
 		if a, err := s.archive(ctx, s.schedule.To); err == nil {
-			_ = a.Heartbeat(ctx, s.asWriter(), every) // The lists meet the same errors, and report them.
+			_ = a.Heartbeat(ctx, s.asWriter()) // The lists meet the same errors, and report them.
 		}
 		cancel()
 	}

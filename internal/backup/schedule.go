@@ -181,5 +181,5 @@ func (s *Source) archive(ctx context.Context, address string) (*archive.Archive,
 
 func (s *Source) asWriter() archive.Cluster {
 	c := s.cluster
-	return archive.Cluster{ID: c.ID(), Origin: c.Origin(), Shards: c.Shards(), RestoredFrom: c.RestoredFrom(), Rewound: c.Rewound()}
+	return archive.Cluster{ID: c.ID(), Origin: c.Origin(), Shards: c.Shards(), RestoredFrom: c.RestoredFrom(), Rewound: c.Rewound(), HeartbeatEvery: s.schedule.heartbeatEvery()}
 }

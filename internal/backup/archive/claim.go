@@ -37,11 +37,11 @@ type firstLook struct {
 }
 
 // Heartbeat claims the archive, and says that the cluster runs, and how often it will say so.
-func (a *Archive) Heartbeat(ctx context.Context, c Cluster, every time.Duration) error {
+func (a *Archive) Heartbeat(ctx context.Context, c Cluster) error {
 	if err := a.Claim(ctx, c); err != nil {
 		return err
 	}
-	return a.putJSON(ctx, heartbeatKey, heartbeat{time.Now().UTC(), every})
+	return a.putJSON(ctx, heartbeatKey, heartbeat{time.Now().UTC(), c.HeartbeatEvery})
 }
 
 // Claim succeeds if a cluster may write: the archive is new, or is its own, or was that of an earlier cluster of its mirror, which has stopped.
@@ -53,7 +53,7 @@ func (a *Archive) Claim(ctx context.Context, c Cluster) error {
 	case last > c.key():
 		return fmt.Errorf("%s has been taken over by a cluster that was restored later; if that is only a copy, run `backup --take-over %[1]s` on this one", a.Address)
 	case last != "":
-		if err := a.checkStopped(ctx, c); err != nil {
+		if err := a.checkStopped(ctx, last, c); err != nil {
 			return err
 		}
 	}
@@ -94,16 +94,24 @@ func (a *Archive) putClaim(ctx context.Context, c Cluster) error {
 	return a.putJSON(ctx, c.key(), c)
 }
 
+// lastHeartbeat takes the holder's claim for its first.
+func (a *Archive) lastHeartbeat(ctx context.Context, holderKey string) (last heartbeat, err error) {
+	if err = a.getJSON(ctx, heartbeatKey, &last); !errors.Is(err, fs.ErrNotExist) {
+		return last, err
+	}
+	var holder Cluster
+	err = a.getJSON(ctx, holderKey, &holder)
+	return heartbeat{holder.Since, holder.HeartbeatEvery}, err
+}
+
 // checkStopped succeeds if no cluster has kept a schedule in the archive since c first looked.
-func (a *Archive) checkStopped(ctx context.Context, c Cluster) error {
-	var last heartbeat
-	if err := a.getJSON(ctx, heartbeatKey, &last); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+func (a *Archive) checkStopped(ctx context.Context, holderKey string, c Cluster) error {
+	last, err := a.lastHeartbeat(ctx, holderKey)
+	if err != nil {
 		return err
 	}
 	key, first := restoredDir+c.key()[len(clustersDir):], firstLook{last.At, time.Now().UTC()}
-	err := a.getJSON(ctx, key, &first)
+	err = a.getJSON(ctx, key, &first)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = a.putJSON(ctx, key, first)
 	}

@@ -24,6 +24,8 @@ type Cluster struct {
 	Shards       int           `json:"shards"`
 	RestoredFrom string        `json:"restoredFrom,omitempty"`
 	Rewound      time.Duration `json:"rewound,omitempty"` // orders a mirror's clusters
+	// HeartbeatEvery is zero unless it keeps a schedule.
+	HeartbeatEvery time.Duration `json:"heartbeatEvery,omitempty"`
 	// Since is when it first did, and ListedAt a time at which the archive had all its exclusions.
 	Since    time.Time `json:"since"`
 	ListedAt time.Time `json:"listedAt,omitzero"`
