@@ -35,8 +35,12 @@ func (n *Network) startServers(ctx context.Context) (err error) {
 	} else if serveHosts, err = n.openSharedPorts(); err != nil {
 		return err
 	}
+	firstRelay := firstHost + len(n.hosts)
+	if n.cfg.RemoteHosts {
+		firstRelay = firstHost
+	}
 	for i, r := range n.relays[1:] {
-		servers = append(servers, server{firstHost + len(n.hosts) + i, &r.url, r})
+		servers = append(servers, server{firstRelay + i, &r.url, r})
 	}
 	if err = n.open(servers, func() error { return n.loadRemotes(ctx) }); err == nil {
 		serveHosts()
@@ -44,14 +48,15 @@ func (n *Network) startServers(ctx context.Context) (err error) {
 	return err
 }
 
+// hostServers gives the hosts that this process serves consecutive places.
 func (n *Network) hostServers() (servers []server) {
 	for _, h := range n.hosts {
 		switch {
 		case !n.servesHost(h):
 		case h.Group.Dead == DeadRefuses:
-			servers = append(servers, server{firstHost + h.Index, &h.URL, nil})
+			servers = append(servers, server{firstHost + len(servers), &h.URL, nil})
 		default:
-			servers = append(servers, server{firstHost + h.Index, &h.URL, http.HandlerFunc(h.serve)})
+			servers = append(servers, server{firstHost + len(servers), &h.URL, http.HandlerFunc(h.serve)})
 		}
 	}
 	return servers

@@ -22,12 +22,16 @@ const (
 	lookupStride = 1_000_003
 )
 
-// lookups asks every node at once for the identities of random accounts, and
-// records the slowest node's rate in the last fifth of the step.
+// lookups asks the first Count nodes, or all, at once for the identities of random accounts.
+// It records the slowest one's rate in the last fifth of the step.
 func (r *run) lookups(ctx context.Context, s Step) error {
 	end := time.Now().Add(s.For.D())
 	measured := s.For.D() / 5
-	answered := make([]atomic.Int64, len(r.members()))
+	asked := len(r.members())
+	if s.Count > 0 {
+		asked = min(asked, s.Count)
+	}
+	answered := make([]atomic.Int64, asked)
 	batch := min(lookupBatch, r.net.NumRepos())
 	client := func(ctx context.Context, n member, rng *rand.Rand) error {
 		// Judging a reply costs more than giving it, and this one machine asks all the nodes.
@@ -55,6 +59,9 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 		return nil
 	}
 	err := r.each(ctx, func(ctx context.Context, n member) error {
+		if n.Index >= asked {
+			return nil
+		}
 		g, ctx := errgroup.WithContext(ctx)
 		for i := range lookupClients {
 			g.Go(func() error { return client(ctx, n, rand.New(rand.NewPCG(r.Seed, uint64(n.Index*lookupClients+i)))) })
