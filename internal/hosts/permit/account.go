@@ -16,6 +16,8 @@ const (
 	unlimitedRate = 1000
 	// The cluster's usual number of downloads at a host brings about so many exports a second.
 	ampleRate = 2000
+	// A host gets at most this many times that number, whatever it allows and however many the nodes.
+	mostAmple = 16
 	// A change in the count of fetches alone is saved no more often than this.
 	fetchesInterval = 10 * time.Second
 	// A node counts as fetching from a host for this long, which is as long as a request can wait for its answer.
@@ -122,7 +124,7 @@ func (a *account) fetching(now budget.Time, m *demand) int {
 		a.fetchers[m.peer.node] = now
 	}
 	maps.DeleteFunc(a.fetchers, func(_ uint64, at budget.Time) bool { return now-at > fetcherTime })
-	return int(math.Ceil(float64(len(a.fetchers)) * ampleRate / max(ampleRate, a.budget.Rate(budget.Repo))))
+	return int(math.Ceil(float64(len(a.fetchers)) / min(max(a.budget.Rate(budget.Repo)/ampleRate, 1), mostAmple)))
 }
 
 func (a *account) unfetched() int64 { return max(0, a.repos-a.fetches) }
