@@ -14,3 +14,16 @@ Borrowed machines have at most 8 cores and a disk of 32 GB, so the disks decide 
 | Traffic and faults | 4 minutes |
 | Silent losses | 10 minutes |
 | Judging 1.2 billion records on 8 cores | 15 minutes |
+
+## The rehearsal
+
+Six nodes of 8 cores loaded 1.37M repos with 43M records in 184 s, and gave no wrong answer. It cost 12 core-hours, and changed the plan in four places.
+
+| Finding | Change |
+|---|---|
+| A copy of a repo took 6.1 KB, so the whole is 680 GB. A machine has 25 GB free. | 43 nodes. The load took about 5 ms a repo, so 6 cores each are enough. |
+| A relay's machine had 10,000 of its 20,000 files open, with a seventh of the nodes. Each node kept 64 downloads at a host with no real limit. | Ten relays. The cluster keeps at most 1,536 at such a host. |
+| The directory got 352 lookups a second, where 330 are allowed. Its shard had changed leaders. While the new one gave no permit, lookups that had had their turn piled up. | A node lets a quarter of a second's worth wait for a permit. |
+| One of those reached the directory 7.6 s after the export had brought its key and the repo had loaded. | A lookup ahead of the export is called off when the key comes. It writes nothing before its answer, so no new leader repeats it. |
+
+The cause of the last two is inferred: that lead moved 4 ms before the repo's first lookup.

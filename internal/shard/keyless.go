@@ -147,7 +147,7 @@ func (k *keyless) lookUp(dids []string) error {
 	var failures atomic.Int32
 	for _, did := range dids {
 		group.Go(func() error {
-			failed, err := l.lookUp(did, false, func(r *repo) bool { return r.Class == actor.Keyless && !r.LookingUp })
+			failed, err := l.lookAhead(did)
 			if failed {
 				failures.Add(1)
 			}

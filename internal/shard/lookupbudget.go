@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,7 @@ type lookupBudget struct {
 	limiter rate.Limiter
 
 	routine chan struct{} // lets one routine lookup at a time watch for room
+	unsent  atomic.Int32  // lookups ahead of the export that have had their turn, and wait for the directory's permit
 }
 
 // share adds to the number of shards that the node leads.
@@ -45,7 +47,7 @@ func (b *lookupBudget) take(ctx context.Context, urgent bool) error {
 		defer func() { <-b.routine }()
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil && !b.limiter.Allow() {
+	for ctx.Err() == nil && (int(b.unsent.Load()) >= b.limiter.Burst() || !b.limiter.Allow()) {
 		syncx.Sleep(ctx, time.Duration(float64(time.Second)/float64(b.limiter.Limit())))
 	}
 	return ctx.Err()
