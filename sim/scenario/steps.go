@@ -36,7 +36,7 @@ type Step struct {
 	Direction string       `toml:"direction"` // of a partition: "in", "out", or by default both
 
 	Detail   check.Detail `toml:"detail"`   // for follow
-	Count    int          `toml:"count"`    // for follow: how many consumers; for time-repairs: how many times; default 1
+	Count    int          `toml:"count"`    // for follow: how many consumers; for time-repairs: how many times; default 1. For lookups: how many nodes; default all
 	Starting bool         `toml:"starting"` // for lookups: the nodes are starting, so a failed request only lowers the rate
 	Repo     string       `toml:"repo"`     // for converge: "big"
 	Name     string       `toml:"name"`     // for await-fault and end-fault
