@@ -223,6 +223,8 @@ func (x xrpc) hidesInactive(ctx context.Context, a testenv.Account, host xrpc, l
 	want, err := host.refusal(ctx, "sync.getRepo", "did", a.DID)
 	if err != nil {
 		return err
+	} else if want == "RepoNotFound" && a.Status == "deactivated" {
+		want = "RepoDeactivated" // It awaits its purge.
 	}
 	for _, method := range []string{"sync.getRepo", "sync.getLatestCommit"} {
 		if got, err := x.refusal(ctx, method, "did", a.DID); err != nil || got != want {

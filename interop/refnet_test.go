@@ -13,6 +13,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -34,11 +35,16 @@ type mirrored struct {
 	cluster *nodes.Cluster
 	client  *check.Client
 	feeds   []*ledger
+	purges  bool // within a test's time, since the directory's export goes on
 }
 
 func newMirrored(t *testing.T, nodeCount int, launcherFlags ...string) *mirrored {
-	ref := testenv.StartRefnet(t, launcherFlags...)
-	return mirrorOf(t, ref, nodeCount, ref.PDS[0], "--relay", ref.PDS[1], "--relay-is-host", ref.PDS[0], "--relay-is-host", ref.PDS[1], "--plc", ref.PLC, "--shards", "4")
+	return mirrorOfHosts(t, testenv.StartRefnet(t, launcherFlags...), nodeCount)
+}
+
+func mirrorOfHosts(t *testing.T, ref *testenv.Refnet, nodeCount int, args ...string) *mirrored {
+	args = append(args, "--relay", ref.PDS[1], "--relay-is-host", ref.PDS[0], "--relay-is-host", ref.PDS[1], "--plc", ref.PLC, "--shards", "4")
+	return mirrorOf(t, ref, nodeCount, ref.PDS[0], args...)
 }
 
 func mirrorOf(t *testing.T, ref *testenv.Refnet, nodeCount int, relay string, args ...string) *mirrored {
@@ -120,7 +126,7 @@ func (m *mirrored) converge(after string) {
 func (m *mirrored) compare(ctx context.Context, accounts []testenv.Account, exports []contents) error {
 	for i, a := range accounts {
 		for _, feed := range m.feeds {
-			if err := feed.agrees(a, exports[i]); err != nil {
+			if err := m.orAwaitsPurge(a, func(a testenv.Account) error { return feed.agrees(a, exports[i]) }); err != nil {
 				return fmt.Errorf("account %d %+v: %w%s", i, a, err, m.explain(ctx, a.DID))
 			}
 		}
@@ -138,7 +144,7 @@ func (m *mirrored) compare(ctx context.Context, accounts []testenv.Account, expo
 			if a.Status == "active" {
 				err = node.servesActive(ctx, a.DID, exports[i], listed[a.DID])
 			} else {
-				err = node.hidesInactive(ctx, a, xrpc{m.client, a.PDS}, listed[a.DID])
+				err = m.orAwaitsPurge(a, func(a testenv.Account) error { return node.hidesInactive(ctx, a, xrpc{m.client, a.PDS}, listed[a.DID]) })
 			}
 			if err != nil {
 				return fmt.Errorf("%s: account %d %+v: %w%s", n, i, a, err, m.explain(ctx, a.DID))
@@ -146,6 +152,17 @@ func (m *mirrored) compare(ctx context.Context, accounts []testenv.Account, expo
 		}
 	}
 	return nil
+}
+
+// orAwaitsPurge lets a deleted account pass as deactivated. The reference directory's export
+// has no numbers, so the mirror takes five minutes to rule out that the account has only moved.
+func (m *mirrored) orAwaitsPurge(a testenv.Account, agrees func(testenv.Account) error) error {
+	err := agrees(a)
+	if err == nil || m.purges || a.Status != "deleted" {
+		return err
+	}
+	a.Status = "deactivated"
+	return agrees(a)
 }
 
 // explain returns the mirror's own account of a repo.
@@ -338,11 +355,27 @@ func TestRefnetBackfillUnderWrites(t *testing.T) {
 	m.converge("the writes")
 }
 
+// busyExport serves an export in which a stranger makes an operation every second.
+func busyExport(t *testing.T) string {
+	began := time.Now()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		after, _ := strconv.Atoi(r.FormValue("after"))
+		for i := time.Duration(after); i*time.Second < time.Since(began); i++ {
+			fmt.Fprintf(w, `{"seq":%d,"did":"did:plc:strangerstrangerstranger","createdAt":%q,"operation":{"type":"plc_tombstone"}}`+"\n",
+				i+1, began.Add(i*time.Second).UTC().Format(time.RFC3339Nano))
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 // A mirror that restarts before it has seen any event reads the whole window,
 // with the #identity events that told of the accounts' creation.
 func TestRefnetDeletionAfterAReplayedCreation(t *testing.T) {
 	t.Parallel()
-	m := newMirrored(t, 1, "--accounts=2", "--records=5")
+	ref := testenv.StartRefnet(t, "--accounts=2", "--records=5")
+	m := mirrorOfHosts(t, ref, 1, "--plc-export", busyExport(t))
+	m.purges = true
 	m.start()
 	m.follow("app")
 	m.converge("backfill")

@@ -46,7 +46,7 @@ On the real program the first world now takes 200 lookups, and none if the direc
 **A small directory at rest.** A host announces a deletion and denies the account, and the directory shows nothing new. In the other world the account has moved, and
 both lookups and export are late. Only waiting tells them apart. Five minutes for each deletion would make a development network useless for testing an app's purge.
 A directory of under 8,000 operations that serves its own export is taken to be one server on one database, and gets 5 s. One that goes on showing late
-entries, fails, or has its export elsewhere gets the five minutes. This is a choice, and the one place where silence still counts. It is a dated observation, so unlike the flag it cannot outlive its cause.
+entries, fails, or has its export elsewhere gets the five minutes. This is a choice, and the one place where silence still counts. It is a dated observation, so unlike the flag it cannot outlive its cause. It was [later removed](purges-without-the-export.md).
 
 **A move that the log no longer shows, with no export.** In one world a thief's move was struck out. In the other a replica is stale, and the former host is hostile. In both, two hosts
 sign with two keys, and the directory has named each. Following either lets a retired key sign in the other world. So no key is used and the copy is hidden, until the export returns or the lookups change.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,6 +24,8 @@ type directory struct {
 	net  *Network
 	url  string
 	gate gate
+
+	busy atomic.Bool // see keepBusy
 
 	mu     sync.Mutex
 	log    []*operation       // those made since the start

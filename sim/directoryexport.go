@@ -25,12 +25,19 @@ const (
 )
 
 // keepBusy has a stranger make two operations a second, about as many as the public directory gets. Their dates show how far the export has come.
+// It does nothing if the stranger is at work already, or in a RelayServer, which has no directory.
 func (d *directory) keepBusy(ctx context.Context) {
-	for syncx.Sleep(ctx, 500*time.Millisecond) {
-		d.mu.Lock()
-		d.appendLocked(&operation{identity: identity{tombstoned: true}, repo: firstJunk - 1, at: time.Now()})
-		d.mu.Unlock()
+	if d == nil || d.busy.Swap(true) {
+		return
 	}
+	go func() {
+		defer d.busy.Store(false)
+		for syncx.Sleep(ctx, 500*time.Millisecond) {
+			d.mu.Lock()
+			d.appendLocked(&operation{identity: identity{tombstoned: true}, repo: firstJunk - 1, at: time.Now()})
+			d.mu.Unlock()
+		}
+	}()
 }
 
 func (d *directory) appendLocked(op *operation) {

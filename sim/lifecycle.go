@@ -107,7 +107,10 @@ func setStatus(status string) func(*Network, *fault, *account) {
 		}
 		route := n.routeOf(a, f)
 		n.announceStatus(a, route, status)
-		if f.Kind == "tombstone" {
+		switch f.Kind {
+		case "delete":
+			n.directory.keepBusy(n.ctx) // At a silent directory a purge takes five minutes.
+		case "tombstone":
 			a.tombstoned = true
 			n.announceIdentity(a, route)
 		}

@@ -24,9 +24,7 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 	}
 	ctx, cancel := syncx.Within(ctx, n.ctx)
 	defer cancel()
-	if n.only == nil {
-		go n.directory.keepBusy(ctx)
-	}
+	n.directory.keepBusy(ctx)
 	if len(n.remotes) > 0 {
 		return n.playRemotely(ctx, start)
 	}

@@ -56,7 +56,7 @@ func (r *Repo) orderOfAnswer(w World, a *Answer) order {
 	case !a.isUsable():
 		return later // No host can bear it out, and it gives no key to a thief.
 	case a.Head == nil && !a.Refused:
-		exportWillSay := a.Host != r.Host && w.VouchedUntil != 0 && !w.exportIsUp()
+		exportWillSay := a.Host != r.Host && w.exportHasFailed()
 		return r.overruleIf(w, a, returnWouldShow && !exportWillSay)
 	}
 	switch order := r.orderByWitness(w, a); {
@@ -120,13 +120,15 @@ func (r *Repo) isFromAfterChange(w World, a *Answer) bool {
 func (r *Repo) witnessDecides(w World, a *Answer) bool {
 	neverExported := w.VouchedUntil == 0 || r.OperatedAt == 0 && r.DirectorySeq == 0
 	disowned := r.Said != "" && r.Said != Desynchronized && r.Takedowns == "" && !r.Tombstoned
-	return a.Host == r.Host || disowned && (!r.goesBack(a) || neverExported && !r.Check) || r.nothingBacksHeld(w, a)
+	unrivalled := r.Host == "" && a.Key == r.Key // It has the DID's present key, and no other host is named.
+	return a.Host == r.Host || unrivalled || disowned && (!r.goesBack(a) || neverExported && !r.Check) || r.nothingBacksHeld(w, a)
 }
 
 // nothingBacksHeld reports whether the export, although it has not denied the held identity, has failed to show it when it should.
 func (r *Repo) nothingBacksHeld(w World, a *Answer) bool {
+	onlyLookupsSpeak := a.Export == ExportUnknown && (w.VouchedUntil == 0 && r.isDated() || w.exportHasFailed() && r.DirectorySeq == 0)
 	switch {
-	case r.Tombstoned && (r.ChangedAt.Add(longLag) <= w.Now || w.VouchedUntil == 0 && r.isDated() && a.Export == ExportUnknown):
+	case r.Tombstoned && (onlyLookupsSpeak || r.ChangedAt.Add(longLag) <= w.Now):
 		return true // A living account would stay purged, and a wrong guess brings no replaced key back.
 	case r.Origin != FromDocument:
 		return a.Export == ExportEnds && r.DirectorySeq != 0

@@ -1,7 +1,5 @@
 package actor
 
-import "time"
-
 // The host that an account has left denies it, drops it from its listing, and may announce its deletion. Nothing need
 // tell of the move. So a purge, which apps cannot undo, waits until the directory has come to the time of the denial.
 
@@ -21,22 +19,13 @@ func (s *State) deletionIsWitnessed() bool {
 }
 
 func (r *Repo) mayHaveMoved(w World) bool {
-	return !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpToDenial(w)
+	betweenHosts := r.Host == "" && r.ResolvedAt < r.ChangedAt.Add(maxLag)
+	return betweenHosts || !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpTo(w, r.DeniedAt)
 }
 
 func (r *Repo) awaitsAnnounced(w World) bool { return r.expectsChange(w) && !r.showedAnnounced() }
 
 // awaitsDirectory reports whether a purge waits for the export to go on, or for a later lookup.
-func (r *Repo) awaitsDirectory(w World) bool { return r.deletionIsWitnessed() && !r.knownUpToDenial(w) }
-
-func (r *Repo) knownUpToDenial(w World) bool {
-	return r.knownUpTo(w, r.DeniedAt) || r.ResolvedAt >= r.DeniedAt.Add(r.lagAtDenial(w))
-}
-
-// lagAtDenial is how long after the denial a lookup may still lack a move from before it.
-func (r *Repo) lagAtDenial(w World) time.Duration {
-	if w.AtRestAt >= r.DeniedAt {
-		return RestsAfter
-	}
-	return maxLag
+func (r *Repo) awaitsDirectory(w World) bool {
+	return r.deletionIsWitnessed() && !r.knownUpTo(w, r.DeniedAt)
 }

@@ -26,9 +26,10 @@ var smallCommit = verify.Commit{Rev: 1, Data: verify.EmptyRoot}
 // small is a repo in its world. G is what a test notes beside them.
 type small[G comparable] struct {
 	Repo
-	w        World
-	exportUp bool
-	noted    G
+	w         World
+	exportUp  bool
+	wasPurged bool
+	noted     G
 }
 
 type move[G comparable] struct {
@@ -52,6 +53,7 @@ func (s small[G]) after(do func(*small[G])) small[G] {
 	do(&s)
 	if s.Settle(s.w); s.NeedsPurge() {
 		s.Purged()
+		s.wasPurged = true
 	}
 	s.Forget(s.w, wasGone)
 	s.Settle(s.w)
@@ -74,6 +76,10 @@ func (s *small[G]) lookUp(log ...Operation) {
 	if _, sought := s.SoughtInExport(s.w, &a); sought {
 		a.Export = ExportHas
 	}
+	s.take(a)
+}
+
+func (s *small[G]) take(a Answer) {
 	err := s.Resolved(s.w, s.BeginLookup(), a)
 	if s.EndLookup(false); err != nil {
 		s.LookupFailed(s.w, err)

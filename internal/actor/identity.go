@@ -18,12 +18,11 @@ const (
 	maxLag = 5 * time.Minute
 	// dateMargin allows for a difference between the directory's clock and another.
 	dateMargin = 5 * time.Second
-	// RestsAfter is how long a small directory must show nothing new to count as at rest, and not as behind.
-	RestsAfter = 5 * time.Second
 	// keyLife is the age at which a key's evidence is too old, although no event has been missed.
 	keyLife = 15 * time.Minute
-	// idleLife is the age at which an idle repo's is renewed, so that a small mirror matches within ten minutes.
-	idleLife = 8 * time.Minute
+	// idleLife is the age at which an idle repo's is renewed. If that shows a move and a deletion,
+	// the purge takes maxLag more, and a small mirror must still match within ten minutes.
+	idleLife = 3*time.Minute + 30*time.Second
 	// exportPatience is how long the export may vouch for nothing new before it counts as down.
 	exportPatience = 45 * time.Second
 )
@@ -134,6 +133,9 @@ func (r *Repo) joinsExport(w World) bool {
 }
 
 func (w World) exportIsUp() bool { return w.Now < max(w.VouchedUntil, w.PolledAt).Add(exportPatience) }
+
+// exportHasFailed tells an outage from a directory that has no export.
+func (w World) exportHasFailed() bool { return w.VouchedUntil != 0 && !w.exportIsUp() }
 
 // followed reports whether the export will tell of the DID's next operation.
 func (r *Repo) followed(w World) bool { return w.exportIsUp() && r.exportCovers(w) }

@@ -82,8 +82,8 @@ func TestAKeyThatIsTakenBackAtOnceReturnsOnlyIfTheLogShowsItOrTheHostSignsWithIt
 
 func TestOnlyTheAnnouncementOfItsCreationDoesNotDelayADeletion(t *testing.T) {
 	for _, afterCreation := range []time.Duration{time.Second, time.Minute} {
-		d := newDirectoryRig(t, false)
-		d.atRest = true
+		d := newDirectoryRig(t, true)
+		d.catchUp()
 		d.sweep(2)
 		d.do(func() { d.AnnouncedOn(d.w, d.log[0].at.Add(afterCreation)) })
 		d.deliver(d.setStatus(Deleted))

@@ -110,7 +110,7 @@ func (r *Repo) nextLookup(w World) (at Time) {
 		firstAfter(r.ResolvedAt, GiveUpCap) // The relays may come to know of its deletion.
 	}
 	if r.awaitsDirectory(w) {
-		firstAfter(r.DeniedAt, r.lagAtDenial(w))
+		firstAfter(r.DeniedAt, maxLag)
 	}
 	if r.FormerKeys+r.FormerHosts != "" && !r.isWeb() {
 		firstAfter(r.ChangedAt, looksAfterChange...)
@@ -315,7 +315,7 @@ func (r *Repo) mayLackHandle(w World, a *Answer) bool {
 
 func (r *Repo) unresolvable(w World, deleted bool) {
 	r.explain(aboutDID + "does not resolve to a signing key and a host")
-	if r.Loaded() && r.Host == "" && r.Said == "" && !recent(w, r.ChangedAt) {
+	if r.Loaded() && r.Host == "" && r.Said == "" && (deleted || !recent(w, r.ChangedAt)) {
 		r.say(w, ByOmission, Deactivated) // No host is left to tell of its deletion.
 	}
 	if deleted && r.Host == "" && r.Said != "" {

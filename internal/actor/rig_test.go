@@ -105,7 +105,6 @@ type rig struct {
 	onAnswer func(Identity) // if set, hears each document that the repo takes
 
 	exportUp  bool           // it is seen to be at its end, although it may lag
-	atRest    bool           // the directory is a small one that makes no operation
 	elsewhere *verify.Commit // if set, the head at every host but the account's
 
 	shown   version // to the apps
@@ -409,9 +408,6 @@ func (g *rig) finish(inFlight *func(bool), failed bool) {
 func (g *rig) pass(d time.Duration) {
 	if g.w.Now = g.w.Now.Add(d); g.exportUp {
 		g.w.VouchedUntil = g.w.Now
-	}
-	if g.atRest {
-		g.w.AtRestAt = g.w.Now.Add(-RestsAfter)
 	}
 	if at := g.WakeAt(); at != 0 && at <= g.w.Now {
 		g.do(func() { g.Wake(g.w) })

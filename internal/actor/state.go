@@ -178,7 +178,6 @@ type World struct {
 	// and never passes the date of its newest entry, since an export that lags answers just as a quiet one does.
 	VouchedFrom, VouchedUntil Time
 	PolledAt                  Time   // when the export was last asked, and had no more
-	AtRestAt                  Time   // the last moment after which a small directory has shown nothing new for RestsAfter
 	JumpRepos                 uint32 // while DirectoryPartial, the repos with higher IDs are no older than that reading
 	ExportAwaited             bool   // it should vouch for the present within seconds, which will spare many lookups
 }

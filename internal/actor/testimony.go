@@ -120,8 +120,10 @@ func (r *Repo) say(w World, by Party, status string) {
 	if status == r.Said || by == ByStranger || status == "" && by < ByHearsay {
 		return
 	}
-	if r.Said, r.DeniedAt = status, 0; status == Deleted && r.Loaded() {
+	if r.Said = status; status == Deleted && r.Loaded() {
 		r.DeniedAt = w.Now
+	} else if status == "" || r.Witnesses&byStream == 0 {
+		r.DeniedAt = 0
 	}
 	if status != "" {
 		r.unconfirm()
@@ -148,7 +150,10 @@ func (r *Repo) moved(w World) {
 		r.Check = false
 	case r.Host == "":
 		if r.Witnesses != 0 {
-			r.NeedKey(w) // The purge needs a lookup.
+			r.DeniedAt = w.Now // A new host may have yet to show.
+		}
+		if r.Witnesses != 0 || r.Loaded() {
+			r.NeedKey(w) // A purge needs a lookup, which also asks the relays.
 		}
 	default:
 		if r.Witnesses = 0; (r.Check || r.Rev != 0 || !r.Active()) && !r.ignores(w) {

@@ -206,7 +206,7 @@ func withWaiting(page identity.Page, pages chan identity.Page, partial bool) ide
 		next := <-pages
 		next.Entries = append(slices.Clip(page.Entries), next.Entries...)
 		if next.Hurried = next.Hurried || page.Hurried; next.AskedAt.IsZero() {
-			next.AskedAt, next.Newest, next.StillFor = page.AskedAt, page.Newest, page.StillFor
+			next.AskedAt, next.Newest = page.AskedAt, page.Newest
 		}
 		page = next
 	}
@@ -216,10 +216,7 @@ func withWaiting(page identity.Page, pages chan identity.Page, partial bool) ide
 // dateRequests puts the moment at which a page was asked for on each shard's own clock. Any delay of a call only makes it earlier.
 func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, page identity.Page) error {
 	readings, _, err := gather(ctx, n, n.calls.readClock, forAll(n, none{}))
-	poll := shard.Poll{
-		Newest: max(actor.At(page.Newest), 0), MayBeStalled: n.mayBeStalled(page),
-		AtRest: page.StillFor >= actor.RestsAfter && !n.exportIsApart(),
-	}
+	poll := shard.Poll{Newest: max(actor.At(page.Newest), 0), MayBeStalled: n.mayBeStalled(page)}
 	for s, reading := range readings {
 		req := reqs[s]
 		poll.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(page.AskedAt))}

@@ -55,8 +55,6 @@ type Page struct {
 	AskedAt time.Time
 	// Newest is the date of the last entry in that request's reply, if that was CaughtUp.
 	Newest time.Time
-	// StillFor is for how long before that request no entry had come. It is 0 for a long log, whose directory never rests.
-	StillFor time.Duration
 	// Hurried says that the request answers a call of Hurry.
 	Hurried bool
 }

@@ -81,7 +81,6 @@ type reader struct {
 	more, atEnd       bool // as the last poll showed
 	polledAt, heardAt time.Time
 	workedAt          time.Time
-	stillSince        time.Time // the end of the last reply that brought entries, or of the first since a failure
 }
 
 func (rd *reader) run(ctx context.Context, pages chan<- rawPage) error {
@@ -92,11 +91,6 @@ func (rd *reader) run(ctx context.Context, pages chan<- rawPage) error {
 	rd.report(nil)
 	for ctx.Err() == nil {
 		page, err := rd.next(ctx)
-		if err != nil {
-			rd.stillSince = time.Time{}
-		} else if len(page.Entries) > 0 || rd.stillSince.IsZero() {
-			rd.stillSince = time.Now()
-		}
 		if rd.report(err); err == nil {
 			retry.Reset()
 			select {
@@ -168,9 +162,6 @@ func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
 	}
 	if page.CaughtUp || rd.Seq == 0 && !rd.Repeated && !rd.more {
 		page.AskedAt, page.Hurried = askedAt, rd.hurried.Swap(false)
-		if len(page.Entries) == 0 && rd.Count < longLog {
-			page.StillFor = askedAt.Sub(cmp.Or(rd.stillSince, askedAt))
-		}
 	}
 	if rd.Seq == 0 {
 		rd.stream.close() // It has the old numbering.

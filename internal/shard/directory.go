@@ -39,7 +39,7 @@ type directoryState struct {
 	heardAt moment // when the export last brought anything
 
 	gapAt, vouchedFrom, vouchedUntil moment
-	polledAt, atRestAt               moment
+	polledAt                         moment
 	awaited                          moment // the start of the lead, or the last gap since
 	jumpRepos                        atomic.Uint32
 	streamsLag                       atomic.Bool // some stream was not current at streamsSeenAt
@@ -77,7 +77,7 @@ func (d *directoryState) describe(w *actor.World) {
 	w.ExportedUntil = d.until.get()
 	w.GapAt, w.VouchedFrom, w.VouchedUntil = d.gapAt.get(), d.vouchedFrom.get(), d.vouchedUntil.get()
 	w.JumpRepos, w.ExportAwaited = d.jumpRepos.Load(), d.awaitsExport(w.Now, w.Chosen)
-	w.PolledAt, w.AtRestAt = d.polledAt.get(), d.atRestAt.get()
+	w.PolledAt = d.polledAt.get()
 }
 
 // Export takes this shard's entries from a run of the directory's export. read

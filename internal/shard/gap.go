@@ -38,8 +38,6 @@ type Poll struct {
 	Asked Reading // no later than it began
 	// Newest is the directory's date for the last entry, or 0 if the export is empty or has the old format, which can skip entries.
 	Newest actor.Time
-	// AtRest says that the directory is small, and that its own export had shown nothing new for actor.RestsAfter.
-	AtRest bool
 	// MayBeStalled has keys checked as if the export were down.
 	MayBeStalled bool
 }
@@ -47,13 +45,7 @@ type Poll struct {
 // Vouch says that the shard has been given all that the export had at a poll.
 func (l *Leader) Vouch(p Poll) {
 	d, w := &l.directory, l.world()
-	if p.Asked.Lead != l.clock.start {
-		return
-	}
-	if p.AtRest {
-		d.atRestAt.set(p.Asked.At.Add(-actor.RestsAfter))
-	}
-	if p.Newest == 0 {
+	if p.Asked.Lead != l.clock.start || p.Newest == 0 {
 		return
 	}
 	d.mayBeStalled.Store(p.MayBeStalled)

@@ -58,7 +58,11 @@ func lagStories() []story {
 		{"a key is retired in a gap, and a busy export lags", func(m *mirror) { m.keepDirectoryBusy(time.Minute); m.retireBehindTheExport() }},
 		{"a key is retired in a gap, and a quiet export lags", (*mirror).retireBehindTheExport},
 		{"a move with no event, at a busy directory", func(m *mirror) { m.keepDirectoryBusy(3 * time.Minute); m.moveUnannounced(30 * time.Second) }},
-		{"a move with no event, at a quiet directory", func(m *mirror) { m.moveUnannounced(4 * time.Second) }},
+		{"a move with no event, at a quiet directory", func(m *mirror) { m.moveUnannounced(4 * time.Minute) }},
+		{"a move with no event, where the export is always empty", func(m *mirror) {
+			m.directory.fails["export"] = http.StatusOK
+			m.moveUnannounced(4 * time.Minute)
+		}},
 		{"a move with no event, with no export", func(m *mirror) {
 			m.directory.fails["export"] = http.StatusNotFound
 			m.moveUnannounced(4 * time.Minute)
@@ -74,6 +78,8 @@ func lagStories() []story {
 			m.inGap(func() {})
 			m.with(func() { m.setStatus(m.people[0], deleted) })
 			time.Sleep(15 * time.Second)
+			require.False(m.t, m.serves(m.people[0]))
+			time.Sleep(5 * time.Minute)
 			require.NoError(m.t, m.wrongs())
 		}},
 		{"idle accounts end in a gap, and the export stays down", func(m *mirror) {
