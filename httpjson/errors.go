@@ -26,12 +26,13 @@ var verdicts = []struct {
 	{atp.ErrNoJSON, http.StatusBadRequest, "RecordHasNoJSON"},
 	{memory.ErrTooLarge, http.StatusBadRequest, "AnswerTooLarge"},
 	{memory.ErrBusy, http.StatusServiceUnavailable, "Busy"},
+	{query.ErrOverloaded, http.StatusServiceUnavailable, "Busy"},
 }
 
 // WriteError sends err. An [Error], or an error of a Reader that is an answer, gets the reply that the engine's own
 // routes give. Any other says nothing about the thing asked for, so it becomes a 503, to be tried again here or on another node.
 func WriteError(w http.ResponseWriter, err error) {
-	if errors.Is(err, memory.ErrBusy) {
+	if errors.Is(err, memory.ErrBusy) || errors.Is(err, query.ErrOverloaded) {
 		w.Header().Set("Retry-After", "1")
 	}
 	e := replyTo(err)

@@ -1,7 +1,7 @@
 // Package httpjson is how the engine's HTTP routes answer, for apps whose routes
 // should answer the same way: JSON replies, errors in XRPC's shape, a deadline
 // that outlasts a failover, a limit on request bodies, and refusals when
-// the node's memory for clients is in use.
+// the node's cores, or its memory for clients, are in use.
 package httpjson
 
 import (
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // Limits on a request served by [Handler].
@@ -49,7 +50,7 @@ func (fn Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { fn.Within(
 // Within serves the function with another deadline.
 func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		ctx, cancel := context.WithTimeout(query.ForRequest(r.Context()), timeout)
 		defer cancel()
 		r = r.WithContext(ctx)
 		r.Body = http.MaxBytesReader(w, r.Body, MaxBodyBytes)

@@ -68,45 +68,37 @@ func (q *Service) findApp(v store.View, ref AppRef) (store.App, error) {
 	return store.App{}, ErrLoading
 }
 
-// readApp is a linearizable read of an app's state, which yields to the stream.
-func (q *Service) readApp(ctx context.Context, s int, ref AppRef, fn func(store.View, store.App) error) error {
-	if err := q.views.barrier(ctx, s); err != nil {
-		return err
+// completeApp is findApp for a read of the app's state.
+func (q *Service) completeApp(v store.View, ref AppRef) (store.App, error) {
+	a, err := q.findApp(v, ref)
+	if err == nil && (!a.Complete || q.cluster.Recovered(int(v.Shard)).Refilling) {
+		err = ErrLoading
 	}
-	release, err := q.cfg.Admit(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
-	return q.scrub.Committed(s, func(v store.View) error {
-		a, err := q.findApp(v, ref)
-		if err != nil {
-			return err
-		} else if !a.Complete || q.cluster.Recovered(s).Refilling {
-			return ErrLoading
-		}
-		return fn(v, a)
-	})
+	return a, err
 }
 
-// onApp registers such a read, whose answer seldom exceeds usual bytes.
+// onApp registers a linearizable read of an app's state, whose answer seldom exceeds usual bytes.
 func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(store.View, store.App, T, *room) (Resp, error)) sizedMethod[appRequest[T], Resp] {
-	return registerSized(q, name, func(r appRequest[T]) int { return usual(r.Arg) },
-		func(ctx context.Context, s int, r appRequest[T], room *room) (resp Resp, err error) {
-			err = q.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
-				resp, err = fn(v, a, r.Arg, room)
-				return err
-			})
+	return registerSized(q, name, costly, func(r appRequest[T]) int { return usual(r.Arg) }, func(v store.View, r appRequest[T], room *room) (resp Resp, _ error) {
+		a, err := q.completeApp(v, r.App)
+		if err != nil {
 			return resp, err
-		})
+		}
+		return fn(v, a, r.Arg, room)
+	})
 }
 
-func (q *Service) readSums(ctx context.Context, s int, r appRequest[[][]byte]) (sums []int64, err error) {
-	err = q.readApp(ctx, s, r.App, func(v store.View, a store.App) (err error) {
-		sums, err = v.Sums(a.ID, r.Arg)
-		return err
+func (q *Service) readSums(ctx context.Context, shards []int, reqs []appRequest[[][]byte]) ([][]int64, []error) {
+	sums := make([][]int64, len(shards))
+	return sums, q.pass(ctx, shards, costly, func(p *pass) {
+		p.each(func(i int, v store.View) error {
+			a, err := q.completeApp(v, reqs[i].App)
+			if err == nil {
+				sums[i], err = v.Sums(a.ID, reqs[i].Arg)
+			}
+			return err
+		})
 	})
-	return sums, err
 }
 
 func usualValueBytes(keys []Key) int { return (4 + len(keys)) * 2 * entryBytes }
@@ -157,7 +149,7 @@ func (q *Service) registerAppReads() appReads {
 			})
 		}),
 		readLog:  rpc.Register(q.cluster.Calls(), "log.read", rpc.AnyReplica, q.tailLog),
-		sum:      rpc.Register(q.cluster.Calls(), "app.sum", rpc.AnyReplica, q.readSums),
+		sum:      rpc.RegisterJoint(q.cluster.Calls(), "app.sum", q.readSums),
 		get:      onApp(q, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
 		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
 		scan:     onApp(q, "app.scan", usualScanBytes, scanShard),

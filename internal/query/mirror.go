@@ -76,11 +76,11 @@ type listReposRequest struct {
 
 func (q *Service) registerMirrorReads() mirrorReads {
 	return mirrorReads{
-		record: onRecords(q, "repo.record", func(RecordRef) int { return 1 }, func(v store.View, ref RecordRef, room *room) (atp.Entry, error) {
+		record: onRecords(q, "repo.record", slight, func(RecordRef) int { return 1 }, func(v store.View, ref RecordRef, room *room) (atp.Entry, error) {
 			return q.readServedRecord(v, ref, keptCheck(v), room)
 		}),
-		records: onRecords(q, "repo.records", func(refs []RecordRef) int { return len(refs) }, q.readRecords),
-		listRecords: onRecords(q, "repo.listRecords", func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
+		records: onRecords(q, "repo.records", costly, func(refs []RecordRef) int { return len(refs) }, q.readRecords),
+		listRecords: onRecords(q, "repo.listRecords", costly, func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
 			func(v store.View, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
 				if err := keptCheck(v)(r.Collection); err != nil {
 					return nil, err
@@ -105,15 +105,9 @@ func (q *Service) registerMirrorReads() mirrorReads {
 }
 
 // onRecords registers a linearizable read of about count records.
-func onRecords[Req, Resp any](q *Service, name string, count func(Req) int, fn func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
+func onRecords[Req, Resp any](q *Service, name string, e effort, count func(Req) int, fn func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
 	usual := func(req Req) int { return (4 + count(req)) * usualRecordBytes }
-	return registerSized(q, name, usual, func(ctx context.Context, s int, req Req, room *room) (resp Resp, err error) {
-		err = q.views.Current(ctx, s, func(v store.View) (err error) {
-			resp, err = fn(v, req, room)
-			return err
-		})
-		return resp, err
-	})
+	return registerSized(q, name, e, usual, fn)
 }
 
 // served returns the state of a repo whose data may be read.

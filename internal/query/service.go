@@ -23,9 +23,11 @@ type Config struct {
 	Views *Views
 	// Apps are the versions that this program has.
 	Apps []AppRef
-	// Admit makes a costly read yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
+	// Admit makes an export yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
 	Admit         func(context.Context) (release func(), err error)
 	FavourReaders func(count int)
+	// Overloaded reports whether commits are so late that reads must yield to them.
+	Overloaded func() bool
 	// Positions are those of the apps' logs.
 	Positions Positions
 	// Identities returns a shard's identities in memory.
@@ -42,6 +44,7 @@ type Service struct {
 	views   *Views
 	calls   calls
 	gate    *gate
+	turns   *turns
 
 	appIDs   sync.Map // appKey -> the app's ID
 	versions sync.Map // app name -> chosenVersion
@@ -60,7 +63,7 @@ type calls struct {
 
 // New must be called before the cluster starts.
 func New(cfg Config) *Service {
-	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views}
+	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views, turns: newTurns(cfg.Overloaded)}
 	q.cluster.Calls().KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
 	reach := OnReplica(q.views, "reach", func(store.View, none) (none, error) { return none{}, nil })
 	q.gate = &gate{led: q.cluster.Led, places: int64(files.Clients / 4), reach: func(ctx context.Context, s int) error {

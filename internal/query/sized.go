@@ -5,9 +5,11 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
@@ -55,24 +57,32 @@ type sizedMethod[Req, Resp any] struct {
 	usual  func(Req) int // the bytes that an answer seldom exceeds
 }
 
-func registerSized[Req, Resp any](q *Service, name string, usual func(Req) int, read func(ctx context.Context, s int, req Req, room *room) (Resp, error)) sizedMethod[Req, Resp] {
-	handler := func(ctx context.Context, s int, r sizedRequest[Req]) (answer sizedAnswer[Resp], _ error) {
-		if r.Room != anyRoom && memory.ClaimOf(ctx) == nil { // The client is another node's.
-			claim := memory.Clients.Open()
+func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(Req) int, read func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
+	handler := func(ctx context.Context, shards []int, reqs []sizedRequest[Req]) ([]sizedAnswer[Resp], []error) {
+		answers := make([]sizedAnswer[Resp], len(shards))
+		if reqs[0].Room != anyRoom && memory.ClaimOf(ctx) == nil { // The client is another node's.
+			claim, size := memory.Clients.Open(), 0
 			defer claim.Close()
-			if err := claim.Take(ctx, 2*int64(r.Room)); err != nil { // the answer, and its encoding
-				return answer, err
+			for _, r := range reqs {
+				size += r.Room
+			}
+			if err := claim.Take(ctx, 2*int64(size)); err != nil { // the answers, and their encoding
+				return answers, slices.Repeat([]error{err}, len(shards))
 			}
 		}
-		room := &room{ctx: ctx, size: r.Room}
-		resp, err := read(ctx, s, r.Req, room)
-		if answer.Used = room.used; errors.Is(err, errNoRoom) {
-			return answer, nil
-		}
-		answer.Resp = resp
-		return answer, err
+		return answers, q.pass(ctx, shards, e, func(p *pass) {
+			p.each(func(i int, v store.View) error {
+				room := &room{ctx: ctx, size: reqs[i].Room}
+				resp, err := read(v, reqs[i].Req, room)
+				if answers[i].Used = room.used; errors.Is(err, errNoRoom) {
+					return nil
+				}
+				answers[i].Resp = resp
+				return err
+			})
+		})
 	}
-	return sizedMethod[Req, Resp]{q.gate, rpc.Register(q.cluster.Calls(), name, rpc.AnyReplica, handler), usual}
+	return sizedMethod[Req, Resp]{q.gate, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual}
 }
 
 // Call asks one shard.

@@ -81,6 +81,18 @@ func (vs *Views) barrier(ctx context.Context, s int) error {
 	return err
 }
 
+// barrierAll is barrier for some shards.
+func (vs *Views) barrierAll(ctx context.Context, shards []int) []error {
+	errs := make([]error, len(shards))
+	var others sync.WaitGroup
+	for i := 1; i < len(shards); i++ {
+		others.Go(func() { errs[i] = vs.barrier(ctx, shards[i]) })
+	}
+	errs[0] = vs.barrier(ctx, shards[0])
+	others.Wait()
+	return errs
+}
+
 // Current shows fn all that was committed to a shard before the call.
 func (vs *Views) Current(ctx context.Context, s int, fn func(store.View) error) error {
 	if err := vs.barrier(ctx, s); err != nil {

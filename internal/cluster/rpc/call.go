@@ -23,6 +23,7 @@ type Method[Req, Resp any] struct {
 	name    string
 	target  Target
 	handler func(context.Context, int, Ticket, Req) (Resp, error)
+	joint   Joint[Req, Resp]          // if set, in the place of handler
 	tickets *Method[struct{}, Ticket] // nil unless it is an order
 	running running
 }
@@ -64,7 +65,7 @@ func register[Req, Resp any](c *Endpoint, name string, target Target, handler fu
 			return answer, fmt.Errorf("%s: %d requests for %d shards", name, len(b.Reqs), len(b.Slots))
 		}
 		var errs []error
-		answer.Resps, errs = m.runBatch(ctx, b)
+		answer.Resps, errs = m.serveBatch(ctx, b)
 		answer.Failures = map[int]*failure{}
 		for i, err := range errs {
 			if err != nil {
@@ -147,6 +148,9 @@ func (f *fanOut[Req, Resp]) run(ctx context.Context) error {
 			return err
 		}
 		positions[i], f.routes[i].slot = i, slot
+	}
+	if f.joint != nil && n > 1 {
+		f.c.cover(f.routes)
 	}
 	return f.spread(ctx, positions)
 }
@@ -241,6 +245,9 @@ func (m *Method[Req, Resp]) ask(ctx context.Context, node NodeID, b batch[Req]) 
 
 // runBatch runs the handlers together, so that their Confirm calls share one round.
 func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp, []error) {
+	if m.joint != nil {
+		return m.runJointly(ctx, b)
+	}
 	resps, errs := make([]Resp, len(b.Slots)), make([]error, len(b.Slots))
 	run := func(i int) {
 		defer m.running.leave(b.Slots[i])
@@ -255,7 +262,7 @@ func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp,
 	for i, slot := range b.Slots {
 		switch {
 		case !m.running.enter(slot, shards):
-			errs[i] = &failure{Text: "too many such calls are running", Retry: true, Leader: m.c.cluster.Leader(slot)}
+			errs[i] = &failure{Text: tooManyRunning, Retry: true, Leader: m.c.cluster.Leader(slot)}
 		case i == len(b.Slots)-1:
 			run(i)
 		default:

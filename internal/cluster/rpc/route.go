@@ -105,9 +105,14 @@ func (c *Endpoint) runHere(ctx context.Context, slot int, target Target, handler
 		return &failure{Text: err.Error(), Retry: true}
 	}
 	if err = c.cluster.Fit(slot, target); err == nil {
-		if err = handler(); err == nil {
-			return nil
-		}
+		err = handler()
+	}
+	return c.outcome(ctx, slot, err)
+}
+
+func (c *Endpoint) outcome(ctx context.Context, slot int, err error) error {
+	if err == nil {
+		return nil
 	}
 	if errors.Is(err, ErrRetry) || errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrNotReady) ||
 		errors.Is(err, context.Canceled) && ctx.Err() == nil || // the Lead's context

@@ -9,6 +9,8 @@ const (
 	leastPerShard = 64
 )
 
+const tooManyRunning = "too many such calls are running"
+
 // running counts a method's handlers on this node.
 type running struct {
 	mu     sync.Mutex

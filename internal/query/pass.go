@@ -1,0 +1,99 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// pass is a linearizable read's work on one node: one barrier, one turn, and then its shards one after another.
+type pass struct {
+	q      *Service
+	ctx    context.Context
+	shards []int
+	errs   []error   // a shard that has one is passed over
+	turn   time.Time // since when it has had a turn, or zero
+}
+
+// effort says whether a read needs a turn.
+type effort bool
+
+const (
+	// slight reads cost less than the request that asks for them, so there is nothing to gain by holding them back.
+	slight effort = false
+	costly effort = true
+)
+
+// pass runs read once the shards are up to date, and returns an error or nil for each.
+func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*pass)) []error {
+	if e == costly && q.turns.refuses(ctx) {
+		return slices.Repeat([]error{ErrOverloaded}, len(shards))
+	}
+	p := &pass{q: q, ctx: ctx, shards: shards, errs: q.views.barrierAll(ctx, shards)}
+	defer p.endTurn()
+	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(0)) {
+		read(p)
+	}
+	return p.errs
+}
+
+// awaitTurn fails the shards from a place on if it gets none.
+func (p *pass) awaitTurn(from int) bool {
+	var err error
+	if p.turn, err = p.q.turns.take(p.ctx); err != nil {
+		for i := from; i < len(p.errs); i++ {
+			p.errs[i] = cmp.Or(p.errs[i], err)
+		}
+	} else if p.q.turns.size == 1 {
+		runtime.Gosched() // No other core may be there to move newer reads from the scheduler's queue to ours.
+	}
+	return err == nil
+}
+
+func (p *pass) endTurn() {
+	if !p.turn.IsZero() {
+		p.q.turns.give(p.turn)
+		p.turn = time.Time{}
+	}
+}
+
+// each shows fn every shard, by its place. If that takes long and cores are free, some are shown at the same time.
+func (p *pass) each(fn func(i int, v store.View) error) {
+	var next atomic.Int64
+	left := func() int { return len(p.shards) - int(next.Load()) }
+	visit := func() {
+		if i := int(next.Add(1)) - 1; i < len(p.shards) && p.errs[i] == nil {
+			if p.errs[i] = p.ctx.Err(); p.errs[i] == nil {
+				p.errs[i] = p.q.scrub.Committed(p.shards[i], func(v store.View) error { return fn(i, v) })
+			}
+		}
+	}
+	var helping sync.WaitGroup
+	defer helping.Wait()
+	turns, helpers := p.q.turns, 0
+	for visit(); left() > 0; visit() {
+		switch took := time.Since(p.turn); {
+		case p.turn.IsZero() || took < helpAfter:
+		case took > turnLasts && turns.wanted():
+			helping.Wait()
+			if p.endTurn(); !p.awaitTurn(len(p.shards) - left()) {
+				return
+			}
+			helpers = 0
+		case left() > len(p.shards)/2 && turns.takeSpare(helpers):
+			helpers++
+			helping.Go(func() {
+				defer turns.give(time.Now())
+				for left() > 0 && !turns.wanted() {
+					visit()
+				}
+			})
+		}
+	}
+}
